@@ -1,0 +1,226 @@
+package client
+
+import "time"
+
+// A Range is the frames From, From+1, ... To-1 of one stream.
+type Range struct {
+	From uint32 `json:"from"`
+	To   uint32 `json:"to"`
+}
+
+// The states of a frame. docs/promises.md gives the exact meaning of each.
+const (
+	Unknown  = "unknown"
+	Buffered = "buffered"
+	Held     = "held"
+	Saved    = "saved"
+	Lost     = "lost"
+)
+
+// A Gap is a range of frames that are not saved, or not at this site, and why.
+type Gap struct {
+	From   uint32 `json:"from"`
+	To     uint32 `json:"to"`
+	State  string `json:"state,omitempty"`
+	Reason string `json:"reason,omitempty"`
+	// LostAt is when the first loss record for these frames was written.
+	LostAt time.Time `json:"lost_at,omitzero"`
+}
+
+// A Catalog is what one site knows of one run.
+type Catalog struct {
+	Site string `json:"site"`
+	Run  uint64 `json:"run"`
+	// AsOf is when the site last heard from the node that it has not heard from for longest.
+	AsOf  time.Time `json:"as_of"`
+	Ended bool      `json:"ended"`
+	// Settled says that the run has ended and every frame is saved or lost.
+	Settled bool            `json:"settled"`
+	Streams []StreamCatalog `json:"streams"`
+}
+
+// A StreamCatalog is one stream's part of a Catalog.
+type StreamCatalog struct {
+	Stream string `json:"stream"`
+	// Known is how many frames should exist, as far as the site has heard.
+	Known uint32 `json:"known"`
+	// SavedPrefix is the first frame that is not saved.
+	SavedPrefix uint32 `json:"saved_prefix"`
+	// SettledPrefix is the first frame that is neither saved nor lost.
+	SettledPrefix uint32 `json:"settled_prefix"`
+	// Unsaved is every frame below Known that is not known to be saved.
+	Unsaved []Gap `json:"unsaved"`
+	// Missing is every frame below Known of which this site has no good copy. The
+	// reason is at_other_site, in_buffer, lost or unknown.
+	Missing []Gap `json:"missing"`
+	// Conflicts are frames under whose name different bytes were sent. All are kept.
+	Conflicts []Range `json:"conflicts,omitempty"`
+}
+
+// The statuses of a Result.
+const (
+	OK     = "ok"
+	Failed = "failed"
+)
+
+// A Result is the one committed outcome of a frame in a pass.
+type Result struct {
+	Stream  string `json:"stream"`
+	Frame   uint32 `json:"frame"`
+	Status  string `json:"status"`
+	Attempt string `json:"attempt"`
+	Site    string `json:"site"`
+	Worker  string `json:"worker,omitempty"`
+	// Error is why a failed frame failed.
+	Error string `json:"error,omitempty"`
+
+	// Size, Checksum (XXH3-128) and Adler32 describe the output.
+	Size       int64  `json:"size"`
+	Checksum   string `json:"checksum,omitempty"`
+	Adler32    string `json:"adler32,omitempty"`
+	OutputLost bool   `json:"output_lost,omitempty"`
+
+	Closed      time.Time `json:"closed,omitzero"`
+	Committed   time.Time `json:"committed,omitzero"`
+	WorkSeconds float64   `json:"work_s"`
+
+	// Cursor, given as `after` to either site, resumes a listing behind this result.
+	Cursor string `json:"cursor,omitempty"`
+}
+
+// A PassSpec is fixed when its pass begins.
+type PassSpec struct {
+	// Program is the name of a program in the workers' configuration.
+	Program    string            `json:"program,omitempty"`
+	Parameters map[string]string `json:"parameters,omitempty"`
+	// Streams and Frames, if set, limit the pass to part of the run.
+	Streams []string `json:"streams,omitempty"`
+	Frames  []Range  `json:"frames,omitempty"`
+}
+
+// A Pass is a pass over one run, and how far it has got.
+type Pass struct {
+	Run  uint64 `json:"run"`
+	Name string `json:"name"`
+	PassSpec
+	// Frames that should get a result are Due: those known so far, less the lost.
+	Due         int `json:"due"`
+	Done        int `json:"done"`
+	Failed      int `json:"failed"`
+	Lost        int `json:"lost"`
+	OutputsLost int `json:"outputs_lost"`
+	// Complete says that the run has ended and every frame has a result or is lost.
+	Complete bool `json:"complete"`
+	// Stalled, if set, says why the pass cannot go on.
+	Stalled string `json:"stalled,omitempty"`
+}
+
+// A RunSpec opens a run.
+type RunSpec struct {
+	// Period is the time between a stream's frames, such as "1s".
+	Period string `json:"period"`
+	// Parameters are the prompt pass's.
+	Parameters map[string]string `json:"parameters,omitempty"`
+}
+
+// A Run sums up one site's catalog of a run.
+type Run struct {
+	Run     uint64    `json:"run"`
+	Period  string    `json:"period,omitempty"`
+	Opened  time.Time `json:"opened,omitzero"`
+	Deleted time.Time `json:"deleted,omitzero"`
+	Ended   bool      `json:"ended"`
+	Settled bool      `json:"settled"`
+
+	Known    int `json:"known"`
+	Saved    int `json:"saved"`
+	Held     int `json:"held"`
+	Buffered int `json:"buffered"`
+	Lost     int `json:"lost"`
+	// Owed is, for each site, the frames that exist and that it does not have.
+	Owed      map[string]int   `json:"owed"`
+	OwedBytes map[string]int64 `json:"owed_bytes"`
+
+	Passes []Pass `json:"passes"`
+}
+
+// A Copy is a frame or an output on one machine.
+type Copy struct {
+	Node     string    `json:"node"`
+	Location string    `json:"location"`
+	Mark     string    `json:"mark"`
+	Size     int64     `json:"size,omitempty"`
+	Checksum string    `json:"checksum,omitempty"`
+	Adler32  string    `json:"adler32,omitempty"`
+	Closed   time.Time `json:"closed,omitzero"`
+	// Unreachable says that the machine did not answer, and this is its last word.
+	Unreachable bool `json:"unreachable,omitempty"`
+}
+
+// An Attempt is one worker's try at a frame, as its keeper remembers it.
+type Attempt struct {
+	Attempt string `json:"attempt"`
+	Worker  string `json:"worker"`
+	// State is running, failed, expired, returned or finished.
+	State string `json:"state"`
+	Error string `json:"error,omitempty"`
+}
+
+// A Processing is what became of one frame in one pass.
+type Processing struct {
+	Pass     string    `json:"pass"`
+	Result   *Result   `json:"result,omitempty"`
+	Attempts []Attempt `json:"attempts,omitempty"`
+	// Waiting says why there is no result yet.
+	Waiting string `json:"waiting,omitempty"`
+}
+
+// A Story is all that a site knows of one frame.
+type Story struct {
+	Run    uint64 `json:"run"`
+	Stream string `json:"stream"`
+	Frame  uint32 `json:"frame"`
+	State  string `json:"state"`
+	// Why explains any state but saved at both sites.
+	Why    string       `json:"why,omitempty"`
+	Copies []Copy       `json:"copies"`
+	Passes []Processing `json:"passes"`
+}
+
+// A NodeStatus is a buffer or a store as a keeper last heard it.
+type NodeStatus struct {
+	Name          string  `json:"name"`
+	Location      string  `json:"location"`
+	Role          string  `json:"role"`
+	Up            bool    `json:"up"`
+	SilentSeconds float64 `json:"silent_s"`
+	Draining      bool    `json:"draining,omitempty"`
+
+	UsedBytes     int64 `json:"used_bytes"`
+	CapacityBytes int64 `json:"capacity_bytes"`
+	PinnedBytes   int64 `json:"pinned_bytes,omitempty"`
+	// LiveBytes and BackfillBytes count what has arrived since the node started.
+	LiveBytes     int64 `json:"live_bytes"`
+	BackfillBytes int64 `json:"backfill_bytes"`
+}
+
+// Workers counts the workers of one site.
+type Workers struct {
+	Workers int `json:"workers"`
+	Benched int `json:"benched"`
+	Slots   int `json:"slots"`
+	Busy    int `json:"busy"`
+}
+
+// A Status is the whole cluster as one keeper sees it.
+type Status struct {
+	Site   string    `json:"site"`
+	Keeper string    `json:"keeper"`
+	AsOf   time.Time `json:"as_of"`
+	// Ledger is empty while results can be committed, and otherwise says why not.
+	Ledger  string             `json:"ledger_problem,omitempty"`
+	Nodes   []NodeStatus       `json:"nodes"`
+	Workers map[string]Workers `json:"workers"`
+	// Runs are the newest few, and every one that is unfinished; newest first.
+	Runs []Run `json:"runs"`
+}

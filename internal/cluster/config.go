@@ -1,0 +1,128 @@
+// Package cluster describes a deployment: the one file that every node reads.
+package cluster
+
+import (
+	"slices"
+	"time"
+)
+
+// Readout is the location of the buffer nodes. The other two locations are the sites.
+const Readout = "readout"
+
+// A Role is what a node does. It is written in the node's certificate.
+type Role string
+
+// The five roles.
+const (
+	Buffer Role = "buffer"
+	Store  Role = "store"
+	Keeper Role = "keeper"
+	Ledger Role = "ledger"
+	Worker Role = "worker"
+)
+
+// Size is a number of bytes, written in a file as 50MB or 4GiB.
+type Size int64
+
+// Config is a cluster file, checked and with its defaults filled in.
+type Config struct {
+	// Name tells this cluster's disks and certificates from another's.
+	Name string `yaml:"name"`
+	// Secrets is the directory that `butterfly init` fills, relative to the file.
+	Secrets string `yaml:"secrets,omitempty"`
+	// Sites names the two host sites.
+	Sites [2]string `yaml:"sites,flow"`
+
+	// MaxFrame bounds a frame and an output.
+	MaxFrame Size `yaml:"max_frame,omitempty"`
+	// PinShare is the share of a buffer that pinned frames may fill.
+	PinShare float64 `yaml:"pin_share,omitempty"`
+	// Deadline is how long after its close a frame's prompt result is due.
+	Deadline time.Duration `yaml:"deadline,omitempty"`
+	// ScrubPeriod is the time within which a store rereads all that it has.
+	ScrubPeriod time.Duration `yaml:"scrub_period,omitempty"`
+	// StoreGrace is how long a store may be silent before its site replaces its copies.
+	StoreGrace time.Duration `yaml:"store_grace,omitempty"`
+
+	// Programs are all that workers will run, by name. The prompt pass runs "prompt".
+	Programs map[string]Program `yaml:"programs,omitempty"`
+	// Etcd, if set, is an external ledger, in place of nodes with the ledger role.
+	Etcd *Etcd `yaml:"etcd,omitempty"`
+
+	Nodes []*Node `yaml:"nodes"`
+}
+
+// A Node is one process.
+type Node struct {
+	Name     string `yaml:"name"`
+	Location string `yaml:"location"`
+	Role     Role   `yaml:"role"`
+	// Addr is the host and port at which others reach the node. A worker needs none.
+	Addr string `yaml:"addr,omitempty"`
+	// Dir holds the node's data and nothing else.
+	Dir string `yaml:"dir,omitempty"`
+
+	// Streams are those that a buffer takes.
+	Streams []string `yaml:"streams,omitempty,flow"`
+	// Capacity is how many bytes of frames a buffer holds.
+	Capacity Size `yaml:"capacity,omitempty"`
+	// Draining tells a site to move everything off this store.
+	Draining bool `yaml:"draining,omitempty"`
+	// Slots is how many frames a worker processes at once.
+	Slots int `yaml:"slots,omitempty"`
+	// EtcdPeer and EtcdClient are the host and port of a ledger member's two etcd listeners.
+	EtcdPeer   string `yaml:"etcd_peer,omitempty"`
+	EtcdClient string `yaml:"etcd_client,omitempty"`
+}
+
+// A Program is a command that workers may run on frames.
+type Program struct {
+	Command []string `yaml:"command,flow"`
+	// Resident programs start once and are fed frame after frame.
+	Resident bool `yaml:"resident,omitempty"`
+}
+
+// Etcd says how keepers reach an external ledger.
+type Etcd struct {
+	Endpoints []string `yaml:"endpoints"`
+	CA        string   `yaml:"ca"`
+	Cert      string   `yaml:"cert"`
+	Key       string   `yaml:"key"`
+}
+
+// Node finds a node by name, or returns nil.
+func (c *Config) Node(name string) *Node {
+	if i := slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Name == name }); i >= 0 {
+		return c.Nodes[i]
+	}
+	return nil
+}
+
+// Select lists the nodes with a role, in the file's order: those in one
+// location, or all of them if location is empty.
+func (c *Config) Select(location string, role Role) []*Node {
+	var nodes []*Node
+	for _, n := range c.Nodes {
+		if n.Role == role && (location == "" || n.Location == location) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// OtherSite is the site that is not the given one.
+func (c *Config) OtherSite(site string) string {
+	if site == c.Sites[0] {
+		return c.Sites[1]
+	}
+	return c.Sites[0]
+}
+
+// Streams lists every stream, buffer by buffer.
+func (c *Config) Streams() []string {
+	var streams []string
+	for _, n := range c.Select("", Buffer) {
+		streams = append(streams, n.Streams...)
+	}
+	return streams
+}

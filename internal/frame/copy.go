@@ -1,0 +1,92 @@
+package frame
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A Sum is the XXH3-128 checksum of a frame or an output, as `xxhsum -H2` prints it.
+type Sum [16]byte
+
+// SumOf checksums bytes that are already in memory.
+func SumOf(data []byte) Sum { return xxh3.Hash128(data).Bytes() }
+
+func (s Sum) String() string { return hex.EncodeToString(s[:]) }
+
+// ParseSum reads 32 hexadecimal digits.
+func ParseSum(text string) (Sum, error) {
+	var s Sum
+	raw, err := hex.DecodeString(text)
+	if err != nil || len(raw) != len(s) {
+		return s, fmt.Errorf("checksum %.80q is not 32 hexadecimal digits", text)
+	}
+	return Sum(raw), nil
+}
+
+// A Hasher checksums bytes as they pass.
+type Hasher struct{ *xxh3.Hasher }
+
+// NewHasher starts a checksum.
+func NewHasher() Hasher { return Hasher{xxh3.New()} }
+
+// Sum is the checksum of all that was written so far.
+func (h Hasher) Sum() Sum { return h.Sum128().Bytes() }
+
+// A Mark says why a machine has a copy, and so when it may drop it.
+type Mark uint8
+
+// The first three marks are a buffer's, the others a store's.
+const (
+	Unpinned Mark = iota // may go once the frame is held, or at both sites
+	Pinned               // may go only once the frame is at both sites
+	Released             // the bytes are gone; the name and checksum are remembered
+	Primary              // the site's copy; goes only when its run is deleted
+	Extra                // a second copy in one site, until the other site has one
+	Pending              // an output that the ledger has not yet named winner or loser
+
+	// Marks is the number of marks.
+	Marks = iota
+)
+
+func (m Mark) String() string {
+	if m >= Marks {
+		return fmt.Sprintf("mark(%d)", uint8(m))
+	}
+	return [Marks]string{"unpinned", "pinned", "released", "primary", "extra", "pending"}[m]
+}
+
+// A Copy describes a frame or an output on one machine. Key and Sum together
+// identify the bytes: a key has several sums when attempts race for one
+// output, or when other bytes were sent under a frame's name.
+type Copy struct {
+	_      struct{} `cbor:",toarray"`
+	Key    Key
+	Sum    Sum
+	Adler  uint32 // adler32, for grid tools; computed once, where the bytes enter
+	Size   int64
+	Closed int64 // when the bytes entered, in Unix milliseconds
+	Mark   Mark
+}
+
+// Compare puts first the bytes that entered first. Those are the ones served
+// when a frame's name was used twice.
+func (c Copy) Compare(o Copy) int {
+	return cmp.Or(cmp.Compare(c.Closed, o.Closed), bytes.Compare(c.Sum[:], o.Sum[:]))
+}
+
+// A Holding is what one machine has of one series.
+type Holding struct {
+	_       struct{}   `cbor:",toarray"`
+	Marked  [Marks]Set // the frames that have a copy with each mark
+	Doubled Set        // the frames that have copies with different sums, Pending ones aside
+	Bytes   int64      // of all copies but the Released
+}
+
+// Good is the frames whose bytes are here, leaving out undecided outputs.
+func (h Holding) Good() Set {
+	return h.Marked[Primary].Union(h.Marked[Extra]).Union(h.Marked[Pinned]).Union(h.Marked[Unpinned])
+}
