@@ -1,0 +1,140 @@
+// Package program is all that a processing program written in Go needs:
+//
+//	func main() {
+//		program.Serve(func(f program.Frame) ([]byte, error) { return reconstruct(f.Data) })
+//	}
+//
+// The same binary then works whether workers start it for each frame or keep it
+// resident. docs/programs.md gives both conventions, for other languages.
+package program
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+)
+
+// A Frame is one frame to process. Its JSON is the line that precedes the
+// frame's bytes on a resident program's standard input.
+type Frame struct {
+	Run    uint64 `json:"run"`
+	Stream string `json:"stream"`
+	N      uint32 `json:"frame"`
+	Pass   string `json:"pass"`
+	// Attempt names this try at the frame. A frame may be tried more than once.
+	Attempt string `json:"attempt"`
+	// Parameters were fixed when the pass began.
+	Parameters map[string]string `json:"parameters"`
+	Size       int64             `json:"size"`
+	Data       []byte            `json:"-"`
+}
+
+// An Answer is the line with which a resident program answers a frame: an
+// Error, or else the Size of the output that follows.
+type Answer struct {
+	Size  *int64 `json:"size,omitempty"`
+	Error string `json:"error,omitempty"`
+}
+
+// Serve calls process for each frame that the worker gives this program, one at
+// a time, and returns when there are no more. If a program that was started for
+// one frame fails on it, Serve ends the process with status 1.
+//
+// Standard output carries the outputs, so Serve points os.Stdout at standard
+// error, where a stray Println does no harm.
+func Serve(process func(Frame) ([]byte, error)) {
+	out := os.Stdout
+	os.Stdout = os.Stderr
+	serve := serveOne
+	if os.Getenv("BUTTERFLY_RESIDENT") == "1" {
+		serve = serveMany
+	}
+	if err := serve(os.Stdin, out, process); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func serveOne(in io.Reader, out io.Writer, process func(Frame) ([]byte, error)) error {
+	f, err := frameFromEnvironment()
+	if err != nil {
+		return err
+	}
+	if f.Data, err = io.ReadAll(in); err != nil {
+		return fmt.Errorf("reading the frame: %w", err)
+	}
+	f.Size = int64(len(f.Data))
+	output, err := process(f)
+	if err != nil {
+		return err
+	}
+	_, err = out.Write(output)
+	return err
+}
+
+// frameFromEnvironment takes what is unset as zero, so that a program can be tried from a shell.
+func frameFromEnvironment() (Frame, error) {
+	f := Frame{
+		Stream:  os.Getenv("BUTTERFLY_STREAM"),
+		Pass:    os.Getenv("BUTTERFLY_PASS"),
+		Attempt: os.Getenv("BUTTERFLY_ATTEMPT"),
+	}
+	for name, into := range map[string]any{
+		"BUTTERFLY_RUN": &f.Run, "BUTTERFLY_FRAME": &f.N, "BUTTERFLY_PARAMETERS": &f.Parameters,
+	} {
+		if text := os.Getenv(name); text != "" {
+			if err := json.Unmarshal([]byte(text), into); err != nil {
+				return f, fmt.Errorf("%s=%s: %w", name, strconv.Quote(text), err)
+			}
+		}
+	}
+	return f, nil
+}
+
+func serveMany(in io.Reader, out io.Writer, process func(Frame) ([]byte, error)) error {
+	frames := bufio.NewReader(in)
+	for {
+		f, err := readFrame(frames)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("reading a frame: %w", err)
+		}
+		output, err := process(f)
+		answer := Answer{Size: new(int64(len(output)))}
+		if err != nil {
+			answer, output = Answer{Error: err.Error()}, nil
+		}
+		if err := json.NewEncoder(out).Encode(answer); err != nil {
+			return err
+		}
+		if _, err := out.Write(output); err != nil {
+			return err
+		}
+	}
+}
+
+// readFrame returns io.EOF only between frames.
+func readFrame(in *bufio.Reader) (Frame, error) {
+	var f Frame
+	line, err := in.ReadBytes('\n')
+	if len(line) == 0 {
+		return f, err
+	}
+	if err := json.Unmarshal(line, &f); err != nil {
+		return f, err
+	}
+	if f.Size < 0 {
+		return f, fmt.Errorf("size %d is negative", f.Size)
+	}
+	f.Data = make([]byte, f.Size)
+	if _, err := io.ReadFull(in, f.Data); err != nil {
+		return f, io.ErrUnexpectedEOF
+	}
+	return f, nil
+}
