@@ -1,0 +1,233 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+// A Kind is what a fault does.
+type Kind string
+
+// The faults of links, of processes, of disks, of workers and of the detector.
+const (
+	Sag   Kind = "sag"
+	Lossy Kind = "lossy"
+	Cut   Kind = "cut"
+
+	Kill      Kind = "kill"
+	Pause     Kind = "pause"
+	SkewClock Kind = "skew_clock"
+
+	PowerLoss Kind = "power_loss"
+	Wipe      Kind = "wipe"
+	Rollback  Kind = "rollback"
+	Corrupt   Kind = "corrupt"
+	FillDisk  Kind = "fill_disk"
+	SlowDisk  Kind = "slow_disk"
+
+	Preempt   Kind = "preempt"
+	Grow      Kind = "grow"
+	BlackHole Kind = "black_hole"
+
+	Burst     Kind = "burst"
+	Skip      Kind = "skip"
+	Poison    Kind = "poison"
+	Reprocess Kind = "reprocess"
+)
+
+// Two targets are no location, and one role stands for two.
+const (
+	Leader   = "leader"
+	Detector = "detector"
+
+	// Control is every process that is not a buffer, a store or a worker.
+	Control cluster.Role = "control"
+)
+
+// A Target is a location, or one role in it, or the Leader or the Detector.
+type Target struct {
+	Location string
+	Role     cluster.Role // empty for the whole location
+}
+
+func (t Target) String() string {
+	if t.Role == "" {
+		return t.Location
+	}
+	return t.Location + "/" + string(t.Role)
+}
+
+// Covers reports whether a node with this location and role is part of the
+// target. Who leads is known only while a cluster runs, so Leader covers none.
+func (t Target) Covers(location string, role cluster.Role) bool {
+	control := role == cluster.Keeper || role == cluster.Ledger
+	return t.Location == location && (t.Role == "" || t.Role == role || t.Role == Control && control)
+}
+
+// A Fault is one thing that goes wrong, once.
+type Fault struct {
+	Line int    // in the file
+	Seed uint64 // of this fault's random choices; each repeat has its own
+
+	At      time.Duration
+	For     time.Duration // 0: it stays
+	Do      Kind
+	Targets []Target
+	Count   int     // 0 if not given
+	Share   float64 // 0 if not given
+
+	To     float64       // sag, lossy: a share. slow_disk: bytes a second
+	From   []Target      // cut: the other side; everyone else if empty
+	OneWay bool          // cut
+	Age    time.Duration // rollback
+	Notice time.Duration // preempt
+	Offset time.Duration // skew_clock's `by`
+	Factor float64       // burst's `by`
+}
+
+// Is reports whether the fault is of one of the kinds.
+func (f Fault) Is(kinds ...Kind) bool { return slices.Contains(kinds, f.Do) }
+
+// Rand is the source of the fault's random choices, from its beginning.
+func (f Fault) Rand() *rand.Rand { return rand.New(rand.NewPCG(f.Seed, uint64(f.At))) }
+
+// Drawn is how many of n candidates the fault strikes. A share rounds to the
+// nearest, but never to none.
+func (f Fault) Drawn(n int) int {
+	switch {
+	case f.Count > 0:
+		return min(f.Count, n)
+	case f.Share > 0:
+		return min(max(int(math.Round(f.Share*float64(n))), 1), n)
+	}
+	return n
+}
+
+// Draw picks the candidates that the fault strikes, and keeps their order.
+func Draw[T any](f Fault, candidates []T) []T {
+	picks := f.Rand().Perm(len(candidates))[:f.Drawn(len(candidates))]
+	slices.Sort(picks)
+	drawn := make([]T, len(picks))
+	for i, pick := range picks {
+		drawn[i] = candidates[pick]
+	}
+	return drawn
+}
+
+func (f Fault) String() string {
+	names := make([]string, len(f.Targets))
+	for i, t := range f.Targets {
+		names[i] = t.String()
+	}
+	return fmt.Sprintf("%s %s", f.Do, strings.Join(names, ", "))
+}
+
+// maxRepeats bounds what one line of a file can expand to.
+const maxRepeats = 10_000
+
+// readFaults expands the repeats, and sorts by time. Faults at one instant keep the file's order.
+func (s *Scenario) readFaults(list value) {
+	seeds := rand.New(rand.NewPCG(uint64(s.Seed), 0xfa017))
+	for _, item := range list.items() {
+		m := item.mapping()
+		f := s.readFault(m)
+		every := m.optional("every").duration(0, time.Millisecond)
+		until := f.At
+		if every > 0 {
+			until = m.optional("until").duration(max(s.Duration, f.At), f.At)
+			item.require((until-f.At)/every < maxRepeats, "repeats more than %d times", maxRepeats)
+		}
+		m.close()
+		for ; f.At <= until && item.ok(); f.At += max(every, 1) {
+			f.Seed = seeds.Uint64()
+			s.Faults = append(s.Faults, f)
+		}
+	}
+	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+}
+
+// readFault takes only the keys that mean something to the fault's kind, so
+// that any other is reported as unknown.
+func (s *Scenario) readFault(m mapping) Fault {
+	do, target := m.required("do"), m.required("target")
+	f := Fault{
+		Line:    m.line(),
+		At:      m.required("at").duration(0, 0),
+		For:     m.optional("for").duration(0, time.Millisecond),
+		Do:      Kind(do.text()),
+		Targets: s.readTargets(target),
+		Count:   m.optional("count").integer(0, 1),
+		Share:   m.optional("share").share(0),
+	}
+	m.require(f.Count == 0 || f.Share == 0, "give count or share, not both")
+	m.require(f.Share > 0 || m.optional("share").absent(), "a share of 0%% draws nothing")
+	aims := func(what string, ok func(Target) bool) {
+		for _, t := range f.Targets {
+			target.require(ok(t), "%s takes %s, not %s", f.Do, what, t)
+		}
+	}
+	location := func(t Target) bool { return t.Role == "" && t.Location != Leader && t.Location != Detector }
+	processes := func(t Target) bool { return t.Location != Detector }
+
+	switch f.Do {
+	case Sag, Lossy:
+		aims("a location", location)
+		f.To = m.required("to").share(0)
+	case Cut:
+		f.From = s.readTargets(m.optional("from"))
+		f.OneWay = m.optional("one_way").boolean()
+	case Kill, Pause, PowerLoss, Wipe, Corrupt, FillDisk:
+	case Rollback:
+		f.Age = m.required("age").duration(0, time.Millisecond)
+	case SlowDisk:
+		f.To = m.required("to").rate()
+	case SkewClock:
+		f.Offset = m.required("by").duration(0, -maxDuration)
+	case Preempt, BlackHole:
+		aims("a site's workers", func(t Target) bool { return t.Role == cluster.Worker || location(t) && t.Location != cluster.Readout })
+		if f.Do == Preempt {
+			f.Notice = m.optional("notice").duration(0, 0)
+		}
+	case Grow:
+		aims("SITE/worker", func(t Target) bool { return t.Role == cluster.Worker })
+		m.required("count")
+	case Burst, Skip, Poison, Reprocess:
+		aims("the detector", func(t Target) bool { return !processes(t) })
+		if f.Do == Burst {
+			f.Factor = m.required("by").number(1, 0.001, 1000)
+		}
+		return f
+	default:
+		do.require(false, "%.40q is not a fault", f.Do)
+	}
+	aims("processes", processes)
+	return f
+}
+
+func (s *Scenario) readTargets(v value) []Target {
+	var targets []Target
+	for _, item := range v.itemsOrOne() {
+		location, role, _ := strings.Cut(item.text(), "/")
+		t := Target{location, cluster.Role(role)}
+		var roles []cluster.Role
+		switch location {
+		case Leader, Detector:
+			roles = []cluster.Role{""}
+		case cluster.Readout:
+			roles = []cluster.Role{"", cluster.Buffer, Control}
+		case s.Sites[0].Name, s.Sites[1].Name:
+			roles = []cluster.Role{"", cluster.Store, cluster.Worker, Control}
+		}
+		item.require(slices.Contains(roles, t.Role), "there is no target %.80q", t)
+		targets = append(targets, t)
+	}
+	v.require(v.absent() || len(targets) > 0, "names nothing")
+	return targets
+}
