@@ -57,6 +57,15 @@ type StreamCatalog struct {
 	Conflicts []Range `json:"conflicts,omitempty"`
 }
 
+// A Frame describes one frame that a site has.
+type Frame struct {
+	Frame    uint32    `json:"frame"`
+	Size     int64     `json:"size"`
+	Checksum string    `json:"checksum"`
+	Adler32  string    `json:"adler32"`
+	Closed   time.Time `json:"closed,omitzero"`
+}
+
 // The statuses of a Result.
 const (
 	OK     = "ok"

@@ -1,0 +1,127 @@
+// Package client is the Go interface to a Butterfly cluster, and what the
+// butterfly command itself uses.
+//
+// Every request is safe to repeat, so a Client repeats it: at the next keeper of
+// its site, then at the other site, until one answers or Patience runs out. It
+// gives up on a node that makes no progress, never on one that is merely slow.
+// Frames and outputs are checked against their checksums in both directions.
+package client
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Connection says how to reach a cluster. `butterfly init` and `butterfly up`
+// each write one as JSON.
+type Connection struct {
+	// CA is the path of the certificate that signed every node's.
+	CA    string `json:"ca"`
+	Token string `json:"token,omitempty"`
+	// Sites has the addresses of each site's keepers.
+	Sites map[string][]string `json:"sites"`
+	// Streams has the address of each stream's buffer.
+	Streams map[string]string `json:"streams"`
+}
+
+// Load reads a connection file. A relative CA is taken to be beside it.
+func Load(path string) (Connection, error) {
+	var conn Connection
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return conn, err
+	}
+	if err := json.Unmarshal(data, &conn); err != nil {
+		return conn, fmt.Errorf("%s is not a connection file: %w", path, err)
+	}
+	if conn.CA != "" && !filepath.IsAbs(conn.CA) {
+		conn.CA = filepath.Join(filepath.Dir(path), conn.CA)
+	}
+	return conn, nil
+}
+
+// A Client is safe for concurrent use.
+type Client struct {
+	// Patience is how long a request is tried again while no node answers it.
+	// Every keeper is tried once, however little there is. New sets 30 seconds.
+	Patience time.Duration
+
+	conn    Connection
+	http    *http.Client
+	keepers []*keeper // in order of preference
+	stall   time.Duration
+}
+
+const (
+	// connectTimeout covers a few lost packets on a 50 ms round trip.
+	connectTimeout = 3 * time.Second
+	// stallTimeout is how long a node may move no byte. It outlasts the few
+	// seconds that a keeper may itself wait for a dead peer.
+	stallTimeout = 12 * time.Second
+)
+
+// New makes a client that prefers the given site; if that is empty, the first by name.
+func New(conn Connection, site string) (*Client, error) {
+	pem, err := os.ReadFile(conn.CA)
+	if err != nil {
+		return nil, fmt.Errorf("the cluster's CA: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("the cluster's CA: no certificate in %s", conn.CA)
+	}
+	c := &Client{Patience: 30 * time.Second, conn: conn, stall: stallTimeout}
+	// With its own TLS configuration a Transport speaks HTTP/1.1, which moves
+	// large bodies for much less CPU than HTTP/2.
+	c.http = &http.Client{Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSClientConfig:     &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13},
+		TLSHandshakeTimeout: connectTimeout,
+		MaxIdleConnsPerHost: 32,
+		IdleConnTimeout:     time.Minute,
+	}}
+
+	sites := c.Sites()
+	if site != "" {
+		i := slices.Index(sites, site)
+		if i < 0 {
+			return nil, fmt.Errorf("no site %q: the cluster has %s", site, strings.Join(sites, " and "))
+		}
+		sites[0], sites[i] = sites[i], sites[0]
+	}
+	for _, site := range sites {
+		// Shuffled, so that many readers spread over a site's keepers.
+		for _, i := range rand.Perm(len(conn.Sites[site])) {
+			c.keepers = append(c.keepers, &keeper{site: site, url: conn.Sites[site][i]})
+		}
+	}
+	return c, nil
+}
+
+// Sites lists the cluster's sites by name.
+func (c *Client) Sites() []string { return slices.Sorted(maps.Keys(c.conn.Sites)) }
+
+// Streams lists the cluster's streams by name.
+func (c *Client) Streams() []string { return slices.Sorted(maps.Keys(c.conn.Streams)) }
+
+// At returns a client that asks one site and never the other, for questions
+// such as what that site has. It shares c's connections.
+func (c *Client) At(site string) *Client {
+	at := *c
+	at.keepers = slices.DeleteFunc(slices.Clone(c.keepers), func(k *keeper) bool { return k.site != site })
+	return &at
+}
+
+// Close ends the idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }

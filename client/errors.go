@@ -1,0 +1,59 @@
+package client
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+)
+
+var (
+	// ErrUnreachable says that no node answered within the client's Patience.
+	// A request that changes something may still have taken effect.
+	ErrUnreachable = errors.New("no answer")
+	// ErrRefused says that a buffer had no room for a frame and has recorded it as lost.
+	ErrRefused = errors.New("frame refused")
+	// ErrChecksum says that the bytes read are not the bytes stored. Discard them.
+	ErrChecksum = errors.New("checksum mismatch")
+)
+
+// An Error is a node's answer, when that is not a success.
+type Error struct {
+	Status int    `json:"status"`
+	Detail string `json:"detail"`
+}
+
+func (e *Error) Error() string {
+	return fmt.Sprintf("%s (%d %s)", e.Detail, e.Status, http.StatusText(e.Status))
+}
+
+// StatusOf is the HTTP status that caused an error, or 0 if no node answered.
+func StatusOf(err error) int {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Status
+	}
+	return 0
+}
+
+// problem reads an application/problem+json body, or what a proxy sent in its place.
+func problem(resp *http.Response) *Error {
+	body, _ := io.ReadAll(io.LimitReader(resp.Body, 4096)) // the status alone will do
+	var p struct{ Title, Detail string }
+	if json.Unmarshal(body, &p) != nil {
+		p.Detail = strings.TrimSpace(string(body))
+	}
+	return &Error{Status: resp.StatusCode, Detail: cmp.Or(p.Detail, p.Title, "the request failed")}
+}
+
+// A transient error may not happen again, at another node or a moment later.
+type transient struct{ error }
+
+func (t transient) Unwrap() error { return t.error }
+
+func isTransient(err error) bool {
+	t, ok := errors.AsType[transient](err)
+	return ok && t.error != nil
+}

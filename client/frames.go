@@ -1,0 +1,183 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const checksumHeader = "Butterfly-Checksum"
+
+// A Name names a frame or, if Pass is set, that pass's output for it.
+type Name struct {
+	Run    uint64
+	Pass   string
+	Stream string
+	Frame  uint32
+}
+
+func (n Name) key() frame.Key {
+	return frame.Key{Run: n.Run, Pass: n.Pass, Stream: n.Stream, N: n.Frame}
+}
+
+// String is the name's path below /v1/.
+func (n Name) String() string { return n.key().String() }
+
+func (n Name) path() (string, error) { return "/v1/" + n.String(), n.key().Check() }
+
+// Send hands a frame to its stream's buffer, and returns once it is durable
+// there. That is not yet saved: the catalog says when it is. Sending the same
+// bytes again is a success. If the buffer has no room within `wait`, the frame
+// is recorded as lost and the error is ErrRefused.
+func (c *Client) Send(ctx context.Context, name Name, data []byte, wait time.Duration) error {
+	path, err := name.path()
+	if err != nil {
+		return err
+	}
+	buffer, ok := c.conn.Streams[name.Stream]
+	if !ok {
+		return &Error{Status: http.StatusNotFound, Detail: fmt.Sprintf("the cluster has no stream %q", name.Stream)}
+	}
+	req := request{method: http.MethodPut, url: buffer + path, body: data, wait: wait,
+		header: http.Header{checksumHeader: {frame.SumOf(data).String()}}}
+	if wait > 0 {
+		req.url += "?wait=" + wait.String()
+	}
+	for b := new(backoff); ; {
+		resp, err := c.do(ctx, req)
+		if err == nil {
+			_, _ = io.Copy(io.Discard, resp.Body) // only so that the connection is used again
+			return resp.Body.Close()
+		}
+		if status := StatusOf(err); status == http.StatusServiceUnavailable || status == http.StatusGone {
+			return fmt.Errorf("%w: %w", ErrRefused, err)
+		}
+		if err := b.wait(ctx, c.Patience, err); err != nil {
+			return err
+		}
+	}
+}
+
+// Frames lists the frames of a stream that a site has, in order. Use At to choose the site.
+func (c *Client) Frames(ctx context.Context, run uint64, stream string) ([]Frame, error) {
+	series := frame.Series{Run: run, Stream: stream}
+	if err := series.Check(); err != nil {
+		return nil, err
+	}
+	var frames []Frame
+	err := c.ask(ctx, new(backoff), func(k *keeper) error {
+		frames = nil // each attempt starts over, so a line is no progress
+		return lines(ctx, c, k.url+"/v1/"+series.String()+"/frames", new(backoff), func(f Frame) bool {
+			frames = append(frames, f)
+			return true
+		})
+	})
+	return frames, err
+}
+
+// Get reads a whole frame or output.
+func (c *Client) Get(ctx context.Context, name Name) ([]byte, error) {
+	r, err := c.Open(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	return io.ReadAll(r)
+}
+
+// Open begins to read a frame or an output, from whichever site has it.
+func (c *Client) Open(ctx context.Context, name Name) (*Reader, error) {
+	return c.open(ctx, name, "")
+}
+
+// OpenAt begins to read one site's own copy. If the site has none the status is 404.
+func (c *Client) OpenAt(ctx context.Context, site string, name Name) (*Reader, error) {
+	return c.At(site).open(ctx, name, "?local=true")
+}
+
+func (c *Client) open(ctx context.Context, name Name, query string) (*Reader, error) {
+	path, err := name.path()
+	if err != nil {
+		return nil, err
+	}
+	r := &Reader{ctx: ctx, client: c, path: path + query, hasher: frame.NewHasher()}
+	if err := r.connect(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// A Reader reads a frame or an output. When its store fails it resumes at
+// another. It returns io.EOF only if all that it read matches Checksum.
+type Reader struct {
+	Size int64
+	// Checksum is XXH3-128, as `xxhsum -H2` prints it.
+	Checksum string
+
+	ctx     context.Context
+	client  *Client
+	path    string
+	body    io.ReadCloser
+	offset  int64
+	hasher  frame.Hasher
+	backoff backoff
+}
+
+// connect asks for the bytes from r.offset on.
+func (r *Reader) connect() error {
+	req := request{method: http.MethodGet}
+	if r.offset > 0 {
+		req.header = http.Header{"Range": {fmt.Sprintf("bytes=%d-", r.offset)}}
+	}
+	return r.client.ask(r.ctx, &r.backoff, func(k *keeper) error {
+		req.url = k.url + r.path
+		resp, err := r.client.do(r.ctx, req)
+		if err != nil {
+			return err
+		}
+		if r.offset == 0 {
+			r.Size, r.Checksum = resp.ContentLength, resp.Header.Get(checksumHeader)
+		}
+		r.body = resp.Body
+		return nil
+	})
+}
+
+func (r *Reader) Read(p []byte) (int, error) {
+	for {
+		n, err := r.body.Read(p)
+		if n > 0 {
+			_, _ = r.hasher.Write(p[:n]) // never fails
+			r.offset += int64(n)
+			r.backoff = backoff{}
+		}
+		switch {
+		case errors.Is(err, io.EOF):
+			return n, r.verdict()
+		case n > 0 || err == nil:
+			return n, nil // a broken body fails again on the next call
+		}
+		_ = r.body.Close()
+		if err := r.backoff.wait(r.ctx, r.client.Patience, err); err != nil {
+			return 0, err
+		}
+		if err := r.connect(); err != nil {
+			return 0, err
+		}
+	}
+}
+
+func (r *Reader) verdict() error {
+	if got := r.hasher.Sum().String(); got != r.Checksum {
+		return fmt.Errorf("%w: read %s, but %q was stored", ErrChecksum, got, r.Checksum)
+	}
+	return io.EOF
+}
+
+// Close ends the read.
+func (r *Reader) Close() error { return r.body.Close() }

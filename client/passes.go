@@ -1,0 +1,128 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+func passPath(run uint64, pass string) (string, error) {
+	if err := frame.CheckName(pass); err != nil {
+		return "", fmt.Errorf("pass: %w", err)
+	}
+	return runPath(run) + "/passes/" + pass, nil
+}
+
+// BeginPass processes a run again. Beginning the same pass twice is a success;
+// beginning another under the same name is a 409.
+func (c *Client) BeginPass(ctx context.Context, run uint64, pass string, spec PassSpec) error {
+	path, err := passPath(run, pass)
+	if err != nil {
+		return err
+	}
+	return c.call(ctx, http.MethodPut, path, spec, nil)
+}
+
+// Pass says how far a pass has got.
+func (c *Client) Pass(ctx context.Context, run uint64, pass string) (Pass, error) {
+	path, err := passPath(run, pass)
+	if err != nil {
+		return Pass{}, err
+	}
+	return get[Pass](ctx, c, path)
+}
+
+// Results yields the results committed so far, each once, behind the one whose
+// Cursor is `after`, or from the first if that is empty. An error is yielded last.
+func (c *Client) Results(ctx context.Context, run uint64, pass, after string) iter.Seq2[Result, error] {
+	return c.results(ctx, run, pass, after, false)
+}
+
+// Follow is Results, and goes on with each new result until the pass is complete.
+// When its keeper fails it resumes at another, and neither skips nor repeats one.
+func (c *Client) Follow(ctx context.Context, run uint64, pass, after string) iter.Seq2[Result, error] {
+	return c.results(ctx, run, pass, after, true)
+}
+
+// errStopped unwinds a listing whose caller has left the loop.
+var errStopped = errors.New("stopped")
+
+func (c *Client) results(ctx context.Context, run uint64, pass, after string, follow bool) iter.Seq2[Result, error] {
+	return func(yield func(Result, error) bool) {
+		path, err := passPath(run, pass)
+		if err != nil {
+			yield(Result{}, err)
+			return
+		}
+		cursor := after
+		var b backoff
+		err = c.ask(ctx, &b, func(k *keeper) error {
+			query := url.Values{}
+			if cursor != "" {
+				query.Set("after", cursor)
+			}
+			if follow {
+				query.Set("follow", "true")
+			}
+			err := lines(ctx, c, k.url+path+"/results?"+query.Encode(), &b, func(r Result) bool {
+				cursor = r.Cursor
+				return yield(r, nil)
+			})
+			if err != nil || !follow {
+				return err
+			}
+			return c.checkComplete(ctx, run, pass)
+		})
+		if err != nil && !errors.Is(err, errStopped) {
+			yield(Result{}, err)
+		}
+	}
+}
+
+// checkComplete guards against a listing that a stopping keeper, or a proxy, ended politely but early.
+func (c *Client) checkComplete(ctx context.Context, run uint64, pass string) error {
+	p, err := c.Pass(ctx, run, pass)
+	if err == nil && !p.Complete {
+		return transient{errors.New("the results ended before the pass was complete")}
+	}
+	return err
+}
+
+// lines makes one attempt at a listing with a JSON value on each line. Every
+// whole line, even the blank ones that keep it alive, restores b's patience.
+func lines[T any](ctx context.Context, c *Client, url string, b *backoff, each func(T) bool) error {
+	resp, err := c.do(ctx, request{method: http.MethodGet, url: url})
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	for r := bufio.NewReader(resp.Body); ; {
+		line, err := r.ReadBytes('\n')
+		switch {
+		case errors.Is(err, io.EOF) && len(line) == 0:
+			return nil
+		case err != nil:
+			return transient{fmt.Errorf("the listing broke off: %w", err)}
+		}
+		*b = backoff{}
+		if len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		var value T
+		if err := json.Unmarshal(line, &value); err != nil {
+			return fmt.Errorf("reading a listing: %w", err)
+		}
+		if !each(value) {
+			return errStopped
+		}
+	}
+}

@@ -1,0 +1,214 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+)
+
+// A keeper is one address at which a site answers.
+type keeper struct {
+	site, url string
+	failed    atomic.Pointer[time.Time]
+}
+
+// shunFor is how long a keeper that failed is tried last, so that a dark site
+// costs a timeout now and then, not on every request.
+const shunFor = 30 * time.Second
+
+func (k *keeper) shun() {
+	now := time.Now()
+	k.failed.Store(&now)
+}
+
+// order lists the keepers to try, those that failed lately last.
+func (c *Client) order() []*keeper {
+	var good, shunned []*keeper
+	for _, k := range c.keepers {
+		if at := k.failed.Load(); at != nil && time.Since(*at) < shunFor {
+			shunned = append(shunned, k)
+		} else {
+			good = append(good, k)
+		}
+	}
+	return append(good, shunned...)
+}
+
+// A backoff paces the attempts at one request. Its zero value has full patience.
+type backoff struct {
+	first time.Time
+	pause time.Duration
+}
+
+// wait returns nil when it is time to try again after err, and otherwise the error to give up with.
+func (b *backoff) wait(ctx context.Context, patience time.Duration, err error) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if !isTransient(err) {
+		return err
+	}
+	if b.first.IsZero() {
+		b.first = time.Now()
+	}
+	if time.Since(b.first) >= patience {
+		return fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
+	b.pause = min(max(2*b.pause, 50*time.Millisecond), time.Second)
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(b.pause):
+		return nil
+	}
+}
+
+// ask calls try with one keeper after another, until it returns anything but a transient error.
+func (c *Client) ask(ctx context.Context, b *backoff, try func(*keeper) error) error {
+	for {
+		err := errors.New("the connection names no keeper there")
+		for _, k := range c.order() {
+			if err = try(k); !isTransient(err) || ctx.Err() != nil {
+				break
+			}
+			k.shun()
+		}
+		if err == nil {
+			return nil
+		}
+		if err := b.wait(ctx, c.Patience, err); err != nil {
+			return err
+		}
+	}
+}
+
+// call sends a keeper `in` as JSON and reads its answer into `out`. Either may be nil.
+func (c *Client) call(ctx context.Context, method, path string, in, out any) error {
+	req := request{method: method}
+	if in != nil {
+		var err error
+		if req.body, err = json.Marshal(in); err != nil {
+			return err
+		}
+		req.header = http.Header{"Content-Type": {"application/json"}}
+	}
+	return c.ask(ctx, new(backoff), func(k *keeper) error {
+		req.url = k.url + path
+		resp, err := c.do(ctx, req)
+		if err != nil {
+			return err
+		}
+		defer resp.Body.Close()
+		data, err := io.ReadAll(resp.Body)
+		if err != nil || out == nil {
+			return err
+		}
+		return json.Unmarshal(data, out)
+	})
+}
+
+type request struct {
+	method, url string
+	header      http.Header
+	body        []byte
+	// wait is how long the node was asked to hold its answer back.
+	wait time.Duration
+}
+
+var errStalled = errors.New("the node stopped making progress")
+
+// do makes one attempt, following redirects. Any answer but a success is an
+// error. Errors in reading the response's body are transient.
+func (c *Client) do(ctx context.Context, r request) (*http.Response, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	limit := c.stall + r.wait
+	dog := time.AfterFunc(limit, func() { cancel(errStalled) })
+	defer dog.Stop()
+
+	req, err := http.NewRequestWithContext(ctx, r.method, r.url, nil)
+	if err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	if r.header != nil {
+		req.Header = r.header.Clone()
+	}
+	if c.conn.Token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.conn.Token)
+	}
+	if len(r.body) > 0 {
+		req.ContentLength = int64(len(r.body))
+		req.Body = io.NopCloser(&upload{bytes.NewReader(r.body), dog, limit})
+	}
+
+	resp, err := c.http.Do(req)
+	if err != nil {
+		cancel(nil)
+		return nil, noAnswer(req, err)
+	}
+	resp.Body = &download{resp.Body, dog, c.stall, cancel}
+	if resp.StatusCode/100 == 2 {
+		return resp, nil
+	}
+	defer resp.Body.Close()
+	// A store that no longer has what a keeper redirected to is no last word:
+	// the keeper will name another.
+	if redirected := resp.Request.Response != nil; redirected || resp.StatusCode >= 500 {
+		return nil, transient{problem(resp)}
+	}
+	return nil, problem(resp)
+}
+
+// noAnswer explains a failed exchange without the URL, which may carry a redirect's authority.
+func noAnswer(req *http.Request, err error) error {
+	if e, ok := errors.AsType[*url.Error](err); ok {
+		err = fmt.Errorf("%s: %w", req.URL.Host, e.Err)
+	}
+	if e, ok := errors.AsType[*tls.CertificateVerificationError](err); ok && e != nil {
+		return err
+	}
+	return transient{err}
+}
+
+// An upload puts the watchdog off each time the node takes more.
+type upload struct {
+	body  io.Reader
+	dog   *time.Timer
+	limit time.Duration
+}
+
+func (u *upload) Read(p []byte) (int, error) {
+	u.dog.Reset(u.limit)
+	return u.body.Read(p)
+}
+
+// A download runs the watchdog only inside Read, so a slow caller is not a stalled node.
+type download struct {
+	body   io.ReadCloser
+	dog    *time.Timer
+	limit  time.Duration
+	cancel context.CancelCauseFunc
+}
+
+func (d *download) Read(p []byte) (int, error) {
+	d.dog.Reset(d.limit)
+	n, err := d.body.Read(p)
+	d.dog.Stop()
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = transient{err}
+	}
+	return n, err
+}
+
+func (d *download) Close() error {
+	defer d.cancel(nil)
+	return d.body.Close()
+}
