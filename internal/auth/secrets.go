@@ -1,0 +1,178 @@
+package auth
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+// The secrets directory. A machine needs only its own nodes' subdirectories.
+//
+//	ca.pem                    the authority's certificate, for clients
+//	authority.pem             the same with its key; needed only by Init
+//	tokens/NAME               a bearer token, for clients
+//	nodes/NODE/ca.pem
+//	nodes/NODE/node.pem       the node's certificate and key
+//	nodes/NODE/tokens.json    the tokens' hashes and scopes
+const (
+	caFile        = "ca.pem"
+	authorityFile = "authority.pem"
+	pairFile      = "node.pem"
+	hashesFile    = "tokens.json"
+)
+
+// The static tokens that Init makes.
+const (
+	AdminToken    = "admin"
+	ReaderToken   = "reader"
+	DetectorToken = "detector"
+)
+
+var staticTokens = []staticToken{
+	{Name: AdminToken, Scopes: []Scope{Read, Write, Control, Admin}},
+	{Name: ReaderToken, Scopes: []Scope{Read}},
+	{Name: DetectorToken, Scopes: []Scope{Write, Control}},
+}
+
+// CAPath is the file by which clients recognise the cluster's nodes.
+func CAPath(c *cluster.Config) string { return filepath.Join(c.Secrets, caFile) }
+
+// ReadToken reads one of the static tokens.
+func ReadToken(c *cluster.Config, name string) (string, error) {
+	text, err := os.ReadFile(tokenPath(c, name))
+	token := strings.TrimSpace(string(text))
+	if err == nil && token == "" {
+		err = fmt.Errorf("%s is empty", tokenPath(c, name))
+	}
+	return token, err
+}
+
+func tokenPath(c *cluster.Config, name string) string {
+	return filepath.Join(c.Secrets, "tokens", name)
+}
+func nodeDir(c *cluster.Config, name string) string { return filepath.Join(c.Secrets, "nodes", name) }
+
+// Init makes whatever is missing from the secrets directory, or no longer fits
+// the cluster file, and lists the files that it wrote. With renew, it reissues
+// every node's certificate.
+func Init(c *cluster.Config, renew bool) (written []string, err error) {
+	s := &secrets{config: c, now: time.Now()}
+	if err := s.loadAuthority(); err != nil {
+		return s.written, err
+	}
+	if err := s.loadTokens(); err != nil {
+		return s.written, err
+	}
+	for _, n := range c.Nodes {
+		if err := s.equip(n, renew); err != nil {
+			return s.written, fmt.Errorf("node %s: %w", n.Name, err)
+		}
+	}
+	return s.written, nil
+}
+
+type secrets struct {
+	config    *cluster.Config
+	now       time.Time
+	authority tls.Certificate
+	ca        []byte // the content of every caFile
+	hashes    []byte // the content of every hashesFile
+	written   []string
+}
+
+func (s *secrets) loadAuthority() error {
+	path := filepath.Join(s.config.Secrets, authorityFile)
+	pair, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		pair, err = s.newAuthority(path)
+	}
+	if err != nil {
+		return err
+	}
+	if s.authority, err = tls.X509KeyPair(pair, pair); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	s.ca = encodePEM("CERTIFICATE", s.authority.Leaf.Raw)
+	return s.write(CAPath(s.config), s.ca, 0o644)
+}
+
+func (s *secrets) newAuthority(path string) ([]byte, error) {
+	// A second authority would split the cluster in two.
+	if entries, _ := os.ReadDir(nodeDir(s.config, "")); len(entries) > 0 {
+		return nil, fmt.Errorf("%s is missing, yet nodes have certificates: run this where that file is kept", path)
+	}
+	pair, err := sign(caTemplate(s.config, s.now), nil)
+	if err != nil {
+		return nil, err
+	}
+	return pair, s.write(path, pair, 0o600)
+}
+
+func (s *secrets) loadTokens() (err error) {
+	var hashes []staticToken
+	for _, t := range staticTokens {
+		token, err := ReadToken(s.config, t.Name)
+		if errors.Is(err, fs.ErrNotExist) {
+			token = rand.Text()
+			err = s.write(tokenPath(s.config, t.Name), []byte(token+"\n"), 0o600)
+		}
+		if err != nil {
+			return err
+		}
+		t.SHA256 = hashToken(token)
+		hashes = append(hashes, t)
+	}
+	s.hashes, err = json.MarshalIndent(hashes, "", "  ")
+	return err
+}
+
+func (s *secrets) equip(n *cluster.Node, renew bool) error {
+	dir := nodeDir(s.config, n.Name)
+	if err := s.write(filepath.Join(dir, caFile), s.ca, 0o644); err != nil {
+		return err
+	}
+	if err := s.write(filepath.Join(dir, hashesFile), s.hashes, 0o644); err != nil {
+		return err
+	}
+	path := filepath.Join(dir, pairFile)
+	roots := x509.NewCertPool()
+	roots.AddCert(s.authority.Leaf)
+	old, err := tls.LoadX509KeyPair(path, path)
+	if !renew && err == nil && checkFit(old.Leaf, s.config, n, roots) == nil && s.now.Before(old.Leaf.NotAfter) {
+		return nil
+	}
+	pair, err := sign(nodeTemplate(s.config, n, s.now), &s.authority)
+	if err != nil {
+		return err
+	}
+	return s.write(path, pair, 0o600)
+}
+
+// write replaces a file at one instant, unless it is already right.
+func (s *secrets) write(path string, content []byte, mode fs.FileMode) error {
+	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, content) {
+		return nil
+	}
+	dir := filepath.Dir(path)
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(path, content, mode, renameio.WithTempDir(dir)); err != nil {
+		return err
+	}
+	s.written = append(s.written, path)
+	return nil
+}

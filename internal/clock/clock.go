@@ -1,0 +1,45 @@
+// Package clock is a node's only source of wall-clock time. The wall clock
+// labels things for people and decides nothing; drills prove that by skewing it.
+package clock
+
+import (
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// OffsetFileEnv names a file that holds a Go duration, which is added to the
+// wall clock. The file may change or be absent while the process runs.
+const OffsetFileEnv = "BUTTERFLY_CLOCK_OFFSET_FILE"
+
+const pollEvery = 200 * time.Millisecond
+
+var (
+	offset atomic.Int64
+	follow = sync.OnceFunc(func() {
+		path := os.Getenv(OffsetFileEnv)
+		if path == "" {
+			return
+		}
+		readOffset(path)
+		go func() {
+			for range time.Tick(pollEvery) {
+				readOffset(path)
+			}
+		}()
+	})
+)
+
+// Now is the wall-clock time. It has no monotonic reading: measure intervals with time.Now.
+func Now() time.Time {
+	follow()
+	return time.Now().Round(0).Add(time.Duration(offset.Load()))
+}
+
+func readOffset(path string) {
+	text, _ := os.ReadFile(path)                                // absent means no offset,
+	d, _ := time.ParseDuration(strings.TrimSpace(string(text))) // and so does empty
+	offset.Store(int64(d))
+}

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/google/renameio/v2"
+)
+
+// OwnerFile, in a data directory, says whose it is.
+const OwnerFile = "owner"
+
+// lockWait lets a node that was just killed finish dying before its successor gives up.
+const lockWait = 2 * time.Second
+
+// claimDir locks the node's directory until the returned file is closed, and
+// refuses one that another node has written to.
+func (n *Node) claimDir() (*os.File, error) {
+	if err := os.MkdirAll(n.Self.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(n.Self.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if err = lock(dir); err == nil {
+		err = n.checkOwner(dir)
+	}
+	if err != nil {
+		dir.Close()
+		return nil, fmt.Errorf("data directory %s: %w", n.Self.Dir, err)
+	}
+	return dir, nil
+}
+
+// lock takes the directory itself, since a lock file could be deleted under its holder.
+func lock(dir *os.File) error {
+	for start := time.Now(); time.Since(start) < lockWait; time.Sleep(lockWait / 100) {
+		if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
+			return err
+		}
+	}
+	return errors.New("it is in use by another process")
+}
+
+func (n *Node) checkOwner(dir *os.File) error {
+	path := filepath.Join(dir.Name(), OwnerFile)
+	self := owner{cluster: n.Config.Name, node: n.Self.Name}
+	text, err := os.ReadFile(path)
+	if found, ok := parseOwner(string(text)); ok {
+		if found != self {
+			return fmt.Errorf("it belongs to node %s of cluster %s, not to %s of %s", found.node, found.cluster, self.node, self.cluster)
+		}
+		return nil
+	}
+	// The file guards against an operator's slip. Damage to it, or a disk too
+	// full to take it, is no reason to keep the frames beside it out of service.
+	if !errors.Is(err, fs.ErrNotExist) {
+		n.Log.Warn("the owner file is damaged; taking the directory as this node's", "path", path)
+	}
+	err = renameio.WriteFile(path, []byte(self.String()), 0o644, renameio.WithTempDir(dir.Name()))
+	if err == nil {
+		err = errors.Join(dir.Sync(), syncDir(filepath.Dir(dir.Name())))
+	}
+	if errors.Is(err, syscall.ENOSPC) {
+		n.Log.Warn("no room for the owner file", "path", path)
+		return nil
+	}
+	return err
+}
+
+// syncDir makes a new data directory's own name durable.
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
+
+type owner struct{ cluster, node string }
+
+const ownerFormat = "cluster %s\nnode %s\n"
+
+// String is the owner file's content. Its checksum tells damage from another's name.
+func (o owner) String() string {
+	text := fmt.Sprintf(ownerFormat, o.cluster, o.node)
+	return fmt.Sprintf("%scrc32 %08x\n", text, crc32.ChecksumIEEE([]byte(text)))
+}
+
+func parseOwner(text string) (o owner, ok bool) {
+	_, err := fmt.Sscanf(text, ownerFormat, &o.cluster, &o.node)
+	return o, err == nil && o.String() == text
+}

@@ -1,0 +1,137 @@
+// Package node is what every role starts from: its place in the cluster, its
+// data directory, its identity, a log, metrics, and both ends of the wire.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"os"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// A Node is what a role is handed.
+type Node struct {
+	Config   *cluster.Config
+	Self     *cluster.Node
+	Identity *auth.Identity
+	Log      *slog.Logger
+	Metrics  *prometheus.Registry
+	Client   *wire.Client
+	Server   *wire.Server
+}
+
+// Run plays a role as the named node until ctx ends, with its data directory
+// locked. It logs JSON to standard error.
+func Run(ctx context.Context, config *cluster.Config, name string, role func(context.Context, *Node) error) error {
+	log := slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	n, err := New(config, name, log)
+	if err != nil {
+		return err
+	}
+	defer n.Client.Close()
+	if n.Self.Dir != "" {
+		lock, err := n.claimDir()
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+	}
+	n.Log.Info("starting", "role", n.Self.Role, "location", n.Self.Location, "addr", n.Self.Addr, "pid", os.Getpid())
+	if err := role(ctx, n); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
+		return err
+	}
+	n.Log.Info("stopped")
+	return nil
+}
+
+// New loads a node's secrets. It touches neither its port nor its directory.
+func New(config *cluster.Config, name string, log *slog.Logger) (*Node, error) {
+	self := config.Node(name)
+	if self == nil {
+		return nil, fmt.Errorf("the cluster has no node named %q", name)
+	}
+	identity, err := auth.LoadIdentity(config, self)
+	if err != nil {
+		return nil, err
+	}
+	tokens, err := auth.LoadTokens(config, self)
+	if err != nil {
+		return nil, err
+	}
+	log = log.With("node", name)
+	return &Node{
+		Config:   config,
+		Self:     self,
+		Identity: identity,
+		Log:      log,
+		Metrics:  newRegistry(identity),
+		Client:   wire.NewClient(identity),
+		Server:   wire.NewServer(identity, tokens, log),
+	}, nil
+}
+
+func newRegistry(identity *auth.Identity) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "butterfly_certificate_expiry_timestamp_seconds",
+			Help: "When this node's certificate expires.",
+		}, func() float64 { return float64(identity.Leaf().NotAfter.Unix()) }),
+	)
+	return registry
+}
+
+// Serve answers on the node's port, if it has one, until ctx ends. Call it once,
+// after the role's handlers are registered. /readyz reports what ready says.
+func (n *Node) Serve(ctx context.Context, ready func() error) error {
+	if n.Self.Addr == "" {
+		<-ctx.Done()
+		return nil
+	}
+	n.Server.Public("GET /healthz", auth.None, check(nil))
+	n.Server.Public("GET /readyz", auth.None, check(ready))
+	n.Server.Public("GET /metrics", auth.Read, plain(promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}).ServeHTTP))
+	n.Server.Public("GET /debug/pprof/", auth.Admin, plain(pprof.Index))
+	n.Server.Public("GET /debug/pprof/profile", auth.Admin, plain(pprof.Profile))
+	n.Server.Public("GET /debug/pprof/trace", auth.Admin, plain(pprof.Trace))
+	listener, err := wire.Listen(ctx, n.Self.Addr)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	return n.Server.Serve(ctx, listener)
+}
+
+func check(problem func() error) func(http.ResponseWriter, *http.Request) error {
+	return func(w http.ResponseWriter, _ *http.Request) error {
+		if problem != nil {
+			if err := problem(); err != nil {
+				return wire.Errorf(http.StatusServiceUnavailable, "%w", err)
+			}
+		}
+		_, err := fmt.Fprintln(w, "ok")
+		return err
+	}
+}
+
+func plain(handler http.HandlerFunc) func(http.ResponseWriter, *http.Request) error {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		handler(w, r)
+		return nil
+	}
+}

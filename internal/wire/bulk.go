@@ -1,0 +1,87 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+// clientPatience is how long a transfer may wait on its peer with no byte moving.
+const clientPatience = 5 * time.Second
+
+// ErrStalled ends a transfer whose peer stopped taking or giving bytes.
+var ErrStalled = errors.New("the transfer stalled")
+
+// Bulk sends a request with a body of the given size (-1 if unknown), or none,
+// and returns an answer that was 2xx. The caller closes the answer's body;
+// Bulk does not close the request's. Both the request and reads of the answer
+// fail with ErrStalled after about five seconds without progress. Time that the
+// caller spends making or using the bytes does not count.
+func (c *Client) Bulk(ctx context.Context, to *cluster.Node, method, pathAndQuery string, body io.Reader, size int64) (*http.Response, error) {
+	resp, err := c.peer(to).transfer(ctx, method, pathAndQuery, body, size)
+	if err == nil {
+		err = readProblem(resp)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s at %s: %w", method, to.Name, err)
+	}
+	return resp, nil
+}
+
+func (p *peer) transfer(ctx context.Context, method, pathAndQuery string, body io.Reader, size int64) (*http.Response, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	dog := watch(clientPatience, func() {
+		// Whatever stalled this connection may have killed the idle ones too,
+		// and finding that out one by one would cost the same wait each time.
+		p.bulk.CloseIdleConnections()
+		cancel(ErrStalled)
+	})
+	finish := func() { dog.stop(); cancel(nil) }
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { dog.follow(info.Conn) }})
+
+	req, err := http.NewRequestWithContext(ctx, method, "https://"+p.addr+pathAndQuery, nil)
+	if err != nil {
+		finish()
+		return nil, err
+	}
+	if body != nil && size != 0 {
+		req.Body, req.ContentLength = io.NopCloser(upload{body, dog}), size
+	}
+	dog.add(1)
+	resp, err := p.bulk.RoundTrip(req)
+	dog.add(-1)
+	if err != nil {
+		finish()
+		return nil, err
+	}
+	resp.Body = download{watchedBody{resp.Body, dog}, finish}
+	return resp, nil
+}
+
+// An upload suspends the wait on the peer while the caller makes bytes.
+type upload struct {
+	source io.Reader
+	dog    *watchdog
+}
+
+func (u upload) Read(p []byte) (int, error) {
+	u.dog.add(-1)
+	defer u.dog.add(1)
+	return u.source.Read(p)
+}
+
+type download struct {
+	watchedBody
+	finish func()
+}
+
+func (d download) Close() error {
+	defer d.finish()
+	return d.watchedBody.Close()
+}

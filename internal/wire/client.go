@@ -1,0 +1,152 @@
+package wire
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+const (
+	// TCP repeats its SYN after one second and then backs off. Giving up here
+	// keeps a caller that retries from sleeping through the end of a cut.
+	dialTimeout      = 2 * time.Second
+	handshakeTimeout = 3 * time.Second
+
+	// A silent peer is pinged, so that a call may be long and yet fail fast.
+	pingAfter   = time.Second
+	pingTimeout = 3 * time.Second
+
+	// A pooled connection keeps its congestion window and skips two round trips.
+	maxIdleConns = 64
+	idleTimeout  = 5 * time.Minute
+
+	// 4 MiB each 50 ms round trip is 80 MB/s for one large message.
+	streamWindow = 4<<20 - 1
+)
+
+// A Client reaches other nodes. It is safe for concurrent use.
+type Client struct {
+	identity *auth.Identity
+
+	mu    sync.Mutex
+	peers map[[2]string]*peer // by name and address
+}
+
+// NewClient makes a client that shows the given identity.
+func NewClient(identity *auth.Identity) *Client {
+	return &Client{identity: identity, peers: map[[2]string]*peer{}}
+}
+
+// Close ends all calls, and closes the connections that no transfer is using.
+func (c *Client) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range c.peers {
+		p.close()
+	}
+	clear(c.peers)
+}
+
+// A peer is the connections to one node.
+type peer struct {
+	addr        string
+	calls, bulk *http.Transport
+
+	mu   sync.Mutex
+	dial *dial // the latest
+}
+
+// A dial is one attempt to connect, shared by all the calls that wait for it.
+// Left to itself, net/http would open a connection for each of them.
+type dial struct {
+	done chan struct{}
+	conn *http.ClientConn
+	err  error
+}
+
+func (c *Client) peer(to *cluster.Node) *peer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	key := [2]string{to.Name, to.Addr}
+	p := c.peers[key]
+	if p == nil {
+		p = &peer{addr: to.Addr, calls: c.transport(to), bulk: c.transport(to)}
+		p.calls.Protocols.SetHTTP2(true)
+		p.bulk.Protocols.SetHTTP1(true)
+		c.peers[key] = p
+	}
+	return p
+}
+
+func (c *Client) transport(to *cluster.Node) *http.Transport {
+	dialer := &net.Dialer{Timeout: dialTimeout, Control: controlSocket}
+	return &http.Transport{
+		DialContext:         dialer.DialContext,
+		TLSClientConfig:     c.identity.ClientTLS(to),
+		TLSHandshakeTimeout: handshakeTimeout,
+		Protocols:           new(http.Protocols),
+		DisableCompression:  true,
+		MaxIdleConnsPerHost: maxIdleConns,
+		IdleConnTimeout:     idleTimeout,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout, MaxReceiveBufferPerStream: streamWindow},
+	}
+}
+
+func controlSocket(_, _ string, raw syscall.RawConn) error { return raw.Control(preferBBR) }
+
+func (p *peer) callConn(ctx context.Context) (*http.ClientConn, error) {
+	p.mu.Lock()
+	if p.dial == nil || p.dial.spent() {
+		p.dial = p.redial(p.dial)
+	}
+	d := p.dial
+	p.mu.Unlock()
+	select {
+	case <-d.done:
+		return d.conn, d.err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (p *peer) redial(old *dial) *dial {
+	go old.close()
+	d := &dial{done: make(chan struct{})}
+	go func() {
+		defer close(d.done)
+		d.conn, d.err = p.calls.NewClientConn(context.Background(), "https", p.addr)
+	}()
+	return d
+}
+
+func (p *peer) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	go p.dial.close()
+	p.bulk.CloseIdleConnections()
+}
+
+// spent reports whether the dial failed, or its connection takes no more calls.
+func (d *dial) spent() bool {
+	select {
+	case <-d.done:
+		return d.err != nil || d.conn.Err() != nil || d.conn.Available() == 0
+	default:
+		return false
+	}
+}
+
+func (d *dial) close() {
+	if d == nil {
+		return
+	}
+	if <-d.done; d.err == nil {
+		d.conn.Close()
+	}
+}

@@ -1,0 +1,103 @@
+package wire
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+const (
+	maxJSON    = 4 << 20 // room for a pass over a long list of frames
+	maxProblem = 64 << 10
+)
+
+type statusError struct {
+	status int
+	error
+}
+
+func (e *statusError) Unwrap() error { return e.error }
+
+// Errorf is fmt.Errorf with an HTTP status. Returned by a handler, it becomes
+// application/problem+json, and comes out of the caller's Call or Bulk again.
+func Errorf(status int, format string, args ...any) error {
+	return &statusError{status, fmt.Errorf(format, args...)}
+}
+
+// Status is the HTTP status in an error, or 0 if the peer gave no answer. In
+// that case the request may or may not have taken effect.
+func Status(err error) int {
+	if e, ok := errors.AsType[*statusError](err); ok {
+		return e.status
+	}
+	return 0
+}
+
+// problem is an RFC 9457 problem document.
+type problem struct {
+	Title  string `json:"title"`
+	Status int    `json:"status"`
+	Detail string `json:"detail"`
+}
+
+func writeProblem(w http.ResponseWriter, err error) {
+	status := cmp.Or(Status(err), http.StatusInternalServerError)
+	h := w.Header()
+	h.Del("Content-Length") // of the answer that the handler meant to give
+	h.Set("Content-Type", "application/problem+json")
+	if status == http.StatusUnauthorized {
+		h.Set("WWW-Authenticate", "Bearer")
+	}
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(problem{http.StatusText(status), status, err.Error()}) // nobody is left to tell
+}
+
+// readProblem returns nil for a 2xx answer. It turns any other into an error, and closes it.
+func readProblem(resp *http.Response) error {
+	if resp.StatusCode/100 == 2 {
+		return nil
+	}
+	defer resp.Body.Close()
+	var p problem
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, maxProblem)) // the status alone is an answer
+	_ = json.Unmarshal(text, &p)
+	return Errorf(resp.StatusCode, "%s", cmp.Or(p.Detail, resp.Status))
+}
+
+// WriteJSON answers with v.
+func WriteJSON(w http.ResponseWriter, status int, v any) error {
+	text, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_, err = w.Write(append(text, '\n'))
+	return err
+}
+
+// ReadJSON reads a request's body into v. An empty body leaves v as it is.
+func ReadJSON(r *http.Request, v any) error {
+	text, err := readBounded(r.Body, maxJSON)
+	if err != nil || len(text) == 0 {
+		return err
+	}
+	if err := json.Unmarshal(text, v); err != nil {
+		return Errorf(http.StatusBadRequest, "the body is not the JSON expected: %w", err)
+	}
+	return nil
+}
+
+func readBounded(body io.Reader, limit int64) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(body, limit+1))
+	if err != nil {
+		return nil, Errorf(http.StatusBadRequest, "the body broke off: %w", err)
+	}
+	if int64(len(data)) > limit {
+		return nil, Errorf(http.StatusRequestEntityTooLarge, "the body is longer than %d bytes", limit)
+	}
+	return data, nil
+}

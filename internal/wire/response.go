@@ -1,0 +1,85 @@
+package wire
+
+import (
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	// serverPatience only frees what a vanished client ties up, so it is long
+	// enough for a person's pipe. Nodes give up on each other far sooner.
+	serverPatience = 30 * time.Second
+
+	// writeStep keeps a large write to a slow client from looking like a stall
+	// where the kernel does not tell of progress.
+	writeStep = 256 << 10
+)
+
+type connKey struct{}
+
+// A response is a ResponseWriter that gives up on a client that has stalled.
+type response struct {
+	http.ResponseWriter
+	control *http.ResponseController
+	dog     *watchdog
+	http1   bool
+	begun   bool // the status is sent, so an error can no longer be
+}
+
+// watchExchange puts a request's body and its answer under one watchdog.
+func watchExchange(w http.ResponseWriter, r *http.Request) (*response, *http.Request) {
+	resp := &response{ResponseWriter: w, control: http.NewResponseController(w), http1: r.ProtoMajor == 1}
+	resp.dog = watch(serverPatience, func() { resp.setDeadline(time.Now()) })
+	if conn, ok := r.Context().Value(connKey{}).(net.Conn); ok && resp.http1 {
+		resp.dog.follow(conn) // an HTTP/2 connection's bytes may be another request's
+	}
+	watched := *r
+	watched.Body = watchedBody{r.Body, resp.dog}
+	return resp, &watched
+}
+
+func (r *response) setDeadline(t time.Time) {
+	_ = r.control.SetReadDeadline(t) // these fail only on a closed connection
+	_ = r.control.SetWriteDeadline(t)
+}
+
+// finish bounds what net/http does after the handler: flushing the answer, and
+// skipping the rest of the request.
+func (r *response) finish() {
+	r.dog.stop()
+	if r.http1 {
+		r.setDeadline(time.Now().Add(serverPatience))
+	}
+}
+
+func (r *response) WriteHeader(status int) {
+	r.begun = r.begun || status >= http.StatusOK
+	r.ResponseWriter.WriteHeader(status)
+}
+
+func (r *response) Write(p []byte) (written int, err error) {
+	r.begun = true
+	for written < len(p) && err == nil {
+		var n int
+		r.dog.add(1)
+		n, err = r.ResponseWriter.Write(p[written:min(written+writeStep, len(p))])
+		r.dog.add(-1)
+		written += n
+	}
+	return written, err
+}
+
+// FlushError serves http.ResponseController.
+func (r *response) FlushError() error {
+	r.begun = true
+	r.dog.add(1)
+	defer r.dog.add(-1)
+	return r.control.Flush()
+}
+
+// Flush serves http.Flusher. The next Write reports its failure.
+func (r *response) Flush() { _ = r.FlushError() }
+
+// Unwrap serves http.ResponseController.
+func (r *response) Unwrap() http.ResponseWriter { return r.ResponseWriter }

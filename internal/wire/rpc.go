@@ -1,0 +1,133 @@
+// Package wire carries all traffic, on one TLS port a node:
+//
+//	/rpc/...   calls between nodes: CBOR over one HTTP/2 connection a peer
+//	/bulk/...  frame bytes between nodes: HTTP/1.1 on a pool of connections
+//	the rest   the public interface, with bearer tokens
+//
+// Nothing here times out on total time, only on a lack of progress.
+package wire
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+const (
+	maxMessage = 64 << 20 // a store's whole inventory must fit
+	// Workers run other people's programs on borrowed machines, and have little to say.
+	maxWorkerMessage = 4 << 20
+	maxElements      = 1 << 23
+)
+
+var (
+	encoding = must(cbor.EncOptions{Time: cbor.TimeRFC3339NanoUTC}.EncMode())
+	decoding = must(cbor.DecOptions{
+		MaxArrayElements: maxElements,
+		MaxMapPairs:      maxElements,
+		UTF8:             cbor.UTF8DecodeInvalid, // a program's last words may be any bytes
+	}.DecMode())
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A Peer is the node that made a request, as its certificate describes it.
+type Peer = auth.Peer
+
+// A Method is one call between nodes, and the roles that may make it.
+// Declare each once, as a package variable, for both ends to use.
+type Method[Req, Resp any] struct {
+	Name    string
+	Callers []cluster.Role
+}
+
+// Call waits for as long as the peer's handler takes. A peer that is dead,
+// paused or cut off fails it within about four seconds.
+func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, to *cluster.Node, req Req) (Resp, error) {
+	var resp Resp
+	if err := c.peer(to).call(ctx, m.Name, req, &resp); err != nil {
+		return *new(Resp), fmt.Errorf("%s at %s: %w", m.Name, to.Name, err)
+	}
+	return resp, nil
+}
+
+func (p *peer) call(ctx context.Context, method string, req, resp any) error {
+	message, err := encoding.Marshal(req)
+	if err != nil {
+		return err
+	}
+	conn, err := p.callConn(ctx)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+p.addr+"/rpc/"+method, bytes.NewReader(message))
+	if err != nil {
+		return err
+	}
+	answer, err := conn.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	if err := readProblem(answer); err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	if message, err = readBounded(answer.Body, maxMessage); err != nil {
+		return fmt.Errorf("reading the answer: %v", err) // not wrapped: its status is not the peer's
+	}
+	return decoding.Unmarshal(message, resp)
+}
+
+// Serve answers the method with fn, whose context ends if the caller goes away.
+// If Req has a method Check() error, fn sees only requests that pass it.
+func (m Method[Req, Resp]) Serve(s *Server, fn func(ctx context.Context, from Peer, req Req) (Resp, error)) {
+	s.Bulk("POST /rpc/"+m.Name, m.Callers, func(w http.ResponseWriter, r *http.Request, from Peer) error {
+		var req Req
+		if err := readRequest(r, from, &req); err != nil {
+			return err
+		}
+		resp, err := fn(r.Context(), from, req)
+		if err != nil {
+			return err
+		}
+		message, err := encoding.Marshal(resp)
+		if err != nil {
+			return err
+		}
+		w.Header().Set("Content-Type", "application/cbor")
+		w.Header().Set("Content-Length", strconv.Itoa(len(message)))
+		_, err = w.Write(message)
+		return err
+	})
+}
+
+func readRequest(r *http.Request, from Peer, req any) error {
+	limit := int64(maxMessage)
+	if from.Role == cluster.Worker {
+		limit = maxWorkerMessage
+	}
+	message, err := readBounded(r.Body, limit)
+	if err != nil {
+		return err
+	}
+	err = decoding.Unmarshal(message, req)
+	if checker, ok := req.(interface{ Check() error }); ok && err == nil {
+		err = checker.Check()
+	}
+	if err != nil {
+		return Errorf(http.StatusBadRequest, "%w", err)
+	}
+	return nil
+}

@@ -1,0 +1,182 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+const (
+	headerTimeout = 10 * time.Second // also bounds the TLS handshake
+	maxHeader     = 64 << 10
+	maxCalls      = 1 << 16 // at once on one connection; each may be a long poll
+	shutdownGrace = 2 * time.Second
+)
+
+// A Server is a node's handlers. Register them all before Serve.
+type Server struct {
+	identity *auth.Identity
+	tokens   *auth.Tokens
+	log      *slog.Logger
+	mux      *http.ServeMux
+}
+
+// NewServer makes a server with no handlers.
+func NewServer(identity *auth.Identity, tokens *auth.Tokens, log *slog.Logger) *Server {
+	return &Server{identity: identity, tokens: tokens, log: log, mux: http.NewServeMux()}
+}
+
+// Bulk serves a ServeMux pattern to nodes with one of the given roles.
+func (s *Server) Bulk(pattern string, callers []cluster.Role, fn func(http.ResponseWriter, *http.Request, Peer) error) {
+	s.handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
+		from, ok := auth.PeerOf(r.TLS)
+		if !ok {
+			return Errorf(http.StatusUnauthorized, "this needs a node's certificate")
+		}
+		if !slices.Contains(callers, from.Role) {
+			return Errorf(http.StatusForbidden, "%s is a %s, which may not do this", from.Name, from.Role)
+		}
+		return fn(w, r, from)
+	})
+}
+
+// Public serves a ServeMux pattern to clients whose bearer token has the scope.
+func (s *Server) Public(pattern string, scope auth.Scope, fn func(http.ResponseWriter, *http.Request) error) {
+	s.handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
+		if err := s.Authorize(r, scope); err != nil {
+			return err
+		}
+		return fn(w, r)
+	})
+}
+
+// Authorize returns a 401 or 403 error unless the request's bearer token has the scope.
+func (s *Server) Authorize(r *http.Request, scope auth.Scope) error {
+	if scope == auth.None {
+		return nil
+	}
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return Errorf(http.StatusUnauthorized, "this needs the header Authorization: Bearer TOKEN")
+	}
+	switch err := s.tokens.Check(r.Context(), strings.TrimSpace(token), scope, r.URL.Path); {
+	case errors.Is(err, auth.ErrOutOfScope):
+		return Errorf(http.StatusForbidden, "%w", err)
+	case err != nil:
+		return Errorf(http.StatusUnauthorized, "%w", err)
+	}
+	return nil
+}
+
+func (s *Server) handle(pattern string, fn func(http.ResponseWriter, *http.Request) error) {
+	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		watched := w.(*response) // route made it
+		err := fn(w, r)
+		switch {
+		case err == nil:
+			return
+		case Status(err) != 0:
+		case r.Context().Err() != nil:
+			err = Errorf(http.StatusServiceUnavailable, "the node is stopping, or the client has gone: %w", err)
+		case !watched.begun:
+			s.log.Warn("request failed", "method", r.Method, "path", r.URL.Path, "error", err)
+		}
+		if watched.begun {
+			panic(http.ErrAbortHandler) // so that a part of an answer cannot pass for the whole
+		}
+		writeProblem(w, err)
+	})
+}
+
+// route is the ServeMux, but with problem documents, and without its habit of
+// redirecting a path that has ".." in it to wherever that leads.
+func (s *Server) route(w http.ResponseWriter, r *http.Request) {
+	watched, r := watchExchange(w, r)
+	defer watched.finish()
+	if !plainPath(r.URL.Path) {
+		writeProblem(watched, Errorf(http.StatusBadRequest, `a path may have no empty, "." or ".." part`))
+		return
+	}
+	if refuse, pattern := s.mux.Handler(r); pattern == "" {
+		refusal := &statusOnly{ResponseWriter: w}
+		refuse.ServeHTTP(refusal, r)
+		writeProblem(watched, Errorf(refusal.status, "this node does not serve %.20s %.200s", r.Method, r.URL.Path))
+		return
+	}
+	s.mux.ServeHTTP(watched, r)
+}
+
+func plainPath(path string) bool {
+	path += "/"
+	return !strings.Contains(path[:len(path)-1], "//") && !strings.Contains(path, "/./") && !strings.Contains(path, "/../")
+}
+
+// statusOnly keeps the ServeMux's choice of 404 or 405, and drops its text.
+type statusOnly struct {
+	http.ResponseWriter
+	status int
+}
+
+func (s *statusOnly) WriteHeader(status int)      { s.status = status }
+func (s *statusOnly) Write(p []byte) (int, error) { return len(p), nil }
+
+// Listen opens the port of a node's address. It keeps to the address's IP if
+// this machine has it. A host name, or an IP that belongs to a router in front
+// of the machine, does not tell which interface is meant, so it takes them all.
+func Listen(ctx context.Context, addr string) (net.Listener, error) {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		return nil, err
+	}
+	config := net.ListenConfig{Control: controlSocket}
+	config.SetMultipathTCP(false)
+	if host == "localhost" || net.ParseIP(host) != nil {
+		if l, err := config.Listen(ctx, "tcp", addr); !errors.Is(err, syscall.EADDRNOTAVAIL) {
+			return l, err
+		}
+	}
+	return config.Listen(ctx, "tcp", ":"+port)
+}
+
+// Serve answers requests until ctx ends, which also ends their contexts.
+func (s *Server) Serve(ctx context.Context, l net.Listener) error {
+	server := &http.Server{
+		Handler:           http.HandlerFunc(s.route),
+		TLSConfig:         s.identity.ServerTLS(),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		ReadHeaderTimeout: headerTimeout,
+		MaxHeaderBytes:    maxHeader,
+		IdleTimeout:       2 * idleTimeout, // clients leave first, so none writes into a closing connection
+		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          maxCalls,
+			MaxReceiveBufferPerStream:     streamWindow,
+			MaxReceiveBufferPerConnection: 4 * streamWindow,
+			SendPingTimeout:               serverPatience / 2,
+			PingTimeout:                   serverPatience / 2,
+			WriteByteTimeout:              serverPatience,
+		},
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- server.ServeTLS(l, "", "") }()
+	defer server.Close()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+		grace, cancel := context.WithTimeout(context.Background(), shutdownGrace)
+		defer cancel()
+		_ = server.Shutdown(grace) // Close deals with the stragglers
+		return nil
+	}
+}
