@@ -1,0 +1,71 @@
+// Package results keeps promise 4's "exactly one": it commits results to the
+// ledger, and mirrors the ledger so that a keeper answers reads by itself.
+// docs/results.md has the keys, the transactions and the format of a pack.
+package results
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+var (
+	// ErrForgotten is returned for a run that was deleted. Trying again is useless.
+	ErrForgotten = errors.New("the run was deleted")
+	// ErrNoPass is returned for a commit in a pass that nobody has begun.
+	ErrNoPass = errors.New("the pass has not begun")
+	// ErrCursor is returned by List for a cursor that no listing gave.
+	ErrCursor = errors.New("not a cursor of this pass's results")
+	// ErrBackwards is returned while the ledger lacks something that this keeper has seen in it.
+	ErrBackwards = errors.New("the ledger has gone backwards")
+)
+
+// A Result is the one committed outcome of a frame in a pass.
+type Result struct {
+	Key    frame.Key
+	Failed bool
+	Error  string // why it failed; a commit keeps the first 512 bytes
+
+	// Attempt tells this try at the frame from every other. Short names keep the ledger small.
+	Attempt, Site, Worker string
+
+	// Sum, Adler and Size describe the output.
+	Sum   frame.Sum
+	Adler uint32
+	Size  int64
+
+	Closed, Committed int64         // Unix milliseconds. Commit fills in Committed if it is zero
+	Work              time.Duration // kept to the millisecond
+}
+
+// A Pass is one processing of a run. It is fixed when it begins.
+type Pass struct {
+	Run        uint64
+	Name       string
+	Program    string
+	Parameters map[string]string
+	Streams    []string  // empty: every stream
+	Frames     frame.Set // empty: every frame
+}
+
+// Covers is those of a stream's frames that the pass is to process.
+func (p Pass) Covers(stream string, of frame.Set) frame.Set {
+	switch {
+	case len(p.Streams) > 0 && !slices.Contains(p.Streams, stream):
+		return nil
+	case p.Frames.Empty():
+		return of
+	}
+	return of.Intersect(p.Frames)
+}
+
+// An Archive keeps packs of results in the stores. Keys are in frame.PackStream,
+// and a key is always given the same bytes.
+type Archive interface {
+	// Put returns nil only once the bytes are durable at both sites.
+	Put(ctx context.Context, key frame.Key, data []byte) error
+	Get(ctx context.Context, key frame.Key) ([]byte, error)
+}
