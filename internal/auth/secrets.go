@@ -16,6 +16,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
@@ -23,6 +24,7 @@ import (
 //
 //	ca.pem                    the authority's certificate, for clients
 //	authority.pem             the same with its key; needed only by Init
+//	connect.json              the addresses that clients need
 //	tokens/NAME               a bearer token, for clients
 //	nodes/NODE/ca.pem
 //	nodes/NODE/node.pem       the node's certificate and key
@@ -30,6 +32,7 @@ import (
 const (
 	caFile        = "ca.pem"
 	authorityFile = "authority.pem"
+	connectFile   = "connect.json"
 	pairFile      = "node.pem"
 	hashesFile    = "tokens.json"
 )
@@ -81,7 +84,27 @@ func Init(c *cluster.Config, renew bool) (written []string, err error) {
 			return s.written, fmt.Errorf("node %s: %w", n.Name, err)
 		}
 	}
-	return s.written, nil
+	conn := Connection(c)
+	conn.CA = caFile // beside it, wherever the two are copied
+	text, err := json.MarshalIndent(conn, "", "  ")
+	if err == nil {
+		err = s.write(filepath.Join(c.Secrets, connectFile), append(text, '\n'), 0o644)
+	}
+	return s.written, err
+}
+
+// Connection is how a client reaches the cluster, but for its token.
+func Connection(c *cluster.Config) client.Connection {
+	conn := client.Connection{CA: CAPath(c), Sites: map[string][]string{}, Streams: map[string]string{}}
+	for _, n := range c.Select("", cluster.Keeper) {
+		conn.Sites[n.Location] = append(conn.Sites[n.Location], "https://"+n.Addr)
+	}
+	for _, n := range c.Select("", cluster.Buffer) {
+		for _, stream := range n.Streams {
+			conn.Streams[stream] = "https://" + n.Addr
+		}
+	}
+	return conn
 }
 
 type secrets struct {

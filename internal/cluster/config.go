@@ -21,9 +21,6 @@ const (
 	Worker Role = "worker"
 )
 
-// Size is a number of bytes, written in a file as 50MB or 4GiB.
-type Size int64
-
 // Config is a cluster file, checked and with its defaults filled in.
 type Config struct {
 	// Name tells this cluster's disks and certificates from another's.
@@ -36,7 +33,7 @@ type Config struct {
 	// MaxFrame bounds a frame and an output.
 	MaxFrame Size `yaml:"max_frame,omitempty"`
 	// PinShare is the share of a buffer that pinned frames may fill.
-	PinShare float64 `yaml:"pin_share,omitempty"`
+	PinShare float64 `yaml:"pin_share"`
 	// Deadline is how long after its close a frame's prompt result is due.
 	Deadline time.Duration `yaml:"deadline,omitempty"`
 	// ScrubPeriod is the time within which a store rereads all that it has.
@@ -48,6 +45,8 @@ type Config struct {
 	Programs map[string]Program `yaml:"programs,omitempty"`
 	// Etcd, if set, is an external ledger, in place of nodes with the ledger role.
 	Etcd *Etcd `yaml:"etcd,omitempty"`
+	// OIDC, if set, is an issuer whose tokens are accepted beside the cluster's own.
+	OIDC *OIDC `yaml:"oidc,omitempty"`
 
 	Nodes []*Node `yaml:"nodes"`
 }
@@ -78,6 +77,8 @@ type Node struct {
 // A Program is a command that workers may run on frames.
 type Program struct {
 	Command []string `yaml:"command,flow"`
+	// Dir is where the program runs; if empty, where the worker was started.
+	Dir string `yaml:"dir,omitempty"`
 	// Resident programs start once and are fed frame after frame.
 	Resident bool `yaml:"resident,omitempty"`
 }
@@ -89,6 +90,30 @@ type Etcd struct {
 	Cert      string   `yaml:"cert"`
 	Key       string   `yaml:"key"`
 }
+
+// OIDC says whose JSON Web Tokens are accepted.
+type OIDC struct {
+	Issuer string `yaml:"issuer"`
+	// Audience is the name by which the issuer's tokens address this cluster.
+	Audience string `yaml:"audience"`
+	// CA, if set, is trusted for the issuer's certificate, in place of the system's authorities.
+	CA string `yaml:"ca,omitempty"`
+}
+
+// Defaults is a configuration with all that a file may leave out.
+func Defaults() *Config {
+	return &Config{
+		Secrets:     "secrets",
+		MaxFrame:    1e9,
+		PinShare:    0.25,
+		Deadline:    15 * time.Minute,
+		ScrubPeriod: 30 * 24 * time.Hour,
+		StoreGrace:  10 * time.Minute,
+	}
+}
+
+// Locations lists the readout and then the two sites.
+func (c *Config) Locations() []string { return []string{Readout, c.Sites[0], c.Sites[1]} }
 
 // Node finds a node by name, or returns nil.
 func (c *Config) Node(name string) *Node {

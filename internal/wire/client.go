@@ -136,7 +136,8 @@ func (p *peer) close() {
 func (d *dial) spent() bool {
 	select {
 	case <-d.done:
-		return d.err != nil || d.conn.Err() != nil || d.conn.Available() == 0
+		// A new connection is also short of room until the peer's settings arrive.
+		return d.err != nil || d.conn.Err() != nil || d.conn.Available() == 0 && d.conn.InFlight() == 0
 	default:
 		return false
 	}

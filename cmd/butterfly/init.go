@@ -1,0 +1,41 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+func init() {
+	var path string
+	var renew bool
+	cmd := &cobra.Command{
+		Use:   "init --cluster FILE",
+		Short: "Make a cluster's certificates and tokens",
+		Long: `Check a cluster file, and make whatever is missing from its secrets directory.
+It lists the files that it wrote. Run it again after adding or moving a node.
+
+Give each machine the cluster file and nodes/NAME for its own nodes.
+Give each client connect.json, ca.pem and one of tokens/.
+Keep authority.pem, which can make any certificate, to yourself.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := cluster.Load(path)
+			if err != nil {
+				return exitError{exitUsage, err}
+			}
+			written, err := auth.Init(config, renew)
+			for _, file := range written {
+				fmt.Fprintln(cmd.OutOrStdout(), file)
+			}
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&path, "cluster", "", "the cluster `FILE`")
+	cmd.Flags().BoolVar(&renew, "renew", false, "reissue every node's certificate; running nodes pick theirs up")
+	cobra.CheckErr(cmd.MarkFlagRequired("cluster"))
+	root.AddCommand(cmd)
+}

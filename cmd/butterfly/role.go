@@ -1,0 +1,37 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/node"
+)
+
+// addRole adds the command that runs a node of one role.
+func addRole(role cluster.Role, short string, run func(context.Context, *node.Node) error) {
+	var path, name string
+	cmd := &cobra.Command{
+		Use:   string(role) + " --cluster FILE --node NAME",
+		Short: short,
+		Long:  short + ".\nIt logs JSON to standard error, and stops on SIGINT or SIGTERM.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := cluster.Load(path)
+			if err != nil {
+				return exitError{exitUsage, err}
+			}
+			if self := config.Node(name); self == nil || self.Role != role {
+				return exitError{exitUsage, fmt.Errorf("%s has no %s named %q", path, role, name)}
+			}
+			return node.Run(cmd.Context(), config, name, run)
+		},
+	}
+	cmd.Flags().StringVar(&path, "cluster", "", "the cluster `FILE`")
+	cmd.Flags().StringVar(&name, "node", "", "this node's `NAME` in it")
+	cobra.CheckErr(cmd.MarkFlagRequired("cluster"))
+	cobra.CheckErr(cmd.MarkFlagRequired("node"))
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+func init() {
+	var dir, scenarioPath string
+	cmd := &cobra.Command{
+		Use:   "up --dir DIR [--scenario FILE] [-- PROGRAM ARG...]",
+		Short: "Run a whole cluster on this machine",
+		Long: `Run a whole cluster on loopback, one process a node, until SIGINT or SIGTERM.
+When all is ready, DIR/cluster.json says how to reach it. Logs are in DIR/logs.
+A node that dies is not restarted. An existing DIR is resumed, with the size that it has.
+
+PROGRAM is the prompt pass's: it gets a frame on standard input, writes the
+output to standard output, and exits 0. The default is "butterfly checksum".`,
+		RunE: func(cmd *cobra.Command, program []string) error {
+			if len(program) > 0 && cmd.ArgsLenAtDash() != 0 {
+				return exitError{exitUsage, errors.New("put -- before the program")}
+			}
+			binary, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			if len(program) == 0 && !local.Exists(dir) {
+				program = []string{binary, "checksum"}
+			}
+			shape, err := upShape(scenarioPath, program)
+			if err != nil {
+				return exitError{exitUsage, err}
+			}
+			c, err := local.Prepare(dir, shape, binary)
+			if err != nil {
+				return err
+			}
+			return up(cmd.Context(), c, cmd.ErrOrStderr())
+		},
+	}
+	cmd.Flags().StringVar(&dir, "dir", "", "the `DIR` for the cluster's files and data")
+	cmd.Flags().StringVar(&scenarioPath, "scenario", "", "size the cluster as this scenario `FILE` does")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	root.AddCommand(cmd)
+}
+
+func upShape(scenarioPath string, program []string) (local.Shape, error) {
+	shape := local.DefaultShape()
+	if scenarioPath != "" {
+		return shape, errors.New("scenarios are not yet understood")
+	}
+	if len(program) == 0 {
+		return shape, nil
+	}
+	// A worker that is started again elsewhere must run the same program on the same files.
+	here, err := os.Getwd()
+	if err != nil {
+		return shape, err
+	}
+	path, err := exec.LookPath(program[0])
+	if err != nil {
+		return shape, err
+	}
+	if !filepath.IsAbs(path) {
+		path = filepath.Join(here, path)
+	}
+	shape.Programs = map[string]cluster.Program{frame.Prompt: {Command: append([]string{path}, program[1:]...), Dir: here}}
+	return shape, nil
+}
+
+func up(ctx context.Context, c *local.Cluster, out io.Writer) error {
+	defer c.Stop()
+	c.Exited = func(name string, state *os.ProcessState) {
+		fmt.Fprintf(out, "%s has ended (%v); its log is %s\n", name, state, c.LogPath(name))
+	}
+	fmt.Fprintf(out, "Starting %d nodes.\n", len(c.Config.Nodes))
+	if err := c.Start(ctx); err != nil && ctx.Err() != nil {
+		fmt.Fprintln(out, "Stopping:", err)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "Ready: %s. Ctrl-C stops the cluster.\n", c.InfoPath())
+	<-ctx.Done()
+	return nil
+}

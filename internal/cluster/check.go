@@ -1,0 +1,172 @@
+package cluster
+
+import (
+	"maps"
+	"net"
+	"net/url"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// roleKeys says which of a node's keys, beyond name, location and role, each role takes.
+var roleKeys = map[Role]struct{ required, optional []string }{
+	Buffer: {required: []string{"addr", "dir", "capacity"}, optional: []string{"streams"}},
+	Store:  {required: []string{"addr", "dir"}, optional: []string{"draining"}},
+	Keeper: {required: []string{"addr", "dir"}},
+	Ledger: {required: []string{"addr", "dir", "etcd_peer", "etcd_client"}},
+	Worker: {optional: []string{"addr", "dir", "slots"}},
+}
+
+// A checker finds what makes no sense in a file that has the right form.
+type checker struct {
+	*file
+	config *Config
+	taken  map[[2]string]string // the key that first used each name, stream and address
+}
+
+func (f *file) check(config *Config) {
+	c := checker{f, config, map[[2]string]string{}}
+	c.settings()
+	c.services()
+	for i, n := range config.Nodes {
+		c.node(index("nodes", i), n)
+	}
+	if len(f.mistakes) == 0 {
+		c.shape()
+	}
+}
+
+func (c checker) must(ok bool, key, format string, args ...any) {
+	if !ok {
+		c.errorf(key, format, args...)
+	}
+}
+
+func (c checker) name(key, name string) {
+	if name == "" {
+		c.errorf(key, "missing")
+	} else if err := frame.CheckName(name); err != nil {
+		c.errorf(key, "%v", err)
+	}
+}
+
+func (c checker) unique(key, kind, value string) {
+	if first, ok := c.taken[[2]string{kind, value}]; ok {
+		c.errorf(key, "the %s %s is already used on line %d", kind, value, c.lines[first])
+		return
+	}
+	c.taken[[2]string{kind, value}] = key
+}
+
+func (c checker) settings() {
+	config := c.config
+	c.name("name", config.Name)
+	for i, site := range config.Sites {
+		c.name(index("sites", i), site)
+		c.must(site != Readout, index("sites", i), "%s is the buffers' location, not a site", Readout)
+	}
+	c.must(config.Sites[0] == "" || config.Sites[0] != config.Sites[1], "sites", "the two sites have the same name")
+	c.must(config.Secrets != "", "secrets", "must not be empty")
+	c.must(config.MaxFrame > 0, "max_frame", "must be more than 0")
+	c.must(config.PinShare >= 0 && config.PinShare <= 1, "pin_share", "must be from 0 to 1")
+	c.must(config.Deadline > 0, "deadline", "must be more than 0")
+	c.must(config.ScrubPeriod > 0, "scrub_period", "must be more than 0")
+	c.must(config.StoreGrace > 0, "store_grace", "must be more than 0")
+	for _, name := range slices.Sorted(maps.Keys(config.Programs)) {
+		command := config.Programs[name].Command
+		c.name("programs."+name, name)
+		c.must(len(command) > 0 && command[0] != "", "programs."+name+".command", "missing")
+	}
+}
+
+func (c checker) services() {
+	if etcd := c.config.Etcd; etcd != nil {
+		c.must(len(etcd.Endpoints) > 0, "etcd.endpoints", "missing")
+		c.must(etcd.CA != "", "etcd.ca", "missing")
+		c.must(etcd.Cert != "", "etcd.cert", "missing")
+		c.must(etcd.Key != "", "etcd.key", "missing")
+	}
+	if oidc := c.config.OIDC; oidc != nil {
+		issuer, err := url.Parse(oidc.Issuer)
+		c.must(err == nil && issuer.Scheme == "https" && issuer.Host != "", "oidc.issuer", "must be an https:// address")
+		c.must(oidc.Audience != "", "oidc.audience", "missing; without it, a token meant for any other service would do here")
+	}
+}
+
+func (c checker) node(key string, n *Node) {
+	c.name(key+".name", n.Name)
+	c.unique(key+".name", "name", strings.ToLower(n.Name)) // as certificates and some file systems see it
+	if _, ok := roleKeys[n.Role]; !ok {
+		c.errorf(key+".role", "must be buffer, store, keeper, ledger or worker")
+		return
+	}
+	c.keys(key, n)
+	locations := c.config.Sites[:]
+	switch n.Role {
+	case Buffer:
+		locations = []string{Readout}
+	case Ledger:
+		locations = c.config.Locations()
+		c.must(c.config.Etcd == nil, key+".role", "a cluster with an external etcd has no ledger nodes")
+	case Worker:
+		c.must(n.Slots > 0, key+".slots", "must be more than 0")
+	}
+	c.must(slices.Contains(locations, n.Location), key+".location", "a %s is at %s, not at %q", n.Role, strings.Join(locations, " or "), n.Location)
+	c.address(key+".addr", n.Addr)
+	c.address(key+".etcd_peer", n.EtcdPeer)
+	c.address(key+".etcd_client", n.EtcdClient)
+	for i, stream := range n.Streams {
+		c.name(index(key+".streams", i), stream)
+		c.unique(index(key+".streams", i), "stream", stream)
+	}
+}
+
+func (c checker) keys(key string, n *Node) {
+	keys, v := roleKeys[n.Role], reflect.ValueOf(*n)
+	for i, name := range keysOf(v.Type()) {
+		switch given := !v.Field(i).IsZero(); {
+		case name == "name" || name == "location" || name == "role":
+		case slices.Contains(keys.required, name):
+			c.must(given, key+"."+name, "missing; a %s needs it", n.Role)
+		case !slices.Contains(keys.optional, name):
+			c.must(!given, key+"."+name, "a %s does not take this key", n.Role)
+		}
+	}
+}
+
+func (c checker) address(key, addr string) {
+	if addr == "" {
+		return
+	}
+	host, port, err := net.SplitHostPort(addr)
+	number, _ := strconv.ParseUint(port, 10, 64)
+	if err != nil || host == "" || strings.ContainsAny(host, "/@ ") || net.ParseIP(host).IsUnspecified() || number < 1 || number > 65535 {
+		c.errorf(key, "%.80q is not a HOST:PORT at which other machines can reach the node", addr)
+		return
+	}
+	c.unique(key, "address", addr)
+}
+
+// shape checks that the nodes together make a butterfly.
+func (c checker) shape() {
+	config := c.config
+	c.must(len(config.Streams()) > 0, "nodes", "there is no buffer with a stream")
+	for _, site := range config.Sites {
+		open := slices.ContainsFunc(config.Select(site, Store), func(n *Node) bool { return !n.Draining })
+		c.must(open, "nodes", "%s has no store to take frames", site)
+		c.must(len(config.Select(site, Keeper)) > 0, "nodes", "%s has no keeper", site)
+	}
+	if config.Etcd != nil {
+		return
+	}
+	all := len(config.Select("", Ledger))
+	for _, location := range config.Locations() {
+		here := len(config.Select(location, Ledger))
+		c.must(here > 0, "nodes", "%s has no ledger member; all three locations need one, unless etcd is given", location)
+		c.must(here == 0 || 2*here < all, "nodes", "%s has %d of the %d ledger members, so there is no majority without it", location, here, all)
+	}
+}

@@ -1,0 +1,97 @@
+// Package localtest gives tests the real binary, and clusters of real processes.
+package localtest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+)
+
+const (
+	mainPackage = "github.com/halcyon-daq/butterfly/cmd/butterfly"
+	// startLimit only turns a hang into a failure with a reason.
+	startLimit = 3 * time.Minute
+)
+
+var binaryDir string
+
+// Main is the TestMain of a package that uses Binary or Start.
+func Main(m *testing.M) {
+	var err error
+	if binaryDir, err = os.MkdirTemp("", "butterfly-test-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binaryDir)
+	m.Run()
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	binary := filepath.Join(binaryDir, "butterfly")
+	args := []string{"build", "-buildvcs=false", "-o", binary}
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		args = append(args, "-race")
+	}
+	if output, err := exec.Command("go", append(args, mainPackage)...).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building butterfly: %w\n%s", err, output)
+	}
+	return binary, nil
+})
+
+// Binary builds butterfly once, with the race detector if the test has it.
+func Binary(t testing.TB) string {
+	t.Helper()
+	if binaryDir == "" {
+		t.Fatal("this package needs func TestMain(m *testing.M) { localtest.Main(m) }")
+	}
+	binary, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
+
+// Start runs a cluster until the test ends. The test fails if a node crashed or
+// had a data race, and a test that failed shows the end of each node's log.
+func Start(t testing.TB, shape local.Shape) *local.Cluster {
+	t.Helper()
+	c, err := local.Prepare(t.TempDir(), shape, Binary(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		c.Stop()
+		checkLogs(t, c)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), startLimit)
+	defer cancel()
+	if err := c.Start(ctx); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func checkLogs(t testing.TB, c *local.Cluster) {
+	for _, n := range c.Config.Nodes {
+		log, _ := os.ReadFile(c.LogPath(n.Name)) // a node that never started has none
+		for _, sign := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: ", "panic serving"} {
+			if i := bytes.Index(log, []byte(sign)); i >= 0 {
+				t.Errorf("%s:\n%.4000s", n.Name, log[i:])
+			}
+		}
+	}
+	if t.Failed() {
+		for _, n := range c.Config.Nodes {
+			t.Logf("the log of %s ends with:\n%s", n.Name, c.LogTail(n.Name))
+		}
+	}
+}

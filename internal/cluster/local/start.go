@@ -1,0 +1,112 @@
+package local
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+const (
+	probeEvery   = 50 * time.Millisecond
+	probeTimeout = 2 * time.Second
+	tailLines    = 10
+)
+
+// Start starts every node, waits until all are ready, and writes cluster.json.
+// Call Stop even if it fails.
+func (c *Cluster) Start(ctx context.Context) error {
+	for _, n := range c.Config.Nodes {
+		if err := c.StartNode(n.Name); err != nil {
+			return err
+		}
+	}
+	if err := c.WaitReady(ctx); err != nil {
+		return err
+	}
+	text, err := json.MarshalIndent(c.Info(), "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(c.InfoPath(), append(text, '\n'), 0o600, renameio.WithTempDir(c.dir))
+}
+
+// WaitReady waits until the named nodes, or else all of them, say that they are
+// ready. It fails as soon as one of them has ended.
+func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
+	roots, err := auth.LoadCA(auth.CAPath(c.Config))
+	if err != nil {
+		return err
+	}
+	prober := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
+	defer prober.CloseIdleConnections()
+	if len(names) == 0 {
+		for _, n := range c.Config.Nodes {
+			names = append(names, n.Name)
+		}
+	}
+	for waiting := names; len(waiting) > 0; {
+		if err := c.allRunning(names); err != nil {
+			return err
+		}
+		err := probe(prober, c.Config.Node(waiting[0]))
+		if err == nil {
+			waiting = waiting[1:]
+			continue
+		}
+		select {
+		case <-time.After(probeEvery):
+		case <-ctx.Done():
+			return fmt.Errorf("%s is not ready (%v): %w", waiting[0], err, context.Cause(ctx))
+		}
+	}
+	return c.allRunning(names)
+}
+
+func (c *Cluster) allRunning(names []string) error {
+	for _, name := range names {
+		if p := c.latest(name); p == nil {
+			return fmt.Errorf("%s was never started", name)
+		} else if p.ended() {
+			return fmt.Errorf("%s has ended (%v); %s ends with:\n%s", name, p.cmd.ProcessState, c.LogPath(name), c.LogTail(name))
+		}
+	}
+	return nil
+}
+
+func probe(prober *http.Client, n *cluster.Node) error {
+	if n.Addr == "" {
+		return nil
+	}
+	resp, err := prober.Get("https://" + n.Addr + "/readyz")
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	why, err := io.ReadAll(resp.Body)
+	if resp.StatusCode != http.StatusOK {
+		return errors.New(strings.TrimSpace(string(why)))
+	}
+	return err
+}
+
+// LogTail is the last few lines of a node's log.
+func (c *Cluster) LogTail(name string) string {
+	text, err := os.ReadFile(c.LogPath(name))
+	if err != nil {
+		return err.Error()
+	}
+	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+	return strings.Join(lines[max(0, len(lines)-tailLines):], "\n")
+}
