@@ -1,0 +1,128 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const (
+	// lossPatience is how long a gap must last before it is a loss. Frames may
+	// arrive out of order, and a run's end may overtake its last frames.
+	lossPatience = 5 * time.Second
+
+	// savedPatience is how long Conclude waits for both sites to repeat that they
+	// have a frame, before it starts over with whoever answers now.
+	savedPatience = 3 * time.Second
+)
+
+// Inventories are heard at different moments, so together they can show what was
+// never so: a frame at both sites when one had already lost it, or at neither
+// while it moved. A doubt is such an appearance, and the time it was first seen.
+// It becomes a fact only if it stands after the machines are asked again.
+type doubt struct {
+	saved, lost           frame.Set
+	savedSince, lostSince time.Time
+}
+
+// Conclude turns what has stood long enough into records: frames that are at both
+// sites become saved, and frames that are nowhere become lost. It measures time by
+// now, and only stamps loss records with the wall clock.
+func (v *View) Conclude(now, wall time.Time) {
+	for _, name := range slices.SortedFunc(maps.Keys(v.doubtful), frame.Series.Compare) {
+		d := v.doubtful[name]
+		v.concludeSaved(now, name, d)
+		v.concludeLost(now, wall, name, d)
+		if d.saved.Empty() && d.lost.Empty() {
+			delete(v.doubtful, name)
+		}
+	}
+}
+
+func (v *View) concludeSaved(now time.Time, name frame.Series, d *doubt) {
+	s := v.series(name)
+	if d.saved = d.saved.Minus(s.record.Saved); !d.saved.Empty() {
+		if saved := d.saved.Intersect(v.atBoth(s, d.savedSince)); !saved.Empty() {
+			v.merge(name, Record{Saved: saved})
+			d.saved = d.saved.Minus(saved)
+		}
+	}
+	if d.saved.Empty() || now.Sub(d.savedSince) > savedPatience {
+		d.saved, d.savedSince = v.atBoth(s, time.Time{}).Minus(s.record.Saved), now
+	}
+	// With no store to record it, what is saved is still saved.
+	if !s.shown.Equal(s.record.Saved) && !slices.ContainsFunc(v.sources, func(s *Source) bool { return s.Location == v.site && s.Up }) {
+		v.touch(name).shown = s.record.Saved
+	}
+}
+
+// atBoth is what stores of both sites have, by answers to questions sent after a time.
+func (v *View) atBoth(s *series, askedAfter time.Time) frame.Set {
+	var here, there frame.Set
+	for _, h := range s.holders {
+		switch {
+		case h.Role != cluster.Store || !h.Up || !h.Asked.After(askedAfter):
+		case h.Location == v.site:
+			here = here.Union(h.Good())
+		default:
+			there = there.Union(h.Good())
+		}
+	}
+	return here.Intersect(there)
+}
+
+func (v *View) concludeLost(now, wall time.Time, name frame.Series, d *doubt) {
+	gaps := v.Summary(name).unexplained
+	if buffer := v.buffers[name.Stream]; buffer != nil && !gaps.Empty() {
+		for _, key := range buffer.Gauges.Arriving {
+			if key.Series() == name && d.lost.Has(key.N) {
+				d.lostSince = now
+			}
+		}
+	}
+	if d.lost = d.lost.Intersect(gaps); d.lost.Empty() {
+		d.lost, d.lostSince = gaps, now
+		return
+	}
+
+	all, allButGone := v.answered(name, d.lostSince.Add(lossPatience))
+	if !allButGone {
+		return
+	}
+	// A frame that existed may be on a store that is gone, so it waits for all of
+	// them. One that nobody ever saw should not keep a run open for a dead machine.
+	seen := v.Record(name).Seen
+	losses := Losses(d.lost.Minus(seen), NeverReceived, wall)
+	if all {
+		losses = append(losses, Losses(d.lost.Intersect(seen), Destroyed, wall)...)
+	}
+	if len(losses) > 0 {
+		v.merge(name, Record{Losses: losses})
+	}
+	d.lost, d.lostSince = v.Summary(name).unexplained, now
+}
+
+// answered reports whether all that could have a series have answered a question sent after a time.
+func (v *View) answered(name frame.Series, askedAfter time.Time) (all, allButGone bool) {
+	all, allButGone = true, true
+	for _, s := range v.sources {
+		if matters := s.Role == cluster.Store || name.Raw() && s == v.buffers[name.Stream]; matters && !(s.Up && s.Asked.After(askedAfter)) {
+			all, allButGone = false, allButGone && s.Gone
+		}
+	}
+	return all, allButGone
+}
+
+// Unrecorded is the run records that a source lacks.
+func (v *View) Unrecorded(s *Source) map[uint64]RunRecord {
+	lacks := map[uint64]RunRecord{}
+	for id, r := range v.runs {
+		if !r.record.Equal(s.runs[id]) {
+			lacks[id] = r.record
+		}
+	}
+	return lacks
+}

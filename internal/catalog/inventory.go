@@ -1,0 +1,169 @@
+package catalog
+
+import (
+	"container/list"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// pageSize bounds an Update, so that a year's inventory comes in pieces of a few megabytes.
+const pageSize = 8192
+
+// An Entry is all that one machine has to say of one series.
+type Entry struct {
+	_       struct{} `cbor:",toarray"`
+	Series  frame.Series
+	Holding frame.Holding
+	Record  Record
+}
+
+// An Update is what has changed in an Inventory. It carries whole entries, never
+// differences, so a keeper that missed some needs nothing but the next.
+type Update struct {
+	// Boot names one life of the process. Under a new one, the disk may be empty
+	// or old, and nothing heard from the node before counts.
+	Boot    uint64               `cbor:"1,keyasint"`
+	Version uint64               `cbor:"2,keyasint"`
+	More    bool                 `cbor:"3,keyasint,omitempty"`
+	Entries []Entry              `cbor:"4,keyasint,omitempty"`
+	Runs    map[uint64]RunRecord `cbor:"5,keyasint,omitempty"`
+	Gauges  Gauges               `cbor:"6,keyasint"`
+}
+
+// Gauges are a machine's present figures.
+type Gauges struct {
+	_                      struct{} `cbor:",toarray"`
+	Used, Capacity, Pinned int64
+	// Live and Backfill count the bytes that have arrived since the process started.
+	Live, Backfill int64
+	// Arriving is the frames that the detector is sending now. They are not gaps.
+	Arriving []frame.Key
+}
+
+// An Inventory is what one buffer or store publishes. Each change gets a
+// version, so that keepers can ask for what is new to them.
+type Inventory struct {
+	version uint64
+	series  map[frame.Series]*list.Element
+	runs    map[uint64]*list.Element
+	changes list.List // of *change, one for each series and run, by version
+}
+
+type change struct {
+	version uint64
+	entry   Entry
+	run     *RunRecord // if set, this is run entry.Series.Run's record and no series
+}
+
+// NewInventory makes an empty inventory.
+func NewInventory() *Inventory {
+	return &Inventory{series: map[frame.Series]*list.Element{}, runs: map[uint64]*list.Element{}}
+}
+
+// Version rises with every change.
+func (inv *Inventory) Version() uint64 { return inv.version }
+
+// Entry is what the inventory says of a series.
+func (inv *Inventory) Entry(s frame.Series) Entry {
+	if e := inv.series[s]; e != nil {
+		return e.Value.(*change).entry
+	}
+	return Entry{Series: s}
+}
+
+// Run is what the inventory says of a run.
+func (inv *Inventory) Run(run uint64) RunRecord {
+	if e := inv.runs[run]; e != nil {
+		return *e.Value.(*change).run
+	}
+	return RunRecord{}
+}
+
+// Hold replaces what the machine has of a series.
+func (inv *Inventory) Hold(s frame.Series, h frame.Holding) {
+	entry := inv.Entry(s)
+	entry.Holding = h
+	inv.put(entry)
+}
+
+// News merges the records with the inventory's own, and returns those that then
+// say more than before. The inventory is left as it is, so that the caller can
+// make them durable before it publishes them with Merge.
+func (inv *Inventory) News(records Records) Records {
+	news := Records{Runs: map[uint64]RunRecord{}}
+	for run, record := range records.Runs {
+		if old := inv.Run(run); !old.Merge(record).Equal(old) {
+			news.Runs[run] = old.Merge(record)
+		}
+	}
+	for _, s := range records.Series {
+		old := inv.Entry(s.Series).Record
+		if s.Record = old.Merge(s.Record); !s.Record.Equal(old) && inv.Run(s.Series.Run).Deleted == 0 {
+			news.Series = append(news.Series, s)
+		}
+	}
+	return news
+}
+
+// Merge adds records to the inventory.
+func (inv *Inventory) Merge(records Records) {
+	news := inv.News(records)
+	for _, run := range sortedKeys(news.Runs) {
+		record := news.Runs[run]
+		inv.runs[run] = inv.touch(inv.runs[run], &change{entry: Entry{Series: frame.Series{Run: run}}, run: &record})
+		if record.Deleted != 0 {
+			inv.drop(run)
+		}
+	}
+	for _, s := range news.Series {
+		entry := inv.Entry(s.Series)
+		entry.Record = entry.Record.Merge(s.Record)
+		inv.put(entry)
+	}
+}
+
+func (inv *Inventory) put(entry Entry) {
+	if inv.Run(entry.Series.Run).Deleted == 0 {
+		inv.series[entry.Series] = inv.touch(inv.series[entry.Series], &change{entry: entry})
+	}
+}
+
+func (inv *Inventory) touch(old *list.Element, c *change) *list.Element {
+	if old != nil {
+		inv.changes.Remove(old)
+	}
+	inv.version++
+	c.version = inv.version
+	return inv.changes.PushBack(c)
+}
+
+func (inv *Inventory) drop(run uint64) {
+	for s, e := range inv.series {
+		if s.Run == run {
+			inv.changes.Remove(e)
+			delete(inv.series, s)
+		}
+	}
+}
+
+// Since is a page of the changes after a version. Boot and Gauges are the caller's to fill in.
+func (inv *Inventory) Since(version uint64) Update {
+	var first *list.Element
+	for e := inv.changes.Back(); e != nil && e.Value.(*change).version > version; e = e.Prev() {
+		first = e
+	}
+	u := Update{Version: inv.version, Runs: map[uint64]RunRecord{}}
+	for e := first; e != nil; e = e.Next() {
+		c := e.Value.(*change)
+		if len(u.Entries) == pageSize {
+			u.Version, u.More = c.version-1, true
+			break
+		}
+		if c.run != nil {
+			u.Runs[c.entry.Series.Run] = *c.run
+		} else {
+			u.Entries = append(u.Entries, c.entry)
+		}
+	}
+	return u
+}

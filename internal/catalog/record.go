@@ -1,0 +1,169 @@
+// Package catalog is what a site knows of every frame: who has a copy, which
+// frames are saved, and which are lost.
+//
+// It is built from two things that buffers and stores publish in their
+// Inventory. A frame.Holding says what a machine has now, and can shrink. A
+// Record says what has been true, only grows, and is merged wherever two meet.
+// A keeper's View joins them. Nothing here does I/O or reads a clock.
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A Reason is why frames were lost.
+type Reason string
+
+// The reasons for a loss record.
+const (
+	Throttled     Reason = "throttled"      // the buffer had no room, and refused it
+	NeverReceived Reason = "never_received" // it should exist, and no machine is known to have had it
+	Destroyed     Reason = "destroyed"      // it existed, and every copy is gone
+)
+
+// A Loss is a loss record.
+type Loss struct {
+	_        struct{} `cbor:",toarray"`
+	From, To uint32
+	Reason   Reason
+	At       int64 // Unix milliseconds
+}
+
+// Losses are loss records for a set of frames.
+func Losses(frames frame.Set, reason Reason, at time.Time) []Loss {
+	var losses []Loss
+	for _, r := range frames {
+		losses = append(losses, Loss{From: r.From, To: r.To, Reason: reason, At: at.UnixMilli()})
+	}
+	return losses
+}
+
+// A Record is the history of one series.
+type Record struct {
+	_ struct{} `cbor:",toarray"`
+	// Seen is the frames that have existed; for outputs, those committed.
+	Seen frame.Set
+	// Saved is the frames that have been durable in two locations.
+	Saved frame.Set
+	// Losses are sorted by reason and frame. A copy supersedes one without erasing it.
+	Losses []Loss
+}
+
+// Merge is all that either record says. The order of merges does not matter.
+func (r Record) Merge(o Record) Record {
+	return Record{
+		Seen:   r.Seen.Union(o.Seen),
+		Saved:  r.Saved.Union(o.Saved),
+		Losses: mergeLosses(r.Losses, o.Losses),
+	}
+}
+
+// Equal reports whether two records say the same.
+func (r Record) Equal(o Record) bool {
+	return r.Seen.Equal(o.Seen) && r.Saved.Equal(o.Saved) && slices.Equal(r.Losses, o.Losses)
+}
+
+// Lost is the frames that have a loss record with the given reason.
+func (r Record) Lost(reason Reason) frame.Set {
+	var lost frame.Set
+	for _, l := range r.Losses {
+		if l.Reason == reason {
+			lost = append(lost, frame.Range{From: l.From, To: l.To})
+		}
+	}
+	return lost
+}
+
+// mergeLosses joins records that touch and share a reason, keeping the earliest
+// time, so that an hour of throttling is one record.
+func mergeLosses(a, b []Loss) []Loss {
+	if len(b) == 0 {
+		return a
+	}
+	all := slices.Concat(a, b)
+	slices.SortFunc(all, func(x, y Loss) int { return cmp.Or(cmp.Compare(x.Reason, y.Reason), cmp.Compare(x.From, y.From)) })
+	merged := all[:1]
+	for _, l := range all[1:] {
+		if last := &merged[len(merged)-1]; last.Reason == l.Reason && l.From <= last.To {
+			last.To, last.At = max(last.To, l.To), min(last.At, l.At)
+		} else {
+			merged = append(merged, l)
+		}
+	}
+	return merged
+}
+
+// A RunRecord is the history of one run. Times are Unix milliseconds, and 0 until it happens.
+type RunRecord struct {
+	Opened     int64             `cbor:"1,keyasint,omitempty"`
+	Period     time.Duration     `cbor:"2,keyasint,omitempty"`
+	Parameters map[string]string `cbor:"3,keyasint,omitempty"`
+	// Ended comes with Frames, the length of each of Streams.
+	Ended   bool     `cbor:"4,keyasint,omitempty"`
+	Frames  uint32   `cbor:"5,keyasint,omitempty"`
+	Streams []string `cbor:"6,keyasint,omitempty"`
+	// Settled lets buffers forget the run's names and checksums.
+	Settled bool  `cbor:"7,keyasint,omitempty"`
+	Deleted int64 `cbor:"8,keyasint,omitempty"`
+}
+
+// Merge is all that either record says. If both sites were told different things
+// while apart, the earlier opening stands, and the longer length, which hides no gap.
+func (r RunRecord) Merge(o RunRecord) RunRecord {
+	if o.Opened != 0 && (r.Opened == 0 || compareOpenings(o, r) < 0) {
+		r.Opened, r.Period, r.Parameters = o.Opened, o.Period, o.Parameters
+	}
+	if !slices.Equal(r.Streams, o.Streams) {
+		r.Streams = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Streams, o.Streams))))
+	}
+	r.Ended, r.Frames = r.Ended || o.Ended, max(r.Frames, o.Frames)
+	r.Settled, r.Deleted = r.Settled || o.Settled, max(r.Deleted, o.Deleted)
+	return r
+}
+
+// Equal reports whether two records say the same.
+func (r RunRecord) Equal(o RunRecord) bool {
+	return compareOpenings(r, o) == 0 && r.Ended == o.Ended && r.Frames == o.Frames &&
+		slices.Equal(r.Streams, o.Streams) && r.Settled == o.Settled && r.Deleted == o.Deleted
+}
+
+func compareOpenings(a, b RunRecord) int {
+	flat := func(m map[string]string) (pairs []string) {
+		for _, name := range slices.Sorted(maps.Keys(m)) {
+			pairs = append(pairs, name, m[name])
+		}
+		return pairs
+	}
+	return cmp.Or(cmp.Compare(a.Opened, b.Opened), cmp.Compare(a.Period, b.Period), slices.Compare(flat(a.Parameters), flat(b.Parameters)))
+}
+
+// Records are records on their way from one node to another.
+type Records struct {
+	Runs   map[uint64]RunRecord `cbor:"1,keyasint,omitempty"`
+	Series []SeriesRecord       `cbor:"2,keyasint,omitempty"`
+}
+
+// A SeriesRecord is a Record with its name.
+type SeriesRecord struct {
+	_      struct{} `cbor:",toarray"`
+	Series frame.Series
+	Record Record
+}
+
+// Empty reports whether there is nothing to send.
+func (r Records) Empty() bool { return len(r.Runs)+len(r.Series) == 0 }
+
+// Check refuses records with a name that no cluster could hold.
+func (r Records) Check() error {
+	for _, s := range r.Series {
+		if err := s.Series.Check(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

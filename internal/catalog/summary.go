@@ -1,0 +1,161 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A Summary is the state of every frame of one series, as this site sees it.
+type Summary struct {
+	// Known is how many frames should exist.
+	Known uint32
+	// Each frame is in at most one of these four. The rest below Known are unknown.
+	Saved, Held, Buffered, Lost frame.Set
+
+	Here     frame.Set // at a store of this site that is answering
+	There    frame.Set // at the other site, when last heard
+	InBuffer frame.Set // in the buffer, when last heard
+	Doubled  frame.Set // with different bytes under one name
+	// MeanSize is that of the copies that exist.
+	MeanSize int64
+
+	losses      map[Reason]frame.Set // the parts of Lost
+	unexplained frame.Set            // should exist, is nowhere, and has no loss record
+}
+
+// Summary works out a series' states. The result is shared, and must not be changed.
+func (v *View) Summary(name frame.Series) *Summary {
+	s := v.series(name)
+	if s.summary == nil {
+		s.summary = v.summarise(name, s)
+	}
+	return s.summary
+}
+
+func (v *View) summarise(name frame.Series, s *series) *Summary {
+	sum := &Summary{}
+	var exists, twice frame.Set
+	var bytes, copies int64
+	once := map[string]frame.Set{} // by site
+	for _, h := range s.holders {
+		good := h.Good()
+		exists = exists.Union(good).Union(h.Marked[frame.Pending])
+		sum.Doubled = sum.Doubled.Union(h.Doubled)
+		bytes, copies = bytes+h.Bytes, copies+int64(good.Len()+h.Marked[frame.Pending].Len())
+		switch {
+		case h.Role == cluster.Buffer:
+			sum.InBuffer = sum.InBuffer.Union(good)
+			continue
+		case h.Gone, h.Location == v.site && !h.Up:
+			continue
+		}
+		twice = twice.Union(once[h.Location].Intersect(good))
+		once[h.Location] = once[h.Location].Union(good)
+	}
+	sum.Here, sum.There = once[v.site], once[v.config.OtherSite(v.site)]
+	sum.MeanSize = bytes / max(copies, 1)
+
+	// A verified copy supersedes a loss record, so no frame is both lost and saved.
+	seen := s.record.Seen
+	throttled := s.record.Lost(Throttled).Minus(seen)
+	sum.losses = map[Reason]frame.Set{
+		Throttled:     throttled,
+		NeverReceived: s.record.Lost(NeverReceived).Minus(seen).Minus(throttled),
+		Destroyed:     s.record.Lost(Destroyed).Minus(exists),
+	}
+	sum.Lost = throttled.Union(sum.losses[NeverReceived]).Union(sum.losses[Destroyed])
+	sum.Saved = s.shown.Minus(sum.Lost)
+	sum.Held = twice.Minus(sum.Saved)
+	sum.Buffered = sum.InBuffer.Minus(sum.Saved).Minus(sum.Held)
+
+	should := seen
+	sum.Known = max(seen.End(), sum.Lost.End(), sum.Saved.End())
+	if name.Raw() {
+		if run, _ := v.Run(name.Run); run.Ended {
+			if _, found := slices.BinarySearch(run.Streams, name.Stream); found {
+				sum.Known = max(sum.Known, run.Frames)
+			}
+		}
+		should = frame.Span(0, sum.Known)
+	}
+	sum.unexplained = should.Minus(exists).Minus(sum.Lost)
+	return sum
+}
+
+// Settled reports whether every frame that should exist is saved or lost.
+func (s *Summary) Settled() bool { return s.Saved.Union(s.Lost).Prefix() >= s.Known }
+
+// Settled reports whether a run has ended, with every frame saved or lost.
+func (v *View) Settled(run uint64) bool {
+	record, _ := v.Run(run)
+	return record.Ended && !slices.ContainsFunc(v.Series(run, ""), func(s frame.Series) bool { return !v.Summary(s).Settled() })
+}
+
+// Heard is when the buffer that has been silent longest was last asked and
+// answered: frames closed since then may be missing from the catalog.
+func (v *View) Heard() time.Time {
+	var oldest *Source
+	for _, s := range v.sources {
+		if s.Role == cluster.Buffer && (oldest == nil || s.Asked.Before(oldest.Asked)) {
+			oldest = s
+		}
+	}
+	return oldest.Asked
+}
+
+// Stream is one stream's part of the public catalog. Every frame below Known is
+// saved or in Unsaved, and here or in Missing: both lists are made by subtraction,
+// so no gap can be left out.
+func (v *View) Stream(name frame.Series) client.StreamCatalog {
+	s := v.Summary(name)
+	all := frame.Span(0, s.Known)
+
+	unsaved := gaps{rest: all.Minus(s.Saved)}
+	for _, l := range v.Record(name).Losses {
+		lost := frame.Span(l.From, l.To).Intersect(s.losses[l.Reason])
+		unsaved.explain(lost, client.Gap{State: client.Lost, Reason: string(l.Reason), LostAt: time.UnixMilli(l.At).UTC()})
+	}
+	unsaved.explain(s.Held, client.Gap{State: client.Held})
+	unsaved.explain(s.Buffered, client.Gap{State: client.Buffered})
+	unsaved.explain(all, client.Gap{State: client.Unknown})
+
+	missing := gaps{rest: all.Minus(s.Here)}
+	missing.explain(s.Lost, client.Gap{Reason: client.Lost})
+	missing.explain(s.There, client.Gap{Reason: "at_other_site"})
+	missing.explain(s.InBuffer, client.Gap{Reason: "in_buffer"})
+	missing.explain(all, client.Gap{Reason: client.Unknown})
+
+	stream := client.StreamCatalog{
+		Stream: name.Stream, Known: s.Known,
+		SavedPrefix: s.Saved.Prefix(), SettledPrefix: s.Saved.Union(s.Lost).Prefix(),
+		Unsaved: unsaved.sorted(), Missing: missing.sorted(),
+	}
+	for _, r := range s.Doubled {
+		stream.Conflicts = append(stream.Conflicts, client.Range(r))
+	}
+	return stream
+}
+
+// gaps gives each frame of a set the first explanation that fits it.
+type gaps struct {
+	rest frame.Set
+	list []client.Gap
+}
+
+func (g *gaps) explain(frames frame.Set, gap client.Gap) {
+	for _, r := range g.rest.Intersect(frames) {
+		gap.From, gap.To = r.From, r.To
+		g.list = append(g.list, gap)
+	}
+	g.rest = g.rest.Minus(frames)
+}
+
+func (g *gaps) sorted() []client.Gap {
+	slices.SortFunc(g.list, func(a, b client.Gap) int { return cmp.Compare(a.From, b.From) })
+	return append([]client.Gap{}, g.list...) // [] in JSON, never null
+}

@@ -1,0 +1,279 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A View is one keeper's picture of every buffer and store, at both sites. It
+// keeps nothing that it could not hear again.
+type View struct {
+	config  *cluster.Config
+	site    string
+	sources []*Source
+	buffers map[string]*Source // by stream
+	runs    map[uint64]*run
+
+	changed  map[frame.Series]struct{} // since the last call of Changed
+	doubtful map[frame.Series]*doubt   // see Conclude
+}
+
+// A Source is a buffer or a store, as last heard.
+type Source struct {
+	*cluster.Node
+	Up     bool
+	Gauges Gauges
+	// Asked is when the question was sent that the node last answered. What it
+	// said was true at that time or later. It is zero if the node never answered.
+	Asked time.Time
+
+	boot  uint64
+	tried time.Time // as Asked, answered or not
+	down  time.Time // since when it has not answered
+	// Gone says that the store has been silent for the grace period while its
+	// neighbours answer. Its copies are then replaced.
+	Gone bool
+	runs map[uint64]RunRecord
+}
+
+type run struct {
+	record  RunRecord
+	series  map[frame.Series]*series
+	version uint64
+}
+
+type series struct {
+	record Record
+	// shown is the part of record.Saved that the catalog shows: what this site's
+	// stores have made durable. Then no restart withdraws it, and all the site's
+	// keepers learn it at the same moment.
+	shown   frame.Set
+	holders []Holder // by name
+	summary *Summary // nil if out of date
+}
+
+// A Holder is what one source last said of one series.
+type Holder struct {
+	*Source
+	frame.Holding
+	Record Record
+}
+
+// NewView makes the view of a keeper at the given site, which has heard nothing yet.
+func NewView(config *cluster.Config, site string) *View {
+	v := &View{
+		config: config, site: site,
+		buffers: map[string]*Source{}, runs: map[uint64]*run{},
+		changed: map[frame.Series]struct{}{}, doubtful: map[frame.Series]*doubt{},
+	}
+	for _, n := range slices.Concat(config.Select("", cluster.Store), config.Select("", cluster.Buffer)) {
+		source := &Source{Node: n}
+		v.sources = append(v.sources, source)
+		for _, stream := range n.Streams {
+			v.buffers[stream] = source
+		}
+	}
+	return v
+}
+
+// Site is the site whose view this is.
+func (v *View) Site() string { return v.site }
+
+// Sources lists every store, then every buffer.
+func (v *View) Sources() []*Source { return v.sources }
+
+// Source finds a buffer or a store.
+func (v *View) Source(n *cluster.Node) *Source {
+	return v.sources[slices.IndexFunc(v.sources, func(s *Source) bool { return s.Node == n })]
+}
+
+// Hear takes in a source's answer to a question sent at the given time. Under a
+// new boot, the update must be the whole inventory.
+func (v *View) Hear(asked time.Time, from *Source, u Update) {
+	fresh := u.Boot != from.boot
+	if fresh || !from.Up {
+		v.touchAll(from, fresh)
+	}
+	if fresh {
+		from.runs = map[uint64]RunRecord{}
+	}
+	from.Up, from.Gone, from.Gauges = true, false, u.Gauges
+	from.boot, from.Asked, from.tried = u.Boot, asked, asked
+
+	for id, record := range u.Runs {
+		v.MergeRun(id, record)
+		if merged := v.runs[id].record; merged.Equal(record) {
+			record = merged // share one list of streams between a hundred sources
+		}
+		from.runs[id] = record
+	}
+	for _, entry := range u.Entries {
+		s := v.touch(entry.Series)
+		if s == nil {
+			continue
+		}
+		s.put(Holder{from, entry.Holding, entry.Record})
+		s.record = s.record.Merge(entry.Record).Merge(Record{Seen: entry.Holding.Good().Union(entry.Holding.Marked[frame.Released])})
+		// On first contact the other site's record counts too: ours may have been destroyed.
+		if from.Role == cluster.Store && (from.Location == v.site || fresh) {
+			s.shown = s.shown.Union(entry.Record.Saved)
+		}
+	}
+}
+
+func (s *series) put(h Holder) {
+	i, found := slices.BinarySearchFunc(s.holders, h, func(a, b Holder) int { return cmp.Compare(a.Name, b.Name) })
+	if found {
+		s.holders[i] = h
+	} else {
+		s.holders = slices.Insert(s.holders, i, h)
+	}
+}
+
+// Miss notes that a source did not answer a question sent at the given time.
+func (v *View) Miss(asked time.Time, from *Source) {
+	// While a whole site is silent, the likelier fault is its link, and no store's grace runs.
+	neighbours := slices.ContainsFunc(v.sources, func(s *Source) bool { return s != from && s.Location == from.Location && s.Up })
+	if from.Up || from.tried.IsZero() || !neighbours {
+		from.down = asked
+	}
+	gone := from.Gone || from.Role == cluster.Store && asked.Sub(from.down) > v.config.StoreGrace
+	if from.Up || gone != from.Gone {
+		v.touchAll(from, false)
+	}
+	from.Up, from.Gone, from.tried = false, gone, asked
+}
+
+// Current reports whether every source has been asked since the given time, answering or not.
+func (v *View) Current(since time.Time) bool {
+	return !slices.ContainsFunc(v.sources, func(s *Source) bool { return s.tried.Before(since) })
+}
+
+// MergeRun adds to what is known of a run.
+func (v *View) MergeRun(id uint64, record RunRecord) {
+	r := v.run(id)
+	merged := r.record.Merge(record)
+	if merged.Equal(r.record) {
+		return
+	}
+	r.record = merged
+	r.version++
+	for _, stream := range merged.Streams {
+		v.touch(frame.Series{Run: id, Stream: stream})
+	}
+	if merged.Deleted != 0 {
+		for name := range r.series {
+			v.changed[name] = struct{}{}
+			delete(v.doubtful, name)
+		}
+		r.series = nil
+	}
+}
+
+// Expect says that these outputs are committed, and so should exist.
+func (v *View) Expect(name frame.Series, outputs frame.Set) {
+	if !outputs.Minus(v.series(name).record.Seen).Empty() {
+		v.merge(name, Record{Seen: outputs})
+	}
+}
+
+func (v *View) merge(name frame.Series, record Record) {
+	if s := v.touch(name); s != nil {
+		s.record = s.record.Merge(record)
+	}
+}
+
+// Changed lists, in order, the series of which something has changed since the last call.
+func (v *View) Changed() []frame.Series {
+	changed := slices.SortedFunc(maps.Keys(v.changed), frame.Series.Compare)
+	v.changed = map[frame.Series]struct{}{}
+	return changed
+}
+
+// Runs lists every run that the site has heard of, in order.
+func (v *View) Runs() []uint64 { return sortedKeys(v.runs) }
+
+// Run is a run's record, and a version that changes whenever its catalog may have.
+// The version is 0 for a run that the site has not heard of.
+func (v *View) Run(id uint64) (record RunRecord, version uint64) {
+	if r := v.runs[id]; r != nil {
+		return r.record, r.version
+	}
+	return RunRecord{}, 0
+}
+
+// Series lists a run's series in one pass, in order; "" gives the raw streams.
+func (v *View) Series(id uint64, pass string) []frame.Series {
+	var names []frame.Series
+	if r := v.runs[id]; r != nil {
+		for name := range r.series {
+			if name.Pass == pass {
+				names = append(names, name)
+			}
+		}
+	}
+	slices.SortFunc(names, frame.Series.Compare)
+	return names
+}
+
+// Holders is what each source last said of a series. The caller must not keep or change it.
+func (v *View) Holders(name frame.Series) []Holder { return v.series(name).holders }
+
+// Record is all that is known of a series' history.
+func (v *View) Record(name frame.Series) Record { return v.series(name).record }
+
+func (v *View) run(id uint64) *run {
+	if v.runs[id] == nil {
+		v.runs[id] = &run{series: map[frame.Series]*series{}, version: 1}
+	}
+	return v.runs[id]
+}
+
+// series is for reading: an unknown series is empty.
+func (v *View) series(name frame.Series) *series {
+	if r := v.runs[name.Run]; r != nil && r.series[name] != nil {
+		return r.series[name]
+	}
+	return &series{}
+}
+
+// touch is for changing a series. It returns nil if the run was deleted.
+func (v *View) touch(name frame.Series) *series {
+	r := v.run(name.Run)
+	if r.record.Deleted != 0 {
+		return nil
+	}
+	s := r.series[name]
+	if s == nil {
+		s = &series{}
+		r.series[name] = s
+	}
+	r.version++
+	s.summary = nil
+	v.changed[name] = struct{}{}
+	if v.doubtful[name] == nil {
+		v.doubtful[name] = &doubt{}
+	}
+	return s
+}
+
+// touchAll touches every series that a source has spoken of, and if asked forgets what it said.
+func (v *View) touchAll(from *Source, forget bool) {
+	for _, r := range v.runs {
+		for name, s := range r.series {
+			if i := slices.IndexFunc(s.holders, func(h Holder) bool { return h.Source == from }); i >= 0 {
+				v.touch(name)
+				if forget {
+					s.holders = slices.Delete(s.holders, i, i+1)
+				}
+			}
+		}
+	}
+}
+
+func sortedKeys[V any](m map[uint64]V) []uint64 { return slices.Sorted(maps.Keys(m)) }

@@ -1,0 +1,62 @@
+package protocol
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+const (
+	// helloHold is how long a Hello stays unanswered while nothing changes. The
+	// connection's pings notice a dead peer long before.
+	helloHold = 30 * time.Second
+
+	// Redial is the pause before a node that did not answer is asked again.
+	Redial = 250 * time.Millisecond
+)
+
+// NewBoot names one life of a process. It is never 0, which stands for "down".
+func NewBoot() uint64 { return rand.Uint64() | 1 }
+
+// ServeHello tells callers this process's boot, at once if it is news to them.
+func ServeHello(ctx context.Context, s *wire.Server, boot uint64) {
+	Hello.Serve(s, func(call context.Context, _ wire.Peer, known uint64) (uint64, error) {
+		if known == boot {
+			select {
+			case <-time.After(helloHold):
+			case <-call.Done():
+			case <-ctx.Done():
+			}
+		}
+		return boot, ctx.Err()
+	})
+}
+
+// Follow reports a node's boot whenever it changes, and 0 when the node stops
+// answering, until ctx ends.
+func Follow(ctx context.Context, c *wire.Client, n *cluster.Node, report func(boot uint64)) {
+	for known := uint64(0); ctx.Err() == nil; {
+		boot, err := Hello.Call(ctx, c, n, known)
+		if err != nil {
+			boot = 0
+		}
+		known = boot
+		report(boot)
+		if err != nil {
+			Sleep(ctx, Redial)
+		}
+	}
+}
+
+// Sleep waits for d, or until ctx ends. It reports whether ctx is still live.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

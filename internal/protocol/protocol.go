@@ -1,0 +1,131 @@
+// Package protocol lists what buffers, stores and keepers say to each other.
+//
+//	from           to             message
+//	buffer keeper  store          Take     fetch a copy from a node, verify it, make it durable
+//	any            buffer store   Get      the bytes of a copy
+//	worker keeper  store          Put      the bytes of an output, or of packed results
+//	store          keeper         Admit    which waiting transfers may use the link
+//	keeper         buffer store   Watch    what has changed in your inventory
+//	keeper         buffer store   Note     merge these records into yours
+//	keeper         store          Stat     the copies of one key, and a ticket to read them
+//	keeper store   store          List     the copies of many keys
+//	keeper         store          Digest   a checksum of what List would say
+//	keeper         store          Decide   the ledger has named these outputs' winners
+//	keeper         store          Drop     these extra copies may have become needless
+//	buffer         keeper         Recall   what is known of my streams
+//	buffer         keeper         Lookup   the checksum of a frame that I have forgotten
+//	any            store keeper   Hello    tell me when you restart
+//
+// Workers and keepers have messages of their own, about leases.
+package protocol
+
+import (
+	"errors"
+
+	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/gate"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// The messages, and the roles that may send each.
+var (
+	Take   = method[TakeRequest, Taken]("take", cluster.Buffer, cluster.Keeper)
+	Admit  = method[gate.Report, int]("admit", cluster.Store)
+	Watch  = method[WatchRequest, catalog.Update]("watch", cluster.Keeper)
+	Note   = method[catalog.Records, Done]("note", cluster.Keeper)
+	Stat   = method[StatRequest, Stated]("stat", cluster.Keeper)
+	List   = method[Selection, []frame.Copy]("list", cluster.Keeper, cluster.Store)
+	Digest = method[Selection, frame.Sum]("digest", cluster.Keeper)
+	Decide = method[[]frame.Copy, Done]("decide", cluster.Keeper)
+	Drop   = method[DropRequest, Done]("drop", cluster.Keeper)
+	Recall = method[Done, catalog.Records]("recall", cluster.Buffer)
+	Lookup = method[frame.Key, []frame.Copy]("lookup", cluster.Buffer)
+	Hello  = method[uint64, uint64]("hello", cluster.Buffer, cluster.Store, cluster.Keeper)
+)
+
+func method[Req, Resp any](name string, callers ...cluster.Role) wire.Method[Req, Resp] {
+	return wire.Method[Req, Resp]{Name: name, Callers: callers}
+}
+
+// Done is a message with nothing to say.
+type Done struct{}
+
+// A TakeRequest asks a store to have a copy. Asking twice does no harm.
+type TakeRequest struct {
+	_     struct{} `cbor:",toarray"`
+	Key   frame.Key
+	Sum   frame.Sum // zero for whichever bytes From serves
+	Size  int64     // for the gate; an estimate will do
+	From  string    // the node that has the bytes
+	Mark  frame.Mark
+	Class gate.Class
+	// Insist asks a store whose disk is slow to try all the same: no other would.
+	Insist bool
+}
+
+// Check refuses a request for a copy that a store cannot have.
+func (r TakeRequest) Check() error {
+	if r.Mark != frame.Primary && r.Mark != frame.Extra && (r.Mark != frame.Pending || r.Key.Pass == "") {
+		return errors.New("a store's copy is primary, extra or a pending output")
+	}
+	if r.Class > gate.Backfill {
+		return errors.New("no such class")
+	}
+	return r.Key.Check()
+}
+
+// Taken says that the copy is durable. The word holds only while the store's Boot does.
+type Taken struct {
+	_    struct{} `cbor:",toarray"`
+	Copy frame.Copy
+	Boot uint64
+}
+
+// A WatchRequest asks for the changes after a version, and waits a while if
+// there are none. Under another Boot, everything counts as changed.
+type WatchRequest struct {
+	_             struct{} `cbor:",toarray"`
+	Boot, Version uint64
+}
+
+// A StatRequest asks for the copies of a key.
+type StatRequest struct {
+	Key frame.Key
+	// Verify has them reread first, so that a reader is not sent to a corrupt one.
+	Verify bool
+}
+
+// Check refuses a malformed key.
+func (r StatRequest) Check() error { return r.Key.Check() }
+
+// Stated answers a StatRequest. The ticket lets its bearer read the key from this store for a short while.
+type Stated struct {
+	Copies []frame.Copy
+	Ticket string
+}
+
+// MaxSelection bounds the frames in a Selection, and so the work and the answer of one message.
+const MaxSelection = 4096
+
+// A Selection names some frames of a series.
+type Selection struct {
+	Series frame.Series
+	Frames frame.Set
+}
+
+// Check refuses a malformed or oversized selection.
+func (s Selection) Check() error {
+	if s.Frames.Len() > MaxSelection {
+		return errors.New("too many frames in one selection")
+	}
+	return s.Series.Check()
+}
+
+// A DropRequest suggests that a store drop copies. The store asks the two
+// witnesses itself, and drops only what both have as Primary.
+type DropRequest struct {
+	Selection
+	Here, There string // a store of the same site, and one of the other
+}
