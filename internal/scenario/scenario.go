@@ -115,9 +115,10 @@ func (l Workload) StreamRates() []float64 {
 	return rates
 }
 
-// LastFault is when the last fault is undone or, if it stays, done.
-func (s *Scenario) LastFault() time.Duration {
-	var last time.Duration
+// Calm is when the detector has stopped and the last fault is undone or, if it
+// stays, done. The time to settle runs from then.
+func (s *Scenario) Calm() time.Duration {
+	last := s.Duration
 	for _, f := range s.Faults {
 		last = max(last, f.At+f.Notice+f.For)
 	}

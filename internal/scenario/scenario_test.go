@@ -87,7 +87,7 @@ func FuzzParse(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
 		s, err := Parse(text)
-		if err == nil && (s.Load.Streams < 1 || s.Load.Period <= 0 || s.LastFault() < 0) {
+		if err == nil && (s.Load.Streams < 1 || s.Load.Period <= 0 || s.Calm() < 0) {
 			t.Errorf("accepted %+v", s)
 		}
 	})

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
 // Bounds that keep every sum and product of a file's numbers from overflowing.
@@ -118,7 +120,7 @@ func (v value) percentage(def, most float64) float64 {
 func (v value) rate() float64 {
 	return read(v, 0, "a rate such as 5MB/s", func(s string) (float64, bool) {
 		digits, perSecond := strings.CutSuffix(s, "/s")
-		size, err := parseSize(digits)
+		size, err := cluster.ParseSize(digits)
 		return float64(size), err == nil && perSecond && size > 0
 	})
 }
