@@ -1,0 +1,115 @@
+package witness
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/halcyon-daq/butterfly/internal/drill/history"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const (
+	auditReaders = 16
+	auditTimeout = time.Minute
+)
+
+// Audit takes the site's last word: each keeper's catalogs and results, and
+// then the bytes of every output and of every frame, whatever was said of it.
+func (o *Observer) Audit(ctx context.Context) {
+	defer o.http.CloseIdleConnections()
+	o.Record(history.Event{Audit: &history.Audit{Site: o.site, At: history.Now()}})
+	var answering []int
+	for keeper := range o.keepers {
+		if o.auditKeeper(ctx, keeper) {
+			answering = append(answering, keeper)
+		}
+	}
+	if len(answering) == 0 {
+		return
+	}
+
+	keys := make(chan frame.Key)
+	var readers sync.WaitGroup
+	for reader := range auditReaders {
+		readers.Go(func() {
+			for key := range keys {
+				o.auditBytes(ctx, answering, reader, key)
+			}
+		})
+	}
+	for _, run := range o.Plan.Runs {
+		for i, stream := range o.Plan.Streams {
+			if o.share.has(i) && ctx.Err() == nil {
+				o.sendKeys(keys, frame.Series{Run: run.Number, Stream: stream}, run.Frames)
+			}
+		}
+	}
+	close(keys)
+	readers.Wait()
+}
+
+func (o *Observer) sendKeys(keys chan<- frame.Key, raw frame.Series, frames int) {
+	for n := range uint32(frames) {
+		keys <- raw.At(n)
+	}
+	for _, pass := range o.Plan.Passes(raw.Run) {
+		for n := range o.results.outputs(raw.InPass(pass)).All() {
+			keys <- raw.InPass(pass).At(n)
+		}
+	}
+}
+
+func (o *Observer) auditKeeper(ctx context.Context, keeper int) (answers bool) {
+	for _, run := range o.Plan.Runs {
+		if !o.askCatalog(ctx, keeper, run.Number) {
+			return false
+		}
+		for _, pass := range o.Plan.Passes(run.Number) {
+			l := o.newListing(keeper, run.Number, pass)
+			l.Exchange = o.list(ctx, l, "", new(string))
+			o.Record(history.Event{Listing: l})
+		}
+	}
+	return true
+}
+
+// auditBytes asks another keeper only when one gave no answer at all.
+func (o *Observer) auditBytes(ctx context.Context, keepers []int, first int, key frame.Key) {
+	var read history.Read
+	for try := 0; try < 3 && read.Status == 0; try++ {
+		read = o.readBack(ctx, keepers[(first+try)%len(keepers)], key, auditTimeout)
+	}
+	if read.Status == http.StatusNotFound {
+		read.Error = "" // there may be many, all alike
+	}
+	o.Record(history.Event{Read: &read})
+}
+
+func (o *Observer) readBack(ctx context.Context, keeper int, key frame.Key, within time.Duration) history.Read {
+	read := history.Read{Source: o.source(keeper), Key: history.Key(key)}
+	address := o.keepers[keeper] + "/v1/" + key.String()
+	if key.Series().Raw() {
+		read.Exchange = o.get(ctx, within, address+"?local=true", func(body io.Reader) error {
+			hash := xxh3.New()
+			_, err := io.Copy(hash, body)
+			read.Sum = hash.Sum64()
+			return err
+		})
+		return read
+	}
+	read.Exchange = o.get(ctx, within, address, func(body io.Reader) error {
+		output, err := io.ReadAll(body)
+		f, planned := o.Plan.Find(key)
+		if read.Garbled = true; planned {
+			origin, intact := o.Plan.Trace(f, key.Pass, output)
+			read.Sum, read.Input, read.Attempt, read.Garbled = xxh3.Hash(output), origin.Input, origin.Attempt, !intact
+		}
+		return err
+	})
+	return read
+}
