@@ -1,0 +1,264 @@
+package dispatch
+
+import (
+	"slices"
+	"strconv"
+	"time"
+)
+
+const (
+	// maxUnsecured is how often an output may fail to reach a second machine before it gets a backup.
+	maxUnsecured = 3
+
+	// An attempt is overdue when it has taken twice the longest of the last 256.
+	// Whatever the spread of work times, fewer than one in 256 outlast even the
+	// longest, so backups stay well under 1% without a model of the program.
+	timesKept     = 256
+	timesTrusted  = 32
+	overdueFactor = 2
+	minOverdue    = 5 * time.Second
+	// An attempt has failed when it has outlasted both the deadline and this many times the longest.
+	hungFactor = 20
+)
+
+// An attempt is a lease and what has become of it.
+type attempt struct {
+	Report
+	worker  *worker
+	pass    *pass
+	task    *task // nil for a probe
+	started time.Time
+	adopted bool   // it started under another keeper, so its time here says nothing
+	beat    uint64 // the last heartbeat that reported it
+	overdue bool   // it is no longer counted on
+	ended   bool
+
+	committing bool
+	retryAt    time.Time
+	unsecured  int
+}
+
+func (a *attempt) running() bool { return !a.ended && a.State <= Running }
+
+// grant leases a frame to a worker that has a free slot.
+func (t *Table) grant(w *worker, k *task) {
+	a := t.offer(w, k.pass, Lease{Key: k.key})
+	a.task, k.attempts = k, append(k.attempts, a)
+	t.counts.Attempts++
+	if len(k.attempts) > 1 {
+		t.counts.Backups++
+	}
+}
+
+func (t *Table) offer(w *worker, p *pass, lease Lease) *attempt {
+	t.serial++
+	lease.Attempt = w.id.Process + "-" + t.config.Name + "-" + strconv.FormatUint(t.serial, 10)
+	a := t.begin(w, p, Report{Lease: lease, State: Granted})
+	if w.place != nil {
+		t.ready.MoveToBack(w.place)
+	}
+	t.actions.Wake = append(t.actions.Wake, w.id)
+	return a
+}
+
+func (t *Table) begin(w *worker, p *pass, r Report) *attempt {
+	a := &attempt{Report: r, worker: w, pass: p, started: t.now}
+	w.attempts, w.byName[a.Attempt] = append(w.attempts, a), a
+	p.running = append(p.running, a)
+	t.resize(w, w.slots, w.busy+1)
+	return a
+}
+
+// adopt takes over a lease that another keeper granted, or that this one had
+// expired. It returns nil if the frame has no use for it.
+func (t *Table) adopt(w *worker, r Report) *attempt {
+	if r.Probe || r.State > Finished || !w.id.owns(r.Attempt) || w.revoked[r.Attempt] {
+		return nil
+	}
+	s := t.refresh(r.Key.Series())
+	defer t.release(s)
+	if s.facts.Program == "" || s.facts.Done.Has(r.Key.N) {
+		return nil
+	}
+	k := t.task(s, r.Key.N)
+	if i := slices.IndexFunc(k.attempts, func(a *attempt) bool { return a.Attempt == r.Attempt }); i >= 0 {
+		// It outlived its worker's silence, because it was finished.
+		a := k.attempts[i]
+		a.worker, w.attempts, w.byName[a.Attempt] = w, append(w.attempts, a), a
+		return a
+	}
+	a := t.begin(w, k.pass, Report{Lease: r.Lease, State: Running})
+	a.task, a.adopted, k.attempts = k, true, append(k.attempts, a)
+	k.restUntil = time.Time{}
+	k.wake()
+	t.counts.Adopted++
+	return a
+}
+
+// progress applies a worker's report to a running attempt.
+func (t *Table) progress(a *attempt, r Report) {
+	switch r.Lease = a.Lease; r.State {
+	case Running:
+		a.State = Running
+	case Finished:
+		t.finish(a, r)
+	case Failed:
+		t.end(a, r)
+		t.blame(a)
+	case Returned:
+		t.end(a, r)
+		t.troubled(a)
+	}
+}
+
+func (t *Table) finish(a *attempt, r Report) {
+	if !a.adopted {
+		a.pass.took.add(t.since(a.started))
+	}
+	a.worker.troubles = 0
+	if a.Probe {
+		t.end(a, r)
+	} else {
+		a.Report, a.overdue = r, false
+		t.resize(a.worker, a.worker.slots, a.worker.busy-1)
+		t.counts.Uncommitted++
+		a.task.wake()
+	}
+	t.vouch(a)
+}
+
+// troubled sees to an attempt that could not fetch or could not store. The
+// cause may lie with the worker or with this site's copy, so both take a rest
+// if it happens again. Neither is blamed.
+func (t *Table) troubled(a *attempt) {
+	w := a.worker
+	if w.troubles++; w.troubles > 1 {
+		w.restUntil = t.now.Add(backoff(w.troubles - 1))
+	}
+	if k := a.task; k != nil {
+		if len(k.tried) > 0 {
+			t.giveBack(k)
+		}
+		k.avoid(w)
+	}
+}
+
+// end takes an attempt off the books. The worker hears of it in its next Orders.
+func (t *Table) end(a *attempt, last Report) {
+	w := a.worker
+	if a.State == Finished {
+		t.counts.Uncommitted--
+	} else {
+		t.resize(w, w.slots, w.busy-1)
+	}
+	a.Report, a.ended = last, true
+	w.attempts = without(w.attempts, a)
+	delete(w.byName, a.Attempt)
+	t.counts.Ended[a.State]++
+	if k := a.task; k != nil {
+		k.attempts = without(k.attempts, a)
+		k.wake()
+		t.history.add(a)
+	}
+}
+
+// endAs ends an attempt without its worker's word.
+func (t *Table) endAs(a *attempt, state State, why string) {
+	t.end(a, Report{Lease: a.Lease, State: state, Error: why})
+}
+
+// revoke ends an attempt whose frame no longer needs it.
+func (t *Table) revoke(a *attempt) {
+	if a.State == Finished {
+		t.end(a, a.Report)
+		return
+	}
+	t.stop(a, Returned, "no longer needed")
+}
+
+// stop ends a running attempt, and has its worker kill it.
+func (t *Table) stop(a *attempt, state State, why string) {
+	t.endAs(a, state, why)
+	a.worker.revoked[a.Attempt] = true
+	t.actions.Wake = append(t.actions.Wake, a.worker.id)
+}
+
+// overdueAfter is how long an attempt of the pass may run before it gets a backup.
+func (t *Table) overdueAfter(p *pass) time.Duration {
+	least := minOverdue
+	if p.took.count < timesTrusted {
+		least = max(least, t.config.Deadline/4)
+	}
+	return max(least, overdueFactor*p.took.longest())
+}
+
+// findHung looks only at the attempts that have run longest.
+func (t *Table) findHung(p *pass) {
+	limit := t.overdueAfter(p)
+	for len(p.running) > 0 && (!p.running[0].running() || t.since(p.running[0].started) > limit) {
+		if a := p.running[0]; a.running() {
+			a.overdue, p.overdue = true, append(p.overdue, a)
+			if a.task != nil {
+				a.task.wake()
+			}
+		}
+		p.running[0], p.running = nil, p.running[1:]
+	}
+	p.overdue = slices.DeleteFunc(p.overdue, func(a *attempt) bool { return !a.running() })
+	if p.took.count == 0 {
+		return // for all we know, the program is just slow
+	}
+	limit = max(t.config.Deadline, hungFactor*p.took.longest())
+	for _, a := range p.overdue {
+		if a.running() && t.since(a.started) > limit {
+			t.stop(a, Failed, "the program was stopped after "+limit.Round(time.Second).String()+" without an answer")
+			t.blame(a)
+		}
+	}
+}
+
+// evictFor stops later passes' youngest attempts once a prompt pass has wanted
+// their slots for a tenth of its deadline. Headroom makes that rare: it takes a
+// later pass with long frames, such as one that filled every slot between runs.
+func (t *Table) evictFor(p *pass) {
+	if !p.prompt() || p.starved.IsZero() || t.since(p.starved) < t.config.Deadline/10 {
+		return
+	}
+	p.starved = t.now
+	wanted := 0
+	for _, s := range p.backlog {
+		wanted += s.wanted.Len()
+	}
+	for _, later := range slices.Backward(t.passes) {
+		if later.prompt() {
+			return
+		}
+		for _, a := range slices.Backward(slices.Concat(later.overdue, later.running)) {
+			if wanted > 0 && a.running() && a.task != nil && a.worker.suits(p) {
+				t.stop(a, Returned, "the prompt pass needed the slot")
+				t.giveBack(a.task)
+				wanted--
+			}
+		}
+	}
+}
+
+// workTimes remembers how long a pass's last successful attempts took.
+type workTimes struct {
+	times [timesKept]time.Duration
+	count int
+}
+
+func (w *workTimes) add(d time.Duration) {
+	w.times[w.count%timesKept] = d
+	w.count++
+}
+
+func (w *workTimes) longest() time.Duration { return slices.Max(w.times[:]) }
+
+// backoff is 1, 2, 4 and then 8 seconds.
+func backoff(times int) time.Duration { return time.Second << min(times-1, 3) }
+
+func without[T comparable](list []T, item T) []T {
+	return slices.DeleteFunc(list, func(other T) bool { return other == item })
+}

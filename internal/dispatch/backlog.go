@@ -1,0 +1,241 @@
+package dispatch
+
+import (
+	"container/heap"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A series is kept only while some of its frames have no result, so a year of
+// finished runs costs nothing.
+type series struct {
+	id      frame.Series
+	place   int // among the streams
+	facts   Facts
+	open    frame.Set // due, without a result, and claimed by no other keeper
+	taken   frame.Set // the frames that have a task
+	tasks   map[uint32]*task
+	wanted  frame.Set // open, less taken
+	listed  bool      // in its pass's backlog
+	strays  frame.Set // claimed here by accident, and already being given back
+	notices []notice
+}
+
+// A notice keeps keepers off frames for a moment, so that they do not all race for them.
+type notice struct {
+	frames frame.Set
+	until  time.Time
+	binds  rank // and every worse rank
+}
+
+// A rank says how a frame stands to this keeper. Every keeper works out the
+// same first choice for a frame, from its name alone.
+type rank uint8
+
+const (
+	first    rank = iota // this keeper is the frame's first choice
+	second               // it is this site's choice, and the other site is the frame's
+	stranger             // another keeper of this site is
+)
+
+// rank deals each period's frames round the keepers, starting one further on
+// each time, so that they get equal numbers and no keeper keeps a hot stream.
+func (t *Table) rank(s *series, n uint32) rank {
+	keepers := uint64(max(t.seat.Keepers, 1))
+	turn := uint64(s.place) + uint64(n)
+	switch {
+	case int(turn%keepers) != t.seat.Keeper:
+		return stranger
+	case int(turn/keepers%2) != t.seat.Site:
+		return second
+	}
+	return first
+}
+
+// Changed says that the facts of a series of outputs may have changed.
+func (t *Table) Changed(now time.Time, id frame.Series) {
+	t.now = now
+	t.release(t.refresh(id))
+}
+
+func (t *Table) refresh(id frame.Series) *series {
+	s := t.series[id]
+	if s == nil {
+		s = &series{id: id, place: t.streams[id.Stream], tasks: map[uint32]*task{}}
+		t.series[id] = s
+	}
+	before := s.facts
+	s.facts = t.config.Facts(id)
+	if p := t.find(PassID{id.Run, id.Pass}); p != nil {
+		p.touched = t.now
+		if before.Program != "" && s.facts.Done.Len() > before.Done.Len() {
+			p.moved = t.now
+		}
+	}
+
+	open := s.facts.Due.Minus(s.facts.Done).Minus(s.facts.Others)
+	s.announce(t.now, open.Minus(s.open), before.Others)
+	s.open = open
+	for _, n := range slices.Sorted(maps.Keys(s.tasks)) {
+		t.review(s.tasks[n])
+	}
+	// A claim whose answer was lost may have been won all the same.
+	strays := s.facts.Mine.Minus(s.facts.Done).Minus(s.taken)
+	for n := range strays.Minus(s.strays).All() {
+		t.actions.Unclaim = append(t.actions.Unclaim, id.At(n))
+	}
+	s.strays = strays
+	t.relist(s)
+	return s
+}
+
+// announce gives the first-choice keepers a head start on frames that have just
+// come open. Those whose claim has lapsed may still be running, on workers that
+// took them to another keeper. That keeper's head start comes before everybody's.
+func (s *series) announce(now time.Time, opened, wereClaimed frame.Set) {
+	s.notices = slices.DeleteFunc(s.notices, func(n notice) bool { return !now.Before(n.until) })
+	if opened.Empty() {
+		return
+	}
+	s.notices = append(s.notices, notice{opened, now.Add(patience), stranger})
+	if lapsed := opened.Intersect(wereClaimed); !lapsed.Empty() {
+		s.notices = append(s.notices, notice{lapsed, now.Add(patience), first}, notice{lapsed, now.Add(2 * patience), stranger})
+	}
+}
+
+func (s *series) barred(now time.Time, n uint32, r rank) bool {
+	return slices.ContainsFunc(s.notices, func(notice notice) bool {
+		return r >= notice.binds && now.Before(notice.until) && notice.frames.Has(n)
+	})
+}
+
+// relist brings the backlog up to date with a series' open and taken frames.
+func (t *Table) relist(s *series) {
+	s.wanted = s.open.Minus(s.taken)
+	if !s.listed && !s.wanted.Empty() {
+		p := t.pass(PassID{s.id.Run, s.id.Pass}, s.facts.Program)
+		p.backlog, s.listed = append(p.backlog, s), true
+	}
+}
+
+// release forgets a series that has nothing left to do or to watch.
+func (t *Table) release(s *series) {
+	if !s.listed && len(s.tasks) == 0 && s.strays.Empty() && s.facts.Others.Minus(s.facts.Done).Empty() {
+		delete(t.series, s.id)
+	}
+}
+
+func (t *Table) find(id PassID) *pass {
+	if i, found := slices.BinarySearchFunc(t.passes, id, comparePass); found {
+		return t.passes[i]
+	}
+	return nil
+}
+
+// claim takes up as many of a pass's frames as there are free slots for.
+func (t *Table) claim(p *pass, slots *budget) {
+	p.backlog = slices.DeleteFunc(p.backlog, func(s *series) bool {
+		if s.listed = !s.wanted.Empty(); !s.listed {
+			t.release(s)
+		}
+		return !s.listed
+	})
+	if len(p.backlog) == 0 || !t.seat.Ledger || t.counts.Uncommitted >= t.maxUncommitted() {
+		p.starved = time.Time{}
+		return
+	}
+	room := min(slots.spare(t), t.freeFor(p, slots.own+maxClaim)-slots.own)
+	var chosen []candidate
+	if room > 0 {
+		chosen = t.choose(p, room)
+	}
+	for _, c := range chosen {
+		t.askClaim(t.task(c.series, c.n))
+		slots.own++
+	}
+	if len(chosen) < room {
+		p.starved = time.Time{}
+	} else if p.starved.IsZero() {
+		p.starved = t.now
+	}
+}
+
+// maxUncommitted bounds the outputs that wait for a commit. Beyond it, more
+// processing would only lengthen the queue.
+func (t *Table) maxUncommitted() int { return 4*t.counts.Slots + maxClaim }
+
+type candidate struct {
+	series *series
+	n      uint32
+	rank   rank
+}
+
+// choose picks up to count frames: this keeper's own, from a window of the
+// oldest, and then the others'. The window is wide enough to hold every keeper's
+// next claim, so in a backlog they seldom race. The frames of a keeper that is
+// busy or gone stay behind, fill the window, and so get taken by the rest.
+func (t *Table) choose(p *pass, count int) []candidate {
+	width := count * 2 * 2 * max(t.seat.Keepers, 1) // two claims for each keeper of two sites
+	window := slices.DeleteFunc(t.oldest(p, width), func(c candidate) bool { return c.series.barred(t.now, c.n, c.rank) })
+	slices.SortStableFunc(window, func(a, b candidate) int { return int(a.rank) - int(b.rank) })
+	return window[:min(count, len(window))]
+}
+
+// oldest lists a pass's oldest wanted frames, across its streams.
+func (t *Table) oldest(p *pass, count int) []candidate {
+	next := make(cursors, len(p.backlog))
+	for i, s := range p.backlog {
+		next[i] = cursor{s, s.wanted, s.wanted[0].From}
+	}
+	heap.Init(&next)
+	var found []candidate
+	for len(next) > 0 && len(found) < count {
+		c := &next[0]
+		found = append(found, candidate{c.series, c.n, t.rank(c.series, c.n)})
+		if c.advance() {
+			heap.Fix(&next, 0)
+		} else {
+			heap.Pop(&next)
+		}
+	}
+	return found
+}
+
+// A cursor stands at member n of the first range in rest.
+type cursor struct {
+	series *series
+	rest   frame.Set
+	n      uint32
+}
+
+func (c *cursor) advance() bool {
+	if c.n++; c.n == c.rest[0].To {
+		if c.rest = c.rest[1:]; c.rest.Empty() {
+			return false
+		}
+		c.n = c.rest[0].From
+	}
+	return true
+}
+
+// cursors is a heap in the order of frame.Key.Compare.
+type cursors []cursor
+
+func (h cursors) Len() int      { return len(h) }
+func (h cursors) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *cursors) Push(c any)   { *h = append(*h, c.(cursor)) }
+
+func (h cursors) Less(i, j int) bool {
+	if h[i].n != h[j].n {
+		return h[i].n < h[j].n
+	}
+	return h[i].series.id.Stream < h[j].series.id.Stream
+}
+
+func (h *cursors) Pop() any {
+	*h = (*h)[:len(*h)-1]
+	return nil
+}

@@ -1,0 +1,208 @@
+package dispatch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// When a program fails, either the frame or the worker is at fault, and a
+// committed failure cannot be taken back. So a failure is only a strike against
+// the frame, and a doubt about the worker. The worker is then given a probe: a
+// frame that is known to be good.
+//
+//   - If it succeeds at anything that it began after the failure, the strike is confirmed.
+//   - If it fails the probe, its strikes are dropped and it is benched. It gets
+//     nothing of that pass but a probe now and then, until it passes one.
+//
+// The frame's failure is committed at the third confirmed strike. The first two
+// attempts follow each other at once, since the first failure is most often the
+// worker's. The third waits until both are confirmed. Otherwise a fault that hit
+// every worker for a moment could leave three strikes, all confirmed once it had passed.
+const strikesToFail = 3
+
+// stallAfter is how long a pass may go without a result before a keeper says that it is stalled.
+const stallAfter = 5 * time.Second
+
+// A strike is one failure of one frame.
+type strike struct {
+	attempt *attempt
+	at      time.Time
+	doubt   *doubt // nil once confirmed
+}
+
+// A doubt is about one worker in one pass. Another pass has other parameters,
+// and may fail where this one works.
+type doubt struct {
+	worker  *worker
+	since   time.Time // its last failure
+	lastErr string
+	strikes []*strike
+
+	probe        *attempt // the last
+	probesFailed int
+	probeAt      time.Time
+}
+
+func (d *doubt) benched() bool { return d.probesFailed > 0 }
+
+func (s *strike) drop() {
+	k := s.attempt.task
+	k.strikes = without(k.strikes, s)
+	k.wake()
+	if s.doubt != nil {
+		s.doubt.strikes = without(s.doubt.strikes, s)
+	}
+}
+
+func (k *task) confirmed() int {
+	n := 0
+	for _, s := range k.strikes {
+		if s.doubt == nil {
+			n++
+		}
+	}
+	return n
+}
+
+func (k *task) mayBeTried() bool {
+	return k.verdict == nil && (len(k.strikes) < strikesToFail-1 || k.confirmed() == len(k.strikes))
+}
+
+// blame sees to an attempt whose program failed.
+func (t *Table) blame(a *attempt) {
+	w, p := a.worker, a.pass
+	d := w.doubts[p]
+	if d == nil {
+		if a.Probe {
+			return // the worker has since been vouched for
+		}
+		d = &doubt{worker: w}
+		w.doubts[p], p.doubts = d, append(p.doubts, d)
+	}
+	d.since, d.lastErr = t.now, a.Error
+	if a.Probe {
+		d.probesFailed++
+		d.probeAt = t.now.Add(backoff(d.probesFailed))
+		d.dropStrikes()
+		return
+	}
+	k := a.task
+	k.avoid(w)
+	// A backup or an adopted attempt may have run beside the others, and so cannot be the third.
+	last := len(k.strikes) == strikesToFail-1 && k.confirmed() == len(k.strikes) && !a.started.Before(k.confirmedAt)
+	if !d.benched() && (len(k.strikes) < strikesToFail-1 || last) {
+		s := &strike{a, t.now, d}
+		k.strikes, d.strikes = append(k.strikes, s), append(d.strikes, s)
+	}
+}
+
+func (d *doubt) dropStrikes() {
+	for _, s := range slices.Clone(d.strikes) {
+		s.drop()
+	}
+}
+
+// vouch sees to an attempt whose program succeeded. That shows the worker to
+// have been sound after every failure that came before the attempt began.
+func (t *Table) vouch(a *attempt) {
+	w, p := a.worker, a.pass
+	d := w.doubts[p]
+	if d == nil || a.adopted {
+		return
+	}
+	d.strikes = slices.DeleteFunc(d.strikes, func(s *strike) bool {
+		if a.started.Before(s.at) {
+			return false
+		}
+		k := s.attempt.task
+		s.doubt, k.confirmedAt = nil, t.now
+		if k.confirmed() == strikesToFail {
+			k.verdict = k.strikes[strikesToFail-1].attempt
+		}
+		k.wake()
+		return true
+	})
+	if !a.started.Before(d.since) {
+		delete(w.doubts, p)
+		p.doubts = without(p.doubts, d)
+	}
+}
+
+// dropStaleStrikes frees the frames that wait on a worker that has left, or whose probe hangs.
+func (t *Table) dropStaleStrikes(p *pass) {
+	p.doubts = slices.DeleteFunc(p.doubts, func(d *doubt) bool {
+		left := d.worker.slots == 0
+		if left || t.since(d.since) > 2*t.overdueAfter(p) {
+			d.dropStrikes()
+		}
+		if left {
+			delete(d.worker.doubts, p)
+		}
+		return left
+	})
+}
+
+// probe gives each doubted worker a frame to prove itself on.
+func (t *Table) probe(p *pass, slots *budget) {
+	for _, d := range p.doubts {
+		probing := d.probe != nil && d.probe.running()
+		if probing || t.now.Before(d.probeAt) || !t.available(d.worker) || slots.spare(t)+slots.reserve <= 0 {
+			continue
+		}
+		d.probeAt = t.now.Add(retryAfter)
+		if key, found := t.sample(p); found && slices.Contains(d.worker.programs, p.program) {
+			d.probe = t.offer(d.worker, p, Lease{Key: key, Probe: true})
+			t.counts.Probes++
+		}
+	}
+}
+
+// sample picks a frame that the pass has processed, another each time. If there
+// is none, any frame will do that has not just failed: to succeed on it proves as much.
+func (t *Table) sample(p *pass) (key frame.Key, found bool) {
+	p.probes++
+	streams := t.config.Streams
+	for i := range streams {
+		id := frame.Series{Run: p.id.Run, Pass: p.id.Name, Stream: streams[(p.probes+uint64(i))%uint64(len(streams))]}
+		facts := t.config.Facts(id)
+		if good := facts.Due.Intersect(facts.Done).Minus(facts.Failed); !good.Empty() {
+			return id.At(scatter(good, p.probes)), true
+		}
+		untried := facts.Due.Minus(facts.Failed)
+		if found || untried.Empty() {
+			continue
+		}
+		key = id.At(scatter(untried, p.probes))
+		k := t.lookup(key)
+		found = k == nil || len(k.strikes) == 0
+	}
+	// With nothing else, the failed frame itself shows when the program has been mended.
+	return key, key.Stream != ""
+}
+
+// scatter picks a member of a set. Successive turns fall far apart, and so outside any run of bad frames.
+func scatter(set frame.Set, turn uint64) uint32 {
+	const golden = 0x9e3779b97f4a7c15
+	index := (turn * golden >> 32) * uint64(set.Len()) >> 32
+	return set.Lowest(int(index)+1).End() - 1
+}
+
+// whyStalled is empty unless a pass has frames to process, gets no results at
+// any keeper, and can use none of this keeper's workers.
+func (t *Table) whyStalled(p *pass) string {
+	if !p.busy() {
+		p.moved = t.now
+	}
+	if t.since(p.moved) < stallAfter || t.counts.Workers == 0 ||
+		slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(p) }) {
+		return ""
+	}
+	if i := slices.IndexFunc(p.doubts, (*doubt).benched); i >= 0 {
+		d := p.doubts[i]
+		return fmt.Sprintf("program %q fails on every worker; on %s: %s", p.program, d.worker.id.Node, d.lastErr)
+	}
+	return fmt.Sprintf("no worker has program %q", p.program)
+}

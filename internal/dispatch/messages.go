@@ -1,0 +1,164 @@
+package dispatch
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// MaxError bounds the text that explains a failure. It ends up in the ledger.
+const MaxError = 1024
+
+const (
+	maxSlots      = 1 << 14
+	maxReports    = 1 << 17 // a worker's slots, and the outputs that wait for a commit
+	maxAttemptLen = 96
+)
+
+// A Lease lets one worker make one attempt at one frame.
+type Lease struct {
+	// Attempt is unique in the cluster, and begins with the worker's ID.
+	Attempt string
+	// Key has its Pass set.
+	Key frame.Key
+	// Probe says that the attempt tries the worker, not the frame. Its output is thrown away.
+	Probe bool
+}
+
+// A State is how far an attempt has got.
+type State uint8
+
+// A worker reports all but the first and the last.
+const (
+	Granted  State = iota // the worker has not yet said that it has the lease
+	Running               // fetching, processing or storing
+	Finished              // the output is at one store
+	Failed                // the program failed: the frame's fault, or the worker's
+	Returned              // the surroundings failed, which says nothing of the frame
+	Expired               // the worker went silent
+)
+
+func (s State) String() string {
+	return [...]string{"running", "running", "finished", "failed", "returned", "expired"}[s]
+}
+
+// A Report is a worker's word on one of its leases.
+type Report struct {
+	Lease
+	State State
+	Error string
+	// Closed is when the frame closed, in Unix milliseconds, and Work how long the program took.
+	Closed int64
+	Work   time.Duration
+	// Output is what a Finished attempt left at Store.
+	Output *frame.Copy
+	Store  string
+}
+
+// A Heartbeat is all that a worker holds, and Orders are all that should change
+// about it. Neither depends on an earlier one, so any of them may be lost, and
+// a keeper that has never heard of the worker needs no introduction.
+type Heartbeat struct {
+	// Seq rises with each heartbeat of one process.
+	Seq uint64
+	// Slots is zero when the worker is leaving.
+	Slots    int
+	Programs []string
+	// Reports leaves out the leases that the worker hands back.
+	Reports []Report
+	// Moved says that another keeper now looks after the reported leases.
+	Moved bool
+}
+
+// Orders answer a Heartbeat.
+type Orders struct {
+	Start []Lease
+	// Drop names the reported attempts that the worker is to stop, or to forget.
+	Drop []string
+}
+
+// Check refuses a heartbeat that no worker would send.
+func (h Heartbeat) Check() error {
+	if h.Slots < 0 || h.Slots > maxSlots || len(h.Reports) > maxReports {
+		return fmt.Errorf("%d slots and %d reports are out of bounds", h.Slots, len(h.Reports))
+	}
+	for _, r := range h.Reports {
+		if err := r.check(); err != nil {
+			return fmt.Errorf("attempt %.96q: %w", r.Attempt, err)
+		}
+	}
+	return nil
+}
+
+func (r Report) check() error {
+	switch {
+	case r.State < Running || r.State > Returned:
+		return errors.New("no such state")
+	case len(r.Attempt) > maxAttemptLen || len(r.Error) > MaxError || r.Work < 0:
+		return errors.New("out of bounds")
+	case r.Key.Pass == "" || r.Key.Stream == frame.PackStream:
+		return errors.New("not an attempt at a frame")
+	case r.State == Finished && !r.Probe && (r.Output == nil || r.Output.Key != r.Key):
+		return errors.New("finished without its output")
+	}
+	return r.Key.Check()
+}
+
+// A WorkerID names one worker process. Several may run under one node's name.
+type WorkerID struct{ Node, Process string }
+
+func (id WorkerID) String() string { return id.Node + "/" + id.Process }
+
+// owns reports whether an attempt was granted to this process, by any keeper.
+func (id WorkerID) owns(attempt string) bool { return strings.HasPrefix(attempt, id.Process+"-") }
+
+// A PassID names one pass over one run.
+type PassID struct {
+	Run  uint64
+	Name string
+}
+
+// Facts are what the stores and the ledger say of one series of outputs.
+type Facts struct {
+	// Program is empty if there is no such pass: not yet, or not any more.
+	Program string
+	// Due is the frames that the pass covers and that this site can read now.
+	Due frame.Set
+	// Done is the frames with a result, of which the Failed are a part.
+	Done, Failed frame.Set
+	// Mine and Others are the frames claimed by this keeper and by any other.
+	Mine, Others frame.Set
+}
+
+// A Commit is a result to be put to the ledger. A Finished attempt's output must
+// be on a second machine first. A Failed one stands for the frame's committed failure.
+type Commit struct {
+	Report
+	Worker WorkerID
+}
+
+// An Outcome is what became of a Commit.
+type Outcome uint8
+
+const (
+	// Decided: the frame has a result, this one or another.
+	Decided Outcome = iota
+	// Unsecured: the output could not be copied to a second machine. It may be gone.
+	Unsecured
+	// Undecided: the ledger did not answer.
+	Undecided
+)
+
+// Actions are the I/O that a Step asks for.
+type Actions struct {
+	// Claim is to be answered with Claimed.
+	Claim   []frame.Key
+	Unclaim []frame.Key
+	// Each Commit is to be answered with Committed.
+	Commit []Commit
+	// Wake names the workers that have new Orders.
+	Wake []WorkerID
+}

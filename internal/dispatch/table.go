@@ -1,0 +1,224 @@
+// Package dispatch decides, for one keeper, which frames to claim, which worker
+// is to try each, and what to commit. It does no I/O and reads no clock.
+//
+// Nothing here keeps a result single: the ledger's commit does that alone.
+// Claims and leases only save effort, so every mistake that a Table can make
+// about time or about another node costs an attempt, never an answer. The one
+// judgement that is final is a committed failure; see blame.go.
+//
+// A backlog is only ever held as sets (backlog.go). A frame becomes a task when
+// a slot is free for it (task.go), and the task gets attempts (attempt.go) on
+// the workers that talk to this keeper (worker.go).
+package dispatch
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const (
+	// Beat is the longest that a worker goes without a heartbeat.
+	Beat = time.Second
+	// Tick is the longest that a Table should go without a Step.
+	Tick = 50 * time.Millisecond
+
+	// A worker that has missed one beat gets nothing new. After two it loses its leases.
+	suspectAfter = Beat * 3 / 2
+	expireAfter  = 3 * Beat
+
+	// patience is a first-choice keeper's head start: long enough for its claim
+	// to cross the ledger (two round trips of 50 ms) and reach the other keepers.
+	patience = 250 * time.Millisecond
+	// giveBackAfter is how long a claim may wait for a worker.
+	giveBackAfter = time.Second
+	// restFor is how long a keeper leaves a frame alone that it has given back,
+	// so that even a keeper that is not its first choice gets a turn.
+	restFor = 6 * patience
+	// retryAfter paces commits that did not go through.
+	retryAfter = 500 * time.Millisecond
+
+	sweepEvery = 250 * time.Millisecond
+	// forgetAfter is how long an idle pass's work times and doubts are kept.
+	forgetAfter = 30 * time.Second
+
+	// maxClaim bounds the frames of one pass that one Step claims.
+	maxClaim = 256
+	// headroom is the share of slots, one in ten, that later passes leave free
+	// for the prompt pass's next frames.
+	headroom = 10
+)
+
+// Config is what a Table is told once.
+type Config struct {
+	// Name must differ between keepers, and between starts of one. It ends up in attempts' names.
+	Name string
+	// Streams is every stream, in the same order at every keeper.
+	Streams []string
+	// Deadline is how long after its close a frame's prompt result is due.
+	Deadline time.Duration
+	// Facts must answer from memory.
+	Facts func(frame.Series) Facts
+}
+
+// A Seat is a keeper's place among those that share the work.
+type Seat struct {
+	// Site is 0 or 1, and Keeper counts from 0 among the site's live Keepers.
+	Site, Keeper, Keepers int
+	// Ledger says that claims and commits stand a chance.
+	Ledger bool
+}
+
+// A Table is one keeper's claims, leases and workers. It is not safe for concurrent use.
+//
+// Its owner reports what happens (Changed, Hear, Claimed, Committed), calls Step
+// soon after and at least every Tick, and carries out the Actions. Times must
+// come from a monotonic clock.
+type Table struct {
+	config  Config
+	streams map[string]int // each stream's place in config.Streams
+	seat    Seat
+	now     time.Time
+	awake   time.Time // since when Steps have come regularly
+	stepped time.Time
+	swept   time.Time
+	serial  uint64
+
+	passes []*pass // the most urgent first
+	series map[frame.Series]*series
+
+	workers map[WorkerID]*worker
+	roster  []*worker // the same, in order of arrival
+	ready   list.List // those with a free slot; the longest without a grant first
+
+	counts  Counts
+	history history
+	actions Actions
+}
+
+// New makes an empty table.
+func New(config Config) *Table {
+	t := &Table{
+		config:  config,
+		streams: map[string]int{},
+		series:  map[frame.Series]*series{},
+		workers: map[WorkerID]*worker{},
+	}
+	for i, stream := range config.Streams {
+		t.streams[stream] = i
+	}
+	return t
+}
+
+// A pass is what a keeper knows of a pass while there is work in it.
+type pass struct {
+	id      PassID
+	program string
+	touched time.Time // when its facts last changed
+	moved   time.Time // when it last got a result, at any keeper
+
+	backlog []*series // those with frames that nobody has taken up
+	tasks   int
+	waiting []*task // those that need something of this keeper
+
+	running []*attempt // in order of start; some have ended
+	overdue []*attempt
+	took    workTimes
+
+	doubts  []*doubt
+	probes  uint64
+	starved time.Time // since when frames have wanted a slot, if they do
+	stalled string
+}
+
+func (p *pass) prompt() bool { return p.id.Name == frame.Prompt }
+
+func (p *pass) busy() bool { return p.tasks > 0 || len(p.backlog) > 0 }
+
+func comparePass(p *pass, id PassID) int {
+	later := func(id PassID) int {
+		if id.Name == frame.Prompt {
+			return 0
+		}
+		return 1
+	}
+	return cmp.Or(cmp.Compare(later(p.id), later(id)), cmp.Compare(p.id.Run, id.Run), cmp.Compare(p.id.Name, id.Name))
+}
+
+// pass finds a pass, or starts keeping track of it.
+func (t *Table) pass(id PassID, program string) *pass {
+	i, found := slices.BinarySearchFunc(t.passes, id, comparePass)
+	if !found {
+		t.passes = slices.Insert(t.passes, i, &pass{id: id, program: program, touched: t.now, moved: t.now})
+	}
+	return t.passes[i]
+}
+
+// Step makes every decision that is due.
+func (t *Table) Step(now time.Time, seat Seat) Actions {
+	t.now, t.seat = now, seat
+	if now.Sub(t.stepped) > Beat {
+		// This keeper was paused or starved. The silence was its own, not the workers'.
+		t.awake = now
+	}
+	t.stepped = now
+	if now.Sub(t.swept) >= sweepEvery {
+		t.swept = now
+		t.sweep()
+	}
+	var slots budget
+	for _, p := range t.passes {
+		slots.next(t, p)
+		t.probe(p, &slots)
+		t.tend(p, &slots)
+		t.claim(p, &slots)
+	}
+	actions := t.actions
+	t.actions = Actions{}
+	return actions
+}
+
+// since is how long ago something happened, not counting from before this keeper's last pause.
+func (t *Table) since(then time.Time) time.Duration {
+	return min(t.now.Sub(then), t.now.Sub(t.awake))
+}
+
+// sweep does what only the passing of time calls for.
+func (t *Table) sweep() {
+	t.expireWorkers()
+	for _, p := range t.passes {
+		t.findHung(p)
+		t.dropStaleStrikes(p)
+		t.evictFor(p)
+		p.stalled = t.whyStalled(p)
+	}
+	t.passes = slices.DeleteFunc(t.passes, func(p *pass) bool {
+		return !p.busy() && t.now.Sub(p.touched) > forgetAfter && len(p.running)+len(p.overdue) == 0
+	})
+}
+
+// A budget shares out the free slots during one Step, pass by pass.
+type budget struct {
+	// earlier and own are the slots that wait for a claim to come back: those
+	// of more urgent passes, and this one's.
+	earlier, own int
+	prompt       bool // a prompt pass is under way
+	reserve      int
+}
+
+func (b *budget) next(t *Table, p *pass) {
+	b.earlier, b.own, b.reserve = b.earlier+b.own, 0, 0
+	if p.prompt() {
+		b.prompt = true
+	} else if b.prompt {
+		b.reserve = (t.counts.Slots + headroom/2) / headroom
+	}
+}
+
+// spare is how many free slots the pass may still take, if their workers suit it.
+func (b *budget) spare(t *Table) int {
+	return t.counts.Slots - t.counts.Busy - b.earlier - b.own - b.reserve
+}

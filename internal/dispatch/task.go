@@ -1,0 +1,252 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// maxAttempts bounds a frame's attempts at one time: the first, and backups.
+const maxAttempts = 3
+
+type claimState uint8
+
+const (
+	unclaimed claimState = iota
+	claiming             // asked for
+	won                  // the ledger said so
+	claimed              // and the facts have shown it, so their silence now means that it lapsed
+)
+
+// A task is a frame that this keeper is seeing to, in one pass.
+type task struct {
+	key    frame.Key
+	series *series
+	pass   *pass
+	// real says that this site has been seen to hold the frame. A worker's word
+	// that it processed one is not enough to commit on.
+	real bool
+
+	claim      claimState
+	restUntil  time.Time // it is not claimed again before this
+	needySince time.Time // since when it has been claimed and without a worker
+
+	attempts    []*attempt // those that may yet give a result
+	tried       []*worker  // those that failed on it or returned it
+	offered     bool       // other keepers have had a turn since the last of those
+	strikes     []*strike
+	confirmedAt time.Time // when the last of them was
+	verdict     *attempt  // the failure being committed
+
+	waiting, closed bool
+}
+
+// task finds or makes a frame's task.
+func (t *Table) task(s *series, n uint32) *task {
+	k := s.tasks[n]
+	if k == nil {
+		p := t.pass(PassID{s.id.Run, s.id.Pass}, s.facts.Program)
+		k = &task{key: s.id.At(n), series: s, pass: p, real: s.facts.Due.Has(n)}
+		s.tasks[n], s.taken = k, s.taken.With(n)
+		p.tasks++
+		t.relist(s)
+		k.wake()
+	}
+	return k
+}
+
+func (t *Table) lookup(key frame.Key) *task {
+	if s := t.series[key.Series()]; s != nil {
+		return s.tasks[key.N]
+	}
+	return nil
+}
+
+// wake has the next Step look at the task.
+func (k *task) wake() {
+	if !k.waiting && !k.closed {
+		k.waiting, k.pass.waiting = true, append(k.pass.waiting, k)
+	}
+}
+
+// review applies new facts to a task.
+func (t *Table) review(k *task) {
+	facts, n := k.series.facts, k.key.N
+	k.real = k.real || facts.Due.Has(n)
+	switch {
+	case facts.Program == "" || facts.Done.Has(n):
+		t.close(k)
+	case k.claim == won && facts.Mine.Has(n):
+		k.claim = claimed
+	case k.claim == won && facts.Others.Has(n), k.claim == claimed && !facts.Mine.Has(n):
+		k.claim = unclaimed
+		k.wake()
+	}
+}
+
+// close forgets a task, and stops whatever is still being done for it.
+func (t *Table) close(k *task) {
+	for _, a := range slices.Clone(k.attempts) {
+		t.revoke(a)
+	}
+	for _, s := range slices.Clone(k.strikes) {
+		s.drop()
+	}
+	k.closed = true
+	k.pass.tasks--
+	delete(k.series.tasks, k.key.N)
+	k.series.taken = k.series.taken.Without(k.key.N)
+}
+
+// tend gives each of a pass's waiting tasks what it needs, oldest first.
+func (t *Table) tend(p *pass, slots *budget) {
+	waiting := p.waiting
+	p.waiting = nil
+	slices.SortFunc(waiting, func(a, b *task) int { return a.key.Compare(b.key) })
+	for _, k := range waiting {
+		k.waiting = false
+		if !k.closed && !t.serve(k, slots) {
+			k.wake()
+		}
+	}
+}
+
+// serve reports whether the task can now be left alone until something happens to it.
+func (t *Table) serve(k *task, slots *budget) (settled bool) {
+	committing := t.commit(k)
+	needy := k.needsAttempt()
+	switch {
+	case k.claim == claiming:
+		if needy {
+			slots.own++
+		}
+		return false
+	case k.claim == unclaimed:
+		t.reclaim(k, needy, slots)
+		return false
+	case needy:
+		t.place(k, slots)
+		return false
+	}
+	k.needySince = time.Time{}
+	return !committing
+}
+
+func (k *task) needsAttempt() bool {
+	promising := slices.ContainsFunc(k.attempts, func(a *attempt) bool { return !a.overdue })
+	return !promising && k.mayBeTried()
+}
+
+// place finds a worker for a claimed task, or else lets other keepers have it.
+func (t *Table) place(k *task, slots *budget) {
+	// The headroom has done its part when the frame was claimed.
+	if w := t.workerFor(k); w != nil && slots.spare(t)+slots.reserve > 0 {
+		t.grant(w, k)
+		k.needySince = time.Time{}
+	} else if k.needySince.IsZero() {
+		k.needySince = t.now
+	} else if t.since(k.needySince) >= giveBackAfter {
+		t.giveBack(k)
+	}
+}
+
+// reclaim sees to a task that has no claim: one that was given back, lost in a
+// race, brought here by a worker, or whose claim lapsed.
+func (t *Table) reclaim(k *task, needy bool, slots *budget) {
+	switch {
+	case t.now.Before(k.restUntil):
+	case len(k.attempts) == 0 && len(k.strikes) == 0:
+		t.close(k)
+		t.relist(k.series)
+		t.release(k.series)
+	case !t.seat.Ledger || !k.series.open.Has(k.key.N):
+	case !needy:
+		t.askClaim(k)
+	case slots.spare(t) > 0 && t.workerFor(k) != nil:
+		t.askClaim(k)
+		slots.own++
+	}
+}
+
+func (t *Table) askClaim(k *task) {
+	k.claim = claiming
+	t.actions.Claim = append(t.actions.Claim, k.key)
+}
+
+// Claimed answers an Actions.Claim. If the ledger did not answer, nothing was won.
+func (t *Table) Claimed(now time.Time, asked, wonKeys []frame.Key) {
+	t.now = now
+	for _, key := range wonKeys {
+		if k := t.lookup(key); k != nil && k.claim == claiming {
+			k.claim = won
+			if k.series.facts.Mine.Has(key.N) {
+				k.claim = claimed
+			}
+		}
+	}
+	for _, key := range asked {
+		if k := t.lookup(key); k != nil && k.claim == claiming {
+			// It takes a moment for the facts to show who won.
+			k.claim, k.restUntil = unclaimed, now.Add(patience)
+			t.counts.ClaimsLost++
+		}
+	}
+	t.counts.ClaimsWon += len(wonKeys)
+}
+
+func (t *Table) giveBack(k *task) {
+	if k.claim != unclaimed {
+		t.actions.Unclaim = append(t.actions.Unclaim, k.key)
+	}
+	k.claim, k.restUntil, k.needySince, k.offered = unclaimed, t.now.Add(restFor), time.Time{}, true
+	k.wake()
+}
+
+// commit asks for the commits that are due, and reports whether any is still to be decided.
+func (t *Table) commit(k *task) (pending bool) {
+	if k.verdict != nil {
+		t.askCommit(k.verdict)
+		pending = true
+	}
+	for _, a := range k.attempts {
+		if a.State == Finished {
+			t.askCommit(a)
+			pending = true
+		}
+	}
+	return pending
+}
+
+func (t *Table) askCommit(a *attempt) {
+	if a.committing || !a.task.real || !t.seat.Ledger || t.now.Before(a.retryAt) {
+		return
+	}
+	a.committing = true
+	t.actions.Commit = append(t.actions.Commit, Commit{a.Report, a.worker.id})
+}
+
+// Committed answers an Actions.Commit.
+func (t *Table) Committed(now time.Time, c Commit, outcome Outcome) {
+	t.now = now
+	k := t.lookup(c.Key)
+	if k == nil {
+		return
+	}
+	a := k.verdict
+	if i := slices.IndexFunc(k.attempts, func(a *attempt) bool { return a.Attempt == c.Attempt }); i >= 0 {
+		a = k.attempts[i]
+	}
+	if a == nil || a.Attempt != c.Attempt {
+		return
+	}
+	// Even a decided task stays until the facts show its result. Until then they
+	// would offer the frame again.
+	a.committing, a.retryAt = outcome == Decided, now.Add(retryAfter)
+	if outcome != Unsecured {
+		a.unsecured, a.overdue = 0, false
+	} else if a.unsecured++; a.unsecured >= maxUnsecured {
+		// Its store may be gone for good. Keep trying, but count on it no longer.
+		a.overdue = true
+	}
+}

@@ -1,0 +1,113 @@
+package dispatch
+
+import (
+	"fmt"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// Counts describes a Table in numbers.
+type Counts struct {
+	// Workers, Benched and Idle are up to a quarter of a second old.
+	Workers, Benched int
+	// Idle is the free slots of workers that are fit to fill them.
+	Slots, Busy, Idle int
+	// Uncommitted is the outputs that wait for their commit.
+	Uncommitted int
+
+	// The rest only rise. Backups are among the Attempts; Probes and Adopted are not.
+	ClaimsWon, ClaimsLost              int
+	Attempts, Backups, Probes, Adopted int
+	Ended                              [Expired + 1]int
+}
+
+// Counts describes the table in numbers.
+func (t *Table) Counts() Counts {
+	c := t.counts
+	c.Idle = min(c.Idle, c.Slots-c.Busy)
+	return c
+}
+
+// Stalled says, for each pass that cannot go on, why not.
+func (t *Table) Stalled() map[PassID]string {
+	stalled := map[PassID]string{}
+	for _, p := range t.passes {
+		if p.stalled != "" {
+			stalled[p.id] = p.stalled
+		}
+	}
+	return stalled
+}
+
+// A Try is an attempt, for people to read.
+type Try struct {
+	Attempt string
+	Worker  WorkerID
+	State   State
+	Error   string
+}
+
+func (a *attempt) try() Try { return Try{a.Attempt, a.worker.id, a.State, a.Error} }
+
+// historyKept bounds the ended attempts that a keeper can still tell of.
+const historyKept = 1 << 14
+
+// history is a ring of the attempts that ended last.
+type history struct {
+	keys  []frame.Key
+	tries []Try
+	count int
+}
+
+func (h *history) add(a *attempt) {
+	if i := h.count % historyKept; i < len(h.keys) {
+		h.keys[i], h.tries[i] = a.Key, a.try()
+	} else {
+		h.keys, h.tries = append(h.keys, a.Key), append(h.tries, a.try())
+	}
+	h.count++
+}
+
+// Story lists the attempts at a frame that this keeper remembers, oldest first,
+// and says what the frame is waiting for, unless it has its result.
+func (t *Table) Story(key frame.Key) (tries []Try, waiting string) {
+	for i := t.history.count - len(t.history.keys); i < t.history.count; i++ {
+		if t.history.keys[i%historyKept] == key {
+			tries = append(tries, t.history.tries[i%historyKept])
+		}
+	}
+	k := t.lookup(key)
+	if k != nil {
+		for _, a := range k.attempts {
+			tries = append(tries, a.try())
+		}
+	}
+	return tries, t.whyWaiting(key, k)
+}
+
+func (t *Table) whyWaiting(key frame.Key, k *task) string {
+	facts, p := t.config.Facts(key.Series()), t.find(PassID{key.Run, key.Pass})
+	switch {
+	case facts.Done.Has(key.N):
+		return ""
+	case facts.Program == "":
+		return "the pass has not begun"
+	case !t.seat.Ledger:
+		return "this keeper cannot reach the ledger"
+	case k != nil && len(k.attempts) > 0:
+		a := k.attempts[len(k.attempts)-1]
+		if a.State == Finished {
+			return "its output, at " + a.Store + ", is being copied and committed"
+		}
+		return "it is being processed by " + a.worker.id.Node
+	case facts.Others.Has(key.N):
+		return "another keeper has claimed it"
+	case !facts.Due.Has(key.N):
+		return "this site has no readable copy, or the pass does not cover it"
+	case p != nil && p.stalled != "":
+		return "the pass is stalled: " + p.stalled
+	case k != nil && len(k.strikes) > 0:
+		return fmt.Sprintf("it has failed %d times, and its workers are being tried on other frames", len(k.strikes))
+	}
+	return "it is waiting for a free worker"
+}

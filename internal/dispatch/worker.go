@@ -1,0 +1,208 @@
+package dispatch
+
+import (
+	"container/list"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A worker is one process, with any number of slots.
+type worker struct {
+	id       WorkerID
+	seq      uint64
+	heard    time.Time
+	programs []string
+
+	slots, busy int
+	place       *list.Element // in Table.ready, while it has a free slot
+
+	attempts []*attempt
+	byName   map[string]*attempt
+	// revoked are attempts that it was told to stop. One that it reports once
+	// more, before it has heard, must not be adopted.
+	revoked map[string]bool
+	drop    []string // what its last heartbeat reported in vain
+
+	troubles  int // attempts returned in a row
+	restUntil time.Time
+	doubts    map[*pass]*doubt
+}
+
+// Hear takes in a heartbeat, which must have passed its Check. It reports false
+// for one that was overtaken by a later one.
+func (t *Table) Hear(now time.Time, id WorkerID, beat Heartbeat) bool {
+	t.now = now
+	w := t.workers[id]
+	if w == nil {
+		w = &worker{id: id, byName: map[string]*attempt{}, revoked: map[string]bool{}, doubts: map[*pass]*doubt{}}
+		t.workers[id], t.roster = w, append(t.roster, w)
+	} else if beat.Seq <= w.seq {
+		return false
+	}
+	w.seq, w.heard, w.programs, w.drop = beat.Seq, now, beat.Programs, nil
+	t.resize(w, beat.Slots, w.busy)
+
+	for _, r := range beat.Reports {
+		t.hearReport(w, r, beat.Moved)
+	}
+	for _, a := range slices.Clone(w.attempts) {
+		switch reported := a.beat == w.seq; {
+		case !a.running():
+		case reported && beat.Moved:
+			// The worker's new keeper is waiting to claim it.
+			t.endAs(a, Returned, "the worker moved to another keeper")
+			if a.task != nil {
+				t.giveBack(a.task)
+			}
+		case !reported && (a.State == Running || w.slots == 0):
+			t.endAs(a, Returned, "the worker handed it back")
+		}
+	}
+	clear(w.revoked) // what it still reports is put back
+	for _, name := range w.drop {
+		w.revoked[name] = true
+	}
+	return true
+}
+
+func (t *Table) hearReport(w *worker, r Report, moved bool) {
+	a := w.byName[r.Attempt]
+	if a == nil && !moved {
+		a = t.adopt(w, r)
+	}
+	if a != nil && a.Key == r.Key && a.Probe == r.Probe {
+		if a.beat = w.seq; a.running() {
+			t.progress(a, r)
+		}
+	}
+	if a == nil || a.ended {
+		w.drop = append(w.drop, r.Attempt)
+	}
+}
+
+// Orders is what a worker should change about its last heartbeat. Urgent says
+// that it should not wait for the next.
+func (t *Table) Orders(id WorkerID) (orders Orders, urgent bool) {
+	w := t.workers[id]
+	if w == nil {
+		return Orders{}, true
+	}
+	for _, a := range w.attempts {
+		if a.State == Granted {
+			orders.Start = append(orders.Start, a.Lease)
+		}
+	}
+	orders.Drop = slices.Sorted(maps.Keys(w.revoked))
+	return orders, len(orders.Start)+len(orders.Drop) > 0
+}
+
+// resize keeps the counts and the list of ready workers true to a worker's slots.
+func (t *Table) resize(w *worker, slots, busy int) {
+	t.counts.Slots += slots - w.slots
+	t.counts.Busy += min(busy, slots) - min(w.busy, w.slots)
+	w.slots, w.busy = slots, busy
+	if free := busy < slots; free && w.place == nil {
+		w.place = t.ready.PushBack(w)
+	} else if !free && w.place != nil {
+		t.ready.Remove(w.place)
+		w.place = nil
+	}
+}
+
+// expireWorkers forgets the silent. Their finished attempts need them no longer, and stay.
+func (t *Table) expireWorkers() {
+	t.counts.Workers, t.counts.Benched, t.counts.Idle = 0, 0, 0
+	t.roster = slices.DeleteFunc(t.roster, func(w *worker) bool {
+		if t.since(w.heard) <= expireAfter {
+			t.count(w)
+			return false
+		}
+		for _, a := range slices.Clone(w.attempts) {
+			if a.running() || !a.task.real {
+				t.endAs(a, Expired, "")
+			}
+		}
+		t.resize(w, 0, w.busy)
+		delete(t.workers, w.id)
+		return true
+	})
+}
+
+func (t *Table) count(w *worker) {
+	if w.slots == 0 {
+		return
+	}
+	t.counts.Workers++
+	benched := false
+	for p, d := range w.doubts {
+		if t.find(p.id) != p {
+			delete(w.doubts, p)
+		} else if d.benched() {
+			benched = true
+		}
+	}
+	if benched {
+		t.counts.Benched++
+	} else if t.available(w) {
+		t.counts.Idle += w.slots - w.busy
+	}
+}
+
+// available reports whether a worker can be given an attempt now.
+func (t *Table) available(w *worker) bool {
+	return w.busy < w.slots && t.now.Sub(w.heard) <= suspectAfter && !t.now.Before(w.restUntil)
+}
+
+// suits reports whether a worker may be given a pass's frames.
+func (w *worker) suits(p *pass) bool {
+	d := w.doubts[p]
+	return w.slots > 0 && (d == nil || !d.benched()) && slices.Contains(w.programs, p.program)
+}
+
+// freeFor counts the free slots that suit a pass, up to a limit.
+func (t *Table) freeFor(p *pass, limit int) int {
+	free := 0
+	for e := t.ready.Front(); e != nil && free < limit; e = e.Next() {
+		if w := e.Value.(*worker); t.available(w) && w.suits(p) {
+			free += w.slots - w.busy
+		}
+	}
+	return min(free, limit)
+}
+
+// workerFor finds a free worker for a task, or nil. A worker gets the same frame
+// again only if there is no other here, and other keepers have had their turn.
+func (t *Table) workerFor(k *task) *worker {
+	if len(k.attempts) >= maxAttempts {
+		return nil
+	}
+	var again *worker
+	for e := t.ready.Front(); e != nil; e = e.Next() {
+		w := e.Value.(*worker)
+		switch {
+		case !t.available(w) || !w.suits(k.pass):
+		case len(k.strikes) > 0 && w.doubts[k.pass] != nil: // its failure would prove nothing
+		case !k.knows(w):
+			return w
+		case again == nil:
+			again = w
+		}
+	}
+	if again == nil || !k.offered || slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(k.pass) && !k.knows(w) }) {
+		return nil
+	}
+	return again
+}
+
+// knows reports whether a worker has tried the frame, or is trying it.
+func (k *task) knows(w *worker) bool {
+	return slices.Contains(k.tried, w) || slices.ContainsFunc(k.attempts, func(a *attempt) bool { return a.worker == w })
+}
+
+// avoid notes a worker that could not process the frame.
+func (k *task) avoid(w *worker) {
+	const remembered = 2 * strikesToFail
+	k.tried, k.offered = append(without(k.tried, w), w), false
+	k.tried = k.tried[max(0, len(k.tried)-remembered):]
+}

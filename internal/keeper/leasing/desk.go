@@ -1,0 +1,262 @@
+// Package leasing is the half of a keeper that gets frames processed. It carries
+// out what a dispatch.Table decides: it answers workers, claims frames in the
+// ledger, and commits their results.
+package leasing
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/results"
+)
+
+// stepGap is the least time between Steps. Under load it gathers events into batches.
+const stepGap = 5 * time.Millisecond
+
+// A Site is what the keeper knows of its stores. All but Secure answer from memory.
+type Site interface {
+	// Readable is the raw frames that a live store of this site has now.
+	Readable(s frame.Series) frame.Set
+	// Holders is the live stores of this site that have a raw frame.
+	Holders(key frame.Key) []*cluster.Node
+	// Homes is the live stores of this site that would take an output, the best first.
+	Homes(key frame.Key) []*cluster.Node
+	// Secure returns nil once a second machine has exactly this output.
+	Secure(ctx context.Context, output frame.Copy, at *cluster.Node) error
+	// Keepers is this site's live keepers, this one included, in the file's order.
+	Keepers() []*cluster.Node
+	// Prompt is what a run was opened with. A run may never be opened.
+	Prompt(run uint64) (parameters map[string]string, opened bool)
+}
+
+// A Book is what a Desk needs of a results.Book.
+type Book interface {
+	Loaded() bool
+	Problem() error
+	Passes(run uint64) []results.Pass
+	Begin(ctx context.Context, p results.Pass) (results.Pass, error)
+	Done(s frame.Series) (done, failed frame.Set)
+	Claims(s frame.Series) (mine, others frame.Set)
+	Claim(ctx context.Context, keys []frame.Key) (won []frame.Key, err error)
+	Unclaim(keys []frame.Key)
+	Commit(ctx context.Context, r results.Result) (won bool, err error)
+}
+
+// A Desk is where a keeper's workers get their frames.
+type Desk struct {
+	node    *node.Node
+	site    Site
+	book    Book
+	streams []string
+	kick    chan struct{}
+	calls   sync.WaitGroup // those to the ledger and the stores that are under way
+	summary atomic.Pointer[summary]
+	metrics *metrics
+
+	changedMu sync.Mutex
+	changed   map[frame.Series]struct{}
+
+	// mu is held while the table asks the Site and the Book for facts.
+	mu        sync.Mutex
+	table     *dispatch.Table
+	polls     map[dispatch.WorkerID]chan struct{} // closed to answer a waiting worker
+	beginning map[uint64]bool                     // runs whose prompt pass is being begun
+}
+
+// A summary is the last Step's, for those who must not wait for mu.
+type summary struct {
+	counts  dispatch.Counts
+	stalled map[dispatch.PassID]string
+	ledger  bool
+}
+
+// New registers a desk's calls on the node's server.
+func New(n *node.Node, site Site, book Book) *Desk {
+	d := &Desk{
+		node: n, site: site, book: book, streams: n.Config.Streams(),
+		kick:      make(chan struct{}, 1),
+		changed:   map[frame.Series]struct{}{},
+		polls:     map[dispatch.WorkerID]chan struct{}{},
+		beginning: map[uint64]bool{},
+	}
+	d.table = dispatch.New(dispatch.Config{
+		Name: strings.ToLower(rand.Text()[:6]), Streams: d.streams, Deadline: n.Config.Deadline, Facts: d.facts,
+	})
+	d.summary.Store(&summary{})
+	d.metrics = newMetrics(n.Metrics, d.summary.Load)
+	protocol.Poll.Serve(n.Server, d.poll)
+	protocol.Weigh.Serve(n.Server, d.weigh)
+	return d
+}
+
+// Changed says that a raw series' Readable frames, or a pass's results or claims,
+// have changed. An empty Stream stands for every stream. It never blocks for long.
+func (d *Desk) Changed(s frame.Series) {
+	d.changedMu.Lock()
+	d.changed[s] = struct{}{}
+	d.changedMu.Unlock()
+	d.stepSoon()
+}
+
+func (d *Desk) stepSoon() {
+	select {
+	case d.kick <- struct{}{}:
+	default:
+	}
+}
+
+// Run works until ctx ends.
+func (d *Desk) Run(ctx context.Context) error {
+	defer d.calls.Wait()
+	ticker := time.NewTicker(dispatch.Tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		case <-d.kick:
+		}
+		if d.book.Loaded() {
+			d.step(ctx)
+		}
+		time.Sleep(stepGap)
+	}
+}
+
+func (d *Desk) step(ctx context.Context) {
+	d.changedMu.Lock()
+	changed := d.changed
+	d.changed = map[frame.Series]struct{}{}
+	d.changedMu.Unlock()
+	seat := d.seat()
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now() // only ever subtracted, so the monotonic clock decides
+	for s := range changed {
+		d.refresh(ctx, now, s)
+	}
+	actions := d.table.Step(now, seat)
+	for _, id := range actions.Wake {
+		d.answer(id)
+	}
+	if len(actions.Unclaim) > 0 {
+		d.book.Unclaim(actions.Unclaim)
+	}
+	if len(actions.Claim) > 0 {
+		d.calls.Go(func() { d.claim(ctx, actions.Claim) })
+	}
+	for _, c := range actions.Commit {
+		d.calls.Go(func() { d.commit(ctx, c) })
+	}
+	d.publish(&summary{d.table.Counts(), d.table.Stalled(), seat.Ledger})
+}
+
+func (d *Desk) seat() dispatch.Seat {
+	self, keepers := d.node.Self, d.site.Keepers()
+	return dispatch.Seat{
+		Site:    slices.Index(d.node.Config.Sites[:], self.Location),
+		Keeper:  slices.IndexFunc(keepers, func(k *cluster.Node) bool { return k.Name == self.Name }),
+		Keepers: len(keepers),
+		Ledger:  d.book.Problem() == nil,
+	}
+}
+
+// refresh tells the table of every series of outputs that a change bears on.
+func (d *Desk) refresh(ctx context.Context, now time.Time, s frame.Series) {
+	switch {
+	case s.Stream == "":
+		for _, s.Stream = range d.streams {
+			d.refresh(ctx, now, s)
+		}
+	case s.Raw():
+		passes := d.book.Passes(s.Run)
+		for _, p := range passes {
+			d.table.Changed(now, s.InPass(p.Name))
+		}
+		if !slices.ContainsFunc(passes, isPrompt) && !d.beginning[s.Run] && !d.site.Readable(s).Empty() {
+			d.beginning[s.Run] = true
+			d.calls.Go(func() { d.beginPrompt(ctx, s.Run) })
+		}
+	case s.Stream != frame.PackStream:
+		d.table.Changed(now, s)
+	}
+}
+
+func isPrompt(p results.Pass) bool { return p.Name == frame.Prompt }
+
+func (d *Desk) pass(run uint64, name string) results.Pass {
+	for _, p := range d.book.Passes(run) {
+		if p.Name == name {
+			return p
+		}
+	}
+	return results.Pass{}
+}
+
+func (d *Desk) facts(s frame.Series) (f dispatch.Facts) {
+	p := d.pass(s.Run, s.Pass)
+	if p.Name == "" {
+		return f
+	}
+	f.Program, f.Due = p.Program, p.Covers(s.Stream, d.site.Readable(s.InPass("")))
+	// Claims first: a commit ends a claim, and a frame must not be seen with neither.
+	f.Mine, f.Others = d.book.Claims(s)
+	f.Done, f.Failed = d.book.Done(s)
+	return f
+}
+
+func (d *Desk) publish(next *summary) {
+	last := d.summary.Swap(next)
+	for id, why := range next.stalled {
+		if last.stalled[id] == "" {
+			d.node.Log.Error("pass stalled", "run", id.Run, "pass", id.Name, "why", why)
+		}
+	}
+	for id := range last.stalled {
+		if next.stalled[id] == "" {
+			d.node.Log.Info("pass no longer stalled", "run", id.Run, "pass", id.Name)
+		}
+	}
+	if next.counts.Benched > last.counts.Benched {
+		d.node.Log.Warn("worker benched: it failed on a frame that others process", "benched", next.counts.Benched)
+	}
+}
+
+// Workers counts the workers that talk to this keeper.
+func (d *Desk) Workers() client.Workers {
+	c := d.summary.Load().counts
+	return client.Workers{Workers: c.Workers, Benched: c.Benched, Slots: c.Slots, Busy: c.Busy}
+}
+
+// Idle is the free slots that have nothing to do.
+func (d *Desk) Idle() int { return d.summary.Load().counts.Idle }
+
+// Stalled says why a pass cannot go on, or is empty. A keeper without workers cannot tell.
+func (d *Desk) Stalled(run uint64, pass string) string {
+	return d.summary.Load().stalled[dispatch.PassID{Run: run, Name: pass}]
+}
+
+// Attempts lists the attempts at a frame that this keeper remembers, and says
+// what its result is waiting for. Unlike the desk's other methods, it calls the Site.
+func (d *Desk) Attempts(key frame.Key) (attempts []client.Attempt, waiting string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	tries, waiting := d.table.Story(key)
+	for _, t := range tries {
+		attempts = append(attempts, client.Attempt{Attempt: t.Attempt, Worker: t.Worker.Node, State: t.State.String(), Error: t.Error})
+	}
+	return attempts, waiting
+}

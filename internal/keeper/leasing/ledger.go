@@ -1,0 +1,103 @@
+package leasing
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/results"
+)
+
+const (
+	// openWait is how long frames wait to hear that their run was opened, since
+	// that fixes the prompt pass's parameters. Buffers also take frames of a run
+	// that nobody could open.
+	openWait = 3 * time.Second
+
+	// claimTimeout outlasts an election. Slots stand empty for a claim until it is answered.
+	claimTimeout = 5 * time.Second
+	// commitTimeout bounds how long ago an output was last seen on two machines
+	// when its commit is sent. The next try secures it again.
+	commitTimeout = 10 * time.Second
+)
+
+// beginPrompt begins a run's prompt pass. Every keeper tries, and the first wins.
+func (d *Desk) beginPrompt(ctx context.Context, run uint64) {
+	defer func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.beginning, run)
+	}()
+	ticker := time.NewTicker(dispatch.Tick)
+	defer ticker.Stop()
+	for waited := time.Duration(0); ; waited += dispatch.Tick {
+		parameters, opened := d.site.Prompt(run)
+		if (opened || waited >= openWait) && d.book.Problem() == nil {
+			_, err := d.book.Begin(ctx, results.Pass{Run: run, Name: frame.Prompt, Program: frame.Prompt, Parameters: parameters})
+			if err == nil || errors.Is(err, results.ErrForgotten) {
+				return
+			}
+			d.node.Log.Warn("cannot begin the prompt pass yet", "run", run, "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (d *Desk) claim(ctx context.Context, keys []frame.Key) {
+	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	defer cancel()
+	won, err := d.book.Claim(ctx, keys)
+	if err != nil {
+		d.node.Log.Debug("claim failed", "frames", len(keys), "error", err)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.table.Claimed(time.Now(), keys, won)
+	d.stepSoon()
+}
+
+func (d *Desk) commit(ctx context.Context, c dispatch.Commit) {
+	start := time.Now()
+	outcome, err := d.secureAndCommit(ctx, c)
+	if err != nil && ctx.Err() == nil {
+		d.node.Log.Warn("result not committed yet", "frame", c.Key.String(), "attempt", c.Attempt, "error", err)
+	} else {
+		d.metrics.commitSeconds.Observe(time.Since(start).Seconds())
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.table.Committed(time.Now(), c, outcome)
+}
+
+func (d *Desk) secureAndCommit(ctx context.Context, c dispatch.Commit) (dispatch.Outcome, error) {
+	r := results.Result{
+		Key: c.Key, Attempt: c.Attempt, Site: d.node.Self.Location, Worker: c.Worker.Node, Closed: c.Closed, Work: c.Work,
+	}
+	if c.State == dispatch.Failed {
+		r.Failed, r.Error = true, c.Error
+	} else {
+		// The worker's word is not enough: a second store must read the output and find this checksum.
+		if err := d.site.Secure(ctx, *c.Output, d.node.Config.Node(c.Store)); err != nil {
+			return dispatch.Unsecured, err
+		}
+		r.Sum, r.Adler, r.Size = c.Output.Sum, c.Output.Adler, c.Output.Size
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	won, err := d.book.Commit(ctx, r)
+	if err != nil {
+		return dispatch.Undecided, err
+	}
+	d.metrics.committed(r, won)
+	if won && r.Failed {
+		d.node.Log.Warn("committed a frame's failure", "frame", c.Key.String(), "error", r.Error)
+	}
+	return dispatch.Decided, nil
+}

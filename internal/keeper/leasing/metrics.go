@@ -1,0 +1,70 @@
+package leasing
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/results"
+)
+
+type metrics struct {
+	commits       *prometheus.CounterVec
+	commitSeconds prometheus.Histogram
+	addedWait     prometheus.Histogram
+}
+
+func newMetrics(registry prometheus.Registerer, latest func() *summary) *metrics {
+	with := promauto.With(prometheus.WrapRegistererWithPrefix("butterfly_dispatch_", registry))
+	gauge := func(name, help string, of func(*summary) int) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(of(latest())) })
+	}
+	counter := func(name, help string, labels prometheus.Labels, of func(*summary) int) {
+		with.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(of(latest())) })
+	}
+	gauge("workers", "Worker processes that talk to this keeper.", func(s *summary) int { return s.counts.Workers })
+	gauge("benched_workers", "Workers that fail on frames which others process.", func(s *summary) int { return s.counts.Benched })
+	gauge("slots", "Slots of this keeper's workers.", func(s *summary) int { return s.counts.Slots })
+	gauge("busy_slots", "Slots with an attempt.", func(s *summary) int { return s.counts.Busy })
+	gauge("uncommitted_outputs", "Finished outputs that wait for their commit.", func(s *summary) int { return s.counts.Uncommitted })
+	gauge("stalled_passes", "Passes that none of this keeper's workers can process.", func(s *summary) int { return len(s.stalled) })
+	counter("claims_won_total", "Frames claimed.", nil, func(s *summary) int { return s.counts.ClaimsWon })
+	counter("claims_lost_total", "Frames asked for in vain.", nil, func(s *summary) int { return s.counts.ClaimsLost })
+	counter("attempts_total", "Leases granted, backups included.", nil, func(s *summary) int { return s.counts.Attempts })
+	counter("backups_total", "Leases granted beside an overdue attempt.", nil, func(s *summary) int { return s.counts.Backups })
+	counter("probes_total", "Frames given to try a worker after a failure.", nil, func(s *summary) int { return s.counts.Probes })
+	counter("adopted_total", "Leases that workers brought from another keeper.", nil, func(s *summary) int { return s.counts.Adopted })
+	for state := dispatch.Finished; state <= dispatch.Expired; state++ {
+		counter("ended_total", "Attempts and probes, by how they ended.", prometheus.Labels{"state": state.String()},
+			func(s *summary) int { return s.counts.Ended[state] })
+	}
+	return &metrics{
+		commits: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "commits_total", Help: "Commits: ok, failed, or beaten by another attempt's.",
+		}, []string{"outcome"}),
+		commitSeconds: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "commit_seconds", Help: "Time to copy an output to a second machine and commit it.",
+		}),
+		addedWait: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "added_wait_seconds", Help: "From a frame's close to its prompt result, less its work. Spans two machines' clocks.",
+			Buckets: prometheus.ExponentialBuckets(0.125, 2, 15),
+		}),
+	}
+}
+
+func (m *metrics) committed(r results.Result, won bool) {
+	switch {
+	case !won:
+		m.commits.WithLabelValues("beaten").Inc()
+	case r.Failed:
+		m.commits.WithLabelValues(client.Failed).Inc()
+	default:
+		m.commits.WithLabelValues(client.OK).Inc()
+	}
+	if won && r.Key.Pass == frame.Prompt {
+		m.addedWait.Observe(float64(clock.Now().UnixMilli()-r.Closed)/1000 - r.Work.Seconds())
+	}
+}

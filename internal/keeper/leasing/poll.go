@@ -1,0 +1,128 @@
+package leasing
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/base32"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// homesOffered bounds the stores named for an output. A worker that needs more has the cluster file.
+const homesOffered = 3
+
+// poll takes a worker's heartbeat, and answers as soon as there is something to say.
+func (d *Desk) poll(ctx context.Context, from wire.Peer, req protocol.PollRequest) (protocol.PollAnswer, error) {
+	if err := d.admit(from, req.Heartbeat.Reports); err != nil {
+		return protocol.PollAnswer{}, err
+	}
+	id := identify(from, req.Secret)
+	woken := make(chan struct{})
+
+	d.mu.Lock()
+	current := d.table.Hear(time.Now(), id, req.Heartbeat)
+	orders, urgent := d.table.Orders(id)
+	wait := current && req.Wait && !urgent
+	if wait {
+		d.answer(id)
+		d.polls[id] = woken
+	}
+	d.mu.Unlock()
+	if !current {
+		return protocol.PollAnswer{}, wire.Errorf(http.StatusConflict, "a later heartbeat has overtaken this one")
+	}
+	if !req.Wait {
+		d.stepSoon() // the worker has news
+	}
+	if wait {
+		orders = d.await(ctx, id, woken)
+	}
+	return d.brief(orders), nil
+}
+
+func (d *Desk) await(ctx context.Context, id dispatch.WorkerID, woken chan struct{}) dispatch.Orders {
+	select {
+	case <-woken:
+	case <-ctx.Done():
+	case <-time.After(dispatch.Beat):
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.polls[id] == woken {
+		delete(d.polls, id)
+	}
+	orders, _ := d.table.Orders(id)
+	return orders
+}
+
+// answer ends the wait of a worker's poll, if it has one.
+func (d *Desk) answer(id dispatch.WorkerID) {
+	if woken := d.polls[id]; woken != nil {
+		close(woken)
+		delete(d.polls, id)
+	}
+}
+
+func (d *Desk) admit(from wire.Peer, reports []dispatch.Report) error {
+	site := d.node.Self.Location
+	if from.Location != site {
+		return wire.Errorf(http.StatusForbidden, "%s is not a worker of %s", from.Name, site)
+	}
+	if !d.book.Loaded() {
+		return wire.Errorf(http.StatusServiceUnavailable, "this keeper is catching up with the ledger")
+	}
+	for _, r := range reports {
+		if r.State != dispatch.Finished || r.Probe {
+			continue
+		}
+		if at := d.node.Config.Node(r.Store); at == nil || at.Role != cluster.Store || at.Location != site {
+			return wire.Errorf(http.StatusBadRequest, "%.80q is not a store of %s", r.Store, site)
+		}
+	}
+	return nil
+}
+
+// identify names a process by a hash of its certificate's name and its secret.
+// The name is public, in every attempt's, and of no use to any other process.
+func identify(from wire.Peer, secret [16]byte) dispatch.WorkerID {
+	sum := sha256.Sum256(slices.Concat(secret[:], []byte(from.Name)))
+	return dispatch.WorkerID{Node: from.Name, Process: strings.ToLower(base32.StdEncoding.EncodeToString(sum[:10]))}
+}
+
+// brief adds to each new lease what its worker needs to know.
+func (d *Desk) brief(orders dispatch.Orders) protocol.PollAnswer {
+	answer := protocol.PollAnswer{Drop: orders.Drop, Weight: d.weight()}
+	for _, lease := range orders.Start {
+		pass, homes := d.pass(lease.Key.Run, lease.Key.Pass), d.site.Homes(lease.Key)
+		answer.Start = append(answer.Start, protocol.Job{
+			Lease: lease, Program: pass.Program, Parameters: pass.Parameters,
+			Holders: names(d.site.Holders(lease.Key.InPass(""))),
+			Homes:   names(homes[:min(len(homes), homesOffered)]),
+		})
+	}
+	return answer
+}
+
+func names(nodes []*cluster.Node) []string {
+	names := make([]string, len(nodes))
+	for i, n := range nodes {
+		names[i] = n.Name
+	}
+	return names
+}
+
+func (d *Desk) weigh(_ context.Context, from wire.Peer, _ struct{}) (protocol.Weight, error) {
+	return d.weight(), d.admit(from, nil)
+}
+
+func (d *Desk) weight() protocol.Weight {
+	s := d.summary.Load()
+	return protocol.Weight{Slots: s.counts.Slots, Ledger: s.ledger}
+}

@@ -1,0 +1,59 @@
+package protocol
+
+import (
+	"errors"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// All that a worker says to a keeper, which must be of its own site.
+var (
+	// Poll renews and reports a worker's leases, and fetches new ones.
+	Poll = wire.Method[PollRequest, PollAnswer]{Name: "poll", Callers: []cluster.Role{cluster.Worker}}
+	// Weigh asks a keeper how much it has to look after, so that workers can spread out.
+	Weigh = wire.Method[struct{}, Weight]{Name: "weigh", Callers: []cluster.Role{cluster.Worker}}
+)
+
+// A PollRequest is a worker's heartbeat.
+type PollRequest struct {
+	// Secret is drawn when the worker starts. Processes that share a certificate
+	// are told apart by it, and so cannot speak for each other.
+	Secret [16]byte
+	// Wait lets the keeper hold the answer until it has orders, for up to dispatch.Beat.
+	Wait      bool
+	Heartbeat dispatch.Heartbeat
+}
+
+// Check refuses a request that no worker would send.
+func (r PollRequest) Check() error {
+	if r.Secret == [16]byte{} {
+		return errors.New("a worker needs a secret")
+	}
+	return r.Heartbeat.Check()
+}
+
+// A PollAnswer is dispatch.Orders, with all that the worker needs to carry them out.
+type PollAnswer struct {
+	Start  []Job
+	Drop   []string
+	Weight Weight
+}
+
+// A Job is a lease, what to run, and where the bytes are to come from and go to.
+type Job struct {
+	Lease dispatch.Lease
+	// Program is a name in the worker's own configuration, never a command line.
+	Program    string
+	Parameters map[string]string
+	// Holders have the frame and Homes would take the output; the best first.
+	Holders, Homes []string
+}
+
+// A Weight is what a worker chooses its keeper by.
+type Weight struct {
+	Slots int
+	// Ledger says that the keeper can claim and commit.
+	Ledger bool
+}
