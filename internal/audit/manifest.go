@@ -1,0 +1,155 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/halcyon-daq/butterfly/client"
+)
+
+// outputLost is the state of a result whose output was destroyed.
+const outputLost = "output_lost"
+
+// A Row of a manifest is one frame or, if Pass is set, one result.
+type Row struct {
+	// Name is the path below /v1/ at which either site serves the bytes.
+	Name   string `parquet:"name"`
+	Run    int64  `parquet:"run"`
+	Pass   string `parquet:"pass,dict,optional"`
+	Stream string `parquet:"stream,dict"`
+	Frame  int64  `parquet:"frame"`
+	// State is a frame's saved, held, buffered, lost or unknown, or a result's ok, failed or output_lost.
+	State string `parquet:"state,dict"`
+	// Reason is why a frame was lost, or why its processing failed.
+	Reason string `parquet:"reason,dict,optional"`
+
+	// Size, Checksum and Adler32 are null if the site has no bytes to describe.
+	Size     *int64 `parquet:"size,optional"`
+	Checksum string `parquet:"checksum,optional"`
+	Adler32  string `parquet:"adler32,optional"`
+
+	Closed    time.Time `parquet:"closed,optional,timestamp(millisecond)"`
+	Committed time.Time `parquet:"committed,optional,timestamp(millisecond)"`
+	Attempt   string    `parquet:"attempt,optional"`
+}
+
+// Manifest calls each with a Row for every frame that the run should have, then
+// for every result, as the site that c asks knows them.
+func Manifest(ctx context.Context, c *client.Client, run client.Run, each func(Row) error) error {
+	catalog, err := c.Catalog(ctx, run.Run)
+	if err != nil {
+		return err
+	}
+	for _, stream := range catalog.Streams {
+		frames, err := c.Frames(ctx, run.Run, stream.Stream)
+		if err != nil {
+			return err
+		}
+		if err := frameRows(run.Run, stream, frames, each); err != nil {
+			return err
+		}
+	}
+	for _, pass := range run.Passes {
+		for result, err := range c.Results(ctx, run.Run, pass.Name, "") {
+			if err == nil {
+				err = each(resultRow(run.Run, pass.Name, result))
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func newRow(name client.Name, state string) Row {
+	return Row{Name: name.String(), Run: int64(name.Run), Pass: name.Pass, Stream: name.Stream, Frame: int64(name.Frame), State: state}
+}
+
+// frameRows merges two lists that are both in order of frame: the gaps, and the frames at the site.
+func frameRows(run uint64, stream client.StreamCatalog, frames []client.Frame, each func(Row) error) error {
+	gaps := stream.Unsaved
+	for n := range stream.Known {
+		row := newRow(client.Name{Run: run, Stream: stream.Stream, Frame: n}, client.Saved)
+		for len(gaps) > 0 && gaps[0].To <= n {
+			gaps = gaps[1:]
+		}
+		if len(gaps) > 0 && gaps[0].From <= n {
+			row.State, row.Reason = gaps[0].State, gaps[0].Reason
+		}
+		for len(frames) > 0 && frames[0].Frame < n {
+			frames = frames[1:]
+		}
+		if len(frames) > 0 && frames[0].Frame == n {
+			f := frames[0]
+			row.Size, row.Checksum, row.Adler32, row.Closed = &f.Size, f.Checksum, f.Adler32, f.Closed
+		}
+		if err := each(row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func resultRow(run uint64, pass string, r client.Result) Row {
+	row := newRow(client.Name{Run: run, Pass: pass, Stream: r.Stream, Frame: r.Frame}, r.Status)
+	row.Reason, row.Attempt, row.Closed, row.Committed = r.Error, r.Attempt, r.Closed, r.Committed
+	if r.OutputLost {
+		row.State = outputLost
+	} else if r.Status == client.OK {
+		row.Size, row.Checksum, row.Adler32 = &r.Size, r.Checksum, r.Adler32
+	}
+	return row
+}
+
+// A Writer writes a manifest in some format. It is not whole until Close.
+type Writer interface {
+	Write(Row) error
+	Close() error
+}
+
+// rowsPerGroup bounds the memory of whoever writes or reads a manifest.
+const rowsPerGroup = 1 << 18
+
+type parquetWriter struct{ *parquet.GenericWriter[Row] }
+
+// Parquet writes every row.
+func Parquet(w io.Writer) Writer {
+	return parquetWriter{parquet.NewGenericWriter[Row](w, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowsPerGroup))}
+}
+
+func (w parquetWriter) Write(row Row) error {
+	_, err := w.GenericWriter.Write([]Row{row})
+	return err
+}
+
+type rucioWriter struct {
+	out           *json.Encoder
+	scope, prefix string
+}
+
+// Rucio writes a JSON line for each row that has bytes, in the form that Rucio's
+// add_replicas takes. `keeper` is the address at which the site serves them.
+func Rucio(w io.Writer, scope, keeper string) Writer {
+	return rucioWriter{json.NewEncoder(w), scope, "davs://" + strings.TrimPrefix(keeper, "https://") + "/v1/"}
+}
+
+func (w rucioWriter) Write(row Row) error {
+	if row.Size == nil {
+		return nil
+	}
+	// Rucio's default schema allows no slash in a name. No pass can be called "_raw".
+	name := fmt.Sprintf("run%d.%s.%s.%06d", row.Run, cmp.Or(row.Pass, "_raw"), row.Stream, row.Frame)
+	return w.out.Encode(map[string]any{
+		"scope": w.scope, "name": name, "bytes": *row.Size, "adler32": row.Adler32, "pfn": w.prefix + row.Name,
+	})
+}
+
+func (rucioWriter) Close() error { return nil }

@@ -1,0 +1,247 @@
+// Package audit accounts for a whole run through the public interface alone: it
+// rereads the run at both sites, or writes its manifest.
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// readers is how many frames Verify reads at once, each at one site after the other.
+const readers = 8
+
+// A Difference is something that is not as it should be, and what to do about it.
+type Difference struct {
+	Name    string `json:"name"`
+	Problem string `json:"problem"`
+	Cure    string `json:"cure"`
+
+	key frame.Key
+}
+
+// A Verdict is what Verify found.
+type Verdict struct {
+	Run uint64 `json:"run"`
+	// Frames and Outputs count those that were read whole at both sites, and are identical.
+	Frames  int   `json:"frames"`
+	Outputs int   `json:"outputs"`
+	Bytes   int64 `json:"bytes"`
+	// Results counts the results, over all passes. Failed ones have no output.
+	Results int `json:"results"`
+	// Lost counts the frames that have a loss record, which are not differences.
+	Lost        int          `json:"lost"`
+	Differences []Difference `json:"differences"`
+}
+
+type verifier struct {
+	client   *client.Client
+	progress func()
+
+	mu      sync.Mutex
+	verdict Verdict
+}
+
+// Verify reads every frame and output of a run from each site's own disks, and
+// compares both sites' results. It calls progress after each frame and result.
+// An error means that it could not finish, not that it found a difference.
+func Verify(ctx context.Context, c *client.Client, run client.Run, progress func()) (Verdict, error) {
+	v := &verifier{client: c, progress: progress, verdict: Verdict{Run: run.Run, Differences: []Difference{}}}
+	if err := v.frames(ctx, run.Run); err != nil {
+		return Verdict{}, err
+	}
+	for _, pass := range run.Passes {
+		if err := v.pass(ctx, run.Run, pass.Name); err != nil {
+			return Verdict{}, err
+		}
+	}
+	slices.SortFunc(v.verdict.Differences, func(a, b Difference) int {
+		return cmp.Or(a.key.Series().Compare(b.key.Series()), a.key.Compare(b.key), cmp.Compare(a.Problem, b.Problem))
+	})
+	return v.verdict, nil
+}
+
+func (v *verifier) frames(ctx context.Context, run uint64) error {
+	streams, err := survey(ctx, v.client, run)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readers)
+	for _, s := range streams {
+		v.verdict.Lost += s.lost.Len()
+		for n := range frame.Span(0, s.known).Minus(s.lost).All() {
+			if ctx.Err() != nil {
+				return cmp.Or(group.Wait(), ctx.Err())
+			}
+			name := client.Name{Run: run, Stream: s.name, Frame: n}
+			if s.conflicts.Has(n) {
+				v.differ(name, "different bytes were sent under this name; all are kept",
+					"find what sent it twice; `"+where(name)+"` lists each checksum")
+			}
+			group.Go(func() error { return v.compare(ctx, name, "") })
+		}
+	}
+	return group.Wait()
+}
+
+// A stream is what either site knows of one.
+type stream struct {
+	name            string
+	known           uint32
+	lost, conflicts frame.Set
+}
+
+func survey(ctx context.Context, c *client.Client, run uint64) ([]*stream, error) {
+	var streams []*stream
+	byName := map[string]*stream{}
+	for _, site := range c.Sites() {
+		catalog, err := c.At(site).Catalog(ctx, run)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", site, err)
+		}
+		for _, entry := range catalog.Streams {
+			s := byName[entry.Stream]
+			if s == nil {
+				s = &stream{name: entry.Stream}
+				streams, byName[s.name] = append(streams, s), s
+			}
+			s.known = max(s.known, entry.Known)
+			for _, gap := range entry.Unsaved {
+				if gap.State == client.Lost {
+					s.lost = s.lost.Union(frame.Span(gap.From, gap.To))
+				}
+			}
+			for _, r := range entry.Conflicts {
+				s.conflicts = s.conflicts.Union(frame.Span(r.From, r.To))
+			}
+		}
+	}
+	return streams, nil
+}
+
+// pass checks that no frame has two results, at one site or between them, and reads each output.
+func (v *verifier) pass(ctx context.Context, run uint64, pass string) error {
+	type seen struct {
+		attempt string
+		at      [2]bool
+	}
+	results := map[client.Name]*seen{}
+	sites := v.client.Sites()
+	group, readCtx := errgroup.WithContext(ctx)
+	group.SetLimit(readers)
+	for i, site := range sites {
+		for result, err := range v.client.At(site).Results(readCtx, run, pass, "") {
+			if err != nil {
+				return cmp.Or(group.Wait(), fmt.Errorf("%s: %w", site, err))
+			}
+			name := client.Name{Run: run, Pass: pass, Stream: result.Stream, Frame: result.Frame}
+			s := results[name]
+			if s == nil {
+				s = &seen{attempt: result.Attempt}
+				results[name] = s
+				group.Go(func() error { return v.output(readCtx, name, result) })
+			} else if s.at[i] || s.attempt != result.Attempt {
+				v.differ(name, fmt.Sprintf("two results: attempts %s and %s", s.attempt, result.Attempt),
+					"none: this breaks a promise. Keep the ledger's disks and report it")
+			}
+			s.at[i] = true
+		}
+	}
+	for name, s := range results {
+		if i := slices.Index(s.at[:], false); i >= 0 {
+			v.differ(name, sites[i]+" does not list the result",
+				"verify again once `butterfly status --site "+sites[i]+"` shows the ledger well")
+		}
+	}
+	v.verdict.Results += len(results)
+	return group.Wait()
+}
+
+func (v *verifier) output(ctx context.Context, name client.Name, result client.Result) error {
+	if result.Status == client.OK && !result.OutputLost {
+		return v.compare(ctx, name, result.Checksum)
+	}
+	if result.OutputLost {
+		v.differ(name, "the output was destroyed", redo(name))
+	}
+	v.progress()
+	return nil
+}
+
+// compare reads a name at both sites. An output must also have the checksum that was committed.
+func (v *verifier) compare(ctx context.Context, name client.Name, committed string) error {
+	defer v.progress()
+	var sums, bad []string
+	var size int64
+	for _, site := range v.client.Sites() {
+		sum, n, err := v.read(ctx, site, name)
+		switch status := client.StatusOf(err); {
+		case err == nil:
+			sums, size = append(sums, sum), n
+		case status == http.StatusNotFound || status == http.StatusGone || errors.Is(err, client.ErrChecksum):
+			bad = append(bad, site)
+		default:
+			return fmt.Errorf("%s at %s: %w", name, site, err)
+		}
+	}
+	switch {
+	case len(sums) == 0:
+		v.differ(name, "neither site has a good copy", "`"+where(name)+"` names the machines that had it: bring one back")
+	case len(bad) > 0:
+		v.differ(name, bad[0]+" has no good copy", "repair copies it from the other site unasked: verify again once `butterfly status` shows nothing owed")
+	case sums[0] != sums[1]:
+		v.differ(name, "the sites serve different bytes", "`"+where(name)+"` lists each checksum; repair gives both sites all of them")
+	case committed != "" && sums[0] != committed:
+		v.differ(name, "the output is not the one that was committed", redo(name))
+	default:
+		v.identical(name, size)
+	}
+	return nil
+}
+
+func (v *verifier) read(ctx context.Context, site string, name client.Name) (sum string, size int64, err error) {
+	r, err := v.client.OpenAt(ctx, site, name)
+	if err != nil {
+		return "", 0, err
+	}
+	defer r.Close()
+	size, err = io.Copy(io.Discard, r)
+	return r.Checksum, size, err
+}
+
+func (v *verifier) identical(name client.Name, size int64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.verdict.Bytes += size
+	if name.Pass == "" {
+		v.verdict.Frames++
+	} else {
+		v.verdict.Outputs++
+	}
+}
+
+func (v *verifier) differ(name client.Name, problem, cure string) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	key := frame.Key{Run: name.Run, Pass: name.Pass, Stream: name.Stream, N: name.Frame}
+	v.verdict.Differences = append(v.verdict.Differences, Difference{name.String(), problem, cure, key})
+}
+
+func where(name client.Name) string {
+	return fmt.Sprintf("butterfly where %d %s %d", name.Run, name.Stream, name.Frame)
+}
+
+func redo(name client.Name) string {
+	return fmt.Sprintf("redo it in a new pass: `butterfly reprocess %d NEW-PASS --streams %s --frames %d`", name.Run, name.Stream, name.Frame)
+}
