@@ -54,7 +54,7 @@ func Load(path string) (Connection, error) {
 // A Client is safe for concurrent use.
 type Client struct {
 	// Patience is how long a request is tried again while no node answers it.
-	// Every keeper is tried once, however little there is. New sets 30 seconds.
+	// Every keeper is tried once, however little there is.
 	Patience time.Duration
 
 	conn    Connection
@@ -64,6 +64,9 @@ type Client struct {
 }
 
 const (
+	// DefaultPatience outlasts the restart of a node.
+	DefaultPatience = 30 * time.Second
+
 	// connectTimeout covers a few lost packets on a 50 ms round trip.
 	connectTimeout = 3 * time.Second
 	// stallTimeout is how long a node may move no byte. It outlasts the few
@@ -81,7 +84,7 @@ func New(conn Connection, site string) (*Client, error) {
 	if !roots.AppendCertsFromPEM(pem) {
 		return nil, fmt.Errorf("the cluster's CA: no certificate in %s", conn.CA)
 	}
-	c := &Client{Patience: 30 * time.Second, conn: conn, stall: stallTimeout}
+	c := &Client{Patience: DefaultPatience, conn: conn, stall: stallTimeout}
 	// With its own TLS configuration a Transport speaks HTTP/1.1, which moves
 	// large bodies for much less CPU than HTTP/2.
 	c.http = &http.Client{Transport: &http.Transport{

@@ -15,8 +15,13 @@ import (
 
 // Exit codes. Scripts rely on them; root's help lists them.
 const (
-	exitFailure = 1
-	exitUsage   = 2
+	exitFailure     = 1
+	exitUsage       = 2
+	exitUnfinished  = 3
+	exitNotFound    = 4
+	exitDenied      = 5
+	exitRefused     = 6
+	exitUnreachable = 7
 )
 
 var root = &cobra.Command{
@@ -28,7 +33,12 @@ Exit codes:
   0  success
   1  the command failed
   2  the command line, or a file that it names, is wrong
-A command that has more lists them in its own help.`,
+  3  the command worked, but the run is not whole: gaps, differences, a timeout
+  4  there is no such run, stream, frame or output
+  5  the token is missing, or does not allow this
+  6  the cluster refused: no room, too large, or in conflict with what it has
+  7  nothing answered; a change may or may not have been made
+A command that has others lists them in its own help.`,
 	SilenceErrors: true,
 	SilenceUsage:  true,
 }

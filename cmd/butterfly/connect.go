@@ -1,0 +1,118 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A session is what a command that talks to a cluster works with.
+type session struct {
+	// client prefers the chosen site, and turns to the other if that does not answer.
+	client *client.Client
+	conn   client.Connection
+	// site is the one that the user chose, or empty.
+	site string
+	json bool
+	in   io.Reader
+	// out takes the answer, and notes takes what is only for a person's eyes.
+	out, notes io.Writer
+}
+
+// connected gives a command the flags that find a cluster, and runs it with a session.
+func connected(cmd *cobra.Command, run func(ctx context.Context, s *session, args []string) error) *cobra.Command {
+	flags := cmd.Flags()
+	path := flags.String("connect", "", "the connection `file` that init or up wrote (default $BUTTERFLY_CONNECT)")
+	site := flags.String("site", "", "the site to ask first (default $BUTTERFLY_SITE)")
+	token := flags.String("token", "", "a bearer token (default: WLCG discovery, then the connection file's)")
+	asJSON := flags.Bool("json", false, "print JSON")
+	patience := flags.Duration("patience", client.DefaultPatience, "how long to keep trying while nothing answers")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		s := &session{
+			site: cmp.Or(*site, os.Getenv("BUTTERFLY_SITE")), json: *asJSON,
+			in: cmd.InOrStdin(), out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr(),
+		}
+		if err := s.connect(cmp.Or(*path, os.Getenv("BUTTERFLY_CONNECT")), *token); err != nil {
+			return exitError{exitUsage, err}
+		}
+		defer s.client.Close()
+		s.client.Patience = *patience
+		return withExitCode(run(cmd.Context(), s, args))
+	}
+	return cmd
+}
+
+func (s *session) connect(path, token string) (err error) {
+	if path == "" {
+		return errors.New("which cluster? Give --connect FILE, or set BUTTERFLY_CONNECT")
+	}
+	if s.conn, err = client.Load(path); err != nil {
+		return err
+	}
+	if token == "" {
+		if token, err = client.DiscoverToken(); err != nil {
+			return err
+		}
+	}
+	s.conn.Token = cmp.Or(token, s.conn.Token)
+	s.client, err = client.New(s.conn, s.site)
+	return err
+}
+
+// sites are those that a question about each site goes to: the chosen one, or both.
+func (s *session) sites() []string {
+	if s.site != "" {
+		return []string{s.site}
+	}
+	return s.client.Sites()
+}
+
+func withExitCode(err error) error {
+	switch status := client.StatusOf(err); {
+	case errors.Is(err, client.ErrUnreachable):
+		return exitError{exitUnreachable, err}
+	case errors.Is(err, client.ErrRefused), status == http.StatusConflict, status == http.StatusRequestEntityTooLarge:
+		return exitError{exitRefused, err}
+	case status == http.StatusNotFound, status == http.StatusGone:
+		return exitError{exitNotFound, err}
+	case status == http.StatusUnauthorized, status == http.StatusForbidden:
+		return exitError{exitDenied, fmt.Errorf("%w; give --token, or set BEARER_TOKEN_FILE", err)}
+	case status == http.StatusBadRequest:
+		return exitError{exitUsage, err}
+	}
+	return err
+}
+
+// onRun is for the commands whose first argument is a run.
+func onRun(cmd *cobra.Command, fn func(ctx context.Context, s *session, run uint64, args []string) error) *cobra.Command {
+	return connected(cmd, func(ctx context.Context, s *session, args []string) error {
+		run, err := frame.ParseRun(args[0])
+		if err != nil {
+			return exitError{exitUsage, err}
+		}
+		return fn(ctx, s, run, args[1:])
+	})
+}
+
+// parseParameters reads the values of --param.
+func parseParameters(pairs []string) (map[string]string, error) {
+	parameters := map[string]string{}
+	for _, pair := range pairs {
+		name, value, ok := strings.Cut(pair, "=")
+		if !ok || name == "" {
+			return nil, exitError{exitUsage, fmt.Errorf("parameter %q is not NAME=VALUE", pair)}
+		}
+		parameters[name] = value
+	}
+	return parameters, nil
+}

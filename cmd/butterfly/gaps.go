@@ -1,0 +1,155 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "gaps RUN",
+		Short: "List the frames that are not saved or not at a site, why, and what to do",
+		Long: `List the frames that are not saved or not at a site, why, and what to do.
+
+It asks both sites, or with --site that one alone, and exits 3 if there is a gap.
+With --json it prints each site's catalog on a line.`,
+		Args: cobra.ExactArgs(1),
+	}
+	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
+		sites := s.sites()
+		catalogs, errs := make([]client.Catalog, len(sites)), make([]error, len(sites))
+		var asking sync.WaitGroup
+		for i, site := range sites {
+			asking.Go(func() {
+				at := s.client.At(site)
+				at.Patience = min(at.Patience, 2*time.Second) // gaps is run when a site is away
+				if catalogs[i], errs[i] = at.Catalog(ctx, run); errs[i] != nil {
+					errs[i] = fmt.Errorf("%s: %w", site, errs[i])
+				}
+			})
+		}
+		asking.Wait()
+		found := false
+		for i, catalog := range catalogs {
+			if errs[i] == nil {
+				gaps := gapsOf(catalog)
+				found = found || len(gaps) > 0
+				errs[i] = s.print(catalog, func(w io.Writer) { printGaps(w, catalog, gaps) })
+			}
+		}
+		if err := errors.Join(errs...); err != nil || !found {
+			return err
+		}
+		return exitError{exitUnfinished, fmt.Errorf("run %d has gaps", run)}
+	}))
+}
+
+// A gap is the frames of one stream that are amiss in the same way.
+type gap struct {
+	stream string
+	frames frame.Set
+	// state is a frame's state, with the reason for a loss.
+	state, reason string
+	// missing is why the site has no copy, or empty if it has one.
+	missing string
+}
+
+const conflict = "conflict"
+
+// gapsOf crosses a catalog's two lists, of unsaved and of missing frames.
+func gapsOf(catalog client.Catalog) []gap {
+	var gaps []gap
+	for _, stream := range catalog.Streams {
+		all := frame.Span(0, stream.Known)
+		states := partition(all, stream.Unsaved, client.Saved)
+		for _, state := range states {
+			for _, place := range partition(all, stream.Missing, "") {
+				frames := state.frames.Intersect(place.frames)
+				if !frames.Empty() && (state.state != client.Saved || place.reason != "") {
+					gaps = append(gaps, gap{stream.Stream, frames, state.state, state.reason, place.reason})
+				}
+			}
+		}
+		for _, r := range stream.Conflicts {
+			gaps = append(gaps, gap{stream: stream.Stream, frames: frame.Span(r.From, r.To), state: conflict})
+		}
+	}
+	return gaps
+}
+
+// partition groups listed frames by state and reason, and gives the others a state of their own.
+func partition(all frame.Set, listed []client.Gap, others string) []gap {
+	parts := []gap{{frames: all, state: others}}
+	for _, g := range listed {
+		i := slices.IndexFunc(parts, func(p gap) bool { return p.state == g.State && p.reason == g.Reason })
+		if i < 0 {
+			i, parts = len(parts), append(parts, gap{state: g.State, reason: g.Reason})
+		}
+		span := frame.Span(g.From, g.To)
+		parts[0].frames, parts[i].frames = parts[0].frames.Minus(span), parts[i].frames.Union(span)
+	}
+	return parts
+}
+
+func printGaps(w io.Writer, catalog client.Catalog, gaps []gap) {
+	known := 0
+	for _, stream := range catalog.Streams {
+		known += int(stream.Known)
+	}
+	fmt.Fprintf(w, "Run %d at %s, as of %s: ", catalog.Run, catalog.Site, catalog.AsOf.Local().Format(time.TimeOnly))
+	if len(gaps) == 0 {
+		fmt.Fprintf(w, "all %d frames are saved and here.\n", known)
+		return
+	}
+	fmt.Fprintf(w, "%d frames are known.\n\n", known)
+	row(w, "STREAM", "STATE", "HERE", "COUNT", "FRAMES")
+	var advised []string
+	for _, g := range gaps {
+		state, here := g.state, "yes"
+		if g.reason != "" {
+			state += ": " + g.reason
+		}
+		if g.missing != "" {
+			here = "no: " + g.missing
+		}
+		row(w, g.stream, state, here, g.frames.Len(), g.frames)
+		if text := advice(g); !slices.Contains(advised, text) {
+			advised = append(advised, text)
+		}
+	}
+	fmt.Fprintln(w)
+	for _, text := range advised {
+		fmt.Fprintln(w, text)
+	}
+	fmt.Fprintf(w, "For one frame's story: butterfly where %d %s %d\n\n", catalog.Run, gaps[0].stream, gaps[0].frames[0].From)
+}
+
+func advice(g gap) string {
+	switch {
+	case g.state == client.Saved:
+		return "saved: safe, and will be copied here unasked. `butterfly get` reads them now."
+	case g.state == client.Held:
+		return "held: at one site only, and lost if that site is. They are saved once the other\n  site has them; `butterfly status` shows what is away."
+	case g.state == client.Buffered:
+		return "buffered: only in the readout buffer. If this lasts, no store is reachable or has\n  room, and throttling is next: `butterfly status`."
+	case g.state == client.Lost && g.reason == "throttled":
+		return "lost: throttled: refused because the buffer was full. They will not come back."
+	case g.state == client.Lost && g.reason == "never_received":
+		return "lost: never_received: no buffer got them. If the detector still has them:\n  `butterfly send RUN STREAM --first FRAME FILE...`."
+	case g.state == client.Lost:
+		return "lost: " + g.reason + ": no copy is left on any machine that answers."
+	case g.state == conflict:
+		return "conflict: different bytes were sent under one name. All are kept; the first are served."
+	}
+	return "unknown: not sent yet, or on a machine that this site cannot hear: `butterfly status`."
+}

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+	"github.com/vbauerster/mpb/v8/decor"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "get RUN STREAM FRAMES",
+		Short: "Fetch frames, or a pass's outputs for them",
+		Long: `Fetch frames, or with --pass that pass's outputs for them. FRAMES is like 7 or 0-4,9.
+
+They go to standard output one after another, or with --dir each to its own file,
+which appears only once its checksum has been checked.`,
+		Args: cobra.ExactArgs(3),
+	}
+	pass := cmd.Flags().String("pass", "", "fetch this pass's outputs")
+	dir := cmd.Flags().String("dir", "", "write files named RUN.STREAM.FRAME[.PASS] here")
+	local := cmd.Flags().Bool("local", false, "read --site's own copy or fail")
+	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
+		frames, err := frame.ParseSet(args[1])
+		if err != nil {
+			return exitError{exitUsage, err}
+		}
+		if *local && s.site == "" || s.json && *dir == "" {
+			return exitError{exitUsage, errors.New("--local needs --site, and --json needs --dir")}
+		}
+		g := getter{session: s, dir: *dir, local: *local}
+		return g.getAll(ctx, client.Name{Run: run, Pass: *pass, Stream: args[0]}, frames)
+	}))
+}
+
+type getter struct {
+	*session
+	dir   string
+	local bool
+
+	progress bar
+	files    []fetched
+}
+
+type fetched struct {
+	File     string `json:"file"`
+	Size     int64  `json:"size"`
+	Checksum string `json:"checksum"`
+}
+
+func (g *getter) getAll(ctx context.Context, name client.Name, frames frame.Set) (err error) {
+	notes := g.notes
+	if g.dir == "" && isTerminal(g.out) {
+		notes = io.Discard // a bar would draw over the bytes
+	}
+	g.progress = newBar(notes, "fetching", 0, decor.Current(decor.SizeB1000(0), "% .1f"))
+	done := int64(0)
+	for name.Frame = range frames.All() {
+		if err = g.get(ctx, name, int64(frames.Len())-done); err != nil {
+			err = fmt.Errorf("%s: %w", name, err)
+			break
+		}
+		done++
+	}
+	g.progress.close()
+	for _, f := range g.files {
+		err = errors.Join(err, g.print(f, func(w io.Writer) { row(w, f.Checksum, f.File) }))
+	}
+	return err
+}
+
+// get fetches one of the `left` frames still to come.
+func (g *getter) get(ctx context.Context, name client.Name, left int64) (err error) {
+	var r *client.Reader
+	if g.local {
+		r, err = g.client.OpenAt(ctx, g.site, name)
+	} else {
+		r, err = g.client.Open(ctx, name)
+	}
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	g.progress.SetTotal(g.progress.Current()+left*r.Size, false) // as if the rest were this size
+	counted := io.TeeReader(r, g.progress)
+	if g.dir == "" {
+		_, err = io.Copy(g.out, counted)
+		return err
+	}
+
+	path := filepath.Join(g.dir, fmt.Sprintf("%d.%s.%06d", name.Run, name.Stream, name.Frame))
+	if name.Pass != "" {
+		path += "." + name.Pass
+	}
+	if err := writeWhole(path, func(w io.Writer) error { _, err := io.Copy(w, counted); return err }); err != nil {
+		return err
+	}
+	g.files = append(g.files, fetched{path, r.Size, r.Checksum})
+	return nil
+}
+
+// writeWhole makes a file that appears under its name only if `write` succeeds.
+func writeWhole(path string, write func(io.Writer) error) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+		return err
+	}
+	partial, err := os.Create(path + ".partial")
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(write(partial), partial.Close()); err != nil {
+		return errors.Join(err, os.Remove(partial.Name()))
+	}
+	return os.Rename(partial.Name(), path)
+}

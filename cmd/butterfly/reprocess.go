@@ -1,0 +1,49 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "reprocess RUN PASS",
+		Short: "Begin another pass over a run, or over some of its frames",
+		Long: `Begin another pass over a run, or over some of its frames, under the name PASS.
+
+Its program and parameters are fixed from now on. It uses only the workers that
+prompt passes leave idle.`,
+		Args: cobra.ExactArgs(2),
+	}
+	var spec client.PassSpec
+	cmd.Flags().StringVar(&spec.Program, "program", client.Prompt, "one of the cluster file's programs")
+	cmd.Flags().StringSliceVar(&spec.Streams, "streams", nil, "only these streams")
+	frames := cmd.Flags().String("frames", "", "only these frames of each stream, like 0-99,250")
+	pairs := cmd.Flags().StringArray("param", nil, "a `NAME=VALUE` for the program; may be repeated")
+	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) (err error) {
+		if spec.Parameters, err = parseParameters(*pairs); err != nil {
+			return err
+		}
+		if cmd.Flags().Changed("frames") {
+			set, err := frame.ParseSet(*frames)
+			if err != nil {
+				return exitError{exitUsage, err}
+			}
+			for _, r := range set {
+				spec.Frames = append(spec.Frames, client.Range(r))
+			}
+		}
+		if err := s.client.BeginPass(ctx, run, args[0], spec); err != nil {
+			return err
+		}
+		return s.print(map[string]any{"run": run, "pass": args[0]}, func(w io.Writer) {
+			fmt.Fprintf(w, "Pass %s has begun. To wait for it: butterfly wait %d --pass %[1]s\n", args[0], run)
+		})
+	}))
+}

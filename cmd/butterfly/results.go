@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/client"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "results RUN",
+		Short: "List a pass's committed results, each once",
+		Long: `List a pass's committed results, each once, in the order of their commits.
+
+Every result has a cursor (see --json). Given as --after, at either site, it
+resumes the listing behind that result.`,
+		Args: cobra.ExactArgs(1),
+	}
+	pass := cmd.Flags().String("pass", client.Prompt, "the pass")
+	follow := cmd.Flags().BoolP("follow", "f", false, "go on until the pass is complete")
+	after := cmd.Flags().String("after", "", "resume behind the result with this `cursor`")
+	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
+		results, cursor := s.client.Results, *after
+		if *follow {
+			results = s.client.Follow
+		}
+		// Fixed widths, since rows are printed as they come.
+		const format = "%-10s %7v  %-6s  %-10s %7s  %s\n"
+		if !s.json {
+			fmt.Fprintf(s.out, format, "STREAM", "FRAME", "STATUS", "SITE", "WORK", "OUTPUT")
+		}
+		for r, err := range results(ctx, run, *pass, cursor) {
+			if err == nil {
+				err = s.print(r, func(w io.Writer) {
+					fmt.Fprintf(w, format, r.Stream, r.Frame, r.Status, r.Site, fmt.Sprintf("%.1fs", r.WorkSeconds), outcome(r))
+				})
+			}
+			if err != nil && cursor != "" {
+				return fmt.Errorf("%w; resume with --after %s", err, cursor)
+			}
+			if err != nil {
+				return err
+			}
+			cursor = r.Cursor
+		}
+		return nil
+	}))
+}
+
+func outcome(r client.Result) string {
+	switch {
+	case r.Status == client.Failed:
+		return firstLine(r.Error)
+	case r.OutputLost:
+		return "destroyed; redo it with `butterfly reprocess`"
+	}
+	return size(r.Size)
+}

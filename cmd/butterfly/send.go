@@ -1,0 +1,148 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/vbauerster/mpb/v8/decor"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// sendWindow is how many frames are on their way at once. With the one being
+// read, that is all that send keeps in memory.
+const sendWindow = 3
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "send RUN STREAM [FILE...]",
+		Short: "Send each file as a frame, or cut standard input into frames",
+		Long: `Send each file as a frame, or with no file cut standard input into frames.
+
+It ends once every frame is durable in the stream's buffer; "butterfly gaps" says
+when they are saved. Sending the same bytes again is harmless, so after an
+interruption run the same command again.`,
+		Args: cobra.MinimumNArgs(2),
+	}
+	first := cmd.Flags().Uint32("first", 0, "the first frame's number")
+	frameSize := cmd.Flags().String("frame-size", "50MB", "the `size` to cut standard input into")
+	wait := cmd.Flags().Duration("wait", 30*time.Second, "how long a frame may wait for room before it is recorded as lost")
+	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
+		cutAt, err := cluster.ParseSize(*frameSize)
+		if err != nil || cutAt <= 0 {
+			return exitError{exitUsage, fmt.Errorf("--frame-size %q is not a size such as 50MB", *frameSize)}
+		}
+		// A mistyped name is found now, before the frames ahead of it have taken their numbers.
+		files := args[1:]
+		total, err := totalSize(files)
+		if err != nil {
+			return exitError{exitUsage, err}
+		}
+		frames := readFiles(files)
+		if len(files) == 0 {
+			frames = cut(s.in, int64(cutAt))
+		}
+		return s.send(ctx, client.Name{Run: run, Stream: args[0], Frame: *first}, frames, total, *wait)
+	}))
+}
+
+// A sendReport is what send prints. Its sets are written as "0-4,7".
+type sendReport struct {
+	Run     uint64 `json:"run"`
+	Stream  string `json:"stream"`
+	Sent    string `json:"sent"`
+	Refused string `json:"refused,omitempty"`
+	Bytes   int64  `json:"bytes"`
+}
+
+// send goes on after a refusal, as a detector would, and stops at any other failure.
+func (s *session) send(ctx context.Context, next client.Name, frames iter.Seq2[[]byte, error], total int64, wait time.Duration) error {
+	progress := newBar(s.notes, "sending", total, decor.Current(decor.SizeB1000(0), "% .1f"))
+	var mu sync.Mutex
+	var sent, refused frame.Set
+	var bytes int64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(sendWindow)
+	var readErr error
+	for data, err := range frames {
+		if readErr = errors.Join(err, ctx.Err()); readErr != nil {
+			break
+		}
+		name := next
+		next.Frame++
+		group.Go(func() error {
+			err := s.client.Send(ctx, name, data, wait)
+			progress.IncrBy(len(data))
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case err == nil:
+				sent, bytes = sent.With(name.Frame), bytes+int64(len(data))
+			case errors.Is(err, client.ErrRefused):
+				refused = refused.With(name.Frame)
+			default:
+				return fmt.Errorf("frame %d: %w", name.Frame, err)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	progress.close()
+	if err == nil {
+		err = readErr
+	}
+	if err == nil && !refused.Empty() {
+		err = fmt.Errorf("%w: the buffer had no room for frames %s, and they are recorded as lost", client.ErrRefused, refused)
+	}
+	return errors.Join(err, s.print(sendReport{next.Run, next.Stream, sent.String(), refused.String(), bytes}, func(w io.Writer) {
+		if !sent.Empty() {
+			fmt.Fprintf(w, "Frames %s of %s (%s) are durable in its buffer.\n", sent, next.Stream, size(bytes))
+		}
+	}))
+}
+
+func totalSize(files []string) (total int64, err error) {
+	for _, file := range files {
+		info, err := os.Stat(file)
+		if err != nil {
+			return 0, err
+		}
+		if info.IsDir() {
+			return 0, fmt.Errorf("%s is a directory", file)
+		}
+		total += info.Size()
+	}
+	return total, nil
+}
+
+func readFiles(files []string) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for _, file := range files {
+			if !yield(os.ReadFile(file)) {
+				return
+			}
+		}
+	}
+}
+
+// cut yields frames of the given size. The last may be shorter.
+func cut(r io.Reader, size int64) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for {
+			data, err := io.ReadAll(io.LimitReader(r, size))
+			if len(data) == 0 && err == nil || !yield(data, err) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/internal/audit"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "verify RUN",
+		Short: "Reread a run at both sites, and name each difference with its cure",
+		Long: `Reread a run at both sites, and name each difference with its cure.
+
+Every byte of every frame and output is read from each site's own disks and
+checked here, and the two lists of results are compared. It exits 3 if anything
+differs. In a run that is still going, the newest frames will.`,
+		Args: cobra.ExactArgs(1),
+	}
+	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, number uint64, _ []string) error {
+		run, err := s.client.Run(ctx, number)
+		if err != nil {
+			return err
+		}
+		total := run.Known - run.Lost
+		for _, pass := range run.Passes {
+			total += pass.Done
+		}
+		progress := newBar(s.notes, "verifying", int64(total), counting())
+		verdict, err := audit.Verify(ctx, s.client, run, progress.Increment)
+		progress.close()
+		if err != nil {
+			return err
+		}
+		if err := s.print(verdict, func(w io.Writer) { printVerdict(w, verdict) }); err != nil || len(verdict.Differences) == 0 {
+			return err
+		}
+		return exitError{exitUnfinished, fmt.Errorf("run %d has %d differences", number, len(verdict.Differences))}
+	}))
+}
+
+func printVerdict(w io.Writer, v audit.Verdict) {
+	for _, d := range v.Differences {
+		fmt.Fprintf(w, "%s: %s\n  cure: %s\n", d.Name, d.Problem, d.Cure)
+	}
+	fmt.Fprintf(w, "Run %d: %d frames and %d outputs (%s) are identical at both sites.\n", v.Run, v.Frames, v.Outputs, size(v.Bytes))
+	if v.Lost > 0 {
+		fmt.Fprintf(w, "%d frames are recorded as lost: butterfly gaps %d\n", v.Lost, v.Run)
+	}
+}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/client"
+)
+
+const (
+	waitPoll = 500 * time.Millisecond
+	// waitForNews is how long a run or a pass that was just begun at one keeper may be unknown to another.
+	waitForNews = 5 * time.Second
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "wait RUN",
+		Short: "Wait until a pass is complete",
+		Long: `Wait until a pass is complete: the run has ended, and every frame has a result or
+a loss record. Then exit 0, even if some of those results are failures.`,
+		Args: cobra.ExactArgs(1),
+	}
+	name := cmd.Flags().String("pass", client.Prompt, "the pass")
+	timeout := cmd.Flags().Duration("timeout", 0, "give up, with exit code 3, after this long (default never)")
+	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
+		if *timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, *timeout)
+			defer cancel()
+		}
+		pass, err := s.waitFor(ctx, run, *name)
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) && err != nil {
+			return exitError{exitUnfinished, fmt.Errorf("pass %s is not complete after %s: %s", *name, *timeout, passProgress(pass))}
+		}
+		if err != nil {
+			return err
+		}
+		return s.print(pass, func(w io.Writer) {
+			fmt.Fprintf(w, "Pass %s of run %d is complete: %d results, %d of them failures; %d frames lost.\n",
+				pass.Name, run, pass.Done, pass.Failed, pass.Lost)
+		})
+	}))
+}
+
+// waitFor returns the last that it heard of the pass, even with an error.
+func (s *session) waitFor(ctx context.Context, run uint64, name string) (last client.Pass, _ error) {
+	progress := newBar(s.notes, "results", 0, counting())
+	defer func() { progress.close() }()
+	for start := time.Now(); ; {
+		pass, err := s.client.Pass(ctx, run, name)
+		switch {
+		case client.StatusOf(err) == http.StatusNotFound && time.Since(start) < waitForNews:
+		case err != nil:
+			return last, err
+		case pass.Complete:
+			return pass, nil
+		case pass.Stalled != "" && last.Stalled == "":
+			progress.close()
+			fmt.Fprintln(s.notes, "The pass is stalled:", pass.Stalled)
+			progress = newBar(s.notes, "results", 0, counting())
+		}
+		last = pass
+		progress.SetTotal(int64(pass.Due), false)
+		progress.SetCurrent(int64(pass.Done))
+		select {
+		case <-ctx.Done():
+			return last, ctx.Err()
+		case <-time.After(waitPoll):
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "where RUN STREAM FRAME",
+		Short: "Tell one frame's story: its copies, state, attempts and results",
+		Args:  cobra.ExactArgs(3),
+	}
+	root.AddCommand(connected(cmd, func(ctx context.Context, s *session, args []string) error {
+		key, err := frame.ParseKey(args[0], "", args[1], args[2])
+		if err != nil {
+			return exitError{exitUsage, err}
+		}
+		story, err := s.client.Story(ctx, client.Name{Run: key.Run, Stream: key.Stream, Frame: key.N})
+		if err != nil {
+			return err
+		}
+		return s.print(story, func(w io.Writer) { printStory(w, story) })
+	}))
+}
+
+func printStory(w io.Writer, story client.Story) {
+	fmt.Fprintf(w, "Frame %d of %s in run %d is %s.\n", story.Frame, story.Stream, story.Run, story.State)
+	if story.Why != "" {
+		fmt.Fprintln(w, "Why:", story.Why)
+	}
+	if len(story.Copies) > 0 {
+		fmt.Fprintln(w)
+		row(w, "NODE", "COPY", "SIZE", "CHECKSUM")
+	}
+	for _, c := range story.Copies {
+		if c.Unreachable {
+			row(w, c.Node, c.Mark, "-", "the node does not answer; this is its last word")
+		} else {
+			row(w, c.Node, c.Mark, size(c.Size), c.Checksum)
+		}
+	}
+	for _, p := range story.Passes {
+		fmt.Fprintf(w, "\nPass %s: ", p.Pass)
+		if r := p.Result; r == nil {
+			fmt.Fprintln(w, "waiting:", p.Waiting)
+		} else {
+			fmt.Fprintf(w, "%s by attempt %s on %s, in %.1fs: %s\n", r.Status, r.Attempt, cmp.Or(r.Worker, r.Site), r.WorkSeconds, outcome(*r))
+		}
+		for _, a := range p.Attempts {
+			row(w, "  attempt "+a.Attempt, a.Worker, a.State, firstLine(a.Error))
+		}
+	}
+}

@@ -1,0 +1,30 @@
+package frame
+
+import (
+	"fmt"
+	"strings"
+)
+
+// ParseSet reads frames as people write them, and as Set.String does: "0-4,7".
+func ParseSet(text string) (Set, error) {
+	var s Set
+	for part := range strings.SplitSeq(text, ",") {
+		low, high, isRange := strings.Cut(part, "-")
+		if !isRange {
+			high = low
+		}
+		first, err := parseNumber("frame", low, MaxN)
+		if err != nil {
+			return nil, err
+		}
+		last, err := parseNumber("frame", high, MaxN)
+		if err != nil {
+			return nil, err
+		}
+		if last < first {
+			return nil, fmt.Errorf("frames %s run backwards", part)
+		}
+		s = s.Union(Span(uint32(first), uint32(last)+1))
+	}
+	return s, nil
+}
