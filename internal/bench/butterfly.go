@@ -1,0 +1,143 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+)
+
+const (
+	run    = 1
+	stream = "s000"
+
+	// bufferCapacity is well below a round, so that the buffer has to let frames go as it takes others.
+	bufferCapacity = 1e9
+	// patience is how long nothing may move before the benchmark fails.
+	patience = time.Minute
+	// arrivalPoll is short beside a round, which takes seconds.
+	arrivalPoll = 10 * time.Millisecond
+)
+
+// butterfly sends the round's frames through a new cluster. It has keepers and a
+// ledger, whose CPU counts, but no workers: processing is not what is measured.
+func (r *round) butterfly(ctx context.Context, dir string) (cost, error) {
+	largest := cluster.Size(slices.Max(r.sizes))
+	site := local.SiteShape{Stores: 1, Keepers: 1}
+	nodes, err := local.Prepare(dir, local.Shape{
+		Buffers: 1, Streams: []string{stream}, Sites: [2]local.SiteShape{site, site}, Ledgers: 1,
+		Capacity: []cluster.Size{max(bufferCapacity, 2*largest*cluster.Size(len(r.sources)))},
+		Tune:     func(c *cluster.Config) { c.MaxFrame = max(c.MaxFrame, largest) },
+	}, r.Binary)
+	if err != nil {
+		return cost{}, err
+	}
+	defer nodes.Stop()
+	if err := nodes.Start(ctx); err != nil {
+		return cost{}, err
+	}
+	info := nodes.Info()
+	c, err := client.New(info.Connection, "")
+	if err != nil {
+		return cost{}, err
+	}
+	defer c.Close()
+	if err := c.StartRun(ctx, run, client.RunSpec{Period: "1s"}); err != nil {
+		return cost{}, err
+	}
+
+	roles := map[int]string{}
+	for _, n := range info.Nodes {
+		roles[n.PID] = string(n.Role)
+	}
+	spent, err := measure(r.bytes, roles, func() error { return r.send(ctx, c) })
+	if err != nil {
+		return cost{}, err
+	}
+	return spent, r.readBack(ctx, c)
+}
+
+func name(n int) client.Name { return client.Name{Run: run, Stream: stream, Frame: uint32(n)} }
+
+// send returns when both sites' catalogs list every frame as theirs.
+func (r *round) send(ctx context.Context, c *client.Client) error {
+	err := r.eachFrame(ctx, func(ctx context.Context, _, n int, data []byte) error {
+		defer r.Progress()
+		return c.Send(ctx, name(n), data, patience)
+	})
+	for _, site := range c.Sites() {
+		if err == nil {
+			err = r.awaitArrival(ctx, c, site)
+		}
+	}
+	return err
+}
+
+func (r *round) awaitArrival(ctx context.Context, c *client.Client, site string) error {
+	most, movedAt := 0, time.Now()
+	for at := c.At(site); ; time.Sleep(arrivalPoll) {
+		catalog, err := at.Catalog(ctx, run)
+		if err != nil {
+			return err
+		}
+		here := 0
+		for _, s := range catalog.Streams {
+			here += int(s.Known)
+			for _, gap := range s.Missing {
+				here -= int(gap.To - gap.From)
+			}
+		}
+		switch {
+		case here == len(r.sizes):
+			return nil
+		case here > most:
+			most, movedAt = here, time.Now()
+		case time.Since(movedAt) > patience:
+			return fmt.Errorf("%s has had %d of %d frames for %s", site, here, len(r.sizes), patience)
+		}
+	}
+}
+
+// readBack compares each site's own copy of every frame with what was sent.
+func (r *round) readBack(ctx context.Context, c *client.Client) error {
+	return r.eachFrame(ctx, func(ctx context.Context, _, n int, data []byte) error {
+		defer r.Progress()
+		for _, site := range c.Sites() {
+			stored, err := c.OpenAt(ctx, site, name(n))
+			if err == nil {
+				err = errors.Join(expect(stored, data), stored.Close())
+			}
+			if err != nil {
+				return fmt.Errorf("reading it back from %s: %w", site, err)
+			}
+		}
+		return nil
+	})
+}
+
+var errDiffers = errors.New("the bytes differ from those sent")
+
+func expect(r io.Reader, want []byte) error {
+	for buffer := make([]byte, min(len(want), 256<<10)); ; {
+		n, err := r.Read(buffer)
+		if !bytes.HasPrefix(want, buffer[:n]) {
+			return errDiffers
+		}
+		want = want[n:]
+		switch {
+		case errors.Is(err, io.EOF) && len(want) > 0:
+			return errDiffers
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		}
+	}
+}

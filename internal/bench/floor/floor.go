@@ -1,0 +1,170 @@
+// Package floor does the least that moving a frame to both sites can cost: three
+// TLS hops, and a checksum and a durable write at the end of each.
+//
+//	sender ──▶ relay ──▶ sink
+//	                 └─▶ sink
+//
+// Each receiver is a process. There is no HTTP, no index and no acknowledgement
+// for each frame; bytes pass through one cache-sized buffer; and each
+// connection appends to one preallocated file, past the page cache.
+//
+// On a connection a frame is its length, in 8 bytes, and its bytes. A length of
+// zero ends them, and is answered with a checksum of their checksums once all
+// are durable here and downstream.
+package floor
+
+import (
+	"bufio"
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const (
+	chunkSize = 1 << 20
+	blockSize = 4096
+)
+
+// A Spec tells a receiver what to do.
+type Spec struct {
+	Identity Identity
+	Dir      string
+	// Reserve is how many bytes to preallocate for each connection.
+	Reserve int64
+	// Next are the receivers to relay to.
+	Next []string
+}
+
+// Receive is a receiver's whole process. It reads a Spec from `in`, writes its
+// address to `out`, and serves until `in` is closed.
+func Receive(in io.Reader, out io.Writer) error {
+	var spec Spec
+	if err := json.NewDecoder(in).Decode(&spec); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if _, err := fmt.Fprintln(out, listener.Addr()); err != nil {
+		return err
+	}
+	go func() {
+		for {
+			raw, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				defer raw.Close()
+				if err := spec.serve(raw); err != nil {
+					fmt.Fprintln(os.Stderr, "floor:", err)
+				}
+			}()
+		}
+	}()
+	_, err = io.Copy(io.Discard, in)
+	return err
+}
+
+// A receiver is one connection's end.
+type receiver struct {
+	conn   *tls.Conn
+	file   *os.File
+	next   []*Conn
+	buffer []byte
+}
+
+func (s Spec) serve(raw net.Conn) (err error) {
+	config, err := s.Identity.config()
+	if err != nil {
+		return err
+	}
+	r := receiver{conn: tls.Server(readAhead{raw, bufio.NewReaderSize(raw, batchSize)}, config)}
+	// Mapped memory has the alignment that direct writes need.
+	if r.buffer, err = unix.Mmap(-1, 0, chunkSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, unix.Munmap(r.buffer)) }()
+	if r.file, err = createDirect(s.Dir, s.Reserve); err != nil {
+		return err
+	}
+	defer r.file.Close()
+	for _, addr := range s.Next {
+		next, err := Dial(s.Identity, addr)
+		if err != nil {
+			return err
+		}
+		defer next.Close()
+		r.next = append(r.next, next)
+	}
+	return r.run()
+}
+
+func (r *receiver) run() error {
+	all := frame.NewHasher()
+	for {
+		var size uint64
+		if err := binary.Read(r.conn, binary.LittleEndian, &size); err != nil {
+			return err
+		}
+		if size == 0 {
+			return r.finish(all.Sum())
+		}
+		sum, err := r.frame(size)
+		if err != nil {
+			return err
+		}
+		_, _ = all.Write(sum[:]) // never fails
+	}
+}
+
+func (r *receiver) frame(size uint64) (frame.Sum, error) {
+	for _, next := range r.next {
+		if err := next.begin(size); err != nil {
+			return frame.Sum{}, err
+		}
+	}
+	hasher := frame.NewHasher()
+	for size > 0 {
+		chunk := r.buffer[:min(size, chunkSize)]
+		size -= uint64(len(chunk))
+		if _, err := io.ReadFull(r.conn, chunk); err != nil {
+			return frame.Sum{}, err
+		}
+		_, _ = hasher.Write(chunk) // never fails
+		for _, next := range r.next {
+			if err := next.write(chunk); err != nil {
+				return frame.Sum{}, err
+			}
+		}
+		if _, err := r.file.Write(r.buffer[:(len(chunk)+blockSize-1)/blockSize*blockSize]); err != nil {
+			return frame.Sum{}, err
+		}
+	}
+	return hasher.Sum(), syncData(r.file)
+}
+
+func (r *receiver) finish(sum frame.Sum) error {
+	for _, next := range r.next {
+		theirs, err := next.Finish()
+		if err != nil {
+			return err
+		}
+		if theirs != sum {
+			return errors.New("a sink's checksum differs from the relay's")
+		}
+	}
+	_, err := r.conn.Write(sum[:])
+	return err
+}
