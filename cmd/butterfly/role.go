@@ -11,7 +11,7 @@ import (
 )
 
 // addRole adds the command that runs a node of one role.
-func addRole(role cluster.Role, short string, run func(context.Context, *node.Node) error) {
+func addRole(role cluster.Role, short string, run func(context.Context, *node.Node) error) *cobra.Command {
 	var path, name string
 	cmd := &cobra.Command{
 		Use:   string(role) + " --cluster FILE --node NAME",
@@ -34,4 +34,5 @@ func addRole(role cluster.Role, short string, run func(context.Context, *node.No
 	cobra.CheckErr(cmd.MarkFlagRequired("cluster"))
 	cobra.CheckErr(cmd.MarkFlagRequired("node"))
 	root.AddCommand(cmd)
+	return cmd
 }

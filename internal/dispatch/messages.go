@@ -10,10 +10,10 @@ import (
 )
 
 // MaxError bounds the text that explains a failure. It ends up in the ledger.
-const MaxError = 1024
+const MaxError = 512
 
 const (
-	maxSlots      = 1 << 14
+	maxSlots      = 1 << 16
 	maxReports    = 1 << 17 // a worker's slots, and the outputs that wait for a commit
 	maxAttemptLen = 96
 )

@@ -1,0 +1,167 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/program"
+)
+
+// A store that has not taken an output within putPatience, plus its size at
+// putRate, is joined by the next. The first to finish is reported.
+const (
+	putPatience = 300 * time.Millisecond
+	putRate     = 20e6 // bytes a second
+)
+
+// attempt fetches a frame, runs the program on it, and stores the output. Only
+// the program's own failure is reported as Failed.
+func (w *worker) attempt(ctx context.Context, job protocol.Job) dispatch.Report {
+	key := job.Lease.Key
+	report := dispatch.Report{Lease: job.Lease}
+	ended := func(state dispatch.State, err error) dispatch.Report {
+		report.State, report.Error = state, clip(err.Error())
+		return report
+	}
+
+	raw, data, err := w.fetch(ctx, key.InPass(""), job.Holders)
+	if err != nil {
+		return ended(dispatch.Returned, fmt.Errorf("fetching the frame: %w", err))
+	}
+
+	start := time.Now()
+	output, err := w.programs.run(ctx, job.Program, program.Frame{
+		Run: key.Run, Stream: key.Stream, N: key.N, Pass: key.Pass, Attempt: job.Lease.Attempt,
+		Parameters: job.Parameters, Size: raw.Size, Data: data,
+	})
+	report.Closed, report.Work = raw.Closed, time.Since(start)
+	if errors.Is(err, errSurroundings) {
+		return ended(dispatch.Returned, err)
+	} else if err != nil {
+		return ended(dispatch.Failed, err)
+	}
+	w.metrics.workSeconds.Observe(report.Work.Seconds())
+
+	if !job.Lease.Probe {
+		described := describe(key, output)
+		if report.Store, err = w.store(ctx, described, output, job.Homes); err != nil {
+			return ended(dispatch.Returned, fmt.Errorf("storing the output: %w", err))
+		}
+		report.Output = &described
+	}
+	report.State = dispatch.Finished
+	return report
+}
+
+// clip makes any text fit a Report.
+func clip(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), dispatch.MaxError)], "")
+}
+
+// fetch reads the whole frame before the program sees any of it. So the program
+// never gets bytes that are not verified, and a store that dies half way
+// neither looks like the program's failure nor costs a resident program its life.
+func (w *worker) fetch(ctx context.Context, key frame.Key, holders []string) (frame.Copy, []byte, error) {
+	err := errors.New("no store of this site has it")
+	for _, from := range w.stores(holders) {
+		raw, data, failure := w.fetchFrom(ctx, from, key)
+		if failure == nil {
+			w.metrics.bytes.WithLabelValues("fetched").Add(float64(raw.Size))
+			return raw, data, nil
+		}
+		err = fmt.Errorf("from %s: %w", from.Name, failure)
+	}
+	return frame.Copy{}, nil, err
+}
+
+func (w *worker) fetchFrom(ctx context.Context, from *cluster.Node, key frame.Key) (frame.Copy, []byte, error) {
+	raw, body, err := protocol.Get(ctx, w.node.Client, from, key, frame.Sum{}, 0)
+	if err != nil {
+		return raw, nil, err
+	}
+	defer body.Close()
+	if raw.Size < 0 || raw.Size > int64(w.node.Config.MaxFrame) {
+		return raw, nil, fmt.Errorf("%d bytes is not the size of a frame", raw.Size)
+	}
+	data := make([]byte, raw.Size)
+	if _, err := io.ReadFull(body, data); err != nil {
+		return raw, nil, err
+	}
+	if sum := frame.SumOf(data); sum != raw.Sum {
+		return raw, nil, fmt.Errorf("the checksum is %s, not %s", sum, raw.Sum)
+	}
+	return raw, data, nil
+}
+
+// stores finds the named stores of this site, in order.
+func (w *worker) stores(names []string) []*cluster.Node {
+	var stores []*cluster.Node
+	for _, name := range names {
+		if n := w.node.Config.Node(name); n != nil && n.Role == cluster.Store && n.Location == w.node.Self.Location {
+			stores = append(stores, n)
+		}
+	}
+	return stores
+}
+
+func describe(key frame.Key, output []byte) frame.Copy {
+	adler := frame.NewAdler()
+	adler.Write(output)
+	return frame.Copy{
+		Key: key, Sum: frame.SumOf(output), Adler: adler.Sum32(), Size: int64(len(output)),
+		Closed: clock.Now().UnixMilli(), Mark: frame.Pending,
+	}
+}
+
+// store puts an output at one store, and names it. The homes were chosen before
+// the work began, so the site's other stores are tried after them.
+func (w *worker) store(ctx context.Context, described frame.Copy, output []byte, homes []string) (string, error) {
+	untried := w.stores(homes)
+	for _, n := range w.node.Config.Select(w.node.Self.Location, cluster.Store) {
+		if !n.Draining && !slices.Contains(untried, n) {
+			untried = append(untried, n)
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		store string
+		err   error
+	}
+	outcomes := make(chan outcome, len(untried))
+	patience := putPatience + time.Duration(float64(described.Size)/putRate*float64(time.Second))
+
+	err := errors.New("this site has no store")
+	for underWay := 0; underWay > 0 || len(untried) > 0; {
+		// A third at once would only slow the others, if it is this worker's link that is slow.
+		var impatient <-chan time.Time
+		if len(untried) > 0 && underWay < 2 {
+			to := untried[0]
+			untried, underWay, impatient = untried[1:], underWay+1, time.After(patience)
+			go func() {
+				outcomes <- outcome{to.Name, protocol.Put(ctx, w.node.Client, to, described, bytes.NewReader(output))}
+			}()
+		}
+		select {
+		case o := <-outcomes:
+			if o.err == nil {
+				w.metrics.bytes.WithLabelValues("stored").Add(float64(described.Size))
+				return o.store, nil
+			}
+			underWay, err = underWay-1, fmt.Errorf("at %s: %w", o.store, o.err)
+		case <-impatient:
+		}
+	}
+	return "", err
+}

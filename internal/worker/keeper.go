@@ -1,0 +1,198 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+const (
+	// answerWithin is how long a keeper may take beyond the time that it may hold a poll.
+	// Its claims lapse about five seconds after it falls silent, and its workers
+	// should have brought their leases to another keeper by then.
+	answerWithin = 2 * time.Second
+	// retryEvery paces a worker that finds no keeper.
+	retryEvery = 250 * time.Millisecond
+	// compareEvery is the mean time between a worker's looks at another keeper.
+	compareEvery = 3 * time.Second
+)
+
+// A contact is the keeper that answered last, and what it said of itself.
+type contact struct {
+	node   *cluster.Node
+	weight protocol.Weight
+}
+
+var errNews = errors.New("the worker has news")
+
+// talk keeps the worker with one keeper of its site until ctx ends.
+func (w *worker) talk(ctx context.Context) error {
+	self, config := w.node.Self, w.node.Config
+	keepers := config.Select(self.Location, cluster.Keeper)
+	if len(keepers) == 0 {
+		return fmt.Errorf("%s has no keeper", self.Location)
+	}
+	var background sync.WaitGroup
+	defer background.Wait()
+	better := make(chan *cluster.Node, 1)
+	background.Go(func() { w.compare(ctx, keepers, better) })
+
+	place := slices.IndexFunc(config.Select(self.Location, cluster.Worker), func(n *cluster.Node) bool { return n.Name == self.Name })
+	next := keepers[max(place, 0)%len(keepers)]
+	var last *cluster.Node // the keeper that believes it has this worker
+	var untried []*cluster.Node
+	for ctx.Err() == nil {
+		if err := w.poll(ctx, next); err != nil {
+			next, untried = w.failOver(ctx, next, err, untried, keepers)
+			continue
+		}
+		if old := last; old != nil && old != next {
+			w.node.Log.Info("moved to another keeper", "from", old.Name, "to", next.Name)
+			beat := w.heartbeat()
+			beat.Slots, beat.Moved = 0, true
+			// If it does not hear this, it expires the worker, and at worst repeats some work.
+			background.Go(func() { _ = w.tell(ctx, old, beat) })
+		}
+		last, untried = next, nil
+		select {
+		case next = <-better:
+		default:
+		}
+	}
+	w.leave(context.WithoutCancel(ctx), last, keepers)
+	return nil
+}
+
+// failOver picks the keeper to try next: the others in a random order, so that
+// a dead keeper's workers spread out, and all again after a pause.
+func (w *worker) failOver(ctx context.Context, failed *cluster.Node, err error, untried, keepers []*cluster.Node) (*cluster.Node, []*cluster.Node) {
+	if ctx.Err() != nil {
+		return failed, nil
+	}
+	if w.keeper.Swap(nil) != nil {
+		w.node.Log.Warn("lost the keeper", "keeper", failed.Name, "error", err)
+	} else if len(untried) == 0 {
+		sleep(ctx, retryEvery)
+	}
+	if len(untried) == 0 {
+		untried = slices.DeleteFunc(slices.Clone(keepers), func(k *cluster.Node) bool { return k == failed })
+		rand.Shuffle(len(untried), func(i, j int) { untried[i], untried[j] = untried[j], untried[i] })
+		untried = append(untried, failed)
+	}
+	return untried[0], untried[1:]
+}
+
+// poll makes one exchange. A worker with nothing to say lets the keeper hold the
+// answer, and breaks off when it has news. The poll that carries the news is
+// never broken off, so a stream of news cannot keep answers from arriving.
+func (w *worker) poll(ctx context.Context, keeper *cluster.Node) error {
+	known := w.keeper.Load()
+	wait := known != nil && known.node == keeper
+	select {
+	case <-w.news:
+		wait = false
+	default:
+	}
+	answer, err := w.exchange(ctx, keeper, wait)
+	if errors.Is(err, errNews) {
+		answer, err = w.exchange(ctx, keeper, false)
+	}
+	if err != nil {
+		return err
+	}
+	w.keeper.Store(&contact{keeper, answer.Weight})
+	w.obey(ctx, answer)
+	return nil
+}
+
+func (w *worker) exchange(ctx context.Context, keeper *cluster.Node, wait bool) (protocol.PollAnswer, error) {
+	ctx, cancel := context.WithTimeout(ctx, dispatch.Beat+answerWithin)
+	interrupted := make(chan bool, 1)
+	go func() {
+		news := w.news
+		if !wait {
+			news = nil
+		}
+		select {
+		case <-news:
+			interrupted <- true
+			cancel()
+		case <-ctx.Done():
+			interrupted <- false
+		}
+	}()
+	answer, err := protocol.Poll.Call(ctx, w.node.Client, keeper, protocol.PollRequest{Secret: w.secret, Wait: wait, Heartbeat: w.heartbeat()})
+	cancel()
+	if <-interrupted {
+		return protocol.PollAnswer{}, errNews // any orders will be given again
+	}
+	return answer, err
+}
+
+// tell sends a last heartbeat.
+func (w *worker) tell(ctx context.Context, keeper *cluster.Node, beat dispatch.Heartbeat) error {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	_, err := protocol.Poll.Call(ctx, w.node.Client, keeper, protocol.PollRequest{Secret: w.secret, Heartbeat: beat})
+	return err
+}
+
+// leave hands the running leases back, and the finished outputs over.
+func (w *worker) leave(ctx context.Context, last *cluster.Node, keepers []*cluster.Node) {
+	beat := w.heartbeat()
+	beat.Slots = 0
+	beat.Reports = slices.DeleteFunc(beat.Reports, func(r dispatch.Report) bool { return r.State != dispatch.Finished })
+	if last == nil || w.tell(ctx, last, beat) == nil || len(beat.Reports) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	for _, keeper := range keepers {
+		if keeper != last && w.tell(ctx, keeper, beat) == nil {
+			return
+		}
+	}
+}
+
+// compare looks at one other keeper now and then, and proposes it if it is the
+// better one. Workers look at different moments, so they do not move as a herd.
+func (w *worker) compare(ctx context.Context, keepers []*cluster.Node, better chan<- *cluster.Node) {
+	for len(keepers) > 1 && sleep(ctx, compareEvery/2+rand.N(compareEvery)) {
+		mine := w.keeper.Load()
+		if mine == nil {
+			continue
+		}
+		other := keepers[(slices.Index(keepers, mine.node)+1+rand.N(len(keepers)-1))%len(keepers)]
+		weight, err := protocol.Weigh.Call(ctx, w.node.Client, other, struct{}{})
+		if now := w.keeper.Load(); err == nil && now != nil && now.node == mine.node && worthMoving(now.weight, weight, cap(w.slots)) {
+			select {
+			case better <- other:
+			default:
+			}
+		}
+	}
+}
+
+// worthMoving reports whether a worker should go from one keeper, which counts
+// its slots, to another. A difference of a tenth is not worth the bother.
+func worthMoving(from, to protocol.Weight, slots int) bool {
+	return to.Ledger && (!from.Ledger || to.Slots+slots < from.Slots-from.Slots/10)
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,142 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+// stderrKept is how much of a program's last words explain its failure. With
+// the exit status they fit dispatch.MaxError.
+const stderrKept = 400
+
+// errSurroundings marks a failure that says nothing about the frame or the program.
+var errSurroundings = errors.New("not the program's fault")
+
+// A process is a program and whatever it starts, in a process group of their own.
+type process struct {
+	cmd    *exec.Cmd
+	stdin  io.WriteCloser
+	stdout *os.File
+	stderr tail
+	exited chan struct{}
+	stop   func() // kills the group and waits; safe to repeat
+}
+
+func start(spec cluster.Program, env []string) (*process, error) {
+	p := &process{cmd: exec.Command(spec.Command[0], spec.Command[1:]...), exited: make(chan struct{})}
+	p.cmd.Dir, p.cmd.Env, p.cmd.Stderr, p.cmd.SysProcAttr = spec.Dir, env, &p.stderr, ownGroup()
+	p.cmd.WaitDelay = time.Second // for a child that keeps standard error open
+
+	// Our own pipe, because Wait would close the package's before it is read to its end.
+	stdout, theirs, err := os.Pipe()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errSurroundings, err)
+	}
+	defer theirs.Close()
+	p.stdout, p.cmd.Stdout = stdout, theirs
+	if p.stdin, err = p.cmd.StdinPipe(); err == nil {
+		err = p.cmd.Start()
+	}
+	if err != nil {
+		stdout.Close()
+		for _, shortage := range []error{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE} {
+			if errors.Is(err, shortage) {
+				return nil, fmt.Errorf("%w: %w", errSurroundings, err)
+			}
+		}
+		return nil, err
+	}
+
+	// Once only: when the group is gone, its number may come to mean another.
+	kill := sync.OnceFunc(func() { _ = syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL) })
+	p.stop = sync.OnceFunc(func() {
+		kill()
+		_ = p.cmd.Process.Kill() // in case it left its group
+		<-p.exited
+		stdout.Close()
+	})
+	go func() {
+		_ = p.cmd.Wait() // ProcessState says more
+		close(p.exited)
+		if !p.cmd.ProcessState.Success() {
+			kill() // its children must not keep the output open
+		}
+	}()
+	return p, nil
+}
+
+func (p *process) alive() bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// wait returns nil if the process exits with status 0.
+func (p *process) wait() error {
+	<-p.exited
+	state := p.cmd.ProcessState
+	switch {
+	case state.Success():
+		return nil
+	case toldToGo(state.Sys().(syscall.WaitStatus)):
+		return fmt.Errorf("%w: %s", errSurroundings, state)
+	}
+	return p.explain(errors.New(state.String()))
+}
+
+// toldToGo recognises preemption. A batch system signals every process of a job,
+// and the program may die before the worker hears. SIGKILL is not among these:
+// it is also how a frame dies that needs too much memory.
+func toldToGo(status syscall.WaitStatus) bool {
+	const byShell = 128 // a shell whose child died of a signal exits with this plus its number
+	signal := syscall.Signal(status.ExitStatus() - byShell)
+	if status.Signaled() {
+		signal = status.Signal()
+	}
+	return signal == syscall.SIGTERM || signal == syscall.SIGINT || signal == syscall.SIGHUP
+}
+
+func (p *process) explain(err error) error {
+	if words := p.stderr.String(); words != "" {
+		return fmt.Errorf("%w: %s", err, words)
+	}
+	return err
+}
+
+// A tail keeps the last of what is written to it.
+type tail struct {
+	mu   sync.Mutex
+	last []byte
+}
+
+func (t *tail) Write(p []byte) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.last = append(t.last, p[max(0, len(p)-stderrKept):]...)
+	t.last = t.last[max(0, len(t.last)-stderrKept):]
+	return len(p), nil
+}
+
+func (t *tail) reset() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.last = nil
+}
+
+func (t *tail) String() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return strings.TrimSpace(string(t.last))
+}

@@ -1,0 +1,108 @@
+package worker
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/program"
+)
+
+const (
+	maxAnswerLine = 64 << 10
+	// exitWithin is how long a process whose pipe has closed gets to exit by itself.
+	exitWithin = time.Second
+)
+
+// A resident is a process that is fed frame after frame. docs/programs.md has the protocol.
+type resident struct {
+	*process
+	answers   *bufio.Reader
+	idleSince time.Time
+}
+
+// A refusal is a program's own answer that a frame failed. The process stays in step.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+func startResident(spec cluster.Program, env []string) (*resident, error) {
+	proc, err := start(spec, slices.Concat(env, []string{"BUTTERFLY_RESIDENT=1"}))
+	if err != nil {
+		return nil, err
+	}
+	return &resident{process: proc, answers: bufio.NewReaderSize(proc.stdout, maxAnswerLine)}, nil
+}
+
+// feed has the process work on one frame. After anything but an answer, the process is dead.
+func (r *resident) feed(ctx context.Context, f program.Frame, maxOutput int64) ([]byte, error) {
+	spared := context.AfterFunc(ctx, r.stop)
+	r.stderr.reset()
+	written := make(chan error, 1)
+	go func() {
+		err := json.NewEncoder(r.stdin).Encode(f)
+		if err == nil {
+			_, err = r.stdin.Write(f.Data)
+		}
+		written <- err
+	}()
+
+	output, err := readAnswer(r.answers, maxOutput)
+	if _, refused := errors.AsType[refusal](err); err == nil || refused {
+		if failure := <-written; !spared() || failure != nil {
+			r.stop()
+		}
+		return output, err
+	}
+	spared()
+	defer r.stop()
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		if r.exitsSoon() && r.wait() != nil {
+			return nil, r.wait()
+		}
+		err = errors.New("the program closed its output without a whole answer")
+	}
+	return nil, r.explain(err)
+}
+
+func readAnswer(from *bufio.Reader, maxOutput int64) ([]byte, error) {
+	line, err := from.ReadSlice('\n')
+	if err != nil {
+		return nil, fmt.Errorf("reading the answer: %w", err)
+	}
+	var answer program.Answer
+	switch err := json.Unmarshal(line, &answer); {
+	case err == nil && answer.Error != "":
+		return nil, refusal(answer.Error)
+	case err != nil || answer.Size == nil:
+		return nil, fmt.Errorf(`the answer %.80q is neither {"size":N} nor {"error":"why"}`, line)
+	case *answer.Size < 0 || *answer.Size > maxOutput:
+		return nil, fmt.Errorf("the output's size, %d, is not from 0 to max_frame, %d", *answer.Size, maxOutput)
+	}
+	output := make([]byte, *answer.Size)
+	if _, err := io.ReadFull(from, output); err != nil {
+		return nil, fmt.Errorf("reading the output: %w", err)
+	}
+	return output, nil
+}
+
+// dismiss tells an idle process that there are no more frames.
+func (r *resident) dismiss() {
+	r.stdin.Close()
+	r.exitsSoon()
+	r.stop()
+}
+
+func (r *resident) exitsSoon() bool {
+	select {
+	case <-r.exited:
+	case <-time.After(exitWithin):
+	}
+	return !r.alive()
+}

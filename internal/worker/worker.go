@@ -1,0 +1,128 @@
+// Package worker is the role that runs the physicists' programs on leased frames.
+//
+// A worker decides nothing about frames. It tells one keeper of its site all
+// that it holds, over and over, and does what the answers say. It connects
+// outward only, keeps nothing on disk, and may vanish at any moment.
+package worker
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halcyon-daq/butterfly/internal/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+type worker struct {
+	node     *node.Node
+	secret   [16]byte
+	programs *programs
+	metrics  *metrics
+	slots    chan struct{} // holds a token for each attempt under way
+	news     chan struct{} // an attempt has ended
+	attempts sync.WaitGroup
+	keeper   atomic.Pointer[contact] // nil while none answers
+
+	mu     sync.Mutex
+	seq    uint64
+	leases map[string]*lease // by attempt, until a keeper says to drop it
+}
+
+type lease struct {
+	report dispatch.Report
+	cancel context.CancelFunc
+}
+
+// Run processes frames until ctx ends, and then hands its leases back.
+func Run(ctx context.Context, n *node.Node) error {
+	w := &worker{
+		node:     n,
+		programs: newPrograms(n),
+		slots:    make(chan struct{}, max(n.Self.Slots, 1)),
+		news:     make(chan struct{}, 1),
+		leases:   map[string]*lease{},
+	}
+	rand.Read(w.secret[:])
+	w.metrics = newMetrics(n.Metrics, w.slots)
+	defer w.programs.close()
+	defer w.attempts.Wait()
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.Serve(ctx, w.ready) })
+	group.Go(func() error { w.programs.maintain(ctx); return nil })
+	group.Go(func() error { return w.talk(ctx) })
+	return group.Wait()
+}
+
+func (w *worker) ready() error {
+	if w.keeper.Load() == nil {
+		return errors.New("no keeper of this site answers")
+	}
+	return nil
+}
+
+// heartbeat says all that the worker holds.
+func (w *worker) heartbeat() dispatch.Heartbeat {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.seq++
+	beat := dispatch.Heartbeat{Seq: w.seq, Slots: cap(w.slots), Programs: w.programs.offered()}
+	for _, l := range w.leases {
+		beat.Reports = append(beat.Reports, l.report)
+	}
+	return beat
+}
+
+// obey carries out a keeper's answer.
+func (w *worker) obey(ctx context.Context, answer protocol.PollAnswer) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, attempt := range answer.Drop {
+		if l := w.leases[attempt]; l != nil {
+			l.cancel()
+			delete(w.leases, attempt)
+		}
+	}
+	for _, job := range answer.Start {
+		if w.leases[job.Lease.Attempt] != nil {
+			continue
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		l := &lease{dispatch.Report{Lease: job.Lease, State: dispatch.Running}, cancel}
+		w.leases[job.Lease.Attempt] = l
+		w.attempts.Go(func() { w.occupySlot(ctx, l, job) })
+	}
+}
+
+// occupySlot makes an attempt. It waits for a slot only while a dropped attempt's program is dying.
+func (w *worker) occupySlot(ctx context.Context, l *lease, job protocol.Job) {
+	select {
+	case w.slots <- struct{}{}:
+	case <-ctx.Done():
+		return
+	}
+	report := w.attempt(ctx, job)
+	<-w.slots
+	if ctx.Err() != nil && report.State != dispatch.Finished {
+		w.metrics.attempts.WithLabelValues("stopped").Inc()
+		return
+	}
+	w.metrics.attempts.WithLabelValues(report.State.String()).Inc()
+	if report.Error != "" {
+		w.node.Log.Warn("attempt "+report.State.String(), "frame", report.Key.String(), "attempt", report.Attempt, "error", report.Error)
+	}
+
+	w.mu.Lock()
+	l.report = report
+	w.mu.Unlock()
+	select {
+	case w.news <- struct{}{}:
+	default:
+	}
+}
