@@ -1,0 +1,49 @@
+package rig
+
+import (
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/scenario"
+)
+
+// A condition is what the faults on one machine add up to. Overlapping faults
+// need no other rule: a node killed twice is down until both are undone.
+type condition struct {
+	joined      bool // it is part of the cluster
+	down        bool
+	paused      bool
+	blackHole   bool
+	diskFull    bool
+	diskRate    int64 // bytes a second; 0 is unlimited
+	clockOffset time.Duration
+}
+
+// takesDown lists the faults that end a node's process.
+var takesDown = []scenario.Kind{scenario.Kill, scenario.PowerLoss, scenario.Wipe, scenario.Rollback, scenario.Preempt}
+
+// conditionOf adds up faults. A spare machine runs only while it is grown.
+func conditionOf(faults []scenario.Fault, spare bool) condition {
+	c := condition{joined: !spare}
+	for _, f := range faults {
+		switch f.Do {
+		case scenario.Grow:
+			c.joined = true
+		case scenario.Pause:
+			c.paused = true
+		case scenario.BlackHole:
+			c.blackHole = true
+		case scenario.FillDisk:
+			c.diskFull = true
+		case scenario.SlowDisk:
+			if rate := max(int64(f.To), 2); c.diskRate == 0 || rate < c.diskRate { // the kernel's least is 2
+				c.diskRate = rate
+			}
+		case scenario.SkewClock:
+			c.clockOffset += f.Offset
+		default:
+			c.down = c.down || f.Is(takesDown...)
+		}
+	}
+	c.down = c.down || !c.joined
+	return c
+}
