@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
@@ -44,6 +45,7 @@ func hashToken(token string) string {
 // Tokens checks clients' bearer tokens.
 type Tokens struct {
 	static []staticToken
+	issuer *issuer // nil unless the cluster file names one
 }
 
 // LoadTokens reads the hashes that a node knows tokens by.
@@ -57,7 +59,10 @@ func LoadTokens(c *cluster.Config, self *cluster.Node) (*Tokens, error) {
 	if err := json.Unmarshal(text, &t.static); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return t, nil
+	if c.OIDC != nil {
+		t.issuer, err = newIssuer(c.OIDC)
+	}
+	return t, err
 }
 
 // Check returns nil if the token has the scope at a URL's path.
@@ -72,6 +77,9 @@ func (t *Tokens) Check(ctx context.Context, token string, scope Scope, path stri
 			return fmt.Errorf("%w: it needs the %s scope", ErrOutOfScope, scope)
 		}
 		return nil
+	}
+	if t.issuer != nil && strings.Count(token, ".") == 2 {
+		return t.issuer.check(ctx, token, scope, path)
 	}
 	return errors.New("the token is not one of this cluster's")
 }

@@ -1,0 +1,46 @@
+version: "2"
+run:
+  allow-parallel-runners: true
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0
+linters:
+  default: none
+  enable: [depguard, errcheck, govet, ineffassign, staticcheck, unused]
+  exclusions:
+    rules:
+      # What must be durable is synced, and that error is checked. Nor is there anybody to tell of a failed print.
+      - linters: [errcheck]
+        text: '(\.Close|fmt\.Fprint(f|ln)?|os\.Remove(All)?)` is not checked'
+      - linters: [errcheck]
+        path: _test\.go
+  settings:
+    staticcheck:
+      checks: [all, -QF*, -ST1000, -ST1003]
+    depguard:
+      rules:
+        decisions:
+          files:
+            - "**/internal/{frame,custody,gate,catalog,repair,dispatch}/*.go"
+            - "!$test"
+          deny:
+            - {pkg: net, desc: decisions do no I/O}
+            - {pkg: os, desc: decisions do no I/O}
+            - {pkg: go.etcd.io, desc: decisions do no I/O}
+            - {pkg: github.com/halcyon-daq/butterfly/internal/wire, desc: decisions do no I/O}
+            - {pkg: github.com/halcyon-daq/butterfly/internal/disk, desc: decisions do no I/O}
+            - {pkg: github.com/halcyon-daq/butterfly/internal/clock, desc: decisions are told the time}
+        custody:
+          files:
+            - "**/internal/{buffer,store,disk,worker}/*.go"
+            - "!$test"
+          deny:
+            - {pkg: go.etcd.io, desc: saving a frame never waits for the ledger; only keepers reach it}
+            - {pkg: github.com/halcyon-daq/butterfly/internal/ledger, desc: only keepers reach the ledger}
+        product:
+          files:
+            - "!**/cmd/**"
+            - "!**/internal/drill/**"
+            - "!$test"
+          deny:
+            - {pkg: github.com/halcyon-daq/butterfly/internal/drill, desc: nodes must not know that they are in a drill}

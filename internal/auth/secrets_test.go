@@ -1,0 +1,143 @@
+package auth
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func newConfig(t testing.TB) *cluster.Config {
+	c := &cluster.Config{Name: "halcyon", Secrets: t.TempDir(), Nodes: []*cluster.Node{
+		{Name: "store", Location: "corbel", Role: cluster.Store, Addr: "st.corbel.example:7000"},
+		{Name: "worker", Location: "corbel", Role: cluster.Worker},
+	}}
+	must(Init(c, false))
+	return c
+}
+
+func TestInitWritesOnlyWhatIsNeeded(t *testing.T) {
+	c := newConfig(t)
+	expect := func(why string, renew bool, want ...string) {
+		t.Helper()
+		var got []string
+		for _, path := range must(Init(c, renew)) {
+			got = append(got, must(filepath.Rel(c.Secrets, path)))
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%s: wrote %v, want %v", why, got, want)
+		}
+	}
+	expect("again", false)
+	c.Nodes = append(c.Nodes, &cluster.Node{Name: "new", Location: "corbel", Role: cluster.Store, Addr: "10.0.0.1:7000"})
+	expect("a node added", false, "nodes/new/ca.pem", "nodes/new/tokens.json", "nodes/new/node.pem")
+	c.Nodes[0].Addr = "elsewhere.example:7000"
+	expect("a node moved", false, "nodes/store/node.pem")
+	expect("renewal", true, "nodes/store/node.pem", "nodes/worker/node.pem", "nodes/new/node.pem")
+
+	old := must(ReadToken(c, ReaderToken))
+	must(0, os.Remove(tokenPath(c, ReaderToken)))
+	expect("a token withdrawn", false, "tokens/reader", "nodes/store/tokens.json", "nodes/worker/tokens.json", "nodes/new/tokens.json")
+	if must(LoadTokens(c, c.Nodes[0])).Check(t.Context(), old, Read, "/") == nil {
+		t.Error("the withdrawn token still works")
+	}
+}
+
+func TestAMachineNeedsOnlyItsOwnSecrets(t *testing.T) {
+	c := newConfig(t)
+	machine := *c
+	machine.Secrets = t.TempDir()
+	own := os.DirFS(nodeDir(c, "store"))
+	must(0, os.CopyFS(nodeDir(&machine, "store"), own))
+	must(LoadIdentity(&machine, c.Nodes[0]))
+	token := must(ReadToken(c, AdminToken))
+	if err := must(LoadTokens(&machine, c.Nodes[0])).Check(t.Context(), token, Admin, "/"); err != nil {
+		t.Error(err)
+	}
+
+	_, key, _ := strings.Cut(string(must(os.ReadFile(filepath.Join(c.Secrets, authorityFile)))), "BEGIN PRIVATE KEY")
+	for _, name := range must(fs.Glob(own, "*")) {
+		if text := string(must(fs.ReadFile(own, name))); strings.Contains(text, token) || strings.Contains(text, key) {
+			t.Errorf("%s gives away a token or the authority's key", name)
+		}
+	}
+	if _, err := Init(&machine, false); err == nil {
+		t.Error("Init made a second authority on a machine that has only a node's secrets")
+	}
+}
+
+func TestSecretsArePrivate(t *testing.T) {
+	c := newConfig(t)
+	for _, name := range []string{authorityFile, "tokens/admin", "nodes/store/node.pem"} {
+		if mode := must(os.Stat(filepath.Join(c.Secrets, name))).Mode(); mode&0o077 != 0 {
+			t.Errorf("%s has mode %v", name, mode)
+		}
+	}
+}
+
+func TestANodeRefusesACertificateThatIsNotItsOwn(t *testing.T) {
+	for name, change := range map[string]func(*cluster.Config){
+		"role":     func(c *cluster.Config) { c.Nodes[1].Role = cluster.Keeper },
+		"location": func(c *cluster.Config) { c.Nodes[1].Location = "ridgeway" },
+		"cluster":  func(c *cluster.Config) { c.Name = "other" },
+		"host":     func(c *cluster.Config) { c.Nodes[1].Addr = "10.0.0.9:1" },
+	} {
+		c := newConfig(t)
+		change(c)
+		if _, err := LoadIdentity(c, c.Nodes[1]); err == nil {
+			t.Errorf("another %s was accepted", name)
+		}
+	}
+}
+
+func TestRenewalIsPickedUpAndDamageIsNot(t *testing.T) {
+	c := newConfig(t)
+	id := must(LoadIdentity(c, c.Nodes[0]))
+	first := id.Leaf()
+	must(Init(c, true))
+	second := id.Leaf()
+	if second.Equal(first) {
+		t.Fatal("the old certificate is still in use")
+	}
+	_, path, _ := id.Files()
+	must(0, os.Remove(path))
+	must(0, os.WriteFile(path, []byte("-----BEGIN CERT"), 0o600))
+	if !id.Leaf().Equal(second) {
+		t.Error("a half-copied file displaced the certificate")
+	}
+}
+
+func TestStaticTokens(t *testing.T) {
+	c := newConfig(t)
+	tokens := must(LoadTokens(c, c.Nodes[0]))
+	for name, allowed := range map[string][]Scope{
+		AdminToken: {Read, Write, Control, Admin}, ReaderToken: {Read}, DetectorToken: {Write, Control},
+	} {
+		for _, scope := range []Scope{Read, Write, Control, Admin} {
+			want := ErrOutOfScope
+			if slices.Contains(allowed, scope) {
+				want = nil
+			}
+			if err := tokens.Check(t.Context(), must(ReadToken(c, name)), scope, "/v1/runs"); !errors.Is(err, want) {
+				t.Errorf("%s for %s: %v, want %v", name, scope, err, want)
+			}
+		}
+	}
+	for _, token := range []string{"", "a.b.c", tokens.static[0].SHA256} {
+		if err := tokens.Check(t.Context(), token, Read, "/"); err == nil || errors.Is(err, ErrOutOfScope) {
+			t.Errorf("%q passed for genuine: %v", token, err)
+		}
+	}
+}

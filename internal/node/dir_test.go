@@ -1,0 +1,73 @@
+package node
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+func claim(dir, clusterName, name string) (*os.File, error) {
+	n := &Node{Config: &cluster.Config{Name: clusterName}, Self: &cluster.Node{Name: name, Dir: dir}, Log: slog.New(slog.DiscardHandler)}
+	return n.claimDir()
+}
+
+// expect claims a directory and lets it go. An empty refusal expects success.
+func expect(t *testing.T, dir, clusterName, name, refusal string) {
+	t.Helper()
+	lock, err := claim(dir, clusterName, name)
+	if err == nil {
+		lock.Close()
+	}
+	if (err == nil) != (refusal == "") || err != nil && !strings.Contains(err.Error(), refusal) {
+		t.Fatalf("%s of %s: got %v, want %q", name, clusterName, err, refusal)
+	}
+}
+
+func TestADirectoryHasOneProcess(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "new")
+	lock, err := claim(dir, "c", "a")
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect(t, dir, "c", "a", "in use by another process")
+	lock.Close()
+	expect(t, dir, "c", "a", "")
+}
+
+func TestADirectoryHasOneOwner(t *testing.T) {
+	dir := t.TempDir()
+	expect(t, dir, "c", "a", "")
+	expect(t, dir, "c", "b", "belongs to node a of cluster c")
+	expect(t, dir, "d", "a", "belongs to node a of cluster c")
+	if err := os.Remove(filepath.Join(dir, OwnerFile)); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, dir, "c", "b", "")
+}
+
+func TestADamagedOwnerFileIsMended(t *testing.T) {
+	dir := t.TempDir()
+	good := owner{"c", "a"}.String()
+	for i := range good {
+		damaged := []byte(good)
+		damaged[i] ^= 1 << (i % 8)
+		if err := os.WriteFile(filepath.Join(dir, OwnerFile), damaged, 0o644); err != nil {
+			t.Fatal(err)
+		}
+		expect(t, dir, "c", "a", "")
+		expect(t, dir, "c", "b", "belongs to node a")
+	}
+}
+
+func FuzzParseOwner(f *testing.F) {
+	f.Add(owner{"c", "a"}.String())
+	f.Fuzz(func(t *testing.T, text string) {
+		if o, ok := parseOwner(text); ok && (o.cluster == "" || o.node == "") {
+			t.Errorf("%q names nobody", text)
+		}
+	})
+}

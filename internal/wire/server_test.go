@@ -1,0 +1,106 @@
+package wire
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+)
+
+func TestPublicErrorsAreProblems(t *testing.T) {
+	p := newPair(t)
+	p.server.Public("PUT /v1/frames/{name}", auth.Write, func(w http.ResponseWriter, _ *http.Request) error {
+		w.Header().Set("Content-Length", "5")
+		return Errorf(http.StatusGone, "refused before")
+	})
+	p.serve()
+	reader, detector := must(auth.ReadToken(p.config, auth.ReaderToken)), must(auth.ReadToken(p.config, auth.DetectorToken))
+	for _, c := range []struct {
+		method, path, token string
+		status              int
+	}{
+		{"PUT", "/v1/frames/a", detector, 410},
+		{"PUT", "/v1/frames/a", "", 401},
+		{"PUT", "/v1/frames/a", detector + "x", 401},
+		{"PUT", "/v1/frames/a", reader, 403},
+		{"GET", "/v1/frames/a", reader, 405},
+		{"GET", "/v1/nothing", reader, 404},
+		{"PUT", "/v1/x/../frames/a", detector, 400},
+		{"PUT", "/v1/frames/..", detector, 400},
+		{"PUT", "/v1/frames/%2e%2e", detector, 400},
+		{"PUT", "/v1/frames/..%2fa", detector, 400},
+		{"PUT", "/v1//frames/a", detector, 400},
+	} {
+		resp := p.public(c.method, c.path, c.token)
+		var got problem
+		err := json.NewDecoder(resp.Body).Decode(&got)
+		if resp.StatusCode != c.status || got.Status != c.status || got.Detail == "" || resp.Header.Get("Content-Type") != "application/problem+json" {
+			t.Errorf("%s %s: %s, %+v, %v; want a problem with status %d", c.method, c.path, resp.Status, got, err, c.status)
+		}
+	}
+}
+
+func TestOldTLSIsRefused(t *testing.T) {
+	p := newPair(t)
+	p.serve()
+	if conn, err := tls.Dial("tcp", p.store.Addr, &tls.Config{InsecureSkipVerify: true, MaxVersion: tls.VersionTLS12}); err == nil {
+		conn.Close()
+		t.Error("TLS 1.2 was accepted")
+	}
+}
+
+func TestTheServerGivesUpOnAStalledClient(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	freed := make(chan error)
+	p.server.Bulk("/bulk/{way}", keepers, func(w http.ResponseWriter, r *http.Request, _ Peer) (err error) {
+		if r.PathValue("way") == "up" {
+			_, err = io.Copy(io.Discard, r.Body)
+		} else {
+			_, err = w.Write(make([]byte, 64<<20))
+		}
+		freed <- err
+		return err
+	})
+	p.serve()
+	peer := p.client.peer(p.store)
+	transports := []*http.Transport{peer.bulk, peer.calls}
+	for _, transport := range transports {
+		source, sink := io.Pipe()
+		defer sink.Close()
+		go transport.RoundTrip(must(http.NewRequest("PUT", "https://"+p.store.Addr+"/bulk/up", source))) //nolint:errcheck // the handler is the judge
+		defer must(transport.RoundTrip(must(http.NewRequest("GET", "https://"+p.store.Addr+"/bulk/down", nil)))).Body.Close()
+	}
+	for range 2 * len(transports) {
+		if <-freed == nil {
+			t.Error("a stalled transfer succeeded")
+		}
+	}
+}
+
+func TestListenWhereTheAddressIsNotThisMachines(t *testing.T) {
+	for _, addr := range []string{"192.0.2.1:0", "store.example:0"} {
+		must(Listen(t.Context(), addr)).Close()
+	}
+	l := must(Listen(t.Context(), "127.0.0.1:0"))
+	defer l.Close()
+	if !strings.HasPrefix(l.Addr().String(), "127.0.0.1:") {
+		t.Errorf("a loopback node listens on %v", l.Addr())
+	}
+}
+
+func TestReadJSON(t *testing.T) {
+	for body, status := range map[string]int{
+		`{"frames": 1}`: 0, ``: 0, `{"frames": "1"}`: 400, `{} {}`: 400, `{"frames": 1`: 400, strings.Repeat(" ", maxJSON+1): 413,
+	} {
+		var v struct{ Frames int }
+		if err := ReadJSON(httptest.NewRequest("POST", "/", strings.NewReader(body)), &v); Status(err) != status {
+			t.Errorf("%.20q: %v, want status %d", body, err, status)
+		}
+	}
+}

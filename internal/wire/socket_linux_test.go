@@ -1,0 +1,52 @@
+package wire
+
+import (
+	"crypto/tls"
+	"net"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func socketPair(t *testing.T) (dialled, accepted *net.TCPConn) {
+	listener := must(Listen(t.Context(), "127.0.0.1:0"))
+	defer listener.Close()
+	dialled = must((&net.Dialer{Control: controlSocket}).Dial("tcp", listener.Addr().String())).(*net.TCPConn)
+	accepted = must(listener.Accept()).(*net.TCPConn)
+	t.Cleanup(func() { dialled.Close(); accepted.Close() })
+	return dialled, accepted
+}
+
+func TestBothEndsUseBBR(t *testing.T) {
+	if allowed, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_allowed_congestion_control"); !strings.Contains(string(allowed), "bbr") {
+		t.Skip("this kernel does not offer BBR")
+	}
+	dialled, accepted := socketPair(t)
+	for _, conn := range []*net.TCPConn{dialled, accepted} {
+		must(0, must(conn.SyscallConn()).Control(func(fd uintptr) {
+			if name := must(unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)); name != "bbr" {
+				t.Errorf("%v uses %s", conn.LocalAddr(), name)
+			}
+		}))
+	}
+}
+
+func TestBytesInTheKernelCountAsProgress(t *testing.T) {
+	t.Parallel()
+	dialled, _ := socketPair(t)
+	var aborted atomic.Bool
+	dog := watch(clientPatience, func() { aborted.Store(true) })
+	defer dog.stop()
+	dog.follow(tls.Client(dialled, nil))
+	dog.add(1)
+	for start := time.Now(); time.Since(start) < clientPatience*3/2; time.Sleep(50 * time.Millisecond) {
+		must(dialled.Write([]byte{0}))
+	}
+	if aborted.Load() {
+		t.Error("a socket that was draining was taken for stalled")
+	}
+}
