@@ -1,0 +1,302 @@
+package dispatch
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// logNormal gives each frame a work time of its own, the same on every attempt.
+func logNormal(mean time.Duration, sigma float64) func(*process, Lease) (time.Duration, State) {
+	random, drawn := rand.New(rand.NewPCG(1, 2)), map[frame.Key]time.Duration{}
+	return func(_ *process, l Lease) (time.Duration, State) {
+		if drawn[l.Key] == 0 {
+			drawn[l.Key] = time.Duration(float64(mean) * math.Exp(sigma*random.NormFloat64()-sigma*sigma/2))
+		}
+		return drawn[l.Key], Finished
+	}
+}
+
+// drillWorld has the shape of scenarios/steady.yaml.
+func drillWorld(t *testing.T) *world {
+	w := newWorld(t, 12, 3, 10)
+	w.program = logNormal(2*time.Second, 0.3)
+	return w
+}
+
+func TestSteadyRunWastesNothingAndLeavesNothingBehind(t *testing.T) {
+	w := drillWorld(t)
+	w.detect(60)
+	w.settle(10 * time.Second)
+	w.expectWaste(0)
+	w.expectWorstWait(time.Second)
+
+	w.wait(2 * forgetAfter)
+	for _, k := range w.keepers {
+		if c := k.Counts(); len(k.series)+len(k.passes)+c.Busy+c.Uncommitted > 0 || c.Idle != 10 {
+			t.Errorf("%d series and %d passes are left, and %+v", len(k.series), len(k.passes), c)
+		}
+	}
+}
+
+func TestWidelySpreadWorkGetsFewBackups(t *testing.T) {
+	w := drillWorld(t)
+	w.program = logNormal(2*time.Second, 1)
+	w.detect(120)
+	w.settle(2 * time.Minute)
+	w.expectWaste(len(w.results) / 100)
+}
+
+func TestFramesDoNotWaitForAKeeperWithoutWorkers(t *testing.T) {
+	w := newWorld(t, 12, 3, 0)
+	w.hire(w.keepers[4], 40)
+	w.detect(10)
+	w.settle(5 * time.Second)
+	w.expectWorstWait(patience + 3*ledgerTrip)
+}
+
+func TestASiteGoesDarkWithLeasesInHand(t *testing.T) {
+	w := drillWorld(t)
+	w.detect(20)
+	for _, k := range w.keepers[3:] {
+		w.darken(k)
+	}
+	w.detect(60)
+	w.settle(10 * time.Second)
+	w.expectWorstWait(8 * time.Second)
+	w.expectWaste(30)
+
+	for _, k := range w.keepers[3:] {
+		if c := k.Counts(); c.Uncommitted+c.Busy > 0 {
+			t.Errorf("a keeper still holds outputs of frames that have results: %+v", c)
+		}
+	}
+}
+
+func TestFinishedOutputsOutlastALedgerOutage(t *testing.T) {
+	w := drillWorld(t)
+	w.detect(5)
+	for _, k := range w.keepers {
+		w.darken(k)
+	}
+	w.detect(20)
+	for _, k := range w.keepers {
+		k.seat.Ledger = true
+	}
+	w.settle(30 * time.Second)
+	w.expectWaste(3) // where one keeper's new claim beat another's old output to the ledger
+}
+
+func TestHalfTheWorkersPauseAndWake(t *testing.T) {
+	w := drillWorld(t)
+	w.detect(10)
+	for _, silent := range []bool{true, false} {
+		for i, p := range w.workers {
+			p.silent = silent && i%2 == 0
+		}
+		w.detect(20)
+	}
+	w.settle(10 * time.Second)
+	w.expectWorstWait(7 * time.Second)
+	w.expectWaste(30)
+}
+
+func TestAKeeperThatWakesExpiresNobody(t *testing.T) {
+	w := newWorld(t, 4, 1, 2)
+	w.program = logNormal(30*time.Second, 0)
+	w.emit(1)
+	w.wait(time.Second)
+	w.keepers[0].frozen, w.keepers[1].frozen = true, true
+	w.wait(20 * time.Second)
+	for _, k := range w.keepers {
+		k.frozen = false
+		w.carryOut(k, k.Step(w.now, k.seat)) // before any worker is heard
+	}
+	w.settle(10 * time.Second)
+	w.expectWaste(0)
+}
+
+func TestWorkersCarryTheirLeasesFromADeadKeeper(t *testing.T) {
+	w := newWorld(t, 12, 2, 10)
+	w.program = logNormal(10*time.Second, 0.3)
+	w.detect(2)
+	dead := w.keepers[0]
+	dead.frozen = true
+	w.darken(dead)
+	for _, p := range w.workers {
+		if p.keeper == dead {
+			p.keeper = w.keepers[1]
+		}
+	}
+	w.settle(20 * time.Second)
+	w.expectWaste(0)
+	if w.keepers[1].Counts().Adopted == 0 {
+		t.Error("the story is void: no lease was carried")
+	}
+}
+
+func TestAWorkerMovesBetweenLiveKeepers(t *testing.T) {
+	w := newWorld(t, 6, 2, 0)
+	w.program = logNormal(10*time.Second, 0)
+	p := w.hire(w.keepers[0], 6)
+	w.detect(1)
+	w.hire(w.keepers[0], 6)
+	w.hire(w.keepers[2], 6)
+
+	p.keeper = w.keepers[1]
+	w.poll(p)
+	farewell := p.heartbeat()
+	farewell.Slots, farewell.Moved = 0, true
+	w.keepers[0].Hear(w.now, p.id, farewell)
+	w.settle(10 * time.Second)
+	w.expectWaste(0)
+}
+
+func TestLeasesHandedBackAreGivenOutAtOnce(t *testing.T) {
+	w := newWorld(t, 1, 1, 2)
+	w.detect(1)
+	leaver := w.triedBy(prompt("s000", 0))[0]
+	leaver.slots = 0
+	clear(leaver.held)
+	w.poll(leaver)
+	w.wait(2 * moment)
+	if tried := w.triedBy(prompt("s000", 0)); len(tried) != 2 || tried[1] == leaver {
+		t.Fatalf("the frame has had %d attempts", len(tried))
+	}
+}
+
+func TestAHungAttemptGetsABackupAndIsStopped(t *testing.T) {
+	for _, workers := range []int{1, 5} { // alone at its keeper, or not
+		w := newWorld(t, 2, 1, workers)
+		hung := prompt("s000", 30)
+		w.program = func(_ *process, l Lease) (time.Duration, State) {
+			if l.Key == hung && len(w.triedBy(hung)) == 1 {
+				return forever, Finished
+			}
+			return 100 * time.Millisecond, Finished
+		}
+		w.detect(40)
+		w.settle(20 * time.Second)
+		w.expectWaste(1)
+		if held := w.triedBy(hung)[0].held; len(held) > 0 {
+			t.Errorf("the hung worker still holds %v", held)
+		}
+	}
+}
+
+func TestAnOutputThatCannotBeSecuredIsMadeAgain(t *testing.T) {
+	w := newWorld(t, 1, 1, 2)
+	w.secure = func(c Commit) bool { return c.Attempt != w.starts[0].Attempt }
+	w.emit(1)
+	w.settle(10 * time.Second)
+	w.expectWaste(1)
+}
+
+func TestOldestFirstAcrossStreamsFromABacklogOfMillions(t *testing.T) {
+	w := newWorld(t, 4, 1, 0)
+	w.hire(w.keepers[0], 3)
+	w.emit(5_000_000)
+	w.wait(time.Minute)
+	for i, s := range w.starts {
+		if lag := int(s.Key.N) - i/4; lag < -3 || lag > 3 {
+			t.Fatalf("attempt %d was at %s", i, s.Key)
+		}
+	}
+	if tasks := w.keepers[0].passes[0].tasks; len(w.starts) < 80 || tasks > 6 {
+		t.Errorf("%d attempts, with %d frames taken up", len(w.starts), tasks)
+	}
+}
+
+func TestALaterPassUsesWhatThePromptPassLeaves(t *testing.T) {
+	w := drillWorld(t)
+	w.detect(60)
+	w.programs["again"] = "prompt"
+	w.changedAll("again")
+	w.detect(55)
+	for n := range uint32(60) {
+		if _, done := w.results[prompt("s000", n).InPass("again")]; !done {
+			t.Fatalf("the later pass has not reached frame %d within a drill's deadline", n)
+		}
+	}
+	w.settle(time.Minute)
+	w.expectWorstWait(2 * time.Second)
+	w.expectWaste(0)
+}
+
+func TestThePromptPassEvictsALaterPassWithLongFrames(t *testing.T) {
+	w := newWorld(t, 4, 1, 2)
+	w.program = func(_ *process, l Lease) (time.Duration, State) {
+		if l.Key.Pass != frame.Prompt {
+			return 10 * time.Minute, Finished
+		}
+		return time.Second, Finished
+	}
+	w.detect(1)
+	w.programs["slow"] = "prompt"
+	w.changedAll("slow")
+	w.wait(10 * time.Second)
+	w.emit(1)
+	w.wait(10 * time.Second)
+	if len(w.results) != 8 {
+		t.Errorf("%d of 8 prompt frames have a result", len(w.results))
+	}
+}
+
+func TestAWorkerIsOfferedOnlyProgramsThatItHas(t *testing.T) {
+	w := newWorld(t, 3, 1, 3)
+	w.programs["special"] = "rare"
+	w.detect(10)
+	if why := w.keepers[0].Stalled()[PassID{1, "special"}]; why != `no worker has program "rare"` {
+		t.Errorf("stalled: %q", why)
+	}
+	w.workers[0].programs = []string{"rare"}
+	w.settle(2 * time.Minute)
+	for _, s := range w.starts {
+		if s.Key.Pass == "special" && s.by != w.workers[0] {
+			t.Fatalf("%s was given to %s", s.Key, s.by.id)
+		}
+	}
+}
+
+func TestAWorkerCannotSpeakForAnother(t *testing.T) {
+	w := newWorld(t, 1, 1, 2)
+	w.detect(1)
+	s := w.starts[0]
+	thief := w.hire(s.by.keeper, 1)
+	thief.id.Node = s.by.id.Node // the same certificate
+	thief.held[s.Attempt] = &Report{Lease: s.Lease, State: Finished, Output: &frame.Copy{Key: s.Key}}
+	future := Lease{Attempt: thief.id.Process + "-k0-1", Key: prompt("s000", 99)}
+	thief.held[future.Attempt] = &Report{Lease: future, State: Finished, Output: &frame.Copy{Key: future.Key}}
+	w.settle(5 * time.Second)
+	if len(w.results) != 1 || w.results[s.Key].Worker != s.by.id {
+		t.Errorf("results: %+v", w.results)
+	}
+}
+
+func TestAnOvertakenHeartbeatIsIgnored(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	old := []Heartbeat{w.workers[0].heartbeat(), w.workers[1].heartbeat()}
+	w.detect(1)
+	for i, p := range w.workers {
+		if p.keeper.Hear(w.now, p.id, old[i]) {
+			t.Error("it was taken as current")
+		}
+	}
+	w.settle(5 * time.Second)
+	w.expectWaste(0)
+}
+
+func TestDeletingARunStopsItsAttempts(t *testing.T) {
+	w := newWorld(t, 4, 1, 2)
+	w.detect(1)
+	delete(w.programs, frame.Prompt)
+	w.changedAll(frame.Prompt)
+	w.wait(2 * moment)
+	if len(w.starts) != 4 || slices.ContainsFunc(w.workers, func(p *process) bool { return len(p.held) > 0 }) {
+		t.Errorf("of %d attempts, some go on", len(w.starts))
+	}
+}

@@ -1,0 +1,355 @@
+package dispatch
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const (
+	moment      = 10 * time.Millisecond
+	ledgerTrip  = 100 * time.Millisecond
+	claimsLapse = 5 * time.Second
+	forever     = 1000 * time.Hour
+)
+
+// A world is the stage for stories: real Tables, and the least that will stand in
+// for a ledger, stores and workers. Time is virtual.
+type world struct {
+	*testing.T
+	now     time.Time
+	agenda  map[time.Time][]func()
+	streams []string
+	keepers []*keeper
+	workers []*process
+
+	programs map[string]string // by pass
+	closed   map[frame.Key]time.Time
+	readable map[string]frame.Set // by stream
+	ledger   map[frame.Series]*entries
+	results  map[frame.Key]result
+
+	// program says how long an attempt takes and how it ends.
+	program func(*process, Lease) (time.Duration, State)
+	secure  func(Commit) bool
+	starts  []start
+}
+
+type entries struct {
+	done, failed frame.Set
+	claims       map[*keeper]frame.Set
+}
+
+type result struct {
+	Commit
+	at time.Time
+}
+
+type start struct {
+	Lease
+	by *process
+	at time.Time
+}
+
+type keeper struct {
+	*Table
+	seat   Seat
+	frozen bool
+}
+
+type process struct {
+	id       WorkerID
+	keeper   *keeper
+	slots    int
+	programs []string
+	seq      uint64
+	spoke    time.Time
+	silent   bool
+	held     map[string]*Report
+}
+
+// newWorld has two sites. Each keeper has the given number of one-slot workers.
+func newWorld(t *testing.T, streams, keepersASite, workersAKeeper int) *world {
+	w := &world{
+		T: t, now: time.Unix(1e9, 0), agenda: map[time.Time][]func(){},
+		programs: map[string]string{frame.Prompt: "prompt"}, closed: map[frame.Key]time.Time{},
+		readable: map[string]frame.Set{}, ledger: map[frame.Series]*entries{}, results: map[frame.Key]result{},
+		program: func(*process, Lease) (time.Duration, State) { return 2 * time.Second, Finished },
+		secure:  func(Commit) bool { return true },
+	}
+	for i := range streams {
+		w.streams = append(w.streams, fmt.Sprintf("s%03d", i))
+	}
+	for i := range 2 * keepersASite {
+		k := &keeper{seat: Seat{Site: i / keepersASite, Keeper: i % keepersASite, Keepers: keepersASite, Ledger: true}}
+		k.Table = New(Config{
+			Name: fmt.Sprint("k", i), Streams: w.streams, Deadline: time.Minute,
+			Facts: func(s frame.Series) Facts { return w.facts(k, s) },
+		})
+		w.keepers = append(w.keepers, k)
+		for range workersAKeeper {
+			w.hire(k, 1)
+		}
+	}
+	w.wait(moment)
+	return w
+}
+
+func (w *world) hire(k *keeper, slots int) *process {
+	name := fmt.Sprint("w", len(w.workers))
+	p := &process{id: WorkerID{name, name}, keeper: k, slots: slots, programs: []string{"prompt"}, held: map[string]*Report{}}
+	w.workers = append(w.workers, p)
+	return p
+}
+
+func (w *world) entries(s frame.Series) *entries {
+	if w.ledger[s] == nil {
+		w.ledger[s] = &entries{claims: map[*keeper]frame.Set{}}
+	}
+	return w.ledger[s]
+}
+
+func (w *world) facts(k *keeper, s frame.Series) Facts {
+	e := w.entries(s)
+	f := Facts{Program: w.programs[s.Pass], Done: e.done, Failed: e.failed, Mine: e.claims[k]}
+	if f.Program != "" {
+		f.Due = w.readable[s.Stream]
+	}
+	for other, claims := range e.claims {
+		if other != k {
+			f.Others = f.Others.Union(claims)
+		}
+	}
+	return f
+}
+
+func (w *world) changed(s frame.Series) {
+	for _, k := range w.keepers {
+		k.Changed(w.now, s)
+	}
+}
+
+func (w *world) changedAll(pass string) {
+	for _, stream := range w.streams {
+		w.changed(frame.Series{Run: 1, Pass: pass, Stream: stream})
+	}
+}
+
+func (w *world) after(d time.Duration, do func()) {
+	at := w.now.Add(max(d.Round(moment), moment))
+	w.agenda[at] = append(w.agenda[at], do)
+}
+
+func (w *world) wait(d time.Duration) {
+	for end := w.now.Add(d); w.now.Before(end); {
+		w.now = w.now.Add(moment)
+		for _, do := range w.agenda[w.now] {
+			do()
+		}
+		delete(w.agenda, w.now)
+		for _, p := range w.workers {
+			if w.now.Sub(p.spoke) >= Beat {
+				w.poll(p)
+			}
+		}
+		for _, k := range w.keepers {
+			if !k.frozen {
+				w.carryOut(k, k.Step(w.now, k.seat))
+			}
+		}
+	}
+}
+
+// emit closes count frames on every stream at once.
+func (w *world) emit(count uint32) {
+	for _, stream := range w.streams {
+		end := w.readable[stream].End()
+		w.readable[stream] = frame.Span(0, end+count)
+		for n := end; n < end+min(count, 1000); n++ {
+			w.closed[frame.Key{Run: 1, Stream: stream, N: n}] = w.now
+		}
+	}
+	for _, pass := range slices.Sorted(maps.Keys(w.programs)) {
+		w.changedAll(pass)
+	}
+}
+
+// detect closes a frame a second on every stream.
+func (w *world) detect(seconds int) {
+	for range seconds {
+		w.emit(1)
+		w.wait(time.Second)
+	}
+}
+
+func (w *world) carryOut(k *keeper, actions Actions) {
+	for _, p := range w.workers {
+		if p.keeper == k && slices.Contains(actions.Wake, p.id) {
+			w.poll(p)
+			w.poll(p)
+		}
+	}
+	w.after(ledgerTrip, func() {
+		for _, key := range actions.Unclaim {
+			e := w.entries(key.Series())
+			e.claims[k] = e.claims[k].Without(key.N)
+			w.changed(key.Series())
+		}
+		var won []frame.Key
+		for _, key := range actions.Claim {
+			if f, e := w.facts(k, key.Series()), w.entries(key.Series()); k.seat.Ledger && !f.Others.Has(key.N) && !f.Done.Has(key.N) {
+				e.claims[k], won = f.Mine.With(key.N), append(won, key)
+				w.changed(key.Series())
+			}
+		}
+		k.Claimed(w.now, actions.Claim, won)
+		for _, c := range actions.Commit {
+			k.Committed(w.now, c, w.commit(k, c))
+		}
+	})
+}
+
+func (w *world) commit(k *keeper, c Commit) Outcome {
+	switch e := w.entries(c.Key.Series()); {
+	case c.State == Finished && !w.secure(c):
+		return Unsecured
+	case !k.seat.Ledger:
+		return Undecided
+	case !e.done.Has(c.Key.N):
+		w.results[c.Key], e.done = result{c, w.now}, e.done.With(c.Key.N)
+		if c.State == Failed {
+			e.failed = e.failed.With(c.Key.N)
+		}
+		for holder, claims := range e.claims {
+			e.claims[holder] = claims.Without(c.Key.N)
+		}
+		w.changed(c.Key.Series())
+	}
+	return Decided
+}
+
+func (p *process) heartbeat() Heartbeat {
+	p.seq++
+	beat := Heartbeat{Seq: p.seq, Slots: p.slots, Programs: p.programs}
+	for _, name := range slices.Sorted(maps.Keys(p.held)) {
+		beat.Reports = append(beat.Reports, *p.held[name])
+	}
+	return beat
+}
+
+func (w *world) poll(p *process) {
+	if p.silent || p.keeper.frozen {
+		return
+	}
+	p.spoke = w.now
+	beat := p.heartbeat()
+	if err := beat.Check(); err != nil {
+		w.Fatal(err)
+	}
+	p.keeper.Hear(w.now, p.id, beat)
+	orders, _ := p.keeper.Orders(p.id)
+	for _, name := range orders.Drop {
+		delete(p.held, name)
+	}
+	for _, lease := range orders.Start {
+		w.start(p, lease)
+	}
+}
+
+func (w *world) start(p *process, lease Lease) {
+	r := &Report{Lease: lease, State: Running}
+	p.held[lease.Attempt], w.starts = r, append(w.starts, start{lease, p, w.now})
+	running := 0
+	for _, r := range p.held {
+		if r.State == Running {
+			running++
+		}
+	}
+	if running > p.slots {
+		w.Fatalf("%s was given %d attempts for %d slots", p.id, running, p.slots)
+	}
+	work, state := w.program(p, lease)
+	w.after(work, func() {
+		r.State, r.Work, r.Output = state, work, &frame.Copy{Key: lease.Key}
+		if state != Finished {
+			r.Error = "it broke"
+		}
+		w.poll(p)
+	})
+}
+
+// darken cuts a keeper off from the ledger. Its claims lapse a little later.
+func (w *world) darken(k *keeper) {
+	k.seat.Ledger = false
+	w.after(claimsLapse, func() {
+		for _, e := range w.ledger {
+			delete(e.claims, k)
+		}
+		w.changedAll(frame.Prompt)
+	})
+}
+
+func prompt(stream string, n uint32) frame.Key {
+	return frame.Key{Run: 1, Pass: frame.Prompt, Stream: stream, N: n}
+}
+
+// settle waits, and demands a result for every frame: ok for all but the given ones.
+func (w *world) settle(d time.Duration, failed ...frame.Key) {
+	w.Helper()
+	w.wait(d)
+	for raw := range w.closed {
+		for pass := range w.programs {
+			key := raw.InPass(pass)
+			if r, ok := w.results[key]; !ok {
+				_, waiting := w.keepers[0].Story(key)
+				w.Fatalf("%s has no result: %s", key, waiting)
+			} else if (r.State == Failed) != slices.Contains(failed, key) {
+				w.Fatalf("%s was committed as %s", key, r.State)
+			}
+		}
+	}
+}
+
+// waits is every prompt result's added wait, in rising order.
+func (w *world) waits() (waits []time.Duration) {
+	for key, r := range w.results {
+		if key.Pass == frame.Prompt {
+			waits = append(waits, r.at.Sub(w.closed[key.InPass("")])-r.Work)
+		}
+	}
+	slices.Sort(waits)
+	return waits
+}
+
+func (w *world) expectWorstWait(limit time.Duration) {
+	w.Helper()
+	waits := w.waits()
+	w.Logf("added wait: median %s, worst %s", waits[len(waits)/2], waits[len(waits)-1])
+	if worst := waits[len(waits)-1]; worst > limit {
+		w.Errorf("the worst added wait is %s, want at most %s", worst, limit)
+	}
+}
+
+// expectWaste bounds the programs started beyond one a result.
+func (w *world) expectWaste(limit int) {
+	w.Helper()
+	waste := len(w.starts) - len(w.results)
+	w.Logf("%d results, %d more attempts", len(w.results), waste)
+	if waste > limit {
+		w.Errorf("%d attempts were wasted, want at most %d", waste, limit)
+	}
+}
+
+// triedBy lists the workers that were given a frame, other than as a probe.
+func (w *world) triedBy(key frame.Key) (workers []*process) {
+	for _, s := range w.starts {
+		if s.Key == key && !s.Probe {
+			workers = append(workers, s.by)
+		}
+	}
+	return workers
+}
