@@ -1,0 +1,65 @@
+package audit
+
+import (
+	"bytes"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/halcyon-daq/butterfly/client"
+)
+
+// writeSample writes a saved frame, a lost one, one that is only at the other site, and two results.
+func writeSample(t *testing.T, w Writer) (rows []Row) {
+	t.Helper()
+	closed := time.UnixMilli(1_800_000_000_123).UTC()
+	stream := client.StreamCatalog{Stream: "s000", Known: 3, Unsaved: []client.Gap{
+		{From: 1, To: 2, State: client.Lost, Reason: "throttled"}, {From: 2, To: 3, State: client.Held},
+	}}
+	frames := []client.Frame{{Frame: 0, Size: 5, Checksum: "ab", Adler32: "000000cd", Closed: closed}}
+	if err := frameRows(12, stream, frames, func(row Row) error { rows = append(rows, row); return nil }); err != nil {
+		t.Fatal(err)
+	}
+	rows = append(rows,
+		resultRow(12, "prompt", client.Result{Stream: "s000", Status: client.OK, Adler32: "00000001", Committed: closed}),
+		resultRow(12, "prompt", client.Result{Stream: "s000", Frame: 2, Status: client.OK, Size: 9, OutputLost: true}))
+	for _, row := range rows {
+		if err := w.Write(row); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	return rows
+}
+
+func TestParquetAccountsForEveryFrame(t *testing.T) {
+	var file bytes.Buffer
+	written := writeSample(t, Parquet(&file))
+	read, err := parquet.Read[Row](bytes.NewReader(file.Bytes()), int64(file.Len()))
+	if err != nil || !reflect.DeepEqual(read, written) {
+		t.Fatalf("wrote %+v\nread %+v, %v", written, read, err)
+	}
+	var states []string
+	for _, row := range read {
+		states = append(states, row.State+row.Reason)
+	}
+	if got := strings.Join(states, " "); got != "saved lostthrottled held ok output_lost" {
+		t.Errorf("the states are %s", got)
+	}
+}
+
+func TestRucioListsOnlyWhatCanBeFetched(t *testing.T) {
+	var list strings.Builder
+	writeSample(t, Rucio(&list, "daq", "https://keeper:7101"))
+	const want = `{"adler32":"000000cd","bytes":5,"name":"run12._raw.s000.000000","pfn":"davs://keeper:7101/v1/runs/12/streams/s000/frames/0","scope":"daq"}
+{"adler32":"00000001","bytes":0,"name":"run12.prompt.s000.000000","pfn":"davs://keeper:7101/v1/runs/12/passes/prompt/streams/s000/frames/0","scope":"daq"}
+`
+	if list.String() != want {
+		t.Errorf("got\n%s", list.String())
+	}
+}
