@@ -15,7 +15,11 @@ import (
 )
 
 func init() {
-	cmd := &cobra.Command{Use: "run", Short: "Start, end, list and delete runs"}
+	// Without a RunE, cobra would answer a mistyped subcommand with help and exit code 0.
+	cmd := &cobra.Command{
+		Use: "run", Short: "Start, end, list and delete runs", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
 	cmd.AddCommand(runStartCommand(), runEndCommand(), runListCommand(), runDeleteCommand())
 	root.AddCommand(cmd)
 }

@@ -1,0 +1,33 @@
+# The benchmark's floor
+
+**Problem.** CPU seconds a gigabyte differ between machines, and between minutes on a shared one. A ratio to the least that the job can
+cost, taken in the same run, carries further. But a floor that is slack flatters everything measured against it.
+
+**What the floor is.** Four processes: a sender, a relay and two sinks. Three TLS 1.3 hops; XXH3 and a durable write at each of three
+receivers. The same frames and the same eight senders as Butterfly gets. It leaves out all that it can:
+
+- no HTTP, index, catalog or adler32, no checksum at the sender, and no acknowledgement for each frame, so nobody waits for a round trip;
+- the relay forwards each MiB while it is still in cache, and never reads its disk;
+- each connection appends to one preallocated file with `O_DIRECT`, and one `fdatasync` a frame.
+
+Butterfly pays for all of those, and for its idle keepers and ledger.
+
+**One option measured: batching TLS records.** `crypto/tls` makes a system call for each 16 KiB record. Gathering 256 KiB costs a copy and saves calls.
+Floor alone, 2 GB a run, three alternating runs, 32 cores shared with other work; CPU s/GB:
+
+| Frames | A call a record | 256 KiB a call |
+|---|---|---|
+| 50 MB | 4.17, 3.99, 3.62 | 3.36, 3.39, 3.40 |
+| 1 MB | 3.97, 3.90, 3.72 | 3.82, 4.10, 3.64 |
+
+Batching wins by about 15% for large frames and makes no difference that we can see for small ones, so the floor batches, though that makes
+Butterfly's ratio worse. We had expected about 4.5 from the costs of the parts measured one by one. (`batchSize = 16` in `internal/bench/floor/conn.go` gives the left column.)
+Kernel TLS was not tried: Go's library does not offer it.
+
+The floor's throughput ranged from 1.1 to 2.3 GB/s in those runs, whichever the option. Trust the CPU figures more than the rates, and use a quiet machine for the rates.
+
+**Frames must be new, yet the sender's CPU counts.** Each sender has one random buffer, and stamps the frame's number on every 4 KiB block. Frames stay
+incompressible, no block repeats, and any frame can be made again to compare with what is read back.
+
+**Rounds.** Three copies of a long run would fill a laptop. So a run is cut into rounds of 2.5 GB, floor and Butterfly in turn, each removed as it ends.
+The price: no round lasts long enough to show a store that has been filling for hours.
