@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+)
+
+const (
+	readout  = cluster.Readout
+	ridgeway = local.Ridgeway
+	corbel   = local.Corbel
+)
+
+// amnesia leaves Ridgeway down, with the only memory of 100 acknowledged writes,
+// and the other two locations up: Corbel missed them, and the readout forgot.
+func amnesia(b *bench, disk string) {
+	b.write(10)
+	b.kill(b.at(readout)...)
+	forget := b.backUp(b.at(readout)...)
+	if disk == "empty" {
+		forget = func() { b.wipe(b.at(readout)...) }
+	}
+	b.start(b.at(readout)...)
+	for _, name := range b.at("") {
+		b.lost(name) // a read through each, so all have the first ten
+	}
+
+	b.kill(b.at(corbel)...)
+	b.write(100)
+	b.kill(b.at(readout, ridgeway)...)
+	forget()
+	b.start(b.at(readout)...)
+	// Plain etcd would not start afresh if it could already ask Corbel.
+	b.until("the readout to have a log", func(context.Context) bool { return wal.Exist(datadir.ToWALDir(b.data("readout-ledger-0"))) })
+	b.start(b.at(corbel)...)
+}
+
+// The reason for the guard. If this fails, etcd has changed, and the guard may no longer be needed.
+func TestPlainEtcdLosesAcknowledgedWrites(t *testing.T) {
+	for _, disk := range []string{"empty", "old"} {
+		t.Run(disk, func(t *testing.T) {
+			b := newBench(t, "plain", 1)
+			amnesia(b, disk)
+			b.write(1)
+			if lost := b.lost("corbel-ledger-0"); lost != 100 {
+				t.Fatalf("%d acknowledged writes were lost, not the 100 expected", lost)
+			}
+		})
+	}
+}
+
+func TestGuardKeepsAcknowledgedWrites(t *testing.T) {
+	for _, perLocation := range []int{1, 3} {
+		for _, disk := range []string{"empty", "old"} {
+			t.Run(fmt.Sprintf("%s/%d members", disk, 3*perLocation), func(t *testing.T) {
+				b := newBench(t, "guarded", perLocation)
+				b.ready(b.at("")...)
+				amnesia(b, disk)
+				b.refuses()
+				b.start(b.at(ridgeway)...)
+				b.verify()
+			})
+		}
+	}
+}

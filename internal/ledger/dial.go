@@ -1,0 +1,175 @@
+package ledger
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/node"
+)
+
+const (
+	probeEvery   = 250 * time.Millisecond
+	probeTimeout = 750 * time.Millisecond // then the whole survey is a second chance
+)
+
+// Dial returns a keeper's client of the ledger, without waiting for a connection.
+//
+// The client talks to one member at a time. It drops the connection when that
+// member falls silent or loses its leader, and when the leader changes, since
+// requests on their way to the old one would never be answered. Calls in flight
+// then fail with codes.Unavailable, and may or may not have taken effect.
+// Watches and lease keep-alives resume by themselves.
+func Dial(n *node.Node) (*clientv3.Client, error) {
+	if n.Config.Etcd != nil {
+		return dialExternal(n.Config.Etcd)
+	}
+	r := &router{node: n, members: n.Config.Select("", cluster.Ledger), changed: make(chan struct{}), member: nobody}
+	if len(r.members) == 0 {
+		return nil, errors.New("the cluster has neither ledger nodes nor an external etcd")
+	}
+	client, err := clientv3.New(clientv3.Config{
+		Endpoints:          []string{"ledger:0"}, // the router picks the address, and does the TLS
+		DialOptions:        []grpc.DialOption{grpc.WithContextDialer(r.dial), quickRedial},
+		MaxCallSendMsgSize: 2 * maxRequest,
+		Logger:             zap.NewNop(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	go r.run(client.Ctx())
+	return client, nil
+}
+
+var quickRedial = grpc.WithConnectParams(grpc.ConnectParams{
+	Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
+	MinConnectTimeout: 3 * time.Second,
+})
+
+func dialExternal(etcd *cluster.Etcd) (*clientv3.Client, error) {
+	config, err := transport.TLSInfo{TrustedCAFile: etcd.CA, CertFile: etcd.Cert, KeyFile: etcd.Key}.ClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	return clientv3.New(clientv3.Config{
+		Endpoints:            etcd.Endpoints,
+		TLS:                  config,
+		DialKeepAliveTime:    10 * time.Second, // the least that gRPC allows
+		DialKeepAliveTimeout: 2 * time.Second,
+		DialOptions:          []grpc.DialOption{quickRedial},
+		Logger:               zap.NewNop(),
+	})
+}
+
+// A router keeps a client connected to the best member.
+type router struct {
+	node    *node.Node
+	members []*cluster.Node
+
+	mu      sync.Mutex // only run writes these
+	member  int
+	term    uint64        // in which the member last served
+	changed chan struct{} // closed when either changes
+}
+
+func (r *router) run(ctx context.Context) {
+	// Each keeper starts at another member, to spread them.
+	start := max(0, slices.Index(r.node.Config.Select(r.node.Self.Location, cluster.Keeper), r.node.Self))
+	start += max(0, slices.IndexFunc(r.members, r.local))
+	for {
+		if !r.settled(ctx) {
+			reports := survey(ctx, r.node.Client, r.members, question{}, func(r report) bool { return r.Serving })
+			if ctx.Err() != nil {
+				return
+			}
+			if r.member != nobody {
+				start = r.member
+			}
+			r.route(chooseMember(r.members, reports, r.node.Self.Location, start), reports)
+		}
+		if !sleep(ctx, probeEvery) {
+			return
+		}
+	}
+}
+
+func (r *router) local(member *cluster.Node) bool { return member.Location == r.node.Self.Location }
+
+// settled reports whether the member in use is local and serves as it did, so that no other could be better.
+func (r *router) settled(ctx context.Context) bool {
+	if r.member == nobody || !r.local(r.members[r.member]) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	report, err := askMember.Call(ctx, r.node.Client, r.members[r.member], question{})
+	return err == nil && report.Serving && report.Term == r.term
+}
+
+func (r *router) route(member int, reports []*report) {
+	term, name := r.term, "none"
+	if member != nobody {
+		name = r.members[member].Name
+		if reports[member].Serving {
+			term = reports[member].Term
+		}
+	}
+	if member == r.member && term == r.term {
+		return
+	}
+	r.node.Log.Info("using a ledger member", "member", name, "term", term)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	close(r.changed)
+	r.member, r.term, r.changed = member, term, make(chan struct{})
+}
+
+// dial connects to the chosen member, for as long as it stays chosen.
+func (r *router) dial(ctx context.Context, _ string) (net.Conn, error) {
+	r.mu.Lock()
+	member, changed := r.member, r.changed
+	r.mu.Unlock()
+	if member == nobody {
+		return nil, errors.New("no ledger member is in service")
+	}
+	chosen, release := context.WithCancel(context.Background())
+	go func() {
+		defer release()
+		select {
+		case <-changed:
+		case <-chosen.Done():
+		}
+	}()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(chosen, cancel)
+	dialer := tls.Dialer{Config: r.node.Identity.ClientTLS(r.members[member])}
+	conn, err := dialer.DialContext(ctx, "tcp", r.members[member].EtcdClient)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	context.AfterFunc(chosen, func() { conn.Close() })
+	return &routedConn{conn, release}, nil
+}
+
+type routedConn struct {
+	net.Conn
+	release func()
+}
+
+func (c *routedConn) Close() error {
+	c.release()
+	return c.Conn.Close()
+}

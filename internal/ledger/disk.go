@@ -1,0 +1,110 @@
+package ledger
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.uber.org/zap"
+
+	"github.com/halcyon-daq/butterfly/internal/node"
+)
+
+// errDamaged marks a failure that starting again from the same data would repeat.
+var errDamaged = errors.New("the member's data is damaged")
+
+// awaitRoom returns once the disk takes what etcd writes when it starts.
+func awaitRoom(ctx context.Context, n *node.Node) error {
+	for warned := false; ; warned = true {
+		err := probeRoom(filepath.Join(n.Self.Dir, "room"))
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			return err
+		}
+		if !warned {
+			n.Log.Error("the disk is full; this member is out of the ledger until there is room")
+		}
+		if !sleep(ctx, time.Second) {
+			return ctx.Err()
+		}
+	}
+}
+
+func probeRoom(path string) error {
+	defer os.Remove(path)
+	filler := make([]byte, 3*walSegment)
+	rand.Read(filler) // zeros take no room on a file system that compresses
+	return os.WriteFile(path, filler, 0o600)
+}
+
+// openEtcd reads the member's data into a guarded server that has not started.
+func openEtcd(n *node.Node, log *zap.Logger, locations []string) (server *etcdserver.EtcdServer, raft *guardedNode, err error) {
+	// bbolt maps its file and trusts it: damage shows as a panic or a fault.
+	debug.SetPanicOnFault(true)
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("reading the data: %v", p)
+		}
+	}()
+	if err := readThrough(datadir.ToBackendFileName(dataDir(n.Self))); err != nil {
+		return nil, nil, err
+	}
+	if server, err = etcdserver.NewServer(etcdConfig(n, log)); err != nil {
+		return nil, nil, err
+	}
+	raft, err = guardRaft(server, locations)
+	return server, raft, err
+}
+
+// readThrough visits every page of the database here, where a panic can be
+// caught. etcd would meet it in a goroutine of its own.
+func readThrough(path string) error {
+	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || (err == nil && info.Size() == 0) {
+		return nil
+	}
+	db, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	return db.View(func(tx *bbolt.Tx) error {
+		err := tx.ForEach(func(_ []byte, b *bbolt.Bucket) error {
+			return b.ForEach(func(_, _ []byte) error { return nil })
+		})
+		if err != nil {
+			return err
+		}
+		for problem := range tx.Check() {
+			err = problem
+		}
+		return err
+	})
+}
+
+// blameData marks an error in opening etcd as damage, unless it is the machine's
+// own trouble, such as no room or no permission, which an empty disk would not cure.
+func blameData(err error) error {
+	errno, ok := errors.AsType[syscall.Errno](err)
+	if ok && errno != syscall.EIO && errno != syscall.ENOENT {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errDamaged, err)
+}
+
+// setAside turns damage into amnesia, which the guard cures. The latest damaged data is kept.
+func setAside(dir string) error {
+	aside := dir + ".damaged"
+	if err := os.RemoveAll(aside); err != nil {
+		return err
+	}
+	return os.Rename(dir, aside)
+}

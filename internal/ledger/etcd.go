@@ -1,0 +1,125 @@
+package ledger
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
+	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+const (
+	tick = 100 * time.Millisecond
+	// electionTicks outlasts a lost packet and its resending on a congested link.
+	// It also makes the shortest lease 3 s.
+	electionTicks = 15
+	// leaderSilence is when a member tells its clients that they had better look elsewhere.
+	leaderSilence = time.Second
+
+	maxRequest  = 8 << 20
+	maxTxnOps   = 4096
+	maxAppend   = 256 << 10
+	maxInflight = 4 << 20 // for each follower: 80 MB/s at a 50 ms round trip
+
+	// compactEvery keeps one to two such periods of history for watchers.
+	compactEvery = time.Minute
+	// walSegment is allocated twice over, ahead of use. etcd's own is 64 MB.
+	walSegment = 4 << 20
+)
+
+// etcd has these settings only as package variables.
+func init() {
+	wal.SegmentSizeBytes = walSegment
+	// A stream that a cut has silenced is dialled again, not left to TCP's backoff.
+	rafthttp.ConnReadTimeout = 3 * time.Second
+}
+
+func dataDir(self *cluster.Node) string { return filepath.Join(self.Dir, "etcd") }
+
+func urls(addr string) types.URLs { return types.URLs{url.URL{Scheme: "https", Host: addr}} }
+
+func etcdConfig(n *node.Node, log *zap.Logger) config.ServerConfig {
+	peers := types.URLsMap{}
+	var names []string
+	for _, member := range n.Config.Select("", cluster.Ledger) {
+		peers[member.Name] = urls(member.EtcdPeer)
+		names = append(names, member.Name)
+	}
+	ca, cert, key := n.Identity.Files()
+	return config.ServerConfig{
+		Name:              n.Self.Name,
+		DataDir:           dataDir(n.Self),
+		Logger:            log,
+		ServerFeatureGate: features.NewDefaultServerFeatureGate(n.Self.Name, log),
+
+		PeerURLs:            urls(n.Self.EtcdPeer),
+		ClientURLs:          urls(n.Self.EtcdClient),
+		PeerTLSInfo:         transport.TLSInfo{TrustedCAFile: ca, CertFile: cert, KeyFile: key, AllowedCNs: names, MinVersion: tls.VersionTLS13},
+		InitialPeerURLsMap:  peers,
+		InitialClusterToken: n.Config.Name,
+		// An empty disk always starts as at the first boot. etcd would ask the others
+		// whether it has been here before, and give up if so; that is the guard's job.
+		NewCluster:       true,
+		BootstrapTimeout: time.Nanosecond,
+
+		TickMs:        uint(tick.Milliseconds()),
+		ElectionTicks: electionTicks,
+		PreVote:       true,
+
+		MaxRequestBytes:      maxRequest,
+		MaxTxnOps:            maxTxnOps,
+		MaxConcurrentStreams: math.MaxUint32,
+		// A quota ends in an alarm that only an operator can clear. A full disk heals by itself.
+		QuotaBackendBytes:       -1,
+		BackendFreelistType:     bbolt.FreelistMapType,
+		AutoCompactionMode:      v3compactor.ModePeriodic,
+		AutoCompactionRetention: compactEvery,
+		// Entries are whole batches of results, and these many stay in memory and in the WAL.
+		SnapshotCount:          2000,
+		SnapshotCatchUpEntries: 5000,
+		MaxSnapFiles:           2,
+		MaxWALFiles:            2,
+
+		WarningApplyDuration:        2 * time.Second,
+		WarningUnaryRequestDuration: time.Minute,
+	}
+}
+
+// listen opens a port that only nodes with the given roles get through.
+func listen(ctx context.Context, n *node.Node, addr, protocol string, roles ...cluster.Role) (net.Listener, error) {
+	l, err := wire.Listen(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	config := n.Identity.ServerTLS()
+	config.NextProtos = []string{protocol}
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if peer, _ := auth.PeerOf(&state); !slices.Contains(roles, peer.Role) {
+			n.Log.Warn("refused a node on an etcd port", slog.String("peer", peer.Name), slog.String("port", addr))
+			return fmt.Errorf("a %s may not connect to %s", peer.Role, addr)
+		}
+		return nil
+	}
+	return tls.NewListener(l, config), nil
+}

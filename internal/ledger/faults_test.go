@@ -1,0 +1,222 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+)
+
+// Each story is played on nine members under load. Afterwards all must be back, with every acknowledged write.
+var stories = map[string]func(b *bench){
+	"each location restarts in turn": func(b *bench) {
+		for _, location := range []string{ridgeway, readout, corbel} {
+			b.kill(b.at(location)...)
+			b.write(20)
+			b.start(b.at(location)...)
+			b.ready(b.at(location)...)
+		}
+	},
+	"a site is wiped under a leader that remembers its acknowledgements": func(b *bench) {
+		b.leader()
+		b.kill(b.at(corbel)...)
+		b.wipe(b.at(corbel)...)
+		b.start(b.at(corbel)...)
+	},
+	"a site is rolled back under the same leader": func(b *bench) {
+		b.leader()
+		b.kill(b.at(corbel)...)
+		rollBack := b.backUp(b.at(corbel)...)
+		b.start(b.at(corbel)...)
+		b.verify()
+		b.kill(b.at(corbel)...)
+		rollBack()
+		b.start(b.at(corbel)...)
+	},
+	"a site is dark and the leader is wiped": func(b *bench) {
+		leader := b.leader()
+		b.signal(syscall.SIGSTOP, b.at(ridgeway)...)
+		b.kill(leader)
+		b.wipe(leader)
+		b.write(20)
+		b.start(leader)
+		b.ready(leader)
+		b.kill("corbel-ledger-0") // the majority now needs the wiped member
+		b.write(20)
+		b.start("corbel-ledger-0")
+		b.signal(syscall.SIGCONT, b.at(ridgeway)...)
+	},
+	"both sites restart at once": func(b *bench) {
+		b.kill(b.at(ridgeway, corbel)...)
+		b.start(b.at(ridgeway, corbel)...)
+	},
+	"a cold start with a member missing": func(b *bench) {
+		all := b.at("")
+		b.kill(all...)
+		b.start(all[1:]...)
+		b.write(20)
+		b.start(all[0])
+	},
+	"a cold start with a site wiped": func(b *bench) {
+		b.kill(b.at("")...)
+		b.wipe(b.at(ridgeway)...)
+		b.start(b.at("")...)
+	},
+	"members return with damaged files": func(b *bench) {
+		names := b.at(corbel)
+		b.kill(names...)
+		wals, _ := filepath.Glob(filepath.Join(datadir.ToWALDir(b.data(names[0])), "*.wal"))
+		b.scribble(wals[0], 1000, 2000)
+		b.scribble(datadir.ToBackendFileName(b.data(names[1])), 8192, 1<<20)
+		b.scribble(datadir.ToBackendFileName(b.data(names[2])), 0, 8192)
+		b.start(names...)
+		b.ready(names...)
+		b.each(names, func(name string) error {
+			_, err := os.Stat(b.data(name) + ".damaged")
+			return err
+		})
+	},
+}
+
+func (b *bench) scribble(path string, from, to int) {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	check(b.t, err)
+	defer file.Close()
+	_, err = file.WriteAt(bytes.Repeat([]byte{0x5a}, to-from), int64(from))
+	check(b.t, err)
+}
+
+func TestFaultsLoseNoWrite(t *testing.T) {
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, "guarded", 3)
+			b.ready(b.at("")...)
+			stop := b.load()
+			defer stop()
+			b.write(100)
+			story(b)
+			b.write(20)
+			b.verify()
+		})
+	}
+}
+
+// etcd's database has no checksums, so a flipped bit in a value would be served for ever.
+func TestRottenValueIsOutvoted(t *testing.T) {
+	const victim, value = "ridgeway-ledger-0", "a value that is easy to find"
+	b := newBench(t, "guarded", 1)
+	b.until("a commit", func(ctx context.Context) bool { _, err := b.client.Put(ctx, "v", value); return err == nil })
+	b.verify()
+	path := datadir.ToBackendFileName(b.data(victim))
+	b.until("the value to leave the log", func(context.Context) bool {
+		db, _ := os.ReadFile(path)
+		return bytes.Contains(db, []byte(value))
+	})
+	b.kill(victim)
+	db, err := os.ReadFile(path)
+	check(t, err)
+	check(t, os.WriteFile(path, bytes.ReplaceAll(db, []byte(value), []byte(strings.ToUpper(value))), 0o600))
+	b.start(victim)
+	b.verify()
+
+	client := b.direct("corbel-keeper-0", victim)
+	b.until("the member to heal", func(ctx context.Context) bool {
+		answer, err := client.Get(ctx, "v")
+		if err != nil {
+			return false
+		}
+		_, _ = client.Compact(ctx, answer.Header.Revision) // as happens every minute
+		return string(answer.Kvs[0].Value) == value
+	})
+	b.verify()
+}
+
+// A paused member keeps its connections open, so only the router can notice.
+func TestClientLeavesPausedMembers(t *testing.T) {
+	b := newBench(t, "guarded", 1)
+	b.verify()
+	b.leader()
+	var lease clientv3.LeaseID
+	b.until("a lease", func(ctx context.Context) bool {
+		granted, err := b.client.Grant(ctx, 20)
+		if err == nil {
+			lease = granted.ID
+		}
+		return err == nil
+	})
+	renewals, err := b.client.KeepAlive(t.Context(), lease)
+	check(t, err)
+	<-renewals
+	watch := b.client.Watch(t.Context(), "k/", clientv3.WithPrefix(), clientv3.WithRev(1))
+
+	b.signal(syscall.SIGSTOP, b.at(corbel)...)
+	defer b.signal(syscall.SIGCONT, b.at(corbel)...)
+	b.write(10)
+	for range 4 { // together longer than the lease
+		if <-renewals == nil {
+			t.Fatal("the lease lapsed")
+		}
+	}
+	seen := map[string]bool{}
+	b.until("the watch to show every write", func(ctx context.Context) bool {
+		select {
+		case answer := <-watch:
+			for _, event := range answer.Events {
+				if seen[string(event.Kv.Key)] {
+					t.Errorf("the watch showed %s twice", event.Kv.Key)
+				}
+				seen[string(event.Kv.Key)] = true
+			}
+		case <-ctx.Done():
+		}
+		for key := range b.acked {
+			if !seen[key] {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func TestPortsAdmitOnlyTheirRoles(t *testing.T) {
+	b := newBench(t, "guarded", 1)
+	member := b.Config.Node("corbel-ledger-0")
+	b.ready(member.Name)
+	for name, want := range map[string][2]bool{
+		"ridgeway-ledger-0": {true, true},
+		"corbel-keeper-0":   {true, false},
+		"corbel-store-0":    {false, false},
+		"corbel-worker-0":   {false, false},
+		"readout-buffer-0":  {false, false},
+		"":                  {false, false},
+	} {
+		config := &tls.Config{InsecureSkipVerify: true}
+		if name != "" {
+			config = b.node(name).Identity.ClientTLS(member)
+		}
+		if got := [2]bool{answers(member.EtcdClient, config), answers(member.EtcdPeer, config)}; got != want {
+			t.Errorf("%q gets into the client and peer ports: %v, want %v", name, got, want)
+		}
+	}
+}
+
+// answers reports whether a port says anything after the handshake, which is when TLS 1.3 refuses a client.
+func answers(addr string, config *tls.Config) bool {
+	conn, err := tls.Dial("tcp", addr, config)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(patience))
+	_, _ = conn.Write([]byte("GET / HTTP/1.0\r\n\r\n"))
+	_, err = conn.Read(make([]byte, 1))
+	return err == nil
+}

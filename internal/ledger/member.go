@@ -1,0 +1,201 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/ledger/guard"
+)
+
+const (
+	surveyEvery      = time.Second
+	eagerSurveyEvery = 100 * time.Millisecond // until the member is current
+	// steadySurveys is how many in a row must name the same heir, so that a readout
+	// that comes and goes does not take the lead with it each time.
+	steadySurveys = 2
+)
+
+// running is etcd once it has started.
+type running struct {
+	server *etcdserver.EtcdServer
+	raft   *guardedNode
+}
+
+// run returns when ctx ends or etcd fails.
+func (m *member) run(ctx context.Context) error {
+	if err := awaitRoom(ctx, m.node); err != nil {
+		return err
+	}
+	fatal := make(chan error, 1)
+	e, err := m.open(fatal)
+	if err != nil {
+		return etcdFailure{blameData(err)}
+	}
+	if err := m.checkMembers(e.server); err != nil {
+		return err
+	}
+	e.server.Start()
+	m.etcd.Store(e)
+	closePorts, err := m.openPorts(ctx, e.server)
+	if err != nil {
+		return err
+	}
+	defer closePorts()
+	go func() {
+		if err := m.watch(ctx, e); err != nil {
+			fatal <- err
+		}
+	}()
+	select {
+	case err := <-fatal:
+		return etcdFailure{err}
+	case <-e.server.StopNotify():
+		return etcdFailure{errors.New("etcd stopped")}
+	case <-ctx.Done():
+		e.stop()
+		return nil
+	}
+}
+
+// open leaves the work to a goroutine that etcd's logger may stop for good.
+func (m *member) open(fatal chan error) (*running, error) {
+	var locations []string
+	for _, member := range m.members {
+		locations = append(locations, member.Location)
+	}
+	opened := make(chan *running, 1)
+	go func() {
+		server, raft, err := openEtcd(m.node, etcdLogger(m.node.Log, fatal), locations)
+		if err != nil {
+			fatal <- err
+			return
+		}
+		opened <- &running{server, raft}
+	}()
+	select {
+	case e := <-opened:
+		return e, nil
+	case err := <-fatal:
+		return nil, err
+	}
+}
+
+// checkMembers refuses a cluster file that lists other members than the data does.
+// The guard counts by the file and raft by the data, so they must be the same.
+func (m *member) checkMembers(server *etcdserver.EtcdServer) error {
+	stored, listed := server.Cluster().Members(), server.Cfg.InitialPeerURLsMap
+	for _, member := range stored {
+		if !slices.Equal(member.PeerURLs, listed[member.Name].StringSlice()) {
+			return fmt.Errorf("the ledger was founded with %s at %v: its members and their etcd_peer cannot change", member.Name, member.PeerURLs)
+		}
+	}
+	// A member that crashed in its first moments has yet to store the list.
+	if len(stored) != len(listed) && server.Cluster().Version() != nil {
+		return fmt.Errorf("the ledger was founded with %d members, and cannot have %d", len(stored), len(listed))
+	}
+	return nil
+}
+
+func (m *member) openPorts(ctx context.Context, server *etcdserver.EtcdServer) (closePorts func(), err error) {
+	peerPort, err := listen(ctx, m.node, m.node.Self.EtcdPeer, "http/1.1", cluster.Ledger)
+	if err != nil {
+		return nil, err
+	}
+	clientPort, err := listen(ctx, m.node, m.node.Self.EtcdClient, "h2", cluster.Ledger, cluster.Keeper)
+	if err != nil {
+		peerPort.Close()
+		return nil, err
+	}
+	peers := &http.Server{
+		Handler:           etcdhttp.NewPeerHandler(server.Logger(), server),
+		ReadHeaderTimeout: 10 * time.Second,
+		ErrorLog:          log.New(io.Discard, "", 0),
+	}
+	clients := v3rpc.Server(server, nil, nil)
+	go peers.Serve(peerPort)     //nolint:errcheck // ends when closed
+	go clients.Serve(clientPort) //nolint:errcheck // likewise
+	return func() {
+		peers.Close()
+		clients.Stop()
+	}, nil
+}
+
+// stop hands over the lead if that is quick. Everything is durable already, so it need not wait for more.
+func (e *running) stop() {
+	within := func(limit time.Duration, f func()) {
+		ctx, done := context.WithTimeout(context.Background(), limit)
+		go func() {
+			defer done()
+			f()
+		}()
+		<-ctx.Done()
+	}
+	within(500*time.Millisecond, func() { _ = e.server.TryTransferLeadershipOnShutdown() })
+	within(2*time.Second, e.server.HardStop)
+}
+
+// watch surveys the members for as long as this one lives: first for the guard,
+// then to keep the lead at the readout and to notice if its own data has rotted.
+func (m *member) watch(ctx context.Context, e *running) error {
+	var (
+		fence        uint64
+		heir, steady int
+		said         string
+	)
+	for pause := guard.Quiet; sleep(ctx, pause); {
+		began := time.Now()
+		reports := survey(ctx, m.node.Client, m.members, question{Fence: fence}, func(report) bool { return false })
+		fence = e.raft.learn(forGuard(reports), began)
+		m.noteSilent(reports)
+		if outvoted(reports, m.self) {
+			return fmt.Errorf("%w: its keys differ from the majority's", errDamaged)
+		}
+
+		if next := chooseHeir(m.members, reports, m.self); next != heir {
+			heir, steady = next, 0
+		}
+		if steady++; heir != nobody && steady%steadySurveys == 0 {
+			m.handOver(ctx, e, m.members[heir])
+		}
+
+		r := m.report()
+		if state := fmt.Sprint(r.Current, r.Serving, r.Leads, *m.silent.Load()); state != said && ctx.Err() == nil {
+			said = state
+			m.node.Log.Info("ledger member", "current", r.Current, "serving", r.Serving, "leads", r.Leads, "term", r.Term, "silent", *m.silent.Load())
+		}
+		if pause = surveyEvery; !r.Current {
+			pause = eagerSurveyEvery
+		}
+	}
+	return nil
+}
+
+func (m *member) noteSilent(reports []*report) {
+	var silent []string
+	for i, r := range reports {
+		if r == nil {
+			silent = append(silent, m.members[i].Name)
+		}
+	}
+	m.silent.Store(&silent)
+}
+
+func (m *member) handOver(ctx context.Context, e *running, heir *cluster.Node) {
+	for _, member := range e.server.Cluster().Members() {
+		if member.Name == heir.Name {
+			m.node.Log.Info("handing the lead to the readout", "to", heir.Name)
+			e.raft.TransferLeadership(ctx, uint64(e.server.MemberID()), uint64(member.ID))
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/ledger/guard"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// surveyTimeout allows a new TLS connection over a congested link. It must be under guard.Quiet.
+const surveyTimeout = 1500 * time.Millisecond
+
+// askMember is how members learn of one another, and keepers which member to use.
+var askMember = wire.Method[question, report]{Name: "ledger.Report", Callers: []cluster.Role{cluster.Ledger, cluster.Keeper}}
+
+type question struct {
+	Fence uint64 // see guard.Guard.Fence; heeded only from a member
+}
+
+type report struct {
+	guard.Report
+	Serving bool   // current, and in touch with a leader
+	Applied uint64 // index of the last entry applied
+	Reach   int    // members that answered its last survey
+	Digest  digest
+}
+
+// A digest is a checksum of the keys that a compaction went through.
+type digest struct {
+	From, To int64 // revisions
+	Sum      uint32
+}
+
+// survey asks all members at once, and returns their reports in order, nil for
+// the silent. After a report that is good enough, the others get only a moment more.
+func survey(ctx context.Context, c *wire.Client, members []*cluster.Node, q question, goodEnough func(report) bool) []*report {
+	const moment = 200 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	reports := make([]*report, len(members))
+	var wg sync.WaitGroup
+	for i, member := range members {
+		wg.Go(func() {
+			if r, err := askMember.Call(ctx, c, member, q); err == nil {
+				reports[i] = &r
+				if goodEnough(r) {
+					time.AfterFunc(moment, cancel)
+				}
+			}
+		})
+	}
+	wg.Wait()
+	return reports
+}
+
+func forGuard(reports []*report) guard.Survey {
+	s := make(guard.Survey, len(reports))
+	for i, r := range reports {
+		if r != nil {
+			s[i] = &r.Report
+		}
+	}
+	return s
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
