@@ -14,6 +14,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/scenario"
 )
 
 func init() {
@@ -58,7 +59,11 @@ output to standard output, and exits 0. The default is "butterfly checksum".`,
 func upShape(scenarioPath string, program []string) (local.Shape, error) {
 	shape := local.DefaultShape()
 	if scenarioPath != "" {
-		return shape, errors.New("scenarios are not yet understood")
+		s, err := scenario.Load(scenarioPath)
+		if err != nil {
+			return shape, err
+		}
+		shape = s.Shape()
 	}
 	if len(program) == 0 {
 		return shape, nil

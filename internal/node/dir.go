@@ -13,7 +13,7 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// OwnerFile, in a data directory, says whose it is.
+// OwnerFile says whose a data directory is.
 const OwnerFile = "owner"
 
 // lockWait lets a node that was just killed finish dying before its successor gives up.

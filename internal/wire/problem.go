@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 )
 
 const (
@@ -45,14 +46,15 @@ type problem struct {
 
 func writeProblem(w http.ResponseWriter, err error) {
 	status := cmp.Or(Status(err), http.StatusInternalServerError)
+	text := append(must(json.Marshal(problem{http.StatusText(status), status, err.Error()})), '\n')
 	h := w.Header()
-	h.Del("Content-Length") // of the answer that the handler meant to give
+	h.Set("Content-Length", strconv.Itoa(len(text)))
 	h.Set("Content-Type", "application/problem+json")
 	if status == http.StatusUnauthorized {
 		h.Set("WWW-Authenticate", "Bearer")
 	}
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(problem{http.StatusText(status), status, err.Error()}) // nobody is left to tell
+	_, _ = w.Write(text) // nobody is left to tell
 }
 
 // readProblem returns nil for a 2xx answer. It turns any other into an error, and closes it.

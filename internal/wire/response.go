@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"io"
 	"net"
 	"net/http"
 	"time"
@@ -14,6 +15,9 @@ const (
 	// writeStep keeps a large write to a slow client from looking like a stall
 	// where the kernel does not tell of progress.
 	writeStep = 256 << 10
+
+	// linger bounds how long the rest of a refused upload is read.
+	linger = 10 * time.Second
 )
 
 type connKey struct{}
@@ -50,6 +54,17 @@ func (r *response) finish() {
 	r.dog.stop()
 	if r.http1 {
 		r.setDeadline(time.Now().Add(serverPatience))
+	}
+}
+
+// refuse answers with a problem. Many HTTP/1 clients send their whole body before
+// they look for an answer. Closing on them would turn "refused, and recorded as
+// lost" into a broken pipe, which says nothing of what became of the frame.
+func (r *response) refuse(req *http.Request, err error) {
+	writeProblem(r, err)
+	if r.http1 && req.ContentLength != 0 && r.FlushError() == nil {
+		r.setDeadline(time.Now().Add(linger))
+		_, _ = io.Copy(io.Discard, req.Body)
 	}
 }
 

@@ -93,7 +93,7 @@ func (s *Server) handle(pattern string, fn func(http.ResponseWriter, *http.Reque
 		if watched.begun {
 			panic(http.ErrAbortHandler) // so that a part of an answer cannot pass for the whole
 		}
-		writeProblem(w, err)
+		watched.refuse(r, err)
 	})
 }
 
@@ -103,13 +103,13 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) {
 	watched, r := watchExchange(w, r)
 	defer watched.finish()
 	if !plainPath(r.URL.Path) {
-		writeProblem(watched, Errorf(http.StatusBadRequest, `a path may have no empty, "." or ".." part`))
+		watched.refuse(r, Errorf(http.StatusBadRequest, `a path may have no empty, "." or ".." part`))
 		return
 	}
-	if refuse, pattern := s.mux.Handler(r); pattern == "" {
+	if fallback, pattern := s.mux.Handler(r); pattern == "" {
 		refusal := &statusOnly{ResponseWriter: w}
-		refuse.ServeHTTP(refusal, r)
-		writeProblem(watched, Errorf(refusal.status, "this node does not serve %.20s %.200s", r.Method, r.URL.Path))
+		fallback.ServeHTTP(refusal, r)
+		watched.refuse(r, Errorf(refusal.status, "this node does not serve %.20s %.200s", r.Method, r.URL.Path))
 		return
 	}
 	s.mux.ServeHTTP(watched, r)

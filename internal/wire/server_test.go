@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"bufio"
+	"bytes"
 	"crypto/tls"
 	"encoding/json"
 	"io"
@@ -45,6 +47,23 @@ func TestPublicErrorsAreProblems(t *testing.T) {
 	}
 }
 
+func TestARefusalReachesAClientThatSendsEverythingFirst(t *testing.T) {
+	p := newPair(t)
+	p.server.Public("PUT /frame", auth.None, func(http.ResponseWriter, *http.Request) error {
+		return Errorf(http.StatusServiceUnavailable, "no room")
+	})
+	p.serve()
+	conn := must(tls.Dial("tcp", p.store.Addr, &tls.Config{InsecureSkipVerify: true}))
+	defer conn.Close()
+	req := must(http.NewRequest("PUT", "https://store/frame", bytes.NewReader(make([]byte, 16<<20))))
+	if err := req.Write(conn); err != nil {
+		t.Fatal(err)
+	}
+	if resp := must(http.ReadResponse(bufio.NewReader(conn), req)); resp.StatusCode != http.StatusServiceUnavailable {
+		t.Error(resp.Status)
+	}
+}
+
 func TestOldTLSIsRefused(t *testing.T) {
 	p := newPair(t)
 	p.serve()
@@ -73,7 +92,7 @@ func TestTheServerGivesUpOnAStalledClient(t *testing.T) {
 	for _, transport := range transports {
 		source, sink := io.Pipe()
 		defer sink.Close()
-		go transport.RoundTrip(must(http.NewRequest("PUT", "https://"+p.store.Addr+"/bulk/up", source))) //nolint:errcheck // the handler is the judge
+		go transport.RoundTrip(must(http.NewRequest("PUT", "https://"+p.store.Addr+"/bulk/up", source)))
 		defer must(transport.RoundTrip(must(http.NewRequest("GET", "https://"+p.store.Addr+"/bulk/down", nil)))).Body.Close()
 	}
 	for range 2 * len(transports) {
