@@ -2,46 +2,220 @@ package results
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/ledger"
 	"github.com/halcyon-daq/butterfly/internal/node"
 )
 
-var errUnwritten = errors.New("results: not written yet")
+var errStopped = errors.New("the keeper is stopping")
 
-// A Book is one keeper's mirror of the ledger, and its way to write there.
-type Book struct{}
+// A Book is one keeper's mirror of the ledger, and its way to write there: a
+// Clerk with the I/O around it. It is safe for concurrent use, and answers reads
+// also while it is cut off.
+type Book struct {
+	ledger  Ledger
+	hangUp  func() error
+	archive Archive
+	library *Library
+	changed func(frame.Series)
+	log     *slog.Logger
+	metrics *metrics
+	memory  memory
+	wake    chan struct{} // there may be something to write
 
-// Open prepares a Book. changed is called, with no lock held, when a series' results or claims
-// change; with an empty Stream when a pass begins or is forgotten.
+	mu        sync.RWMutex
+	clerk     *Clerk
+	news      chan struct{} // closed and replaced whenever the mirror changes
+	written   int64         // the newest revision that this keeper is known to have made
+	lost      error         // why the mirror is not following the ledger
+	lostAt    time.Time
+	unrenewed error // why the session was last not renewed
+	renewedAt time.Time
+}
+
+// Open prepares a Book, which does nothing until it is Run. changed is called,
+// with no lock held, when a series' results or claims change, and with an empty
+// Stream when a pass begins or is forgotten.
 func Open(n *node.Node, archive Archive, changed func(frame.Series)) (*Book, error) {
-	return &Book{}, nil
+	client, err := ledger.Dial(n)
+	if err != nil {
+		return nil, err
+	}
+	b := newBook(n, newEtcd(client, n.Config.Name), archive, changed, ProductionLimits)
+	b.hangUp = client.Close
+	return b, nil
 }
 
-func (b *Book) Run(ctx context.Context) error { <-ctx.Done(); return nil }
-func (b *Book) Loaded() bool                  { return false }
-func (b *Book) Problem() error                { return errUnwritten }
+func newBook(n *node.Node, l Ledger, archive Archive, changed func(frame.Series), limits Limits) *Book {
+	b := &Book{
+		ledger: l, hangUp: func() error { return nil }, archive: archive, library: NewLibrary(l, archive), changed: changed,
+		log: n.Log, memory: memory{dir: n.Self.Dir}, wake: make(chan struct{}, 1), news: make(chan struct{}),
+		lost: errNotLoaded, unrenewed: errors.New("none has been granted yet"),
+	}
+	seen, err := b.memory.recall()
+	if err != nil {
+		b.log.Warn("cannot recall how far the ledger had come, and will take it as it is", "error", err)
+	}
+	incarnation := strings.ToLower(rand.Text()[:12]) // 60 bits
+	b.clerk = NewClerk(n.Self.Name, incarnation, seen, limits)
+	b.metrics = newMetrics(n.Metrics, b)
+	return b
+}
+
+// Loaded reports whether the Book may answer reads: it has all that was in the
+// ledger when it started, and so all that this keeper has ever shown.
+func (b *Book) Loaded() bool {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return b.clerk.loaded
+}
+
+// Problem is nil while commits can be made. An election does not count.
+func (b *Book) Problem() error {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return b.problem()
+}
+
+func (b *Book) problem() error {
+	if err := b.blind(); err != nil {
+		return err
+	}
+	if time.Since(b.renewedAt) > SessionTTL {
+		return fmt.Errorf("no session in the ledger: %w", b.unrenewed)
+	}
+	return nil
+}
+
+// blind says why the mirror cannot be expected to show a write.
+func (b *Book) blind() error {
+	switch {
+	case errors.Is(b.lost, ErrBackwards), errors.Is(b.lost, errUnreadable), errors.Is(b.lost, errStopped):
+		return b.lost
+	case b.lost != nil && time.Since(b.lostAt) > SessionTTL:
+		return fmt.Errorf("cannot follow the ledger: %w", b.lost)
+	}
+	return nil
+}
+
+// Commit returns once the frame has a result, which Done and Lookup then show,
+// and reports whether it is this one. After an error it may still become so;
+// repeating the call finds out.
 func (b *Book) Commit(ctx context.Context, r Result) (won bool, err error) {
-	return false, errUnwritten
+	start := time.Now()
+	if r.Committed == 0 {
+		r.Committed = clock.Now().UnixMilli()
+	}
+	defer func() { b.metrics.committed(won, err, time.Since(start)) }()
+	t := b.submit(func() *Ticket { return b.clerk.Commit(r) })
+	select {
+	case <-ctx.Done():
+		return false, ctx.Err()
+	case <-t.answered:
+	}
+	if t.Err != nil {
+		return false, t.Err
+	}
+	winner, ok, err := b.Lookup(ctx, r.Key)
+	if err == nil && !ok {
+		err = ErrForgotten
+	}
+	return err == nil && winner.Same(r), err
 }
+
+// Claim asks for frames, and returns those that are now this keeper's: neither
+// done nor another's. A claim ends with the frame's result, with Unclaim, or with
+// the keeper's session. Claims only save effort; Commit needs none.
 func (b *Book) Claim(ctx context.Context, keys []frame.Key) (won []frame.Key, err error) {
-	return nil, errUnwritten
+	t := b.submit(func() *Ticket { return b.clerk.Claim(keys) })
+	select {
+	case <-ctx.Done():
+		b.mu.Lock()
+		b.clerk.Abandon(t, ctx.Err())
+		b.mu.Unlock()
+	case <-t.answered:
+	}
+	if t.Err == nil {
+		b.metrics.claimed(len(t.Won), len(keys))
+	}
+	return t.Won, t.Err
 }
-func (b *Book) Unclaim(keys []frame.Key)                       {}
-func (b *Book) Claims(s frame.Series) (mine, others frame.Set) { return nil, nil }
-func (b *Book) Claimant(key frame.Key) string                  { return "" }
-func (b *Book) Done(s frame.Series) (done, failed frame.Set)   { return nil, nil }
-func (b *Book) Lookup(ctx context.Context, key frame.Key) (Result, bool, error) {
-	return Result{}, false, errUnwritten
+
+func (b *Book) submit(ask func() *Ticket) *Ticket {
+	defer b.nudge()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	t := ask()
+	if err := b.problem(); err != nil {
+		b.clerk.AbandonAll(err)
+	}
+	return t
 }
-func (b *Book) List(ctx context.Context, run uint64, pass, after string, follow bool, each func(r Result, cursor string) error) error {
-	return errUnwritten
+
+func (b *Book) nudge() {
+	select {
+	case b.wake <- struct{}{}:
+	default:
+	}
 }
-func (b *Book) Latest(run uint64, pass string, n int) []Result  { return nil }
-func (b *Book) Begin(ctx context.Context, p Pass) (Pass, error) { return Pass{}, errUnwritten }
-func (b *Book) Passes(run uint64) []Pass                        { return nil }
-func (b *Book) Runs() []uint64                                  { return nil }
-func (b *Book) Forget(ctx context.Context, run uint64) error    { return errUnwritten }
-func (b *Book) Announce(value []byte)                           {}
-func (b *Book) Announced() map[string][]byte                    { return nil }
+
+// Unclaim gives frames back. They stop being this keeper's at once, and others
+// hear of it with the next write.
+func (b *Book) Unclaim(keys []frame.Key) {
+	b.mu.Lock()
+	b.clerk.Unclaim(keys)
+	b.mu.Unlock()
+	b.nudge()
+}
+
+// Announce shows other keepers a small value for as long as this one has a
+// session. It is written only when it has changed, and at most once a second.
+func (b *Book) Announce(value []byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.clerk.Announce(value)
+}
+
+// Begin begins a pass, unless the run has one of that name, and returns the one that it has.
+func (b *Book) Begin(ctx context.Context, p Pass) (winner Pass, err error) {
+	err = b.insist(ctx, func() (t *Txn, err error) {
+		t, winner, err = b.clerk.Begin(p)
+		return t, err
+	})
+	return winner, err
+}
+
+// Forget deletes a run's passes and results for good: no pass can begin in it
+// again, and commits fail. Its packs in the archive go with the run's other copies.
+func (b *Book) Forget(ctx context.Context, run uint64) error {
+	return b.insist(ctx, func() (*Txn, error) { return b.clerk.Forget(run) })
+}
+
+// insist makes the transaction that plan asks for until the mirror shows that none is needed.
+func (b *Book) insist(ctx context.Context, plan func() (*Txn, error)) error {
+	for {
+		b.mu.Lock()
+		t, err := plan()
+		if t != nil {
+			err = b.problem()
+		}
+		b.mu.Unlock()
+		if t == nil || err != nil {
+			return err
+		}
+		if _, revision, err := b.write(ctx, *t, writeTimeout); err == nil {
+			b.await(ctx, revision)
+		} else if !sleep(ctx, retryGap) {
+			return ctx.Err()
+		}
+	}
+}

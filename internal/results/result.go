@@ -6,6 +6,7 @@ package results
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -39,6 +40,34 @@ type Result struct {
 
 	Closed, Committed int64         // Unix milliseconds. Commit fills in Committed if it is zero
 	Work              time.Duration // kept to the millisecond
+}
+
+// maxText bounds each of a result's strings.
+const maxText = 512
+
+// Same reports whether both are what one attempt made, whenever it was offered.
+func (r Result) Same(o Result) bool {
+	return r.Key == o.Key && r.Attempt == o.Attempt && r.Site == o.Site && r.Worker == o.Worker &&
+		r.Failed == o.Failed && r.Sum == o.Sum
+}
+
+func (r Result) check() error {
+	if max(len(r.Attempt), len(r.Site), len(r.Worker)) > maxText {
+		return fmt.Errorf("the result of %s has a name longer than %d bytes", r.Key, maxText)
+	}
+	return checkResultKey(r.Key)
+}
+
+func checkResultKey(k frame.Key) error {
+	if k.Pass == "" || k.Stream == frame.PackStream {
+		return fmt.Errorf("%s cannot have a result", k)
+	}
+	return k.Check()
+}
+
+// weight is more than the bytes that the result adds to a table.
+func (r Result) weight() int {
+	return 80 + len(r.Key.Stream) + len(r.Error) + len(r.Attempt) + len(r.Site) + len(r.Worker)
 }
 
 // A Pass is one processing of a run. It is fixed when it begins.

@@ -1,0 +1,188 @@
+package results
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const (
+	// maxPackWeight cuts a pack short when long error messages would make it too large for etcd.
+	maxPackWeight = 768 << 10
+	// maxTally starts a new tally when a pass has so many gaps that one would grow too large.
+	maxTally = 256 << 10
+	// packerGrace is the backlog, in packs, at which a keeper stops leaving the work to the packer.
+	packerGrace = 4
+	maxChores   = 8 // at a time
+	maxShipped  = 8 // objects in one shipment
+)
+
+type idleness struct {
+	count uint64
+	since time.Time
+}
+
+// packer reports whether this keeper's session is the oldest. Chores are safe
+// for any keeper at any time; leaving them to one only saves bytes.
+func (c *Clerk) packer() bool {
+	own, ok := c.live[c.keeper]
+	for _, r := range c.live {
+		ok = ok && r.Created >= own.Created
+	}
+	return ok
+}
+
+// Chores are the transactions that would now make the ledger smaller. They may be
+// made in any order, late, twice or not at all, and none can refuse a commit.
+func (c *Clerk) Chores(now time.Time) ([]*Txn, error) {
+	maps.DeleteFunc(c.idle, func(id passID, _ idleness) bool { return c.sheets[id] == nil })
+	var chores []*Txn
+	packer := c.packer()
+	for _, id := range c.passes() {
+		s := c.sheets[id]
+		if c.idle[id].count != s.count() {
+			c.idle[id] = idleness{s.count(), now}
+		}
+		if len(chores) >= maxChores || !packer && len(s.tail)+len(s.spent) < packerGrace*c.limits.Pack {
+			continue
+		}
+		shelving, err := s.shelving(c.limits, now.Sub(c.idle[id].since) >= c.limits.Idle)
+		if err != nil {
+			return nil, err
+		}
+		for _, t := range []Txn{shelving, s.trimming(c.revision)} {
+			if len(t.Then) > 0 {
+				chores = append(chores, c.guarded(t))
+			}
+		}
+	}
+	return chores, nil
+}
+
+func (s *sheet) shelving(limits Limits, idle bool) (Txn, error) {
+	switch {
+	case len(s.loose) >= limits.Volume || len(s.loose) > 0 && (s.looseBytes() > maxTally || idle && len(s.tail) == 0):
+		return s.binding()
+	case len(s.tail) >= limits.Pack || len(s.tail) > 0 && idle:
+		return s.packing(limits.Pack), nil
+	}
+	return Txn{}, nil
+}
+
+func (s *sheet) looseBytes() (n int) {
+	for _, summary := range s.loose {
+		n += len(summary.Cover)
+	}
+	return n
+}
+
+// adding writes the pass's next pack or index, if nobody else has. The bytes go
+// to the ledger before the archive, so every keeper archives the same ones.
+func (s *sheet) adding(object []byte, ops ...Op) Txn {
+	return Txn{
+		If:   []Condition{present(s.pass.key(kindBegun)), writtenAt(s.pass.key(kindFence), s.fencedAt)},
+		Then: append(ops, Op{Key: objectKey(s.pass.object(s.objects())), Value: object}, Op{Key: s.pass.key(kindFence)}),
+	}
+}
+
+// packing packs the oldest entries. It goes by commit order, so a frame that is
+// lost or late holds nothing up.
+func (s *sheet) packing(size int) Txn {
+	summary := span{Object: s.objects()}
+	count, weight := 0, 0
+	for _, e := range s.live {
+		if count >= size || weight > maxPackWeight {
+			break
+		}
+		for _, r := range s.tail[count : count+e.winners] {
+			weight += r.weight()
+		}
+		count, summary.Through = count+e.winners, e.revision
+	}
+	covered := coverOf(s.tail[:count])
+	summary.End, summary.Frames, summary.Cover = s.last().End+uint64(count), covered.frames(), deflate(covered)
+	return s.adding(encodeResults(s.tail[:count]), Op{Key: s.pass.numbered(kindSummary, summary.Object), Value: encode(summary)})
+}
+
+// binding makes a volume of the loose packs.
+func (s *sheet) binding() (Txn, error) {
+	volume := span{Object: s.objects(), End: s.last().End, Through: s.last().Through}
+	var covers [][]byte
+	for _, summary := range s.loose {
+		volume.Frames, covers = volume.Frames.Union(summary.Frames), append(covers, summary.Cover)
+	}
+	number, volumes := volume.Object, []span{volume}
+	if len(s.tally.Volumes) > 0 && len(encode(s.tally)) < maxTally {
+		number, volumes, covers = s.tallyNumber, slices.Concat(s.tally.Volumes, volumes), append(covers, s.tally.Cover)
+	}
+	covered := cover{}
+	for _, data := range covers {
+		if err := covered.addDeflated(data); err != nil {
+			return Txn{}, err
+		}
+	}
+	return s.adding(encode(s.loose),
+		Op{Key: s.pass.numbered(kindTally, number), Value: encode(tally{Volumes: volumes, Cover: deflate(covered)})},
+		deleteAll(s.pass.key(kindSummary)+"/"),
+	), nil
+}
+
+// trimming deletes the spent entries that sort before every live one, unless an
+// entry that this mirror has not seen has landed among them.
+func (s *sheet) trimming(revision int64) Txn {
+	if len(s.spent) == 0 {
+		return Txn{}
+	}
+	log := s.pass.key(kindLog) + "/"
+	lowestLive, highest := endOf(log), ""
+	for _, e := range s.live {
+		lowestLive = min(lowestLive, e.key)
+	}
+	for key := range s.spent {
+		if key < lowestLive {
+			highest = max(highest, key)
+		}
+	}
+	if highest == "" {
+		return Txn{}
+	}
+	end := highest + "\x00"
+	return Txn{If: []Condition{{Key: log, End: end, Max: revision}}, Then: []Op{{Key: log, End: end, Delete: true}}}
+}
+
+// A Shipment is packs and indexes that are due to move to the archive.
+type Shipment struct {
+	// Objects maps each one's key in the archive to its key in the ledger.
+	Objects map[frame.Key]string
+	// Trim deletes them from the ledger. It may be made only once the archive has them all.
+	Trim *Txn
+}
+
+// Shipments lists the next shipment of each pass that has one, oldest run first.
+func (c *Clerk) Shipments() []Shipment {
+	if !c.packer() {
+		return nil
+	}
+	var shipments []Shipment
+	for _, id := range c.passes() {
+		s := c.sheets[id]
+		end := min(s.objects(), s.archived+maxShipped)
+		if end <= s.archived {
+			continue
+		}
+		objects := map[frame.Key]string{}
+		for n := s.archived; n < end; n++ {
+			objects[id.object(n)] = objectKey(id.object(n))
+		}
+		shipments = append(shipments, Shipment{Objects: objects, Trim: c.guarded(Txn{
+			If: []Condition{present(id.key(kindBegun)), writtenAt(id.key(kindArchived), s.sentAway)},
+			Then: []Op{
+				{Key: id.key(kindArchived), Value: encode(end)},
+				{Key: objectKey(id.object(s.archived)), End: objectKey(id.object(end)), Delete: true},
+			},
+		})})
+	}
+	return shipments
+}

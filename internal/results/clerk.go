@@ -1,0 +1,293 @@
+package results
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const (
+	maxTickets = 1 << 17 // waiting commits, and waiting claims: two for each of 60,000 workers
+	maxClaim   = 1 << 16 // frames in one call
+	maxPass    = 256 << 10
+)
+
+var (
+	errBusy       = errors.New("too much is waiting for the ledger")
+	errNotLoaded  = errors.New("the ledger has not been read yet")
+	errUnreadable = errors.New("the ledger holds what this keeper cannot read")
+)
+
+// A Clerk makes one keeper's decisions about the ledger, with no I/O and no
+// clock. It is told what the ledger holds (Load, Apply) and what the keeper wants
+// (Commit, Claim), and says what to write (Next, Chores). Callers are answered
+// from the mirror, never from a transaction's reply, so it does not matter if a
+// write is lost, late or made twice. It is not safe for concurrent use.
+type Clerk struct {
+	*mirror
+	writer
+	recent recent
+	limits Limits
+	idle   map[passID]idleness
+
+	keeper      string
+	incarnation string
+	nonces      uint64
+	seen        Marks
+	loaded      bool
+
+	committing map[frame.Key]*Ticket
+	claiming   []*Ticket
+	mine       map[frame.Series]frame.Set
+}
+
+// NewClerk needs an incarnation that the keeper has never had, fit to be part of
+// a key, and whatever Marks the keeper remembers.
+func NewClerk(keeper, incarnation string, seen Marks, limits Limits) *Clerk {
+	return &Clerk{
+		mirror: newMirror(), writer: writer{tidying: map[string]*Write{}},
+		recent: recent{byKey: map[frame.Key]*Result{}}, limits: limits, idle: map[passID]idleness{},
+		keeper: keeper, incarnation: incarnation, seen: seen,
+		committing: map[frame.Key]*Ticket{}, mine: map[frame.Series]frame.Set{},
+	}
+}
+
+// A Ticket is a commit or a claim that waits for the ledger.
+type Ticket struct {
+	// Err and Won are set once the ticket is answered.
+	Err error
+	Won []frame.Key
+
+	answered  chan struct{}
+	carrier   *Write // the write that it is in; nil while it waits for one
+	result    *Result
+	keys      []frame.Key
+	claimKeys []string // every claim that was written for it
+}
+
+func newTicket() *Ticket { return &Ticket{answered: make(chan struct{})} }
+
+// Answered reports whether the wait is over.
+func (t *Ticket) Answered() bool {
+	select {
+	case <-t.answered:
+		return true
+	default:
+		return false
+	}
+}
+
+func (t *Ticket) answer(err error) *Ticket {
+	if !t.Answered() {
+		t.Err = err
+		close(t.answered)
+	}
+	return t
+}
+
+// Load replaces the mirror, unless the ledger has gone backwards.
+func (c *Clerk) Load(revision int64, records []Record) (changed []frame.Series, err error) {
+	m, err := loadMirror(revision, records)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.seen.missingFrom(m.marks); err != nil {
+		return nil, err
+	}
+	changed = differences(c.mirror, m)
+	c.mirror, c.seen, c.loaded = m, m.marks, true
+	for _, t := range c.claiming {
+		t.carrier = nil // its claim may have landed unseen
+	}
+	c.untidy = true
+	c.recheck()
+	return c.conclude(changed), nil
+}
+
+// Apply follows the ledger through whole revisions. After an error it must not
+// be called again before Load.
+func (c *Clerk) Apply(records []Record) (changed []frame.Series, err error) {
+	for _, r := range records {
+		e, err := c.apply(r)
+		if err != nil {
+			return c.conclude(changed), err
+		}
+		for _, w := range e.winners {
+			c.settle(w.Key, nil)
+		}
+		if e.packed != nil {
+			c.recent.add(e.packed, c.limits.Recent)
+		}
+		if e.claim != nil && e.claim.keeper == c.keeper {
+			c.claimLanded(e.claim)
+		}
+		if len(e.changed) > 0 && c.gone[e.changed[0].Run] {
+			c.recheck()
+		}
+		changed = append(changed, e.changed...)
+	}
+	return c.conclude(changed), nil
+}
+
+func (c *Clerk) conclude(changed []frame.Series) []frame.Series {
+	slices.SortFunc(changed, frame.Series.Compare)
+	changed = slices.Compact(changed)
+	for _, s := range changed {
+		c.correct(s)
+	}
+	return changed
+}
+
+// recheck looks at everything again, after a change that was not to single frames.
+func (c *Clerk) recheck() {
+	for k := range c.committing {
+		if decided, err := c.verdict(k); decided {
+			c.settle(k, err)
+		}
+	}
+	for s := range c.mine {
+		c.correct(s)
+	}
+}
+
+func (c *Clerk) settle(k frame.Key, err error) {
+	if t := c.committing[k]; t != nil {
+		delete(c.committing, k)
+		t.answer(err)
+	}
+}
+
+// verdict says whether a commit is pointless: the frame has its result, or can have none.
+func (c *Clerk) verdict(k frame.Key) (decided bool, err error) {
+	switch s := c.sheets[passOf(k)]; {
+	case !c.loaded:
+		return true, errNotLoaded
+	case c.gone[k.Run]:
+		return true, ErrForgotten
+	case s == nil:
+		return true, ErrNoPass
+	default:
+		return s.done.has(k), nil
+	}
+}
+
+// Commit offers a result. Its ticket is answered without an error once the frame
+// has a result, which Find leads to, and which is this one if it is the Same.
+// Offers for one frame share a ticket, and only the first is sent.
+func (c *Clerk) Commit(r Result) *Ticket {
+	if t := c.committing[r.Key]; t != nil {
+		return t
+	}
+	t := newTicket()
+	if err := r.check(); err != nil {
+		return t.answer(err)
+	}
+	if decided, err := c.verdict(r.Key); decided {
+		return t.answer(err)
+	}
+	if len(c.commits) >= maxTickets {
+		return t.answer(errBusy)
+	}
+	r.Error = r.Error[:min(len(r.Error), maxText)]
+	t.result = &r
+	c.committing[r.Key], c.commits = t, append(c.commits, t)
+	return t
+}
+
+// Abandon ends a claim's wait. If the claim still lands, it is given back.
+func (c *Clerk) Abandon(t *Ticket, why error) {
+	t.answer(why)
+	c.claiming = slices.DeleteFunc(c.claiming, (*Ticket).Answered)
+}
+
+// AbandonAll ends every wait. A commit that was sent may still win.
+func (c *Clerk) AbandonAll(why error) {
+	for _, t := range slices.Concat(c.commits, c.claiming) {
+		t.answer(why)
+	}
+	c.commits, c.claiming = nil, nil
+	clear(c.committing)
+}
+
+// Begin returns the transaction that begins a pass, or none once there is a pass
+// of that name, which it returns instead.
+func (c *Clerk) Begin(p Pass) (*Txn, Pass, error) {
+	id, value := passID{p.Run, p.Name}, encode(p)
+	if err := checkResultKey(id.series("any").At(0)); err != nil {
+		return nil, Pass{}, err
+	}
+	switch s := c.sheets[id]; {
+	case c.gone[p.Run]:
+		return nil, Pass{}, ErrForgotten
+	case s != nil:
+		return nil, s.spec, nil
+	case len(value) > maxPass:
+		return nil, Pass{}, fmt.Errorf("the pass takes %d bytes to describe, and may take %d", len(value), maxPass)
+	}
+	return c.guarded(Txn{
+		If:   []Condition{absent(id.key(kindBegun)), absent(goneKey(p.Run))},
+		Then: []Op{{Key: id.key(kindBegun), Value: value}},
+	}), Pass{}, nil
+}
+
+// Forget returns the transaction that deletes a run, or none once it is deleted.
+// Every other write to a run is conditional on its pass, which cannot begin again.
+func (c *Clerk) Forget(run uint64) (*Txn, error) {
+	if err := (frame.Series{Run: run, Stream: "any"}).Check(); err != nil || c.gone[run] {
+		return nil, err
+	}
+	return c.guarded(Txn{Then: []Op{{Key: goneKey(run)}, deleteAll(runDirectory(run)), deleteAll(objectDirectory(run))}}), nil
+}
+
+// guarded adds what every transaction carries: it fails in a ledger that has
+// gone backwards, and leaves a mark by which a later loss will be known.
+func (c *Clerk) guarded(t Txn) *Txn {
+	t.If = append(t.If, c.seen.conditions(c.keeper)...)
+	t.Then = append(t.Then, Op{Key: nodeKey(kindHead, c.keeper)})
+	return &t
+}
+
+// nonce is unlike any that a keeper has used before.
+func (c *Clerk) nonce() string {
+	c.nonces++
+	return c.incarnation + strconv.FormatUint(c.nonces, 36)
+}
+
+// Seen is what the keeper should remember for its next NewClerk.
+func (c *Clerk) Seen() Marks { return maps.Clone(c.seen) }
+
+// Done is the frames that have a result, and those of them that failed.
+func (c *Clerk) Done(s frame.Series) (done, failed frame.Set) {
+	o := c.outcomes(s)
+	return o.Done, o.Failed
+}
+
+// Passes lists a run's passes by name.
+func (c *Clerk) Passes(run uint64) []Pass {
+	var passes []Pass
+	for id, s := range c.sheets {
+		if id.run == run {
+			passes = append(passes, s.spec)
+		}
+	}
+	slices.SortFunc(passes, func(a, b Pass) int { return cmp.Compare(a.Name, b.Name) })
+	return passes
+}
+
+// Limits size the packing. Keepers need not agree on them.
+type Limits struct {
+	Pack   int           // results in a pack
+	Volume int           // packs in a volume
+	Recent int           // packed results that stay in memory
+	Idle   time.Duration // without a new result, after which a pass is packed to its end
+}
+
+// ProductionLimits make a pack of about 150 kB, which is one small read, and an
+// index of about the same. The recent results take about 40 MB.
+var ProductionLimits = Limits{Pack: 4096, Volume: 32, Recent: 1 << 17, Idle: 5 * time.Minute}

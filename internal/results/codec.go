@@ -1,0 +1,147 @@
+package results
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// Every value is a format byte and then CBOR.
+const format = 1
+
+const (
+	checksumBytes = len(frame.Sum{}) + 4 // an output's Sum and Adler
+	maxInflated   = 32 << 20             // far above what any limit in this package lets a value reach
+)
+
+var (
+	errMalformed = errors.New("malformed")
+
+	encoding = must(cbor.CoreDetEncOptions().EncMode())
+	// A program's last words need not be UTF-8, and a value that one keeper can
+	// write and none can read would stop them all.
+	decoding = must(cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: 1 << 20, MaxMapPairs: 1 << 20}.DecMode())
+	deflater = must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20)))
+	inflater = must(zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxInflated)))
+)
+
+// must is for errors that only a bug in this package can cause.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func encode(v any) []byte { return append([]byte{format}, must(encoding.Marshal(v))...) }
+
+func decode[T any](data []byte) (v T, err error) {
+	if len(data) == 0 || data[0] != format {
+		return v, fmt.Errorf("%w, or in a newer format than %d", errMalformed, format)
+	}
+	return v, decoding.Unmarshal(data[1:], &v)
+}
+
+func deflate(v any) []byte { return deflater.EncodeAll(encode(v), nil) }
+
+func inflate[T any](data []byte) (v T, err error) {
+	if data, err = inflater.DecodeAll(data, nil); err != nil {
+		return v, err
+	}
+	return decode[T](data)
+}
+
+// A table is results of one pass: a log entry or a pack. Checksums are kept
+// apart because they do not compress, and would spoil the statistics of what does.
+type table struct {
+	_         struct{} `cbor:",toarray"`
+	Checksums []byte
+	Columns   []byte // deflated
+}
+
+// columns puts like with like, and small differences in place of large numbers.
+type columns struct {
+	_         struct{} `cbor:",toarray"`
+	Stream    []string
+	Frame     []int64 // less the previous result's
+	Failed    []bool
+	Error     []string
+	Attempt   []string
+	Site      []string
+	Worker    []string
+	Size      []int64
+	Committed []int64 // less the previous result's
+	Work      []int64
+	Wait      []int64 // Committed less Closed less Work
+}
+
+func encodeResults(results []*Result) []byte {
+	var t table
+	var c columns
+	previous := &Result{}
+	for _, r := range results {
+		t.Checksums = binary.BigEndian.AppendUint32(append(t.Checksums, r.Sum[:]...), r.Adler)
+		c.Stream = append(c.Stream, r.Key.Stream)
+		c.Frame = append(c.Frame, int64(r.Key.N)-int64(previous.Key.N))
+		c.Failed = append(c.Failed, r.Failed)
+		c.Error = append(c.Error, r.Error)
+		c.Attempt = append(c.Attempt, r.Attempt)
+		c.Site = append(c.Site, r.Site)
+		c.Worker = append(c.Worker, r.Worker)
+		c.Size = append(c.Size, r.Size)
+		c.Committed = append(c.Committed, r.Committed-previous.Committed)
+		c.Work = append(c.Work, r.Work.Milliseconds())
+		c.Wait = append(c.Wait, r.Committed-r.Closed-r.Work.Milliseconds())
+		previous = r
+	}
+	t.Columns = deflate(c)
+	return encode(t)
+}
+
+func decodeResults(pass passID, data []byte) ([]*Result, error) {
+	t, err := decode[table](data)
+	if err != nil {
+		return nil, err
+	}
+	c, err := inflate[columns](t.Columns)
+	if err != nil {
+		return nil, err
+	}
+	if !c.allOfLength(len(c.Stream)) || len(t.Checksums) != len(c.Stream)*checksumBytes {
+		return nil, fmt.Errorf("%w: columns differ in length", errMalformed)
+	}
+	results := make([]*Result, len(c.Stream))
+	var n, committed int64
+	for i, stream := range c.Stream {
+		n, committed = n+c.Frame[i], committed+c.Committed[i]
+		if n < 0 || n > frame.MaxN || frame.CheckName(stream) != nil {
+			return nil, fmt.Errorf("%w: frame %d of stream %.80q", errMalformed, n, stream)
+		}
+		checksums := t.Checksums[i*checksumBytes:]
+		results[i] = &Result{
+			Key: pass.series(stream).At(uint32(n)), Failed: c.Failed[i], Error: c.Error[i],
+			Attempt: c.Attempt[i], Site: c.Site[i], Worker: c.Worker[i],
+			Sum: frame.Sum(checksums), Adler: binary.BigEndian.Uint32(checksums[len(frame.Sum{}):]), Size: c.Size[i],
+			Closed: committed - c.Work[i] - c.Wait[i], Committed: committed, Work: time.Duration(c.Work[i]) * time.Millisecond,
+		}
+	}
+	return results, nil
+}
+
+func (c *columns) allOfLength(want int) bool {
+	for _, n := range []int{
+		len(c.Frame), len(c.Failed), len(c.Error), len(c.Attempt), len(c.Site),
+		len(c.Worker), len(c.Size), len(c.Committed), len(c.Work), len(c.Wait),
+	} {
+		if n != want {
+			return false
+		}
+	}
+	return true
+}

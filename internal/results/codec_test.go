@@ -1,0 +1,81 @@
+package results
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+var testPass = passID{1, frame.Prompt}
+
+func sample() []*Result {
+	return []*Result{
+		{Key: testPass.series("s1").At(frame.MaxN), Attempt: "a", Site: "s", Worker: "w", Sum: frame.SumOf(nil), Adler: 7, Size: 9, Closed: 5, Committed: 2, Work: time.Second},
+		{Key: testPass.series("s0").At(0), Failed: true, Error: "not UTF-8: \xff\xfe", Closed: math.MinInt64, Committed: math.MaxInt64},
+	}
+}
+
+func equalResults(a, b []*Result) bool {
+	return slices.EqualFunc(a, b, func(a, b *Result) bool { return *a == *b })
+}
+
+func TestResultsSurviveEncoding(t *testing.T) {
+	if got, err := decodeResults(testPass, encodeResults(sample())); err != nil || !equalResults(got, sample()) {
+		t.Fatalf("got %v, %v", got, err)
+	}
+}
+
+// FuzzColumns goes behind the compression, whose checksum would stop nearly every input.
+func FuzzColumns(f *testing.F) {
+	seed := must(decode[table](encodeResults(sample())))
+	f.Add(seed.Checksums, must(inflater.DecodeAll(seed.Columns, nil)))
+	f.Fuzz(func(t *testing.T, checksums, columns []byte) {
+		results, err := decodeResults(testPass, encode(table{Checksums: checksums, Columns: deflater.EncodeAll(columns, nil)}))
+		if err != nil {
+			return
+		}
+		for _, r := range results {
+			if err := r.Key.Check(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if again, err := decodeResults(testPass, encodeResults(results)); err != nil || len(again) != len(results) {
+			t.Fatalf("what was read cannot be packed: %v", err)
+		}
+	})
+}
+
+// FuzzRecord gives a Clerk any key and value, as a change and in a snapshot.
+func FuzzRecord(f *testing.F) {
+	begun := Record{Key: testPass.key(kindBegun), Value: encode(Pass{Run: 1, Name: frame.Prompt}), Revision: 1}
+	logged := Record{Key: testPass.key(kindLog) + "/1", Value: encodeResults(sample()), Revision: 2}
+	summary := span{End: 2, Through: 2, Frames: frame.SetOf(0), Cover: deflate(coverOf(sample()))}
+	f.Add(begun.Key, begun.Value, false)
+	f.Add(logged.Key, logged.Value, true)
+	f.Add(testPass.key(kindLog)+"/2", logged.Value, false)
+	f.Add(testPass.numbered(kindSummary, 0), encode(summary), false)
+	f.Add(testPass.numbered(kindTally, 1), encode(tally{Volumes: []span{summary}, Cover: summary.Cover}), false)
+	f.Add(testPass.key(kindArchived), encode(1), false)
+	f.Add(nodeKey(kindClaim, "k")+"/1", deflate(partsOf([]frame.Key{sample()[0].Key})), false)
+	f.Add(goneKey(1), []byte{}, false)
+	f.Fuzz(func(_ *testing.T, key string, value []byte, deleted bool) {
+		r := Record{Key: key, Value: value, Created: 3, Revision: 3, Deleted: deleted}
+		live := Record{Key: nodeKey(kindLive, "k"), Revision: 1}
+		c := NewClerk("k", "i", nil, Limits{Pack: 1, Volume: 1})
+		c.SetSession(1)
+		use := func() {
+			c.Next(time.Time{})
+			_, _ = c.Chores(time.Time{})
+			c.Shipments()
+			c.From(1, frame.Prompt, 1)
+		}
+		must(c.Load(2, []Record{live, begun, logged}))
+		_, _ = c.Apply([]Record{r})
+		use()
+		_, _ = c.Load(3, []Record{live, begun, logged, r})
+		use()
+	})
+}

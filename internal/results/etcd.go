@@ -1,0 +1,229 @@
+package results
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+)
+
+const (
+	probeGap = time.Second
+	// maxSilence is how long a member may go without answering a probe. It
+	// doubles, up to a point, for as long as loading does not get through.
+	maxSilence = 3 * time.Second
+	pageKeys   = 2048
+)
+
+var errSilent = errors.New("the ledger member has gone silent")
+
+// etcd is the Ledger in production. Its keys are below the cluster's name.
+type etcd struct {
+	client   *clientv3.Client
+	prefix   string
+	patience time.Duration
+}
+
+func newEtcd(client *clientv3.Client, cluster string) *etcd {
+	return &etcd{client: client, prefix: cluster + "/", patience: maxSilence}
+}
+
+func (e *etcd) Write(ctx context.Context, t Txn) (bool, int64, error) {
+	var compares []clientv3.Cmp
+	for _, c := range t.If {
+		compares = append(compares, e.compares(c)...)
+	}
+	var ops []clientv3.Op
+	for _, op := range t.Then {
+		switch key := e.prefix + op.Key; {
+		case !op.Delete:
+			ops = append(ops, clientv3.OpPut(key, string(op.Value), clientv3.WithLease(clientv3.LeaseID(op.Session))))
+		case op.End == "":
+			ops = append(ops, clientv3.OpDelete(key))
+		default:
+			ops = append(ops, clientv3.OpDelete(key, clientv3.WithRange(e.prefix+op.End)))
+		}
+	}
+	resp, err := e.client.Txn(clientv3.WithRequireLeader(ctx)).If(compares...).Then(ops...).Commit()
+	if err != nil {
+		return false, 0, lapsed(err)
+	}
+	return resp.Succeeded, resp.Header.Revision, nil
+}
+
+func (e *etcd) compares(c Condition) (compares []clientv3.Cmp) {
+	add := func(relation string, revision int64) {
+		compare := clientv3.Compare(clientv3.ModRevision(e.prefix+c.Key), relation, revision)
+		if c.End != "" {
+			compare = compare.WithRange(e.prefix + c.End)
+		}
+		compares = append(compares, compare)
+	}
+	if c.Min > 0 {
+		add(">", c.Min-1)
+	}
+	if c.Max < math.MaxInt64 {
+		add("<", c.Max+1)
+	}
+	return compares
+}
+
+func (e *etcd) Read(ctx context.Context, key string) ([]byte, error) {
+	resp, err := e.client.Get(ctx, e.prefix+key, clientv3.WithSerializable())
+	if err != nil || len(resp.Kvs) == 0 {
+		return nil, err
+	}
+	return resp.Kvs[0].Value, nil
+}
+
+func (e *etcd) Grant(ctx context.Context) (int64, error) {
+	resp, err := e.client.Grant(clientv3.WithRequireLeader(ctx), int64(SessionTTL/time.Second))
+	if err != nil {
+		return 0, err
+	}
+	return int64(resp.ID), nil
+}
+
+func (e *etcd) Renew(ctx context.Context, session int64) error {
+	_, err := e.client.KeepAliveOnce(clientv3.WithRequireLeader(ctx), clientv3.LeaseID(session))
+	return lapsed(err)
+}
+
+func (e *etcd) Revoke(ctx context.Context, session int64) error {
+	_, err := e.client.Revoke(clientv3.WithRequireLeader(ctx), clientv3.LeaseID(session))
+	return err
+}
+
+func lapsed(err error) error {
+	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		return ErrLapsed
+	}
+	return err
+}
+
+// Follow uses a bare gRPC stream, because etcd's client resumes a broken watch
+// unasked, on whatever ledger then answers.
+func (e *etcd) Follow(ctx context.Context, f Follower) error {
+	ctx, cancel := context.WithCancelCause(clientv3.WithRequireLeader(ctx))
+	defer cancel(nil)
+	watchdog := time.AfterFunc(e.patience, func() { cancel(errSilent) })
+	defer watchdog.Stop()
+
+	err := e.follow(ctx, f, watchdog)
+	if cause := context.Cause(ctx); errors.Is(cause, errSilent) && !errors.Is(err, ErrBackwards) {
+		e.patience = min(2*e.patience, 4*maxSilence)
+		return cause
+	}
+	return err
+}
+
+func (e *etcd) follow(ctx context.Context, f Follower, watchdog *time.Timer) error {
+	// The watch comes first, so that it begins no later than the snapshot. If the
+	// ledger is swapped between the two, the watch breaks.
+	stream, watched, err := e.watch(ctx)
+	if err != nil {
+		return err
+	}
+	loaded, records, err := e.snapshot(ctx, func() { watchdog.Reset(e.patience) })
+	if err != nil {
+		return err
+	}
+	if loaded < watched {
+		return fmt.Errorf("one ledger member is at revision %d, and a majority at %d", watched, loaded)
+	}
+	watchdog.Stop()
+	if err := f.Load(loaded, records); err != nil {
+		return err
+	}
+	watchdog.Reset(e.patience)
+	go probe(ctx, stream)
+	for {
+		resp, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if resp.Canceled {
+			return fmt.Errorf("the ledger ended the watch (compacted to %d): %s", resp.CompactRevision, resp.CancelReason)
+		}
+		if len(resp.Events) == 0 && f.Behind() {
+			continue // a member that answers but does not keep up is as good as silent
+		}
+		watchdog.Stop()
+		if err := f.Apply(e.changes(resp.Events, loaded)); err != nil {
+			return err
+		}
+		e.patience = maxSilence
+		watchdog.Reset(e.patience)
+	}
+}
+
+// watch returns a stream of the changes after a revision.
+func (e *etcd) watch(ctx context.Context) (pb.Watch_WatchClient, int64, error) {
+	stream, err := pb.NewWatchClient(e.client.ActiveConnection()).Watch(ctx, grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	if err != nil {
+		return nil, 0, err
+	}
+	create := &pb.WatchCreateRequest{Key: []byte(e.prefix + Mirrored), RangeEnd: []byte(e.prefix + endOf(Mirrored))}
+	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}) // Recv has the reason
+	resp, err := stream.Recv()
+	if err != nil {
+		return nil, 0, err
+	}
+	if !resp.Created || resp.Canceled {
+		return nil, 0, fmt.Errorf("the ledger refused the watch: %s", resp.CancelReason)
+	}
+	return stream, resp.Header.Revision, nil
+}
+
+func probe(ctx context.Context, stream pb.Watch_WatchClient) {
+	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
+	for sleep(ctx, probeGap) && stream.Send(request) == nil {
+	}
+}
+
+// snapshot reads through a majority, so it has every write that anybody has seen.
+func (e *etcd) snapshot(ctx context.Context, progress func()) (revision int64, records []Record, err error) {
+	for from := e.prefix + Mirrored; ; {
+		progress()
+		resp, err := e.client.Get(ctx, from, clientv3.WithRange(e.prefix+endOf(Mirrored)), clientv3.WithLimit(pageKeys), clientv3.WithRev(revision))
+		if err != nil {
+			return 0, nil, err
+		}
+		if revision == 0 {
+			revision = resp.Header.Revision
+		}
+		for _, kv := range resp.Kvs {
+			records, from = append(records, e.record(kv)), string(kv.Key)+"\x00"
+		}
+		if !resp.More {
+			return revision, records, nil
+		}
+	}
+}
+
+func (e *etcd) changes(events []*mvccpb.Event, after int64) []Record {
+	records := make([]Record, 0, len(events))
+	for _, event := range events {
+		if event.Kv.ModRevision > after {
+			r := e.record(event.Kv)
+			r.Deleted = event.Type == clientv3.EventTypeDelete
+			records = append(records, r)
+		}
+	}
+	return records
+}
+
+func (e *etcd) record(kv *mvccpb.KeyValue) Record {
+	return Record{
+		Key: strings.TrimPrefix(string(kv.Key), e.prefix), Value: kv.Value,
+		Created: kv.CreateRevision, Revision: kv.ModRevision, Session: kv.Lease,
+	}
+}

@@ -1,0 +1,8 @@
+package results
+
+var (
+	NewBook = newBook
+	NewEtcd = newEtcd
+)
+
+const MemoryFile = memoryFile

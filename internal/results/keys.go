@@ -1,0 +1,101 @@
+package results
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// Mirrored begins every key that keepers follow: all but the bytes of packs.
+const Mirrored = "m/"
+
+// The kinds of mirrored key. docs/results.md says what each holds.
+const (
+	kindHead  = "head"  // m/head/KEEPER, and m/head/_IDENTITY
+	kindLive  = "live"  // m/live/KEEPER
+	kindClaim = "claim" // m/claim/KEEPER/NONCE
+	kindGone  = "gone"  // m/gone/RUN
+
+	kindBegun    = "begun"    // m/run/RUN/PASS/begun
+	kindLog      = "log"      // m/run/RUN/PASS/log/REVISION-NONCE
+	kindSummary  = "summary"  // m/run/RUN/PASS/summary/NUMBER
+	kindTally    = "tally"    // m/run/RUN/PASS/tally/NUMBER
+	kindFence    = "fence"    // m/run/RUN/PASS/fence
+	kindArchived = "archived" // m/run/RUN/PASS/archived
+
+	// identityMark begins the name of the head that tells one ledger from
+	// another. No keeper's name can begin so.
+	identityMark = "_"
+)
+
+type passID struct {
+	run  uint64
+	name string
+}
+
+func passOf(k frame.Key) passID { return passID{k.Run, k.Pass} }
+
+func (p passID) series(stream string) frame.Series {
+	return frame.Series{Run: p.run, Pass: p.name, Stream: stream}
+}
+
+func (p passID) compare(o passID) int { return p.series("").Compare(o.series("")) }
+
+// object names a pack or an index in the archive.
+func (p passID) object(number uint32) frame.Key { return p.series(frame.PackStream).At(number) }
+
+func (p passID) key(kind string) string { return runDirectory(p.run) + p.name + "/" + kind }
+
+func (p passID) numbered(kind string, number uint32) string {
+	return fmt.Sprintf("%s/%010d", p.key(kind), number)
+}
+
+func nodeKey(kind, name string) string  { return Mirrored + kind + "/" + name }
+func goneKey(run uint64) string         { return nodeKey(kindGone, strconv.FormatUint(run, 10)) }
+func runDirectory(run uint64) string    { return fmt.Sprintf("%srun/%d/", Mirrored, run) }
+func objectDirectory(run uint64) string { return fmt.Sprintf("packs/%d/", run) }
+
+func objectKey(k frame.Key) string {
+	return fmt.Sprintf("%s%s/%010d", objectDirectory(k.Run), k.Pass, k.N)
+}
+
+// A path is a mirrored key, taken apart.
+type path struct {
+	kind   string
+	keeper string
+	pass   passID
+	number uint32
+}
+
+func parsePath(key string) (p path, err error) {
+	parts := strings.Split(strings.TrimPrefix(key, Mirrored), "/")
+	switch {
+	case len(parts) == 2 && (parts[0] == kindHead || parts[0] == kindLive), len(parts) == 3 && parts[0] == kindClaim:
+		return path{kind: parts[0], keeper: parts[1]}, nil
+	case len(parts) == 2 && parts[0] == kindGone:
+		p.kind = kindGone
+		p.pass.run, err = frame.ParseRun(parts[1])
+		return p, err
+	case len(parts) < 4 || parts[0] != "run":
+		return p, errMalformed
+	}
+	p.kind, p.pass.name = parts[3], parts[2]
+	if p.pass.run, err = frame.ParseRun(parts[1]); err != nil {
+		return p, err
+	}
+	switch {
+	case len(parts) == 4 && (p.kind == kindBegun || p.kind == kindFence || p.kind == kindArchived):
+	case len(parts) == 5 && p.kind == kindLog:
+	case len(parts) == 5 && (p.kind == kindSummary || p.kind == kindTally):
+		number, err := strconv.ParseUint(parts[4], 10, 32)
+		if err != nil {
+			return p, errMalformed
+		}
+		p.number = uint32(number)
+	default:
+		return p, errMalformed
+	}
+	return p, frame.CheckName(p.pass.name)
+}

@@ -1,0 +1,59 @@
+package results
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Marks are a keeper's proof of how far the ledger has come: the revision of
+// each head key. Every transaction writes its keeper's head, and one more head,
+// written once, is the ledger's identity.
+//
+// The highest revision alone would prove little, because a ledger that lost
+// writes passes it again as soon as some keeper that never saw them carries on.
+// But a keeper that knows of a loss writes nothing, so its head stays behind.
+type Marks map[string]int64
+
+// missingFrom names a write that was once seen and that the ledger no longer has.
+func (seen Marks) missingFrom(now Marks) error {
+	for _, name := range slices.Sorted(maps.Keys(seen)) {
+		switch {
+		case now[name] >= seen[name]:
+		case strings.HasPrefix(name, identityMark):
+			return fmt.Errorf("%w: it is empty, or another ledger than %s", ErrBackwards, name)
+		default:
+			return fmt.Errorf("%w: %s wrote revision %d, but its last write there is %d", ErrBackwards, name, seen[name], now[name])
+		}
+	}
+	return nil
+}
+
+func (seen Marks) identity() string {
+	for name := range seen {
+		if strings.HasPrefix(name, identityMark) {
+			return name
+		}
+	}
+	return ""
+}
+
+// conditions make a transaction fail in a ledger that lacks the identity, the
+// keeper's own last write or the newest write of all. The other marks are older,
+// and are checked whenever the mirror is loaded.
+func (seen Marks) conditions(keeper string) []Condition {
+	newest := keeper
+	for name, revision := range seen {
+		if revision > seen[newest] || revision == seen[newest] && name < newest {
+			newest = name
+		}
+	}
+	var conditions []Condition
+	for _, name := range slices.Compact([]string{seen.identity(), newest, keeper}) {
+		if seen[name] > 0 {
+			conditions = append(conditions, writtenSince(nodeKey(kindHead, name), seen[name]))
+		}
+	}
+	return conditions
+}

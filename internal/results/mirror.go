@@ -1,0 +1,217 @@
+package results
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A mirror is what the ledger held at one revision.
+type mirror struct {
+	revision int64
+	marks    Marks
+	live     map[string]Record // by keeper
+	claims   claimTable
+	sheets   map[passID]*sheet
+	gone     map[uint64]bool
+}
+
+// An effect is what one record did to a mirror.
+type effect struct {
+	changed []frame.Series
+	winners []*Result
+	packed  *pack
+	claim   *claim // if it is new
+}
+
+func newMirror() *mirror {
+	return &mirror{
+		marks: Marks{}, live: map[string]Record{}, claims: newClaimTable(),
+		sheets: map[passID]*sheet{}, gone: map[uint64]bool{},
+	}
+}
+
+// loadMirror builds a mirror from all the keys at one revision. It must come to
+// the same as having followed every change.
+func loadMirror(revision int64, records []Record) (*mirror, error) {
+	type parsed struct {
+		path
+		Record
+	}
+	all := make([]parsed, len(records))
+	for i, r := range records {
+		p, err := parsePath(r.Key)
+		if err != nil {
+			return nil, unreadable(r, err)
+		}
+		all[i] = parsed{p, r}
+	}
+	// A pass before its contents, and those from the oldest results to the newest.
+	rank := map[string]int{kindBegun: -1, kindSummary: 1, kindLog: 2}
+	slices.SortStableFunc(all, func(a, b parsed) int {
+		return cmp.Or(cmp.Compare(rank[a.kind], rank[b.kind]), cmp.Compare(a.Revision, b.Revision))
+	})
+	m := newMirror()
+	for _, r := range all {
+		if _, err := m.put(r.path, r.Record, true); err != nil {
+			return nil, unreadable(r.Record, err)
+		}
+	}
+	m.revision = revision
+	return m, nil
+}
+
+// apply makes one change. A keeper that skipped a record could name another
+// winner than the rest do, so it must go no further after an error.
+func (m *mirror) apply(r Record) (e effect, err error) {
+	p, err := parsePath(r.Key)
+	switch {
+	case err != nil:
+	case r.Deleted:
+		e, err = m.delete(p, r)
+	default:
+		e, err = m.put(p, r, false)
+	}
+	if err != nil {
+		return effect{}, unreadable(r, err)
+	}
+	m.revision = r.Revision
+	return e, nil
+}
+
+func unreadable(r Record, err error) error {
+	return fmt.Errorf("%w: key %.200q at revision %d: %w", errUnreadable, r.Key, r.Revision, err)
+}
+
+func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
+	switch p.kind {
+	case kindHead:
+		m.marks[p.keeper] = r.Revision
+	case kindLive:
+		m.live[p.keeper] = r
+	case kindClaim:
+		return m.claims.put(p.keeper, r)
+	case kindGone:
+		m.gone[p.pass.run] = true
+		for _, id := range m.passes() {
+			if id.run == p.pass.run {
+				delete(m.sheets, id)
+				e.changed = append(e.changed, id.series(""))
+			}
+		}
+	case kindBegun:
+		if m.sheets[p.pass] != nil {
+			return e, fmt.Errorf("%w: the pass began twice", errMalformed)
+		}
+		spec, err := decode[Pass](r.Value)
+		if err != nil {
+			return e, err
+		}
+		m.sheets[p.pass] = newSheet(p.pass, spec)
+		e.changed = []frame.Series{p.pass.series("")}
+	default:
+		s := m.sheets[p.pass]
+		if s == nil {
+			return e, ErrNoPass
+		}
+		return s.put(p, r, loading)
+	}
+	return e, nil
+}
+
+// put takes in one of a pass's keys. A mirror that is loading learns from
+// summaries and tallies what one that follows has already learned from the log.
+func (s *sheet) put(p path, r Record, loading bool) (e effect, err error) {
+	switch p.kind {
+	case kindFence:
+		s.fencedAt = r.Revision
+	case kindArchived:
+		s.sentAway = r.Revision
+		s.archived, err = decode[uint32](r.Value)
+	case kindLog:
+		e.winners, err = s.enter(r)
+		for _, w := range e.winners {
+			e.changed = append(e.changed, w.Key.Series())
+		}
+	case kindSummary:
+		e.packed, err = s.putSummary(r.Value, loading)
+	case kindTally:
+		var t tally
+		if t, err = decode[tally](r.Value); err == nil && loading {
+			err = s.done.addDeflated(t.Cover)
+		}
+		if err == nil {
+			s.bind(p.number, t)
+		}
+	}
+	return e, err
+}
+
+func (s *sheet) putSummary(value []byte, loading bool) (*pack, error) {
+	summary, err := decode[span](value)
+	if err != nil {
+		return nil, err
+	}
+	p := &pack{pass: s.pass, first: s.last().End}
+	if loading {
+		err = s.done.addDeflated(summary.Cover)
+	} else {
+		p.results, err = s.cut(summary)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p, s.shelve(summary)
+}
+
+// delete has little to do: what replaces a key is written before it is deleted.
+func (m *mirror) delete(p path, r Record) (e effect, err error) {
+	switch s := m.sheets[p.pass]; {
+	case p.kind == kindHead:
+		return e, ErrBackwards
+	case p.kind == kindLive:
+		delete(m.live, p.keeper)
+	case p.kind == kindClaim:
+		e.changed = m.claims.remove(r.Key)
+	case p.kind == kindLog && s != nil:
+		delete(s.spent, r.Key)
+		if len(s.spent) == 0 {
+			s.spent = map[string]struct{}{}
+		}
+	}
+	return e, nil
+}
+
+func (m *mirror) passes() []passID {
+	return slices.SortedFunc(maps.Keys(m.sheets), passID.compare)
+}
+
+func (m *mirror) outcomes(s frame.Series) outcomes {
+	if sheet := m.sheets[passID{s.Run, s.Pass}]; sheet != nil {
+		return sheet.done[s.Stream]
+	}
+	return outcomes{}
+}
+
+// differences lists what a keeper must look at again when it exchanges one mirror for another.
+func differences(a, b *mirror) []frame.Series {
+	var changed []frame.Series
+	for _, pair := range [][2]*mirror{{a, b}, {b, a}} {
+		one, other := pair[0], pair[1]
+		changed = slices.AppendSeq(changed, maps.Keys(one.claims.bySeries))
+		for id, s := range one.sheets {
+			if other.sheets[id] == nil {
+				changed = append(changed, id.series(""))
+			}
+			for stream, o := range s.done {
+				if !o.Done.Equal(other.outcomes(id.series(stream)).Done) {
+					changed = append(changed, id.series(stream))
+				}
+			}
+		}
+	}
+	return changed
+}

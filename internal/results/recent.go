@@ -1,0 +1,91 @@
+package results
+
+import (
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A pack is consecutive results of one pass.
+type pack struct {
+	pass    passID
+	first   uint64 // how many results come before them
+	results []*Result
+}
+
+func (p *pack) holds(position uint64) bool {
+	return p.first <= position && position-p.first < uint64(len(p.results))
+}
+
+// recent is the newest packs of all passes, kept as they were cut from the tails.
+type recent struct {
+	packs []*pack // oldest first
+	byKey map[frame.Key]*Result
+}
+
+func (r *recent) add(p *pack, limit int) {
+	r.packs = append(r.packs, p)
+	for _, result := range p.results {
+		r.byKey[result.Key] = result
+	}
+	for len(r.byKey) > limit {
+		for _, result := range r.packs[0].results {
+			delete(r.byKey, result.Key)
+		}
+		r.packs = slices.Delete(r.packs, 0, 1)
+	}
+}
+
+// Find says whether a frame has a result, and returns it if it is in memory.
+// Otherwise a Library finds it on the shelf.
+func (c *Clerk) Find(k frame.Key) (r *Result, shelf Shelf, done bool) {
+	s := c.sheets[passOf(k)]
+	if s == nil || !s.done.has(k) {
+		return nil, Shelf{}, false
+	}
+	if r = s.inTail[k]; r == nil {
+		r = c.recent.byKey[k]
+	}
+	return r, s.Shelf, true
+}
+
+// From returns some of the results that follow a pass's first so many, if they
+// are in memory. Otherwise, if the pass's count is higher, they are on the shelf.
+func (c *Clerk) From(run uint64, pass string, position uint64) (results []*Result, shelf Shelf, count uint64) {
+	s := c.sheets[passID{run, pass}]
+	if s == nil {
+		return nil, Shelf{}, 0
+	}
+	if p := c.inMemory(s, position); p != nil {
+		results = p.results[position-p.first:]
+	}
+	return results, s.Shelf, s.count()
+}
+
+func (c *Clerk) inMemory(s *sheet, position uint64) *pack {
+	if tail := (&pack{first: s.last().End, results: s.tail}); tail.holds(position) {
+		return tail
+	}
+	for _, p := range c.recent.packs {
+		if p.pass == s.pass && p.holds(position) {
+			return p
+		}
+	}
+	return nil
+}
+
+// latest is a pass's newest results that are in memory, oldest first.
+func (c *Clerk) latest(s *sheet, n int) []Result {
+	var newest []Result
+	for end := s.count(); end > 0 && len(newest) < n; {
+		p := c.inMemory(s, end-1)
+		if p == nil {
+			break
+		}
+		for ; end > p.first && len(newest) < n; end-- {
+			newest = append(newest, *p.results[end-1-p.first])
+		}
+	}
+	slices.Reverse(newest)
+	return newest
+}

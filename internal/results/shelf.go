@@ -1,0 +1,112 @@
+package results
+
+import (
+	"sort"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A cover is which frames some results are for, stream by stream.
+type cover map[string]outcomes
+
+type outcomes struct {
+	_            struct{} `cbor:",toarray"`
+	Done, Failed frame.Set
+}
+
+func coverOf(results []*Result) cover {
+	done, failed := map[string][]uint32{}, map[string][]uint32{}
+	for _, r := range results {
+		done[r.Key.Stream] = append(done[r.Key.Stream], r.Key.N)
+		if r.Failed {
+			failed[r.Key.Stream] = append(failed[r.Key.Stream], r.Key.N)
+		}
+	}
+	c := make(cover, len(done))
+	for stream, numbers := range done {
+		c[stream] = outcomes{Done: frame.SetOf(numbers...), Failed: frame.SetOf(failed[stream]...)}
+	}
+	return c
+}
+
+func (c cover) add(more cover) {
+	for stream, o := range more {
+		c[stream] = outcomes{Done: c[stream].Done.Union(o.Done), Failed: c[stream].Failed.Union(o.Failed)}
+	}
+}
+
+func (c cover) addDeflated(data []byte) error {
+	more, err := inflate[cover](data)
+	if err == nil {
+		c.add(more)
+	}
+	return err
+}
+
+func (c cover) has(k frame.Key) bool { return c[k.Stream].Done.Has(k.N) }
+
+// frames is the numbers that any stream has.
+func (c cover) frames() frame.Set {
+	var all frame.Set
+	for _, o := range c {
+		all = all.Union(o.Done)
+	}
+	return all
+}
+
+// A span describes a stretch of a pass's results, in commit order. It is the
+// summary of one pack, or a volume: consecutive packs, whose summaries were
+// moved out of the keepers' memory into an index.
+type span struct {
+	_       struct{}  `cbor:",toarray"`
+	Object  uint32    // the number of the pack, or of the volume's index
+	End     uint64    // how many results the pass has, up to the stretch's end
+	Through int64     // the revision of the stretch's last log entry
+	Frames  frame.Set // in any stream: a quick test of where a result may be
+	Cover   []byte    // deflated; a volume's is merged into its tally's
+}
+
+// A tally is volumes and all that they cover. It keeps the cost of loading a
+// pass in step with its gaps, not its length.
+type tally struct {
+	_       struct{} `cbor:",toarray"`
+	Volumes []span
+	Cover   []byte // deflated
+}
+
+// A Shelf says where a pass's packed results are. Spans are never changed in
+// place, so a copy stays valid while the mirror moves on.
+type Shelf struct {
+	pass     passID
+	volumes  []span
+	loose    []span // the packs after the last volume
+	archived uint32 // objects below this number are in the archive, the others in the ledger
+}
+
+// last is the newest span; the zero span if nothing is packed.
+func (s Shelf) last() span {
+	switch {
+	case len(s.loose) > 0:
+		return s.loose[len(s.loose)-1]
+	case len(s.volumes) > 0:
+		return s.volumes[len(s.volumes)-1]
+	}
+	return span{}
+}
+
+// objects counts the packs and indexes, which are numbered together from 0.
+func (s Shelf) objects() uint32 {
+	if len(s.loose)+len(s.volumes) == 0 {
+		return 0
+	}
+	return s.last().Object + 1
+}
+
+// spanAt finds the span with the result that has so many before it.
+func spanAt(spans []span, position uint64) (span, bool) {
+	i := sort.Search(len(spans), func(i int) bool { return spans[i].End > position })
+	if i == len(spans) {
+		return span{}, false
+	}
+	return spans[i], true
+}

@@ -1,0 +1,187 @@
+package results
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const (
+	// SessionTTL is how long a keeper's claims outlive its last sign of life.
+	SessionTTL = 5 * time.Second
+	// WriteGap is the least time between a keeper's writes. A lone commit goes at
+	// once. Under load, this is what makes batches: most of what a transaction
+	// costs the links is raft's messages, however little it carries.
+	WriteGap = 50 * time.Millisecond
+
+	retryGap      = 200 * time.Millisecond // after a write that failed
+	announceGap   = time.Second
+	tidyGap       = time.Second // between searches for claims that are finished
+	maxInFlight   = 16          // a round trip of 800 ms at the full pace
+	maxAnnounce   = 4 << 10
+	maxPassesSent = 32 // in one write: with maxTidied, within etcd's default of 128 operations
+	maxTidied     = 64
+	// maxWriteWeight bounds each of a write's commits, claim and tidying, so
+	// that together they are within etcd's default of 1.5 MB.
+	maxWriteWeight = 256 << 10
+)
+
+// writer is the part of a Clerk that decides what goes into each transaction.
+type writer struct {
+	session  int64
+	commits  []*Ticket // oldest first; answered ones are dropped lazily
+	inFlight int
+	pause    time.Time // no write before this
+
+	untidy   bool // a claim may be keeping another keeper from a frame
+	tidiedAt time.Time
+	tidying  map[string]*Write // by claim
+
+	announcement []byte
+	announcedAt  time.Time
+}
+
+// A Write is one transaction: a batch of commits, a claim, and small upkeep.
+// Nothing in it is conditional on what other keepers commit or claim, so keepers
+// never make each other try again.
+type Write struct {
+	Txn
+	tickets []*Ticket
+}
+
+// SetSession says which session claims are to hang on; 0 for none.
+func (c *Clerk) SetSession(session int64) { c.session, c.announcedAt = session, time.Time{} }
+
+// Announce sets the value that other keepers see for this one while it has a session.
+func (c *Clerk) Announce(value []byte) {
+	c.announcement = slices.Clone(value[:min(len(value), maxAnnounce)])
+}
+
+// Next returns the write to make now, if any. The caller must report its outcome
+// to Finished, and should ask again after each call to the Clerk and every WriteGap.
+func (c *Clerk) Next(now time.Time) *Write {
+	if !c.loaded || c.inFlight == maxInFlight || now.Before(c.pause) {
+		return nil
+	}
+	w := &Write{}
+	if c.seen.identity() == "" {
+		heads := nodeKey(kindHead, identityMark)
+		w.If = []Condition{{Key: heads, End: nodeKey(kindHead, string(identityMark[0]+1))}}
+		w.Then = []Op{{Key: heads + c.incarnation}}
+	} else {
+		c.addCommits(w)
+		if c.session != 0 {
+			c.addClaim(w)
+			c.addAnnouncement(w, now)
+			c.addTidying(w, now)
+		}
+	}
+	if len(w.Then) == 0 {
+		return nil
+	}
+	w.Txn = *c.guarded(w.Txn)
+	c.inFlight++
+	c.pause = now.Add(WriteGap)
+	return w
+}
+
+// Finished takes a write's outcome. Unless it is known to have been made, all
+// that it carried is sent again.
+func (c *Clerk) Finished(now time.Time, w *Write, made bool) {
+	c.inFlight--
+	maps.DeleteFunc(c.tidying, func(_ string, carrier *Write) bool { return carrier == w })
+	if made {
+		return
+	}
+	for _, t := range w.tickets {
+		if t.carrier == w {
+			t.carrier = nil
+		}
+	}
+	c.untidy, c.pause = true, now.Add(retryGap)
+}
+
+func (w *Write) carry(t *Ticket) { t.carrier, w.tickets = w, append(w.tickets, t) }
+
+// addCommits appends one entry to the log of each pass that has results waiting.
+func (c *Clerk) addCommits(w *Write) {
+	c.commits = slices.DeleteFunc(c.commits, (*Ticket).Answered)
+	batches, weight := map[passID][]*Result{}, 0
+	for _, t := range c.commits {
+		if len(batches) == maxPassesSent || weight > maxWriteWeight {
+			break
+		}
+		if t.carrier == nil {
+			id := passOf(t.result.Key)
+			batches[id], weight = append(batches[id], t.result), weight+t.result.weight()
+			w.carry(t)
+		}
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(batches), passID.compare) {
+		// Beginning with a revision puts keys roughly in commit order, so that
+		// one range deletes what a pack has replaced.
+		key := fmt.Sprintf("%s/%012x-%s", id.key(kindLog), c.revision, c.nonce())
+		w.If = append(w.If, present(id.key(kindBegun)), absent(key))
+		w.Then = append(w.Then, Op{Key: key, Value: encodeResults(batches[id])})
+	}
+}
+
+func (c *Clerk) addClaim(w *Write) {
+	var keys []frame.Key
+	var tickets []*Ticket
+	for _, t := range c.claiming {
+		if t.carrier != nil || len(keys) > 0 && len(keys)+len(t.keys) > maxClaim {
+			continue
+		}
+		before := len(keys)
+		for _, k := range t.keys {
+			if c.wanted(k) {
+				keys = append(keys, k)
+			}
+		}
+		if len(keys) == before {
+			c.grant(t)
+		} else {
+			tickets = append(tickets, t)
+		}
+	}
+	c.claiming = slices.DeleteFunc(c.claiming, (*Ticket).Answered)
+	if len(keys) == 0 {
+		return
+	}
+	key := nodeKey(kindClaim, c.keeper) + "/" + c.nonce()
+	for _, t := range tickets {
+		t.claimKeys = append(t.claimKeys, key)
+		w.carry(t)
+	}
+	w.Then = append(w.Then, Op{Key: key, Value: deflate(partsOf(keys)), Session: c.session})
+}
+
+func (c *Clerk) addAnnouncement(w *Write, now time.Time) {
+	shown := c.live[c.keeper]
+	stale := shown.Session != c.session || !bytes.Equal(shown.Value, c.announcement)
+	if stale && now.Sub(c.announcedAt) >= announceGap {
+		c.announcedAt = now
+		w.Then = append(w.Then, Op{Key: nodeKey(kindLive, c.keeper), Value: c.announcement, Session: c.session})
+	}
+}
+
+func (c *Clerk) addTidying(w *Write, now time.Time) {
+	if !c.untidy && now.Sub(c.tidiedAt) < tidyGap {
+		return
+	}
+	ops, urgent := c.tidy()
+	overdue := now.Sub(c.tidiedAt) >= SessionTTL
+	if c.untidy = false; len(ops) > 0 && len(w.Then) == 0 && !urgent && !overdue {
+		return
+	}
+	c.untidy, c.tidiedAt = urgent && len(ops) == maxTidied, now
+	for _, op := range ops {
+		c.tidying[op.Key] = w
+	}
+	w.Then = append(w.Then, ops...)
+}
