@@ -1,0 +1,174 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// limits say how much work may wait for the next Open. Tests lower them.
+type limits struct {
+	logBytes    int64 // of changes, or the snapshot's size if that is more
+	loadedPages int
+}
+
+// With these, Open replays some 25,000 changes, and loaded pages take up to 40 MB.
+var defaultLimits = limits{logBytes: 4 << 20, loadedPages: 8192}
+
+func (l limits) due(snapshotSize int64) int64 { return snapshotSize + max(l.logBytes, snapshotSize) }
+
+// A snapshot is the index, but for the content of its pages.
+type snapshot struct {
+	_        struct{} `cbor:",toarray"`
+	Version  int
+	LastFile uint64
+	Damaged  bool
+	Series   []seriesSnapshot
+	Files    map[uint64]int
+	Notes    map[string][]byte
+}
+
+type seriesSnapshot struct {
+	_       struct{} `cbor:",toarray"`
+	Series  frame.Series
+	Holding frame.Holding
+	Pages   map[uint32]extent
+}
+
+// snapshot needs every page to be stored.
+func (x *index) snapshot(lastFile uint64) snapshot {
+	s := snapshot{Version: formatVersion, LastFile: lastFile, Damaged: x.damaged, Files: maps.Clone(x.files), Notes: x.notes}
+	for _, at := range x.retired {
+		if s.Files[at.File]--; s.Files[at.File] <= 0 {
+			delete(s.Files, at.File)
+		}
+	}
+	for _, series := range slices.SortedFunc(maps.Keys(x.stored), frame.Series.Compare) {
+		s.Series = append(s.Series, seriesSnapshot{Series: series, Holding: x.holdings[series], Pages: x.stored[series]})
+	}
+	return s
+}
+
+func decodeSnapshot(payload []byte) (x *index, lastFile uint64, err error) {
+	var s snapshot
+	if err := decoder.Unmarshal(payload, &s); err != nil {
+		return nil, 0, err
+	}
+	if s.Version != formatVersion {
+		return nil, 0, fmt.Errorf("its format is %d, and this program knows %d", s.Version, formatVersion)
+	}
+	x = newIndex()
+	x.damaged = s.Damaged
+	maps.Copy(x.files, s.Files)
+	maps.Copy(x.notes, s.Notes)
+	for _, series := range s.Series {
+		x.holdings[series.Series], x.stored[series.Series] = series.Holding, series.Pages
+	}
+	return x, s.LastFile, nil
+}
+
+// prepareLog makes a checkpoint if one is due, and fails only if there is no log to append to.
+func (d *Disk) prepareLog() error {
+	d.mu.Lock()
+	closed := d.closed
+	d.mu.Unlock()
+	if closed {
+		return errClosed
+	}
+	if l := d.log; l != nil && (l.end < l.retry || l.end < l.due && len(d.index.loaded) < d.limits.loadedPages) {
+		return nil
+	}
+	err := d.checkpoint()
+	if err != nil && d.log != nil {
+		d.logger.Warn("checkpoint put off", "error", err)
+		d.log.retry = d.log.end + d.limits.logBytes/16
+		return nil
+	}
+	return err
+}
+
+// checkpoint stores the loaded pages, and replaces the log with one that
+// begins with a snapshot. It needs the turn of commits.
+func (d *Disk) checkpoint() error {
+	places, s, err := d.writePages()
+	if err != nil {
+		return fmt.Errorf("writing index pages: %w", err)
+	}
+	d.mu.Lock()
+	d.index.store(places)
+	lastFile := d.space.lastFile
+	d.mu.Unlock()
+	s.letGo()
+
+	if err := d.replaceLog(encode(d.index.snapshot(lastFile))); err != nil {
+		return fmt.Errorf("writing a new log: %w", err)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.index.freeRetired()
+	return nil
+}
+
+// writePages makes the loaded pages durable in a new data file, which the caller must let go of.
+func (d *Disk) writePages() (map[pageID]extent, *segment, error) {
+	s, err := d.newSegment(0, false)
+	if err != nil {
+		return nil, nil, err
+	}
+	places := map[pageID]extent{}
+	var pending []byte
+	var payload bytes.Buffer
+	ids := slices.SortedFunc(maps.Keys(d.index.loaded), pageID.compare)
+	for i := 0; i < len(ids) && err == nil; i++ {
+		if page := d.index.loaded[ids[i]]; len(page) > 0 {
+			payload.Reset()
+			err = cbor.MarshalToBuffer(page, &payload)
+			at := s.take(envelopeSize(payload.Len(), mirrored))
+			places[ids[i]], pending = at, appendEnvelope(pending, payload.Bytes(), at.start(), mirrored)
+		}
+		if err == nil && (len(pending) >= chunkSize || i == len(ids)-1) {
+			_, err = s.file.WriteAt(pending, s.end-int64(len(pending)))
+			pending = pending[:0]
+		}
+	}
+	if err == nil {
+		err = s.sync()
+	}
+	if err != nil {
+		s.letGo()
+		return nil, nil, err
+	}
+	return places, s, nil
+}
+
+func (d *Disk) replaceLog(snapshot []byte) error {
+	_ = d.fs.Remove(newLogName) // left by a crash
+	f, err := d.fs.Create(newLogName, false)
+	if err != nil {
+		return err
+	}
+	size := envelopeSize(len(snapshot), mirrored)
+	l := &logFile{file: f, due: d.limits.due(size)}
+	if err = l.makeRoom(size, reserve); err == nil {
+		err = l.append(snapshot)
+	}
+	if err != nil {
+		return errors.Join(err, f.Close(), d.fs.Remove(newLogName))
+	}
+	// From here a crash may leave either log, so after a failure neither may be appended to.
+	_ = d.closeLog() // all that counts in it is synced
+	if err = d.fs.Rename(newLogName, logName); err == nil {
+		err = d.fs.SyncDir(".")
+	}
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	d.log = l
+	return nil
+}

@@ -1,0 +1,129 @@
+package disk
+
+import (
+	"bytes"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// maxChanges bounds what one caller adds to a batch, to about half of deletionReserve.
+const maxChanges = 4096
+
+// A request is one caller's changes, all of one operation.
+type request struct {
+	changes []change
+	encoded []byte
+	kept    entry // what a put left on the disk
+	refused error
+}
+
+// spare is how much of the log's reserve the request must leave.
+func (r *request) spare() int64 {
+	switch r.changes[0].Op {
+	case opPut:
+		return reserve
+	case opNotes:
+		return deletionReserve
+	default:
+		return 0
+	}
+}
+
+// records lists what the request would have the index name.
+func (r *request) records() []extent {
+	var records []extent
+	for _, c := range r.changes {
+		if c.Op == opPut {
+			records = append(records, c.Entry.At)
+		}
+	}
+	return records
+}
+
+// commit makes changes durable and then visible, with one sync for all who commit meanwhile.
+func (d *Disk) commit(changes ...change) error {
+	_, err := d.submit(changes)
+	return err
+}
+
+func (d *Disk) submit(changes []change) (kept entry, err error) {
+	var encoded bytes.Buffer
+	for i := range changes {
+		if err := cbor.MarshalToBuffer(&changes[i], &encoded); err != nil {
+			return entry{}, err
+		}
+	}
+	r := &request{changes: changes, encoded: encoded.Bytes()}
+	if err := d.commits.join(r, d.commitBatch); err != nil && r.refused == nil {
+		return entry{}, err
+	}
+	return r.kept, r.refused
+}
+
+func (d *Disk) commitBatch(requests []*request) error {
+	batch, payload := d.admit(requests)
+	var err error
+	if len(batch) > 0 {
+		err = d.log.append(payload)
+	}
+
+	d.mu.Lock()
+	switch {
+	case err != nil:
+		d.doubt(batch)
+	case len(batch) > 0:
+		d.endDoubt()
+		for _, r := range batch {
+			for _, c := range r.changes {
+				r.kept = d.index.apply(c)
+			}
+		}
+	}
+	changed, freed := d.index.settle()
+	d.space.discard(freed...)
+	d.mu.Unlock()
+
+	for _, s := range changed {
+		d.changed(s, d.index.holdings[s])
+	}
+	return err
+}
+
+// admit picks the requests that the log has room for and whose pages could be
+// loaded, so that nothing can fail between the sync and the index.
+func (d *Disk) admit(requests []*request) (batch []*request, payload []byte) {
+	unready := d.prepareLog()
+	for _, r := range requests {
+		if r.refused = unready; r.refused == nil {
+			r.refused = d.log.makeRoom(envelopeSize(len(payload)+len(r.encoded), mirrored), r.spare())
+		}
+		if r.refused == nil {
+			r.refused = d.loadFor(r.changes)
+		}
+		if r.refused == nil {
+			batch, payload = append(batch, r), append(payload, r.encoded...)
+		} else {
+			d.discard(r.records()...)
+		}
+	}
+	return batch, payload
+}
+
+// doubt keeps the records of a failed batch: a crash now could leave it in the log.
+func (d *Disk) doubt(batch []*request) {
+	for _, r := range batch {
+		for _, at := range r.records() {
+			d.space.hold(at)
+			d.inDoubt = append(d.inDoubt, at)
+		}
+	}
+}
+
+// endDoubt is for when another batch has durably taken the failed ones' place.
+func (d *Disk) endDoubt() {
+	for _, at := range d.inDoubt {
+		d.space.letGo(at)
+	}
+	d.space.discard(d.inDoubt...)
+	d.inDoubt = nil
+}

@@ -1,0 +1,199 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// stocked gives a disk with stored pages, loaded pages and notes.
+func stocked(t *testing.T, sizes ...int64) (*memFS, *Disk, model) {
+	t.Helper()
+	fs, m := newMemFS(), newModel()
+	d := openMem(t, fs, defaultLimits, Options{})
+	for _, s := range []frame.Series{raw, later} {
+		must(t, d.checkpoint())
+		for n, size := range sizes {
+			m = play(t, d, m, put(newCopy(s.At(uint32(n)), uint32(n), size, frame.Primary)))
+		}
+		m = play(t, d, m, note(s.String(), []byte("lost")), reclaim)
+	}
+	return fs, d, m
+}
+
+func recordOf(t *testing.T, d *Disk, key frame.Key) (frame.Copy, extent) {
+	t.Helper()
+	entries, err := d.lookup(key)
+	must(t, err)
+	return entries[0].copy(key.Series()), entries[0].At
+}
+
+func filesIn(fs *memFS, dir string) []string {
+	names, _ := fs.List(dir)
+	for i := range names {
+		names[i] = path.Join(dir, names[i])
+	}
+	return names
+}
+
+// A flipped bit costs the copy whose bytes it is in, and otherwise nothing.
+func TestBitFlipAnywhere(t *testing.T) {
+	t.Parallel()
+	fs, d, m := stocked(t, 0, 20, 30)
+	for _, name := range append(filesIn(fs, dataDir), logName) {
+		size := fs.names[name].size
+		if name == logName {
+			size = d.log.end + 2*headerSize
+		}
+		for offset := int64(0); offset < size; offset += 3 {
+			damaged, want := fs.kill(), m.after(reclaim)
+			damaged.flip(name, offset)
+			reopened := openMem(t, damaged, defaultLimits, Options{})
+			for id, c := range m.copies {
+				if _, at := recordOf(t, d, c.Key); dataName(at.File) == name && at.Offset <= offset && offset < at.Offset+c.Size {
+					if _, err := read(reopened, c); !errors.Is(err, ErrCorrupt) {
+						t.Fatalf("flip at %d of %s: reading gave %v", offset, name, err)
+					}
+					delete(want.copies, id)
+				}
+			}
+			if err := between(reopened, want, want); err != nil {
+				t.Fatalf("flip at %d of %s: %v", offset, name, err)
+			}
+		}
+	}
+}
+
+func TestCorruptCopyIsNeverServedAndIsSetAside(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int64{1, blockSize, 2*chunkSize + 7} {
+		fs, d, m := stocked(t, size)
+		c, at := recordOf(t, d, raw.At(0))
+		fs.flip(dataName(at.File), at.Offset+size-1)
+		if data, err := read(d, c); !errors.Is(err, ErrCorrupt) || !bytes.HasPrefix(content(c), data) {
+			t.Fatalf("%d bytes: read %d, and got %v", size, len(data), err)
+		}
+		m = play(t, d, m.after(remove(c)), reclaim)
+		expect(t, d, m)
+		if aside := filesIn(fs, damagedDir); len(aside) != 1 || fs.names[aside[0]].size < size {
+			t.Errorf("%d bytes: set aside %v", size, aside)
+		}
+		expect(t, d, play(t, d, m, put(c), reclaim))
+	}
+}
+
+func TestDamagedTrailerCostsNothing(t *testing.T) {
+	fs, d, m := stocked(t, chunkSize+1)
+	c, at := recordOf(t, d, raw.At(0))
+	fs.flip(dataName(at.File), at.Offset+c.Size+40)
+	expect(t, d, m)
+}
+
+func ruinPage(fs *memFS, d *Disk) {
+	at := d.index.stored[raw][0]
+	fs.flip(dataName(at.File), at.Offset+9)
+	fs.flip(dataName(at.File), at.Offset+headerSize+9)
+}
+
+func TestIndexIsRebuiltFromData(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		ruin      func(*memFS, *Disk)
+		notesGone []frame.Series
+	}{
+		"log removed":   {func(fs *memFS, _ *Disk) { delete(fs.names, logName) }, []frame.Series{raw, later}},
+		"pages removed": {func(fs *memFS, d *Disk) { delete(fs.names, dataName(d.index.stored[raw][0].File)) }, nil},
+		"snapshot ruined": {func(fs *memFS, _ *Disk) {
+			fs.flip(logName, 9)
+			fs.flip(logName, headerSize+9)
+		}, []frame.Series{raw}},
+		"batch ruined": {func(fs *memFS, d *Disk) {
+			first := d.log.due - d.limits.logBytes
+			fs.flip(logName, first+9)
+			fs.flip(logName, first+headerSize+9)
+		}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fs, d, m := stocked(t, 0, 300, blockSize, chunkSize+1)
+			c.ruin(fs, d)
+			for _, s := range c.notesGone {
+				delete(m.notes, s.String())
+			}
+			fs = fs.kill()
+			var moments []*memFS
+			fs.before = func(string, string) error { moments = append(moments, fs.kill()); return nil }
+			openMem(t, fs, defaultLimits, Options{}).reclaim()
+			for _, moment := range append(moments, fs.kill()) { // a kill does not end the rebuild
+				d = openMem(t, moment, defaultLimits, Options{})
+				d.reclaim()
+				expect(t, d, m)
+			}
+		})
+	}
+}
+
+func TestRebuildFindsLongFilesAndPinsToBeSafe(t *testing.T) {
+	t.Parallel()
+	fs, c := newMemFS(), newCopy(raw.At(0), 0, maxSegment+1, frame.Unpinned)
+	play(t, openMem(t, fs, eager, Options{}), newModel(), put(c))
+	delete(fs.names, logName)
+	expect(t, openMem(t, fs, eager, Options{}), newModel().after(put(marked(c, frame.Pinned))))
+}
+
+func TestPageLostWhileRunning(t *testing.T) {
+	fs, d, m := stocked(t, 100, 200)
+	ruinPage(fs, d)
+	if copies, err := d.Stat(raw.At(0)); len(copies) > 0 || err != nil {
+		t.Fatalf("got %v, %v", copies, err)
+	}
+	if h := d.Holdings()[raw]; !h.Good().Empty() {
+		t.Fatalf("the holding still has %v", h.Good())
+	}
+	m = play(t, d, m, put(newCopy(raw.At(0), 0, 100, frame.Primary)), reclaim) // repair brings one back
+	must(t, d.Close())
+	expect(t, openMem(t, fs, defaultLimits, Options{}), m) // and the next start, the other
+}
+
+// `cp -a` takes each file at another moment. Whatever such a disk claims, it must have.
+func TestDirectoryCopiedWhileInUse(t *testing.T) {
+	t.Parallel()
+	fs, m := newMemFS(), newModel()
+	d := openMem(t, fs, eager, Options{})
+	var moments []*memFS
+	for n := range uint32(30) {
+		m = play(t, d, m, put(newCopy(raw.At(n*20), n, []int64{100, 3000, blockSize}[n%3], frame.Primary)), reclaim)
+		moments = append(moments, fs.kill())
+	}
+	random := rand.New(rand.NewPCG(5, 6))
+	for range 60 {
+		mixed, began := newMemFS(), random.IntN(len(moments)-8)
+		for _, name := range slices.Sorted(maps.Keys(moments[began].names)) {
+			if n := moments[began+random.IntN(8)].kill().names[name]; n != nil {
+				mixed.names[name] = n
+			}
+		}
+		d := openMem(t, mixed, eager, Options{})
+		d.reclaim()
+		must(t, between(d, m.after(deleteRun(raw.Run)), m))
+		for n := range uint32(began + 1) {
+			if !d.Holdings()[raw].Good().Has(n * 20) {
+				t.Fatalf("frame %d was on the disk before the copying began, and is gone", n*20)
+			}
+		}
+	}
+}
+
+func TestNewerFormatIsRefused(t *testing.T) {
+	fs, d, _ := stocked(t, 1)
+	must(t, d.replaceLog(encode(snapshot{Version: formatVersion + 1})))
+	if _, err := open(fs, Options{}, eager); err == nil {
+		t.Fatal("opened it, and would have taken its files for orphans")
+	}
+}

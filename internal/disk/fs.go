@@ -1,0 +1,152 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// The names in a Disk's directory. Others there belong to somebody else.
+const (
+	logName    = "log"
+	newLogName = "log.new"
+	dataDir    = "data"
+	damagedDir = "damaged"
+)
+
+func dataName(id uint64) string { return fmt.Sprintf("%s/%012d", dataDir, id) }
+
+// listData gives the numbers of the data files.
+func listData(fs filesystem) ([]uint64, error) {
+	names, err := fs.List(dataDir)
+	var ids []uint64
+	for _, name := range names {
+		if id, err := strconv.ParseUint(name, 10, 63); err == nil && id != 0 && dataName(id) == dataDir+"/"+name {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+// A filesystem is the only way from a Disk to its directory, so that tests can
+// break every step. Any call that needs room may fail with ErrFull.
+type filesystem interface {
+	// Create and Open give a file for reading and writing. A direct one bypasses
+	// the page cache, and takes only aligned offsets, lengths and memory.
+	Create(name string, direct bool) (file, error)
+	Open(name string, direct bool) (file, error)
+	Rename(from, to string) error
+	Remove(name string) error
+	Mkdir(dir string) error
+	List(dir string) ([]string, error)
+	SyncDir(dir string) error
+	Free() int64
+}
+
+type file interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Sync() error
+	// Allocate takes room for a range, and Punch gives it back. Both do nothing
+	// where the filesystem cannot.
+	Allocate(offset, length int64) error
+	Punch(offset, length int64) error
+}
+
+// osFS is a real directory.
+type osFS string
+
+func (root osFS) path(name string) string { return filepath.Join(string(root), name) }
+
+func (root osFS) Create(name string, direct bool) (file, error) {
+	return root.open(name, os.O_CREATE|os.O_EXCL, direct)
+}
+
+func (root osFS) Open(name string, direct bool) (file, error) { return root.open(name, 0, direct) }
+
+func (root osFS) open(name string, flags int, direct bool) (file, error) {
+	f, err := os.OpenFile(root.path(name), os.O_RDWR|flags, 0o640)
+	if err != nil {
+		return nil, classify(err)
+	}
+	tune(f, direct)
+	return osFile{f}, nil
+}
+
+func (root osFS) Rename(from, to string) error {
+	return classify(os.Rename(root.path(from), root.path(to)))
+}
+
+func (root osFS) Remove(name string) error { return os.Remove(root.path(name)) }
+func (root osFS) Mkdir(dir string) error   { return classify(os.MkdirAll(root.path(dir), 0o750)) }
+
+func (root osFS) List(dir string) ([]string, error) {
+	f, err := os.Open(root.path(dir))
+	if err != nil {
+		return nil, err
+	}
+	names, err := f.Readdirnames(0)
+	return names, errors.Join(err, f.Close())
+}
+
+func (root osFS) SyncDir(dir string) error {
+	f, err := os.Open(root.path(dir))
+	if err != nil {
+		return err
+	}
+	return classify(errors.Join(f.Sync(), f.Close()))
+}
+
+func (root osFS) Free() int64 {
+	var st unix.Statfs_t
+	if unix.Statfs(string(root), &st) != nil {
+		return 0
+	}
+	return int64(st.Bavail * uint64(st.Bsize))
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) WriteAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.WriteAt(p, offset)
+	return n, classify(err)
+}
+
+func (f osFile) Size() (int64, error) { return f.Seek(0, io.SeekEnd) }
+
+func classify(err error) error {
+	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}
+
+// unreadable turns an error that speaks against the stored bytes into
+// ErrCorrupt. Others, such as running out of descriptors, must not cost a copy.
+func unreadable(err error) error {
+	for _, cause := range []error{os.ErrNotExist, io.EOF, unix.EIO, unix.EBADMSG, errBadMetadata} {
+		if errors.Is(err, cause) {
+			return fmt.Errorf("%w: %v", ErrCorrupt, err) //nolint:errorlint // a wrapped io.EOF could pass for the copy's end
+		}
+	}
+	return err
+}
+
+// readRange reads part of a file through the page cache.
+func readRange(fs filesystem, name string, offset, length int64) ([]byte, error) {
+	f, err := fs.Open(name, false)
+	if err != nil {
+		return nil, unreadable(err)
+	}
+	defer f.Close()
+	data := make([]byte, length)
+	n, err := f.ReadAt(data, offset)
+	return data[:n], unreadable(err)
+}

@@ -1,0 +1,42 @@
+package disk
+
+import "sync"
+
+// A group lets callers share one slow step, such as a sync. Those who arrive
+// while a round runs form the next, so nobody waits on a timer, and a round is
+// bounded by the number of callers.
+type group[T any] struct {
+	turn sync.Mutex // held while a round runs
+	mu   sync.Mutex
+	next *round[T]
+}
+
+type round[T any] struct {
+	items []T
+	err   error
+	done  chan struct{}
+}
+
+// join returns the outcome of a call to run that began after join did.
+func (g *group[T]) join(item T, run func([]T) error) error {
+	g.mu.Lock()
+	leader := g.next == nil
+	if leader {
+		g.next = &round[T]{done: make(chan struct{})}
+	}
+	r := g.next
+	r.items = append(r.items, item)
+	g.mu.Unlock()
+
+	if leader {
+		g.turn.Lock()
+		g.mu.Lock()
+		g.next = nil
+		g.mu.Unlock()
+		r.err = run(r.items)
+		g.turn.Unlock()
+		close(r.done)
+	}
+	<-r.done
+	return r.err
+}

@@ -1,0 +1,110 @@
+package disk
+
+import (
+	"errors"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// cachedPages is enough for a few passes through the frames of Halcyon's 240
+// streams at once, in 5 MB.
+const cachedPages = 1024
+
+// lookup gives the entries under a key.
+func (d *Disk) lookup(key frame.Key) ([]entry, error) {
+	d.mu.Lock()
+	has := d.index.has(key)
+	d.mu.Unlock()
+	if !has {
+		return nil, nil
+	}
+	return d.entries(pageOf(key), frame.Range{From: key.N, To: key.N + 1})
+}
+
+// find gives the entry of a copy, or the zero entry.
+func (d *Disk) find(key frame.Key, sum frame.Sum) (entry, error) {
+	entries, err := d.lookup(key)
+	for _, e := range entries {
+		if e.Sum == sum {
+			return e, nil
+		}
+	}
+	return entry{}, err
+}
+
+// entries gives part of a page.
+func (d *Disk) entries(id pageID, frames frame.Range) ([]entry, error) {
+	page, err := d.tryEntries(id, frames)
+	if errors.Is(err, ErrCorrupt) {
+		if err := d.commit(id.change(opLoad)); err != nil {
+			return nil, err
+		}
+		return d.tryEntries(id, frames)
+	}
+	return page, err
+}
+
+func (d *Disk) tryEntries(id pageID, frames frame.Range) ([]entry, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	at, unloaded := d.index.unloaded(id)
+	if !unloaded {
+		return within(d.index.loaded[id], frames), nil
+	}
+	page, cached := d.cache[at]
+	if !cached {
+		d.space.hold(at) // against a checkpoint that retires the page
+		d.mu.Unlock()
+		read, err := d.readPage(at)
+		d.mu.Lock()
+		d.space.letGo(at)
+		if err != nil {
+			return nil, err
+		}
+		if len(d.cache) >= cachedPages {
+			clear(d.cache)
+		}
+		page, d.cache[at] = read, read
+	}
+	return within(page, frames), nil
+}
+
+func (d *Disk) readPage(at extent) ([]entry, error) {
+	data, err := readRange(d.fs, dataName(at.File), at.Offset, at.Length)
+	if err != nil {
+		return nil, err
+	}
+	return decodePage(data, at)
+}
+
+// load brings a page into memory, so that it can be changed. It needs the turn of commits.
+func (d *Disk) load(id pageID) error {
+	at, unloaded := d.index.unloaded(id)
+	if !unloaded {
+		return nil
+	}
+	page, err := d.readPage(at)
+	if err != nil && !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	if err != nil {
+		d.logger.Error("index page lost; its copies are missing until repair or the next start", "series", id.series, "from", id.frames().From, "error", err)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.index.loaded[id] = page; err != nil {
+		d.index.lose(id)
+	}
+	return nil
+}
+
+func (d *Disk) loadFor(changes []change) error {
+	for _, c := range changes {
+		if c.Op != opNotes {
+			if err := d.load(c.page()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

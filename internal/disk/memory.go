@@ -1,0 +1,83 @@
+package disk
+
+import (
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	alignment = 4096     // of direct I/O, and of the room that a filesystem gives back
+	blockSize = 64 << 10 // the bytes under one block checksum
+	chunkSize = 1 << 20  // the bytes of one large read or write
+	slack     = alignment
+
+	// maxChunks bounds the memory of all the Readers and Writers of a process to
+	// 160 MiB and a block each. Nobody waits for a chunk, for its holder may be
+	// a stalled sender: latecomers work a block at a time until one is free.
+	maxChunks = 160
+)
+
+func alignUp(n int64) int64   { return alignDown(n + alignment - 1) }
+func alignDown(n int64) int64 { return n &^ (alignment - 1) }
+
+func makeAligned(size int) []byte {
+	b := make([]byte, size+alignment)
+	skip := int(-uintptr(unsafe.Pointer(&b[0])) % alignment)
+	return b[skip : skip+size : skip+size]
+}
+
+// A window is aligned memory for a block or a chunk of a copy, and slack for
+// the trailer that follows the copy's last byte.
+type window []byte
+
+func (w window) room() int { return len(w) - slack }
+
+var blocks = sync.Pool{New: func() any { return (*[blockSize + slack]byte)(makeAligned(blockSize + slack)) }}
+
+// Chunks lie outside Go's heap, where the collector would let as much garbage
+// gather again. They are a stack, so only as many are touched as are needed.
+var chunks struct {
+	sync.Mutex
+	mapped sync.Once
+	free   []window
+}
+
+func mapChunks() {
+	const size = chunkSize + slack
+	memory, err := unix.Mmap(-1, 0, maxChunks*size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return // blocks will do
+	}
+	preferHugePages(memory)
+	for ; len(memory) > 0; memory = memory[size:] {
+		chunks.free = append(chunks.free, memory[:size:size])
+	}
+}
+
+// takeWindow gives a chunk if more than a block is wanted and one is free.
+func takeWindow(want int64) window {
+	if want > blockSize {
+		chunks.mapped.Do(mapChunks)
+		chunks.Lock()
+		defer chunks.Unlock()
+		if last := len(chunks.free) - 1; last >= 0 {
+			w := chunks.free[last]
+			chunks.free = chunks.free[:last]
+			return w
+		}
+	}
+	return blocks.Get().(*[blockSize + slack]byte)[:]
+}
+
+func (w window) giveBack() {
+	switch w.room() {
+	case blockSize:
+		blocks.Put((*[blockSize + slack]byte)(w))
+	case chunkSize:
+		chunks.Lock()
+		defer chunks.Unlock()
+		chunks.free = append(chunks.free, w)
+	}
+}

@@ -1,0 +1,232 @@
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// checkedFiles is how many of the newest data files Open looks into.
+const checkedFiles = 1024
+
+// Open begins to use a directory, and makes it if need be. The caller must keep
+// other processes out. Changed is not called for what Open finds: ask Holdings.
+func Open(dir string, opt Options) (*Disk, error) {
+	d, err := open(osFS(dir), opt, defaultLimits)
+	if err != nil {
+		return nil, fmt.Errorf("opening the disk in %s: %w", dir, err)
+	}
+	go d.reclaimUntilClosed()
+	return d, nil
+}
+
+func open(fs filesystem, opt Options, limits limits) (*Disk, error) {
+	lag := newLagMeter()
+	d := &Disk{
+		fs: timedFS{fs, lag}, lag: lag, limits: limits,
+		logger:  cmp.Or(opt.Log, slog.New(slog.DiscardHandler)),
+		changed: func(frame.Series, frame.Holding) {},
+		index:   newIndex(), space: newSpace(), cache: map[extent][]entry{},
+		stop: make(chan struct{}), stopped: make(chan struct{}),
+	}
+	d.packed.disk, d.aligned.disk, d.aligned.direct = d, d, true
+	if err := d.recover(); err != nil {
+		return nil, errors.Join(err, d.closeLog())
+	}
+	if opt.Changed != nil {
+		d.changed = opt.Changed
+	}
+	return d, nil
+}
+
+// recover has the Disk to itself, and so needs no turn of commits.
+func (d *Disk) recover() error {
+	// The sync of "." also covers a log that was renamed just before a kill.
+	if err := errors.Join(d.fs.Mkdir(dataDir), d.fs.Mkdir(damagedDir), d.fs.SyncDir("."), d.fs.SyncDir("..")); err != nil {
+		return err
+	}
+	files, err := listData(d.fs)
+	if err != nil {
+		return err
+	}
+	slices.Sort(files)
+	puts, err := d.replay(len(files) > 0)
+	if err != nil {
+		return err
+	}
+	if len(files) > 0 {
+		d.space.lastFile = max(d.space.lastFile, files[len(files)-1])
+	}
+	if err := d.mend(files, puts); errors.Is(err, ErrFull) {
+		d.logger.Error("the index is not mended until the next start", "error", err)
+	} else if err != nil {
+		return err
+	}
+	if d.index.damaged {
+		clear(d.space.garbage) // the files that it is in may have forgotten copies too
+		return nil
+	}
+	for _, id := range files {
+		if d.index.files[id] == 0 {
+			d.space.discard(extent{File: id})
+		}
+	}
+	return nil
+}
+
+// replay builds the index from the log, and returns the puts that followed the snapshot.
+func (d *Disk) replay(expected bool) (puts []change, err error) {
+	f, err := d.fs.Open(logName, false)
+	if errors.Is(err, os.ErrNotExist) {
+		d.index.damaged = expected
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	d.log = &logFile{file: f}
+	data, err := readTail(f, 0)
+	if err != nil {
+		return nil, err
+	}
+	var last []byte
+	for offset, payload := range envelopes(data, place{}, mirrored) {
+		// A crash tears only the last batch. Anything else that is missing was damaged.
+		d.index.damaged = d.index.damaged || offset != d.log.end
+		d.log.end = offset + envelopeSize(len(payload), mirrored)
+		if offset == 0 {
+			err = d.restore(payload)
+		} else {
+			puts, err = d.redo(payload, puts)
+			last = payload
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the log, at %d: %w", offset, err)
+		}
+	}
+	_, freed := d.index.settle()
+	d.space.discard(freed...)
+	if d.log.due == 0 { // there was no snapshot
+		d.index.damaged = true
+		return puts, d.closeLog()
+	}
+	d.log.allocated = int64(len(data))
+	_ = f.Allocate(0, d.log.allocated) // a copied log has holes for a reserve
+	if last == nil {
+		return puts, nil
+	}
+	// The last batch may be only in the page cache, even marked clean by a sync
+	// that failed. It is written again, for from now on it is vouched for.
+	d.log.end -= envelopeSize(len(last), mirrored)
+	return puts, d.log.append(last)
+}
+
+func (d *Disk) restore(snapshot []byte) error {
+	x, lastFile, err := decodeSnapshot(snapshot)
+	if err == nil {
+		d.index, d.space.lastFile, d.log.due = x, lastFile, d.limits.due(d.log.end)
+	}
+	return err
+}
+
+func (d *Disk) redo(batch []byte, puts []change) ([]change, error) {
+	changes, err := decodeChanges(batch)
+	if err == nil {
+		err = d.loadFor(changes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range changes {
+		d.index.apply(c)
+		if c.Op == opPut {
+			puts = append(puts, c)
+			d.space.lastFile = max(d.space.lastFile, c.Entry.At.File)
+		}
+	}
+	return puts, nil
+}
+
+// readTail reads a file from an offset on, with zeros for what the device cannot read.
+func readTail(f file, from int64) ([]byte, error) {
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, max(size-from, 0))
+	for done := 0; done < len(data); {
+		n, err := f.ReadAt(data[done:], from+int64(done))
+		if done += n; errors.Is(unreadable(err), ErrCorrupt) {
+			done += alignment
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return data, nil
+}
+
+// mend makes the index agree with the data files. After a crash it finds
+// nothing to do; it is for damage, and for a directory that was copied while in use.
+func (d *Disk) mend(files []uint64, puts []change) error {
+	missing := maps.Clone(d.index.files)
+	for _, id := range files {
+		delete(missing, id)
+	}
+	if len(missing) > 0 || d.index.damaged {
+		if err := d.recount(files); err != nil {
+			return err
+		}
+	}
+	if d.log == nil || d.index.damaged {
+		if err := d.checkpoint(); err != nil {
+			return err
+		}
+	}
+	if err := d.checkNewest(puts); err != nil || !d.index.damaged {
+		return err
+	}
+	return d.rebuild(files)
+}
+
+// checkNewest drops copies whose records had not yet been written when their
+// file was copied. In each file it goes backwards, until it meets a trailer.
+func (d *Disk) checkNewest(puts []change) error {
+	slices.SortFunc(puts, func(a, b change) int {
+		return cmp.Or(cmp.Compare(b.Entry.At.File, a.Entry.At.File), cmp.Compare(b.Entry.At.Offset, a.Entry.At.Offset))
+	})
+	sound := map[uint64]bool{}
+	for _, c := range puts {
+		id, key := c.Entry.At.File, c.Series.At(c.Entry.N)
+		if sound[id] || d.index.files[id] == 0 || len(sound) == checkedFiles {
+			continue
+		}
+		e, err := d.find(key, c.Entry.Sum)
+		if err != nil {
+			return err
+		}
+		if e.At != c.Entry.At {
+			continue
+		}
+		if d.hasTrailer(e) {
+			sound[id] = true
+		} else if r, err := d.Read(key, e.Sum); err == nil { // which drops it, unless its bytes are right
+			_ = r.Close()
+		}
+	}
+	return nil
+}
+
+func (d *Disk) hasTrailer(e entry) bool {
+	f, err := d.fs.Open(dataName(e.At.File), direct(e.Size))
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	_, err = readBlockSums(f, e)
+	return err == nil
+}

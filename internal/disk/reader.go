@@ -1,0 +1,254 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A Reader yields the bytes of one copy, and never one that it has not
+// verified. The copy stays readable until Close, even if it is deleted.
+type Reader struct {
+	disk  *Disk
+	copy  frame.Copy
+	entry entry
+
+	// net/http may close a body while it is being read, and the window must
+	// not pass to another copy then.
+	mu       sync.Mutex
+	file     file
+	blocks   blockSums
+	window   window
+	verified []byte // in the window
+	start    int64  // of verified, in the copy
+	offset   int64
+	err      error
+}
+
+// Read opens a copy. Here or later, a copy that proves corrupt gives ErrCorrupt
+// and has by then left the Holding, so that repair replaces it.
+func (d *Disk) Read(key frame.Key, sum frame.Sum) (*Reader, error) {
+	e, err := d.holdCopy(key, sum)
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", key, err)
+	}
+	r := &Reader{disk: d, copy: e.copy(key.Series()), entry: e, window: takeWindow(e.Size)}
+	if err := r.open(); err != nil {
+		return nil, errors.Join(r.fail(err), r.Close())
+	}
+	return r, nil
+}
+
+// holdCopy finds a copy and keeps its record from being reclaimed. Finding may
+// read a page, so it cannot be one step with holding: it is done again after.
+func (d *Disk) holdCopy(key frame.Key, sum frame.Sum) (entry, error) {
+	var held extent
+	for {
+		e, err := d.find(key, sum)
+		if e.hasBytes() && e.At == held {
+			return e, nil
+		}
+		d.mu.Lock()
+		if held.File != 0 {
+			d.space.letGo(held)
+		}
+		if held = e.At; e.hasBytes() {
+			d.space.hold(held)
+		}
+		d.mu.Unlock()
+		if err != nil {
+			return entry{}, err
+		}
+		if !e.hasBytes() {
+			return entry{}, ErrNotFound
+		}
+	}
+}
+
+// open verifies a copy that fits the window, and gets the block checksums of any other.
+func (r *Reader) open() (err error) {
+	if r.file, err = r.disk.fs.Open(dataName(r.entry.At.File), direct(r.copy.Size)); err != nil {
+		return unreadable(err)
+	}
+	if r.copy.Size <= int64(r.window.room()) {
+		if r.verified, err = r.fetch(0); err == nil && frame.SumOf(r.verified) != r.copy.Sum {
+			return fmt.Errorf("%w: wrong checksum", ErrCorrupt)
+		}
+		return err
+	}
+	if r.blocks, err = readBlockSums(r.file, r.entry); errors.Is(err, ErrCorrupt) {
+		return r.recomputeBlockSums()
+	}
+	return err
+}
+
+// readBlockSums reads a copy's trailer.
+func readBlockSums(f file, e entry) (blockSums, error) {
+	at := e.At.start().plus(e.Size)
+	from := alignDown(at.offset)
+	data := makeAligned(int(e.At.end() - from))
+	if _, err := f.ReadAt(data, from); err != nil {
+		return nil, unreadable(err)
+	}
+	if payload, ok := openEnvelope(data[at.offset-from:], at, single); ok {
+		if t, ok := decodeTrailer(payload); ok && t.Copy.Sum == e.Sum && t.Copy.Size == e.Size {
+			return t.Blocks, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: bad trailer", ErrCorrupt)
+}
+
+// recomputeBlockSums saves a copy of which only the trailer is damaged.
+func (r *Reader) recomputeBlockSums() error {
+	hash := frame.NewHasher()
+	for offset := int64(0); offset < r.copy.Size; offset += int64(r.window.room()) {
+		data, err := r.fetch(offset)
+		if err != nil {
+			return err
+		}
+		_, _ = hash.Write(data)
+		r.blocks = r.blocks.add(data)
+	}
+	if hash.Sum() != r.copy.Sum {
+		return fmt.Errorf("%w: bad trailer and wrong checksum", ErrCorrupt)
+	}
+	return nil
+}
+
+// fetch fills the window from a block's start, unverified.
+func (r *Reader) fetch(offset int64) ([]byte, error) {
+	size := min(r.copy.Size-offset, int64(r.window.room()))
+	length := size
+	if direct(r.copy.Size) {
+		length = alignUp(size)
+	}
+	if n, err := r.file.ReadAt(r.window[:length], r.entry.At.Offset+offset); int64(n) < size {
+		return nil, unreadable(err)
+	}
+	return r.window[:size], nil
+}
+
+// next gives verified bytes from the offset on.
+func (r *Reader) next() ([]byte, error) {
+	if r.err != nil {
+		return nil, r.err
+	}
+	if r.offset >= r.copy.Size {
+		return nil, io.EOF
+	}
+	if r.offset < r.start || r.offset >= r.start+int64(len(r.verified)) {
+		if r.window.room() < chunkSize { // a chunk may be free by now
+			r.window.giveBack()
+			r.window = takeWindow(r.copy.Size)
+		}
+		start := r.offset - r.offset%blockSize
+		data, err := r.fetch(start)
+		if err == nil && !r.blocks.match(data, start) {
+			err = fmt.Errorf("%w: wrong checksum within %d bytes from %d", ErrCorrupt, len(data), start)
+		}
+		if err != nil {
+			return nil, r.fail(err)
+		}
+		r.verified, r.start = data, start
+	}
+	return r.verified[r.offset-r.start:], nil
+}
+
+func (r *Reader) fail(err error) error {
+	r.err = fmt.Errorf("reading %s: %w", r.copy.Key, err)
+	if errors.Is(err, ErrCorrupt) {
+		r.disk.setAside(r.copy.Key.Series(), r.entry, err)
+	}
+	return r.err
+}
+
+// Copy describes what is being read.
+func (r *Reader) Copy() frame.Copy { return r.copy }
+
+func (r *Reader) Read(p []byte) (int, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	data, err := r.next()
+	n := copy(p, data)
+	r.offset += int64(n)
+	return n, err
+}
+
+// WriteTo writes the rest of the copy, a window at a time.
+func (r *Reader) WriteTo(w io.Writer) (total int64, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for err == nil && r.offset < r.copy.Size {
+		var data []byte
+		if data, err = r.next(); err == nil {
+			var n int
+			n, err = w.Write(data)
+			r.offset, total = r.offset+int64(n), total+int64(n)
+		}
+	}
+	return total, err
+}
+
+// Seek sets the offset of the next byte.
+func (r *Reader) Seek(offset int64, whence int) (int64, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch whence {
+	case io.SeekCurrent:
+		offset += r.offset
+	case io.SeekEnd:
+		offset += r.copy.Size
+	}
+	if offset < 0 {
+		return 0, fmt.Errorf("seek to %d in %s", offset, r.copy.Key)
+	}
+	r.offset = offset
+	return offset, nil
+}
+
+// Close gives back the Reader's memory, and lets the copy's room be reclaimed.
+func (r *Reader) Close() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.window == nil {
+		return nil
+	}
+	r.window.giveBack()
+	r.window, r.verified, r.err = nil, nil, os.ErrClosed
+	r.disk.letGo(r.entry.At)
+	if r.file == nil {
+		return nil
+	}
+	return r.file.Close()
+}
+
+// setAside takes a corrupt copy out of the index, and leaves its bytes for a
+// person: it may have been the last, and most of it is probably right. The
+// caller holds the record.
+func (d *Disk) setAside(s frame.Series, e entry, cause error) {
+	name := fmt.Sprintf("%s/%d.%s.%s.%d.%s", damagedDir, s.Run, s.Pass, s.Stream, e.N, e.Sum)
+	err := d.commit(change{Op: opDrop, Series: s, Entry: e})
+	if err == nil && e.Size > chunkSize { // it has a file of its own
+		err = d.fs.Rename(dataName(e.At.File), name)
+	} else if err == nil {
+		err = d.copyOut(e.At, name)
+	}
+	d.logger.Error("corrupt copy set aside", "key", s.At(e.N), "cause", cause, "to", name, "error", err)
+}
+
+func (d *Disk) copyOut(at extent, name string) error {
+	data, err := readRange(d.fs, dataName(at.File), at.Offset, at.Length)
+	if len(data) == 0 {
+		return err
+	}
+	f, err := d.fs.Create(name, false)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt(data, 0)
+	return errors.Join(err, f.Close())
+}

@@ -1,0 +1,144 @@
+package disk
+
+import (
+	"errors"
+	"os"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// recount works out the holdings and the use of each file anew from the pages,
+// and drops the copies whose files are not among the given, sorted ones.
+func (d *Disk) recount(files []uint64) error {
+	x := d.index
+	counts, tallies := map[uint64]int{}, map[frame.Series]*tally{}
+	var gone []change
+	for _, id := range x.pageIDs() {
+		page, err := d.tryEntries(id, id.frames())
+		if errors.Is(err, ErrCorrupt) {
+			x.lose(id)
+		} else if err != nil {
+			return err
+		}
+		if at, ok := x.stored[id.series][id.number]; ok {
+			counts[at.File]++
+		}
+		if len(page) > 0 && tallies[id.series] == nil {
+			tallies[id.series] = &tally{}
+		}
+		for i, e := range page {
+			t := tallies[id.series]
+			t.add(page[i : i+1])
+			if !e.hasBytes() {
+				continue
+			}
+			t.Bytes += e.Size
+			counts[e.At.File]++
+			if _, present := slices.BinarySearch(files, e.At.File); !present {
+				gone = append(gone, change{Op: opDrop, Series: id.series, Entry: e})
+			}
+		}
+	}
+	x.files = counts
+	clear(x.holdings)
+	for s, t := range tallies {
+		x.holdings[s] = t.Holding
+	}
+	x.settle()
+	if len(gone) > 0 {
+		d.logger.Error("copies are gone with their data files", "copies", len(gone))
+	}
+	return d.commitAll(gone)
+}
+
+func (d *Disk) commitAll(changes []change) error {
+	for some := range slices.Chunk(changes, maxChanges) {
+		if err := d.commit(some...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rebuild gives the index every copy in the data files that it does not know.
+// It must follow a checkpoint, so that it is begun again after a crash, and so
+// that no replay frees a record that it brought back.
+//
+// A copy that was deleted but not yet reclaimed comes back too. That is what
+// an older disk looks like, and owners are built for those.
+func (d *Disk) rebuild(files []uint64) error {
+	d.logger.Warn("the index is damaged; rebuilding it from the data files", "files", len(files))
+	var found []change
+	for i, id := range files {
+		puts, err := d.scan(id)
+		if err != nil {
+			return err
+		}
+		for _, c := range puts {
+			if known, err := d.find(c.Series.At(c.Entry.N), c.Entry.Sum); err != nil {
+				return err
+			} else if known == (entry{}) {
+				found = append(found, c)
+			}
+		}
+		if len(found) >= maxChanges || i == len(files)-1 {
+			if err := d.commitAll(found); err != nil {
+				return err
+			}
+			found = nil
+		}
+	}
+	clear(d.space.garbage)
+	d.index.damaged = false
+	return d.checkpoint()
+}
+
+// scan finds the records in a data file. Of a file too long to be a segment it
+// reads only the end, and leaves the verifying to whoever reads the copy.
+func (d *Disk) scan(id uint64) ([]change, error) {
+	f, err := d.fs.Open(dataName(id), false)
+	if errors.Is(err, os.ErrNotExist) { // set aside since it was listed
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	from := place{file: id}
+	if size > maxSegment {
+		from.offset = size - blockSumsSize(size) - 2*alignment
+	}
+	data, err := readTail(f, from.offset)
+	if err != nil {
+		return nil, err
+	}
+	if puts := records(data, from); len(puts) > 0 {
+		// The writer may have been killed before its sync.
+		return puts, errors.Join(f.Sync(), d.fs.SyncDir(dataDir))
+	}
+	return nil, nil
+}
+
+// records lists a put for each intact record whose trailer is in data, which was read from p.
+func records(data []byte, p place) (puts []change) {
+	for offset, payload := range envelopes(data, p, single) {
+		t, ok := decodeTrailer(payload)
+		c := t.Copy
+		if !ok || c.Size > offset {
+			continue
+		}
+		at := extent{File: p.file, Offset: offset - c.Size, Length: recordSize(c.Size, payload)}
+		if at.Offset >= p.offset && frame.SumOf(data[at.Offset-p.offset:][:c.Size]) != c.Sum {
+			continue
+		}
+		if c.Mark == frame.Unpinned {
+			c.Mark = frame.Pinned // it may have been pinned since, and called saved
+		}
+		puts = append(puts, change{Op: opPut, Series: c.Key.Series(), Entry: entryOf(c, at)})
+	}
+	return puts
+}

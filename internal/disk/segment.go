@@ -1,0 +1,150 @@
+package disk
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	maxSegment = 16 << 20
+
+	// An aligned segment is allocated for this many records like its first, so
+	// that a small disk with small frames is not taken up by room for later.
+	segmentRecords = 32
+)
+
+// The sides of the layout trade-off, for BenchmarkLayout.
+var (
+	directFrom int64 = blockSize
+	shareFiles       = true
+)
+
+// A segment is a data file while it is being written.
+type segment struct {
+	disk  *Disk
+	id    uint64
+	file  file
+	size  int64 // allocated
+	end   int64 // handed out
+	users atomic.Int32
+
+	syncs  group[struct{}]
+	listed bool  // its name is durable
+	failed error // of any sync so far
+}
+
+// newSegment makes a data file with one user. Direct writes to room that was
+// allocated before can run side by side, and beside reads.
+func (d *Disk) newSegment(allocate int64, direct bool) (*segment, error) {
+	d.mu.Lock()
+	if d.closed {
+		d.mu.Unlock()
+		return nil, errClosed
+	}
+	s := &segment{disk: d, id: d.space.beginFile()}
+	d.mu.Unlock()
+	s.users.Store(1)
+	var err error
+	if s.file, err = d.fs.Create(dataName(s.id), direct); err == nil && allocate > 0 {
+		if err = s.file.Allocate(0, allocate); err != nil {
+			_ = d.fs.Remove(dataName(s.id)) // at once: it may have taken the last of the room
+		}
+	}
+	if err != nil {
+		s.letGo()
+		return nil, err
+	}
+	s.size = allocate
+	return s, nil
+}
+
+func (s *segment) take(length int64) extent {
+	at := extent{File: s.id, Offset: s.end, Length: length}
+	s.end += length
+	return at
+}
+
+// sync makes durable every write that has returned. One failure fails all later
+// calls: the kernel reports lost writes once, and then calls the file clean.
+func (s *segment) sync() error {
+	return s.syncs.join(struct{}{}, func([]struct{}) error {
+		if s.failed == nil {
+			s.failed = s.file.Sync()
+		}
+		if s.failed == nil && !s.listed {
+			s.failed, s.listed = s.disk.fs.SyncDir(dataDir), true
+		}
+		return s.failed
+	})
+}
+
+// letGo ends one use. A user stays until the index has whatever it wrote.
+func (s *segment) letGo() {
+	if s.users.Add(-1) > 0 {
+		return
+	}
+	if s.file != nil {
+		_ = s.file.Close() // all that counts in it is synced
+	}
+	s.disk.mu.Lock()
+	defer s.disk.mu.Unlock()
+	s.disk.space.endFile(s.id)
+}
+
+// A lane puts the records of many writers into one segment after another, so
+// that they share a file and its syncs.
+type lane struct {
+	disk   *Disk
+	direct bool
+	mu     sync.Mutex
+	open   *segment
+}
+
+// take finds a place for a record. The caller must let go of the segment.
+func (l *lane) take(length int64) (*segment, extent, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s := l.open; s != nil && (s.end+length > maxSegment || l.direct && s.end+length > s.size) {
+		l.sealLocked()
+	}
+	if l.open == nil {
+		var err error
+		if l.open, err = l.begin(length); err != nil {
+			return nil, extent{}, err
+		}
+	}
+	l.open.users.Add(1)
+	return l.open, l.open.take(length), nil
+}
+
+func (l *lane) begin(first int64) (*segment, error) {
+	if !l.direct {
+		return l.disk.newSegment(0, false)
+	}
+	s, err := l.disk.newSegment(min(first*segmentRecords, maxSegment), true)
+	if errors.Is(err, ErrFull) {
+		return l.disk.newSegment(first, true)
+	}
+	return s, err
+}
+
+func anySegment(*segment) bool { return true }
+
+// seal ends the open segment, if it is such a one.
+func (l *lane) seal(such func(*segment) bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.open != nil && such(l.open) {
+		l.sealLocked()
+	}
+}
+
+func (l *lane) sealLocked() {
+	s := l.open
+	l.open = nil
+	if s.end < s.size {
+		l.disk.discard(s.take(s.size - s.end))
+	}
+	s.letGo()
+}

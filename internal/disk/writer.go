@@ -1,0 +1,212 @@
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+var errFinished = errors.New("the copy was already committed or aborted")
+
+// A Writer takes the bytes of one copy. A copy that fits its window joins a
+// shared segment at Commit. A larger one spills into a file of its own, one
+// window being written while the next fills.
+//
+// It is for one goroutine, which must end it with Commit or Abort.
+type Writer struct {
+	disk     *Disk
+	key      frame.Key
+	declared int64
+	hash     frame.Hasher
+	blocks   blockSums
+
+	window  window
+	filled  int
+	own     *segment
+	spilled int64
+	writing chan error // of the window before this one
+
+	err error // what ended the writer; never its source's error
+}
+
+// Create begins a copy. The size is -1 if it is not known.
+func (d *Disk) Create(key frame.Key, size int64) (*Writer, error) {
+	if err := key.Check(); err != nil {
+		return nil, err
+	}
+	return &Writer{disk: d, key: key, declared: size, hash: frame.NewHasher()}, nil
+}
+
+// Size counts the bytes taken so far.
+func (w *Writer) Size() int64 { return w.spilled + int64(w.filled) }
+
+// Sum is the checksum of the bytes taken so far.
+func (w *Writer) Sum() frame.Sum { return w.hash.Sum() }
+
+// ReadFrom appends all of r. If it was r that failed, ReadFrom may be called
+// again with a reader that begins at Size.
+func (w *Writer) ReadFrom(r io.Reader) (int64, error) {
+	before := w.Size()
+	for w.err == nil {
+		if w.window == nil {
+			w.window = w.nextWindow()
+		}
+		// Only a byte beyond the window's room shows that the copy does not end there.
+		free := w.window[w.filled : w.window.room()+1]
+		n, err := r.Read(free)
+		_, _ = w.hash.Write(free[:n]) // while the bytes are in the processor's cache
+		w.filled += n
+		if w.declared >= 0 && w.Size() > w.declared {
+			w.err = fmt.Errorf("%s has more than its %d bytes", w.key, w.declared)
+		} else if n == len(free) {
+			w.err = w.spill()
+		}
+		if err == io.EOF { //nolint:errorlint // only the bare EOF is a clean end
+			break
+		}
+		if err != nil {
+			return w.Size() - before, cmp.Or(w.err, err)
+		}
+	}
+	return w.Size() - before, w.err
+}
+
+func (w *Writer) nextWindow() window {
+	if w.declared < 0 {
+		return takeWindow(chunkSize)
+	}
+	return takeWindow(w.declared - w.spilled)
+}
+
+// spill starts writing the full window, and carries its last byte over to a new one.
+func (w *Writer) spill() (err error) {
+	if w.own == nil {
+		if w.own, err = w.disk.newSegment(alignDown(w.declared), direct(w.Size())); err != nil {
+			return err
+		}
+	}
+	full, data, offset := w.window, w.window[:w.window.room()], w.spilled
+	w.blocks = w.blocks.add(data)
+	if err := w.wait(); err != nil {
+		return err
+	}
+	w.spilled += int64(len(data))
+	w.window = w.nextWindow()
+	w.window[0], w.filled = full[len(data)], 1
+
+	file, done := w.own.file, make(chan error, 1)
+	w.writing = done
+	go func() {
+		_, err := file.WriteAt(data, offset)
+		full.giveBack()
+		done <- err
+	}()
+	return nil
+}
+
+func (w *Writer) wait() (err error) {
+	if w.writing != nil {
+		err, w.writing = <-w.writing, nil
+	}
+	return err
+}
+
+// Abort discards the bytes. After Commit it does nothing, so it can be deferred.
+func (w *Writer) Abort() {
+	_ = w.wait()
+	w.giveBackWindow()
+	if w.own != nil {
+		w.own.letGo()
+	}
+	w.own, w.err = nil, errFinished
+}
+
+func (w *Writer) giveBackWindow() {
+	if w.window != nil {
+		w.window.giveBack()
+		w.window = nil
+	}
+}
+
+// Commit makes the copy durable, with c's Adler, Closed and Mark, and returns
+// it. If these bytes are already here under this key, it keeps and returns the
+// earlier copy as it is. Whatever the outcome, the Writer is finished.
+func (w *Writer) Commit(c frame.Copy) (frame.Copy, error) {
+	defer w.Abort()
+	c.Key, c.Sum, c.Size = w.key, w.Sum(), w.Size()
+	e, err := w.commit(c)
+	if err != nil {
+		return frame.Copy{}, fmt.Errorf("storing %s: %w", w.key, err)
+	}
+	return e.copy(w.key.Series()), nil
+}
+
+func (w *Writer) commit(c frame.Copy) (entry, error) {
+	switch {
+	case w.err != nil:
+		return entry{}, w.err
+	case w.declared >= 0 && c.Size != w.declared:
+		return entry{}, fmt.Errorf("%w: %d bytes of %d", io.ErrUnexpectedEOF, c.Size, w.declared)
+	case c.Mark >= frame.Marks:
+		return entry{}, errMalformed
+	}
+	d := w.disk
+	if old, err := d.find(c.Key, c.Sum); err != nil || old.hasBytes() {
+		return old, err
+	}
+	w.blocks = w.blocks.add(w.window[:w.filled])
+	payload := encode(&trailer{Copy: c, Blocks: w.blocks})
+	s, at, err := w.place(recordSize(c.Size, payload))
+	if err != nil {
+		return entry{}, err
+	}
+	defer s.letGo()
+	if err = w.writeEnd(s, at, payload); err == nil {
+		err = s.sync()
+	}
+	if err != nil {
+		d.discard(at)
+		d.laneFor(c.Size).seal(func(open *segment) bool { return open == s })
+		return entry{}, err
+	}
+	return d.submit([]change{{Op: opPut, Series: c.Key.Series(), Entry: entryOf(c, at)}})
+}
+
+func (d *Disk) laneFor(size int64) *lane {
+	if direct(size) {
+		return &d.aligned
+	}
+	return &d.packed
+}
+
+// place says where the record lies. The caller must let go of the segment.
+func (w *Writer) place(length int64) (s *segment, at extent, err error) {
+	if w.own == nil && !shareFiles {
+		if w.own, err = w.disk.newSegment(0, direct(w.Size())); err != nil {
+			return nil, at, err
+		}
+	}
+	if w.own == nil {
+		return w.disk.laneFor(w.Size()).take(length)
+	}
+	w.own.users.Add(1)
+	return w.own, w.own.take(length), nil
+}
+
+// writeEnd writes what was not spilled, the trailer and the padding.
+func (w *Writer) writeEnd(s *segment, at extent, trailerPayload []byte) error {
+	defer w.giveBackWindow() // before the syncs, which are the long wait
+	end := []byte(w.window)
+	length := int(at.Length - w.spilled)
+	if length > len(end) {
+		end = makeAligned(length)
+		copy(end, w.window[:w.filled])
+	}
+	used := len(appendEnvelope(end[:w.filled], trailerPayload, at.start().plus(w.Size()), single))
+	clear(end[used:length])
+	_, err := s.file.WriteAt(end[:length], at.Offset+w.spilled)
+	return cmp.Or(w.wait(), err)
+}
