@@ -1,0 +1,232 @@
+// Package custody is a buffer's decisions: whether a frame fits, whether it is
+// pinned, which copies to ask for, when it is saved, and when it may be let go.
+//
+// It does no I/O. The buffer tells it what has happened, calls Step, and does
+// what Step returns. The rules that the promises rest on are saved and mayRelease.
+package custody
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const (
+	// holdAfter is how long a frame may be at one site alone before it gets an
+	// extra copy there. On a healthy link the other site has it well before.
+	holdAfter = 2 * time.Second
+
+	// shedAfter is how long an unpinned frame waits for its second site. After that
+	// the buffer lets it go as held, and backfill takes over.
+	shedAfter = 4 * time.Second
+)
+
+// Custody is the state of one buffer.
+type Custody struct {
+	sites     [2]string
+	placement *cluster.Placement
+
+	capacity, used   int64
+	pinLimit, pinned int64
+	// pinsOut is set when the pins have run out, until all have cleared. Handing
+	// each freed pin to the next frame would cut the held frames into many short gaps.
+	pinsOut bool
+
+	frames []*entry // in order of arrival
+	stores map[*cluster.Node]*store
+	links  [2]link
+	// firstSite is where each stream's first copies go, while that link does well.
+	firstSite map[string]int
+	switched  time.Time
+}
+
+// An entry is a frame that the buffer has.
+type entry struct {
+	frame.Copy
+	since time.Time
+	// primary and extra are the frame's two possible copies at each site.
+	primary, extra [2]slot
+	first          int // the site that is to have it first, or unchosen
+	landed         time.Time
+	saved          bool // already announced
+}
+
+const unchosen = -1
+
+// A slot is one copy at one site: wanted, ordered or acknowledged.
+type slot struct {
+	store *cluster.Node // the store that acknowledged it
+	boot  uint64        // in this life of that store
+	order *Order        // in flight
+	retry time.Time     // no new order before
+	tries int
+}
+
+// A store is what the buffer knows of one.
+type store struct {
+	boot  uint64    // 0 while it does not answer
+	avoid time.Time // it has just refused a copy
+}
+
+// New makes the custody of an empty buffer.
+func New(config *cluster.Config, self *cluster.Node) *Custody {
+	c := &Custody{
+		sites: config.Sites, placement: config.Placement(),
+		capacity: int64(self.Capacity), pinLimit: int64(float64(self.Capacity) * config.PinShare),
+		stores: map[*cluster.Node]*store{}, firstSite: map[string]int{},
+	}
+	for _, stream := range self.Streams {
+		c.firstSite[stream] = c.placement.Index(stream) % 2
+	}
+	return c
+}
+
+// Usage is the bytes in the buffer, and those of them that are pinned.
+func (c *Custody) Usage() (used, pinned int64) { return c.used, c.pinned }
+
+// Reserve makes room for a frame, or reports that there is none. It need not
+// look for something to let go: Step releases all it can well before the buffer fills.
+func (c *Custody) Reserve(size int64) bool {
+	if c.used+size > c.capacity {
+		return false
+	}
+	c.used += size
+	return true
+}
+
+// Unreserve gives back room that no frame took.
+func (c *Custody) Unreserve(size int64) { c.used -= size }
+
+// Pin decides the mark of a frame that is about to be made durable. The mark is
+// written with it, so a pin outlives a restart. If the write fails, call Unpin.
+func (c *Custody) Pin(size int64) frame.Mark {
+	if c.pinned+size > c.pinLimit {
+		c.pinsOut = true
+	} else if c.pinned == 0 {
+		c.pinsOut = false
+	}
+	if c.pinsOut {
+		return frame.Unpinned
+	}
+	c.pinned += size
+	return frame.Pinned
+}
+
+// Unpin undoes Pin.
+func (c *Custody) Unpin(mark frame.Mark, size int64) {
+	if mark == frame.Pinned {
+		c.pinned -= size
+	}
+}
+
+// Add takes charge of a durable frame, for which Reserve and Pin were called.
+func (c *Custody) Add(now time.Time, copy frame.Copy) {
+	c.frames = append(c.frames, &entry{Copy: copy, since: now, first: unchosen})
+}
+
+// Recover takes charge of a frame found on the disk at start-up. What stores
+// said of it is forgotten, so they are asked again.
+func (c *Custody) Recover(now time.Time, copy frame.Copy) {
+	c.used += copy.Size
+	if copy.Mark == frame.Pinned {
+		c.pinned += copy.Size
+	}
+	c.Add(now, copy)
+}
+
+// Discard gives up the frames that match: their bytes are corrupt, or their run
+// is deleted. It returns the orders to cancel.
+func (c *Custody) Discard(match func(frame.Copy) bool) []*Order {
+	var actions Actions
+	c.frames = slices.DeleteFunc(c.frames, func(e *entry) bool {
+		if match(e.Copy) {
+			c.forget(e, &actions)
+			return true
+		}
+		return false
+	})
+	return actions.Cancel
+}
+
+// StoreIs records the life that a store is in, or 0 if it does not answer.
+func (c *Custody) StoreIs(n *cluster.Node, boot uint64) {
+	if c.stores[n] == nil {
+		c.stores[n] = &store{}
+	}
+	c.stores[n].boot = boot
+}
+
+// Actions are what the buffer must do after a Step.
+type Actions struct {
+	Order  []*Order // send these, and report each one's end to Taken or Refused
+	Cancel []*Order // stop waiting for these
+	Saved  []frame.Key
+	// Release are frames whose bytes may go. Their room is already counted as free.
+	Release []frame.Copy
+}
+
+// Step decides what to do next. It is called after every event, and a few times a second.
+func (c *Custody) Step(now time.Time) Actions {
+	var actions Actions
+	c.survey(now)
+	c.frames = slices.DeleteFunc(c.frames, func(e *entry) bool {
+		if !e.saved && c.saved(e) {
+			e.saved = true
+			actions.Saved = append(actions.Saved, e.Key)
+		}
+		if c.mayRelease(e) && c.shouldRelease(now, e) {
+			c.forget(e, &actions)
+			actions.Release = append(actions.Release, e.Copy)
+			return true
+		}
+		c.order(now, e, &actions)
+		return false
+	})
+	return actions
+}
+
+// has reports whether a slot's copy can be counted on. A store that has stopped
+// answering or has restarted may have lost its disk, so its word no longer holds.
+func (c *Custody) has(s *slot) bool {
+	return s.store != nil && c.stores[s.store] != nil && c.stores[s.store].boot == s.boot
+}
+
+func (c *Custody) at(e *entry, site int) bool { return c.has(&e.primary[site]) }
+
+// held reports whether two machines of a site have the frame.
+func (c *Custody) held(e *entry, site int) bool {
+	return c.at(e, site) && c.has(&e.extra[site]) && e.extra[site].store != e.primary[site].store
+}
+
+// saved is promise 1: two locations have the frame, and that will stay so. The
+// buffer counts as one of them only if it is bound to keep its copy.
+func (c *Custody) saved(e *entry) bool {
+	return c.at(e, 0) && c.at(e, 1) || e.Mark == frame.Pinned && (c.at(e, 0) || c.at(e, 1))
+}
+
+// mayRelease is promise 2: without the buffer's copy, the frame is still all
+// that it was said to be.
+func (c *Custody) mayRelease(e *entry) bool {
+	return c.at(e, 0) && c.at(e, 1) || e.Mark != frame.Pinned && (c.held(e, 0) || c.held(e, 1))
+}
+
+// shouldRelease keeps a held frame a little longer, while its second site may yet take it live.
+func (c *Custody) shouldRelease(now time.Time, e *entry) bool {
+	return c.at(e, 0) && c.at(e, 1) || c.hurried() || now.Sub(e.since) > shedAfter
+}
+
+// hurried reports whether there is no point, or no room, in waiting for a second site.
+func (c *Custody) hurried() bool { return c.crowded() || !c.links[0].up || !c.links[1].up }
+
+func (c *Custody) crowded() bool { return c.used > c.capacity/2 }
+
+func (c *Custody) forget(e *entry, actions *Actions) {
+	c.Unreserve(e.Size)
+	c.Unpin(e.Mark, e.Size)
+	for site := range c.sites {
+		c.cancel(&e.primary[site], actions)
+		c.cancel(&e.extra[site], actions)
+	}
+}

@@ -1,0 +1,212 @@
+package custody
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/gate"
+)
+
+const (
+	// maxOrders bounds the orders in flight to one site, first copies and the
+	// rest apart. Further frames wait their turn, oldest first.
+	maxOrders = 256
+
+	// firstShare bounds the bytes of first copies in flight to one site, as a
+	// share of the buffer. They do not wait at the gate, and after an outage a
+	// whole buffer sent at once would free no room until nearly all had arrived.
+	firstShare = 8
+
+	// lagMargin is how much later one site's first copies must be than the
+	// other's before a stream moves, and how often one may. Moving is rare, so that
+	// each site lacks long spans of a stream and not every other frame.
+	lagMargin = time.Second
+
+	// rescueAfter is how long a first copy may take before the other site, if its
+	// link is doing well, is asked for one too.
+	rescueAfter = 3 * time.Second
+
+	retryAfter = 200 * time.Millisecond
+	avoidFor   = 2 * time.Second
+)
+
+// An Order asks a store for a copy.
+type Order struct {
+	Copy frame.Copy // with the mark that the store is to give it
+	To   *cluster.Node
+	// From is the store to copy from, or nil for the buffer itself.
+	From   *cluster.Node
+	Class  gate.Class
+	Insist bool
+
+	slot *slot
+	sent time.Time
+}
+
+// A link is how the way to one site is doing.
+type link struct {
+	up         bool
+	lag        time.Duration // the age of the oldest first copy in flight
+	firstBytes int64
+	orders     [gate.Backfill + 1]int // in flight, by class
+}
+
+// Taken records that an order's copy is durable, in the given life of its store.
+func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
+	if s := o.slot; s.order == o {
+		*s = slot{store: o.To, boot: boot, retry: now.Add(retryAfter)}
+	}
+}
+
+// Refused records that an order failed, whatever the reason.
+func (c *Custody) Refused(now time.Time, o *Order) {
+	if s := o.slot; s.order == o {
+		s.order, s.retry = nil, now.Add(retryAfter)
+		s.tries++
+		if known := c.stores[o.To]; known != nil {
+			known.avoid = now.Add(avoidFor)
+		}
+	}
+}
+
+// survey works out how each link is doing.
+func (c *Custody) survey(now time.Time) {
+	c.links = [2]link{}
+	for n, s := range c.stores {
+		if s.boot != 0 {
+			c.links[slices.Index(c.sites[:], n.Location)].up = true
+		}
+	}
+	for _, e := range c.frames {
+		for site := range c.sites {
+			c.links[site].count(now, e.primary[site].order)
+			c.links[site].count(now, e.extra[site].order)
+		}
+	}
+}
+
+func (l *link) count(now time.Time, o *Order) {
+	if o == nil {
+		return
+	}
+	l.orders[o.Class]++
+	if o.Class == gate.First {
+		l.firstBytes += o.Copy.Size
+		l.lag = max(l.lag, now.Sub(o.sent))
+	}
+}
+
+// order asks for whichever copies of a frame are due.
+func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
+	at := [2]bool{c.at(e, 0), c.at(e, 1)}
+	if at[0] || at[1] {
+		if e.landed.IsZero() {
+			e.landed = now
+		}
+	} else if !c.chooseFirst(now, e) {
+		return
+	}
+
+	for site := range c.sites {
+		switch {
+		case at[site]:
+			if !c.held(e, site) && (c.hurried() || now.Sub(e.landed) > holdAfter) {
+				c.send(now, e, site, &e.extra[site], gate.Local, actions)
+			}
+		case !at[1-site] && (site == e.first || c.needsRescue(now, e, site)):
+			c.send(now, e, site, &e.primary[site], gate.First, actions)
+		case e.Mark == frame.Pinned:
+			c.send(now, e, site, &e.primary[site], gate.Pinned, actions)
+		default:
+			c.send(now, e, site, &e.primary[site], gate.Live, actions)
+		}
+	}
+}
+
+// chooseFirst picks the site that is to have a frame first, and reports whether
+// either can take it now.
+func (c *Custody) chooseFirst(now time.Time, e *entry) bool {
+	if e.first != unchosen && e.primary[e.first].order != nil {
+		return true
+	}
+	site := c.firstSite[e.Key.Stream]
+	if c.links[site].lag > c.links[1-site].lag+lagMargin && c.links[1-site].up && now.Sub(c.switched) > lagMargin {
+		site = 1 - site
+		c.firstSite[e.Key.Stream], c.switched = site, now
+	}
+	if e.primary[site].tries > e.primary[1-site].tries {
+		site = 1 - site
+	}
+	for _, e.first = range []int{site, 1 - site} {
+		if l := c.links[e.first]; (l.up || c.crowded()) && l.firstBytes <= c.capacity/firstShare && l.orders[gate.First] < maxOrders {
+			if to, _ := c.pick(now, e, e.first, &e.primary[e.first]); to != nil {
+				return true
+			}
+		}
+	}
+	e.first = unchosen
+	return false
+}
+
+func (c *Custody) needsRescue(now time.Time, e *entry, site int) bool {
+	slow := e.primary[1-site].order
+	return slow != nil && now.Sub(slow.sent) > rescueAfter && c.links[site].lag < lagMargin
+}
+
+// send orders a slot's copy, unless it is on its way in as good a class.
+func (c *Custody) send(now time.Time, e *entry, site int, s *slot, class gate.Class, actions *Actions) {
+	if s.order != nil && s.order.Class <= class || now.Before(s.retry) || c.links[site].orders[class] >= maxOrders {
+		return
+	}
+	o := &Order{Copy: e.Copy, Class: class, slot: s, sent: now}
+	if s.order != nil {
+		o.To, o.Insist = s.order.To, s.order.Insist // it may have begun, and must not cross twice
+	} else if !c.links[site].up && !c.crowded() {
+		return
+	} else if o.To, o.Insist = c.pick(now, e, site, s); o.To == nil {
+		return
+	}
+	o.Copy.Mark = frame.Primary
+	if s == &e.extra[site] {
+		o.Copy.Mark, o.From = frame.Extra, e.primary[site].store
+	}
+	c.cancel(s, actions)
+	s.order = o
+	c.links[site].count(now, o)
+	actions.Order = append(actions.Order, o)
+}
+
+// pick chooses the store for a slot: the first of the frame's homes that is up
+// and has not just refused. If all have, it insists on each in turn.
+func (c *Custody) pick(now time.Time, e *entry, site int, s *slot) (to *cluster.Node, insist bool) {
+	var reluctant []*cluster.Node
+	for _, n := range c.placement.Homes(c.sites[site], e.Key) {
+		known := c.stores[n]
+		switch {
+		case s == &e.extra[site] && n == e.primary[site].store:
+		case known == nil:
+			// A buffer keeps to its near stores, until the choice is a stranger or a refused frame.
+			if c.crowded() {
+				return n, false
+			}
+		case known.boot == 0:
+		case now.Before(known.avoid):
+			reluctant = append(reluctant, n)
+		default:
+			return n, false
+		}
+	}
+	if len(reluctant) == 0 {
+		return nil, false
+	}
+	return reluctant[s.tries%len(reluctant)], true
+}
+
+func (c *Custody) cancel(s *slot, actions *Actions) {
+	if s.order != nil {
+		actions.Cancel = append(actions.Cancel, s.order)
+		s.order = nil
+	}
+}
