@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"container/list"
+	"maps"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -166,4 +167,13 @@ func (inv *Inventory) Since(version uint64) Update {
 		}
 	}
 	return u
+}
+
+// Then joins an update and the page that follows it.
+func (u Update) Then(page Update) Update {
+	runs := map[uint64]RunRecord{}
+	maps.Copy(runs, u.Runs)
+	maps.Copy(runs, page.Runs)
+	page.Entries, page.Runs = append(u.Entries, page.Entries...), runs
+	return page
 }

@@ -195,6 +195,15 @@ func (v *View) Changed() []frame.Series {
 	return changed
 }
 
+// ChangeAll makes the next call of Changed list every series.
+func (v *View) ChangeAll() {
+	for _, r := range v.runs {
+		for name := range r.series {
+			v.changed[name] = struct{}{}
+		}
+	}
+}
+
 // Runs lists every run that the site has heard of, in order.
 func (v *View) Runs() []uint64 { return sortedKeys(v.runs) }
 

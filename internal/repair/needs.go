@@ -1,0 +1,106 @@
+// Package repair works out what a site must do to have what it should have.
+//
+// There is no queue of requests. The work is always "should have minus has",
+// taken from the catalog, so one rule covers backfill, a wiped or rolled-back
+// store, a corrupt copy, a drained store and the extra copy, and work that fails
+// is simply found again. Nothing here does I/O or reads a clock.
+package repair
+
+import (
+	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// needs is what one series lacks at this site, by what must be done about it.
+type needs struct {
+	// The site should have a primary copy of each frame that any store has.
+	fetch   frame.Set // only the other site has it
+	restore frame.Set // an extra copy or a draining store has it here
+	// A frame that the other site lacks should be on two machines here.
+	double frame.Set
+	// An extra copy, or one on a draining store, is needless once both sites have a primary.
+	drop frame.Set
+	// An output's copies should be kept or deleted once the ledger has named the winner.
+	pending frame.Set
+}
+
+func (n needs) empty() bool {
+	return n.fetch.Empty() && n.restore.Empty() && n.double.Empty() && n.drop.Empty() && n.pending.Empty()
+}
+
+// tally is the copies of one series at one site.
+type tally struct {
+	primary     frame.Set // on a store that stays, and is up or in its grace period
+	primaryUp   frame.Set // the same, and up
+	counted     frame.Set // any copy on a store that is up or in its grace period
+	up, upTwice frame.Set // any decided copy on one, or two, stores that are up
+	spare       frame.Set // copies on stores that are up, which may be dropped
+	pending     frame.Set
+}
+
+func (t *tally) add(h catalog.Holder) {
+	if h.Gone {
+		return
+	}
+	good := h.Good()
+	t.counted = t.counted.Union(good).Union(h.Marked[frame.Pending])
+	if !h.Draining {
+		t.primary = t.primary.Union(h.Marked[frame.Primary])
+	}
+	if !h.Up {
+		return
+	}
+	t.upTwice = t.upTwice.Union(t.up.Intersect(good))
+	t.up = t.up.Union(good)
+	t.pending = t.pending.Union(h.Marked[frame.Pending])
+	t.spare = t.spare.Union(spare(h))
+	if !h.Draining {
+		t.primaryUp = t.primaryUp.Union(h.Marked[frame.Primary])
+	}
+}
+
+// spare is a store's copies that are not the site's for good.
+func spare(h catalog.Holder) frame.Set {
+	if h.Draining {
+		return h.Good()
+	}
+	return h.Marked[frame.Extra]
+}
+
+func needsOf(view *catalog.View, name frame.Series) needs {
+	var here, there tally
+	// While a buffer has a frame, making its copies is the buffer's job.
+	var buffered frame.Set
+	for _, h := range view.Holders(name) {
+		switch {
+		case h.Role == cluster.Buffer:
+			if h.Up {
+				buffered = buffered.Union(h.Good())
+			}
+		case h.Location == view.Site():
+			here.add(h)
+		default:
+			there.add(h)
+		}
+	}
+
+	// A keeper that starts while the other site is dark has only the record to go
+	// by. Without it, it would make an extra copy of every frame it has.
+	for _, s := range view.Sources() {
+		if s.Role == cluster.Store && s.Location != view.Site() && s.Asked.IsZero() && !s.Gone {
+			there.counted = there.counted.Union(view.Record(name).Saved)
+			break
+		}
+	}
+
+	inHand := buffered.Union(here.pending)
+	lacking := here.up.Union(there.up).Minus(here.primary).Minus(inHand)
+	return needs{
+		fetch:   lacking.Minus(here.up),
+		restore: lacking.Intersect(here.up),
+		double:  here.up.Minus(here.upTwice).Minus(there.counted).Minus(inHand).Minus(lacking),
+		drop:    here.spare.Intersect(here.primaryUp).Intersect(there.primaryUp),
+		pending: here.pending,
+	}
+}

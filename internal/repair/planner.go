@@ -1,0 +1,196 @@
+package repair
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/gate"
+)
+
+// A Kind is a kind of task. Each has a budget of its own, so that a million
+// frames of backfill hold up neither an extra copy nor a frame that workers wait for.
+type Kind uint8
+
+// The kinds of task.
+const (
+	Fetch    Kind = iota // copy a frame from the other site
+	Stranded             // the same, and soon: nobody is processing it
+	Restore              // make a primary copy from another in this site
+	Double               // make an extra copy
+	Drop                 // suggest dropping copies
+	Decide               // tell a store which outputs won
+	kinds
+)
+
+// budget is how many tasks of each kind one keeper has in flight. Most fetches
+// wait at the gate, which sets their pace: there must only be enough to fill its window.
+var budget = [kinds]int{Fetch: 256, Stranded: 256, Restore: 32, Double: 32, Drop: 16, Decide: 64}
+
+const (
+	// patience is how long a frame must look alone, or unclaimed, before it is
+	// doubled or called stranded. Word from the other site takes a moment.
+	patience = time.Second
+
+	// restFor keeps a frame out of the plan after a task: a failure then blocks no
+	// other frame, and a success has time to show in the catalog.
+	restFor = time.Second
+
+	// batchSize bounds the frames of a Drop or a Decide.
+	batchSize = 1024
+
+	// roomForExtras is the share of a disk that must be free for repair to put extra
+	// copies there. When a site is destroyed, the other would otherwise double a
+	// year's frames and leave no room for new ones.
+	roomForExtras = 0.1
+)
+
+// A Task is one message to one store.
+type Task struct {
+	Kind   Kind
+	Series frame.Series
+	Frames frame.Set // one frame, but for Drop and Decide
+	To     *cluster.Node
+	// From has the bytes. For a Drop, From and Witness are the primary copies' stores here and there.
+	From, Witness *cluster.Node
+	Mark          frame.Mark // what the copy, or the winning output, is to become
+	Size          int64      // an estimate
+	Insist        bool
+}
+
+// Class is the task's claim on the link.
+func (t Task) Class() gate.Class {
+	switch t.Kind {
+	case Fetch:
+		return gate.Backfill
+	case Stranded:
+		return gate.Stranded
+	default:
+		return gate.Local
+	}
+}
+
+// Processing is what the planner must know of the ledger and the workers.
+type Processing interface {
+	// Committed is the frames of a pass's series that have a result.
+	Committed(outputs frame.Series) frame.Set
+	// Wanted is those of a raw series' frames that this site would process now if it had them.
+	Wanted(raw frame.Series, frames frame.Set) frame.Set
+}
+
+// A Planner turns one site's needs into tasks.
+type Planner struct {
+	view       *catalog.View
+	placement  *cluster.Placement
+	processing Processing
+
+	series map[frame.Series]*work // only those with something to do
+	flying [kinds]int
+	avoid  map[*cluster.Node]time.Time // stores that have just failed a task
+}
+
+// work is the planner's state for one series.
+type work struct {
+	needs
+	stale            bool
+	alone, unclaimed lasting
+	flying           [kinds]frame.Set
+	resting          [kinds]frame.Set
+	restUntil        time.Time
+}
+
+// NewPlanner makes a planner for the view's site.
+func NewPlanner(view *catalog.View, placement *cluster.Placement, processing Processing) *Planner {
+	return &Planner{
+		view: view, placement: placement, processing: processing,
+		series: map[frame.Series]*work{}, avoid: map[*cluster.Node]time.Time{},
+	}
+}
+
+// Changed says that the view of a series has changed.
+func (p *Planner) Changed(name frame.Series) {
+	if p.series[name] == nil {
+		p.series[name] = &work{}
+	}
+	p.series[name].stale = true
+}
+
+// Plan returns the tasks to start now, for the series that are this keeper's to
+// look after. Each must be reported to Finished. The planner forgets other series:
+// call Changed when one becomes this keeper's.
+func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Task {
+	var due [kinds][]candidate
+	for _, name := range slices.SortedFunc(maps.Keys(p.series), frame.Series.Compare) {
+		w := p.series[name]
+		if !mine(name) {
+			w.needs = needs{}
+		} else if w.stale {
+			w.needs, w.stale = needsOf(p.view, name), false
+		}
+		if w.needs.empty() && !slices.ContainsFunc(w.flying[:], func(s frame.Set) bool { return !s.Empty() }) {
+			delete(p.series, name)
+			continue
+		}
+		for kind, frames := range p.due(now, name, w) {
+			if frames = frames.Minus(w.flying[kind]).Minus(w.resting[kind]); !frames.Empty() {
+				due[kind] = append(due[kind], candidate{name, frames})
+			}
+		}
+	}
+
+	var tasks []Task
+	for kind := range kinds {
+		free := budget[kind] - p.flying[kind]
+		for _, t := range p.tasks(now, kind, due[kind], free) {
+			w := p.series[t.Series]
+			w.flying[kind] = w.flying[kind].Union(t.Frames)
+			p.flying[kind]++
+			tasks = append(tasks, t)
+		}
+	}
+	return tasks
+}
+
+// due is a series' frames that each kind of task could take up now.
+func (p *Planner) due(now time.Time, name frame.Series, w *work) [kinds]frame.Set {
+	if now.After(w.restUntil) {
+		w.resting, w.restUntil = [kinds]frame.Set{}, now.Add(restFor)
+	}
+	due := [kinds]frame.Set{Restore: w.restore, Double: w.alone.of(now, w.double), Drop: w.drop}
+	if name.Raw() {
+		due[Stranded] = w.unclaimed.of(now, p.processing.Wanted(name, w.fetch))
+	} else if !w.pending.Empty() {
+		due[Decide] = w.pending.Intersect(p.processing.Committed(name))
+	}
+	due[Fetch] = w.fetch.Minus(due[Stranded])
+	return due
+}
+
+// Finished reports the end of a task.
+func (p *Planner) Finished(now time.Time, t Task, failed bool) {
+	w := p.series[t.Series]
+	w.flying[t.Kind] = w.flying[t.Kind].Minus(t.Frames)
+	w.resting[t.Kind] = w.resting[t.Kind].Union(t.Frames)
+	p.flying[t.Kind]--
+	if failed {
+		p.avoid[t.To] = now.Add(2 * restFor)
+	}
+}
+
+// lasting picks out the members of a changing set that have stayed in it for a while.
+type lasting struct {
+	young, old frame.Set
+	since      time.Time
+}
+
+func (l *lasting) of(now time.Time, current frame.Set) frame.Set {
+	l.young, l.old = l.young.Intersect(current), l.old.Intersect(current)
+	if l.young.Empty() || now.Sub(l.since) >= patience {
+		l.old = l.old.Union(l.young)
+		l.young, l.since = current.Minus(l.old), now
+	}
+	return l.old
+}

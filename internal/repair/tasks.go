@@ -1,0 +1,142 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A candidate is frames of one series that are due for one kind of task.
+type candidate struct {
+	series frame.Series
+	frames frame.Set
+}
+
+// tasks makes at most limit tasks of one kind, for the oldest frames first.
+func (p *Planner) tasks(now time.Time, kind Kind, due []candidate, limit int) []Task {
+	if limit <= 0 || len(due) == 0 {
+		return nil
+	}
+	var tasks []Task
+	if kind == Drop || kind == Decide {
+		slices.SortStableFunc(due, func(a, b candidate) int {
+			return a.series.At(a.frames[0].From).Compare(b.series.At(b.frames[0].From))
+		})
+		for _, c := range due {
+			if tasks = append(tasks, p.batches(kind, c.series, c.frames.Lowest(batchSize))...); len(tasks) >= limit {
+				return tasks[:limit]
+			}
+		}
+		return tasks
+	}
+
+	var keys []frame.Key
+	for _, c := range due {
+		for n := range c.frames.Lowest(limit/len(due) + 1).All() {
+			keys = append(keys, c.series.At(n))
+		}
+	}
+	slices.SortFunc(keys, frame.Key.Compare)
+	for _, key := range keys {
+		if t, ok := p.copy(now, kind, key); ok {
+			if tasks = append(tasks, t); len(tasks) == limit {
+				break
+			}
+		}
+	}
+	return tasks
+}
+
+// copy chooses where one frame is copied from and to. Both are chosen anew at every try.
+func (p *Planner) copy(now time.Time, kind Kind, key frame.Key) (Task, bool) {
+	name := key.Series()
+	t := Task{Kind: kind, Series: name, Frames: frame.SetOf(key.N), Mark: frame.Primary, Size: p.view.Summary(name).MeanSize}
+	var from *catalog.Holder
+	for _, h := range p.stores(name, kind == Restore || kind == Double) {
+		if h.Marked[frame.Primary].Has(key.N) || from == nil && h.Marked[frame.Extra].Has(key.N) {
+			from = &h
+		}
+	}
+	if from == nil {
+		return t, false
+	}
+	t.From = from.Node
+	if kind == Restore && !from.Draining {
+		t.To = t.From // an extra copy becomes the primary where it lies
+		return t, true
+	}
+	if kind == Double {
+		t.Mark = frame.Extra
+	}
+
+	for _, n := range p.placement.Homes(p.view.Site(), key) {
+		s := p.view.Source(n)
+		cramped := float64(s.Gauges.Used) > float64(s.Gauges.Capacity)*(1-roomForExtras)
+		if !s.Up || n == t.From || kind == Double && cramped {
+			continue
+		}
+		if now.After(p.avoid[n]) {
+			t.To, t.Insist = n, false
+			break
+		}
+		// Of those that have all just failed, try the one that failed longest ago.
+		if t.To == nil || p.avoid[n].Before(p.avoid[t.To]) {
+			t.To, t.Insist = n, true
+		}
+	}
+	return t, t.To != nil
+}
+
+// batches makes a Drop or a Decide for each store that has some of the frames.
+func (p *Planner) batches(kind Kind, name frame.Series, frames frame.Set) []Task {
+	var tasks []Task
+	add := func(t Task) {
+		if t.Kind, t.Series = kind, name; !t.Frames.Empty() {
+			tasks = append(tasks, t)
+		}
+	}
+	here, there := p.stores(name, true), p.stores(name, false)
+
+	if kind == Decide {
+		var primary frame.Set // the frames that have a primary copy here, or are about to
+		for _, h := range here {
+			primary = primary.Union(h.Marked[frame.Primary].Intersect(frames))
+		}
+		for _, h := range here {
+			pending := h.Marked[frame.Pending].Intersect(frames)
+			add(Task{To: h.Node, Frames: pending.Minus(primary), Mark: frame.Primary})
+			add(Task{To: h.Node, Frames: pending.Intersect(primary), Mark: frame.Extra})
+			primary = primary.Union(pending)
+		}
+		return tasks
+	}
+
+	for _, h := range here {
+		left := spare(h).Intersect(frames)
+		for _, near := range here {
+			for _, far := range there {
+				if left.Empty() || near.Node == h.Node || near.Draining || far.Draining {
+					continue
+				}
+				both := left.Intersect(near.Marked[frame.Primary]).Intersect(far.Marked[frame.Primary])
+				add(Task{To: h.Node, From: near.Node, Witness: far.Node, Frames: both})
+				left = left.Minus(both)
+			}
+		}
+	}
+	return tasks
+}
+
+// stores is the holders of a series that are up, at this site or at the other.
+func (p *Planner) stores(name frame.Series, here bool) []catalog.Holder {
+	var stores []catalog.Holder
+	for _, h := range p.view.Holders(name) {
+		if h.Role == cluster.Store && h.Up && (h.Location == p.view.Site()) == here {
+			stores = append(stores, h)
+		}
+	}
+	return stores
+}
