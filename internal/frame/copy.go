@@ -39,7 +39,7 @@ func (h Hasher) Sum() Sum { return h.Sum128().Bytes() }
 // A Mark says why a machine has a copy, and so when it may drop it.
 type Mark uint8
 
-// The first three marks are a buffer's, the others a store's.
+// The first three marks are a buffer's. The others are a store's, the strongest first.
 const (
 	Unpinned Mark = iota // may go once the frame is held, or at both sites
 	Pinned               // may go only once the frame is at both sites

@@ -1,0 +1,237 @@
+// Package buffer is the readout node. It makes the detector's frames durable, has
+// both sites take them, and lets them go when package custody says that it may.
+package buffer
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/custody"
+	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/holder"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// tick is how often custody is stepped when nothing happens.
+const tick = 100 * time.Millisecond
+
+type buffer struct {
+	*node.Node
+	holder *holder.Holder
+	tasks  sync.WaitGroup
+	wake   chan struct{} // custody has heard something
+
+	// recalled is closed once a keeper has said what became of earlier frames, or has had its chance.
+	recalled chan struct{}
+
+	mu       sync.Mutex
+	custody  *custody.Custody
+	orders   map[*custody.Order]context.CancelFunc
+	followed map[*cluster.Node]bool
+	arriving map[frame.Key]chan struct{} // each is closed when its upload ends
+	room     chan struct{}               // closed when frames are released
+	taken    int64                       // bytes from the detector
+}
+
+// Run is a buffer node, until ctx ends.
+func Run(ctx context.Context, n *node.Node) error {
+	h, err := holder.Open(n)
+	if err != nil {
+		return err
+	}
+	defer h.Disk.Close()
+	b := &buffer{
+		Node: n, holder: h, custody: custody.New(n.Config, n.Self),
+		wake: make(chan struct{}, 1), recalled: make(chan struct{}), room: make(chan struct{}),
+		orders: map[*custody.Order]context.CancelFunc{}, followed: map[*cluster.Node]bool{}, arriving: map[frame.Key]chan struct{}{},
+	}
+	if err := b.recover(); err != nil {
+		return err
+	}
+
+	ctx, stop := context.WithCancel(ctx)
+	defer b.tasks.Wait()
+	defer stop()
+	placement := n.Config.Placement()
+	for _, site := range n.Config.Sites {
+		for _, stream := range n.Self.Streams {
+			for _, store := range placement.Near(site, stream) {
+				b.follow(ctx, store)
+			}
+		}
+	}
+	b.tasks.Go(func() { b.drive(ctx) })
+	b.tasks.Go(func() { b.recall(ctx) })
+	b.tasks.Go(func() { b.tidy(ctx) })
+
+	h.Serve(n.Server, b.gauges)
+	protocol.ServeGet(n.Server, []cluster.Role{cluster.Store}, b.read)
+	n.Server.Public("PUT /v1/runs/{run}/streams/{stream}/frames/{frame}", auth.Write, b.put)
+	return n.Serve(ctx, func() error { return nil })
+}
+
+// recover takes charge of the frames that the disk still has, oldest first.
+func (b *buffer) recover() error {
+	var found []frame.Copy
+	for series, holding := range b.holder.Disk.Holdings() {
+		copies, err := b.holder.Select(series, holding.Good())
+		if err != nil {
+			return err
+		}
+		found = append(found, slices.DeleteFunc(copies, func(c frame.Copy) bool { return c.Mark == frame.Released })...)
+	}
+	slices.SortFunc(found, func(x, y frame.Copy) int { return x.Key.Compare(y.Key) })
+	for _, c := range found {
+		b.custody.Recover(time.Now(), c)
+	}
+	return nil
+}
+
+// tell changes custody, and has it stepped.
+func (b *buffer) tell(event func(*custody.Custody)) {
+	b.mu.Lock()
+	event(b.custody)
+	b.mu.Unlock()
+	select {
+	case b.wake <- struct{}{}:
+	default:
+	}
+}
+
+// drive steps custody and carries out what it decides.
+func (b *buffer) drive(ctx context.Context) {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-b.wake:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		b.mu.Lock()
+		actions := b.custody.Step(time.Now())
+		for _, order := range actions.Order {
+			b.send(ctx, order)
+		}
+		b.cancel(actions.Cancel)
+		if len(actions.Release) > 0 {
+			close(b.room)
+			b.room = make(chan struct{})
+			b.tasks.Go(func() { b.release(ctx, actions.Release) })
+		}
+		b.mu.Unlock()
+		b.announce(actions.Saved)
+	}
+}
+
+// send has a store take a copy. The caller holds mu.
+func (b *buffer) send(ctx context.Context, o *custody.Order) {
+	b.follow(ctx, o.To)
+	req := protocol.TakeRequest{
+		Key: o.Copy.Key, Sum: o.Copy.Sum, Size: o.Copy.Size, Mark: o.Copy.Mark,
+		From: b.Self.Name, Class: o.Class, Insist: o.Insist,
+	}
+	if o.From != nil {
+		req.From = o.From.Name
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	b.orders[o] = cancel
+	b.tasks.Go(func() {
+		defer cancel()
+		taken, err := protocol.Take.Call(ctx, b.Client, o.To, req)
+		b.tell(func(c *custody.Custody) {
+			if delete(b.orders, o); err != nil {
+				c.Refused(time.Now(), o)
+			} else {
+				c.Taken(time.Now(), o, taken.Boot)
+			}
+		})
+	})
+}
+
+// cancel stops waiting for orders. The caller holds mu.
+func (b *buffer) cancel(orders []*custody.Order) {
+	for _, o := range orders {
+		if cancel := b.orders[o]; cancel != nil {
+			cancel()
+		}
+	}
+}
+
+// follow keeps custody told of a store's life, from now on.
+func (b *buffer) follow(ctx context.Context, store *cluster.Node) {
+	if b.followed[store] {
+		return
+	}
+	b.followed[store] = true
+	b.tasks.Go(func() {
+		protocol.Follow(ctx, b.Client, store, func(boot uint64) {
+			b.tell(func(c *custody.Custody) { c.StoreIs(store, boot) })
+		})
+	})
+}
+
+// announce tells keepers of saved frames. After a restart custody works it out again.
+func (b *buffer) announce(saved []frame.Key) {
+	var records catalog.Records
+	for _, key := range saved {
+		records.Series = append(records.Series, catalog.SeriesRecord{Series: key.Series(), Record: catalog.Record{Saved: frame.SetOf(key.N)}})
+	}
+	if !records.Empty() {
+		b.holder.Remember(records)
+	}
+}
+
+// release frees frames' bytes, and keeps their names and checksums.
+func (b *buffer) release(ctx context.Context, copies []frame.Copy) {
+	for i := range copies {
+		copies[i].Mark = frame.Released
+	}
+	for {
+		err := b.holder.Disk.Mark(copies...)
+		if err == nil {
+			return
+		}
+		b.Log.Error("cannot release frames", "error", err)
+		if !protocol.Sleep(ctx, time.Second) {
+			return
+		}
+	}
+}
+
+// read opens a frame for a store. If the bytes have rotted there is nothing left
+// to have custody of: keepers repair from a site's copy, or record the loss.
+func (b *buffer) read(key frame.Key, sum frame.Sum) (protocol.Source, error) {
+	source, err := b.holder.Read(key, sum)
+	if wire.Status(err) == http.StatusNotFound {
+		b.tell(func(c *custody.Custody) {
+			// A frame is on the disk before it is in custody, so if it is absent now, it is gone.
+			if _, err := b.holder.Find(key, sum); errors.Is(err, disk.ErrNotFound) {
+				b.cancel(c.Discard(func(held frame.Copy) bool { return held.Key == key && held.Sum == sum }))
+			}
+		})
+	}
+	return source, err
+}
+
+func (b *buffer) gauges() catalog.Gauges {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	used, pinned := b.custody.Usage()
+	return catalog.Gauges{
+		Used: used, Capacity: int64(b.Self.Capacity), Pinned: pinned, Live: b.taken,
+		Arriving: slices.Collect(maps.Keys(b.arriving)),
+	}
+}

@@ -1,0 +1,120 @@
+package buffer
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/custody"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+const (
+	// askFor bounds how long an upload waits for what the sites know. Past it the
+	// frame is taken as new: two copies under one name can be sorted out later, and
+	// a refused frame cannot be taken again.
+	askFor = time.Second
+
+	tidyEvery = 2 * time.Second
+)
+
+// recall asks a keeper at each site what became of this buffer's earlier frames.
+// The disk cannot say: it may be empty or old, and look no different.
+func (b *buffer) recall(ctx context.Context) {
+	done := sync.OnceFunc(func() { close(b.recalled) })
+	defer time.AfterFunc(askFor, done).Stop()
+	var sites sync.WaitGroup
+	for _, site := range b.Config.Sites {
+		sites.Go(func() {
+			keepers := b.Config.Select(site, cluster.Keeper)
+			for i := rand.IntN(len(keepers)); ctx.Err() == nil; i++ {
+				if records, err := protocol.Recall.Call(ctx, b.Client, keepers[i%len(keepers)], protocol.Done{}); err == nil {
+					b.holder.Remember(records)
+					return
+				}
+				protocol.Sleep(ctx, protocol.Redial)
+			}
+		})
+	}
+	sites.Wait()
+	done()
+}
+
+// earlier finds what was sent before under a frame's name, and whether those
+// bytes are still somewhere. If they are not, the same bytes are welcome again.
+func (b *buffer) earlier(ctx context.Context, key frame.Key) (copies []frame.Copy, kept bool, err error) {
+	if copies, err = b.holder.Disk.Stat(key); err != nil {
+		return nil, false, err
+	}
+	for _, c := range copies {
+		if c.Mark != frame.Released {
+			return copies, true, nil
+		}
+	}
+	select {
+	case <-b.recalled:
+	case <-ctx.Done():
+		return nil, false, ctx.Err()
+	}
+	if len(copies) == 0 && !b.holder.Record(key.Series()).Seen.Has(key.N) {
+		return nil, false, nil
+	}
+	atSites, lost := b.lookup(ctx, key)
+	copies = append(copies, atSites...)
+	return copies, len(copies) > 0 && !lost, nil
+}
+
+// lookup asks every keeper for a frame's copies, and goes by the first that knows.
+func (b *buffer) lookup(ctx context.Context, key frame.Key) (copies []frame.Copy, lost bool) {
+	ctx, cancel := context.WithTimeout(ctx, askFor)
+	defer cancel()
+	var first sync.Once
+	var calls sync.WaitGroup
+	for _, keeper := range b.Config.Select("", cluster.Keeper) {
+		calls.Go(func() {
+			if found, err := protocol.Lookup.Call(ctx, b.Client, keeper, key); err == nil || wire.Status(err) == http.StatusGone {
+				first.Do(func() { copies, lost = found, err != nil })
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return copies, lost
+}
+
+// tidy forgets the names and checksums of settled runs, and all of deleted ones.
+func (b *buffer) tidy(ctx context.Context) {
+	for protocol.Sleep(ctx, tidyEvery) {
+		b.tell(func(c *custody.Custody) {
+			b.cancel(c.Discard(func(held frame.Copy) bool { return b.holder.Run(held.Key.Run).Deleted != 0 }))
+		})
+		err := b.holder.Purge()
+		for series, holding := range b.holder.Disk.Holdings() {
+			if released := holding.Marked[frame.Released]; err == nil && !released.Empty() && b.holder.Run(series.Run).Settled {
+				err = b.forget(series, released)
+			}
+		}
+		if err != nil {
+			b.Log.Error("cannot forget finished runs", "error", err)
+		}
+	}
+}
+
+// forget keeps only that the frames existed, which sends a repeat to the keepers.
+func (b *buffer) forget(series frame.Series, released frame.Set) error {
+	b.holder.Remember(catalog.Records{Series: []catalog.SeriesRecord{{Series: series, Record: catalog.Record{Seen: released}}}})
+	copies, err := b.holder.Select(series, released)
+	if err != nil {
+		return err
+	}
+	for i := range copies {
+		copies[i].Mark = frame.Released // Delete then passes over any that has bytes again
+	}
+	return b.holder.Disk.Delete(copies...)
+}

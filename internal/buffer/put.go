@@ -1,0 +1,257 @@
+package buffer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/custody"
+	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+var errNoRoom = errors.New("the buffer is full of frames that no site has been able to take")
+
+// An upload is one PUT of a frame.
+type upload struct {
+	key    frame.Key
+	size   int64 // -1 if the sender did not say
+	wait   time.Duration
+	closed time.Time
+
+	body    io.Reader
+	bodyErr error // the sender's failure, as opposed to the disk's
+	adler   hash.Hash32
+
+	wantSum   *frame.Sum
+	wantAdler *uint32
+}
+
+// put answers the detector.
+func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
+	limit := min(b.Config.MaxFrame, b.Self.Capacity)
+	if r.ContentLength > int64(limit) {
+		return tooLarge(int64(limit))
+	}
+	body := http.MaxBytesReader(w, r.Body, int64(limit))
+	// A sender that is still writing would see a broken connection instead of our answer.
+	defer io.Copy(io.Discard, body) //nolint:errcheck // the answer is already decided
+
+	u, err := parseUpload(r, body)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(b.Self.Streams, u.key.Stream) {
+		return wire.Errorf(http.StatusNotFound, "%s does not take stream %s", b.Self.Name, u.key.Stream)
+	}
+	leave, err := b.enter(r.Context(), u.key)
+	if err != nil {
+		return err
+	}
+	defer leave()
+
+	status, sum, err := b.receive(r.Context(), u)
+	if errors.Is(err, errNoRoom) || errors.Is(err, disk.ErrFull) {
+		return b.refuse(u, err)
+	}
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Butterfly-Checksum", sum.String())
+	w.WriteHeader(status)
+	return nil
+}
+
+// enter waits until no other upload has the frame's name.
+func (b *buffer) enter(ctx context.Context, key frame.Key) (leave func(), err error) {
+	for {
+		b.mu.Lock()
+		other := b.arriving[key]
+		if other == nil {
+			done := make(chan struct{})
+			b.arriving[key] = done
+			b.mu.Unlock()
+			return func() {
+				b.mu.Lock()
+				defer b.mu.Unlock()
+				delete(b.arriving, key)
+				close(done)
+			}, nil
+		}
+		b.mu.Unlock()
+		select {
+		case <-other:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// receive makes a new frame durable, or compares a repeat with what came before.
+func (b *buffer) receive(ctx context.Context, u *upload) (status int, sum frame.Sum, err error) {
+	earlier, kept, err := b.earlier(ctx, u.key)
+	if err != nil {
+		return 0, sum, err
+	}
+	if kept {
+		hasher := frame.NewHasher()
+		_, err := io.Copy(hasher, u)
+		return http.StatusOK, hasher.Sum(), u.judge(err, hasher.Sum(), earlier)
+	}
+	if len(earlier) == 0 && b.holder.Record(u.key.Series()).Lost(catalog.Throttled).Has(u.key.N) {
+		return 0, sum, wire.Errorf(http.StatusGone, "%s was refused before, and has a loss record", u.key)
+	}
+
+	var reserved int64
+	defer func() { b.tell(func(c *custody.Custody) { c.Unreserve(reserved) }) }()
+	if u.size >= 0 {
+		if err := b.reserve(ctx, u.size, u.wait); err != nil {
+			return 0, sum, err
+		}
+		reserved = u.size
+	}
+	writer, err := b.holder.Create(u.key, u.size)
+	if err != nil {
+		return 0, sum, err
+	}
+	defer writer.Abort()
+	_, err = writer.ReadFrom(u)
+	if err := u.judge(err, writer.Sum(), earlier); err != nil {
+		return 0, sum, err
+	}
+	if u.size < 0 {
+		if err := b.reserve(ctx, writer.Size(), u.wait); err != nil {
+			return 0, sum, err
+		}
+		reserved = writer.Size()
+	}
+	if sum, err = b.commit(u, writer); err == nil {
+		reserved = 0 // the room is the frame's now
+	}
+	return http.StatusCreated, sum, err
+}
+
+// commit makes a frame durable with its mark, and only then gives it to custody.
+func (b *buffer) commit(u *upload, writer *disk.Writer) (frame.Sum, error) {
+	size := writer.Size()
+	b.mu.Lock()
+	mark := b.custody.Pin(size)
+	b.mu.Unlock()
+	copy, err := writer.Commit(frame.Copy{Adler: u.adler.Sum32(), Closed: u.closed.UnixMilli(), Mark: mark})
+	b.tell(func(c *custody.Custody) {
+		if err != nil {
+			c.Unpin(mark, size)
+			return
+		}
+		c.Add(time.Now(), copy)
+		b.taken += size
+	})
+	return copy.Sum, err
+}
+
+func (b *buffer) reserve(ctx context.Context, size int64, wait time.Duration) error {
+	deadline := time.After(wait)
+	for {
+		b.mu.Lock()
+		fits, room := b.custody.Reserve(size), b.room
+		b.mu.Unlock()
+		if fits {
+			return nil
+		}
+		select {
+		case <-room:
+		case <-deadline:
+			return errNoRoom
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// refuse is promise 5: the loss record is durable before the detector hears of the refusal.
+func (b *buffer) refuse(u *upload, cause error) error {
+	if _, err := io.Copy(io.Discard, u); err != nil {
+		return u.judge(err, frame.Sum{}, nil) // it was never a whole frame, and may be sent again
+	}
+	loss := catalog.Record{Losses: catalog.Losses(frame.SetOf(u.key.N), catalog.Throttled, clock.Now())}
+	if err := b.holder.Note(catalog.Records{Series: []catalog.SeriesRecord{{Series: u.key.Series(), Record: loss}}}); err != nil {
+		return fmt.Errorf("%w, and the loss record could not be written: %w", cause, err)
+	}
+	b.Log.Warn("frame refused", "frame", u.key.String(), "cause", cause.Error())
+	return wire.Errorf(http.StatusServiceUnavailable, "%s is refused, with a loss record: %w", u.key, cause)
+}
+
+func (u *upload) Read(p []byte) (int, error) {
+	n, err := u.body.Read(p)
+	u.adler.Write(p[:n])
+	if err != nil && !errors.Is(err, io.EOF) {
+		u.bodyErr = err
+	}
+	return n, err
+}
+
+// judge decides whether bytes that were read with the given outcome are the frame.
+func (u *upload) judge(readErr error, sum frame.Sum, earlier []frame.Copy) error {
+	var oversized *http.MaxBytesError
+	switch {
+	case errors.As(u.bodyErr, &oversized):
+		return tooLarge(oversized.Limit)
+	case u.bodyErr != nil:
+		return wire.Errorf(http.StatusBadRequest, "the upload of %s broke off, and nothing was kept: %w", u.key, u.bodyErr)
+	case readErr != nil:
+		return readErr
+	case u.wantSum != nil && *u.wantSum != sum:
+		return wire.Errorf(http.StatusBadRequest, "the bytes have checksum %s, not %s; nothing was kept", sum, *u.wantSum)
+	case u.wantAdler != nil && *u.wantAdler != u.adler.Sum32():
+		return wire.Errorf(http.StatusBadRequest, "the bytes have adler32 %08x, not %08x; nothing was kept", u.adler.Sum32(), *u.wantAdler)
+	case len(earlier) > 0 && !slices.ContainsFunc(earlier, func(c frame.Copy) bool { return c.Sum == sum }):
+		return wire.Errorf(http.StatusConflict, "%s was sent before with other bytes (checksum %s); frames never change", u.key, earlier[0].Sum)
+	}
+	return nil
+}
+
+func tooLarge(limit int64) error {
+	return wire.Errorf(http.StatusRequestEntityTooLarge, "a frame may have at most %d bytes", limit)
+}
+
+func parseUpload(r *http.Request, body io.Reader) (*upload, error) {
+	malformed := func(err error) (*upload, error) { return nil, wire.Errorf(http.StatusBadRequest, "%w", err) }
+	key, err := frame.ParseKey(r.PathValue("run"), "", r.PathValue("stream"), r.PathValue("frame"))
+	if err != nil {
+		return malformed(err)
+	}
+	u := &upload{key: key, size: r.ContentLength, closed: clock.Now(), body: body, adler: frame.NewAdler()}
+
+	if text := r.URL.Query().Get("wait"); text != "" {
+		if u.wait, err = time.ParseDuration(text); err != nil || u.wait < 0 {
+			return malformed(fmt.Errorf("wait=%.40s is not a duration such as 30s", text))
+		}
+	}
+	if text := r.Header.Get("Butterfly-Checksum"); text != "" {
+		sum, err := frame.ParseSum(text)
+		if err != nil {
+			return malformed(err)
+		}
+		u.wantSum = &sum
+	}
+	for digest := range strings.SplitSeq(r.Header.Get("Digest"), ",") {
+		if name, text, _ := strings.Cut(strings.TrimSpace(digest), "="); strings.EqualFold(name, "adler32") {
+			adler, err := strconv.ParseUint(text, 16, 32)
+			if err != nil {
+				return malformed(fmt.Errorf("adler32 %.40q is not 8 hexadecimal digits", text))
+			}
+			u.wantAdler = new(uint32(adler))
+		}
+	}
+	return u, nil
+}

@@ -1,0 +1,83 @@
+package store
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+const (
+	// scrubNote is where the scrubber keeps its place, so that a store that restarts
+	// more often than once a period still gets to the end.
+	scrubNote      = "scrub"
+	scrubNoteEvery = 10 * time.Second
+	scrubPage      = 256
+)
+
+// scrub rereads every copy, over and over. A round is paced to take half the
+// period, which leaves the other half for a busy disk and for repair.
+func (s *store) scrub(ctx context.Context) {
+	var place frame.Key
+	if notes, err := s.holder.Disk.Notes(); err == nil && cbor.Unmarshal(notes[scrubNote], &place) != nil {
+		place = frame.Key{}
+	}
+	for protocol.Sleep(ctx, min(time.Second, s.Config.ScrubPeriod/10)) {
+		if err := s.scrubRound(ctx, place); err != nil && ctx.Err() == nil {
+			s.Log.Error("scrub interrupted", "error", err)
+		}
+		place = frame.Key{}
+	}
+}
+
+// scrubRound rereads, from a key on, the copies that are there when it begins.
+func (s *store) scrubRound(ctx context.Context, place frame.Key) error {
+	holdings := s.holder.Disk.Holdings()
+	var total, done int64
+	for _, h := range holdings {
+		total += h.Bytes
+	}
+	began, noted := time.Now(), time.Now()
+	for _, series := range slices.SortedFunc(maps.Keys(holdings), frame.Series.Compare) {
+		left := holdings[series].Good()
+		if order := series.Compare(place.Series()); order < 0 {
+			continue
+		} else if order == 0 {
+			left = left.Minus(frame.Span(0, place.N))
+		}
+		for ; !left.Empty(); left = left.Minus(left.Lowest(scrubPage)) {
+			copies, err := s.holder.Select(series, left.Lowest(scrubPage))
+			if err != nil {
+				return err
+			}
+			for _, c := range copies {
+				_ = s.verify(c) // logged there
+				done += c.Size
+				due := began.Add(time.Duration(float64(s.Config.ScrubPeriod/2) * float64(done) / float64(max(total, done, 1))))
+				if !protocol.Sleep(ctx, time.Until(due)) {
+					return ctx.Err()
+				}
+				if time.Since(noted) > scrubNoteEvery {
+					noted = time.Now()
+					s.notePlace(c.Key)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (s *store) notePlace(key frame.Key) {
+	note, err := cbor.Marshal(key)
+	if err == nil {
+		err = s.holder.Disk.PutNotes(map[string][]byte{scrubNote: note})
+	}
+	if err != nil {
+		s.Log.Warn("cannot note the scrubber's place", "error", err)
+	}
+}

@@ -1,0 +1,206 @@
+// Package store is one storage machine of a site. It verifies, fsyncs, and only
+// then acknowledges. It decides almost nothing: buffers and keepers tell it what
+// to take. The exception is dropping a copy, for which it trusts nobody's say.
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/holder"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+const (
+	// slowAt is the delay of the disk's writes at which the store asks to be passed over.
+	slowAt = time.Second
+
+	tidyEvery = 2 * time.Second
+)
+
+type store struct {
+	*node.Node
+	life    context.Context // ends when the store stops
+	holder  *holder.Holder
+	link    *link
+	tickets *auth.Tickets
+
+	mu       sync.Mutex
+	taking   map[frame.Key]*transfer
+	partials map[frame.Key]*partial
+}
+
+// Run is a store, until ctx ends.
+func Run(ctx context.Context, n *node.Node) error {
+	h, err := holder.Open(n)
+	if err != nil {
+		return err
+	}
+	defer h.Disk.Close()
+	var tasks sync.WaitGroup
+	ctx, stop := context.WithCancel(ctx)
+	defer tasks.Wait()
+	defer stop()
+
+	s := &store{
+		Node: n, life: ctx, holder: h, link: newLink(n), tickets: auth.NewTickets(),
+		taking: map[frame.Key]*transfer{}, partials: map[frame.Key]*partial{},
+	}
+	tasks.Go(func() { s.link.run(ctx) })
+	tasks.Go(func() { s.scrub(ctx) })
+	tasks.Go(func() { s.tidy(ctx) })
+
+	h.Serve(n.Server, s.gauges)
+	protocol.ServeHello(ctx, n.Server, h.Boot)
+	protocol.ServeGet(n.Server, []cluster.Role{cluster.Store, cluster.Keeper, cluster.Worker}, h.Read)
+	protocol.ServePut(n.Server, []cluster.Role{cluster.Keeper, cluster.Worker}, s.put)
+	protocol.Take.Serve(n.Server, s.take)
+	protocol.Stat.Serve(n.Server, s.stat)
+	protocol.List.Serve(n.Server, s.list)
+	protocol.Digest.Serve(n.Server, s.digest)
+	protocol.Decide.Serve(n.Server, s.decide)
+	protocol.Drop.Serve(n.Server, s.drop)
+	n.Server.Public("GET /v1/runs/{run}/streams/{stream}/frames/{frame}", auth.None, s.download)
+	n.Server.Public("GET /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}", auth.None, s.download)
+	return n.Serve(ctx, func() error { return nil })
+}
+
+// put keeps a worker's output, or a keeper's packed results. Raw frames enter
+// only through a buffer.
+func (s *store) put(from wire.Peer, c frame.Copy, body io.Reader) error {
+	output := c.Key.Pass != "" && c.Key.Stream != frame.PackStream && c.Mark == frame.Pending
+	pack := c.Key.Stream == frame.PackStream && c.Mark == frame.Primary
+	switch {
+	case !(from.Role == cluster.Worker && output || from.Role == cluster.Keeper && pack):
+		return wire.Errorf(http.StatusForbidden, "a %s may not store %s as %s", from.Role, c.Key, c.Mark)
+	case output && c.Size > int64(s.Config.MaxFrame):
+		return wire.Errorf(http.StatusRequestEntityTooLarge, "an output may have at most %d bytes", s.Config.MaxFrame)
+	}
+	writer, err := s.holder.Create(c.Key, c.Size)
+	if err != nil {
+		return holder.Explain(c.Key, err)
+	}
+	defer writer.Abort()
+	if _, err := writer.ReadFrom(body); err != nil {
+		return holder.Explain(c.Key, err)
+	}
+	_, err = commit(writer, c)
+	return err
+}
+
+// commit makes bytes durable if they are the ones described.
+func commit(writer *disk.Writer, c frame.Copy) (frame.Copy, error) {
+	if writer.Sum() != c.Sum || writer.Size() != c.Size {
+		return c, wire.Errorf(http.StatusBadRequest, "%s arrived as %d bytes with checksum %s, not %d with %s", c.Key, writer.Size(), writer.Sum(), c.Size, c.Sum)
+	}
+	kept, err := writer.Commit(c)
+	return kept, holder.Explain(c.Key, err)
+}
+
+// decide keeps each winning output under its new mark, and deletes its rivals.
+func (s *store) decide(_ context.Context, _ wire.Peer, winners []frame.Copy) (protocol.Done, error) {
+	var keep, lose []frame.Copy
+	for _, winner := range winners {
+		if winner.Key.Check() != nil || winner.Mark != frame.Primary && winner.Mark != frame.Extra {
+			return protocol.Done{}, wire.Errorf(http.StatusBadRequest, "%s cannot become %s", winner.Key, winner.Mark)
+		}
+		copies, err := s.holder.Disk.Stat(winner.Key)
+		if err != nil {
+			return protocol.Done{}, err
+		}
+		for _, c := range copies {
+			switch {
+			case c.Mark != frame.Pending:
+			case c.Sum == winner.Sum:
+				keep = append(keep, winner)
+			default:
+				lose = append(lose, c)
+			}
+		}
+	}
+	return protocol.Done{}, errors.Join(s.holder.Disk.Mark(keep...), s.holder.Disk.Delete(lose...))
+}
+
+// drop deletes the spare copies that two other stores, one at each site, say just
+// now that they have as primary. A primary is never dropped unless its store is
+// draining, and a draining store is no witness, so two drops cannot rest on each other.
+func (s *store) drop(ctx context.Context, _ wire.Peer, req protocol.DropRequest) (protocol.Done, error) {
+	type bytes struct {
+		n   uint32
+		sum frame.Sum
+	}
+	witnesses := map[bytes]int{}
+	for site, name := range map[string]string{s.Self.Location: req.Here, s.Config.OtherSite(s.Self.Location): req.There} {
+		witness := s.Config.Node(name)
+		if witness == nil || witness == s.Self || witness.Role != cluster.Store || witness.Location != site || witness.Draining {
+			return protocol.Done{}, wire.Errorf(http.StatusBadRequest, "%q cannot be the witness for %s", name, site)
+		}
+		copies, err := protocol.List.Call(ctx, s.Client, witness, req.Selection)
+		if err != nil {
+			return protocol.Done{}, err
+		}
+		for _, c := range copies {
+			if c.Mark == frame.Primary {
+				witnesses[bytes{c.Key.N, c.Sum}]++
+			}
+		}
+	}
+
+	copies, err := s.holder.Select(req.Series, req.Frames)
+	if err != nil {
+		return protocol.Done{}, err
+	}
+	var needless []frame.Copy
+	for _, c := range copies {
+		if (c.Mark == frame.Extra || s.Self.Draining) && witnesses[bytes{c.Key.N, c.Sum}] == 2 {
+			needless = append(needless, c)
+		}
+	}
+	return protocol.Done{}, s.holder.Disk.Delete(needless...)
+}
+
+// list says what the store has. A draining store calls all of it extra, in case
+// the asker's cluster file is older than its own.
+func (s *store) list(_ context.Context, _ wire.Peer, req protocol.Selection) ([]frame.Copy, error) {
+	copies, err := s.holder.Select(req.Series, req.Frames)
+	for i := range copies {
+		if s.Self.Draining && copies[i].Mark == frame.Primary {
+			copies[i].Mark = frame.Extra
+		}
+	}
+	return copies, err
+}
+
+func (s *store) digest(_ context.Context, _ wire.Peer, req protocol.Selection) (frame.Sum, error) {
+	copies, err := s.holder.Select(req.Series, req.Frames)
+	sums := make([]byte, 0, len(copies)*len(frame.Sum{}))
+	for _, c := range copies {
+		sums = append(sums, c.Sum[:]...)
+	}
+	return frame.SumOf(sums), err
+}
+
+func (s *store) gauges() catalog.Gauges {
+	used, free := s.holder.Disk.Usage()
+	return catalog.Gauges{Used: used, Capacity: used + free, Live: s.link.live.Load(), Backfill: s.link.backfill.Load()}
+}
+
+func (s *store) tidy(ctx context.Context) {
+	for protocol.Sleep(ctx, tidyEvery) {
+		s.expirePartials()
+		if err := s.holder.Purge(); err != nil {
+			s.Log.Error("cannot free a deleted run", "error", err)
+		}
+	}
+}

@@ -1,0 +1,170 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/gate"
+	"github.com/halcyon-daq/butterfly/internal/holder"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// A transfer that breaks is kept as a partial, so that the next try, from
+// whichever node, goes on where it stopped. Beyond these bounds it starts over.
+const (
+	maxPartials = 64
+	partialLife = 5 * time.Minute
+)
+
+type partial struct {
+	writer *disk.Writer
+	sum    frame.Sum
+	broke  time.Time
+}
+
+// take makes sure that the store has a copy. Requests for one key take turns, so
+// the bytes are fetched once however many ask.
+func (s *store) take(ctx context.Context, _ wire.Peer, req protocol.TakeRequest) (protocol.Taken, error) {
+	from := s.Config.Node(req.From)
+	if from == nil || from.Role != cluster.Store && from.Role != cluster.Buffer {
+		return protocol.Taken{}, wire.Errorf(http.StatusBadRequest, "%q is no buffer or store", req.From)
+	}
+	if from.Location == s.Self.Location {
+		req.Class = gate.Local
+	}
+	t, err := s.turn(ctx, req)
+	if err != nil {
+		return protocol.Taken{}, err
+	}
+	defer s.endTurn(t)
+
+	kept, err := s.holder.Find(req.Key, req.Sum)
+	if errors.Is(err, disk.ErrNotFound) {
+		kept, err = s.fetch(ctx, t, from, req)
+	}
+	// A copy's mark only rises: from pending, to extra, to primary.
+	if err == nil && req.Mark < kept.Mark {
+		kept.Mark = req.Mark
+		err = s.holder.Disk.Mark(kept)
+	}
+	return protocol.Taken{Copy: kept, Boot: s.holder.Boot}, holder.Explain(req.Key, err)
+}
+
+// turn waits until no other request is busy with the key, and meanwhile lends that one its class.
+func (s *store) turn(ctx context.Context, req protocol.TakeRequest) (*transfer, error) {
+	for {
+		s.mu.Lock()
+		other := s.taking[req.Key]
+		if other == nil {
+			t := newTransfer(req.Key, req.Class, req.Size)
+			s.taking[req.Key] = t
+			s.mu.Unlock()
+			return t, nil
+		}
+		s.mu.Unlock()
+		s.link.raise(other, req.Class)
+		select {
+		case <-other.done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *store) endTurn(t *transfer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.taking, t.key)
+	close(t.done)
+}
+
+// fetch waits for the gate, then reads, verifies and syncs a copy.
+func (s *store) fetch(ctx context.Context, t *transfer, from *cluster.Node, req protocol.TakeRequest) (frame.Copy, error) {
+	if s.Self.Draining || !req.Insist && s.holder.Disk.Lag() > slowAt {
+		return frame.Copy{}, wire.Errorf(http.StatusServiceUnavailable, "%s is draining, or its disk is slow", s.Self.Name)
+	}
+	defer s.link.leave(t)
+	if err := s.link.enter(ctx, t); err != nil {
+		return frame.Copy{}, err
+	}
+
+	p := s.resume(req.Key, req.Sum)
+	var offset int64
+	if p.writer != nil {
+		offset = p.writer.Size()
+	}
+	// From here on the link is being spent, so the copy is finished even if the asker has left.
+	source, body, err := protocol.Get(s.life, s.Client, from, req.Key, p.sum, offset)
+	if err != nil {
+		s.park(req.Key, p, wire.Status(err) == 0)
+		return frame.Copy{}, wire.Errorf(http.StatusBadGateway, "%s from %s: %v", req.Key, from.Name, err)
+	}
+	defer body.Close()
+	if p.writer == nil {
+		if p.writer, err = s.holder.Create(req.Key, source.Size); err != nil {
+			return frame.Copy{}, err
+		}
+	}
+
+	p.sum = source.Sum
+	incoming := s.link.meter(t, body, source.Size-offset)
+	if _, err := p.writer.ReadFrom(incoming); err != nil {
+		s.park(req.Key, p, incoming.broke)
+		return frame.Copy{}, err
+	}
+	s.link.leave(t)
+	defer p.writer.Abort()
+	source.Mark = req.Mark
+	return commit(p.writer, source)
+}
+
+// resume takes up a partial copy of the wanted bytes, or begins an empty one.
+func (s *store) resume(key frame.Key, sum frame.Sum) *partial {
+	s.mu.Lock()
+	p := s.partials[key]
+	delete(s.partials, key)
+	s.mu.Unlock()
+	if p != nil && (sum == p.sum || sum == frame.Sum{} && key.Pass == "") {
+		return p
+	}
+	if p != nil {
+		p.writer.Abort()
+	}
+	return &partial{sum: sum}
+}
+
+// park keeps a partial copy if the fault was the network's, and otherwise discards it.
+func (s *store) park(key frame.Key, p *partial, resumable bool) {
+	if p.writer == nil {
+		return
+	}
+	s.mu.Lock()
+	if resumable = resumable && len(s.partials) < maxPartials; resumable {
+		p.broke, s.partials[key] = time.Now(), p
+	}
+	s.mu.Unlock()
+	if !resumable {
+		p.writer.Abort()
+	}
+}
+
+func (s *store) expirePartials() {
+	var expired []*partial
+	s.mu.Lock()
+	for key, p := range s.partials {
+		if time.Since(p.broke) > partialLife {
+			expired = append(expired, p)
+			delete(s.partials, key)
+		}
+	}
+	s.mu.Unlock()
+	for _, p := range expired {
+		p.writer.Abort()
+	}
+}
