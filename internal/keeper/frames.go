@@ -1,0 +1,158 @@
+package keeper
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// A found copy is one that a store has just said it has.
+type found struct {
+	frame.Copy
+	store  *cluster.Node
+	ticket string
+}
+
+// find asks a site's holders for a key's copies, and puts the one to serve first.
+// The error is that of a holder that did not answer, if any.
+func (k *keeper) find(ctx context.Context, req protocol.StatRequest, site string) (copies []found, silent error) {
+	for _, store := range k.holders(req.Key, site) {
+		stated, err := protocol.Stat.Call(ctx, k.Client, store, req)
+		if err != nil {
+			silent = fmt.Errorf("%s: %v", store.Name, err) //nolint:errorlint // the store's status is not our answer's
+		}
+		for _, c := range stated.Copies {
+			copies = append(copies, found{c, store, stated.Ticket})
+		}
+	}
+	slices.SortStableFunc(copies, func(a, b found) int { return a.Compare(b.Copy) })
+	return copies, silent
+}
+
+func (k *keeper) getFrame(w http.ResponseWriter, r *http.Request, key target) error {
+	return k.redirect(w, r, key, func(frame.Copy) bool { return true })
+}
+
+// getOutput serves the output that the ledger names, so a losing one is never seen.
+func (k *keeper) getOutput(w http.ResponseWriter, r *http.Request, key target) error {
+	result, committed, err := k.book.Lookup(r.Context(), key)
+	switch {
+	case err != nil:
+		return wire.Errorf(http.StatusServiceUnavailable, "cannot read the result of %s: %v", key, err)
+	case !committed:
+		return wire.Errorf(http.StatusNotFound, "%s has no committed result", key)
+	case result.Failed:
+		return wire.Errorf(http.StatusNotFound, "%s has no output: its result is a failure: %s", key, result.Error)
+	case k.outputLost(key):
+		return wire.Errorf(http.StatusGone, "every copy of %s was destroyed: run the frame again in a new pass", key)
+	}
+	return k.redirect(w, r, key, func(c frame.Copy) bool { return c.Sum == result.Sum })
+}
+
+// redirect sends a client to a store with a good copy, at this site if there is one.
+func (k *keeper) redirect(w http.ResponseWriter, r *http.Request, key frame.Key, wanted func(frame.Copy) bool) error {
+	local := r.URL.Query().Get("local") == "true"
+	sites := []string{k.Self.Location}
+	if !local {
+		sites = append(sites, k.Config.OtherSite(k.Self.Location))
+	}
+	// A store checks every block that it sends, but by then it is too late to turn to
+	// another copy. For a few ranges of a large frame, that risk is the better bargain.
+	req := protocol.StatRequest{Key: key, Verify: r.Method == http.MethodGet && r.Header.Get("Range") == ""}
+	for _, site := range sites {
+		copies, silent := k.find(r.Context(), req, site)
+		if i := slices.IndexFunc(copies, func(c found) bool { return wanted(c.Copy) }); i >= 0 {
+			query := url.Values{"checksum": {copies[i].Sum.String()}, "ticket": {copies[i].ticket}}
+			to := url.URL{Scheme: "https", Host: copies[i].store.Addr, Path: "/v1/" + key.String(), RawQuery: query.Encode()}
+			w.Header().Set("Cache-Control", "no-store")
+			http.Redirect(w, r, to.String(), http.StatusTemporaryRedirect)
+			return nil
+		}
+		if silent != nil && local {
+			return wire.Errorf(http.StatusServiceUnavailable, "the store that has %s did not answer: %w", key, silent)
+		}
+	}
+
+	k.mu.Lock()
+	exists := k.view.Record(key.Series()).Seen.Has(key.N) && !k.view.Summary(key.Series()).Lost.Has(key.N)
+	k.mu.Unlock()
+	if exists && !local {
+		return wire.Errorf(http.StatusServiceUnavailable, "%s exists, but no store that has it can be reached yet", key)
+	}
+	return wire.Errorf(http.StatusNotFound, "%s has no copy of %s; `butterfly where` says why", k.Self.Location, key)
+}
+
+// lookup tells a buffer the checksums under a name that it has forgotten.
+func (k *keeper) lookup(ctx context.Context, _ wire.Peer, key frame.Key) ([]frame.Copy, error) {
+	if err := k.viewReady(); err != nil {
+		return nil, err
+	}
+	var copies []frame.Copy
+	atSite, _ := k.find(ctx, protocol.StatRequest{Key: key}, k.Self.Location)
+	for _, c := range atSite {
+		copies = append(copies, c.Copy)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	switch {
+	case len(copies) > 0:
+		return copies, nil
+	case k.view.Summary(key.Series()).Lost.Has(key.N):
+		return nil, wire.Errorf(http.StatusGone, "%s is lost", key)
+	}
+	return nil, wire.Errorf(http.StatusNotFound, "%s is not at %s", key, k.Self.Location)
+}
+
+// listFrames writes a line for each frame of a stream that this site has.
+func (k *keeper) listFrames(w http.ResponseWriter, r *http.Request, t target) error {
+	w.Header().Set("Content-Type", "application/jsonl")
+	lines := json.NewEncoder(w)
+	return k.eachCopy(r.Context(), t.Series(), func(c frame.Copy) error {
+		return lines.Encode(client.Frame{
+			Frame: c.Key.N, Size: c.Size, Checksum: c.Sum.String(), Adler32: fmt.Sprintf("%08x", c.Adler), Closed: milliTime(c.Closed),
+		})
+	})
+}
+
+// eachCopy yields, in order, the served copy of each member of a series that this site has.
+func (k *keeper) eachCopy(ctx context.Context, name frame.Series, yield func(frame.Copy) error) error {
+	has := map[*cluster.Node]frame.Set{}
+	k.mu.Lock()
+	left := k.view.Summary(name).Here
+	for _, h := range k.view.Holders(name) {
+		if h.Location == k.Self.Location && h.Up {
+			has[h.Node] = h.Good()
+		}
+	}
+	k.mu.Unlock()
+
+	for !left.Empty() {
+		page := left.Lowest(protocol.MaxSelection)
+		left = left.Minus(page)
+		var copies []frame.Copy
+		for store, frames := range has {
+			listed, err := protocol.List.Call(ctx, k.Client, store, protocol.Selection{Series: name, Frames: frames.Intersect(page)})
+			if err != nil {
+				return wire.Errorf(http.StatusServiceUnavailable, "%s did not list its frames: %v", store.Name, err)
+			}
+			copies = append(copies, slices.DeleteFunc(listed, func(c frame.Copy) bool { return c.Mark == frame.Pending })...)
+		}
+		slices.SortFunc(copies, frame.Copy.Compare)
+		slices.SortStableFunc(copies, func(a, b frame.Copy) int { return a.Key.Compare(b.Key) })
+		for _, c := range slices.CompactFunc(copies, func(a, b frame.Copy) bool { return a.Key == b.Key }) {
+			if err := yield(c); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,259 @@
+// Package keeper is a site's front door. It watches every buffer and store,
+// answers the public interface, has the site repaired, guards its link, and
+// through package leasing has its frames processed.
+//
+// A site's keepers are equals. They share out the streams to save effort, but
+// all that they do may be done twice, and all that they know is heard again
+// from the stores and the ledger.
+package keeper
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/gate"
+	"github.com/halcyon-daq/butterfly/internal/keeper/leasing"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/repair"
+	"github.com/halcyon-daq/butterfly/internal/results"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+const (
+	// tick is how often the keeper draws conclusions and writes records.
+	tick = 50 * time.Millisecond
+	// asleepAfter is the silence of the keeper's own loop that means it was paused.
+	asleepAfter = 3 * time.Second
+	// catchUpWait is how long a request waits for a keeper that is catching up.
+	catchUpWait = 3 * time.Second
+	// farPause is the least time between two questions across the WAN. Nothing
+	// urgent waits for their answers, and each costs the link bytes.
+	farPause = 100 * time.Millisecond
+)
+
+type keeper struct {
+	*node.Node
+	life      context.Context // ends when the keeper stops
+	tasks     sync.WaitGroup
+	placement *cluster.Placement
+	book      *results.Book
+	desk      *leasing.Desk
+	replan    chan struct{}
+	announced atomic.Pointer[map[*cluster.Node]announcement]
+
+	gateMu sync.Mutex
+	gate   gate.Gate
+
+	mu      sync.Mutex
+	view    *catalog.View
+	planner *repair.Planner
+	peers   map[*cluster.Node]bool // whether each of the site's keepers is up
+	keepers []*cluster.Node        // those that are
+	// awake is when the keeper started, or woke from a pause. It answers nobody
+	// until it has asked every buffer and store since.
+	awake, ticked time.Time
+	recorder      recorder
+	audits        map[frame.Series]time.Time // when each series still to be audited last changed
+	answers       map[uint64]*answers
+}
+
+// Run is a keeper, until ctx ends.
+func Run(ctx context.Context, n *node.Node) error {
+	group, ctx := errgroup.WithContext(ctx)
+	k := &keeper{
+		Node: n, life: ctx, placement: n.Config.Placement(), replan: make(chan struct{}, 1),
+		view: catalog.NewView(n.Config, n.Self.Location), awake: time.Now(), ticked: time.Now(),
+		peers: map[*cluster.Node]bool{n.Self: true}, keepers: []*cluster.Node{n.Self},
+		recorder: newRecorder(), audits: map[frame.Series]time.Time{}, answers: map[uint64]*answers{},
+	}
+	var err error
+	if k.book, err = results.Open(n, archive{k}, k.resultsChanged); err != nil {
+		return err
+	}
+	k.desk = leasing.New(n, site{k}, k.book)
+	k.planner = repair.NewPlanner(k.view, k.placement, processing{k})
+
+	protocol.ServeHello(ctx, n.Server, protocol.NewBoot())
+	protocol.Admit.Serve(n.Server, k.admit)
+	protocol.Recall.Serve(n.Server, k.recall)
+	protocol.Lookup.Serve(n.Server, k.lookup)
+	attempts.Serve(n.Server, k.attempts)
+	k.route()
+
+	for _, source := range k.view.Sources() {
+		k.tasks.Go(func() { k.watch(ctx, source) })
+	}
+	for _, peer := range n.Config.Select(n.Self.Location, cluster.Keeper) {
+		if peer != n.Self {
+			k.tasks.Go(func() { protocol.Follow(ctx, n.Client, peer, func(boot uint64) { k.peerIs(peer, boot != 0) }) })
+		}
+	}
+	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.tendRuns} {
+		k.tasks.Go(func() { loop(ctx) })
+	}
+	defer k.tasks.Wait()
+	group.Go(func() error { return k.book.Run(ctx) })
+	group.Go(func() error { return k.desk.Run(ctx) })
+	group.Go(func() error { return n.Serve(ctx, k.ready) })
+	return group.Wait()
+}
+
+// watch keeps the view of one buffer or store up to date.
+func (k *keeper) watch(ctx context.Context, source *catalog.Source) {
+	var last protocol.WatchRequest
+	for ctx.Err() == nil {
+		asked := time.Now()
+		update, err := k.ask(ctx, source.Node, last)
+		k.change(func() {
+			if err != nil {
+				k.view.Miss(asked, source)
+			} else {
+				k.view.Hear(asked, source, update)
+			}
+		})
+		if err != nil {
+			protocol.Sleep(ctx, protocol.Redial)
+			continue
+		}
+		last = protocol.WatchRequest{Boot: update.Boot, Version: update.Version}
+		if source.Location != k.Self.Location {
+			protocol.Sleep(ctx, farPause)
+		}
+	}
+}
+
+// ask gathers all the pages of an update. Half an inventory would look like a damaged disk.
+func (k *keeper) ask(ctx context.Context, n *cluster.Node, req protocol.WatchRequest) (catalog.Update, error) {
+	update, err := protocol.Watch.Call(ctx, k.Client, n, req)
+	for err == nil && update.More {
+		var page catalog.Update
+		if page, err = protocol.Watch.Call(ctx, k.Client, n, protocol.WatchRequest{Boot: update.Boot, Version: update.Version}); err == nil {
+			if page.Boot != update.Boot {
+				return update, errors.New("restarted between two pages")
+			}
+			update = update.Then(page)
+		}
+	}
+	return update, err
+}
+
+// change changes the view, and tells all who work from it.
+func (k *keeper) change(apply func()) {
+	k.mu.Lock()
+	apply()
+	changed := k.view.Changed()
+	for _, name := range changed {
+		if k.mine(name) {
+			k.planner.Changed(name)
+			k.recorder.due[name] = struct{}{}
+			if run, _ := k.view.Run(name.Run); name.Raw() && !run.Settled {
+				k.audits[name] = time.Now()
+			}
+		}
+	}
+	k.mu.Unlock()
+	for _, name := range changed {
+		if name.Raw() {
+			k.desk.Changed(name)
+		}
+	}
+}
+
+// mine reports whether this keeper looks after a series. The caller holds mu.
+func (k *keeper) mine(name frame.Series) bool {
+	return k.keepers[k.placement.Index(name.Stream)%len(k.keepers)] == k.Self
+}
+
+func (k *keeper) peerIs(peer *cluster.Node, up bool) {
+	k.change(func() {
+		if k.peers[peer] != up {
+			k.peers[peer] = up
+			k.keepers = slices.DeleteFunc(k.Config.Select(k.Self.Location, cluster.Keeper), func(n *cluster.Node) bool { return !k.peers[n] })
+			k.view.ChangeAll()
+		}
+	})
+}
+
+// resultsChanged hears from the book.
+func (k *keeper) resultsChanged(name frame.Series) {
+	k.change(func() {
+		if a := k.answers[name.Run]; a != nil {
+			a.run = nil
+		}
+		if name.Stream != "" {
+			done, failed := k.book.Done(name)
+			k.view.Expect(name, done.Minus(failed))
+			if k.mine(name) {
+				k.planner.Changed(name)
+			}
+		}
+	})
+	k.desk.Changed(name)
+}
+
+// conclude draws the view's conclusions, and has them recorded.
+func (k *keeper) conclude(ctx context.Context) {
+	for protocol.Sleep(ctx, tick) {
+		k.change(func() {
+			if k.current() {
+				k.view.Conclude(time.Now(), clock.Now())
+				k.record(ctx)
+			}
+		})
+	}
+}
+
+// current reports whether the view is fit to act on. The caller holds mu.
+func (k *keeper) current() bool {
+	now := time.Now()
+	if now.Sub(k.ticked) > asleepAfter {
+		k.awake = now
+	}
+	k.ticked = now
+	return k.view.Current(k.awake)
+}
+
+var errCatchingUp = wire.Errorf(http.StatusServiceUnavailable, "this keeper is catching up: ask again, or ask another")
+
+func (k *keeper) viewReady() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.current() {
+		return errCatchingUp
+	}
+	return nil
+}
+
+func (k *keeper) ready() error {
+	if !k.book.Loaded() {
+		return wire.Errorf(http.StatusServiceUnavailable, "this keeper has not yet read the ledger: %v", k.book.Problem())
+	}
+	return k.viewReady()
+}
+
+// await gives a keeper that is catching up a moment to finish.
+func await(ctx context.Context, ready func() error) error {
+	for began := time.Now(); ; {
+		if err := ready(); err == nil || time.Since(began) > catchUpWait || !protocol.Sleep(ctx, tick) {
+			return err
+		}
+	}
+}
+
+func (k *keeper) admit(_ context.Context, from wire.Peer, report gate.Report) (int, error) {
+	k.gateMu.Lock()
+	defer k.gateMu.Unlock()
+	return k.gate.Admit(time.Now(), from.Name, report), nil
+}

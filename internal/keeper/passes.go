@@ -1,0 +1,259 @@
+package keeper
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/results"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+const (
+	// maxParameters bounds a pass's parameters, which travel with its leases and
+	// must fit a process's environment.
+	maxParameters = 64 << 10
+
+	// A followed listing is flushed every flushEvery, and gets a blank line every
+	// keepAlive, so that its reader can tell a quiet pass from a dead keeper.
+	flushEvery = 20 * time.Millisecond
+	keepAlive  = time.Second
+)
+
+func checkParameters(parameters map[string]string) error {
+	size := 0
+	for name, value := range parameters {
+		if err := frame.CheckName(name); err != nil {
+			return wire.Errorf(http.StatusBadRequest, "parameter: %w", err)
+		}
+		if size += len(name) + len(value); size > maxParameters || strings.ContainsRune(value, 0) {
+			return wire.Errorf(http.StatusBadRequest, "parameters must be text, and at most %d bytes in all", maxParameters)
+		}
+	}
+	return nil
+}
+
+// passes lists a run's passes. Every run has the prompt pass, begun or not.
+func (k *keeper) passes(run uint64) []results.Pass {
+	passes := k.book.Passes(run)
+	if !slices.ContainsFunc(passes, func(p results.Pass) bool { return p.Name == frame.Prompt }) {
+		passes = append([]results.Pass{{Run: run, Name: frame.Prompt, Program: frame.Prompt}}, passes...)
+	}
+	return passes
+}
+
+// progress counts a pass's results against the catalog. The caller holds mu.
+func (k *keeper) progress(p results.Pass) client.Pass {
+	record, _ := k.view.Run(p.Run)
+	pass := client.Pass{
+		Run: p.Run, Name: p.Name, Complete: record.Ended,
+		PassSpec: client.PassSpec{Program: p.Program, Parameters: p.Parameters, Streams: p.Streams},
+	}
+	for _, r := range p.Frames {
+		pass.Frames = append(pass.Frames, client.Range(r))
+	}
+	for _, name := range k.view.Series(p.Run, "") {
+		raw := k.view.Summary(name)
+		covered := p.Covers(name.Stream, frame.Span(0, raw.Known))
+		done, failed := k.book.Done(name.InPass(p.Name))
+		lost := covered.Intersect(raw.Lost).Minus(done)
+		pass.Due += covered.Minus(lost).Union(done).Len()
+		pass.Done += done.Len()
+		pass.Failed += failed.Len()
+		pass.Lost += lost.Len()
+		pass.OutputsLost += k.view.Summary(name.InPass(p.Name)).Lost.Len()
+	}
+	pass.Complete = pass.Complete && pass.Done == pass.Due
+	return pass
+}
+
+func (k *keeper) pass(t target) (client.Pass, error) {
+	run, err := k.summary(t.Run)
+	if err != nil {
+		return client.Pass{}, err
+	}
+	i := slices.IndexFunc(run.Passes, func(p client.Pass) bool { return p.Name == t.Pass })
+	if i < 0 {
+		return client.Pass{}, wire.Errorf(http.StatusNotFound, "run %d has no pass %s", t.Run, t.Pass)
+	}
+	return run.Passes[i], nil
+}
+
+func (k *keeper) getPass(w http.ResponseWriter, _ *http.Request, t target) error {
+	pass, err := k.pass(t)
+	if err != nil {
+		return err
+	}
+	return wire.WriteJSON(w, http.StatusOK, pass)
+}
+
+func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) error {
+	var spec client.PassSpec
+	if err := wire.ReadJSON(r, &spec); err != nil {
+		return err
+	}
+	wanted, err := k.parsePass(t, spec)
+	if err != nil {
+		return err
+	}
+	if _, err := k.summary(t.Run); err != nil {
+		return err
+	}
+	status := http.StatusCreated
+	if _, err := k.pass(t); err == nil {
+		status = http.StatusOK
+	}
+	begun, err := k.book.Begin(r.Context(), wanted)
+	if err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "the ledger could not begin the pass: %v", err)
+	}
+	if begun.Program != wanted.Program || !maps.Equal(begun.Parameters, wanted.Parameters) ||
+		!slices.Equal(begun.Streams, wanted.Streams) || !begun.Frames.Equal(wanted.Frames) {
+		return wire.Errorf(http.StatusConflict, "pass %s over run %d began with another program, parameters or frames: choose a new name", t.Pass, t.Run)
+	}
+	k.mu.Lock()
+	pass := k.progress(begun)
+	k.mu.Unlock()
+	return wire.WriteJSON(w, status, pass)
+}
+
+func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error) {
+	p := results.Pass{Run: t.Run, Name: t.Pass, Program: spec.Program, Parameters: spec.Parameters}
+	if p.Program == "" {
+		p.Program = frame.Prompt
+	}
+	if t.Pass == frame.Prompt {
+		return p, wire.Errorf(http.StatusConflict, "the prompt pass begins by itself, with the parameters that its run was opened with")
+	}
+	if _, known := k.Config.Programs[p.Program]; !known {
+		return p, wire.Errorf(http.StatusBadRequest, "%.80q is not one of the cluster's programs: %v", p.Program, slices.Sorted(maps.Keys(k.Config.Programs)))
+	}
+	streams := append(k.Config.Streams(), k.runRecord(t.Run).Streams...)
+	p.Streams = slices.Compact(slices.Sorted(slices.Values(spec.Streams)))
+	for _, stream := range p.Streams {
+		if !slices.Contains(streams, stream) {
+			return p, wire.Errorf(http.StatusBadRequest, "there is no stream %.80q", stream)
+		}
+	}
+	for _, r := range spec.Frames {
+		if r.From >= r.To {
+			return p, wire.Errorf(http.StatusBadRequest, "the range from %d to %d has no frame", r.From, r.To)
+		}
+		p.Frames = p.Frames.Union(frame.Span(r.From, r.To))
+	}
+	return p, checkParameters(spec.Parameters)
+}
+
+func (k *keeper) outputLost(key frame.Key) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.view.Summary(key.Series()).Lost.Has(key.N)
+}
+
+func (k *keeper) publicResult(r results.Result) client.Result {
+	result := client.Result{
+		Stream: r.Key.Stream, Frame: r.Key.N, Status: client.Failed, Attempt: r.Attempt, Site: r.Site, Worker: r.Worker, Error: r.Error,
+		Closed: milliTime(r.Closed), Committed: milliTime(r.Committed), WorkSeconds: r.Work.Seconds(),
+	}
+	if !r.Failed {
+		result.Status, result.OutputLost = client.OK, k.outputLost(r.Key)
+		result.Size, result.Checksum, result.Adler32 = r.Size, r.Sum.String(), fmt.Sprintf("%08x", r.Adler)
+	}
+	return result
+}
+
+// listResults writes a line for each result. With follow, it goes on until the pass is complete.
+func (k *keeper) listResults(w http.ResponseWriter, r *http.Request, t target) error {
+	if _, err := k.pass(t); err != nil && t.Pass != frame.Prompt {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/jsonl")
+	l := &listing{keeper: k, target: t, w: w, cursor: r.URL.Query().Get("after")}
+	if err := l.list(r.Context(), false); err != nil || r.URL.Query().Get("follow") != "true" {
+		return err
+	}
+
+	ctx, stop := context.WithCancel(r.Context())
+	var tending sync.WaitGroup
+	tending.Go(func() {
+		defer stop()
+		l.tend(ctx)
+	})
+	err := l.list(ctx, true)
+	stop()
+	if tending.Wait(); !l.complete {
+		return errors.Join(err, r.Context().Err()) // an orderly end would say that the pass is complete
+	}
+	return l.list(r.Context(), false)
+}
+
+// A listing is results on their way to one reader.
+type listing struct {
+	*keeper
+	target   target
+	cursor   string
+	complete bool
+
+	writing sync.Mutex
+	w       http.ResponseWriter
+	unsent  bool
+}
+
+func (l *listing) list(ctx context.Context, follow bool) error {
+	lines := json.NewEncoder(l.w)
+	err := l.book.List(ctx, l.target.Run, l.target.Pass, l.cursor, follow, func(r results.Result, cursor string) error {
+		result := l.publicResult(r)
+		result.Cursor, l.cursor = cursor, cursor
+		l.writing.Lock()
+		defer l.writing.Unlock()
+		l.unsent = true
+		return lines.Encode(result)
+	})
+	switch {
+	case errors.Is(err, results.ErrCursor):
+		return wire.Errorf(http.StatusBadRequest, "after: %w", err)
+	case err != nil:
+		return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
+	}
+	return nil
+}
+
+// tend flushes a followed listing until its pass is complete or its reader has gone.
+func (l *listing) tend(ctx context.Context) {
+	var checked time.Time
+	for ok := true; ok && !l.complete; ok = protocol.Sleep(ctx, flushEvery) {
+		due := time.Since(checked) > keepAlive
+		if due {
+			pass, _ := l.pass(l.target)
+			l.complete, checked = pass.Complete, time.Now()
+		}
+		if l.flush(due) != nil {
+			return
+		}
+	}
+}
+
+func (l *listing) flush(evenIfIdle bool) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if !l.unsent {
+		if !evenIfIdle {
+			return nil
+		}
+		if _, err := fmt.Fprintln(l.w); err != nil {
+			return err
+		}
+	}
+	l.unsent = false
+	return http.NewResponseController(l.w).Flush()
+}

@@ -1,0 +1,176 @@
+package keeper
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+const (
+	// recordCopies is how many of a site's stores keep a series' record. A run's
+	// own record is small and seldom changes, so every buffer and store keeps it.
+	recordCopies = 3
+	recordBatch  = 4096
+
+	tendEvery = 500 * time.Millisecond
+	// secondLocationWait is how long opening or ending a run waits for a second
+	// location, once one machine has the record.
+	secondLocationWait = time.Second
+)
+
+// A recorder has the site's stores keep what the view has concluded. Like
+// repair, it works from what they should have minus what they say they have.
+type recorder struct {
+	due     map[frame.Series]struct{} // series whose record some store may lack
+	writing map[*cluster.Node]bool    // one Note at a time to each
+}
+
+func newRecorder() recorder {
+	return recorder{due: map[frame.Series]struct{}{}, writing: map[*cluster.Node]bool{}}
+}
+
+// record writes the series' records that are due. The caller holds mu.
+func (k *keeper) record(ctx context.Context) {
+	stores := k.upStores(k.Config.Select(k.Self.Location, cluster.Store))
+	if len(stores) == 0 {
+		return
+	}
+	batches := map[*cluster.Node][]catalog.SeriesRecord{}
+	for name := range k.recorder.due {
+		record, holders, lacking := k.view.Record(name), k.view.Holders(name), false
+		for i := range min(recordCopies, len(stores)) {
+			store := stores[(name.Run+uint64(i))%uint64(len(stores))]
+			var has catalog.Record
+			if at := slices.IndexFunc(holders, func(h catalog.Holder) bool { return h.Node == store }); at >= 0 {
+				has = holders[at].Record
+			}
+			if has.Equal(record) {
+				continue
+			}
+			if lacking = true; !k.recorder.writing[store] && len(batches[store]) < recordBatch {
+				batches[store] = append(batches[store], catalog.SeriesRecord{Series: name, Record: record})
+			}
+		}
+		if !lacking || !k.mine(name) {
+			delete(k.recorder.due, name)
+		}
+	}
+	for store, batch := range batches {
+		k.note(ctx, store, catalog.Records{Series: batch})
+	}
+}
+
+// note sends records in the background. The caller holds mu.
+func (k *keeper) note(ctx context.Context, to *cluster.Node, records catalog.Records) {
+	k.recorder.writing[to] = true
+	k.tasks.Go(func() {
+		if _, err := protocol.Note.Call(ctx, k.Client, to, records); err != nil {
+			protocol.Sleep(ctx, protocol.Redial)
+		}
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		delete(k.recorder.writing, to)
+	})
+}
+
+// tendRuns settles runs, spreads their records, and tells the ledger what it needs of this keeper.
+func (k *keeper) tendRuns(ctx context.Context) {
+	for protocol.Sleep(ctx, tendEvery) {
+		k.announceWorkers()
+		var deleted []uint64
+		k.change(func() {
+			if !k.current() || k.keepers[0] != k.Self {
+				return
+			}
+			for _, run := range k.view.Runs() {
+				if record, _ := k.view.Run(run); record.Deleted != 0 {
+					deleted = append(deleted, run)
+				} else if !record.Settled && k.view.Settled(run) {
+					k.view.MergeRun(run, catalog.RunRecord{Settled: true})
+				}
+			}
+			for _, s := range k.view.Sources() {
+				if s.Up && (s.Role == cluster.Buffer || s.Location == k.Self.Location) && !k.recorder.writing[s.Node] {
+					if lacks := k.view.Unrecorded(s); len(lacks) > 0 {
+						k.note(ctx, s.Node, catalog.Records{Runs: lacks})
+					}
+				}
+			}
+		})
+		for _, run := range deleted {
+			if len(k.book.Passes(run)) > 0 && k.book.Problem() == nil {
+				if err := k.book.Forget(ctx, run); err != nil {
+					k.Log.Warn("cannot yet remove a deleted run from the ledger", "run", run, "error", err)
+				}
+			}
+		}
+	}
+}
+
+// recordRun makes a run's record durable: in two locations if they can be reached,
+// and in any case on one machine. It needs no ledger, so a run can begin in an outage.
+func (k *keeper) recordRun(ctx context.Context, run uint64, record catalog.RunRecord) error {
+	records := catalog.Records{Runs: map[uint64]catalog.RunRecord{run: record}}
+	sources := k.view.Sources()
+	written := make(chan string, len(sources)) // the location, or "" for a failure
+	for _, s := range sources {
+		k.tasks.Go(func() {
+			location := s.Location
+			if _, err := protocol.Note.Call(k.life, k.Client, s.Node, records); err != nil {
+				location = ""
+			}
+			written <- location
+		})
+	}
+
+	locations := map[string]bool{}
+	var enough <-chan time.Time
+	for left := len(sources); left > 0 && len(locations) < 2; left-- {
+		select {
+		case location := <-written:
+			if location != "" && !locations[location] {
+				locations[location], enough = true, time.After(secondLocationWait)
+			}
+		case <-enough:
+			left = 0
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if len(locations) == 0 {
+		return wire.Errorf(http.StatusServiceUnavailable, "no store or buffer could record run %d", run)
+	}
+	k.change(func() { k.view.MergeRun(run, record) })
+	return nil
+}
+
+// recall tells a buffer the history of its streams.
+func (k *keeper) recall(ctx context.Context, from wire.Peer, _ protocol.Done) (catalog.Records, error) {
+	records := catalog.Records{Runs: map[uint64]catalog.RunRecord{}}
+	buffer := k.Config.Node(from.Name)
+	if buffer == nil {
+		return records, wire.Errorf(http.StatusNotFound, "%s is not in this keeper's cluster file", from.Name)
+	}
+	if err := await(ctx, k.viewReady); err != nil {
+		return records, err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, run := range k.view.Runs() {
+		records.Runs[run], _ = k.view.Run(run)
+		for _, stream := range buffer.Streams {
+			name := frame.Series{Run: run, Stream: stream}
+			if record := k.view.Record(name); !record.Equal(catalog.Record{}) {
+				records.Series = append(records.Series, catalog.SeriesRecord{Series: name, Record: record})
+			}
+		}
+	}
+	return records, nil
+}

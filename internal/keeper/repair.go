@@ -1,0 +1,167 @@
+package keeper
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/gate"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/repair"
+)
+
+const (
+	// Repair is planned every planEvery, and as soon as planGap after a task ends.
+	planEvery = 200 * time.Millisecond
+	planGap   = 20 * time.Millisecond
+
+	// auditAfter is how long a series must have been still before its copies are compared.
+	auditAfter = 2 * time.Second
+)
+
+// repair carries out the planner's tasks.
+func (k *keeper) repair(ctx context.Context) {
+	for protocol.Sleep(ctx, planGap) {
+		select {
+		case <-k.replan:
+		case <-time.After(planEvery):
+		}
+		var tasks []repair.Task
+		k.mu.Lock()
+		if k.current() {
+			tasks = k.planner.Plan(time.Now(), k.mine)
+		}
+		k.mu.Unlock()
+		for _, task := range tasks {
+			k.tasks.Go(func() { k.perform(ctx, task) })
+		}
+	}
+}
+
+func (k *keeper) perform(ctx context.Context, t repair.Task) {
+	var err error
+	switch t.Kind {
+	case repair.Decide:
+		err = k.decide(ctx, t)
+	case repair.Drop:
+		selection := protocol.Selection{Series: t.Series, Frames: t.Frames}
+		_, err = protocol.Drop.Call(ctx, k.Client, t.To, protocol.DropRequest{Selection: selection, Here: t.From.Name, There: t.Witness.Name})
+	default:
+		_, err = protocol.Take.Call(ctx, k.Client, t.To, protocol.TakeRequest{
+			Key: t.Series.At(t.Frames[0].From), Size: t.Size, From: t.From.Name, Mark: t.Mark, Class: t.Class(), Insist: t.Insist,
+		})
+	}
+	if err != nil {
+		k.Log.Debug("repair will be tried again", "series", t.Series.String(), "frames", t.Frames.String(), "store", t.To.Name, "error", err)
+	}
+	k.mu.Lock()
+	k.planner.Finished(time.Now(), t, err != nil)
+	k.mu.Unlock()
+	select {
+	case k.replan <- struct{}{}:
+	default:
+	}
+}
+
+// decide tells a store the winners. A failed frame has none: its zero sum matches no output.
+func (k *keeper) decide(ctx context.Context, t repair.Task) error {
+	var winners []frame.Copy
+	for n := range t.Frames.All() {
+		result, found, err := k.book.Lookup(ctx, t.Series.At(n))
+		if err != nil {
+			return err
+		}
+		if found {
+			winners = append(winners, frame.Copy{Key: result.Key, Sum: result.Sum, Mark: t.Mark})
+		}
+	}
+	_, err := protocol.Decide.Call(ctx, k.Client, t.To, winners)
+	return err
+}
+
+// processing is what the planner asks of the ledger and the workers.
+type processing struct{ *keeper }
+
+func (p processing) Committed(outputs frame.Series) frame.Set {
+	done, _ := p.book.Done(outputs)
+	return done
+}
+
+func (p processing) Wanted(raw frame.Series, frames frame.Set) frame.Set {
+	if frames.Empty() || p.book.Problem() != nil || p.workers()[p.Self.Location].Slots == 0 {
+		return nil
+	}
+	outputs := raw.InPass(frame.Prompt)
+	_, claimed := p.book.Claims(outputs)
+	return frames.Minus(p.Committed(outputs)).Minus(claimed)
+}
+
+// audit looks for different bytes under one name. Inventories name frames and not
+// their checksums, so a buffer that had forgotten a name, and took it a second time,
+// can leave two stores that seem to agree. Once a series is still, they compare digests.
+func (k *keeper) audit(ctx context.Context) {
+	for protocol.Sleep(ctx, tendEvery) {
+		due := map[frame.Series][]catalog.Holder{}
+		k.mu.Lock()
+		for name, changed := range k.audits {
+			if time.Since(changed) > auditAfter {
+				delete(k.audits, name)
+				due[name] = slices.DeleteFunc(slices.Clone(k.view.Holders(name)), func(h catalog.Holder) bool { return h.Role != cluster.Store })
+			}
+		}
+		k.mu.Unlock()
+
+		for name, holders := range due {
+			if err := k.compareAll(ctx, name, holders); err != nil {
+				k.mu.Lock()
+				k.audits[name] = time.Now()
+				k.mu.Unlock()
+			}
+		}
+	}
+}
+
+// compareAll makes each of this site's holders compare with every other holder.
+func (k *keeper) compareAll(ctx context.Context, name frame.Series, holders []catalog.Holder) error {
+	for _, ours := range holders {
+		for _, other := range holders {
+			if ours.Location != k.Self.Location || ours.Node == other.Node {
+				continue
+			}
+			for both := ours.Marked[frame.Primary].Intersect(other.Good()); !both.Empty(); {
+				page := both.Lowest(protocol.MaxSelection)
+				if err := k.compare(ctx, protocol.Selection{Series: name, Frames: page}, ours.Node, other.Node); err != nil {
+					return err
+				}
+				both = both.Minus(page)
+			}
+		}
+	}
+	return nil
+}
+
+// compare has one store take whatever bytes another has under the same names.
+// The store then has both, and reports the frame as doubled.
+func (k *keeper) compare(ctx context.Context, frames protocol.Selection, ours, other *cluster.Node) error {
+	mine, err := protocol.Digest.Call(ctx, k.Client, ours, frames)
+	if err != nil {
+		return err
+	}
+	if theirs, err := protocol.Digest.Call(ctx, k.Client, other, frames); err != nil || theirs == mine {
+		return err
+	}
+	copies, err := protocol.List.Call(ctx, k.Client, other, frames)
+	if err != nil {
+		return err
+	}
+	for _, c := range copies {
+		take := protocol.TakeRequest{Key: c.Key, Sum: c.Sum, Size: c.Size, From: other.Name, Mark: frame.Primary, Class: gate.Backfill}
+		if _, err := protocol.Take.Call(ctx, k.Client, ours, take); err != nil {
+			return err
+		}
+	}
+	return nil
+}

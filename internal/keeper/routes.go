@@ -1,0 +1,75 @@
+package keeper
+
+import (
+	"net/http"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// A target is what a request's path names. Parts that the path lacks are zero.
+type target = frame.Key
+
+type handler func(http.ResponseWriter, *http.Request, target) error
+
+// route lists a site's public interface. What concerns custody needs only the
+// view, and so is answered with the ledger down.
+func (k *keeper) route() {
+	const (
+		run    = "/v1/runs/{run}"
+		pass   = run + "/passes/{pass}"
+		frames = "/streams/{stream}/frames"
+		one    = frames + "/{frame}"
+	)
+	k.handle("GET /v1/status", auth.Read, k.viewReady, k.getStatus)
+	k.handle("GET /v1/runs", auth.Read, k.viewReady, k.getRuns)
+	k.handle("GET "+run, auth.Read, k.viewReady, k.getRun)
+	k.handle("PUT "+run, auth.Control, k.viewReady, k.openRun)
+	k.handle("POST "+run+"/end", auth.Control, k.viewReady, k.endRun)
+	k.handle("DELETE "+run, auth.Admin, k.ready, k.deleteRun)
+	k.handle("GET "+run+"/catalog", auth.Read, k.viewReady, k.getCatalog)
+	k.handle("GET "+run+frames, auth.Read, k.viewReady, k.listFrames)
+	k.handle("GET "+run+one, auth.Read, k.viewReady, k.getFrame)
+	k.handle("GET "+run+one+"/story", auth.Read, k.viewReady, k.getStory)
+	k.handle("PUT "+pass, auth.Control, k.ready, k.beginPass)
+	k.handle("GET "+pass, auth.Read, k.ready, k.getPass)
+	k.handle("GET "+pass+"/results", auth.Read, k.ready, k.listResults)
+	k.handle("GET "+pass+one, auth.Read, k.ready, k.getOutput)
+}
+
+func (k *keeper) handle(pattern string, scope auth.Scope, ready func() error, answer handler) {
+	k.Server.Public(pattern, scope, func(w http.ResponseWriter, r *http.Request) error {
+		t, err := parseTarget(r)
+		if err != nil {
+			return wire.Errorf(http.StatusBadRequest, "%w", err)
+		}
+		if err := await(r.Context(), ready); err != nil {
+			return err
+		}
+		// A deleted run leaves its record, and nothing else.
+		if r.PathValue("run") != "" && r.Pattern != "GET /v1/runs/{run}" && r.Method != http.MethodDelete && k.runRecord(t.Run).Deleted != 0 {
+			return wire.Errorf(http.StatusGone, "run %d was deleted", t.Run)
+		}
+		return answer(w, r, t)
+	})
+}
+
+func parseTarget(r *http.Request) (t target, err error) {
+	run, pass, stream, n := r.PathValue("run"), r.PathValue("pass"), r.PathValue("stream"), r.PathValue("frame")
+	for _, name := range []string{pass, stream} {
+		if name != "" {
+			if err := frame.CheckName(name); err != nil {
+				return t, err
+			}
+		}
+	}
+	switch {
+	case n != "":
+		return frame.ParseKey(run, pass, stream, n)
+	case run != "":
+		t.Run, err = frame.ParseRun(run)
+	}
+	t.Pass, t.Stream = pass, stream
+	return t, err
+}

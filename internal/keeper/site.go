@@ -1,0 +1,164 @@
+package keeper
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/gate"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+// promptly is how long a store has to take an output's second copy before another is asked as well.
+const promptly = 500 * time.Millisecond
+
+// site is what the leasing desk asks of the keeper.
+type site struct{ *keeper }
+
+func (s site) Readable(name frame.Series) frame.Set {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.view.Summary(name).Here
+}
+
+func (s site) Holders(key frame.Key) []*cluster.Node { return s.holders(key, s.Self.Location) }
+
+func (s site) Homes(key frame.Key) []*cluster.Node { return s.homes(key, s.Self.Location) }
+
+func (s site) Keepers() []*cluster.Node {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.keepers
+}
+
+func (s site) Prompt(run uint64) (map[string]string, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	record, _ := s.view.Run(run)
+	return record.Parameters, record.Opened != 0
+}
+
+// Secure has a second store take an output: one of the other site's if it is
+// prompt, and otherwise a neighbour. Taking it also proves that the first has it.
+func (s site) Secure(ctx context.Context, output frame.Copy, at *cluster.Node) error {
+	far := s.homes(output.Key, s.Config.OtherSite(s.Self.Location))
+	near := slices.DeleteFunc(s.Homes(output.Key), func(n *cluster.Node) bool { return n == at })
+	first := min(1, len(far))
+	candidates := slices.Concat(far[:first], near, far[first:])
+
+	take := protocol.TakeRequest{Key: output.Key, Sum: output.Sum, Size: output.Size, From: at.Name, Mark: frame.Pending, Class: gate.Output}
+	_, err := hedge(ctx, candidates, func(ctx context.Context, store *cluster.Node) (protocol.Done, error) {
+		taken, err := protocol.Take.Call(ctx, s.Client, store, take)
+		if err == nil && (taken.Copy.Sum != output.Sum || taken.Copy.Size != output.Size || taken.Copy.Adler != output.Adler) {
+			err = fmt.Errorf("%s is not as its worker described it", output.Key)
+		}
+		return protocol.Done{}, err
+	})
+	return err
+}
+
+var errNoStore = errors.New("no store is up that could do it")
+
+// hedge tries stores in order until one succeeds. It moves on when one fails or
+// is not prompt, without giving that one up.
+func hedge[T any](ctx context.Context, stores []*cluster.Node, try func(context.Context, *cluster.Node) (T, error)) (T, error) {
+	type outcome struct {
+		value T
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan outcome, len(stores))
+	last := outcome{err: errNoStore}
+	for started, ended := 0, 0; ended < len(stores); {
+		var impatient <-chan time.Time
+		if started < len(stores) {
+			store := stores[started]
+			go func() {
+				value, err := try(ctx, store)
+				outcomes <- outcome{value, err}
+			}()
+			started, impatient = started+1, time.After(promptly)
+		}
+		select {
+		case last = <-outcomes:
+			if ended++; last.err == nil {
+				return last.value, nil
+			}
+		case <-impatient:
+		}
+	}
+	return last.value, last.err
+}
+
+// holders is a site's stores that are up and have a copy of the key, whatever its mark.
+func (k *keeper) holders(key frame.Key, site string) []*cluster.Node {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	var stores []*cluster.Node
+	for _, h := range k.view.Holders(key.Series()) {
+		if h.Location == site && h.Up && slices.ContainsFunc(h.Marked[:], func(s frame.Set) bool { return s.Has(key.N) }) {
+			stores = append(stores, h.Node)
+		}
+	}
+	return stores
+}
+
+// homes is a site's stores that are up, the best place for the key first.
+func (k *keeper) homes(key frame.Key, site string) []*cluster.Node {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.upStores(k.placement.Homes(site, key))
+}
+
+// upStores leaves out the stores that are down or draining. The caller holds mu.
+func (k *keeper) upStores(stores []*cluster.Node) []*cluster.Node {
+	return slices.DeleteFunc(stores, func(n *cluster.Node) bool { return n.Draining || !k.view.Source(n).Up })
+}
+
+// archive keeps the book's packs in the stores, where repair looks after them like any other copy.
+type archive struct{ *keeper }
+
+func (a archive) Put(ctx context.Context, key frame.Key, data []byte) error {
+	far := a.homes(key, a.Config.OtherSite(a.Self.Location))
+	if len(far) == 0 {
+		return errNoStore
+	}
+	adler := frame.NewAdler()
+	adler.Write(data)
+	pack := frame.Copy{Key: key, Sum: frame.SumOf(data), Adler: adler.Sum32(), Size: int64(len(data)), Mark: frame.Primary}
+	at, err := hedge(ctx, a.homes(key, a.Self.Location), func(ctx context.Context, store *cluster.Node) (*cluster.Node, error) {
+		return store, protocol.Put(ctx, a.Client, store, pack, bytes.NewReader(data))
+	})
+	if err != nil {
+		return err
+	}
+	take := protocol.TakeRequest{Key: key, Sum: pack.Sum, Size: pack.Size, From: at.Name, Mark: frame.Primary, Class: gate.Output}
+	_, err = hedge(ctx, far, func(ctx context.Context, store *cluster.Node) (protocol.Taken, error) {
+		return protocol.Take.Call(ctx, a.Client, store, take)
+	})
+	return err
+}
+
+func (a archive) Get(ctx context.Context, key frame.Key) ([]byte, error) {
+	// A pack may be asked for before the inventories show it, so its homes are tried too.
+	stores := slices.Concat(a.holders(key, a.Self.Location), a.holders(key, a.Config.OtherSite(a.Self.Location)), a.homes(key, a.Self.Location))
+	return hedge(ctx, stores, func(ctx context.Context, store *cluster.Node) ([]byte, error) {
+		pack, body, err := protocol.Get(ctx, a.Client, store, key, frame.Sum{}, 0)
+		if err != nil {
+			return nil, err
+		}
+		defer body.Close()
+		data, err := io.ReadAll(body)
+		if err == nil && frame.SumOf(data) != pack.Sum {
+			err = fmt.Errorf("%s from %s does not match its checksum", key, store.Name)
+		}
+		return data, err
+	})
+}

@@ -1,0 +1,110 @@
+package keeper
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// recentRuns is how many finished runs the status shows.
+const recentRuns = 3
+
+func (k *keeper) getStatus(w http.ResponseWriter, _ *http.Request, _ target) error {
+	return wire.WriteJSON(w, http.StatusOK, k.status())
+}
+
+func (k *keeper) status() client.Status {
+	status := client.Status{Site: k.Self.Location, Keeper: k.Self.Name, AsOf: clock.Now().UTC(), Workers: k.workers(), Runs: []client.Run{}}
+	if err := k.book.Problem(); err != nil {
+		status.Ledger = err.Error()
+	}
+	for i, run := range k.summaries() {
+		owed := run.Owed[k.Config.Sites[0]] + run.Owed[k.Config.Sites[1]]
+		unfinished := !run.Settled || owed > 0 || slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return !p.Complete })
+		if run.Deleted.IsZero() && (i < recentRuns || unfinished) {
+			status.Runs = append(status.Runs, run)
+		}
+	}
+
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, s := range k.view.Sources() {
+		n := client.NodeStatus{
+			Name: s.Name, Location: s.Location, Role: string(s.Role), Up: s.Up, Draining: s.Draining,
+			UsedBytes: s.Gauges.Used, CapacityBytes: s.Gauges.Capacity, PinnedBytes: s.Gauges.Pinned,
+			LiveBytes: s.Gauges.Live, BackfillBytes: s.Gauges.Backfill,
+		}
+		if !s.Up {
+			n.SilentSeconds = min(time.Since(s.Asked), time.Since(k.awake)).Seconds()
+		}
+		status.Nodes = append(status.Nodes, n)
+	}
+	return status
+}
+
+// An announcement is what a keeper tells all others, through the ledger, of its workers.
+type announcement struct {
+	Workers client.Workers
+	Stalled map[string]string `json:",omitempty"` // by stallKey
+}
+
+func stallKey(run uint64, pass string) string { return fmt.Sprint(run, "/", pass) }
+
+func (k *keeper) announceWorkers() {
+	own := announcement{Workers: k.desk.Workers(), Stalled: map[string]string{}}
+	for _, run := range k.book.Runs() {
+		for _, pass := range k.book.Passes(run) {
+			if why := k.desk.Stalled(run, pass.Name); why != "" {
+				own.Stalled[stallKey(run, pass.Name)] = why
+			}
+		}
+	}
+	if value, err := json.Marshal(own); err == nil {
+		k.book.Announce(value)
+	}
+	others := map[*cluster.Node]announcement{}
+	for name, value := range k.book.Announced() {
+		var a announcement
+		if n := k.Config.Node(name); n != nil && json.Unmarshal(value, &a) == nil {
+			others[n] = a
+		}
+	}
+	others[k.Self] = own
+	k.announced.Store(&others)
+}
+
+func (k *keeper) announcements() map[*cluster.Node]announcement {
+	if all := k.announced.Load(); all != nil {
+		return *all
+	}
+	return nil
+}
+
+// workers counts each site's workers.
+func (k *keeper) workers() map[string]client.Workers {
+	sites := map[string]client.Workers{k.Config.Sites[0]: {}, k.Config.Sites[1]: {}}
+	for n, a := range k.announcements() {
+		sum := sites[n.Location]
+		sum.Workers += a.Workers.Workers
+		sum.Benched += a.Workers.Benched
+		sum.Slots += a.Workers.Slots
+		sum.Busy += a.Workers.Busy
+		sites[n.Location] = sum
+	}
+	return sites
+}
+
+// stalled is some keeper's reason why a pass cannot go on, or empty.
+func (k *keeper) stalled(run uint64, pass string) (why string) {
+	for _, a := range k.announcements() {
+		why = max(why, a.Stalled[stallKey(run, pass)])
+	}
+	return why
+}
