@@ -247,6 +247,6 @@ func (t *Table) Committed(now time.Time, c Commit, outcome Outcome) {
 		a.unsecured, a.overdue = 0, false
 	} else if a.unsecured++; a.unsecured >= maxUnsecured {
 		// Its store may be gone for good. Keep trying, but count on it no longer.
-		a.overdue = true
+		a.overdue, a.retryAt = true, now.Add(backoff(a.unsecured-maxUnsecured+1))
 	}
 }

@@ -20,7 +20,7 @@ const (
 // A world is the stage for stories: real Tables, and the least that will stand in
 // for a ledger, stores and workers. Time is virtual.
 type world struct {
-	*testing.T
+	testing.TB
 	now     time.Time
 	agenda  map[time.Time][]func()
 	streams []string
@@ -73,9 +73,9 @@ type process struct {
 }
 
 // newWorld has two sites. Each keeper has the given number of one-slot workers.
-func newWorld(t *testing.T, streams, keepersASite, workersAKeeper int) *world {
+func newWorld(t testing.TB, streams, keepersASite, workersAKeeper int) *world {
 	w := &world{
-		T: t, now: time.Unix(1e9, 0), agenda: map[time.Time][]func(){},
+		TB: t, now: time.Unix(1e9, 0), agenda: map[time.Time][]func(){},
 		programs: map[string]string{frame.Prompt: "prompt"}, closed: map[frame.Key]time.Time{},
 		readable: map[string]frame.Set{}, ledger: map[frame.Series]*entries{}, results: map[frame.Key]result{},
 		program: func(*process, Lease) (time.Duration, State) { return 2 * time.Second, Finished },

@@ -1,0 +1,233 @@
+package worker
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/program"
+)
+
+const maxTestFrame = 4 << 20
+
+// The test binary is also a program, written as a physicist would write one.
+func TestMain(m *testing.M) {
+	if len(os.Args) == 2 && os.Args[1] == "as-program" {
+		program.Serve(func(f program.Frame) ([]byte, error) {
+			fmt.Println("a stray line")
+			switch string(f.Data) {
+			case "refuse":
+				return nil, errors.New("bad pedestal")
+			case "crash":
+				fmt.Fprintln(os.Stderr, "last words")
+				os.Exit(3)
+			case "hang":
+				time.Sleep(time.Hour)
+			case "pid":
+				return []byte(strconv.Itoa(os.Getpid())), nil
+			}
+			return fmt.Appendf(nil, "%d %s %d %s %s %v %d", f.Run, f.Stream, f.N, f.Pass, f.Attempt, f.Parameters, len(f.Data)), nil
+		})
+		return
+	}
+	os.Exit(m.Run())
+}
+
+func goProgram(t *testing.T, resident bool) cluster.Program {
+	self, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return cluster.Program{Command: []string{self, "as-program"}, Resident: resident}
+}
+
+func script(text string) cluster.Program { return cluster.Program{Command: []string{"sh", "-c", text}} }
+
+func allowing(t *testing.T, spec cluster.Program) *programs {
+	p := newPrograms(&node.Node{
+		Config: &cluster.Config{MaxFrame: maxTestFrame, Programs: map[string]cluster.Program{"p": spec, "absent": {Command: []string{"/no/such"}}}},
+		Self:   &cluster.Node{Name: "w", Location: "corbel"},
+		Log:    slog.New(slog.DiscardHandler),
+	})
+	t.Cleanup(p.close)
+	return p
+}
+
+func frameOf(data string) program.Frame {
+	return program.Frame{
+		Run: 7, Stream: "s001", N: 4, Pass: "again", Attempt: "a-1", Parameters: map[string]string{"gain.adc": "2"},
+		Size: int64(len(data)), Data: []byte(data),
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("never happened: " + what)
+		}
+	}
+}
+
+func TestScripts(t *testing.T) {
+	big := strings.Repeat("x", 3<<20)
+	for _, c := range []struct {
+		name, script, input, output, failure string
+		surroundings                         bool
+	}{
+		{name: "pipes more than a pipe holds", script: "cat", input: big, output: big},
+		{name: "reads none of its frame", script: "printf ok", input: big, output: "ok"},
+		{name: "has nothing to say", script: "true"},
+		{name: "leaves a child to finish the output", script: "(sleep 0.2; printf late) &", output: "late"},
+		{
+			name:   "sees its frame's name",
+			script: `printf %s "$BUTTERFLY_RUN $BUTTERFLY_STREAM $BUTTERFLY_FRAME $BUTTERFLY_PASS $BUTTERFLY_ATTEMPT $BUTTERFLY_SITE $BUTTERFLY_WORKER $BUTTERFLY_PARAM_GAIN_ADC"`,
+			output: "7 s001 4 again a-1 corbel w 2",
+		},
+		{name: "fails", script: "printf half; seq 10000 >&2; exit 3", failure: "9999\n10000"},
+		{name: "fails and leaves a child", script: "sleep 3600 & exit 3", failure: "exit status 3"},
+		{name: "is killed for its memory", script: "kill -KILL $$", failure: "killed"},
+		{name: "never stops writing", script: "yes", failure: "larger than max_frame"},
+		{name: "is preempted", script: "kill -TERM $$", failure: "terminated", surroundings: true},
+		{name: "is preempted behind a shell", script: "exit 143", failure: "143", surroundings: true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			output, err := allowing(t, script(c.script)).run(t.Context(), "p", frameOf(c.input))
+			if string(output) != c.output || (err == nil) != (c.failure == "") || errors.Is(err, errSurroundings) != c.surroundings {
+				t.Fatalf("got %.80q, %v", output, err)
+			}
+			if err != nil && !strings.Contains(clip(err.Error()), c.failure) {
+				t.Errorf("the failure is %q, want %q in it", clip(err.Error()), c.failure)
+			}
+		})
+	}
+}
+
+func TestOnlyInstalledProgramsOfTheConfigurationRun(t *testing.T) {
+	p := allowing(t, script("true"))
+	if !slices.Equal(p.offered(), []string{"p"}) {
+		t.Errorf("offered %v", p.offered())
+	}
+	if _, err := p.run(t.Context(), "sh", frameOf("")); err == nil {
+		t.Error("a keeper's word was run as a command")
+	}
+}
+
+func TestCancellingKillsTheProgramsChildren(t *testing.T) {
+	// The pipe's far end closes when the last process that has it open is dead.
+	fifo := filepath.Join(t.TempDir(), "fifo")
+	if err := syscall.Mkfifo(fifo, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error)
+	p := allowing(t, script("sleep 3600 >"+fifo+" & wait"))
+	go func() {
+		_, err := p.run(ctx, "p", frameOf(""))
+		ended <- err
+	}()
+	child, err := os.Open(fifo)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer child.Close()
+	cancel()
+	if err := <-ended; err == nil {
+		t.Error("a killed program succeeded")
+	}
+	child.Read(make([]byte, 1))
+}
+
+func TestAGoProgramWorksBothWays(t *testing.T) {
+	for _, resident := range []bool{false, true} {
+		p := allowing(t, goProgram(t, resident))
+		output, err := p.run(t.Context(), "p", frameOf(strings.Repeat("x", 1<<20)))
+		if want := "7 s001 4 again a-1 map[gain.adc:2] 1048576"; err != nil || string(output) != want {
+			t.Errorf("resident %v: got %q, %v", resident, output, err)
+		}
+		for input, want := range map[string]string{"refuse": "bad pedestal", "crash": "last words"} {
+			if _, err := p.run(t.Context(), "p", frameOf(input)); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("resident %v: %s gave %v", resident, input, err)
+			}
+		}
+	}
+}
+
+func TestAResidentProgramIsRestartedOnlyIfItDies(t *testing.T) {
+	p := allowing(t, goProgram(t, true))
+	pid := func() int {
+		t.Helper()
+		output, err := p.run(t.Context(), "p", frameOf("pid"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		pid, _ := strconv.Atoi(string(output))
+		return pid
+	}
+	for _, c := range []struct {
+		event string
+		do    func(pid int)
+		dies  bool
+	}{
+		{"a refusal", func(int) { p.run(t.Context(), "p", frameOf("refuse")) }, false},
+		{"a crash", func(int) { p.run(t.Context(), "p", frameOf("crash")) }, true},
+		{"a cancelled attempt", func(int) {
+			ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+			defer cancel()
+			p.run(ctx, "p", frameOf("hang"))
+		}, true},
+		{"a death between frames", func(pid int) {
+			syscall.Kill(pid, syscall.SIGKILL)
+			<-p.idle["p"][0].exited
+		}, true},
+	} {
+		before := pid()
+		c.do(before)
+		if after := pid(); (after != before) != c.dies {
+			t.Errorf("process %d became %d after %s", before, after, c.event)
+		}
+	}
+}
+
+func TestAResidentProgramThatBreaksTheProtocolFails(t *testing.T) {
+	for text, want := range map[string]string{
+		`echo hello; sleep 3600`:               "neither",
+		`echo '{}'; sleep 3600`:                "neither",
+		`echo '{"size":-1}'; sleep 3600`:       "max_frame",
+		`echo '{"size":99999999}'; sleep 3600`: "max_frame",
+		`echo '{"size":9}'; printf short`:      "without a whole answer",
+		`exec >&-; sleep 3600`:                 "without a whole answer",
+	} {
+		spec := script(text)
+		spec.Resident = true
+		p := allowing(t, spec)
+		if _, err := p.run(t.Context(), "p", frameOf("x")); err == nil || !strings.Contains(err.Error(), want) || len(p.idle["p"]) > 0 {
+			t.Errorf("%s: got %v, and %d idle processes", text, err, len(p.idle["p"]))
+		}
+	}
+}
+
+func FuzzReadAnswer(f *testing.F) {
+	f.Add([]byte("{\"size\":2}\nok"))
+	f.Add([]byte("{\"error\":\"why\"}\n"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		output, err := readAnswer(bufio.NewReader(bytes.NewReader(data)), 100)
+		_, rest, _ := bytes.Cut(data, []byte("\n"))
+		if err == nil && (len(output) > 100 || !bytes.HasPrefix(rest, output)) {
+			t.Errorf("read %q", output)
+		}
+	})
+}

@@ -1,0 +1,258 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/leasing"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/results"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+var raw = frame.Series{Run: 1, Stream: "s000"}
+
+// A site is real workers and desks on the real wire, in one process. It stands in
+// for the stores' disks and for the ledger, and is the desks' leasing.Site.
+type site struct {
+	t      *testing.T
+	config *cluster.Config
+	stores []*cluster.Node
+
+	mu      sync.Mutex
+	desks   map[string]*leasing.Desk
+	frames  frame.Set
+	outputs map[frame.Sum][]byte
+	passes  []results.Pass
+	claims  map[frame.Key]string
+	results map[frame.Key]results.Result
+}
+
+// newSite starts three stores. The first, which everybody is sent to first, serves
+// corrupt bytes and never finishes a write. The second is full.
+func newSite(t *testing.T, keepers, workers int, prompt cluster.Program) *site {
+	shape := local.DefaultShape()
+	shape.Streams, shape.Buffers, shape.Programs = []string{raw.Stream}, 1, map[string]cluster.Program{frame.Prompt: prompt}
+	shape.Sites[0] = local.SiteShape{Stores: 3, Keepers: keepers, Workers: workers, Slots: 1}
+	c, err := local.Prepare(t.TempDir(), shape, "unused")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Stop)
+	s := &site{
+		t: t, config: c.Config, stores: c.Config.Select(local.Ridgeway, cluster.Store), desks: map[string]*leasing.Desk{},
+		outputs: map[frame.Sum][]byte{}, claims: map[frame.Key]string{}, results: map[frame.Key]results.Result{},
+	}
+	for i, store := range s.stores {
+		s.start(store.Name, func(ctx context.Context, n *node.Node) error { return s.store(ctx, n, i) })
+	}
+	return s
+}
+
+func (s *site) node(name string) *node.Node {
+	n, err := node.New(s.config, name, slog.New(slog.NewTextHandler(s.t.Output(), nil)))
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.t.Cleanup(n.Client.Close)
+	return n
+}
+
+func (s *site) start(name string, role func(context.Context, *node.Node) error) (stop func()) {
+	n := s.node(name)
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := role(ctx, n); err != nil {
+			s.t.Errorf("%s: %v", name, err)
+		}
+	})
+	stop = func() { cancel(); running.Wait() }
+	s.t.Cleanup(stop)
+	return stop
+}
+
+type source struct {
+	*bytes.Reader
+	described frame.Copy
+}
+
+func (s source) Copy() frame.Copy { return s.described }
+func (source) Close() error       { return nil }
+
+func (s *site) store(ctx context.Context, n *node.Node, i int) error {
+	callers := []cluster.Role{cluster.Worker}
+	protocol.ServeGet(n.Server, callers, func(key frame.Key, _ frame.Sum) (protocol.Source, error) {
+		data := []byte(key.String())
+		described := frame.Copy{Key: key, Sum: frame.SumOf(data), Size: int64(len(data)), Closed: 1234}
+		if i == 0 {
+			data[0]++
+		}
+		return source{bytes.NewReader(data), described}, nil
+	})
+	protocol.ServePut(n.Server, callers, func(_ wire.Peer, _ frame.Copy, body io.Reader) error {
+		if i == 0 {
+			<-ctx.Done()
+		}
+		if i < 2 {
+			return wire.Errorf(http.StatusInsufficientStorage, "full")
+		}
+		data, err := io.ReadAll(body)
+		s.locked(func() { s.outputs[frame.SumOf(data)] = data })
+		return err
+	})
+	return n.Serve(ctx, nil)
+}
+
+func (s *site) keeper(ctx context.Context, n *node.Node) error {
+	desk := leasing.New(n, s, book{s, n.Self.Name})
+	s.locked(func() { s.desks[n.Self.Name] = desk })
+	s.changed()
+	var running sync.WaitGroup
+	running.Go(func() { desk.Run(ctx) })
+	defer running.Wait()
+	return n.Serve(ctx, nil)
+}
+
+func (s *site) locked(do func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	do()
+}
+
+func (s *site) changed() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, desk := range s.desks {
+		desk.Changed(raw)
+	}
+}
+
+func (s *site) emit(count uint32) {
+	s.locked(func() { s.frames = frame.Span(0, s.frames.End()+count) })
+	s.changed()
+}
+
+func (s *site) desk(name string) (desk *leasing.Desk) {
+	eventually(s.t, name+" starts", func() bool {
+		s.locked(func() { desk = s.desks[name] })
+		return desk != nil
+	})
+	return desk
+}
+
+func (s *site) awaitResults() (all map[frame.Key]results.Result) {
+	s.t.Helper()
+	eventually(s.t, "every frame has a result", func() bool {
+		s.locked(func() { all = maps.Clone(s.results) })
+		return len(all) == s.Readable(raw).Len()
+	})
+	return all
+}
+
+func (s *site) Readable(frame.Series) (set frame.Set) {
+	s.locked(func() { set = s.frames })
+	return set
+}
+
+func (s *site) Holders(frame.Key) []*cluster.Node { return s.stores }
+func (s *site) Homes(frame.Key) []*cluster.Node   { return s.stores[:2] }
+func (s *site) Keepers() []*cluster.Node          { return s.config.Select(local.Ridgeway, cluster.Keeper) }
+
+func (s *site) Prompt(uint64) (map[string]string, bool) { return map[string]string{"gain": "2"}, true }
+
+func (s *site) Secure(_ context.Context, output frame.Copy, _ *cluster.Node) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.outputs[output.Sum] == nil {
+		return errors.New("no such output")
+	}
+	return nil
+}
+
+// A book is one keeper's view of the site's ledger.
+type book struct {
+	*site
+	keeper string
+}
+
+func (book) Loaded() bool   { return true }
+func (book) Problem() error { return nil }
+
+func (b book) Passes(uint64) (passes []results.Pass) {
+	b.locked(func() { passes = slices.Clone(b.passes) })
+	return passes
+}
+
+func (b book) Begin(_ context.Context, p results.Pass) (results.Pass, error) {
+	b.locked(func() { b.passes = []results.Pass{p} })
+	b.changed()
+	return p, nil
+}
+
+func (b book) Done(frame.Series) (done, failed frame.Set) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for key, r := range b.results {
+		if done = done.With(key.N); r.Failed {
+			failed = failed.With(key.N)
+		}
+	}
+	return done, failed
+}
+
+func (b book) Claims(frame.Series) (mine, others frame.Set) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for key, keeper := range b.claims {
+		if keeper == b.keeper {
+			mine = mine.With(key.N)
+		} else {
+			others = others.With(key.N)
+		}
+	}
+	return mine, others
+}
+
+func (b book) Claim(_ context.Context, keys []frame.Key) (won []frame.Key, _ error) {
+	defer b.changed()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, key := range keys {
+		if _, done := b.results[key]; !done && b.claims[key] == "" {
+			b.claims[key], won = b.keeper, append(won, key)
+		}
+	}
+	return won, nil
+}
+
+func (b book) Unclaim(keys []frame.Key) {
+	b.locked(func() {
+		maps.DeleteFunc(b.claims, func(key frame.Key, keeper string) bool { return keeper == b.keeper && slices.Contains(keys, key) })
+	})
+	b.changed()
+}
+
+func (b book) Commit(_ context.Context, r results.Result) (won bool, _ error) {
+	defer b.changed()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if _, done := b.results[r.Key]; done {
+		return false, nil
+	}
+	b.results[r.Key] = r
+	delete(b.claims, r.Key)
+	return true, nil
+}
