@@ -18,9 +18,12 @@ const (
 	dialTimeout      = 2 * time.Second
 	handshakeTimeout = 3 * time.Second
 
-	// A silent peer is pinged, so that a call may be long and yet fail fast.
-	pingAfter   = time.Second
-	pingTimeout = 3 * time.Second
+	// A quiet peer is pinged, so that a call may be long and yet fail fast. Any
+	// byte counts as the answer, since the ping's own may be queued behind a large message.
+	pingAfter    = time.Second
+	silenceLimit = 4 * time.Second
+	// HTTP/2 acknowledges only whole frames, so on a slow link large ones look like silence.
+	maxHTTP2Frame = 16 << 10
 
 	// A pooled connection keeps its congestion window and skips two round trips.
 	maxIdleConns = 64
@@ -78,6 +81,7 @@ func (c *Client) peer(to *cluster.Node) *peer {
 	if p == nil {
 		p = &peer{addr: to.Addr, calls: c.transport(to), bulk: c.transport(to)}
 		p.calls.Protocols.SetHTTP2(true)
+		p.calls.DialContext = dialImpatient
 		p.bulk.Protocols.SetHTTP1(true)
 		c.peers[key] = p
 	}
@@ -85,7 +89,6 @@ func (c *Client) peer(to *cluster.Node) *peer {
 }
 
 func (c *Client) transport(to *cluster.Node) *http.Transport {
-	dialer := &net.Dialer{Timeout: dialTimeout, Control: controlSocket}
 	return &http.Transport{
 		DialContext:         dialer.DialContext,
 		TLSClientConfig:     c.identity.ClientTLS(to),
@@ -94,8 +97,33 @@ func (c *Client) transport(to *cluster.Node) *http.Transport {
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: maxIdleConns,
 		IdleConnTimeout:     idleTimeout,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout, MaxReceiveBufferPerStream: streamWindow},
+		HTTP2: &http.HTTP2Config{
+			SendPingTimeout:           pingAfter,
+			PingTimeout:               idleTimeout, // silenceLimit decides
+			MaxReadFrameSize:          maxHTTP2Frame,
+			MaxReceiveBufferPerStream: streamWindow,
+		},
 	}
+}
+
+var dialer = &net.Dialer{Timeout: dialTimeout, Control: controlSocket}
+
+func dialImpatient(ctx context.Context, network, addr string) (net.Conn, error) {
+	conn, err := dialer.DialContext(ctx, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	return impatientConn{conn}, nil
+}
+
+// An impatientConn fails when its peer is silent for silenceLimit.
+type impatientConn struct{ net.Conn }
+
+func (c impatientConn) Read(p []byte) (int, error) {
+	if err := c.SetReadDeadline(time.Now().Add(silenceLimit)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Read(p)
 }
 
 func controlSocket(_, _ string, raw syscall.RawConn) error { return raw.Control(preferBBR) }

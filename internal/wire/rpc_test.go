@@ -132,11 +132,21 @@ func TestALongCallIsNotADeadPeer(t *testing.T) {
 	t.Parallel()
 	p := newPair(t)
 	echo.Serve(p.server, func(_ context.Context, _ Peer, n note) (note, error) {
-		time.Sleep(2 * (pingAfter + pingTimeout))
+		time.Sleep(2 * silenceLimit)
 		return n, nil
 	})
 	p.serve()
 	if _, err := echo.Call(t.Context(), p.client, p.store, note{}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALargeMessageOnASlowLinkIsNotADeadPeer(t *testing.T) {
+	t.Parallel()
+	p := echoPair(t)
+	p.link.slow.Store(true)
+	size := slowRate * int(2*silenceLimit/time.Second)
+	if _, err := echo.Call(t.Context(), p.client, p.store, note{Text: strings.Repeat("x", size)}); err != nil {
 		t.Error(err)
 	}
 }

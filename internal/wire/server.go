@@ -159,11 +159,12 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		IdleTimeout:       2 * idleTimeout, // clients leave first, so none writes into a closing connection
 		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 		HTTP2: &http.HTTP2Config{
+			MaxReadFrameSize:              maxHTTP2Frame,
 			MaxConcurrentStreams:          maxCalls,
 			MaxReceiveBufferPerStream:     streamWindow,
 			MaxReceiveBufferPerConnection: 4 * streamWindow,
 			SendPingTimeout:               serverPatience / 2,
-			PingTimeout:                   serverPatience / 2,
+			PingTimeout:                   serverPatience,
 			WriteByteTimeout:              serverPatience,
 		},
 	}
