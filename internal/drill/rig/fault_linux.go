@@ -135,23 +135,21 @@ func (r *Rig) degrade(f scenario.Fault) (effect Effect, err error) {
 
 func (r *Rig) cut(ctx context.Context, f scenario.Fault, candidates []*machine) (effect Effect, err error) {
 	hit := draw(f, candidates)
-	inside := r.addresses(candidates, f.Targets)
+	cut := wan.Cut{Inside: r.addresses(candidates, f.Targets), OneWay: f.OneWay}
 	if f.Count > 0 || f.Share > 0 {
-		inside = r.addresses(hit, nil)
+		cut.Inside = r.addresses(hit, nil)
 	}
-	outside := func(addr netip.Addr) bool { return !inside[addr] }
 	if len(f.From) > 0 {
 		others, err := r.candidates(ctx, f.From)
 		if err != nil {
 			return Effect{}, err
 		}
-		from := r.addresses(others, f.From)
-		outside = func(addr netip.Addr) bool { return from[addr] }
+		if cut.Outside = r.addresses(others, f.From); len(cut.Outside) == 0 {
+			return Effect{}, errors.New("there is nothing to be cut from")
+		}
 	}
 	effect.Hit = names(hit)
-	effect.Undo, err = r.wan.Impair(wan.Impairment{Cut: func(from, to netip.Addr) bool {
-		return inside[from] && outside(to) || !f.OneWay && inside[to] && outside(from)
-	}})
+	effect.Undo, err = r.wan.Impair(wan.Impairment{Cut: cut})
 	return effect, err
 }
 

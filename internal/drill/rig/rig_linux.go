@@ -149,8 +149,8 @@ func (r *Rig) Dialer(location string) func(ctx context.Context, network, address
 // Traffic is what each location's link has seen since Start.
 func (r *Rig) Traffic() map[string]Traffic {
 	traffic := map[string]Traffic{}
-	for i, location := range r.locations() {
-		traffic[location] = r.wan.Traffic(i)
+	for location, seen := range r.wan.Traffic() {
+		traffic[r.locations()[location]] = seen
 	}
 	return traffic
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -72,7 +73,7 @@ func delivered(conns []*net.TCPConn) (bytes int64) {
 }
 
 // control does nothing to a connection that has been closed.
-func control(conn *net.TCPConn, fn func(fd int)) {
+func control(conn syscall.Conn, fn func(fd int)) {
 	if raw, err := conn.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { fn(int(fd)) })
 	}

@@ -40,8 +40,19 @@ type Impairment struct {
 	Sag map[int]float64
 	// Loss makes these locations' links lose a share of their packets.
 	Loss map[int]float64
-	// Cut, if set, says between which hosts packets vanish.
-	Cut func(from, to netip.Addr) bool
+	Cut  Cut
+}
+
+// A Cut makes the packets vanish that pass between two sets of hosts.
+type Cut struct {
+	Inside  map[netip.Addr]bool
+	Outside map[netip.Addr]bool // if empty, every host that is not inside
+	OneWay  bool                // only what the inside sends
+}
+
+func (c Cut) stops(from, to netip.Addr) bool {
+	outside := func(host netip.Addr) bool { return c.Outside[host] || len(c.Outside) == 0 && !c.Inside[host] }
+	return c.Inside[from] && outside(to) || !c.OneWay && c.Inside[to] && outside(from)
 }
 
 type packet struct {
@@ -144,7 +155,7 @@ func (m *model) impair(impairments []*Impairment) {
 }
 
 func (m *model) isCut(p *packet) bool {
-	return slices.ContainsFunc(m.impairments, func(i *Impairment) bool { return i.Cut != nil && i.Cut(p.src, p.dst) })
+	return slices.ContainsFunc(m.impairments, func(i *Impairment) bool { return i.Cut.stops(p.src, p.dst) })
 }
 
 // offer takes a packet that a host sent at now.

@@ -139,7 +139,7 @@ func TestLossIsDrawnOnceEachWay(t *testing.T) {
 
 func TestCutOneWay(t *testing.T) {
 	out, in := &flow{from: corbel, to: ridgeway, perSecond: 10}, &flow{from: ridgeway, to: corbel, perSecond: 10}
-	play(t, settings(), []*Impairment{{Cut: func(from, _ netip.Addr) bool { return from == testAddr(corbel) }}}, out, in)
+	play(t, settings(), []*Impairment{{Cut: Cut{Inside: map[netip.Addr]bool{testAddr(corbel): true}, OneWay: true}}}, out, in)
 	if out.arrived != 0 || in.arrived != in.sent {
 		t.Errorf("out %+v, in %+v", out, in)
 	}

@@ -3,8 +3,8 @@ package wan
 import (
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,8 +13,6 @@ const (
 	// The mover wakes at most once a tick. That batches its work, and adds up to
 	// a tick at each end of a packet's way.
 	tick = 250 * time.Microsecond
-	// idleWait bounds how long an idle mover takes to notice that it should stop.
-	idleWait = 50 * time.Millisecond
 	// readBatch bounds the packets read from one location before the others get their turn.
 	readBatch = 64
 
@@ -23,44 +21,62 @@ const (
 
 // A mover is the model's I/O: it reads and writes each location's TUN device.
 type mover struct {
-	tuns    []unix.PollFd // by location
-	start   time.Time
-	stop    atomic.Bool
-	stopped chan struct{}
+	tuns  []unix.PollFd // by location
+	start time.Time
 
 	mu    sync.Mutex
 	model *model
 	spare []*packet
 }
 
-func newMover(s Settings, tuns []int) *mover {
-	m := &mover{start: time.Now(), stopped: make(chan struct{})}
-	for _, fd := range tuns {
-		m.tuns = append(m.tuns, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
+func newMover(s Settings, firstTUN int) *mover {
+	m := &mover{start: time.Now()}
+	for location := range s.Links {
+		m.tuns = append(m.tuns, unix.PollFd{Fd: int32(firstTUN + location), Events: unix.POLLIN})
 	}
 	m.model = newModel(s, m.write, m.recycle)
 	return m
 }
 
-// run needs a thread of its own.
+func (m *mover) obey(o order) (traffic []Traffic) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.model.advance(time.Since(m.start))
+	m.model.impair(o.Impairments)
+	for location := range m.tuns {
+		traffic = append(traffic, m.model.traffic(location))
+	}
+	return traffic
+}
+
 func (m *mover) run() {
-	defer close(m.stopped)
-	// A real network does not wait for its hosts' CPUs. Without the right to
-	// this priority, rates stay exact and delays grow with the machine's load.
-	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -20)
-	for !m.stop.Load() {
+	for {
 		wait, more := m.step()
 		if more {
 			continue
 		}
-		// If a signal ends either wait early, the next step merely finds less to do.
-		pause := unix.NsecToTimespec(int64(tick))
-		_ = unix.Nanosleep(&pause, nil)
+		poll(nil, tick)
 		if wait > tick {
-			pause = unix.NsecToTimespec(int64(wait - tick))
-			_, _ = unix.Ppoll(m.tuns, &pause, nil)
+			poll(m.tuns, wait-tick)
 		}
 	}
+}
+
+// poll waits until a device has a packet. If a signal ends it early, the next
+// step merely finds less to do.
+//
+// The mover's system calls are raw. Told of thousands a second, Go's scheduler
+// would spend more on handing this thread's work around than the packets cost.
+func poll(tuns []unix.PollFd, atMost time.Duration) {
+	timeout := unix.NsecToTimespec(int64(atMost))
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL,
+		uintptr(unsafe.Pointer(unsafe.SliceData(tuns))), uintptr(len(tuns)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+}
+
+// transfer reads or writes one packet, and never blocks.
+func (m *mover) transfer(call uintptr, location int, data []byte) (n int, ok bool) {
+	moved, _, errno := unix.RawSyscall(call, uintptr(m.tuns[location].Fd), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
+	return int(moved), errno == 0
 }
 
 // step moves what it can. It returns how long nothing will be due, and whether
@@ -77,16 +93,16 @@ func (m *mover) step() (wait time.Duration, more bool) {
 		more = more || n == readBatch
 	}
 	if due, ok := m.model.next(); ok {
-		return min(due-time.Since(m.start), idleWait), more
+		return due - time.Since(m.start), more
 	}
-	return idleWait, more
+	return time.Hour, more
 }
 
 // read offers the model one packet from a location, if there is one.
 func (m *mover) read(location int) bool {
 	p := m.blank()
-	n, err := unix.Read(int(m.tuns[location].Fd), p.data)
-	if err != nil {
+	n, ok := m.transfer(unix.SYS_READ, location, p.data)
+	if !ok {
 		m.recycle(p)
 		return false
 	}
@@ -111,7 +127,7 @@ func (p *packet) address(locations int) bool {
 
 func (m *mover) write(p *packet) {
 	// A packet that the kernel refuses is lost, as on any network.
-	_, _ = unix.Write(int(m.tuns[p.to].Fd), p.data)
+	m.transfer(unix.SYS_WRITE, p.to, p.data)
 	m.recycle(p)
 }
 

@@ -40,7 +40,7 @@ func locationOf(addr netip.Addr) int { return int(addr.As4()[1]) - 1 }
 // hosts inside the kernel, and sends all else to its TUN device.
 type router struct {
 	net   *namespace.Net
-	tun   int
+	tun   *os.File
 	hosts []*Host
 	// detoured is whether traffic between its hosts passes through the mover too.
 	detoured bool
@@ -51,7 +51,7 @@ func newRouter(mtu int) (*router, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &router{net: ns, tun: -1}
+	r := &router{net: ns}
 	if err := ns.Do(func() error { return r.configure(mtu) }); err != nil {
 		return nil, errors.Join(err, r.close())
 	}
@@ -91,17 +91,20 @@ func (r *router) configure(mtu int) (err error) {
 	)
 }
 
-func openTUN() (int, error) {
+func openTUN() (*os.File, error) {
 	request, err := unix.NewIfreq(tunName)
 	if err != nil {
-		return -1, err
+		return nil, err
 	}
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return -1, err
+		return nil, err
 	}
-	return fd, unix.IoctlIfreq(fd, unix.TUNSETIFF, request)
+	// The file is made first, while it blocks, so that Go's poller does not
+	// take it up and wake this process for every packet.
+	tun := os.NewFile(uintptr(fd), tunName)
+	return tun, errors.Join(unix.IoctlIfreq(fd, unix.TUNSETIFF, request), unix.SetNonblock(fd, true))
 }
 
 // plug runs a cable from the router to a host.
@@ -163,12 +166,9 @@ func (r *router) detour(on bool) error {
 
 // splitBy reports whether a cut passes between two of the router's hosts.
 func (r *router) splitBy(i *Impairment) bool {
-	if i.Cut == nil {
-		return false
-	}
 	for _, a := range r.hosts {
 		for _, b := range r.hosts {
-			if a != b && i.Cut(a.Addr, b.Addr) {
+			if a != b && i.Cut.stops(a.Addr, b.Addr) {
 				return true
 			}
 		}
@@ -178,8 +178,8 @@ func (r *router) splitBy(i *Impairment) bool {
 
 func (r *router) close() error {
 	err := r.net.Close()
-	if r.tun >= 0 {
-		err = errors.Join(err, unix.Close(r.tun))
+	if r.tun != nil {
+		err = errors.Join(err, r.tun.Close())
 	}
 	for _, h := range r.hosts {
 		err = errors.Join(err, h.Close())

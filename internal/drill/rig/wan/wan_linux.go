@@ -4,19 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/drill/rig/namespace"
 )
 
 // A WAN is a running network. It is safe for concurrent use.
 type WAN struct {
-	mtu   int
-	mover *mover
+	mtu int
 
 	mu          sync.Mutex
+	mover       *moverProcess
+	traffic     []Traffic // as last told
 	routers     []*router // by location
 	impairments []*Impairment
 }
@@ -30,7 +31,7 @@ type Host struct {
 // New starts a WAN with no hosts.
 func New(s Settings) (*WAN, error) {
 	w := &WAN{mtu: s.MTU}
-	var tuns []int
+	var tuns []*os.File
 	for range s.Links {
 		r, err := newRouter(s.MTU)
 		if err != nil {
@@ -38,8 +39,13 @@ func New(s Settings) (*WAN, error) {
 		}
 		w.routers, tuns = append(w.routers, r), append(tuns, r.tun)
 	}
-	w.mover = newMover(s, tuns)
-	namespace.Spawn(w.mover.run)
+	var err error
+	if w.mover, err = startMover(s, tuns); err == nil {
+		err = w.order()
+	}
+	if err != nil {
+		return nil, errors.Join(err, w.Close())
+	}
 	return w, nil
 }
 
@@ -72,30 +78,37 @@ func (w *WAN) Impair(i Impairment) (undo func() error, err error) {
 	return undo, w.impair(append(slices.Clone(w.impairments), &i))
 }
 
-func (w *WAN) impair(impairments []*Impairment) (err error) {
+func (w *WAN) impair(impairments []*Impairment) error {
 	w.impairments = impairments
-	w.mover.mu.Lock()
-	w.mover.model.advance(time.Since(w.mover.start))
-	w.mover.model.impair(impairments)
-	w.mover.mu.Unlock()
+	err := w.order()
 	for _, r := range w.routers {
 		err = errors.Join(err, r.detour(slices.ContainsFunc(impairments, r.splitBy)))
 	}
 	return err
 }
 
-// Traffic is what a location's link has seen so far.
-func (w *WAN) Traffic(location int) Traffic {
-	w.mover.mu.Lock()
-	defer w.mover.mu.Unlock()
-	return w.mover.model.traffic(location)
+func (w *WAN) order() error {
+	traffic, err := w.mover.send(order{w.impairments})
+	if err == nil {
+		w.traffic = traffic
+	}
+	return err
+}
+
+// Traffic is what each location's link has seen so far.
+func (w *WAN) Traffic() []Traffic {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	_ = w.order() // if the mover has gone, its last word stands, and Close says why
+	return w.traffic
 }
 
 // Close stops the WAN and lets its namespaces go.
 func (w *WAN) Close() (err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	if w.mover != nil {
-		w.mover.stop.Store(true)
-		<-w.mover.stopped
+		err = w.mover.stop()
 	}
 	for _, r := range w.routers {
 		err = errors.Join(err, r.close())

@@ -1,6 +1,7 @@
 package wan
 
 import (
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"net"
@@ -10,6 +11,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // These tests use the real kernel, on a machine that may be busy, so they assert
@@ -47,6 +51,7 @@ func newPeer(t testing.TB, w *WAN, location int) peer {
 		return err
 	}))
 	t.Cleanup(func() { _ = p.Close() })
+	control(p.UDPConn, func(fd int) { check(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)) })
 	return p
 }
 
@@ -56,21 +61,28 @@ func (p peer) reaches(t testing.TB, to peer, patience time.Duration) (time.Durat
 	_, err := p.WriteToUDPAddrPort([]byte("hello"), netip.AddrPortFrom(to.host.Addr, 9))
 	check(t, err)
 	check(t, to.SetReadDeadline(sent.Add(patience)))
-	_, err = to.Read(make([]byte, 16))
-	return time.Since(sent), err == nil
+	stamp := make([]byte, 64)
+	if _, _, _, _, err := to.ReadMsgUDP(make([]byte, 16), stamp); err != nil {
+		return 0, false
+	}
+	// The kernel's stamp leaves out how long this goroutine took to wake.
+	var arrived unix.Timespec
+	_, err = binary.Decode(stamp[unix.CmsgLen(0):], binary.NativeEndian, &arrived)
+	check(t, err)
+	return time.Unix(arrived.Unix()).Sub(sent), true
 }
 
 func TestOnlyPacketsBetweenLocationsAreDelayedAndCounted(t *testing.T) {
 	w := start(t, settings())
 	a, b, c := newPeer(t, w, ridgeway), newPeer(t, w, ridgeway), newPeer(t, w, corbel)
-	if _, ok := a.reaches(t, b, time.Minute); !ok || w.Traffic(ridgeway) != (Traffic{}) {
-		t.Errorf("inside a location: arrived %v, counted %+v", ok, w.Traffic(ridgeway))
+	if _, ok := a.reaches(t, b, time.Minute); !ok || w.Traffic()[ridgeway] != (Traffic{}) {
+		t.Errorf("inside a location: arrived %v, counted %+v", ok, w.Traffic()[ridgeway])
 	}
 	if took, ok := a.reaches(t, c, time.Minute); !ok || took < 25*time.Millisecond {
 		t.Errorf("between locations: arrived %v after %s", ok, took)
 	}
 	const datagram = 20 + 8 + 5
-	if out, in := w.Traffic(ridgeway), w.Traffic(corbel); out != (Traffic{Out: datagram}) || in != (Traffic{In: datagram}) {
+	if out, in := w.Traffic()[ridgeway], w.Traffic()[corbel]; out != (Traffic{Out: datagram}) || in != (Traffic{In: datagram}) {
 		t.Errorf("counted %+v and %+v", out, in)
 	}
 }
@@ -78,7 +90,7 @@ func TestOnlyPacketsBetweenLocationsAreDelayedAndCounted(t *testing.T) {
 func TestCutInsideALocationIsSilentAndHeals(t *testing.T) {
 	w := start(t, settings())
 	a, b, c, far := newPeer(t, w, corbel), newPeer(t, w, corbel), newPeer(t, w, corbel), newPeer(t, w, readout)
-	undo, err := w.Impair(Impairment{Cut: func(from, _ netip.Addr) bool { return from == a.host.Addr }})
+	undo, err := w.Impair(Impairment{Cut: Cut{Inside: map[netip.Addr]bool{a.host.Addr: true}, OneWay: true}})
 	check(t, err)
 	for _, to := range []peer{b, far} {
 		if _, ok := a.reaches(t, to, 300*time.Millisecond); ok {
@@ -125,7 +137,7 @@ func TestTCPGetsNoMoreThanASaggingLinkHas(t *testing.T) {
 	check(t, err)
 	goodput, err := w.Goodput(t.Context(), readout, corbel)
 	check(t, err)
-	if rate := float64(w.Traffic(corbel).In) / time.Since(began).Seconds(); goodput == 0 || rate > 4e6 {
+	if rate := float64(w.Traffic()[corbel].In) / time.Since(began).Seconds(); goodput == 0 || rate > 4e6 {
 		t.Errorf("the link carried %.0f bytes a second, with a goodput of %.0f", rate, goodput)
 	}
 }
@@ -155,6 +167,11 @@ func BenchmarkAgainstSettings(b *testing.B) {
 			goodput, err := w.Goodput(b.Context(), readout, corbel)
 			check(b, err)
 			lates := slices.Sorted(slices.Values(<-late))
+			mover, err := procfs.NewProc(w.mover.cmd.Process.Pid)
+			check(b, err)
+			stat, err := mover.Stat()
+			check(b, err)
+			b.ReportMetric(stat.CPUTime()/b.Elapsed().Seconds(), "cores")
 			const headers = 52 // IP, and TCP with timestamps
 			b.ReportMetric(100*goodput/(s.Links[corbel].In*float64(s.MTU-headers)/float64(s.MTU)), "%-of-cap")
 			b.ReportMetric(lates[len(lates)/2].Seconds()*1e3, "ms-late-p50")
