@@ -95,6 +95,9 @@ type Fault struct {
 // Is reports whether the fault is of one of the kinds.
 func (f Fault) Is(kinds ...Kind) bool { return slices.Contains(kinds, f.Do) }
 
+// OfDetector reports whether the fault changes the load, and leaves the cluster alone.
+func (f Fault) OfDetector() bool { return f.Is(Burst, Skip, Poison, Reprocess) }
+
 // Rand is the source of the fault's random choices, from its beginning.
 func (f Fault) Rand() *rand.Rand { return rand.New(rand.NewPCG(f.Seed, uint64(f.At))) }
 

@@ -92,3 +92,22 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestRandomScenariosParseAndCoverEveryFault(t *testing.T) {
+	kinds := map[Kind]bool{}
+	for seed := range int64(100) {
+		s, err := Parse([]byte(Random(seed)))
+		if err != nil {
+			t.Fatalf("%v in\n%s", err, Random(seed))
+		}
+		if s.Source != Random(seed) {
+			t.Fatalf("seed %d gives two scenarios", seed)
+		}
+		for _, f := range s.Faults {
+			kinds[f.Do] = true
+		}
+	}
+	if len(kinds) != 19 {
+		t.Errorf("a hundred seeds play only %v", kinds)
+	}
+}

@@ -92,7 +92,7 @@ func (s Source) String() string { return fmt.Sprintf("%s's keeper %d", s.Site, s
 // A Catalog is one answer, as its difference from the last successful one with
 // the same Observer, Source and Run. A 404 is taken as a catalog with no streams.
 type Catalog struct {
-	Observer string `json:"observer,omitempty"`
+	Observer int `json:"observer,omitempty"` // its share of the site
 	Source
 	Run uint64 `json:"run"`
 	Exchange

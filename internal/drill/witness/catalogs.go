@@ -17,10 +17,7 @@ import (
 // askCatalog records one answer, unless the drill itself broke it off.
 func (o *Observer) askCatalog(ctx context.Context, keeper int, run uint64) bool {
 	var answer client.Catalog
-	c := history.Catalog{Source: o.source(keeper), Run: run}
-	if o.share != Whole {
-		c.Observer = o.share.String()
-	}
+	c := history.Catalog{Source: o.source(keeper), Run: run, Observer: o.share.Index}
 	c.Exchange = o.get(ctx, askTimeout, fmt.Sprintf("%s/v1/runs/%d/catalog", o.keepers[keeper], run), decodeInto(&answer))
 	if c.Status == 200 && (answer.Site != o.site || answer.Run != run) {
 		c.Status, c.Error = 0, fmt.Sprintf("got the catalog of run %d at %q", answer.Run, answer.Site)

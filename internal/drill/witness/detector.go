@@ -55,7 +55,7 @@ func (d *detector) emit(ctx context.Context, stream int) {
 		}
 		content := d.Plan.Content(f)
 		put := history.Put{Key: history.Key(d.Plan.Key(f)), Sum: workload.Sum(content)}
-		if !d.sleepUntil(ctx, d.Plan.Closes(tick)) {
+		if !d.SleepUntil(ctx, d.Plan.Closes(tick)) {
 			return
 		}
 		d.pending.Go(func() { d.offer(ctx, put, content) })
@@ -74,7 +74,7 @@ func (d *detector) offer(ctx context.Context, put history.Put, content []byte) {
 func (d *detector) controlRuns(ctx context.Context) {
 	at := func(t time.Duration, c history.Control, method, path, body string) {
 		d.pending.Go(func() {
-			if d.sleepUntil(ctx, t) {
+			if d.SleepUntil(ctx, t) {
 				d.insist(ctx, c, method, fmt.Sprintf("/v1/runs/%d%s", c.Run, path), body)
 			}
 		})

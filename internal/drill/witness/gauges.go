@@ -41,3 +41,18 @@ func (o *Observer) sampleGauges(ctx context.Context) {
 		o.Record(history.Event{Gauges: &g})
 	}
 }
+
+// AwaitWorkers gives a new cluster's workers a minute to report, so that their
+// start does not count against the first frames. If they never do, the results will show it.
+func (o *Observer) AwaitWorkers(ctx context.Context, slots int) {
+	defer o.http.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for {
+		var status client.Status
+		o.get(ctx, askTimeout, o.keepers[0]+"/v1/status", decodeInto(&status))
+		if status.Workers[o.site].Slots >= slots || !sleep(ctx, 200*time.Millisecond) {
+			return
+		}
+	}
+}

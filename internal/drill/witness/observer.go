@@ -62,7 +62,7 @@ func (o *Observer) Watch(ctx context.Context, calm <-chan struct{}) {
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	defer cancel()
-	if !o.sleepUntil(ctx, 0) {
+	if !o.SleepUntil(ctx, 0) {
 		return
 	}
 	for keeper := range o.keepers {
@@ -104,7 +104,7 @@ func (o *Observer) readers() int {
 func (o *Observer) read(ctx context.Context, reader int) {
 	every := o.Plan.Scenario.Load.Queries.Every
 	random := rand.New(rand.NewPCG(uint64(o.Plan.Scenario.Seed), uint64(reader)))
-	for next := time.Duration(random.Int64N(int64(every))); o.sleepUntil(ctx, next); next = max(next+every, o.elapsed()) {
+	for next := time.Duration(random.Int64N(int64(every))); o.SleepUntil(ctx, next); next = max(next+every, o.elapsed()) {
 		begun := o.runsBegun()
 		o.askCatalog(ctx, random.IntN(len(o.keepers)), begun[len(begun)-1].Number)
 	}
@@ -124,7 +124,7 @@ func (o *Observer) pollKeeper(ctx context.Context, keeper int) {
 		every *= 10
 	}
 	next := every * time.Duration(keeper) / time.Duration(len(o.keepers))
-	for round := 0; o.sleepUntil(ctx, next); round++ {
+	for round := 0; o.SleepUntil(ctx, next); round++ {
 		for _, run := range o.runsBegun() {
 			if _, finished := o.catalogs.finished(keeper, run); !finished || round%4 == 0 {
 				o.askCatalog(ctx, keeper, run.Number)

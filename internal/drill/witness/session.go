@@ -42,8 +42,6 @@ var Whole = Share{0, 1}
 
 func (s Share) has(i int) bool { return i%s.Of == s.Index }
 
-func (s Share) String() string { return fmt.Sprintf("%d/%d", s.Index, s.Of) }
-
 // check refuses a cluster that lacks something that the scenario names.
 func (s *Session) check() error {
 	for _, site := range s.Plan.Scenario.Sites {
@@ -62,8 +60,8 @@ func (s *Session) check() error {
 // elapsed is the time since the detector's start.
 func (s *Session) elapsed() time.Duration { return history.Now().Sub(s.Start) }
 
-// sleepUntil waits for a time counted from the detector's start.
-func (s *Session) sleepUntil(ctx context.Context, t time.Duration) bool {
+// SleepUntil waits for a time counted from the detector's start.
+func (s *Session) SleepUntil(ctx context.Context, t time.Duration) bool {
 	return sleep(ctx, t-s.elapsed())
 }
 

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/internal/drill"
+	"github.com/halcyon-daq/butterfly/internal/drill/judge"
+	"github.com/halcyon-daq/butterfly/internal/drill/report"
+	"github.com/halcyon-daq/butterfly/internal/scenario"
+)
+
+// exitUnplayable is for a drill that reached no verdict.
+const exitUnplayable = 2
+
+func init() {
+	options := drill.Options{}
+	cmd := &cobra.Command{
+		Use:   "drill SCENARIO --out DIR",
+		Short: "Rehearse a failure on real processes, and judge every promise",
+		Long: `Start a cluster on this machine, play a scenario's load and faults, and judge
+what the clients saw. DIR gets history.jsonl, report.json, report.html and logs/.
+It needs Linux and root. The subcommands drill a deployed cluster: see docs/drills.md.
+
+Exit codes:
+  0  every promise and expectation held
+  1  one did not
+  2  the scenario could not be played as written`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s, err := scenario.Load(args[0])
+			if err == nil {
+				options.Binary, err = os.Executable()
+			}
+			if err == nil {
+				options.Progress = cmd.ErrOrStderr()
+				err = drill.Play(cmd.Context(), s, options)
+			}
+			if err != nil {
+				return exitError{exitUnplayable, err}
+			}
+			return judgeAndReport(cmd, []string{filepath.Join(options.Dir, drill.HistoryFile)}, judge.Options{}, options.Dir)
+		},
+	}
+	cmd.Flags().StringVar(&options.Dir, "out", "", "the `DIR` for the history, the reports and the logs")
+	cmd.Flags().BoolVar(&options.KeepData, "keep-data", false, "leave the nodes' data in DIR/cluster")
+	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	cmd.AddCommand(drillJudgeCommand(), drillRandomCommand(), drillDetectCommand(), drillObserveCommand(), drillProgramCommand())
+	root.AddCommand(cmd)
+}
+
+func judgeAndReport(cmd *cobra.Command, histories []string, options judge.Options, dir string) error {
+	verdict, err := judge.Files(histories, options)
+	if err == nil {
+		report.Summarize(cmd.OutOrStdout(), verdict)
+		err = report.Write(dir, verdict)
+	}
+	switch {
+	case err != nil:
+		return exitError{exitUnplayable, err}
+	case !verdict.Passed:
+		return fmt.Errorf("%s failed; see %s", verdict.Scenario, filepath.Join(dir, "report.html"))
+	}
+	return nil
+}
+
+func drillJudgeCommand() *cobra.Command {
+	var faults string
+	var options judge.Options
+	cmd := &cobra.Command{
+		Use:   "judge DIR",
+		Short: "Judge the histories in a directory, and write the reports there",
+		Long: `Judge every *.jsonl and *.jsonl.gz in DIR and its subdirectories as one history.
+The exit codes are drill's.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if faults != "" {
+				if options.Faults, err = scenario.Load(faults); err != nil {
+					return exitError{exitUnplayable, err}
+				}
+			}
+			histories, err := drill.Histories(args[0])
+			if err == nil && len(histories) == 0 {
+				err = errors.New(args[0] + " has no history")
+			}
+			if err != nil {
+				return exitError{exitUnplayable, err}
+			}
+			return judgeAndReport(cmd, histories, options, args[0])
+		},
+	}
+	cmd.Flags().StringVar(&faults, "faults", "", "a scenario `FILE` with the outside faults as they really happened, and what to expect of them")
+	cmd.Flags().DurationVar(&options.Slack, "slack", 3*time.Second, "how far from its declared times an outside fault may have been")
+	return cmd
+}
+
+func drillRandomCommand() *cobra.Command {
+	var seed int64
+	cmd := &cobra.Command{
+		Use:   "random --seed N",
+		Short: "Print a short random scenario that stays within the promises",
+		Args:  cobra.NoArgs,
+		Run:   func(cmd *cobra.Command, _ []string) { fmt.Fprint(cmd.OutOrStdout(), scenario.Random(seed)) },
+	}
+	cmd.Flags().Int64Var(&seed, "seed", 1, "the same seed gives the same scenario")
+	return cmd
+}
