@@ -38,6 +38,14 @@ func StatusOf(err error) int {
 	return 0
 }
 
+// malformed refuses a bad name as a node would, before it can become part of a URL. It keeps nil.
+func malformed(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &Error{Status: http.StatusBadRequest, Detail: err.Error()}
+}
+
 // problem reads an application/problem+json body, or what a proxy sent in its place.
 func problem(resp *http.Response) *Error {
 	body, _ := io.ReadAll(io.LimitReader(resp.Body, 4096)) // the status alone will do

@@ -28,7 +28,7 @@ func (n Name) key() frame.Key {
 // String is the name's path below /v1/.
 func (n Name) String() string { return n.key().String() }
 
-func (n Name) path() (string, error) { return "/v1/" + n.String(), n.key().Check() }
+func (n Name) path() (string, error) { return "/v1/" + n.String(), malformed(n.key().Check()) }
 
 // Send hands a frame to its stream's buffer, and returns once it is durable
 // there. That is not yet saved: the catalog says when it is. Sending the same
@@ -67,7 +67,7 @@ func (c *Client) Send(ctx context.Context, name Name, data []byte, wait time.Dur
 func (c *Client) Frames(ctx context.Context, run uint64, stream string) ([]Frame, error) {
 	series := frame.Series{Run: run, Stream: stream}
 	if err := series.Check(); err != nil {
-		return nil, err
+		return nil, malformed(err)
 	}
 	var frames []Frame
 	err := c.ask(ctx, new(backoff), func(k *keeper) error {

@@ -17,7 +17,7 @@ import (
 
 func passPath(run uint64, pass string) (string, error) {
 	if err := frame.CheckName(pass); err != nil {
-		return "", fmt.Errorf("pass: %w", err)
+		return "", malformed(fmt.Errorf("pass: %w", err))
 	}
 	return runPath(run) + "/passes/" + pass, nil
 }

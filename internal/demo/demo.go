@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -153,7 +154,8 @@ func (d *demo) outage(n uint32) error {
 	default:
 		return nil
 	}
-	for _, node := range d.nodes.Config.Nodes {
+	// Backwards, keepers die before stores, and Corbel's last word is of a healthy site.
+	for _, node := range slices.Backward(d.nodes.Config.Nodes) {
 		if node.Location == local.Corbel {
 			if err := act(node.Name); err != nil {
 				return err
