@@ -55,8 +55,11 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat Heartbeat) bool {
 			if a.task != nil {
 				t.giveBack(a.task)
 			}
-		case !reported && (a.State == Running || w.slots == 0):
+		case !reported && a.State == Running:
 			t.endAs(a, Returned, "the worker handed it back")
+		case !reported && w.busy > w.slots:
+			// It is leaving, or has filled the slot at another keeper since the grant.
+			t.endAs(a, Returned, "the worker had no slot for it")
 		}
 	}
 	clear(w.revoked) // what it still reports is put back
