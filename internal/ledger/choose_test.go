@@ -1,0 +1,75 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/ledger/guard"
+)
+
+var three = []*cluster.Node{{Location: readout}, {Location: ridgeway}, {Location: corbel}}
+
+func serving(change func(*report)) *report {
+	r := &report{Report: guard.Report{Term: 5, Current: true}, Serving: true, Applied: 10 * maxLag, Reach: 3}
+	if change != nil {
+		change(r)
+	}
+	return r
+}
+
+func TestChooseMember(t *testing.T) {
+	good := serving(nil)
+	leaderless := serving(func(r *report) { r.Serving = false })
+	for why, c := range map[string]struct {
+		reports []*report
+		want    int
+	}{
+		"the local one":               {[]*report{good, good, good}, 2},
+		"the readout before the site": {[]*report{good, good, nil}, 0},
+		"cut off from the readout":    {[]*report{nil, good, leaderless}, 1},
+		"following a deposed leader":  {[]*report{good, good, serving(func(r *report) { r.Term-- })}, 0},
+		"far behind":                  {[]*report{good, good, serving(func(r *report) { r.Applied = 1 })}, 0},
+		"alone, for stale reads":      {[]*report{nil, nil, leaderless}, 2},
+		"but never a guarded one":     {[]*report{nil, nil, {}}, nobody},
+	} {
+		if got := chooseMember(three, c.reports, corbel, 1); got != c.want {
+			t.Errorf("%s: chose %d, want %d", why, got, c.want)
+		}
+	}
+}
+
+func TestChooseHeir(t *testing.T) {
+	good := serving(nil)
+	leader := serving(func(r *report) { r.Leads = true })
+	for why, c := range map[string]struct {
+		reports    []*report
+		self, want int
+	}{
+		"to the readout":          {[]*report{good, leader, good}, 1, 0},
+		"only a leader does":      {[]*report{good, leader, good}, 2, nobody},
+		"there already":           {[]*report{leader, good, good}, 0, nobody},
+		"not if it hears fewer":   {[]*report{serving(func(r *report) { r.Reach-- }), leader, good}, 1, nobody},
+		"not while it is guarded": {[]*report{{}, leader, good}, 1, nobody},
+	} {
+		if got := chooseHeir(three, c.reports, c.self); got != c.want {
+			t.Errorf("%s: chose %d, want %d", why, got, c.want)
+		}
+	}
+}
+
+func TestOutvoted(t *testing.T) {
+	a, b, c := &report{Digest: digest{1, 2, 0xa}}, &report{Digest: digest{1, 2, 0xb}}, &report{Digest: digest{2, 3, 0xc}}
+	for why, c := range map[string]struct {
+		reports []*report
+		want    bool
+	}{
+		"by both others":        {[]*report{a, b, b}, true},
+		"not by one":            {[]*report{a, b, nil}, false},
+		"not in the majority":   {[]*report{a, a, b}, false},
+		"not on another period": {[]*report{a, c, c}, false},
+	} {
+		if got := outvoted(c.reports, 0); got != c.want {
+			t.Errorf("%s: outvoted = %v", why, got)
+		}
+	}
+}
