@@ -1,0 +1,27 @@
+# The catalog: keepers listen, and doubt what they hear
+
+**Problem.** A site must list every gap while cut off, after all its keepers' disks are emptied, and for 1.7 billion frames.
+
+| Option | |
+|---|---|
+| A row for each frame, in the ledger or a database | Saving would wait for it, or it would disagree with the disks. 1.3 M etcd keys took 853 MiB |
+| A log of events from each store | Small messages, but a keeper that misses one needs a snapshot too: two mechanisms |
+| **Each node publishes whole entries that changed** | One mechanism. An entry is one stream of one run, a few dozen ranges |
+
+These were weighed on paper; only the last was built.
+
+**Ranges or bitmaps** is really a question about placement. Frames dealt to stores one by one would make each store's set a bitmap: 17 MB a
+run and site, 7 GB a year in every keeper. With 128 successive frames sharing a home, a run is 68,000 ranges of 8 bytes a site. So placement is in
+spans, and the set is a sorted slice that nobody mutates, and no library was needed.
+
+**Saved must survive its evidence.** "Both inventories list it" stops being true when a site is destroyed, and *saved* may not be withdrawn. So
+beside what it holds, a node publishes a record that only grows. Keepers write it to three stores, and show *saved* only when they hear it back.
+That costs about a tenth of a second, and has a second use: the site's keepers hear it at the same moment, so a client that asks two in turn does not see time run backwards.
+
+**Inventories are not a snapshot.** A frame that moves from buffer to store between two polls is nowhere, and one that lands at Corbel just after
+Ridgeway burned down is at both sites. So both conclusions are first only *doubts*, and become records if they still stand in answers to questions
+*sent after* the doubt arose. That needs no clock but the keeper's own, and is why the feed is a long poll and not a stream: an answer has a question.
+
+**What inventories cannot see** is other bytes under the same name, since they list numbers and not checksums. A digest in each entry would not
+help, because the two sites split a stream over their stores differently. Instead, when a stream has been still for two seconds, its holders compare
+digests of the frames that they share. In a running stream a conflict therefore shows only if both copies meet in one store, and otherwise at the run's end.
