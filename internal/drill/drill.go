@@ -120,7 +120,8 @@ func (d *drill) tidyDir() error {
 // start brings the cluster up, and measures what TCP gets through a site's link.
 func (d *drill) start(ctx context.Context, crashes *crashes) (goodput float64, err error) {
 	s := d.Plan.Scenario
-	command := []string{d.Binary, "drill", "program", d.path("scenario.yaml"), "--log", d.path("attempts.jsonl")}
+	// There is a copy of the program in each of up to 6,000 slots, so each is kept small.
+	command := []string{"env", "GOMAXPROCS=1", "GOGC=25", d.Binary, "drill", "program", d.path("scenario.yaml"), "--log", d.path("attempts.jsonl")}
 	d.rig, err = rig.Start(ctx, rig.Options{
 		Scenario: s, Dir: d.path(""), Binary: d.Binary, Crashed: crashes.add,
 		Programs: map[string]cluster.Program{frame.Prompt: {Command: command, Resident: true}},
@@ -159,7 +160,7 @@ func (d *drill) play(ctx context.Context, goodput float64) error {
 	}
 	d.SleepUntil(ctx, 0)
 	d.rig.Begin()
-	before := d.cost()
+	before := d.costSince(history.Cost{})
 	d.say("the detector starts, for %v", d.Plan.Scenario.Duration)
 
 	calm := make(chan struct{})
@@ -176,8 +177,8 @@ func (d *drill) play(ctx context.Context, goodput float64) error {
 		return err
 	}
 
-	cost := d.cost()
-	cost.Goodput, cost.WANBytes, cost.CPUSeconds = goodput, cost.WANBytes-before.WANBytes, cost.CPUSeconds-before.CPUSeconds
+	cost := d.costSince(before)
+	cost.Goodput = goodput
 	d.Record(history.Event{Cost: &cost})
 	d.say("reading everything back from both sites")
 	var auditing errgroup.Group
@@ -187,14 +188,14 @@ func (d *drill) play(ctx context.Context, goodput float64) error {
 	return auditing.Wait()
 }
 
-func (d *drill) cost() history.Cost {
-	cost := history.Cost{PeakRSS: map[string]int64{}}
+func (d *drill) costSince(before history.Cost) history.Cost {
+	cost := history.Cost{WANBytes: -before.WANBytes, CPUSeconds: map[string]float64{}, PeakRSS: map[string]int64{}}
 	traffic := d.rig.Traffic()
 	for _, site := range d.Plan.Scenario.Sites {
 		cost.WANBytes += traffic[site.Name].In
 	}
 	for role, usage := range d.rig.Usage() {
-		cost.CPUSeconds += usage.CPU.Seconds()
+		cost.CPUSeconds[string(role)] = usage.CPU.Seconds() - before.CPUSeconds[string(role)]
 		cost.PeakRSS[string(role)] = usage.PeakRSS
 	}
 	return cost

@@ -220,10 +220,10 @@ type Crash struct {
 
 // Cost is what the rig measured, up to the audit.
 type Cost struct {
-	Goodput    float64          `json:"goodput"`   // of a site's link, in bytes a second; 0 if uncapped
-	WANBytes   int64            `json:"wan_bytes"` // into both sites
-	CPUSeconds float64          `json:"cpu_s"`
-	PeakRSS    map[string]int64 `json:"peak_rss"` // by role
+	Goodput    float64            `json:"goodput"`   // of a site's link, in bytes a second; 0 if uncapped
+	WANBytes   int64              `json:"wan_bytes"` // into both sites
+	CPUSeconds map[string]float64 `json:"cpu_s"`     // by role
+	PeakRSS    map[string]int64   `json:"peak_rss"`  // by role
 }
 
 // Time is microseconds: since 1970, or between two moments.

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -43,7 +44,11 @@ func (c *Case) measure() {
 	c.drawTimeline()
 
 	v.WANBytesPerByte = round(float64(c.cost.WANBytes) / max(emitted, 1))
-	v.CPUSecondsPerGB = round(c.cost.CPUSeconds / (max(emitted, 1) / 1e9))
+	v.CPUSeconds = map[string]float64{}
+	for role, cpu := range c.cost.CPUSeconds {
+		v.CPUSeconds[role] = round(cpu)
+	}
+	v.CPUSecondsPerGB = round(sum(slices.Sorted(maps.Values(v.CPUSeconds))) / (max(emitted, 1) / 1e9))
 	v.LinkGoodput = math.Round(c.cost.Goodput)
 	if v.PeakRSSBytes = c.cost.PeakRSS; v.PeakRSSBytes == nil {
 		v.PeakRSSBytes = map[string]int64{}

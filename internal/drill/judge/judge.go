@@ -46,6 +46,8 @@ type Verdict struct {
 	WANBytesPerByte    float64          `json:"wan_bytes_per_byte"`
 	CPUSecondsPerGB    float64          `json:"cpu_s_per_gb"`
 	PeakRSSBytes       map[string]int64 `json:"peak_rss_bytes"`
+	// CPUSeconds is by role, without the processing programs.
+	CPUSeconds map[string]float64 `json:"cpu_s"`
 	// LinkGoodput is what plain TCP got through a site's link, in bytes a second.
 	LinkGoodput float64 `json:"link_goodput"`
 

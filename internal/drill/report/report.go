@@ -85,10 +85,10 @@ func figures(v *judge.Verdict) []figure {
 	if len(v.PeakRSSBytes) > 0 {
 		var roles []string
 		for _, role := range slices.Sorted(maps.Keys(v.PeakRSSBytes)) {
-			roles = append(roles, role+" "+size(float64(v.PeakRSSBytes[role])))
+			roles = append(roles, fmt.Sprintf("%s %.0f s, %s", role, v.CPUSeconds[role], size(float64(v.PeakRSSBytes[role]))))
 		}
 		add("cost", "%.2f WAN bytes a byte, %.1f CPU seconds a GB", v.WANBytesPerByte, v.CPUSecondsPerGB)
-		add("peak memory", "%s", strings.Join(roles, ", "))
+		add("CPU, peak RSS", "%s", strings.Join(roles, "; "))
 	}
 	return all
 }
