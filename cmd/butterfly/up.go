@@ -7,7 +7,10 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
+	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +19,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/scenario"
 )
+
+// defaultProgram is the subcommand that a cluster runs on frames if it is given nothing else.
+const defaultProgram = "checksum"
 
 func init() {
 	var dir, scenarioPath string
@@ -36,8 +42,8 @@ output to standard output, and exits 0. The default is "butterfly checksum".`,
 			if err != nil {
 				return err
 			}
-			if len(program) == 0 && !local.Exists(dir) {
-				program = []string{binary, "checksum"}
+			if len(program) == 0 && !hasOwnProgram(dir) {
+				program = []string{binary, defaultProgram}
 			}
 			shape, err := upShape(scenarioPath, program)
 			if err != nil {
@@ -54,6 +60,17 @@ output to standard output, and exits 0. The default is "butterfly checksum".`,
 	cmd.Flags().StringVar(&scenarioPath, "scenario", "", "size the cluster as this scenario `FILE` does")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	root.AddCommand(cmd)
+}
+
+// hasOwnProgram reports whether dir has a cluster that was given a program. The
+// default one is named afresh each time, because this binary may have moved.
+func hasOwnProgram(dir string) bool {
+	config, err := cluster.Load(local.ConfigPath(dir))
+	if err != nil {
+		return false
+	}
+	command := config.Programs[frame.Prompt].Command
+	return len(command) != 2 || command[1] != defaultProgram || !strings.Contains(filepath.Base(command[0]), root.Name())
 }
 
 func upShape(scenarioPath string, program []string) (local.Shape, error) {
@@ -86,6 +103,7 @@ func upShape(scenarioPath string, program []string) (local.Shape, error) {
 
 func up(ctx context.Context, c *local.Cluster, out io.Writer) error {
 	defer c.Stop()
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // nobody reading our messages is no reason to end the cluster
 	c.Exited = func(name string, state *os.ProcessState) {
 		fmt.Fprintf(out, "%s has ended (%v); its log is %s\n", name, state, c.LogPath(name))
 	}

@@ -164,6 +164,7 @@ func (c checker) shape() {
 		return
 	}
 	all := len(config.Select("", Ledger))
+	c.must(all == 0 || all%2 == 1, "nodes", "the ledger needs an odd number of members, not %d", all)
 	for _, location := range config.Locations() {
 		here := len(config.Select(location, Ledger))
 		c.must(here > 0, "nodes", "%s has no ledger member; all three locations need one, unless etcd is given", location)

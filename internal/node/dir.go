@@ -13,8 +13,8 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// OwnerFile says whose a data directory is.
-const OwnerFile = "owner"
+// ownerFile says whose a data directory is.
+const ownerFile = "owner"
 
 // lockWait lets a node that was just killed finish dying before its successor gives up.
 const lockWait = 2 * time.Second
@@ -50,7 +50,7 @@ func lock(dir *os.File) error {
 }
 
 func (n *Node) checkOwner(dir *os.File) error {
-	path := filepath.Join(dir.Name(), OwnerFile)
+	path := filepath.Join(dir.Name(), ownerFile)
 	self := owner{cluster: n.Config.Name, node: n.Self.Name}
 	text, err := os.ReadFile(path)
 	if found, ok := parseOwner(string(text)); ok {

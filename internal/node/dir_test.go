@@ -43,7 +43,7 @@ func TestADirectoryHasOneOwner(t *testing.T) {
 	expect(t, dir, "c", "a", "")
 	expect(t, dir, "c", "b", "belongs to node a of cluster c")
 	expect(t, dir, "d", "a", "belongs to node a of cluster c")
-	if err := os.Remove(filepath.Join(dir, OwnerFile)); err != nil {
+	if err := os.Remove(filepath.Join(dir, ownerFile)); err != nil {
 		t.Fatal(err)
 	}
 	expect(t, dir, "c", "b", "")
@@ -55,7 +55,7 @@ func TestADamagedOwnerFileIsMended(t *testing.T) {
 	for i := range good {
 		damaged := []byte(good)
 		damaged[i] ^= 1 << (i % 8)
-		if err := os.WriteFile(filepath.Join(dir, OwnerFile), damaged, 0o644); err != nil {
+		if err := os.WriteFile(filepath.Join(dir, ownerFile), damaged, 0o644); err != nil {
 			t.Fatal(err)
 		}
 		expect(t, dir, "c", "a", "")

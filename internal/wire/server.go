@@ -52,15 +52,15 @@ func (s *Server) Bulk(pattern string, callers []cluster.Role, fn func(http.Respo
 // Public serves a ServeMux pattern to clients whose bearer token has the scope.
 func (s *Server) Public(pattern string, scope auth.Scope, fn func(http.ResponseWriter, *http.Request) error) {
 	s.handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
-		if err := s.Authorize(r, scope); err != nil {
+		if err := s.authorize(r, scope); err != nil {
 			return err
 		}
 		return fn(w, r)
 	})
 }
 
-// Authorize returns a 401 or 403 error unless the request's bearer token has the scope.
-func (s *Server) Authorize(r *http.Request, scope auth.Scope) error {
+// authorize returns a 401 or 403 error unless the request's bearer token has the scope.
+func (s *Server) authorize(r *http.Request, scope auth.Scope) error {
 	if scope == auth.None {
 		return nil
 	}
@@ -81,17 +81,14 @@ func (s *Server) handle(pattern string, fn func(http.ResponseWriter, *http.Reque
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		watched := w.(*response) // route made it
 		err := fn(w, r)
-		switch {
-		case err == nil:
+		if err == nil {
 			return
-		case Status(err) != 0:
-		case r.Context().Err() != nil:
-			err = Errorf(http.StatusServiceUnavailable, "the node is stopping, or the client has gone: %w", err)
-		case !watched.begun:
-			s.log.Warn("request failed", "method", r.Method, "path", r.URL.Path, "error", err)
 		}
 		if watched.begun {
 			panic(http.ErrAbortHandler) // so that a part of an answer cannot pass for the whole
+		}
+		if Status(err) == 0 && r.Context().Err() == nil {
+			s.log.Warn("request failed", "method", r.Method, "path", r.URL.Path, "error", err)
 		}
 		watched.refuse(r, err)
 	})

@@ -84,11 +84,12 @@ func Prepare(dir string, shape Shape, binary string) (_ *Cluster, err error) {
 
 // Exists reports whether Prepare would resume a cluster in dir.
 func Exists(dir string) bool {
-	_, err := os.Stat(configPath(dir))
+	_, err := os.Stat(ConfigPath(dir))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-func configPath(dir string) string { return filepath.Join(dir, "cluster.yaml") }
+// ConfigPath is the file of the cluster in dir.
+func ConfigPath(dir string) string { return filepath.Join(dir, "cluster.yaml") }
 
 func (c *Cluster) lockDir() (err error) {
 	if err := os.MkdirAll(filepath.Join(c.dir, "logs"), 0o755); err != nil {
@@ -153,7 +154,7 @@ func (c *Cluster) configText(shape Shape) ([]byte, error) {
 }
 
 // ConfigPath is the cluster file.
-func (c *Cluster) ConfigPath() string { return configPath(c.dir) }
+func (c *Cluster) ConfigPath() string { return ConfigPath(c.dir) }
 
 // InfoPath is cluster.json, which Start writes and Stop removes.
 func (c *Cluster) InfoPath() string { return filepath.Join(c.dir, "cluster.json") }

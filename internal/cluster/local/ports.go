@@ -58,16 +58,18 @@ func (p *ports) resume(c *cluster.Config) {
 }
 
 func (p *ports) guard(first int) bool {
-	conn, err := net.ListenPacket("udp", fmt.Sprintf("127.0.0.1:%d", first))
+	conn, err := net.ListenPacket("udp", loopback(first))
 	if err == nil {
 		p.guards = append(p.guards, conn)
 	}
 	return err == nil
 }
 
+func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
 func unused(first int) (free []int) {
 	for port := first; port < first+blockSize; port++ {
-		if l, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil {
+		if l, err := net.Listen("tcp", loopback(port)); err == nil {
 			l.Close()
 			free = append(free, port)
 		}

@@ -1,12 +1,9 @@
 package local
 
 import (
-	"cmp"
 	"crypto/rand"
 	"fmt"
-	"net"
 	"path/filepath"
-	"strconv"
 	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -20,8 +17,6 @@ type Shape struct {
 	Sites    [2]SiteShape   // Ridgeway, then Corbel
 	Ledgers  int            // members in each location
 	Programs map[string]cluster.Program
-	// Hosts gives a location an IP other than 127.0.0.1.
-	Hosts map[string]string
 	// Tune may change anything in a new cluster's file, before certificates are issued.
 	Tune func(*cluster.Config)
 }
@@ -62,7 +57,7 @@ func (s Shape) config(dir string, ports *ports) (*cluster.Config, error) {
 			if err != nil {
 				return nil, err
 			}
-			*addr = net.JoinHostPort(cmp.Or(s.Hosts[n.Location], "127.0.0.1"), strconv.Itoa(port))
+			*addr = loopback(port)
 		}
 	}
 	if s.Tune != nil {
