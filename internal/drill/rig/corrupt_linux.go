@@ -35,7 +35,7 @@ type sighting struct {
 	offset  int64
 }
 
-// corrupt flips a bit in one copy each of as many different frames as the fault asks.
+// corrupt damages as many different frames as the fault asks, each on one machine.
 func (r *Rig) corrupt(ctx context.Context, f scenario.Fault, candidates []*machine) (Effect, error) {
 	var effect Effect
 	random := f.Rand()
@@ -54,7 +54,7 @@ func (r *Rig) corrupt(ctx context.Context, f scenario.Fault, candidates []*machi
 		}
 		for _, i := range random.Perm(len(seen)) {
 			s := seen[i]
-			if slices.Contains(effect.Corrupted, s.key) || s.flip(r.frames.Content(s.key), random) != nil {
+			if slices.Contains(effect.Corrupted, s.key) || !r.frames.flipAll(s, seen, random) {
 				continue
 			}
 			effect.Corrupted = append(effect.Corrupted, s.key)
@@ -72,6 +72,18 @@ func (r *Rig) corrupt(ctx context.Context, f scenario.Fault, candidates []*machi
 			return effect, err
 		}
 	}
+}
+
+// flipAll damages a frame wherever its machine has it. Space that was freed or
+// set aside may still hold the frame, and only the node knows which copy counts.
+func (f Frames) flipAll(drawn sighting, seen []sighting, random *rand.Rand) (flipped bool) {
+	content := f.Content(drawn.key)
+	for _, s := range seen {
+		if s.key == drawn.key && s.machine == drawn.machine && s.flip(content, random) == nil {
+			flipped = true
+		}
+	}
+	return flipped
 }
 
 func distinct(sorted []sighting) int {

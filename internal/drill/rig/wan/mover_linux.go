@@ -12,7 +12,7 @@ import (
 const (
 	// The mover wakes at most once a tick. That batches its work, and adds up to
 	// a tick at each end of a packet's way.
-	tick = 250 * time.Microsecond
+	tick = 500 * time.Microsecond
 	// readBatch bounds the packets read from one location before the others get their turn.
 	readBatch = 64
 

@@ -1,0 +1,72 @@
+# The drill's rig: a cluster of machines on one machine
+
+A drill is worth only as much as its faults are real. The rig (`internal/drill/rig`) has three jobs: play
+each fault as written or refuse, stay accurate while a dozen drills share a machine, and leave nothing
+behind. All figures are from one 32-core VM (Linux 6.18) that was doing other work too.
+
+## A machine for each node
+The first sketch had a network namespace for each location. But a `cut` may target a role, or two drawn
+workers, and nodes that share an address cannot be told apart. So every node, and each location's clients,
+has a namespace and an address, and a cable (veth) to its location's router. Traffic inside a location
+stays in the kernel, and takes a detour through the packet mover only while a cut splits that location.
+halcyon.yaml's 327 nodes were up in 12 s, with a stand-in for the binary, at a load average of 120; killing
+100 workers took 84 ms and pausing a site 255 ms.
+
+Each node is also the first process of a PID namespace, so its programs die with it. One cost: `/proc` is
+still the host's, so in a drill the `process_*` metrics describe the wrong process. The rig reads CPU and
+memory from outside.
+
+Nothing has a name: namespaces are held by file descriptors, images are `O_TMPFILE`, loop devices clear
+themselves, and mounts are in a private namespace. A test kills a drill with SIGKILL, with a site paused and
+snapshots held, and watches its processes and loop devices go.
+
+## The packet mover had to be a process
+The kernel here has no netem, so delay, loss and queues are a model (`wan/model.go`) between TUN devices.
+The model keeps its own time, so a mover that wakes late costs a link no capacity. I expected that, and a
+high priority for the mover's thread, to be enough. They were not. `BenchmarkAgainstSettings`, 18 MB/s, on
+two cores shared with eight busy loops:
+
+| The mover is | runs | TCP goodput, worst share of the cap | a packet's lateness: p50, worst |
+|---|---|---|---|
+| a thread | 5 | 9% | up to 42 ms, 651 ms |
+| a thread at nice -20 (e6a6aaa) | 8 | 85% | up to 7 ms, 983 ms |
+| a thread at real-time priority | 10 | 58% | 0.5 ms, 992 ms |
+| **a process at real-time priority** (f09c6c6) | 10 | 99.9% | 0.4 ms, 4.8 ms |
+
+The thread rows are rough: in some sets the busy loops ended before the last runs, three of the nice runs
+timed arrivals in user space, and a packet over a second late was not timed at all. My reading, not traced:
+a Go thread waits for its siblings whenever it is preempted or the collector runs, whatever its priority.
+
+The mover wakes at most once a tick. At 18 MB/s, ticks of 250, 500 and 1,000 µs cost 0.24, 0.17 and 0.17
+cores and added 0.4, 0.8 and 1.6 ms; it is 500. What is left is mostly waking up in a VM, and the receiver's
+TCP, which the kernel runs in the mover's `write`.
+
+**Its limit** is one core. 100 MB/s in 9,000-byte packets reached 99% of the cap. In 1,500-byte packets it
+reached 99% on a quiet machine and 77% on a busy one, with packets 60 ms late. Nothing warns of that, except
+that the goodput in the report is measured on the same mover.
+
+**A wrong measurement.** Goodput was first counted as bytes that the receiver read, and came to 108% of the
+cap: bytes that arrive in the warm-up behind a loss are read after it. It now counts what TCP reports delivered.
+
+## Disks
+Only a node that a fault may need it for gets a volume: ext4 with a journal on a sparse loop image.
+
+- **power_loss** is ext4's shutdown ioctl without a log flush. Volumes have no timed commit and no
+  `auto_da_alloc`, which would hide a missing fsync. Unsynced files, appends and renames vanish, buffered or direct.
+- **rollback** needs a disk as it was at one instant, without stopping the node. Copying files under SIGSTOP
+  would stall a store for as long as the copy takes (not built). So these images lie on an XFS, itself on a loop
+  device, and a snapshot is one `FICLONE`: 12 ms for 500 MB. Who will lead is unknown, so all candidates get one.
+  The price, for a direct megabyte and its fsync: 0.72 ms on the host, 0.92 on a volume, 1.47 with XFS beneath (one run).
+- **fill_disk** raises ext4's `reserved_clusters` to the whole disk. A ballast file would leave a buffer whatever
+  it frees, and it frees as fast as it writes. Overwrites and preallocated space still work.
+- **slow_disk** is a blkio limit on the loop device. It is tested to bite on buffered and direct writes, and on the kernel's writeback.
+- **corrupt** finds frames by the marker that they begin with, so it knows nothing of the disk's layout.
+
+## What it does not do
+- slow_disk needs cgroup v1. With v2 alone the drill exits 2; there was no such machine to test on. A drill
+  killed with SIGKILL during a slow_disk leaves the limit on that `/dev/loopN` until the next drill takes the device.
+- The loop device has no volatile cache: a direct *overwrite* survives a power loss without an fsync, and no
+  write is torn. Another file's fsync may also commit the journal, and save a rename by luck.
+- corrupt cannot tell a stored frame from one that was deleted but whose space is not yet given back. On a
+  buffer in calm, which keeps each frame for a moment, it will often strike such a one.
+- A sag of an uncapped link would change nothing, so it exits 2.
