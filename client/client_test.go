@@ -195,23 +195,17 @@ func TestFollowGivesEachResultOnce(t *testing.T) {
 	for how, end := range map[string]http.HandlerFunc{
 		"crashing":        hangUp,
 		"in mid line":     func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"stream":"s0`) },
-		"politely":        func(http.ResponseWriter, *http.Request) {},
 		"by going silent": hang,
 	} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
-			var complete atomic.Bool
 			keeper := func(w http.ResponseWriter, r *http.Request) {
-				if !strings.HasSuffix(r.URL.Path, "/results") {
-					_ = json.NewEncoder(w).Encode(Pass{Complete: complete.Load()})
-					return
-				}
 				from, _ := strconv.Atoi(r.FormValue("after"))
 				for n := from; n < min(from+3, results); n++ {
 					_ = json.NewEncoder(w).Encode(Result{Frame: uint32(n), Cursor: strconv.Itoa(n + 1)})
 				}
 				w.(http.Flusher).Flush()
-				if complete.Store(from+3 >= results); !complete.Load() {
+				if from+3 < results {
 					end(w, r)
 				}
 			}

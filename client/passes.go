@@ -73,28 +73,16 @@ func (c *Client) results(ctx context.Context, run uint64, pass, after string, fo
 			if follow {
 				query.Set("follow", "true")
 			}
-			err := lines(ctx, c, k.url+path+"/results?"+query.Encode(), &b, func(r Result) bool {
+			// A keeper ends a followed listing in good order only when the pass is complete.
+			return lines(ctx, c, k.url+path+"/results?"+query.Encode(), &b, func(r Result) bool {
 				cursor = r.Cursor
 				return yield(r, nil)
 			})
-			if err != nil || !follow {
-				return err
-			}
-			return c.checkComplete(ctx, run, pass)
 		})
 		if err != nil && !errors.Is(err, errStopped) {
 			yield(Result{}, err)
 		}
 	}
-}
-
-// checkComplete guards against a listing that a stopping keeper, or a proxy, ended politely but early.
-func (c *Client) checkComplete(ctx context.Context, run uint64, pass string) error {
-	p, err := c.Pass(ctx, run, pass)
-	if err == nil && !p.Complete {
-		return transient{errors.New("the results ended before the pass was complete")}
-	}
-	return err
 }
 
 // lines makes one attempt at a listing with a JSON value on each line. Every

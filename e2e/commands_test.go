@@ -124,6 +124,7 @@ func (u user) checkReprocessing() {
 func TestExitCodesSayWhatIsWrong(t *testing.T) {
 	u := newUser(t, smallShape())
 	u.send(1, "s000", 0, 1)
+	u.eventually(0, "gaps 1")
 	for _, line := range []string{"gaps", "gaps one", "get 1 s000 5-4", "get 1 .. 0", "status --site mars", "status --connect absent.json", "run end 1", "run strat 1"} {
 		u.expect(exitUsage, line)
 	}
@@ -146,7 +147,7 @@ func TestExitCodesSayWhatIsWrong(t *testing.T) {
 
 	u.each(local.Corbel, cluster.Keeper, u.Kill)
 	u.expect(0, "status --site corbel", "As ridgeway-keeper-")
-	u.expect(exitUnreachable, "gaps 1", "Run 1 at ridgeway", "corbel: no answer")
+	u.eventually(exitUnreachable, "gaps 1", "Run 1 at ridgeway", "corbel: no answer")
 	u.each(local.Ridgeway, cluster.Keeper, u.Kill)
 	u.expect(exitUnreachable, "status --patience 1s")
 }

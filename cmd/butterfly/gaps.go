@@ -31,9 +31,7 @@ With --json it prints each site's catalog on a line.`,
 		var asking sync.WaitGroup
 		for i, site := range sites {
 			asking.Go(func() {
-				at := s.client.At(site)
-				at.Patience = min(at.Patience, 2*time.Second) // gaps is run when a site is away
-				if catalogs[i], errs[i] = at.Catalog(ctx, run); errs[i] != nil {
+				if catalogs[i], errs[i] = s.catalogAt(ctx, site, run); errs[i] != nil {
 					errs[i] = fmt.Errorf("%s: %w", site, errs[i])
 				}
 			})
@@ -52,6 +50,16 @@ With --json it prints each site's catalog on a line.`,
 		}
 		return exitError{exitUnfinished, fmt.Errorf("run %d has gaps", run)}
 	}))
+}
+
+func (s *session) catalogAt(ctx context.Context, site string, run uint64) (client.Catalog, error) {
+	at := s.client.At(site)
+	at.Patience = min(at.Patience, 2*time.Second) // gaps is most wanted when a site is away
+	// A site has an empty catalog of any run. A mistyped number must not read as "no gaps".
+	if _, err := at.Run(ctx, run); err != nil {
+		return client.Catalog{}, err
+	}
+	return at.Catalog(ctx, run)
 }
 
 // A gap is the frames of one stream that are amiss in the same way.

@@ -81,6 +81,11 @@ func problems(status client.Status) []string {
 			problems = append(problems, fmt.Sprintf("%s has been silent for %s", n.Name, time.Duration(n.SilentSeconds)*time.Second))
 		}
 	}
+	for _, site := range slices.Sorted(maps.Keys(status.Workers)) {
+		if benched := status.Workers[site].Benched; benched > 0 {
+			problems = append(problems, fmt.Sprintf("%d workers at %s are benched, because the program keeps failing on them", benched, site))
+		}
+	}
 	for _, r := range status.Runs {
 		if r.Held+r.Lost > 0 {
 			problems = append(problems, fmt.Sprintf("run %d has %d frames held at one site and %d lost: butterfly gaps %[1]d", r.Run, r.Held, r.Lost))

@@ -162,7 +162,7 @@ func (d *demo) outage(n uint32) error {
 			}
 		}
 	}
-	return nil
+	return d.nodes.WriteInfo()
 }
 
 // takeRun returns once both sites have all of a run and its results.

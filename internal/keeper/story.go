@@ -33,6 +33,12 @@ func (k *keeper) getStory(w http.ResponseWriter, r *http.Request, key target) er
 	if _, err := k.summary(key.Run); err != nil {
 		return err
 	}
+	k.mu.Lock()
+	series := k.rawSeries(key.Run)
+	k.mu.Unlock()
+	if !slices.Contains(series, key.Series()) {
+		return wire.Errorf(http.StatusNotFound, "run %d has no stream %s", key.Run, key.Stream)
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), storyWait)
 	defer cancel()
 	story := client.Story{Run: key.Run, Stream: key.Stream, Frame: key.N, Copies: k.copies(ctx, key), Passes: []client.Processing{}}

@@ -35,6 +35,11 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err := c.WaitReady(ctx); err != nil {
 		return err
 	}
+	return c.WriteInfo()
+}
+
+// WriteInfo brings cluster.json up to date, as after StartNode.
+func (c *Cluster) WriteInfo() error {
 	text, err := json.MarshalIndent(c.Info(), "", "  ")
 	if err != nil {
 		return err
