@@ -96,6 +96,7 @@ type Planner struct {
 type work struct {
 	needs
 	stale            bool
+	underWay         int // tasks; several may be about the same frames
 	alone, unclaimed lasting
 	flying           [kinds]frame.Set
 	resting          [kinds]frame.Set
@@ -130,7 +131,7 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Task {
 		} else if w.stale {
 			w.needs, w.stale = needsOf(p.view, name), false
 		}
-		if w.needs.empty() && !slices.ContainsFunc(w.flying[:], func(s frame.Set) bool { return !s.Empty() }) {
+		if w.needs.empty() && w.underWay == 0 {
 			delete(p.series, name)
 			continue
 		}
@@ -147,6 +148,7 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Task {
 		for _, t := range p.tasks(now, kind, due[kind], free) {
 			w := p.series[t.Series]
 			w.flying[kind] = w.flying[kind].Union(t.Frames)
+			w.underWay++
 			p.flying[kind]++
 			tasks = append(tasks, t)
 		}
@@ -174,6 +176,7 @@ func (p *Planner) Finished(now time.Time, t Task, failed bool) {
 	w := p.series[t.Series]
 	w.flying[t.Kind] = w.flying[t.Kind].Minus(t.Frames)
 	w.resting[t.Kind] = w.resting[t.Kind].Union(t.Frames)
+	w.underWay--
 	p.flying[t.Kind]--
 	if failed {
 		p.avoid[t.To] = now.Add(2 * restFor)
