@@ -16,7 +16,7 @@ linters:
         path: _test\.go
   settings:
     staticcheck:
-      checks: [all, -QF*, -ST1000, -ST1003]
+      checks: [all, -QF*, -ST1000, -ST1003, -ST1013]
     depguard:
       rules:
         decisions:
