@@ -1,0 +1,174 @@
+package custody
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/gate"
+)
+
+// A story is one buffer of 100 bytes, with pins for 25, and two stores at each site.
+type story struct {
+	*testing.T
+	*Custody
+	config          *cluster.Config
+	now             time.Time
+	open            []*Order
+	saved, released frame.Set
+}
+
+func newStory(t *testing.T) *story {
+	buffer := &cluster.Node{Name: "buffer", Location: cluster.Readout, Role: cluster.Buffer, Streams: []string{"s"}, Capacity: 100}
+	config := &cluster.Config{Sites: [2]string{"ridgeway", "corbel"}, PinShare: 0.25, Nodes: []*cluster.Node{buffer}}
+	for _, site := range config.Sites {
+		for i := range 2 {
+			config.Nodes = append(config.Nodes, &cluster.Node{Name: fmt.Sprint(site, i), Location: site, Role: cluster.Store})
+		}
+	}
+	s := &story{T: t, Custody: New(config, buffer), config: config, now: time.Unix(1000, 0)}
+	s.siteIs("ridgeway", 1)
+	s.siteIs("corbel", 1)
+	return s
+}
+
+func (s *story) siteIs(site string, boot uint64) {
+	for _, store := range s.config.Select(site, cluster.Store) {
+		s.StoreIs(store, boot)
+	}
+}
+
+func (s *story) wait(d time.Duration) {
+	s.now = s.now.Add(d)
+	actions := s.Step(s.now)
+	s.open = slices.DeleteFunc(append(s.open, actions.Order...), func(o *Order) bool { return slices.Contains(actions.Cancel, o) })
+	for _, key := range actions.Saved {
+		s.saved = s.saved.With(key.N)
+	}
+	for _, c := range actions.Release {
+		s.released = s.released.With(c.Key.N)
+	}
+}
+
+func (s *story) frame(n uint32, size int64) frame.Mark {
+	s.Helper()
+	if !s.Reserve(size) {
+		s.Fatalf("frame %d was refused", n)
+	}
+	mark := s.Pin(size)
+	s.Add(s.now, frame.Copy{Key: frame.Key{Stream: "s", N: n}, Size: size, Mark: mark})
+	s.wait(0)
+	return mark
+}
+
+func (s *story) order(n uint32, site string, mark frame.Mark) *Order {
+	s.Helper()
+	i := slices.IndexFunc(s.open, func(o *Order) bool { return o.Copy.Key.N == n && o.To.Location == site && o.Copy.Mark == mark })
+	if i < 0 {
+		s.Fatalf("no %s copy of frame %d was ordered at %s", mark, n, site)
+	}
+	o := s.open[i]
+	s.open = slices.Delete(s.open, i, i+1)
+	return o
+}
+
+func (s *story) lands(n uint32, site string, mark frame.Mark) {
+	s.Helper()
+	o := s.order(n, site, mark)
+	s.Taken(s.now, o, s.stores[o.To].boot)
+	s.wait(0)
+}
+
+func (s *story) expect(saved, released string) {
+	s.Helper()
+	if s.saved.String() != saved || s.released.String() != released {
+		s.Fatalf("saved [%s], released [%s]; want [%s], [%s]", s.saved, s.released, saved, released)
+	}
+}
+
+func TestAPinnedFrameIsSavedAtOneSiteAndKeptUntilTheOtherHasIt(t *testing.T) {
+	s := newStory(t)
+	s.frame(0, 10)
+	s.expect("", "")
+	s.lands(0, "ridgeway", frame.Primary)
+	s.expect("0", "")
+	s.wait(time.Hour)
+	s.lands(0, "ridgeway", frame.Extra)
+	s.expect("0", "")
+	s.lands(0, "corbel", frame.Primary)
+	s.expect("0", "0")
+}
+
+func TestOncePinsRunOutFramesAreHeldAndNeverCalledSaved(t *testing.T) {
+	s := newStory(t)
+	s.siteIs("corbel", 0)
+	s.frame(0, 20)
+	s.lands(0, "ridgeway", frame.Primary)
+	s.frame(1, 10)
+	s.lands(1, "ridgeway", frame.Primary)
+	s.expect("0", "")
+	s.lands(1, "ridgeway", frame.Extra)
+	s.expect("0", "1")
+
+	if s.frame(2, 1) == frame.Pinned {
+		t.Fatal("a pin was given before the others had cleared")
+	}
+	s.siteIs("corbel", 1)
+	s.wait(time.Second)
+	s.lands(0, "corbel", frame.Primary)
+	if s.frame(3, 1) != frame.Pinned {
+		t.Fatal("no pin was given after they had cleared")
+	}
+}
+
+func TestARestartedStoresWordNoLongerCounts(t *testing.T) {
+	s := newStory(t)
+	s.frame(0, 30) // too large to pin
+	s.lands(0, "ridgeway", frame.Primary)
+	s.siteIs("ridgeway", 2)
+	s.lands(0, "corbel", frame.Primary)
+	s.expect("", "")
+	s.wait(time.Second)
+	s.lands(0, "ridgeway", frame.Primary)
+	s.expect("0", "0")
+}
+
+func TestARefusedCopyGoesToAnotherStore(t *testing.T) {
+	s := newStory(t)
+	s.frame(0, 10)
+	refused := s.order(0, "corbel", frame.Primary)
+	s.Refused(s.now, refused)
+	s.wait(retryAfter)
+	if again := s.order(0, "corbel", frame.Primary); again.To == refused.To {
+		t.Fatalf("%s was asked again while its neighbour was free", refused.To.Name)
+	}
+}
+
+func TestAStreamLeavesASiteWhoseLinkLags(t *testing.T) {
+	s := newStory(t)
+	s.frame(0, 1)
+	if s.order(0, "ridgeway", frame.Primary).Class != gate.First {
+		t.Fatal("the stream did not begin at Ridgeway")
+	}
+	s.wait(2 * lagMargin)
+	s.frame(1, 1)
+	if s.order(1, "corbel", frame.Primary).Class != gate.First {
+		t.Fatal("first copies still go to the site that lags")
+	}
+}
+
+func TestOnlyAFullBufferRefuses(t *testing.T) {
+	s := newStory(t)
+	s.siteIs("ridgeway", 0)
+	s.siteIs("corbel", 0)
+	for n := range uint32(10) {
+		s.frame(n, 10)
+	}
+	if s.wait(time.Hour); s.Reserve(1) {
+		t.Fatal("room was found, so something was let go that no site has")
+	}
+	s.expect("", "")
+}
