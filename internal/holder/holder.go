@@ -25,7 +25,7 @@ const (
 	// heartbeat is how long a Watch waits for news before it answers that there is none.
 	heartbeat = time.Second
 	// gather is how long news waits for more news. All watchers then hear it together.
-	gather = 10 * time.Millisecond
+	gather = 20 * time.Millisecond
 
 	notePrefix = "records/"
 )

@@ -33,14 +33,14 @@ import (
 
 const (
 	// tick is how often the keeper draws conclusions and writes records.
-	tick = 50 * time.Millisecond
+	tick = 100 * time.Millisecond
 	// asleepAfter is the silence of the keeper's own loop that means it was paused.
 	asleepAfter = 3 * time.Second
 	// catchUpWait is how long a request waits for a keeper that is catching up.
 	catchUpWait = 3 * time.Second
 	// farPause is the least time between two questions across the WAN. Nothing
 	// urgent waits for their answers, and each costs the link bytes.
-	farPause = 100 * time.Millisecond
+	farPause = 200 * time.Millisecond
 )
 
 type keeper struct {

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// reportEvery is how often a store with transfers reports to the gate.
-	reportEvery = 10 * time.Millisecond
+	// reportEvery is how often a store with transfers reports to the gate: ten times
+	// a horizon, since room in the window lies unused until the next report.
+	reportEvery = gate.Horizon / 10
 	// maxReported bounds the waiting transfers in a report.
 	maxReported = 256
 	// stuckAfter is how long a transfer may go without a byte and still count as
@@ -122,12 +123,11 @@ func (l *link) leave(t *transfer) {
 }
 
 func (l *link) run(ctx context.Context) {
-	for protocol.Sleep(ctx, reportEvery) {
-		report, waiting := l.report()
-		if report.Arrived+report.Moving == 0 && len(waiting) == 0 {
+	for ctx.Err() == nil {
+		report, waiting, idle := l.report()
+		if idle {
 			select {
 			case <-l.wake:
-			case <-time.After(gate.Horizon):
 			case <-ctx.Done():
 			}
 			continue
@@ -138,10 +138,11 @@ func (l *link) run(ctx context.Context) {
 			t.start()
 		}
 		l.mu.Unlock()
+		protocol.Sleep(ctx, reportEvery)
 	}
 }
 
-func (l *link) report() (report gate.Report, waiting []*transfer) {
+func (l *link) report() (report gate.Report, waiting []*transfer, idle bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	report.Arrived, l.arrived = l.arrived, 0
@@ -157,7 +158,7 @@ func (l *link) report() (report gate.Report, waiting []*transfer) {
 	for _, t := range waiting {
 		report.Waiting = append(report.Waiting, t.request())
 	}
-	return report, waiting
+	return report, waiting, report.Arrived == 0 && len(l.transfers) == 0
 }
 
 func (l *link) ask(ctx context.Context, report gate.Report) int {

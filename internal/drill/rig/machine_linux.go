@@ -121,7 +121,10 @@ func (m *machine) start() error {
 	argv := m.rig.Cluster.Argv(m.Node)
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, isolated()
-	cmd.Env = append(os.Environ(), clock.OffsetFileEnv+"="+m.file("clock"), blackHoleVariable+"="+m.file("black-hole"))
+	// Each node would take the whole machine for its own, and a hundred Go
+	// schedulers looking for work on every core cost more than the work.
+	cmd.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)
+	cmd.Env = append(cmd.Env, clock.OffsetFileEnv+"="+m.file("clock"), blackHoleVariable+"="+m.file("black-hole"))
 	if err := m.rig.mounts.Do(func() error { return m.host.Do(cmd.Start) }); err != nil {
 		return err
 	}
