@@ -1,0 +1,150 @@
+package catalog
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+var stream = frame.Series{Run: 1, Stream: "s"}
+
+// A scene is Ridgeway's view of a buffer and two stores at each site.
+type scene struct {
+	*testing.T
+	*View
+	now   time.Time
+	nodes map[string]*Inventory
+	boots map[string]uint64 // 0 while a node is down
+}
+
+func newScene(t *testing.T) *scene {
+	config := &cluster.Config{Sites: [2]string{"ridgeway", "corbel"}, StoreGrace: time.Minute, Nodes: []*cluster.Node{
+		{Name: "buffer", Location: cluster.Readout, Role: cluster.Buffer, Streams: []string{"s"}},
+		{Name: "r0", Location: "ridgeway", Role: cluster.Store}, {Name: "r1", Location: "ridgeway", Role: cluster.Store},
+		{Name: "c0", Location: "corbel", Role: cluster.Store}, {Name: "c1", Location: "corbel", Role: cluster.Store},
+	}}
+	s := &scene{T: t, View: NewView(config, "ridgeway"), now: time.Unix(1000, 0), nodes: map[string]*Inventory{}, boots: map[string]uint64{}}
+	for _, n := range config.Nodes {
+		s.nodes[n.Name], s.boots[n.Name] = NewInventory(), 1
+	}
+	return s
+}
+
+func (s *scene) has(node string, mark frame.Mark, numbers ...uint32) {
+	var h frame.Holding
+	h.Marked[mark] = frame.SetOf(numbers...)
+	s.nodes[node].Hold(stream, h)
+}
+
+func (s *scene) wipe(node string) { s.nodes[node], s.boots[node] = NewInventory(), s.boots[node]+1 }
+
+// hear asks the named nodes, or all, and lets the view draw its conclusions and record them.
+func (s *scene) hear(nodes ...string) {
+	s.now = s.now.Add(time.Second)
+	for _, source := range s.Sources() {
+		if len(nodes) > 0 && !strings.Contains(fmt.Sprint(nodes), source.Name) {
+			continue
+		}
+		u := s.nodes[source.Name].Since(0)
+		if u.Boot = s.boots[source.Name]; u.Boot == 0 {
+			s.Miss(s.now, source)
+		} else {
+			s.Hear(s.now, source, u)
+		}
+	}
+	s.Conclude(s.now, s.now)
+	s.nodes["r1"].Merge(Records{Series: []SeriesRecord{{Series: stream, Record: s.Record(stream)}}})
+}
+
+func (s *scene) after(seconds int, want string) {
+	s.Helper()
+	for range seconds {
+		s.hear()
+	}
+	c := s.Stream(stream)
+	got := fmt.Sprint("known ", c.Known)
+	for _, g := range c.Unsaved {
+		got += strings.TrimRight(fmt.Sprintf(", %s %s %s", frame.Span(g.From, g.To), g.State, g.Reason), " ")
+	}
+	if got != want {
+		s.Fatalf("the catalog says %q, want %q", got, want)
+	}
+}
+
+func TestAFramesWayFromBufferedToSaved(t *testing.T) {
+	s := newScene(t)
+	s.has("buffer", frame.Unpinned, 0)
+	s.has("r0", frame.Primary, 0)
+	s.after(9, "known 1, 0 buffered")
+	s.has("r1", frame.Extra, 0)
+	s.has("buffer", frame.Released, 0)
+	s.after(9, "known 1, 0 held")
+	s.has("c0", frame.Primary, 0)
+	s.after(3, "known 1")
+	s.wipe("c0")
+	s.after(9, "known 1")
+}
+
+func TestAStaleInventoryDoesNotSaveAFrame(t *testing.T) {
+	s := newScene(t)
+	s.has("c0", frame.Primary, 0)
+	s.hear()
+	s.wipe("c0")
+	s.has("r0", frame.Primary, 0)
+	s.hear("r0", "r1")
+	s.hear("r0", "r1")
+	s.after(9, "known 1, 0 unknown")
+}
+
+func TestAGapIsLostOnlyOnceAllHaveAnswered(t *testing.T) {
+	s := newScene(t)
+	s.has("buffer", frame.Pinned, 1)
+	s.MergeRun(1, RunRecord{Ended: true, Frames: 3, Streams: []string{"s"}})
+	s.boots["c0"], s.boots["c1"] = 0, 0
+	s.after(300, "known 3, 0 unknown, 1 buffered, 2 unknown")
+	s.boots["c0"], s.boots["c1"] = 1, 1
+	s.wipe("buffer")
+	s.after(15, "known 3, 0 lost never_received, 1 lost destroyed, 2 lost never_received")
+	if !s.Settled(1) {
+		t.Fatal("the run has not settled")
+	}
+
+	s.has("r0", frame.Primary, 0, 1)
+	s.has("c0", frame.Primary, 0, 1)
+	s.after(3, "known 3, 2 lost never_received")
+}
+
+func TestAnInventoryComesWholeInPages(t *testing.T) {
+	inv := NewInventory()
+	for run := range uint64(2*pageSize + 1) {
+		inv.Hold(frame.Series{Run: run, Stream: "s"}, frame.Holding{Bytes: 1})
+	}
+	u := inv.Since(0)
+	inv.Hold(frame.Series{Stream: "s"}, frame.Holding{Bytes: 2}) // changes between two pages
+	for u.More {
+		u = u.Then(inv.Since(u.Version))
+	}
+	if last := u.Entries[len(u.Entries)-1]; len(u.Entries) != 2*pageSize+2 || last.Holding.Bytes != 2 {
+		t.Fatalf("got %d entries, the last %+v", len(u.Entries), last)
+	}
+}
+
+func TestRecordsMergeInAnyOrder(t *testing.T) {
+	record := rapid.Custom(func(t *rapid.T) Record {
+		set := func() frame.Set { return frame.SetOf(rapid.SliceOf(rapid.Uint32Range(0, 20)).Draw(t, "frames")...) }
+		reason := rapid.SampledFrom([]Reason{Throttled, Destroyed}).Draw(t, "reason")
+		return Record{Seen: set(), Saved: set(), Losses: Losses(set(), reason, time.UnixMilli(rapid.Int64Range(1, 3).Draw(t, "at")))}
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		a, b, c := record.Draw(t, "a"), record.Draw(t, "b"), record.Draw(t, "c")
+		if x, y := a.Merge(b).Merge(c), c.Merge(a).Merge(b.Merge(a)); !x.Equal(y) {
+			t.Fatalf("%+v\n%+v", x, y)
+		}
+	})
+}
