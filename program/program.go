@@ -51,7 +51,7 @@ func Serve(process func(Frame) ([]byte, error)) {
 	os.Stdout = os.Stderr
 	serve := serveOne
 	if os.Getenv("BUTTERFLY_RESIDENT") == "1" {
-		serve = serveMany
+		serve = ServeResident
 	}
 	if err := serve(os.Stdin, out, process); err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -95,7 +95,8 @@ func frameFromEnvironment() (Frame, error) {
 	return f, nil
 }
 
-func serveMany(in io.Reader, out io.Writer, process func(Frame) ([]byte, error)) error {
+// ServeResident is what Serve does in a resident program, on other streams than the standard ones.
+func ServeResident(in io.Reader, out io.Writer, process func(Frame) ([]byte, error)) error {
 	frames := bufio.NewReader(in)
 	for {
 		f, err := readFrame(frames)

@@ -19,7 +19,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/drill/witness"
 	"github.com/halcyon-daq/butterfly/internal/drill/workload"
 	"github.com/halcyon-daq/butterfly/internal/scenario"
-	"github.com/halcyon-daq/butterfly/program"
 )
 
 // These commands are a drill's parts, for a cluster that is deployed on many machines.
@@ -119,12 +118,18 @@ func drillProgramCommand() *cobra.Command {
 	log := cmd.Flags().String("log", "", "the `FILE` that attempts are counted in; end its name in .jsonl")
 	firstRun := cmd.Flags().Uint64("first-run", 1, firstRunUsage)
 	cobra.CheckErr(cmd.MarkFlagRequired("log"))
+	pool := cmd.Flags().String("pool", "", "leave the work to the drill that listens at this `SOCKET`")
+	cobra.CheckErr(cmd.Flags().MarkHidden("pool"))
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		slot := witness.Slot{Worker: os.Getenv("BUTTERFLY_WORKER"), BlackHole: rig.BlackHoleFile()}
+		if *pool != "" {
+			return witness.JoinPool(*pool, slot)
+		}
 		s, err := scenario.Load(args[0])
 		if err != nil {
 			return exitError{exitUsage, err}
 		}
-		program.Serve(witness.Program{Plan: workload.New(s, *firstRun), Log: *log, InBlackHole: rig.InBlackHole}.Process)
+		witness.Program{Plan: workload.New(s, *firstRun), Log: *log}.Serve(slot)
 		return nil
 	}
 	return cmd

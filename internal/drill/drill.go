@@ -31,6 +31,8 @@ const (
 	firstRun = 1
 	// leadIn lets the detector make its first frames before they are due.
 	leadIn = 200 * time.Millisecond
+	// poolAbove is how many slots may each have a whole copy of the program; see witness.JoinPool.
+	poolAbove = 200
 )
 
 // Options say how to play a scenario.
@@ -62,8 +64,17 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 	defer func() { err = errors.Join(err, d.tidyDir()) }()
 
 	fmt.Fprintf(d.Progress, "starting the cluster of %s\n", s.Name)
+	command := []string{d.Binary, "drill", "program", d.path("scenario.yaml"), "--log", d.path("attempts.jsonl")}
+	if s.Sites[0].Workers+s.Sites[1].Workers > poolAbove {
+		pool, err := witness.Program{Plan: d.Plan, Log: d.path("attempts.jsonl")}.OpenPool(d.path("pool"))
+		if err != nil {
+			return err
+		}
+		defer pool.Close()
+		command = append(command, "--pool", d.path("pool"))
+	}
 	crashes := &crashes{}
-	goodput, err := d.start(ctx, crashes)
+	goodput, err := d.start(ctx, command, crashes)
 	if d.rig != nil {
 		defer func() { err = errors.Join(err, d.rig.Close()) }()
 	}
@@ -118,10 +129,8 @@ func (d *drill) tidyDir() error {
 }
 
 // start brings the cluster up, and measures what TCP gets through a site's link.
-func (d *drill) start(ctx context.Context, crashes *crashes) (goodput float64, err error) {
+func (d *drill) start(ctx context.Context, command []string, crashes *crashes) (goodput float64, err error) {
 	s := d.Plan.Scenario
-	// There is a copy of the program in each of up to 6,000 slots, so each is kept small.
-	command := []string{"env", "GOMAXPROCS=1", "GOGC=25", d.Binary, "drill", "program", d.path("scenario.yaml"), "--log", d.path("attempts.jsonl")}
 	d.rig, err = rig.Start(ctx, rig.Options{
 		Scenario: s, Dir: d.path(""), Binary: d.Binary, Crashed: crashes.add,
 		Programs: map[string]cluster.Program{frame.Prompt: {Command: command, Resident: true}},

@@ -79,8 +79,5 @@ func unplayable(reason error) error {
 // blackHoleVariable names a file that exists while a worker is a black hole.
 const blackHoleVariable = "BUTTERFLY_DRILL_BLACK_HOLE"
 
-// InBlackHole tells a processing program that it should fail this frame.
-func InBlackHole() bool {
-	_, err := os.Stat(os.Getenv(blackHoleVariable))
-	return err == nil
-}
+// BlackHoleFile tells a processing program which file exists while it should fail every frame.
+func BlackHoleFile() string { return os.Getenv(blackHoleVariable) }

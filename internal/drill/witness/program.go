@@ -13,34 +13,45 @@ import (
 	"github.com/halcyon-daq/butterfly/program"
 )
 
+// A Slot is where a copy of the program runs.
+type Slot struct {
+	Worker string
+	// BlackHole names a file that exists while the worker is to fail every frame.
+	BlackHole string
+}
+
 // A Program is the processing program of a drill.
 type Program struct {
 	Plan *workload.Plan
 	// Log is the file that attempts are counted in, so that the count is not Butterfly's own.
 	Log string
-	// InBlackHole reports whether this worker is to fail every frame just now.
-	InBlackHole func() bool
 }
 
-// Process is one attempt. A poison frame ends the process.
-func (p Program) Process(in program.Frame) ([]byte, error) {
-	key := frame.Key{Run: in.Run, Pass: in.Pass, Stream: in.Stream, N: in.N}
-	f, planned := p.Plan.Find(key)
-	if !planned {
-		return nil, fmt.Errorf("%s is not a frame of scenario %s", key, p.Plan.Scenario.Name)
+// Serve is the program's main function.
+func (p Program) Serve(slot Slot) {
+	program.Serve(p.in(slot, func() { os.Exit(70) }))
+}
+
+// in makes the attempts of one slot. A poison frame calls crash, which does not return.
+func (p Program) in(slot Slot, crash func()) func(program.Frame) ([]byte, error) {
+	return func(in program.Frame) ([]byte, error) {
+		key := frame.Key{Run: in.Run, Pass: in.Pass, Stream: in.Stream, N: in.N}
+		f, planned := p.Plan.Find(key)
+		if !planned {
+			return nil, fmt.Errorf("%s is not a frame of scenario %s", key, p.Plan.Scenario.Name)
+		}
+		attempt := history.Attempt{Key: history.Key(key), At: history.Now(), Worker: slot.Worker}
+		if err := history.Append(p.Log, history.Event{Attempt: &attempt}); err != nil {
+			return nil, err
+		}
+		if _, err := os.Stat(slot.BlackHole); err == nil {
+			return nil, errors.New("this worker is a black hole")
+		}
+		if p.Plan.Poisoned(f) {
+			crash()
+		}
+		origin := workload.Origin{Input: workload.Sum(in.Data), Attempt: workload.Sum([]byte(in.Attempt)), Nonce: rand.Uint64()}
+		time.Sleep(p.Plan.Work(f))
+		return p.Plan.Output(f, in.Pass, origin), nil
 	}
-	attempt := history.Attempt{Key: history.Key(key), At: history.Now(), Worker: os.Getenv("BUTTERFLY_WORKER")}
-	if err := history.Append(p.Log, history.Event{Attempt: &attempt}); err != nil {
-		return nil, err
-	}
-	if p.InBlackHole() {
-		return nil, errors.New("this worker is a black hole")
-	}
-	if p.Plan.Poisoned(f) {
-		fmt.Fprintln(os.Stderr, key, "is poison")
-		os.Exit(70)
-	}
-	origin := workload.Origin{Input: workload.Sum(in.Data), Attempt: workload.Sum([]byte(in.Attempt)), Nonce: rand.Uint64()}
-	time.Sleep(p.Plan.Work(f))
-	return p.Plan.Output(f, in.Pass, origin), nil
 }
