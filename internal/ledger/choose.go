@@ -48,7 +48,8 @@ func chooseMember(members []*cluster.Node, reports []*report, location string, s
 
 // chooseHeir picks the readout member that a leader at a site should hand over to.
 // From there a commit needs only the better of the two sites' links, and a site
-// that goes dark costs no election. The heir must hear as many members as the leader.
+// that goes dark costs no election. The heir must hear as many members as the
+// leader, and have caught up, since commits stop until it has.
 func chooseHeir(members []*cluster.Node, reports []*report, self int) int {
 	own := reports[self]
 	if own == nil || !own.Leads || members[self].Location == cluster.Readout {
@@ -56,7 +57,7 @@ func chooseHeir(members []*cluster.Node, reports []*report, self int) int {
 	}
 	for i, r := range reports {
 		if r != nil && members[i].Location == cluster.Readout &&
-			r.Serving && r.Term == own.Term && r.Reach >= own.Reach && r.Applied+maxLag >= own.Applied {
+			r.Serving && r.Term == own.Term && r.Reach >= own.Reach && r.Last.Index >= own.Applied {
 			return i
 		}
 	}

@@ -10,7 +10,7 @@ import (
 var three = []*cluster.Node{{Location: readout}, {Location: ridgeway}, {Location: corbel}}
 
 func serving(change func(*report)) *report {
-	r := &report{Report: guard.Report{Term: 5, Current: true}, Serving: true, Applied: 10 * maxLag, Reach: 3}
+	r := &report{Report: guard.Report{Term: 5, Last: guard.Position{Term: 5, Index: 10 * maxLag}, Current: true}, Serving: true, Applied: 10 * maxLag, Reach: 3}
 	if change != nil {
 		change(r)
 	}
@@ -49,6 +49,7 @@ func TestChooseHeir(t *testing.T) {
 		"only a leader does":      {[]*report{good, leader, good}, 2, nobody},
 		"there already":           {[]*report{leader, good, good}, 0, nobody},
 		"not if it hears fewer":   {[]*report{serving(func(r *report) { r.Reach-- }), leader, good}, 1, nobody},
+		"not while it lags":       {[]*report{serving(func(r *report) { r.Last.Index-- }), leader, good}, 1, nobody},
 		"not while it is guarded": {[]*report{{}, leader, good}, 1, nobody},
 	} {
 		if got := chooseHeir(three, c.reports, c.self); got != c.want {

@@ -36,6 +36,10 @@ const (
 	// leaderSilence is when a member tells its clients that they had better look elsewhere.
 	leaderSilence = time.Second
 
+	// streamTimeout ends a peer's stream that a cut has silenced, at both ends, so
+	// that it is dialled again and not left to TCP's backoff.
+	streamTimeout = 3 * time.Second
+
 	maxRequest  = 8 << 20
 	maxTxnOps   = 4096
 	maxAppend   = 256 << 10
@@ -50,8 +54,7 @@ const (
 // etcd has these settings only as package variables.
 func init() {
 	wal.SegmentSizeBytes = walSegment
-	// A stream that a cut has silenced is dialled again, not left to TCP's backoff.
-	rafthttp.ConnReadTimeout = 3 * time.Second
+	rafthttp.ConnReadTimeout = streamTimeout
 }
 
 func dataDir(self *cluster.Node) string { return filepath.Join(self.Dir, "etcd") }
@@ -92,6 +95,7 @@ func etcdConfig(n *node.Node, log *zap.Logger) config.ServerConfig {
 		// A quota ends in an alarm that only an operator can clear. A full disk heals by itself.
 		QuotaBackendBytes:       -1,
 		BackendFreelistType:     bbolt.FreelistMapType,
+		BackendBatchInterval:    time.Second, // it is the WAL that makes a write durable
 		AutoCompactionMode:      v3compactor.ModePeriodic,
 		AutoCompactionRetention: compactEvery,
 		// Entries are whole batches of results, and these many stay in memory and in the WAL.
@@ -121,5 +125,31 @@ func listen(ctx context.Context, n *node.Node, addr, protocol string, roles ...c
 		}
 		return nil
 	}
-	return tls.NewListener(l, config), nil
+	return tls.NewListener(impatientListener{l}, config), nil
+}
+
+// An impatientListener's connections fail a write that is stuck. etcd has one
+// writer for each peer, which takes up a new stream only when it is free of the old.
+type impatientListener struct{ net.Listener }
+
+func (l impatientListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return impatientConn{conn}, nil
+}
+
+type impatientConn struct{ net.Conn }
+
+// Write is given one TLS record at a time, so this times progress, not a whole message.
+func (c impatientConn) Write(p []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(streamTimeout)); err != nil {
+		return 0, err
+	}
+	n, err := c.Conn.Write(p)
+	if err != nil {
+		c.Close() // or TLS would wait again, to say goodbye
+	}
+	return n, err
 }

@@ -110,6 +110,7 @@ func startRaft(server *etcdserver.EtcdServer, storage *raft.MemoryStorage, state
 }
 
 func (n *guardedNode) relay() {
+	probes := repeats{}
 	for {
 		select {
 		case rd := <-n.Node.Ready():
@@ -117,6 +118,7 @@ func (n *guardedNode) relay() {
 			n.mu.Lock()
 			n.guard.Observe(rd, time.Now())
 			n.mu.Unlock()
+			rd.Messages = probes.drop(rd.Messages, time.Now())
 			select {
 			case n.ready <- rd:
 			case <-n.stopped:
