@@ -47,7 +47,7 @@ func probeRoom(path string) error {
 }
 
 // openEtcd reads the member's data into a guarded server that has not started.
-func openEtcd(n *node.Node, log *zap.Logger, locations []string) (server *etcdserver.EtcdServer, raft *guardedNode, err error) {
+func openEtcd(n *node.Node, log *zap.Logger) (server *etcdserver.EtcdServer, raft *guardedNode, err error) {
 	// bbolt maps its file and trusts it: damage shows as a panic or a fault.
 	debug.SetPanicOnFault(true)
 	defer func() {
@@ -61,7 +61,7 @@ func openEtcd(n *node.Node, log *zap.Logger, locations []string) (server *etcdse
 	if server, err = etcdserver.NewServer(etcdConfig(n, log)); err != nil {
 		return nil, nil, err
 	}
-	raft, err = guardRaft(server, locations)
+	raft, err = graft(n, server)
 	return server, raft, err
 }
 

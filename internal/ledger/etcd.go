@@ -1,15 +1,10 @@
 package ledger
 
 import (
-	"context"
 	"crypto/tls"
-	"fmt"
-	"log/slog"
 	"math"
-	"net"
 	"net/url"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -22,10 +17,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 
-	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/node"
-	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 const (
@@ -35,10 +28,6 @@ const (
 	electionTicks = 15
 	// leaderSilence is when a member tells its clients that they had better look elsewhere.
 	leaderSilence = time.Second
-
-	// streamTimeout ends a peer's stream that a cut has silenced, at both ends, so
-	// that it is dialled again and not left to TCP's backoff.
-	streamTimeout = 3 * time.Second
 
 	maxRequest  = 8 << 20
 	maxTxnOps   = 4096
@@ -107,49 +96,4 @@ func etcdConfig(n *node.Node, log *zap.Logger) config.ServerConfig {
 		WarningApplyDuration:        2 * time.Second,
 		WarningUnaryRequestDuration: time.Minute,
 	}
-}
-
-// listen opens a port that only nodes with the given roles get through.
-func listen(ctx context.Context, n *node.Node, addr, protocol string, roles ...cluster.Role) (net.Listener, error) {
-	l, err := wire.Listen(ctx, addr)
-	if err != nil {
-		return nil, err
-	}
-	config := n.Identity.ServerTLS()
-	config.NextProtos = []string{protocol}
-	config.ClientAuth = tls.RequireAndVerifyClientCert
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if peer, _ := auth.PeerOf(&state); !slices.Contains(roles, peer.Role) {
-			n.Log.Warn("refused a node on an etcd port", slog.String("peer", peer.Name), slog.String("port", addr))
-			return fmt.Errorf("a %s may not connect to %s", peer.Role, addr)
-		}
-		return nil
-	}
-	return tls.NewListener(impatientListener{l}, config), nil
-}
-
-// An impatientListener's connections fail a write that is stuck. etcd has one
-// writer for each peer, which takes up a new stream only when it is free of the old.
-type impatientListener struct{ net.Listener }
-
-func (l impatientListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return impatientConn{conn}, nil
-}
-
-type impatientConn struct{ net.Conn }
-
-// Write is given one TLS record at a time, so this times progress, not a whole message.
-func (c impatientConn) Write(p []byte) (int, error) {
-	if err := c.SetWriteDeadline(time.Now().Add(streamTimeout)); err != nil {
-		return 0, err
-	}
-	n, err := c.Conn.Write(p)
-	if err != nil {
-		c.Close() // or TLS would wait again, to say goodbye
-	}
-	return n, err
 }

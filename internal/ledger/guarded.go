@@ -2,14 +2,9 @@ package ledger
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
-	"reflect"
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -30,83 +25,10 @@ type guardedNode struct {
 	heard time.Time // from a leader
 }
 
-// guardRaft gives a server that has not started a guarded raft node.
-//
-// etcd has no hook between its transport and raft, so this reaches into two
-// unexported fields; a version that moves them fails every test of the package.
-// The node is replaced, not wrapped, because the transport is already running:
-// whatever the first node heard dies with it, unanswered and unstored.
-func guardRaft(server *etcdserver.EtcdServer, locations []string) (*guardedNode, error) {
-	slot := raftField[raft.Node](server, "Node")
-	storage := *raftField[*raft.MemoryStorage](server, "raftStorage")
-	state, _, err := storage.InitialState()
-	if err != nil {
-		return nil, err
-	}
-	var last guard.Position
-	if last.Index, err = storage.LastIndex(); err != nil {
-		return nil, err
-	}
-	if last.Term, err = storage.Term(last.Index); err != nil {
-		return nil, err
-	}
-	members := server.Cluster().(*membership.RaftCluster)
-	inner, err := startRaft(server, storage, state, members.Members())
-	if err != nil {
-		return nil, err
-	}
-	n := &guardedNode{
-		Node:    inner,
-		ready:   make(chan raft.Ready),
-		storing: make(chan struct{}, 1),
-		stopped: make(chan struct{}),
-		guard:   guard.New(locations, state.GetTerm(), last, time.Now()),
-	}
-	first := *slot
-	members.Lock() // the transport takes this lock on its way to the slot
-	*slot = n
-	members.Unlock()
-	first.Stop()
+func newGuardedNode(inner raft.Node, g *guard.Guard) *guardedNode {
+	n := &guardedNode{Node: inner, guard: g, ready: make(chan raft.Ready), storing: make(chan struct{}, 1), stopped: make(chan struct{})}
 	go n.relay()
-	return n, nil
-}
-
-func raftField[T any](server *etcdserver.EtcdServer, name string) *T {
-	field := reflect.ValueOf(server).Elem().FieldByName("r").FieldByName(name)
-	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
-}
-
-// startRaft does what etcd's bootstrap does. A blank member writes the same first
-// entries that all did at the very beginning, so it needs no change of membership.
-func startRaft(server *etcdserver.EtcdServer, storage *raft.MemoryStorage, state *raftpb.HardState, members []*membership.Member) (raft.Node, error) {
-	config := &raft.Config{
-		ID:               uint64(server.MemberID()),
-		Storage:          storage,
-		HeartbeatTick:    1,
-		ElectionTick:     electionTicks,
-		CheckQuorum:      true,
-		PreVote:          true, // the guard stops a campaign by dropping its pre-votes
-		MaxSizePerMsg:    maxAppend,
-		MaxInflightMsgs:  512,
-		MaxInflightBytes: maxInflight,
-		Logger:           etcdserver.NewRaftLoggerZap(server.Logger().Named("raft")),
-	}
-	count := len(server.Cfg.InitialPeerURLsMap)
-	if state.GetCommit() >= uint64(count) {
-		return raft.RestartNode(config), nil
-	}
-	if last, _ := storage.LastIndex(); last > 0 || len(members) != count {
-		return nil, fmt.Errorf("the log ends within the list of members, at entry %d", state.GetCommit())
-	}
-	var peers []raft.Peer
-	for _, m := range members {
-		description, err := json.Marshal(m)
-		if err != nil {
-			return nil, err
-		}
-		peers = append(peers, raft.Peer{ID: uint64(m.ID), Context: description})
-	}
-	return raft.StartNode(config, peers), nil
+	return n
 }
 
 func (n *guardedNode) relay() {

@@ -70,13 +70,9 @@ func (m *member) run(ctx context.Context) error {
 
 // open leaves the work to a goroutine that etcd's logger may stop for good.
 func (m *member) open(fatal chan error) (*running, error) {
-	var locations []string
-	for _, member := range m.members {
-		locations = append(locations, member.Location)
-	}
 	opened := make(chan *running, 1)
 	go func() {
-		server, raft, err := openEtcd(m.node, etcdLogger(m.node.Log, fatal), locations)
+		server, raft, err := openEtcd(m.node, etcdLogger(m.node.Log, fatal))
 		if err != nil {
 			fatal <- err
 			return

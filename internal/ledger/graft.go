@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"reflect"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/ledger/guard"
+	"github.com/halcyon-daq/butterfly/internal/node"
+)
+
+// graft gives a server that has not started a guarded raft node, and our own
+// connections to its peers.
+//
+// etcd has no hook between its transport and raft, so this function, and no other,
+// reaches into unexported fields. A version that moves them fails every test that
+// starts a member. The raft node is replaced, not wrapped, because the transport
+// is already running: whatever the first one heard dies with it, unanswered and unstored.
+func graft(n *node.Node, server *etcdserver.EtcdServer) (*guardedNode, error) {
+	slot := field[raft.Node](server, "r", "Node")
+	storage := *field[*raft.MemoryStorage](server, "r", "raftStorage")
+	transport := *field[rafthttp.Transporter](server, "r", "transport")
+	members := server.Cluster().(*membership.RaftCluster)
+
+	state, last, err := stored(storage)
+	if err != nil {
+		return nil, err
+	}
+	inner, err := startRaft(server, storage, state, members.Members())
+	if err != nil {
+		return nil, err
+	}
+	var locations []string
+	for _, member := range n.Config.Select("", cluster.Ledger) {
+		locations = append(locations, member.Location)
+	}
+	guarded := newGuardedNode(inner, guard.New(locations, state.GetTerm(), last, time.Now()))
+
+	(*slot).Stop()
+	members.Lock() // a message takes this lock on its way to the slot
+	*slot = guarded
+	members.Unlock()
+
+	peers := slices.DeleteFunc(members.Members(), func(m *membership.Member) bool { return m.ID == server.MemberID() })
+	for _, peer := range peers {
+		transport.RemovePeer(peer.ID)
+	}
+	*field[http.RoundTripper](transport, "streamRt") = peerTransport(n, true)
+	*field[http.RoundTripper](transport, "pipelineRt") = peerTransport(n, false)
+	for _, peer := range peers {
+		transport.AddPeer(peer.ID, peer.PeerURLs)
+	}
+	return guarded, nil
+}
+
+func field[T any](pointer any, path ...string) *T {
+	v := reflect.ValueOf(pointer).Elem()
+	for _, name := range path {
+		v = v.FieldByName(name)
+	}
+	return reflect.NewAt(v.Type(), v.Addr().UnsafePointer()).Interface().(*T)
+}
+
+func stored(storage *raft.MemoryStorage) (state *raftpb.HardState, last guard.Position, err error) {
+	if last.Index, err = storage.LastIndex(); err != nil {
+		return nil, last, err
+	}
+	if last.Term, err = storage.Term(last.Index); err != nil {
+		return nil, last, err
+	}
+	state, _, err = storage.InitialState()
+	return state, last, err
+}
+
+// startRaft does what etcd's bootstrap does. A blank member writes the same first
+// entries that all did at the very beginning, so it needs no change of membership.
+func startRaft(server *etcdserver.EtcdServer, storage *raft.MemoryStorage, state *raftpb.HardState, members []*membership.Member) (raft.Node, error) {
+	config := &raft.Config{
+		ID:               uint64(server.MemberID()),
+		Storage:          storage,
+		HeartbeatTick:    1,
+		ElectionTick:     electionTicks,
+		CheckQuorum:      true,
+		PreVote:          true, // the guard stops a campaign by dropping its pre-votes
+		MaxSizePerMsg:    maxAppend,
+		MaxInflightMsgs:  512,
+		MaxInflightBytes: maxInflight,
+		Logger:           etcdserver.NewRaftLoggerZap(server.Logger().Named("raft")),
+	}
+	count := len(server.Cfg.InitialPeerURLsMap)
+	if state.GetCommit() >= uint64(count) {
+		return raft.RestartNode(config), nil
+	}
+	if last, _ := storage.LastIndex(); last > 0 || len(members) != count {
+		return nil, fmt.Errorf("the log ends within the list of members, at entry %d", state.GetCommit())
+	}
+	var peers []raft.Peer
+	for _, m := range members {
+		description, err := json.Marshal(m)
+		if err != nil {
+			return nil, err
+		}
+		peers = append(peers, raft.Peer{ID: uint64(m.ID), Context: description})
+	}
+	return raft.StartNode(config, peers), nil
+}

@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+const (
+	// streamTimeout ends a connection that a cut has silenced, at both ends, so that
+	// it is dialled again and not left to TCP's backoff. etcd pings three times as often.
+	streamTimeout = 3 * time.Second
+	// TCP repeats its SYN after a second and then backs off, so a new attempt does better.
+	dialTimeout = 2 * time.Second
+	// postTimeout lets a peer sync a whole snapshot before it answers.
+	postTimeout = 30 * time.Second
+)
+
+// listen opens a port that only nodes with the given roles get through.
+func listen(ctx context.Context, n *node.Node, addr, protocol string, roles ...cluster.Role) (net.Listener, error) {
+	l, err := wire.Listen(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	config := n.Identity.ServerTLS()
+	config.NextProtos = []string{protocol}
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if peer, _ := auth.PeerOf(&state); !slices.Contains(roles, peer.Role) {
+			n.Log.Warn("refused a node on an etcd port", slog.String("peer", peer.Name), slog.String("port", addr))
+			return fmt.Errorf("a %s may not connect to %s", peer.Role, addr)
+		}
+		return nil
+	}
+	return tls.NewListener(impatientListener{l}, config), nil
+}
+
+// peerTransport reaches other members' peer ports: for etcd's streams, which are
+// never quiet, or for its single messages and snapshots.
+//
+// etcd 3.7.4 means its streams to time out, but sets that on a dialer that is never
+// used. Its members would notice the end of a long cut only at TCP's next keep-alive.
+func peerTransport(n *node.Node, streams bool) *http.Transport {
+	members := n.Config.Select("", cluster.Ledger)
+	dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
+		i := slices.IndexFunc(members, func(m *cluster.Node) bool { return m.EtcdPeer == addr })
+		if i < 0 {
+			return nil, fmt.Errorf("no member has the peer address %s", addr)
+		}
+		raw, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, addr)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, streamTimeout)
+		defer cancel()
+		conn := tls.Client(impatientConn{Conn: raw, reads: streams}, n.Identity.ClientTLS(members[i]))
+		if err := conn.HandshakeContext(ctx); err != nil {
+			raw.Close()
+			return nil, err
+		}
+		return conn, nil
+	}
+	return &http.Transport{DialTLSContext: dial, DisableKeepAlives: streams, MaxIdleConnsPerHost: 4, ResponseHeaderTimeout: postTimeout}
+}
+
+type impatientListener struct{ net.Listener }
+
+func (l impatientListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return impatientConn{Conn: conn}, nil
+}
+
+// An impatientConn fails a write that is stuck, and perhaps a read. It lies under
+// TLS and sees a record at a time, so it times progress and not whole messages.
+type impatientConn struct {
+	net.Conn
+	reads bool
+}
+
+func (c impatientConn) Read(p []byte) (int, error) {
+	if c.reads {
+		if err := c.SetReadDeadline(time.Now().Add(streamTimeout)); err != nil {
+			return 0, err
+		}
+	}
+	return c.Conn.Read(p)
+}
+
+func (c impatientConn) Write(p []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(streamTimeout)); err != nil {
+		return 0, err
+	}
+	n, err := c.Conn.Write(p)
+	if err != nil {
+		c.Close() // or TLS would wait again, to say goodbye
+	}
+	return n, err
+}
