@@ -64,6 +64,15 @@ func chooseHeir(members []*cluster.Node, reports []*report, self int) int {
 	return nobody
 }
 
+func readoutLeads(members []*cluster.Node, reports []*report) bool {
+	for i, r := range reports {
+		if r != nil && r.Leads && members[i].Location == cluster.Readout {
+			return true
+		}
+	}
+	return false
+}
+
 // outvoted reports whether a majority of all members agree on a digest that differs from self's.
 func outvoted(reports []*report, self int) bool {
 	own := reports[self]

@@ -26,7 +26,7 @@ var errDamaged = errors.New("the member's data is damaged")
 // awaitRoom returns once the disk takes what etcd writes when it starts.
 func awaitRoom(ctx context.Context, n *node.Node) error {
 	for warned := false; ; warned = true {
-		err := probeRoom(filepath.Join(n.Self.Dir, "room"))
+		err := probeRoom(n.Self.Dir)
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err
 		}
@@ -39,7 +39,8 @@ func awaitRoom(ctx context.Context, n *node.Node) error {
 	}
 }
 
-func probeRoom(path string) error {
+func probeRoom(dir string) error {
+	path := filepath.Join(dir, "room")
 	defer os.Remove(path)
 	filler := make([]byte, 3*walSegment)
 	rand.Read(filler) // zeros take no room on a file system that compresses
@@ -92,9 +93,12 @@ func readThrough(path string) error {
 
 // blameData marks an error in opening etcd as damage, unless it is the machine's
 // own trouble, such as no room or no permission, which an empty disk would not cure.
-func blameData(err error) error {
+func blameData(n *node.Node, err error) error {
 	errno, ok := errors.AsType[syscall.Errno](err)
 	if ok && errno != syscall.EIO && errno != syscall.ENOENT {
+		return err
+	}
+	if probeRoom(n.Self.Dir) != nil { // etcd keeps only the text of some errors
 		return err
 	}
 	return fmt.Errorf("%w: %w", errDamaged, err)

@@ -22,10 +22,10 @@ import (
 )
 
 const (
-	tick = 100 * time.Millisecond
+	tick = 150 * time.Millisecond
 	// electionTicks outlasts a lost packet and its resending on a congested link.
 	// It also makes the shortest lease 3 s.
-	electionTicks = 15
+	electionTicks = 10
 	// leaderSilence is when a member tells its clients that they had better look elsewhere.
 	leaderSilence = time.Second
 
@@ -34,6 +34,8 @@ const (
 	maxAppend   = 256 << 10
 	maxInflight = 4 << 20 // for each follower: 80 MB/s at a 50 ms round trip
 
+	// catchUpEntries stay in memory. A member that is further behind gets the whole database.
+	catchUpEntries = 5000
 	// compactEvery keeps one to two such periods of history for watchers.
 	compactEvery = time.Minute
 	// walSegment is allocated twice over, ahead of use. etcd's own is 64 MB.
@@ -87,11 +89,10 @@ func etcdConfig(n *node.Node, log *zap.Logger) config.ServerConfig {
 		BackendBatchInterval:    time.Second, // it is the WAL that makes a write durable
 		AutoCompactionMode:      v3compactor.ModePeriodic,
 		AutoCompactionRetention: compactEvery,
-		// Entries are whole batches of results, and these many stay in memory and in the WAL.
-		SnapshotCount:          2000,
-		SnapshotCatchUpEntries: 5000,
-		MaxSnapFiles:           2,
-		MaxWALFiles:            2,
+		SnapshotCount:           2000, // entries are whole batches of results, and these many stay in the WAL
+		SnapshotCatchUpEntries:  catchUpEntries,
+		MaxSnapFiles:            2,
+		MaxWALFiles:             2,
 
 		WarningApplyDuration:        2 * time.Second,
 		WarningUnaryRequestDuration: time.Minute,

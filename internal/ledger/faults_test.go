@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -107,6 +109,41 @@ func TestFaultsLoseNoWrite(t *testing.T) {
 			b.verify()
 		})
 	}
+}
+
+// Beyond the entries that a leader keeps, a wiped member needs its whole database.
+func TestWipedMemberIsRefilledFromASnapshot(t *testing.T) {
+	const victim = "corbel-ledger-0"
+	b := newBench(t, "guarded", 1)
+	b.leader()
+	b.until("the largest transaction", func(context.Context) bool {
+		var puts []clientv3.Op
+		for i := range maxTxnOps {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint("big/", i), strings.Repeat("x", maxRequest/maxTxnOps-50)))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		_, err := b.client.Txn(ctx).Then(puts...).Commit()
+		return err == nil
+	})
+	var wg sync.WaitGroup
+	for range 100 {
+		wg.Go(func() {
+			for done := 0; done < 2*catchUpEntries/100 && t.Context().Err() == nil; {
+				if b.put(t.Context()) {
+					done++
+				}
+			}
+		})
+	}
+	wg.Wait()
+	b.kill(victim)
+	b.wipe(victim)
+	b.start(victim)
+	b.verify()
+	b.kill(b.at("")...) // what it was given must also survive a restart
+	b.start(b.at("")...)
+	b.verify()
 }
 
 // etcd's database has no checksums, so a flipped bit in a value would be served for ever.

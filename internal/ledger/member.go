@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	surveyEvery      = time.Second
 	eagerSurveyEvery = 100 * time.Millisecond // until the member is current
+	surveyEvery      = time.Second
+	idleSurveyEvery  = 5 * time.Second // while the lead is where it belongs
 	// steadySurveys is how many in a row must name the same heir, so that a readout
 	// that comes and goes does not take the lead with it each time.
 	steadySurveys = 2
@@ -40,7 +41,7 @@ func (m *member) run(ctx context.Context) error {
 	fatal := make(chan error, 1)
 	e, err := m.open(fatal)
 	if err != nil {
-		return etcdFailure{blameData(err)}
+		return etcdFailure{blameData(m.node, err)}
 	}
 	if err := m.checkMembers(e.server); err != nil {
 		return err
@@ -59,6 +60,7 @@ func (m *member) run(ctx context.Context) error {
 	}()
 	select {
 	case err := <-fatal:
+		e.raft.Node.Stop() // or a leader that cannot write would go on sending heartbeats
 		return etcdFailure{err}
 	case <-e.server.StopNotify():
 		return etcdFailure{errors.New("etcd stopped")}
@@ -170,8 +172,13 @@ func (m *member) watch(ctx context.Context, e *running) error {
 			said = state
 			m.node.Log.Info("ledger member", "current", r.Current, "serving", r.Serving, "leads", r.Leads, "term", r.Term, "silent", *m.silent.Load())
 		}
-		if pause = surveyEvery; !r.Current {
+		switch {
+		case !r.Current:
 			pause = eagerSurveyEvery
+		case r.Serving && readoutLeads(m.members, reports):
+			pause = idleSurveyEvery
+		default:
+			pause = surveyEvery
 		}
 	}
 	return nil

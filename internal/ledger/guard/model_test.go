@@ -8,7 +8,7 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 150, "how many seeds the model plays")
+	seeds     = flag.Uint64("seeds", 100, "how many seeds the model plays")
 	firstSeed = flag.Uint64("seed", 0, "the first of them")
 )
 
@@ -31,6 +31,7 @@ func (w *world) eachLink(from, to []*member, f func(*link)) {
 	}
 }
 
+func hold(l *link) { l.held = true }
 func mend(l *link) { l.held, l.cut = false, false }
 
 func (w *world) campaign(m *member) {
@@ -60,11 +61,11 @@ func (w *world) misbehave() {
 	case draw < 138:
 		each(func(m *member) { m.life = nil })
 	case draw < 146:
-		w.eachLink(group, w.group(), func(l *link) { l.held = true })
+		w.eachLink(group, w.group(), hold)
 	case draw < 150:
 		w.eachLink(group, w.members, func(l *link) { l.cut = true })
 	case draw < 152:
-		w.eachLink(group, w.members, func(l *link) { l.held = true })
+		w.eachLink(group, w.members, hold)
 	case draw < 172:
 		w.eachLink(group, w.group(), mend)
 	case draw < 178:

@@ -1,0 +1,96 @@
+package guard
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// These are the races that random faults are too blunt to find. In both, member 0
+// forgets a promise that has not yet been counted. The world panics on a violation.
+
+func settled(t *testing.T, leader int) *world {
+	w := newWorld(1, 3, true)
+	w.run(40)
+	w.campaign(w.members[leader])
+	w.run(20)
+	if !w.members[leader].guard.Report().Leads {
+		t.Fatal("no leader to begin with")
+	}
+	return w
+}
+
+func (w *world) run(ticks int) {
+	for range ticks {
+		w.tick()
+	}
+}
+
+func (w *world) some(ids ...int) (members []*member) {
+	for _, id := range ids {
+		members = append(members, w.members[id])
+	}
+	return members
+}
+
+// between changes the links between two groups, both ways.
+func (w *world) between(a, b []*member, f func(*link)) {
+	w.eachLink(a, b, f)
+	w.eachLink(b, a, f)
+}
+
+func cut(l *link) { l.cut, l.queue = true, nil }
+
+// wipe brings a member back blank, and gives it time to become current if it can.
+func (w *world) wipe(m *member) {
+	w.forget(m)
+	w.start(m)
+	for i := 0; i < 50 && !m.guard.Report().Current; i++ {
+		w.tick()
+	}
+}
+
+func TestForgottenAcknowledgement(t *testing.T) {
+	w := settled(t, 3)
+	site, rest := w.some(3, 4, 5), w.some(1, 2, 6, 7, 8)
+	w.between(site, rest, hold)
+	w.run(10) // the leader has four acknowledgements, with member 0's
+
+	w.between(site, w.some(0), cut)
+	w.wipe(w.members[0]) // none of the five witnesses has those entries
+
+	w.between(site, w.some(1), mend)
+	w.run(10) // and now it has five
+
+	w.between(w.some(1), w.members, cut)
+	w.campaign(w.members[6]) // with member 0, a majority without them
+	w.run(20)
+	if !w.recovers() {
+		t.Fatal("no recovery")
+	}
+}
+
+func TestForgottenVote(t *testing.T) {
+	w := settled(t, 8)
+	site, rest := w.some(3, 4, 5), w.some(1, 2, 6, 7, 8)
+	w.between(site, w.some(2, 6, 7, 8), cut)
+	w.between(site, w.some(1), hold)
+	w.between(w.some(0, 1), rest, cut) // so that their logs are no better than the candidate's
+	candidate := w.members[3]
+	must(candidate.raft.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()}))
+	w.drain(candidate)
+	w.run(2) // the candidate has four votes, with member 0's
+
+	w.between(site, w.some(0), cut)
+	w.between(w.some(0), rest, mend)
+	w.wipe(w.members[0]) // none of the five witnesses knows of the election
+	w.run(3)             // the old leader commits with member 0
+
+	w.between(site, w.some(1), mend)
+	w.run(2) // the fifth vote
+	w.between(site, w.some(0), mend)
+	w.run(10)
+	if !w.recovers() {
+		t.Fatal("no recovery")
+	}
+}
