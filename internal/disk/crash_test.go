@@ -53,6 +53,10 @@ func survives(t *testing.T, fs *memFS, random *rand.Rand, before, after model) e
 	if err := between(openMem(t, fs.powerCut(0, random), eager, Options{}), shown, shown); err != nil {
 		return fmt.Errorf("after a kill, a start and a power cut: %w", err)
 	}
+	next := play(t, d, shown, note("next", []byte{1}))
+	if err := between(openMem(t, fs.powerCut(0, random), eager, Options{}), next, next); err != nil {
+		return fmt.Errorf("after a kill, a start, a change and a power cut: %w", err)
+	}
 	return nil
 }
 
@@ -121,6 +125,27 @@ func TestErrorAtEveryStep(t *testing.T) {
 		if steps.Load() < doomed {
 			return
 		}
+	}
+}
+
+func TestRecordIsKeptWhileTheLogMayNameIt(t *testing.T) {
+	fs := newMemFS()
+	d, a := openMem(t, fs, defaultLimits, Options{}), put(newCopy(raw.At(0), 0, chunkSize+1, frame.Primary))
+	fs.before = func(step, name string) error {
+		if step == "sync" && name == newLogName { // the name that the log was created under
+			return syscall.EIO
+		}
+		return nil
+	}
+	if a.disk(d) == nil {
+		t.Fatal("a commit succeeded without its sync")
+	}
+	d.reclaim()
+	expect(t, openMem(t, fs.kill(), defaultLimits, Options{}), newModel().after(a))
+
+	fs.before = nil
+	if play(t, d, newModel(), note("a", []byte{1}), reclaim); fs.taken() > 0 {
+		t.Errorf("%d bytes are left after the failed batch was overwritten", fs.taken())
 	}
 }
 
