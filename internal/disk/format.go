@@ -162,7 +162,7 @@ func (s blockSums) match(data []byte, offset int64) bool {
 }
 
 // direct reports whether a copy of this size is aligned and bypasses the page cache.
-func direct(size int64) bool { return size >= directFrom }
+func direct(size int64) bool { return size >= blockSize }
 
 // recordSize is the room that a copy takes with its trailer.
 func recordSize(size int64, trailerPayload []byte) int64 {

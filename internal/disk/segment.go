@@ -14,12 +14,6 @@ const (
 	segmentRecords = 32
 )
 
-// The sides of the layout trade-off, for BenchmarkLayout.
-var (
-	directFrom int64 = blockSize
-	shareFiles       = true
-)
-
 // A segment is a data file while it is being written.
 type segment struct {
 	disk  *Disk

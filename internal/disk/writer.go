@@ -84,7 +84,7 @@ func (w *Writer) nextWindow() window {
 // spill starts writing the full window, and carries its last byte over to a new one.
 func (w *Writer) spill() (err error) {
 	if w.own == nil {
-		if w.own, err = w.disk.newSegment(alignDown(w.declared), direct(w.Size())); err != nil {
+		if w.own, err = w.disk.newSegment(alignDown(w.declared), true); err != nil {
 			return err
 		}
 	}
@@ -183,12 +183,7 @@ func (d *Disk) laneFor(size int64) *lane {
 }
 
 // place says where the record lies. The caller must let go of the segment.
-func (w *Writer) place(length int64) (s *segment, at extent, err error) {
-	if w.own == nil && !shareFiles {
-		if w.own, err = w.disk.newSegment(0, direct(w.Size())); err != nil {
-			return nil, at, err
-		}
-	}
+func (w *Writer) place(length int64) (*segment, extent, error) {
 	if w.own == nil {
 		return w.disk.laneFor(w.Size()).take(length)
 	}
