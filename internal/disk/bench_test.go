@@ -46,7 +46,7 @@ func BenchmarkLayout(b *testing.B) {
 	} {
 		for _, role := range []string{"store", "buffer"} {
 			b.Run(load.name+"/"+role, func(b *testing.B) {
-				measure(b, load.writers, func(d *disk.Disk, n int) (int, error) {
+				measure(b, load.writers, disk.Options{ReadSoon: role == "buffer"}, func(d *disk.Disk, n int) (int, error) {
 					key := frame.Key{Run: 1, Stream: string(rune('a' + n%16)), N: uint32(n / 16)}
 					return load.size(n), pass(d, key, data[:load.size(n)], role == "buffer")
 				})
@@ -78,9 +78,9 @@ func pass(d *disk.Disk, key frame.Key, data []byte, release bool) error {
 	return d.Mark(c)
 }
 
-func measure(b *testing.B, writers int, each func(d *disk.Disk, n int) (bytes int, err error)) {
+func measure(b *testing.B, writers int, opt disk.Options, each func(d *disk.Disk, n int) (bytes int, err error)) {
 	dir := b.TempDir()
-	d, err := disk.Open(dir, disk.Options{})
+	d, err := disk.Open(dir, opt)
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -107,7 +107,7 @@ func measure(b *testing.B, writers int, each func(d *disk.Disk, n int) (bytes in
 	b.ReportMetric(float64(peak)/1024, "peak-MiB")
 
 	began := time.Now()
-	d, openErr := disk.Open(dir, disk.Options{})
+	d, openErr := disk.Open(dir, opt)
 	if err := errors.Join(err, openErr); err != nil {
 		b.Fatal(err)
 	}

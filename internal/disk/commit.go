@@ -81,6 +81,7 @@ func (d *Disk) commitBatch(requests []*request) error {
 	}
 	changed, freed := d.index.settle()
 	d.space.discard(freed...)
+	d.recents.drop(freed...)
 	d.mu.Unlock()
 
 	for _, s := range changed {

@@ -35,22 +35,26 @@ var (
 	errClosed = errors.New("disk is closed")
 )
 
-// Options are a Disk's links to its owner. Both may be nil.
+// Options are a Disk's links to its owner. All may be left out.
 type Options struct {
 	Log *slog.Logger
 	// Changed is called after each durable change to a holding, in order, and
 	// before the call that made the change returns. It must not call the Disk.
 	Changed func(frame.Series, frame.Holding)
+	// ReadSoon says that most copies are read just after they are written, as a
+	// buffer's are. They then stay in memory for two seconds, as far as they fit.
+	ReadSoon bool
 }
 
 // A Disk is the copies and notes in one directory. It is safe for concurrent
 // use. A change that returned an error may still show after the next Open.
 type Disk struct {
-	fs      filesystem
-	logger  *slog.Logger
-	changed func(frame.Series, frame.Holding)
-	lag     *lagMeter
-	limits  limits
+	fs       filesystem
+	logger   *slog.Logger
+	changed  func(frame.Series, frame.Holding)
+	lag      *lagMeter
+	limits   limits
+	readSoon bool
 
 	packed, aligned lane
 
@@ -60,11 +64,12 @@ type Disk struct {
 	log     *logFile // nil until a checkpoint has begun one
 	inDoubt []extent // named by an append that failed, but may have reached the disk
 
-	mu     sync.Mutex
-	index  *index
-	space  *space
-	cache  map[extent][]entry // pages lately read
-	closed bool
+	mu      sync.Mutex
+	index   *index
+	space   *space
+	cache   map[extent][]entry // pages lately read
+	recents recents
+	closed  bool
 
 	stop, stopped chan struct{}
 }
@@ -205,5 +210,8 @@ func (d *Disk) Close() error {
 	d.commits.turn.Lock()
 	defer d.commits.turn.Unlock()
 	d.reclaim()
+	d.mu.Lock()
+	d.recents.expire(recentTicks)
+	d.mu.Unlock()
 	return d.closeLog()
 }

@@ -18,7 +18,7 @@ import (
 func TestEverySizeOnRealFilesystem(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	d, err := Open(dir, Options{})
+	d, err := Open(dir, Options{ReadSoon: true})
 	must(t, err)
 	m := newModel()
 	for n, size := range []int64{0, 1, alignment, blockSize - 1, blockSize, blockSize + 1, chunkSize, chunkSize + 1, 3 * chunkSize, 40*chunkSize - 1} {
@@ -26,6 +26,7 @@ func TestEverySizeOnRealFilesystem(t *testing.T) {
 			m = play(t, d, m, put(newCopy(raw.At(uint32(n)), seed, size, frame.Primary)))
 		}
 	}
+	expect(t, d, m)
 	must(t, d.Close())
 	d, err = Open(dir, Options{})
 	must(t, err)
@@ -154,6 +155,46 @@ func TestStalledWritersStarveNobody(t *testing.T) {
 		_, _ = w.ReadFrom(iotest.ErrReader(syscall.ETIMEDOUT))
 	}
 	expect(t, d, play(t, d, newModel(), put(newCopy(raw.At(0), 0, chunkSize, frame.Primary)), put(newCopy(raw.At(1), 1, chunkSize+9, frame.Primary))))
+}
+
+func TestRecentCopyIsReadFromMemory(t *testing.T) {
+	takeWindow(chunkSize).giveBack()
+	fs, free := newMemFS(), freeChunks()
+	d := openMem(t, fs, eager, Options{ReadSoon: true})
+	whole, partial := newCopy(raw.At(0), 0, 2*chunkSize+9, frame.Pinned), newCopy(raw.At(1), 1, 3*chunkSize, frame.Pinned)
+	m := play(t, d, newModel(), put(whole))
+	var taken []window
+	for freeChunks() > spareChunks+2 {
+		taken = append(taken, takeWindow(chunkSize))
+	}
+	m = play(t, d, m, put(partial))
+	for _, w := range taken {
+		clear(w) // so that a chunk given back too early shows
+		w.giveBack()
+	}
+	_, at := recordOf(t, d, partial.Key)
+	if kept := len(d.recents[at].chunks); kept != 1 {
+		t.Errorf("kept %d chunks with memory short", kept)
+	}
+	fs.flip(dataName(at.File), 0)
+	_, at = recordOf(t, d, whole.Key)
+	fs.flip(dataName(at.File), whole.Size-1)
+	r, err := d.Read(whole.Key, whole.Sum)
+	must(t, err)
+	expect(t, d, m)
+
+	for range recentTicks {
+		d.reclaim()
+	}
+	if _, err := read(d, partial); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("once the copy was no longer recent, reading it gave %v", err)
+	}
+	if got, err := io.ReadAll(r); errors.Join(err, r.Close(), r.Close()) != nil || !bytes.Equal(got, content(whole)) {
+		t.Errorf("a reader that outlived the copy's time read %d bytes: %v", len(got), err)
+	}
+	if freeChunks() != free {
+		t.Errorf("%d chunks were not given back", free-freeChunks())
+	}
 }
 
 // A read that did wait would hang this test.

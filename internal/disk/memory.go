@@ -14,9 +14,9 @@ const (
 	slack     = alignment
 
 	// maxChunks bounds the memory of all the Readers and Writers of a process to
-	// 160 MiB and a block each. Nobody waits for a chunk, for its holder may be
+	// 256 MiB and a block each. Nobody waits for a chunk, for its holder may be
 	// a stalled sender: latecomers work a block at a time until one is free.
-	maxChunks = 160
+	maxChunks = 256
 )
 
 func alignUp(n int64) int64   { return alignDown(n + alignment - 1) }
@@ -71,6 +71,13 @@ func takeWindow(want int64) window {
 	return blocks.Get().(*[blockSize + slack]byte)[:]
 }
 
+func freeChunks() int {
+	chunks.Lock()
+	defer chunks.Unlock()
+	return len(chunks.free)
+}
+
+// giveBack does nothing with a nil window.
 func (w window) giveBack() {
 	switch w.room() {
 	case blockSize:

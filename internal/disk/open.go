@@ -29,10 +29,10 @@ func Open(dir string, opt Options) (*Disk, error) {
 func open(fs filesystem, opt Options, limits limits) (*Disk, error) {
 	lag := newLagMeter()
 	d := &Disk{
-		fs: timedFS{fs, lag}, lag: lag, limits: limits,
+		fs: timedFS{fs, lag}, lag: lag, limits: limits, readSoon: opt.ReadSoon,
 		logger:  cmp.Or(opt.Log, slog.New(slog.DiscardHandler)),
 		changed: func(frame.Series, frame.Holding) {},
-		index:   newIndex(), space: newSpace(), cache: map[extent][]entry{},
+		index:   newIndex(), space: newSpace(), cache: map[extent][]entry{}, recents: recents{},
 		stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	d.packed.disk, d.aligned.disk, d.aligned.direct = d, d, true

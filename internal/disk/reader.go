@@ -20,7 +20,8 @@ type Reader struct {
 	// net/http may close a body while it is being read, and the window must
 	// not pass to another copy then.
 	mu       sync.Mutex
-	file     file
+	recent   *recent
+	file     file // nil while the bytes come from recent
 	blocks   blockSums
 	window   window
 	verified []byte // in the window
@@ -36,9 +37,14 @@ func (d *Disk) Read(key frame.Key, sum frame.Sum) (*Reader, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading %s: %w", key, err)
 	}
-	r := &Reader{disk: d, copy: e.copy(key.Series()), entry: e, window: takeWindow(e.Size)}
-	if err := r.open(); err != nil {
-		return nil, errors.Join(r.fail(err), r.Close())
+	r := &Reader{disk: d, copy: e.copy(key.Series()), entry: e}
+	d.mu.Lock()
+	r.recent = d.recents.use(e.At)
+	d.mu.Unlock()
+	if r.recent == nil {
+		if err := r.open(); err != nil {
+			return nil, errors.Join(r.fail(err), r.Close())
+		}
 	}
 	return r, nil
 }
@@ -71,6 +77,7 @@ func (d *Disk) holdCopy(key frame.Key, sum frame.Sum) (entry, error) {
 
 // open verifies a copy that fits the window, and gets the block checksums of any other.
 func (r *Reader) open() (err error) {
+	r.window = takeWindow(r.copy.Size)
 	if r.file, err = r.disk.fs.Open(dataName(r.entry.At.File), direct(r.copy.Size)); err != nil {
 		return unreadable(err)
 	}
@@ -139,6 +146,14 @@ func (r *Reader) next() ([]byte, error) {
 	}
 	if r.offset >= r.copy.Size {
 		return nil, io.EOF
+	}
+	if data := r.recent.from(r.offset, r.copy.Size); data != nil {
+		return data, nil
+	}
+	if r.file == nil {
+		if err := r.open(); err != nil {
+			return nil, r.fail(err)
+		}
 	}
 	if r.offset < r.start || r.offset >= r.start+int64(len(r.verified)) {
 		if r.window.room() < chunkSize { // a chunk may be free by now
@@ -214,10 +229,11 @@ func (r *Reader) Seek(offset int64, whence int) (int64, error) {
 func (r *Reader) Close() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.window == nil {
+	if errors.Is(r.err, os.ErrClosed) {
 		return nil
 	}
 	r.window.giveBack()
+	r.recent.letGo()
 	r.window, r.verified, r.err = nil, nil, os.ErrClosed
 	r.disk.letGo(r.entry.At)
 	if r.file == nil {

@@ -173,6 +173,7 @@ func (d *Disk) reclaim() {
 	d.aligned.seal(wasteful)
 
 	d.mu.Lock()
+	d.recents.expire(1)
 	sweeps := d.space.collect(d.index.files)
 	d.mu.Unlock()
 	for _, s := range sweeps {

@@ -28,6 +28,7 @@ type Writer struct {
 	own     *segment
 	spilled int64
 	writing chan error // of the window before this one
+	recent  *recent    // nil unless the disk is ReadSoon
 
 	err error // what ended the writer; never its source's error
 }
@@ -37,7 +38,11 @@ func (d *Disk) Create(key frame.Key, size int64) (*Writer, error) {
 	if err := key.Check(); err != nil {
 		return nil, err
 	}
-	return &Writer{disk: d, key: key, declared: size, hash: frame.NewHasher()}, nil
+	w := &Writer{disk: d, key: key, declared: size, hash: frame.NewHasher()}
+	if d.readSoon {
+		w.recent = newRecent()
+	}
+	return w, nil
 }
 
 // Size counts the bytes taken so far.
@@ -78,7 +83,7 @@ func (w *Writer) nextWindow() window {
 	if w.declared < 0 {
 		return takeWindow(chunkSize)
 	}
-	return takeWindow(w.declared - w.spilled)
+	return takeWindow(w.declared)
 }
 
 // spill starts writing the full window, and carries its last byte over to a new one.
@@ -97,11 +102,13 @@ func (w *Writer) spill() (err error) {
 	w.window = w.nextWindow()
 	w.window[0], w.filled = full[len(data)], 1
 
-	file, done := w.own.file, make(chan error, 1)
+	file, done, kept := w.own.file, make(chan error, 1), w.recent.keep(full, offset)
 	w.writing = done
 	go func() {
 		_, err := file.WriteAt(data, offset)
-		full.giveBack()
+		if !kept {
+			full.giveBack()
+		}
 		done <- err
 	}()
 	return nil
@@ -121,14 +128,13 @@ func (w *Writer) Abort() {
 	if w.own != nil {
 		w.own.letGo()
 	}
-	w.own, w.err = nil, errFinished
+	w.recent.letGo()
+	w.own, w.recent, w.err = nil, nil, errFinished
 }
 
 func (w *Writer) giveBackWindow() {
-	if w.window != nil {
-		w.window.giveBack()
-		w.window = nil
-	}
+	w.window.giveBack()
+	w.window = nil
 }
 
 // Commit makes the copy durable, with c's Adler, Closed and Mark, and returns
@@ -172,6 +178,9 @@ func (w *Writer) commit(c frame.Copy) (entry, error) {
 		d.laneFor(c.Size).seal(func(open *segment) bool { return open == s })
 		return entry{}, err
 	}
+	d.mu.Lock()
+	d.recents.add(at, w.recent) // before anybody can hear of the copy
+	d.mu.Unlock()
 	return d.submit([]change{{Op: opPut, Series: c.Key.Series(), Entry: entryOf(c, at)}})
 }
 
@@ -203,5 +212,8 @@ func (w *Writer) writeEnd(s *segment, at extent, trailerPayload []byte) error {
 	used := len(appendEnvelope(end[:w.filled], trailerPayload, at.start().plus(w.Size()), single))
 	clear(end[used:length])
 	_, err := s.file.WriteAt(end[:length], at.Offset+w.spilled)
+	if w.Size() >= chunkSize/4 && w.recent.keep(w.window, w.spilled) { // a small copy is not worth a chunk
+		w.window = nil
+	}
 	return cmp.Or(w.wait(), err)
 }

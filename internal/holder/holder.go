@@ -14,6 +14,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/node"
@@ -48,7 +49,7 @@ type Holder struct {
 func Open(n *node.Node) (*Holder, error) {
 	h := &Holder{Boot: protocol.NewBoot(), inventory: catalog.NewInventory(), news: make(chan struct{})}
 	var err error
-	h.Disk, err = disk.Open(n.Self.Dir, disk.Options{Log: n.Log, Changed: func(s frame.Series, holding frame.Holding) {
+	h.Disk, err = disk.Open(n.Self.Dir, disk.Options{Log: n.Log, ReadSoon: n.Self.Role == cluster.Buffer, Changed: func(s frame.Series, holding frame.Holding) {
 		h.change(func(inv *catalog.Inventory) { inv.Hold(s, holding) })
 	}})
 	if err != nil {

@@ -1,0 +1,89 @@
+package disk
+
+import "sync/atomic"
+
+const (
+	// recentTicks is how many reclaim periods a copy stays in memory, if it is not freed first.
+	recentTicks = 10
+
+	// spareChunks are never used to keep a recent copy.
+	spareChunks = 64
+)
+
+// A recent is the first chunks of a copy, or all of them, still in the memory
+// that they were hashed in and written from. It saves a buffer, which sends
+// each frame twice just after writing it, two passes over the device.
+//
+// Nothing is evicted to admit a newer copy: the older ones are read first.
+type recent struct {
+	chunks []window
+	users  atomic.Int32
+	age    int
+}
+
+func newRecent() *recent {
+	r := &recent{}
+	r.users.Store(1)
+	return r
+}
+
+// keep takes over a window that has the copy's bytes from an offset on, if there is memory to spare.
+func (r *recent) keep(w window, offset int64) bool {
+	if r == nil || w.room() != chunkSize || offset != int64(len(r.chunks))*chunkSize || freeChunks() < spareChunks {
+		return false
+	}
+	r.chunks = append(r.chunks, w)
+	return true
+}
+
+// from gives some bytes from an offset of a copy, or none.
+func (r *recent) from(offset, size int64) []byte {
+	i := offset / chunkSize
+	if r == nil || i >= int64(len(r.chunks)) {
+		return nil
+	}
+	return r.chunks[i][offset%chunkSize : min(size-i*chunkSize, chunkSize)]
+}
+
+func (r *recent) letGo() {
+	if r != nil && r.users.Add(-1) == 0 {
+		for _, w := range r.chunks {
+			w.giveBack()
+		}
+	}
+}
+
+// recents are a Disk's recent copies, by their records.
+type recents map[extent]*recent
+
+func (all recents) add(at extent, r *recent) {
+	if r != nil && len(r.chunks) > 0 {
+		all[at] = r
+		r.users.Add(1)
+	}
+}
+
+// use gives nil, or a recent that the caller must let go of.
+func (all recents) use(at extent) *recent {
+	r := all[at]
+	if r != nil {
+		r.users.Add(1)
+	}
+	return r
+}
+
+func (all recents) drop(records ...extent) {
+	for _, at := range records {
+		all[at].letGo()
+		delete(all, at)
+	}
+}
+
+// expire ages every copy by some ticks.
+func (all recents) expire(ticks int) {
+	for at, r := range all {
+		if r.age += ticks; r.age >= recentTicks {
+			all.drop(at)
+		}
+	}
+}
