@@ -49,7 +49,7 @@ func (t *Table) rank(s *series, n uint32) rank {
 	switch {
 	case int(turn%keepers) != t.seat.Keeper:
 		return stranger
-	case int(turn/keepers%2) != t.seat.Site && !(t.config.FixedSplit && t.seat.Alone):
+	case int(turn/keepers%2) != t.seat.Site:
 		return second
 	}
 	return first
@@ -78,7 +78,6 @@ func (t *Table) refresh(id frame.Series) *series {
 
 	open := s.facts.Due.Minus(s.facts.Done).Minus(s.facts.Others)
 	s.announce(t.now, open.Minus(s.open), before.Others)
-	t.reserveForOwners(s, open.Minus(s.open).Minus(before.Others))
 	s.open = open
 	for _, n := range slices.Sorted(maps.Keys(s.tasks)) {
 		t.review(s.tasks[n])
@@ -154,11 +153,8 @@ func (t *Table) claim(p *pass, slots *budget) {
 		chosen = t.choose(p, room)
 	}
 	for _, c := range chosen {
-		k := t.task(c.series, c.n)
-		t.askClaim(k)
-		if !t.startOwn(k, c.rank) {
-			slots.own++
-		}
+		t.askClaim(t.task(c.series, c.n))
+		slots.own++
 	}
 	if len(chosen) < room {
 		p.starved = time.Time{}
@@ -198,9 +194,7 @@ func (t *Table) oldest(p *pass, count int) []candidate {
 	var found []candidate
 	for len(next) > 0 && len(found) < count {
 		c := &next[0]
-		if r := t.rank(c.series, c.n); !t.config.FixedSplit || !c.series.barred(t.now, c.n, r) {
-			found = append(found, candidate{c.series, c.n, r})
-		}
+		found = append(found, candidate{c.series, c.n, t.rank(c.series, c.n)})
 		if c.advance() {
 			heap.Fix(&next, 0)
 		} else {

@@ -60,8 +60,6 @@ type Config struct {
 	Streams []string
 	// Deadline is how long after its close a frame's prompt result is due.
 	Deadline time.Duration
-	// FixedSplit is the other way to share work, kept to be measured: see split.go.
-	FixedSplit bool
 	// Facts must answer from memory.
 	Facts func(frame.Series) Facts
 }
@@ -70,8 +68,6 @@ type Config struct {
 type Seat struct {
 	// Site is 0 or 1, and Keeper counts from 0 among the site's live Keepers.
 	Site, Keeper, Keepers int
-	// Alone says that the other site has no live keeper.
-	Alone bool
 	// Ledger says that claims and commits stand a chance.
 	Ledger bool
 }

@@ -24,9 +24,6 @@ import (
 // stepGap is the least time between Steps. Under load it gathers events into batches.
 const stepGap = 5 * time.Millisecond
 
-// split is set with -ldflags '-X .../leasing.split=fixed', to measure that way of sharing work.
-var split string
-
 // A Site is what the keeper knows of its stores. All but Secure answer from memory.
 type Site interface {
 	// Readable is the raw frames that a live store of this site has now.
@@ -95,7 +92,6 @@ func New(n *node.Node, site Site, book Book) *Desk {
 	}
 	d.table = dispatch.New(dispatch.Config{
 		Name: strings.ToLower(rand.Text()[:6]), Streams: d.streams, Deadline: n.Config.Deadline, Facts: d.facts,
-		FixedSplit: split == "fixed",
 	})
 	d.summary.Store(&summary{})
 	d.metrics = newMetrics(n.Metrics, d.summary.Load)
@@ -175,17 +171,7 @@ func (d *Desk) seat() dispatch.Seat {
 		Keeper:  slices.IndexFunc(keepers, func(k *cluster.Node) bool { return k.Name == self.Name }),
 		Keepers: len(keepers),
 		Ledger:  d.book.Problem() == nil,
-		Alone:   split == "fixed" && d.alone(),
 	}
-}
-
-func (d *Desk) alone() bool {
-	for name := range d.book.(*results.Book).Announced() {
-		if n := d.node.Config.Node(name); n != nil && n.Location != d.node.Self.Location {
-			return false
-		}
-	}
-	return true
 }
 
 // refresh tells the table of every series of outputs that a change bears on.
