@@ -19,8 +19,8 @@ import (
 //
 // The frame's failure is committed at the third confirmed strike. The first two
 // attempts follow each other at once, since the first failure is most often the
-// worker's. The third waits until both are confirmed. Otherwise a fault that hit
-// every worker for a moment could leave three strikes, all confirmed once it had passed.
+// worker's. The third waits until both are confirmed. Otherwise all three could
+// fall within milliseconds, during a hiccup of something that the frame depends on.
 const strikesToFail = 3
 
 // stallAfter is how long a pass may go without a result before a keeper says that it is stalled.

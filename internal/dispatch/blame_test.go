@@ -107,7 +107,6 @@ func TestABlackHoleIsBenchedAndTriedAgain(t *testing.T) {
 	}
 }
 
-// Each worker then fails once and succeeds afterwards, which is all that the rule first asked.
 func TestAMomentInWhichEveryWorkerFailsCommitsNoFailure(t *testing.T) {
 	for outage := moment; outage < 5*time.Second; outage += outage/4 + moment {
 		w := newWorld(t, 1, 1, 5)
@@ -117,6 +116,16 @@ func TestAMomentInWhichEveryWorkerFailsCommitsNoFailure(t *testing.T) {
 		w.detect(5)
 		w.settle(20 * time.Second)
 	}
+}
+
+// Three workers could each fail on it within the moment, and each succeed on another frame afterwards.
+func TestAFrameThatFailsEverywhereForAMomentDoesNotFail(t *testing.T) {
+	w := newWorld(t, 1, 1, 5)
+	w.detect(3)
+	ends := w.now.Add(time.Second)
+	w.failWhen(Failed, func(_ *process, key frame.Key) bool { return key.N == 3 && w.now.Before(ends) })
+	w.detect(1)
+	w.settle(10 * time.Second)
 }
 
 func TestAProgramThatFailsEverywhereStallsItsPass(t *testing.T) {

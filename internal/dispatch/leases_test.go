@@ -35,6 +35,14 @@ func TestSteadyRunWastesNothingAndLeavesNothingBehind(t *testing.T) {
 	w.expectWaste(0)
 	w.expectWorstWait(time.Second)
 
+	lost := 0
+	for _, k := range w.keepers {
+		lost += k.Counts().ClaimsLost
+	}
+	if t.Logf("%d claims were lost", lost); lost > len(w.results) {
+		t.Errorf("more keepers than one a site race for a frame")
+	}
+
 	w.wait(2 * forgetAfter)
 	for _, k := range w.keepers {
 		if c := k.Counts(); len(k.series)+len(k.passes)+c.Busy+c.Uncommitted > 0 || c.Idle != 10 {
@@ -115,6 +123,9 @@ func TestAKeeperThatWakesExpiresNobody(t *testing.T) {
 	for _, k := range w.keepers {
 		k.frozen = false
 		w.carryOut(k, k.Step(w.now, k.seat)) // before any worker is heard
+		if expired := k.Counts().Ended[Expired]; expired > 0 {
+			t.Errorf("%d leases expired", expired)
+		}
 	}
 	w.settle(10 * time.Second)
 	w.expectWaste(0)
@@ -124,17 +135,17 @@ func TestWorkersCarryTheirLeasesFromADeadKeeper(t *testing.T) {
 	w := newWorld(t, 12, 2, 10)
 	w.program = logNormal(10*time.Second, 0.3)
 	w.detect(2)
-	dead := w.keepers[0]
+	dead, heir := w.keepers[2], w.keepers[3] // the heir steps last, and so loses any fair race
 	dead.frozen = true
 	w.darken(dead)
 	for _, p := range w.workers {
 		if p.keeper == dead {
-			p.keeper = w.keepers[1]
+			p.keeper = heir
 		}
 	}
 	w.settle(20 * time.Second)
 	w.expectWaste(0)
-	if w.keepers[1].Counts().Adopted == 0 {
+	if heir.Counts().Adopted == 0 {
 		t.Error("the story is void: no lease was carried")
 	}
 }
@@ -142,16 +153,16 @@ func TestWorkersCarryTheirLeasesFromADeadKeeper(t *testing.T) {
 func TestAWorkerMovesBetweenLiveKeepers(t *testing.T) {
 	w := newWorld(t, 6, 2, 0)
 	w.program = logNormal(10*time.Second, 0)
-	p := w.hire(w.keepers[0], 6)
+	p := w.hire(w.keepers[2], 6)
 	w.detect(1)
 	w.hire(w.keepers[0], 6)
 	w.hire(w.keepers[2], 6)
 
-	p.keeper = w.keepers[1]
+	p.keeper = w.keepers[3]
 	w.poll(p)
 	farewell := p.heartbeat()
 	farewell.Slots, farewell.Moved = 0, true
-	w.keepers[0].Hear(w.now, p.id, farewell)
+	w.keepers[2].Hear(w.now, p.id, farewell)
 	w.settle(10 * time.Second)
 	w.expectWaste(0)
 }
