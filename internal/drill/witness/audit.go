@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -35,10 +36,13 @@ func (o *Observer) Audit(ctx context.Context) {
 
 	keys := make(chan frame.Key)
 	var readers sync.WaitGroup
+	var gone atomic.Bool
 	for reader := range auditReaders {
 		readers.Go(func() {
 			for key := range keys {
-				o.auditBytes(ctx, answering, reader, key)
+				if o.auditBytes(ctx, answering, reader, key) == http.StatusGone {
+					gone.Store(true)
+				}
 			}
 		})
 	}
@@ -51,6 +55,11 @@ func (o *Observer) Audit(ctx context.Context) {
 	}
 	close(keys)
 	readers.Wait()
+	if gone.Load() { // the site may have concluded so only since it was asked for its lists
+		for _, keeper := range answering {
+			o.auditKeeper(ctx, keeper)
+		}
+	}
 }
 
 func (o *Observer) sendKeys(keys chan<- frame.Key, raw frame.Series, frames int) {
@@ -78,16 +87,23 @@ func (o *Observer) auditKeeper(ctx context.Context, keeper int) (answers bool) {
 	return true
 }
 
-// auditBytes asks another keeper only when one gave no answer at all.
-func (o *Observer) auditBytes(ctx context.Context, keepers []int, first int, key frame.Key) {
+// auditBytes asks another keeper only when one gave no answer at all. Catalogs
+// do not tell when outputs have settled, so "not yet" is taken for an answer
+// about one of those for as long as there is time to settle.
+func (o *Observer) auditBytes(ctx context.Context, keepers []int, first int, key frame.Key) (status int) {
 	var read history.Read
 	for try := 0; try < 3 && read.Status == 0; try++ {
-		read = o.readBack(ctx, keepers[(first+try)%len(keepers)], key, auditTimeout)
+		keeper := keepers[(first+try)%len(keepers)]
+		read = o.readBack(ctx, keeper, key, auditTimeout)
+		for read.Status == http.StatusServiceUnavailable && key.Pass != "" && o.elapsed() < o.limit && sleep(ctx, time.Second/2) {
+			read = o.readBack(ctx, keeper, key, auditTimeout)
+		}
 	}
 	if read.Status == http.StatusNotFound {
 		read.Error = "" // there may be many, all alike
 	}
 	o.Record(history.Event{Read: &read})
+	return read.Status
 }
 
 func (o *Observer) readBack(ctx context.Context, keeper int, key frame.Key, within time.Duration) history.Read {

@@ -34,6 +34,7 @@ type Observer struct {
 
 	catalogs *catalogs
 	results  *results
+	limit    time.Duration // when the time to settle is over
 }
 
 // Observer prepares the clients at a site.
@@ -136,7 +137,7 @@ func (o *Observer) pollKeeper(ctx context.Context, keeper int) {
 
 func (o *Observer) awaitSettled(ctx context.Context) {
 	s := o.Plan.Scenario
-	limit := o.elapsed() + s.Settle
+	o.limit = o.elapsed() + s.Settle
 	var earliest time.Duration
 	for _, f := range s.Faults {
 		// Until the scrubber has been round, a site with a corrupt copy looks finished.
@@ -145,7 +146,7 @@ func (o *Observer) awaitSettled(ctx context.Context) {
 		}
 	}
 	since := o.elapsed()
-	for sleep(ctx, 100*time.Millisecond) && o.elapsed() < limit {
+	for sleep(ctx, 100*time.Millisecond) && o.elapsed() < o.limit {
 		if !o.finished() {
 			since = o.elapsed()
 		} else if o.elapsed() >= max(since+steadyFor, earliest) {
