@@ -40,6 +40,7 @@ type generator struct {
 	duration int    // seconds, as all times here
 	stores   int    // at the site that has fewer
 	doomed   string // the one location, or the Leader, that may lose data
+	capped   bool   // only then can a link sag
 	events   []event
 }
 
@@ -80,8 +81,9 @@ func (g *generator) writeShape() {
 	fmt.Fprintf(&g.text, "load:\n  streams: %d\n  period: %dms\n  rate: %dMB/s\n  skew: %v\n  size_sigma: %v\n  runs: %d\n",
 		streams, period, g.between(2, 4), pick(g, 0, 0.7, 1.5), pick(g, 0, 0.3, 0.5), pick(g, 1, 1, 2, 3))
 	fmt.Fprintf(&g.text, "  work: {mean: %dms, sigma: %v, output: %d%%}\n  queries: {clients: 4, every: 1s}\n", work, pick(g, 0, 0.3, 0.5), pick(g, 1, 5, 10))
-	fmt.Fprintf(&g.text, "wan: {delay: %dms, loss: %v%%, link: %v, mtu: %d, queue: 50ms}\n",
-		pick(g, 5, 25, 25, 40), pick(g, 0, 0.1, 0.1, 0.5), pick(g, 1.6, 2, 2.5, 0), pick(g, 9000, 9000, 1500))
+	delay, loss, link := pick(g, 5, 25, 25, 40), pick(g, 0, 0.1, 0.1, 0.5), pick(g, 1.6, 2, 2.5, 0)
+	g.capped = link > 0
+	fmt.Fprintf(&g.text, "wan: {delay: %dms, loss: %v%%, link: %v, mtu: %d, queue: 50ms}\n", delay, loss, link, pick(g, 9000, 9000, 1500))
 }
 
 // add draws until it has an event that leaves the processes of every other alone.
@@ -119,7 +121,9 @@ func (g *generator) ofLocation() event {
 	e := event{length: g.between(4, 22), blocks: true}
 	switch g.IntN(10) {
 	case 0, 1:
-		e.text = fmt.Sprintf("do: sag, target: %s, to: %d%%", site, pick(g, 10, 40, 60))
+		if g.capped {
+			e.text = fmt.Sprintf("do: sag, target: %s, to: %d%%", site, pick(g, 10, 40, 60))
+		}
 	case 2:
 		e.text = fmt.Sprintf("do: lossy, target: %s, to: %d%%", site, pick(g, 1, 5, 20))
 	case 3, 4:
