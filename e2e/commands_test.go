@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -198,6 +199,29 @@ func TestFollowGivesEachResultOnce(t *testing.T) {
 	slices.Sort(names)
 	if len(names) != 40 || len(slices.Compact(slices.Clone(names))) != 40 {
 		t.Errorf("40 frames gave the results %v", names)
+	}
+}
+
+// TestInterruptedSendKeepsHalfAFrameBack matters because frames are immutable.
+func TestInterruptedSendKeepsHalfAFrameBack(t *testing.T) {
+	u := newUser(t, smallShape())
+	data := noise(2 * frameSize)
+	sender := u.command("send 1 s000 --frame-size 100KB")
+	in := must(sender.StdinPipe())
+	if err := sender.Start(); err != nil {
+		t.Fatal(err)
+	}
+	must(in.Write(data[:frameSize*3/2]))
+	u.eventually(0, "where 1 s000 0", "is saved")
+	if err := sender.Process.Signal(os.Interrupt); err != nil {
+		t.Fatal(err)
+	}
+	defer time.AfterFunc(hangLimit, func() { _ = sender.Process.Kill() }).Stop()
+	if err := sender.Wait(); sender.ProcessState.ExitCode() != 1 {
+		t.Fatalf("the sender ended with %v", err)
+	}
+	if o := u.pipe(data, "send 1 s000 --frame-size 100KB"); o.code != 0 || !o.says("Frames 0-1") {
+		t.Error(o)
 	}
 }
 

@@ -27,7 +27,8 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "send RUN STREAM [FILE...]",
 		Short: "Send each file as a frame, or cut standard input into frames",
-		Long: `Send each file as a frame, or with no file cut standard input into frames.
+		Long: `Send each file as a frame, or with no file cut standard input into frames, of
+which the last may be shorter.
 
 It ends once every frame is durable in the stream's buffer; "butterfly gaps" says
 when they are saved. Sending the same bytes again is harmless, so after an
@@ -50,7 +51,7 @@ interruption run the same command again.`,
 		}
 		frames := readFiles(files)
 		if len(files) == 0 {
-			frames = cut(s.in, int64(cutAt))
+			frames = cut(interruptible(ctx, s.in), int64(cutAt))
 		}
 		return s.send(ctx, client.Name{Run: run, Stream: args[0], Frame: *first}, frames, total, *wait)
 	}))
@@ -133,6 +134,17 @@ func readFiles(files []string) iter.Seq2[[]byte, error] {
 			}
 		}
 	}
+}
+
+// interruptible lets Ctrl-C end a read of a pipe that has gone quiet.
+func interruptible(ctx context.Context, in io.Reader) io.Reader {
+	r, w := io.Pipe()
+	context.AfterFunc(ctx, func() { w.CloseWithError(context.Cause(ctx)) })
+	go func() {
+		_, err := io.Copy(w, in)
+		w.CloseWithError(err)
+	}()
+	return r
 }
 
 // cut yields frames of the given size. The last may be shorter.

@@ -1,0 +1,101 @@
+package audit
+
+import (
+	"encoding/json"
+	"encoding/pem"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const (
+	theFrame  = "/v1/runs/1/streams/s/frames/0"
+	theOutput = "/v1/runs/1/passes/prompt/streams/s/frames/0"
+)
+
+// A site has a run of one frame. It can be made to say what no real one should.
+type site struct {
+	stream  client.StreamCatalog
+	results []client.Result
+	bytes   map[string]string
+	// rot changes the bytes after their checksum is taken.
+	rot string
+}
+
+func healthySite() *site {
+	return &site{
+		stream:  client.StreamCatalog{Stream: "s", Known: 1},
+		results: []client.Result{{Stream: "s", Status: client.OK, Attempt: "a", Checksum: frame.SumOf([]byte("output")).String()}},
+		bytes:   map[string]string{theFrame: "frame", theOutput: "output"},
+	}
+}
+
+func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch data, ok := s.bytes[r.URL.Path]; {
+	case strings.HasSuffix(r.URL.Path, "/catalog"):
+		json.NewEncoder(w).Encode(client.Catalog{Streams: []client.StreamCatalog{s.stream}})
+	case strings.HasSuffix(r.URL.Path, "/results"):
+		for _, result := range s.results {
+			json.NewEncoder(w).Encode(result)
+		}
+	case ok && r.FormValue("local") == "true":
+		w.Header().Set("Butterfly-Checksum", frame.SumOf([]byte(data)).String())
+		fmt.Fprint(w, data, s.rot)
+	default:
+		http.NotFound(w, r)
+	}
+}
+
+func verify(t *testing.T, sites map[string]*site) Verdict {
+	conn := client.Connection{CA: filepath.Join(t.TempDir(), "ca.pem"), Sites: map[string][]string{}}
+	for name, s := range sites {
+		server := httptest.NewTLSServer(s)
+		defer server.Close()
+		conn.Sites[name] = []string{server.URL}
+		os.WriteFile(conn.CA, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600)
+	}
+	c, err := client.New(conn, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	verdict, err := Verify(t.Context(), c, client.Run{Run: 1, Passes: []client.Pass{{Name: client.Prompt}}}, func() {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return verdict
+}
+
+func TestVerifyFindsEachKindOfDifference(t *testing.T) {
+	for want, spoil := range map[string]func(east, west *site){
+		"":                                func(_, _ *site) {},
+		"west has no good copy":           func(_, west *site) { delete(west.bytes, theOutput) },
+		"east has no good copy":           func(east, _ *site) { east.rot = "!" },
+		"neither site has a good copy":    func(east, west *site) { delete(east.bytes, theFrame); delete(west.bytes, theFrame) },
+		"the sites serve different bytes": func(_, west *site) { west.bytes[theFrame] = "other" },
+		"not the one that was committed":  func(east, west *site) { east.bytes[theOutput], west.bytes[theOutput] = "loser", "loser" },
+		"attempts a and b":                func(_, west *site) { west.results[0].Attempt = "b" },
+		"attempts a and a":                func(east, _ *site) { east.results = append(east.results, east.results[0]) },
+		"east does not list the result":   func(east, _ *site) { east.results = nil },
+		"the output was destroyed":        func(east, _ *site) { east.results[0].OutputLost = true },
+		"different bytes were sent":       func(_, west *site) { west.stream.Conflicts = []client.Range{{From: 0, To: 1}} },
+	} {
+		east, west := healthySite(), healthySite()
+		spoil(east, west)
+		verdict := verify(t, map[string]*site{"east": east, "west": west})
+		if found := len(verdict.Differences) > 0; found != (want != "") {
+			t.Errorf("for %q, got %+v", want, verdict)
+		}
+		for _, d := range verdict.Differences {
+			if !strings.Contains(d.Problem, want) {
+				t.Errorf("for %q, got %+v", want, d)
+			}
+		}
+	}
+}
