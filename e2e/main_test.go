@@ -50,8 +50,18 @@ func smallShape() local.Shape {
 	}
 }
 
-func newUser(t *testing.T, shape local.Shape) user {
+// turns bounds the clusters that run at once: each is some twenty processes.
+var turns = make(chan struct{}, 3)
+
+// inParallel is t.Parallel, for a test that starts a cluster.
+func inParallel(t *testing.T) {
 	t.Parallel()
+	turns <- struct{}{}
+	t.Cleanup(func() { <-turns })
+}
+
+func newUser(t *testing.T, shape local.Shape) user {
+	inParallel(t)
 	return user{localtest.Start(t, shape), t, t.TempDir()}
 }
 

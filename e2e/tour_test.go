@@ -17,7 +17,7 @@ import (
 
 // alone runs a command that starts a cluster of its own, and must leave nothing behind.
 func alone(t *testing.T, args ...string) outcome {
-	t.Parallel()
+	inParallel(t)
 	temp := t.TempDir()
 	cmd := exec.Command(localtest.Binary(t), args...)
 	cmd.Env = append(os.Environ(), "TMPDIR="+temp)
@@ -55,7 +55,7 @@ func TestBench(t *testing.T) {
 }
 
 func TestThePhysicistsPageAsWritten(t *testing.T) {
-	t.Parallel()
+	inParallel(t)
 	examples := t.TempDir()
 	if o := finish(t, exec.Command("go", "build", "-buildvcs=false", "-o", examples, "../examples/pedestals/cmd/...")); o.code != 0 {
 		t.Fatal(o)

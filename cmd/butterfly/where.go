@@ -41,9 +41,12 @@ func printStory(w io.Writer, story client.Story) {
 		row(w, "NODE", "COPY", "SIZE", "CHECKSUM")
 	}
 	for _, c := range story.Copies {
-		if c.Unreachable {
+		switch {
+		case c.Unreachable:
 			row(w, c.Node, c.Mark, "-", "the node does not answer; this is its last word")
-		} else {
+		case c.Checksum == "": // a buffer, or a store that was slow to give details
+			row(w, c.Node, c.Mark, "-", "-")
+		default:
 			row(w, c.Node, c.Mark, size(c.Size), c.Checksum)
 		}
 	}

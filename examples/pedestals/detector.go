@@ -16,7 +16,7 @@ const (
 	emptiesPerChannel = 2
 
 	// FrameSize is the size of every simulated frame.
-	FrameSize = 256 << 10
+	FrameSize = 64 << 10
 )
 
 // A Detector simulates one stream.

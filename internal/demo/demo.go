@@ -32,7 +32,7 @@ const (
 
 	// bufferFrames lets a buffer pin the first half of the outage, so that both `saved` and `held` are seen.
 	bufferFrames = 28
-	// patience bounds each wait for the cluster. It is reached only if something is broken.
+	// patience is how long the cluster may make no progress. It is reached only if something is broken.
 	patience = 2 * time.Minute
 )
 
@@ -167,8 +167,6 @@ func (d *demo) outage(n uint32) error {
 
 // takeRun returns once both sites have all of a run and its results.
 func (d *demo) takeRun(ctx context.Context, run uint64, frames uint32, parameters map[string]string, before func(uint32) error) (*pedestals.Calibration, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, time.Duration(frames)*period+patience, fmt.Errorf("run %d did not finish", run))
-	defer cancel()
 	if err := d.client.StartRun(ctx, run, client.RunSpec{Period: period.String(), Parameters: parameters}); err != nil {
 		return nil, err
 	}
@@ -191,11 +189,14 @@ func (d *demo) emit(ctx context.Context, run uint64, frames uint32, before func(
 		if err := before(n); err != nil {
 			return err
 		}
-		for _, stream := range d.client.Streams() {
-			name := client.Name{Run: run, Stream: stream, Frame: n}
-			if err := d.client.Send(ctx, name, d.detectors[stream].Frame(), patience); err != nil {
-				return fmt.Errorf("%s: %w", name, err)
-			}
+		var streams errgroup.Group
+		for stream, detector := range d.detectors {
+			streams.Go(func() error {
+				return d.client.Send(ctx, client.Name{Run: run, Stream: stream, Frame: n}, detector.Frame(), patience)
+			})
+		}
+		if err := streams.Wait(); err != nil {
+			return fmt.Errorf("frame %d of run %d: %w", n, run, err)
 		}
 	}
 	return d.client.EndRun(ctx, run, frames)

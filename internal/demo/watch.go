@@ -2,6 +2,7 @@ package demo
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -11,7 +12,7 @@ import (
 const (
 	redrawEvery = 200 * time.Millisecond
 	// lookTimeout keeps a site that hangs from freezing the other's half of the screen.
-	lookTimeout = time.Second
+	lookTimeout = 3 * time.Second
 )
 
 // A view is the last that one site said of a run.
@@ -26,9 +27,16 @@ type view struct {
 // watch shows both catalogs, until both sites have the whole run and all its results.
 func (d *demo) watch(ctx context.Context, run uint64, frames uint32) error {
 	views := [2]view{{site: local.Ridgeway}, {site: local.Corbel}}
-	for {
+	for most, movedAt := 0, time.Now(); ; {
+		progress := 0
 		for i := range views {
 			views[i].look(ctx, d.client, run)
+			progress += views[i].run.Saved + views[i].prompt().Done
+		}
+		if progress > most {
+			most, movedAt = progress, time.Now()
+		} else if time.Since(movedAt) > patience {
+			return fmt.Errorf("run %d has made no progress for %s", run, patience)
 		}
 		d.screen.show(d.screen.catalogs(run, frames, d.client.Streams(), views))
 		if views[0].finished() && views[1].finished() {

@@ -1,4 +1,4 @@
-// Detector writes simulated frames of 256 KiB to standard output, for `butterfly send`.
+// Detector writes simulated frames of 64 KiB to standard output, for `butterfly send`.
 package main
 
 import (
