@@ -100,6 +100,17 @@ func TestARefusalIsFinal(t *testing.T) {
 	}
 }
 
+func TestNotFoundStandsOnlyIfNobodyKnowsBetter(t *testing.T) {
+	c := twoSites(t, answer(404, ""), answer(200, `{"name":"again"}`))
+	if pass, err := c.Pass(t.Context(), 1, "again"); err != nil || pass.Name != "again" {
+		t.Errorf("with one keeper behind, got %+v, %v", pass, err)
+	}
+	c = twoSites(t, answer(404, ""), hangUp)
+	if _, err := c.Pass(t.Context(), 1, "absent"); StatusOf(err) != 404 {
+		t.Errorf("with one site dark, got %v", err)
+	}
+}
+
 func TestNamesCannotLeaveTheirPath(t *testing.T) {
 	c := twoSites(t, unasked(t), unasked(t))
 	if _, err := c.Get(t.Context(), Name{Run: 1, Stream: "../x"}); err == nil {

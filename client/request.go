@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -71,16 +72,10 @@ func (b *backoff) wait(ctx context.Context, patience time.Duration, err error) e
 	}
 }
 
-// ask calls try with one keeper after another, until it returns anything but a transient error.
+// ask calls try with one keeper after another, and round again, until one has the last word.
 func (c *Client) ask(ctx context.Context, b *backoff, try func(*keeper) error) error {
 	for {
-		err := errors.New("the connection names no keeper there")
-		for _, k := range c.order() {
-			if err = try(k); !isTransient(err) || ctx.Err() != nil {
-				break
-			}
-			k.shun()
-		}
+		err := c.round(ctx, try)
 		if err == nil {
 			return nil
 		}
@@ -88,6 +83,26 @@ func (c *Client) ask(ctx context.Context, b *backoff, try func(*keeper) error) e
 			return err
 		}
 	}
+}
+
+// round asks each keeper at most once. A 404 stands only if no other keeper knows
+// better: what one of them has just acknowledged, another may not have heard yet.
+func (c *Client) round(ctx context.Context, try func(*keeper) error) error {
+	var notFound error
+	err := errors.New("the connection names no keeper there")
+	for _, k := range c.order() {
+		switch err = try(k); {
+		case ctx.Err() != nil:
+			return err
+		case isTransient(err):
+			k.shun()
+		case StatusOf(err) == http.StatusNotFound:
+			notFound = cmp.Or(notFound, err)
+		default:
+			return err
+		}
+	}
+	return cmp.Or(notFound, err)
 }
 
 // call sends a keeper `in` as JSON and reads its answer into `out`. Either may be nil.

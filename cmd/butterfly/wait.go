@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,11 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 )
 
-const (
-	waitPoll = 500 * time.Millisecond
-	// waitForNews is how long a run or a pass that was just begun at one keeper may be unknown to another.
-	waitForNews = 5 * time.Second
-)
+const waitPoll = 500 * time.Millisecond
 
 func init() {
 	cmd := &cobra.Command{
@@ -53,10 +48,9 @@ a loss record. Then exit 0, even if some of those results are failures.`,
 func (s *session) waitFor(ctx context.Context, run uint64, name string) (last client.Pass, _ error) {
 	progress := newBar(s.notes, "results", 0, counting())
 	defer func() { progress.close() }()
-	for start := time.Now(); ; {
+	for {
 		pass, err := s.client.Pass(ctx, run, name)
 		switch {
-		case client.StatusOf(err) == http.StatusNotFound && time.Since(start) < waitForNews:
 		case err != nil:
 			return last, err
 		case pass.Complete:
