@@ -116,14 +116,8 @@ func (b *Book) Commit(ctx context.Context, r Result) (won bool, err error) {
 		r.Committed = clock.Now().UnixMilli()
 	}
 	defer func() { b.metrics.committed(won, err, time.Since(start)) }()
-	t := b.submit(func() *Ticket { return b.clerk.Commit(r) })
-	select {
-	case <-ctx.Done():
-		return false, ctx.Err()
-	case <-t.answered:
-	}
-	if t.Err != nil {
-		return false, t.Err
+	if _, err := b.ask(ctx, func() *Ticket { return b.clerk.Commit(r) }); err != nil {
+		return false, err
 	}
 	winner, ok, err := b.Lookup(ctx, r.Key)
 	if err == nil && !ok {
@@ -136,29 +130,31 @@ func (b *Book) Commit(ctx context.Context, r Result) (won bool, err error) {
 // done nor another's. A claim ends with the frame's result, with Unclaim, or with
 // the keeper's session. Claims only save effort; Commit needs none.
 func (b *Book) Claim(ctx context.Context, keys []frame.Key) (won []frame.Key, err error) {
-	t := b.submit(func() *Ticket { return b.clerk.Claim(keys) })
-	select {
-	case <-ctx.Done():
-		b.mu.Lock()
-		b.clerk.Abandon(t, ctx.Err())
-		b.mu.Unlock()
-	case <-t.answered:
+	if won, err = b.ask(ctx, func() *Ticket { return b.clerk.Claim(keys) }); err == nil {
+		b.metrics.claimed(len(won), len(keys))
 	}
-	if t.Err == nil {
-		b.metrics.claimed(len(t.Won), len(keys))
-	}
-	return t.Won, t.Err
+	return won, err
 }
 
-func (b *Book) submit(ask func() *Ticket) *Ticket {
-	defer b.nudge()
+// ask takes a ticket, and waits for its answer.
+func (b *Book) ask(ctx context.Context, take func() *Ticket) (won []frame.Key, err error) {
 	b.mu.Lock()
-	defer b.mu.Unlock()
-	t := ask()
+	t := take()
 	if err := b.problem(); err != nil {
 		b.clerk.AbandonAll(err)
 	}
-	return t
+	b.mu.Unlock()
+	b.nudge()
+	select {
+	case <-t.answered:
+	case <-ctx.Done():
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if b.clerk.Abandon(t, ctx.Err()); !t.Answered() {
+			return nil, ctx.Err()
+		}
+	}
+	return t.Won, t.Err
 }
 
 func (b *Book) nudge() {

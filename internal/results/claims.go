@@ -174,7 +174,9 @@ func (c *Clerk) claimLanded(landed *claim) {
 		c.grant(t)
 	}
 	c.claiming = slices.DeleteFunc(c.claiming, (*Ticket).Answered)
-	c.untidy = true
+	for _, p := range landed.parts {
+		c.untidy = c.untidy || !p.Frames.Minus(c.mine[p.Series]).Empty()
+	}
 }
 
 // Unclaim gives frames back.

@@ -67,6 +67,7 @@ type Ticket struct {
 	answered  chan struct{}
 	carrier   *Write // the write that it is in; nil while it waits for one
 	result    *Result
+	sharers   int // callers beyond the first
 	keys      []frame.Key
 	claimKeys []string // every claim that was written for it
 }
@@ -182,6 +183,7 @@ func (c *Clerk) verdict(k frame.Key) (decided bool, err error) {
 // Offers for one frame share a ticket, and only the first is sent.
 func (c *Clerk) Commit(r Result) *Ticket {
 	if t := c.committing[r.Key]; t != nil {
+		t.sharers++
 		return t
 	}
 	t := newTicket()
@@ -200,10 +202,19 @@ func (c *Clerk) Commit(r Result) *Ticket {
 	return t
 }
 
-// Abandon ends a claim's wait. If the claim still lands, it is given back.
+// Abandon ends one caller's wait. What nobody waits for is not sent again. If it
+// was sent already, a commit may still win, and a claim is given back.
 func (c *Clerk) Abandon(t *Ticket, why error) {
-	t.answer(why)
-	c.claiming = slices.DeleteFunc(c.claiming, (*Ticket).Answered)
+	switch {
+	case t.Answered():
+	case t.sharers > 0:
+		t.sharers--
+	case t.result != nil:
+		c.settle(t.result.Key, why)
+	default:
+		t.answer(why)
+		c.claiming = slices.DeleteFunc(c.claiming, (*Ticket).Answered)
+	}
 }
 
 // AbandonAll ends every wait. A commit that was sent may still win.

@@ -36,13 +36,12 @@ type bed struct {
 	etcd    *embed.Etcd
 	direct  *clientv3.Client
 	archive resultstest.Archive
-	limits  results.Limits
 }
 
 func newBed(t testing.TB) *bed {
 	dir, err := os.MkdirTemp("", "results") // short enough for a socket's path
 	check(t, err)
-	b := &bed{TB: t, dir: dir, socket: url.URL{Scheme: "unix", Path: filepath.Join(dir, "client")}, limits: tiny}
+	b := &bed{TB: t, dir: dir, socket: url.URL{Scheme: "unix", Path: filepath.Join(dir, "client")}}
 	b.start()
 	t.Cleanup(func() {
 		b.etcd.Close()
@@ -70,9 +69,8 @@ func (b *bed) start() {
 	<-b.etcd.Server.ReadyNotify()
 }
 
-// offline stops etcd abruptly, for as long as it takes to do something to its directory.
+// offline stops etcd for as long as it takes to do something to its directory.
 func (b *bed) offline(meanwhile func(dir string)) {
-	b.etcd.Server.HardStop()
 	b.etcd.Close()
 	meanwhile(filepath.Join(b.dir, "etcd"))
 	b.start()
@@ -100,17 +98,24 @@ type book struct {
 }
 
 func (b *bed) open(name string) *book {
-	dir := filepath.Join(b.dir, name)
+	return openBook(b, filepath.Join(b.dir, name), b.client(), &b.archive, tiny)
+}
+
+func openBook(b testing.TB, dir string, client *clientv3.Client, archive results.Archive, limits results.Limits) *book {
 	check(b, os.MkdirAll(dir, 0o700))
-	n := &node.Node{Self: &cluster.Node{Name: name, Dir: dir}, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
-	k := &book{link: &link{Ledger: results.NewEtcd(b.client(), "test")}}
-	k.Book = results.NewBook(n, k.link, &b.archive, func(s frame.Series) { k.changed.Store(s, true) }, b.limits)
+	n := &node.Node{Self: &cluster.Node{Name: filepath.Base(dir), Dir: dir}, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
+	k := &book{link: &link{Ledger: results.NewEtcd(client, "test")}}
+	k.Book = results.NewBook(n, k.link, archive, func(s frame.Series) { k.changed.Store(s, true) }, limits)
+	k.run(b)
+	return k
+}
+
+func (k *book) run(t testing.TB) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = k.Run(ctx) })
 	k.stop = func() { cancel(); running.Wait() }
-	b.Cleanup(k.stop)
-	return k
+	t.Cleanup(k.stop)
 }
 
 func (b *bed) loaded(name string) *book {
@@ -136,7 +141,6 @@ var errCut = errors.New("cut off")
 type link struct {
 	results.Ledger
 	cut   atomic.Bool
-	delay atomic.Int64                                     // of each write
 	write atomic.Pointer[func(results.Txn) (handled bool)] // if it handles a write, the outcome is unknown
 }
 
@@ -144,7 +148,6 @@ func (l *link) Write(ctx context.Context, t results.Txn) (bool, int64, error) {
 	if hook := l.write.Load(); l.cut.Load() || hook != nil && (*hook)(t) {
 		return false, 0, errCut
 	}
-	time.Sleep(time.Duration(l.delay.Load()))
 	return l.Ledger.Write(ctx, t)
 }
 

@@ -41,6 +41,7 @@ func (m *memory) save(seen Marks) error {
 	if m.dir == "" || maps.Equal(seen, m.saved) {
 		return nil
 	}
+	// One fixed name for the new file, so that crashes leave no litter.
 	name, value := filepath.Join(m.dir, memoryFile), encode(seen)
 	f, err := os.Create(name + ".new")
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -137,7 +138,7 @@ func (b *Book) keepSession(ctx context.Context) {
 			b.clerk.SetSession(session)
 		}
 		if err == nil {
-			b.renewedAt, b.unrenewed, pause = start, context.DeadlineExceeded, renewGap
+			b.renewedAt, b.unrenewed, pause = start, errSilent, renewGap
 		} else {
 			b.unrenewed, pause = err, retryGap
 		}
@@ -233,11 +234,11 @@ func (b *Book) doChores(ctx context.Context) {
 			pause = time.Minute
 		}
 		var round sync.WaitGroup
-		made := make([]bool, len(chores))
-		for i, t := range chores {
-			round.Go(func() { made[i] = b.chore(ctx, t) })
+		var progress atomic.Bool
+		for _, t := range chores {
+			round.Go(func() { progress.CompareAndSwap(false, b.chore(ctx, t)) })
 		}
-		if round.Wait(); len(made) > 0 && made[0] {
+		if round.Wait(); progress.Load() {
 			pause = 0
 		}
 	}
