@@ -88,7 +88,7 @@ func (l load) play(b *testing.B, s *spread, keepers []committer) {
 					keys = append(keys, benchKey(1, stream, n))
 				}
 				if l.claims {
-					if won, err := keepers[k].Claim(b.Context(), keys); len(won) != len(keys) {
+					if won, err := keepers[k].Claim(b.Context(), keys); len(won) != len(keys) && !b.Failed() {
 						b.Errorf("claimed %d of %d: %v", len(won), len(keys), err)
 					}
 				}

@@ -38,8 +38,8 @@ type Book struct {
 	written   int64         // the newest revision that this keeper is known to have made
 	lost      error         // why the mirror is not following the ledger
 	lostAt    time.Time
-	unrenewed error // why the session was last not renewed
-	renewedAt time.Time
+	unrenewed error     // why the session was last not renewed
+	reachedAt time.Time // when a majority last renewed the session or made a write
 }
 
 // Open prepares a Book, which does nothing until it is Run. changed is called,
@@ -90,7 +90,7 @@ func (b *Book) problem() error {
 	if err := b.blind(); err != nil {
 		return err
 	}
-	if time.Since(b.renewedAt) > SessionTTL {
+	if time.Since(b.reachedAt) > SessionTTL {
 		return fmt.Errorf("no session in the ledger: %w", b.unrenewed)
 	}
 	return nil

@@ -24,8 +24,8 @@ import (
 func TestMain(m *testing.M) { localtest.Main(m) }
 
 // TestMembersFailUnderLoad has a keeper of each site race for every frame, while
-// each real member in turn is paused and then killed. One of them leads, and each
-// of the others is the one that a keeper uses.
+// each real member in turn is paused and then killed. A site's member is the one
+// that its keeper uses. The readout's goes twice: by the end the lead has moved there.
 func TestMembersFailUnderLoad(t *testing.T) {
 	t.Parallel()
 	shape := local.DefaultShape()
@@ -57,7 +57,7 @@ func TestMembersFailUnderLoad(t *testing.T) {
 		eventually(t, "commits go on after "+fault, func() bool { return min(keepers[0].done().Len(), keepers[1].done().Len()) > goal })
 		t.Logf("%s: commits go on after %.1f s", fault, time.Since(start).Seconds())
 	}
-	for _, m := range members {
+	for _, m := range append(members, members[0]) {
 		check(t, c.WaitReady(t.Context(), members[0].Name, members[1].Name, members[2].Name))
 		check(t, c.Signal(m.Name, syscall.SIGSTOP))
 		carriesOn("pausing " + m.Name)

@@ -18,7 +18,7 @@ const (
 	// leader gets no answer, and sending one twice does no harm.
 	writeTimeout = 2 * time.Second
 	choreTimeout = 15 * time.Second // a pack may have a congested link to cross
-	choreGap     = 100 * time.Millisecond
+	choreGap     = 250 * time.Millisecond
 	renewGap     = time.Second
 	shipGap      = time.Second
 	rememberGap  = time.Second
@@ -128,7 +128,7 @@ func (b *Book) keepSession(ctx context.Context) {
 		b.mu.RLock()
 		err := b.blind()
 		b.mu.RUnlock()
-		if pause = WriteGap; err != nil {
+		if pause = retryGap; err != nil {
 			continue
 		}
 		before, start := session, time.Now()
@@ -138,7 +138,7 @@ func (b *Book) keepSession(ctx context.Context) {
 			b.clerk.SetSession(session)
 		}
 		if err == nil {
-			b.renewedAt, b.unrenewed, pause = start, errSilent, renewGap
+			b.reachedAt, b.unrenewed, pause = time.Now(), errSilent, renewGap-time.Since(start)
 		} else {
 			b.unrenewed, pause = err, retryGap
 		}
@@ -152,7 +152,7 @@ func (b *Book) keepSession(ctx context.Context) {
 }
 
 func (b *Book) renew(ctx context.Context, session int64) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, SessionTTL-renewGap)
 	defer cancel()
 	if session != 0 {
 		if err := b.ledger.Renew(ctx, session); !errors.Is(err, ErrLapsed) {
@@ -170,7 +170,11 @@ func (b *Book) send(ctx context.Context) {
 	defer writes.Wait()
 	for ctx.Err() == nil {
 		var w *Write
+		wait := choreGap
 		b.mu.Lock()
+		if len(b.clerk.committing)+len(b.clerk.claiming) > 0 {
+			wait = WriteGap
+		}
 		if err := b.problem(); err != nil {
 			b.clerk.AbandonAll(err)
 		} else {
@@ -180,7 +184,7 @@ func (b *Book) send(ctx context.Context) {
 		if w == nil {
 			select {
 			case <-b.wake:
-			case <-time.After(WriteGap):
+			case <-time.After(wait):
 			case <-ctx.Done():
 			}
 			continue
@@ -203,7 +207,7 @@ func (b *Book) write(ctx context.Context, t Txn, timeout time.Duration) (made bo
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if made {
-		b.written = max(b.written, revision)
+		b.written, b.reachedAt = max(b.written, revision), time.Now()
 	} else if err != nil {
 		b.log.Debug("a write to the ledger may have failed", "error", err)
 	}

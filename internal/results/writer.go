@@ -17,6 +17,10 @@ const (
 	// once. Under load, this is what makes batches: most of what a transaction
 	// costs the links is raft's messages, however little it carries.
 	WriteGap = 50 * time.Millisecond
+	// steadyGap is the pace of a keeper that has used up a burst. A claim does
+	// not wait for it, because a worker stands idle meanwhile.
+	steadyGap = 200 * time.Millisecond
+	burst     = 5
 
 	retryGap      = 200 * time.Millisecond // after a write that failed
 	announceGap   = time.Second
@@ -36,6 +40,7 @@ type writer struct {
 	commits  []*Ticket // oldest first; answered ones are dropped lazily
 	inFlight int
 	pause    time.Time // no write before this
+	paidUp   time.Time // when the writes so far would have been made, at the steady pace
 
 	untidy   bool // a claim may be keeping another keeper from a frame
 	tidiedAt time.Time
@@ -64,7 +69,7 @@ func (c *Clerk) Announce(value []byte) {
 // Next returns the write to make now, if any. The caller must report its outcome
 // to Finished, and should ask again after each call to the Clerk and every WriteGap.
 func (c *Clerk) Next(now time.Time) *Write {
-	if !c.loaded || c.inFlight == maxInFlight || now.Before(c.pause) {
+	if !c.loaded || c.inFlight == maxInFlight || now.Before(c.pause) || c.overspent(now) {
 		return nil
 	}
 	w := &Write{}
@@ -86,7 +91,12 @@ func (c *Clerk) Next(now time.Time) *Write {
 	w.Txn = *c.guarded(w.Txn)
 	c.inFlight++
 	c.pause = now.Add(WriteGap)
+	c.paidUp = now.Add(min(max(c.paidUp.Sub(now), 0)+steadyGap, burst*steadyGap))
 	return w
+}
+
+func (c *Clerk) overspent(now time.Time) bool {
+	return c.paidUp.Sub(now) > (burst-1)*steadyGap && !slices.ContainsFunc(c.claiming, func(t *Ticket) bool { return t.carrier == nil })
 }
 
 // Finished takes a write's outcome. Unless it is known to have been made, all
