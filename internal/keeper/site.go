@@ -3,7 +3,6 @@ package keeper
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -53,7 +52,7 @@ func (s site) Secure(ctx context.Context, output frame.Copy, at *cluster.Node) e
 	candidates := slices.Concat(far[:first], near, far[first:])
 
 	take := protocol.TakeRequest{Key: output.Key, Sum: output.Sum, Size: output.Size, From: at.Name, Mark: frame.Pending, Class: gate.Output}
-	_, err := hedge(ctx, candidates, func(ctx context.Context, store *cluster.Node) (protocol.Done, error) {
+	_, err := protocol.Hedge(ctx, candidates, promptly, func(ctx context.Context, store *cluster.Node) (protocol.Done, error) {
 		taken, err := protocol.Take.Call(ctx, s.Client, store, take)
 		if err == nil && (taken.Copy.Sum != output.Sum || taken.Copy.Size != output.Size || taken.Copy.Adler != output.Adler) {
 			err = fmt.Errorf("%s is not as its worker described it", output.Key)
@@ -61,40 +60,6 @@ func (s site) Secure(ctx context.Context, output frame.Copy, at *cluster.Node) e
 		return protocol.Done{}, err
 	})
 	return err
-}
-
-var errNoStore = errors.New("no store is up that could do it")
-
-// hedge tries stores in order until one succeeds. It moves on when one fails or
-// is not prompt, without giving that one up.
-func hedge[T any](ctx context.Context, stores []*cluster.Node, try func(context.Context, *cluster.Node) (T, error)) (T, error) {
-	type outcome struct {
-		value T
-		err   error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	outcomes := make(chan outcome, len(stores))
-	last := outcome{err: errNoStore}
-	for started, ended := 0, 0; ended < len(stores); {
-		var impatient <-chan time.Time
-		if started < len(stores) {
-			store := stores[started]
-			go func() {
-				value, err := try(ctx, store)
-				outcomes <- outcome{value, err}
-			}()
-			started, impatient = started+1, time.After(promptly)
-		}
-		select {
-		case last = <-outcomes:
-			if ended++; last.err == nil {
-				return last.value, nil
-			}
-		case <-impatient:
-		}
-	}
-	return last.value, last.err
 }
 
 // holders is a site's stores that are up and have a copy of the key, whatever its mark.
@@ -128,19 +93,19 @@ type archive struct{ *keeper }
 func (a archive) Put(ctx context.Context, key frame.Key, data []byte) error {
 	far := a.homes(key, a.Config.OtherSite(a.Self.Location))
 	if len(far) == 0 {
-		return errNoStore
+		return protocol.ErrNoStore
 	}
 	adler := frame.NewAdler()
 	adler.Write(data)
 	pack := frame.Copy{Key: key, Sum: frame.SumOf(data), Adler: adler.Sum32(), Size: int64(len(data)), Mark: frame.Primary}
-	at, err := hedge(ctx, a.homes(key, a.Self.Location), func(ctx context.Context, store *cluster.Node) (*cluster.Node, error) {
+	at, err := protocol.Hedge(ctx, a.homes(key, a.Self.Location), promptly, func(ctx context.Context, store *cluster.Node) (*cluster.Node, error) {
 		return store, protocol.Put(ctx, a.Client, store, pack, bytes.NewReader(data))
 	})
 	if err != nil {
 		return err
 	}
 	take := protocol.TakeRequest{Key: key, Sum: pack.Sum, Size: pack.Size, From: at.Name, Mark: frame.Primary, Class: gate.Output}
-	_, err = hedge(ctx, far, func(ctx context.Context, store *cluster.Node) (protocol.Taken, error) {
+	_, err = protocol.Hedge(ctx, far, promptly, func(ctx context.Context, store *cluster.Node) (protocol.Taken, error) {
 		return protocol.Take.Call(ctx, a.Client, store, take)
 	})
 	return err
@@ -149,7 +114,7 @@ func (a archive) Put(ctx context.Context, key frame.Key, data []byte) error {
 func (a archive) Get(ctx context.Context, key frame.Key) ([]byte, error) {
 	// A pack may be asked for before the inventories show it, so its homes are tried too.
 	stores := slices.Concat(a.holders(key, a.Self.Location), a.holders(key, a.Config.OtherSite(a.Self.Location)), a.homes(key, a.Self.Location))
-	return hedge(ctx, stores, func(ctx context.Context, store *cluster.Node) ([]byte, error) {
+	return protocol.Hedge(ctx, stores, promptly, func(ctx context.Context, store *cluster.Node) ([]byte, error) {
 		pack, body, err := protocol.Get(ctx, a.Client, store, key, frame.Sum{}, 0)
 		if err != nil {
 			return nil, err

@@ -127,41 +127,18 @@ func describe(key frame.Key, output []byte) frame.Copy {
 // store puts an output at one store, and names it. The homes were chosen before
 // the work began, so the site's other stores are tried after them.
 func (w *worker) store(ctx context.Context, described frame.Copy, output []byte, homes []string) (string, error) {
-	untried := w.stores(homes)
+	stores := w.stores(homes)
 	for _, n := range w.node.Config.Select(w.node.Self.Location, cluster.Store) {
-		if !n.Draining && !slices.Contains(untried, n) {
-			untried = append(untried, n)
+		if !n.Draining && !slices.Contains(stores, n) {
+			stores = append(stores, n)
 		}
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type outcome struct {
-		store string
-		err   error
-	}
-	outcomes := make(chan outcome, len(untried))
 	patience := putPatience + time.Duration(float64(described.Size)/putRate*float64(time.Second))
-
-	err := errors.New("this site has no store")
-	for underWay := 0; underWay > 0 || len(untried) > 0; {
-		// A third at once would only slow the others, if it is this worker's link that is slow.
-		var impatient <-chan time.Time
-		if len(untried) > 0 && underWay < 2 {
-			to := untried[0]
-			untried, underWay, impatient = untried[1:], underWay+1, time.After(patience)
-			go func() {
-				outcomes <- outcome{to.Name, protocol.Put(ctx, w.node.Client, to, described, bytes.NewReader(output))}
-			}()
+	return protocol.Hedge(ctx, stores, patience, func(ctx context.Context, to *cluster.Node) (string, error) {
+		if err := protocol.Put(ctx, w.node.Client, to, described, bytes.NewReader(output)); err != nil {
+			return "", err
 		}
-		select {
-		case o := <-outcomes:
-			if o.err == nil {
-				w.metrics.bytes.WithLabelValues("stored").Add(float64(described.Size))
-				return o.store, nil
-			}
-			underWay, err = underWay-1, fmt.Errorf("at %s: %w", o.store, o.err)
-		case <-impatient:
-		}
-	}
-	return "", err
+		w.metrics.bytes.WithLabelValues("stored").Add(float64(described.Size))
+		return to.Name, nil
+	})
 }

@@ -80,7 +80,7 @@ func (w *worker) failOver(ctx context.Context, failed *cluster.Node, err error, 
 	if w.keeper.Swap(nil) != nil {
 		w.node.Log.Warn("lost the keeper", "keeper", failed.Name, "error", err)
 	} else if len(untried) == 0 {
-		sleep(ctx, retryEvery)
+		protocol.Sleep(ctx, retryEvery)
 	}
 	if len(untried) == 0 {
 		untried = slices.DeleteFunc(slices.Clone(keepers), func(k *cluster.Node) bool { return k == failed })
@@ -165,7 +165,7 @@ func (w *worker) leave(ctx context.Context, last *cluster.Node, keepers []*clust
 // compare looks at one other keeper now and then, and proposes it if it is the
 // better one. Workers look at different moments, so they do not move as a herd.
 func (w *worker) compare(ctx context.Context, keepers []*cluster.Node, better chan<- *cluster.Node) {
-	for len(keepers) > 1 && sleep(ctx, compareEvery/2+rand.N(compareEvery)) {
+	for len(keepers) > 1 && protocol.Sleep(ctx, compareEvery/2+rand.N(compareEvery)) {
 		mine := w.keeper.Load()
 		if mine == nil {
 			continue
@@ -185,14 +185,4 @@ func (w *worker) compare(ctx context.Context, keepers []*cluster.Node, better ch
 // its slots, to another. A difference of a tenth is not worth the bother.
 func worthMoving(from, to protocol.Weight, slots int) bool {
 	return to.Ledger && (!from.Ledger || to.Slots+slots < from.Slots-from.Slots/10)
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

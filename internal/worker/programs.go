@@ -17,6 +17,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -75,7 +76,7 @@ func (p *programs) look() {
 }
 
 func (p *programs) maintain(ctx context.Context) {
-	for sleep(ctx, lookEvery) {
+	for protocol.Sleep(ctx, lookEvery) {
 		p.look()
 		p.retire(retireAfter)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/results"
 )
 
@@ -30,8 +31,6 @@ func (d *Desk) beginPrompt(ctx context.Context, run uint64) {
 		defer d.mu.Unlock()
 		delete(d.beginning, run)
 	}()
-	ticker := time.NewTicker(dispatch.Tick)
-	defer ticker.Stop()
 	for waited := time.Duration(0); ; waited += dispatch.Tick {
 		parameters, opened := d.site.Prompt(run)
 		if (opened || waited >= openWait) && d.book.Problem() == nil {
@@ -41,10 +40,8 @@ func (d *Desk) beginPrompt(ctx context.Context, run uint64) {
 			}
 			d.node.Log.Warn("cannot begin the prompt pass yet", "run", run, "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !protocol.Sleep(ctx, dispatch.Tick) {
 			return
-		case <-ticker.C:
 		}
 	}
 }
