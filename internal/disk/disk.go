@@ -138,21 +138,31 @@ func (d *Disk) commitEach(op operation, copies []frame.Copy) error {
 // other changes get their turn; if it is interrupted, call it again.
 func (d *Disk) DeleteRun(run uint64) error {
 	holdings := d.Holdings()
+	var pages []pageID
 	for _, s := range slices.SortedFunc(maps.Keys(holdings), frame.Series.Compare) {
-		if s.Run != run {
-			continue
-		}
-		for some := range slices.Chunk(pagesOf(s, members(holdings[s])), maxChanges/pageFrames) {
-			changes := make([]change, len(some))
-			for i, id := range some {
-				changes[i] = id.change(opClear)
-			}
-			if err := d.commit(changes...); err != nil {
-				return err
-			}
+		if s.Run == run {
+			pages = append(pages, pagesOf(s, members(holdings[s]))...)
 		}
 	}
-	return nil
+	if len(pages) == 0 {
+		return nil
+	}
+	for some := range slices.Chunk(pages, maxChanges/pageFrames) {
+		changes := make([]change, len(some))
+		for i, id := range some {
+			changes[i] = id.change(opClear)
+		}
+		if err := d.commit(changes...); err != nil {
+			return err
+		}
+	}
+	// The run's pages go at a checkpoint, and an idle disk would never make one.
+	d.commits.turn.Lock()
+	if d.log != nil {
+		d.log.due = 0
+	}
+	d.commits.turn.Unlock()
+	return d.commit(pages[0].change(opLoad))
 }
 
 // PutNotes durably sets small values, all or none. A nil value deletes its note.

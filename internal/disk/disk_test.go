@@ -131,6 +131,13 @@ func TestReleasedRoomComesBackAroundPinnedCopies(t *testing.T) {
 	}
 }
 
+func TestDeletedRunsLeaveNoPages(t *testing.T) {
+	fs, d, m := stocked(t, blockSize)
+	if play(t, d, m, deleteRun(raw.Run), deleteRun(later.Run), reclaim); fs.taken() > 0 {
+		t.Errorf("%d bytes are left in %v", fs.taken(), filesIn(fs, dataDir))
+	}
+}
+
 func TestCopyOutlivesDeletionWhileRead(t *testing.T) {
 	fs, d, m := stocked(t, 2*chunkSize)
 	c, at := recordOf(t, d, raw.At(0))

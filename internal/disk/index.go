@@ -15,7 +15,7 @@ const (
 	opDelete                  // remove the copy, if it has the entry's mark
 	opDrop                    // remove the copy, if it is at the entry's place: it is corrupt
 	opClear                   // remove every copy in the entry's page
-	opLoad                    // only load the entry's page, which somebody failed to read
+	opLoad                    // only load the entry's page, to find out whether it is lost
 	opNotes                   // set or delete notes
 )
 
