@@ -23,6 +23,7 @@ type guardedNode struct {
 	mu    sync.Mutex
 	guard *guard.Guard
 	heard time.Time // from a leader
+	began time.Time // to store the Ready in hand, if any
 }
 
 func newGuardedNode(inner raft.Node, g *guard.Guard) *guardedNode {
@@ -38,7 +39,8 @@ func (n *guardedNode) relay() {
 		case rd := <-n.Node.Ready():
 			n.storing <- struct{}{}
 			n.mu.Lock()
-			n.guard.Observe(rd, time.Now())
+			n.began = time.Now()
+			n.guard.Observe(rd, n.began)
 			n.mu.Unlock()
 			rd.Messages = probes.drop(rd.Messages, time.Now())
 			select {
@@ -55,6 +57,9 @@ func (n *guardedNode) relay() {
 func (n *guardedNode) Ready() <-chan raft.Ready { return n.ready }
 
 func (n *guardedNode) Advance() {
+	n.mu.Lock()
+	n.began = time.Time{}
+	n.mu.Unlock()
 	<-n.storing
 	n.Node.Advance()
 }
@@ -92,8 +97,7 @@ func (n *guardedNode) admit(m *raftpb.Message) bool {
 	return true
 }
 
-// answer moves up to a surveyor's fence, and reports what is durable. A member
-// whose disk hangs gives no answer, which is how its clients learn to leave it.
+// answer moves up to a surveyor's fence, and reports what is durable.
 func (n *guardedNode) answer(ctx context.Context, fence uint64) (report, error) {
 	n.mu.Lock()
 	raise := n.guard.Raise(fence)
@@ -112,12 +116,13 @@ func (n *guardedNode) answer(ctx context.Context, fence uint64) (report, error) 
 	}
 }
 
-// report may be a write ahead of the disk: it is for this process's own use.
+// report may be a write ahead of the disk: it will do for anything but a guard.
 func (n *guardedNode) report() report {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	r := report{Report: n.guard.Report()}
-	r.Serving = r.Current && (r.Leads || (r.HasLeader && time.Since(n.heard) < leaderSilence))
+	stalled := !n.began.IsZero() && time.Since(n.began) > leaderSilence
+	r.Serving = r.Current && !stalled && (r.Leads || (r.HasLeader && time.Since(n.heard) < leaderSilence))
 	return r
 }
 

@@ -84,7 +84,9 @@ func newBench(t *testing.T, role string, perLocation int) *bench {
 	c, err := local.Prepare(t.TempDir(), shape, binary)
 	check(t, err)
 	b := &bench{Cluster: c, t: t, acked: map[string]int64{}}
-	c.Wrap = func(_ *cluster.Node, cmd *exec.Cmd) { cmd.Env = append(os.Environ(), roleVariable+"="+role) }
+	c.Wrap = func(_ *cluster.Node, cmd *exec.Cmd) {
+		cmd.Env = append(os.Environ(), roleVariable+"="+role, "GOMAXPROCS=2")
+	}
 	c.Exited = func(name string, state *os.ProcessState) { t.Errorf("%s ended by itself: %v", name, state) }
 	t.Cleanup(func() {
 		c.Stop()

@@ -22,7 +22,7 @@ type question struct {
 
 type report struct {
 	guard.Report
-	Serving bool   // current, and in touch with a leader
+	Serving bool   // current, in touch with a leader, and not stuck on its disk
 	Applied uint64 // index of the last entry applied
 	Reach   int    // members that answered its last survey
 	Digest  digest

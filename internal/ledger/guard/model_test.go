@@ -87,7 +87,7 @@ func (w *world) recovers() bool {
 	}
 	goal := uint64(len(w.committed) + 10)
 	behind := func(m *member) bool { return !m.guard.Report().Current || m.disk.state.GetCommit() < goal }
-	for i := range 2000 {
+	for i := range 60 {
 		before := len(w.committed)
 		for range 20 {
 			w.tick()
