@@ -17,6 +17,10 @@ const (
 	// savedPatience is how long Conclude waits for both sites to repeat that they
 	// have a frame, before it starts over with whoever answers now.
 	savedPatience = 3 * time.Second
+
+	// recordCopies is how many of a site's stores keep a series' record. A run's
+	// own record is small and seldom changes, so every buffer and store keeps it.
+	recordCopies = 3
 )
 
 // Inventories are heard at different moments, so together they can show what was
@@ -114,6 +118,22 @@ func (v *View) answered(name frame.Series, askedAfter time.Time) (all, allButGon
 		}
 	}
 	return all, allButGone
+}
+
+// Lacking picks, of the given stores, those that should keep a series' record and do not have all of it.
+func (v *View) Lacking(name frame.Series, stores []*cluster.Node) (lacking []*cluster.Node) {
+	s := v.series(name)
+	for i := range min(recordCopies, len(stores)) {
+		store := stores[(name.Run+uint64(i))%uint64(len(stores))]
+		var has Record
+		if at := slices.IndexFunc(s.holders, func(h Holder) bool { return h.Node == store }); at >= 0 {
+			has = s.holders[at].Record
+		}
+		if !has.Equal(s.record) {
+			lacking = append(lacking, store)
+		}
+	}
+	return lacking
 }
 
 // Unrecorded is the run records that a source lacks.

@@ -3,7 +3,6 @@ package keeper
 import (
 	"context"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/catalog"
@@ -14,10 +13,7 @@ import (
 )
 
 const (
-	// recordCopies is how many of a site's stores keep a series' record. A run's
-	// own record is small and seldom changes, so every buffer and store keeps it.
-	recordCopies = 3
-	recordBatch  = 4096
+	recordBatch = 4096
 
 	tendEvery = 500 * time.Millisecond
 	// secondLocationWait is how long opening or ending a run waits for a second
@@ -44,21 +40,13 @@ func (k *keeper) record(ctx context.Context) {
 	}
 	batches := map[*cluster.Node][]catalog.SeriesRecord{}
 	for name := range k.recorder.due {
-		record, holders, lacking := k.view.Record(name), k.view.Holders(name), false
-		for i := range min(recordCopies, len(stores)) {
-			store := stores[(name.Run+uint64(i))%uint64(len(stores))]
-			var has catalog.Record
-			if at := slices.IndexFunc(holders, func(h catalog.Holder) bool { return h.Node == store }); at >= 0 {
-				has = holders[at].Record
-			}
-			if has.Equal(record) {
-				continue
-			}
-			if lacking = true; !k.recorder.writing[store] && len(batches[store]) < recordBatch {
-				batches[store] = append(batches[store], catalog.SeriesRecord{Series: name, Record: record})
+		lacking := k.view.Lacking(name, stores)
+		for _, store := range lacking {
+			if !k.recorder.writing[store] && len(batches[store]) < recordBatch {
+				batches[store] = append(batches[store], catalog.SeriesRecord{Series: name, Record: k.view.Record(name)})
 			}
 		}
-		if !lacking || !k.mine(name) {
+		if len(lacking) == 0 || !k.mine(name) {
 			delete(k.recorder.due, name)
 		}
 	}

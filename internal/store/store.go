@@ -19,6 +19,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/holder"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/repair"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -119,55 +120,36 @@ func (s *store) decide(_ context.Context, _ wire.Peer, winners []frame.Copy) (pr
 		if err != nil {
 			return protocol.Done{}, err
 		}
-		for _, c := range copies {
-			switch {
-			case c.Mark != frame.Pending:
-			case c.Sum == winner.Sum:
-				keep = append(keep, winner)
-			default:
-				lose = append(lose, c)
-			}
-		}
+		kept, lost := repair.Decided(copies, winner)
+		keep, lose = append(keep, kept...), append(lose, lost...)
 	}
 	return protocol.Done{}, errors.Join(s.holder.Disk.Mark(keep...), s.holder.Disk.Delete(lose...))
 }
 
-// drop deletes the spare copies that two other stores, one at each site, say just
-// now that they have as primary. A primary is never dropped unless its store is
-// draining, and a draining store is no witness, so two drops cannot rest on each other.
+// drop asks the two witnesses itself, and deletes the copies that they make needless.
 func (s *store) drop(ctx context.Context, _ wire.Peer, req protocol.DropRequest) (protocol.Done, error) {
-	type bytes struct {
-		n   uint32
-		sum frame.Sum
-	}
-	witnesses := map[bytes]int{}
-	for site, name := range map[string]string{s.Self.Location: req.Here, s.Config.OtherSite(s.Self.Location): req.There} {
-		witness := s.Config.Node(name)
-		if witness == nil || witness == s.Self || witness.Role != cluster.Store || witness.Location != site || witness.Draining {
-			return protocol.Done{}, wire.Errorf(http.StatusBadRequest, "%q cannot be the witness for %s", name, site)
-		}
-		copies, err := protocol.List.Call(ctx, s.Client, witness, req.Selection)
-		if err != nil {
-			return protocol.Done{}, err
-		}
-		for _, c := range copies {
-			if c.Mark == frame.Primary {
-				witnesses[bytes{c.Key.N, c.Sum}]++
-			}
-		}
-	}
-
-	copies, err := s.holder.Select(req.Series, req.Frames)
+	here, err := s.testimony(ctx, req.Here, s.Self.Location, req.Selection)
 	if err != nil {
 		return protocol.Done{}, err
 	}
-	var needless []frame.Copy
-	for _, c := range copies {
-		if (c.Mark == frame.Extra || s.Self.Draining) && witnesses[bytes{c.Key.N, c.Sum}] == 2 {
-			needless = append(needless, c)
-		}
+	there, err := s.testimony(ctx, req.There, s.Config.OtherSite(s.Self.Location), req.Selection)
+	if err != nil {
+		return protocol.Done{}, err
 	}
-	return protocol.Done{}, s.holder.Disk.Delete(needless...)
+	own, err := s.holder.Select(req.Series, req.Frames)
+	if err != nil {
+		return protocol.Done{}, err
+	}
+	return protocol.Done{}, s.holder.Disk.Delete(repair.Needless(own, here, there, s.Self.Draining)...)
+}
+
+// testimony is what another store, which must be of the given site, has now.
+func (s *store) testimony(ctx context.Context, name, site string, frames protocol.Selection) ([]frame.Copy, error) {
+	witness := s.Config.Node(name)
+	if witness == nil || witness == s.Self || witness.Role != cluster.Store || witness.Location != site || witness.Draining {
+		return nil, wire.Errorf(http.StatusBadRequest, "%q cannot be the witness for %s", name, site)
+	}
+	return protocol.List.Call(ctx, s.Client, witness, frames)
 }
 
 // list says what the store has. A draining store calls all of it extra, in case

@@ -12,6 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/gate"
 	"github.com/halcyon-daq/butterfly/internal/holder"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/repair"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -48,9 +49,8 @@ func (s *store) take(ctx context.Context, _ wire.Peer, req protocol.TakeRequest)
 	if errors.Is(err, disk.ErrNotFound) {
 		kept, err = s.fetch(ctx, t, from, req)
 	}
-	// A copy's mark only rises: from pending, to extra, to primary.
-	if err == nil && req.Mark < kept.Mark {
-		kept.Mark = req.Mark
+	if mark := repair.Raised(kept.Mark, req.Mark); err == nil && mark != kept.Mark {
+		kept.Mark = mark
 		err = s.holder.Disk.Mark(kept)
 	}
 	return protocol.Taken{Copy: kept, Boot: s.holder.Boot}, holder.Explain(req.Key, err)
