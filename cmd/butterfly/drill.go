@@ -49,9 +49,14 @@ Exit codes:
 	}
 	cmd.Flags().StringVar(&options.Dir, "out", "", "the `DIR` for the history, the reports and the logs")
 	cmd.Flags().BoolVar(&options.KeepData, "keep-data", false, "leave the nodes' data in DIR/cluster")
+	addAuditFlag(cmd, &options.AuditOneIn)
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	cmd.AddCommand(drillJudgeCommand(), drillRandomCommand(), drillDetectCommand(), drillObserveCommand(), drillProgramCommand())
 	root.AddCommand(cmd)
+}
+
+func addAuditFlag(cmd *cobra.Command, oneIn *int) {
+	cmd.Flags().IntVar(oneIn, "audit-one-in", 1, "read back only one in `N` of the frames and outputs that a site lists, for runs of millions")
 }
 
 func judgeAndReport(cmd *cobra.Command, histories []string, options judge.Options, dir string) error {

@@ -37,6 +37,7 @@ func drillDetectCommand() *cobra.Command {
 
 func drillObserveCommand() *cobra.Command {
 	var site string
+	var oneIn int
 	cmd := witnessCommand(&cobra.Command{
 		Use:   "observe SCENARIO --site SITE --connect FILE --start TIME --out DIR [--share I/N]",
 		Short: "Record what a site of a deployed cluster says, and then read everything back",
@@ -49,10 +50,11 @@ func drillObserveCommand() *cobra.Command {
 		calm := make(chan struct{})
 		defer time.AfterFunc(s.Start.Add(s.Plan.Scenario.Calm()).Sub(history.Now()), func() { close(calm) }).Stop()
 		observer.Watch(ctx, calm)
-		observer.Audit(ctx)
+		observer.Audit(ctx, oneIn)
 		return ctx.Err()
 	})
 	cmd.Flags().StringVar(&site, "site", "", "the `SITE` that this machine is at")
+	addAuditFlag(cmd, &oneIn)
 	cobra.CheckErr(cmd.MarkFlagRequired("site"))
 	return cmd
 }

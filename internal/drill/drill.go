@@ -41,6 +41,8 @@ type Options struct {
 	Binary string // the butterfly program that the nodes run
 	// KeepData leaves the cluster's files in Dir/cluster.
 	KeepData bool
+	// AuditOneIn, if above 1, samples what is read back.
+	AuditOneIn int
 	// Progress is told what is happening, a line at a time.
 	Progress io.Writer
 }
@@ -192,7 +194,7 @@ func (d *drill) play(ctx context.Context, goodput float64) error {
 	d.say("reading everything back from both sites")
 	var auditing errgroup.Group
 	for _, observer := range observers {
-		auditing.Go(func() error { observer.Audit(ctx); return ctx.Err() })
+		auditing.Go(func() error { observer.Audit(ctx, d.AuditOneIn); return ctx.Err() })
 	}
 	return auditing.Wait()
 }

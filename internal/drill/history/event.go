@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -104,10 +106,12 @@ type Catalog struct {
 func (c *Catalog) Answered() bool { return c.Status == 200 || c.Status == 404 }
 
 // A Change is the new entry of some streams. Streams close their frames
-// together, so many share one.
+// together and keepers mostly agree, so an entry is spelt out once, and later
+// changes from the same observer give its ID alone.
 type Change struct {
 	Streams string `json:"streams"` // separated by spaces
-	Entry
+	ID      int    `json:"id"`
+	*Entry
 }
 
 // An Entry is one stream's part of a catalog.
@@ -175,6 +179,13 @@ type Attempt struct {
 type Audit struct {
 	Site string `json:"site"`
 	At   Time   `json:"at"`
+	// OneIn, if above 1, says that of the frames listed as there, and of the outputs, only a sample was read.
+	OneIn int `json:"one_in,omitempty"`
+}
+
+// Sampled reports whether the audit reads a frame and its outputs whatever is said of them.
+func (a Audit) Sampled(key Key) bool {
+	return a.OneIn <= 1 || xxh3.HashStringSeed(key.Stream, uint64(key.N))%uint64(a.OneIn) == 0
 }
 
 // Gauges are what a site says of itself. They are drawn, and never judged.

@@ -32,6 +32,8 @@ type Case struct {
 	series    []*series // run by run, stream by stream
 	witnesses []*witness
 	witnessOf map[witnessName]*witness
+	entries   map[entryName]*entry
+	samples   [2]history.Audit
 	audit     [2]moment // when each site's began
 
 	controls []*history.Control
@@ -56,11 +58,14 @@ type witnessName struct {
 	run      uint64
 }
 
+type entryName struct{ observer, site, id int }
+
 // NewCase opens an empty case.
 func NewCase(options Options) *Case {
 	return &Case{
 		options: options, audit: [2]moment{never, never},
-		witnessOf: map[witnessName]*witness{}, attempts: map[uint64]int{}, violationOf: map[string]int{},
+		witnessOf: map[witnessName]*witness{}, entries: map[entryName]*entry{},
+		attempts: map[uint64]int{}, violationOf: map[string]int{},
 	}
 }
 
@@ -94,7 +99,7 @@ func (c *Case) Add(e history.Event) error {
 		return c.checkSite(e.Listing.Site)
 	case e.Audit != nil:
 		if site := c.site(e.Audit.Site); site >= 0 {
-			c.audit[site] = min(c.audit[site], c.since(e.Audit.At))
+			c.audit[site], c.samples[site] = min(c.audit[site], c.since(e.Audit.At)), *e.Audit
 		}
 	case e.Control != nil:
 		c.controls = append(c.controls, e.Control)
@@ -232,7 +237,13 @@ func (c *Case) addCatalog(answer *history.Catalog) error {
 	w.answered, w.lastSent = append(w.answered, now.got), max(w.lastSent, now.sent)
 	all := c.seriesOf(run)
 	for _, change := range answer.Changes {
-		now.entry = newEntry(change.Entry)
+		id := entryName{answer.Observer, w.site, change.ID}
+		if change.Entry != nil {
+			c.entries[id] = newEntry(*change.Entry)
+		}
+		if now.entry = c.entries[id]; now.entry == nil {
+			return fmt.Errorf("the entry with the ID %d was never spelt out", change.ID)
+		}
 		for name := range strings.FieldsSeq(change.Streams) {
 			if stream, ok := c.plan.Stream(name); ok { // a deployed cluster may have other streams too
 				all[stream].views[w] = append(all[stream].views[w], now)
@@ -246,33 +257,6 @@ func (c *Case) addCatalog(answer *history.Catalog) error {
 		} else {
 			v := &views[len(views)-1]
 			v.got, v.sent, v.asOf = min(v.got, now.got), max(v.sent, now.sent), max(v.asOf, now.asOf)
-		}
-	}
-	return nil
-}
-
-// complete refuses a history from which a witness is missing: what nobody saw must not pass.
-func (c *Case) complete() error {
-	if c.plan == nil {
-		return errors.New("it is empty")
-	}
-	for site, began := range c.audit {
-		if began == never {
-			return fmt.Errorf("%s was not audited", c.siteName(site))
-		}
-	}
-	var answers [2]bool
-	for _, w := range c.witnesses {
-		answers[w.site] = answers[w.site] || w.lastSent >= c.audit[w.site] && w.run.Number == c.plan.Runs[len(c.plan.Runs)-1].Number
-	}
-	for f := range c.fates() {
-		if f.put == nil && !c.plan.Skipped(f.Frame) {
-			return fmt.Errorf("no detector emitted frame %s", f.key)
-		}
-		for site, read := range f.audited {
-			if read == nil && answers[site] {
-				return fmt.Errorf("nobody at %s tried to read frame %s back", c.siteName(site), f.key)
-			}
 		}
 	}
 	return nil

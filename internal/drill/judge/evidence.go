@@ -38,8 +38,9 @@ type fate struct {
 	saved, here [2]moment
 	held, lost  moment
 
-	audited [2]*history.Read
-	results []result // by pass, as the plan lists them
+	audited  [2]*history.Read
+	presumed [2]bool  // listed as there, and outside the audit's sample
+	results  []result // by pass, as the plan lists them
 }
 
 func (f *fate) accepted() bool { return f.put != nil && f.put.OK() }
@@ -56,7 +57,7 @@ func (f *fate) firstHere() moment  { return min(f.here[0], f.here[1]) }
 // readable reports whether the audit got the bytes that were sent from a site's own disks.
 func (f *fate) readable(site int) bool {
 	read := f.audited[site]
-	return f.put != nil && read != nil && read.OK() && read.Sum == f.put.Sum
+	return f.put != nil && (f.presumed[site] || served(read) && read.Sum == f.put.Sum)
 }
 
 func (f *fate) survives() bool { return f.readable(0) || f.readable(1) }

@@ -90,6 +90,11 @@ func (c *Case) Judge() (*Verdict, error) {
 	}
 	c.owing = [2]spans{c.owingAt(0), c.owingAt(1)}
 	c.verdict = Verdict{Scenario: c.scenario.Name, Violations: []Violation{}}
+	for _, sample := range c.samples {
+		if sample.OneIn > 1 {
+			c.note("at %s only one frame and output in %d was read back; the catalog was believed for the rest", sample.Site, sample.OneIn)
+		}
+	}
 	c.measure()
 
 	c.savedMeansTwoLocations()

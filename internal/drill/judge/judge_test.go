@@ -98,6 +98,15 @@ var stories = []struct {
 	{"a keeper lags a lot", "", func(w *world) { w.doctorCatalog(0, 11*sec, unsave) }, 2, "a keeper at corbel called"},
 
 	{"a hidden gap", "", func(w *world) { w.doctorRead(victim, func(r *history.Read) { r.Status = 404 }) }, 3, "a silent gap"},
+	{"a frame outside the sample is believed", "", func(w *world) {
+		w.doctor = func(e *history.Event) {
+			if e.Audit != nil {
+				e.Audit.OneIn = 1000
+			} else if e.Read != nil && e.Read.Key.N == victim.N {
+				*e = history.Event{}
+			}
+		}
+	}, 0, ""},
 	{"a wrong prefix", "", func(w *world) {
 		w.doctorCatalog(9*sec, 10*sec, func(_ *history.Catalog, e *history.Entry) { e.SavedPrefix-- })
 	}, 3, "saved_prefix"},

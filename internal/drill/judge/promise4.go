@@ -142,7 +142,7 @@ func (c *Case) outputIsReadable(f *fate, r *result, whole bool) {
 	listedLost := slices.ContainsFunc(r.lines, func(l *history.Result) bool { return l.OutputLost })
 	for site, read := range r.audited {
 		switch {
-		case read == nil && whole && r.seen[site] < c.audit[site]:
+		case read == nil && whole && r.seen[site] < c.audit[site] && c.samples[site].Sampled(f.key):
 			c.broken(4, "nobody could ask %s for the output of %s", c.siteName(site), r.lines[0].Key)
 		case read == nil:
 		case read.OK():

@@ -132,7 +132,7 @@ func (w *world) events() []history.Event {
 			for t := moment(0); t <= auditAt; t += sec / 2 {
 				c := &history.Catalog{Source: history.Source{Site: s.Name, Keeper: keeper}, Run: 1, Exchange: exchange(t, 200), AsOf: epoch.Add(t)}
 				for stream, name := range w.plan.Streams {
-					c.Changes = append(c.Changes, history.Change{Streams: name, Entry: w.entry(site, stream, t)})
+					c.Changes = append(c.Changes, history.Change{Streams: name, Entry: new(w.entry(site, stream, t))})
 				}
 				events = append(events, history.Event{Catalog: c})
 			}
@@ -224,7 +224,7 @@ func (w *world) doctorResult(change func(*history.Result)) {
 func (w *world) doctorCatalog(from, to moment, change func(*history.Catalog, *history.Entry)) {
 	w.doctor = func(e *history.Event) {
 		if c := e.Catalog; c != nil && c.Site == "corbel" && c.Keeper == 1 && (span{from, to}).has(c.Sent.Sub(epoch)) {
-			change(c, &c.Changes[0].Entry)
+			change(c, c.Changes[0].Entry)
 		}
 	}
 }

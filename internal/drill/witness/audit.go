@@ -21,9 +21,11 @@ const (
 
 // Audit takes the site's last word: each keeper's catalogs and results, and
 // then the bytes of every output and of every frame, whatever was said of it.
-func (o *Observer) Audit(ctx context.Context) {
+// With oneIn above 1, it reads only that part of what the site says that it has.
+func (o *Observer) Audit(ctx context.Context, oneIn int) {
 	defer o.http.CloseIdleConnections()
-	o.Record(history.Event{Audit: &history.Audit{Site: o.site, At: history.Now()}})
+	audit := history.Audit{Site: o.site, At: history.Now(), OneIn: oneIn}
+	o.Record(history.Event{Audit: &audit})
 	var answering []int
 	for keeper := range o.keepers {
 		if o.auditKeeper(ctx, keeper) {
@@ -49,7 +51,8 @@ func (o *Observer) Audit(ctx context.Context) {
 	for _, run := range o.Plan.Runs {
 		for i, stream := range o.Plan.Streams {
 			if o.share.has(i) && ctx.Err() == nil {
-				o.sendKeys(keys, frame.Series{Run: run.Number, Stream: stream}, run.Frames)
+				raw := frame.Series{Run: run.Number, Stream: stream}
+				o.sendKeys(keys, audit, raw, frame.Span(0, uint32(run.Frames)), o.catalogs.here(answering[0], raw))
 			}
 		}
 	}
@@ -62,13 +65,17 @@ func (o *Observer) Audit(ctx context.Context) {
 	}
 }
 
-func (o *Observer) sendKeys(keys chan<- frame.Key, raw frame.Series, frames int) {
-	for n := range uint32(frames) {
-		keys <- raw.At(n)
+func (o *Observer) sendKeys(keys chan<- frame.Key, audit history.Audit, raw frame.Series, all, here frame.Set) {
+	for n := range all.All() {
+		if !here.Has(n) || audit.Sampled(history.Key(raw.At(n))) {
+			keys <- raw.At(n)
+		}
 	}
 	for _, pass := range o.Plan.Passes(raw.Run) {
 		for n := range o.results.outputs(raw.InPass(pass)).All() {
-			keys <- raw.InPass(pass).At(n)
+			if audit.Sampled(history.Key(raw.At(n))) {
+				keys <- raw.InPass(pass).At(n)
+			}
 		}
 	}
 }

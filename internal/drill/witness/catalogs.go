@@ -36,7 +36,13 @@ type catalogs struct {
 	*Session
 	mu   sync.Mutex
 	last map[keeperRun]*lastCatalog
+	// ids are those of the entries lately spelt out, by their text.
+	ids    map[string]int
+	lastID int
 }
+
+// maxIDs is several seconds' worth. Forgetting them only costs room in the history.
+const maxIDs = 1 << 15
 
 type keeperRun struct {
 	keeper int
@@ -49,7 +55,7 @@ type lastCatalog struct {
 }
 
 func newCatalogs(s *Session) *catalogs {
-	return &catalogs{Session: s, last: map[keeperRun]*lastCatalog{}}
+	return &catalogs{Session: s, last: map[keeperRun]*lastCatalog{}, ids: map[string]int{}}
 }
 
 func (cs *catalogs) of(keeper int, run uint64) *lastCatalog {
@@ -72,7 +78,7 @@ func (cs *catalogs) record(c history.Catalog, streams []client.StreamCatalog) {
 	defer cs.mu.Unlock()
 	last := cs.of(c.Keeper, c.Run)
 	if last.failed = !c.Answered(); !last.failed {
-		c.Changes, last.entries = changes(last.entries, entries), entries
+		c.Changes, last.entries = cs.changes(last.entries, entries), entries
 	}
 	cs.Record(history.Event{Catalog: &c})
 }
@@ -86,23 +92,30 @@ func gaps(in []client.Gap) []history.Gap {
 }
 
 // changes takes a stream that is left out as one of which nothing is known.
-func changes(before, after map[string]history.Entry) []history.Change {
+func (cs *catalogs) changes(before, after map[string]history.Entry) []history.Change {
 	streams := slices.AppendSeq(slices.Collect(maps.Keys(before)), maps.Keys(after))
 	slices.Sort(streams)
 	var out []history.Change
-	alike := map[string]int{}
+	if len(cs.ids) > maxIDs {
+		clear(cs.ids)
+	}
+	place := map[int]int{} // in out, by ID
 	for _, stream := range slices.Compact(streams) {
 		entry := after[stream]
 		if equal(entry, before[stream]) {
 			continue
 		}
 		text, _ := json.Marshal(entry) // numbers and strings: it cannot fail
-		if i, ok := alike[string(text)]; ok {
-			out[i].Streams += " " + stream
-			continue
+		change := history.Change{Streams: stream, ID: cs.ids[string(text)]}
+		if change.ID == 0 {
+			cs.lastID++
+			cs.ids[string(text)], change.ID, change.Entry = cs.lastID, cs.lastID, &entry
 		}
-		alike[string(text)] = len(out)
-		out = append(out, history.Change{Streams: stream, Entry: entry})
+		if i, ok := place[change.ID]; ok {
+			out[i].Streams += " " + stream
+		} else {
+			place[change.ID], out = len(out), append(out, change)
+		}
 	}
 	return out
 }
