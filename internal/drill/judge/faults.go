@@ -228,3 +228,17 @@ func (c *Case) dark(site int) spans {
 		return f.severs(name, c.siteName(1-site)) || f.stops() && c.stopped(f.maybe.from, site, cluster.Store) >= 2 && f.strikes(name, cluster.Store) > 0
 	})
 }
+
+// noteLateFaults owns up to a machine that was too busy to keep the scenario's times.
+func (c *Case) noteLateFaults() {
+	for _, f := range c.faults {
+		applied, undone := f.At+f.Notice, f.At+f.Notice+f.For
+		switch {
+		case !c.start.Rigged:
+		case f.surely.from > applied+clockSlack:
+			c.note("%v, due at %v, was in full effect only at %s", f.Fault, applied, seconds(f.surely.from))
+		case f.For > 0 && f.Do != scenario.Corrupt && f.maybe.to > undone+clockSlack:
+			c.note("%v, due to end at %v, ended only at %s", f.Fault, undone, seconds(f.maybe.to))
+		}
+	}
+}

@@ -95,6 +95,7 @@ func (c *Case) Judge() (*Verdict, error) {
 			c.note("at %s only one frame and output in %d was read back; the catalog was believed for the rest", sample.Site, sample.OneIn)
 		}
 	}
+	c.noteLateFaults()
 	c.measure()
 
 	c.savedMeansTwoLocations()
