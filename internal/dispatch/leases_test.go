@@ -180,6 +180,18 @@ func TestLeasesHandedBackAreGivenOutAtOnce(t *testing.T) {
 	}
 }
 
+func TestAClaimWonUnawaresIsGivenBack(t *testing.T) {
+	w := newWorld(t, 1, 1, 0)
+	only := w.hire(w.keepers[0], 1)
+	w.deaf = true
+	w.emit(1)
+	w.wait(ledgerTrip + 5*moment)
+	w.deaf, only.slots = false, 0
+	w.poll(only)
+	w.hire(w.keepers[1], 1)
+	w.settle(10 * time.Second)
+}
+
 func TestAHungAttemptGetsABackupAndIsStopped(t *testing.T) {
 	for _, workers := range []int{1, 5} { // alone at its keeper, or not
 		w := newWorld(t, 2, 1, workers)

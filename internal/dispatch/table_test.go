@@ -69,7 +69,7 @@ func FuzzMishaps(f *testing.F) {
 			}
 		}
 		clear(broken)
-		w.secure = func(Commit) bool { return true }
+		w.deaf, w.secure = false, func(Commit) bool { return true }
 		for _, k := range w.keepers {
 			k.frozen, k.seat.Ledger = false, true
 		}
@@ -114,6 +114,8 @@ func (w *world) mishap(random *rand.Rand, broken map[*process]State) {
 		works := random.IntN(2) == 0
 		w.secure = func(Commit) bool { return works }
 	case 13:
+		w.deaf = !w.deaf
+	case 14:
 		// A heartbeat that passes its Check, and means nothing.
 		beat := p.heartbeat()
 		for i := range beat.Reports {

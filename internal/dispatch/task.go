@@ -156,6 +156,8 @@ func (t *Table) place(k *task, slots *budget) {
 func (t *Table) reclaim(k *task, needy bool, slots *budget) {
 	switch {
 	case t.now.Before(k.restUntil):
+	case t.seat.Ledger && k.series.facts.Mine.Has(k.key.N):
+		k.claim = claimed // it was won after all, though the answer was lost
 	case len(k.attempts) == 0 && len(k.strikes) == 0:
 		t.close(k)
 		t.relist(k.series)

@@ -36,6 +36,7 @@ type world struct {
 	// program says how long an attempt takes and how it ends.
 	program func(*process, Lease) (time.Duration, State)
 	secure  func(Commit) bool
+	deaf    bool // claims are made, but their answers are lost
 	starts  []start
 }
 
@@ -205,6 +206,9 @@ func (w *world) carryOut(k *keeper, actions Actions) {
 				e.claims[k], won = f.Mine.With(key.N), append(won, key)
 				w.changed(key.Series())
 			}
+		}
+		if w.deaf {
+			won = nil
 		}
 		k.Claimed(w.now, actions.Claim, won)
 		for _, c := range actions.Commit {
