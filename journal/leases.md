@@ -1,0 +1,75 @@
+# Leases, backups and blame
+
+Only the commit keeps a result single. So leases can be cheap: in one keeper's memory, on its monotonic clock, and wrong now and then at the price of an attempt.
+Figures marked *story* come from the virtual-time tests in `internal/dispatch`, with one constant or rule changed at a time. The others come from drills on one overloaded machine.
+
+## One message, with everything in it
+
+A worker has one call: it says all that it holds, and the answer says what to start and what to drop. We considered the usual four (lease, renew, finish, fail), and
+did not build them: each needs its own answer to "what if it was lost, or the keeper restarted?". With one level-triggered message, a lost answer is given again, and a
+keeper that has never seen the worker adopts its running leases and finished outputs from the first heartbeat. Handing a lease back is leaving it out.
+The cost is a list of up to all its slots in each heartbeat, and about three calls a frame.
+
+A worker breaks off a waiting poll when it has news, but never the poll that carries news. Otherwise a worker with many slots could cancel every call before its answer came.
+
+When a dead keeper's claims lapse, everybody sees the frames come free at once, while their workers are still on them under a new keeper. So for 250 ms only a keeper that has
+the attempt may claim a lapsed frame. *Story:* without that, 2 of 24 frames were done twice after a keeper's death, and 3 of 6 after a worker's move; with it, none.
+
+An attempt's name begins with a hash of its worker's certificate name and a secret of that process. Any keeper can check that without a shared key, so
+no worker can report another's attempt, even under the same certificate. A lease is not signed, though. A worker with a valid certificate can make up an attempt of its own at any
+frame that its site holds, and win with it. It could also have waited to be leased that frame. Workers are trusted with the physics.
+
+## When is an attempt hung?
+
+Work times have a long tail, a slow frame is as slow on the next worker, and steady.yaml allows 1% of waste. *Story:* 1,440 frames, log-normal with a mean of 2 s and sigma 1.
+
+| A backup starts after | Attempts wasted |
+|---|---|
+| three times the mean | 88 (6%) |
+| the longest of the last 256, and at least 5 s | 22 (1.5%) |
+| **twice that longest**, and at least 5 s | 2 (0.14%) |
+
+The rule needs no model of the program. It is slow to notice a hang, but most lost attempts are not hangs: they are silent workers, which expire after 3 s.
+Not handled: if every frame suddenly takes much longer, each gets a backup until the first of them finishes.
+
+## Whose fault is a failure?
+
+The design asked for failures on several workers that each succeeded on another frame afterwards. Taken literally, that has two holes.
+
+- A worker is benched for failures in a row, and oldest-first hands it poison frames in a row. It would be benched for the frames' fault, and they would never be convicted.
+  So nothing is inferred from streaks. After any failure the worker is probed on a frame known to be good, and only a failed probe benches it. A black hole then eats one real frame a slot.
+- Three failures can fall within milliseconds, during a hiccup of something that one frame depends on, and all be confirmed later. So the third attempt waits until the first two are confirmed.
+  *Story:* without that, a frame that fails for one second is committed as failed. An outage that outlasts a probe still convicts it, unless the probes fail too.
+
+We had put in the second rule against a short outage of *every* frame. Taking it out showed that the probes already cover that, and that its first test could not fail.
+Two other stories also passed with their rule taken out, and were tightened.
+
+A poison frame costs three attempts and three probes. In one-machine.yaml, two poison frames, a black hole and all its other faults cost 16 attempts beyond 2,872 results.
+A keeper with one or two workers cannot find three. It gives the claim back between tries, so that other keepers get a turn, and then uses the same worker again. Strikes are not shared between keepers,
+which would take ledger writes for a rare case. So small clusters take longer: at worst 9 s in a drill with three workers and then one, and 40 s in a *story* with one worker where half the frames were poison.
+
+Benching is for each pass. Otherwise a later pass with bad parameters would bench the workers from the prompt pass, or have its failures confirmed by the prompt pass's successes.
+
+## What later passes leave free
+
+Prompt frames arrive in bursts, and should not queue behind a later pass. But a later pass has a deadline too. *Story:* steady's shape, with a second pass begun after 60 s.
+
+| Slots left free | The prompt pass's worst added wait | The later pass catches up within 55 s |
+|---|---|---|
+| none | 0.92 s | yes |
+| **a tenth** | 0.65 s (0.21 s with no later pass) | yes |
+| a quarter | not measured | no |
+
+Little is needed, because a prompt frame takes the next slot that comes free. That fails if the later pass's frames are long, so after a tenth of the deadline
+without a slot, the prompt pass evicts the youngest later attempts.
+
+## Bugs found
+
+- `FuzzMishaps`: a worker that came back from another keeper with its slots full was also given the grants that it had missed.
+- By reading: a claim that was won although its answer was lost stayed held for good, if the keeper's last free worker left just then and the run had ended. The story failed before the fix.
+
+## Size
+
+`BenchmarkTenHalcyons` plays 2,400 frames a second on 60,000 slots and six keepers in virtual time, and darkens a site half way. In one run, the tables took about 40 CPU seconds in all, for
+a minute of frames and a minute of settling: roughly a tenth of a core a keeper. That leaves out garbage collection, the wire and the ledger. The worst added wait was 33 s, with 10 s of work a frame. We take that to be a
+long frame that had nearly finished at the dark site, since the work lost with a site counts as waiting; only doing every frame at both sites would avoid it.
