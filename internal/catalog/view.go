@@ -10,6 +10,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
+// storePatience is how long a new keeper waits to hear from all of its site's stores.
+const storePatience = 5 * time.Second
+
 // A View is one keeper's picture of every buffer and store, at both sites. It
 // keeps nothing that it could not hear again.
 type View struct {
@@ -18,6 +21,8 @@ type View struct {
 	sources []*Source
 	buffers map[string]*Source // by stream
 	runs    map[uint64]*run
+	// firstMiss is when a source first failed to answer.
+	firstMiss time.Time
 
 	changed  map[frame.Series]struct{} // since the last call of Changed
 	doubtful map[frame.Series]*doubt   // see Conclude
@@ -137,6 +142,9 @@ func (s *series) put(h Holder) {
 
 // Miss notes that a source did not answer a question sent at the given time.
 func (v *View) Miss(asked time.Time, from *Source) {
+	if v.firstMiss.IsZero() {
+		v.firstMiss = asked
+	}
 	// While a whole site is silent, the likelier fault is its link, and no store's grace runs.
 	neighbours := slices.ContainsFunc(v.sources, func(s *Source) bool { return s != from && s.Location == from.Location && s.Up })
 	if from.Up || from.tried.IsZero() || !neighbours {
@@ -149,9 +157,28 @@ func (v *View) Miss(asked time.Time, from *Source) {
 	from.Up, from.Gone, from.tried = false, gone, asked
 }
 
-// Current reports whether every source has been asked since the given time, answering or not.
-func (v *View) Current(since time.Time) bool {
-	return !slices.ContainsFunc(v.sources, func(s *Source) bool { return s.tried.Before(since) })
+// Current reports whether the view has caught up since the keeper started, or woke,
+// at the given time. Every source must have been asked. And the keeper must have heard
+// what was recorded before it started: after a power cut it may be up before its stores,
+// and would take their silence for an empty catalog.
+func (v *View) Current(now, since time.Time) bool {
+	var stores, unheard [2]int // here and there
+	for _, s := range v.sources {
+		if s.tried.Before(since) {
+			return false
+		}
+		if s.Role == cluster.Store {
+			site := 0
+			if s.Location != v.site {
+				site = 1
+			}
+			if stores[site]++; s.Asked.IsZero() {
+				unheard[site]++
+			}
+		}
+	}
+	recordsHeard := func(site int) bool { return unheard[site] < min(recordCopies, stores[site]) }
+	return unheard[0] == 0 || now.Sub(v.firstMiss) > storePatience && (recordsHeard(0) || recordsHeard(1))
 }
 
 // MergeRun adds to what is known of a run.

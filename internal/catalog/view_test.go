@@ -148,3 +148,18 @@ func TestRecordsMergeInAnyOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestAKeeperThatIsUpBeforeItsStoresWaitsForThem(t *testing.T) {
+	s := newScene(t)
+	started := s.now
+	clear(s.boots)
+	for range 60 {
+		if s.hear(); s.Current(s.now, started) {
+			t.Fatal("it would answer with an empty catalog")
+		}
+	}
+	s.boots["r1"] = 1
+	if s.hear(); !s.Current(s.now, started) {
+		t.Fatal("one dead store keeps it from answering")
+	}
+}

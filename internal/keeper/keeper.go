@@ -222,7 +222,7 @@ func (k *keeper) current() bool {
 		k.awake = now
 	}
 	k.ticked = now
-	return k.view.Current(k.awake)
+	return k.view.Current(now, k.awake)
 }
 
 var errCatchingUp = wire.Errorf(http.StatusServiceUnavailable, "this keeper is catching up: ask again, or ask another")
