@@ -221,12 +221,19 @@ func (c *Case) isolated(site int) spans {
 	return cutFrom(cluster.Readout).intersect(cutFrom(c.siteName(1 - site)))
 }
 
-// dark is when a site's copies may have been out of the other site's reach.
+// dark is when nobody may have been able to process a frame that only this site
+// had: two of its stores were stopped, or it was cut off from the other site
+// while it lacked a majority or workers of its own.
 func (c *Case) dark(site int) spans {
 	name := c.siteName(site)
-	return c.while(0, func(f *fault) bool {
-		return f.severs(name, c.siteName(1-site)) || f.stops() && c.stopped(f.maybe.from, site, cluster.Store) >= 2 && f.strikes(name, cluster.Store) > 0
+	stopped := c.while(0, func(f *fault) bool {
+		return f.stops() && f.strikes(name, cluster.Store) > 0 && c.stopped(f.maybe.from, site, cluster.Store) >= 2
 	})
+	apart := c.while(0, func(f *fault) bool { return f.severs(name, c.siteName(1-site)) })
+	idle := c.while(0, func(f *fault) bool {
+		return f.severs(name, cluster.Readout) || !f.ofLinks() && f.strikes(name, cluster.Worker)+f.strikes(name, cluster.Keeper) > 0
+	})
+	return merged(slices.Concat(stopped, apart.intersect(idle)))
 }
 
 // noteLateFaults owns up to a machine that was too busy to keep the scenario's times.

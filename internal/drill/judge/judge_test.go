@@ -141,6 +141,12 @@ var stories = []struct {
 	{"a late result", "", func(w *world) { w.lives[0][5].result = 22 * sec }, 4, "the deadline is 15s"},
 	{"a late result, excused", "expect: {excused: [[10s, 12s]]}", func(w *world) { w.lives[0][5].result = 22 * sec }, 0, ""},
 	{"a late result for a held frame", cutCorbel, then(behind(0), func(w *world) { w.lives[0][10].result = 31 * sec }), 4, "the deadline is 15s"},
+	{"a held frame waits for its dark site", cutCorbel + "- {at: 14s, for: 9s, do: pause, target: ridgeway}",
+		then(behind(0), func(w *world) { w.lives[0][10].result = 31 * sec }), 0, ""},
+	{"a frame waits for a site that never had it", cutCorbel, then(behind(0), func(w *world) {
+		w.lives[0][9].onlyHeld(30 * sec)
+		w.lives[0][9].result = 31 * sec
+	}), 4, "the deadline is 15s"},
 	{"a loser's output", "", func(w *world) { w.doctorRead(victimOutput, func(r *history.Read) { r.Attempt++ }) }, 4, "not from the committed attempt"},
 	{"another frame's output", "", func(w *world) { w.doctorRead(victimOutput, func(r *history.Read) { r.Input++ }) }, 4, "that frame's bytes"},
 	{"an output is gone", "", func(w *world) { w.doctorRead(victimOutput, func(r *history.Read) { r.Status = 410 }) }, 4, "cannot serve the output"},

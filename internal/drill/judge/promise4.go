@@ -96,7 +96,7 @@ func (c *Case) outOfReach(f *fate) []span {
 	}
 	for site := range f.here {
 		for _, s := range c.dark(site) {
-			if f.closed < s.from && f.firstSaved() > s.from && f.here[1-site] > s.from {
+			if f.here[site] < s.from+clockSlack && f.firstSaved() > s.from && f.here[1-site] > s.from {
 				out = append(out, s)
 			}
 		}

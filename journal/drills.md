@@ -1,0 +1,77 @@
+# Drills: what to record, and how to judge it
+
+[docs/drills.md](../docs/drills.md) has the rules. [drill-rig.md](drill-rig.md) has the WAN, the disks and the faults.
+
+## Record first, judge afterwards
+
+A drill takes minutes, and a checker is wrong more often than one hopes. So the clients only record, and the judge is a pure
+function of the record, as in etcd's robustness tests. That paid in three ways: a corrected rule is tried on an old record in a
+second; the checkers are tested on made-up records, with no cluster; and spreading the clients over many machines needed no new
+checker, only files that can be read in any order. The clients do not use package `client`, whose retries, failover and checksum
+checks would hide the very answers that must be seen.
+
+## The hard part is what may be lost
+
+"No saved frame is lost" is easy to check until the scenario wipes a site. A rule like "losses are allowed if anything was wiped"
+passes a pin that was released early, which is the bug that `lose-a-site` exists to find. The judge therefore works per frame: it
+takes the strongest word that any catalog used of it (`saved`, `held`, or only an acknowledgement), lists the faults that could have
+destroyed a copy of *that* frame, and allows the loss only if they exceed what the word promises. Each word has a pair of stories in
+`judge_test.go` that differ by one fault.
+
+Durability itself cannot be seen from outside, but two things about it can, with no destruction. A frame that closes while a site
+is cut off is not at that site. So if it is called saved, its buffer must have kept it, and the sum of such frames cannot exceed
+the buffer.
+
+Promise 6 has no exact line: how full may a buffer be before a refusal is fair? The judge runs a fluid model of the buffers from
+the scenario, and excuses a refusal once an ideal one, sending at 80% of the links, would be half full. That is loose by design
+(pins may take a quarter), and `throttled: false` is the exact check where a scenario can afford it.
+
+## Sabotage without a switch
+
+A flag that makes a buffer skip its fsync would ship in production. `go build -overlay` with a regular expression plants each bug
+in a binary of its own. The cost is that a refactoring can break a pattern; the test then says so, and does not pass.
+
+| Planted | Drill | Caught as |
+|---|---|---|
+| no fdatasync | `short/buffer-power-loss` | promise 2, 15 acknowledged frames at neither site |
+| a pin is released at the first site's copy | `short/pins` | promise 2, 26 saved frames at neither site |
+| no claims, and every commit wins | `short/rivals` | promise 4, 21 frames with two results |
+| lost frames are left out of the catalog's lists | `short/gaps` | promise 3, a silent gap |
+
+The real binary passes the same four drills.
+
+## 6,000 slots on one machine
+
+The plan was one resident copy of the program in each slot. Measured, a copy is 4.2 MB of private memory and 9 threads; with
+`GOMAXPROCS=1`, still 7. Memory would do (25 GB). Threads would not: 42,000, where `pid_max` is 32,768. Starting the binary for each
+frame cost 47 ms of CPU on a loaded machine, which is 11 cores at 240 frames a second, and leaves 2,400 copies asleep at once anyway.
+So above 200 slots each copy passes its pipes to the drill and becomes `sleep`, one thread. What that gives up: a poison frame
+closes the pipes without ending the process, and a paused worker's frames go on being "worked on".
+
+## The size of a history
+
+Every answer of 900 readers is checked, and a catalog of 240 streams is some 30 kB. Answers are stored as the streams that changed
+since that keeper's last answer; streams with equal entries share one; and an entry that any keeper of the site gave lately is
+referred to by number. With 120 streams, 300 readers and a sag, 5,400 frames made 6.7 MB (1.2 MB compressed), of which catalogs
+were 3.0 MB, with one frame in four read back. Judging that took 0.7 s of CPU and 64 MB.
+
+## What the figures mean
+
+`link_allows_s` uses the same finishing line as `took_s`: nothing older than 5 s is missing. An ideal sender that goes oldest first
+may thus stop with 4 to 5 s of frames unsent, while one that sends live frames first cannot. At a link of 1.5 that is about 10 s, so
+by arithmetic a perfect live-first sender scores about 1.07 on `corbel-sag`, not 1. In a drill of a few seconds the ratio means little.
+
+## Wrong guesses
+
+- **The audit began too early.** It started once the catalogs had settled, which says nothing of outputs. `short/pins` failed 8 s
+  into a `settle` of 60 s, because a site had not yet concluded that four outputs had died with the other site. The fault was the
+  drill's: it now asks again after a 503 for an output, but only until `settle` is over.
+- **The excuse for an unreachable copy was too wide.** It first let any frame that was unsaved when a cut began wait for the whole
+  cut, even if the healthy site had it. Found by reading, not by a failure.
+- **Random scenario 10 could not be played**: it sagged an uncapped link. The generator no longer does.
+
+## What random scenarios found
+
+| Seeds | Bug | Kept as |
+|---|---|---|
+| 1, 14, 15 | After the whole cluster lost power, a keeper answered before it had heard its site's stores, and called frames `unknown` that it had called `saved` | `short/cold-start` |
