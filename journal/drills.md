@@ -68,6 +68,9 @@ by arithmetic a perfect live-first sender scores about 1.07 on `corbel-sag`, not
   drill's: it now asks again after a 503 for an output, but only until `settle` is over.
 - **The excuse for an unreachable copy was too wide.** It first let any frame that was unsaved when a cut began wait for the whole
   cut, even if the healthy site had it. Found by reading, not by a failure.
+- **A cut with two targets.** The judge took `cut [ridgeway, corbel]` to isolate each; the rig, rightly, puts both on one side. In
+  random scenario 20 a frame crossed from one to the other and was called impossible. The judge now reads a list as the rig does,
+  and checks "cut from the readout" and "cut from each other" apart.
 - **Random scenario 10 could not be played**: it sagged an uncapped link. The generator no longer does.
 
 ## What random scenarios found

@@ -127,7 +127,10 @@ func (f *fault) severs(a, b string) bool {
 	if f.Do == scenario.Sag && f.To == 0 || f.Do == scenario.Lossy && f.To == 1 {
 		return f.aimsAt(a) || f.aimsAt(b)
 	}
-	from := func(l string) bool { return len(f.From) == 0 || slices.Contains(f.From, scenario.Target{Location: l}) }
+	// All of a cut's targets are on one side of it.
+	from := func(l string) bool {
+		return !f.aimsAt(l) && (len(f.From) == 0 || slices.Contains(f.From, scenario.Target{Location: l}))
+	}
 	return f.Do == scenario.Cut && f.ofLinks() && (f.aimsAt(a) && from(b) || f.aimsAt(b) && from(a))
 }
 
@@ -207,18 +210,15 @@ func (c *Case) endsWhole() bool {
 		})
 }
 
-// isolated is when no packet at all could pass to or from a site.
-func (c *Case) isolated(site int) spans {
-	cutFrom := func(other string) spans {
-		var all []span
-		for i := range c.faults {
-			if f := &c.faults[i]; f.Do == scenario.Cut && !f.OneWay && f.severs(c.siteName(site), other) {
-				all = append(all, f.surely)
-			}
+// cutBetween is when no packet at all could pass between two locations.
+func (c *Case) cutBetween(a, b string) spans {
+	var all []span
+	for i := range c.faults {
+		if f := &c.faults[i]; f.Do == scenario.Cut && !f.OneWay && f.severs(a, b) {
+			all = append(all, f.surely)
 		}
-		return merged(all)
 	}
-	return cutFrom(cluster.Readout).intersect(cutFrom(c.siteName(1 - site)))
+	return merged(all)
 }
 
 // dark is when nobody may have been able to process a frame that only this site

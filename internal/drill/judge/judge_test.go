@@ -77,6 +77,8 @@ var stories = []struct {
 	{"a pin released early", cutCorbel, behind(11), 1, "some were at one location only"},
 	{"a frame crosses a cut link", cutCorbel, then(), 1, "though cut off"},
 	{"saved in the buffer alone", cutBoth + "expect: {excused: [[10s, 31s]]}", then(throttle, func(w *world) { w.lives[0][12].saved[ridgeway] = 14 * sec }), 1, "could not have reached a site"},
+	{"a frame crosses between sites that are cut off together", cutBoth + "expect: {excused: [[10s, 31s]]}",
+		then(throttle, func(w *world) { w.lives[0][9].here[corbel] = 15 * sec }), 0, ""},
 	{"slow to say saved", "", func(w *world) { w.lives[0][5].saved[corbel] = 20 * sec }, 1, "with nothing wrong"},
 	{"never says saved", cutCorbel, then(behind(0), func(w *world) { w.lives[0][15].saved[corbel] = never }), 1, "held, not saved"},
 	{"never replicated", cutCorbel, then(behind(2), func(w *world) { w.lives[0][10].here[corbel] = never }), 1, "but not at corbel"},

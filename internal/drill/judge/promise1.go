@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/drill/history"
 )
 
@@ -24,35 +25,41 @@ func (c *Case) savedMeansTwoLocations() {
 	}
 }
 
-// savedIsPossible holds the catalogs against the network. What closes while a
-// site is cut off cannot be there, so if it is saved, its buffer has kept it;
-// and a buffer holds only so much.
+// savedIsPossible holds the catalogs against the network.
 func (c *Case) savedIsPossible() {
-	isolated, capacities := [2]spans{c.isolated(0), c.isolated(1)}, c.scenario.Capacities()
-	for site := range isolated {
-		for _, cut := range isolated[site] {
-			kept := make([]int64, len(capacities))
-			for f := range c.fates() {
-				if !cut.has(f.closed) {
-					continue
-				}
-				if f.here[site] < cut.to {
-					c.broken(1, "%s claimed frame %s at %s, though cut off since before it closed", c.siteName(site), f.key, seconds(f.here[site]))
-				}
-				if f.firstSaved() >= cut.to {
-					continue
-				}
-				kept[f.Stream%len(kept)] += int64(f.size)
-				if isolated[1-site].after(f.closed) > f.firstSaved() {
-					c.broken(1, "frame %s was called saved at %s, when it could not have reached a site", f.key, seconds(f.firstSaved()))
-				}
+	a, b := c.siteName(0), c.siteName(1)
+	noReadout := [2]spans{c.cutBetween(a, cluster.Readout), c.cutBetween(b, cluster.Readout)}
+	for _, cut := range noReadout[0].intersect(noReadout[1]) {
+		for f := range c.fates() {
+			if claimed := min(f.firstSaved(), f.held, f.firstHere()); cut.has(f.closed) && claimed < cut.to {
+				c.broken(1, "frame %s was called saved, held or present at %s, when it could not have reached a site", f.key, seconds(claimed))
 			}
-			for buffer, bytes := range kept {
-				if bytes > int64(capacities[buffer]) {
-					c.broken(1, "while %s was cut off, %d bytes from buffer %d were called saved; it holds %d, so some were at one location only",
-						c.siteName(site), bytes, buffer, capacities[buffer])
-				}
-			}
+		}
+	}
+	for site := range noReadout {
+		for _, cut := range noReadout[site].intersect(c.cutBetween(a, b)) {
+			c.pinsFit(site, cut)
+		}
+	}
+}
+
+// pinsFit looks at a site's isolation. What closes meanwhile cannot be there,
+// so if it is saved, its buffer has kept it; and a buffer holds only so much.
+func (c *Case) pinsFit(site int, cut span) {
+	capacities := c.scenario.Capacities()
+	kept := make([]cluster.Size, len(capacities))
+	for f := range c.fates() {
+		if cut.has(f.closed) && f.here[site] < cut.to {
+			c.broken(1, "%s claimed frame %s at %s, though cut off since before it closed", c.siteName(site), f.key, seconds(f.here[site]))
+		}
+		if cut.has(f.closed) && f.firstSaved() < cut.to {
+			kept[f.Stream%len(kept)] += cluster.Size(f.size)
+		}
+	}
+	for buffer, bytes := range kept {
+		if bytes > capacities[buffer] {
+			c.broken(1, "while %s was cut off, %d bytes from buffer %d were called saved; it holds %d, so some were at one location only",
+				c.siteName(site), bytes, buffer, capacities[buffer])
 		}
 	}
 }
