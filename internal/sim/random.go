@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/results"
+)
+
+// Random is a small cluster, a short run and a schedule of faults, all drawn from a seed.
+func Random(seed uint64) Setup {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	s := Setup{
+		Seed: seed, Buffers: 1 + rng.IntN(2), Stores: 2 + rng.IntN(3), Keepers: 1 + rng.IntN(2), Workers: 2,
+		Frames: 30 + rng.Uint32N(40), FrameSize: pick(rng, []int64{1e5, 1e6, 50e6}), Skew: rng.Float64(),
+		Work: seconds(rng, 0.2, 3), Buffer: seconds(rng, 12, 30), Link: pick(rng, []float64{1.2, 1.5, 2.5}),
+		PinShare: pick(rng, []float64{0, 0.1, 0.25, 0.25, 0.5}), Deadline: time.Minute,
+		StoreGrace: pick(rng, []time.Duration{8 * time.Second, 10 * time.Minute}),
+		Packing:    results.Limits{Pack: 32 + rng.IntN(64), Volume: 2, Recent: rng.IntN(128), Idle: 10 * time.Second},
+		Settle:     3 * time.Minute, Step: 50 * time.Millisecond, News: pick(rng, []time.Duration{20 * time.Millisecond, 200 * time.Millisecond}),
+	}
+	s.Streams = s.Buffers + rng.IntN(2)
+	s.Slots = 1 + int(float64(s.Streams)*s.Work.Seconds()*0.7) // one site alone can keep up
+	for range 1 + rng.IntN(10) {
+		s.Faults = append(s.Faults, s.randomFault(rng))
+	}
+	return s
+}
+
+func seconds(rng *rand.Rand, from, to float64) time.Duration {
+	return time.Duration((from + (to-from)*rng.Float64()) * float64(time.Second)).Round(time.Millisecond)
+}
+
+func (s *Setup) randomFault(rng *rand.Rand) Fault {
+	f := Fault{
+		At: seconds(rng, 1, closeOf(s.Frames).Seconds()+5), For: seconds(rng, 0.05, pick(rng, []float64{1, 8, 20, 40})),
+		Location: pick(rng, Sites[:]),
+		Kind: pick(rng, []Kind{
+			Kill, Kill, PowerLoss, Pause, Pause, Isolate, FillDisk, SlowDisk, Preempt,
+			Cut, Cut, Cut, Sag, Sag, Lossy, NoLedger, Wipe, Wipe, Wipe, Rollback, Rollback, Corrupt,
+		}),
+	}
+	// aim picks one machine with one of the roles or, one time in so many, all that have it.
+	aim := func(all int, roles ...cluster.Role) {
+		f.Role = pick(rng, roles)
+		count := map[cluster.Role]int{cluster.Buffer: s.Buffers, cluster.Store: s.Stores, cluster.Keeper: s.Keepers, cluster.Worker: s.Workers}
+		if f.Role == cluster.Buffer {
+			f.Location = cluster.Readout
+		}
+		if rng.IntN(all) > 0 {
+			f.Index = []int{rng.IntN(count[f.Role])}
+		}
+	}
+	switch f.Kind {
+	case Kill, PowerLoss, Pause, Isolate:
+		aim(6, cluster.Buffer, cluster.Store, cluster.Store, cluster.Keeper, cluster.Keeper, cluster.Worker)
+		if f.Kind == PowerLoss && f.Index == nil {
+			f.Role, f.Location = "", pick(rng, []string{f.Location, ""})
+		}
+	case FillDisk, SlowDisk, Corrupt, Rollback:
+		aim(10, cluster.Buffer, cluster.Store, cluster.Store, cluster.Store)
+		f.Age = seconds(rng, 1, 30)
+	case Wipe:
+		if aim(3, cluster.Buffer, cluster.Store, cluster.Store, cluster.Store); f.Index == nil {
+			f.Role = "" // the location is destroyed
+		}
+	case Preempt:
+		aim(3, cluster.Worker)
+	case Cut:
+		at := rng.IntN(3)
+		f.Location, f.Other = locationName(at), pick(rng, []string{"", "", locationName((at + 1) % 3)})
+	case Sag:
+		f.To = pick(rng, []float64{0.1, 0.4, 0.4, 0.7})
+	}
+	return f
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seed  = flag.Int64("seed", -1, "replay this seed alone, with its trace")
+	from  = flag.Uint64("from", 0, "the first seed")
+	seeds = flag.Uint64("seeds", 0, "how many seeds to play, in place of the usual number")
+)
+
+func TestRandomFaults(t *testing.T) {
+	if *seed >= 0 {
+		setup := Random(uint64(*seed))
+		setup.Trace = os.Stdout
+		play(t, setup)
+		return
+	}
+	count := uint64(2000)
+	if *seeds > 0 {
+		count = *seeds
+	} else if testing.Short() || raceDetector {
+		count = 40
+	}
+
+	var next, frames, damages, refused atomic.Uint64
+	var players sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		players.Go(func() {
+			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
+				figures := play(t, Random(*from+i))
+				frames.Add(uint64(figures.Taken))
+				damages.Add(uint64(figures.Damages))
+				refused.Add(uint64(figures.Refused))
+			}
+		})
+	}
+	players.Wait()
+	t.Logf("%d schedules: %d frames taken, %d refused, %d faults that destroyed copies", count, frames.Load(), refused.Load(), damages.Load())
+	if frames.Load() < 30*count || damages.Load() < count/2 || refused.Load() == 0 {
+		t.Error("too little happened to prove anything")
+	}
+}
+
+// TestOldBugs replays the seeds that found a bug. journal/simulation.md tells of each.
+func TestOldBugs(t *testing.T) {
+	for _, seed := range []uint64{21} {
+		play(t, Random(seed))
+	}
+}
+
+func play(t *testing.T, setup Setup) Figures {
+	replay := fmt.Sprintf("go test ./internal/sim -run TestRandomFaults -v -seed %d", setup.Seed)
+	defer func() {
+		if cause := recover(); cause != nil {
+			panic(fmt.Sprintf("%v\nreplay: %s", cause, replay))
+		}
+	}()
+	figures, violation := Run(setup)
+	if violation != nil {
+		t.Errorf("seed %d: %v\n%s\nreplay: %s", setup.Seed, violation, describe(setup), replay)
+	}
+	return figures
+}
+
+func describe(setup Setup) string {
+	lines := []string{""}
+	for _, f := range setup.Faults {
+		lines = append(lines, f.String())
+	}
+	setup.Faults, setup.Trace = nil, nil
+	return fmt.Sprintf("%+v", setup) + strings.Join(lines, "\n  ")
+}
+
+func TestASeedDecidesEverything(t *testing.T) {
+	var last []byte
+	for seed := range uint64(10) {
+		var traces [2]bytes.Buffer
+		for i := range traces {
+			setup := Random(seed)
+			setup.Trace = &traces[i]
+			Run(setup)
+		}
+		if !bytes.Equal(traces[0].Bytes(), traces[1].Bytes()) {
+			t.Errorf("seed %d gave two traces", seed)
+		}
+		if bytes.Equal(traces[0].Bytes(), last) {
+			t.Errorf("seed %d gave the same trace as the one before", seed)
+		}
+		last = traces[0].Bytes()
+	}
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		bug     bug
+		promise int
+		seed    uint64 // where to begin looking: the first that caught it
+	}{
+		{"a store acknowledges before it syncs", ackBeforeSync, 1, 14},
+		{"a buffer lets go of a pinned frame that is only held", releasePins, 2, 0},
+		{"a buffer believes a store's earlier life", trustOldBoot, 2, 137},
+		{"a catalog ends at its first gap", hideGap, 3, 0},
+		{"a keeper shows its own result before the ledger has spoken", commitAlone, 4, 9},
+		{"a refusal leaves no record", refuseSilently, 5, 19},
+		{"no frame is ever held", noExtraCopies, 6, 15},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			for seed := c.seed; seed < 2000; seed++ {
+				setup := Random(seed)
+				setup.bug = c.bug
+				if _, violation := Run(setup); violation != nil && violation.Promise == c.promise {
+					t.Logf("seed %d: %v", seed, violation)
+					return
+				}
+			}
+			t.Errorf("no seed broke promise %d", c.promise)
+		})
+	}
+}
