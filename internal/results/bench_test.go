@@ -32,12 +32,6 @@ const (
 type load struct {
 	streams, frames int
 	period, work    time.Duration // work is log-normal
-	claims          bool
-}
-
-type committer interface {
-	Commit(context.Context, results.Result) (bool, error)
-	Claim(context.Context, []frame.Key) ([]frame.Key, error)
 }
 
 func benchKey(run uint64, stream, n int) frame.Key {
@@ -57,7 +51,7 @@ func logNormal(mean time.Duration) time.Duration {
 	return time.Duration(float64(mean) * math.Exp(0.5*rand.NormFloat64()-0.125))
 }
 
-func (l load) play(b *testing.B, s *spread, keepers []committer) {
+func (l load) play(b *testing.B, s *spread, keepers []*book) {
 	var mu sync.Mutex
 	var waits []time.Duration
 	var attempts [benchKeepers]atomic.Int64
@@ -87,10 +81,8 @@ func (l load) play(b *testing.B, s *spread, keepers []committer) {
 				for stream := k; stream < l.streams; stream += len(keepers) {
 					keys = append(keys, benchKey(1, stream, n))
 				}
-				if l.claims {
-					if won, err := keepers[k].Claim(b.Context(), keys); len(won) != len(keys) && !b.Failed() {
-						b.Errorf("claimed %d of %d: %v", len(won), len(keys), err)
-					}
+				if won, err := keepers[k].Claim(b.Context(), keys); len(won) != len(keys) && !b.Failed() {
+					b.Errorf("claimed %d of %d: %v", len(won), len(keys), err)
 				}
 				for _, key := range keys {
 					running.Go(func() { process(k, key, closed) })
@@ -119,7 +111,7 @@ func reportQuantiles(b *testing.B, of string, times []time.Duration) {
 	}
 }
 
-func (s *spread) keepers(archive results.Archive) (keepers []committer) {
+func (s *spread) keepers(archive results.Archive) (keepers []*book) {
 	for i := range benchKeepers {
 		keepers = append(keepers, s.keeper(i, archive))
 	}
@@ -137,23 +129,21 @@ var rates = []struct {
 	{"12000", load{streams: 240, frames: 750, period: 20 * time.Millisecond, work: 200 * time.Millisecond}},
 }
 
-// BenchmarkRate has six keepers commit so many results a second.
+// BenchmarkRate has six keepers claim and commit so many results a second.
 func BenchmarkRate(b *testing.B) {
 	for _, rate := range rates {
-		for _, rate.claims = range []bool{false, true} {
-			b.Run(fmt.Sprintf("%s/claims=%v", rate.name, rate.claims), func(b *testing.B) {
-				s := newSpread(b)
-				rate.play(b, s, s.keepers(new(resultstest.Archive)))
-			})
-		}
+		b.Run(rate.name, func(b *testing.B) {
+			s := newSpread(b)
+			rate.play(b, s, s.keepers(new(resultstest.Archive)))
+		})
 	}
 }
 
-// BenchmarkDark commits 1.2 M results while the archive takes nothing, and then lets it.
+// BenchmarkDark commits a million results while the archive takes nothing, and then lets it.
 func BenchmarkDark(b *testing.B) {
 	s, archive := newSpread(b), new(resultstest.Archive)
 	archive.Dark.Store(true)
-	l := load{streams: 240, frames: 5000, period: 20 * time.Millisecond, work: 200 * time.Millisecond, claims: true}
+	l := load{streams: 240, frames: 4200, period: 40 * time.Millisecond, work: 400 * time.Millisecond}
 	l.play(b, s, s.keepers(archive))
 	client := s.client(0)
 	packs, err := client.Get(b.Context(), "test/packs/", clientv3.WithPrefix())

@@ -31,6 +31,8 @@ type Book struct {
 	metrics *metrics
 	memory  memory
 	wake    chan struct{} // there may be something to write
+	inbox   chan *request
+	stopped chan struct{}
 
 	mu        sync.RWMutex
 	clerk     *Clerk
@@ -59,6 +61,7 @@ func newBook(n *node.Node, l Ledger, archive Archive, changed func(frame.Series)
 	b := &Book{
 		ledger: l, hangUp: func() error { return nil }, archive: archive, library: NewLibrary(l, archive), changed: changed,
 		log: n.Log, memory: memory{dir: n.Self.Dir}, wake: make(chan struct{}, 1), news: make(chan struct{}),
+		inbox: make(chan *request, inboxSize), stopped: make(chan struct{}),
 		lost: errNotLoaded, unrenewed: errors.New("none has been granted yet"),
 	}
 	seen, err := b.memory.recall()
@@ -134,27 +137,6 @@ func (b *Book) Claim(ctx context.Context, keys []frame.Key) (won []frame.Key, er
 		b.metrics.claimed(len(won), len(keys))
 	}
 	return won, err
-}
-
-// ask takes a ticket, and waits for its answer.
-func (b *Book) ask(ctx context.Context, take func() *Ticket) (won []frame.Key, err error) {
-	b.mu.Lock()
-	t := take()
-	if err := b.problem(); err != nil {
-		b.clerk.AbandonAll(err)
-	}
-	b.mu.Unlock()
-	b.nudge()
-	select {
-	case <-t.answered:
-	case <-ctx.Done():
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		if b.clerk.Abandon(t, ctx.Err()); !t.Answered() {
-			return nil, ctx.Err()
-		}
-	}
-	return t.Won, t.Err
 }
 
 func (b *Book) nudge() {

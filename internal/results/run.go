@@ -27,7 +27,7 @@ const (
 // Run follows the ledger and writes to it until ctx ends, whatever fails meanwhile.
 func (b *Book) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){b.follow, b.keepSession, b.send, b.doChores, b.ship, b.remember} {
+	for _, loop := range []func(context.Context){b.follow, b.keepSession, b.admit, b.send, b.doChores, b.ship, b.remember} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()
@@ -35,6 +35,7 @@ func (b *Book) Run(ctx context.Context) error {
 	b.lost = errStopped
 	b.clerk.AbandonAll(errStopped)
 	b.mu.Unlock()
+	close(b.stopped)
 	b.save()
 	_ = b.hangUp() // nothing is left that a failure to close could harm
 	return nil

@@ -1,0 +1,65 @@
+# One result: the first entry in a log, not a key for each frame
+
+## The problem
+Six keepers must commit exactly one result for each frame, through a ledger 25 ms away, at 240 a second and at up to 10,000 in a sped-up run.
+The ledger must stay under 1 GB, also for a day with a site dark (20 M results) and for a year of runs. The design's own measurement was the warning: 1.3 M keys took 853 MiB.
+
+## Options
+1. **A key for each result**, written if absent. This is the design's wording. etcd itself refuses the second commit, until the key is trimmed; from then on
+   the refusal rests on what the keeper's mirror knows, and on a fence.
+2. **A key for each stream**, compared and swapped. Not built: keepers that share a stream would refuse each other's batches, at 100 ms a try.
+3. **A log**: one key for a whole batch, and the lowest revision that names a frame is its result. The commit's place in the ledger still decides alone,
+   but it is the keepers that read off the verdict, all by one rule.
+
+Option 1 was built only as far as the ledger sees it (commit 4847b3f, `BenchmarkKeyed`), and that flatters it: 40-byte values, no claims, sessions, packs, mirror or guard
+against a rolled-back ledger. Option 3's figures are of the real thing, with claims. Both: three members in one process, 25 ms apart, six keepers at the followers.
+Bytes are the TCP payload between members, with no TLS. One run a cell, of 15 s (30 and 60 s for option 1's first two).
+
+| Results a second | Key for each: kB/s | ledger MB | commit p50 | Log: kB/s | ledger MB | commit p50 |
+|---|---|---|---|---|---|---|
+| none | | | | 4.4 | | |
+| 12 | 12 | 0.08 | 129 ms | 31 | 0.14 | 109 ms |
+| 240 | 120 | 2.6 (60 s) | 149 ms | 86 | 0.4 | 210 ms |
+| 2,400 | 1,196 | 6.1 | 154 ms | 572 | 4.0 | 257 ms |
+| 12,000 | 3,938 | 34.5 | 1,634 ms | 2,326 | 15.3 | 506 ms |
+
+**The times mean little.** The machine's 32 cores had a load of 60 to 550 from other work. The least possible is 100 ms, two round trips from a follower.
+At 12,000 a second, three other runs of the log gave up or were stopped at a time limit before the fix below, and one after it, and a run meant for 100 s gave up after 20.
+That rate has not been shown to be sustained. Nine members, as in production, were not measured, and will cost more bytes.
+
+The log won on what it does not need. A duplicate, a retry, a write that lands an hour late and a write after trimming are all one case, an entry that is not the first.
+No keeper's write can refuse another's. And etcd's keys follow the transactions, not the results. It costs more bytes at a low rate, and it asks that all keepers
+apply the same rule: so one that meets a value it cannot read stops, and the simulation compares every listing with every other.
+
+Claims work the same way: the oldest claim that names a frame has it.
+
+## Packs by commit order
+Packing by frame number would wait for stragglers and lost frames. Packing by commit order never waits, and makes a cursor a plain count. The price is that a
+frame's number does not say which pack has it. Keeping every pack's summary in memory would be 420,000 of them for a year, so 32 are bound into an index in the stores, and an old lookup takes two reads, not one.
+
+Packs go into the ledger first and to the stores from there, also when no site is dark. That sends each result over the links twice. In return there is one path, the bytes under a
+name cannot differ between keepers or versions, and a dark site stops only the last step.
+
+`BenchmarkYear` commits a run of 8.64 M results through the real Clerk in memory, and copies what is left to 200 runs in etcd. It has no gaps or failures, which would add to these.
+
+| A year | |
+|---|---|
+| Keys and values in the ledger | 0.4 MB |
+| From opening a Book until it is loaded | 0.3 s |
+| The Book's memory | 22 MB, before any recent results or caches |
+| Lookup of a random result, archive in memory | 2.04 reads; p50 5.8 ms, p99 37 ms on the loaded machine |
+
+## Wrong guesses
+- **That compact values would make the ledger cheap on the links.** At 240 a second it cost 160 to 180 kB/s, more than option 1: about 1.5 kB for each transaction, in raft's
+  messages, keys and conditions. So a busy keeper now writes every 200 ms, not every 50, unless a claim waits. That gave 86 kB/s, and adds up to 150 ms to a commit.
+  The aim was a few kB/s at 12 a second. It is missed: 31, of which 4.4 are there with no results at all.
+- **That a short critical section makes a lock cheap.** At 12,000 a second the process used 14% of a core while its sessions timed out. The mutex profile showed
+  thousands of callers queued for the Book's lock, with the mirror and the session behind them. Callers now go through a channel, and are admitted in batches.
+  The median commit went from 4.5 s to 0.5 s, in single runs under different loads.
+- **That the highest revision seen would reveal a rolled-back ledger.** On paper already it does not: a keeper that never saw the lost writes carries the revision past it. Hence a head key for each keeper.
+
+The watch is never resumed: after any break the mirror is loaded again. With a year at 0.4 MB that is cheap, and it leaves no case for compaction, nor for a watch that resumes on a ledger with another history.
+
+## How it was attacked
+A seeded simulation (150 seeds) drives three Clerks with transactions that are lost, late, reordered and doubled. It fails within ten seeds if the check against packed results, the
+condition on a trim or the fence on a pack is removed. On real members under load, commits went on 0.3 to 2.5 s after a member was paused or killed.
