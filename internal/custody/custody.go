@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// holdAfter is how long a frame may be at one site alone before it gets an
-	// extra copy there. On a healthy link the other site has it well before.
-	holdAfter = 2 * time.Second
+	// lateAfter is the age by which, on healthy links, both sites have a frame. A late
+	// frame gets an extra copy at the site that has it, and gives way to younger
+	// ones on the other's link: a queue of late frames would make every frame late.
+	lateAfter = 2 * time.Second
 
 	// shedAfter is how long an unpinned frame waits for its second site. After that
 	// the buffer lets it go as held, and backfill takes over.
@@ -48,8 +49,7 @@ type entry struct {
 	since time.Time
 	// primary and extra are the frame's two possible copies at each site.
 	primary, extra [2]slot
-	first          int // the site that is to have it first, or unchosen
-	landed         time.Time
+	first          int  // the site that is to have it first, or unchosen
 	saved          bool // already announced
 }
 
@@ -222,11 +222,12 @@ func (c *Custody) mayRelease(e *entry) bool {
 
 // shouldRelease keeps a held frame a little longer, while its second site may yet take it live.
 func (c *Custody) shouldRelease(now time.Time, e *entry) bool {
-	return c.at(e, 0) && c.at(e, 1) || c.hurried() || now.Sub(e.since) > shedAfter
+	wait := shedAfter
+	if !c.links[0].up || !c.links[1].up {
+		wait = lateAfter
+	}
+	return c.at(e, 0) && c.at(e, 1) || c.crowded() || now.Sub(e.since) > wait
 }
-
-// hurried reports whether there is no point, or no room, in waiting for a second site.
-func (c *Custody) hurried() bool { return c.crowded() || !c.links[0].up || !c.links[1].up }
 
 func (c *Custody) crowded() bool { return c.used > c.capacity/2 }
 

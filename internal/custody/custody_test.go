@@ -111,6 +111,7 @@ func TestOncePinsRunOutFramesAreHeldAndNeverCalledSaved(t *testing.T) {
 	s.lands(1, "ridgeway", frame.Primary)
 	s.expect("0", "")
 	s.lands(1, "ridgeway", frame.Extra)
+	s.wait(shedAfter)
 	s.expect("0", "1")
 
 	if s.frame(2, 1) == frame.Pinned {

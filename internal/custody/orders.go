@@ -101,24 +101,20 @@ func (l *link) count(now time.Time, o *Order) {
 // order asks for whichever copies of a frame are due.
 func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 	at := [2]bool{c.at(e, 0), c.at(e, 1)}
-	if at[0] || at[1] {
-		if e.landed.IsZero() {
-			e.landed = now
-		}
-	} else if !c.chooseFirst(now, e) {
+	if !at[0] && !at[1] && !c.chooseFirst(now, e) {
 		return
 	}
 
 	for site := range c.sites {
 		switch {
 		case at[site]:
-			if !c.held(e, site) && (c.hurried() || now.Sub(e.landed) > holdAfter) {
+			if !c.held(e, site) && (c.crowded() || !c.links[1-site].up || now.Sub(e.since) > lateAfter) {
 				c.send(now, e, site, &e.extra[site], gate.Local, actions)
 			}
 		case !at[1-site] && (site == e.first || c.needsRescue(now, e, site)):
 			c.send(now, e, site, &e.primary[site], gate.First, actions)
-		case e.Mark == frame.Pinned:
-			c.send(now, e, site, &e.primary[site], gate.Pinned, actions)
+		case now.Sub(e.since) > lateAfter:
+			c.send(now, e, site, &e.primary[site], gate.Late, actions)
 		default:
 			c.send(now, e, site, &e.primary[site], gate.Live, actions)
 		}
@@ -155,9 +151,9 @@ func (c *Custody) needsRescue(now time.Time, e *entry, site int) bool {
 	return slow != nil && now.Sub(slow.sent) > rescueAfter && c.links[site].lag < lagMargin
 }
 
-// send orders a slot's copy, unless it is on its way in as good a class.
+// send orders a slot's copy, or orders it again in another class. A first copy stays one.
 func (c *Custody) send(now time.Time, e *entry, site int, s *slot, class gate.Class, actions *Actions) {
-	if s.order != nil && s.order.Class <= class || now.Before(s.retry) || c.links[site].orders[class] >= maxOrders {
+	if s.order != nil && (s.order.Class == class || s.order.Class == gate.First) || now.Before(s.retry) || c.links[site].orders[class] >= maxOrders {
 		return
 	}
 	o := &Order{Copy: e.Copy, Class: class, slot: s, sent: now}

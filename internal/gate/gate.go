@@ -28,9 +28,9 @@ const (
 	Local    Class = iota // inside a site: it does not use the link
 	Output                // a result is waiting for it
 	First                 // a live frame that no site has yet
-	Pinned                // it frees a pin
 	Stranded              // nobody has processed it, and this site has workers
-	Live                  // any other copy from a buffer
+	Live                  // a live frame's other copy
+	Late                  // the same, once it has missed its moment; it frees a pin, or room
 	Backfill              // owed from earlier
 )
 

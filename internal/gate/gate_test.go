@@ -35,7 +35,7 @@ func TestABetterClassAtAnotherStoreGoesFirst(t *testing.T) {
 
 func TestASilentStoreGivesUpItsShare(t *testing.T) {
 	var g Gate
-	g.Admit(start, "dead", Report{Moving: 1 << 40, Waiting: requests(Pinned, 9, maxWeight)})
+	g.Admit(start, "dead", Report{Moving: 1 << 40, Waiting: requests(Live, 9, maxWeight)})
 	if got := g.Admit(start.Add(2*reportLife), "a", Report{Waiting: requests(Backfill, 1, 1)}); got != 1 {
 		t.Fatal("a dead store still holds the gate")
 	}
