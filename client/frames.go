@@ -157,7 +157,7 @@ func (r *Reader) Read(p []byte) (int, error) {
 			r.backoff = backoff{}
 		}
 		switch {
-		case errors.Is(err, io.EOF):
+		case errors.Is(err, io.EOF) || err != nil && r.offset == r.Size:
 			return n, r.verdict()
 		case n > 0 || err == nil:
 			return n, nil // a broken body fails again on the next call

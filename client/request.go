@@ -216,7 +216,10 @@ type download struct {
 func (d *download) Read(p []byte) (int, error) {
 	d.dog.Reset(d.limit)
 	n, err := d.body.Read(p)
-	d.dog.Stop()
+	// Hanging up on a node can make it end its answer in good order, though it is not whole.
+	if fired := !d.dog.Stop(); fired {
+		return n, transient{errStalled}
+	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		err = transient{err}
 	}

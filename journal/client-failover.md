@@ -17,3 +17,7 @@ and a calibration script should notice none of that.
 Now a 404 stands only once every keeper that answers has said it. The one that acknowledged knows better, so no clock is involved. The cost:
 a true 404 takes a request to each keeper, and a connection timeout for each dark one (not measured). If the one that acknowledged dies before the
 others hear, a 404 is still possible for that moment. A linearizable read in the ledger would close that too, but a cut-off site must keep answering.
+
+**A race that the same load found.** When the watchdog hung up on a silent keeper, the keeper's handler returned and ended its answer in good order,
+and now and then the client read that end before its own socket closed. A followed listing then stopped early, as if the pass were complete.
+It was seen once, against a test's keeper; the real one breaks the connection. Now whatever is read after the watchdog has fired counts as a stall.
