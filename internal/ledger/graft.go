@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/xiang90/probing"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -59,6 +60,10 @@ func graft(n *node.Node, server *etcdserver.EtcdServer) (*guardedNode, error) {
 	*field[http.RoundTripper](transport, "pipelineRt") = peerTransport(n, false)
 	for _, peer := range peers {
 		transport.AddPeer(peer.ID, peer.PeerURLs)
+	}
+	// The probers cost two more connections to each peer, for the sake of etcd's warnings.
+	for _, name := range []string{"streamProber", "pipelineProber"} {
+		(*field[probing.Prober](transport, name)).RemoveAll()
 	}
 	return guarded, nil
 }

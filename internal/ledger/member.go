@@ -117,7 +117,7 @@ func (m *member) openPorts(ctx context.Context, server *etcdserver.EtcdServer) (
 	}
 	peers := &http.Server{
 		Handler:           etcdhttp.NewPeerHandler(server.Logger(), server),
-		ReadHeaderTimeout: 10 * time.Second,
+		ReadHeaderTimeout: handshakeTimeout,
 		ErrorLog:          log.New(io.Discard, "", 0),
 	}
 	clients := v3rpc.Server(server, nil, nil)

@@ -3,10 +3,12 @@ package ledger
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"time"
 
@@ -22,6 +24,9 @@ const (
 	streamTimeout = 3 * time.Second
 	// TCP repeats its SYN after a second and then backs off, so a new attempt does better.
 	dialTimeout = 2 * time.Second
+	// handshakeTimeout is long because the peer has just been reached. On a starved
+	// machine, handshakes that are given up and begun again are what keeps it starved.
+	handshakeTimeout = 20 * time.Second
 	// postTimeout lets a peer sync a whole snapshot before it answers.
 	postTimeout = 30 * time.Second
 )
@@ -61,13 +66,15 @@ func peerTransport(n *node.Node, streams bool) *http.Transport {
 		if err != nil {
 			return nil, err
 		}
-		ctx, cancel := context.WithTimeout(ctx, streamTimeout)
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
-		conn := tls.Client(impatientConn{Conn: raw, reads: streams}, n.Identity.ClientTLS(members[i]))
+		impatient := &impatientConn{Conn: raw}
+		conn := tls.Client(impatient, n.Identity.ClientTLS(members[i]))
 		if err := conn.HandshakeContext(ctx); err != nil {
 			raw.Close()
 			return nil, err
 		}
+		impatient.reads = streams
 		return conn, nil
 	}
 	return &http.Transport{DialTLSContext: dial, DisableKeepAlives: streams, MaxIdleConnsPerHost: 4, ResponseHeaderTimeout: postTimeout}
@@ -80,32 +87,49 @@ func (l impatientListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return impatientConn{Conn: conn}, nil
+	return &impatientConn{Conn: conn}, nil
 }
 
 // An impatientConn fails a write that is stuck, and perhaps a read. It lies under
 // TLS and sees a record at a time, so it times progress and not whole messages.
 type impatientConn struct {
 	net.Conn
-	reads bool
+	reads bool // armed after the handshake
 }
 
-func (c impatientConn) Read(p []byte) (int, error) {
-	if c.reads {
-		if err := c.SetReadDeadline(time.Now().Add(streamTimeout)); err != nil {
-			return 0, err
-		}
+func (c *impatientConn) Read(p []byte) (int, error) {
+	if !c.reads {
+		return c.Conn.Read(p)
 	}
-	return c.Conn.Read(p)
+	return inSteps(c.SetReadDeadline, func() (int, error) { return c.Conn.Read(p) })
 }
 
-func (c impatientConn) Write(p []byte) (int, error) {
-	if err := c.SetWriteDeadline(time.Now().Add(streamTimeout)); err != nil {
-		return 0, err
+func (c *impatientConn) Write(p []byte) (written int, err error) {
+	for written < len(p) && err == nil {
+		var n int
+		n, err = inSteps(c.SetWriteDeadline, func() (int, error) { return c.Conn.Write(p[written:]) })
+		written += n
 	}
-	n, err := c.Conn.Write(p)
 	if err != nil {
 		c.Close() // or TLS would wait again, to say goodbye
 	}
-	return n, err
+	return written, err
+}
+
+// inSteps gives f streamTimeout to move any bytes. The time is counted in several
+// steps, so that a process that was itself paused or starved does not blame its peer.
+func inSteps(setDeadline func(time.Time) error, f func() (int, error)) (n int, err error) {
+	const steps = 3
+	for range steps {
+		if err := setDeadline(time.Now().Add(streamTimeout / steps)); err != nil {
+			return 0, err
+		}
+		if n, err = f(); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return n, err
+		}
+		if n > 0 {
+			return n, nil
+		}
+	}
+	return 0, err
 }
