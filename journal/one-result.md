@@ -24,7 +24,7 @@ Bytes are the TCP payload between members, with no TLS. One run a cell, of 15 s 
 | 12,000 | 3,938 | 34.5 | 1,634 ms | 2,326 | 15.3 | 506 ms |
 
 **The times mean little.** The machine's 32 cores had a load of 60 to 550 from other work. The least possible is 100 ms, two round trips from a follower.
-At 12,000 a second, three other runs of the log gave up or were stopped at a time limit before the fix below, and one after it, and a run meant for 100 s gave up after 20.
+At 12,000 a second, most other runs of the log gave up, or were stopped at a time limit: nearly all before the fix to the lock below, and two of three after it.
 That rate has not been shown to be sustained. Nine members, as in production, were not measured, and will cost more bytes.
 
 The log won on what it does not need. A duplicate, a retry, a write that lands an hour late and a write after trimming are all one case, an entry that is not the first.
@@ -48,6 +48,9 @@ name cannot differ between keepers or versions, and a dark site stops only the l
 | From opening a Book until it is loaded | 0.3 s |
 | The Book's memory | 22 MB, before any recent results or caches |
 | Lookup of a random result, archive in memory | 2.04 reads; p50 5.8 ms, p99 37 ms on the loaded machine |
+
+Packs and indexes take 40 bytes a result (`BenchmarkPacks`, a million results in memory), half of it checksums. A dark day is then 0.83 GB by arithmetic, before etcd's own overhead.
+`BenchmarkDark`, which would measure that in etcd, has not finished: it gave up at 12,000 a second, and again at 6,000, on the same loaded machine.
 
 ## Wrong guesses
 - **That compact values would make the ledger cheap on the links.** At 240 a second it cost 160 to 180 kB/s, more than option 1: about 1.5 kB for each transaction, in raft's

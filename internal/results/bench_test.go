@@ -162,6 +162,23 @@ func BenchmarkDark(b *testing.B) {
 	b.ReportMetric(time.Since(start).Seconds(), "drain-s")
 }
 
+type weighed struct {
+	resultstest.Archive
+	bytes int
+}
+
+func (a *weighed) Put(_ context.Context, _ frame.Key, data []byte) error {
+	a.bytes += len(data)
+	return nil
+}
+
+// BenchmarkPacks weighs the packs and indexes of a million results: what the ledger holds while a site is dark.
+func BenchmarkPacks(b *testing.B) {
+	l, archive := load{streams: 240, frames: 4200, period: time.Second, work: 10 * time.Second}, new(weighed)
+	l.inMemory(b, archive)
+	b.ReportMetric(float64(archive.bytes)/float64(l.streams*l.frames), "B/result")
+}
+
 // everyRun answers for all runs with run 1's packs.
 type everyRun struct{ resultstest.Archive }
 
