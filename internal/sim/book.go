@@ -72,7 +72,7 @@ func startBook(k *keeper) *book {
 		Clerk:  results.NewClerk(k.Name, fmt.Sprint("b", k.boot, "-"), nil, w.Packing),
 		keeper: k, library: results.NewLibrary(&w.ledger, &w.ledger.archive),
 	}
-	k.every(max(results.WriteGap, w.Step), b.tick)
+	k.every(max(results.WriteGap, w.News/4), b.tick)
 	k.every(choreGap, b.doChores)
 	return b
 }

@@ -36,7 +36,7 @@ type Figures struct {
 	CatchUp, Ideal time.Duration
 	WANPerByte     float64
 
-	wanBytes int64
+	wanBytes, takenBytes int64
 }
 
 // measure runs once a period.
@@ -101,19 +101,16 @@ func (w *world) ideal(debt int64) time.Duration {
 	return time.Duration(seconds * float64(time.Second))
 }
 
-func (w *world) sumUp() {
-	f := &w.figures
+func (w *world) sumUp() Figures {
+	f := w.figures
 	f.Lasted, f.Results = w.t, len(w.waits)
-	var bytes int64
 	for _, s := range w.streams {
 		f.Taken, f.Pinned = f.Taken+s.taken.Len(), f.Pinned+s.pinned.Len()
-		for n := range s.taken.All() {
-			bytes += w.size(s.raw().At(n))
-		}
 	}
-	f.WANPerByte = float64(f.wanBytes) / float64(max(bytes, 1))
+	f.WANPerByte = float64(f.wanBytes) / float64(max(f.takenBytes, 1))
 	if slices.Sort(w.waits); len(w.waits) > 0 {
 		last := len(w.waits) - 1
 		f.MedianWait, f.P99Wait, f.WorstWait = w.waits[last/2], w.waits[last*99/100], w.waits[last]
 	}
+	return f
 }

@@ -14,11 +14,18 @@ const faultAt = time.Minute
 // Halcyon is the experiment at its true size, 12 GB a second, with no fault.
 func Halcyon(link float64, length time.Duration) Setup {
 	return Setup{
-		Seed: 1, Buffers: 80, Streams: 240, Stores: 16, Keepers: 2, Workers: 100, Slots: 30,
+		Seed: 1, Buffers: 80, Streams: 240, Stores: 16, Keepers: 1, Workers: 100, Slots: 30,
 		Frames: uint32(length / period), FrameSize: 50e6, Work: 10 * time.Second, Buffer: 90 * time.Second, Link: link,
 		PinShare: 0.25, Deadline: 15 * time.Minute, StoreGrace: 10 * time.Minute, Packing: results.ProductionLimits,
-		Settle: length, Step: 50 * time.Millisecond, News: 500 * time.Millisecond,
+		Settle: length, Step: 100 * time.Millisecond, News: time.Second,
 	}
+}
+
+// Tenth is a setup with a tenth of the streams, and so of the data, the links and the
+// workers. Frames, buffers and times stay as they are.
+func (s Setup) Tenth() Setup {
+	s.Buffers, s.Streams, s.Workers, s.Stores = s.Buffers/10, s.Streams/10, s.Workers/10, max(s.Stores/10, 3)
+	return s
 }
 
 // Outage is Halcyon with Corbel's link at a share of itself for a while, or dark

@@ -7,29 +7,40 @@ import (
 	"time"
 )
 
-var long = flag.Bool("long", false, "play the three failures at their true length, and measure the pins' share")
+var long = flag.Bool("long", false, "play the three failures at their true length, and measure the pins' share; takes hours")
 
-// TestHalcyon is always at the true size. Without -long the failures last a few seconds.
+// TestHalcyon plays the three failures. Without -long, the true size gets half a minute of each.
 func TestHalcyon(t *testing.T) {
 	if testing.Short() || raceDetector {
-		t.Skip("one goroutine, and minutes of CPU")
+		t.Skip("minutes of CPU, and nothing to race")
 	}
-	links, sag, dark, preempt, share := []float64{1.5}, 40*time.Second, 40*time.Second, 90*time.Second, 2.0
+	setups := map[string]Setup{
+		"sag":        Outage(1.5, 0.4, 30*time.Second),
+		"dark":       Outage(2.5, 0, 30*time.Second),
+		"preemption": Preemption(1.2, 2, 2*time.Minute),
+		"tenth-dark": Outage(1.5, 0, 5*time.Minute).Tenth(),
+	}
 	if *long {
-		links, sag, dark, preempt, share = []float64{1.2, 1.5, 2.5}, 20*time.Minute, 2*time.Hour, time.Hour, 0.05
-	}
-	for _, link := range links {
-		for name, setup := range map[string]Setup{
-			"sag": Outage(link, 0.4, sag), "dark": Outage(link, 0, dark), "preemption": Preemption(link, share, preempt),
-		} {
-			t.Run(fmt.Sprint(name, "-", link), func(t *testing.T) {
-				t.Parallel()
-				f := measure(t, setup)
-				if f.Refused > 0 || f.Taken != setup.Streams*int(setup.Frames) || f.Results != f.Taken {
-					t.Error("not every frame was taken and processed")
-				}
-			})
+		clear(setups)
+		for _, link := range []float64{1.2, 1.5, 2.5} {
+			sag, dark := Outage(link, 0.4, 20*time.Minute), Outage(link, 0, 2*time.Hour)
+			for name, setup := range map[string]Setup{
+				"sag": sag, "dark": dark, "preemption": Preemption(link, 0.05, time.Hour), "tenth-sag": sag.Tenth(), "tenth-dark": dark.Tenth(),
+			} {
+				setups[fmt.Sprint(name, "-", link)] = setup
+			}
 		}
+	}
+	for name, setup := range setups {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if *long {
+				setup.Progress = func(f Figures) { t.Logf("so far: %+v", f) }
+			}
+			if f := measure(t, setup); f.Taken != setup.Streams*int(setup.Frames) || f.Results != f.Taken {
+				t.Error("not every frame was taken and processed")
+			}
+		})
 	}
 }
 

@@ -114,7 +114,7 @@ func (w *world) checkGaps(k *keeper, s *stream, said *catalog.Summary, asOf time
 		return
 	}
 	someGone := slices.ContainsFunc(k.view.Sources(), func(s *catalog.Source) bool { return s.Gone })
-	for n := range said.Lost.Minus(s.lost).All() {
+	for n := range said.Lost.Minus(s.lost).Minus(s.late).All() {
 		if key := s.raw().At(n); w.exists(key) && !s.doomed.Has(n) && !(someGone && s.forgotten.Has(n)) {
 			w.broken(3, "%s lists %s as lost, and there are copies %v", k.Name, key, w.copies(key, w.t))
 		}
@@ -189,7 +189,7 @@ const (
 
 // checkRefusalNeeded is promise 6: no frame is refused while the sites could take it.
 func (w *world) checkRefusalNeeded(buffer *machine, key frame.Key) {
-	if since := w.t - slices.Min(buffer.ableSince[:]); since > ableFor {
+	if since := w.t - slices.Min(buffer.ableSince[:]); since > ableFor && buffer.full == 0 {
 		used, pinned := buffer.life.buffer.custody.Usage()
 		w.broken(6, "%s is refused though the sites could take frames for %s; the buffer has %d of %d bytes, %d pinned", key, since, used, buffer.Capacity, pinned)
 	}

@@ -52,11 +52,14 @@ type Setup struct {
 	Settle time.Duration
 
 	// Step is how often bytes move and gates are asked. News is how often
-	// inventories are published and conclusions drawn. Long ones save CPU and add waits.
+	// inventories are published and conclusions drawn, and four times how often the
+	// ledger is written and read. Long ones save CPU, and add to every wait.
 	Step, News time.Duration
 
 	Trace io.Writer // if set, gets a line for all that happens to a copy or a machine
-	bug   bug
+	// Progress, if set, is given the figures so far once a minute.
+	Progress func(Figures)
+	bug      bug
 }
 
 // A bug is planted in a shell, to show that the checkers can fail.
@@ -119,6 +122,9 @@ func Run(setup Setup) (Figures, *Violation) {
 	w.every(sweepEvery, w.expireSessions)
 	w.every(sweepEvery, w.noteAbility)
 	w.every(period, w.measure)
+	if w.Progress != nil {
+		w.every(time.Minute, func() { w.Progress(w.sumUp()) })
+	}
 	for _, m := range w.machines {
 		m.start()
 	}
@@ -135,8 +141,7 @@ func Run(setup Setup) (Figures, *Violation) {
 			w.violation = unfinished
 		}
 	}
-	w.sumUp()
-	return w.figures, w.violation
+	return w.sumUp(), w.violation
 }
 
 func (w *world) runUntil(end time.Duration) {

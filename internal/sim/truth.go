@@ -7,12 +7,16 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
+// lossPatience is how long docs/promises.md lets a gap stand before it is a loss.
+const lossPatience = 5 * time.Second
+
 // noticeWithin is how long the word of a store that has lost its disk may still be believed.
 const noticeWithin = pingLimit + 2*time.Second
 
 // A history is what has truly become of one stream's frames, and what has been said of them.
 type history struct {
 	taken, refused frame.Set    // what the detector was told
+	late           frame.Set    // taken so long after they closed that a loss record may have come first
 	pinned         frame.Set    // those that were written so
 	reached        [2]frame.Set // those that have been durable at each site
 	takenAt        []taking
@@ -116,8 +120,12 @@ func (w *world) written(m *machine, c frame.Copy) {
 	case m.location != readout:
 		s.reached[m.location] = s.reached[m.location].With(n)
 	default:
+		w.figures.takenBytes += c.Size
 		if n >= s.taken.End() {
 			s.takenAt = append(s.takenAt, taking{w.t, n})
+		}
+		if w.t > closeOf(n)+lossPatience {
+			s.late = s.late.With(n)
 		}
 		if s.taken = s.taken.With(n); c.Mark == frame.Pinned {
 			s.pinned = s.pinned.With(n)
