@@ -15,9 +15,13 @@ const (
 	maxOrders = 256
 
 	// firstShare bounds the bytes of first copies in flight to one site, as a
-	// share of the buffer. They do not wait at the gate, and after an outage a
-	// whole buffer sent at once would free no room until nearly all had arrived.
+	// share of the buffer. The rest stay free to go to whichever site is quicker.
 	firstShare = 8
+
+	// overdueAfter is the age from which a first copy waits at the gate. After an
+	// outage every buffer has a backlog. Sent all at once, these would share the link
+	// by connection and not by need, and the hottest buffer would go on refusing.
+	overdueAfter = 5 * time.Second
 
 	// lagMargin is how much later one site's first copies must be than the
 	// other's before a stream moves, and how often one may. Moving is rare, so that
@@ -92,7 +96,7 @@ func (l *link) count(now time.Time, o *Order) {
 		return
 	}
 	l.orders[o.Class]++
-	if o.Class == gate.First {
+	if o.Class == gate.First || o.Class == gate.Overdue {
 		l.firstBytes += o.Copy.Size
 		l.lag = max(l.lag, now.Sub(o.sent))
 	}
@@ -112,13 +116,20 @@ func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 				c.send(now, e, site, &e.extra[site], gate.Local, actions)
 			}
 		case !at[1-site] && (site == e.first || c.needsRescue(now, e, site)):
-			c.send(now, e, site, &e.primary[site], gate.First, actions)
+			c.send(now, e, site, &e.primary[site], firstClass(now, e), actions)
 		case now.Sub(e.since) > lateAfter:
 			c.send(now, e, site, &e.primary[site], gate.Late, actions)
 		default:
 			c.send(now, e, site, &e.primary[site], gate.Live, actions)
 		}
 	}
+}
+
+func firstClass(now time.Time, e *entry) gate.Class {
+	if now.Sub(e.since) > overdueAfter {
+		return gate.Overdue
+	}
+	return gate.First
 }
 
 // chooseFirst picks the site that is to have a frame first, and reports whether
@@ -136,7 +147,7 @@ func (c *Custody) chooseFirst(now time.Time, e *entry) bool {
 		site = 1 - site
 	}
 	for _, e.first = range []int{site, 1 - site} {
-		if l := c.links[e.first]; (l.up || c.crowded()) && l.firstBytes <= c.capacity/firstShare && l.orders[gate.First] < maxOrders {
+		if l := c.links[e.first]; (l.up || c.crowded()) && l.firstBytes <= c.capacity/firstShare && l.orders[firstClass(now, e)] < maxOrders {
 			if to, _ := c.pick(now, e, e.first, &e.primary[e.first]); to != nil {
 				return true
 			}

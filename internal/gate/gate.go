@@ -28,6 +28,7 @@ const (
 	Local    Class = iota // inside a site: it does not use the link
 	Output                // a result is waiting for it
 	First                 // a live frame that no site has yet
+	Overdue               // the same, but from a buffer's backlog
 	Stranded              // nobody has processed it, and this site has workers
 	Live                  // a live frame's other copy
 	Late                  // the same, once it has missed its moment; it frees a pin, or room
@@ -35,7 +36,7 @@ const (
 )
 
 // Gated reports whether the class waits to be admitted. The others start at
-// once, so saving a frame never waits for a keeper; they only make the rest wait.
+// once, so a live frame never waits for a keeper; they only make the rest wait.
 func (c Class) Gated() bool { return c > First }
 
 const (
