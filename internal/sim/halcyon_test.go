@@ -24,8 +24,12 @@ func TestHalcyon(t *testing.T) {
 		clear(setups)
 		for _, link := range []float64{1.2, 1.5, 2.5} {
 			sag, dark := Outage(link, 0.4, 20*time.Minute), Outage(link, 0, 2*time.Hour)
+			preemption := Preemption(link, 0.05, time.Hour)
+			many := preemption.Tenth() // with as many workers to preempt, and smaller ones
+			many.Workers, many.Slots = preemption.Workers, preemption.Slots/10
 			for name, setup := range map[string]Setup{
-				"sag": sag, "dark": dark, "preemption": Preemption(link, 0.05, time.Hour), "tenth-sag": sag.Tenth(), "tenth-dark": dark.Tenth(),
+				"sag": sag, "dark": dark, "preemption": preemption,
+				"tenth-sag": sag.Tenth(), "tenth-dark": dark.Tenth(), "tenth-preemption": many,
 			} {
 				setups[fmt.Sprint(name, "-", link)] = setup
 			}
