@@ -78,3 +78,10 @@ by arithmetic a perfect live-first sender scores about 1.07 on `corbel-sag`, not
 | Seeds | Bug | Kept as |
 |---|---|---|
 | 1, 14, 15 | After the whole cluster lost power, a keeper answered before it had heard its site's stores, and called frames `unknown` that it had called `saved` | `short/cold-start` |
+
+Of seeds 1 to 52, on one shared machine with a load average of 200 to 500, 40 passed at their first play (10 once it could be
+played). Three found the bug above, and 20 was the judge's mistake. **Seeds 45 to 52 failed and are not explained away.** They ran in
+two spells, of 50 s and 40 s, in which the buffers of all but one of the drills then running took seconds to answer, so the host's
+disk is the likely cause of their late results and refusals (45 also met the bug above, in a binary from before its fix). But in 49 and 52 a
+keeper also lagged another of its site by up to 5.5 s in saying `saved`, and a stalled disk is a fault that Butterfly should ride out.
+A whole site's stores slowed to 20 kB/s, or full, did not reproduce it.
