@@ -6,7 +6,7 @@ This is about the rest. Figures are from nine members on the drill's WAN (25 ms 
 on a machine whose load average was in the hundreds. They are single runs, and upper bounds.
 
 ## The lead stays at the readout
-A site sags or goes dark far more often than the readout, and a leader behind a sagging link slows everybody. The price is that neither site has a local
+The failures that we are built for are a site that sags or goes dark, and a leader behind a sagging link slows everybody. The price is that neither site has a local
 leader: a commit takes about 115 ms from both, where the leader's own site saw about 70.
 
 | Fault | Longest time without a commit, at a site that has a majority |
@@ -22,7 +22,7 @@ gRPC will not ping more often than every 10 s, and etcd's client spreads calls o
 hangs for 8 s. So `Dial` gives gRPC one connection, chooses where it leads, and closes it when the member or the term changes. The first version asked
 members for a *durable* report. When the machine's one disk stalled, all nine seemed dead and the keepers dropped their connections again and again. Keepers now get an answer at once.
 
-## What the WAN showed that loopback had not
+## What the WAN and a starved machine showed
 1. **A storm after each cut.** Three members back from 10 s away drew 85 MB in 10 s, where they were owed about 4. Each had a hundred heartbeats queued, and raft answers every reply
    with the same 256 kB probe. Dropping a repeat within 400 ms brought it to 4 MB.
 2. **A hand-over to a member that lagged** stopped commits for 1.5 s, over and over. "Within 1,000 entries" was too loose; the heir must have all that the leader has applied.
@@ -30,6 +30,8 @@ members for a *durable* report. When the machine's one disk stalled, all nine se
    streams' read timeout on `http.Transport.Dial`, which is ignored because `DialContext` is set too. So only TCP's backoff ever ended the wait. We now dial the streams ourselves.
 4. **Our timeouts then fed a collapse.** With 72 members under the race detector on a starved machine, none of eight clusters became ready in two minutes: handshakes (10 ms of CPU each there)
    were given up after 3 s and begun again. Handshakes now get 20 s, a stream's timeout stretches when the process itself is late, and etcd's probers are off.
+   All eight then started, at a load average of 500, and one saw no commit for two minutes under a steady leader. Its members faltered by turns, and we take it that the client
+   left each before a call got through. A client that keeps moving now stays twice as long each time. The tests have passed since, but not at such a load again.
 
 ## Size
 Three members on loopback, 2,500 puts a second of 300 bytes over 50,000 keys, for six to seven minutes, three times: the database levelled off at 125 to 166 MB, the WAL

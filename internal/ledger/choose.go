@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/halcyon-daq/butterfly/internal/cluster"
+import (
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
 
 // The choices that are made from a survey. Members are named by their index in it.
 
@@ -44,6 +48,35 @@ func chooseMember(members []*cluster.Node, reports []*report, location string, s
 		}
 	}
 	return best
+}
+
+// A dwell spaces out a client's changes of member. Each one fails the calls in
+// flight, so when all members falter by turns, as on a starved machine, a client
+// that always took the best would never see a call through.
+type dwell struct {
+	left   time.Time // when it last left a member
+	length time.Duration
+}
+
+const (
+	minDwell = 500 * time.Millisecond
+	maxDwell = 16 * time.Second
+	// calm, beyond the dwell, is how long a client must have stayed for the dwell to start over.
+	calm = 5 * time.Second
+)
+
+// leave reports whether the client may leave its member now, and if so takes it that it does.
+func (d *dwell) leave(now time.Time) bool {
+	switch stayed := now.Sub(d.left); {
+	case stayed < d.length:
+		return false
+	case stayed-d.length < calm:
+		d.length = min(2*d.length, maxDwell)
+	default:
+		d.length = minDwell
+	}
+	d.left = now
+	return true
 }
 
 // chooseHeir picks the readout member that a leader at a site should hand over to.

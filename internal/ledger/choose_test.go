@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/ledger/guard"
@@ -35,6 +36,22 @@ func TestChooseMember(t *testing.T) {
 		if got := chooseMember(three, c.reports, corbel, 1); got != c.want {
 			t.Errorf("%s: chose %d, want %d", why, got, c.want)
 		}
+	}
+}
+
+func TestDwellGrowsWhileTheClientFlits(t *testing.T) {
+	var d dwell
+	now, changes := time.Unix(0, 0), 0
+	for range 120 {
+		if now = now.Add(time.Second); d.leave(now) {
+			changes++
+		}
+	}
+	if changes > 12 || d.length != maxDwell {
+		t.Errorf("%d changes in two minutes, with a dwell of %v", changes, d.length)
+	}
+	if !d.leave(now.Add(maxDwell+calm)) || d.length != minDwell {
+		t.Errorf("after a calm the dwell is %v", d.length)
 	}
 }
 

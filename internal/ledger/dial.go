@@ -54,7 +54,7 @@ func Dial(n *node.Node) (*clientv3.Client, error) {
 
 var quickRedial = grpc.WithConnectParams(grpc.ConnectParams{
 	Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
-	MinConnectTimeout: 3 * time.Second,
+	MinConnectTimeout: handshakeTimeout,
 })
 
 func dialExternal(etcd *cluster.Etcd) (*clientv3.Client, error) {
@@ -76,6 +76,7 @@ func dialExternal(etcd *cluster.Etcd) (*clientv3.Client, error) {
 type router struct {
 	node    *node.Node
 	members []*cluster.Node
+	dwell   dwell
 
 	mu      sync.Mutex // only run writes these
 	member  int
@@ -118,11 +119,14 @@ func (r *router) settled(ctx context.Context) bool {
 }
 
 func (r *router) route(member int, reports []*report) {
+	if member != r.member && r.member != nobody && !r.dwell.leave(time.Now()) {
+		member = r.member
+	}
 	term, name := r.term, "none"
 	if member != nobody {
 		name = r.members[member].Name
-		if reports[member].Serving {
-			term = reports[member].Term
+		if report := reports[member]; report != nil && report.Serving {
+			term = report.Term
 		}
 	}
 	if member == r.member && term == r.term {
