@@ -21,7 +21,7 @@ linters:
       rules:
         decisions:
           files:
-            - "**/internal/{frame,custody,gate,catalog,repair,dispatch}/*.go"
+            - "**/internal/{frame,custody,gate,catalog,repair,dispatch,health}/*.go"
             - "!$test"
           deny:
             - {pkg: net, desc: decisions do no I/O}

@@ -231,5 +231,6 @@ type Status struct {
 	Nodes   []NodeStatus       `json:"nodes"`
 	Workers map[string]Workers `json:"workers"`
 	// Runs are the newest few, and every one that is unfinished; newest first.
-	Runs []Run `json:"runs"`
+	Runs   []Run  `json:"runs"`
+	Health Health `json:"health"`
 }

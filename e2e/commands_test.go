@@ -56,7 +56,7 @@ func TestARunFromStartToDeletion(t *testing.T) {
 
 	u.expect(exitUnfinished, "gaps 7", "at corbel", "at ridgeway", "s001 lost: never_received no: lost 1 3", "butterfly where 7 s001 3")
 	u.eventually(0, "run list", "7 settled 8 7 0 0 1 - prompt 7/7")
-	u.expect(0, "status --site corbel", "As corbel-keeper-", "ridgeway 2 of 2 stores", "butterfly gaps 7")
+	u.eventually(0, "status --site corbel", "As corbel-keeper-", "ridgeway 2 of 2 stores", "butterfly gaps 7")
 	u.expect(0, "where 7 s001 1", "is saved", "corbel-store-", "ridgeway-store-", frame.SumOf(files[1]).String(), "Pass prompt: ok")
 	u.expect(0, "where 7 s001 3", "is lost")
 

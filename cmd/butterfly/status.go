@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,6 +27,8 @@ func init() {
 
 func printStatus(w io.Writer, status client.Status) {
 	fmt.Fprintf(w, "As %s knew it at %s:\n\n", status.Keeper, status.AsOf.Local().Format(time.TimeOnly))
+	printVerdicts(w, status.Health.Verdicts)
+	fmt.Fprintln(w)
 	printMachines(w, status.Nodes)
 	fmt.Fprintln(w)
 	row(w, "SITE", "WORKERS", "BENCHED", "SLOTS", "BUSY")
@@ -35,12 +38,6 @@ func printStatus(w io.Writer, status client.Status) {
 	}
 	fmt.Fprintln(w)
 	printRuns(w, status.Runs)
-	if problems := problems(status); len(problems) > 0 {
-		fmt.Fprintln(w, "\nNeeds attention:")
-		for _, problem := range problems {
-			fmt.Fprintln(w, " -", problem)
-		}
-	}
 }
 
 // printMachines has a row for each location, since 80 buffers do not fit a screen.
@@ -71,30 +68,15 @@ func fill(n client.NodeStatus) float64 {
 	return float64(n.UsedBytes) / float64(max(n.CapacityBytes, 1))
 }
 
-func problems(status client.Status) []string {
-	var problems []string
-	if status.Ledger != "" {
-		problems = append(problems, "results cannot be committed: "+status.Ledger)
-	}
-	for _, n := range status.Nodes {
-		if !n.Up {
-			problems = append(problems, fmt.Sprintf("%s has been silent for %s", n.Name, time.Duration(n.SilentSeconds)*time.Second))
+func printVerdicts(w io.Writer, verdicts []client.Verdict) {
+	for _, v := range verdicts {
+		if v.Level == client.Fine {
+			fmt.Fprintf(w, "%s.\n", v.Headline)
+		} else {
+			fmt.Fprintf(w, "%s: %s (for %s).\n", strings.ToUpper(v.Level), v.Headline, time.Duration(v.Seconds)*time.Second)
+		}
+		for _, detail := range v.Details {
+			fmt.Fprintln(w, "   ", firstLine(detail))
 		}
 	}
-	for _, site := range slices.Sorted(maps.Keys(status.Workers)) {
-		if benched := status.Workers[site].Benched; benched > 0 {
-			problems = append(problems, fmt.Sprintf("%d workers at %s are benched, because the program keeps failing on them", benched, site))
-		}
-	}
-	for _, r := range status.Runs {
-		if r.Held+r.Lost > 0 {
-			problems = append(problems, fmt.Sprintf("run %d has %d frames held at one site and %d lost: butterfly gaps %[1]d", r.Run, r.Held, r.Lost))
-		}
-		for _, p := range r.Passes {
-			if p.Stalled != "" {
-				problems = append(problems, fmt.Sprintf("pass %s of run %d is stalled: %s", p.Name, r.Run, firstLine(p.Stalled)))
-			}
-		}
-	}
-	return problems
 }

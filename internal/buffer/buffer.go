@@ -28,9 +28,10 @@ const tick = 100 * time.Millisecond
 
 type buffer struct {
 	*node.Node
-	holder *holder.Holder
-	tasks  sync.WaitGroup
-	wake   chan struct{} // custody has heard something
+	holder  *holder.Holder
+	metrics *metrics
+	tasks   sync.WaitGroup
+	wake    chan struct{} // custody has heard something
 
 	// recalled is closed once a keeper has said what became of earlier frames, or has had its chance.
 	recalled chan struct{}
@@ -56,6 +57,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		wake: make(chan struct{}, 1), recalled: make(chan struct{}), room: make(chan struct{}),
 		orders: map[*custody.Order]context.CancelFunc{}, followed: map[*cluster.Node]bool{}, arriving: map[frame.Key]chan struct{}{},
 	}
+	b.metrics = newMetrics(b)
 	if err := b.recover(); err != nil {
 		return err
 	}

@@ -156,6 +156,9 @@ func (b *buffer) commit(u *upload, writer *disk.Writer) (frame.Sum, error) {
 		c.Add(time.Now(), copy)
 		b.taken += size
 	})
+	if err == nil {
+		b.metrics.taken(copy)
+	}
 	return copy.Sum, err
 }
 
@@ -187,7 +190,7 @@ func (b *buffer) refuse(u *upload, cause error) error {
 	if err := b.holder.Note(catalog.Records{Series: []catalog.SeriesRecord{{Series: u.key.Series(), Record: loss}}}); err != nil {
 		return fmt.Errorf("%w, and the loss record could not be written: %w", cause, err)
 	}
-	b.Log.Warn("frame refused", "frame", u.key.String(), "cause", cause.Error())
+	b.metrics.refused(u.key, cause)
 	return wire.Errorf(http.StatusServiceUnavailable, "%s is refused, with a loss record: %w", u.key, cause)
 }
 

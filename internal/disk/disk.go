@@ -19,6 +19,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -55,6 +56,7 @@ type Disk struct {
 	lag      *lagMeter
 	limits   limits
 	readSoon bool
+	corrupt  atomic.Int64
 
 	packed, aligned lane
 
@@ -202,6 +204,9 @@ func (d *Disk) Usage() (used, free int64) {
 // Lag is how slow the disk is now: the age of the oldest write or sync in
 // progress, or the longest that lately ended.
 func (d *Disk) Lag() time.Duration { return d.lag.read(time.Now()) }
+
+// Corrupt is how many copies have been set aside since Open.
+func (d *Disk) Corrupt() int64 { return d.corrupt.Load() }
 
 // Close ends the use of the disk. It has nothing to save: the next Open does
 // the same work as after a crash, so that path is always the tested one.

@@ -253,6 +253,7 @@ func (d *Disk) setAside(s frame.Series, e entry, cause error) {
 	} else if err == nil {
 		err = d.copyOut(e.At, name)
 	}
+	d.corrupt.Add(1)
 	d.logger.Error("corrupt copy set aside", "key", s.At(e.N), "cause", cause, "to", name, "error", err)
 }
 

@@ -129,7 +129,7 @@ func (g *Gate) admit(now time.Time, store string, r Report) int {
 	g.stores = slices.DeleteFunc(g.stores, func(s *report) bool { return s.store == store || now.Sub(s.at) > reportLife })
 	g.stores = append(g.stores, mine)
 
-	room := g.window()
+	room := g.Window()
 	for _, s := range g.stores {
 		room -= s.Moving
 		s.ahead = 0
@@ -154,8 +154,8 @@ func (g *Gate) admit(now time.Time, store string, r Report) int {
 	return mine.ahead
 }
 
-// window is the most that arrived in any recent horizon.
-func (g *Gate) window() int64 { return max(minWindow, slices.Max(g.arrived[:])) }
+// Window is the most that arrived in any recent horizon.
+func (g *Gate) Window() int64 { return max(minWindow, slices.Max(g.arrived[:])) }
 
 func (g *Gate) count(now time.Time, bytes int64) {
 	last := len(g.arrived) - 1

@@ -25,7 +25,7 @@ type rival struct {
 // admitRival says how many of the backfill requests at the end of a report may start.
 func (g *Gate) admitRival(now time.Time, backfill []Request) (admitted int) {
 	r := &g.rival
-	room := float64(g.window())
+	room := float64(g.Window())
 	for _, s := range g.stores {
 		room -= float64(s.Backfilling)
 		r.worst = max(r.worst, s.LiveAge)

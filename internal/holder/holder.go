@@ -73,6 +73,7 @@ func Open(n *node.Node) (*Holder, error) {
 	for s, holding := range h.Disk.Holdings() {
 		h.change(func(inv *catalog.Inventory) { inv.Hold(s, holding) })
 	}
+	exposeDisk(n.Metrics, h.Disk)
 	return h, nil
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/gate"
+	"github.com/halcyon-daq/butterfly/internal/health"
 	"github.com/halcyon-daq/butterfly/internal/keeper/leasing"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -52,6 +53,9 @@ type keeper struct {
 	desk      *leasing.Desk
 	replan    chan struct{}
 	announced atomic.Pointer[map[*cluster.Node]announcement]
+
+	checkup checkup
+	metrics metrics
 
 	gateMu sync.Mutex
 	gate   gate.Gate
@@ -90,7 +94,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.Recall.Serve(n.Server, k.recall)
 	protocol.Lookup.Serve(n.Server, k.lookup)
 	attempts.Serve(n.Server, k.attempts)
+	k.checkup.monitor, k.checkup.lossLog.Interval = health.New(n.Config), complainEvery
 	k.route()
+	k.expose()
 
 	for _, source := range k.view.Sources() {
 		k.tasks.Go(func() { k.watch(ctx, source) })
@@ -100,7 +106,7 @@ func Run(ctx context.Context, n *node.Node) error {
 			k.tasks.Go(func() { protocol.Follow(ctx, n.Client, peer, func(boot uint64) { k.peerIs(peer, boot != 0) }) })
 		}
 	}
-	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.tendRuns} {
+	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.tendRuns, k.checkHealth} {
 		k.tasks.Go(func() { loop(ctx) })
 	}
 	defer k.tasks.Wait()

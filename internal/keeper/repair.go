@@ -54,9 +54,7 @@ func (k *keeper) perform(ctx context.Context, t repair.Task) {
 			Key: t.Series.At(t.Frames[0].From), Size: t.Size, From: t.From.Name, Mark: t.Mark, Class: t.Class(), Insist: t.Insist,
 		})
 	}
-	if err != nil {
-		k.Log.Debug("repair will be tried again", "series", t.Series.String(), "frames", t.Frames.String(), "store", t.To.Name, "error", err)
-	}
+	k.countRepair(t, err)
 	k.mu.Lock()
 	k.planner.Finished(time.Now(), t, err != nil)
 	k.mu.Unlock()

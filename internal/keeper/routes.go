@@ -5,6 +5,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/web"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -22,7 +23,9 @@ func (k *keeper) route() {
 		frames = "/streams/{stream}/frames"
 		one    = frames + "/{frame}"
 	)
+	web.Serve(k.Server)
 	k.handle("GET /v1/status", auth.Read, k.viewReady, k.getStatus)
+	k.handle("GET /v1/overview", auth.Read, k.viewReady, k.getOverview)
 	k.handle("GET /v1/runs", auth.Read, k.viewReady, k.getRuns)
 	k.handle("GET "+run, auth.Read, k.viewReady, k.getRun)
 	k.handle("PUT "+run, auth.Control, k.viewReady, k.openRun)

@@ -17,7 +17,9 @@ import (
 const recentRuns = 3
 
 func (k *keeper) getStatus(w http.ResponseWriter, _ *http.Request, _ target) error {
-	return wire.WriteJSON(w, http.StatusOK, k.status())
+	status := k.status()
+	status.Health = k.judged().Health
+	return wire.WriteJSON(w, http.StatusOK, status)
 }
 
 func (k *keeper) status() client.Status {

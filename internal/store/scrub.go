@@ -8,6 +8,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
@@ -42,6 +43,7 @@ func (s *store) scrubRound(ctx context.Context, place frame.Key) error {
 	for _, h := range holdings {
 		total += h.Bytes
 	}
+	s.metrics.scrubBegan.Set(float64(clock.Now().Unix()))
 	began, noted := time.Now(), time.Now()
 	for _, series := range slices.SortedFunc(maps.Keys(holdings), frame.Series.Compare) {
 		left := holdings[series].Good()
@@ -58,6 +60,7 @@ func (s *store) scrubRound(ctx context.Context, place frame.Key) error {
 			for _, c := range copies {
 				_ = s.verify(c) // logged there
 				done += c.Size
+				s.metrics.scrubProgress.Set(float64(done) / float64(max(total, done, 1)))
 				due := began.Add(time.Duration(float64(s.Config.ScrubPeriod/2) * float64(done) / float64(max(total, done, 1))))
 				if !protocol.Sleep(ctx, time.Until(due)) {
 					return ctx.Err()

@@ -36,6 +36,7 @@ type store struct {
 	holder  *holder.Holder
 	link    *link
 	tickets *auth.Tickets
+	metrics *metrics
 
 	mu       sync.Mutex
 	taking   map[frame.Key]*transfer
@@ -58,6 +59,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		Node: n, life: ctx, holder: h, link: newLink(n), tickets: auth.NewTickets(),
 		taking: map[frame.Key]*transfer{}, partials: map[frame.Key]*partial{},
 	}
+	s.metrics = newMetrics(s)
 	tasks.Go(func() { s.link.run(ctx) })
 	tasks.Go(func() { s.scrub(ctx) })
 	tasks.Go(func() { s.tidy(ctx) })

@@ -48,6 +48,7 @@ func (s *store) take(ctx context.Context, _ wire.Peer, req protocol.TakeRequest)
 	kept, err := s.holder.Find(req.Key, req.Sum)
 	if errors.Is(err, disk.ErrNotFound) {
 		kept, err = s.fetch(ctx, t, from, req)
+		s.metrics.fetched(err)
 	}
 	if mark := repair.Raised(kept.Mark, req.Mark); err == nil && mark != kept.Mark {
 		kept.Mark = mark

@@ -1,0 +1,70 @@
+package client
+
+// The levels of a Verdict.
+const (
+	Fine    = "fine"
+	Warning = "warning" // a promise is at risk
+	Alarm   = "alarm"   // a promise is being broken, or is about to be
+)
+
+// A Verdict answers one of a shift crew's questions, in plain sentences.
+type Verdict struct {
+	// Topic is data, processing, readout or sites.
+	Topic    string   `json:"topic"`
+	Level    string   `json:"level"`
+	Headline string   `json:"headline"`
+	Details  []string `json:"details"`
+	// Seconds is how long this keeper has seen the topic be fine, or not fine.
+	Seconds float64 `json:"for_s"`
+}
+
+// Health is one keeper's judgement of the cluster, renewed every second. Rates are
+// in bytes a second. A forecast is absent when things are not heading that way.
+type Health struct {
+	Verdicts []Verdict `json:"verdicts"`
+
+	// IntakeRate is what the buffers take from the detector.
+	IntakeRate float64        `json:"intake_rate"`
+	Buffers    []BufferHealth `json:"buffers"`
+	Sites      []SiteHealth   `json:"sites"`
+
+	// OldestUnsavedSeconds is the age of the oldest frame that is neither saved nor
+	// lost. OldestExposedSeconds leaves out the held ones too.
+	OldestUnsavedSeconds float64 `json:"oldest_unsaved_s"`
+	OldestExposedSeconds float64 `json:"oldest_exposed_s"`
+
+	// Unprocessed frames exist, and have no prompt result yet.
+	Unprocessed              int     `json:"unprocessed"`
+	OldestUnprocessedSeconds float64 `json:"oldest_unprocessed_s"`
+	DeadlineSeconds          float64 `json:"deadline_s"`
+	// The waits run from a frame's close to its prompt result, over the latest results.
+	MedianWaitSeconds  float64 `json:"median_wait_s,omitempty"`
+	LongestWaitSeconds float64 `json:"longest_wait_s,omitempty"`
+}
+
+// BufferHealth is the outlook of a buffer that answers.
+type BufferHealth struct {
+	Name string `json:"name"`
+	// Fill and Pinned are shares of its capacity.
+	Fill   float64 `json:"fill"`
+	Pinned float64 `json:"pinned"`
+	// HeadroomSeconds is how long its room would last if no frame left it.
+	HeadroomSeconds float64 `json:"headroom_s,omitempty"`
+	// ThrottleSeconds is how long its room will last as it is filling now.
+	ThrottleSeconds float64 `json:"throttle_s,omitempty"`
+}
+
+// SiteHealth is one site's link and debt.
+type SiteHealth struct {
+	Name string `json:"name"`
+	// Silent says that none of its stores answers.
+	Silent       bool    `json:"silent"`
+	LiveRate     float64 `json:"live_rate"`
+	BackfillRate float64 `json:"backfill_rate"`
+	// The debt is the frames that exist and that the site does not have. It is
+	// Behind if they are more than those that have only just closed.
+	DebtFrames   int     `json:"debt_frames"`
+	DebtBytes    int64   `json:"debt_bytes"`
+	Behind       bool    `json:"behind"`
+	RepaySeconds float64 `json:"repay_s,omitempty"`
+}

@@ -1,0 +1,251 @@
+// Package health judges a cluster from what one keeper sees: is data safe, is
+// processing on time, and if not, why and for how long. The dashboard, `butterfly
+// status`, the keeper's log and its metrics all repeat this one judgement.
+//
+// It does no I/O and reads no clock. Nothing that it concludes steers the cluster.
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const (
+	// Every is how often the Monitor expects a Sample.
+	Every = time.Second
+
+	// grace is how long a frame may be on its way before that is news. A buffer
+	// gives up on a frame's second site after four seconds.
+	grace = 10 * time.Second
+
+	// Rates span several frame periods, because frames arrive in bursts. A debt is
+	// repaid over minutes or hours, so its forecast can afford to be steadier.
+	rateWindow = 10 * time.Second
+	debtWindow = 30 * time.Second
+
+	// lossAlarm is how long a loss keeps the verdict at alarm: enough to be seen.
+	lossAlarm = time.Minute
+
+	// crowded is the fill at which a buffer lets go of all that it may. One that
+	// goes on filling beyond it is on its way to refusing frames.
+	crowded = 0.5
+)
+
+// A Sample is what a keeper sees at one instant.
+type Sample struct {
+	Status  client.Status
+	Streams []Stream
+	// Waits are those of the latest prompt results.
+	Waits []time.Duration
+}
+
+// A Stream is one stream of a run that is unfinished or recent.
+type Stream struct {
+	Series frame.Series
+	Known  uint32
+	// Period, and the Age of the run, are zero for a run that was never opened.
+	Period, Age time.Duration
+	// Unsaved frames are neither saved nor lost. Exposed ones are not held either.
+	Unsaved, Exposed, Unprocessed frame.Set
+	Throttled                     int
+}
+
+// A Monitor turns a keeper's samples into its judgement.
+type Monitor struct {
+	config   *cluster.Config
+	readings []reading // those of the last debtWindow, oldest first
+	arrivals map[frame.Series]*arrivals
+	history  history
+
+	lastLoss, lastRefusal time.Time
+	spells                map[string]spell // by topic
+}
+
+// A reading is the part of a Sample that trends are drawn from.
+type reading struct {
+	at        time.Time
+	nodes     []client.NodeStatus
+	runs      []client.Run
+	total     Totals
+	throttled int
+}
+
+// A spell is a time in which a topic has been fine throughout, or never.
+type spell struct {
+	fine  bool
+	since time.Time
+}
+
+// Totals add up runs.
+type Totals struct {
+	Known, Saved, Held, Buffered, Lost, Unknown int
+	// Results and Failed count prompt results.
+	Results, Failed int
+	OutputsLost     int
+
+	owed      map[string]int
+	owedBytes map[string]int64
+}
+
+// Total adds up runs.
+func Total(runs []client.Run) Totals {
+	t := Totals{owed: map[string]int{}, owedBytes: map[string]int64{}}
+	for _, r := range runs {
+		t.Known, t.Saved, t.Held = t.Known+r.Known, t.Saved+r.Saved, t.Held+r.Held
+		t.Buffered, t.Lost = t.Buffered+r.Buffered, t.Lost+r.Lost
+		for site, owed := range r.Owed {
+			t.owed[site] += owed
+			t.owedBytes[site] += r.OwedBytes[site]
+		}
+		for _, p := range r.Passes {
+			if t.OutputsLost += p.OutputsLost; p.Name == frame.Prompt {
+				t.Results, t.Failed = t.Results+p.Done, t.Failed+p.Failed
+			}
+		}
+	}
+	t.Unknown = t.Known - t.Saved - t.Held - t.Buffered - t.Lost
+	return t
+}
+
+// NewLosses is the runs that have lost frames between two statuses. An old run that
+// is listed again, because a store is away, has not.
+func NewLosses(before, now []client.Run) []client.Run {
+	return slices.DeleteFunc(slices.Clone(now), func(r client.Run) bool {
+		if i := slices.IndexFunc(before, func(old client.Run) bool { return old.Run == r.Run }); i >= 0 {
+			return r.Lost <= before[i].Lost
+		}
+		return r.Lost == 0 || len(before) > 0 && r.Run < before[0].Run
+	})
+}
+
+// New makes a Monitor that has seen nothing.
+func New(config *cluster.Config) *Monitor {
+	return &Monitor{config: config, spells: map[string]spell{}}
+}
+
+// Observe takes in a sample, and judges it in the light of the earlier ones.
+func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
+	m.read(now, s)
+	h := client.Health{DeadlineSeconds: m.config.Deadline.Seconds()}
+	m.age(now, s.Streams, &h)
+	for _, site := range m.config.Sites {
+		h.Sites = append(h.Sites, m.site(site))
+	}
+	m.buffers(&h)
+
+	if window := m.last(rateWindow); len(s.Waits) > 0 && window[0].total.Results != m.latest().total.Results {
+		waits := slices.Sorted(slices.Values(s.Waits))
+		h.MedianWaitSeconds, h.LongestWaitSeconds = waits[len(waits)/2].Seconds(), waits[len(waits)-1].Seconds()
+	}
+
+	f := facts{
+		Health: h, status: s.Status, total: m.latest().total,
+		losing: now.Sub(m.lastLoss) < lossAlarm, refusing: now.Sub(m.lastRefusal) < rateWindow,
+	}
+	for _, v := range []client.Verdict{f.data(), f.processing(), f.readout(), f.sites()} {
+		if s, known := m.spells[v.Topic]; !known || s.fine != (v.Level == client.Fine) {
+			m.spells[v.Topic] = spell{fine: v.Level == client.Fine, since: now}
+		}
+		v.Seconds = now.Sub(m.spells[v.Topic].since).Seconds()
+		h.Verdicts = append(h.Verdicts, v)
+	}
+	m.history.add(now, pointOf(s.Status.AsOf, h))
+	return h
+}
+
+func (m *Monitor) read(now time.Time, s Sample) {
+	r := reading{at: now, nodes: s.Status.Nodes, runs: s.Status.Runs, total: Total(s.Status.Runs)}
+	for _, stream := range s.Streams {
+		r.throttled += stream.Throttled
+	}
+	// The losses in the first sample are history, not news.
+	if len(m.readings) > 0 {
+		if len(NewLosses(m.latest().runs, r.runs)) > 0 {
+			m.lastLoss = now
+		}
+		if r.throttled > m.latest().throttled {
+			m.lastRefusal = now
+		}
+	}
+	m.readings = append(m.readings, r)
+	m.readings = m.last(debtWindow)
+}
+
+// age finds the oldest frames that still wait for something.
+func (m *Monitor) age(now time.Time, streams []Stream, h *client.Health) {
+	kept := make(map[frame.Series]*arrivals, len(streams))
+	for _, s := range streams {
+		a := m.arrivals[s.Series]
+		if a == nil {
+			a = &arrivals{}
+		}
+		kept[s.Series] = a
+		a.note(now, s.Known)
+		h.OldestUnsavedSeconds = max(h.OldestUnsavedSeconds, a.oldest(now, s, s.Unsaved).Seconds())
+		h.OldestExposedSeconds = max(h.OldestExposedSeconds, a.oldest(now, s, s.Exposed).Seconds())
+		h.OldestUnprocessedSeconds = max(h.OldestUnprocessedSeconds, a.oldest(now, s, s.Unprocessed).Seconds())
+		h.Unprocessed += s.Unprocessed.Len()
+	}
+	m.arrivals = kept
+}
+
+func (m *Monitor) site(name string) client.SiteHealth {
+	now := m.latest()
+	site := client.SiteHealth{Name: name, Silent: now.silent(name), DebtFrames: now.total.owed[name], DebtBytes: now.total.owedBytes[name]}
+	for i, n := range now.nodes {
+		if n.Location == name {
+			site.LiveRate += m.last(rateWindow).rate(i, func(n client.NodeStatus) int64 { return n.LiveBytes })
+			site.BackfillRate += m.last(rateWindow).rate(i, func(n client.NodeStatus) int64 { return n.BackfillBytes })
+		}
+	}
+	window := m.last(grace)
+	justClosed := window.rise(func(r reading) int64 { return int64(r.total.Known) })
+	site.Behind = int64(site.DebtFrames) > justClosed && window[0].total.owed[name] > 0 && now.at.Sub(m.readings[0].at) >= grace
+
+	// How the debt grew while the site was away says nothing of how it shrinks now.
+	back := m.last(debtWindow).since(func(r reading) bool { return r.silent(name) })
+	if slope := back.slope(func(r reading) int64 { return r.total.owedBytes[name] }); site.Behind && slope < 0 {
+		site.RepaySeconds = float64(site.DebtBytes) / -slope
+	}
+	return site
+}
+
+func (m *Monitor) buffers(h *client.Health) {
+	// With one site away a buffer fills too, but only until its pins run out. So
+	// filling is a forecast only if frames have nowhere to go, or it is past that point.
+	stuck := h.OldestExposedSeconds > grace.Seconds() || h.Sites[0].Silent && h.Sites[1].Silent
+	h.Buffers = []client.BufferHealth{}
+	for i, n := range m.latest().nodes {
+		if n.Role != string(cluster.Buffer) || !n.Up {
+			continue
+		}
+		window := m.last(rateWindow)
+		capacity, free := float64(max(n.CapacityBytes, 1)), float64(n.CapacityBytes-n.UsedBytes)
+		b := client.BufferHealth{Name: n.Name, Fill: float64(n.UsedBytes) / capacity, Pinned: float64(n.PinnedBytes) / capacity}
+		intake := window.rate(i, func(n client.NodeStatus) int64 { return n.LiveBytes })
+		if h.IntakeRate += intake; intake > 0 {
+			b.HeadroomSeconds = free / intake
+		}
+		growth := window.slope(func(r reading) int64 { return r.nodes[i].UsedBytes })
+		if growth > intake/10 && intake > 0 && (stuck || b.Fill > max(crowded, m.config.PinShare)) {
+			b.ThrottleSeconds = free / min(growth, intake)
+		}
+		h.Buffers = append(h.Buffers, b)
+	}
+}
+
+func (m *Monitor) latest() reading { return m.readings[len(m.readings)-1] }
+
+// last is the readings of the last while: at least the latest.
+func (m *Monitor) last(while time.Duration) window {
+	now := m.latest().at
+	return window(m.readings).since(func(r reading) bool { return now.Sub(r.at) > while })
+}
+
+func (r reading) silent(location string) bool {
+	return !slices.ContainsFunc(r.nodes, func(n client.NodeStatus) bool { return n.Location == location && n.Up })
+}

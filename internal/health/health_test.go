@@ -1,0 +1,229 @@
+package health
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const (
+	frameSize = 1_000_000
+	capacity  = 100 // frames
+	pins      = capacity / 4
+)
+
+// A world is one stream of a frame a second, as Ridgeway's keeper sees it. Each
+// count is how far along the stream something has come.
+type world struct {
+	t       *testing.T
+	monitor *Monitor
+	now     time.Time
+	health  client.Health
+
+	// Frames a second that each site takes, and that the workers finish.
+	ridgewayPace, corbelPace, workPace uint32
+	closed, ridgeway, corbel, done     uint32
+	refused                            int
+	olderRuns                          []client.Run
+}
+
+func newWorld(t *testing.T) *world {
+	config := cluster.Defaults()
+	config.Sites = [2]string{"ridgeway", "corbel"}
+	return &world{t: t, monitor: New(config), now: time.Unix(1e9, 0), ridgewayPace: 3, corbelPace: 3, workPace: 3}
+}
+
+// pass lets seconds go by, with a sample after each.
+func (w *world) pass(seconds int) {
+	for range seconds {
+		w.now = w.now.Add(time.Second)
+		w.done = min(w.done+w.workPace, w.ridgeway)
+		w.ridgeway, w.corbel = min(w.ridgeway+w.ridgewayPace, w.closed), min(w.corbel+w.corbelPace, w.closed)
+		if w.closed-w.ridgeway < capacity {
+			w.closed++
+		} else {
+			w.refused++
+		}
+		w.health = w.monitor.Observe(w.now, w.sample())
+	}
+}
+
+func (w *world) sample() Sample {
+	saved := min(w.ridgeway, w.corbel+pins)
+	pinned := int64(saved-min(w.corbel, saved)) * frameSize
+	node := func(location string, role cluster.Role, up bool, used int64, arrived uint32) client.NodeStatus {
+		return client.NodeStatus{
+			Name: location + "-0", Location: location, Role: string(role), Up: up,
+			UsedBytes: used, CapacityBytes: capacity * frameSize, LiveBytes: int64(arrived) * frameSize,
+		}
+	}
+	run := client.Run{
+		Run: 9, Known: int(w.closed) + w.refused, Saved: int(saved), Held: int(w.ridgeway - saved), Buffered: int(w.closed - w.ridgeway), Lost: w.refused,
+		Owed:      map[string]int{"ridgeway": int(w.closed - w.ridgeway), "corbel": int(w.closed - w.corbel)},
+		OwedBytes: map[string]int64{"ridgeway": int64(w.closed-w.ridgeway) * frameSize, "corbel": int64(w.closed-w.corbel) * frameSize},
+		Passes:    []client.Pass{{Name: frame.Prompt, Done: int(w.done)}},
+	}
+	return Sample{
+		Status: client.Status{
+			AsOf: w.now, Runs: append([]client.Run{run}, w.olderRuns...), Workers: map[string]client.Workers{"ridgeway": {Slots: 1}, "corbel": {Slots: 1}},
+			Nodes: []client.NodeStatus{
+				node("ridgeway", cluster.Store, w.ridgewayPace > 0, 0, w.ridgeway),
+				node("corbel", cluster.Store, w.corbelPace > 0, 0, w.corbel),
+				node(cluster.Readout, cluster.Buffer, true, pinned+int64(w.closed-w.ridgeway)*frameSize, w.closed),
+			},
+		},
+		Streams: []Stream{{
+			Known: w.closed, Period: time.Second, Age: w.now.Sub(time.Unix(1e9, 0)), Throttled: w.refused,
+			Unsaved: frame.Span(saved, w.closed), Exposed: frame.Span(w.ridgeway, w.closed), Unprocessed: frame.Span(w.done, w.closed),
+		}},
+		Waits: []time.Duration{9 * time.Second, time.Second, 2 * time.Second},
+	}
+}
+
+// troubles checks the headlines of all the verdicts that are not fine.
+func (w *world) troubles(want ...string) {
+	w.t.Helper()
+	var got []string
+	for _, v := range w.health.Verdicts {
+		if v.Level != client.Fine {
+			got = append(got, v.Level+": "+v.Headline)
+		}
+	}
+	if !slices.Equal(got, want) {
+		w.t.Fatalf("the troubles are %q, want %q\n%+v", got, want, w.health)
+	}
+}
+
+func (w *world) says(text string) {
+	w.t.Helper()
+	if !slices.ContainsFunc(w.health.Verdicts, func(v client.Verdict) bool { return strings.Contains(strings.Join(v.Details, " "), text) }) {
+		w.t.Fatalf("no verdict says %q: %+v", text, w.health.Verdicts)
+	}
+}
+
+func near(t *testing.T, what string, got, want, share float64) {
+	t.Helper()
+	if !(math.Abs(got-want) <= share*want) {
+		t.Errorf("%s is %g, want %g", what, got, want)
+	}
+}
+
+func TestFramesOnTheirWayAreNoTrouble(t *testing.T) {
+	w := newWorld(t)
+	for range 100 {
+		w.pass(1)
+		w.troubles()
+	}
+	near(t, "the intake", w.health.IntakeRate, frameSize, 0)
+	near(t, "the headroom", w.health.Buffers[0].HeadroomSeconds, capacity-1, 0)
+	near(t, "the median wait", w.health.MedianWaitSeconds, 2, 0)
+}
+
+func TestASiteIsDarkForTwoHours(t *testing.T) {
+	w := newWorld(t)
+	w.pass(60)
+	w.corbelPace = 0
+	for range pins {
+		w.pass(1)
+		w.troubles("warning: Corbel does not answer") // the pins fill the buffer, but will not go on to
+	}
+	w.pass(7200 - pins)
+	w.troubles("warning: Some frames are at one site only", "warning: Corbel does not answer")
+	w.says("Corbel is owed 7,201 frames (7.2 GB), and the debt is not shrinking")
+	near(t, "the spell", w.health.Verdicts[3].Seconds, 7199, 0)
+	near(t, "the oldest held frame's age", w.health.OldestUnsavedSeconds, 7200-pins, 0.01)
+
+	w.corbelPace = 3
+	w.pass(5)
+	w.troubles("warning: Some frames are at one site only", "warning: Corbel is catching up")
+	forecast := w.health.Sites[1].RepaySeconds
+	near(t, "the time to repay", forecast, 3595, 0.01)
+	w.pass(int(forecast) + 1)
+	w.troubles()
+	if short, long := w.monitor.History(false), w.monitor.History(true); len(short) != shortPoints || len(long) > longPoints || long[0].Debt[1] > frameSize {
+		t.Errorf("the history has %d and %d points, and should reach back to before the outage", len(short), len(long))
+	}
+}
+
+func TestThrottlingComesWhenItWasForecast(t *testing.T) {
+	w := newWorld(t)
+	w.pass(60)
+	w.ridgewayPace, w.corbelPace = 0, 0
+	w.pass(20)
+	w.troubles("alarm: Frames are not being saved", "alarm: Buffers are filling up", "alarm: Neither site answers")
+	w.pass(int(math.Round(w.health.Buffers[0].ThrottleSeconds)))
+	if w.refused != 0 {
+		t.Fatal("frames were refused sooner than forecast")
+	}
+	w.pass(1)
+	w.troubles("alarm: Frames have just been lost", "alarm: The readout is throttled", "alarm: Neither site answers")
+
+	w.ridgewayPace, w.corbelPace = 10, 10
+	w.pass(61)
+	w.troubles()
+	w.says("Run 9 has lost 1 frame:")
+}
+
+func TestOldLossesAreNotNews(t *testing.T) {
+	w := newWorld(t)
+	w.refused = 5
+	w.pass(3)
+	w.olderRuns = []client.Run{{Run: 2, Known: 7, Lost: 7}}
+	w.pass(1)
+	w.troubles()
+}
+
+func TestTheDeadlineIsSeenComing(t *testing.T) {
+	w := newWorld(t)
+	w.pass(60)
+	w.workPace = 0
+	w.pass(440)
+	w.troubles()
+	near(t, "the median wait, with no new result", w.health.MedianWaitSeconds, 0, 0)
+	w.pass(20)
+	w.troubles("warning: Processing is falling behind")
+	w.pass(450)
+	w.troubles("alarm: Results are late")
+
+	// A keeper that starts now has seen no frame arrive, and knows all the same.
+	w.monitor = New(w.monitor.config)
+	w.pass(1)
+	w.troubles("alarm: Results are late")
+}
+
+func TestAgesStayCloseWhenFramesIgnoreTheirPeriod(t *testing.T) {
+	for _, period := range []time.Duration{0, time.Second, time.Hour} {
+		var a arrivals
+		now := time.Unix(1e9, 0)
+		const frames = 36_000
+		for n := range uint32(frames) {
+			now = now.Add(time.Second)
+			a.note(now, n+1)
+		}
+		if len(a.marks) > maxMarks {
+			t.Fatalf("%d marks", len(a.marks))
+		}
+		worst := 0.0
+		for age := uint32(10); age < frames; age++ {
+			got := a.oldest(now, Stream{Period: period}, frame.SetOf(frames-1-age)).Seconds()
+			worst = max(worst, math.Abs(got/float64(age)-1))
+		}
+		if t.Logf("with a period of %s, an age is out by at most %.0f%%", period, 100*worst); worst > 0.15 {
+			t.Fail()
+		}
+	}
+}
+
+func TestARestartIsNoNegativeRate(t *testing.T) {
+	var w window
+	for i, live := range []int64{500, 600, 0, 100, 200} {
+		w = append(w, reading{at: time.Unix(int64(i), 0), nodes: []client.NodeStatus{{Up: true, LiveBytes: live}}})
+	}
+	near(t, "the rate", w.rate(0, func(n client.NodeStatus) int64 { return n.LiveBytes }), 75, 0)
+}

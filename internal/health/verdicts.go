@@ -1,0 +1,210 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// nearlyFull is the fill at which a store gets no more extra copies from repair.
+const nearlyFull = 0.9
+
+// facts are all that the verdicts rest on.
+type facts struct {
+	client.Health
+	status           client.Status
+	total            Totals
+	losing, refusing bool
+}
+
+// A draft is a verdict in the making. Headlines carry no figures, so that a new headline is news.
+type draft struct{ client.Verdict }
+
+func begin(topic, ifFine string) *draft {
+	return &draft{client.Verdict{Topic: topic, Level: client.Fine, Headline: ifFine, Details: []string{}}}
+}
+
+// raise reports trouble. The first of the worst level gives the headline.
+func (d *draft) raise(level, headline, detail string, args ...any) {
+	if d.Level == client.Fine || d.Level == client.Warning && level == client.Alarm {
+		d.Level, d.Headline = level, headline
+	}
+	d.say(detail, args...)
+}
+
+func (d *draft) say(detail string, args ...any) {
+	d.Details = append(d.Details, fmt.Sprintf(detail, args...))
+}
+
+// data is promises 1 to 3.
+func (f facts) data() client.Verdict {
+	d := begin("data", "Data is safe")
+	if f.losing {
+		d.raise(client.Alarm, "Frames have just been lost", "A loss record was written in the last minute.")
+	}
+	if f.cutOff() {
+		d.raise(client.Warning, "This keeper cannot tell", "It hears no buffer, so it knows nothing of new frames. Ask the other site.")
+	}
+	if age := span(f.OldestExposedSeconds); f.OldestExposedSeconds > grace.Seconds() {
+		if f.total.Buffered > 0 && !f.cutOff() && f.total.Buffered >= f.total.Unknown {
+			d.raise(client.Alarm, "Frames are not being saved", "Only a buffer has %s. The oldest has waited %s.", count(f.total.Buffered, "frame"), age)
+		} else {
+			d.raise(client.Warning, "Some frames are unaccounted for", "Nothing shows %s to be safe. The oldest closed %s ago.", count(f.total.Unknown+f.total.Buffered, "frame"), age)
+		}
+	}
+	if f.total.Held > 0 && f.OldestUnsavedSeconds > grace.Seconds() {
+		d.raise(client.Warning, "Some frames are at one site only", "%s held, the oldest for %s: safe from the loss of any one machine, but not of that site.",
+			count(f.total.Held, "frame"), span(f.OldestUnsavedSeconds))
+	}
+	if f.total.Lost > 0 && d.Level == client.Fine {
+		d.Headline = "Data is safe now"
+	}
+	d.say("%s of %s saved in two locations.", number(f.total.Saved), count(f.total.Known, "recent frame"))
+	for _, r := range first(f.status.Runs, func(r client.Run) bool { return r.Lost > 0 }) {
+		d.say("Run %d has lost %s: see `butterfly gaps %[1]d`.", r.Run, count(r.Lost, "frame"))
+	}
+	return d.Verdict
+}
+
+// processing is promise 4.
+func (f facts) processing() client.Verdict {
+	d := begin("processing", "Processing is on time")
+	backlog := fmt.Sprintf("%s without a result, the oldest for %s of the %s allowed.",
+		count(f.Unprocessed, "frame"), span(f.OldestUnprocessedSeconds), span(f.DeadlineSeconds))
+	switch {
+	case f.OldestUnprocessedSeconds > f.DeadlineSeconds:
+		d.raise(client.Alarm, "Results are late", "%s", backlog)
+	case f.OldestUnprocessedSeconds > f.DeadlineSeconds/2:
+		d.raise(client.Warning, "Processing is falling behind", "%s", backlog)
+	case f.Unprocessed > 0:
+		d.say("%s", backlog)
+	case f.status.Ledger == "":
+		d.say("No frame is waiting for a result.")
+	}
+	if f.status.Ledger != "" {
+		d.raise(client.Warning, "Results cannot be committed here", "This keeper cannot use the ledger: %s.", clause(f.status.Ledger))
+	} else {
+		f.workers(d) // keepers learn of each other's through the ledger
+	}
+	for _, r := range first(f.status.Runs, func(r client.Run) bool { return slices.ContainsFunc(r.Passes, stalled) }) {
+		p := r.Passes[slices.IndexFunc(r.Passes, stalled)]
+		d.raise(client.Warning, "A pass is stalled", "Pass %s of run %d is stalled: %s.", p.Name, r.Run, clause(p.Stalled))
+	}
+	if f.total.Failed > 0 {
+		d.say("The %s program has failed on %s.", frame.Prompt, count(f.total.Failed, "frame"))
+	}
+	if f.total.OutputsLost > 0 {
+		d.say("%s destroyed: process those frames again in a new pass.", count(f.total.OutputsLost, "output"))
+	}
+	return d.Verdict
+}
+
+func stalled(p client.Pass) bool { return p.Stalled != "" }
+
+func (f facts) workers(d *draft) {
+	if f.status.Workers[f.Sites[0].Name].Slots+f.status.Workers[f.Sites[1].Name].Slots == 0 && f.Unprocessed > 0 {
+		d.raise(client.Warning, "There are no workers", "Neither site has a worker.")
+		return
+	}
+	for _, site := range f.Sites {
+		if w := f.status.Workers[site.Name]; w.Benched > 0 {
+			d.say("%s benched at %s, for failing on frames that others process.", count(w.Benched, "worker"), title(site.Name))
+		} else if w.Slots == 0 {
+			d.say("No workers are heard from at %s.", title(site.Name))
+		}
+	}
+}
+
+// readout is promises 5 and 6.
+func (f facts) readout() client.Verdict {
+	d := begin("readout", "The readout has room")
+	if f.refusing {
+		d.raise(client.Alarm, "The readout is throttled", "Buffers are refusing frames, each with a loss record.")
+	}
+	var soonest, tightest, fullest client.BufferHealth
+	for _, b := range f.Buffers {
+		if b.ThrottleSeconds > 0 && (soonest.Name == "" || b.ThrottleSeconds < soonest.ThrottleSeconds) {
+			soonest = b
+		}
+		if b.HeadroomSeconds > 0 && (tightest.Name == "" || b.HeadroomSeconds < tightest.HeadroomSeconds) {
+			tightest = b
+		}
+		if b.Fill >= fullest.Fill {
+			fullest = b
+		}
+	}
+	if soonest.Name != "" && !f.refusing {
+		d.raise(client.Alarm, "Buffers are filling up", "At this rate %s will refuse frames in %s.", soonest.Name, span(soonest.ThrottleSeconds))
+	}
+	if silent := f.silent(cluster.Readout); len(silent) > 0 {
+		d.raise(client.Warning, "A buffer is silent", "%s", silence(silent))
+	}
+	if fullest.Fill > nearlyFull {
+		d.raise(client.Warning, "A buffer is nearly full", "%s is %.0f%% full.", fullest.Name, 100*fullest.Fill)
+	} else if fullest.Name != "" {
+		d.say("The fullest buffer is %.0f%% full.", 100*fullest.Fill)
+	}
+	if d.Level == client.Fine && tightest.Name != "" {
+		d.say("If no site took frames, throttling would begin in %s.", span(tightest.HeadroomSeconds))
+	}
+	return d.Verdict
+}
+
+// sites is the second half of promise 1: both come to have everything.
+func (f facts) sites() client.Verdict {
+	d := begin("sites", "Both sites are up to date")
+	if f.Sites[0].Silent && f.Sites[1].Silent {
+		d.raise(client.Alarm, "Neither site answers", "Frames have nowhere to go.")
+	}
+	for _, site := range f.Sites {
+		if silent := f.silent(site.Name); site.Silent {
+			latest := slices.MinFunc(silent, bySilence)
+			d.raise(client.Warning, title(site.Name)+" does not answer", "No store at %s has answered for %s.", title(site.Name), span(latest.SilentSeconds))
+		} else if len(silent) > 0 {
+			d.raise(client.Warning, "A store is silent", "%s", silence(silent))
+		}
+	}
+	for _, site := range f.Sites {
+		debt := fmt.Sprintf("%s is owed %s (%s)", title(site.Name), count(site.DebtFrames, "frame"), size(site.DebtBytes))
+		switch {
+		case site.RepaySeconds > 0:
+			d.raise(client.Warning, title(site.Name)+" is catching up", "%s, and will have them in about %s.", debt, span(site.RepaySeconds))
+		case site.Behind:
+			d.raise(client.Warning, title(site.Name)+" is behind", "%s, and the debt is not shrinking.", debt)
+		}
+	}
+	for _, n := range first(f.status.Nodes, func(n client.NodeStatus) bool {
+		return n.Role == string(cluster.Store) && float64(n.UsedBytes) > nearlyFull*float64(n.CapacityBytes)
+	}) {
+		d.raise(client.Warning, "A store is nearly full", "%s has only %s free.", n.Name, size(n.CapacityBytes-n.UsedBytes))
+	}
+	if d.Level == client.Fine {
+		d.say("Every store answers, and neither site is in debt.")
+	}
+	return d.Verdict
+}
+
+func (f facts) cutOff() bool { return len(f.Buffers) == 0 }
+
+func (f facts) silent(location string) []client.NodeStatus {
+	return slices.DeleteFunc(slices.Clone(f.status.Nodes), func(n client.NodeStatus) bool { return n.Up || n.Location != location })
+}
+
+func silence(nodes []client.NodeStatus) string {
+	longest := slices.MaxFunc(nodes, bySilence)
+	text := fmt.Sprintf("%s has been silent for %s", longest.Name, span(longest.SilentSeconds))
+	if len(nodes) > 1 {
+		text += fmt.Sprintf(", and %s too", count(len(nodes)-1, "other"))
+	}
+	return text + "."
+}
+
+// clause fits an error, which may be a whole stack trace, into a sentence.
+func clause(text string) string {
+	line, _, _ := strings.Cut(text, "\n")
+	return fmt.Sprintf("%.200s", strings.TrimRight(line, ". "))
+}

@@ -1,0 +1,122 @@
+package keeper
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/health"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+const (
+	// latestResults is how many results the waits are taken from: a second's worth at full scale.
+	latestResults = 256
+	// complainEvery spaces out log lines about trouble that goes on.
+	complainEvery = 30 * time.Second
+)
+
+// A checkup is the keeper's latest judgement of the cluster.
+type checkup struct {
+	mu      sync.Mutex // taken before the keeper's
+	monitor *health.Monitor
+	at      time.Time
+	status  client.Status // with its Health
+	lossLog rate.Sometimes
+}
+
+// checkHealth keeps the history going while nobody asks.
+func (k *keeper) checkHealth(ctx context.Context) {
+	for protocol.Sleep(ctx, tick) {
+		if k.viewReady() == nil {
+			k.judged()
+		}
+	}
+}
+
+// judged is the status as it was last judged, at most a second ago. The view must be current.
+func (k *keeper) judged() client.Status {
+	c := &k.checkup
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.at) >= health.Every {
+		sample := k.sample()
+		c.at = time.Now()
+		sample.Status.Health = c.monitor.Observe(c.at, sample)
+		k.logNews(c.status, sample.Status)
+		c.status = sample.Status
+	}
+	return c.status
+}
+
+func (k *keeper) sample() health.Sample {
+	s := health.Sample{Status: k.status()}
+	for i, run := range s.Status.Runs {
+		// With a store away, every run that it has a part of is in the status, for its debt alone.
+		if i < recentRuns || !run.Settled || slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return p.Name == frame.Prompt && !p.Complete }) {
+			s.Streams = append(s.Streams, k.sampleRun(run.Run)...)
+		}
+		if len(s.Waits) == 0 {
+			for _, r := range k.book.Latest(run.Run, frame.Prompt, latestResults) {
+				s.Waits = append(s.Waits, time.Duration(max(r.Committed-r.Closed, 0))*time.Millisecond)
+			}
+		}
+	}
+	return s
+}
+
+func (k *keeper) sampleRun(run uint64) (streams []health.Stream) {
+	loaded := k.book.Loaded()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	opening, _ := k.view.Run(run)
+	for _, name := range k.view.Series(run, "") {
+		summary, record := k.view.Summary(name), k.view.Record(name)
+		s := health.Stream{
+			Series: name, Known: summary.Known, Period: opening.Period,
+			Unsaved:   frame.Span(0, summary.Known).Minus(summary.Saved).Minus(summary.Lost),
+			Throttled: record.Lost(catalog.Throttled).Len(),
+		}
+		s.Exposed = s.Unsaved.Minus(summary.Held)
+		if opening.Opened != 0 {
+			s.Age = clock.Now().Sub(time.UnixMilli(opening.Opened))
+		}
+		if loaded {
+			done, _ := k.book.Done(name.InPass(frame.Prompt))
+			s.Unprocessed = record.Seen.Minus(summary.Lost).Minus(done)
+		}
+		streams = append(streams, s)
+	}
+	return streams
+}
+
+// logNews logs what an operator would want to have seen change. Going by
+// samples, it says little of a node or a verdict that flaps.
+func (k *keeper) logNews(before, now client.Status) {
+	for i, n := range now.Nodes {
+		switch wasUp := before.Nodes == nil || before.Nodes[i].Up; {
+		case wasUp && !n.Up:
+			k.Log.Warn("a node went silent", "peer", n.Name)
+		case !wasUp && n.Up:
+			k.Log.Info("a node came back", "peer", n.Name, "silent_s", int(before.Nodes[i].SilentSeconds))
+		}
+	}
+	levels := map[string]slog.Level{client.Fine: slog.LevelInfo, client.Warning: slog.LevelWarn, client.Alarm: slog.LevelError}
+	for i, v := range now.Health.Verdicts {
+		if before.Nodes == nil && v.Level != client.Fine || before.Nodes != nil && before.Health.Verdicts[i].Headline != v.Headline {
+			k.Log.Log(k.life, levels[v.Level], "a verdict changed", "topic", v.Topic, "verdict", v.Headline, "details", strings.Join(v.Details, " "))
+		}
+	}
+	if runs := health.NewLosses(before.Runs, now.Runs); before.Nodes != nil && len(runs) > 0 {
+		k.checkup.lossLog.Do(func() { k.Log.Error("a loss was recorded", "run", runs[0].Run, "lost_frames", runs[0].Lost) })
+	}
+}

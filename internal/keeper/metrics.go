@@ -1,0 +1,105 @@
+package keeper
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/health"
+	"github.com/halcyon-daq/butterfly/internal/repair"
+)
+
+// failingAfter is how many repair tasks must fail in a row before that is worth a warning.
+const failingAfter = 20
+
+type metrics struct {
+	repaired, unrepaired prometheus.Counter
+	failures             atomic.Int64 // of repair, in a row
+	failureLog           rate.Sometimes
+}
+
+func (k *keeper) expose() {
+	registry := prometheus.WrapRegistererWithPrefix("butterfly_keeper_", k.Metrics)
+	registry.MustRegister(judgement{k})
+	with := promauto.With(registry)
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "gate_window_bytes", Help: "What the gate lets be on its way over the site's link."}, func() float64 {
+		k.gateMu.Lock()
+		defer k.gateMu.Unlock()
+		return float64(k.gate.Window())
+	})
+	tasks := with.NewCounterVec(prometheus.CounterOpts{Name: "repair_tasks_total", Help: "Copies, drops and decisions asked of stores."}, []string{"outcome"})
+	k.metrics.repaired, k.metrics.unrepaired = tasks.WithLabelValues("done"), tasks.WithLabelValues("failed")
+	k.metrics.failureLog.Interval = complainEvery
+}
+
+// countRepair notes how a task ended. One failure is routine: it is tried again.
+func (k *keeper) countRepair(t repair.Task, err error) {
+	if err == nil {
+		k.metrics.repaired.Inc()
+		k.metrics.failures.Store(0)
+		return
+	}
+	k.metrics.unrepaired.Inc()
+	if failures := k.metrics.failures.Add(1); failures >= failingAfter {
+		k.metrics.failureLog.Do(func() {
+			k.Log.Warn("repair keeps failing", "in_a_row", failures, "series", t.Series.String(), "frames", t.Frames.String(), "store", t.To.Name, "error", err)
+		})
+	}
+}
+
+// judgement is the keeper's health as metrics. A keeper that is catching up
+// reports none of it, since a stale figure would pass for a true one.
+type judgement struct{ *keeper }
+
+// Describe lists nothing, which is how a collector says that its metrics may come and go.
+func (judgement) Describe(chan<- *prometheus.Desc) {}
+
+func (j judgement) Collect(out chan<- prometheus.Metric) {
+	gauge := func(name, help string, value float64, labels prometheus.Labels) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.GaugeValue, value)
+	}
+	current := j.viewReady() == nil
+	gauge("current", "1 unless the keeper is catching up.", map[bool]float64{true: 1}[current], nil)
+	if !current {
+		return
+	}
+	status := j.judged()
+	h, total := status.Health, health.Total(j.summaries())
+
+	for _, v := range h.Verdicts {
+		gauge("verdict", "0 fine, 1 warning, 2 alarm.", map[string]float64{client.Warning: 1, client.Alarm: 2}[v.Level], prometheus.Labels{"topic": v.Topic})
+	}
+	for state, frames := range map[string]int{
+		client.Saved: total.Saved, client.Held: total.Held, client.Buffered: total.Buffered, client.Lost: total.Lost, client.Unknown: total.Unknown,
+	} {
+		gauge("frames", "Frames of every run that has not been deleted.", float64(frames), prometheus.Labels{"state": state})
+	}
+	gauge("oldest_unsaved_seconds", "Age of the oldest frame that is neither saved nor lost.", h.OldestUnsavedSeconds, nil)
+	gauge("oldest_exposed_seconds", "Age of the oldest frame that is not saved, held or lost.", h.OldestExposedSeconds, nil)
+	gauge("oldest_unprocessed_seconds", "Age of the oldest frame without a prompt result.", h.OldestUnprocessedSeconds, nil)
+	gauge("unprocessed_frames", "Frames without a prompt result.", float64(h.Unprocessed), nil)
+	gauge("deadline_seconds", "How long after its close a frame's prompt result is due.", h.DeadlineSeconds, nil)
+	gauge("lost_outputs", "Committed outputs of which every copy is gone.", float64(total.OutputsLost), nil)
+
+	for _, s := range h.Sites {
+		site := prometheus.Labels{"site": s.Name}
+		gauge("debt_frames", "Frames that exist and that the site does not have.", float64(s.DebtFrames), site)
+		gauge("debt_bytes", "The size of the site's debt.", float64(s.DebtBytes), site)
+		gauge("site_behind", "1 if the site lacks more than the frames that have only just closed.", map[bool]float64{true: 1}[s.Behind], site)
+	}
+	for _, location := range j.Config.Locations() {
+		var watched, silent, longest float64
+		for _, n := range status.Nodes {
+			if n.Location == location {
+				watched, silent, longest = watched+1, silent+map[bool]float64{false: 1}[n.Up], max(longest, n.SilentSeconds)
+			}
+		}
+		at := prometheus.Labels{"at": location}
+		gauge("watched_nodes", "Buffers or stores in a location.", watched, at)
+		gauge("silent_nodes", "Those that do not answer this keeper.", silent, at)
+		gauge("longest_silence_seconds", "How long the first of them has not answered.", longest, at)
+	}
+}

@@ -1,0 +1,48 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+)
+
+type metrics struct {
+	fetches       *prometheus.CounterVec
+	scrubBegan    prometheus.Gauge
+	scrubProgress prometheus.Gauge
+}
+
+func newMetrics(s *store) *metrics {
+	with := promauto.With(prometheus.WrapRegistererWithPrefix("butterfly_store_", s.Metrics))
+	for class, bytes := range map[string]*atomic.Int64{"live": &s.link.live, "backfill": &s.link.backfill} {
+		with.NewCounterFunc(prometheus.CounterOpts{
+			Name: "link_bytes_total", Help: "Bytes that have arrived over the site's link.", ConstLabels: prometheus.Labels{"class": class},
+		}, func() float64 { return float64(bytes.Load()) })
+	}
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "transfers", Help: "Copies on their way here, or waiting at the gate."}, func() float64 {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return float64(len(s.taking))
+	})
+	with.NewGauge(prometheus.GaugeOpts{Name: "scrub_period_seconds", Help: "The time within which every copy should be reread."}).Set(s.Config.ScrubPeriod.Seconds())
+	m := &metrics{
+		fetches:       with.NewCounterVec(prometheus.CounterOpts{Name: "fetches_total", Help: "Copies fetched from other nodes: done or failed."}, []string{"outcome"}),
+		scrubBegan:    with.NewGauge(prometheus.GaugeOpts{Name: "scrub_began_timestamp_seconds", Help: "When the scrubber began this round."}),
+		scrubProgress: with.NewGauge(prometheus.GaugeOpts{Name: "scrub_progress_ratio", Help: "The share of this round's bytes that it has reread."}),
+	}
+	m.scrubBegan.Set(float64(clock.Now().Unix()))
+	m.fetches.WithLabelValues("done")
+	m.fetches.WithLabelValues("failed")
+	return m
+}
+
+func (m *metrics) fetched(err error) {
+	if err != nil {
+		m.fetches.WithLabelValues("failed").Inc()
+	} else {
+		m.fetches.WithLabelValues("done").Inc()
+	}
+}
