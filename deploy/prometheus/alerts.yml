@@ -1,0 +1,192 @@
+# Alerts for each promise of docs/promises.md that is at risk. Each has a section in docs/runbook.md.
+#
+# Every keeper reports on the whole cluster, and one that is cut off sees the worst. So most
+# rules take the min() over keepers: they fire when even the best informed one is worried.
+groups:
+  - name: "Promises 1 and 2: frames are saved, and stay so"
+    rules:
+      - alert: FramesNotSaved
+        expr: min(butterfly_keeper_oldest_exposed_seconds) > 20
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: 'A frame has been safe nowhere for {{ $value | humanizeDuration }}'
+          runbook: docs/runbook.md#framesnotsaved
+      - alert: FramesAtOneSite
+        expr: |
+          min(butterfly_keeper_frames{state="held"}) > 0
+          and min(butterfly_keeper_oldest_unsaved_seconds) > 60
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $value | printf "%.0f" }} frames would be lost with one site'
+          runbook: docs/runbook.md#framesatonesite
+      - alert: SiteSilent
+        expr: min by (at) (butterfly_keeper_silent_nodes / butterfly_keeper_watched_nodes) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: 'No keeper hears any machine at {{ $labels.at }}'
+          runbook: docs/runbook.md#sitesilent
+      - alert: DebtNotShrinking
+        expr: |
+          min by (site) (min_over_time(butterfly_keeper_site_behind[10m])) == 1
+          and min by (site) (deriv(butterfly_keeper_debt_bytes[10m])) >= 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $labels.site }} is behind, and is not catching up'
+          runbook: docs/runbook.md#debtnotshrinking
+      - alert: RepairFailing
+        expr: |
+          rate(butterfly_keeper_repair_tasks_total{outcome="failed"}[5m])
+          > ignoring (outcome) rate(butterfly_keeper_repair_tasks_total{outcome="done"}[5m])
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: 'Most of the repairs that {{ $labels.node }} asks for fail'
+          runbook: docs/runbook.md#repairfailing
+      - alert: CorruptCopies
+        expr: increase(butterfly_disk_corrupt_copies_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $labels.node }} has found corrupt copies on its disk'
+          runbook: docs/runbook.md#corruptcopies
+      - alert: ScrubBehind
+        expr: time() - butterfly_store_scrub_began_timestamp_seconds > 0.6 * butterfly_store_scrub_period_seconds
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $labels.node }} is not rereading its copies within the scrub period'
+          runbook: docs/runbook.md#scrubbehind
+
+  - name: "Promise 3: no gap is silent"
+    rules:
+      - alert: FramesLost
+        expr: max(butterfly_keeper_frames{state="lost"} - butterfly_keeper_frames{state="lost"} offset 5m) > 0
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $value | printf "%.0f" }} frames have been lost in the last five minutes'
+          runbook: docs/runbook.md#frameslost
+      - alert: NoCatalog
+        expr: |
+          max by (location) (up{job="butterfly", role="keeper"})
+          unless max by (location) (butterfly_keeper_current) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: 'No keeper at {{ $labels.location }} can show its catalog'
+          runbook: docs/runbook.md#nocatalog
+
+  - name: "Promise 4: one result a frame, on time"
+    rules:
+      - alert: ResultsFallingBehind
+        expr: |
+          min(
+            butterfly_keeper_oldest_unprocessed_seconds / butterfly_keeper_deadline_seconds
+            and butterfly_results_ledger_usable == 1
+          ) > 0.5
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: 'A frame has waited {{ $value | humanizePercentage }} of the deadline for its result'
+          runbook: docs/runbook.md#resultsfallingbehind
+      - alert: ResultsLate
+        expr: |
+          min(
+            butterfly_keeper_oldest_unprocessed_seconds / butterfly_keeper_deadline_seconds
+            and butterfly_results_ledger_usable == 1
+          ) > 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: 'A prompt result is past its deadline'
+          runbook: docs/runbook.md#resultslate
+      - alert: NoCommits
+        expr: max(butterfly_results_ledger_usable) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: 'No keeper can commit results'
+          runbook: docs/runbook.md#nocommits
+      - alert: LedgerMemberNotServing
+        expr: butterfly_ledger_is_serving == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $labels.node }} is running, but is no use to the ledger'
+          runbook: docs/runbook.md#ledgermembernotserving
+      - alert: LedgerWentBackwards
+        expr: max(butterfly_results_ledger_backwards) == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: 'The ledger lacks a write that a keeper has seen'
+          runbook: docs/runbook.md#ledgerwentbackwards
+      - alert: PassStalled
+        expr: max(butterfly_dispatch_stalled_passes) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: 'No worker can process some pass'
+          runbook: docs/runbook.md#passstalled
+      - alert: OutputsLost
+        expr: max(butterfly_keeper_lost_outputs - butterfly_keeper_lost_outputs offset 1h) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $value | printf "%.0f" }} committed outputs have been destroyed in the last hour'
+          runbook: docs/runbook.md#outputslost
+
+  - name: "Promises 5 and 6: no frame is refused needlessly"
+    rules:
+      - alert: BufferFilling
+        expr: butterfly_buffer_used_bytes / butterfly_buffer_capacity_bytes > 0.6
+        for: 5s
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.node }} is {{ $value | humanizePercentage }} full'
+          runbook: docs/runbook.md#bufferfilling
+      - alert: ReadoutThrottled
+        expr: sum(increase(butterfly_buffer_frames_total{outcome="refused"}[1m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: 'Buffers are refusing frames'
+          runbook: docs/runbook.md#readoutthrottled
+      - alert: DiskNearlyFull
+        expr: butterfly_disk_free_bytes / (butterfly_disk_free_bytes + butterfly_disk_used_bytes) < 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $labels.node }} has {{ $value | humanizePercentage }} of its disk free'
+          runbook: docs/runbook.md#disknearlyfull
+      - alert: DiskSlow
+        expr: quantile_over_time(0.5, butterfly_disk_lag_seconds[5m]) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: 'Writes on {{ $labels.node }} take {{ $value | humanizeDuration }}'
+          runbook: docs/runbook.md#diskslow
+
+  - name: "Machines"
+    rules:
+      - alert: BufferDown
+        expr: up{job="butterfly", role="buffer"} == 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.node }} is down, and its streams have nowhere to go'
+          runbook: docs/runbook.md#bufferdown
+      - alert: NodeDown
+        expr: up{job="butterfly", role!="buffer"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $labels.node }} is down'
+          runbook: docs/runbook.md#nodedown
+      - alert: CertificateExpiring
+        expr: butterfly_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: 'The certificate of {{ $labels.node }} expires in {{ $value | humanizeDuration }}'
+          runbook: docs/runbook.md#certificateexpiring

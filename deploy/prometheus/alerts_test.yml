@@ -1,0 +1,172 @@
+# promtool test rules alerts_test.yml
+# Each story lists all the alerts that fire, so one that fires needlessly fails it too.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: One keeper is cut off, and all is well at the other site
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_keeper_oldest_exposed_seconds{node="r"}', values: '1x30'}
+      - {series: 'butterfly_keeper_oldest_exposed_seconds{node="c"}', values: '0+60x30'}
+      - {series: 'butterfly_keeper_oldest_unprocessed_seconds{node="r"}', values: '5x30'}
+      - {series: 'butterfly_keeper_oldest_unprocessed_seconds{node="c"}', values: '0+60x30'}
+      - {series: 'butterfly_keeper_deadline_seconds{node="r"}', values: '900x30'}
+      - {series: 'butterfly_keeper_deadline_seconds{node="c"}', values: '900x30'}
+      - {series: 'butterfly_results_ledger_usable{node="r"}', values: '1x30'}
+      - {series: 'butterfly_results_ledger_usable{node="c"}', values: '0x30'}
+      - {series: 'butterfly_keeper_silent_nodes{node="r", at="readout"}', values: '0x30'}
+      - {series: 'butterfly_keeper_silent_nodes{node="c", at="readout"}', values: '80x30'}
+      - {series: 'butterfly_keeper_watched_nodes{node="r", at="readout"}', values: '80x30'}
+      - {series: 'butterfly_keeper_watched_nodes{node="c", at="readout"}', values: '80x30'}
+      - {series: 'butterfly_keeper_frames{node="r", state="lost"}', values: '7x30'}
+      - {series: 'butterfly_buffer_used_bytes{node="b"}', values: '25x30'}
+      - {series: 'butterfly_buffer_capacity_bytes{node="b"}', values: '100x30'}
+    promql_expr_test:
+      - expr: &firing group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
+
+  - name: Corbel is down for 25 minutes, and then catches up
+    interval: 1m
+    input_series:
+      - {series: 'up{node="c", job="butterfly", role="keeper", location="corbel"}', values: '0x24 1x35'}
+      - {series: 'butterfly_keeper_current{node="c", location="corbel"}', values: '_x25 1x35'}
+      - {series: 'butterfly_keeper_silent_nodes{node="r", at="corbel"}', values: '12x24 0x35'}
+      - {series: 'butterfly_keeper_watched_nodes{node="r", at="corbel"}', values: '12x60'}
+      - {series: 'butterfly_keeper_frames{node="r", state="held"}', values: '0+100x24 2400-80x30 0x5'}
+      - {series: 'butterfly_keeper_oldest_unsaved_seconds{node="r"}', values: '0+60x24 1440-48x30 1x5'}
+      - {series: 'butterfly_keeper_site_behind{node="r", site="corbel"}', values: '1x54 0x5'}
+      - {series: 'butterfly_keeper_debt_bytes{node="r", site="corbel"}', values: '0+100x24 2400-80x30 0x5'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="SiteSilent"}', value: 1}
+          - {labels: '{alertname="NoCatalog"}', value: 1}
+          - {labels: '{alertname="NodeDown"}', value: 1}
+          - {labels: '{alertname="FramesAtOneSite"}', value: 1}
+      - expr: *firing
+        eval_time: 24m
+        exp_samples:
+          - {labels: '{alertname="SiteSilent"}', value: 1}
+          - {labels: '{alertname="NoCatalog"}', value: 1}
+          - {labels: '{alertname="NodeDown"}', value: 1}
+          - {labels: '{alertname="FramesAtOneSite"}', value: 1}
+          - {labels: '{alertname="DebtNotShrinking"}', value: 1}
+      - expr: *firing
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="FramesAtOneSite"}', value: 1}
+      - expr: *firing
+        eval_time: 59m
+        exp_samples: []
+
+  - name: No site takes frames, and the buffers fill
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_keeper_oldest_exposed_seconds{node="r"}', values: '0+60x10'}
+      - {series: 'butterfly_buffer_used_bytes{node="b"}', values: '0+25x4 100x5'}
+      - {series: 'butterfly_buffer_capacity_bytes{node="b"}', values: '100x10'}
+      - {series: 'butterfly_buffer_frames_total{node="b", outcome="refused"}', values: '0x5 60+60x4'}
+      - {series: 'butterfly_keeper_frames{node="r", state="lost"}', values: '0x5 60+60x4'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="FramesNotSaved"}', value: 1}
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="FramesNotSaved"}', value: 1}
+          - {labels: '{alertname="BufferFilling"}', value: 1}
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="FramesNotSaved"}', value: 1}
+          - {labels: '{alertname="BufferFilling"}', value: 1}
+          - {labels: '{alertname="ReadoutThrottled"}', value: 1}
+          - {labels: '{alertname="FramesLost"}', value: 1}
+
+  - name: The prompt program fails everywhere
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_keeper_oldest_unprocessed_seconds{node="r"}', values: '0+60x20'}
+      - {series: 'butterfly_keeper_deadline_seconds{node="r"}', values: '900x20'}
+      - {series: 'butterfly_results_ledger_usable{node="r"}', values: '1x20'}
+      - {series: 'butterfly_dispatch_stalled_passes{node="r"}', values: '1x20'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="PassStalled"}', value: 1}
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="PassStalled"}', value: 1}
+          - {labels: '{alertname="ResultsFallingBehind"}', value: 1}
+      - expr: *firing
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="PassStalled"}', value: 1}
+          - {labels: '{alertname="ResultsFallingBehind"}', value: 1}
+          - {labels: '{alertname="ResultsLate"}', value: 1}
+
+  - name: The ledger loses its majority, and returns without some writes
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_results_ledger_usable{node="r"}', values: '0x20'}
+      - {series: 'butterfly_ledger_is_serving{node="l"}', values: '0x9 1x10'}
+      - {series: 'butterfly_results_ledger_backwards{node="r"}', values: '0x9 1x10'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="NoCommits"}', value: 1}
+          - {labels: '{alertname="LedgerMemberNotServing"}', value: 1}
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="NoCommits"}', value: 1}
+          - {labels: '{alertname="LedgerWentBackwards"}', value: 1}
+
+  - name: A store's disk goes bad, and a buffer dies
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_disk_corrupt_copies_total{node="s"}', values: '0x9 3x20'}
+      - {series: 'butterfly_disk_lag_seconds{node="s"}', values: '0 9 0x7 4x20'}
+      - {series: 'butterfly_disk_free_bytes{node="s"}', values: '50x9 5x20'}
+      - {series: 'butterfly_disk_used_bytes{node="s"}', values: '50x9 95x20'}
+      - {series: 'butterfly_keeper_repair_tasks_total{node="r", outcome="done"}', values: '0+100x9 900x20'}
+      - {series: 'butterfly_keeper_repair_tasks_total{node="r", outcome="failed"}', values: '0+10x30'}
+      - {series: 'up{node="b", job="butterfly", role="buffer", location="readout"}', values: '1x9 0x20'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="CorruptCopies"}', value: 1}
+          - {labels: '{alertname="DiskSlow"}', value: 1}
+          - {labels: '{alertname="DiskNearlyFull"}', value: 1}
+          - {labels: '{alertname="RepairFailing"}', value: 1}
+          - {labels: '{alertname="BufferDown"}', value: 1}
+
+  - name: A scrubber stops, outputs are destroyed, and a certificate grows old
+    interval: 5m
+    input_series:
+      - {series: 'butterfly_store_scrub_began_timestamp_seconds{node="s"}', values: '0 0 0 0 0 0 1800x24'}
+      - {series: 'butterfly_store_scrub_period_seconds{node="s"}', values: '3600x30'}
+      - {series: 'butterfly_keeper_lost_outputs{node="r"}', values: '1x17 3x12'}
+      - {series: 'butterfly_certificate_expiry_timestamp_seconds{node="s"}', values: '2596000x30'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 62m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 110m
+        exp_samples:
+          - {labels: '{alertname="OutputsLost"}', value: 1}
+          - {labels: '{alertname="ScrubBehind"}', value: 1}
+          - {labels: '{alertname="CertificateExpiring"}', value: 1}
