@@ -184,10 +184,10 @@ func (c *Custody) Step(now time.Time) Actions {
 		return false
 	})
 	// Frames go oldest first, and the oldest are the pinned. But those free no room until
-	// both sites have them, so a buffer that is about to refuse sends the others first.
+	// both sites have them, so a crowded buffer sends the others first.
 	for _, late := range []bool{false, true} {
 		for _, e := range c.frames {
-			if late == (e.Mark == frame.Pinned && c.used > c.capacity/4*3) {
+			if late == (e.Mark == frame.Pinned && c.crowded()) {
 				c.order(now, e, &actions)
 			}
 		}
