@@ -12,11 +12,11 @@ const settledAfter = 5 * time.Second
 
 // Figures are what a simulation measured.
 type Figures struct {
-	Lasted            time.Duration
-	Taken, Refused    int
-	FirstRefusal      time.Duration
-	Results, Attempts int
-	Damages           int // faults that destroyed copies
+	Lasted, Recovery          time.Duration // in all, and after the last frame and fault
+	Taken, Refused            int
+	FirstRefusal, LastRefusal time.Duration
+	Results, Attempts         int
+	Damages                   int // faults that destroyed copies
 
 	// The added wait is from a frame's close to its result, less its work.
 	MedianWait, P99Wait, WorstWait time.Duration

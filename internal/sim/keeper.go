@@ -34,7 +34,7 @@ type keeper struct {
 	unrecorded    map[frame.Series]struct{}
 	writing       map[*cluster.Node]bool
 	planSoon      func()
-	shown         []frame.Set // what its catalog has shown as saved, by stream
+	shown         []frame.Set // as saved, by stream: by this keeper, or by its site before it started
 }
 
 func startKeeper(p *process) {
@@ -45,6 +45,9 @@ func startKeeper(p *process) {
 	}
 	p.keeper, k.planner, k.planSoon = k, repair.NewPlanner(k.view, w.placement, k), p.soon(max(w.Step, w.News/4), k.plan)
 	k.book, k.desk = startBook(k), startDesk(k)
+	for i, s := range w.streams {
+		k.shown[i] = s.savedAt[p.location]
+	}
 	for _, source := range k.view.Sources() {
 		k.watch(source, catalog.Update{})
 	}

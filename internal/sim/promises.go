@@ -41,6 +41,7 @@ func (w *world) checkSaved(k *keeper, s *stream, said *catalog.Summary) {
 	if withdrawn := k.shown[s.index].Minus(said.Saved); !withdrawn.Empty() {
 		w.broken(1, "%s no longer shows %s of %s as saved", k.Name, withdrawn, s.name)
 	}
+	s.savedAt[k.location] = s.savedAt[k.location].Union(said.Saved)
 	s.saved, k.shown[s.index] = s.saved.Union(said.Saved), said.Saved
 }
 
@@ -79,6 +80,9 @@ func (w *world) checkSurvives(m *machine, key frame.Key) {
 func (w *world) checkDamage(hit []*machine) {
 	oneStore := len(hit) == 1 && hit[0].Role == cluster.Store
 	for _, s := range w.streams {
+		if site := hit[0].location; site != readout && len(hit) > 1 {
+			s.savedAt[site] = nil
+		}
 		if slices.Contains(hit, s.buffer) {
 			s.forgotten = frame.Span(0, w.closedBy(w.t))
 		}
@@ -171,6 +175,7 @@ func (w *world) refused(buffer *machine, key frame.Key) {
 	w.trace(buffer, "refused", key)
 	s := w.byName[key.Stream]
 	s.refused = s.refused.With(key.N)
+	w.figures.LastRefusal = w.t
 	if w.figures.Refused++; w.figures.Refused == 1 {
 		w.figures.FirstRefusal = w.t
 	}

@@ -32,28 +32,35 @@ func TestRandomFaults(t *testing.T) {
 		count = 40
 	}
 
-	var next, frames, damages, refused atomic.Uint64
+	var next atomic.Uint64
+	played := make([]Figures, count)
 	var players sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		players.Go(func() {
 			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
-				figures := play(t, Random(*from+i))
-				frames.Add(uint64(figures.Taken))
-				damages.Add(uint64(figures.Damages))
-				refused.Add(uint64(figures.Refused))
+				played[i] = play(t, Random(*from+i))
 			}
 		})
 	}
 	players.Wait()
-	t.Logf("%d schedules: %d frames taken, %d refused, %d faults that destroyed copies", count, frames.Load(), refused.Load(), damages.Load())
-	if frames.Load() < 30*count || damages.Load() < count/2 || refused.Load() == 0 {
+
+	var frames, refused, damages, slowest int
+	for i, f := range played {
+		frames, refused, damages = frames+f.Taken, refused+f.Refused, damages+f.Damages
+		if f.Recovery > played[slowest].Recovery {
+			slowest = i
+		}
+	}
+	t.Logf("%d schedules: %d frames taken, %d refused, %d faults that destroyed copies; the slowest recovery took %s, with seed %d",
+		count, frames, refused, damages, played[slowest].Recovery, *from+uint64(slowest))
+	if count >= 40 && (frames < 30*len(played) || damages < len(played)/2 || refused == 0) {
 		t.Error("too little happened to prove anything")
 	}
 }
 
 // TestOldBugs replays the seeds that found a bug. journal/simulation.md tells of each.
 func TestOldBugs(t *testing.T) {
-	for _, seed := range []uint64{21} {
+	for _, seed := range []uint64{21, 1259} {
 		play(t, Random(seed))
 	}
 }

@@ -141,6 +141,7 @@ func Run(setup Setup) (Figures, *Violation) {
 			w.violation = unfinished
 		}
 	}
+	w.figures.Recovery = w.t - quiet
 	return w.sumUp(), w.violation
 }
 

@@ -25,7 +25,8 @@ type history struct {
 	// forgotten is the frames that closed before the buffer last lost anything.
 	forgotten frame.Set
 
-	saved, lost frame.Set // as any catalog has shown them
+	saved, lost frame.Set    // as any catalog has shown them
+	savedAt     [2]frame.Set // as each site's has, since the site was last destroyed
 	done        frame.Set
 	winners     []frame.Sum // by frame, as first shown
 }
