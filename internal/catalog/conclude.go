@@ -36,6 +36,7 @@ type doubt struct {
 // sites become saved, and frames that are nowhere become lost. It measures time by
 // now, and only stamps loss records with the wall clock.
 func (v *View) Conclude(now, wall time.Time) {
+	v.review()
 	for _, name := range slices.SortedFunc(maps.Keys(v.doubtful), frame.Series.Compare) {
 		d := v.doubtful[name]
 		v.concludeSaved(now, name, d)
@@ -127,7 +128,7 @@ func (v *View) Lacking(name frame.Series, stores []*cluster.Node) (lacking []*cl
 		store := stores[(name.Run+uint64(i))%uint64(len(stores))]
 		var has Record
 		if at := slices.IndexFunc(s.holders, func(h Holder) bool { return h.Node == store }); at >= 0 {
-			has = s.holders[at].Record
+			has = *s.holders[at].record
 		}
 		if !has.Equal(s.record) {
 			lacking = append(lacking, store)
@@ -140,7 +141,7 @@ func (v *View) Lacking(name frame.Series, stores []*cluster.Node) (lacking []*cl
 func (v *View) Unrecorded(s *Source) map[uint64]RunRecord {
 	lacks := map[uint64]RunRecord{}
 	for id, r := range v.runs {
-		if !r.record.Equal(s.runs[id]) {
+		if s.editions[id] != r.edition {
 			lacks[id] = r.record
 		}
 	}

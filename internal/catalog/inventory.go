@@ -3,6 +3,7 @@ package catalog
 import (
 	"container/list"
 	"maps"
+	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -174,6 +175,6 @@ func (u Update) Then(page Update) Update {
 	runs := map[uint64]RunRecord{}
 	maps.Copy(runs, u.Runs)
 	maps.Copy(runs, page.Runs)
-	page.Entries, page.Runs = append(u.Entries, page.Entries...), runs
+	page.Entries, page.Runs = slices.Concat(u.Entries, page.Entries), runs
 	return page
 }

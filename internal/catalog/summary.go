@@ -24,21 +24,22 @@ type Summary struct {
 	// MeanSize is that of the copies that exist.
 	MeanSize int64
 
-	losses      map[Reason]frame.Set // the parts of Lost
-	unexplained frame.Set            // should exist, is nowhere, and has no loss record
+	losses      map[Reason]frame.Set // the parts of Lost, if there are any
+	records     []Loss
+	unexplained frame.Set // should exist, is nowhere, and has no loss record
 }
 
 // Summary works out a series' states. The result is shared, and must not be changed.
 func (v *View) Summary(name frame.Series) *Summary {
 	s := v.series(name)
-	if s.summary == nil {
-		s.summary = v.summarise(name, s)
+	if s.summary == nil || s.epoch != v.epoch {
+		s.summary, s.epoch = v.summarise(name, s), v.epoch
 	}
 	return s.summary
 }
 
 func (v *View) summarise(name frame.Series, s *series) *Summary {
-	sum := &Summary{}
+	sum := &Summary{records: s.record.Losses}
 	var exists, twice frame.Set
 	var bytes, copies int64
 	once := map[string]frame.Set{} // by site
@@ -63,10 +64,12 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	// A verified copy supersedes a loss record, so no frame is both lost and saved.
 	seen := s.record.Seen
 	throttled := s.record.Lost(Throttled).Minus(seen)
-	sum.losses = map[Reason]frame.Set{
-		Throttled:     throttled,
-		NeverReceived: s.record.Lost(NeverReceived).Minus(seen).Minus(throttled),
-		Destroyed:     s.record.Lost(Destroyed).Minus(exists),
+	if len(s.record.Losses) > 0 {
+		sum.losses = map[Reason]frame.Set{
+			Throttled:     throttled,
+			NeverReceived: s.record.Lost(NeverReceived).Minus(seen).Minus(throttled),
+			Destroyed:     s.record.Lost(Destroyed).Minus(exists),
+		}
 	}
 	sum.Lost = throttled.Union(sum.losses[NeverReceived]).Union(sum.losses[Destroyed])
 	sum.Saved = s.shown.Minus(sum.Lost)
@@ -108,15 +111,19 @@ func (v *View) Heard() time.Time {
 	return oldest.Asked
 }
 
-// Stream is one stream's part of the public catalog. Every frame below Known is
+// Stream is one stream's part of the public catalog.
+func (v *View) Stream(name frame.Series) client.StreamCatalog {
+	return v.Summary(name).Catalog(name.Stream)
+}
+
+// Catalog is the summary as the public sees it. Every frame below Known is
 // saved or in Unsaved, and here or in Missing: both lists are made by subtraction,
 // so no gap can be left out.
-func (v *View) Stream(name frame.Series) client.StreamCatalog {
-	s := v.Summary(name)
+func (s *Summary) Catalog(name string) client.StreamCatalog {
 	all := frame.Span(0, s.Known)
 
 	unsaved := gaps{rest: all.Minus(s.Saved)}
-	for _, l := range v.Record(name).Losses {
+	for _, l := range s.records {
 		lost := frame.Span(l.From, l.To).Intersect(s.losses[l.Reason])
 		unsaved.explain(lost, client.Gap{State: client.Lost, Reason: string(l.Reason), LostAt: time.UnixMilli(l.At).UTC()})
 	}
@@ -131,7 +138,7 @@ func (v *View) Stream(name frame.Series) client.StreamCatalog {
 	missing.explain(all, client.Gap{Reason: client.Unknown})
 
 	stream := client.StreamCatalog{
-		Stream: name.Stream, Known: s.Known,
+		Stream: name, Known: s.Known,
 		SavedPrefix: s.Saved.Prefix(), SettledPrefix: s.Saved.Union(s.Lost).Prefix(),
 		Unsaved: unsaved.sorted(), Missing: missing.sorted(),
 	}

@@ -26,6 +26,9 @@ type View struct {
 
 	changed  map[frame.Series]struct{} // since the last call of Changed
 	doubtful map[frame.Series]*doubt   // see Conclude
+	queue    []*run                    // see review
+	// epoch rises when a source's coming or going may have changed every summary.
+	epoch uint64
 }
 
 // A Source is a buffer or a store, as last heard.
@@ -43,13 +46,16 @@ type Source struct {
 	// Gone says that the store has been silent for the grace period while its
 	// neighbours answer. Its copies are then replaced.
 	Gone bool
-	runs map[uint64]RunRecord
+	// editions says, for each run, the last edition of its record that the source had in full.
+	editions map[uint64]uint64
 }
 
 type run struct {
 	record  RunRecord
+	edition uint64 // rises when the record changes
 	series  map[frame.Series]*series
-	version uint64
+	version uint64 // rises when anything does
+	queued  bool   // for review, which will find whatever changes meanwhile
 }
 
 type series struct {
@@ -60,13 +66,31 @@ type series struct {
 	shown   frame.Set
 	holders []Holder // by name
 	summary *Summary // nil if out of date
+	epoch   uint64   // the summary's
 }
 
-// A Holder is what one source last said of one series.
+// A Holder is what one source last said of one series. A year has 1.4 million.
 type Holder struct {
 	*Source
-	frame.Holding
-	Record Record
+	*frame.Holding
+	record *Record
+}
+
+// Most holders have either copies or a record, and share these for the other.
+var (
+	noCopies frame.Holding
+	noRecord Record
+)
+
+func newHolder(from *Source, entry Entry) Holder {
+	h := Holder{from, &noCopies, &noRecord}
+	if slices.ContainsFunc(entry.Holding.Marked[:], func(s frame.Set) bool { return !s.Empty() }) {
+		h.Holding = new(entry.Holding)
+	}
+	if !entry.Record.Equal(noRecord) {
+		h.record = new(entry.Record)
+	}
+	return h
 }
 
 // NewView makes the view of a keeper at the given site, which has heard nothing yet.
@@ -101,28 +125,25 @@ func (v *View) Source(n *cluster.Node) *Source {
 // new boot, the update must be the whole inventory.
 func (v *View) Hear(asked time.Time, from *Source, u Update) {
 	fresh := u.Boot != from.boot
-	if fresh || !from.Up {
-		v.touchAll(from, fresh)
-	}
 	if fresh {
-		from.runs = map[uint64]RunRecord{}
+		v.forget(from)
 	}
-	from.Up, from.Gone, from.Gauges = true, false, u.Gauges
-	from.boot, from.Asked, from.tried = u.Boot, asked, asked
-
-	for id, record := range u.Runs {
+	for _, id := range slices.Backward(sortedKeys(u.Runs)) { // the newest is reviewed first
+		record := u.Runs[id]
 		v.MergeRun(id, record)
-		if merged := v.runs[id].record; merged.Equal(record) {
-			record = merged // share one list of streams between a hundred sources
+		if r := v.runs[id]; r.record.Equal(record) {
+			from.editions[id] = r.edition
 		}
-		from.runs[id] = record
 	}
+	v.setState(from, true, false)
+	from.boot, from.Asked, from.tried, from.Gauges = u.Boot, asked, asked, u.Gauges
+
 	for _, entry := range u.Entries {
 		s := v.touch(entry.Series)
 		if s == nil {
 			continue
 		}
-		s.put(Holder{from, entry.Holding, entry.Record})
+		s.put(newHolder(from, entry))
 		s.record = s.record.Merge(entry.Record).Merge(Record{Seen: entry.Holding.Good().Union(entry.Holding.Marked[frame.Released])})
 		// On first contact the other site's record counts too: ours may have been destroyed.
 		if from.Role == cluster.Store && (from.Location == v.site || fresh) {
@@ -151,10 +172,37 @@ func (v *View) Miss(asked time.Time, from *Source) {
 		from.down = asked
 	}
 	gone := from.Gone || from.Role == cluster.Store && asked.Sub(from.down) > v.config.StoreGrace
-	if from.Up || gone != from.Gone {
-		v.touchAll(from, false)
+	v.setState(from, false, gone)
+	from.tried = asked
+}
+
+func (v *View) setState(s *Source, up, gone bool) {
+	if up == s.Up && gone == s.Gone {
+		return
 	}
-	from.Up, from.Gone, from.tried = false, gone, asked
+	// Summaries show what the buffers and the other site had when last heard.
+	if s.Location == v.site || gone != s.Gone {
+		v.epoch++
+	}
+	s.Up, s.Gone = up, gone
+	v.ChangeAll()
+}
+
+// forget drops all that a source said in its last life.
+func (v *View) forget(from *Source) {
+	from.editions = map[uint64]uint64{}
+	if from.boot == 0 {
+		return
+	}
+	v.ChangeAll()
+	for _, r := range v.runs {
+		r.version++
+		for _, s := range r.series {
+			if i := slices.IndexFunc(s.holders, func(h Holder) bool { return h.Source == from }); i >= 0 {
+				s.holders, s.summary = slices.Delete(s.holders, i, i+1), nil
+			}
+		}
+	}
 }
 
 // Current reports whether the view has caught up since the keeper started, or woke,
@@ -189,7 +237,11 @@ func (v *View) MergeRun(id uint64, record RunRecord) {
 		return
 	}
 	r.record = merged
+	r.edition++
 	r.version++
+	if merged.Settled {
+		v.enqueue(r)
+	}
 	for _, stream := range merged.Streams {
 		v.touch(frame.Series{Run: id, Stream: stream})
 	}
@@ -215,22 +267,6 @@ func (v *View) merge(name frame.Series, record Record) {
 	}
 }
 
-// Changed lists, in order, the series of which something has changed since the last call.
-func (v *View) Changed() []frame.Series {
-	changed := slices.SortedFunc(maps.Keys(v.changed), frame.Series.Compare)
-	v.changed = map[frame.Series]struct{}{}
-	return changed
-}
-
-// ChangeAll makes the next call of Changed list every series.
-func (v *View) ChangeAll() {
-	for _, r := range v.runs {
-		for name := range r.series {
-			v.changed[name] = struct{}{}
-		}
-	}
-}
-
 // Runs lists every run that the site has heard of, in order.
 func (v *View) Runs() []uint64 { return sortedKeys(v.runs) }
 
@@ -238,7 +274,7 @@ func (v *View) Runs() []uint64 { return sortedKeys(v.runs) }
 // The version is 0 for a run that the site has not heard of.
 func (v *View) Run(id uint64) (record RunRecord, version uint64) {
 	if r := v.runs[id]; r != nil {
-		return r.record, r.version
+		return r.record, r.version + v.epoch
 	}
 	return RunRecord{}, 0
 }
@@ -291,25 +327,10 @@ func (v *View) touch(name frame.Series) *series {
 	}
 	r.version++
 	s.summary = nil
-	v.changed[name] = struct{}{}
-	if v.doubtful[name] == nil {
-		v.doubtful[name] = &doubt{}
+	if !r.queued {
+		v.announce(name)
 	}
 	return s
-}
-
-// touchAll touches every series that a source has spoken of, and if asked forgets what it said.
-func (v *View) touchAll(from *Source, forget bool) {
-	for _, r := range v.runs {
-		for name, s := range r.series {
-			if i := slices.IndexFunc(s.holders, func(h Holder) bool { return h.Source == from }); i >= 0 {
-				v.touch(name)
-				if forget {
-					s.holders = slices.Delete(s.holders, i, i+1)
-				}
-			}
-		}
-	}
 }
 
 func sortedKeys[V any](m map[uint64]V) []uint64 { return slices.Sorted(maps.Keys(m)) }

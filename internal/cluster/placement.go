@@ -9,7 +9,7 @@ import (
 const (
 	// placementSpan is how many successive frames of a stream share a home. A
 	// store's inventory costs one range a span, and keepers hold a year of them.
-	placementSpan = 128
+	placementSpan = 1024
 	// placementWidth is how many stores a stream's spans rotate over: enough to
 	// spread a hot stream, few enough that a buffer talks to a handful of stores.
 	placementWidth = 4

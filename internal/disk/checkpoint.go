@@ -68,7 +68,8 @@ func decodeSnapshot(payload []byte) (x *index, lastFile uint64, err error) {
 	maps.Copy(x.files, s.Files)
 	maps.Copy(x.notes, s.Notes)
 	for _, series := range s.Series {
-		x.holdings[series.Series], x.stored[series.Series] = series.Holding, series.Pages
+		x.hold(series.Series, series.Holding)
+		x.stored[series.Series] = series.Pages
 	}
 	return x, s.LastFile, nil
 }

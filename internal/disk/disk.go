@@ -195,10 +195,7 @@ func (d *Disk) Usage() (used, free int64) {
 	free = d.fs.Free()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, h := range d.index.holdings {
-		used += h.Bytes
-	}
-	return used, free
+	return d.index.used, free
 }
 
 // Lag is how slow the disk is now: the age of the oldest write or sync in

@@ -42,6 +42,7 @@ func (c change) check() error {
 // the last checkpoint are in memory, and of the others it knows the place.
 type index struct {
 	holdings map[frame.Series]frame.Holding
+	used     int64                              // the Bytes of all holdings
 	stored   map[frame.Series]map[uint32]extent // where each page was last written
 	loaded   map[pageID][]entry                 // these override what is stored
 	files    map[uint64]int                     // the copies and pages in each data file
@@ -202,9 +203,17 @@ func (x *index) splice(s frame.Series, covered frame.Set, now frame.Holding) {
 	}
 	h.Doubled = replace(h.Doubled, now.Doubled)
 	h.Bytes += x.bytes[s]
-	if x.holdings[s] = h; empty {
+	if empty {
+		h = frame.Holding{}
+	}
+	if x.hold(s, h); empty {
 		delete(x.holdings, s)
 	}
+}
+
+func (x *index) hold(s frame.Series, h frame.Holding) {
+	x.used += h.Bytes - x.holdings[s].Bytes
+	x.holdings[s] = h
 }
 
 // store notes that every loaded page is now durable at its new place. An

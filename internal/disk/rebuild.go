@@ -42,8 +42,9 @@ func (d *Disk) recount(files []uint64) error {
 	}
 	x.files = counts
 	clear(x.holdings)
+	x.used = 0
 	for s, t := range tallies {
-		x.holdings[s] = t.Holding
+		x.hold(s, t.Holding)
 	}
 	x.settle()
 	if len(gone) > 0 {

@@ -92,21 +92,32 @@ func (s Set) Without(n uint32) Set { return s.Minus(Span(n, n+1)) }
 
 // Union is what is in either set.
 func (s Set) Union(o Set) Set {
-	if s.Empty() {
+	if s.Empty() || o.spans(s) {
 		return o
 	}
-	if o.Empty() {
+	if o.Empty() || s.spans(o) {
 		return s
 	}
-	out := make(Set, 0, max(len(s), len(o)))
+	out := make(Set, 0, 64)
 	for len(s) > 0 || len(o) > 0 {
 		if len(s) == 0 || len(o) > 0 && o[0].From < s[0].From {
 			s, o = o, s
 		}
 		out, s = extend(out, s[0]), s[1:]
 	}
-	return out
+	return trim(out)
 }
+
+// trim copies a set off the stack, with no spare capacity: a keeper holds a year of them.
+func trim(s Set) Set {
+	if s.Empty() {
+		return nil
+	}
+	return append(make(Set, 0, len(s)), s...)
+}
+
+// spans reports whether the first range of s has all of o, which is not empty.
+func (s Set) spans(o Set) bool { return !s.Empty() && s[0].From <= o[0].From && o.End() <= s[0].To }
 
 // Minus is what is in s and not in o.
 func (s Set) Minus(o Set) Set {
@@ -200,7 +211,7 @@ var errMalformedSet = errors.New("malformed set of frames")
 
 // UnmarshalBinary reads what MarshalBinary wrote, and refuses anything that is not a Set.
 func (s *Set) UnmarshalBinary(data []byte) error {
-	var out Set
+	out := make(Set, 0, 64)
 	var end uint64
 	for len(data) > 0 {
 		gap, i := binary.Uvarint(data)
@@ -215,6 +226,6 @@ func (s *Set) UnmarshalBinary(data []byte) error {
 		out = append(out, Range{uint32(end + gap), uint32(end + gap + size)})
 		end, data = end+gap+size, data[i+j:]
 	}
-	*s = slices.Clone(out) // a keeper holds a year of sets: no spare capacity
+	*s = trim(out)
 	return nil
 }

@@ -9,7 +9,6 @@ package keeper
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -39,9 +38,6 @@ const (
 	asleepAfter = 3 * time.Second
 	// catchUpWait is how long a request waits for a keeper that is catching up.
 	catchUpWait = 3 * time.Second
-	// farPause is the least time between two questions across the WAN. Nothing
-	// urgent waits for their answers, and each costs the link bytes.
-	farPause = 200 * time.Millisecond
 )
 
 type keeper struct {
@@ -52,6 +48,7 @@ type keeper struct {
 	book      *results.Book
 	desk      *leasing.Desk
 	replan    chan struct{}
+	paging    chan struct{} // a semaphore; see maxPaging
 	announced atomic.Pointer[map[*cluster.Node]announcement]
 
 	checkup checkup
@@ -71,16 +68,18 @@ type keeper struct {
 	recorder      recorder
 	audits        map[frame.Series]time.Time // when each series still to be audited last changed
 	answers       map[uint64]*answers
+	catalogs      map[uint64]*catalogCache
 }
 
 // Run is a keeper, until ctx ends.
 func Run(ctx context.Context, n *node.Node) error {
 	group, ctx := errgroup.WithContext(ctx)
 	k := &keeper{
-		Node: n, life: ctx, placement: n.Config.Placement(), replan: make(chan struct{}, 1),
+		Node: n, life: ctx, placement: n.Config.Placement(), replan: make(chan struct{}, 1), paging: make(chan struct{}, maxPaging),
 		view: catalog.NewView(n.Config, n.Self.Location), awake: time.Now(), ticked: time.Now(),
 		peers: map[*cluster.Node]bool{n.Self: true}, keepers: []*cluster.Node{n.Self},
-		recorder: newRecorder(), audits: map[frame.Series]time.Time{}, answers: map[uint64]*answers{},
+		recorder: newRecorder(), audits: map[frame.Series]time.Time{},
+		answers: map[uint64]*answers{}, catalogs: map[uint64]*catalogCache{},
 	}
 	var err error
 	if k.book, err = results.Open(n, archive{k}, k.resultsChanged); err != nil {
@@ -110,49 +109,16 @@ func Run(ctx context.Context, n *node.Node) error {
 		k.tasks.Go(func() { loop(ctx) })
 	}
 	defer k.tasks.Wait()
-	group.Go(func() error { return k.book.Run(ctx) })
+	group.Go(func() error {
+		// Heard before the stores, a year's committed outputs would all look missing.
+		for k.viewReady() != nil && protocol.Sleep(ctx, tick/5) {
+			continue
+		}
+		return k.book.Run(ctx)
+	})
 	group.Go(func() error { return k.desk.Run(ctx) })
 	group.Go(func() error { return n.Serve(ctx, k.ready) })
 	return group.Wait()
-}
-
-// watch keeps the view of one buffer or store up to date.
-func (k *keeper) watch(ctx context.Context, source *catalog.Source) {
-	var last protocol.WatchRequest
-	for ctx.Err() == nil {
-		asked := time.Now()
-		update, err := k.ask(ctx, source.Node, last)
-		k.change(func() {
-			if err != nil {
-				k.view.Miss(asked, source)
-			} else {
-				k.view.Hear(asked, source, update)
-			}
-		})
-		if err != nil {
-			protocol.Sleep(ctx, protocol.Redial)
-			continue
-		}
-		last = protocol.WatchRequest{Boot: update.Boot, Version: update.Version}
-		if source.Location != k.Self.Location {
-			protocol.Sleep(ctx, farPause)
-		}
-	}
-}
-
-// ask gathers all the pages of an update. Half an inventory would look like a damaged disk.
-func (k *keeper) ask(ctx context.Context, n *cluster.Node, req protocol.WatchRequest) (catalog.Update, error) {
-	update, err := protocol.Watch.Call(ctx, k.Client, n, req)
-	for err == nil && update.More {
-		var page catalog.Update
-		if page, err = protocol.Watch.Call(ctx, k.Client, n, protocol.WatchRequest{Boot: update.Boot, Version: update.Version}); err == nil {
-			if page.Boot != update.Boot {
-				return update, errors.New("restarted between two pages")
-			}
-			update = update.Then(page)
-		}
-	}
-	return update, err
 }
 
 // change changes the view, and tells all who work from it.
@@ -201,9 +167,6 @@ func (k *keeper) resultsChanged(name frame.Series) {
 		if name.Stream != "" {
 			done, failed := k.book.Done(name)
 			k.view.Expect(name, done.Minus(failed))
-			if k.mine(name) {
-				k.planner.Changed(name)
-			}
 		}
 	})
 	k.desk.Changed(name)

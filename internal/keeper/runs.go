@@ -1,8 +1,6 @@
 package keeper
 
 import (
-	"encoding/json"
-	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -18,7 +16,6 @@ import (
 // answers are a run's answers, kept until the view of it changes: 900 physicists ask the same thing.
 type answers struct {
 	version uint64
-	streams json.RawMessage
 	run     *client.Run
 }
 
@@ -112,32 +109,6 @@ func (k *keeper) changeRun(w http.ResponseWriter, r *http.Request, id uint64, re
 		return err
 	}
 	return wire.WriteJSON(w, status, run)
-}
-
-// getCatalog answers for a run that the site has not heard of, too: it knows of no frame, as of then.
-func (k *keeper) getCatalog(w http.ResponseWriter, _ *http.Request, t target) error {
-	k.mu.Lock()
-	record, _ := k.view.Run(t.Run)
-	asOf, settled := wallTime(k.view.Heard()), k.view.Settled(t.Run)
-	a := k.answersFor(t.Run)
-	var err error
-	if a.streams == nil {
-		streams := []client.StreamCatalog{}
-		for _, name := range k.rawSeries(t.Run) {
-			streams = append(streams, k.view.Stream(name))
-		}
-		a.streams, err = json.Marshal(streams)
-	}
-	streams := a.streams
-	k.mu.Unlock()
-	if err != nil {
-		return err
-	}
-	// Written by hand, because encoding/json would parse the cached streams again for every reader.
-	w.Header().Set("Content-Type", "application/json")
-	_, err = fmt.Fprintf(w, `{"site":%q,"run":%d,"as_of":%q,"ended":%t,"settled":%t,"streams":%s}`+"\n",
-		k.Self.Location, t.Run, asOf.Format(time.RFC3339Nano), record.Ended, settled, streams)
-	return err
 }
 
 // rawSeries lists a run's streams: until it has ended, all that the cluster has. The caller holds mu.

@@ -26,7 +26,9 @@ const (
 	maxHTTP2Frame = 16 << 10
 
 	// A pooled connection keeps its congestion window and skips two round trips.
-	maxIdleConns = 64
+	// There is room for all the orders that a buffer has in flight, or each burst of
+	// frames would begin with a storm of handshakes.
+	maxIdleConns = 512
 	idleTimeout  = 5 * time.Minute
 
 	// 4 MiB each 50 ms round trip is 80 MB/s for one large message.

@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	headerTimeout = 10 * time.Second // also bounds the TLS handshake
+	// headerTimeout also bounds the TLS handshake. Clients pool connections that they
+	// have opened and not yet used, and a detector does not repeat a PUT that meets a closing one.
+	headerTimeout = 2 * time.Minute
 	maxHeader     = 64 << 10
 	maxCalls      = 1 << 16 // at once on one connection; each may be a long poll
 	shutdownGrace = 2 * time.Second

@@ -1,0 +1,136 @@
+package keeper
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/catalog"
+)
+
+// A live run changes hundreds of times a second, 900 physicists ask for its catalog,
+// and after a sag that is megabytes. So readers share an edition, which says how old it is.
+const (
+	// An edition that is out of date is served for reuseFactor times as long as it took
+	// to make, which is next to nothing for a small one, and at most for maxReuse.
+	reuseFactor = 10
+	maxReuse    = 250 * time.Millisecond
+	// maxEditionAge is how long it is served if only its as_of would be new.
+	maxEditionAge = time.Second
+
+	compressAbove = 64 << 10
+)
+
+type edition struct {
+	version        uint64
+	ended          bool
+	made           time.Time
+	reuse          time.Duration
+	plain, gzipped []byte
+}
+
+type catalogCache struct {
+	making sync.Mutex
+	latest atomic.Pointer[edition]
+}
+
+// getCatalog answers for a run that the site has not heard of, too: it knows of no frame, as of then.
+func (k *keeper) getCatalog(w http.ResponseWriter, r *http.Request, t target) error {
+	e, err := k.edition(t.Run)
+	if err != nil {
+		return err
+	}
+	body := e.plain
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Vary", "Accept-Encoding")
+	if e.gzipped != nil && strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+		body = e.gzipped
+		w.Header().Set("Content-Encoding", "gzip")
+	}
+	_, err = w.Write(body)
+	return err
+}
+
+func (k *keeper) edition(run uint64) (*edition, error) {
+	k.mu.Lock()
+	record, version := k.view.Run(run)
+	if k.catalogs[run] == nil && version != 0 {
+		k.catalogs[run] = &catalogCache{}
+	}
+	cache := k.catalogs[run]
+	k.mu.Unlock()
+	if cache == nil {
+		return k.makeEdition(run)
+	}
+
+	asked := time.Now()
+	latest := func(grace time.Duration) *edition {
+		if e := cache.latest.Load(); e != nil && e.ended == record.Ended {
+			if age := asked.Sub(e.made); age < e.reuse+grace || e.version >= version && age < maxEditionAge {
+				return e
+			}
+		}
+		return nil
+	}
+	if e := latest(0); e != nil {
+		return e, nil
+	}
+	if !cache.making.TryLock() {
+		// Only the reader who makes the next edition need wait for it.
+		if e := latest(maxReuse); e != nil {
+			return e, nil
+		}
+		cache.making.Lock()
+	}
+	defer cache.making.Unlock()
+	if e := latest(0); e != nil {
+		return e, nil
+	}
+	e, err := k.makeEdition(run)
+	if err == nil {
+		cache.latest.Store(e)
+	}
+	return e, err
+}
+
+func (k *keeper) makeEdition(run uint64) (e *edition, err error) {
+	k.mu.Lock()
+	record, version := k.view.Run(run)
+	e = &edition{version: version, ended: record.Ended, made: time.Now()}
+	c := client.Catalog{Site: k.Self.Location, Run: run, AsOf: wallTime(k.view.Heard()), Ended: record.Ended, Settled: k.view.Settled(run)}
+	names := k.rawSeries(run)
+	summaries := make([]*catalog.Summary, len(names))
+	for i, name := range names {
+		summaries[i] = k.view.Summary(name)
+	}
+	k.mu.Unlock()
+
+	c.Streams = make([]client.StreamCatalog, len(names))
+	for i, s := range summaries {
+		c.Streams[i] = s.Catalog(names[i].Stream)
+	}
+	if e.plain, err = json.Marshal(c); err != nil {
+		return nil, err
+	}
+	if e.plain = append(e.plain, '\n'); len(e.plain) > compressAbove {
+		e.gzipped = compress(e.plain)
+	}
+	e.reuse = min(reuseFactor*time.Since(e.made), maxReuse)
+	return e, nil
+}
+
+// compress cannot fail: the level is valid, and the writer is memory.
+func compress(plain []byte) []byte {
+	var out bytes.Buffer
+	w, _ := gzip.NewWriterLevel(&out, gzip.BestSpeed)
+	_, _ = w.Write(plain)
+	_ = w.Close()
+	return out.Bytes()
+}
