@@ -85,17 +85,12 @@ type Report struct {
 	Arrived int64     // bytes since the store's last report
 	Moving  int64     // the weight of transfers that are making progress
 	Waiting []Request // sorted, best first
-
-	// For the rivals only.
-	Backfilling int64
-	LiveAge     time.Duration
 }
 
 // A Gate guards one site's link. The zero Gate is ready for use. It keeps
 // nothing worth saving, so any keeper can take over at any moment.
 type Gate struct {
 	stores []*report
-	rival  rival
 
 	// arrived is the bytes that came in each of the last few horizons, oldest first.
 	arrived [rateMemory / Horizon]int64
@@ -111,19 +106,6 @@ type report struct {
 
 // Admit takes a store's report, and says how many of its waiting transfers may start.
 func (g *Gate) Admit(now time.Time, store string, r Report) int {
-	live := slices.IndexFunc(r.Waiting, func(q Request) bool { return q.Class == Backfill })
-	if Rival == "" || live < 0 {
-		return g.admit(now, store, r)
-	}
-	backfill := r.Waiting[live:]
-	r.Waiting = r.Waiting[:live]
-	if admitted := g.admit(now, store, r); admitted < live {
-		return admitted
-	}
-	return live + g.admitRival(now, backfill)
-}
-
-func (g *Gate) admit(now time.Time, store string, r Report) int {
 	g.count(now, r.Arrived)
 	mine := &report{Report: r, store: store, at: now}
 	g.stores = slices.DeleteFunc(g.stores, func(s *report) bool { return s.store == store || now.Sub(s.at) > reportLife })

@@ -32,7 +32,6 @@ const (
 // A transfer is one copy on its way to this store.
 type transfer struct {
 	key      frame.Key
-	asked    time.Time
 	admitted chan struct{}
 	done     chan struct{}
 
@@ -44,7 +43,7 @@ type transfer struct {
 }
 
 func newTransfer(key frame.Key, class gate.Class, size int64) *transfer {
-	return &transfer{asked: time.Now(), key: key, class: class, remaining: size, admitted: make(chan struct{}), done: make(chan struct{})}
+	return &transfer{key: key, class: class, remaining: size, admitted: make(chan struct{}), done: make(chan struct{})}
 }
 
 func (t *transfer) request() gate.Request {
@@ -148,13 +147,8 @@ func (l *link) report() (report gate.Report, waiting []*transfer, idle bool) {
 	defer l.mu.Unlock()
 	report.Arrived, l.arrived = l.arrived, 0
 	for t := range l.transfers {
-		if t.class != gate.Backfill && t.class != gate.Output {
-			report.LiveAge = max(report.LiveAge, time.Since(t.asked))
-		}
 		if !t.started {
 			waiting = append(waiting, t)
-		} else if gate.Rival != "" && t.class == gate.Backfill {
-			report.Backfilling += gate.Weight(t.remaining)
 		} else if time.Since(t.progress) < stuckAfter {
 			report.Moving += gate.Weight(t.remaining)
 		}
