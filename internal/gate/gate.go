@@ -3,13 +3,13 @@
 // Many machines share the link and no router ranks their packets, so the
 // ranking is done before the bytes are asked for. Every store reports what it
 // is receiving and what it would like to. The gate admits waiting transfers,
-// best class first, until what is on its way would keep the link busy for one
-// horizon. The link is then never idle, and a transfer of a better class never
-// finds more than a horizon of worse ones ahead of it.
+// best class first, until a window of bytes is on its way. The link is then never
+// idle, and a transfer of a better class never finds more than a window of worse
+// ones ahead of it.
 //
 // Nobody configures the link's capacity: the gate takes the best rate at which
-// bytes have lately arrived. A horizon is several round trips, so if the link
-// can carry more, admitting a horizon's worth raises that rate until it cannot.
+// bytes have lately arrived. The window is more than a round trip at that rate,
+// so if the link can carry more, the rate rises until it cannot.
 package gate
 
 import (
@@ -39,30 +39,46 @@ const (
 // once, so a live frame never waits for a keeper; they only make the rest wait.
 func (c Class) Gated() bool { return c > First }
 
-const (
-	// Horizon is how long the admitted bytes should keep the link busy. It must
-	// cover a report and a request's round trip, with the queue full.
-	Horizon = 250 * time.Millisecond
+// InPieces reports whether the class's copies are fetched a piece at a time, each
+// admitted anew. Nothing waits for any one of them, and a whole frame let loose
+// would overflow the link's queue, and still be in the way when live frames come.
+func (c Class) InPieces() bool { return c == Stranded || c > Live }
 
-	// maxWeight is about what one connection moves in a horizon with Linux's
-	// default socket buffers. However large a frame is, it takes no more of the
-	// link than that, and counting it whole would leave the link half empty.
-	maxWeight = 8 << 20
+const (
+	// ReportEvery is how often a store with transfers reports. Room in the window
+	// lies unused until the next report.
+	ReportEvery = 25 * time.Millisecond
+
+	// A store that has work and has not reported for this long is dead or paused, and its transfers with it.
+	reportLife = 250 * time.Millisecond
+
+	// The link's rate is the best of the last few beats. They span several frame
+	// periods, so the bursts of live frames keep it up, and a sag soon brings it down.
+	beat  = 500 * time.Millisecond
+	beats = 8
+
+	// A piece is a small share of the window. At most it is about what one connection
+	// can have on its way with Linux's default socket buffers.
+	piecesInWindow     = 8
+	minPiece, maxPiece = 64 << 10, 4 << 20
+	maxWeightInPieces  = 3
 
 	// minWindow gets an idle link going.
-	minWindow = 256 << 10
-
-	// rateMemory spans several frame periods, so the bursts of live frames keep
-	// the estimate up, and is short enough that a sag soon brings it down.
-	rateMemory = 4 * time.Second
-
-	// A store that has work reports many times a horizon. One that stops is dead
-	// or paused, and its transfers with it.
-	reportLife = Horizon
+	minWindow = 4 * minPiece
 )
 
+// A Grant answers a Report.
+type Grant struct {
+	_     struct{} `cbor:",toarray"`
+	Count int      // how many of the waiting transfers may start
+	Piece int64    // how much of a copy to fetch at a time
+}
+
 // Weight is how much of the window a transfer takes, given its bytes yet to arrive.
-func Weight(remaining int64) int64 { return min(max(remaining, 1), maxWeight) }
+// One connection seldom fills a link, so however large a frame is, it leaves room for others.
+func (g Grant) Weight(remaining int64) int64 {
+	return min(max(remaining, 1), maxWeightInPieces*max(g.Piece, minPiece))
+}
 
 // A Request is a transfer that waits.
 type Request struct {
@@ -85,6 +101,8 @@ type Report struct {
 	Arrived int64     // bytes since the store's last report
 	Moving  int64     // the weight of transfers that are making progress
 	Waiting []Request // sorted, best first
+	// RoundTrip is the least time that a request across the link has lately taken, or 0.
+	RoundTrip time.Duration
 }
 
 // A Gate guards one site's link. The zero Gate is ready for use. It keeps
@@ -92,8 +110,8 @@ type Report struct {
 type Gate struct {
 	stores []*report
 
-	// arrived is the bytes that came in each of the last few horizons, oldest first.
-	arrived [rateMemory / Horizon]int64
+	// arrived is the bytes that came in each of the last few beats, oldest first.
+	arrived [beats]int64
 	since   time.Time // when the last of them began
 }
 
@@ -105,13 +123,14 @@ type report struct {
 }
 
 // Admit takes a store's report, and says how many of its waiting transfers may start.
-func (g *Gate) Admit(now time.Time, store string, r Report) int {
+func (g *Gate) Admit(now time.Time, store string, r Report) Grant {
 	g.count(now, r.Arrived)
 	mine := &report{Report: r, store: store, at: now}
 	g.stores = slices.DeleteFunc(g.stores, func(s *report) bool { return s.store == store || now.Sub(s.at) > reportLife })
 	g.stores = append(g.stores, mine)
 
-	room := g.Window()
+	window := g.Window()
+	room := window
 	for _, s := range g.stores {
 		room -= s.Moving
 		s.ahead = 0
@@ -133,21 +152,30 @@ func (g *Gate) Admit(now time.Time, store string, r Report) int {
 		mine.Moving += admitted.Weight
 	}
 	mine.Waiting = mine.Waiting[mine.ahead:]
-	return mine.ahead
+	return Grant{Count: mine.ahead, Piece: min(max(window/piecesInWindow/minPiece*minPiece, minPiece), maxPiece)}
 }
 
-// Window is the most that arrived in any recent horizon.
-func (g *Gate) Window() int64 { return max(minWindow, slices.Max(g.arrived[:])) }
+// Window is the bytes that keep the link busy: a round trip's worth on the way,
+// one in its queue, one for transfers that are slow, and what drains between reports.
+func (g *Gate) Window() int64 {
+	var roundTrip time.Duration
+	for _, s := range g.stores {
+		if roundTrip == 0 || s.RoundTrip != 0 && s.RoundTrip < roundTrip {
+			roundTrip = s.RoundTrip
+		}
+	}
+	horizon := 3*roundTrip + 2*ReportEvery
+	return max(minWindow, int64(float64(slices.Max(g.arrived[:]))*horizon.Seconds()/beat.Seconds()))
+}
 
 func (g *Gate) count(now time.Time, bytes int64) {
-	last := len(g.arrived) - 1
-	if now.Sub(g.since) > rateMemory {
+	if now.Sub(g.since) > beats*beat {
 		clear(g.arrived[:])
 		g.since = now
 	}
-	for ; now.Sub(g.since) >= Horizon; g.since = g.since.Add(Horizon) {
+	for ; now.Sub(g.since) >= beat; g.since = g.since.Add(beat) {
 		copy(g.arrived[:], g.arrived[1:])
-		g.arrived[last] = 0
+		g.arrived[beats-1] = 0
 	}
-	g.arrived[last] += bytes
+	g.arrived[beats-1] += bytes
 }

@@ -21,22 +21,22 @@ func requests(class Class, count int, weight int64) []Request {
 func TestABetterClassAtAnotherStoreGoesFirst(t *testing.T) {
 	var g Gate
 	g.Admit(start, "busy", Report{Moving: minWindow})
-	if got := g.Admit(start, "a", Report{Waiting: requests(Live, 2, minWindow)}); got != 0 {
+	if got := g.Admit(start, "a", Report{Waiting: requests(Live, 2, minWindow)}).Count; got != 0 {
 		t.Fatalf("admitted %d into a full window", got)
 	}
 	g.Admit(start, "busy", Report{})
-	if got := g.Admit(start, "b", Report{Waiting: requests(Backfill, 2, 1)}); got != 0 {
+	if got := g.Admit(start, "b", Report{Waiting: requests(Backfill, 2, 1)}).Count; got != 0 {
 		t.Fatalf("%d backfill transfers overtook live ones", got)
 	}
-	if got := g.Admit(start, "a", Report{Waiting: requests(Live, 2, minWindow)}); got != 1 {
+	if got := g.Admit(start, "a", Report{Waiting: requests(Live, 2, minWindow)}).Count; got != 1 {
 		t.Fatalf("admitted %d, want the one that fits", got)
 	}
 }
 
 func TestASilentStoreGivesUpItsShare(t *testing.T) {
 	var g Gate
-	g.Admit(start, "dead", Report{Moving: 1 << 40, Waiting: requests(Live, 9, maxWeight)})
-	if got := g.Admit(start.Add(2*reportLife), "a", Report{Waiting: requests(Backfill, 1, 1)}); got != 1 {
+	g.Admit(start, "dead", Report{Moving: 1 << 40, Waiting: requests(Live, 9, maxPiece)})
+	if got := g.Admit(start.Add(2*reportLife), "a", Report{Waiting: requests(Backfill, 1, 1)}).Count; got != 1 {
 		t.Fatal("a dead store still holds the gate")
 	}
 }
@@ -59,7 +59,7 @@ func TestTheWindowFindsTheLink(t *testing.T) {
 			for _, m := range moving {
 				weight += m.left
 			}
-			for range g.Admit(now, "a", Report{Arrived: arrived, Moving: weight, Waiting: requests(Backfill, 256, size)}) {
+			for range g.Admit(now, "a", Report{Arrived: arrived, Moving: weight, Waiting: requests(Backfill, 256, size), RoundTrip: roundTrip}).Count {
 				moving = append(moving, transfer{now.Add(roundTrip), size})
 			}
 			arrived = 0
@@ -77,7 +77,7 @@ func TestTheWindowFindsTheLink(t *testing.T) {
 		if used := float64(carried) / float64(5*capacity); used < 0.98 {
 			t.Errorf("%d B/s: the link was %.0f%% busy", capacity, 100*used)
 		}
-		if queued := time.Duration(weight) * time.Second / time.Duration(capacity); queued > 2*Horizon {
+		if queued := time.Duration(weight) * time.Second / time.Duration(capacity); queued > 5*roundTrip {
 			t.Errorf("%d B/s: a live frame would find %v ahead of it", capacity, queued)
 		}
 	}

@@ -221,7 +221,7 @@ func await(ctx context.Context, ready func() error) error {
 	}
 }
 
-func (k *keeper) admit(_ context.Context, from wire.Peer, report gate.Report) (int, error) {
+func (k *keeper) admit(_ context.Context, from wire.Peer, report gate.Report) (gate.Grant, error) {
 	k.gateMu.Lock()
 	defer k.gateMu.Unlock()
 	return k.gate.Admit(time.Now(), from.Name, report), nil

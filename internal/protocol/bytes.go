@@ -1,8 +1,10 @@
 package protocol
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -23,16 +25,27 @@ const (
 	copyHeader = "Butterfly-Copy"
 )
 
-// Get reads a copy's bytes from an offset on. A zero sum asks for whichever
+// A Part is the bytes of a copy from an offset on: Length of them, or if that is 0, the rest.
+type Part struct{ Offset, Length int64 }
+
+// Of is how many bytes the part has of a copy of the given size.
+func (p Part) Of(size int64) int64 {
+	if p.Length > 0 {
+		return min(p.Length, size-p.Offset)
+	}
+	return size - p.Offset
+}
+
+// Get reads part of a copy's bytes. A zero sum asks for whichever
 // bytes the node serves under the key. The caller checks them against the Copy.
-func Get(ctx context.Context, c *wire.Client, from *cluster.Node, key frame.Key, sum frame.Sum, offset int64) (frame.Copy, io.ReadCloser, error) {
-	path := fmt.Sprintf("%s?copy=%s&offset=%d", bytesPath, encodeCopy(frame.Copy{Key: key, Sum: sum}), offset)
+func Get(ctx context.Context, c *wire.Client, from *cluster.Node, key frame.Key, sum frame.Sum, part Part) (frame.Copy, io.ReadCloser, error) {
+	path := fmt.Sprintf("%s?copy=%s&offset=%d&length=%d", bytesPath, encodeCopy(frame.Copy{Key: key, Sum: sum}), part.Offset, part.Length)
 	resp, err := c.Bulk(ctx, from, http.MethodGet, path, nil, 0)
 	if err != nil {
 		return frame.Copy{}, nil, err
 	}
 	got, err := decodeCopy(resp.Header.Get(copyHeader))
-	if err == nil && (got.Key != key || sum != frame.Sum{} && got.Sum != sum || got.Size-offset != resp.ContentLength) {
+	if err == nil && (got.Key != key || sum != frame.Sum{} && got.Sum != sum || part.Of(got.Size) != resp.ContentLength) {
 		err = fmt.Errorf("%s answered with other bytes than %s", from.Name, key)
 	}
 	if err != nil {
@@ -61,7 +74,7 @@ type Source interface {
 // ServeGet answers Get with what open finds.
 func ServeGet(s *wire.Server, callers []cluster.Role, open func(frame.Key, frame.Sum) (Source, error)) {
 	s.Bulk("GET "+bytesPath, callers, func(w http.ResponseWriter, r *http.Request, _ wire.Peer) error {
-		asked, offset, err := parseQuery(r.URL.Query())
+		asked, part, err := parseQuery(r.URL.Query())
 		if err != nil {
 			return err
 		}
@@ -70,16 +83,22 @@ func ServeGet(s *wire.Server, callers []cluster.Role, open func(frame.Key, frame
 			return err
 		}
 		defer source.Close()
-		if offset > source.Copy().Size {
-			return wire.Errorf(http.StatusRequestedRangeNotSatisfiable, "%s ends before byte %d", asked.Key, offset)
+		size := source.Copy().Size
+		if part.Offset > size {
+			return wire.Errorf(http.StatusRequestedRangeNotSatisfiable, "%s ends before byte %d", asked.Key, part.Offset)
 		}
-		if _, err := source.Seek(offset, io.SeekStart); err != nil {
+		if _, err := source.Seek(part.Offset, io.SeekStart); err != nil {
 			return err
 		}
 		w.Header().Set(copyHeader, encodeCopy(source.Copy()))
 		w.Header().Set("Content-Type", "application/octet-stream")
-		w.Header().Set("Content-Length", strconv.FormatInt(source.Copy().Size-offset, 10))
-		if _, err := source.WriteTo(w); err != nil {
+		w.Header().Set("Content-Length", strconv.FormatInt(part.Of(size), 10))
+		if part.Offset+part.Of(size) == size {
+			_, err = source.WriteTo(w) // in large writes
+		} else {
+			_, err = io.CopyN(w, source, part.Length)
+		}
+		if err != nil {
 			panic(http.ErrAbortHandler) // the answer has begun: all that is left is to break it off
 		}
 		return nil
@@ -97,14 +116,18 @@ func ServePut(s *wire.Server, callers []cluster.Role, keep func(wire.Peer, frame
 	})
 }
 
-func parseQuery(query url.Values) (c frame.Copy, offset int64, err error) {
-	if c, err = decodeCopy(query.Get("copy")); err == nil && query.Has("offset") {
-		offset, err = strconv.ParseInt(query.Get("offset"), 10, 64)
+func parseQuery(query url.Values) (frame.Copy, Part, error) {
+	c, err := decodeCopy(query.Get("copy"))
+	number := func(name string) int64 {
+		n, malformed := strconv.ParseUint(cmp.Or(query.Get(name), "0"), 10, 63)
+		err = errors.Join(err, malformed)
+		return int64(n)
 	}
-	if err != nil || offset < 0 {
-		return c, 0, wire.Errorf(http.StatusBadRequest, "malformed copy or offset: %v", err)
+	part := Part{Offset: number("offset"), Length: number("length")}
+	if err != nil {
+		return c, part, wire.Errorf(http.StatusBadRequest, "malformed copy or part: %w", err)
 	}
-	return c, offset, nil
+	return c, part, nil
 }
 
 func encodeCopy(c frame.Copy) string {

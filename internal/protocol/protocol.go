@@ -32,7 +32,7 @@ import (
 // The messages, and the roles that may send each.
 var (
 	Take   = method[TakeRequest, Taken]("take", cluster.Buffer, cluster.Keeper)
-	Admit  = method[gate.Report, int]("admit", cluster.Store)
+	Admit  = method[gate.Report, gate.Grant]("admit", cluster.Store)
 	Watch  = method[WatchRequest, catalog.Update]("watch", cluster.Keeper)
 	Note   = method[catalog.Records, Done]("note", cluster.Keeper)
 	Stat   = method[StatRequest, Stated]("stat", cluster.Keeper)

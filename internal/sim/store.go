@@ -13,7 +13,7 @@ import (
 const (
 	maxReported = 256
 	maxPartials = 64
-	stuckAfter  = 2 * gate.Horizon
+	stuckAfter  = 500 * time.Millisecond
 )
 
 // A store is package store's shell, around the production gate and the rules in package repair.
@@ -22,6 +22,7 @@ type store struct {
 	taking     map[frame.Key]*transfer
 	partials   map[frame.Copy]int64 // the bytes that have arrived, by key and sum
 	own        gate.Gate
+	grant      gate.Grant
 	onLink     []*transfer
 	arrived    int64
 	reportSoon func()
@@ -44,8 +45,9 @@ type transfer struct {
 	progress      time.Duration
 }
 
-func (t *transfer) request() gate.Request {
-	return gate.Request{Class: t.class, Key: t.Key, Weight: gate.Weight(t.remaining)}
+// request weighs a whole copy: the model does not cut backfill into pieces.
+func (s *store) request(t *transfer) gate.Request {
+	return gate.Request{Class: t.class, Key: t.Key, Weight: s.grant.Weight(t.remaining)}
 }
 
 func startStore(p *process) {
@@ -193,18 +195,18 @@ func (s *store) report() {
 		}
 	}
 	s.onLink = slices.DeleteFunc(s.onLink, func(t *transfer) bool { return t.left })
-	report := gate.Report{Arrived: s.arrived}
+	report := gate.Report{Arrived: s.arrived, RoundTrip: 70 * time.Millisecond}
 	var waiting []*transfer
 	for _, t := range s.onLink {
 		if !t.started {
 			waiting = append(waiting, t)
 		} else if w.t-t.progress < stuckAfter {
-			report.Moving += gate.Weight(t.remaining)
+			report.Moving += s.grant.Weight(t.remaining)
 		}
 	}
-	slices.SortFunc(waiting, func(a, b *transfer) int { return a.request().Compare(b.request()) })
+	slices.SortFunc(waiting, func(a, b *transfer) int { return s.request(a).Compare(s.request(b)) })
 	for _, t := range waiting[:min(len(waiting), maxReported)] {
-		report.Waiting = append(report.Waiting, t.request())
+		report.Waiting = append(report.Waiting, s.request(t))
 	}
 
 	g := &s.own
@@ -212,7 +214,8 @@ func (s *store) report() {
 	if i := slices.IndexFunc(keepers, func(k *machine) bool { return k.running() && w.connected(s.machine, k) }); i >= 0 {
 		g = &keepers[i].life.keeper.gate
 	}
-	for _, t := range waiting[:g.Admit(w.now, s.Name, report)] {
+	s.grant = g.Admit(w.now, s.Name, report)
+	for _, t := range waiting[:s.grant.Count] {
 		s.start(t)
 	}
 	if s.arrived = 0; len(s.onLink) > 0 {

@@ -17,44 +17,34 @@ import (
 )
 
 const (
-	// reportEvery is how often a store with transfers reports to the gate: ten times
-	// a horizon, since room in the window lies unused until the next report.
-	reportEvery = gate.Horizon / 10
 	// maxReported bounds the waiting transfers in a report.
 	maxReported = 256
 	// stuckAfter is how long a transfer may go without a byte and still count as
 	// using the link. One whose source has died must not hold up the others.
-	stuckAfter = 2 * gate.Horizon
-	// passOverFor is how long a keeper that did not answer is left alone.
-	passOverFor = 2 * time.Second
+	stuckAfter = 500 * time.Millisecond
+	// A keeper that does not answer within gateWait is left alone for passOverFor.
+	gateWait, passOverFor = 250 * time.Millisecond, 2 * time.Second
+	// roundTripLife is how long the shortest round trip is believed.
+	roundTripLife = time.Minute
 )
 
 // A transfer is one copy on its way to this store.
 type transfer struct {
-	key      frame.Key
-	admitted chan struct{}
-	done     chan struct{}
+	key  frame.Key
+	done chan struct{}
 
 	// Guarded by link.mu.
 	class     gate.Class
-	started   bool
-	remaining int64
-	progress  time.Time
+	remaining int64 // of the whole copy
+	// The rest describe the part that is waiting, or on its way.
+	admitted chan struct{}
+	started  bool
+	piece    int64 // what is left of it, or 0 if it is all that remains of the copy
+	progress time.Time
 }
 
 func newTransfer(key frame.Key, class gate.Class, size int64) *transfer {
-	return &transfer{key: key, class: class, remaining: size, admitted: make(chan struct{}), done: make(chan struct{})}
-}
-
-func (t *transfer) request() gate.Request {
-	return gate.Request{Class: t.class, Key: t.key, Weight: gate.Weight(t.remaining)}
-}
-
-func (t *transfer) start() {
-	if !t.started {
-		t.started, t.progress = true, time.Now()
-		close(t.admitted)
-	}
+	return &transfer{key: key, class: class, remaining: size, done: make(chan struct{})}
 }
 
 // A link is this store's share of its site's link.
@@ -73,6 +63,9 @@ type link struct {
 	mu        sync.Mutex
 	transfers map[*transfer]struct{}
 	arrived   int64
+	grant     gate.Grant // the latest
+	roundTrip time.Duration
+	measured  time.Time
 }
 
 func newLink(n *node.Node) *link {
@@ -82,14 +75,16 @@ func newLink(n *node.Node) *link {
 	}
 }
 
-// enter waits until a transfer may start.
-func (l *link) enter(ctx context.Context, t *transfer) error {
+// enter waits until a transfer may fetch a part, and returns its length: 0 for all that remains.
+func (l *link) enter(ctx context.Context, t *transfer) (int64, error) {
+	admitted := make(chan struct{})
 	l.mu.Lock()
+	t.admitted, t.started = admitted, false
 	if t.class != gate.Local {
 		l.transfers[t] = struct{}{}
 	}
 	if !t.class.Gated() {
-		t.start()
+		l.start(t)
 	}
 	l.mu.Unlock()
 	select {
@@ -97,11 +92,37 @@ func (l *link) enter(ctx context.Context, t *transfer) error {
 	default:
 	}
 	select {
-	case <-t.admitted:
-		return nil
+	case <-admitted:
+		return t.piece, nil
 	case <-ctx.Done():
-		return ctx.Err()
+		return 0, ctx.Err()
 	}
+}
+
+// start admits a transfer that is waiting. The caller holds mu.
+func (l *link) start(t *transfer) {
+	if t.admitted != nil && !t.started {
+		t.started, t.piece, t.progress = true, l.pieceOf(t), time.Now()
+		close(t.admitted)
+	}
+}
+
+func (l *link) pieceOf(t *transfer) int64 {
+	if t.class.InPieces() {
+		return l.grant.Piece
+	}
+	return 0
+}
+
+func (l *link) request(t *transfer) gate.Request {
+	bytes, piece := t.remaining, t.piece
+	if !t.started {
+		piece = l.pieceOf(t)
+	}
+	if piece > 0 {
+		bytes = min(bytes, piece)
+	}
+	return gate.Request{Class: t.class, Key: t.key, Weight: l.grant.Weight(bytes)}
 }
 
 // raise gives a transfer a better class.
@@ -112,7 +133,7 @@ func (l *link) raise(t *transfer, class gate.Class) {
 		t.class = class
 	}
 	if !class.Gated() {
-		t.start()
+		l.start(t)
 	}
 }
 
@@ -132,44 +153,45 @@ func (l *link) run(ctx context.Context) {
 			}
 			continue
 		}
-		admitted := l.ask(ctx, report)
+		grant := l.ask(ctx, report)
 		l.mu.Lock()
-		for _, t := range waiting[:min(max(admitted, 0), len(waiting))] {
-			t.start()
+		l.grant = grant
+		for _, t := range waiting[:min(max(grant.Count, 0), len(waiting))] {
+			l.start(t)
 		}
 		l.mu.Unlock()
-		protocol.Sleep(ctx, reportEvery)
+		protocol.Sleep(ctx, gate.ReportEvery)
 	}
 }
 
 func (l *link) report() (report gate.Report, waiting []*transfer, idle bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	report.Arrived, l.arrived = l.arrived, 0
+	report.Arrived, report.RoundTrip, l.arrived = l.arrived, l.roundTrip, 0
 	for t := range l.transfers {
 		if !t.started {
 			waiting = append(waiting, t)
 		} else if time.Since(t.progress) < stuckAfter {
-			report.Moving += gate.Weight(t.remaining)
+			report.Moving += l.request(t).Weight
 		}
 	}
-	slices.SortFunc(waiting, func(a, b *transfer) int { return a.request().Compare(b.request()) })
+	slices.SortFunc(waiting, func(a, b *transfer) int { return l.request(a).Compare(l.request(b)) })
 	waiting = waiting[:min(len(waiting), maxReported)]
 	for _, t := range waiting {
-		report.Waiting = append(report.Waiting, t.request())
+		report.Waiting = append(report.Waiting, l.request(t))
 	}
 	return report, waiting, report.Arrived == 0 && len(l.transfers) == 0
 }
 
-func (l *link) ask(ctx context.Context, report gate.Report) int {
+func (l *link) ask(ctx context.Context, report gate.Report) gate.Grant {
 	for _, keeper := range l.keepers {
 		if time.Now().Before(l.passOver[keeper]) {
 			continue
 		}
-		call, cancel := context.WithTimeout(ctx, gate.Horizon)
-		admitted, err := protocol.Admit.Call(call, l.Client, keeper, report)
+		call, cancel := context.WithTimeout(ctx, gateWait)
+		grant, err := protocol.Admit.Call(call, l.Client, keeper, report)
 		if cancel(); err == nil {
-			return admitted
+			return grant
 		}
 		l.passOver[keeper] = time.Now().Add(passOverFor)
 	}
@@ -184,10 +206,14 @@ type meter struct {
 	broke    bool // the body failed
 }
 
+// meter is called when a part's answer begins, with how much of the copy is yet to arrive.
 func (l *link) meter(t *transfer, body io.Reader, remaining int64) *meter {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	t.remaining = remaining
+	if took := time.Since(t.progress); t.class != gate.Local && (took < l.roundTrip || time.Since(l.measured) > roundTripLife) {
+		l.roundTrip, l.measured = min(took, stuckAfter), time.Now()
+	}
 	return &meter{link: l, transfer: t, body: body}
 }
 
@@ -208,5 +234,8 @@ func (m *meter) Read(p []byte) (int, error) {
 	}
 	l.arrived += int64(n)
 	t.remaining, t.progress = t.remaining-int64(n), time.Now()
+	if t.piece > 0 {
+		t.piece = max(t.piece-int64(n), 1)
+	}
 	return n, err
 }

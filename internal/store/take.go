@@ -25,7 +25,7 @@ const (
 
 type partial struct {
 	writer *disk.Writer
-	sum    frame.Sum
+	source frame.Copy
 	broke  time.Time
 }
 
@@ -85,44 +85,49 @@ func (s *store) endTurn(t *transfer) {
 	close(t.done)
 }
 
-// fetch waits for the gate, then reads, verifies and syncs a copy.
+// fetch reads, verifies and syncs a copy.
 func (s *store) fetch(ctx context.Context, t *transfer, from *cluster.Node, req protocol.TakeRequest) (frame.Copy, error) {
 	if s.Self.Draining || !req.Insist && s.holder.Disk.Lag() > slowAt {
 		return frame.Copy{}, wire.Errorf(http.StatusServiceUnavailable, "%s is draining, or its disk is slow", s.Self.Name)
 	}
-	defer s.link.leave(t)
-	if err := s.link.enter(ctx, t); err != nil {
-		return frame.Copy{}, err
-	}
-
 	p := s.resume(req.Key, req.Sum)
-	var offset int64
-	if p.writer != nil {
-		offset = p.writer.Size()
-	}
-	// From here on the link is being spent, so the copy is finished even if the asker has left.
-	source, body, err := protocol.Get(s.life, s.Client, from, req.Key, p.sum, offset)
-	if err != nil {
-		s.park(req.Key, p, wire.Status(err) == 0)
-		return frame.Copy{}, wire.Errorf(http.StatusBadGateway, "%s from %s: %v", req.Key, from.Name, err)
-	}
-	defer body.Close()
-	if p.writer == nil {
-		if p.writer, err = s.holder.Create(req.Key, source.Size); err != nil {
+	for p.writer == nil || p.writer.Size() < p.source.Size {
+		if resumable, err := s.fetchPart(ctx, t, from, p); err != nil {
+			s.park(req.Key, p, resumable)
 			return frame.Copy{}, err
 		}
 	}
-
-	p.sum = source.Sum
-	incoming := s.link.meter(t, body, source.Size-offset)
-	if _, err := p.writer.ReadFrom(incoming); err != nil {
-		s.park(req.Key, p, incoming.broke)
-		return frame.Copy{}, err
-	}
-	s.link.leave(t)
 	defer p.writer.Abort()
-	source.Mark = req.Mark
-	return commit(p.writer, source)
+	p.source.Mark = req.Mark
+	return commit(p.writer, p.source)
+}
+
+// fetchPart waits for the gate, and adds as much to a copy as it admits. After
+// an error the copy is resumable, unless the fault was this store's own.
+func (s *store) fetchPart(ctx context.Context, t *transfer, from *cluster.Node, p *partial) (resumable bool, err error) {
+	defer s.link.leave(t)
+	var part protocol.Part
+	if part.Length, err = s.link.enter(ctx, t); err != nil {
+		return true, err
+	}
+	if p.writer != nil {
+		part.Offset = p.writer.Size()
+	}
+	// From here on the link is being spent, so the part is finished even if the asker has left.
+	source, body, err := protocol.Get(s.life, s.Client, from, t.key, p.source.Sum, part)
+	if err != nil {
+		return true, wire.Errorf(http.StatusBadGateway, "%s from %s: %v", t.key, from.Name, err)
+	}
+	defer body.Close()
+	incoming := s.link.meter(t, body, source.Size-part.Offset)
+	if p.writer == nil {
+		if p.writer, err = s.holder.Create(t.key, source.Size); err != nil {
+			return false, err
+		}
+	}
+	p.source = source
+	_, err = p.writer.ReadFrom(incoming)
+	return incoming.broke, err
 }
 
 // resume takes up a partial copy of the wanted bytes, or begins an empty one.
@@ -131,16 +136,16 @@ func (s *store) resume(key frame.Key, sum frame.Sum) *partial {
 	p := s.partials[key]
 	delete(s.partials, key)
 	s.mu.Unlock()
-	if p != nil && (sum == p.sum || sum == frame.Sum{} && key.Pass == "") {
+	if p != nil && (sum == p.source.Sum || sum == frame.Sum{} && key.Pass == "") {
 		return p
 	}
 	if p != nil {
 		p.writer.Abort()
 	}
-	return &partial{sum: sum}
+	return &partial{source: frame.Copy{Sum: sum}}
 }
 
-// park keeps a partial copy if the fault was the network's, and otherwise discards it.
+// park keeps a partial copy if it is resumable and there is room, and otherwise discards it.
 func (s *store) park(key frame.Key, p *partial, resumable bool) {
 	if p.writer == nil {
 		return

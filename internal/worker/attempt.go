@@ -86,7 +86,7 @@ func (w *worker) fetch(ctx context.Context, key frame.Key, holders []string) (fr
 }
 
 func (w *worker) fetchFrom(ctx context.Context, from *cluster.Node, key frame.Key) (frame.Copy, []byte, error) {
-	raw, body, err := protocol.Get(ctx, w.node.Client, from, key, frame.Sum{}, 0)
+	raw, body, err := protocol.Get(ctx, w.node.Client, from, key, frame.Sum{}, protocol.Part{})
 	if err != nil {
 		return raw, nil, err
 	}
