@@ -21,6 +21,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/wire/batch"
 )
 
 // A Connection says how to reach a cluster. `butterfly init` and `butterfly up`
@@ -88,8 +90,8 @@ func New(conn Connection, site string) (*Client, error) {
 	// With its own TLS configuration a Transport speaks HTTP/1.1, which moves
 	// large bodies for much less CPU than HTTP/2.
 	c.http = &http.Client{Transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSClientConfig:     &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13},
+		DialContext:         batch.Dial(&net.Dialer{Timeout: connectTimeout}),
+		TLSClientConfig:     &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true},
 		TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: 32,
 		IdleConnTimeout:     time.Minute,

@@ -13,6 +13,8 @@ import (
 	"net/url"
 	"sync/atomic"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/wire/batch"
 )
 
 // A keeper is one address at which a site answers.
@@ -160,6 +162,7 @@ func (c *Client) do(ctx context.Context, r request) (*http.Response, error) {
 		req.Header.Set("Authorization", "Bearer "+c.conn.Token)
 	}
 	if len(r.body) > 0 {
+		req = req.WithContext(batch.Upload(ctx))
 		req.ContentLength = int64(len(r.body))
 		req.Body = io.NopCloser(&upload{bytes.NewReader(r.body), dog, limit})
 	}

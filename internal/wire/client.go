@@ -10,6 +10,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/wire/batch"
 )
 
 const (
@@ -92,7 +93,7 @@ func (c *Client) peer(to *cluster.Node) *peer {
 
 func (c *Client) transport(to *cluster.Node) *http.Transport {
 	return &http.Transport{
-		DialContext:         dialer.DialContext,
+		DialContext:         batch.Dial(dialer),
 		TLSClientConfig:     c.identity.ClientTLS(to),
 		TLSHandshakeTimeout: handshakeTimeout,
 		Protocols:           new(http.Protocols),

@@ -1,10 +1,13 @@
 package wire
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/wire/batch"
 )
 
 const (
@@ -27,6 +30,7 @@ type response struct {
 	http.ResponseWriter
 	control *http.ResponseController
 	dog     *watchdog
+	conn    *batch.Conn // nil unless the connection is this request's alone
 	http1   bool
 	begun   bool // the status is sent, so an error can no longer be
 }
@@ -37,6 +41,7 @@ func watchExchange(w http.ResponseWriter, r *http.Request) (*response, *http.Req
 	resp.dog = watch(serverPatience, func() { resp.setDeadline(time.Now()) })
 	if conn, ok := r.Context().Value(connKey{}).(net.Conn); ok && resp.http1 {
 		resp.dog.follow(conn) // an HTTP/2 connection's bytes may be another request's
+		resp.conn = batch.Under(conn)
 	}
 	watched := *r
 	watched.Body = watchedBody{r.Body, resp.dog}
@@ -75,6 +80,7 @@ func (r *response) WriteHeader(status int) {
 
 func (r *response) Write(p []byte) (written int, err error) {
 	r.begun = true
+	r.conn.Hold()
 	for written < len(p) && err == nil {
 		var n int
 		r.dog.add(1)
@@ -82,7 +88,9 @@ func (r *response) Write(p []byte) (written int, err error) {
 		r.dog.add(-1)
 		written += n
 	}
-	return written, err
+	r.dog.add(1)
+	defer r.dog.add(-1)
+	return written, cmp.Or(err, r.conn.Flush())
 }
 
 // FlushError serves http.ResponseController.

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"crypto/tls"
 	"net"
 
 	"golang.org/x/sys/unix"
@@ -13,14 +12,13 @@ func preferBBR(fd uintptr) {
 	_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") // else the kernel's default will do
 }
 
-// bytesMoved is how many bytes a TLS connection has had acknowledged or has
+// bytesMoved is how many bytes a connection has had acknowledged or has
 // received, or 0 if that is unknown.
 func bytesMoved(conn net.Conn) (n uint64) {
-	secure, ok := conn.(*tls.Conn)
-	if !ok {
-		return 0
+	if layer, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		return bytesMoved(layer.NetConn())
 	}
-	tcp, ok := secure.NetConn().(*net.TCPConn)
+	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
 		return 0
 	}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/halcyon-daq/butterfly/internal/wire/batch"
 )
 
 func socketPair(t *testing.T) (dialled, accepted *net.TCPConn) {
@@ -48,5 +50,14 @@ func TestBytesInTheKernelCountAsProgress(t *testing.T) {
 	}
 	if aborted.Load() {
 		t.Error("a socket that was draining was taken for stalled")
+	}
+}
+
+func TestTheKernelIsAskedThroughEveryLayer(t *testing.T) {
+	dialled, accepted := socketPair(t)
+	must(accepted.Write([]byte{0}))
+	must(dialled.Read([]byte{0}))
+	if bytesMoved(tls.Client(&batch.Conn{Conn: dialled}, nil)) == 0 {
+		t.Error("no progress shows")
 	}
 }

@@ -1,0 +1,150 @@
+// Package batch lies between TLS and a socket, and moves many records in each
+// system call. Left to itself crypto/tls makes one call for every 16 KiB, and
+// each may wake the process at the other end.
+//
+// A connection borrows memory only while bytes are passing, so thousands of idle
+// ones cost nothing.
+package batch
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
+)
+
+// size is small enough to stay in a processor's cache.
+const size = 256 << 10
+
+var buffers = sync.Pool{New: func() any { return new([size]byte) }}
+
+// A Conn reads ahead by itself, and gathers writes between Hold and Flush.
+// One goroutine may read while others write.
+type Conn struct {
+	net.Conn
+
+	ahead  *[size]byte
+	unread []byte // in ahead
+	more   bool   // the last read of the socket was filled, so it likely has more
+
+	mu       sync.Mutex
+	behind   *[size]byte // nil unless writes are held
+	gathered int
+	err      error
+}
+
+// Under finds the Conn beneath a TLS connection. If there is none it gives nil,
+// on which Hold and Flush do nothing.
+func Under(conn net.Conn) *Conn {
+	if secure, ok := conn.(*tls.Conn); ok {
+		c, _ := secure.NetConn().(*Conn)
+		return c
+	}
+	return nil
+}
+
+// NetConn is the socket.
+func (c *Conn) NetConn() net.Conn { return c.Conn }
+
+func (c *Conn) Read(p []byte) (n int, err error) {
+	if c.ahead == nil && !c.more {
+		n, err = c.Conn.Read(p) // this one may wait for long, so it borrows nothing
+		c.more = n == len(p)
+		return n, err
+	}
+	if c.ahead == nil {
+		c.ahead = buffers.Get().(*[size]byte)
+		n, err = c.Conn.Read(c.ahead[:]) // a socket gives bytes or an error, never both
+		c.unread, c.more = c.ahead[:n], n == size
+	}
+	n = copy(p, c.unread)
+	if c.unread = c.unread[n:]; len(c.unread) == 0 {
+		buffers.Put(c.ahead)
+		c.ahead, c.unread = nil, nil
+	}
+	return n, err
+}
+
+// Hold lets writes gather until they fill a batch, or until Flush.
+func (c *Conn) Hold() {
+	if c == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.behind == nil {
+		c.behind = buffers.Get().(*[size]byte)
+	}
+}
+
+// Flush sends what has gathered, and ends the hold. If it fails, so does every later write.
+func (c *Conn) Flush() error {
+	if c == nil {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.behind != nil {
+		c.send()
+		buffers.Put(c.behind)
+		c.behind = nil
+	}
+	return c.err
+}
+
+func (c *Conn) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.gathered+len(p) > size {
+		c.send()
+	}
+	if c.err != nil {
+		return 0, c.err
+	}
+	if c.behind == nil || len(p) > size {
+		return c.Conn.Write(p)
+	}
+	c.gathered += copy(c.behind[c.gathered:], p)
+	return len(p), nil
+}
+
+func (c *Conn) send() {
+	if c.gathered > 0 && c.err == nil {
+		_, c.err = c.Conn.Write(c.behind[:c.gathered])
+	}
+	c.gathered = 0
+}
+
+// Upload gives the context for one HTTP/1 request whose body is at hand: its
+// connection holds writes until the last of the body.
+func Upload(ctx context.Context) context.Context {
+	var conn atomic.Pointer[Conn]
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn:      func(info httptrace.GotConnInfo) { conn.Store(Under(info.Conn)) },
+		WroteHeaders: func() { conn.Load().Hold() },
+		// A socket that cannot be written also fails the wait for the answer.
+		WroteRequest: func(httptrace.WroteRequestInfo) { _ = conn.Load().Flush() },
+	})
+}
+
+// Dial makes a dialer's connections Conns.
+func Dial(d *net.Dialer) func(ctx context.Context, network, addr string) (net.Conn, error) {
+	return func(ctx context.Context, network, addr string) (net.Conn, error) {
+		return wrap(d.DialContext(ctx, network, addr))
+	}
+}
+
+// A Listener accepts Conns.
+type Listener struct{ net.Listener }
+
+// Accept waits for the next connection.
+func (l Listener) Accept() (net.Conn, error) { return wrap(l.Listener.Accept()) }
+
+func wrap(conn net.Conn, err error) (net.Conn, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &Conn{Conn: conn}, nil
+}
