@@ -28,6 +28,11 @@ const (
 	// gather is how long news waits for more news. All watchers then hear it together.
 	gather = 20 * time.Millisecond
 
+	// ballastSize spaces out collections. Frames' bytes lie outside Go's heap, which
+	// is then so small that it would be collected, and every sync.Pool with it,
+	// many times a second. The ballast itself is never touched, so it takes no memory.
+	ballastSize = 32 << 20
+
 	notePrefix = "records/"
 )
 
@@ -35,6 +40,8 @@ const (
 type Holder struct {
 	Disk *disk.Disk
 	Boot uint64
+
+	ballast []byte
 
 	noting sync.Mutex // held from reading the records to publishing them, across the sync
 
@@ -47,7 +54,7 @@ type Holder struct {
 
 // Open reads a node's data directory.
 func Open(n *node.Node) (*Holder, error) {
-	h := &Holder{Boot: protocol.NewBoot(), inventory: catalog.NewInventory(), news: make(chan struct{})}
+	h := &Holder{Boot: protocol.NewBoot(), ballast: make([]byte, ballastSize), inventory: catalog.NewInventory(), news: make(chan struct{})}
 	var err error
 	h.Disk, err = disk.Open(n.Self.Dir, disk.Options{Log: n.Log, ReadSoon: n.Self.Role == cluster.Buffer, Changed: func(s frame.Series, holding frame.Holding) {
 		h.change(func(inv *catalog.Inventory) { inv.Hold(s, holding) })
