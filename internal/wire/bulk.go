@@ -44,6 +44,9 @@ func (p *peer) transfer(ctx context.Context, method, pathAndQuery string, body i
 	})
 	finish := func() { dog.stop(); cancel(nil) }
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { dog.follow(info.Conn) }})
+	done := make(chan struct{})
+	defer close(done)
+	ctx = context.WithValue(ctx, answered{}, done)
 
 	req, err := http.NewRequestWithContext(ctx, method, "https://"+p.addr+pathAndQuery, nil)
 	if err != nil {

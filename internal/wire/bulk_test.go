@@ -65,6 +65,25 @@ func TestBulkReusesItsConnection(t *testing.T) {
 	}
 }
 
+func TestABurstOpensConnectionsAFewAtATime(t *testing.T) {
+	p := bulkPair(t)
+	p.link.dead.Store(maxHandshakes) // their handshakes hang until they time out
+	began := time.Now()
+	var burst sync.WaitGroup
+	for range 10 * maxHandshakes {
+		burst.Go(func() {
+			if resp, err := p.client.Bulk(t.Context(), p.store, "GET", "/bulk/1", nil, 0); err == nil {
+				resp.Body.Close()
+			}
+		})
+	}
+	time.Sleep(handshakeTimeout / 4)
+	if n := p.link.accepted.Load(); n > maxHandshakes && time.Since(began) < handshakeTimeout/2 {
+		t.Errorf("%d handshakes at once", n)
+	}
+	burst.Wait()
+}
+
 func TestAPartCannotPassForTheWhole(t *testing.T) {
 	p := bulkPair(t)
 	if _, err := drain(p.get("/bulk/1000000?corrupt")); err == nil {

@@ -86,6 +86,7 @@ func (c *Client) peer(to *cluster.Node) *peer {
 		p.calls.Protocols.SetHTTP2(true)
 		p.calls.DialContext = dialImpatient
 		p.bulk.Protocols.SetHTTP1(true)
+		p.bulk.DialTLSContext = pacedDialer(p.bulk)
 		c.peers[key] = p
 	}
 	return p
