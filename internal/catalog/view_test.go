@@ -163,3 +163,45 @@ func TestAKeeperThatIsUpBeforeItsStoresWaitsForThem(t *testing.T) {
 		t.Fatal("one dead store keeps it from answering")
 	}
 }
+
+func TestSettledRunsAreReviewedBitByBitAndNeverStale(t *testing.T) {
+	s := newScene(t)
+	const runs = 3 * reviewSize
+	var h frame.Holding
+	h.Marked[frame.Primary] = frame.Span(0, 5)
+	for run := range uint64(runs) {
+		s.nodes["r0"].Merge(Records{Runs: map[uint64]RunRecord{run: {Ended: true, Settled: run != 0}}})
+		s.nodes["r0"].Hold(frame.Series{Run: run, Stream: "old"}, h)
+	}
+	here := func(want int) {
+		t.Helper()
+		for run := range uint64(runs) {
+			if got := s.Summary(frame.Series{Run: run, Stream: "old"}).Here.Len(); got != want {
+				t.Fatalf("run %d has %d frames here, not %d", run, got, want)
+			}
+		}
+	}
+	s.hear()
+	here(5)
+	for range 4 {
+		s.Conclude(s.now, s.now)
+	}
+	s.Changed()
+
+	s.Miss(s.now, s.Sources()[0])
+	here(0)
+	changed := s.Changed()
+	if len(changed) != 1 || changed[0].Run != 0 {
+		t.Fatalf("at once: %v", changed)
+	}
+	for range 4 {
+		s.Conclude(s.now, s.now)
+		more := s.Changed()
+		if changed = append(changed, more...); len(more) > reviewSize+1 {
+			t.Fatalf("%d series in one review", len(more))
+		}
+	}
+	if len(changed) < runs {
+		t.Fatalf("only %d of %d series were reviewed", len(changed), runs)
+	}
+}

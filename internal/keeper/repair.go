@@ -35,25 +35,34 @@ func (k *keeper) repair(ctx context.Context) {
 			tasks = k.planner.Plan(time.Now(), k.mine)
 		}
 		k.mu.Unlock()
+		decisions := map[*cluster.Node][]repair.Task{}
 		for _, task := range tasks {
-			k.tasks.Go(func() { k.perform(ctx, task) })
+			if task.Kind == repair.Decide {
+				decisions[task.To] = append(decisions[task.To], task)
+			} else {
+				k.tasks.Go(func() { k.finish(task, k.perform(ctx, task)) })
+			}
+		}
+		for store, tasks := range decisions {
+			k.tasks.Go(func() { k.decide(ctx, store, tasks) })
 		}
 	}
 }
 
-func (k *keeper) perform(ctx context.Context, t repair.Task) {
-	var err error
-	switch t.Kind {
-	case repair.Decide:
-		err = k.decide(ctx, t)
-	case repair.Drop:
+// perform carries out a Drop or a copy.
+func (k *keeper) perform(ctx context.Context, t repair.Task) (err error) {
+	if t.Kind == repair.Drop {
 		selection := protocol.Selection{Series: t.Series, Frames: t.Frames}
 		_, err = protocol.Drop.Call(ctx, k.Client, t.To, protocol.DropRequest{Selection: selection, Here: t.From.Name, There: t.Witness.Name})
-	default:
-		_, err = protocol.Take.Call(ctx, k.Client, t.To, protocol.TakeRequest{
-			Key: t.Series.At(t.Frames[0].From), Size: t.Size, From: t.From.Name, Mark: t.Mark, Class: t.Class(), Insist: t.Insist,
-		})
+		return err
 	}
+	_, err = protocol.Take.Call(ctx, k.Client, t.To, protocol.TakeRequest{
+		Key: t.Series.At(t.Frames[0].From), Size: t.Size, From: t.From.Name, Mark: t.Mark, Class: t.Class(), Insist: t.Insist,
+	})
+	return err
+}
+
+func (k *keeper) finish(t repair.Task, err error) {
 	k.countRepair(t, err)
 	k.mu.Lock()
 	k.planner.Finished(time.Now(), t, err != nil)
@@ -64,20 +73,38 @@ func (k *keeper) perform(ctx context.Context, t repair.Task) {
 	}
 }
 
-// decide tells a store the winners. A failed frame has none: its zero sum matches no output.
-func (k *keeper) decide(ctx context.Context, t repair.Task) error {
+// decide tells a store the winners of several tasks, in as few messages as their size allows.
+func (k *keeper) decide(ctx context.Context, store *cluster.Node, tasks []repair.Task) {
+	var told []repair.Task
 	var winners []frame.Copy
+	for i, t := range tasks {
+		if more, err := k.winners(ctx, t); err != nil {
+			k.finish(t, err)
+		} else {
+			told, winners = append(told, t), append(winners, more...)
+		}
+		if len(told) > 0 && (len(winners) >= protocol.MaxSelection || i == len(tasks)-1) {
+			_, err := protocol.Decide.Call(ctx, k.Client, store, winners)
+			for _, t := range told {
+				k.finish(t, err)
+			}
+			told, winners = nil, nil
+		}
+	}
+}
+
+// winners looks up a Decide's outputs. A failed frame has none: its zero sum matches no output.
+func (k *keeper) winners(ctx context.Context, t repair.Task) (winners []frame.Copy, _ error) {
 	for n := range t.Frames.All() {
 		result, found, err := k.book.Lookup(ctx, t.Series.At(n))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if found {
 			winners = append(winners, frame.Copy{Key: result.Key, Sum: result.Sum, Mark: t.Mark})
 		}
 	}
-	_, err := protocol.Decide.Call(ctx, k.Client, t.To, winners)
-	return err
+	return winners, nil
 }
 
 // processing is what the planner asks of the ledger and the workers.

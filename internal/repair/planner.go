@@ -28,7 +28,7 @@ const (
 
 // budget is how many tasks of each kind one keeper has in flight. Most fetches
 // wait at the gate, which sets their pace: there must only be enough to fill its window.
-var budget = [kinds]int{Fetch: 256, Stranded: 256, Restore: 32, Double: 32, Drop: 16, Decide: 64}
+var budget = [kinds]int{Fetch: 256, Stranded: 256, Restore: 32, Double: 32, Drop: 16, Decide: 2048}
 
 const (
 	// patience is how long a frame must look alone, or unclaimed, before it is
@@ -41,6 +41,10 @@ const (
 
 	// batchSize bounds the frames of a Drop or a Decide.
 	batchSize = 1024
+
+	// decideEvery lets Decides gather, so that a store hears of many streams' winners
+	// in one message and one sync. No reader waits for them.
+	decideEvery = 250 * time.Millisecond
 
 	// roomForExtras is the share of a disk that must be free for repair to put extra
 	// copies there. When a site is destroyed, the other would otherwise double a
@@ -87,9 +91,10 @@ type Planner struct {
 	placement  *cluster.Placement
 	processing Processing
 
-	series map[frame.Series]*work // only those with something to do
-	flying [kinds]int
-	avoid  map[*cluster.Node]time.Time // stores that have just failed a task
+	series  map[frame.Series]*work // only those with something to do
+	flying  [kinds]int
+	decided time.Time
+	avoid   map[*cluster.Node]time.Time // stores that have just failed a task
 }
 
 // work is the planner's state for one series.
@@ -123,6 +128,10 @@ func (p *Planner) Changed(name frame.Series) {
 // look after. Each must be reported to Finished. The planner forgets other series:
 // call Changed when one becomes this keeper's.
 func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Task {
+	deciding := now.Sub(p.decided) >= decideEvery
+	if deciding {
+		p.decided = now
+	}
 	var due [kinds][]candidate
 	for _, name := range slices.SortedFunc(maps.Keys(p.series), frame.Series.Compare) {
 		w := p.series[name]
@@ -135,7 +144,7 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Task {
 			delete(p.series, name)
 			continue
 		}
-		for kind, frames := range p.due(now, name, w) {
+		for kind, frames := range p.due(now, name, w, deciding) {
 			if frames = frames.Minus(w.flying[kind]).Minus(w.resting[kind]); !frames.Empty() {
 				due[kind] = append(due[kind], candidate{name, frames})
 			}
@@ -157,14 +166,14 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Task {
 }
 
 // due is a series' frames that each kind of task could take up now.
-func (p *Planner) due(now time.Time, name frame.Series, w *work) [kinds]frame.Set {
+func (p *Planner) due(now time.Time, name frame.Series, w *work, deciding bool) [kinds]frame.Set {
 	if now.After(w.restUntil) {
 		w.resting, w.restUntil = [kinds]frame.Set{}, now.Add(restFor)
 	}
 	due := [kinds]frame.Set{Restore: w.restore, Double: w.alone.of(now, w.double), Drop: w.drop}
 	if name.Raw() {
 		due[Stranded] = w.unclaimed.of(now, p.processing.Wanted(name, w.fetch))
-	} else if !w.pending.Empty() {
+	} else if deciding && !w.pending.Empty() {
 		due[Decide] = w.pending.Intersect(p.processing.Committed(name))
 	}
 	due[Fetch] = w.fetch.Minus(due[Stranded])

@@ -128,9 +128,7 @@ func (b *book) follow() {
 		if name.Stream != "" {
 			done, failed := b.Done(name)
 			k.desk.checkResults(name, done)
-			if k.view.Expect(name, done.Minus(failed)); k.mine(name) {
-				k.planner.Changed(name)
-			}
+			k.view.Expect(name, done.Minus(failed))
 		}
 		k.desk.changed(name)
 	}
