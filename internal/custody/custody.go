@@ -181,17 +181,9 @@ func (c *Custody) Step(now time.Time) Actions {
 			actions.Release = append(actions.Release, e.Copy)
 			return true
 		}
+		c.order(now, e, &actions)
 		return false
 	})
-	// Frames go oldest first, and the oldest are the pinned. But those free no room until
-	// both sites have them, so a crowded buffer sends the others first.
-	for _, late := range []bool{false, true} {
-		for _, e := range c.frames {
-			if late == (e.Mark == frame.Pinned && c.crowded()) {
-				c.order(now, e, &actions)
-			}
-		}
-	}
 	return actions
 }
 

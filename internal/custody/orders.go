@@ -18,9 +18,9 @@ const (
 	// share of the buffer. The rest stay free to go to whichever site is quicker.
 	firstShare = 8
 
-	// overdueAfter is the age from which a first copy waits at the gate. After an
-	// outage every buffer has a backlog. Sent all at once, these would share the link
-	// by connection and not by need, and the hottest buffer would go on refusing.
+	// overdueAfter is the age from which a first copy waits at the gate, as all of a
+	// crowded buffer's do. After an outage every buffer has a backlog. Sent all at once,
+	// these would share the link by connection, and the hottest buffer would go on refusing.
 	overdueAfter = 5 * time.Second
 
 	// lagMargin is how much later one site's first copies must be than the
@@ -31,6 +31,9 @@ const (
 	// rescueAfter is how long a first copy may take before the other site, if its
 	// link is doing well, is asked for one too.
 	rescueAfter = 3 * time.Second
+
+	// doubtAfter is how many extra copies may fail before their source is doubted.
+	doubtAfter = 3
 
 	retryAfter = 200 * time.Millisecond
 	avoidFor   = 2 * time.Second
@@ -45,8 +48,9 @@ type Order struct {
 	Class  gate.Class
 	Insist bool
 
-	slot *slot
-	sent time.Time
+	slot   *slot
+	source *slot // the copy at From
+	sent   time.Time
 }
 
 // A link is how the way to one site is doing.
@@ -68,7 +72,10 @@ func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 func (c *Custody) Refused(now time.Time, o *Order) {
 	if s := o.slot; s.order == o {
 		s.order, s.retry = nil, now.Add(retryAfter)
-		s.tries++
+		// The copy to be doubled may have rotted. Asking for it again costs nothing if it has not.
+		if s.tries++; o.source != nil && o.source.store == o.From && s.tries%doubtAfter == 0 {
+			o.source.store = nil
+		}
 		if known := c.stores[o.To]; known != nil {
 			known.avoid = now.Add(avoidFor)
 		}
@@ -105,7 +112,10 @@ func (l *link) count(now time.Time, o *Order) {
 // order asks for whichever copies of a frame are due.
 func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 	at := [2]bool{c.at(e, 0), c.at(e, 1)}
-	if !at[0] && !at[1] && !c.chooseFirst(now, e) {
+	// A pinned frame frees no room until both sites have it, so in a crowded
+	// buffer's backlog it gives way to the frames that one site's word will free.
+	first := !at[0] && !at[1] && (e.Mark != frame.Pinned || !c.crowded() || now.Sub(e.since) <= overdueAfter)
+	if first && !c.chooseFirst(now, e) {
 		return
 	}
 
@@ -115,8 +125,8 @@ func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 			if !c.held(e, site) && (c.crowded() || !c.links[1-site].up || now.Sub(e.since) > lateAfter) {
 				c.send(now, e, site, &e.extra[site], gate.Local, actions)
 			}
-		case !at[1-site] && (site == e.first || c.needsRescue(now, e, site)):
-			c.send(now, e, site, &e.primary[site], firstClass(now, e), actions)
+		case first && (site == e.first || c.needsRescue(now, e, site)):
+			c.send(now, e, site, &e.primary[site], c.firstClass(now, e), actions)
 		case now.Sub(e.since) > lateAfter:
 			c.send(now, e, site, &e.primary[site], gate.Late, actions)
 		default:
@@ -125,8 +135,8 @@ func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 	}
 }
 
-func firstClass(now time.Time, e *entry) gate.Class {
-	if now.Sub(e.since) > overdueAfter {
+func (c *Custody) firstClass(now time.Time, e *entry) gate.Class {
+	if c.crowded() || now.Sub(e.since) > overdueAfter {
 		return gate.Overdue
 	}
 	return gate.First
@@ -147,7 +157,7 @@ func (c *Custody) chooseFirst(now time.Time, e *entry) bool {
 		site = 1 - site
 	}
 	for _, e.first = range []int{site, 1 - site} {
-		if l := c.links[e.first]; (l.up || c.crowded()) && l.firstBytes <= c.capacity/firstShare && l.orders[firstClass(now, e)] < maxOrders {
+		if l := c.links[e.first]; (l.up || c.crowded()) && l.firstBytes <= c.capacity/firstShare && l.orders[c.firstClass(now, e)] < maxOrders {
 			if to, _ := c.pick(now, e, e.first, &e.primary[e.first]); to != nil {
 				return true
 			}
@@ -177,7 +187,7 @@ func (c *Custody) send(now time.Time, e *entry, site int, s *slot, class gate.Cl
 	}
 	o.Copy.Mark = frame.Primary
 	if s == &e.extra[site] {
-		o.Copy.Mark, o.From = frame.Extra, e.primary[site].store
+		o.Copy.Mark, o.From, o.source = frame.Extra, e.primary[site].store, &e.primary[site]
 	}
 	c.cancel(s, actions)
 	s.order = o
