@@ -72,12 +72,13 @@ type Grant struct {
 	_     struct{} `cbor:",toarray"`
 	Count int      // how many of the waiting transfers may start
 	Piece int64    // how much of a copy to fetch at a time
+	Share int64    // a small share of the window
 }
 
 // Weight is how much of the window a transfer takes, given its bytes yet to arrive.
 // One connection seldom fills a link, so however large a frame is, it leaves room for others.
 func (g Grant) Weight(remaining int64) int64 {
-	return min(max(remaining, 1), maxWeightInPieces*max(g.Piece, minPiece))
+	return min(max(remaining, 1), maxWeightInPieces*max(g.Share, minPiece))
 }
 
 // A Request is a transfer that waits.
@@ -101,6 +102,8 @@ type Report struct {
 	Arrived int64     // bytes since the store's last report
 	Moving  int64     // the weight of transfers that are making progress
 	Waiting []Request // sorted, best first
+	// Pieces is how many of its transfers come in pieces, moving or waiting.
+	Pieces int
 	// RoundTrip is the least time that a request across the link has lately taken, or 0.
 	RoundTrip time.Duration
 }
@@ -130,9 +133,9 @@ func (g *Gate) Admit(now time.Time, store string, r Report) Grant {
 	g.stores = append(g.stores, mine)
 
 	window := g.Window()
-	room := window
+	room, pieces := window, 0
 	for _, s := range g.stores {
-		room -= s.Moving
+		room, pieces = room-s.Moving, pieces+s.Pieces
 		s.ahead = 0
 	}
 	// Other stores' better requests keep their share of the room: they are
@@ -152,7 +155,13 @@ func (g *Gate) Admit(now time.Time, store string, r Report) Grant {
 		mine.Moving += admitted.Weight
 	}
 	mine.Waiting = mine.Waiting[mine.ahead:]
-	return Grant{Count: mine.ahead, Piece: min(max(window/piecesInWindow/minPiece*minPiece, minPiece), maxPiece)}
+	// The last few transfers must fill the window between them. Else the rate would
+	// fall, the window with it, and they would end by crawling in the smallest pieces.
+	return Grant{Count: mine.ahead, Piece: piece(window, min(pieces, piecesInWindow)), Share: piece(window, piecesInWindow)}
+}
+
+func piece(window int64, count int) int64 {
+	return min(max(window/int64(cmp.Or(max(count, 0), piecesInWindow))/minPiece*minPiece, minPiece), maxPiece)
 }
 
 // Window is the bytes that keep the link busy: a round trip's worth on the way,

@@ -169,6 +169,9 @@ func (l *link) report() (report gate.Report, waiting []*transfer, idle bool) {
 	defer l.mu.Unlock()
 	report.Arrived, report.RoundTrip, l.arrived = l.arrived, l.roundTrip, 0
 	for t := range l.transfers {
+		if t.class.InPieces() {
+			report.Pieces++
+		}
 		if !t.started {
 			waiting = append(waiting, t)
 		} else if time.Since(t.progress) < stuckAfter {
