@@ -140,15 +140,14 @@ func (m *machine) apply(kind Kind, by int) {
 		m.full += by
 	case SlowDisk:
 		m.slow += by
-	case Corrupt:
-		if by < 0 {
-			m.scrub()
-		}
 	}
 	if m.down > 0 {
 		m.life = nil
 	} else if m.life == nil {
 		m.start()
+	}
+	if by < 0 && (kind == Corrupt || kind == Rollback) { // an old disk may have old rot
+		m.scrub()
 	}
 }
 

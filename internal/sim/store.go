@@ -1,19 +1,9 @@
 package sim
 
 import (
-	"slices"
-	"time"
-
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/gate"
 	"github.com/halcyon-daq/butterfly/internal/repair"
-)
-
-// As in package store.
-const (
-	maxReported = 256
-	maxPartials = 64
-	stuckAfter  = 500 * time.Millisecond
 )
 
 // A store is package store's shell, around the production gate and the rules in package repair.
@@ -22,7 +12,7 @@ type store struct {
 	taking     map[frame.Key]*transfer
 	partials   map[frame.Copy]int64 // the bytes that have arrived, by key and sum
 	own        gate.Gate
-	grant      gate.Grant
+	grant      gate.Grant // the latest
 	onLink     []*transfer
 	arrived    int64
 	reportSoon func()
@@ -34,20 +24,6 @@ type take struct {
 	from   *machine
 	class  gate.Class
 	insist bool
-}
-
-type transfer struct {
-	take
-	call          *call
-	queue         []func() // requests for the same key, which wait their turn
-	started, left bool
-	remaining     int64
-	progress      time.Duration
-}
-
-// request weighs a whole copy: the model does not cut backfill into pieces.
-func (s *store) request(t *transfer) gate.Request {
-	return gate.Request{Class: t.class, Key: t.Key, Weight: s.grant.Weight(t.remaining)}
 }
 
 func startStore(p *process) {
@@ -124,51 +100,6 @@ func (s *store) finish(t *transfer, ok bool) {
 	}
 }
 
-// start fetches a copy, going on from where an earlier try broke.
-func (s *store) start(t *transfer) {
-	if t.started {
-		return
-	}
-	w := s.world
-	t.started, t.progress = true, w.t
-	var source frame.Copy
-	var get *call
-	get = s.call(t.from, func(c *call) {
-		var ok bool
-		source, ok = t.from.read(t.Key, t.Sum)
-		c.answer(ok)
-	}, func(ok bool) {
-		if !ok || s.full > 0 {
-			s.finish(t, false)
-			return
-		}
-		bytes := frame.Copy{Key: source.Key, Sum: source.Sum}
-		t.remaining, source.Mark = source.Size-s.partials[bytes], t.Mark
-		delete(s.partials, bytes)
-		w.flows = append(w.flows, &flow{
-			from: get.server, to: s.process, remaining: t.remaining, moved: w.t,
-			arrived: func(n int64) { s.meter(t, n) },
-			done: func(ok bool) {
-				if ok {
-					s.commit(t, source)
-					return
-				}
-				if len(s.partials) < maxPartials {
-					s.partials[bytes] = source.Size - t.remaining
-				}
-				s.finish(t, false)
-			},
-		})
-	})
-}
-
-func (s *store) meter(t *transfer, n int64) {
-	t.remaining, t.progress = t.remaining-n, s.world.t
-	if t.class != gate.Local {
-		s.arrived += n
-	}
-}
-
 func (s *store) commit(t *transfer, c frame.Copy) {
 	t.left = true
 	if s.world.bug == ackBeforeSync {
@@ -184,43 +115,6 @@ func (s *store) commit(t *transfer, c frame.Copy) {
 		}
 		s.finish(t, s.full == 0)
 	})
-}
-
-// report asks the gate of the site's first keeper that would answer, or else the store's own.
-func (s *store) report() {
-	w := s.world
-	for _, t := range s.onLink {
-		if !t.started && !t.left && t.call.over {
-			s.finish(t, false)
-		}
-	}
-	s.onLink = slices.DeleteFunc(s.onLink, func(t *transfer) bool { return t.left })
-	report := gate.Report{Arrived: s.arrived, RoundTrip: 70 * time.Millisecond}
-	var waiting []*transfer
-	for _, t := range s.onLink {
-		if !t.started {
-			waiting = append(waiting, t)
-		} else if w.t-t.progress < stuckAfter {
-			report.Moving += s.grant.Weight(t.remaining)
-		}
-	}
-	slices.SortFunc(waiting, func(a, b *transfer) int { return s.request(a).Compare(s.request(b)) })
-	for _, t := range waiting[:min(len(waiting), maxReported)] {
-		report.Waiting = append(report.Waiting, s.request(t))
-	}
-
-	g := &s.own
-	keepers := w.keepers[s.location]
-	if i := slices.IndexFunc(keepers, func(k *machine) bool { return k.running() && w.connected(s.machine, k) }); i >= 0 {
-		g = &keepers[i].life.keeper.gate
-	}
-	s.grant = g.Admit(w.now, s.Name, report)
-	for _, t := range waiting[:s.grant.Count] {
-		s.start(t)
-	}
-	if s.arrived = 0; len(s.onLink) > 0 {
-		s.reportSoon()
-	}
 }
 
 // put keeps a worker's output.

@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+// The buffer used to go on asking for an extra copy of a first copy that had rotted. Repair
+// leaves a buffer's frames to the buffer, so the frame waited for the dark site to return.
+func TestAFirstCopyRotsWhileASiteIsDark(t *testing.T) {
+	setup := Halcyon(1.5, 2*time.Minute).Tenth()
+	setup.Settle = 10 * time.Minute
+	setup.Faults = []Fault{
+		{For: 100 * time.Second, Kind: Cut, Location: Sites[1]},
+		{For: 15 * time.Second, Kind: FillDisk, Location: Sites[0], Role: cluster.Store, Index: []int{1, 2}},
+		{At: 10 * time.Second, For: time.Second, Kind: Corrupt, Location: Sites[0], Role: cluster.Store, Index: []int{0}},
+	}
+	if f := measure(t, setup); f.WorstWait > time.Minute {
+		t.Errorf("a frame waited %s", f.WorstWait)
+	}
+}
+
+// With nothing else on the link, pieces and the gate's window used to shrink each other.
+func TestALoneFrameIsRepairedAtSpeed(t *testing.T) {
+	setup := Halcyon(2.5, time.Second).Tenth()
+	setup.Buffers, setup.Streams, setup.Settle = 1, 1, 10*time.Minute
+	setup.Faults = []Fault{{At: 30 * time.Second, For: time.Second, Kind: Wipe, Location: Sites[1], Role: cluster.Store}}
+	if f := measure(t, setup); f.Recovery > 15*time.Second {
+		t.Errorf("one frame of 50 MB took %s", f.Recovery)
+	}
+}
