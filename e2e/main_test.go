@@ -50,6 +50,13 @@ func smallShape() local.Shape {
 	}
 }
 
+// leanShape is smallShape with one of everything at each site.
+func leanShape() local.Shape {
+	shape, site := smallShape(), local.SiteShape{Stores: 1, Keepers: 1, Workers: 1, Slots: 2}
+	shape.Sites = [2]local.SiteShape{site, site}
+	return shape
+}
+
 // turns bounds the clusters that run at once: each is some twenty processes.
 var turns = make(chan struct{}, 3)
 
@@ -63,6 +70,30 @@ func inParallel(t *testing.T) {
 func newUser(t *testing.T, shape local.Shape) user {
 	inParallel(t)
 	return user{localtest.Start(t, shape), t, t.TempDir()}
+}
+
+// need skips a test without its tools, except in CI, which installs them.
+func need(t *testing.T, tools ...string) {
+	t.Helper()
+	for _, tool := range tools {
+		if _, err := exec.LookPath(tool); err != nil && os.Getenv("CI") == "true" {
+			t.Fatalf("%s is missing: add its package to .ci/run", tool)
+		} else if err != nil {
+			t.Skipf("this test needs %s; .ci/run lists the Debian packages", tool)
+		}
+	}
+}
+
+// until waits for a condition, which says why it does not yet hold.
+func until(t *testing.T, problem func() error) {
+	t.Helper()
+	for start := time.Now(); ; time.Sleep(200 * time.Millisecond) {
+		if err := problem(); err == nil {
+			return
+		} else if time.Since(start) > hangLimit {
+			t.Fatal(err)
+		}
+	}
 }
 
 // command is `butterfly LINE`. No argument may have a space in it.
@@ -125,15 +156,14 @@ func (u user) expect(code int, line string, texts ...string) string {
 // eventually repeats a command until it does as expect wants.
 func (u user) eventually(code int, line string, texts ...string) string {
 	u.t.Helper()
-	for start := time.Now(); ; time.Sleep(200 * time.Millisecond) {
-		o := u.pipe(nil, line)
-		if o.code == code && o.says(texts...) {
-			return o.out
+	var o outcome
+	until(u.t, func() error {
+		if o = u.pipe(nil, line); o.code != code || !o.says(texts...) {
+			return fmt.Errorf("butterfly %s should come to exit %d and say %q, but: %s", line, code, texts, o)
 		}
-		if time.Since(start) > hangLimit {
-			u.t.Fatalf("butterfly %s should come to exit %d and say %q, but: %s", line, code, texts, o)
-		}
-	}
+		return nil
+	})
+	return o.out
 }
 
 // send sends frames of frameSize through a pipe, and returns their bytes.

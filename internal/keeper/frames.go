@@ -38,28 +38,40 @@ func (k *keeper) find(ctx context.Context, req protocol.StatRequest, site string
 	return copies, silent
 }
 
-func (k *keeper) getFrame(w http.ResponseWriter, r *http.Request, key target) error {
-	return k.redirect(w, r, key, func(frame.Copy) bool { return true })
+// redirect sends a client to a store with a good copy of a frame or an output.
+func (k *keeper) redirect(w http.ResponseWriter, r *http.Request, key target) error {
+	c, err := k.locate(r, key)
+	if err != nil {
+		return err
+	}
+	query := url.Values{"checksum": {c.Sum.String()}, "ticket": {c.ticket}}
+	to := url.URL{Scheme: "https", Host: c.store.Addr, Path: "/v1/" + key.String(), RawQuery: query.Encode()}
+	w.Header().Set("Cache-Control", "no-store")
+	http.Redirect(w, r, to.String(), http.StatusTemporaryRedirect)
+	return nil
 }
 
-// getOutput serves the output that the ledger names, so a losing one is never seen.
-func (k *keeper) getOutput(w http.ResponseWriter, r *http.Request, key target) error {
+// locate finds the copy to serve. Of outputs it is the one that the ledger names, so a losing one is never seen.
+func (k *keeper) locate(r *http.Request, key frame.Key) (found, error) {
+	if key.Pass == "" {
+		return k.nearest(r, key, func(frame.Copy) bool { return true })
+	}
 	result, committed, err := k.book.Lookup(r.Context(), key)
 	switch {
 	case err != nil:
-		return wire.Errorf(http.StatusServiceUnavailable, "cannot read the result of %s: %v", key, err)
+		return found{}, wire.Errorf(http.StatusServiceUnavailable, "cannot read the result of %s: %v", key, err)
 	case !committed:
-		return wire.Errorf(http.StatusNotFound, "%s has no committed result", key)
+		return found{}, wire.Errorf(http.StatusNotFound, "%s has no committed result", key)
 	case result.Failed:
-		return wire.Errorf(http.StatusNotFound, "%s has no output: its result is a failure: %s", key, result.Error)
+		return found{}, wire.Errorf(http.StatusNotFound, "%s has no output: its result is a failure: %s", key, result.Error)
 	case k.outputLost(key):
-		return wire.Errorf(http.StatusGone, "every copy of %s was destroyed: run the frame again in a new pass", key)
+		return found{}, wire.Errorf(http.StatusGone, "every copy of %s was destroyed: run the frame again in a new pass", key)
 	}
-	return k.redirect(w, r, key, func(c frame.Copy) bool { return c.Sum == result.Sum })
+	return k.nearest(r, key, func(c frame.Copy) bool { return c.Sum == result.Sum })
 }
 
-// redirect sends a client to a store with a good copy, at this site if there is one.
-func (k *keeper) redirect(w http.ResponseWriter, r *http.Request, key frame.Key, wanted func(frame.Copy) bool) error {
+// nearest finds a good copy, at this site if there is one.
+func (k *keeper) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy) bool) (found, error) {
 	local := r.URL.Query().Get("local") == "true"
 	sites := []string{k.Self.Location}
 	if !local {
@@ -71,14 +83,10 @@ func (k *keeper) redirect(w http.ResponseWriter, r *http.Request, key frame.Key,
 	for _, site := range sites {
 		copies, silent := k.find(r.Context(), req, site)
 		if i := slices.IndexFunc(copies, func(c found) bool { return wanted(c.Copy) }); i >= 0 {
-			query := url.Values{"checksum": {copies[i].Sum.String()}, "ticket": {copies[i].ticket}}
-			to := url.URL{Scheme: "https", Host: copies[i].store.Addr, Path: "/v1/" + key.String(), RawQuery: query.Encode()}
-			w.Header().Set("Cache-Control", "no-store")
-			http.Redirect(w, r, to.String(), http.StatusTemporaryRedirect)
-			return nil
+			return copies[i], nil
 		}
 		if silent != nil && local {
-			return wire.Errorf(http.StatusServiceUnavailable, "the store that has %s did not answer: %w", key, silent)
+			return found{}, wire.Errorf(http.StatusServiceUnavailable, "the store that has %s did not answer: %w", key, silent)
 		}
 	}
 
@@ -86,9 +94,9 @@ func (k *keeper) redirect(w http.ResponseWriter, r *http.Request, key frame.Key,
 	exists := k.view.Record(key.Series()).Seen.Has(key.N) && !k.view.Summary(key.Series()).Lost.Has(key.N)
 	k.mu.Unlock()
 	if exists && !local {
-		return wire.Errorf(http.StatusServiceUnavailable, "%s exists, but no store that has it can be reached yet", key)
+		return found{}, wire.Errorf(http.StatusServiceUnavailable, "%s exists, but no store that has it can be reached yet", key)
 	}
-	return wire.Errorf(http.StatusNotFound, "%s has no copy of %s; `butterfly where` says why", k.Self.Location, key)
+	return found{}, wire.Errorf(http.StatusNotFound, "%s has no copy of %s; `butterfly where` says why", k.Self.Location, key)
 }
 
 // lookup tells a buffer the checksums under a name that it has forgotten.

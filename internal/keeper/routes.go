@@ -33,12 +33,13 @@ func (k *keeper) route() {
 	k.handle("DELETE "+run, auth.Admin, k.ready, k.deleteRun)
 	k.handle("GET "+run+"/catalog", auth.Read, k.viewReady, k.getCatalog)
 	k.handle("GET "+run+frames, auth.Read, k.viewReady, k.listFrames)
-	k.handle("GET "+run+one, auth.Read, k.viewReady, k.getFrame)
+	k.handle("GET "+run+one, auth.Read, k.viewReady, k.redirect)
 	k.handle("GET "+run+one+"/story", auth.Read, k.viewReady, k.getStory)
 	k.handle("PUT "+pass, auth.Control, k.ready, k.beginPass)
 	k.handle("GET "+pass, auth.Read, k.ready, k.getPass)
 	k.handle("GET "+pass+"/results", auth.Read, k.ready, k.listResults)
-	k.handle("GET "+pass+one, auth.Read, k.ready, k.getOutput)
+	k.handle("GET "+pass+one, auth.Read, k.ready, k.redirect)
+	k.routeTree()
 }
 
 func (k *keeper) handle(pattern string, scope auth.Scope, ready func() error, answer handler) {

@@ -1,0 +1,144 @@
+package keeper
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// A lister gives the members of a collection.
+type lister func(context.Context, target) ([]entry, error)
+
+// routeTree shows the paths of frames and outputs as a read-only WebDAV tree.
+func (k *keeper) routeTree() {
+	const run = "/v1/runs/{run}"
+	k.collection("/v1", k.viewReady, always("runs"))
+	k.collection("/v1/runs", k.viewReady, k.runEntries)
+	k.collection(run, k.viewReady, always("passes", "streams"))
+	k.collection(run+"/passes", k.ready, k.passEntries)
+	k.collection(run+"/passes/{pass}", k.ready, always("streams"))
+	for parent, ready := range map[string]func() error{run: k.viewReady, run + "/passes/{pass}": k.ready} {
+		k.collection(parent+"/streams", ready, k.streamEntries)
+		k.collection(parent+"/streams/{stream}", ready, always("frames"))
+		k.collection(parent+"/streams/{stream}/frames", ready, k.copyEntries)
+		k.handle("OPTIONS "+parent+"/streams/{stream}/frames/{frame}", auth.Read, ready, writeOptions)
+		k.handle("PROPFIND "+parent+"/streams/{stream}/frames/{frame}", auth.Read, ready, k.statFile)
+	}
+}
+
+// collection serves one level of the tree. Tools write its path with and without a final slash.
+func (k *keeper) collection(pattern string, ready func() error, list lister) {
+	for _, p := range []string{pattern, pattern + "/{$}"} {
+		k.handle("OPTIONS "+p, auth.Read, ready, writeOptions)
+		k.handle("PROPFIND "+p, auth.Read, ready, k.statCollection(list))
+		// When a PROPFIND fails, gfal2 tries a HEAD, and believes that.
+		k.handle("HEAD "+p, auth.Read, ready, func(_ http.ResponseWriter, r *http.Request, t target) error { return k.exists(r, t) })
+	}
+}
+
+func (k *keeper) statCollection(list lister) handler {
+	return func(w http.ResponseWriter, r *http.Request, t target) error {
+		err := k.exists(r, t)
+		if err != nil {
+			return err
+		}
+		var members []entry
+		switch r.Header.Get("Depth") {
+		case "0":
+		case "1":
+			members, err = list(r.Context(), t)
+		default:
+			err = wire.Errorf(http.StatusForbidden, "the tree may have billions of files: ask with Depth: 0 or 1")
+		}
+		if err != nil {
+			return err
+		}
+		return writeProperties(w, r, entry{}, members)
+	}
+}
+
+// exists checks the run that a path names, and its pass and stream if it has them.
+func (k *keeper) exists(r *http.Request, t target) error {
+	if r.PathValue("run") == "" {
+		return nil
+	}
+	if _, err := k.summary(t.Run); err != nil {
+		return err
+	}
+	if t.Pass != "" {
+		if _, err := k.pass(t); err != nil {
+			return err
+		}
+	}
+	if t.Stream != "" && !slices.Contains(k.streams(t.Run), t.Stream) {
+		return wire.Errorf(http.StatusNotFound, "run %d has no stream %s", t.Run, t.Stream)
+	}
+	return nil
+}
+
+func (k *keeper) streams(run uint64) (streams []string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, name := range k.rawSeries(run) {
+		streams = append(streams, name.Stream)
+	}
+	return streams
+}
+
+func (k *keeper) statFile(w http.ResponseWriter, r *http.Request, key target) error {
+	c, err := k.locate(r, key)
+	if err != nil {
+		return err
+	}
+	return writeProperties(w, r, fileEntry(c.Copy), nil)
+}
+
+func fileEntry(c frame.Copy) entry {
+	return entry{name: fmt.Sprint(c.Key.N), checksum: c.Sum.String(), size: c.Size, modified: milliTime(c.Closed)}
+}
+
+func collections(names []string) (entries []entry) {
+	for _, name := range names {
+		entries = append(entries, entry{name: name})
+	}
+	return entries
+}
+
+func always(names ...string) lister {
+	return func(context.Context, target) ([]entry, error) { return collections(names), nil }
+}
+
+func (k *keeper) runEntries(context.Context, target) (entries []entry, _ error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, run := range k.view.Runs() {
+		if record, _ := k.view.Run(run); record.Deleted == 0 {
+			entries = append(entries, entry{name: fmt.Sprint(run), modified: milliTime(record.Opened)})
+		}
+	}
+	return entries, nil
+}
+
+func (k *keeper) passEntries(_ context.Context, t target) (entries []entry, _ error) {
+	for _, pass := range k.passes(t.Run) {
+		entries = append(entries, entry{name: pass.Name})
+	}
+	return entries, nil
+}
+
+func (k *keeper) streamEntries(_ context.Context, t target) ([]entry, error) {
+	return collections(k.streams(t.Run)), nil
+}
+
+func (k *keeper) copyEntries(ctx context.Context, t target) (entries []entry, err error) {
+	err = k.eachCopy(ctx, t.Series(), func(c frame.Copy) error {
+		entries = append(entries, fileEntry(c))
+		return nil
+	})
+	return entries, err
+}
