@@ -145,8 +145,9 @@ func (v *View) Hear(asked time.Time, from *Source, u Update) {
 		}
 		s.put(newHolder(from, entry))
 		s.record = s.record.Merge(entry.Record).Merge(Record{Seen: entry.Holding.Good().Union(entry.Holding.Marked[frame.Released])})
-		// On first contact the other site's record counts too: ours may have been destroyed.
-		if from.Role == cluster.Store && (from.Location == v.site || fresh) {
+		// On first contact anybody's record counts: ours may have been destroyed, or
+		// an earlier keeper may have shown these while no store could record them.
+		if from.Role == cluster.Store && from.Location == v.site || fresh {
 			s.shown = s.shown.Union(entry.Record.Saved)
 		}
 	}

@@ -39,6 +39,10 @@ func (w *world) checkSaved(k *keeper, s *stream, said *catalog.Summary) {
 		}
 	}
 	if withdrawn := k.shown[s.index].Minus(said.Saved); !withdrawn.Empty() {
+		heard := func(s *catalog.Source) bool { return s.Location == k.Location && !s.Asked.IsZero() }
+		if len(w.damage.disks) > 1 && w.damage.disks[w.stores[1-k.location][0]] != nil && !slices.ContainsFunc(k.view.Sources(), heard) {
+			return // with the other site destroyed and its own stores silent, a new keeper has nobody to ask
+		}
 		w.broken(1, "%s no longer shows %s of %s as saved", k.Name, withdrawn, s.name)
 	}
 	s.savedAt[k.location] = s.savedAt[k.location].Union(said.Saved)
