@@ -14,7 +14,7 @@ type Verdict struct {
 	Level    string   `json:"level"`
 	Headline string   `json:"headline"`
 	Details  []string `json:"details"`
-	// Seconds is how long this keeper has seen the topic be fine, or not fine.
+	// Seconds is how long this keeper has had this headline.
 	Seconds float64 `json:"for_s"`
 }
 
@@ -29,7 +29,7 @@ type Health struct {
 	Sites      []SiteHealth   `json:"sites"`
 
 	// OldestUnsavedSeconds is the age of the oldest frame that is neither saved nor
-	// lost. OldestExposedSeconds leaves out the held ones too.
+	// lost. OldestExposedSeconds is that of the oldest which for 10 s has not been held either.
 	OldestUnsavedSeconds float64 `json:"oldest_unsaved_s"`
 	OldestExposedSeconds float64 `json:"oldest_exposed_s"`
 

@@ -49,7 +49,7 @@ type Stream struct {
 	Known  uint32
 	// Period, and the Age of the run, are zero for a run that was never opened.
 	Period, Age time.Duration
-	// Unsaved frames are neither saved nor lost. Exposed ones are not held either.
+	// Unsaved frames are neither saved nor lost. Exposed ones are not on two stores either.
 	Unsaved, Exposed, Unprocessed frame.Set
 	Throttled                     int
 }
@@ -58,7 +58,7 @@ type Stream struct {
 type Monitor struct {
 	config   *cluster.Config
 	readings []reading // those of the last debtWindow, oldest first
-	arrivals map[frame.Series]*arrivals
+	streams  map[frame.Series]*memory
 	history  history
 
 	lastLoss, lastRefusal time.Time
@@ -74,10 +74,30 @@ type reading struct {
 	throttled int
 }
 
-// A spell is a time in which a topic has been fine throughout, or never.
+// A memory is what earlier samples said of a stream.
+type memory struct {
+	arrivals
+	exposed []frame.Set // in the samples of the last grace
+}
+
+// stillExposed leaves out frames that have not been exposed throughout the grace. An old
+// frame looks so for a moment on its way from held to saved, if its extra copy is
+// dropped before this keeper has heard of the other site's.
+func (m *memory) stillExposed(now frame.Set) frame.Set {
+	const samples = int(grace/Every) + 1
+	if m.exposed = appendBounded(m.exposed, now, samples); len(m.exposed) < samples {
+		return nil
+	}
+	for _, earlier := range m.exposed {
+		now = now.Intersect(earlier)
+	}
+	return now
+}
+
+// A spell is how long a topic has had one headline.
 type spell struct {
-	fine  bool
-	since time.Time
+	headline string
+	since    time.Time
 }
 
 // Totals add up runs.
@@ -147,8 +167,8 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 		losing: now.Sub(m.lastLoss) < lossAlarm, refusing: now.Sub(m.lastRefusal) < rateWindow,
 	}
 	for _, v := range []client.Verdict{f.data(), f.processing(), f.readout(), f.sites()} {
-		if s, known := m.spells[v.Topic]; !known || s.fine != (v.Level == client.Fine) {
-			m.spells[v.Topic] = spell{fine: v.Level == client.Fine, since: now}
+		if m.spells[v.Topic].headline != v.Headline {
+			m.spells[v.Topic] = spell{v.Headline, now}
 		}
 		v.Seconds = now.Sub(m.spells[v.Topic].since).Seconds()
 		h.Verdicts = append(h.Verdicts, v)
@@ -177,20 +197,20 @@ func (m *Monitor) read(now time.Time, s Sample) {
 
 // age finds the oldest frames that still wait for something.
 func (m *Monitor) age(now time.Time, streams []Stream, h *client.Health) {
-	kept := make(map[frame.Series]*arrivals, len(streams))
+	kept := make(map[frame.Series]*memory, len(streams))
 	for _, s := range streams {
-		a := m.arrivals[s.Series]
+		a := m.streams[s.Series]
 		if a == nil {
-			a = &arrivals{}
+			a = &memory{}
 		}
 		kept[s.Series] = a
 		a.note(now, s.Known)
 		h.OldestUnsavedSeconds = max(h.OldestUnsavedSeconds, a.oldest(now, s, s.Unsaved).Seconds())
-		h.OldestExposedSeconds = max(h.OldestExposedSeconds, a.oldest(now, s, s.Exposed).Seconds())
+		h.OldestExposedSeconds = max(h.OldestExposedSeconds, a.oldest(now, s, a.stillExposed(s.Exposed)).Seconds())
 		h.OldestUnprocessedSeconds = max(h.OldestUnprocessedSeconds, a.oldest(now, s, s.Unprocessed).Seconds())
 		h.Unprocessed += s.Unprocessed.Len()
 	}
-	m.arrivals = kept
+	m.streams = kept
 }
 
 func (m *Monitor) site(name string) client.SiteHealth {
@@ -217,7 +237,8 @@ func (m *Monitor) site(name string) client.SiteHealth {
 func (m *Monitor) buffers(h *client.Health) {
 	// With one site away a buffer fills too, but only until its pins run out. So
 	// filling is a forecast only if frames have nowhere to go, or it is past that point.
-	stuck := h.OldestExposedSeconds > grace.Seconds() || h.Sites[0].Silent && h.Sites[1].Silent
+	noSite := h.Sites[0].Silent && h.Sites[1].Silent
+	stuck := noSite || h.OldestExposedSeconds > 0
 	h.Buffers = []client.BufferHealth{}
 	for i, n := range m.latest().nodes {
 		if n.Role != string(cluster.Buffer) || !n.Up {
@@ -231,6 +252,9 @@ func (m *Monitor) buffers(h *client.Health) {
 			b.HeadroomSeconds = free / intake
 		}
 		growth := window.slope(func(r reading) int64 { return r.nodes[i].UsedBytes })
+		if noSite {
+			growth = intake // the slope would take the whole window to say so
+		}
 		if growth > intake/10 && intake > 0 && (stuck || b.Fill > max(crowded, m.config.PinShare)) {
 			b.ThrottleSeconds = free / min(growth, intake)
 		}

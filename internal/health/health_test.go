@@ -134,14 +134,14 @@ func TestASiteIsDarkForTwoHours(t *testing.T) {
 		w.troubles("warning: Corbel does not answer") // the pins fill the buffer, but will not go on to
 	}
 	w.pass(7200 - pins)
-	w.troubles("warning: Some frames are at one site only", "warning: Corbel does not answer")
+	w.troubles("warning: Frames are at one site only", "warning: Corbel does not answer")
 	w.says("Corbel is owed 7,201 frames (7.2 GB), and the debt is not shrinking")
 	near(t, "the spell", w.health.Verdicts[3].Seconds, 7199, 0)
 	near(t, "the oldest held frame's age", w.health.OldestUnsavedSeconds, 7200-pins, 0.01)
 
 	w.corbelPace = 3
 	w.pass(5)
-	w.troubles("warning: Some frames are at one site only", "warning: Corbel is catching up")
+	w.troubles("warning: Frames are at one site only", "warning: Corbel is catching up")
 	forecast := w.health.Sites[1].RepaySeconds
 	near(t, "the time to repay", forecast, 3595, 0.01)
 	w.pass(int(forecast) + 1)
@@ -155,7 +155,9 @@ func TestThrottlingComesWhenItWasForecast(t *testing.T) {
 	w := newWorld(t)
 	w.pass(60)
 	w.ridgewayPace, w.corbelPace = 0, 0
-	w.pass(20)
+	w.pass(1)
+	near(t, "the first forecast", w.health.Buffers[0].ThrottleSeconds, capacity-2, 0)
+	w.pass(19)
 	w.troubles("alarm: Frames are not being saved", "alarm: Buffers are filling up", "alarm: Neither site answers")
 	w.pass(int(math.Round(w.health.Buffers[0].ThrottleSeconds)))
 	if w.refused != 0 {
@@ -168,6 +170,19 @@ func TestThrottlingComesWhenItWasForecast(t *testing.T) {
 	w.pass(61)
 	w.troubles()
 	w.says("Run 9 has lost 1 frame:")
+}
+
+func TestBackfillPassingThroughUnknownIsNoAlarm(t *testing.T) {
+	w := newWorld(t)
+	w.pass(100)
+	for n := range uint32(30) {
+		s := w.sample()
+		s.Streams[0].Exposed = frame.Span(n, n+3)
+		w.now = w.now.Add(time.Second)
+		if h := w.monitor.Observe(w.now, s); h.Verdicts[0].Level != client.Fine {
+			t.Fatalf("%+v", h.Verdicts[0])
+		}
+	}
 }
 
 func TestOldLossesAreNotNews(t *testing.T) {
@@ -226,4 +241,19 @@ func TestARestartIsNoNegativeRate(t *testing.T) {
 		w = append(w, reading{at: time.Unix(int64(i), 0), nodes: []client.NodeStatus{{Up: true, LiveBytes: live}}})
 	}
 	near(t, "the rate", w.rate(0, func(n client.NodeStatus) int64 { return n.LiveBytes }), 75, 0)
+}
+
+// BenchmarkObserve is one second of a keeper's life, far into a run of 240 streams.
+func BenchmarkObserve(b *testing.B) {
+	w := newWorld(nil)
+	w.pass(1)
+	sample := w.sample()
+	sample.Streams = make([]Stream, 240)
+	for known := uint32(1); b.Loop(); known++ {
+		for i := range sample.Streams {
+			sample.Streams[i] = Stream{Series: frame.Series{Run: uint64(i)}, Known: known, Unprocessed: frame.Span(known/2, known)}
+		}
+		w.now = w.now.Add(time.Second)
+		w.monitor.Observe(w.now, sample)
+	}
 }

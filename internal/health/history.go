@@ -52,9 +52,9 @@ func (h *history) add(now time.Time, p Point) {
 	}
 }
 
-func appendBounded(points []Point, p Point, limit int) []Point {
-	points = append(points, p)
-	return points[max(len(points)-limit, 0):]
+func appendBounded[T any](list []T, newest T, limit int) []T {
+	list = append(list, newest)
+	return list[max(len(list)-limit, 0):]
 }
 
 // History is the last five minutes, or if long the last four hours; oldest first.

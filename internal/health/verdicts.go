@@ -49,7 +49,7 @@ func (f facts) data() client.Verdict {
 	if f.cutOff() {
 		d.raise(client.Warning, "This keeper cannot tell", "It hears no buffer, so it knows nothing of new frames. Ask the other site.")
 	}
-	if age := span(f.OldestExposedSeconds); f.OldestExposedSeconds > grace.Seconds() {
+	if age := span(f.OldestExposedSeconds); f.OldestExposedSeconds > 0 {
 		if f.total.Buffered > 0 && !f.cutOff() && f.total.Buffered >= f.total.Unknown {
 			d.raise(client.Alarm, "Frames are not being saved", "Only a buffer has %s. The oldest has waited %s.", count(f.total.Buffered, "frame"), age)
 		} else {
@@ -57,15 +57,15 @@ func (f facts) data() client.Verdict {
 		}
 	}
 	if f.total.Held > 0 && f.OldestUnsavedSeconds > grace.Seconds() {
-		d.raise(client.Warning, "Some frames are at one site only", "%s held, the oldest for %s: safe from the loss of any one machine, but not of that site.",
+		d.raise(client.Warning, "Frames are at one site only", "%s held, the oldest for %s. They would survive a machine's loss, but not that site's.",
 			count(f.total.Held, "frame"), span(f.OldestUnsavedSeconds))
 	}
 	if f.total.Lost > 0 && d.Level == client.Fine {
 		d.Headline = "Data is safe now"
 	}
-	d.say("%s of %s saved in two locations.", number(f.total.Saved), count(f.total.Known, "recent frame"))
+	d.say("%s of %s saved.", number(f.total.Saved), count(f.total.Known, "recent frame"))
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return r.Lost > 0 }) {
-		d.say("Run %d has lost %s: see `butterfly gaps %[1]d`.", r.Run, count(r.Lost, "frame"))
+		d.say("Run %d has lost %s: `butterfly gaps %[1]d`", r.Run, count(r.Lost, "frame"))
 	}
 	return d.Verdict
 }
@@ -171,6 +171,8 @@ func (f facts) sites() client.Verdict {
 	for _, site := range f.Sites {
 		debt := fmt.Sprintf("%s is owed %s (%s)", title(site.Name), count(site.DebtFrames, "frame"), size(site.DebtBytes))
 		switch {
+		case site.Behind && site.Name == f.status.Site && len(f.silent(site.Name)) > 0:
+			d.say("%s lacks or cannot read %s.", title(site.Name), count(site.DebtFrames, "frame")) // its own silent stores' copies do not count
 		case site.RepaySeconds > 0:
 			d.raise(client.Warning, title(site.Name)+" is catching up", "%s, and will have them in about %s.", debt, span(site.RepaySeconds))
 		case site.Behind:

@@ -42,6 +42,8 @@ func title(site string) string { return strings.ToUpper(site[:1]) + site[1:] }
 // span is a time as one would say it.
 func span(seconds float64) string {
 	switch {
+	case seconds < 1:
+		return "under 1 s"
 	case seconds < 100:
 		return fmt.Sprintf("%.0f s", seconds)
 	case seconds < 100*60:

@@ -86,7 +86,7 @@ func (k *keeper) sampleRun(run uint64) (streams []health.Stream) {
 			Unsaved:   frame.Span(0, summary.Known).Minus(summary.Saved).Minus(summary.Lost),
 			Throttled: record.Lost(catalog.Throttled).Len(),
 		}
-		s.Exposed = s.Unsaved.Minus(summary.Held)
+		s.Exposed = s.Unsaved.Minus(summary.Held).Minus(summary.Here.Intersect(summary.There))
 		if opening.Opened != 0 {
 			s.Age = clock.Now().Sub(time.UnixMilli(opening.Opened))
 		}

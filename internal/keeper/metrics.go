@@ -78,7 +78,7 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 		gauge("frames", "Frames of every run that has not been deleted.", float64(frames), prometheus.Labels{"state": state})
 	}
 	gauge("oldest_unsaved_seconds", "Age of the oldest frame that is neither saved nor lost.", h.OldestUnsavedSeconds, nil)
-	gauge("oldest_exposed_seconds", "Age of the oldest frame that is not saved, held or lost.", h.OldestExposedSeconds, nil)
+	gauge("oldest_exposed_seconds", "Age of the oldest frame that for 10 s has not been saved, held or lost.", h.OldestExposedSeconds, nil)
 	gauge("oldest_unprocessed_seconds", "Age of the oldest frame without a prompt result.", h.OldestUnprocessedSeconds, nil)
 	gauge("unprocessed_frames", "Frames without a prompt result.", float64(h.Unprocessed), nil)
 	gauge("deadline_seconds", "How long after its close a frame's prompt result is due.", h.DeadlineSeconds, nil)

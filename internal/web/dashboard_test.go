@@ -69,7 +69,7 @@ func TestAShiftWithAnOutage(t *testing.T) {
 	}
 	send(5, 15)
 	b.sees("#sites", "Corbel does not answer", "Corbel is owed 20 frames (1.0 MB)")
-	b.sees("#data", "Some frames are at one site only", "frames held")
+	b.sees("#data", "Frames are at one site only", "frames held")
 	b.sees("#machines", "0 of 1 stores up")
 	b.sees("#passes", "30 of 30")
 	b.find("owed", 1)

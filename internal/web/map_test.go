@@ -1,11 +1,13 @@
 package web
 
 import (
+	"encoding/json"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -34,4 +36,25 @@ func TestLayersAreSmallAndHideNoFrame(t *testing.T) {
 			t.Fatalf("%s are not drawn", hidden)
 		}
 	})
+}
+
+// BenchmarkMap is a ten-hour run of 240 streams: in good order, and with every tenth frame owed to one site.
+func BenchmarkMap(b *testing.B) {
+	var tenths frame.Set
+	for n := uint32(0); n < 36_000; n += 10 {
+		tenths = append(tenths, frame.Range{From: n, To: n + 1})
+	}
+	for name, owed := range map[string]frame.Set{"whole": nil, "ragged": tenths} {
+		b.Run(name, func(b *testing.B) {
+			streams := fullScale(0, 0)
+			for i, s := range streams {
+				streams[i].AtSite[1] = s.Saved.Minus(owed)
+			}
+			var text []byte
+			for b.Loop() {
+				text, _ = json.Marshal(NewMap(1, catalog.RunRecord{}, streams, frame.Range{}))
+			}
+			b.ReportMetric(float64(len(text)), "bytes")
+		})
+	}
 }

@@ -50,7 +50,7 @@ function buffers(all) {
 function debt(sites) {
   const [site] = sites.filter(s => s.behind).sort((a, b) => b.debt_bytes - a.debt_bytes);
   if (!site) return ['None', 'Only the newest frames are on their way'];
-  const outlook = site.repay_s ? `Repaid in about ${span(site.repay_s)}` : site.silent ? 'Repayment waits for its return' : 'Not shrinking';
+  const outlook = site.repay_s ? `Repaid in about ${span(Math.ceil(site.repay_s))}` : site.silent ? 'Repayment waits for its return' : 'Not shrinking';
   return [`${size(site.debt_bytes)} to ${title(site.name)}`, outlook];
 }
 

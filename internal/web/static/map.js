@@ -5,12 +5,12 @@ import {$, colour, el, label, number, roundStep, surface, timeOfDay, title} from
 // In the order of drawing: the worse a state, the later, and the wider its least mark,
 // so that one lost frame among millions is seen.
 const STATES = {
-  saved: {fill: 'calm', means: 'and at this site'},
+  saved: {fill: 'calm', means: 'and here'},
   done: {fill: 'calm', means: 'has its result', last: true},
   waiting: {fill: 'pale', means: 'for a result', last: true},
   buffered: {fill: 'pale', means: 'in a buffer only'},
-  owed: {fill: 'owed', texture: 'dots', ink: 'warning', means: 'to this site', least: 1},
-  held: {fill: 'held', texture: 'stripes', ink: 'card', means: 'at this site alone', least: 1},
+  owed: {fill: 'owed', texture: 'dots', ink: 'warning', means: 'or unreadable here', least: 1},
+  held: {fill: 'held', texture: 'stripes', ink: 'card', means: 'at one site only', least: 1},
   unknown: {fill: 'grey', texture: 'bars', ink: 'card', means: '', least: 2},
   failed: {fill: 'failed', texture: 'dots', ink: 'card', means: 'in the program', least: 3, last: true},
   lost: {fill: 'bad', texture: 'crosses', ink: 'ink', means: '', least: 3},
@@ -90,7 +90,7 @@ export class FrameMap {
     }
     g.font = g.font.replace('11px', 'bold 14px');
     sites.forEach((site, pane) =>
-      label(g, title(site.name) + (site.silent ? ' ▲ silent: as last heard' : ''), this.x(pane, map.from), 9, 'left', site.silent ? 'warning' : 'ink'));
+      label(g, title(site.name) + (site.silent ? ' ▲ no store answers' : ''), this.x(pane, map.from), 9, 'left', site.silent ? 'warning' : 'ink'));
     label(g, 'Prompt results', this.x(2, map.from), 9, 'left', 'ink');
     if (this.dragged) {
       g.fillStyle = colour('ink');
@@ -118,7 +118,7 @@ export class FrameMap {
   drawAxis(g, pane) {
     const {from, to, opened, period} = this.map, y = TOP + this.height;
     const step = roundStep(Math.max((to - from) * 70 / this.width, 1));
-    for (let n = Math.ceil(from / step) * step; n < to && this.x(pane, n) < this.x(pane, to) - 40; n += step) {
+    for (let n = Math.ceil(from / step) * step; n < to && this.x(pane, n) < this.x(pane, to) - 56; n += step) {
       label(g, number(n), this.x(pane, n) + 3, y + 11);
       if (opened) label(g, timeOfDay(opened + n * period), this.x(pane, n) + 3, y + 24);
       g.fillRect(this.x(pane, n), y, 1, 14);

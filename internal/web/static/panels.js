@@ -9,7 +9,7 @@ export function drawVerdicts(verdicts) {
   while ($('verdicts').children.length < verdicts.length) $('verdicts').append(el('article', {}, el('h2'), el('div')));
   verdicts.forEach((v, i) => {
     const card = Object.assign($('verdicts').children[i], {id: v.topic, className: 'card verdict ' + v.level});
-    show(card.firstChild, v.topic, el('span', {}, `${v.level} for ${span(Math.round(v.for_s))}`));
+    show(card.firstChild, v.topic, el('span', {}, `for ${span(Math.round(v.for_s))}`));
     show(card.lastChild, el('h3', {}, `${SIGNS[v.level]} ${v.headline}`), ...v.details.map(sentence));
   });
   const worst = verdicts.find(v => v.level === 'alarm') ?? verdicts.find(v => v.level === 'warning');
