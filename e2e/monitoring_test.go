@@ -77,7 +77,7 @@ func TestPrometheusFindsEveryMetricAndSeesAnOutage(t *testing.T) {
 	u.send(1, "s000", 0, 3)
 
 	// A selector with its labels, so that a misspelt label or value fails too.
-	for _, selector := range matches(`\b((?:up\b\{[^}]*\})|butterfly_\w+(?:\{[^}]*\})?)`, alertsFile, grafanaFile) {
+	for _, selector := range matches(`\b((?:up\b\{[^}]*\})|(?:node:)?butterfly_\w+(?:\{[^}]*\})?)`, alertsFile, grafanaFile) {
 		p.finds(strings.ReplaceAll(selector, `\"`, `"`))
 	}
 	for _, name := range matches(`\b(butterfly_\w+)`, runbookFile) {

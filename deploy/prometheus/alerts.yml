@@ -1,12 +1,18 @@
 # Alerts for each promise of docs/promises.md that is at risk. Each has a section in docs/runbook.md.
 #
-# Every keeper reports on the whole cluster, and one that is cut off sees the worst. So most
-# rules take the min() over keepers: they fire when even the best informed one is worried.
+# Every keeper reports on the whole cluster. One that is cut off worries needlessly about old
+# frames, and knows nothing of new ones. So most rules leave it out, and take the min() over
+# the rest: they fire when even the best informed keeper is worried.
 groups:
+  - name: Keepers that hear the readout
+    rules:
+      - record: node:butterfly_keeper_informed
+        expr: butterfly_keeper_silent_nodes{at="readout"} < butterfly_keeper_watched_nodes
+
   - name: "Promises 1 and 2: frames are saved, and stay so"
     rules:
       - alert: FramesNotSaved
-        expr: min(butterfly_keeper_oldest_exposed_seconds) > 20
+        expr: min(butterfly_keeper_oldest_exposed_seconds and on (node) node:butterfly_keeper_informed) > 20
         for: 10s
         labels: {severity: page}
         annotations:
@@ -14,24 +20,26 @@ groups:
           runbook: docs/runbook.md#framesnotsaved
       - alert: FramesAtOneSite
         expr: |
-          min(butterfly_keeper_frames{state="held"}) > 0
-          and min(butterfly_keeper_oldest_unsaved_seconds) > 60
+          max(butterfly_keeper_frames{state="held"} and on (node) node:butterfly_keeper_informed) > 0
+          and min(butterfly_keeper_oldest_unsaved_seconds and on (node) node:butterfly_keeper_informed) > 60
         for: 1m
         labels: {severity: ticket}
         annotations:
           summary: '{{ $value | printf "%.0f" }} frames would be lost with one site'
           runbook: docs/runbook.md#framesatonesite
       - alert: SiteSilent
-        expr: min by (at) (butterfly_keeper_silent_nodes / butterfly_keeper_watched_nodes) == 1
+        expr: |
+          min by (at) (butterfly_keeper_silent_nodes / butterfly_keeper_watched_nodes and on (node) node:butterfly_keeper_informed) == 1
+          or min by (at) (butterfly_keeper_silent_nodes{at="readout"} / butterfly_keeper_watched_nodes) == 1
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: 'No keeper hears any machine at {{ $labels.at }}'
+          summary: '{{ $labels.at }} is down or cut off'
           runbook: docs/runbook.md#sitesilent
       - alert: DebtNotShrinking
         expr: |
-          min by (site) (min_over_time(butterfly_keeper_site_behind[10m])) == 1
-          and min by (site) (deriv(butterfly_keeper_debt_bytes[10m])) >= 0
+          min by (site) (min_over_time(butterfly_keeper_site_behind[10m]) and on (node) node:butterfly_keeper_informed) == 1
+          and min by (site) (deriv(butterfly_keeper_debt_bytes[10m]) and on (node) node:butterfly_keeper_informed) >= 0
         for: 10m
         labels: {severity: ticket}
         annotations:

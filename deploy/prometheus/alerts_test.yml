@@ -4,9 +4,17 @@ rule_files: [alerts.yml]
 evaluation_interval: 1m
 
 tests:
-  - name: One keeper is cut off, and all is well at the other site
+  - name: Corbel is cut off but still scraped, and Ridgeway carries on
     interval: 1m
     input_series:
+      - {series: 'butterfly_keeper_frames{node="r", state="held"}', values: '0+100x30'}
+      - {series: 'butterfly_keeper_frames{node="c", state="held"}', values: '0x30'}
+      - {series: 'butterfly_keeper_oldest_unsaved_seconds{node="r"}', values: '0+60x30'}
+      - {series: 'butterfly_keeper_oldest_unsaved_seconds{node="c"}', values: '0x30'}
+      - {series: 'butterfly_keeper_silent_nodes{node="r", at="corbel"}', values: '12x30'}
+      - {series: 'butterfly_keeper_silent_nodes{node="c", at="corbel"}', values: '0x30'}
+      - {series: 'butterfly_keeper_watched_nodes{node="r", at="corbel"}', values: '12x30'}
+      - {series: 'butterfly_keeper_watched_nodes{node="c", at="corbel"}', values: '12x30'}
       - {series: 'butterfly_keeper_oldest_exposed_seconds{node="r"}', values: '1x30'}
       - {series: 'butterfly_keeper_oldest_exposed_seconds{node="c"}', values: '0+60x30'}
       - {series: 'butterfly_keeper_oldest_unprocessed_seconds{node="r"}', values: '5x30'}
@@ -25,11 +33,26 @@ tests:
     promql_expr_test:
       - expr: &firing group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 25m
-        exp_samples: []
+        exp_samples:
+          - {labels: '{alertname="SiteSilent"}', value: 1}
+          - {labels: '{alertname="FramesAtOneSite"}', value: 1}
+
+  - name: No keeper hears the readout
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_keeper_silent_nodes{node="r", at="readout"}', values: '80x10'}
+      - {series: 'butterfly_keeper_watched_nodes{node="r", at="readout"}', values: '80x10'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="SiteSilent"}', value: 1}
 
   - name: Corbel is down for 25 minutes, and then catches up
     interval: 1m
     input_series:
+      - {series: 'butterfly_keeper_silent_nodes{node="r", at="readout"}', values: '0x60'}
+      - {series: 'butterfly_keeper_watched_nodes{node="r", at="readout"}', values: '80x60'}
       - {series: 'up{node="c", job="butterfly", role="keeper", location="corbel"}', values: '0x24 1x35'}
       - {series: 'butterfly_keeper_current{node="c", location="corbel"}', values: '_x25 1x35'}
       - {series: 'butterfly_keeper_silent_nodes{node="r", at="corbel"}', values: '12x24 0x35'}
@@ -65,6 +88,8 @@ tests:
   - name: No site takes frames, and the buffers fill
     interval: 1m
     input_series:
+      - {series: 'butterfly_keeper_silent_nodes{node="r", at="readout"}', values: '0x60'}
+      - {series: 'butterfly_keeper_watched_nodes{node="r", at="readout"}', values: '80x60'}
       - {series: 'butterfly_keeper_oldest_exposed_seconds{node="r"}', values: '0+60x10'}
       - {series: 'butterfly_buffer_used_bytes{node="b"}', values: '0+25x4 100x5'}
       - {series: 'butterfly_buffer_capacity_bytes{node="b"}', values: '100x10'}

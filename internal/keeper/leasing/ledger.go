@@ -63,7 +63,9 @@ func (d *Desk) commit(ctx context.Context, c dispatch.Commit) {
 	start := time.Now()
 	outcome, err := d.secureAndCommit(ctx, c)
 	if err != nil && ctx.Err() == nil {
-		d.node.Log.Warn("result not committed yet", "frame", c.Key.String(), "attempt", c.Attempt, "error", err)
+		d.metrics.commitLog.Do(func() {
+			d.node.Log.Warn("result not committed yet", "frame", c.Key.String(), "attempt", c.Attempt, "error", err)
+		})
 	} else {
 		d.metrics.commitSeconds.Observe(time.Since(start).Seconds())
 	}

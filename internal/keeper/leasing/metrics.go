@@ -1,8 +1,11 @@
 package leasing
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -15,6 +18,7 @@ type metrics struct {
 	commits       *prometheus.CounterVec
 	commitSeconds prometheus.Histogram
 	addedWait     prometheus.Histogram
+	commitLog     rate.Sometimes // in an outage, every slot has the same complaint
 }
 
 func newMetrics(registry prometheus.Registerer, latest func() *summary) *metrics {
@@ -42,6 +46,7 @@ func newMetrics(registry prometheus.Registerer, latest func() *summary) *metrics
 			func(s *summary) int { return s.counts.Ended[state] })
 	}
 	return &metrics{
+		commitLog: rate.Sometimes{Interval: 30 * time.Second},
 		commits: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "commits_total", Help: "Commits: ok, failed, or beaten by another attempt's.",
 		}, []string{"outcome"}),
