@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -34,8 +35,20 @@ func (k *keeper) find(ctx context.Context, req protocol.StatRequest, site string
 			copies = append(copies, found{c, store, stated.Ticket})
 		}
 	}
-	slices.SortStableFunc(copies, func(a, b found) int { return a.Compare(b.Copy) })
+	slices.SortStableFunc(copies, found.compare)
 	return copies, silent
+}
+
+// compare puts the bytes that are served first, and of their copies the one that
+// will stay: a spare one may be dropped before the reader has followed the redirect.
+func (f found) compare(o found) int {
+	stays := func(f found) frame.Mark {
+		if f.store.Draining {
+			return frame.Marks
+		}
+		return f.Mark
+	}
+	return cmp.Or(f.Compare(o.Copy), cmp.Compare(stays(f), stays(o)))
 }
 
 // redirect sends a client to a store with a good copy of a frame or an output.
