@@ -73,6 +73,10 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	}
 	sum.Lost = throttled.Union(sum.losses[NeverReceived]).Union(sum.losses[Destroyed])
 	sum.Saved = s.shown.Minus(sum.Lost)
+	if unsaved := sum.Here.Minus(sum.Saved).Minus(sum.InBuffer); !unsaved.Empty() {
+		// Backfill has landed these, and their extra copies may go before "saved" is recorded.
+		twice = twice.Union(unsaved.Intersect(v.atBoth(s, time.Time{})))
+	}
 	sum.Held = twice.Minus(sum.Saved)
 	sum.Buffered = sum.InBuffer.Minus(sum.Saved).Minus(sum.Held)
 

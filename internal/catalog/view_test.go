@@ -86,7 +86,9 @@ func TestAFramesWayFromBufferedToSaved(t *testing.T) {
 	s.has("buffer", frame.Released, 0)
 	s.after(9, "known 1, 0 held")
 	s.has("c0", frame.Primary, 0)
-	s.after(3, "known 1")
+	s.has("r1", frame.Extra)
+	s.after(1, "known 1, 0 held")
+	s.after(2, "known 1")
 	s.wipe("c0")
 	s.after(9, "known 1")
 }
