@@ -42,3 +42,16 @@ The ideal sender that catch-up is compared with sends oldest first, and may leav
 one scores about 1.07. Headers and control traffic take another 1% of the link, which is 4% of what is spare.
 
 If the readout's own uplink is the bottleneck, second copies wait at the gate ahead of backfill that could have come from the other site. That is safe and not optimal.
+
+## Where it stands
+
+With a window of three round trips and two reports, three runs each of the unchanged scenarios:
+
+| | Catch-up, s | The link allows | Ratio (aim: 1.15) | Live transit p99 (steady: 0.95-0.99 s) |
+|---|---|---|---|---|
+| site-dark | 291, 291, 293 | 262 | 1.11-1.12 | 1.73, 1.92, 1.95 s |
+| corbel-sag | 181, 182, 183 | 151 | **1.20-1.21** | 1.65, 1.79, 1.86 s |
+
+corbel-sag misses. Its detector stops 180 s after the sag, so a longer run would score a little worse still. By arithmetic from the rates at the gate, 0.07 is the head start above, about 0.05 is
+debt run up because the sagging link carried 6.9 MB/s of frames and not 7.14, and the rest is a link that is 98% busy afterwards, which is 93% of its spare. Wider windows bought
+2 to 4% of catch-up and cost the live frames a few tenths of a second. We kept the live frames.
