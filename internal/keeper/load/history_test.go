@@ -1,4 +1,4 @@
-package year
+package load
 
 import (
 	"fmt"
@@ -47,6 +47,7 @@ func (y *year) preload() {
 			record.Ended, record.Settled, record.Frames, record.Streams = true, true, runFrames, y.Config.Streams()
 		}
 		for _, s := range y.standIns {
+			s.stuck = true
 			s.inventory.Merge(catalog.Records{Runs: map[uint64]catalog.RunRecord{run: record}})
 		}
 		for _, stream := range y.Config.Streams() {
@@ -68,8 +69,7 @@ func (y *year) add(name frame.Series, atRidgeway, atCorbel frame.Set) {
 	y.place(name, local.Corbel, atCorbel, frame.Primary)
 	var keep []*cluster.Node
 	if name.Raw() {
-		buffers := y.Config.Select("", cluster.Buffer)
-		keep = append(keep, buffers[y.placement.Index(name.Stream)%len(buffers)])
+		keep = append(keep, y.bufferOf(name.Stream).Node)
 	}
 	for _, site := range y.Config.Sites {
 		stores := y.Config.Select(site, cluster.Store)
@@ -85,14 +85,8 @@ func (y *year) add(name frame.Series, atRidgeway, atCorbel frame.Set) {
 
 // place puts primary copies at their homes, and extra copies at the next store.
 func (y *year) place(name frame.Series, site string, frames frame.Set, mark frame.Mark) {
-	sets := y.split(name, site, frames, mark)
-	for home, set := range sets {
-		y.standIns[home].change(func(inv *catalog.Inventory) {
-			h := inv.Entry(name).Holding
-			h.Marked[mark] = h.Marked[mark].Union(set)
-			h.Bytes += int64(set.Len()) * 50e6
-			inv.Hold(name, h)
-		})
+	for home, set := range y.split(name, site, frames, mark) {
+		y.standIns[home].keep(name, set, mark)
 	}
 }
 

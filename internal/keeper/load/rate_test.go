@@ -1,0 +1,140 @@
+package load
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+)
+
+// BenchmarkTenfold has 2,400 streams and 60,000 slots, and loses a keeper and then half the workers.
+func BenchmarkTenfold(b *testing.B) {
+	for _, keepers := range []int{1, 3, 6} {
+		b.Run(fmt.Sprint("keepers=", keepers), func(b *testing.B) {
+			site := local.SiteShape{Stores: 16, Keepers: keepers, Workers: 50, Slots: 30}
+			r := &run{stage: newStage(b, 2400, site), frames: 90, period: time.Second, work: 10 * time.Second}
+			r.begin(20)
+			phase := func(name string, until uint32) {
+				time.Sleep(time.Until(r.closes(until)))
+				r.report(name, keeper, "readout-ledger-0")
+			}
+			phase("filling", 20)
+			phase("steady", 35)
+			if keepers > 1 {
+				check(b, r.Kill("ridgeway-keeper-1"))
+			}
+			phase("a keeper is lost, if the site has another", 50)
+			for i := 0; i < len(r.preempt); i += 2 {
+				r.preempt[i]()
+			}
+			phase("half the workers are lost", 70)
+			phase("they stay away", r.frames)
+			r.drain(func() { time.Sleep(15 * time.Second) })
+		})
+	}
+}
+
+// drain waits for the last results, for as long as some come.
+func (r *run) drain(pause func()) {
+	for before, left := r.total(), r.total()-1; left > 0; {
+		pause()
+		if left = r.report("draining", keeper); left == before {
+			r.Fatalf("%d frames have no result", left)
+		}
+		before = left
+	}
+}
+
+// BenchmarkWholeRun takes a run's 8.64 M frames in a quarter of an hour, with Corbel away for a fifth of it.
+func BenchmarkWholeRun(b *testing.B) {
+	site := local.SiteShape{Stores: 16, Keepers: 3, Workers: 30, Slots: 100}
+	r := &run{stage: newStage(b, 240, site), frames: runFrames, period: 25 * time.Millisecond, work: 100 * time.Millisecond}
+	r.begin(1)
+	const steps = 30
+	for step := uint32(1); step <= steps; step++ {
+		time.Sleep(time.Until(r.closes(r.frames / steps * step)))
+		r.reportDebt()
+		switch step {
+		case steps / 5:
+			r.removeCorbel()
+		case steps * 2 / 5:
+			r.restoreCorbel()
+		}
+	}
+	r.drain(func() { time.Sleep(15 * time.Second) })
+	for before, owed := r.total(), r.reportDebt(); owed > 0; before, owed = owed, r.reportDebt() {
+		if owed >= before {
+			b.Fatalf("%d frames stay owed", owed)
+		}
+		time.Sleep(30 * time.Second)
+	}
+	began := time.Now()
+	check(b, r.Kill(corbelKeeper))
+	check(b, r.StartNode(corbelKeeper))
+	check(b, r.WaitReady(b.Context(), corbelKeeper))
+	fmt.Printf("a keeper is back in service after %.1f s\n", time.Since(began).Seconds())
+}
+
+const corbelKeeper = "corbel-keeper-0"
+
+// owed is how many frames a keeper says that Corbel lacks, or -1 if it does not answer.
+func (r *run) owed(keeper string) int {
+	var run client.Run
+	reader := r.newReader()
+	defer reader.CloseIdleConnections()
+	if r.get(reader, keeper, "1", "identity", into(&run)) != nil {
+		return -1
+	}
+	return run.Owed[local.Corbel]
+}
+
+func (r *run) reportDebt() (owed int) {
+	var size int64
+	databases, _ := filepath.Glob(filepath.Join(r.Config.Node("readout-ledger-0").Dir, "*/member/snap/db"))
+	for _, path := range databases {
+		if info, err := os.Stat(path); err == nil {
+			size += info.Size()
+		}
+	}
+	owed = r.owed(keeper)
+	r.report(fmt.Sprintf("%d owed, ledger %d MB", owed, size/1e6), keeper, corbelKeeper, "readout-ledger-0")
+	return owed
+}
+
+func (r *run) removeCorbel() {
+	r.corbelAway.Store(true)
+	var all sync.WaitGroup
+	defer all.Wait()
+	for _, n := range r.Config.Nodes {
+		if n.Location == local.Corbel && n.Role == cluster.Store {
+			all.Go(r.standIns[n].stop)
+		} else if n.Location == local.Corbel && n.Role != cluster.Worker {
+			check(r.B, r.Kill(n.Name))
+		}
+	}
+}
+
+// restoreCorbel starts its keepers from nothing, and times how soon they know what Ridgeway's do.
+func (r *run) restoreCorbel() {
+	began := time.Now()
+	r.corbelAway.Store(false)
+	for _, n := range r.Config.Nodes {
+		if n.Location == local.Corbel && n.Role == cluster.Store {
+			r.standIns[n].start(r.B, r.Config)
+		} else if n.Location == local.Corbel && n.Role != cluster.Worker {
+			check(r.B, r.StartNode(n.Name))
+		}
+	}
+	// Both are moving, so they agree if they are within a hundredth.
+	for here, there := -1, 1; here < 0 || max(here-there, there-here) > there/100; {
+		time.Sleep(100 * time.Millisecond)
+		here, there = r.owed(corbelKeeper), r.owed(keeper)
+	}
+	fmt.Printf("the sites agree that %d frames are owed after %.1f s\n", r.owed(corbelKeeper), time.Since(began).Seconds())
+}

@@ -1,0 +1,134 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+const (
+	keeper  = "ridgeway-keeper-0"
+	readers = 900
+	phase   = 15 * time.Second
+)
+
+type year struct {
+	*stage
+	layouts map[layout]map[*cluster.Node]frame.Set
+	readers []*http.Client // each with a connection of its own
+}
+
+// BenchmarkYear sends all 900 readers to one keeper. Production has six.
+func BenchmarkYear(b *testing.B) {
+	y := newYear(b)
+	for _, event := range []string{"start", "restart"} {
+		began := time.Now()
+		check(b, y.StartNode(keeper))
+		check(b, y.WaitReady(b.Context(), keeper))
+		fmt.Printf("%s: ready in %.1f s; %s\n", event, time.Since(began).Seconds(), y.usage(keeper))
+		if event == "start" {
+			check(b, y.Kill(keeper))
+		}
+	}
+	y.checkAnswers()
+	var detector sync.WaitGroup
+	detector.Go(y.detect)
+	b.Cleanup(detector.Wait)
+
+	streams := y.Config.Streams()
+	anyCatalog := func() string { return fmt.Sprintf("%d/catalog", 1+rand.N(runs)) }
+	anyFrame := func() string {
+		return fmt.Sprintf("%d/streams/%s/frames/%d", 1+rand.N(runs), streams[rand.N(len(streams))], rand.N(runFrames))
+	}
+	either := func() string { return []func() string{anyCatalog, anyFrame}[rand.N(2)]() }
+	y.read("connecting, just after the restart", either)
+	y.read("any run's catalog", anyCatalog)
+	y.read("any frame", anyFrame)
+	y.read("the live run's catalog, with the sag's gaps", func() string { return fmt.Sprint(liveRun, "/catalog") })
+
+	atCorbel := func(do func(*standIn)) (wait func()) {
+		var all sync.WaitGroup
+		for _, n := range y.Config.Select(local.Corbel, cluster.Store) {
+			all.Go(func() { do(y.standIns[n]) })
+		}
+		return all.Wait
+	}
+	for _, fault := range []struct {
+		name string
+		do   func(*standIn)
+	}{
+		{"Corbel goes away", func(s *standIn) { s.stop() }},
+		{"Corbel returns", func(s *standIn) { s.start(b, y.Config) }},
+		{"all Corbel's stores restart", func(s *standIn) { s.restart(b, y.Config) }},
+	} {
+		wait := atCorbel(fault.do)
+		y.read(fault.name, either)
+		wait()
+	}
+	y.checkAnswers()
+}
+
+func newYear(b *testing.B) *year {
+	y := &year{stage: newStage(b, 240, local.SiteShape{Stores: 16, Keepers: 1})}
+	y.preload()
+	y.start(cluster.Ledger)
+	y.commit(keeper)
+	for range readers {
+		y.readers = append(y.readers, y.newReader())
+	}
+	return y
+}
+
+// checkAnswers makes sure that the keeper is not quick because it knows nothing.
+func (y *year) checkAnswers() {
+	var run client.Run
+	check(y.B, y.get(y.readers[0], keeper, "1", "identity", into(&run)))
+	if want := runFrames * len(y.Config.Streams()); run.Saved != want || run.Owed[local.Corbel] != 0 || !run.Passes[0].Complete {
+		y.Fatalf("run 1 reads %+v", run)
+	}
+	var live client.Catalog
+	check(y.B, y.get(y.readers[0], keeper, fmt.Sprint(liveRun, "/catalog"), "identity", into(&live)))
+	if s := live.Streams[0]; len(s.Missing) < len(sagGaps()) || len(s.Unsaved) < len(sagGaps()) {
+		y.Fatalf("the sag's gaps read %+v", s)
+	}
+}
+
+// read has every reader ask once a second. A reader that is kept waiting skips its
+// turns, and each counts as a wait until it was free again.
+func (y *year) read(name string, path func() string) {
+	ctx, cancel := context.WithTimeout(y.Context(), phase)
+	defer cancel()
+	var mu sync.Mutex
+	var waits []time.Duration
+	var bytes, failed int64
+	var all sync.WaitGroup
+	for _, reader := range y.readers {
+		all.Go(func() {
+			for due := time.Now().Add(rand.N(time.Second)); protocol.Sleep(ctx, time.Until(due)) && ctx.Err() == nil; {
+				var size int64
+				err := y.get(reader, keeper, path(), "gzip", func(r io.Reader) (err error) { size, err = io.Copy(io.Discard, r); return err })
+				mu.Lock()
+				if bytes += size; err != nil {
+					failed++
+				}
+				for now := time.Now(); due.Before(now); due = due.Add(time.Second) {
+					waits = append(waits, now.Sub(due))
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	all.Wait()
+	fmt.Printf("%s: %s, %d B an answer, %d failed; %s\n", name, quantiles(waits), bytes/int64(len(waits)), failed, y.usage(keeper))
+}
