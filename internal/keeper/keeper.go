@@ -49,6 +49,8 @@ type keeper struct {
 	desk      *leasing.Desk
 	replan    chan struct{}
 	paging    chan struct{} // a semaphore; see maxPaging
+	bulletin  *bulletin
+	keepers   atomic.Pointer[[]*cluster.Node] // those of the site that are up; changed under mu
 	announced atomic.Pointer[map[*cluster.Node]announcement]
 
 	checkup checkup
@@ -61,7 +63,6 @@ type keeper struct {
 	view    *catalog.View
 	planner *repair.Planner
 	peers   map[*cluster.Node]bool // whether each of the site's keepers is up
-	keepers []*cluster.Node        // those that are
 	// awake is when the keeper started, or woke from a pause. It answers nobody
 	// until it has asked every buffer and store since.
 	awake, ticked time.Time
@@ -77,10 +78,11 @@ func Run(ctx context.Context, n *node.Node) error {
 	k := &keeper{
 		Node: n, life: ctx, placement: n.Config.Placement(), replan: make(chan struct{}, 1), paging: make(chan struct{}, maxPaging),
 		view: catalog.NewView(n.Config, n.Self.Location), awake: time.Now(), ticked: time.Now(),
-		peers: map[*cluster.Node]bool{n.Self: true}, keepers: []*cluster.Node{n.Self},
+		peers: map[*cluster.Node]bool{n.Self: true}, bulletin: newBulletin(),
 		recorder: newRecorder(), audits: map[frame.Series]time.Time{},
 		answers: map[uint64]*answers{}, catalogs: map[uint64]*catalogCache{},
 	}
+	k.keepers.Store(&[]*cluster.Node{n.Self})
 	var err error
 	if k.book, err = results.Open(n, archive{k}, k.resultsChanged); err != nil {
 		return err
@@ -125,8 +127,11 @@ func Run(ctx context.Context, n *node.Node) error {
 func (k *keeper) change(apply func()) {
 	k.mu.Lock()
 	apply()
-	changed := k.view.Changed()
-	for _, name := range changed {
+	var readable []frame.Series
+	for _, name := range k.view.Changed() {
+		if name.Raw() && k.bulletin.postReadable(name, k.view.Summary(name).Here) {
+			readable = append(readable, name)
+		}
 		if k.mine(name) {
 			k.planner.Changed(name)
 			k.recorder.due[name] = struct{}{}
@@ -136,23 +141,23 @@ func (k *keeper) change(apply func()) {
 		}
 	}
 	k.mu.Unlock()
-	for _, name := range changed {
-		if name.Raw() {
-			k.desk.Changed(name)
-		}
+	for _, name := range readable {
+		k.desk.Changed(name)
 	}
 }
 
-// mine reports whether this keeper looks after a series. The caller holds mu.
+// mine reports whether this keeper looks after a series.
 func (k *keeper) mine(name frame.Series) bool {
-	return k.keepers[k.placement.Index(name.Stream)%len(k.keepers)] == k.Self
+	keepers := *k.keepers.Load()
+	return keepers[k.placement.Index(name.Stream)%len(keepers)] == k.Self
 }
 
 func (k *keeper) peerIs(peer *cluster.Node, up bool) {
 	k.change(func() {
 		if k.peers[peer] != up {
 			k.peers[peer] = up
-			k.keepers = slices.DeleteFunc(k.Config.Select(k.Self.Location, cluster.Keeper), func(n *cluster.Node) bool { return !k.peers[n] })
+			keepers := slices.DeleteFunc(k.Config.Select(k.Self.Location, cluster.Keeper), func(n *cluster.Node) bool { return !k.peers[n] })
+			k.keepers.Store(&keepers)
 			k.view.ChangeAll()
 		}
 	})
@@ -160,7 +165,13 @@ func (k *keeper) peerIs(peer *cluster.Node, up bool) {
 
 // resultsChanged hears from the book.
 func (k *keeper) resultsChanged(name frame.Series) {
-	k.change(func() {
+	k.bulletin.postResults(name)
+	k.desk.Changed(name)
+}
+
+// hearResults tells the view which outputs to expect. The caller holds mu.
+func (k *keeper) hearResults() {
+	for name := range k.bulletin.takeResults() {
 		if a := k.answers[name.Run]; a != nil {
 			a.run = nil
 		}
@@ -168,15 +179,14 @@ func (k *keeper) resultsChanged(name frame.Series) {
 			done, failed := k.book.Done(name)
 			k.view.Expect(name, done.Minus(failed))
 		}
-	})
-	k.desk.Changed(name)
+	}
 }
 
 // conclude draws the view's conclusions, and has them recorded.
 func (k *keeper) conclude(ctx context.Context) {
 	for protocol.Sleep(ctx, tick) {
 		k.change(func() {
-			if k.current() {
+			if k.hearResults(); k.current() {
 				k.view.Conclude(time.Now(), clock.Now())
 				k.record(ctx)
 			}

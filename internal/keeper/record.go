@@ -34,7 +34,7 @@ func newRecorder() recorder {
 
 // record writes the series' records that are due. The caller holds mu.
 func (k *keeper) record(ctx context.Context) {
-	stores := k.upStores(k.Config.Select(k.Self.Location, cluster.Store))
+	stores := k.bulletin.upStores(k.Config.Select(k.Self.Location, cluster.Store))
 	if len(stores) == 0 {
 		return
 	}
@@ -74,7 +74,7 @@ func (k *keeper) tendRuns(ctx context.Context) {
 		k.announceWorkers()
 		var deleted []uint64
 		k.change(func() {
-			if !k.current() || k.keepers[0] != k.Self {
+			if !k.current() || (*k.keepers.Load())[0] != k.Self {
 				return
 			}
 			for _, run := range k.view.Runs() {

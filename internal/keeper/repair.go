@@ -40,7 +40,7 @@ func (k *keeper) repair(ctx context.Context) {
 			if task.Kind == repair.Decide {
 				decisions[task.To] = append(decisions[task.To], task)
 			} else {
-				k.tasks.Go(func() { k.finish(task, k.perform(ctx, task)) })
+				k.tasks.Go(func() { k.finish(k.perform(ctx, task), task) })
 			}
 		}
 		for store, tasks := range decisions {
@@ -62,10 +62,14 @@ func (k *keeper) perform(ctx context.Context, t repair.Task) (err error) {
 	return err
 }
 
-func (k *keeper) finish(t repair.Task, err error) {
-	k.countRepair(t, err)
+func (k *keeper) finish(err error, tasks ...repair.Task) {
+	for _, t := range tasks {
+		k.countRepair(t, err)
+	}
 	k.mu.Lock()
-	k.planner.Finished(time.Now(), t, err != nil)
+	for _, t := range tasks {
+		k.planner.Finished(time.Now(), t, err != nil)
+	}
 	k.mu.Unlock()
 	select {
 	case k.replan <- struct{}{}:
@@ -79,15 +83,13 @@ func (k *keeper) decide(ctx context.Context, store *cluster.Node, tasks []repair
 	var winners []frame.Copy
 	for i, t := range tasks {
 		if more, err := k.winners(ctx, t); err != nil {
-			k.finish(t, err)
+			k.finish(err, t)
 		} else {
 			told, winners = append(told, t), append(winners, more...)
 		}
 		if len(told) > 0 && (len(winners) >= protocol.MaxSelection || i == len(tasks)-1) {
 			_, err := protocol.Decide.Call(ctx, k.Client, store, winners)
-			for _, t := range told {
-				k.finish(t, err)
-			}
+			k.finish(err, told...)
 			told, winners = nil, nil
 		}
 	}

@@ -167,6 +167,7 @@ func (k *keeper) summaries() []client.Run {
 // summary sums up a run and its passes.
 func (k *keeper) summary(id uint64) (client.Run, error) {
 	k.mu.Lock()
+	k.hearResults()
 	a := k.answersFor(id)
 	if a.version == 0 {
 		k.mu.Unlock()

@@ -20,21 +20,13 @@ const promptly = 500 * time.Millisecond
 // site is what the leasing desk asks of the keeper.
 type site struct{ *keeper }
 
-func (s site) Readable(name frame.Series) frame.Set {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.view.Summary(name).Here
-}
+func (s site) Readable(name frame.Series) frame.Set { return s.bulletin.readableOf(name) }
 
 func (s site) Holders(key frame.Key) []*cluster.Node { return s.holders(key, s.Self.Location) }
 
 func (s site) Homes(key frame.Key) []*cluster.Node { return s.homes(key, s.Self.Location) }
 
-func (s site) Keepers() []*cluster.Node {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.keepers
-}
+func (s site) Keepers() []*cluster.Node { return *s.keepers.Load() }
 
 func (s site) Prompt(run uint64) (map[string]string, bool) {
 	s.mu.Lock()
@@ -77,14 +69,7 @@ func (k *keeper) holders(key frame.Key, site string) []*cluster.Node {
 
 // homes is a site's stores that are up, the best place for the key first.
 func (k *keeper) homes(key frame.Key, site string) []*cluster.Node {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.upStores(k.placement.Homes(site, key))
-}
-
-// upStores leaves out the stores that are down or draining. The caller holds mu.
-func (k *keeper) upStores(stores []*cluster.Node) []*cluster.Node {
-	return slices.DeleteFunc(stores, func(n *cluster.Node) bool { return n.Draining || !k.view.Source(n).Up })
+	return k.bulletin.upStores(k.placement.Homes(site, key))
 }
 
 // archive keeps the book's packs in the stores, where repair looks after them like any other copy.

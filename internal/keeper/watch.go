@@ -30,7 +30,10 @@ func (k *keeper) watch(ctx context.Context, source *catalog.Source) {
 	for last := (protocol.WatchRequest{}); ctx.Err() == nil; {
 		asked := time.Now()
 		if next, err := k.hear(ctx, asked, source, last); err != nil {
-			k.change(func() { k.view.Miss(asked, source) })
+			k.change(func() {
+				k.view.Miss(asked, source)
+				k.bulletin.postUp(source.Node, false)
+			})
 			protocol.Sleep(ctx, protocol.Redial)
 		} else {
 			last = next
@@ -60,6 +63,9 @@ func (k *keeper) hear(ctx context.Context, asked time.Time, source *catalog.Sour
 		}
 		update = update.Then(page)
 	}
-	k.change(func() { k.view.Hear(asked, source, update) })
+	k.change(func() {
+		k.view.Hear(asked, source, update)
+		k.bulletin.postUp(source.Node, true)
+	})
 	return protocol.WatchRequest{Boot: update.Boot, Version: update.Version}, nil
 }

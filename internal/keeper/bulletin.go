@@ -1,0 +1,67 @@
+package keeper
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A bulletin carries what the view and the processing side tell each other several
+// times for every frame. Through the keeper's mu, each such word would queue behind a
+// hundred watchers, while the desk held its own lock and its workers timed out.
+type bulletin struct {
+	mu       sync.RWMutex
+	readable map[frame.Series]frame.Set
+	up       map[*cluster.Node]bool
+	results  map[frame.Series]struct{} // those whose results the view has yet to hear of
+}
+
+func newBulletin() *bulletin {
+	return &bulletin{readable: map[frame.Series]frame.Set{}, up: map[*cluster.Node]bool{}, results: map[frame.Series]struct{}{}}
+}
+
+// postReadable says which of a series' frames the site can read, and reports whether that is news.
+func (b *bulletin) postReadable(name frame.Series, frames frame.Set) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	news := !frames.Equal(b.readable[name])
+	if b.readable[name] = frames; frames.Empty() {
+		delete(b.readable, name)
+	}
+	return news
+}
+
+func (b *bulletin) readableOf(name frame.Series) frame.Set {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return b.readable[name]
+}
+
+func (b *bulletin) postUp(n *cluster.Node, up bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.up[n] = up
+}
+
+// upStores leaves out the stores that are down or draining.
+func (b *bulletin) upStores(stores []*cluster.Node) []*cluster.Node {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return slices.DeleteFunc(stores, func(n *cluster.Node) bool { return n.Draining || !b.up[n] })
+}
+
+func (b *bulletin) postResults(name frame.Series) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.results[name] = struct{}{}
+}
+
+func (b *bulletin) takeResults() map[frame.Series]struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	taken := b.results
+	b.results = map[frame.Series]struct{}{}
+	return taken
+}
