@@ -51,7 +51,8 @@ func runXRootD(j job) (cost, error) {
 		return cost{}, err
 	}
 	env := append(os.Environ(), "OPENSSL_CONF="+j.path("openssl.cnf"), "X509_CERT_DIR="+j.dir,
-		"XRD_CPUSEPGWRTRD=0") // a checksum for each page, on top of the file's, costs more
+		"XRD_CPUSEPGWRTRD=0", // no checksum for each page, on top of the file's
+		"XRD_CPCHUNKSIZE=1048576")
 	sources, err := writeSources(j)
 	if err != nil {
 		return cost{}, err
