@@ -32,6 +32,7 @@ type buffer struct {
 	metrics *metrics
 	tasks   sync.WaitGroup
 	wake    chan struct{} // custody has heard something
+	turns   turns
 
 	// recalled is closed once a keeper has said what became of earlier frames, or has had its chance.
 	recalled chan struct{}
@@ -54,7 +55,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer h.Disk.Close()
 	b := &buffer{
 		Node: n, holder: h, custody: custody.New(n.Config, n.Self),
-		wake: make(chan struct{}, 1), recalled: make(chan struct{}), room: make(chan struct{}),
+		turns: make(turns, maxTurns), wake: make(chan struct{}, 1), recalled: make(chan struct{}), room: make(chan struct{}),
 		orders: map[*custody.Order]context.CancelFunc{}, followed: map[*cluster.Node]bool{}, arriving: map[frame.Key]chan struct{}{},
 	}
 	b.metrics = newMetrics(b)

@@ -120,6 +120,7 @@ func (b *buffer) receive(ctx context.Context, u *upload) (status int, sum frame.
 		}
 		reserved = u.size
 	}
+	defer b.turns.take(ctx, u.size)()
 	writer, err := b.holder.Create(u.key, u.size)
 	if err != nil {
 		return 0, sum, err
