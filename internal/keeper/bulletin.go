@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -13,27 +14,39 @@ import (
 // hundred watchers, while the desk held its own lock and its workers timed out.
 type bulletin struct {
 	mu       sync.RWMutex
-	readable map[frame.Series]frame.Set
+	readable map[frame.Series]readable
 	up       map[*cluster.Node]bool
 	results  map[frame.Series]struct{} // those whose results the view has yet to hear of
 }
 
-func newBulletin() *bulletin {
-	return &bulletin{readable: map[frame.Series]frame.Set{}, up: map[*cluster.Node]bool{}, results: map[frame.Series]struct{}{}}
+// readable is the frames of a raw series that the site can read, and the stores that have them.
+type readable struct {
+	frames frame.Set
+	stores []catalog.Holder
 }
 
-// postReadable says which of a series' frames the site can read, and reports whether that is news.
-func (b *bulletin) postReadable(name frame.Series, frames frame.Set) bool {
+func newBulletin() *bulletin {
+	return &bulletin{readable: map[frame.Series]readable{}, up: map[*cluster.Node]bool{}, results: map[frame.Series]struct{}{}}
+}
+
+// postReadable copies a raw series from the view, and reports whether its readable frames have changed.
+func (b *bulletin) postReadable(view *catalog.View, name frame.Series) bool {
+	now := readable{frames: view.Summary(name).Here}
+	for _, h := range view.Holders(name) {
+		if h.Location == view.Site() && h.Up && !h.Good().Empty() {
+			now.stores = append(now.stores, h)
+		}
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	news := !frames.Equal(b.readable[name])
-	if b.readable[name] = frames; frames.Empty() {
+	news := !now.frames.Equal(b.readable[name].frames)
+	if b.readable[name] = now; now.frames.Empty() {
 		delete(b.readable, name)
 	}
 	return news
 }
 
-func (b *bulletin) readableOf(name frame.Series) frame.Set {
+func (b *bulletin) readableOf(name frame.Series) readable {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	return b.readable[name]

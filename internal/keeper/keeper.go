@@ -127,10 +127,10 @@ func Run(ctx context.Context, n *node.Node) error {
 func (k *keeper) change(apply func()) {
 	k.mu.Lock()
 	apply()
-	var readable []frame.Series
+	var news []frame.Series
 	for _, name := range k.view.Changed() {
-		if name.Raw() && k.bulletin.postReadable(name, k.view.Summary(name).Here) {
-			readable = append(readable, name)
+		if name.Raw() && k.bulletin.postReadable(k.view, name) {
+			news = append(news, name)
 		}
 		if k.mine(name) {
 			k.planner.Changed(name)
@@ -141,7 +141,7 @@ func (k *keeper) change(apply func()) {
 		}
 	}
 	k.mu.Unlock()
-	for _, name := range readable {
+	for _, name := range news {
 		k.desk.Changed(name)
 	}
 }

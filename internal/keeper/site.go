@@ -20,9 +20,16 @@ const promptly = 500 * time.Millisecond
 // site is what the leasing desk asks of the keeper.
 type site struct{ *keeper }
 
-func (s site) Readable(name frame.Series) frame.Set { return s.bulletin.readableOf(name) }
+func (s site) Readable(name frame.Series) frame.Set { return s.bulletin.readableOf(name).frames }
 
-func (s site) Holders(key frame.Key) []*cluster.Node { return s.holders(key, s.Self.Location) }
+func (s site) Holders(key frame.Key) (stores []*cluster.Node) {
+	for _, h := range s.bulletin.readableOf(key.Series()).stores {
+		if h.Good().Has(key.N) {
+			stores = append(stores, h.Node)
+		}
+	}
+	return stores
+}
 
 func (s site) Homes(key frame.Key) []*cluster.Node { return s.homes(key, s.Self.Location) }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -41,6 +42,11 @@ func newStage(b *testing.B, streams int, site local.SiteShape) *stage {
 	c, err := local.Prepare(b.TempDir(), shape, localtest.Binary(b))
 	check(b, err)
 	b.Cleanup(c.Stop)
+	// Each node has four processors, and its own share of a busy machine.
+	c.Wrap = func(_ *cluster.Node, cmd *exec.Cmd) {
+		cmd.Env = append(cmd.Environ(), "GOMAXPROCS=4")
+		cmd.SysProcAttr.Setpgid, cmd.SysProcAttr.Setsid = false, true
+	}
 	packs.Clear()
 	s := &stage{
 		B: b, Cluster: c, placement: c.Config.Placement(), token: c.Info().Token,
