@@ -42,7 +42,7 @@ type buffer struct {
 	orders   map[*custody.Order]context.CancelFunc
 	followed map[*cluster.Node]bool
 	arriving map[frame.Key]chan struct{} // each is closed when its upload ends
-	room     chan struct{}               // closed when frames are released
+	room     chan struct{}               // closed when some is freed
 	taken    int64                       // bytes from the detector
 }
 
@@ -104,12 +104,22 @@ func (b *buffer) recover() error {
 // tell changes custody, and has it stepped.
 func (b *buffer) tell(event func(*custody.Custody)) {
 	b.mu.Lock()
+	before, _ := b.custody.Usage()
 	event(b.custody)
+	if used, _ := b.custody.Usage(); used < before {
+		b.offerRoom()
+	}
 	b.mu.Unlock()
 	select {
 	case b.wake <- struct{}{}:
 	default:
 	}
+}
+
+// offerRoom wakes the uploads that wait for room. The caller holds mu.
+func (b *buffer) offerRoom() {
+	close(b.room)
+	b.room = make(chan struct{})
 }
 
 // drive steps custody and carries out what it decides.
@@ -130,8 +140,7 @@ func (b *buffer) drive(ctx context.Context) {
 		}
 		b.cancel(actions.Cancel)
 		if len(actions.Release) > 0 {
-			close(b.room)
-			b.room = make(chan struct{})
+			b.offerRoom()
 			b.tasks.Go(func() { b.release(ctx, actions.Release) })
 		}
 		b.mu.Unlock()
