@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,10 @@ const (
 	askFor = time.Second
 
 	tidyEvery = 2 * time.Second
+
+	// runsRemembered is how many of the latest runs keep their checksums here even
+	// once settled. A repeat comes soon if at all, and is then judged with no keeper.
+	runsRemembered = 2
 )
 
 // recall asks a keeper at each site what became of this buffer's earlier frames.
@@ -88,15 +93,18 @@ func (b *buffer) lookup(ctx context.Context, key frame.Key) (copies []frame.Copy
 	return copies, lost
 }
 
-// tidy forgets the names and checksums of settled runs, and all of deleted ones.
+// tidy forgets the names and checksums of older settled runs, and all of deleted ones.
 func (b *buffer) tidy(ctx context.Context) {
 	for protocol.Sleep(ctx, tidyEvery) {
 		b.tell(func(c *custody.Custody) {
 			b.cancel(c.Discard(func(held frame.Copy) bool { return b.holder.Run(held.Key.Run).Deleted != 0 }))
 		})
 		err := b.holder.Purge()
-		for series, holding := range b.holder.Disk.Holdings() {
-			if released := holding.Marked[frame.Released]; err == nil && !released.Empty() && b.holder.Run(series.Run).Settled {
+		holdings := b.holder.Disk.Holdings()
+		oldest := oldestRemembered(holdings)
+		for series, holding := range holdings {
+			released := holding.Marked[frame.Released]
+			if err == nil && series.Run < oldest && !released.Empty() && b.holder.Run(series.Run).Settled {
 				err = b.forget(series, released)
 			}
 		}
@@ -104,6 +112,16 @@ func (b *buffer) tidy(ctx context.Context) {
 			b.Log.Error("cannot forget finished runs", "error", err)
 		}
 	}
+}
+
+func oldestRemembered(holdings map[frame.Series]frame.Holding) uint64 {
+	runs := []uint64{0}
+	for series := range holdings {
+		runs = append(runs, series.Run)
+	}
+	slices.Sort(runs)
+	runs = slices.Compact(runs)
+	return runs[max(len(runs)-runsRemembered, 0)]
 }
 
 // forget keeps only that the frames existed, which sends a repeat to the keepers.
