@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -147,11 +148,20 @@ func Listen(ctx context.Context, addr string) (net.Listener, error) {
 	return config.Listen(ctx, "tcp", ":"+port)
 }
 
+// tlsConfig picks HTTP/1.1 for every client that can speak it. Uploads on one HTTP/2
+// connection share a window: those that wait for room in a buffer would fill it,
+// and those that have room would never get their bytes. Calls offer HTTP/2 alone.
+func (s *Server) tlsConfig() *tls.Config {
+	config := s.identity.ServerTLS()
+	config.NextProtos = []string{"http/1.1", "h2"}
+	return config
+}
+
 // Serve answers requests until ctx ends, which also ends their contexts.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	server := &http.Server{
 		Handler:           http.HandlerFunc(s.route),
-		TLSConfig:         s.identity.ServerTLS(),
+		TLSConfig:         s.tlsConfig(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ReadHeaderTimeout: headerTimeout,
