@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -54,6 +56,9 @@ func (f found) compare(o found) int {
 // redirect sends a client to a store with a good copy of a frame or an output.
 func (k *keeper) redirect(w http.ResponseWriter, r *http.Request, key target) error {
 	c, err := k.locate(r, key)
+	for began := time.Now(); time.Since(began) < worthWaiting(err) && protocol.Sleep(r.Context(), tick/2); {
+		c, err = k.locate(r, key)
+	}
 	if err != nil {
 		return err
 	}
@@ -62,6 +67,23 @@ func (k *keeper) redirect(w http.ResponseWriter, r *http.Request, key target) er
 	w.Header().Set("Cache-Control", "no-store")
 	http.Redirect(w, r, to.String(), http.StatusTemporaryRedirect)
 	return nil
+}
+
+// A reader may have had its 201, or seen a result listed elsewhere, a moment before
+// this keeper hears of it or a store has it. These mark answers that may soon change.
+var (
+	errUnheard  = errors.New("as far as this keeper has heard")
+	errUnderWay = errors.New("no store that has it can be reached yet")
+)
+
+func worthWaiting(err error) time.Duration {
+	switch {
+	case errors.Is(err, errUnheard):
+		return 2 * farPause
+	case errors.Is(err, errUnderWay):
+		return catchUpWait
+	}
+	return 0
 }
 
 // locate finds the copy to serve. Of outputs it is the one that the ledger names, so a losing one is never seen.
@@ -74,7 +96,7 @@ func (k *keeper) locate(r *http.Request, key frame.Key) (found, error) {
 	case err != nil:
 		return found{}, wire.Errorf(http.StatusServiceUnavailable, "cannot read the result of %s: %v", key, err)
 	case !committed:
-		return found{}, wire.Errorf(http.StatusNotFound, "%s has no committed result", key)
+		return found{}, wire.Errorf(http.StatusNotFound, "%s has no committed result, %w", key, errUnheard)
 	case result.Failed:
 		return found{}, wire.Errorf(http.StatusNotFound, "%s has no output: its result is a failure: %s", key, result.Error)
 	case k.outputLost(key):
@@ -104,12 +126,15 @@ func (k *keeper) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy)
 	}
 
 	k.mu.Lock()
-	exists := k.view.Record(key.Series()).Seen.Has(key.N) && !k.view.Summary(key.Series()).Lost.Has(key.N)
+	seen, lost := k.view.Record(key.Series()).Seen.Has(key.N), k.view.Summary(key.Series()).Lost.Has(key.N)
 	k.mu.Unlock()
-	if exists && !local {
-		return found{}, wire.Errorf(http.StatusServiceUnavailable, "%s exists, but no store that has it can be reached yet", key)
+	switch {
+	case local || lost:
+		return found{}, wire.Errorf(http.StatusNotFound, "%s has no copy of %s; `butterfly where` says why", k.Self.Location, key)
+	case seen || key.Pass != "": // only a committed output is looked for
+		return found{}, wire.Errorf(http.StatusServiceUnavailable, "%s exists, but %w", key, errUnderWay)
 	}
-	return found{}, wire.Errorf(http.StatusNotFound, "%s has no copy of %s; `butterfly where` says why", k.Self.Location, key)
+	return found{}, wire.Errorf(http.StatusNotFound, "%s was never sent, %w; `butterfly where` says more", key, errUnheard)
 }
 
 // lookup tells a buffer the checksums under a name that it has forgotten.
