@@ -124,8 +124,8 @@ func (v *View) Source(n *cluster.Node) *Source {
 // Hear takes in a source's answer to a question sent at the given time. Under a
 // new boot, the update must be the whole inventory.
 func (v *View) Hear(asked time.Time, from *Source, u Update) {
-	fresh := u.Boot != from.boot
-	if fresh {
+	firstContact := from.boot == 0
+	if u.Boot != from.boot {
 		v.forget(from)
 	}
 	for _, id := range slices.Backward(sortedKeys(u.Runs)) { // the newest is reviewed first
@@ -146,8 +146,9 @@ func (v *View) Hear(asked time.Time, from *Source, u Update) {
 		s.put(newHolder(from, entry))
 		s.record = s.record.Merge(entry.Record).Merge(Record{Seen: entry.Holding.Good().Union(entry.Holding.Marked[frame.Released])})
 		// On first contact anybody's record counts: ours may have been destroyed, or
-		// an earlier keeper may have shown these while no store could record them.
-		if from.Role == cluster.Store && from.Location == v.site || fresh {
+		// an earlier keeper may have shown these while no store could record them. Not when
+		// the source restarts: each keeper would catch it at another moment, and they would differ.
+		if from.Role == cluster.Store && from.Location == v.site || firstContact {
 			s.shown = s.shown.Union(entry.Record.Saved)
 		}
 	}

@@ -207,3 +207,16 @@ func TestSettledRunsAreReviewedBitByBitAndNeverStale(t *testing.T) {
 		t.Fatalf("only %d of %d series were reviewed", len(changed), runs)
 	}
 }
+
+// Were it shown, a keeper that heard that store a moment earlier would deny it for as long as this site's disks stall.
+func TestARestartAtTheOtherSiteShowsNothingThatThisOneHasNotRecorded(t *testing.T) {
+	s := newScene(t)
+	s.has("buffer", frame.Pinned, 0)
+	s.has("c0", frame.Primary, 0)
+	s.hear()
+	s.nodes["c0"].Merge(Records{Series: []SeriesRecord{{Series: stream, Record: Record{Saved: frame.SetOf(0)}}}})
+	s.boots["c0"]++
+	s.hear("c0")
+	s.after(0, "known 1, 0 buffered")
+	s.after(1, "known 1")
+}
