@@ -197,3 +197,21 @@ func TestNewerFormatIsRefused(t *testing.T) {
 		t.Fatal("opened it, and would have taken its files for orphans")
 	}
 }
+
+func TestCopiesSetAsideGoWithTheirRun(t *testing.T) {
+	fs, d, _ := stocked(t, 20, 30)
+	c, at := recordOf(t, d, raw.At(0))
+	fs.flip(dataName(at.File), at.Offset)
+	if _, err := read(d, c); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("reading gave %v", err)
+	}
+	for _, step := range []struct {
+		run  uint64
+		left int
+	}{{10 * raw.Run, 1}, {raw.Run, 0}} {
+		must(t, d.DeleteRun(step.run))
+		if names := filesIn(fs, damagedDir); len(names) != step.left {
+			t.Fatalf("once run %d is deleted, %v are set aside", step.run, names)
+		}
+	}
+}

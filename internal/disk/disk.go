@@ -136,9 +136,12 @@ func (d *Disk) commitEach(op operation, copies []frame.Copy) error {
 	return nil
 }
 
-// DeleteRun removes every copy of a run. It works in steps, between which
-// other changes get their turn; if it is interrupted, call it again.
+// DeleteRun removes every copy of a run, also those set aside. It works in steps,
+// between which other changes get their turn; if it is interrupted, call it again.
 func (d *Disk) DeleteRun(run uint64) error {
+	if err := d.removeDamaged(run); err != nil {
+		d.logger.Warn("room not given back", "error", err)
+	}
 	holdings := d.Holdings()
 	var pages []pageID
 	for _, s := range slices.SortedFunc(maps.Keys(holdings), frame.Series.Compare) {

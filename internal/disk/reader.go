@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"sync"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -255,6 +256,17 @@ func (d *Disk) setAside(s frame.Series, e entry, cause error) {
 	}
 	d.corrupt.Add(1)
 	d.logger.Error("corrupt copy set aside", "key", s.At(e.N), "cause", cause, "to", name, "error", err)
+}
+
+// removeDamaged removes a run's copies that were set aside.
+func (d *Disk) removeDamaged(run uint64) error {
+	names, err := d.fs.List(damagedDir)
+	for _, name := range names {
+		if strings.HasPrefix(name, fmt.Sprint(run, ".")) {
+			err = errors.Join(err, d.fs.Remove(damagedDir+"/"+name))
+		}
+	}
+	return err
 }
 
 func (d *Disk) copyOut(at extent, name string) error {
