@@ -60,7 +60,7 @@ func (c *Case) damageToFrame(f *fate) damage { return c.damageTo(f.key, f.closed
 func (f *fault) destroys(key history.Key, earliest, latest moment) bool {
 	switch {
 	case f.stops() && f.maybe.to >= never:
-		return true
+		return f.Do == scenario.Cut || earliest <= f.surely.from // a dead machine takes nothing new
 	case f.Do == scenario.Corrupt:
 		return f.hitsOn(key) > 0 || f.corrupted == nil && earliest <= f.surely.from
 	case f.Do == scenario.Wipe:

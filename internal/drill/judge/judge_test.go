@@ -88,6 +88,7 @@ var stories = []struct {
 	{"a saved frame dies with its site", cutCorbel + wipeRidgeway, then(behind(2), loseHeld(11)), 2, "was called saved"},
 	{"a saved frame dies with two locations", cutCorbel + wipeRidgeway + "- {at: 21s, for: 1s, do: wipe, target: readout}", then(behind(2), loseHeld(11)), 0, ""},
 	{"a held frame dies with one store", cutCorbel + "- {at: 22s, for: 1s, do: wipe, target: ridgeway/store, count: 1}", then(behind(2), loseHeld(15)), 2, "was called held"},
+	{"a held frame dies with stores that were dead before it", cutCorbel + "- {at: 2s, do: kill, target: ridgeway/store, count: 2}", then(behind(2), loseHeld(15)), 2, "was called held"},
 	{"a held frame dies in a loss of power", cutCorbel + "- {at: 22s, for: 1s, do: power_loss, target: ridgeway}", then(behind(2), loseHeld(15)), 2, "was called held"},
 	{"a buffered frame is wiped", "faults: [{at: 6.1s, for: 1s, do: wipe, target: readout/buffer}]", replace(5, nowhere(201, 20*sec, "destroyed")), 0, ""},
 	{"a frame is lost after the wipe", "faults: [{at: 4.1s, for: 1s, do: wipe, target: readout/buffer}]", replace(5, nowhere(201, 20*sec, "destroyed")), 2, "acknowledged as durable"},

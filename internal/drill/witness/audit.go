@@ -42,7 +42,7 @@ func (o *Observer) Audit(ctx context.Context, oneIn int) {
 	for reader := range auditReaders {
 		readers.Go(func() {
 			for key := range keys {
-				if o.auditBytes(ctx, answering, reader, key) == http.StatusGone {
+				if o.auditBytes(ctx, answering, reader, key) == http.StatusGone && o.elapsed() < o.limit {
 					gone.Store(true)
 				}
 			}
@@ -58,9 +58,12 @@ func (o *Observer) Audit(ctx context.Context, oneIn int) {
 	}
 	close(keys)
 	readers.Wait()
-	if gone.Load() { // the site may have concluded so only since it was asked for its lists
+	// The site may have concluded so, in time, only since it listed its results. Its catalogs get no second chance.
+	if gone.Load() {
 		for _, keeper := range answering {
-			o.auditKeeper(ctx, keeper)
+			for _, run := range o.Plan.Runs {
+				o.auditResults(ctx, keeper, run.Number)
+			}
 		}
 	}
 }
@@ -85,13 +88,17 @@ func (o *Observer) auditKeeper(ctx context.Context, keeper int) (answers bool) {
 		if !o.askCatalog(ctx, keeper, run.Number) {
 			return false
 		}
-		for _, pass := range o.Plan.Passes(run.Number) {
-			l := o.newListing(keeper, run.Number, pass)
-			l.Exchange = o.list(ctx, l, "", new(string))
-			o.Record(history.Event{Listing: l})
-		}
+		o.auditResults(ctx, keeper, run.Number)
 	}
 	return true
+}
+
+func (o *Observer) auditResults(ctx context.Context, keeper int, run uint64) {
+	for _, pass := range o.Plan.Passes(run) {
+		l := o.newListing(keeper, run, pass)
+		l.Exchange = o.list(ctx, l, "", new(string))
+		o.Record(history.Event{Listing: l})
+	}
 }
 
 // auditBytes asks another keeper only when one gave no answer at all. Catalogs
