@@ -111,7 +111,8 @@ func TestOncePinsRunOutFramesAreHeldAndNeverCalledSaved(t *testing.T) {
 	s.lands(1, "ridgeway", frame.Primary)
 	s.expect("0", "")
 	s.lands(1, "ridgeway", frame.Extra)
-	s.wait(shedAfter)
+	s.expect("0", "")
+	s.wait(lateAfter + time.Millisecond) // not shedAfter: there is no second site to wait for
 	s.expect("0", "1")
 
 	if s.frame(2, 1) == frame.Pinned {
@@ -123,6 +124,15 @@ func TestOncePinsRunOutFramesAreHeldAndNeverCalledSaved(t *testing.T) {
 	if s.frame(3, 1) != frame.Pinned {
 		t.Fatal("no pin was given after they had cleared")
 	}
+}
+
+func TestACrowdedBufferLetsAHeldFrameGoAtOnce(t *testing.T) {
+	s := newStory(t)
+	s.frame(0, 51)
+	s.lands(0, "ridgeway", frame.Primary)
+	s.expect("", "")
+	s.lands(0, "ridgeway", frame.Extra)
+	s.expect("", "0")
 }
 
 func TestARestartedStoresWordNoLongerCounts(t *testing.T) {

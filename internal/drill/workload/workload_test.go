@@ -44,8 +44,9 @@ func TestMeansAndNames(t *testing.T) {
 			t.Errorf("the %s is %.2f of the scenario's", name, ratio)
 		}
 	}
-	if skew := p.meanSize[0] / p.meanSize[3]; math.Abs(skew-4) > 1e-9 {
-		t.Errorf("the first stream has %v times the fourth's rate", skew)
+	p.Scenario.Load.SizeSigma = 0 // so that the frames themselves show the skew, to the byte
+	if first, fourth := p.Size(Frame{0, 0}), p.Size(Frame{3, 0}); math.Abs(float64(first-4*fourth)) > 4 {
+		t.Errorf("the first stream's frames have %d bytes, and the fourth's %d", first, fourth)
 	}
 	if last := p.Key(Frame{0, 999}); last.Run != 9 || last.N != 333 {
 		t.Errorf("the last frame is %v", last)
