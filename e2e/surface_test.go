@@ -1,0 +1,238 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// An outsider speaks plain HTTPS, and unlike package client never asks twice.
+type outsider struct {
+	user
+	http *http.Client
+}
+
+func (u user) outsider() outsider {
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: must(auth.LoadCA(auth.CAPath(u.Config)))}, ForceAttemptHTTP2: true}
+	u.t.Cleanup(transport.CloseIdleConnections)
+	return outsider{u, &http.Client{Transport: transport, Timeout: hangLimit}}
+}
+
+// ask gives the status 0 if there was no whole answer.
+func (o outsider) ask(method, url string, body []byte) (status int, answer []byte) {
+	req := must(http.NewRequest(method, url, bytes.NewReader(body)))
+	req.Header.Set("Authorization", "Bearer "+o.Info().Token)
+	resp, err := o.http.Do(req)
+	if err == nil {
+		defer resp.Body.Close()
+		answer, err = io.ReadAll(resp.Body)
+	}
+	if err != nil {
+		return 0, []byte(err.Error())
+	}
+	return resp.StatusCode, answer
+}
+
+func (o outsider) offer(key frame.Key, query string, data []byte, want int) {
+	o.t.Helper()
+	if status, answer := o.ask(http.MethodPut, o.Info().Streams[key.Stream]+"/v1/"+key.String()+query, data); status != want {
+		o.t.Errorf("PUT %s got %d, not %d: %s", key, status, want, answer)
+	}
+}
+
+func (o outsider) keepers() (urls []string) {
+	for _, site := range o.Config.Sites {
+		urls = append(urls, o.Info().Sites[site]...)
+	}
+	return urls
+}
+
+// serves waits until every keeper serves the bytes at a path.
+func (o outsider) serves(path string, data []byte) {
+	o.t.Helper()
+	for _, keeper := range o.keepers() {
+		until(o.t, func() error {
+			if status, answer := o.ask(http.MethodGet, keeper+"/v1/"+path, nil); status != http.StatusOK || !bytes.Equal(answer, data) {
+				return fmt.Errorf("GET %s at %s got %d: %.200q", path, keeper, status, answer)
+			}
+			return nil
+		})
+	}
+}
+
+// settles waits until every keeper says that a run has settled.
+func (o outsider) settles(run uint64) (c client.Catalog) {
+	o.t.Helper()
+	for _, keeper := range o.keepers() {
+		until(o.t, func() error {
+			c = client.Catalog{}
+			if _, answer := o.ask(http.MethodGet, fmt.Sprint(keeper, "/v1/runs/", run, "/catalog"), nil); json.Unmarshal(answer, &c) != nil || !c.Settled {
+				return fmt.Errorf("%s says %s", keeper, answer)
+			}
+			return nil
+		})
+	}
+	return c
+}
+
+func TestAReaderWaitsForAFrameThatIsOnItsWay(t *testing.T) {
+	o := newUser(t, leanShape()).outsider()
+	key, data := frame.Key{Run: 1, Stream: "s000"}, noise(frameSize)
+	o.each("", cluster.Store, o.Kill)
+	o.offer(key, "", data, http.StatusCreated)
+	o.eventually(exitUnfinished, "gaps 1", "buffered")
+	o.each("", cluster.Store, o.StartNode)
+	if err := o.WaitReady(t.Context(), o.Config.Select("", cluster.Store)[0].Name); err != nil {
+		t.Fatal(err)
+	}
+	// A keeper's patience is bounded and this machine's speed is not, so it may still run out once or twice.
+	for tries := 1; ; tries++ {
+		status, answer := o.ask(http.MethodGet, o.keepers()[0]+"/v1/"+key.String(), nil)
+		if status == http.StatusOK && bytes.Equal(answer, data) {
+			return
+		} else if status != http.StatusServiceUnavailable || tries == 10 {
+			t.Fatalf("got %d: %.200s", status, answer)
+		}
+	}
+}
+
+// Those that wait for room must not keep the bytes of those that have it from arriving.
+func TestManyUploadsWaitAtOnce(t *testing.T) {
+	const size, count = 5 << 20, 24
+	shape := leanShape()
+	shape.Capacity = []cluster.Size{2 * size}
+	o := newUser(t, shape).outsider()
+	data := noise(size)
+	o.offer(frame.Key{Run: 1, Stream: "s001"}, "", nil, http.StatusCreated) // a connection for the rest to share
+	var uploads sync.WaitGroup
+	for n := range uint32(count) {
+		uploads.Go(func() { o.offer(frame.Key{Run: 1, Stream: "s000", N: n}, "?wait=2m", data, http.StatusCreated) })
+	}
+	uploads.Wait()
+}
+
+func TestRoomThatAnUploadGivesUpGoesToOneThatWaits(t *testing.T) {
+	shape := leanShape()
+	shape.Capacity = []cluster.Size{frameSize}
+	o := newUser(t, shape).outsider()
+
+	// The buffer asks for the body once it has set room aside for it.
+	body, sender := io.Pipe()
+	req := must(http.NewRequest(http.MethodPut, o.Info().Streams["s000"]+"/v1/runs/1/streams/s000/frames/0", body))
+	req.ContentLength, req.Header = frameSize, http.Header{"Authorization": {"Bearer " + o.Info().Token}, "Expect": {"100-continue"}}
+	patient := o.http.Transport.(*http.Transport).Clone()
+	patient.ExpectContinueTimeout = hangLimit
+	var uploads sync.WaitGroup
+	uploads.Go(func() {
+		if resp, err := patient.RoundTrip(req); err == nil {
+			resp.Body.Close()
+		}
+	})
+	must(sender.Write([]byte("the first bytes")))
+
+	uploads.Go(func() { o.offer(frame.Key{Run: 1, Stream: "s001"}, "?wait=1m", noise(frameSize), http.StatusCreated) })
+	o.offer(frame.Key{Run: 2, Stream: "s001"}, "?wait=1s", []byte("time for the other to begin waiting"), http.StatusServiceUnavailable)
+	sender.CloseWithError(io.ErrClosedPipe)
+	uploads.Wait()
+}
+
+func TestARepeatIsJudgedWithEveryKeeperDown(t *testing.T) {
+	o := newUser(t, leanShape()).outsider()
+	data := noise(frameSize)
+	var keys []frame.Key
+	for run := range uint64(4) {
+		keys = append(keys, frame.Key{Run: run, Stream: "s000"})
+		o.offer(keys[run], "", data, http.StatusCreated)
+		o.expect(0, fmt.Sprint("run end ", run, " --frames 1"))
+	}
+	for _, key := range keys {
+		o.settles(key.Run)
+	}
+	time.Sleep(5 * time.Second) // for the buffer to forget whatever it will; no answer may show when it has
+	o.offer(keys[0], "", data, http.StatusOK)
+	o.offer(keys[0], "", data[1:], http.StatusConflict)
+	o.each("", cluster.Keeper, o.Kill)
+	o.offer(keys[3], "", data, http.StatusOK)
+	o.offer(keys[3], "", data[1:], http.StatusConflict)
+}
+
+func TestTheHighestFrameOfTheLongestRun(t *testing.T) {
+	o := newUser(t, leanShape()).outsider()
+	const run = 1<<53 - 1
+	first, last := frame.Key{Run: run, Stream: "s000"}, frame.Key{Run: run, Stream: "s000", N: frame.MaxN}
+	o.offer(first, "", nil, http.StatusCreated)
+	o.offer(last, "", []byte("last"), http.StatusCreated)
+	o.expect(0, fmt.Sprint("run end ", run, " --frames ", uint32(frame.MaxN+1)))
+	if s := o.settles(run).Streams[0]; s.SavedPrefix != 1 || s.SettledPrefix != frame.MaxN+1 || len(s.Unsaved) != 1 {
+		t.Errorf("the catalog says %+v", s)
+	}
+	o.serves(first.InPass(frame.Prompt).String(), nil)
+	o.serves(last.InPass(frame.Prompt).String(), []byte("last"))
+
+	// A frame that comes after its run has settled supersedes its loss record.
+	late := frame.Key{Run: run, Stream: "s001", N: 7}
+	o.offer(late, "", []byte("late"), http.StatusCreated)
+	o.serves(late.String()+"?local=true", []byte("late"))
+	o.serves(late.InPass(frame.Prompt).String(), []byte("late"))
+
+	for _, path := range []string{"/v1/status", "/v1/overview", "/v1/runs", "/metrics"} {
+		if status, answer := o.ask(http.MethodGet, o.keepers()[0]+path, nil); status != http.StatusOK {
+			t.Errorf("GET %s got %d: %s", path, status, answer)
+		}
+	}
+	o.expect(0, fmt.Sprint("wait ", run), "3 results")
+	o.eventually(0, fmt.Sprint("verify ", run), "3 frames and 3 outputs")
+	o.expect(exitUnfinished, fmt.Sprint("gaps ", run), "never_received")
+}
+
+// With one ledger member in each location, as `butterfly up` has.
+func TestEveryRoleComesBackWithAnEmptyDisk(t *testing.T) {
+	o := newUser(t, smallShape()).outsider()
+	var frames [][]byte
+	key := func(n int) frame.Key { return frame.Key{Run: 1, Stream: "s000", N: uint32(n)} }
+	send := func() {
+		frames = append(frames, noise(frameSize))
+		o.offer(key(len(frames)-1), "", frames[len(frames)-1], http.StatusCreated)
+		for n, data := range frames {
+			o.serves(key(n).String()+"?local=true", data)
+			o.serves(key(n).InPass(frame.Prompt).String()+"?local=true", data)
+		}
+	}
+	o.expect(0, "run start 1")
+	send()
+	results := o.expect(0, "results 1 --json")
+	for _, nodes := range [][]*cluster.Node{
+		o.Config.Select("", cluster.Buffer), o.Config.Select("corbel", cluster.Store), o.Config.Select("", cluster.Keeper),
+		o.Config.Select(cluster.Readout, cluster.Ledger), o.Config.Select("ridgeway", cluster.Ledger), o.Config.Select("", cluster.Worker),
+	} {
+		var names []string
+		for _, n := range nodes {
+			must(0, o.Kill(n.Name))
+			must(0, os.RemoveAll(n.Dir))
+			names = append(names, n.Name)
+		}
+		for _, name := range names {
+			must(0, o.StartNode(name))
+		}
+		must(0, o.WaitReady(t.Context(), names...))
+		o.http.CloseIdleConnections()
+		send()
+	}
+	o.offer(key(0), "", frames[0], http.StatusOK)
+	o.offer(key(0), "", frames[1], http.StatusConflict)
+	if now := o.expect(0, "results 1 --json"); !bytes.HasPrefix([]byte(now), []byte(results)) || len(decode[client.Result](t, now)) != len(frames) {
+		t.Errorf("the results were\n%s\nand are\n%s", results, now)
+	}
+}
