@@ -27,14 +27,6 @@ const (
 	runbookFile   = "../docs/runbook.md"
 )
 
-func needPrometheus(t *testing.T) {
-	for _, program := range []string{"prometheus", "promtool"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skip("this test needs Prometheus: apt-get install prometheus")
-		}
-	}
-}
-
 // matches is the distinct texts that a pattern's group finds in some files.
 func matches(pattern string, files ...string) (found []string) {
 	for _, file := range files {
@@ -57,7 +49,7 @@ func TestEveryAlertHasARunbookSectionAndAStory(t *testing.T) {
 }
 
 func TestPromtoolAcceptsTheAlerts(t *testing.T) {
-	needPrometheus(t)
+	need(t, "promtool")
 	t.Parallel()
 	for _, line := range []string{"check rules alerts.yml", "test rules alerts_test.yml"} {
 		cmd := exec.Command("promtool", strings.Fields(line)...)
@@ -69,7 +61,7 @@ func TestPromtoolAcceptsTheAlerts(t *testing.T) {
 }
 
 func TestPrometheusFindsEveryMetricAndSeesAnOutage(t *testing.T) {
-	needPrometheus(t)
+	need(t, "prometheus")
 	shape := smallShape()
 	shape.Sites = [2]local.SiteShape{{Stores: 2, Keepers: 1, Workers: 1, Slots: 2}, {Stores: 1, Keepers: 1}}
 	u := newUser(t, shape)

@@ -24,7 +24,7 @@ lands on the one lost frame in 8.6 million, which a browser test checks by its p
 **Wrong guesses.** The first two were found in the log of a real outage of 240 streams, with every unit test passing.
 - *That an old frame which is neither saved nor held is always bad news.* During a healthy backfill the data verdict changed ten times in 15 s, three times to alarm.
   A held frame shows as `unknown` for a moment between its extra copy's going and its being recorded as saved, and it is already old. Now a frame on two stores does not count,
-  and any other must look exposed in every sample for 10 s.
+  and any other must look exposed in every sample for 10 s. In a like outage since, the verdict changed once, to safe.
 - *That a slope would do for throttling.* Two seconds after both sites died it said 4 minutes, and the first refusal came in 38 s: most of its window was calm.
   With no site up, the forecast now uses the intake itself.
 - *That alerts should take the least worried keeper's word,* since a cut-off one worries needlessly. It also knows of no held frame, so it would have silenced

@@ -27,7 +27,9 @@ type browser struct {
 
 func newBrowser(t *testing.T) browser {
 	path, err := exec.LookPath("chromium")
-	if err != nil {
+	if err != nil && os.Getenv("CI") == "true" {
+		t.Fatal(err)
+	} else if err != nil {
 		t.Skip("this test needs a browser: apt-get install chromium")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.IgnoreCertErrors,
