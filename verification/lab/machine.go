@@ -1,0 +1,104 @@
+package lab
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// scratch is in memory, so that another program's use of the disk cannot stall the cluster. A filesystem on it
+// still has a cache of its own, which a power cut drops.
+const scratch = "/run/volumes"
+
+func subnet(location string) string { return fmt.Sprintf("10.9.%d", slices.Index(locations, location)) }
+
+// buildNetwork makes this namespace a router, with an interface named for each location.
+func buildNetwork() error {
+	err := shell(`mount -t tmpfs -o size=8g tmpfs /run; ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward
+		nft 'add table ip lab; add chain ip lab wan { type filter hook forward priority 0; }'`)
+	for _, location := range locations {
+		err = errors.Join(err, shell(`l=%s net=%s
+			ip netns add $l; ip link add $l type veth peer name wan netns $l
+			ip addr add $net.1/24 dev $l; ip link set $l up
+			ip -n $l addr add $net.2/24 dev wan; ip -n $l link set wan up; ip -n $l link set lo up
+			ip -n $l route add default via $net.1`, location, subnet(location)))
+	}
+	return err
+}
+
+// dropPackets drops what passes between locations and matches any of the nftables expressions.
+func dropPackets(matches ...string) error {
+	rules := ""
+	for _, match := range matches {
+		rules += "add rule ip lab wan " + match + " drop;"
+	}
+	return run("nft", rules)
+}
+
+func passPackets() error { return run("nft", "flush chain ip lab wan") }
+
+// A volume is the mount point of a node's own XFS filesystem.
+type volume string
+
+func (v volume) dir() string { return filepath.Join(string(v), "node") }
+
+func (v volume) create() error {
+	return shell(`v=%s; mkdir -p $v; truncate -s 1500M $v.img; mkfs.xfs -q $v.img; mount -o loop,discard $v.img $v; mkdir $v/node`, v)
+}
+
+// cutPower drops all that was not synced. It proves that on a file of its own, so that a cut that does nothing is an error.
+func (v volume) cutPower() error {
+	return shell(`v=%s; echo unsynced >$v/canary; xfs_io -x -c shutdown $v; umount $v; mount -o loop,discard $v.img $v
+		if grep -qs unsynced $v/canary; then echo an unsynced write survived; exit 1; fi`, v)
+}
+
+func (v volume) wipe() error { return shell(`v=%s; rm -rf $v/node; mkdir $v/node`, v) }
+
+func (v volume) snapshot() error {
+	return shell(`v=%s; rm -rf $v/old; cp -a --reflink=always $v/node $v/old; sync -f $v`, v)
+}
+
+func (v volume) rollBack() error { return shell(`v=%s; rm -rf $v/node; mv $v/old $v/node`, v) }
+
+// fill leaves no room. Its filler is allocated and never written, so it takes no memory.
+func (v volume) fill() error {
+	return shell(`v=%s; i=0; for size in 256M 16M 1M 64K 4K; do
+		while i=$((i+1)); fallocate -l $size $v/filler$i 2>/dev/null; do :; done; done`, v)
+}
+
+func (v volume) unfill() error { return shell(`rm %s/filler*`, v) }
+
+// flipBits damages data files at random places.
+func (v volume) flipBits(rng *rand.Rand, count int) error {
+	paths, err := filepath.Glob(filepath.Join(v.dir(), "data", "*"))
+	if len(paths) == 0 {
+		return errors.Join(err, fmt.Errorf("%s has no data files", v))
+	}
+	for range count {
+		if err := flipBit(rng, paths[rng.IntN(len(paths))]); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func flipBit(rng *rand.Rand, path string) error {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_SYNC, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return err
+	}
+	b, at := []byte{0}, rng.Int64N(info.Size())
+	if _, err := file.ReadAt(b, at); err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte{b[0] ^ 0x10}, at)
+	return err
+}

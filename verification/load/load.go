@@ -1,0 +1,107 @@
+// Package load takes one run from a made-up detector, watches it at every keeper, audits it, and records all of that.
+// It needs only a connection file, and knows nothing of the faults.
+package load
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/verification/api"
+	"github.com/halcyon-daq/butterfly/verification/record"
+)
+
+const (
+	secondPass      = "second"
+	secondPassAfter = 45 * time.Second
+)
+
+// A Load is the clients of one run.
+type Load struct {
+	Client   *api.Client
+	Record   *record.Writer
+	Run      int64
+	Seed     uint64
+	Capacity int           // of each buffer, for the judge
+	Settle   time.Duration // the longest wait for the ended run to be whole and processed
+}
+
+var passes = []string{"prompt", secondPass}
+
+// Play emits frames until stop is closed, ends the run, and audits it. It calls settled before the audit.
+func (l *Load) Play(ctx context.Context, stop <-chan struct{}, settled func()) error {
+	l.recordPlan()
+	if err := l.control(ctx, http.MethodPut, "", fmt.Sprintf(`{"period":%q}`, period)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var observers sync.WaitGroup
+	defer observers.Wait()
+	defer cancel()
+	audited := make(chan struct{})
+	l.observe(ctx, &observers, audited)
+
+	begun := make(chan error, 1)
+	go func() {
+		api.Sleep(ctx, secondPassAfter)
+		begun <- l.control(ctx, http.MethodPut, "/passes/"+secondPass, `{"program":"prompt"}`)
+	}()
+	frames := l.detect(ctx, stop)
+	if err := <-begun; err != nil {
+		return err
+	}
+	from := time.Now()
+	if err := l.control(ctx, http.MethodPost, "/end", fmt.Sprintf(`{"frames":%d}`, frames)); err != nil {
+		return err
+	}
+	l.Record.Add(record.Event{Span: record.Since(from), End: &record.End{Frames: frames}})
+
+	l.awaitSettled(ctx, frames)
+	slog.Info("auditing", "frames", frames*len(l.Client.Streams), "settling_took", time.Since(from).Round(time.Second))
+	settled()
+	l.audit(ctx, frames)
+	close(audited)
+	observers.Wait()
+	return ctx.Err()
+}
+
+func (l *Load) recordPlan() {
+	plan := record.Plan{Run: l.Run, Seed: l.Seed, Streams: l.Client.Streams, Keepers: map[string]string{}, Passes: passes, Capacity: l.Capacity}
+	for site, keepers := range l.Client.Sites {
+		for _, keeper := range keepers {
+			plan.Keepers[keeper] = site
+		}
+	}
+	l.Record.Add(record.Event{Span: record.Since(time.Now()), Plan: &plan})
+}
+
+func (l *Load) url(node, path string) string {
+	return fmt.Sprintf("%s/v1/runs/%d%s", node, l.Run, path)
+}
+
+func framePath(k record.Key) string { return fmt.Sprintf("/streams/%s/frames/%d", k.Stream, k.Frame) }
+
+// control asks the keepers in turn until one agrees.
+func (l *Load) control(ctx context.Context, method, path, body string) error {
+	keepers := l.Client.Keepers()
+	var a api.Answer
+	for i, start := 0, time.Now(); time.Since(start) < l.Settle && ctx.Err() == nil; i++ {
+		if a = l.Client.Do(ctx, method, l.url(keepers[i%len(keepers)], path), []byte(body)); a.OK() {
+			return nil
+		}
+		api.Sleep(ctx, 500*time.Millisecond)
+	}
+	return fmt.Errorf("%s run %d%s: %v", method, l.Run, path, a)
+}
+
+func (l *Load) recordLoadAverage() {
+	data, _ := os.ReadFile("/proc/loadavg") // where there is none, the report does without
+	var average float64
+	if _, err := fmt.Sscan(string(data), &average); err == nil && average > 0 {
+		l.Record.Add(record.Event{Span: record.Since(time.Now()), Load: average})
+	}
+}
