@@ -135,7 +135,7 @@ func (k *keeper) change(apply func()) {
 		if k.mine(name) {
 			k.planner.Changed(name)
 			k.recorder.due[name] = struct{}{}
-			if run, _ := k.view.Run(name.Run); name.Raw() && !run.Settled {
+			if k.mayDiffer(name) {
 				k.audits[name] = time.Now()
 			}
 		}

@@ -151,11 +151,21 @@ func (k *keeper) audit(ctx context.Context) {
 	}
 }
 
+// mayDiffer reports whether a series is worth an audit. One of a settled run is so only
+// if a buffer has taken a frame anew, or if it has a conflict, of which repair copies just one side.
+// The caller holds mu.
+func (k *keeper) mayDiffer(name frame.Series) bool {
+	run, _ := k.view.Run(name.Run)
+	return name.Raw() && (!run.Settled || slices.ContainsFunc(k.view.Holders(name), func(h catalog.Holder) bool {
+		return !h.Doubled.Empty() || h.Role == cluster.Buffer && !h.Good().Empty()
+	}))
+}
+
 // compareAll makes each of this site's holders compare with every other holder.
 func (k *keeper) compareAll(ctx context.Context, name frame.Series, holders []catalog.Holder) error {
 	for _, ours := range holders {
 		for _, other := range holders {
-			if ours.Location != k.Self.Location || ours.Node == other.Node {
+			if ours.Location != k.Self.Location || ours.Draining || ours.Node == other.Node {
 				continue
 			}
 			for both := ours.Marked[frame.Primary].Intersect(other.Good()); !both.Empty(); {
