@@ -62,6 +62,15 @@ func printMachines(w io.Writer, nodes []client.NodeStatus) {
 		row(w, location, fmt.Sprintf("%d of %d %ss", up, len(group), fullest.Role), size(used),
 			fmt.Sprintf("%.0f%% (%s)", 100*fill(fullest), fullest.Name))
 	}
+	for _, n := range nodes {
+		switch {
+		case !n.Draining || !n.Up:
+		case n.UsedBytes > 0:
+			fmt.Fprintf(w, "%s is draining, and has %s left.\n", n.Name, size(n.UsedBytes))
+		default:
+			fmt.Fprintf(w, "%s is drained, and may be removed.\n", n.Name)
+		}
+	}
 }
 
 func fill(n client.NodeStatus) float64 {

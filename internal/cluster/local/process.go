@@ -109,6 +109,15 @@ func (c *Cluster) Kill(name string) error {
 	return nil
 }
 
+// StopNode sends SIGTERM to a node, as a service manager would, and waits until it is gone.
+func (c *Cluster) StopNode(name string) error {
+	if c.running(name) == nil {
+		return fmt.Errorf("%s is not running", name)
+	}
+	c.stopNodes([]*cluster.Node{c.Config.Node(name)})
+	return nil
+}
+
 // signal asks for the end of a process that may have ended already.
 func (p *process) signal(signals ...os.Signal) {
 	p.expected.Store(true)

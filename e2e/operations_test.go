@@ -1,0 +1,310 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/audit"
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+// These tests follow docs/operations.md, step by step.
+
+// shiftShape has two stores and two keepers at Corbel, which is where the work is done.
+func shiftShape() local.Shape {
+	shape := leanShape()
+	shape.Sites[0].Stores = 2
+	shape.Sites[1].Stores, shape.Sites[1].Keepers = 2, 2
+	return shape
+}
+
+func TestReplacingAStore(t *testing.T) {
+	shape := shiftShape()
+	shape.Sites[1].Stores++
+	var added *cluster.Node
+	shape.Tune = func(c *cluster.Config) {
+		added = c.Node("corbel-store-2")
+		c.Nodes = slices.DeleteFunc(c.Nodes, func(n *cluster.Node) bool { return n == added })
+	}
+	s := newShift(t, shape)
+	old := s.Config.Node("corbel-store-0")
+
+	adding := s.during("adding a store", func(run uint64) {
+		s.edit(func(c *cluster.Config) { c.Nodes = append(c.Nodes, added) })
+		s.start(added)
+		s.restart(cluster.Store, cluster.Worker, cluster.Keeper, cluster.Buffer)
+		until(t, func() error { return s.hasBytes(added) })
+		s.progress(local.Corbel, run)
+	})
+	s.verify(1, adding)
+
+	draining := s.during("draining a store", func(run uint64) {
+		must(0, s.hasBytes(old))
+		s.edit(func(*cluster.Config) { old.Draining = true })
+		s.restart(cluster.Buffer, cluster.Keeper)
+		s.expect(0, "status", old.Name+" is draining")
+		must(0, s.StopNode(old.Name))
+		s.start(old)
+		s.eventually(0, "status", old.Name+" is drained")
+		// At once, so that nothing can have been fetched again from the other site.
+		s.destroy(old)
+		s.expect(0, "verify 1", s.whole(1))
+		s.progress(local.Corbel, run)
+	})
+
+	removing := s.during("removing a store", func(run uint64) {
+		s.edit(func(c *cluster.Config) {
+			c.Nodes = slices.DeleteFunc(c.Nodes, func(n *cluster.Node) bool { return n == old })
+		})
+		s.restart(cluster.Keeper)
+		s.expect(0, "status", "corbel 2 of 2 stores")
+		s.progress(local.Corbel, run)
+	})
+	s.verify(adding, draining, removing)
+}
+
+func (s *shift) hasBytes(store *cluster.Node) error {
+	status, err := s.client.Status(s.t.Context())
+	if !slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Name == store.Name && n.UsedBytes > 0 }) {
+		return errors.Join(err, fmt.Errorf("%s has nothing", store.Name))
+	}
+	return nil
+}
+
+func TestRenewingRestartingAndRebuilding(t *testing.T) {
+	s := newShift(t, shiftShape())
+
+	renewing := s.during("renewing certificates", func(run uint64) {
+		before := s.serials()
+		s.expect(0, "init --renew --cluster "+s.ConfigPath())
+		until(t, func() error {
+			for name, serial := range s.serials() {
+				if serial == before[name] {
+					return fmt.Errorf("%s still shows its old certificate", name)
+				}
+			}
+			return nil
+		})
+		s.progress(local.Corbel, run)
+	})
+
+	restarting := s.during("restarting every node", func(run uint64) {
+		s.restart(cluster.Ledger, cluster.Store, cluster.Worker, cluster.Keeper, cluster.Buffer)
+		s.progress(local.Corbel, run)
+	})
+	s.verify(1, renewing, restarting)
+
+	rebuilding := s.during("rebuilding a destroyed site", func(run uint64) {
+		s.progress(local.Corbel, run)
+		s.destroyed = local.Corbel
+		s.destroy(s.at(local.Corbel)...)
+		s.progress(local.Ridgeway, run)
+
+		// Until its stores are back, `verify` names what the site lacks.
+		stores := s.Config.Select(local.Corbel, cluster.Store)
+		s.start(slices.DeleteFunc(s.at(local.Corbel), func(n *cluster.Node) bool { return n.Role == cluster.Store })...)
+		s.expect(exitUnfinished, "verify 1", "runs/1/streams/s000/frames/0: corbel has no good copy", "repair copies it from the other site")
+		s.start(stores...)
+		s.progress(local.Corbel, run)
+	})
+	s.verify(1, renewing, restarting)
+	// An output that only Corbel had is gone, as docs/promises.md allows. Nothing else may be.
+	until(t, func() error {
+		verdict := decode[audit.Verdict](t, s.pipe(nil, fmt.Sprint("verify --json ", rebuilding)).out)
+		if len(verdict) != 1 || slices.ContainsFunc(verdict[0].Differences, func(d audit.Difference) bool { return d.Problem != "the output was destroyed" }) {
+			return fmt.Errorf("verify says %+v", verdict)
+		}
+		return nil
+	})
+}
+
+// serials is the serial number of the certificate that each node shows.
+func (s *shift) serials() map[string]string {
+	roots, serials := must(auth.LoadCA(auth.CAPath(s.Config))), map[string]string{}
+	for _, n := range s.Config.Nodes {
+		if n.Addr != "" {
+			conn := must(tls.Dial("tcp", n.Addr, &tls.Config{RootCAs: roots}))
+			serials[n.Name] = conn.ConnectionState().PeerCertificates[0].SerialNumber.String()
+			conn.Close()
+		}
+	}
+	return serials
+}
+
+func TestADeletedRunNeverComesBack(t *testing.T) {
+	s := newShift(t, shiftShape())
+	workers := s.Config.Select("", cluster.Worker)
+	// The run is large enough that a store gives its room back at once.
+	const doomed, deleteIt = 100, "run delete 100"
+	marker := s.send(doomed, "s000", 0, 20)[5000:5032]
+	s.send(doomed, "s001", 0, 20)
+	s.eventually(0, "verify 100", "40 frames and 40 outputs")
+	s.expect(exitRefused, deleteIt, "is open")
+	s.expect(0, "run end 100 --frames 20")
+
+	old := t.TempDir()
+	s.during("deleting a run while a site is away", func(uint64) {
+		s.kill(workers...)
+		s.expect(0, "reprocess 100 again --site ridgeway")
+		s.eventually(exitRefused, deleteIt+" --site ridgeway", "pass again", "not complete")
+		s.start(workers...)
+		s.expect(0, "wait 100 --pass again --site ridgeway")
+
+		s.kill(s.at(local.Corbel)...)
+		for _, n := range s.at(local.Corbel) {
+			must(0, os.CopyFS(filepath.Join(old, n.Name), os.DirFS(n.Dir)))
+		}
+		s.expect(0, deleteIt+" --site ridgeway", "deleted")
+		s.start(s.at(local.Corbel)...)
+		s.checkDeleted(doomed, marker)
+	})
+
+	// Corbel's stores have the run again, and no keeper remembers that it was deleted.
+	s.during("rolling a site back to before a deletion", func(uint64) {
+		s.destroyed = local.Corbel
+		s.destroy(s.at(local.Corbel)...)
+		for _, n := range s.at(local.Corbel) {
+			must(0, os.CopyFS(n.Dir, os.DirFS(filepath.Join(old, n.Name))))
+		}
+		if s.onDisk(marker) == nil {
+			t.Fatal("the old disks do not have the run")
+		}
+		keepers := s.Config.Select(local.Ridgeway, cluster.Keeper)
+		s.destroy(keepers...)
+		s.start(append(keepers, s.at(local.Corbel)...)...)
+		s.checkDeleted(doomed, marker)
+	})
+	s.checkDeleted(doomed, marker)
+	s.verify(1)
+}
+
+func (s *shift) checkDeleted(run uint64, marker []byte) {
+	s.t.Helper()
+	for _, site := range s.Config.Sites {
+		s.eventually(0, "run list --site "+site, fmt.Sprint(run, " deleted"))
+		for _, line := range []string{"get %d s000 0", "get %d s000 0 --pass prompt", "results %d", "run start %d", "reprocess %d anew"} {
+			s.expect(exitNotFound, fmt.Sprintf(line, run)+" --site "+site, "was deleted")
+		}
+	}
+	until(s.t, func() error { return s.onDisk(marker) })
+	if o := s.pipe(noise(1), fmt.Sprint("send ", run, " s000 --first 1000")); o.code != exitRefused || !o.says("was deleted") {
+		s.t.Errorf("sending to a deleted run: %s", o)
+	}
+}
+
+// onDisk names a store's file that has the given bytes.
+func (s *shift) onDisk(marker []byte) (found error) {
+	for _, store := range s.Config.Select("", cluster.Store) {
+		_ = filepath.WalkDir(store.Dir, func(path string, _ fs.DirEntry, _ error) error {
+			if data, _ := os.ReadFile(path); bytes.Contains(data, marker) { // the store may have removed it since
+				found = fmt.Errorf("%s has bytes of the deleted run", path)
+			}
+			return nil
+		})
+	}
+	return found
+}
+
+func TestDoingWithoutKeepers(t *testing.T) {
+	s := newShift(t, shiftShape())
+	keepers, ledger := s.Config.Select("", cluster.Keeper), s.Config.Select("", cluster.Ledger)
+	buffer := s.Config.Select("", cluster.Buffer)[0]
+
+	// Run 100 has a loss record, which is not to be worked out again from the frames.
+	s.send(100, "s000", 0, 1)
+	s.expect(0, "run end 100 --frames 1")
+	for _, site := range s.Config.Sites {
+		s.eventually(exitUnfinished, "gaps 100 --site "+site, "never_received")
+	}
+	emptying := s.during("emptying every keeper's disk", func(run uint64) {
+		s.progress(local.Corbel, run)
+		before := s.catalogs(1, 100)
+		s.destroy(keepers...)
+		s.start(keepers...)
+		if after := s.catalogs(1, 100); after != before {
+			t.Errorf("the catalogs were\n%s\nand are\n%s", before, after)
+		}
+	})
+
+	// The buffer's disk goes before the keepers return, so only what the sites took unaided is left.
+	first := make([][]byte, 2)
+	s.kill(slices.Concat(keepers, ledger)...)
+	for i, stream := range s.client.Streams() {
+		first[i] = s.send(200, stream, 0, 20)
+		s.awaitAtBothSites(200, stream, 0, first[i])
+	}
+	s.destroy(buffer)
+	s.start(buffer)
+	other := s.send(200, "s000", 3, 1)
+	s.awaitAtBothSites(200, "s000", 3, other)
+
+	s.start(slices.Concat(ledger, keepers)...)
+	s.expect(0, "run end 200 --frames 20")
+	s.eventually(exitUnfinished, "verify 200", "runs/200/streams/s000/frames/3: different bytes were sent under this name", "40 frames and 40 outputs")
+	for _, site := range s.Config.Sites {
+		s.eventually(0, "where 200 s000 3 --site "+site, "is saved", "all are kept")
+		if got := s.expect(0, "get 200 s000 0-19 --local --site "+site); got != string(first[0]) {
+			t.Errorf("%s does not serve the bytes that came first", site)
+		}
+		if flagged := must(s.client.At(site).Catalog(t.Context(), 200)).Streams[0].Conflicts; !slices.Equal(flagged, []client.Range{{From: 3, To: 4}}) {
+			t.Errorf("%s flags the conflicts %v", site, flagged)
+		}
+	}
+
+	// Inventories name frames, not checksums. Repair must still bring back both.
+	s.verify(1, emptying)
+	stores := s.Config.Select(local.Corbel, cluster.Store)
+	s.destroy(stores...)
+	s.start(stores...)
+	s.awaitAtBothSites(200, "s000", 0, first[0])
+	s.awaitAtBothSites(200, "s000", 3, other)
+}
+
+// awaitAtBothSites waits until each site has durable copies of frames that `send` cut from data.
+// It asks the stores themselves, as a keeper would.
+func (s *shift) awaitAtBothSites(run uint64, stream string, first uint32, data []byte) {
+	s.t.Helper()
+	keeper := must(node.New(s.Config, s.Config.Select("", cluster.Keeper)[0].Name, slog.Default()))
+	defer keeper.Client.Close()
+	key := frame.Key{Run: run, Stream: stream, N: first}
+	for part := range slices.Chunk(data, frameSize) {
+		for _, site := range s.Config.Sites {
+			until(s.t, func() error {
+				for _, store := range s.Config.Select(site, cluster.Store) {
+					stated, _ := protocol.Stat.Call(s.t.Context(), keeper.Client, store, protocol.StatRequest{Key: key, Verify: true})
+					if slices.ContainsFunc(stated.Copies, func(c frame.Copy) bool { return c.Sum == frame.SumOf(part) }) {
+						return nil
+					}
+				}
+				return fmt.Errorf("%s lacks %s with checksum %s", site, key, frame.SumOf(part))
+			})
+		}
+		key.N++
+	}
+}
+
+// catalogs is all that both sites say of some runs, but for when they said it.
+func (s *shift) catalogs(runs ...uint64) string {
+	var all strings.Builder
+	for _, site := range s.Config.Sites {
+		for _, run := range runs {
+			fmt.Fprintf(&all, "%+v\n", must(s.client.At(site).Catalog(s.t.Context(), run)).Streams)
+		}
+	}
+	return all.String()
+}
