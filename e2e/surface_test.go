@@ -168,6 +168,35 @@ func TestARepeatIsJudgedWithEveryKeeperDown(t *testing.T) {
 	o.offer(keys[3], "", data[1:], http.StatusConflict)
 }
 
+// With a site away, no loss record can be written. The repeat must not be waved through as a duplicate.
+func TestARepeatRescuesAFrameThatIsNowhere(t *testing.T) {
+	o := newUser(t, leanShape()).outsider()
+	key, data := frame.Key{Run: 1, Stream: "s000"}, noise(frameSize)
+	o.offer(key, "", data, http.StatusCreated)
+	until(t, func() error {
+		_, answer := o.ask(http.MethodGet, o.keepers()[0]+"/v1/"+key.String()+"/story", nil)
+		var story client.Story
+		if json.Unmarshal(answer, &story) != nil || story.State != client.Saved || bytes.Contains(answer, []byte("buffer-0")) {
+			return fmt.Errorf("the buffer does not let go: %s", answer)
+		}
+		return nil
+	})
+
+	o.each("", cluster.Store, o.Kill)
+	for _, n := range o.Config.Select("ridgeway", cluster.Store) {
+		must(0, os.RemoveAll(n.Dir))
+		must(0, o.StartNode(n.Name))
+	}
+	o.offer(key, "", data[1:], http.StatusConflict)
+	o.offer(key, "", data, http.StatusOK)
+	until(t, func() error {
+		if status, answer := o.ask(http.MethodGet, o.keepers()[0]+"/v1/"+key.String()+"?local=true", nil); !bytes.Equal(answer, data) {
+			return fmt.Errorf("got %d: %.200s", status, answer)
+		}
+		return nil
+	})
+}
+
 func TestTheHighestFrameOfTheLongestRun(t *testing.T) {
 	o := newUser(t, leanShape()).outsider()
 	const run = 1<<53 - 1

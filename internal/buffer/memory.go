@@ -51,28 +51,29 @@ func (b *buffer) recall(ctx context.Context) {
 	done()
 }
 
-// earlier finds what was sent before under a frame's name, and whether those
-// bytes are still somewhere. If they are not, the same bytes are welcome again.
-func (b *buffer) earlier(ctx context.Context, key frame.Key) (copies []frame.Copy, kept bool, err error) {
-	if copies, err = b.holder.Disk.Stat(key); err != nil {
-		return nil, false, err
-	}
-	for _, c := range copies {
-		if c.Mark != frame.Released {
-			return copies, true, nil
-		}
+// A past is what was sent before under a frame's name.
+type past struct {
+	copies []frame.Copy
+	// kept says that their bytes are here or at a store, and lost that they have a
+	// loss record. With a site or its keepers away, it may be neither.
+	kept, lost bool
+}
+
+func (b *buffer) earlier(ctx context.Context, key frame.Key) (past, error) {
+	copies, err := b.holder.Disk.Stat(key)
+	if err != nil || slices.ContainsFunc(copies, func(c frame.Copy) bool { return c.Mark != frame.Released }) {
+		return past{copies: copies, kept: true}, err
 	}
 	select {
 	case <-b.recalled:
 	case <-ctx.Done():
-		return nil, false, ctx.Err()
+		return past{}, ctx.Err()
 	}
 	if len(copies) == 0 && !b.holder.Record(key.Series()).Seen.Has(key.N) {
-		return nil, false, nil
+		return past{}, nil
 	}
 	atSites, lost := b.lookup(ctx, key)
-	copies = append(copies, atSites...)
-	return copies, len(copies) > 0 && !lost, nil
+	return past{copies: append(copies, atSites...), kept: len(atSites) > 0, lost: lost}, nil
 }
 
 // lookup asks every keeper for a frame's copies, and goes by the first that knows.

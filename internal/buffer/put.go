@@ -102,47 +102,63 @@ func (b *buffer) enter(ctx context.Context, key frame.Key) (leave func(), err er
 
 // receive makes a new frame durable, or compares a repeat with what came before.
 func (b *buffer) receive(ctx context.Context, u *upload) (status int, sum frame.Sum, err error) {
-	earlier, kept, err := b.earlier(ctx, u.key)
-	if err != nil {
+	past, err := b.earlier(ctx, u.key)
+	switch {
+	case err != nil:
 		return 0, sum, err
-	}
-	if kept {
-		hasher := frame.NewHasher()
-		_, err := io.Copy(hasher, u)
-		return http.StatusOK, hasher.Sum(), u.judge(err, hasher.Sum(), earlier)
-	}
-	if len(earlier) == 0 && b.holder.Record(u.key.Series()).Lost(catalog.Throttled).Has(u.key.N) {
+	case past.kept:
+		return u.compare(past.copies)
+	case len(past.copies) == 0 && b.holder.Record(u.key.Series()).Lost(catalog.Throttled).Has(u.key.N):
 		return 0, sum, wire.Errorf(http.StatusGone, "%s was refused before, and has a loss record", u.key)
 	}
 
+	// A repeat that nobody can vouch for may be the only copy left, so it is kept again if it fits.
+	sum, err = b.keep(ctx, u, past.copies)
+	switch {
+	case len(past.copies) == 0 || past.lost:
+		return http.StatusCreated, sum, err
+	case errors.Is(err, errNoRoom) && u.size >= 0: // none of it has been read
+		return u.compare(past.copies)
+	}
+	return http.StatusOK, sum, err
+}
+
+func (u *upload) compare(earlier []frame.Copy) (status int, sum frame.Sum, err error) {
+	hasher := frame.NewHasher()
+	_, err = io.Copy(hasher, u)
+	return http.StatusOK, hasher.Sum(), u.judge(err, hasher.Sum(), earlier)
+}
+
+// keep finds room for a frame, and makes it durable unless it differs from the earlier copies.
+func (b *buffer) keep(ctx context.Context, u *upload, earlier []frame.Copy) (sum frame.Sum, err error) {
 	var reserved int64
 	defer func() { b.tell(func(c *custody.Custody) { c.Unreserve(reserved) }) }()
 	if u.size >= 0 {
 		if err := b.reserve(ctx, u.size, u.wait); err != nil {
-			return 0, sum, err
+			return sum, err
 		}
 		reserved = u.size
 	}
 	defer b.turns.take(ctx, u.size)()
 	writer, err := b.holder.Create(u.key, u.size)
 	if err != nil {
-		return 0, sum, err
+		return sum, err
 	}
 	defer writer.Abort()
 	_, err = writer.ReadFrom(u)
 	if err := u.judge(err, writer.Sum(), earlier); err != nil {
-		return 0, sum, err
+		return sum, err
 	}
 	if u.size < 0 {
 		if err := b.reserve(ctx, writer.Size(), u.wait); err != nil {
-			return 0, sum, err
+			return sum, err
 		}
 		reserved = writer.Size()
 	}
 	if sum, err = b.commit(u, writer); err == nil {
 		reserved = 0 // the room is the frame's now
 	}
-	return http.StatusCreated, sum, err
+	return sum, err
 }
 
 // commit makes a frame durable with its mark, and only then gives it to custody.
