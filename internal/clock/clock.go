@@ -3,6 +3,7 @@
 package clock
 
 import (
+	"context"
 	"os"
 	"strings"
 	"sync"
@@ -36,6 +37,15 @@ var (
 func Now() time.Time {
 	follow()
 	return time.Now().Round(0).Add(time.Duration(offset.Load()))
+}
+
+// Sleep waits for d on the monotonic clock, or until ctx ends. It reports whether ctx is still live.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }
 
 func readOffset(path string) {

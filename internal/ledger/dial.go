@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/node"
 )
@@ -99,7 +100,7 @@ func (r *router) run(ctx context.Context) {
 			}
 			r.route(chooseMember(r.members, reports, r.node.Self.Location, start), reports)
 		}
-		if !sleep(ctx, probeEvery) {
+		if !clock.Sleep(ctx, probeEvery) {
 			return
 		}
 	}

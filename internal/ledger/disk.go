@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.uber.org/zap"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/node"
 )
 
@@ -33,7 +34,7 @@ func awaitRoom(ctx context.Context, n *node.Node) error {
 		if !warned {
 			n.Log.Error("the disk is full; this member is out of the ledger until there is room")
 		}
-		if !sleep(ctx, time.Second) {
+		if !clock.Sleep(ctx, time.Second) {
 			return ctx.Err()
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/node"
@@ -257,7 +258,7 @@ func (b *bench) load() (stop func()) {
 	var wg sync.WaitGroup
 	for range 4 {
 		wg.Go(func() {
-			for sleep(ctx, 20*time.Millisecond) {
+			for clock.Sleep(ctx, 20*time.Millisecond) {
 				b.put(ctx)
 			}
 		})
@@ -306,7 +307,7 @@ func (b *bench) refuses() {
 	b.t.Helper()
 	ctx, cancel := context.WithTimeout(b.t.Context(), 10*time.Second)
 	defer cancel()
-	for sleep(ctx, 50*time.Millisecond) {
+	for clock.Sleep(ctx, 50*time.Millisecond) {
 		if b.put(ctx) {
 			b.t.Fatal("a write was committed by members that cannot know what came before")
 		}

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/ledger/guard"
 )
@@ -151,7 +152,7 @@ func (m *member) watch(ctx context.Context, e *running) error {
 		heir, steady int
 		said         string
 	)
-	for pause := guard.Quiet; sleep(ctx, pause); {
+	for pause := guard.Quiet; clock.Sleep(ctx, pause); {
 		began := time.Now()
 		reports := survey(ctx, m.node.Client, m.members, question{Fence: fence}, func(report) bool { return false })
 		fence = e.raft.learn(forGuard(reports), began)

@@ -65,12 +65,3 @@ func forGuard(reports []*report) guard.Survey {
 	}
 	return s
 }
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -192,7 +192,7 @@ func (b *Book) insist(ctx context.Context, plan func() (*Txn, error)) error {
 		}
 		if _, revision, err := b.write(ctx, *t, writeTimeout); err == nil {
 			b.await(ctx, revision)
-		} else if !sleep(ctx, retryGap) {
+		} else if !clock.Sleep(ctx, retryGap) {
 			return ctx.Err()
 		}
 	}

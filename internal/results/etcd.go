@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -185,7 +186,7 @@ func (e *etcd) watch(ctx context.Context) (pb.Watch_WatchClient, int64, error) {
 
 func probe(ctx context.Context, stream pb.Watch_WatchClient) {
 	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
-	for sleep(ctx, probeGap) && stream.Send(request) == nil {
+	for clock.Sleep(ctx, probeGap) && stream.Send(request) == nil {
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -63,7 +64,7 @@ func (b *Book) follow(ctx context.Context) {
 		} else if previous == nil && ctx.Err() == nil {
 			b.log.Warn("lost sight of the ledger", "error", err)
 		}
-		sleep(ctx, pause)
+		clock.Sleep(ctx, pause)
 	}
 }
 
@@ -125,7 +126,7 @@ func (b *Book) await(ctx context.Context, revision int64) {
 // the ledger cannot commit, and lets its claims lapse.
 func (b *Book) keepSession(ctx context.Context) {
 	var session int64
-	for pause := time.Duration(0); sleep(ctx, pause); {
+	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
 		b.mu.RLock()
 		err := b.blind()
 		b.mu.RUnlock()
@@ -196,7 +197,7 @@ func (b *Book) send(ctx context.Context) {
 			defer b.mu.Unlock()
 			b.clerk.Finished(time.Now(), w, made)
 		})
-		sleep(ctx, WriteGap)
+		clock.Sleep(ctx, WriteGap)
 	}
 }
 
@@ -226,7 +227,7 @@ func (b *Book) chore(ctx context.Context, t *Txn) (made bool) {
 }
 
 func (b *Book) doChores(ctx context.Context) {
-	for pause := choreGap; sleep(ctx, pause); {
+	for pause := choreGap; clock.Sleep(ctx, pause); {
 		var chores []*Txn
 		var err error
 		b.mu.Lock()
@@ -252,7 +253,7 @@ func (b *Book) doChores(ctx context.Context) {
 // ship moves packs to the archive. While a site is dark it tries in vain, and they stay in the ledger.
 func (b *Book) ship(ctx context.Context) {
 	failing := false
-	for pause := shipGap; sleep(ctx, pause); {
+	for pause := shipGap; clock.Sleep(ctx, pause); {
 		var shipments []Shipment
 		b.mu.RLock()
 		if b.lost == nil {
@@ -292,7 +293,7 @@ func (b *Book) deliver(ctx context.Context, s Shipment) error {
 }
 
 func (b *Book) remember(ctx context.Context) {
-	for sleep(ctx, rememberGap) {
+	for clock.Sleep(ctx, rememberGap) {
 		b.save()
 	}
 }
@@ -306,13 +307,4 @@ func (b *Book) save() {
 		b.metrics.unsaved.Inc()
 		b.log.Debug("cannot note how far the ledger has come", "error", err)
 	}
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

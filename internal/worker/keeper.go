@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -80,7 +81,7 @@ func (w *worker) failOver(ctx context.Context, failed *cluster.Node, err error, 
 	if w.keeper.Swap(nil) != nil {
 		w.node.Log.Warn("lost the keeper", "keeper", failed.Name, "error", err)
 	} else if len(untried) == 0 {
-		protocol.Sleep(ctx, retryEvery)
+		clock.Sleep(ctx, retryEvery)
 	}
 	if len(untried) == 0 {
 		untried = slices.DeleteFunc(slices.Clone(keepers), func(k *cluster.Node) bool { return k == failed })
@@ -165,7 +166,7 @@ func (w *worker) leave(ctx context.Context, last *cluster.Node, keepers []*clust
 // compare looks at one other keeper now and then, and proposes it if it is the
 // better one. Workers look at different moments, so they do not move as a herd.
 func (w *worker) compare(ctx context.Context, keepers []*cluster.Node, better chan<- *cluster.Node) {
-	for len(keepers) > 1 && protocol.Sleep(ctx, compareEvery/2+rand.N(compareEvery)) {
+	for len(keepers) > 1 && clock.Sleep(ctx, compareEvery/2+rand.N(compareEvery)) {
 		mine := w.keeper.Load()
 		if mine == nil {
 			continue

@@ -15,9 +15,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/node"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -76,7 +76,7 @@ func (p *programs) look() {
 }
 
 func (p *programs) maintain(ctx context.Context) {
-	for protocol.Sleep(ctx, lookEvery) {
+	for clock.Sleep(ctx, lookEvery) {
 		p.look()
 		p.retire(retireAfter)
 	}

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/scenario"
@@ -68,8 +69,8 @@ func (r *Rig) corrupt(ctx context.Context, f scenario.Fault, candidates []*machi
 		if time.Since(start) > corruptPatience {
 			return effect, fmt.Errorf("found %d stored frames to corrupt in %s, not %d", len(effect.Corrupted), corruptPatience, want)
 		}
-		if err := sleep(ctx, 50*time.Millisecond); err != nil {
-			return effect, err
+		if !clock.Sleep(ctx, 50*time.Millisecond) {
+			return effect, ctx.Err()
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/drill/rig/wan"
 	"github.com/halcyon-daq/butterfly/internal/scenario"
 )
@@ -71,8 +72,8 @@ func (r *Rig) takeDown(ctx context.Context, f scenario.Fault, hit []*machine) er
 		}
 		return m.add(f)
 	})
-	if err := errors.Join(err, sleep(ctx, f.Notice)); err != nil {
-		return err
+	if !clock.Sleep(ctx, f.Notice) || err != nil {
+		return errors.Join(err, ctx.Err())
 	}
 	err = each(hit, func(m *machine) error {
 		if err := m.kill(); err != nil {
@@ -173,13 +174,4 @@ func names(machines []*machine) []string {
 		names[i] = m.Name
 	}
 	return names
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

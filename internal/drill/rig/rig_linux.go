@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/drill/rig/namespace"
@@ -112,7 +113,7 @@ func (r *Rig) awaitReady(ctx context.Context) error {
 		if time.Since(progress) > readyPatience {
 			return fmt.Errorf("%v did not become ready; see %s", names(waiting), r.Cluster.LogPath(waiting[0].Name))
 		}
-		if sleep(ctx, 200*time.Millisecond) != nil {
+		if !clock.Sleep(ctx, 200*time.Millisecond) {
 			return context.Cause(ctx)
 		}
 		still := answering(waiting, func(m *machine) bool {

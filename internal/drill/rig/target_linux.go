@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/scenario"
 )
@@ -76,8 +77,8 @@ func (r *Rig) leader(ctx context.Context) (*machine, error) {
 		if time.Since(start) > leaderPatience {
 			return nil, fmt.Errorf("after %s, %d ledger members say that they lead", leaderPatience, len(leaders))
 		}
-		if err := sleep(ctx, 100*time.Millisecond); err != nil {
-			return nil, err
+		if !clock.Sleep(ctx, 100*time.Millisecond) {
+			return nil, ctx.Err()
 		}
 	}
 }

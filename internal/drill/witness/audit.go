@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/drill/history"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -109,7 +110,7 @@ func (o *Observer) auditBytes(ctx context.Context, keepers []int, first int, key
 	for try := 0; try < 3 && read.Status == 0; try++ {
 		keeper := keepers[(first+try)%len(keepers)]
 		read = o.readBack(ctx, keeper, key, auditTimeout)
-		for read.Status == http.StatusServiceUnavailable && key.Pass != "" && o.elapsed() < o.limit && sleep(ctx, time.Second/2) {
+		for read.Status == http.StatusServiceUnavailable && key.Pass != "" && o.elapsed() < o.limit && clock.Sleep(ctx, time.Second/2) {
 			read = o.readBack(ctx, keeper, key, auditTimeout)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/drill/history"
 	"github.com/halcyon-daq/butterfly/internal/drill/workload"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -100,7 +101,7 @@ func (d *detector) insist(ctx context.Context, c history.Control, method, path, 
 		c.Exchange = d.do(asking, method, keepers[try/2%len(keepers)]+path, []byte(body), nil)
 		cancel()
 		d.Record(history.Event{Control: new(c)})
-		if c.OK() || !sleep(ctx, controlPause) {
+		if c.OK() || !clock.Sleep(ctx, controlPause) {
 			return
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/drill/history"
 )
@@ -14,7 +15,7 @@ import (
 func (o *Observer) sampleGauges(ctx context.Context) {
 	var before map[string]client.NodeStatus
 	var then history.Time
-	for keeper := 0; sleep(ctx, 930*time.Millisecond); {
+	for keeper := 0; clock.Sleep(ctx, 930*time.Millisecond); {
 		var status client.Status
 		e := o.get(ctx, time.Second, o.keepers[keeper]+"/v1/status", decodeInto(&status))
 		if !e.OK() {
@@ -51,7 +52,7 @@ func (o *Observer) AwaitWorkers(ctx context.Context, slots int) {
 	for {
 		var status client.Status
 		o.get(ctx, askTimeout, o.keepers[0]+"/v1/status", decodeInto(&status))
-		if status.Workers[o.site].Slots >= slots || !sleep(ctx, 200*time.Millisecond) {
+		if status.Workers[o.site].Slots >= slots || !clock.Sleep(ctx, 200*time.Millisecond) {
 			return
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/drill/history"
 	"github.com/halcyon-daq/butterfly/internal/drill/workload"
@@ -146,7 +147,7 @@ func (o *Observer) awaitSettled(ctx context.Context) {
 		}
 	}
 	since := o.elapsed()
-	for sleep(ctx, 100*time.Millisecond) && o.elapsed() < o.limit {
+	for clock.Sleep(ctx, 100*time.Millisecond) && o.elapsed() < o.limit {
 		if !o.finished() {
 			since = o.elapsed()
 		} else if o.elapsed() >= max(since+steadyFor, earliest) {
@@ -184,7 +185,7 @@ func (o *Observer) finished() bool {
 func (o *Observer) spotCheck(ctx context.Context) {
 	random := rand.New(rand.NewPCG(uint64(o.Plan.Scenario.Seed), workload.Sum([]byte(o.site))))
 	pick := func(s frame.Set) uint32 { return s.Lowest(1+random.IntN(s.Len())).End() - 1 }
-	for sleep(ctx, time.Second) {
+	for clock.Sleep(ctx, time.Second) {
 		begun := o.runsBegun()
 		keeper := random.IntN(len(o.keepers))
 		series := frame.Series{Run: begun[random.IntN(len(begun))].Number, Stream: o.Plan.Streams[random.IntN(len(o.Plan.Streams))]}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/drill/history"
 	"github.com/halcyon-daq/butterfly/internal/drill/workload"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -31,7 +32,7 @@ func (o *Observer) follow(ctx context.Context, keeper int, run workload.Run, pas
 	l := o.newListing(keeper, run.Number, pass)
 	l.Followed = true
 	cursor, pause := "", begins-o.elapsed()
-	for sleep(ctx, pause) {
+	for clock.Sleep(ctx, pause) {
 		l.Exchange = o.list(ctx, l, "?follow=true&after="+url.QueryEscape(cursor), &cursor)
 		if pause = 200 * time.Millisecond; l.OK() { // the pass is complete, unless a lost frame turns up
 			pause = time.Second

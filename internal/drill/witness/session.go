@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/drill/history"
 	"github.com/halcyon-daq/butterfly/internal/drill/workload"
 )
@@ -62,18 +63,7 @@ func (s *Session) elapsed() time.Duration { return history.Now().Sub(s.Start) }
 
 // SleepUntil waits for a time counted from the detector's start.
 func (s *Session) SleepUntil(ctx context.Context, t time.Duration) bool {
-	return sleep(ctx, t-s.elapsed())
-}
-
-// sleep reports whether ctx is still alive.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-	case <-timer.C:
-	}
-	return ctx.Err() == nil
+	return clock.Sleep(ctx, t-s.elapsed())
 }
 
 // A caller makes requests from one location.

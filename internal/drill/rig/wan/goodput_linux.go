@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"golang.org/x/sys/unix"
 )
 
@@ -52,9 +53,9 @@ func (w *WAN) Goodput(ctx context.Context, from, to int) (float64, error) {
 		go flood(ctx, conn.(*net.TCPConn))
 	}
 
-	sleep(ctx, goodputWarmUp)
+	clock.Sleep(ctx, goodputWarmUp)
 	start, before := time.Now(), delivered(conns)
-	sleep(ctx, goodputSpan)
+	clock.Sleep(ctx, goodputSpan)
 	return float64(delivered(conns)-before) / time.Since(start).Seconds(), ctx.Err()
 }
 
@@ -98,12 +99,5 @@ func flood(ctx context.Context, conn *net.TCPConn) {
 		if _, err := conn.Write(chunk); err != nil {
 			return
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }
