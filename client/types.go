@@ -48,9 +48,9 @@ type StreamCatalog struct {
 	SavedPrefix uint32 `json:"saved_prefix"`
 	// SettledPrefix is the first frame that is neither saved nor lost.
 	SettledPrefix uint32 `json:"settled_prefix"`
-	// Unsaved is every frame below Known that is not known to be saved.
+	// Unsaved lists the frames below Known that this site cannot call saved.
 	Unsaved []Gap `json:"unsaved"`
-	// Missing is every frame below Known of which this site has no good copy. The
+	// Missing lists the frames below Known that this site cannot serve itself. The
 	// reason is at_other_site, in_buffer, lost or unknown.
 	Missing []Gap `json:"missing"`
 	// Conflicts are frames under whose name different bytes were sent. All are kept.

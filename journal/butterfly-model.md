@@ -16,7 +16,7 @@ What we took from them:
 - From the Rucio threads: no queue of requests. Work is *should have minus has*, the source is chosen at each try, and the same bytes again are a success.
 - From Pulsar's bug: exact sets, never a highest number seen.
 - From Jepsen on JetStream: fsync before every acknowledgement, and test with real power loss.
-- From CMS: a run's end states its length, so a missing tail shows. And from its doubled outputs: uniqueness at the commit, not at the hand-out.
+- From CMS: ending a run declares its frame count, or nobody would miss the last frames. And from its doubled outputs: uniqueness at the commit, not at the hand-out.
 - From the pilot systems: bench the worker that fails everything; leases in seconds.
 - From flesnet: the scheduler sees descriptors, never payloads.
 

@@ -11,7 +11,7 @@
 These were weighed on paper; only the last was built.
 
 **Ranges or bitmaps** is really a question about placement. Frames dealt to stores one by one would make each store's set a bitmap: 17 MB a
-run and site, 7 GB a year in every keeper. With 128 successive frames sharing a home, a run is 68,000 ranges of 8 bytes a site. So placement is in
+run and site, 7 GB a year in every keeper. With 128 successive frames sharing a home, a run is 68,000 ranges of 8 bytes a site; with 1,024, which it later became, 8,600. So placement is in
 spans, and the set is a sorted slice that nobody mutates, and no library was needed.
 
 **Saved must survive its evidence.** "Both inventories list it" stops being true when a site is destroyed, and *saved* may not be withdrawn. So

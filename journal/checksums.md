@@ -3,7 +3,7 @@
 **Problem.** Every frame is checksummed at the buffer and at each store, and again whenever it is read from a disk. The checksum also names the bytes: it tells a
 repeated frame from a different one, and one attempt's output from another's. At 12 GB/s its cost counts five times over.
 
-GB/s on one core. The first two rows are from the design study, on a Xeon; the third is `go test ./internal/frame -bench Checksums`, once, on an EPYC.
+GB/s on one core. The first two rows were measured before any of Butterfly was written, on a Xeon; the third is `go test ./internal/frame -bench Checksums`, once, on an EPYC.
 
 | | SHA-256 | BLAKE3 | XXH3-128 | CRC-32C | adler32, standard library | adler32, AVX2 |
 |---|---|---|---|---|---|---|

@@ -1,8 +1,8 @@
 # Custody: say *saved* only when it can stay true
 
-**Problem.** The brief calls a frame saved once it is durable in two locations, and the readout is a location. But a buffer holds 90 seconds, 1.1 TB in all,
-and a 20-minute sag keeps about 6 TB from Corbel. Those frames end at Ridgeway alone. Had we called them saved because the buffer had them for a while,
-losing Ridgeway would lose saved frames.
+**Problem.** Promise 1 calls a frame saved once it is durable in two locations, and the readout is a location. But a buffer holds 90 seconds, 1.1 TB in all,
+and a 20-minute sag keeps about 6 TB from Corbel. The buffers must drop their copies of those, which leaves only Ridgeway's. If a buffer's passing copy had counted as the second location,
+from then on one failure could take frames that were called saved.
 
 | Option | |
 |---|---|
@@ -16,8 +16,8 @@ cleared, so that the held frames make one gap in a stream and not many.
 
 ## A store's word counts for one life of that store
 
-A buffer lets go on two acknowledgements, and hours can pass between them. Meanwhile the first store may come back with an empty or an old disk, and an old
-disk looks like a plain restart. So an acknowledgement names the store's *boot*, the buffer keeps a call open to each store that it uses, and the word counts only while
+A buffer lets go on two acknowledgements, and hours can pass between them. Meanwhile the first store may come back with an empty or an old disk, and nothing
+tells an old disk from a current one. So an acknowledgement names the store's *boot*, the buffer keeps a call open to each store that it uses, and the word counts only while
 that boot answers. After a restart the buffer asks again, which moves no bytes if the copy is still there. What remains is the few seconds that it takes to notice a silent store.
 
 With the rule taken out, the simulation first caught a buffer letting go of a pinned frame with one copy left at seed 137. So 137 schedules would not have shown it.

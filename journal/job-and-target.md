@@ -1,7 +1,7 @@
 # The job and the target
 
-**The job**: take a run from the readout to done. Every frame is saved and identical at both sites, with one committed result,
-and every frame that was not saved is accounted for.
+**The job**: see a run through. At the end the two sites have the same bytes for each frame and agree on its one result,
+and there is a record of whatever could not be saved.
 
 **The size**: 240 streams of 50 MB frames, one a second each, from 80 buffers that hold 90 seconds. A run is 10 hours, 8.64 M
 frames and 432 TB, and there are 200 a year. The design should reach ten times the streams and the workers by adding machines.

@@ -34,7 +34,7 @@ Not handled: if every frame suddenly takes much longer, each gets a backup until
 
 ## Whose fault is a failure?
 
-The design asked for failures on several workers that each succeeded on another frame afterwards. Taken literally, that has two holes.
+The first plan blamed a frame once it had failed on a few workers, all of which then went on to finish some other frame. Taken literally, that has two holes.
 
 - A worker is benched for failures in a row, and oldest-first hands it poison frames in a row. It would be benched for the frames' fault, and they would never be convicted.
   So nothing is inferred from streaks. After any failure the worker is probed on a frame known to be good, and only a failed probe benches it. A black hole then eats one real frame a slot.

@@ -2,10 +2,10 @@
 
 ## The problem
 Six keepers must commit exactly one result for each frame, through a ledger 25 ms away, at 240 a second and at up to 10,000 in a sped-up run.
-The ledger must stay under 1 GB, also for a day with a site dark (20 M results) and for a year of runs. The design's own measurement was the warning: 1.3 M keys took 853 MiB.
+The ledger must stay under 1 GB, also for a day with a site dark (20 M results) and for a year of runs. A trial before any code was the warning: 1.3 M keys took 853 MiB.
 
 ## Options
-1. **A key for each result**, written if absent. This is the design's wording. etcd itself refuses the second commit, until the key is trimmed; from then on
+1. **A key for each result**, written if absent. This was the first plan. etcd itself refuses the second commit, until the key is trimmed; from then on
    the refusal rests on what the keeper's mirror knows, and on a fence.
 2. **A key for each stream**, compared and swapped. Not built: keepers that share a stream would refuse each other's batches, at 100 ms a try.
 3. **A log**: one key for a whole batch, and the lowest revision that names a frame is its result. The commit's place in the ledger still decides alone,

@@ -1,6 +1,6 @@
 # TCP with BBR, TCP with CUBIC, or QUIC
 
-**Problem.** The design chose TCP with BBR on figures taken with 60,000-byte packets, which flatter every
+**Problem.** We first chose TCP with BBR on figures taken with 60,000-byte packets, which flatter every
 sender. A real path may have 1,500, so forty times as many packets to lose. QUIC recovers from loss well, and
 would need nothing of the kernel. Does the choice survive?
 

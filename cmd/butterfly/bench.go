@@ -23,9 +23,9 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Measure what a gigabyte costs, beside the least that it could",
-		Long: `Push new frames, as fast as they are taken, through one buffer into one store at
-each site, and read them back. In the same run, measure the floor: the same bytes
-through only the TLS hops, checksums and durable writes that the job needs.
+		Long: `Send frames flat out to a cluster with one buffer and a store a site, and read them
+back. Rounds alternate with the floor: a bare relay that encrypts, checksums and
+syncs those frames as often as Butterfly must, and does nothing else.
 
 It needs Linux and 8 GB of free disk, and removes what it writes.`,
 		Args: cobra.NoArgs,

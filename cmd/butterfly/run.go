@@ -42,7 +42,7 @@ func runStartCommand() *cobra.Command {
 
 func runEndCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "end RUN --frames N", Short: "End a run, saying how many frames each stream should have", Args: cobra.ExactArgs(1)}
-	frames := cmd.Flags().Uint32("frames", 0, "every stream should have frames 0 to `N`-1")
+	frames := cmd.Flags().Uint32("frames", 0, "expect `N` frames of each stream")
 	cobra.CheckErr(cmd.MarkFlagRequired("frames"))
 	return onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
 		if err := s.client.EndRun(ctx, run, *frames); err != nil {

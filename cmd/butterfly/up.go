@@ -28,7 +28,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "up --dir DIR [--scenario FILE] [-- PROGRAM ARG...]",
 		Short: "Run a whole cluster on this machine",
-		Long: `Run a whole cluster on loopback, one process a node, until SIGINT or SIGTERM.
+		Long: `Start every node of a cluster as a local process, and run until SIGINT or SIGTERM.
 When all is ready, DIR/cluster.json says how to reach it. Logs are in DIR/logs.
 A node that dies is not restarted. An existing DIR is resumed, with the size that it has.
 

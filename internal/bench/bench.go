@@ -1,6 +1,6 @@
-// Package bench measures what a gigabyte costs on its way through one buffer
-// into one store at each site, beside the floor: the same frames through only
-// the TLS hops, checksums and durable writes that the job needs.
+// Package bench measures what a gigabyte costs from a sender to both sites' disks,
+// beside the floor: a bare relay that encrypts, checksums and syncs the same
+// frames as often as Butterfly must, and does nothing else.
 package bench
 
 import (

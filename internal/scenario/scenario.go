@@ -1,5 +1,5 @@
-// Package scenario reads the files that describe a drill: one spell of the
-// detector, the cluster it runs on, and what goes wrong meanwhile.
+// Package scenario reads the files that describe a drill: a cluster, its load,
+// its network, and a schedule of faults.
 // scenarios/README.md is the format's reference.
 package scenario
 
@@ -73,7 +73,7 @@ type WAN struct {
 	Delay       time.Duration // one way
 	Loss        float64       // share of packets, each way
 	Link        float64       // each site's link, as a multiple of Load.Rate; 0 is uncapped
-	ReadoutLink float64       // the same for all that leaves the readout
+	ReadoutLink float64       // the readout's uplink, likewise
 	MTU         int
 	Queue       time.Duration // each link's queue, at its full capacity
 }

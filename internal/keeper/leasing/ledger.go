@@ -13,8 +13,8 @@ import (
 
 const (
 	// openWait is how long frames wait to hear that their run was opened, since
-	// that fixes the prompt pass's parameters. Buffers also take frames of a run
-	// that nobody could open.
+	// that fixes the prompt pass's parameters. It may never be: a buffer takes
+	// frames of any run.
 	openWait = 3 * time.Second
 
 	// claimTimeout outlasts an election. Slots stand empty for a claim until it is answered.

@@ -2,7 +2,7 @@
 // the promises that it made before.
 //
 // Raft assumes that a disk never forgets. Ours may come back empty or old, and
-// an old disk looks like a plain restart, so every start is taken for amnesia.
+// a member cannot tell old from current, so every start is taken for amnesia.
 // The member stays deaf until it has learned two bounds from the others:
 //
 //   - its horizon: no vote or acknowledgement that it gave in an earlier life
