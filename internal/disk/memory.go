@@ -14,9 +14,9 @@ const (
 	slack     = alignment
 
 	// maxChunks bounds the memory of all the Readers and Writers of a process to
-	// 384 MiB and a block each. Nobody waits for a chunk, for its holder may be
+	// 320 MiB and a block each. Nobody waits for a chunk, for its holder may be
 	// a stalled sender: latecomers work a block at a time until one is free.
-	maxChunks = 384
+	maxChunks = 320
 )
 
 func alignUp(n int64) int64   { return alignDown(n + alignment - 1) }

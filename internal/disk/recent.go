@@ -7,7 +7,7 @@ const (
 	recentTicks = 10
 
 	// spareChunks are never used to keep a recent copy.
-	spareChunks = 64
+	spareChunks = 24
 )
 
 // A recent is the first chunks of a copy, or all of them, still in the memory

@@ -31,7 +31,7 @@ const (
 	// ballastSize spaces out collections. Frames' bytes lie outside Go's heap, which
 	// is then so small that it would be collected, and every sync.Pool with it,
 	// many times a second. The ballast itself is never touched, so it takes no memory.
-	ballastSize = 32 << 20
+	ballastSize = 16 << 20
 
 	notePrefix = "records/"
 )

@@ -15,19 +15,43 @@ import (
 	"sync/atomic"
 )
 
-// size is small enough to stay in a processor's cache.
-const size = 256 << 10
+const (
+	// size is small enough to stay in a processor's cache.
+	size = 256 << 10
 
-var buffers = sync.Pool{New: func() any { return new([size]byte) }}
+	// maxLent bounds a process's memory, for a write to a slow peer keeps its batch
+	// while it waits. Further connections go a record at a time.
+	maxLent = 64
+)
+
+var (
+	buffers = sync.Pool{New: func() any { return new([size]byte) }}
+	lent    atomic.Int32
+)
+
+// borrow gives nil if too many buffers are lent.
+func borrow() *[size]byte {
+	if lent.Add(1) > maxLent {
+		lent.Add(-1)
+		return nil
+	}
+	return buffers.Get().(*[size]byte)
+}
+
+func giveBack(buffer *[size]byte) {
+	buffers.Put(buffer)
+	lent.Add(-1)
+}
 
 // A Conn reads ahead by itself, and gathers writes between Hold and Flush.
-// One goroutine may read while others write.
+// Every Hold needs a Flush.
 type Conn struct {
 	net.Conn
 
-	ahead  *[size]byte
-	unread []byte // in ahead
-	more   bool   // the last read of the socket was filled, so it likely has more
+	reading sync.Mutex
+	ahead   *[size]byte
+	unread  []byte // in ahead
+	more    bool   // the last read of the socket was filled, so it likely has more
 
 	mu       sync.Mutex
 	behind   *[size]byte // nil unless writes are held
@@ -49,22 +73,41 @@ func Under(conn net.Conn) *Conn {
 func (c *Conn) NetConn() net.Conn { return c.Conn }
 
 func (c *Conn) Read(p []byte) (n int, err error) {
-	if c.ahead == nil && !c.more {
-		n, err = c.Conn.Read(p) // this one may wait for long, so it borrows nothing
-		c.more = n == len(p)
-		return n, err
-	}
-	if c.ahead == nil {
-		c.ahead = buffers.Get().(*[size]byte)
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	if len(c.unread) == 0 {
+		if c.more {
+			c.ahead = borrow()
+		}
+		if c.ahead == nil { // so a read that may wait for long holds no memory
+			n, err = c.Conn.Read(p)
+			c.more = n == len(p)
+			return n, err
+		}
 		n, err = c.Conn.Read(c.ahead[:]) // a socket gives bytes or an error, never both
 		c.unread, c.more = c.ahead[:n], n == size
 	}
 	n = copy(p, c.unread)
 	if c.unread = c.unread[n:]; len(c.unread) == 0 {
-		buffers.Put(c.ahead)
-		c.ahead, c.unread = nil, nil
+		c.endReadAhead()
 	}
 	return n, err
+}
+
+func (c *Conn) endReadAhead() {
+	if c.ahead != nil {
+		giveBack(c.ahead)
+		c.ahead, c.unread = nil, nil
+	}
+}
+
+// Close also gives back the bytes that nobody will now read.
+func (c *Conn) Close() error {
+	err := c.Conn.Close() // first, to end a read that is waiting
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	c.endReadAhead()
+	return err
 }
 
 // Hold lets writes gather until they fill a batch, or until Flush.
@@ -75,7 +118,7 @@ func (c *Conn) Hold() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.behind == nil {
-		c.behind = buffers.Get().(*[size]byte)
+		c.behind = borrow()
 	}
 }
 
@@ -88,7 +131,7 @@ func (c *Conn) Flush() error {
 	defer c.mu.Unlock()
 	if c.behind != nil {
 		c.send()
-		buffers.Put(c.behind)
+		giveBack(c.behind)
 		c.behind = nil
 	}
 	return c.err

@@ -24,6 +24,8 @@ func (s *socket) Read(p []byte) (int, error) {
 	return s.data.Read(p)
 }
 
+func (s *socket) Close() error { return nil }
+
 func (s *socket) Write(p []byte) (int, error) {
 	if s.writes++; s.broken != nil {
 		return 0, s.broken
@@ -36,6 +38,7 @@ func TestBytesKeepTheirOrder(t *testing.T) {
 	want := make([]byte, 20<<20)
 	rand.NewChaCha8([32]byte{}).Read(want)
 	c := &Conn{Conn: &socket{}}
+	defer c.Flush()
 	var got []byte
 	for rest := want; len(got) < len(want); {
 		length := 1 + random.IntN(1<<random.IntN(20))
@@ -90,5 +93,30 @@ func TestNothingFollowsALostBatch(t *testing.T) {
 	s.broken = nil
 	if _, err := c.Write([]byte("later")); err == nil || s.data.Len() > 0 {
 		t.Error("later bytes were sent in its place")
+	}
+}
+
+func TestMemoryIsBoundedAndOutlivesNoConnection(t *testing.T) {
+	var conns []*Conn
+	for range 2 * maxLent {
+		c := &Conn{Conn: &socket{}}
+		c.Write([]byte("abc"))
+		first, second := []byte{0}, []byte{0}
+		c.Read(first)
+		if c.Read(second); second[0] != 'b' {
+			t.Fatalf("read %q after %q", second, first)
+		}
+		c.Hold()
+		conns = append(conns, c)
+	}
+	if lent.Load() != maxLent {
+		t.Errorf("%d buffers are lent", lent.Load())
+	}
+	for _, c := range conns {
+		c.Close()
+		c.Flush()
+	}
+	if lent.Load() != 0 {
+		t.Errorf("%d buffers never came back", lent.Load())
 	}
 }
