@@ -62,6 +62,16 @@ func (w *world) checkRelease(buffer *process, key frame.Key) {
 	}
 }
 
+// checkDrop is promise 2 as a store drops an extra copy: both sites had one when it was asked to.
+func (w *world) checkDrop(store *machine, key frame.Key, asked time.Duration) {
+	if w.damage.silent {
+		asked = 0
+	}
+	if at := w.copies(key, asked); min(at[0], at[1]) == 0 {
+		w.broken(2, "%s drops %s, leaving %d and %d copies at the sites", store.Name, key, at[0], at[1])
+	}
+}
+
 // checkSurvives is promise 2 as a copy goes: no node deletes the last of a frame, or of a committed output.
 func (w *world) checkSurvives(m *machine, key frame.Key) {
 	s := w.byName[key.Stream]

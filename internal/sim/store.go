@@ -147,6 +147,7 @@ func (s *store) decide(c *call, winners []frame.Copy) {
 }
 
 func (s *store) drop(c *call, t repair.Task) {
+	began := s.world.t
 	testimony := func(witness *machine, then func([]frame.Copy)) {
 		var copies []frame.Copy
 		s.call(witness, func(list *call) {
@@ -166,6 +167,7 @@ func (s *store) drop(c *call, t repair.Task) {
 			s.sync(func() {
 				for _, spare := range needless {
 					s.erase(spare)
+					s.world.checkDrop(s.machine, spare.Key, began)
 				}
 				c.answer(true)
 			})
