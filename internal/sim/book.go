@@ -124,10 +124,10 @@ func (b *book) follow() {
 	}
 	b.must(err)
 	b.loaded, b.revision = true, ledger.Revision()
+	k.desk.checkResults(changed)
 	for _, name := range changed {
 		if name.Stream != "" {
 			done, failed := b.Done(name)
-			k.desk.checkResults(name, done)
 			k.view.Expect(name, done.Minus(failed))
 		}
 		k.desk.changed(name)

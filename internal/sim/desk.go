@@ -162,14 +162,24 @@ func (d *desk) commit(c dispatch.Commit) {
 	})
 }
 
-// checkResults shows the checker each result as this keeper first has it.
-func (d *desk) checkResults(name frame.Series, done frame.Set) {
-	checked := &d.checked[d.world.byName[name.Stream].index]
-	if withdrawn := checked.Minus(done); !withdrawn.Empty() {
-		d.world.broken(4, "%s no longer has results %s of %s", d.Name, withdrawn, name)
+// checkResults shows the checker each result as this keeper first has it. It goes
+// by frame and not by stream, or after an outage each lookup would read a pack anew.
+func (d *desk) checkResults(changed []frame.Series) {
+	var keys []frame.Key
+	for _, name := range changed {
+		if s := d.world.byName[name.Stream]; s != nil {
+			done, _ := d.book.Done(name)
+			if withdrawn := d.checked[s.index].Minus(done); !withdrawn.Empty() {
+				d.world.broken(4, "%s no longer has results %s of %s", d.Name, withdrawn, name)
+			}
+			for n := range done.Minus(d.checked[s.index]).All() {
+				keys = append(keys, name.At(n))
+			}
+			d.checked[s.index] = done
+		}
 	}
-	for n := range done.Minus(*checked).All() {
-		d.world.checkResult(d.machine, d.book.lookup(name.At(n)))
+	slices.SortFunc(keys, frame.Key.Compare)
+	for _, key := range keys {
+		d.world.checkResult(d.machine, d.book.lookup(key))
 	}
-	*checked = done
 }

@@ -1,0 +1,42 @@
+# Simulation: what it found
+
+The drills play real processes, and a hundred scenarios take a morning. The decisions do no I/O, so they can also be run over a model, at about a tenth of a CPU second a
+schedule. [docs/simulation.md](../docs/simulation.md) says what the model is.
+
+**One choice.** The shells could have been run too, under `testing/synctest` with a fake network. That would test more code, but Go's scheduler would then decide part of each run, and a
+seed would not replay. So the model has shells of its own, and the rules that had been in the real ones (dropping, raising a mark, deciding outputs, placing records) moved out to
+where both call them. The price is that a change to a shell must be made twice. That was weighed on paper; only this was built.
+
+## Bugs
+
+None lost a saved frame or gave a frame two results. Each is kept as a test in `internal/sim`.
+
+| Found by | What happened | Fix |
+|---|---|---|
+| Seed 21 | After both sites had been away, a full buffer sent its oldest frames first. Those are pinned, and free no room until *both* sites have them. It refused for nine seconds more, with both links full | In a crowded buffer, old pinned frames give way |
+| Seeds 1259, 4419 | The first fix began at three quarters full, too late for the copies already on their way. The second ordered only one buffer's own frames, and its pinned ones still crowded out a neighbour's | From half full, and by class at the gate |
+| Measuring the pins | First copies did not wait at the gate, so after an outage all backlogs shared the link by connection. The hottest buffer got less than its own rate, and refused a frame 36 s after a site was back | A backlog waits at the gate, oldest first (`gate.Overdue`). The worst wait after a 60 s outage fell from 97 s to 70 s |
+| A catch-up of 8.5 minutes where 3.3 would do | A piece is an eighth of the gate's window, and the window follows the rate. With few transfers on an idle link, each shrank the other. One 50 MB frame took two minutes to repair | The last few transfers share the whole window: 7 s |
+| Reading `custody`, then a written schedule | A first copy rotted before it was doubled. The buffer went on believing its store, and repair leaves a buffer's frames to the buffer. With the other site dark, the frame had no result until that site returned: 114 s here, and two hours in a long outage | After three failed extra copies, the source is asked for again: 12 s |
+| Seed 516 | A keeper showed frames as saved while none of its stores could record that. After a restart it withdrew them for a moment | A new keeper takes a buffer's word too |
+
+Random schedules did not find the rotten copy, since their checker excuses a late result near any serious fault. It is the weakest of the six.
+
+Seeds 4220, 5057 and 5505 also refused frames needlessly, two of them on links of about 100 kB/s. They pass since the changes above, but which one cured them was not worked out.
+
+## Still open
+
+- **Seed 4419, for a second reason.** A buffer is nearly full after an outage, one site is away, and at the other its store loses power. It takes 3.5 s to notice, and refuses a frame meanwhile, though a neighbour could have
+  taken it. The checker is right to call that a breach of promise 6. A cure would have to ask two stores at once. The seed is beyond the 2,000 that CI plays.
+- **A sag leaves many gaps.** A dark site lacks one span of each stream. After 20 minutes at 40% it lacks about 50 to 120, because the few live copies that fit are not always the same streams'. We had meant to shed in long spans.
+
+## Where the checkers were wrong
+
+Four times they asked for more than is promised, and were narrowed to that case alone. A held frame may be lost when its buffer lets go in the seconds after its site is destroyed (seed 164). A frame
+that a paused buffer takes more than five seconds late may have a loss record first (324). A buffer whose own disk has only just filled may refuse (445). A keeper that starts with its own stores silent and the other site just destroyed has nobody to ask what was saved (710);
+[the promises](../docs/promises.md) now say so.
+
+Once they asked for too little. With the two witnesses taken out of the rule for dropping an extra copy, 400 schedules passed, because a stale drop must be followed by a second disaster to lose anything.
+A checker now looks at each drop, and catches that at seed 346. A mark that could fall also passed 400 schedules, and has only a unit test.
+
+The model was wrong too: its first version swallowed a request sent to a machine without power, and half of all seeds hung.
