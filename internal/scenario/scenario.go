@@ -89,14 +89,11 @@ type Expect struct {
 // A Span is the time from From up to To, both counted from the detector's start.
 type Span struct{ From, To time.Duration }
 
-// StreamName names the ith stream.
-func StreamName(i int) string { return fmt.Sprintf("s%03d", i) }
-
 // StreamNames lists every stream.
 func (l Workload) StreamNames() []string {
 	names := make([]string, l.Streams)
 	for i := range names {
-		names[i] = StreamName(i)
+		names[i] = fmt.Sprintf("s%03d", i)
 	}
 	return names
 }

@@ -13,7 +13,7 @@ import (
 // with three members a location, a dark site plus a restart leaves a majority.
 const (
 	KeepersPerSite     = 3
-	LedgersPerLocation = 3
+	ledgersPerLocation = 3
 )
 
 // Buffers is how many buffer nodes have a stream to take.
@@ -37,7 +37,7 @@ func (s *Scenario) Shape() local.Shape {
 		Buffers:  s.Buffers(),
 		Streams:  s.Load.StreamNames(),
 		Capacity: s.Capacities(),
-		Ledgers:  LedgersPerLocation,
+		Ledgers:  ledgersPerLocation,
 		Tune:     s.tune,
 	}
 	for i, site := range s.Sites {

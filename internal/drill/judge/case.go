@@ -60,8 +60,8 @@ type witnessName struct {
 
 type entryName struct{ observer, site, id int }
 
-// NewCase opens an empty case.
-func NewCase(options Options) *Case {
+// newCase opens an empty case.
+func newCase(options Options) *Case {
 	return &Case{
 		options: options, audit: [2]moment{never, never},
 		witnessOf: map[witnessName]*witness{}, entries: map[entryName]*entry{},

@@ -67,7 +67,7 @@ type Violation struct {
 
 // Files judges the history that the files make together.
 func Files(paths []string, options Options) (*Verdict, error) {
-	c := NewCase(options)
+	c := newCase(options)
 	for _, path := range paths {
 		if err := history.ReadFile(path, c.Add); err != nil {
 			return nil, err

@@ -183,7 +183,7 @@ func (w *world) text(t testing.TB) []byte {
 }
 
 func judgeText(text []byte) (*Verdict, error) {
-	c := NewCase(Options{})
+	c := newCase(Options{})
 	if err := history.Decode(bytes.NewReader(text), c.Add); err != nil {
 		return nil, err
 	}

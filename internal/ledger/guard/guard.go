@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// VoteWindow is how long a candidate counts votes for.
-	VoteWindow = 1500 * time.Millisecond
+	// voteWindow is how long a candidate counts votes for.
+	voteWindow = 1500 * time.Millisecond
 	// Quiet is how long a member waits after its start before it believes a survey.
 	// Every election that it voted in is over by then, even if clocks run a quarter apart.
 	Quiet = 2 * time.Second
@@ -101,7 +101,7 @@ func (g *Guard) Admit(m *raftpb.Message, now time.Time) bool {
 	case raftpb.MsgTimeoutNow: // and so it does on this
 		return g.mayElect(term+1, g.last)
 	case raftpb.MsgVoteResp:
-		return m.GetReject() || (term == g.term && now.Sub(g.termSince) <= VoteWindow)
+		return m.GetReject() || (term == g.term && now.Sub(g.termSince) <= voteWindow)
 	case raftpb.MsgHeartbeat:
 		// A heartbeat says to commit what the leader remembers us acknowledging.
 		// Raft would panic if the log is shorter now, and apply the wrong entries

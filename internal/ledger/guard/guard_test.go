@@ -124,7 +124,7 @@ func TestLateVotesAreNotCounted(t *testing.T) {
 	g.Learn(s, later, later)
 	g.Observe(raft.Ready{HardState: &raftpb.HardState{Term: new(uint64(6))}}, later)
 	vote := message(raftpb.MsgVoteResp, 6, Position{})
-	if !g.Admit(vote, later.Add(VoteWindow)) || g.Admit(vote, later.Add(VoteWindow+1)) {
+	if !g.Admit(vote, later.Add(voteWindow)) || g.Admit(vote, later.Add(voteWindow+1)) {
 		t.Fatal("the window for votes is wrong")
 	}
 }

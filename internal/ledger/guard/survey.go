@@ -22,9 +22,9 @@ type Report struct {
 	Leads     bool
 }
 
-// Blank reports whether the log has nothing but the list of members, which each
+// blank reports whether the log has nothing but the list of members, which each
 // writes for itself in term 1: the disk is new, or was wiped.
-func (r Report) Blank() bool { return r.Last.Term <= 1 }
+func (r Report) blank() bool { return r.Last.Term <= 1 }
 
 // A Survey has each member's Report, the surveyor's own too, or nil if it gave none.
 type Survey []*Report
@@ -96,7 +96,7 @@ func (g *Guard) enough(s Survey) bool {
 	for _, forgetful := range g.locations {
 		witnesses := 0
 		for i, r := range s {
-			if r != nil && (r.Current || (!r.Blank() && g.locations[i] != forgetful)) {
+			if r != nil && (r.Current || (!r.blank() && g.locations[i] != forgetful)) {
 				witnesses++
 			}
 		}
