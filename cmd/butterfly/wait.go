@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 )
 
 const waitPoll = 500 * time.Millisecond
@@ -63,10 +64,8 @@ func (s *session) waitFor(ctx context.Context, run uint64, name string) (last cl
 		last = pass
 		progress.SetTotal(int64(pass.Due), false)
 		progress.SetCurrent(int64(pass.Done))
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, waitPoll) {
 			return last, ctx.Err()
-		case <-time.After(waitPoll):
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 )
 
@@ -42,10 +43,8 @@ func (d *demo) watch(ctx context.Context, run uint64, frames uint32) error {
 		if views[0].finished() && views[1].finished() {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, redrawEvery) {
 			return context.Cause(ctx)
-		case <-time.After(redrawEvery):
 		}
 	}
 }

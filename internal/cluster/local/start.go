@@ -15,6 +15,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
@@ -70,9 +71,7 @@ func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 			waiting = waiting[1:]
 			continue
 		}
-		select {
-		case <-time.After(probeEvery):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, probeEvery) {
 			return fmt.Errorf("%s is not ready (%v): %w", waiting[0], err, context.Cause(ctx))
 		}
 	}

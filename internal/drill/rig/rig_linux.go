@@ -3,7 +3,6 @@ package rig
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
@@ -98,12 +98,11 @@ func (r *Rig) build(o Options) (err error) {
 		return err
 	}
 	info := r.Cluster.Info()
-	ca, err := os.ReadFile(info.CA)
+	roots, err := auth.LoadCA(info.CA)
 	if err != nil {
 		return err
 	}
-	r.token, r.tls = info.Token, &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS13}
-	r.tls.RootCAs.AppendCertsFromPEM(ca)
+	r.token, r.tls = info.Token, &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}
 	return r.mountVolumes()
 }
 

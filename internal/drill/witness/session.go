@@ -8,17 +8,16 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/drill/history"
 	"github.com/halcyon-daq/butterfly/internal/drill/workload"
@@ -76,13 +75,9 @@ func (s *Session) caller(dial Dialer) (*caller, error) {
 	if err := s.check(); err != nil {
 		return nil, err
 	}
-	pem, err := os.ReadFile(s.Cluster.CA)
+	roots, err := auth.LoadCA(s.Cluster.CA)
 	if err != nil {
 		return nil, err
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(pem) {
-		return nil, fmt.Errorf("%s holds no certificate", s.Cluster.CA)
 	}
 	transport := &http.Transport{
 		DialContext:         dial,
