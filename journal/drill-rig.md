@@ -22,7 +22,7 @@ snapshots held, and watches its processes and loop devices go.
 
 ## The packet mover had to be a process
 The kernel here has no netem, so delay, loss and queues are a model (`wan/model.go`) between TUN devices.
-The model keeps its own time, so a mover that wakes late costs a link no capacity. I expected that, and a
+The model keeps its own time, so a mover that wakes late costs a link no capacity. We expected that, and a
 high priority for the mover's thread, to be enough. They were not. `BenchmarkAgainstSettings`, 18 MB/s, on
 two cores shared with eight busy loops:
 
@@ -34,7 +34,7 @@ two cores shared with eight busy loops:
 | **a process at real-time priority** (f09c6c6) | 10 | 99.9% | 0.4 ms, 4.8 ms |
 
 The thread rows are rough: in some sets the busy loops ended before the last runs, three of the nice runs
-timed arrivals in user space, and a packet over a second late was not timed at all. My reading, not traced:
+timed arrivals in user space, and a packet over a second late was not timed at all. Our reading, not traced:
 a Go thread waits for its siblings whenever it is preempted or the collector runs, whatever its priority.
 
 The mover wakes at most once a tick. At 18 MB/s, ticks of 250, 500 and 1,000 µs cost 0.24, 0.17 and 0.17

@@ -24,7 +24,7 @@ drops that peer's idle connections: after its power cut, each would cost the sam
 
 ## Calls: silence, not a ping's deadline
 The first version (1a3dbba) used net/http's own check: ping after 1 s of quiet, and close if the ping is not answered in 3 s.
-I took that for a check of silence. It is not: the answer queues behind whatever else is being sent, and other bytes do not count.
+We took that for a check of silence. It is not: the answer queues behind whatever else is being sent, and other bytes do not count.
 
 | 600 kB message at 50 kB/s | As the request | As the answer |
 |---|---|---|

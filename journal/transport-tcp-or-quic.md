@@ -36,11 +36,11 @@ QUIC also cost 1.7 to 6 times the CPU, the mover included.
 
 **What it costs.** We depend on the kernel having BBR. Without it Butterfly gets the CUBIC column: enough, barely,
 at 0.1% loss, and too slow at 1%. And on the capped link even BBR's worst frame took 3 s, though the link could carry
-a whole second's frames in 0.7 s. I take that to be a large frame left with one connection's share, and did not trace it.
+a whole second's frames in 0.7 s. We take that to be a large frame left with one connection's share, and did not trace it.
 
 **Limits.**
 - The machine's load average was 180 to 660 on 32 cores. In a first attempt that hit QUIC, which runs in user space, far harder
-  than TCP (4 MB/s in one run, 12 in another). I dropped that attempt and gave each end a scheduling group of its own; runs then agreed.
+  than TCP (4 MB/s in one run, 12 in another). We dropped that attempt and gave each end a scheduling group of its own; runs then agreed.
 - Compare the CPU figures only with each other. At such low rates in a VM, waking up is a large part of them.
 - Uncapped BBR is bound by the mover's one core, so its lead there is understated.
 - Not measured: QUIC with BBR (quic-go has none), QUIC's streams on one connection, loss in bursts, and how BBR treats others on a shared link.

@@ -1,0 +1,36 @@
+# Journal
+
+A file for each decision: the problem, the options, what was measured, and the wrong guesses. Many figures are from short runs on a busy
+machine, and each file says how far to trust its own. Where a rival was built, the file names the commit that has it.
+
+| Decision | What won | The number |
+|---|---|---|
+| **The shape** | | |
+| [The job and the target](job-and-target.md) | Count the worst wait first, then catch-up, then cost | A 20-minute sag keeps 5.8 TB from a site; the buffers hold 1.1 TB |
+| [Why not an existing system](butterfly-model.md) | Both sites at once, repairing each other | 90 s of buffer, where ePIC plans 72 hours |
+| **Saving frames** | | |
+| [When a frame is saved](custody.md) | Pins, within a quarter of each buffer; other frames are only *held* | Time unsaved falls from 57 to 33 frame-hours; throttling comes after 63 s, not 86 (simulated) |
+| [Moving bytes](transport.md) | Every copy is a `Take`, fetched over HTTP/1.1 | 0.76 GB/s a core, where gRPC gave 0.46 |
+| [TCP or QUIC](transport-tcp-or-quic.md) | TCP with BBR | 17.3 MB/s of an 18 MB/s link at 1% loss; QUIC 6.3, CUBIC 4.5 |
+| [Backfill](backfill.md) | One window for the whole link, backfill in pieces | Catch-up in 112 to 124 s, where three rivals took 156 to 177. corbel-sag still misses: 1.21 for an aim of 1.15 |
+| [Slow or dead](timeouts.md) | Time out on silence, never on total time | A cut is noticed in 4 s, and a 17 s upload is not mistaken for one |
+| [The disk layout](disk-layout.md) | Segments, with direct I/O from 64 KiB | A file for each small copy costs 3 to 14 times the CPU; 10 M copies reopen in 0.8 s |
+| [Checksums](checksums.md) | XXH3-128; adler32 only for grid tools | 0.24 CPU s/GB, where SHA-256 would cost 2.1 |
+| [The catalog](catalog.md) | Nodes publish ranges of frames; keepers listen | 8,600 ranges for a run of 8.64 M frames (arithmetic) |
+| **Processing them** | | |
+| [Sharing work](sharing-work.md) | Claims pulled as slots come free, not a fixed split | Worst added wait 1.9 to 2.0 s, against 2.6 to 3.1 |
+| [Leases and blame](leases.md) | One heartbeat says everything; a backup starts after twice the longest recent work | 0.14% of attempts wasted, against 6% at three times the mean (simulated) |
+| [One result](one-result.md) | The first entry in a log, not a key for each frame | 86 kB/s against 120, at 240 results a second; a year is 0.4 MB |
+| [etcd over the WAN](ledger.md) | Embedded, with its leader at the readout | A commit takes 115 ms; a dark site pauses them for under 0.8 s |
+| [A member that has forgotten](ledger-amnesia.md) | A guard filters raft's messages after every start | Plain etcd lost 100 acknowledged writes; the guard none in 5,000 seeds |
+| **Using it** | | |
+| [Trust](trust.md) | Certificates for nodes, tokens for clients, tickets for redirects | Argued, not measured |
+| [Client failover](client-failover.md) | A 404 stands only when every keeper that answers says it | A 5 s grace was outlasted under load |
+| [The dashboard](dashboard.md) | One judgement, in Go; the page only draws | The map of a whole run is 21 kB |
+| [WebDAV](webdav.md) | Sixty lines, not the library | davix and gfal2 could list nothing through the library |
+| [Operations](operations.md) | Edit the cluster file and restart | Following the procedures found three faults |
+| **Checking it** | | |
+| [Simulation](simulation.md) | The real decisions, in shells of the model's own, so that a seed replays | Six bugs fixed and two open, one of them a breach of promise 6 (seed 4419) |
+| [Drills](drills.md) | Record first, judge afterwards | Four planted bugs, four caught |
+| [The drill's rig](drill-rig.md) | A namespace for each node; the packet mover is a real-time process | 99.9% of the link's cap under load, where a thread gave 9 to 85% |
+| [The benchmark's floor](bench-floor.md) | A bare relay, with TLS records batched | 3.4 CPU s/GB for 50 MB frames |
