@@ -13,6 +13,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/custody"
 	"github.com/halcyon-daq/butterfly/internal/disk"
@@ -217,7 +218,7 @@ func (b *buffer) release(ctx context.Context, copies []frame.Copy) {
 			return
 		}
 		b.Log.Error("cannot release frames", "error", err)
-		if !protocol.Sleep(ctx, time.Second) {
+		if !clock.Sleep(ctx, time.Second) {
 			return
 		}
 	}

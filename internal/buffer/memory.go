@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/custody"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -43,7 +44,7 @@ func (b *buffer) recall(ctx context.Context) {
 					b.holder.Remember(records)
 					return
 				}
-				protocol.Sleep(ctx, protocol.Redial)
+				clock.Sleep(ctx, protocol.Redial)
 			}
 		})
 	}
@@ -96,7 +97,7 @@ func (b *buffer) lookup(ctx context.Context, key frame.Key) (copies []frame.Copy
 
 // tidy forgets the names and checksums of older settled runs, and all of deleted ones.
 func (b *buffer) tidy(ctx context.Context) {
-	for protocol.Sleep(ctx, tidyEvery) {
+	for clock.Sleep(ctx, tidyEvery) {
 		b.tell(func(c *custody.Custody) {
 			b.cancel(c.Discard(func(held frame.Copy) bool { return b.holder.Run(held.Key.Run).Deleted != 0 }))
 		})

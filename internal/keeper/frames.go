@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -56,7 +57,7 @@ func (f found) compare(o found) int {
 // redirect sends a client to a store with a good copy of a frame or an output.
 func (k *keeper) redirect(w http.ResponseWriter, r *http.Request, key target) error {
 	c, err := k.locate(r, key)
-	for began := time.Now(); time.Since(began) < worthWaiting(err) && protocol.Sleep(r.Context(), tick/2); {
+	for began := time.Now(); time.Since(began) < worthWaiting(err) && clock.Sleep(r.Context(), tick/2); {
 		c, err = k.locate(r, key)
 	}
 	if err != nil {

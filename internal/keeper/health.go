@@ -15,7 +15,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/health"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
 const (
@@ -36,7 +35,7 @@ type checkup struct {
 
 // checkHealth keeps the history going while nobody asks.
 func (k *keeper) checkHealth(ctx context.Context) {
-	for protocol.Sleep(ctx, tick) {
+	for clock.Sleep(ctx, tick) {
 		if k.viewReady() == nil {
 			k.judged()
 		}

@@ -113,7 +113,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer k.tasks.Wait()
 	group.Go(func() error {
 		// Heard before the stores, a year's committed outputs would all look missing.
-		for k.viewReady() != nil && protocol.Sleep(ctx, tick/5) {
+		for k.viewReady() != nil && clock.Sleep(ctx, tick/5) {
 			continue
 		}
 		return k.book.Run(ctx)
@@ -184,7 +184,7 @@ func (k *keeper) hearResults() {
 
 // conclude draws the view's conclusions, and has them recorded.
 func (k *keeper) conclude(ctx context.Context) {
-	for protocol.Sleep(ctx, tick) {
+	for clock.Sleep(ctx, tick) {
 		k.change(func() {
 			if k.hearResults(); k.current() {
 				k.view.Conclude(time.Now(), clock.Now())
@@ -225,7 +225,7 @@ func (k *keeper) ready() error {
 // await gives a keeper that is catching up a moment to finish.
 func await(ctx context.Context, ready func() error) error {
 	for began := time.Now(); ; {
-		if err := ready(); err == nil || time.Since(began) > catchUpWait || !protocol.Sleep(ctx, tick) {
+		if err := ready(); err == nil || time.Since(began) > catchUpWait || !clock.Sleep(ctx, tick) {
 			return err
 		}
 	}

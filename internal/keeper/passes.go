@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/results"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -231,7 +231,7 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 // tend flushes a followed listing until its pass is complete or its reader has gone.
 func (l *listing) tend(ctx context.Context) {
 	var checked time.Time
-	for ok := true; ok && !l.complete; ok = protocol.Sleep(ctx, flushEvery) {
+	for ok := true; ok && !l.complete; ok = clock.Sleep(ctx, flushEvery) {
 		due := time.Since(checked) > keepAlive
 		if due {
 			pass, _ := l.pass(l.target)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -60,7 +61,7 @@ func (k *keeper) note(ctx context.Context, to *cluster.Node, records catalog.Rec
 	k.recorder.writing[to] = true
 	k.tasks.Go(func() {
 		if _, err := protocol.Note.Call(ctx, k.Client, to, records); err != nil {
-			protocol.Sleep(ctx, protocol.Redial)
+			clock.Sleep(ctx, protocol.Redial)
 		}
 		k.mu.Lock()
 		defer k.mu.Unlock()
@@ -70,7 +71,7 @@ func (k *keeper) note(ctx context.Context, to *cluster.Node, records catalog.Rec
 
 // tendRuns settles runs, spreads their records, and tells the ledger what it needs of this keeper.
 func (k *keeper) tendRuns(ctx context.Context) {
-	for protocol.Sleep(ctx, tendEvery) {
+	for clock.Sleep(ctx, tendEvery) {
 		k.announceWorkers()
 		var deleted []uint64
 		k.change(func() {

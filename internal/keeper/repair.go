@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/gate"
@@ -24,7 +25,7 @@ const (
 
 // repair carries out the planner's tasks.
 func (k *keeper) repair(ctx context.Context) {
-	for protocol.Sleep(ctx, planGap) {
+	for clock.Sleep(ctx, planGap) {
 		select {
 		case <-k.replan:
 		case <-time.After(planEvery):
@@ -130,7 +131,7 @@ func (p processing) Wanted(raw frame.Series, frames frame.Set) frame.Set {
 // their checksums, so a buffer that had forgotten a name, and took it a second time,
 // can leave two stores that seem to agree. Once a series is still, they compare digests.
 func (k *keeper) audit(ctx context.Context) {
-	for protocol.Sleep(ctx, tendEvery) {
+	for clock.Sleep(ctx, tendEvery) {
 		due := map[frame.Series][]catalog.Holder{}
 		k.mu.Lock()
 		for name, changed := range k.audits {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
@@ -34,10 +35,10 @@ func (k *keeper) watch(ctx context.Context, source *catalog.Source) {
 				k.view.Miss(asked, source)
 				k.bulletin.postUp(source.Node, false)
 			})
-			protocol.Sleep(ctx, protocol.Redial)
+			clock.Sleep(ctx, protocol.Redial)
 		} else {
 			last = next
-			protocol.Sleep(ctx, pause)
+			clock.Sleep(ctx, pause)
 		}
 	}
 }

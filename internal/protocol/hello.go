@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -46,17 +47,7 @@ func Follow(ctx context.Context, c *wire.Client, n *cluster.Node, report func(bo
 		known = boot
 		report(boot)
 		if err != nil {
-			Sleep(ctx, Redial)
+			clock.Sleep(ctx, Redial)
 		}
-	}
-}
-
-// Sleep waits for d, or until ctx ends. It reports whether ctx is still live.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

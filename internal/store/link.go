@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/gate"
@@ -160,7 +161,7 @@ func (l *link) run(ctx context.Context) {
 			l.start(t)
 		}
 		l.mu.Unlock()
-		protocol.Sleep(ctx, gate.ReportEvery)
+		clock.Sleep(ctx, gate.ReportEvery)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
 const (
@@ -28,7 +27,7 @@ func (s *store) scrub(ctx context.Context) {
 	if notes, err := s.holder.Disk.Notes(); err == nil && cbor.Unmarshal(notes[scrubNote], &place) != nil {
 		place = frame.Key{}
 	}
-	for protocol.Sleep(ctx, min(time.Second, s.Config.ScrubPeriod/10)) {
+	for clock.Sleep(ctx, min(time.Second, s.Config.ScrubPeriod/10)) {
 		if err := s.scrubRound(ctx, place); err != nil && ctx.Err() == nil {
 			s.Log.Error("scrub interrupted", "error", err)
 		}
@@ -62,7 +61,7 @@ func (s *store) scrubRound(ctx context.Context, place frame.Key) error {
 				done += c.Size
 				s.metrics.scrubProgress.Set(float64(done) / float64(max(total, done, 1)))
 				due := began.Add(time.Duration(float64(s.Config.ScrubPeriod/2) * float64(done) / float64(max(total, done, 1))))
-				if !protocol.Sleep(ctx, time.Until(due)) {
+				if !clock.Sleep(ctx, time.Until(due)) {
 					return ctx.Err()
 				}
 				if time.Since(noted) > scrubNoteEvery {

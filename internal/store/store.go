@@ -13,6 +13,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -181,7 +182,7 @@ func (s *store) gauges() catalog.Gauges {
 }
 
 func (s *store) tidy(ctx context.Context) {
-	for protocol.Sleep(ctx, tidyEvery) {
+	for clock.Sleep(ctx, tidyEvery) {
 		s.expirePartials()
 		if err := s.holder.Purge(); err != nil {
 			s.Log.Error("cannot free a deleted run", "error", err)

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/results"
 )
 
@@ -40,7 +40,7 @@ func (d *Desk) beginPrompt(ctx context.Context, run uint64) {
 			}
 			d.node.Log.Warn("cannot begin the prompt pass yet", "run", run, "error", err)
 		}
-		if !protocol.Sleep(ctx, dispatch.Tick) {
+		if !clock.Sleep(ctx, dispatch.Tick) {
 			return
 		}
 	}

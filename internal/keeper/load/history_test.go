@@ -9,12 +9,12 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/ledger"
 	"github.com/halcyon-daq/butterfly/internal/node"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/results"
 )
 
@@ -115,7 +115,7 @@ func (y *year) split(name frame.Series, site string, frames frame.Set, mark fram
 
 // detect goes on with the live run, a frame a second in each stream. Nobody processes them.
 func (y *year) detect() {
-	for n := uint32(runFrames); protocol.Sleep(y.Context(), time.Second); n++ {
+	for n := uint32(runFrames); clock.Sleep(y.Context(), time.Second); n++ {
 		for _, stream := range y.Config.Streams() {
 			y.add(frame.Series{Run: liveRun, Stream: stream}, frame.SetOf(n), frame.SetOf(n))
 		}

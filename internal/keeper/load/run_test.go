@@ -18,6 +18,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/dispatch"
@@ -72,7 +73,7 @@ func (r *run) total() int { return int(r.frames) * len(r.Config.Streams()) }
 // detect puts each frame where a buffer would have.
 func (r *run) detect() {
 	streams := r.Config.Streams()
-	for n := uint32(0); n < r.frames && protocol.Sleep(r.Context(), time.Until(r.closes(n))); n++ {
+	for n := uint32(0); n < r.frames && clock.Sleep(r.Context(), time.Until(r.closes(n))); n++ {
 		for _, stream := range streams {
 			name, one := frame.Series{Run: 1, Stream: stream}, frame.SetOf(n)
 			homes, record := r.placement.Homes(local.Ridgeway, name.At(n)), catalog.Record{Seen: one}
@@ -142,7 +143,7 @@ func (r *run) worker(ctx context.Context, n *node.Node, turn int) {
 	req := protocol.PollRequest{Heartbeat: dispatch.Heartbeat{Slots: n.Self.Slots, Programs: []string{frame.Prompt}}}
 	_, _ = rand.Read(req.Secret[:]) // it cannot fail
 	leases := map[string]*lease{}
-	for protocol.Sleep(ctx, 20*time.Millisecond) {
+	for clock.Sleep(ctx, 20*time.Millisecond) {
 		const patience = dispatch.Beat + 2*time.Second
 		news, next := r.advance(leases)
 		req.Wait, req.Heartbeat.Seq, req.Heartbeat.Reports = !news, req.Heartbeat.Seq+1, nil
@@ -156,7 +157,7 @@ func (r *run) worker(ctx context.Context, n *node.Node, turn int) {
 		answer, err := protocol.Poll.Call(call, n.Client, keepers[turn%len(keepers)], req)
 		if interrupted := call.Err() != nil && next < patience; err != nil && !interrupted {
 			turn = random.IntN(len(keepers))
-			protocol.Sleep(ctx, protocol.Redial)
+			clock.Sleep(ctx, protocol.Redial)
 		}
 		cancel()
 		maps.DeleteFunc(leases, func(attempt string, _ *lease) bool { return slices.Contains(answer.Drop, attempt) })

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
 const (
@@ -115,7 +115,7 @@ func (y *year) read(name string, path func() string) {
 	var all sync.WaitGroup
 	for _, reader := range y.readers {
 		all.Go(func() {
-			for due := time.Now().Add(rand.N(time.Second)); protocol.Sleep(ctx, time.Until(due)) && ctx.Err() == nil; {
+			for due := time.Now().Add(rand.N(time.Second)); clock.Sleep(ctx, time.Until(due)) && ctx.Err() == nil; {
 				var size int64
 				err := y.get(reader, keeper, path(), "gzip", func(r io.Reader) (err error) { size, err = io.Copy(io.Discard, r); return err })
 				mu.Lock()
