@@ -140,6 +140,7 @@ var breaches = []struct {
 		s.offer(11).Size, s.stream(rw, 20).Known = 90, 5
 	}},
 	{"1-immutable", "other bytes are taken", func(s *story) { s.offer(3).Sum = "other" }},
+	{"1-immutable", "a frame that is safe is created again", func(s *story) { s.offer(3).Status = 201 }},
 	{"1-immutable", "a refused frame is taken", func(s *story) { s.put(60, 3, 90, 201) }},
 	{"1-immutable", "a conflict is not flagged", func(s *story) {
 		s.fault(200, 201, bufferWiped)

@@ -97,7 +97,7 @@ func (h *history) until(span record.Span, is func(record.Fault) bool) record.Spa
 	return span
 }
 
-// immutable: a second offer gets 200 for the same bytes, 409 for others and 410 after a refusal.
+// immutable: a second offer gets 200 for the same bytes (201 if they are needed again), 409 for others and 410 after a refusal.
 // Only a buffer that has lost its disk may answer otherwise, and if it takes other bytes, the catalogs flag that.
 func immutable(h *history, v *Verdict) {
 	for _, f := range h.frames {
@@ -110,6 +110,8 @@ func immutable(h *history, v *Verdict) {
 			want = http.StatusGone
 		} else if first.Put.Sum != second.Put.Sum {
 			want = http.StatusConflict
+		} else if second.Put.Status == http.StatusCreated && h.revived(f) {
+			want = http.StatusCreated
 		}
 		v.require(second.Put.Status == want || h.forgot(f, first.From, second.To), second.To,
 			"%s got %d and then %d, not %d", f.Key, first.Put.Status, second.Put.Status, want)
@@ -121,6 +123,13 @@ func immutable(h *history, v *Verdict) {
 			v.require(flagged, second.To, "%s was acknowledged with two contents, and %s lists no conflict", f.Key, keeper)
 		}
 	}
+}
+
+// revived says whether a frame was destroyed with a site, before it was ever saved, and its second offer made up for that.
+func (h *history) revived(f *frame) bool {
+	first, second := f.puts[0], f.puts[1]
+	destroyed := h.exposed(first.Span, h.destroysSite) && h.faulty(record.Span{From: first.From, To: second.To}, h.destroysSite)
+	return destroyed && f.saved.After(second.From) && h.survived(f)
 }
 
 // savedSurvives makes no allowance: the faults must destroy only one location at a time.

@@ -35,7 +35,11 @@ func (p prober) tokens() {
 		try(post(p.at(keeper, "/end"), []byte(`{"frames":2}`)), p.reader)
 		try(put(p.at(keeper, "/passes/intruder"), []byte(`{}`)), p.reader)
 		try(remove(p.at(keeper, "")), p.reader, p.detector)
-		reads := []string{keeper + "/v1/status", keeper + "/v1/runs"}
+		listing := request{"PROPFIND", p.at(keeper, "/streams/"+p.stream+"/frames"), nil, []string{"Depth", "1"}}
+		p.expect("reader", p.reader, listing, http.StatusMultiStatus)
+		try(listing, p.detector)
+		p.expect("admin", p.admin, put(p.at(keeper, p.frame(forbiddenFrame)), random(10)), http.StatusMethodNotAllowed)
+		reads := []string{keeper + "/v1/status", keeper + "/v1/runs", keeper + "/v1/overview"}
 		for _, path := range []string{"", "/catalog", "/streams/" + p.stream + "/frames", p.frame(0), p.frame(0) + "/story",
 			"/passes/prompt", "/passes/prompt/results", "/passes/prompt" + p.frame(0)} {
 			reads = append(reads, p.at(keeper, path))

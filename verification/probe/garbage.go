@@ -47,7 +47,8 @@ func (p prober) raw(addr string, config *tls.Config, message string, limit time.
 
 // limits tries each documented bound on size and time.
 func (p prober) limits() {
-	const dropped = 45 * time.Second // for "about 30 s"
+	// docs/security.md gives a body about 30 s, and the handshake and headers 2 minutes.
+	const dropped, droppedEarly = 45 * time.Second, 130 * time.Second
 	anonymous, buffer := intruder(tls.Certificate{}), strings.TrimPrefix(p.admin.Streams[p.stream], "https://")
 	head := func(length int) string {
 		return fmt.Sprintf("PUT %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n",
@@ -61,7 +62,7 @@ func (p prober) limits() {
 	})
 	for _, n := range p.with(roles...) {
 		slow.Go(func() {
-			_, closed := p.raw(n.Addr, anonymous, "GET /healthz HTTP/1.1\r\nHost:", dropped)
+			_, closed := p.raw(n.Addr, anonymous, "GET /healthz HTTP/1.1\r\nHost:", droppedEarly)
 			p.require(closed, "%s drops a client that stops in its headers", n.Name)
 		})
 		// Status 0: a server that will not read the rest may reset the connection before its answer is read.
@@ -71,7 +72,7 @@ func (p prober) limits() {
 	for addr := range p.ports() {
 		slow.Go(func() {
 			if conn, err := net.Dial("tcp", addr); p.require(err == nil, "%s: %v", addr, err) {
-				_, closed := exchange(conn, nil, dropped)
+				_, closed := exchange(conn, nil, droppedEarly)
 				p.require(closed, "%s drops a client that never begins its handshake", addr)
 			}
 		})

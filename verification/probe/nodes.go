@@ -38,6 +38,7 @@ var (
 		{"recall", keepers, []string{"buffer"}},
 		{"lookup", keepers, []string{"buffer"}},
 		{"hello", []string{"store", "keeper"}, []string{"buffer", "store", "keeper"}},
+		{"attempts", keepers, keepers},
 		{"poll", keepers, []string{"worker"}},
 		{"weigh", keepers, []string{"worker"}},
 	}
@@ -119,6 +120,12 @@ func (p prober) roles() {
 			for who, certificate := range forgeries {
 				p.expect(who, holding(certificate), r, 0, http.StatusUnauthorized)
 			}
+		}
+	}
+	for _, n := range p.with("keeper") {
+		if n.Location != p.firstOf("worker").Location {
+			poll := encode(map[string]any{"Secret": random(16), "Heartbeat": map[string]any{"Seq": 1}})
+			p.expect("a worker of the other site", clients["worker"], post(n.url()+"/rpc/poll", poll), http.StatusForbidden)
 		}
 	}
 	for _, n := range p.with(holders...) {

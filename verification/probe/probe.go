@@ -42,7 +42,7 @@ type prober struct {
 	admin, reader, detector, nobody *api.Client
 }
 
-// All runs every probe, in a little over a minute. It uses three runs from the given one.
+// All runs every probe, in a little over two minutes. It uses three runs from the given one.
 func All(ctx context.Context, clusterFile string, run int64, w *record.Writer) error {
 	p := prober{ctx: ctx, record: w, run: run}
 	if err := p.open(clusterFile); err != nil {

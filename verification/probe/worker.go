@@ -14,7 +14,7 @@ import (
 	"github.com/halcyon-daq/butterfly/verification/load"
 )
 
-// The values and field names here are those that a real worker was seen to send.
+// The documents leave out the fields of a poll. Those here are what a real worker was seen to send.
 const (
 	pendingMark   = 5
 	marks         = 8
