@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/audit"
@@ -233,10 +234,11 @@ func TestDoingWithoutKeepers(t *testing.T) {
 	}
 	emptying := s.during("emptying every keeper's disk", func(run uint64) {
 		s.progress(local.Corbel, run)
-		before := s.catalogs(1, 100)
+		emptied := time.Now()
+		before := s.catalogs(emptied, 1, 100)
 		s.destroy(keepers...)
 		s.start(keepers...)
-		if after := s.catalogs(1, 100); after != before {
+		if after := s.catalogs(emptied, 1, 100); after != before {
 			t.Errorf("the catalogs were\n%s\nand are\n%s", before, after)
 		}
 	})
@@ -298,12 +300,20 @@ func (s *shift) awaitAtBothSites(run uint64, stream string, first uint32, data [
 	}
 }
 
-// catalogs is all that both sites say of some runs, but for when they said it.
-func (s *shift) catalogs(runs ...uint64) string {
+// catalogs is all that both sites say of some runs, but for when they said it. Each keeper
+// stamps a loss by itself, so all that must stay is that its record is older than a given time.
+func (s *shift) catalogs(lostBy time.Time, runs ...uint64) string {
 	var all strings.Builder
 	for _, site := range s.Config.Sites {
 		for _, run := range runs {
-			fmt.Fprintf(&all, "%+v\n", must(s.client.At(site).Catalog(s.t.Context(), run)).Streams)
+			for _, stream := range must(s.client.At(site).Catalog(s.t.Context(), run)).Streams {
+				for i, gap := range stream.Unsaved {
+					if gap.LostAt.Before(lostBy) {
+						stream.Unsaved[i].LostAt = time.Time{}
+					}
+				}
+				fmt.Fprintf(&all, "%s %d %+v\n", site, run, stream)
+			}
 		}
 	}
 	return all.String()

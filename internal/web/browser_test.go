@@ -30,6 +30,9 @@ func newBrowser(t *testing.T) browser {
 	if err != nil && os.Getenv("CI") == "true" {
 		t.Fatal(err)
 	} else if err != nil {
+		if os.Getenv("CI") == "true" {
+			t.Fatal("there is no browser: add its package to .ci/run")
+		}
 		t.Skip("this test needs a browser: apt-get install chromium")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.IgnoreCertErrors,
