@@ -1,5 +1,5 @@
-# Ten times Halcyon's frames on one machine. Each slot costs two process IDs, so there are 6,000 and a frame's work is
-# a tenth as long: the sites are as busy as 60,000 would be. It needs some twenty cores to itself.
+# Ten times Halcyon's frames on one machine. A slot's program is a process, so there are 1,500 slots and
+# very little work. It needs some twenty cores to itself.
 name: tenfold
 seed: 14
 duration: 150s
@@ -8,13 +8,13 @@ settle: 180s
 cluster:
   readout: {nodes: 24, buffer: 90s}
   sites:
-    ridgeway: {stores: 8, workers: 3000, slots: 150}
-    corbel: {stores: 8, workers: 3000, slots: 150}
+    ridgeway: {stores: 8, workers: 750, slots: 50}
+    corbel: {stores: 8, workers: 750, slots: 50}
 load:
   streams: 2400
   period: 1s
   rate: 2400kB/s
-  work: {mean: 1s, sigma: 0.3, output: 10%}
+  work: {mean: 50ms, sigma: 0.3, output: 10%}
 wan: {delay: 25ms, link: 0}
 faults:
   - {at: 30s, for: 15s, do: kill, target: ridgeway/control, count: 1}
