@@ -150,7 +150,7 @@ func (t *Table) claim(p *pass, slots *budget) {
 	room := min(slots.spare(t), t.freeFor(p, slots.own+maxClaim)-slots.own)
 	var chosen []candidate
 	if room > 0 {
-		chosen = t.choose(p, room)
+		chosen = t.choose(p, room, slots.own)
 	}
 	for _, c := range chosen {
 		t.askClaim(t.task(c.series, c.n))
@@ -177,8 +177,10 @@ type candidate struct {
 // oldest, and then the others'. The window is wide enough to hold every keeper's
 // next claim, so in a backlog they seldom race. The frames of a keeper that is
 // busy or gone stay behind, fill the window, and so get taken by the rest.
-func (t *Table) choose(p *pass, count int) []candidate {
-	width := count * 2 * 2 * max(t.seat.Keepers, 1) // two claims for each keeper of two sites
+//
+// The others' claims that are on their way still look open, and are about as many as its own.
+func (t *Table) choose(p *pass, count, claiming int) []candidate {
+	width := (2*count + claiming) * 2 * max(t.seat.Keepers, 1) // for each keeper of two sites
 	window := slices.DeleteFunc(t.oldest(p, width), func(c candidate) bool { return c.series.barred(t.now, c.n, c.rank) })
 	slices.SortStableFunc(window, func(a, b candidate) int { return int(a.rank) - int(b.rank) })
 	return window[:min(count, len(window))]
