@@ -24,8 +24,13 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-// tick is how often custody is stepped when nothing happens.
-const tick = 100 * time.Millisecond
+const (
+	// tick is how often custody is stepped when nothing happens.
+	tick = 100 * time.Millisecond
+	// After a Step that takes longer than longStep, custody rests for restFactor times as long.
+	longStep   = 100 * time.Microsecond
+	restFactor = 20
+)
 
 type buffer struct {
 	*node.Node
@@ -135,7 +140,9 @@ func (b *buffer) drive(ctx context.Context) {
 			return
 		}
 		b.mu.Lock()
-		actions := b.custody.Step(time.Now())
+		began := time.Now()
+		actions := b.custody.Step(began)
+		took := time.Since(began)
 		for _, order := range actions.Order {
 			b.send(ctx, order)
 		}
@@ -146,6 +153,10 @@ func (b *buffer) drive(ctx context.Context) {
 		}
 		b.mu.Unlock()
 		b.announce(actions.Saved)
+		// A Step looks at every frame. With a backlog, events gather between two.
+		if took > longStep {
+			protocol.Sleep(ctx, min(restFactor*took, tick))
+		}
 	}
 }
 
