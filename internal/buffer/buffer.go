@@ -155,7 +155,7 @@ func (b *buffer) drive(ctx context.Context) {
 		b.announce(actions.Saved)
 		// A Step looks at every frame. With a backlog, events gather between two.
 		if took > longStep {
-			protocol.Sleep(ctx, min(restFactor*took, tick))
+			clock.Sleep(ctx, min(restFactor*took, tick))
 		}
 	}
 }
