@@ -243,7 +243,7 @@ func (b *buffer) read(key frame.Key, sum frame.Sum) (protocol.Source, error) {
 		b.tell(func(c *custody.Custody) {
 			// A frame is on the disk before it is in custody, so if it is absent now, it is gone.
 			if _, err := b.holder.Find(key, sum); errors.Is(err, disk.ErrNotFound) {
-				b.cancel(c.Discard(func(held frame.Copy) bool { return held.Key == key && held.Sum == sum }))
+				b.cancel(c.Discard(func(kept frame.Copy) bool { return kept.Key == key && kept.Sum == sum }))
 			}
 		})
 	}

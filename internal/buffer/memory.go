@@ -99,7 +99,7 @@ func (b *buffer) lookup(ctx context.Context, key frame.Key) (copies []frame.Copy
 func (b *buffer) tidy(ctx context.Context) {
 	for clock.Sleep(ctx, tidyEvery) {
 		b.tell(func(c *custody.Custody) {
-			b.cancel(c.Discard(func(held frame.Copy) bool { return b.holder.Run(held.Key.Run).Deleted != 0 }))
+			b.cancel(c.Discard(func(kept frame.Copy) bool { return b.holder.Run(kept.Key.Run).Deleted != 0 }))
 		})
 		err := b.holder.Purge()
 		holdings := b.holder.Disk.Holdings()

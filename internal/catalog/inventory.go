@@ -110,7 +110,7 @@ func (inv *Inventory) News(records Records) Records {
 // Merge adds records to the inventory.
 func (inv *Inventory) Merge(records Records) {
 	news := inv.News(records)
-	for _, run := range sortedKeys(news.Runs) {
+	for _, run := range slices.Sorted(maps.Keys(news.Runs)) {
 		record := news.Runs[run]
 		inv.runs[run] = inv.touch(inv.runs[run], &change{entry: Entry{Series: frame.Series{Run: run}}, run: &record})
 		if record.Deleted != 0 {

@@ -128,7 +128,7 @@ func (v *View) Hear(asked time.Time, from *Source, u Update) {
 	if u.Boot != from.boot {
 		v.forget(from)
 	}
-	for _, id := range slices.Backward(sortedKeys(u.Runs)) { // the newest is reviewed first
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(u.Runs))) { // the newest is reviewed first
 		record := u.Runs[id]
 		v.MergeRun(id, record)
 		if r := v.runs[id]; r.record.Equal(record) {
@@ -270,7 +270,7 @@ func (v *View) merge(name frame.Series, record Record) {
 }
 
 // Runs lists every run that the site has heard of, in order.
-func (v *View) Runs() []uint64 { return sortedKeys(v.runs) }
+func (v *View) Runs() []uint64 { return slices.Sorted(maps.Keys(v.runs)) }
 
 // Run is a run's record, and a version that changes whenever its catalog may have.
 // The version is 0 for a run that the site has not heard of.
@@ -334,5 +334,3 @@ func (v *View) touch(name frame.Series) *series {
 	}
 	return s
 }
-
-func sortedKeys[V any](m map[uint64]V) []uint64 { return slices.Sorted(maps.Keys(m)) }

@@ -90,3 +90,6 @@ type Holding struct {
 func (h Holding) Good() Set {
 	return h.Marked[Primary].Union(h.Marked[Extra]).Union(h.Marked[Pinned]).Union(h.Marked[Unpinned])
 }
+
+// FormatAdler writes an adler32 as grid tools do: always eight hexadecimal digits.
+func FormatAdler(sum uint32) string { return fmt.Sprintf("%08x", sum) }

@@ -165,7 +165,7 @@ func (k *keeper) listFrames(w http.ResponseWriter, r *http.Request, t target) er
 	lines := json.NewEncoder(w)
 	return k.eachCopy(r.Context(), t.Series(), func(c frame.Copy) error {
 		return lines.Encode(client.Frame{
-			Frame: c.Key.N, Size: c.Size, Checksum: c.Sum.String(), Adler32: fmt.Sprintf("%08x", c.Adler), Closed: milliTime(c.Closed),
+			Frame: c.Key.N, Size: c.Size, Checksum: c.Sum.String(), Adler32: frame.FormatAdler(c.Adler), Closed: milliTime(c.Closed),
 		})
 	})
 }

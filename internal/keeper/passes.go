@@ -167,7 +167,7 @@ func (k *keeper) publicResult(r results.Result) client.Result {
 	}
 	if !r.Failed {
 		result.Status, result.OutputLost = client.OK, k.outputLost(r.Key)
-		result.Size, result.Checksum, result.Adler32 = r.Size, r.Sum.String(), fmt.Sprintf("%08x", r.Adler)
+		result.Size, result.Checksum, result.Adler32 = r.Size, r.Sum.String(), frame.FormatAdler(r.Adler)
 	}
 	return result
 }

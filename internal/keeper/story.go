@@ -112,7 +112,7 @@ func (k *keeper) copies(ctx context.Context, key frame.Key) []client.Copy {
 		for _, c := range stated.Copies {
 			copies = append(copies, client.Copy{
 				Node: store.Name, Location: store.Location, Mark: c.Mark.String(),
-				Size: c.Size, Checksum: c.Sum.String(), Adler32: fmt.Sprintf("%08x", c.Adler), Closed: milliTime(c.Closed),
+				Size: c.Size, Checksum: c.Sum.String(), Adler32: frame.FormatAdler(c.Adler), Closed: milliTime(c.Closed),
 			})
 		}
 	}

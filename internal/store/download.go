@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -69,7 +68,7 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Butterfly-Checksum", c.Sum.String())
 	w.Header().Set("ETag", `"`+c.Sum.String()+`"`)
-	w.Header().Set("Digest", fmt.Sprintf("adler32=%08x", c.Adler))
+	w.Header().Set("Digest", "adler32="+frame.FormatAdler(c.Adler))
 	http.ServeContent(w, r, "", time.UnixMilli(c.Closed), source)
 	return nil
 }
