@@ -6,7 +6,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | Decision | What won | The number |
 |---|---|---|
 | **The shape** | | |
-| [The job and the target](job-and-target.md) | Count the worst wait first, then catch-up, then cost | A 20-minute sag keeps 5.8 TB from a site; the buffers hold 1.1 TB |
+| [The job and the target](job-and-target.md) | Count the worst wait first, then catch-up, then cost | The buffers hold 1.1 TB, and one sag leaves a site 5.8 TB short |
 | [Why not an existing system](butterfly-model.md) | Both sites at once, repairing each other | 90 s of buffer, where ePIC plans 72 hours |
 | **Saving frames** | | |
 | [When a frame is saved](custody.md) | Pins, within a quarter of each buffer; other frames are only *held* | Time unsaved falls from 57 to 33 frame-hours; throttling comes after 63 s, not 86 (simulated) |
@@ -23,6 +23,9 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [One result](one-result.md) | The first entry in a log, not a key for each frame | 86 kB/s against 120, at 240 results a second; a year is 0.4 MB |
 | [etcd over the WAN](ledger.md) | Embedded, with its leader at the readout | A commit takes 115 ms; a dark site pauses them for under 0.8 s |
 | [A member that has forgotten](ledger-amnesia.md) | A guard filters raft's messages after every start | Plain etcd lost 100 acknowledged writes; the guard none in 5,000 seeds |
+| **At size** | | |
+| [A keeper with a year of runs](keeper-at-scale.md) | Settled runs are reviewed one at a time; 1,024 frames share a home | Their ranges take 63 MB of heap, down from 463 |
+| [Bursts of handshakes](handshake-storm.md) | Eight at a time to a peer | Before: 36,000 failed handshakes for 96,000 frames |
 | **Using it** | | |
 | [Trust](trust.md) | Certificates for nodes, tokens for clients, tickets for redirects | Argued, not measured |
 | [Client failover](client-failover.md) | A 404 stands only when every keeper that answers says it | A 5 s grace was outlasted under load |
