@@ -265,3 +265,17 @@ func TestEveryRoleComesBackWithAnEmptyDisk(t *testing.T) {
 		t.Errorf("the results were\n%s\nand are\n%s", results, now)
 	}
 }
+
+// Clients take an orderly end to mean that the pass is complete, and ask no more.
+func TestAKeeperThatStopsBreaksAFollowedListingOff(t *testing.T) {
+	o := newUser(t, leanShape()).outsider()
+	o.expect(0, "run start 1")
+	req := must(http.NewRequest(http.MethodGet, o.keepers()[0]+"/v1/runs/1/passes/prompt/results?follow=true", nil))
+	req.Header.Set("Authorization", "Bearer "+o.Info().Token)
+	resp := must(o.http.Do(req))
+	defer resp.Body.Close()
+	o.each("", cluster.Keeper, func(name string) error { return o.Signal(name, os.Interrupt) })
+	if _, err := io.ReadAll(resp.Body); resp.StatusCode != http.StatusOK || err == nil {
+		t.Errorf("the listing began with %s, and ended with %v", resp.Status, err)
+	}
+}
