@@ -84,4 +84,4 @@ played). Three found the bug above, and 20 was the judge's mistake. **Seeds 45 t
 two spells, of 50 s and 40 s, in which the buffers of all but one of the drills then running took seconds to answer, so the host's
 disk is the likely cause of their late results and refusals (45 also met the bug above, in a binary from before its fix). But in 49 and 52 a
 keeper also lagged another of its site by up to 5.5 s in saying `saved`, and a stalled disk is a fault that Butterfly should ride out.
-A whole site's stores slowed to 20 kB/s, or full, did not reproduce it.
+A whole site's stores slowed to 20 kB/s, or full, did not reproduce it. The records later gave [the cause](review.md): it also takes a restart at the other site.

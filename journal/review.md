@@ -1,0 +1,30 @@
+# Reading the shells
+
+The simulation runs the decisions but not the I/O around them, and the drill's detector never waits, repeats a frame or speaks HTTP/2.
+The Go client hides more, since it retries. So the shells were read by someone who had not written them, and each suspicion became a
+test over plain HTTPS (`e2e/surface_test.go`).
+
+| Bug | Shown by | Now |
+|---|---|---|
+| Uploads that waited for room filled their HTTP/2 connection's window, so those with room got no bytes | 21 of 24 frames refused or broken off, with both sites up | HTTP/1.1 for every client that offers it. One that offers only HTTP/2 can still do this to itself |
+| Room that a broken upload gave back woke nobody | A frame waited a minute beside an empty buffer, and was refused | Any freed room wakes them |
+| A repeat got 200 and was thrown away when its copies were destroyed, if a silent site held up the loss record | Reading | A repeat that no keeper vouches for is kept anew |
+| A buffer forgot checksums 2 s after a run settled, and with no keeper then took other bytes under a saved name | Reading | It keeps its latest two runs' |
+| A GET could be told 404 or 503 of a frame that had its 201 and was on its way | Ten 503s in a row | It waits: 0.4 s for news, 3 s for a copy. A true 404 is that much slower, but for `local=true` |
+| One keeper said `saved`, and another of its site `unknown` 5.5 s later | Random scenarios 49 and 52 | See below |
+
+**The keepers that differed.** The first guess was a keeper stalled on its disk, but all three answered within milliseconds. In both
+records a store of the *other* site had just restarted. A keeper took a restarted source's record as shown, each caught it at another
+moment, and their own stores, which would have evened that out, were stalled. Now only a keeper's first contact counts. That leaves one
+case: a keeper that has itself just started may be ahead of its peers for as long as its site's syncs stall.
+
+**Nothing was wrong** with frame 2^32-2 in a run of that length, empty frames and outputs, a frame after its run settled, each role
+emptied and restarted, or a buffer on a full disk (1,469 refusals in a row, each on record, also across a restart).
+
+**Tests that had been changed after failing** were compared with their originals. Three had become looser and were tightened: the audit gave
+catalogs a second chance after a lost output, the check of skew no longer looked at frames, and a custody story waited twice as long as its rule.
+The judge also let a machine that never returns excuse the loss of frames that closed after its death.
+
+**Left open.** A worker can report an attempt that it was never leased. A frame that kills its whole worker is tried for ever. If a store's
+copy rots before its extra copy is made, the buffer does not send it to that site again until the other site has it. The audit reads
+outputs through each site, and so does not show that each site has its own copy.
