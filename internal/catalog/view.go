@@ -28,7 +28,8 @@ type View struct {
 	doubtful map[frame.Series]*doubt   // see Conclude
 	queue    []*run                    // see review
 	// epoch rises when a source's coming or going may have changed every summary.
-	epoch uint64
+	epoch        uint64
+	outputLosses []uint64 // see OutputLosses
 }
 
 // A Source is a buffer or a store, as last heard.
@@ -145,6 +146,7 @@ func (v *View) Hear(asked time.Time, from *Source, u Update) {
 		}
 		s.put(newHolder(from, entry))
 		s.record = s.record.Merge(entry.Record).Merge(Record{Seen: entry.Holding.Good().Union(entry.Holding.Marked[frame.Released])})
+		v.noteLosses(entry.Series, s)
 		// On first contact anybody's record counts: ours may have been destroyed, or
 		// an earlier keeper may have shown these while no store could record them. Not when
 		// the source restarts: each keeper would catch it at another moment, and they would differ.
@@ -266,8 +268,18 @@ func (v *View) Expect(name frame.Series, outputs frame.Set) {
 func (v *View) merge(name frame.Series, record Record) {
 	if s := v.touch(name); s != nil {
 		s.record = s.record.Merge(record)
+		v.noteLosses(name, s)
 	}
 }
+
+func (v *View) noteLosses(name frame.Series, s *series) {
+	if !name.Raw() && len(s.record.Losses) > 0 && !slices.Contains(v.outputLosses, name.Run) {
+		v.outputLosses = append(v.outputLosses, name.Run)
+	}
+}
+
+// OutputLosses lists the runs in which some output has a loss record. The list only grows, and may be kept.
+func (v *View) OutputLosses() []uint64 { return v.outputLosses }
 
 // Runs lists every run that the site has heard of, in order.
 func (v *View) Runs() []uint64 { return slices.Sorted(maps.Keys(v.runs)) }

@@ -7,9 +7,10 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/repair"
 )
 
-// A bulletin carries what the view and the processing side tell each other several
+// A bulletin carries what the view, the desk, the book and repair tell each other several
 // times for every frame. Through the keeper's mu, each such word would queue behind a
 // hundred watchers, while the desk held its own lock and its workers timed out.
 type bulletin struct {
@@ -17,6 +18,7 @@ type bulletin struct {
 	readable map[frame.Series]readable
 	up       map[*cluster.Node]bool
 	results  map[frame.Series]struct{} // those whose results the view has yet to hear of
+	finished []finished                // bounded by the planner's budgets
 }
 
 // readable is the frames of a raw series that the site can read, and the stores that have them.
@@ -76,5 +78,24 @@ func (b *bulletin) takeResults() map[frame.Series]struct{} {
 	defer b.mu.Unlock()
 	taken := b.results
 	b.results = map[frame.Series]struct{}{}
+	return taken
+}
+
+type finished struct {
+	task   repair.Task
+	failed bool
+}
+
+func (b *bulletin) postFinished(f finished) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.finished = append(b.finished, f)
+}
+
+func (b *bulletin) takeFinished() []finished {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	taken := b.finished
+	b.finished = nil
 	return taken
 }

@@ -42,16 +42,17 @@ const (
 
 type keeper struct {
 	*node.Node
-	life      context.Context // ends when the keeper stops
-	tasks     sync.WaitGroup
-	placement *cluster.Placement
-	book      *results.Book
-	desk      *leasing.Desk
-	replan    chan struct{}
-	paging    chan struct{} // a semaphore; see maxPaging
-	bulletin  *bulletin
-	keepers   atomic.Pointer[[]*cluster.Node] // those of the site that are up; changed under mu
-	announced atomic.Pointer[map[*cluster.Node]announcement]
+	life         context.Context // ends when the keeper stops
+	tasks        sync.WaitGroup
+	placement    *cluster.Placement
+	book         *results.Book
+	desk         *leasing.Desk
+	replan       chan struct{}
+	paging       chan struct{} // a semaphore; see maxPaging
+	bulletin     *bulletin
+	keepers      atomic.Pointer[[]*cluster.Node] // those of the site that are up; changed under mu
+	outputLosses atomic.Pointer[[]uint64]        // the view's, so that listing results seldom needs mu
+	announced    atomic.Pointer[map[*cluster.Node]announcement]
 
 	checkup checkup
 	metrics metrics
@@ -83,6 +84,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		answers: map[uint64]*answers{}, catalogs: map[uint64]*catalogCache{},
 	}
 	k.keepers.Store(&[]*cluster.Node{n.Self})
+	k.outputLosses.Store(new([]uint64))
 	var err error
 	if k.book, err = results.Open(n, archive{k}, k.resultsChanged); err != nil {
 		return err
@@ -127,6 +129,7 @@ func Run(ctx context.Context, n *node.Node) error {
 func (k *keeper) change(apply func()) {
 	k.mu.Lock()
 	apply()
+	k.outputLosses.Store(new(k.view.OutputLosses()))
 	var news []frame.Series
 	for _, name := range k.view.Changed() {
 		if name.Raw() && k.bulletin.postReadable(k.view, name) {

@@ -155,6 +155,9 @@ func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error)
 }
 
 func (k *keeper) outputLost(key frame.Key) bool {
+	if !slices.Contains(*k.outputLosses.Load(), key.Run) {
+		return false
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.view.Summary(key.Series()).Lost.Has(key.N)

@@ -26,6 +26,9 @@ func (k *keeper) repair(ctx context.Context) {
 		}
 		var tasks []repair.Task
 		k.mu.Lock()
+		for _, f := range k.bulletin.takeFinished() {
+			k.planner.Finished(time.Now(), f.task, f.failed)
+		}
 		if k.current() {
 			tasks = k.planner.Plan(time.Now(), k.mine)
 		}
@@ -60,12 +63,8 @@ func (k *keeper) perform(ctx context.Context, t repair.Task) (err error) {
 func (k *keeper) finish(err error, tasks ...repair.Task) {
 	for _, t := range tasks {
 		k.countRepair(t, err)
+		k.bulletin.postFinished(finished{t, err != nil})
 	}
-	k.mu.Lock()
-	for _, t := range tasks {
-		k.planner.Finished(time.Now(), t, err != nil)
-	}
-	k.mu.Unlock()
 	select {
 	case k.replan <- struct{}{}:
 	default:
