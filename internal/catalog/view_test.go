@@ -220,3 +220,19 @@ func TestARestartAtTheOtherSiteShowsNothingThatThisOneHasNotRecorded(t *testing.
 	s.after(0, "known 1, 0 buffered")
 	s.after(1, "known 1")
 }
+
+func TestARunWithALostOutputIsListed(t *testing.T) {
+	concluded, heard := newScene(t), newScene(t)
+	outputs := stream.InPass(frame.Prompt)
+	concluded.Expect(outputs, frame.SetOf(0))
+	for range 10 {
+		concluded.hear()
+	}
+	heard.nodes["r0"].Merge(Records{Series: []SeriesRecord{{Series: outputs, Record: concluded.Record(outputs)}}})
+	heard.hear()
+	for _, s := range []*scene{concluded, heard} {
+		if got := fmt.Sprint(s.Summary(outputs).Lost, s.OutputLosses()); got != "0 [1]" {
+			t.Errorf("lost outputs, and runs with any: %s", got)
+		}
+	}
+}

@@ -35,7 +35,7 @@ func newBulletin() *bulletin {
 func (b *bulletin) postReadable(view *catalog.View, name frame.Series) bool {
 	now := readable{frames: view.Summary(name).Here}
 	for _, h := range view.Holders(name) {
-		if h.Location == view.Site() && h.Up && !h.Good().Empty() {
+		if h.Location == view.Site() && h.Up && len(h.Marked[frame.Primary])+len(h.Marked[frame.Extra]) > 0 {
 			now.stores = append(now.stores, h)
 		}
 	}

@@ -24,7 +24,7 @@ func (s site) Readable(name frame.Series) frame.Set { return s.bulletin.readable
 
 func (s site) Holders(key frame.Key) (stores []*cluster.Node) {
 	for _, h := range s.bulletin.readableOf(key.Series()).stores {
-		if h.Good().Has(key.N) {
+		if h.Marked[frame.Primary].Has(key.N) || h.Marked[frame.Extra].Has(key.N) {
 			stores = append(stores, h.Node)
 		}
 	}
