@@ -139,6 +139,8 @@ func (l *Lab) start(n *node) error {
 	defer log.Close()
 	cmd := exec.Command("nsenter", "--net=/run/netns/"+n.Location, l.binary, n.Role, "--cluster", l.ClusterFile(), "--node", n.Name)
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), "GOMAXPROCS=2")
+	// In the caller's process group, a paused node would get SIGHUP if the caller's shell went away.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	from := time.Now()
 	if err := cmd.Start(); err != nil {
 		return err

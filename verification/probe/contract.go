@@ -100,6 +100,7 @@ func (p prober) lifeOfARun() {
 	p.eventually("the buffer answers 410 for the deleted run", func() bool {
 		return p.do(p.detector, put(p.buffer(0), random(1000))).Status == http.StatusGone
 	})
+	p.refuse(put(p.buffer(9), random(1000)), http.StatusGone)
 }
 
 // unharmed comes after every attack: each node is well, and nothing has changed or appeared.
