@@ -61,7 +61,8 @@ func (p prober) lifeOfARun() {
 	keepers := p.admin.Keepers()
 	otherSite := keepers[len(keepers)-1]
 	p.expect("detector", p.detector, put(p.keeper(""), []byte(`{"period":"1s"}`)), http.StatusCreated, http.StatusOK)
-	p.expect("detector", p.detector, put(p.buffer(0), random(1000)), http.StatusCreated)
+	first := put(p.buffer(0), random(1000))
+	p.expect("detector", p.detector, first, http.StatusCreated)
 	p.refuse(remove(p.keeper("")), http.StatusConflict)
 	for range 2 {
 		p.expect("detector", p.detector, post(p.keeper("/end"), []byte(`{"frames":3}`)), http.StatusOK)
@@ -97,10 +98,9 @@ func (p prober) lifeOfARun() {
 			return p.do(p.reader, get(p.at(keeper, p.frame(0)))).Status == http.StatusGone
 		})
 	}
-	p.eventually("the buffer answers 410 for the deleted run", func() bool {
-		return p.do(p.detector, put(p.buffer(0), random(1000))).Status == http.StatusGone
-	})
-	p.refuse(put(p.buffer(9), random(1000)), http.StatusGone)
+	// The same bytes and a new frame, since other bytes would get 409 anyway.
+	p.eventually("the buffer answers 409 for the deleted run", func() bool { return p.do(p.detector, first).Status == http.StatusConflict })
+	p.refuse(put(p.buffer(9), random(1000)), http.StatusConflict)
 }
 
 // unharmed comes after every attack: each node is well, and nothing has changed or appeared.
