@@ -24,10 +24,12 @@ Random schedules did not find the rotten copy, since their checker excuses a lat
 
 Seeds 4220, 5057 and 5505 also refused frames needlessly, two of them on links of about 100 kB/s. They pass since the changes above, but which one cured them was not worked out.
 
+Seed 4419 failed once more, for a second reason: a buffer was nearly full after an outage, one site was away, and at the other its store lost power. It took 3.5 s to notice, and
+refused a frame that a neighbour could have taken. A crowded buffer now turns to another store when one has acknowledged nothing for three quarters of a second. A flat limit cured that seed and
+broke seed 1259, whose 50 MB frames take that long anyway, so the limit grows with the frame. Moving only first copies was not enough either: the extra copies waited at the same dead store.
+
 ## Still open
 
-- **Seed 4419, for a second reason.** A buffer is nearly full after an outage, one site is away, and at the other its store loses power. It takes 3.5 s to notice, and refuses a frame meanwhile, though a neighbour could have
-  taken it. The checker is right to call that a breach of promise 6. A cure would have to ask two stores at once. The seed is beyond the 2,000 that CI plays.
 - **A sag leaves many gaps.** A dark site lacks one span of each stream. After 20 minutes at 40% it lacks about 50 to 120, because the few live copies that fit are not always the same streams'. We had meant to shed in long spans.
 
 ## Where the checkers were wrong

@@ -68,6 +68,7 @@ type slot struct {
 type store struct {
 	boot  uint64    // 0 while it does not answer
 	avoid time.Time // it has just refused a copy
+	took  time.Time // when it last acknowledged one
 }
 
 // New makes the custody of an empty buffer.

@@ -35,6 +35,10 @@ const (
 	// doubtAfter is how many extra copies may fail before their source is doubted.
 	doubtAfter = 3
 
+	// A store that has acknowledged nothing for neglectAfter, beyond the time that
+	// a copy takes at slowestTransfer bytes a second, may be dead.
+	neglectAfter, slowestTransfer = 750 * time.Millisecond, 10_000_000
+
 	retryAfter = 200 * time.Millisecond
 	avoidFor   = 2 * time.Second
 )
@@ -65,6 +69,9 @@ type link struct {
 func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 	if s := o.slot; s.order == o {
 		*s = slot{store: o.To, boot: boot, retry: now.Add(retryAfter)}
+		if known := c.stores[o.To]; known != nil {
+			known.took = now
+		}
 	}
 }
 
@@ -92,10 +99,26 @@ func (c *Custody) survey(now time.Time) {
 	}
 	for _, e := range c.frames {
 		for site := range c.sites {
-			c.links[site].count(now, e.primary[site].order)
+			if o := e.primary[site].order; c.neglected(now, o) {
+				c.stores[o.To].avoid = now.Add(retryAfter)
+				c.links[site].orders[o.Class]++
+			} else {
+				c.links[site].count(now, o)
+			}
 			c.links[site].count(now, e.extra[site].order)
 		}
 	}
+}
+
+// neglected reports whether the store of a first or an extra copy may have died. It takes
+// seconds to be sure, which a crowded buffer does not have. So it asks another store for the
+// extra copy, and for the next first copies: this one may be half across the link.
+func (c *Custody) neglected(now time.Time, o *Order) bool {
+	if o == nil || o.Class != gate.Overdue && o.Class != gate.Local || !c.crowded() || c.stores[o.To] == nil {
+		return false
+	}
+	patience := neglectAfter + time.Duration(o.Copy.Size)*time.Second/slowestTransfer
+	return now.Sub(o.sent) > patience && now.Sub(c.stores[o.To].took) > patience
 }
 
 func (l *link) count(now time.Time, o *Order) {
@@ -122,6 +145,10 @@ func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 	for site := range c.sites {
 		switch {
 		case at[site]:
+			if o := e.extra[site].order; c.neglected(now, o) {
+				c.stores[o.To].avoid = now.Add(retryAfter)
+				c.cancel(&e.extra[site], actions)
+			}
 			if !c.held(e, site) && (c.crowded() || !c.links[1-site].up || now.Sub(e.since) > lateAfter) {
 				c.send(now, e, site, &e.extra[site], gate.Local, actions)
 			}
