@@ -116,11 +116,16 @@ func TestRenewingRestartingAndRebuilding(t *testing.T) {
 		s.destroy(s.at(local.Corbel)...)
 		s.progress(local.Ridgeway, run)
 
-		// Until its stores are back, `verify` names what the site lacks.
+		// Until it has a store to fill, `verify` names what the site lacks. New keepers
+		// answer only once one of their stores does, so one is up, but draining.
 		stores := s.Config.Select(local.Corbel, cluster.Store)
-		s.start(slices.DeleteFunc(s.at(local.Corbel), func(n *cluster.Node) bool { return n.Role == cluster.Store })...)
+		s.edit(func(*cluster.Config) { stores[0].Draining = true })
+		s.start(slices.DeleteFunc(s.at(local.Corbel), func(n *cluster.Node) bool { return n == stores[1] })...)
 		s.expect(exitUnfinished, "verify 1", "runs/1/streams/s000/frames/0: corbel has no good copy", "repair copies it from the other site")
+		s.edit(func(*cluster.Config) { stores[0].Draining = false })
+		s.kill(stores[0])
 		s.start(stores...)
+		s.restart(cluster.Keeper, cluster.Worker)
 		s.progress(local.Corbel, run)
 	})
 	s.verify(1, renewing, restarting)
@@ -228,6 +233,7 @@ func TestDoingWithoutKeepers(t *testing.T) {
 
 	// Run 100 has a loss record, which is not to be worked out again from the frames.
 	s.send(100, "s000", 0, 1)
+	ended := time.Now().Truncate(time.Millisecond)
 	s.expect(0, "run end 100 --frames 1")
 	for _, site := range s.Config.Sites {
 		s.eventually(exitUnfinished, "gaps 100 --site "+site, "never_received")
@@ -235,10 +241,10 @@ func TestDoingWithoutKeepers(t *testing.T) {
 	emptying := s.during("emptying every keeper's disk", func(run uint64) {
 		s.progress(local.Corbel, run)
 		emptied := time.Now()
-		before := s.catalogs(emptied, 1, 100)
+		before := s.catalogs(ended, emptied, 1, 100)
 		s.destroy(keepers...)
 		s.start(keepers...)
-		if after := s.catalogs(emptied, 1, 100); after != before {
+		if after := s.catalogs(ended, emptied, 1, 100); after != before {
 			t.Errorf("the catalogs were\n%s\nand are\n%s", before, after)
 		}
 	})
@@ -301,16 +307,17 @@ func (s *shift) awaitAtBothSites(run uint64, stream string, first uint32, data [
 }
 
 // catalogs is all that both sites say of some runs, but for when they said it. Each keeper
-// stamps a loss by itself, so all that must stay is that its record is older than a given time.
-func (s *shift) catalogs(lostBy time.Time, runs ...uint64) string {
+// stamps a loss by itself, so the stamp may change, but must lie between the given times.
+func (s *shift) catalogs(lostFrom, lostBy time.Time, runs ...uint64) string {
 	var all strings.Builder
 	for _, site := range s.Config.Sites {
 		for _, run := range runs {
 			for _, stream := range must(s.client.At(site).Catalog(s.t.Context(), run)).Streams {
 				for i, gap := range stream.Unsaved {
-					if gap.LostAt.Before(lostBy) {
-						stream.Unsaved[i].LostAt = time.Time{}
+					if gap.State == client.Lost && (gap.LostAt.Before(lostFrom) || gap.LostAt.After(lostBy)) {
+						s.t.Errorf("%s has the loss %+v, which was found between %s and %s", site, gap, lostFrom, lostBy)
 					}
+					stream.Unsaved[i].LostAt = time.Time{}
 				}
 				fmt.Fprintf(&all, "%s %d %+v\n", site, run, stream)
 			}

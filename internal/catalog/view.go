@@ -212,7 +212,8 @@ func (v *View) forget(from *Source) {
 // Current reports whether the view has caught up since the keeper started, or woke,
 // at the given time. Every source must have been asked. And the keeper must have heard
 // what was recorded before it started: after a power cut it may be up before its stores,
-// and would take their silence for an empty catalog.
+// and would take their silence for an empty catalog. The other site's word alone will not
+// do, since that site may have just come back with empty disks.
 func (v *View) Current(now, since time.Time) bool {
 	var stores, unheard [2]int // here and there
 	for _, s := range v.sources {
@@ -230,7 +231,7 @@ func (v *View) Current(now, since time.Time) bool {
 		}
 	}
 	recordsHeard := func(site int) bool { return unheard[site] < min(recordCopies, stores[site]) }
-	return unheard[0] == 0 || now.Sub(v.firstMiss) > storePatience && (recordsHeard(0) || recordsHeard(1))
+	return unheard[0] == 0 || now.Sub(v.firstMiss) > storePatience && (recordsHeard(0) || recordsHeard(1) && unheard[0] < stores[0])
 }
 
 // MergeRun adds to what is known of a run.

@@ -36,6 +36,7 @@ func (w *world) makeStreams() {
 	var total float64
 	for i := range w.Streams {
 		s := &stream{name: fmt.Sprintf("s%03d", i), index: i, meanSize: math.Pow(float64(i+1), -w.Skew)}
+		s.late = map[uint32]time.Duration{}
 		w.streams, w.byName[s.name] = append(w.streams, s), s
 		total += s.meanSize
 	}

@@ -39,10 +39,6 @@ func (w *world) checkSaved(k *keeper, s *stream, said *catalog.Summary) {
 		}
 	}
 	if withdrawn := k.shown[s.index].Minus(said.Saved); !withdrawn.Empty() {
-		heard := func(s *catalog.Source) bool { return s.Location == k.Location && !s.Asked.IsZero() }
-		if len(w.damage.disks) > 1 && w.damage.disks[w.stores[1-k.location][0]] != nil && !slices.ContainsFunc(k.view.Sources(), heard) {
-			return // with the other site destroyed and its own stores silent, a new keeper has nobody to ask
-		}
 		w.broken(1, "%s no longer shows %s of %s as saved", k.Name, withdrawn, s.name)
 	}
 	s.savedAt[k.location] = s.savedAt[k.location].Union(said.Saved)
@@ -81,12 +77,18 @@ func (w *world) checkSurvives(m *machine, key frame.Key) {
 	}
 	switch {
 	case !expected || w.exists(key):
-	case m.location == readout && len(w.damage.disks) > 1 && !s.saved.Has(key.N):
-		// It was held, at a site that has just been destroyed. checkRelease has passed it.
+	case m.location == readout && !s.saved.Has(key.N) && !s.pinned.Has(key.N) && w.wasHeld(key):
+		// Its site has just been destroyed, which the buffer cannot yet have noticed. checkRelease has timed that.
 		s.doomed = s.doomed.With(key.N)
 	default:
 		w.broken(2, "%s has deleted the last copy of %s", m.Name, key)
 	}
+}
+
+// wasHeld reports whether the last damage took a frame from two machines of one site.
+func (w *world) wasHeld(key frame.Key) bool {
+	at := w.copies(key, 0)
+	return max(at[0], at[1]) >= 2
 }
 
 // checkDamage is promise 2 as disks fail. The loss of a location may take what is not
@@ -128,11 +130,17 @@ func (w *world) checkGaps(k *keeper, s *stream, said *catalog.Summary, asOf time
 			w.broken(3, "%s knows %d frames of %s as of %s, when frame %d had been taken", k.Name, known, s.name, asOf.Sub(epoch), n)
 		}
 	}
+	if both := said.Lost.Intersect(said.Saved); !both.Empty() {
+		w.broken(3, "%s lists %s of %s as both lost and saved", k.Name, both, s.name)
+	}
 	if said.Lost.Equal(s.lost) {
 		return
 	}
 	someGone := slices.ContainsFunc(k.view.Sources(), func(s *catalog.Source) bool { return s.Gone })
-	for n := range said.Lost.Minus(s.lost).Minus(s.late).All() {
+	for n := range said.Lost.Minus(s.lost).All() {
+		if at, ok := s.late[n]; ok && w.t < at+newsWithin {
+			continue
+		}
 		if key := s.raw().At(n); w.exists(key) && !s.doomed.Has(n) && !(someGone && s.forgotten.Has(n)) {
 			w.broken(3, "%s lists %s as lost, and there are copies %v", k.Name, key, w.copies(key, w.t))
 		}

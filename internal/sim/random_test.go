@@ -60,7 +60,7 @@ func TestRandomFaults(t *testing.T) {
 
 // TestOldBugs replays the seeds that found a bug. journal/simulation.md tells of each.
 func TestOldBugs(t *testing.T) {
-	for _, seed := range []uint64{21, 516, 1259, 4220, 4419, 5057, 5505} {
+	for _, seed := range []uint64{21, 516, 710, 1259, 4220, 4419, 5057, 5505} {
 		play(t, Random(seed))
 	}
 }

@@ -10,16 +10,20 @@ import (
 // lossPatience is how long docs/promises.md lets a gap stand before it is a loss.
 const lossPatience = 5 * time.Second
 
+// newsWithin is how long after a late frame is taken a keeper may still act on the buffer's earlier word.
+const newsWithin = time.Second
+
 // noticeWithin is how long the word of a store that has lost its disk may still be believed.
 const noticeWithin = pingLimit + 2*time.Second
 
 // A history is what has truly become of one stream's frames, and what has been said of them.
 type history struct {
 	taken, refused frame.Set    // what the detector was told
-	late           frame.Set    // taken so long after they closed that a loss record may have come first
 	pinned         frame.Set    // those that were written so
 	reached        [2]frame.Set // those that have been durable at each site
 	takenAt        []taking
+	// late says when frames were taken, if so long after they closed that a loss record may have come first.
+	late map[uint32]time.Duration
 	// doomed and doomedOutputs lost every copy to a fault that no promise covers them against.
 	doomed, doomedOutputs frame.Set
 	// forgotten is the frames that closed before the buffer last lost anything.
@@ -126,7 +130,7 @@ func (w *world) written(m *machine, c frame.Copy) {
 			s.takenAt = append(s.takenAt, taking{w.t, n})
 		}
 		if w.t > closeOf(n)+lossPatience {
-			s.late = s.late.With(n)
+			s.late[n] = w.t
 		}
 		if s.taken = s.taken.With(n); c.Mark == frame.Pinned {
 			s.pinned = s.pinned.With(n)
