@@ -28,3 +28,23 @@ The judge also let a machine that never returns excuse the loss of frames that c
 **Left open.** A worker can report an attempt that it was never leased. A frame that kills its whole worker is tried for ever. If a store's
 copy rots before its extra copy is made, the buffer does not send it to that site again until the other site has it. The audit reads
 outputs through each site, and so does not show that each site has its own copy.
+
+## A second reading of changed tests
+
+Each of these had been changed by its author after it failed. A second reader held each against the promise.
+
+| Change | Verdict |
+|---|---|
+| Simulation, seed 710: a new keeper may withdraw `saved` | **The checker was right**, and the exception is gone. The keeper took the other site's empty disks for its records. It now answers 503 until one of its own stores does. The price is that it says nothing meanwhile; `TestRenewingRestartingAndRebuilding` relied on that answer, and now has a draining store up |
+| Seed 164: a buffer lets go of a last copy | Right, but too wide: any damage to several disks would do. The frame must now be unpinned, and have been on two machines of the damaged site |
+| Seed 324: a late frame has a loss record | Right, but it had no end. The record must now show within a second of the frame being taken, and no catalog may list a frame as both lost and saved |
+| Seed 445: a buffer's own disk is full | As strict as before, when it was excused from the next sweep on. It is a real limit on promise 6, and documented |
+| The rotten first copy's schedule | Sound: with the fix taken out it fails (114 s against a limit of 60), and with it the worst wait is 12 s |
+| A deleted run of 8 MB, not 200 kB | Sound, since nothing promises erasure. But the manual said that all the room comes back, and is corrected |
+| `lost_at` after the keepers are emptied | Looser: a stamp of zero passed. It must now lie between the run's end and the emptying |
+| `status`, eventually | Sound. Health is sampled once a second, and one answer must still say it all |
+| 130 s for an unfinished handshake | Sound. It is no fault test, and the 2 minutes have [their reason](handshake-storm.md) |
+| 201 for a repeat after its site was destroyed | Sound. Only for a frame that was never saved before, and survives |
+
+**Left open.** With three or more of a site's stores silent, but not all, a new keeper still trusts the other site's records; otherwise three dead
+machines would silence a site. The checker does not excuse what could follow. And nodes pool an unused connection for five minutes, where servers keep it for two.

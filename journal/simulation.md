@@ -34,9 +34,9 @@ broke seed 1259, whose 50 MB frames take that long anyway, so the limit grows wi
 
 ## Where the checkers were wrong
 
-Four times they asked for more than is promised, and were narrowed to that case alone. A held frame may be lost when its buffer lets go in the seconds after its site is destroyed (seed 164). A frame
-that a paused buffer takes more than five seconds late may have a loss record first (324). A buffer whose own disk has only just filled may refuse (445). A keeper that starts with its own stores silent and the other site just destroyed has nobody to ask what was saved (710);
-[the promises](../docs/promises.md) now say so.
+Three times they asked for more than is promised, and were narrowed to that case alone. A held frame may be lost when its buffer lets go in the seconds after its site is destroyed (seed 164). A frame
+that a paused buffer takes more than five seconds late may have a loss record first (324). A buffer whose own disk has only just filled may refuse (445).
+A fourth exception, for a new keeper that withdrew `saved` with its own stores silent and the other site just destroyed (710), did not survive [a second reading](review.md): the checker had been right.
 
 Once they asked for too little. With the two witnesses taken out of the rule for dropping an extra copy, 400 schedules passed, because a stale drop must be followed by a second disaster to lose anything.
 A checker now looks at each drop, and catches that at seed 346. A mark that could fall also passed 400 schedules, and has only a unit test.
