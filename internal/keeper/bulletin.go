@@ -3,6 +3,7 @@ package keeper
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -29,6 +30,26 @@ type readable struct {
 
 func newBulletin() *bulletin {
 	return &bulletin{readable: map[frame.Series]readable{}, up: map[*cluster.Node]bool{}, results: map[frame.Series]struct{}{}}
+}
+
+// post brings the bulletin up to date with the view, and lists the series whose readable
+// frames have changed. If that takes long, changes gather for a later call, which
+// comes within a tick. The caller holds mu.
+func (k *keeper) post() (news []frame.Series) {
+	began := time.Now()
+	if len(k.unposted) == 0 || began.Before(k.postAfter) {
+		return nil
+	}
+	for name := range k.unposted {
+		if k.bulletin.postReadable(k.view, name) {
+			news = append(news, name)
+		}
+	}
+	k.unposted = map[frame.Series]struct{}{}
+	if took := time.Since(began); took > time.Millisecond {
+		k.postAfter = began.Add(min(10*took, tick))
+	}
+	return news
 }
 
 // postReadable copies a raw series from the view, and reports whether its readable frames have changed.

@@ -68,6 +68,8 @@ type keeper struct {
 	// until it has asked every buffer and store since.
 	awake, ticked time.Time
 	recorder      recorder
+	unposted      map[frame.Series]struct{} // see post
+	postAfter     time.Time
 	audits        map[frame.Series]time.Time // when each series still to be audited last changed
 	answers       map[uint64]*answers
 	catalogs      map[uint64]*catalogCache
@@ -80,7 +82,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		Node: n, life: ctx, placement: n.Config.Placement(), replan: make(chan struct{}, 1), paging: make(chan struct{}, maxPaging),
 		view: catalog.NewView(n.Config, n.Self.Location), awake: time.Now(), ticked: time.Now(),
 		peers: map[*cluster.Node]bool{n.Self: true}, bulletin: newBulletin(),
-		recorder: newRecorder(), audits: map[frame.Series]time.Time{},
+		recorder: newRecorder(), unposted: map[frame.Series]struct{}{}, audits: map[frame.Series]time.Time{},
 		answers: map[uint64]*answers{}, catalogs: map[uint64]*catalogCache{},
 	}
 	k.keepers.Store(&[]*cluster.Node{n.Self})
@@ -130,10 +132,9 @@ func (k *keeper) change(apply func()) {
 	k.mu.Lock()
 	apply()
 	k.outputLosses.Store(new(k.view.OutputLosses()))
-	var news []frame.Series
 	for _, name := range k.view.Changed() {
-		if name.Raw() && k.bulletin.postReadable(k.view, name) {
-			news = append(news, name)
+		if name.Raw() {
+			k.unposted[name] = struct{}{}
 		}
 		if k.mine(name) {
 			k.planner.Changed(name)
@@ -143,6 +144,7 @@ func (k *keeper) change(apply func()) {
 			}
 		}
 	}
+	news := k.post()
 	k.mu.Unlock()
 	for _, name := range news {
 		k.desk.Changed(name)
