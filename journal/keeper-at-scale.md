@@ -36,3 +36,11 @@ results have changed. The desk also hears only of changes to what is readable. A
 
 Each output also cost two `Decide` messages and two syncs, because a batch was one series, and a series has one frame a second. Decides now gather for 250 ms and go
 to each store in one message. That was found by reading, and its gain was not measured apart.
+
+**The same convoy, three more times.** Each cure showed the next caller that took the lock once for every frame: a lease's holders, the end of a repair task, and a listing's check for a lost output.
+The last made a healthy keeper look dead, because the benchmark counts results by following them: it saw 6,900 while 200,000 had been attempted. It was noticed and left, as "one goroutine cannot matter",
+and that cost the only whole run that there was time for. Then the bulletin itself proved costly: it summed up a series after every answer, under the lock, and once a lagging keeper had scattered extra copies over its sets
+that was three quarters of the time for which changes held the lock. It now waits after a long posting.
+
+**A wrong guess.** Half of all claims were being lost, which looked like the reason for idle workers. It is mostly the two sites racing for each frame, as they are meant to. Looking further into a backlog took it from 0.65 to 0.51 a frame
+in `BenchmarkTenHalcyons`, and changed no wait.
