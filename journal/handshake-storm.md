@@ -14,4 +14,5 @@ one peer at once. They shared the CPU, all missed the 3 s limit together, and we
 
 **A second bug in the same logs.** A server closed a connection that had sent no request for 10 s. But clients pool the spare connections that they opened, so now and then a PUT met a closing one,
 and a detector does not repeat a PUT. We take that to be what lost 1 frame of 28,800 in a short Halcyon drill, and most of the 7,016 in this one (4,802 of the first 5,828 failures read
-"server closed idle connection"). The limit is now two minutes, longer than clients keep an idle connection.
+"server closed idle connection"). The limit is now two minutes, longer than the Go client (one minute) or the drill's detector (30 s) keeps an idle connection.
+Between nodes it is not: clients pool one for five minutes, and servers close it after two if it has never carried a request (after ten if it has). So a node's request can still meet a closing connection.
