@@ -7,7 +7,7 @@ Unless said otherwise, figures are ratios to the floor of the same run, on an id
 
 ## 1. A system call for every TLS record
 `crypto/tls` reads and writes 16 KiB at a time. [`wire/batch`](../internal/wire/batch) lies under it and moves 256 KiB, as the floor does (`98c8c40`).
-Together with the next item, and the [memory for fresh frames](disk-layout.md) that came after the baseline:
+Together with the next item, and the [memory for fresh frames](disk-layout.md) and a new gate, which came after the baseline:
 
 | CPU | baseline | `4de8d9c` |
 |---|---|---|
@@ -54,7 +54,7 @@ Not measured: a debt of millions of frames at the same time as large ones, where
 
 ## Wrong guesses
 - *The lock in the store's meter, the watchdog and `custody.Step`'s scans.* All mutexes together were 2 to 5% of a store's profile, and at 1 MB `Step` was not among the buffer's 150 costliest functions. They are unchanged.
-- *A goroutine for each MiB written costs wake-ups.* Without it the CPU was the same and the rate a fifth lower.
+- *A goroutine for each MiB written costs wake-ups.* Without it the CPU was the same and the rate a seventh lower.
 - *A busy machine will do for ratios.* It gave 0.97 for code that cost 1.28 on an idle one.
 - *A pool bounds memory.* A write to a slow peer keeps its batch, so at most 64 are lent (`f0fdf1e`).
 
