@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -123,9 +125,25 @@ func TestRenewingRestartingAndRebuilding(t *testing.T) {
 		s.start(slices.DeleteFunc(s.at(local.Corbel), func(n *cluster.Node) bool { return n == stores[1] })...)
 		s.expect(exitUnfinished, "verify 1", "runs/1/streams/s000/frames/0: corbel has no good copy", "repair copies it from the other site")
 		s.edit(func(*cluster.Config) { stores[0].Draining = false })
-		s.kill(stores[0])
+
+		// The rebuild proper: the stores come last, and nothing is restarted for them.
+		rest := slices.DeleteFunc(s.at(local.Corbel), func(n *cluster.Node) bool { return n.Role == cluster.Store })
+		s.destroy(append(rest, stores[0])...)
+		for _, n := range rest {
+			must(0, s.StartNode(n.Name))
+		}
+		keeper := s.Config.Select(local.Corbel, cluster.Keeper)[0]
+		until(t, func() error {
+			conn, err := net.Dial("tcp", keeper.Addr)
+			if err == nil {
+				err = conn.Close()
+			}
+			return err
+		})
+		if status, answer := s.outsider().ask(http.MethodGet, "https://"+keeper.Addr+"/v1/runs/1/catalog", nil); status != http.StatusServiceUnavailable {
+			t.Errorf("a keeper that has heard none of its stores answered %d: %s", status, answer)
+		}
 		s.start(stores...)
-		s.restart(cluster.Keeper, cluster.Worker)
 		s.progress(local.Corbel, run)
 	})
 	s.verify(1, renewing, restarting)

@@ -45,9 +45,9 @@ Each of these had been changed by its author after it failed. A second reader he
 | `status`, eventually | Sound. Health is sampled once a second, and one answer must still say it all |
 | 130 s for an unfinished handshake | Sound. It is no fault test, and the 2 minutes have [their reason](handshake-storm.md) |
 | 201 for a repeat after its site was destroyed | Sound. Only for a frame that was never saved before, and survives |
-| `TestRenewingRestartingAndRebuilding` starts a draining store with the keepers (ed9dd9f) | **Looser.** The assertions are the same, but every keeper and worker of both sites is now restarted before the rebuild is checked. So it no longer shows that they take up the new stores by themselves, as the manual's "in any order" says, and nothing in it asks for the new 503 |
+| `TestRenewingRestartingAndRebuilding` starts a draining store with the keepers (ed9dd9f) | **Looser.** The assertions are the same, but every keeper and worker of both sites is now restarted before the rebuild is checked. So it no longer shows that they take up the new stores by themselves, as the manual's "in any order" says, and nothing in it asks for the new 503. **Since mended** as the reader proposed: the stores come last, the 503 is checked, and nothing is restarted |
 | 409, not 410, for a PUT into a deleted run (d6e6964) | As strict. The contract's 410 means refused before, with a loss record, and there is none. The probe sends the same bytes and a new frame, which would otherwise get 200 and 201 |
-| CI keeps the drills' data in memory, and gives each four cores, not three (af75fb0) | **An easier setting**, with the same limits, seeds and checks. Syncs cost almost nothing there, and it was an unplanned stall of the disk that showed the keepers that differed. A pass in memory says nothing of real disks |
+| CI keeps the drills' data in memory, and gives each four cores, not three (af75fb0) | **An easier setting**, with the same limits, seeds and checks. Syncs cost almost nothing there, and it was an unplanned stall of the disk that showed the keepers that differed. A pass in memory says nothing of real disks. **Taken back**: CI plays them on the disk. The four cores stay, since a drill uses two and a half |
 | The simulation's checker reads results by frame, not by stream (0e77152) | As strict: the same results, in another order |
 | Each node of `verification` has its own process session (3165492) | As strict. It keeps a stray SIGHUP from a paused node, and changes no check |
 
