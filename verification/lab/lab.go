@@ -104,7 +104,7 @@ func (l *Lab) writeClusterFile() error {
 		return err
 	}
 	var b strings.Builder
-	fmt.Fprintf(&b, "name: verification\nsites: [%s, %s]\nmax_frame: 4MB\nscrub_period: 40s\n", ridgeway, corbel)
+	fmt.Fprintf(&b, "name: verification\nsites: [%s, %s]\nmax_frame: 4MB\nscrub_period: %ds\n", ridgeway, corbel, scrubSeconds)
 	fmt.Fprintf(&b, "programs:\n  prompt: {command: [%q, program], resident: true}\nnodes:\n", self)
 	for i, n := range l.nodes {
 		fmt.Fprintf(&b, "  - {name: %s, location: %s, role: %s, addr: %q, dir: %s", n.Name, n.Location, n.Role, n.Addr, n.volume.dir())

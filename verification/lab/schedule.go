@@ -82,8 +82,13 @@ var acts = []act{
 	}},
 }
 
-// rot comes last: nobody outside can tell when the scrubber has mended it, and until then another loss would be a second failure.
-var rot = act{"bits flip on a store's disk", func(s *stage, a, _ string) { s.corrupt(s.oneEach(a, "store")) }}
+const scrubSeconds = 40
+
+// rot comes last, and lasts a scrub period. Until then a store need not know of it, and another loss would be a second failure.
+var rot = act{"bits flip on a store's disk", func(s *stage, a, _ string) {
+	s.corrupt(s.oneEach(a, "store"))
+	s.wait(scrubSeconds)
+}}
 
 // recoveryLimit is no promise of Butterfly's. It ends a run that has stopped making progress.
 const recoveryLimit = 2 * time.Minute
