@@ -50,6 +50,8 @@ Each of these had been changed by its author after it failed. A second reader he
 | CI keeps the drills' data in memory, and gives each four cores, not three (af75fb0) | **An easier setting**, with the same limits, seeds and checks. Syncs cost almost nothing there, and it was an unplanned stall of the disk that showed the keepers that differed. A pass in memory says nothing of real disks. **Taken back**: CI plays them on the disk. The four cores stay, since a drill uses two and a half |
 | The simulation's checker reads results by frame, not by stream (0e77152) | As strict: the same results, in another order |
 | Each node of `verification` has its own process session (3165492) | As strict. It keeps a stray SIGHUP from a paused node, and changes no check |
+| The audit waits one `scrub_period` after bits flip (adc03da) | **The check was wrong**: it read three rotten frames 37.1 s into a 40 s period. No wrong byte was served, and the other site had them. The record cannot say whether the scrubber would have come in time. The assertions are the same, but **looser than "within `scrub_period`"**: the wait comes on top of recovery and settling, which took 28 s in that run, so a scrubber that took 60 s could pass. To be as strict, read that site's own copies when the period ends |
+| `TestRenewingRestartingAndRebuilding`, mended (ed32b22) | What ed9dd9f lost is back: keepers and workers start empty before the stores, nothing is restarted, and the same audits follow. **The new 503 check is weak**: it asks once, as soon as the port opens, when a keeper that is merely catching up says 503 too. The stores follow at once, so no long wait for them is tried. The simulation's seed 710 is what guards the rule. This verdict and the last are from reading, with nothing run |
 
 **Left open.** With three or more of a site's stores silent, but not all, a new keeper still trusts the other site's records; otherwise three dead
 machines would silence a site. The checker does not excuse what could follow. And nodes pool an unused connection for five minutes, where servers keep it for two.
