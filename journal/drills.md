@@ -85,3 +85,9 @@ two spells, of 50 s and 40 s, in which the buffers of all but one of the drills 
 disk is the likely cause of their late results and refusals (45 also met the bug above, in a binary from before its fix). But in 49 and 52 a
 keeper also lagged another of its site by up to 5.5 s in saying `saved`, and a stalled disk is a fault that Butterfly should ride out.
 A whole site's stores slowed to 20 kB/s, or full, did not reproduce it. The records later gave [the cause](review.md): it also takes a restart at the other site.
+
+## Eight drills on one disk
+
+one-machine.yaml once **failed** beside seven other drills and the simulation, at a load of 300: 39 frames read `saved` up to 13 s late "with nothing wrong". Nothing was lost. Its logs show stores of *both* sites
+reporting slow disks, and the ledger stalling, in the minute in which four other drills were reading everything back. With scrub periods of seconds, drills read far more than they write: the disk gave 1.8 GB/s.
+So the machine added a fault that the scenario does not have. No scenario or checker was changed; `scripts/drills` now plays four of the shipped scenarios at a time, not eight.
