@@ -140,8 +140,11 @@ func TestRenewingRestartingAndRebuilding(t *testing.T) {
 			}
 			return err
 		})
-		if status, answer := s.outsider().ask(http.MethodGet, "https://"+keeper.Addr+"/v1/runs/1/catalog", nil); status != http.StatusServiceUnavailable {
-			t.Errorf("a keeper that has heard none of its stores answered %d: %s", status, answer)
+		// For longer than a keeper waits for a store that is merely down.
+		for began := time.Now(); time.Since(began) < 10*time.Second; {
+			if status, answer := s.outsider().ask(http.MethodGet, "https://"+keeper.Addr+"/v1/runs/1/catalog", nil); status != http.StatusServiceUnavailable {
+				t.Fatalf("a keeper that has heard none of its stores answered %d: %s", status, answer)
+			}
 		}
 		s.start(stores...)
 		s.progress(local.Corbel, run)
