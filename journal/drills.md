@@ -90,4 +90,7 @@ A whole site's stores slowed to 20 kB/s, or full, did not reproduce it. The reco
 
 one-machine.yaml once **failed** beside seven other drills and the simulation, at a load of 300: 39 frames read `saved` up to 13 s late "with nothing wrong". Nothing was lost. Its logs show stores of *both* sites
 reporting slow disks, and the ledger stalling, in the minute in which four other drills were reading everything back. With scrub periods of seconds, drills read far more than they write: the disk gave 1.8 GB/s.
-So the machine added a fault that the scenario does not have. No scenario or checker was changed; `scripts/drills` now plays four of the shipped scenarios at a time, not eight.
+The likely cause is that the machine added a fault that the scenario does not have. No scenario or checker was changed; `scripts/drills` now plays four of the shipped scenarios at a time, not eight, and they passed.
+
+That does not clear Butterfly, as a second reader pointed out. The slow-disk lines come 30 to 50 s before the first late frame, which closed during the scenario's rollback of the ledger's leader, just as two buffers ran out of
+pins. Saving should not notice the ledger at all. **This stays open** until a drill scripts slow disks at both sites, and then the loss of the leader.
