@@ -93,4 +93,13 @@ reporting slow disks, and the ledger stalling, in the minute in which four other
 The likely cause is that the machine added a fault that the scenario does not have. No scenario or checker was changed; `scripts/drills` now plays four of the shipped scenarios at a time, not eight, and they passed.
 
 That does not clear Butterfly, as a second reader pointed out. The slow-disk lines come 30 to 50 s before the first late frame, which closed during the scenario's rollback of the ledger's leader, just as two buffers ran out of
-pins. Saving should not notice the ledger at all. **This stays open** until a drill scripts slow disks at both sites, and then the loss of the leader.
+pins. Saving should not notice the ledger at all. So that was scripted, on a quiet machine, with one-machine.yaml's cluster and load for 70 s: every store of both sites held to 3 MB/s from 10 s to 18 s, and then
+
+| The leader is rolled back | Verdict | Live transit p99 | Worst added wait |
+|---|---|---|---|
+| not at all | passed | 5.3 s | 7.8 s |
+| at 18 s, as the disks recover | passed | 5.2 s | 17 s |
+| at 45 s | passed | 6.1 s | 16 s |
+
+One run each. Losing the leader delayed results and made no frame late to read `saved`. The failure did not come back, so **its cause is still not shown**: these runs lack the starved processors and the stalled ledger disks of the original.
+`JOBS=8 scripts/drills` restores the crowding.
