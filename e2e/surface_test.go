@@ -279,3 +279,25 @@ func TestAKeeperThatStopsBreaksAFollowedListingOff(t *testing.T) {
 		t.Errorf("the listing began with %s, and ended with %v", resp.Status, err)
 	}
 }
+
+func TestAKeeperThatCannotReadTheLedgerSaysSo(t *testing.T) {
+	o := newUser(t, leanShape()).outsider()
+	o.expect(0, "run start 1")
+	data := o.send(1, "s000", 0, 1)
+	o.serves("runs/1/passes/prompt/streams/s000/frames/0", data)
+	o.each("", cluster.Ledger, o.Kill)
+	o.each("", cluster.Keeper, o.Kill)
+	o.each("", cluster.Keeper, o.StartNode)
+	o.serves("runs/1/streams/s000/frames/0", data)
+
+	run := o.keepers()[0] + "/v1/runs/1"
+	for _, path := range []string{"/passes/prompt", "/passes/prompt/results", "/passes/prompt/streams/s000/frames/0"} {
+		if status, answer := o.ask(http.MethodGet, run+path, nil); status != http.StatusServiceUnavailable {
+			t.Errorf("GET %s got %d: %s", path, status, answer)
+		}
+	}
+	_, answer := o.ask(http.MethodGet, run, nil)
+	if pass := decode[client.Run](t, string(answer))[0].Passes[0]; pass.Stalled == "" {
+		t.Errorf("it counts results that it has not read: %+v", pass)
+	}
+}

@@ -25,3 +25,12 @@ Ridgeway burned down is at both sites. So both conclusions are first only *doubt
 **What inventories cannot see** is other bytes under the same name, since they list numbers and not checksums. A digest in each entry would not
 help, because the two sites split a stream over their stores differently. Instead, when a stream has been still for two seconds, its holders compare
 digests of the frames that they share. In a running stream a conflict therefore shows only if both copies meet in one store, and otherwise at the run's end.
+
+**A keeper that may lack the records.** With three or more of its stores silent, a new keeper used to go by the other site's records. If that site had just been emptied, it withdrew *saved*
+(`TestANewKeeperWhoseRecordsAreOnSilentStoresWithdrawsNothing`: 20 frames of 20). Nothing tells an emptied site from one that never knew, so these were weighed on paper:
+
+| Option | |
+|---|---|
+| Answer nothing until the stores return | Three dead machines and a restart stop a site's repair and processing too, though the other site has every record |
+| Keep records on a majority of stores | Many times the writes, and it only moves the limit |
+| **Refuse only a run that could withdraw something** | If every frame from before the keeper's start reads saved or lost, no record can be missing. It costs a 503 for a run with older `held` frames, until `store_grace` |

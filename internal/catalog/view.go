@@ -10,9 +10,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// storePatience is how long a new keeper waits to hear from all of its site's stores.
-const storePatience = 5 * time.Second
-
 // A View is one keeper's picture of every buffer and store, at both sites. It
 // keeps nothing that it could not hear again.
 type View struct {
@@ -57,6 +54,8 @@ type run struct {
 	series  map[frame.Series]*series
 	version uint64 // rises when anything does
 	queued  bool   // for review, which will find whatever changes meanwhile
+	// inherited is how many frames a stream had when the keeper first heard of it; see Vouches.
+	inherited uint32
 }
 
 type series struct {
@@ -135,6 +134,9 @@ func (v *View) Hear(asked time.Time, from *Source, u Update) {
 		if r := v.runs[id]; r.record.Equal(record) {
 			from.editions[id] = r.edition
 		}
+		if firstContact {
+			v.inherit(id, record.Frames)
+		}
 	}
 	v.setState(from, true, false)
 	from.boot, from.Asked, from.tried, from.Gauges = u.Boot, asked, asked, u.Gauges
@@ -152,6 +154,9 @@ func (v *View) Hear(asked time.Time, from *Source, u Update) {
 		// the source restarts: each keeper would catch it at another moment, and they would differ.
 		if from.Role == cluster.Store && from.Location == v.site || firstContact {
 			s.shown = s.shown.Union(entry.Record.Saved)
+		}
+		if firstContact && entry.Series.Raw() {
+			v.inherit(entry.Series.Run, s.record.Seen.End())
 		}
 	}
 }
@@ -207,31 +212,6 @@ func (v *View) forget(from *Source) {
 			}
 		}
 	}
-}
-
-// Current reports whether the view has caught up since the keeper started, or woke,
-// at the given time. Every source must have been asked. And the keeper must have heard
-// what was recorded before it started: after a power cut it may be up before its stores,
-// and would take their silence for an empty catalog. The other site's word alone will not
-// do, since that site may have just come back with empty disks.
-func (v *View) Current(now, since time.Time) bool {
-	var stores, unheard [2]int // here and there
-	for _, s := range v.sources {
-		if s.tried.Before(since) {
-			return false
-		}
-		if s.Role == cluster.Store {
-			site := 0
-			if s.Location != v.site {
-				site = 1
-			}
-			if stores[site]++; s.Asked.IsZero() {
-				unheard[site]++
-			}
-		}
-	}
-	recordsHeard := func(site int) bool { return unheard[site] < min(recordCopies, stores[site]) }
-	return unheard[0] == 0 || now.Sub(v.firstMiss) > storePatience && (recordsHeard(0) || recordsHeard(1) && unheard[0] < stores[0])
 }
 
 // MergeRun adds to what is known of a run.

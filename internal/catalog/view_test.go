@@ -23,12 +23,15 @@ type scene struct {
 	boots map[string]uint64 // 0 while a node is down
 }
 
-func newScene(t *testing.T) *scene {
+func newScene(t *testing.T, moreStores ...string) *scene {
 	config := &cluster.Config{Sites: [2]string{"ridgeway", "corbel"}, StoreGrace: time.Minute, Nodes: []*cluster.Node{
 		{Name: "buffer", Location: cluster.Readout, Role: cluster.Buffer, Streams: []string{"s"}},
 		{Name: "r0", Location: "ridgeway", Role: cluster.Store}, {Name: "r1", Location: "ridgeway", Role: cluster.Store},
 		{Name: "c0", Location: "corbel", Role: cluster.Store}, {Name: "c1", Location: "corbel", Role: cluster.Store},
 	}}
+	for _, name := range moreStores {
+		config.Nodes = append(config.Nodes, &cluster.Node{Name: name, Location: "ridgeway", Role: cluster.Store})
+	}
 	s := &scene{T: t, View: NewView(config, "ridgeway"), now: time.Unix(1000, 0), nodes: map[string]*Inventory{}, boots: map[string]uint64{}}
 	for _, n := range config.Nodes {
 		s.nodes[n.Name], s.boots[n.Name] = NewInventory(), 1
@@ -163,6 +166,37 @@ func TestAKeeperThatIsUpBeforeItsStoresWaitsForThem(t *testing.T) {
 	s.boots["r1"] = 1
 	if s.hear(); !s.Current(s.now, started) {
 		t.Fatal("one dead store keeps it from answering")
+	}
+}
+
+func TestAKeeperThatLacksItsSitesRecordsVouchesOnlyForWhatIsSettled(t *testing.T) {
+	start := func(otherSiteRecalls frame.Set) *scene {
+		s := newScene(t, "r2", "r3")
+		s.boots["r0"], s.boots["r2"], s.boots["r3"] = 0, 0, 0
+		s.has("buffer", frame.Released, 0, 1)
+		s.nodes["c0"].Merge(Records{Series: []SeriesRecord{{Series: stream, Record: Record{Saved: otherSiteRecalls}}}})
+		s.hear()
+		return s
+	}
+	s := start(frame.SetOf(0, 1))
+	s.has("buffer", frame.Unpinned, 2)
+	if s.after(9, "known 3, 2 buffered"); !s.Vouches(1) {
+		t.Error("the other site's records are whole, and it says nothing")
+	}
+
+	s = start(frame.SetOf(0))
+	if s.after(50, "known 2, 1 unknown"); s.Vouches(1) {
+		t.Error("frame 1 may have been shown as saved")
+	}
+	if s.after(20, "known 2, 1 unknown"); !s.Vouches(1) {
+		t.Error("stores that are lost for good silence their site")
+	}
+
+	s = start(nil)
+	s.nodes["r2"].Merge(Records{Series: []SeriesRecord{{Series: stream, Record: Record{Saved: frame.SetOf(0)}}}})
+	s.boots["r2"] = 1
+	if s.after(1, "known 2, 1 unknown"); !s.Vouches(1) {
+		t.Error("a store with the record is back, and it says nothing")
 	}
 }
 

@@ -27,14 +27,14 @@ func (k *keeper) route() {
 	k.handle("GET /v1/status", auth.Read, k.viewReady, k.getStatus)
 	k.handle("GET /v1/overview", auth.Read, k.viewReady, k.getOverview)
 	k.handle("GET /v1/runs", auth.Read, k.viewReady, k.getRuns)
-	k.handle("GET "+run, auth.Read, k.viewReady, k.getRun)
+	k.handle("GET "+run, auth.Read, k.viewReady, k.vouched(k.getRun))
 	k.handle("PUT "+run, auth.Control, k.viewReady, k.openRun)
 	k.handle("POST "+run+"/end", auth.Control, k.viewReady, k.endRun)
 	k.handle("DELETE "+run, auth.Admin, k.ready, k.deleteRun)
-	k.handle("GET "+run+"/catalog", auth.Read, k.viewReady, k.getCatalog)
+	k.handle("GET "+run+"/catalog", auth.Read, k.viewReady, k.vouched(k.getCatalog))
 	k.handle("GET "+run+frames, auth.Read, k.viewReady, k.listFrames)
 	k.handle("GET "+run+one, auth.Read, k.viewReady, k.redirect)
-	k.handle("GET "+run+one+"/story", auth.Read, k.viewReady, k.getStory)
+	k.handle("GET "+run+one+"/story", auth.Read, k.viewReady, k.vouched(k.getStory))
 	k.handle("PUT "+pass, auth.Control, k.ready, k.beginPass)
 	k.handle("GET "+pass, auth.Read, k.ready, k.getPass)
 	k.handle("GET "+pass+"/results", auth.Read, k.ready, k.listResults)
@@ -57,6 +57,19 @@ func (k *keeper) handle(pattern string, scope auth.Scope, ready func() error, an
 		}
 		return answer(w, r, t)
 	})
+}
+
+// vouched guards an answer that says which of a run's frames are saved.
+func (k *keeper) vouched(answer handler) handler {
+	return func(w http.ResponseWriter, r *http.Request, t target) error {
+		k.mu.Lock()
+		vouches := k.view.Vouches(t.Run)
+		k.mu.Unlock()
+		if !vouches {
+			return wire.Errorf(http.StatusServiceUnavailable, "the stores that may have run %d's records have been silent since this keeper started: ask another", t.Run)
+		}
+		return answer(w, r, t)
+	}
 }
 
 func parseTarget(r *http.Request) (t target, err error) {

@@ -105,6 +105,9 @@ func (k *keeper) workers() map[string]client.Workers {
 
 // stalled is some keeper's reason why a pass cannot go on, or empty.
 func (k *keeper) stalled(run uint64, pass string) (why string) {
+	if !k.book.Loaded() {
+		return "this keeper has not read the ledger, and so cannot count its results"
+	}
 	for _, a := range k.announcements() {
 		why = max(why, a.Stalled[stallKey(run, pass)])
 	}

@@ -120,7 +120,9 @@ func (k *keeper) conclude() {
 		k.view.Conclude(k.world.now, k.world.now)
 		k.record()
 		k.spread()
-		k.world.checkCatalog(k)
+		if k.view.Vouches(run) {
+			k.world.checkCatalog(k)
+		}
 	}
 }
 

@@ -31,3 +31,16 @@ func TestALoneFrameIsRepairedAtSpeed(t *testing.T) {
 		t.Errorf("one frame of 50 MB took %s", f.Recovery)
 	}
 }
+
+// A new keeper used to go by the other site's records, though that site had just lost them.
+func TestANewKeeperWhoseRecordsAreOnSilentStoresWithdrawsNothing(t *testing.T) {
+	setup := Halcyon(2.5, 20*time.Second).Tenth()
+	setup.Buffers, setup.Streams, setup.Stores, setup.Settle = 1, 3, 4, 10*time.Minute
+	setup.Faults = []Fault{
+		{At: 40 * time.Second, For: time.Minute, Kind: Kill, Location: Sites[0], Role: cluster.Store, Index: []int{1, 2, 3}},
+		{At: 40 * time.Second, For: time.Second, Kind: Kill, Location: Sites[0], Role: cluster.Keeper},
+		{At: 40 * time.Second, For: time.Second, Kind: Kill, Location: cluster.Readout, Role: cluster.Buffer},
+		{At: 40 * time.Second, For: time.Second, Kind: Wipe, Location: Sites[1]},
+	}
+	measure(t, setup)
+}

@@ -1,0 +1,65 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+// storePatience is how long a new keeper waits to hear from all of its site's stores.
+const storePatience = 5 * time.Second
+
+// Current reports whether the view has caught up since the keeper started, or woke,
+// at the given time. Every source must have been asked. And one of the site's stores
+// must have answered: after a power cut a keeper may be up before them, and would
+// take their silence for an empty site.
+func (v *View) Current(now, since time.Time) bool {
+	if slices.ContainsFunc(v.sources, func(s *Source) bool { return s.tried.Before(since) }) {
+		return false
+	}
+	stores, unheard, _ := v.rollCall()
+	return unheard == 0 || unheard < stores && now.Sub(v.firstMiss) > storePatience
+}
+
+// Vouches reports whether a current view's catalog of a run withdraws nothing that
+// the site showed before this keeper started.
+//
+// It may not, if every store that kept a record is among those that it has never heard.
+// The other site's records usually make up for them, but an empty or old disk there looks
+// no different. So it asks of them what it can check: they must leave no frame from before
+// its start unsettled. Stores that stay silent beyond their grace count as destroyed.
+func (v *View) Vouches(id uint64) bool {
+	r := v.runs[id]
+	if _, unheard, gone := v.rollCall(); unheard < recordCopies || gone == unheard || r == nil || r.record.Deleted != 0 {
+		return true
+	}
+	if !r.record.Ended && v.Heard().IsZero() {
+		return false // only its buffer knows how long a stream is
+	}
+	for name := range r.series {
+		if s := v.Summary(name); name.Raw() && s.Saved.Union(s.Lost).Prefix() < min(s.Known, r.inherited) {
+			return false
+		}
+	}
+	return true
+}
+
+func (v *View) inherit(id uint64, frames uint32) {
+	v.runs[id].inherited = max(v.runs[id].inherited, frames)
+}
+
+// rollCall counts the site's stores, those of them that have never answered, and those of these that are gone.
+func (v *View) rollCall() (stores, unheard, gone int) {
+	for _, s := range v.sources {
+		if s.Role != cluster.Store || s.Location != v.site {
+			continue
+		}
+		if stores++; s.Asked.IsZero() {
+			if unheard++; s.Gone {
+				gone++
+			}
+		}
+	}
+	return stores, unheard, gone
+}
