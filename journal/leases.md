@@ -15,9 +15,17 @@ A worker breaks off a waiting poll when it has news, but never the poll that car
 When a dead keeper's claims lapse, everybody sees the frames come free at once, while their workers are still on them under a new keeper. So for 250 ms only a keeper that has
 the attempt may claim a lapsed frame. *Story:* without that, 2 of 24 frames were done twice after a keeper's death, and 3 of 6 after a worker's move; with it, none.
 
-An attempt's name begins with a hash of its worker's certificate name and a secret of that process. Any keeper can check that without a shared key, so
-no worker can report another's attempt, even under the same certificate. A lease is not signed, though. A worker with a valid certificate can make up an attempt of its own at any
-frame that its site holds, and win with it. It could also have waited to be leased that frame. Workers are trusted with the physics.
+A worker's process is named by a hash of its certificate's name and a secret of its own. At first a keeper adopted any attempt whose name began with that. No worker could report another's
+attempt, but it could make up one of its own, at a frame that another was processing, and win (`TestAWorkerCannotReportWhatItWasNeverLeased`). So leases are now sealed. Weighed on paper:
+
+| Option | |
+|---|---|
+| Adopt nothing | Every running frame is done again when a keeper is lost, or a worker moves |
+| Leases in the ledger | A write for each attempt |
+| A signature, with the keeper's own key | No new secret, but the certificate of a keeper that is dead has to come with it, in every heartbeat |
+| **A MAC, with a key for each site** | Eight bytes a lease. `init` derives the key from the authority's, so there is nothing more to keep safe |
+
+A worker is still trusted with the physics of the frames that it is leased.
 
 ## When is an attempt hung?
 

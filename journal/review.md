@@ -25,7 +25,7 @@ emptied and restarted, or a buffer on a full disk (1,469 refusals in a row, each
 catalogs a second chance after a lost output, the check of skew no longer looked at frames, and a custody story waited twice as long as its rule.
 The judge also let a machine that never returns excuse the loss of frames that closed after its death.
 
-**Left open.** A worker can report an attempt that it was never leased. A frame that kills its whole worker is tried for ever. If a store's
+**Left open.** If a store's
 copy rots before its extra copy is made, the buffer does not send it to that site again until the other site has it. The audit reads
 outputs through each site, and so does not show that each site has its own copy.
 
@@ -53,5 +53,4 @@ Each of these had been changed by its author after it failed. A second reader he
 | The audit waits one `scrub_period` after bits flip (adc03da) | **The check was wrong**: it read three rotten frames 37.1 s into a 40 s period. No wrong byte was served, and the other site had them. The record cannot say whether the scrubber would have come in time. The assertions are the same, but **looser than "within `scrub_period`"**: the wait comes on top of recovery and settling, which took 28 s in that run, so a scrubber that took 60 s could pass. To be as strict, read that site's own copies when the period ends |
 | `TestRenewingRestartingAndRebuilding`, mended (ed32b22) | What ed9dd9f lost is back: keepers and workers start empty before the stores, nothing is restarted, and the same audits follow. **The new 503 check is weak**: it asks once, as soon as the port opens, when a keeper that is merely catching up says 503 too. The stores follow at once, so no long wait for them is tried. The simulation's seed 710 is what guards the rule. This verdict and the last are from reading, with nothing run |
 
-**Left open.** With three or more of a site's stores silent, but not all, a new keeper still trusts the other site's records; otherwise three dead
-machines would silence a site. The checker does not excuse what could follow. And nodes pool an unused connection for five minutes, where servers keep it for two.
+**Left open.** Nodes pool an unused connection for five minutes, where servers keep it for two.

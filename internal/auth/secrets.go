@@ -2,7 +2,9 @@ package auth
 
 import (
 	"bytes"
+	"crypto/hkdf"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -29,12 +31,14 @@ import (
 //	nodes/NODE/ca.pem
 //	nodes/NODE/node.pem       the node's certificate and key
 //	nodes/NODE/tokens.json    the tokens' hashes and scopes
+//	nodes/KEEPER/lease.key    with which a site's keepers seal leases
 const (
 	caFile        = "ca.pem"
 	authorityFile = "authority.pem"
 	connectFile   = "connect.json"
 	pairFile      = "node.pem"
 	hashesFile    = "tokens.json"
+	leaseKeyFile  = "lease.key"
 )
 
 // The static tokens that Init makes.
@@ -170,6 +174,11 @@ func (s *secrets) equip(n *cluster.Node, renew bool) error {
 	if err := s.write(filepath.Join(dir, hashesFile), s.hashes, 0o644); err != nil {
 		return err
 	}
+	if n.Role == cluster.Keeper {
+		if err := s.writeLeaseKey(dir, n.Location); err != nil {
+			return err
+		}
+	}
 	path := filepath.Join(dir, pairFile)
 	roots := x509.NewCertPool()
 	roots.AddCert(s.authority.Leaf)
@@ -182,6 +191,32 @@ func (s *secrets) equip(n *cluster.Node, renew bool) error {
 		return err
 	}
 	return s.write(path, pair, 0o600)
+}
+
+// writeLeaseKey derives a site's key from the authority's, so a keeper that is added later gets the same.
+func (s *secrets) writeLeaseKey(dir, site string) error {
+	secret, err := x509.MarshalPKCS8PrivateKey(s.authority.PrivateKey)
+	if err != nil {
+		return err
+	}
+	key, err := hkdf.Key(sha256.New, secret, nil, "leases of "+site, sha256.Size)
+	if err != nil {
+		return err
+	}
+	return s.write(filepath.Join(dir, leaseKeyFile), key, 0o600)
+}
+
+// LoadLeaseKey reads the key that a keeper shares with the others of its site.
+func LoadLeaseKey(c *cluster.Config, self *cluster.Node) ([]byte, error) {
+	path := filepath.Join(nodeDir(c, self.Name), leaseKeyFile)
+	key, err := os.ReadFile(path)
+	if err == nil && len(key) != sha256.Size {
+		err = fmt.Errorf("%s is not a key", path)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w (run `butterfly init`, and copy that file to this machine)", err)
+	}
+	return key, nil
 }
 
 // write replaces a file at one instant, unless it is already right.

@@ -78,6 +78,22 @@ func TestAMachineNeedsOnlyItsOwnSecrets(t *testing.T) {
 	}
 }
 
+func TestOnlyOneSitesKeepersShareALeaseKey(t *testing.T) {
+	c := newConfig(t)
+	key := func(name, site string) string {
+		n := &cluster.Node{Name: name, Location: site, Role: cluster.Keeper, Addr: "10.0.0.1:7000"}
+		c.Nodes = append(c.Nodes, n)
+		must(Init(c, true))
+		return string(must(LoadLeaseKey(c, n)))
+	}
+	if first := key("first", "corbel"); key("later", "corbel") != first || key("far", "ridgeway") == first {
+		t.Error("keys do not go by site")
+	}
+	if _, err := LoadLeaseKey(c, c.Node("worker")); err == nil {
+		t.Error("a worker has a key")
+	}
+}
+
 func TestSecretsArePrivate(t *testing.T) {
 	c := newConfig(t)
 	for _, name := range []string{authorityFile, "tokens/admin", "nodes/store/node.pem"} {

@@ -53,6 +53,7 @@ func (t *Table) grant(w *worker, k *task) {
 func (t *Table) offer(w *worker, p *pass, lease Lease) *attempt {
 	t.serial++
 	lease.Attempt = w.id.Process + "-" + t.config.Name + "-" + strconv.FormatUint(t.serial, 10)
+	lease.Seal = lease.seal(t.config.LeaseKey, w.id)
 	a := t.begin(w, p, Report{Lease: lease, State: Granted})
 	if w.place != nil {
 		t.ready.MoveToBack(w.place)
@@ -70,9 +71,9 @@ func (t *Table) begin(w *worker, p *pass, r Report) *attempt {
 }
 
 // adopt takes over a lease that another keeper granted, or that this one had
-// expired. It returns nil if the frame has no use for it.
+// expired. It returns nil if no keeper did, or the frame has no use for it.
 func (t *Table) adopt(w *worker, r Report) *attempt {
-	if r.Probe || r.State > Finished || !w.id.owns(r.Attempt) || w.revoked[r.Attempt] {
+	if r.Probe || r.State > Finished || w.revoked[r.Attempt] || r.Seal != r.seal(t.config.LeaseKey, w.id) {
 		return nil
 	}
 	s := t.refresh(r.Key.Series())

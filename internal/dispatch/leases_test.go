@@ -300,6 +300,28 @@ func TestAWorkerCannotSpeakForAnother(t *testing.T) {
 	}
 }
 
+func TestAWorkerCannotReportWhatItWasNeverLeased(t *testing.T) {
+	for name, forge := range map[string]func(own *Lease, other frame.Key){
+		"a lease that it made up":      func(l *Lease, other frame.Key) { *l = Lease{Attempt: l.Attempt + "0", Key: other} },
+		"its lease, for another frame": func(l *Lease, other frame.Key) { l.Key = other },
+	} {
+		w := newWorld(t, 2, 2, 0)
+		w.program = logNormal(10*time.Second, 0)
+		rogue := w.hire(w.keepers[0], 1)
+		w.detect(1)
+		w.hire(w.keepers[0], 1)
+		w.wait(2 * time.Second)
+		lease, honest := w.starts[0].Lease, w.starts[1]
+		forge(&lease, honest.Key)
+		rogue.keeper, rogue.slots = w.keepers[1], 0
+		rogue.held = map[string]*Report{lease.Attempt: {Lease: lease, State: Finished, Output: &frame.Copy{Key: lease.Key}}}
+		w.settle(time.Minute)
+		if r := w.results[honest.Key]; r.Worker != honest.by.id {
+			t.Errorf("%s won with %s", r.Worker, name)
+		}
+	}
+}
+
 func TestAnOvertakenHeartbeatIsIgnored(t *testing.T) {
 	w := newWorld(t, 1, 1, 1)
 	old := []Heartbeat{w.workers[0].heartbeat(), w.workers[1].heartbeat()}

@@ -1,9 +1,11 @@
 package dispatch
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -26,6 +28,15 @@ type Lease struct {
 	Key frame.Key
 	// Probe says that the attempt tries the worker, not the frame. Its output is thrown away.
 	Probe bool
+	// Seal shows the site's other keepers that one of them granted all this, to this worker.
+	Seal uint64
+}
+
+// seal is a MAC of a lease and its worker. It can be guessed only by asking a keeper, so 64 bits do.
+func (l Lease) seal(key []byte, to WorkerID) uint64 {
+	mac := hmac.New(sha256.New, key)
+	fmt.Fprintf(mac, "%q %q %q %t", to, l.Attempt, l.Key, l.Probe)
+	return binary.BigEndian.Uint64(mac.Sum(nil))
 }
 
 // A State is how far an attempt has got.
@@ -111,9 +122,6 @@ func (r Report) check() error {
 type WorkerID struct{ Node, Process string }
 
 func (id WorkerID) String() string { return id.Node + "/" + id.Process }
-
-// owns reports whether an attempt was granted to this process, by any keeper.
-func (id WorkerID) owns(attempt string) bool { return strings.HasPrefix(attempt, id.Process+"-") }
 
 // A PassID names one pass over one run.
 type PassID struct {

@@ -56,6 +56,8 @@ const (
 type Config struct {
 	// Name must differ between keepers, and between starts of one. It ends up in attempts' names.
 	Name string
+	// LeaseKey seals leases. A site's keepers share it, and no worker has it.
+	LeaseKey []byte
 	// Streams is every stream, in the same order at every keeper.
 	Streams []string
 	// Deadline is how long after its close a frame's prompt result is due.

@@ -91,7 +91,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	if k.book, err = results.Open(n, archive{k}, k.resultsChanged); err != nil {
 		return err
 	}
-	k.desk = leasing.New(n, site{k}, k.book)
+	if k.desk, err = leasing.New(n, site{k}, k.book); err != nil {
+		return err
+	}
 	k.planner = repair.NewPlanner(k.view, k.placement, processing{k})
 
 	protocol.ServeHello(ctx, n.Server, protocol.NewBoot())

@@ -117,7 +117,10 @@ func (s *site) store(ctx context.Context, n *node.Node, i int) error {
 }
 
 func (s *site) keeper(ctx context.Context, n *node.Node) error {
-	desk := leasing.New(n, s, book{s, n.Self.Name})
+	desk, err := leasing.New(n, s, book{s, n.Self.Name})
+	if err != nil {
+		return err
+	}
 	s.locked(func() { s.desks[n.Self.Name] = desk })
 	s.changed()
 	var running sync.WaitGroup

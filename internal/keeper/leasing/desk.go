@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -82,7 +83,11 @@ type summary struct {
 }
 
 // New registers a desk's calls on the node's server.
-func New(n *node.Node, site Site, book Book) *Desk {
+func New(n *node.Node, site Site, book Book) (*Desk, error) {
+	key, err := auth.LoadLeaseKey(n.Config, n.Self)
+	if err != nil {
+		return nil, err
+	}
 	d := &Desk{
 		node: n, site: site, book: book, streams: n.Config.Streams(),
 		kick:      make(chan struct{}, 1),
@@ -91,13 +96,13 @@ func New(n *node.Node, site Site, book Book) *Desk {
 		beginning: map[uint64]bool{},
 	}
 	d.table = dispatch.New(dispatch.Config{
-		Name: strings.ToLower(rand.Text()[:6]), Streams: d.streams, Deadline: n.Config.Deadline, Facts: d.facts,
+		Name: strings.ToLower(rand.Text()[:6]), LeaseKey: key, Streams: d.streams, Deadline: n.Config.Deadline, Facts: d.facts,
 	})
 	d.summary.Store(&summary{})
 	d.metrics = newMetrics(n.Metrics, d.summary.Load)
 	protocol.Poll.Serve(n.Server, d.poll)
 	protocol.Weigh.Serve(n.Server, d.weigh)
-	return d
+	return d, nil
 }
 
 // Changed says that a raw series' Readable frames, or a pass's results or claims,
