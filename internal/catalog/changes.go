@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -13,11 +12,13 @@ const reviewSize = 256
 
 // Changed lists, in order, the series of which something may have changed since the last call.
 func (v *View) Changed() []frame.Series {
-	if len(v.changed) == 0 {
-		return nil
+	changed := slices.Grow([]frame.Series(nil), len(v.changed))
+	for _, s := range v.changed {
+		changed, s.changed = append(changed, s.name), false
 	}
-	changed := slices.SortedFunc(maps.Keys(v.changed), frame.Series.Compare)
-	v.changed = map[frame.Series]struct{}{}
+	slices.SortFunc(changed, frame.Series.Compare)
+	clear(v.changed)
+	v.changed = v.changed[:0]
 	return changed
 }
 
@@ -52,14 +53,16 @@ func (v *View) review() {
 }
 
 func (v *View) announceRun(r *run) {
-	for name := range r.series {
-		v.announce(name)
+	for _, s := range r.series {
+		v.announce(s)
 	}
 }
 
-func (v *View) announce(name frame.Series) {
-	v.changed[name] = struct{}{}
-	if v.doubtful[name] == nil {
-		v.doubtful[name] = &doubt{}
+func (v *View) announce(s *series) {
+	if !s.changed {
+		s.changed, v.changed = true, append(v.changed, s)
+	}
+	if !s.doubtful {
+		s.doubtful, v.doubtful = true, append(v.doubtful, s)
 	}
 }

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -37,18 +36,21 @@ type doubt struct {
 // now, and only stamps loss records with the wall clock.
 func (v *View) Conclude(now, wall time.Time) {
 	v.review()
-	for _, name := range slices.SortedFunc(maps.Keys(v.doubtful), frame.Series.Compare) {
-		d := v.doubtful[name]
-		v.concludeSaved(now, name, d)
-		v.concludeLost(now, wall, name, d)
-		if d.saved.Empty() && d.lost.Empty() {
-			delete(v.doubtful, name)
+	v.doubtful = slices.DeleteFunc(v.doubtful, func(s *series) bool {
+		if s.doubt == nil {
+			s.doubt = &doubt{}
 		}
-	}
+		v.concludeSaved(now, s)
+		v.concludeLost(now, wall, s)
+		if s.doubt.saved.Empty() && s.doubt.lost.Empty() {
+			s.doubt, s.doubtful = nil, false
+		}
+		return !s.doubtful
+	})
 }
 
-func (v *View) concludeSaved(now time.Time, name frame.Series, d *doubt) {
-	s := v.series(name)
+func (v *View) concludeSaved(now time.Time, s *series) {
+	name, d := s.name, s.doubt
 	if d.saved = d.saved.Minus(s.record.Saved); !d.saved.Empty() {
 		if saved := d.saved.Intersect(v.atBoth(s, d.savedSince)); !saved.Empty() {
 			v.merge(name, Record{Saved: saved})
@@ -69,7 +71,7 @@ func (v *View) atBoth(s *series, askedAfter time.Time) frame.Set {
 	var here, there frame.Set
 	for _, h := range s.holders {
 		switch {
-		case h.Role != cluster.Store || !h.Up || !h.Asked.After(askedAfter):
+		case h.Holding == &noCopies || h.Role != cluster.Store || !h.Up || !h.Asked.After(askedAfter):
 		case h.Location == v.site:
 			here = here.Union(h.Good())
 		default:
@@ -79,9 +81,13 @@ func (v *View) atBoth(s *series, askedAfter time.Time) frame.Set {
 	return here.Intersect(there)
 }
 
-func (v *View) concludeLost(now, wall time.Time, name frame.Series, d *doubt) {
-	gaps := v.Summary(name).unexplained
-	if buffer := v.buffers[name.Stream]; buffer != nil && !gaps.Empty() {
+func (v *View) concludeLost(now, wall time.Time, s *series) {
+	name, d, gaps := s.name, s.doubt, v.summary(s.name, s).unexplained
+	if gaps.Empty() {
+		d.lost = nil
+		return
+	}
+	if buffer := v.buffers[name.Stream]; buffer != nil {
 		for _, key := range buffer.Gauges.Arriving {
 			if key.Series() == name && d.lost.Has(key.N) {
 				d.lostSince = now
@@ -127,7 +133,7 @@ func (v *View) Lacking(name frame.Series, stores []*cluster.Node) (lacking []*cl
 	for i := range min(recordCopies, len(stores)) {
 		store := stores[(name.Run+uint64(i))%uint64(len(stores))]
 		var has Record
-		if at := slices.IndexFunc(s.holders, func(h Holder) bool { return h.Node == store }); at >= 0 {
+		if at := s.holder(v.byNode[store]); at >= 0 {
 			has = *s.holders[at].record
 		}
 		if !has.Equal(s.record) {

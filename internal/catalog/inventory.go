@@ -83,9 +83,9 @@ func (inv *Inventory) Run(run uint64) RunRecord {
 
 // Hold replaces what the machine has of a series.
 func (inv *Inventory) Hold(s frame.Series, h frame.Holding) {
-	entry := inv.Entry(s)
-	entry.Holding = h
-	inv.put(entry)
+	if inv.Run(s.Run).Deleted == 0 {
+		inv.touchSeries(s).Holding = h
+	}
 }
 
 // News merges the records with the inventory's own, and returns those that then
@@ -98,6 +98,7 @@ func (inv *Inventory) News(records Records) Records {
 			news.Runs[run] = old.Merge(record)
 		}
 	}
+	news.Series = slices.Grow(news.Series, len(records.Series))
 	for _, s := range records.Series {
 		old := inv.Entry(s.Series).Record
 		if s.Record = old.Merge(s.Record); !s.Record.Equal(old) && inv.Run(s.Series.Run).Deleted == 0 {
@@ -112,31 +113,38 @@ func (inv *Inventory) Merge(records Records) {
 	news := inv.News(records)
 	for _, run := range slices.Sorted(maps.Keys(news.Runs)) {
 		record := news.Runs[run]
-		inv.runs[run] = inv.touch(inv.runs[run], &change{entry: Entry{Series: frame.Series{Run: run}}, run: &record})
+		if inv.runs[run] == nil {
+			inv.runs[run] = inv.changes.PushBack(&change{entry: Entry{Series: frame.Series{Run: run}}})
+		}
+		inv.touch(inv.runs[run]).run = &record
 		if record.Deleted != 0 {
 			inv.drop(run)
 		}
 	}
 	for _, s := range news.Series {
-		entry := inv.Entry(s.Series)
-		entry.Record = entry.Record.Merge(s.Record)
-		inv.put(entry)
+		if inv.Run(s.Series.Run).Deleted == 0 {
+			entry := inv.touchSeries(s.Series)
+			entry.Record = entry.Record.Merge(s.Record)
+		}
 	}
 }
 
-func (inv *Inventory) put(entry Entry) {
-	if inv.Run(entry.Series.Run).Deleted == 0 {
-		inv.series[entry.Series] = inv.touch(inv.series[entry.Series], &change{entry: entry})
+func (inv *Inventory) touchSeries(s frame.Series) *Entry {
+	e := inv.series[s]
+	if e == nil {
+		e = inv.changes.PushBack(&change{entry: Entry{Series: s}})
+		inv.series[s] = e
 	}
+	return &inv.touch(e).entry
 }
 
-func (inv *Inventory) touch(old *list.Element, c *change) *list.Element {
-	if old != nil {
-		inv.changes.Remove(old)
-	}
+// touch makes a change the newest, for its caller to amend.
+func (inv *Inventory) touch(e *list.Element) *change {
+	inv.changes.MoveToBack(e)
 	inv.version++
+	c := e.Value.(*change)
 	c.version = inv.version
-	return inv.changes.PushBack(c)
+	return c
 }
 
 func (inv *Inventory) drop(run uint64) {
@@ -151,10 +159,12 @@ func (inv *Inventory) drop(run uint64) {
 // Since is a page of the changes after a version. Boot and Gauges are the caller's to fill in.
 func (inv *Inventory) Since(version uint64) Update {
 	var first *list.Element
+	count := 0
 	for e := inv.changes.Back(); e != nil && e.Value.(*change).version > version; e = e.Prev() {
-		first = e
+		first, count = e, count+1
 	}
 	u := Update{Version: inv.version, Runs: map[uint64]RunRecord{}}
+	u.Entries = slices.Grow(u.Entries, min(count, pageSize))
 	for e := first; e != nil; e = e.Next() {
 		c := e.Value.(*change)
 		if len(u.Entries) == pageSize {

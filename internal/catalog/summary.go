@@ -30,8 +30,9 @@ type Summary struct {
 }
 
 // Summary works out a series' states. The result is shared, and must not be changed.
-func (v *View) Summary(name frame.Series) *Summary {
-	s := v.series(name)
+func (v *View) Summary(name frame.Series) *Summary { return v.summary(name, v.series(name)) }
+
+func (v *View) summary(name frame.Series, s *series) *Summary {
 	if s.summary == nil || s.epoch != v.epoch {
 		s.summary, s.epoch = v.summarise(name, s), v.epoch
 	}
@@ -42,23 +43,26 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	sum := &Summary{records: s.record.Losses}
 	var exists, twice frame.Set
 	var bytes, copies int64
-	once := map[string]frame.Set{} // by site
 	for _, h := range s.holders {
+		if h.Holding == &noCopies {
+			continue
+		}
 		good := h.Good()
-		exists = exists.Union(good).Union(h.Marked[frame.Pending])
+		exists = exists.Union(h.Marked[frame.Pending])
 		sum.Doubled = sum.Doubled.Union(h.Doubled)
 		bytes, copies = bytes+h.Bytes, copies+int64(good.Len()+h.Marked[frame.Pending].Len())
 		switch {
 		case h.Role == cluster.Buffer:
 			sum.InBuffer = sum.InBuffer.Union(good)
-			continue
 		case h.Gone, h.Location == v.site && !h.Up:
-			continue
+			exists = exists.Union(good)
+		case h.Location == v.site:
+			twice, sum.Here = twice.Union(sum.Here.Intersect(good)), sum.Here.Union(good)
+		default:
+			twice, sum.There = twice.Union(sum.There.Intersect(good)), sum.There.Union(good)
 		}
-		twice = twice.Union(once[h.Location].Intersect(good))
-		once[h.Location] = once[h.Location].Union(good)
 	}
-	sum.Here, sum.There = once[v.site], once[v.config.OtherSite(v.site)]
+	exists = sum.Here.Union(sum.There).Union(sum.InBuffer).Union(exists)
 	sum.MeanSize = bytes / max(copies, 1)
 
 	// A verified copy supersedes a loss record, so no frame is both lost and saved.

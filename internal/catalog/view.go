@@ -16,14 +16,15 @@ type View struct {
 	config  *cluster.Config
 	site    string
 	sources []*Source
+	byNode  map[*cluster.Node]*Source
 	buffers map[string]*Source // by stream
 	runs    map[uint64]*run
 	// firstMiss is when a source first failed to answer.
 	firstMiss time.Time
 
-	changed  map[frame.Series]struct{} // since the last call of Changed
-	doubtful map[frame.Series]*doubt   // see Conclude
-	queue    []*run                    // see review
+	changed  []*series // since the last call of Changed
+	doubtful []*series // see Conclude
+	queue    []*run    // see review
 	// epoch rises when a source's coming or going may have changed every summary.
 	epoch        uint64
 	outputLosses []uint64 // see OutputLosses
@@ -59,6 +60,11 @@ type run struct {
 }
 
 type series struct {
+	name frame.Series
+	// changed and doubtful say that it is in the view's lists of those names.
+	changed, doubtful bool
+	doubt             *doubt // nil unless there is one
+
 	record Record
 	// shown is the part of record.Saved that the catalog shows: what this site's
 	// stores have made durable. Then no restart withdraws it, and all the site's
@@ -82,7 +88,7 @@ var (
 	noRecord Record
 )
 
-func newHolder(from *Source, entry Entry) Holder {
+func newHolder(from *Source, entry *Entry) Holder {
 	h := Holder{from, &noCopies, &noRecord}
 	if slices.ContainsFunc(entry.Holding.Marked[:], func(s frame.Set) bool { return !s.Empty() }) {
 		h.Holding = new(entry.Holding)
@@ -97,12 +103,11 @@ func newHolder(from *Source, entry Entry) Holder {
 func NewView(config *cluster.Config, site string) *View {
 	v := &View{
 		config: config, site: site,
-		buffers: map[string]*Source{}, runs: map[uint64]*run{},
-		changed: map[frame.Series]struct{}{}, doubtful: map[frame.Series]*doubt{},
+		byNode: map[*cluster.Node]*Source{}, buffers: map[string]*Source{}, runs: map[uint64]*run{},
 	}
 	for _, n := range slices.Concat(config.Select("", cluster.Store), config.Select("", cluster.Buffer)) {
 		source := &Source{Node: n}
-		v.sources = append(v.sources, source)
+		v.sources, v.byNode[n] = append(v.sources, source), source
 		for _, stream := range n.Streams {
 			v.buffers[stream] = source
 		}
@@ -117,9 +122,7 @@ func (v *View) Site() string { return v.site }
 func (v *View) Sources() []*Source { return v.sources }
 
 // Source finds a buffer or a store.
-func (v *View) Source(n *cluster.Node) *Source {
-	return v.sources[slices.IndexFunc(v.sources, func(s *Source) bool { return s.Node == n })]
-}
+func (v *View) Source(n *cluster.Node) *Source { return v.byNode[n] }
 
 // Hear takes in a source's answer to a question sent at the given time. Under a
 // new boot, the update must be the whole inventory.
@@ -141,13 +144,15 @@ func (v *View) Hear(asked time.Time, from *Source, u Update) {
 	v.setState(from, true, false)
 	from.boot, from.Asked, from.tried, from.Gauges = u.Boot, asked, asked, u.Gauges
 
-	for _, entry := range u.Entries {
+	for i := range u.Entries {
+		entry := &u.Entries[i]
 		s := v.touch(entry.Series)
 		if s == nil {
 			continue
 		}
 		s.put(newHolder(from, entry))
-		s.record = s.record.Merge(entry.Record).Merge(Record{Seen: entry.Holding.Good().Union(entry.Holding.Marked[frame.Released])})
+		s.record = s.record.Merge(entry.Record)
+		s.record.Seen = s.record.Seen.Union(entry.Holding.Good()).Union(entry.Holding.Marked[frame.Released])
 		v.noteLosses(entry.Series, s)
 		// On first contact anybody's record counts: ours may have been destroyed, or
 		// an earlier keeper may have shown these while no store could record them. Not when
@@ -162,12 +167,17 @@ func (v *View) Hear(asked time.Time, from *Source, u Update) {
 }
 
 func (s *series) put(h Holder) {
-	i, found := slices.BinarySearchFunc(s.holders, h, func(a, b Holder) int { return cmp.Compare(a.Name, b.Name) })
-	if found {
+	if i := s.holder(h.Source); i >= 0 {
 		s.holders[i] = h
-	} else {
-		s.holders = slices.Insert(s.holders, i, h)
+		return
 	}
+	i, _ := slices.BinarySearchFunc(s.holders, h, func(a, b Holder) int { return cmp.Compare(a.Name, b.Name) })
+	s.holders = slices.Insert(s.holders, i, h)
+}
+
+// holder is a source's place among the holders, or -1.
+func (s *series) holder(source *Source) int {
+	return slices.IndexFunc(s.holders, func(h Holder) bool { return h.Source == source })
 }
 
 // Miss notes that a source did not answer a question sent at the given time.
@@ -207,7 +217,7 @@ func (v *View) forget(from *Source) {
 	for _, r := range v.runs {
 		r.version++
 		for _, s := range r.series {
-			if i := slices.IndexFunc(s.holders, func(h Holder) bool { return h.Source == from }); i >= 0 {
+			if i := s.holder(from); i >= 0 {
 				s.holders, s.summary = slices.Delete(s.holders, i, i+1), nil
 			}
 		}
@@ -231,10 +241,8 @@ func (v *View) MergeRun(id uint64, record RunRecord) {
 		v.touch(frame.Series{Run: id, Stream: stream})
 	}
 	if merged.Deleted != 0 {
-		for name := range r.series {
-			v.changed[name] = struct{}{}
-			delete(v.doubtful, name)
-		}
+		v.announceRun(r)
+		v.doubtful = slices.DeleteFunc(v.doubtful, func(s *series) bool { return s.name.Run == id })
 		r.series = nil
 	}
 }
@@ -295,16 +303,20 @@ func (v *View) Holders(name frame.Series) []Holder { return v.series(name).holde
 func (v *View) Record(name frame.Series) Record { return v.series(name).record }
 
 func (v *View) run(id uint64) *run {
-	if v.runs[id] == nil {
-		v.runs[id] = &run{series: map[frame.Series]*series{}, version: 1}
+	r := v.runs[id]
+	if r == nil {
+		r = &run{series: map[frame.Series]*series{}, version: 1}
+		v.runs[id] = r
 	}
-	return v.runs[id]
+	return r
 }
 
 // series is for reading: an unknown series is empty.
 func (v *View) series(name frame.Series) *series {
-	if r := v.runs[name.Run]; r != nil && r.series[name] != nil {
-		return r.series[name]
+	if r := v.runs[name.Run]; r != nil {
+		if s := r.series[name]; s != nil {
+			return s
+		}
 	}
 	return &series{}
 }
@@ -317,13 +329,13 @@ func (v *View) touch(name frame.Series) *series {
 	}
 	s := r.series[name]
 	if s == nil {
-		s = &series{}
+		s = &series{name: name}
 		r.series[name] = s
 	}
 	r.version++
 	s.summary = nil
 	if !r.queued {
-		v.announce(name)
+		v.announce(s)
 	}
 	return s
 }

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"container/heap"
-	"maps"
 	"slices"
 	"time"
 
@@ -79,7 +78,7 @@ func (t *Table) refresh(id frame.Series) *series {
 	open := s.facts.Due.Minus(s.facts.Done).Minus(s.facts.Others)
 	s.announce(t.now, open.Minus(s.open), before.Others)
 	s.open = open
-	for _, n := range slices.Sorted(maps.Keys(s.tasks)) {
+	for n := range s.taken.All() {
 		t.review(s.tasks[n])
 	}
 	// A claim whose answer was lost may have been won all the same.

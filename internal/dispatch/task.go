@@ -72,7 +72,7 @@ func (k *task) wake() {
 
 // review applies new facts to a task.
 func (t *Table) review(k *task) {
-	facts, n := k.series.facts, k.key.N
+	facts, n := &k.series.facts, k.key.N
 	k.real = k.real || facts.Due.Has(n)
 	switch {
 	case facts.Program == "" || facts.Done.Has(n):

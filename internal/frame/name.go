@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 )
 
 const (
@@ -54,7 +55,13 @@ func (s Series) InPass(pass string) Series { s.Pass = pass; return s }
 
 // Compare orders series by run, pass and stream.
 func (s Series) Compare(o Series) int {
-	return cmp.Or(cmp.Compare(s.Run, o.Run), cmp.Compare(s.Pass, o.Pass), cmp.Compare(s.Stream, o.Stream))
+	switch {
+	case s.Run != o.Run:
+		return cmp.Compare(s.Run, o.Run)
+	case s.Pass != o.Pass:
+		return strings.Compare(s.Pass, o.Pass)
+	}
+	return strings.Compare(s.Stream, o.Stream)
 }
 
 // Check refuses a series that no cluster could hold. Names become parts of
@@ -93,7 +100,10 @@ func (k Key) InPass(pass string) Key { k.Pass = pass; return k }
 // Compare orders keys oldest first. Streams close their frames together, so a
 // frame's number tells its age without anybody's clock.
 func (k Key) Compare(o Key) int {
-	return cmp.Or(cmp.Compare(k.Run, o.Run), cmp.Compare(k.N, o.N), k.Series().Compare(o.Series()))
+	if k.Run == o.Run && k.N != o.N {
+		return cmp.Compare(k.N, o.N)
+	}
+	return k.Series().Compare(o.Series())
 }
 
 // Check is Series.Check, and bounds the frame number.

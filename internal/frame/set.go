@@ -7,7 +7,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"sort"
 	"strings"
 )
 
@@ -31,11 +30,24 @@ func Span(from, to uint32) Set {
 
 // SetOf is the set of the given numbers, in any order.
 func SetOf(numbers ...uint32) Set {
+	if !slices.IsSorted(numbers) {
+		numbers = slices.Clone(numbers)
+		slices.Sort(numbers)
+	}
 	var s Set
-	for _, n := range slices.Sorted(slices.Values(numbers)) {
+	for _, n := range numbers {
 		s = extend(s, Range{n, n + 1})
 	}
 	return s
+}
+
+// Join is the set of all that some ranges have. They must be sorted by From, and none empty.
+func Join(ranges []Range) Set {
+	s := make(Set, 0, 64)
+	for _, r := range ranges {
+		s = extend(s, r)
+	}
+	return trim(s)
 }
 
 // extend appends a range that starts no earlier than the last one in s.
@@ -61,8 +73,14 @@ func (s Set) Len() int {
 
 // Has reports whether n is a member.
 func (s Set) Has(n uint32) bool {
-	i := sort.Search(len(s), func(i int) bool { return s[i].To > n })
-	return i < len(s) && s[i].From <= n
+	for len(s) > 1 {
+		if half := len(s) / 2; n < s[half].From {
+			s = s[:half]
+		} else {
+			s = s[half:]
+		}
+	}
+	return len(s) == 1 && s[0].From <= n && n < s[0].To
 }
 
 // End is one more than the highest member, or 0.
@@ -82,7 +100,10 @@ func (s Set) Prefix() uint32 {
 }
 
 // Equal reports whether both sets have the same members.
-func (s Set) Equal(o Set) bool { return slices.Equal(s, o) }
+func (s Set) Equal(o Set) bool { return s.is(o) || slices.Equal(s, o) }
+
+// is reports whether both sets are the same memory, which saves reading it.
+func (s Set) is(o Set) bool { return len(s) == len(o) && (s.Empty() || &s[0] == &o[0]) }
 
 // With is the set and n.
 func (s Set) With(n uint32) Set { return s.Union(Span(n, n+1)) }
@@ -92,20 +113,43 @@ func (s Set) Without(n uint32) Set { return s.Minus(Span(n, n+1)) }
 
 // Union is what is in either set.
 func (s Set) Union(o Set) Set {
-	if s.Empty() || o.spans(s) {
-		return o
-	}
-	if o.Empty() || s.spans(o) {
+	if o.Empty() || s.is(o) {
 		return s
 	}
-	out := make(Set, 0, 64)
-	for len(s) > 0 || len(o) > 0 {
-		if len(s) == 0 || len(o) > 0 && o[0].From < s[0].From {
-			s, o = o, s
-		}
-		out, s = extend(out, s[0]), s[1:]
+	if s.Empty() {
+		return o
 	}
-	return trim(out)
+	return s.union(o)
+}
+
+func (s Set) union(o Set) Set {
+	if s.spans(o) {
+		return s
+	}
+	if o.spans(s) {
+		return o
+	}
+	out := make(Set, 0, 64)
+	for a, b := s, o; len(a) > 0 || len(b) > 0; {
+		if len(a) == 0 || len(b) > 0 && b[0].From < a[0].From {
+			a, b = b, a
+		}
+		out, a = extend(out, a[0]), a[1:]
+	}
+	return either(out, s, o)
+}
+
+// either is a result as one of the operands, which it mostly equals, or else as a copy.
+func either(result, s, o Set) Set {
+	switch {
+	case result.Empty():
+		return nil
+	case slices.Equal(result, s):
+		return s
+	case slices.Equal(result, o):
+		return o
+	}
+	return trim(result)
 }
 
 // trim copies a set off the stack, with no spare capacity: a keeper holds a year of them.
@@ -121,10 +165,17 @@ func (s Set) spans(o Set) bool { return !s.Empty() && s[0].From <= o[0].From && 
 
 // Minus is what is in s and not in o.
 func (s Set) Minus(o Set) Set {
-	if o.Empty() {
+	if s.Empty() || o.Empty() {
 		return s
 	}
-	var out Set
+	return s.minus(o)
+}
+
+func (s Set) minus(o Set) Set {
+	if s.is(o) || o.spans(s) {
+		return nil
+	}
+	out := make(Set, 0, 64)
 	for _, r := range s {
 		for len(o) > 0 && o[0].From < r.To {
 			if r.From < o[0].From {
@@ -140,23 +191,30 @@ func (s Set) Minus(o Set) Set {
 			out = append(out, r)
 		}
 	}
-	return out
+	return either(out, s, nil)
 }
 
 // Intersect is what is in both sets.
 func (s Set) Intersect(o Set) Set {
-	var out Set
-	for len(s) > 0 && len(o) > 0 {
-		if from, to := max(s[0].From, o[0].From), min(s[0].To, o[0].To); from < to {
+	if s.Empty() || o.Empty() {
+		return nil
+	}
+	return s.intersect(o)
+}
+
+func (s Set) intersect(o Set) Set {
+	out := make(Set, 0, 64)
+	for a, b := s, o; len(a) > 0 && len(b) > 0; {
+		if from, to := max(a[0].From, b[0].From), min(a[0].To, b[0].To); from < to {
 			out = append(out, Range{from, to})
 		}
-		if s[0].To < o[0].To {
-			s = s[1:]
+		if a[0].To < b[0].To {
+			a = a[1:]
 		} else {
-			o = o[1:]
+			b = b[1:]
 		}
 	}
-	return out
+	return either(out, s, o)
 }
 
 // Lowest is the set's count lowest members.

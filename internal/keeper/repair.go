@@ -112,10 +112,13 @@ func (p processing) Committed(outputs frame.Series) frame.Set {
 }
 
 func (p processing) Wanted(raw frame.Series, frames frame.Set) frame.Set {
-	if frames.Empty() || p.book.Problem() != nil || p.workers()[p.Self.Location].Slots == 0 {
+	if frames.Empty() {
 		return nil
 	}
 	outputs := raw.InPass(frame.Prompt)
+	if frames = frames.Minus(p.Committed(outputs)); frames.Empty() || p.book.Problem() != nil || p.workers()[p.Self.Location].Slots == 0 {
+		return nil
+	}
 	_, claimed := p.book.Claims(outputs)
-	return frames.Minus(p.Committed(outputs)).Minus(claimed)
+	return frames.Minus(claimed)
 }

@@ -7,6 +7,8 @@
 package repair
 
 import (
+	"slices"
+
 	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -31,33 +33,34 @@ func (n needs) empty() bool {
 
 // tally is the copies of one series at one site.
 type tally struct {
-	primary     frame.Set // on a store that stays, and is up or in its grace period
-	primaryUp   frame.Set // the same, and up
-	counted     frame.Set // any copy on a store that is up or in its grace period
-	up, upTwice frame.Set // any decided copy on one, or two, stores that are up
-	spare       frame.Set // copies on stores that are up, which may be dropped
+	// These are on stores that are up.
+	up, upTwice frame.Set // any decided copy on one, or two
+	primaryUp   frame.Set // on a store that stays
+	spare       frame.Set // copies that may be dropped
 	pending     frame.Set
+	// These are on stores that are down, and in their grace period.
+	down, primaryDown frame.Set
 }
 
 func (t *tally) add(h catalog.Holder) {
-	if h.Gone {
-		return
+	var primary frame.Set
+	if !h.Draining {
+		primary = h.Marked[frame.Primary]
 	}
 	good := h.Good()
-	t.counted = t.counted.Union(good).Union(h.Marked[frame.Pending])
-	if !h.Draining {
-		t.primary = t.primary.Union(h.Marked[frame.Primary])
-	}
 	if !h.Up {
+		t.down, t.primaryDown = t.down.Union(good).Union(h.Marked[frame.Pending]), t.primaryDown.Union(primary)
 		return
 	}
-	t.upTwice = t.upTwice.Union(t.up.Intersect(good))
-	t.up = t.up.Union(good)
-	t.pending = t.pending.Union(h.Marked[frame.Pending])
-	t.spare = t.spare.Union(spare(h))
-	if !h.Draining {
-		t.primaryUp = t.primaryUp.Union(h.Marked[frame.Primary])
+	// Mostly all copies are primary, and one union serves for both.
+	same := t.up.Equal(t.primaryUp) && good.Equal(primary)
+	t.upTwice, t.up = t.upTwice.Union(t.up.Intersect(good)), t.up.Union(good)
+	if same {
+		t.primaryUp = t.up
+	} else {
+		t.primaryUp = t.primaryUp.Union(primary)
 	}
+	t.pending, t.spare = t.pending.Union(h.Marked[frame.Pending]), t.spare.Union(spare(h))
 }
 
 // spare is a store's copies that are not the site's for good.
@@ -68,12 +71,20 @@ func spare(h catalog.Holder) frame.Set {
 	return h.Marked[frame.Extra]
 }
 
-func needsOf(view *catalog.View, name frame.Series) needs {
+// otherSiteUnheard reports whether one of the other site's stores has never answered this keeper.
+func otherSiteUnheard(view *catalog.View) bool {
+	return slices.ContainsFunc(view.Sources(), func(s *catalog.Source) bool {
+		return s.Asked.IsZero() && !s.Gone && s.Role == cluster.Store && s.Location != view.Site()
+	})
+}
+
+func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs {
 	var here, there tally
 	// While a buffer has a frame, making its copies is the buffer's job.
 	var buffered frame.Set
 	for _, h := range view.Holders(name) {
 		switch {
+		case h.Gone:
 		case h.Role == cluster.Buffer:
 			if h.Up {
 				buffered = buffered.Union(h.Good())
@@ -87,19 +98,16 @@ func needsOf(view *catalog.View, name frame.Series) needs {
 
 	// A keeper that starts while the other site is dark has only the record to go
 	// by. Without it, it would make an extra copy of every frame it has.
-	for _, s := range view.Sources() {
-		if s.Role == cluster.Store && s.Location != view.Site() && s.Asked.IsZero() && !s.Gone {
-			there.counted = there.counted.Union(view.Record(name).Saved)
-			break
-		}
+	if otherSiteUnheard {
+		there.down = there.down.Union(view.Record(name).Saved)
 	}
 
 	inHand := buffered.Union(here.pending)
-	lacking := here.up.Union(there.up).Minus(here.primary).Minus(inHand)
+	lacking := here.up.Union(there.up).Minus(here.primaryUp).Minus(here.primaryDown).Minus(inHand)
 	return needs{
 		fetch:   lacking.Minus(here.up),
 		restore: lacking.Intersect(here.up),
-		double:  here.up.Minus(here.upTwice).Minus(there.counted).Minus(inHand).Minus(lacking),
+		double:  here.up.Minus(there.up).Minus(there.down).Minus(there.pending).Minus(here.upTwice).Minus(inHand).Minus(lacking),
 		drop:    here.spare.Intersect(here.primaryUp).Intersect(there.primaryUp),
 		pending: here.pending,
 	}

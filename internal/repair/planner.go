@@ -1,8 +1,6 @@
 package repair
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/catalog"
@@ -91,7 +89,8 @@ type Planner struct {
 	placement  *cluster.Placement
 	processing Processing
 
-	series  map[frame.Series]*work // only those with something to do
+	series  map[frame.Series]*work    // only those with something to do
+	stale   map[frame.Series]struct{} // their needs must be worked out again
 	flying  [kinds]int
 	decided time.Time
 	avoid   map[*cluster.Node]time.Time // stores that have just failed a task
@@ -100,7 +99,6 @@ type Planner struct {
 // work is the planner's state for one series.
 type work struct {
 	needs
-	stale            bool
 	underWay         int // tasks; several may be about the same frames
 	alone, unclaimed lasting
 	flying           [kinds]frame.Set
@@ -112,17 +110,12 @@ type work struct {
 func NewPlanner(view *catalog.View, placement *cluster.Placement, processing Processing) *Planner {
 	return &Planner{
 		view: view, placement: placement, processing: processing,
-		series: map[frame.Series]*work{}, avoid: map[*cluster.Node]time.Time{},
+		series: map[frame.Series]*work{}, stale: map[frame.Series]struct{}{}, avoid: map[*cluster.Node]time.Time{},
 	}
 }
 
 // Changed says that the view of a series has changed.
-func (p *Planner) Changed(name frame.Series) {
-	if p.series[name] == nil {
-		p.series[name] = &work{}
-	}
-	p.series[name].stale = true
-}
+func (p *Planner) Changed(name frame.Series) { p.stale[name] = struct{}{} }
 
 // Plan returns the tasks to start now, for the series that are this keeper's to
 // look after. Each must be reported to Finished. The planner forgets other series:
@@ -132,13 +125,11 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Task {
 	if deciding {
 		p.decided = now
 	}
-	var due [kinds][]candidate
-	for _, name := range slices.SortedFunc(maps.Keys(p.series), frame.Series.Compare) {
-		w := p.series[name]
+	p.refresh(mine)
+	var due [kinds][]candidate // in no order: tasks sorts them
+	for name, w := range p.series {
 		if !mine(name) {
 			w.needs = needs{}
-		} else if w.stale {
-			w.needs, w.stale = needsOf(p.view, name), false
 		}
 		if w.needs.empty() && w.underWay == 0 {
 			delete(p.series, name)
@@ -163,6 +154,21 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Task {
 		}
 	}
 	return tasks
+}
+
+func (p *Planner) refresh(mine func(frame.Series) bool) {
+	unheard := otherSiteUnheard(p.view)
+	for name := range p.stale {
+		if !mine(name) {
+			continue
+		}
+		if n, w := needsOf(p.view, name, unheard), p.series[name]; w != nil {
+			w.needs = n
+		} else if !n.empty() {
+			p.series[name] = &work{needs: n}
+		}
+	}
+	clear(p.stale)
 }
 
 // due is a series' frames that each kind of task could take up now.

@@ -54,17 +54,15 @@ func (p *Planner) tasks(now time.Time, kind Kind, due []candidate, limit int) []
 func (p *Planner) copy(now time.Time, kind Kind, key frame.Key) (Task, bool) {
 	name := key.Series()
 	t := Task{Kind: kind, Series: name, Frames: frame.SetOf(key.N), Mark: frame.Primary, Size: p.view.Summary(name).MeanSize}
-	var from *catalog.Holder
 	for _, h := range p.stores(name, kind == Restore || kind == Double) {
-		if h.Marked[frame.Primary].Has(key.N) || from == nil && h.Marked[frame.Extra].Has(key.N) {
-			from = &h
+		if h.Marked[frame.Primary].Has(key.N) || t.From == nil && h.Marked[frame.Extra].Has(key.N) {
+			t.From = h.Node
 		}
 	}
-	if from == nil {
+	if t.From == nil {
 		return t, false
 	}
-	t.From = from.Node
-	if kind == Restore && !from.Draining {
+	if kind == Restore && !t.From.Draining {
 		t.To = t.From // an extra copy becomes the primary where it lies
 		return t, true
 	}
@@ -117,13 +115,15 @@ func (p *Planner) batches(kind Kind, name frame.Series, frames frame.Set) []Task
 	for _, h := range here {
 		left := spare(h).Intersect(frames)
 		for _, near := range here {
+			witnessed := left.Intersect(near.Marked[frame.Primary])
+			if witnessed.Empty() || near.Node == h.Node || near.Draining {
+				continue
+			}
 			for _, far := range there {
-				if left.Empty() || near.Node == h.Node || near.Draining || far.Draining {
-					continue
+				if both := witnessed.Intersect(left).Intersect(far.Marked[frame.Primary]); !far.Draining {
+					add(Task{To: h.Node, From: near.Node, Witness: far.Node, Frames: both})
+					left = left.Minus(both)
 				}
-				both := left.Intersect(near.Marked[frame.Primary]).Intersect(far.Marked[frame.Primary])
-				add(Task{To: h.Node, From: near.Node, Witness: far.Node, Frames: both})
-				left = left.Minus(both)
 			}
 		}
 	}
@@ -132,8 +132,9 @@ func (p *Planner) batches(kind Kind, name frame.Series, frames frame.Set) []Task
 
 // stores is the holders of a series that are up, at this site or at the other.
 func (p *Planner) stores(name frame.Series, here bool) []catalog.Holder {
-	var stores []catalog.Holder
-	for _, h := range p.view.Holders(name) {
+	holders := p.view.Holders(name)
+	stores := make([]catalog.Holder, 0, len(holders))
+	for _, h := range holders {
 		if h.Role == cluster.Store && h.Up && (h.Location == p.view.Site()) == here {
 			stores = append(stores, h)
 		}

@@ -38,13 +38,13 @@ func partsOf(keys []frame.Key) []part {
 // A claimTable is every keeper's claims.
 type claimTable struct {
 	byKey    map[string]*claim
-	bySeries map[frame.Series][]stake
+	bySeries map[frame.Series][]stake // by first frame
 }
 
-// A stake is a claim's part in one series.
+// A stake is one range of a claim's frames.
 type stake struct {
 	*claim
-	frames frame.Set
+	frame.Range
 }
 
 func newClaimTable() claimTable {
@@ -63,8 +63,12 @@ func (t claimTable) put(keeper string, r Record) (effect, error) {
 	}
 	t.byKey[r.Key] = c
 	for _, p := range parts {
-		t.bySeries[p.Series] = append(t.bySeries[p.Series], stake{c, p.Frames})
-		e.changed = append(e.changed, p.Series)
+		stakes := t.bySeries[p.Series]
+		for _, r := range p.Frames {
+			i, _ := slices.BinarySearchFunc(stakes, r.From, func(s stake, from uint32) int { return cmp.Compare(s.From, from) })
+			stakes = slices.Insert(stakes, i, stake{c, r})
+		}
+		t.bySeries[p.Series], e.changed = stakes, append(e.changed, p.Series)
 	}
 	return e, nil
 }
@@ -76,8 +80,9 @@ func (t claimTable) remove(key string) (changed []frame.Series) {
 	}
 	delete(t.byKey, key)
 	for _, p := range c.parts {
-		t.bySeries[p.Series] = slices.DeleteFunc(t.bySeries[p.Series], func(s stake) bool { return s.claim == c })
-		if len(t.bySeries[p.Series]) == 0 {
+		if stakes := slices.DeleteFunc(t.bySeries[p.Series], func(s stake) bool { return s.claim == c }); len(stakes) > 0 {
+			t.bySeries[p.Series] = stakes
+		} else {
 			delete(t.bySeries, p.Series)
 		}
 		changed = append(changed, p.Series)
@@ -85,23 +90,22 @@ func (t claimTable) remove(key string) (changed []frame.Series) {
 	return changed
 }
 
-// named splits the frames that claims name between one keeper and the rest.
-func (t claimTable) named(s frame.Series, keeper string) (its, others frame.Set) {
+// named is the frames that a keeper's own claims name, or else those of all the rest.
+func (t claimTable) named(s frame.Series, keeper string, own bool) frame.Set {
+	ranges := make([]frame.Range, 0, 64)
 	for _, stake := range t.bySeries[s] {
-		if stake.keeper == keeper {
-			its = its.Union(stake.frames)
-		} else {
-			others = others.Union(stake.frames)
+		if (stake.keeper == keeper) == own {
+			ranges = append(ranges, stake.Range)
 		}
 	}
-	return its, others
+	return frame.Join(ranges)
 }
 
 // rival is the keeper, other than the given one, whose claim to a frame is oldest.
 func (t claimTable) rival(k frame.Key, keeper string) string {
 	oldest := &claim{}
 	for _, stake := range t.bySeries[k.Series()] {
-		if stake.keeper != keeper && stake.frames.Has(k.N) && (oldest.keeper == "" || stake.created < oldest.created) {
+		if stake.From <= k.N && k.N < stake.To && stake.keeper != keeper && (oldest.keeper == "" || stake.created < oldest.created) {
 			oldest = stake.claim
 		}
 	}
@@ -192,7 +196,7 @@ func (c *Clerk) Unclaim(keys []frame.Key) {
 // correct drops from this keeper's frames those that are done, or whose claim has lapsed.
 func (c *Clerk) correct(s frame.Series) {
 	if mine := c.mine[s]; !mine.Empty() {
-		named, _ := c.claims.named(s, c.keeper)
+		named := c.claims.named(s, c.keeper, true)
 		c.setMine(s, mine.Intersect(named).Minus(c.outcomes(s).Done))
 	}
 }
@@ -210,10 +214,10 @@ func (c *Clerk) setMine(s frame.Series, frames frame.Set) {
 // It is urgent if another keeper is being kept from a frame; claims that are
 // merely finished can wait for a transaction to ride on.
 func (c *Clerk) tidy() (ops []Op, urgent bool) {
-	size := 0
+	size, keep := 0, []part(nil)
 	for _, cl := range c.claims.of(c.keeper) {
-		var keep []part
 		blocks := false
+		keep = keep[:0]
 		for _, p := range cl.parts {
 			undone := p.Frames.Minus(c.outcomes(p.Series).Done)
 			wanted := undone.Intersect(c.mine[p.Series])
@@ -240,8 +244,8 @@ func (c *Clerk) tidy() (ops []Op, urgent bool) {
 
 // Claims is the unfinished frames that this keeper has, and those that others have.
 func (c *Clerk) Claims(s frame.Series) (mine, others frame.Set) {
-	_, others = c.claims.named(s, c.keeper)
-	return c.mine[s], others.Minus(c.mine[s]).Minus(c.outcomes(s).Done)
+	mine = c.mine[s]
+	return mine, c.claims.named(s, c.keeper, false).Minus(mine).Minus(c.outcomes(s).Done)
 }
 
 // Claimant names the keeper that has an unfinished frame, if any does.

@@ -73,10 +73,12 @@ func (m *machine) list(name frame.Series, frames frame.Set) (copies []frame.Copy
 
 // find is holder.Find.
 func (m *machine) find(key frame.Key, sum frame.Sum) (frame.Copy, bool) {
-	for _, c := range m.stat(key) {
-		if c.Sum == sum || sum == (frame.Sum{}) && c.Mark != frame.Pending {
-			return c, true
-		}
+	w, shelf := m.world, m.shelf(key.Series())
+	if mark, ok := shelf.decided(key.N); ok && (sum == frame.Sum{} || sum == w.trueSum(key)) {
+		return frame.Copy{Key: key, Sum: w.trueSum(key), Size: w.size(key), Mark: mark}, true
+	}
+	if shelf.Marked[frame.Pending].Has(key.N) && slices.Contains(m.disk.pending[key], sum) {
+		return frame.Copy{Key: key, Sum: sum, Size: w.size(key), Mark: frame.Pending}, true
 	}
 	return frame.Copy{}, false
 }

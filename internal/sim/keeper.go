@@ -223,12 +223,15 @@ func (k *keeper) Committed(outputs frame.Series) frame.Set {
 // Wanted is for repair.Processing.
 func (k *keeper) Wanted(raw frame.Series, frames frame.Set) frame.Set {
 	hasWorkers := func(m *machine) bool { return m.life != nil && m.life.keeper.desk.table.Counts().Slots > 0 }
-	if frames.Empty() || !k.book.working() || !slices.ContainsFunc(k.peers, hasWorkers) {
+	if frames.Empty() {
 		return nil
 	}
 	outputs := raw.InPass(frame.Prompt)
+	if frames = frames.Minus(k.Committed(outputs)); frames.Empty() || !k.book.working() || !slices.ContainsFunc(k.peers, hasWorkers) {
+		return nil
+	}
 	_, claimed := k.book.Claims(outputs)
-	return frames.Minus(k.Committed(outputs)).Minus(claimed)
+	return frames.Minus(claimed)
 }
 
 func (k *keeper) up(stores []*cluster.Node) []*cluster.Node {

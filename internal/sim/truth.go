@@ -22,6 +22,7 @@ type history struct {
 	pinned         frame.Set    // those that were written so
 	reached        [2]frame.Set // those that have been durable at each site
 	takenAt        []taking
+	writers        []*machine // all that have ever had a copy of a frame or an output
 	// late says when frames were taken, if so long after they closed that a loss record may have come first.
 	late map[uint32]time.Duration
 	// doomed and doomedOutputs lost every copy to a fault that no promise covers them against.
@@ -72,17 +73,18 @@ func (w *world) sound(d *disk, s *stream, key frame.Key) bool {
 // destroyed are counted too, if it came after the given time.
 func (w *world) copies(key frame.Key, since time.Duration) (count [3]int) {
 	s := w.byName[key.Stream]
-	for _, machines := range [][]*machine{w.stores[0], w.stores[1], {s.buffer}} {
-		for _, m := range machines {
-			if w.sound(m.disk, s, key) || w.damage.at > since && w.damage.disks[m] != nil && w.sound(w.damage.disks[m], s, key) {
-				count[m.location]++
-			}
+	for _, m := range s.writers {
+		if w.sound(m.disk, s, key) || w.damage.at > since && w.damage.disks[m] != nil && w.sound(w.damage.disks[m], s, key) {
+			count[m.location]++
 		}
 	}
 	return count
 }
 
-func (w *world) exists(key frame.Key) bool { return w.copies(key, w.t) != [3]int{} }
+func (w *world) exists(key frame.Key) bool {
+	s := w.byName[key.Stream]
+	return slices.ContainsFunc(s.writers, func(m *machine) bool { return w.sound(m.disk, s, key) })
+}
 
 // at is the frames of a series with a sound, decided copy at a site.
 func (w *world) at(site int, s *stream, pass string) (frames frame.Set) {
@@ -115,6 +117,9 @@ func (w *world) written(m *machine, c frame.Copy) {
 		w.trace(m, c.Mark.String(), c.Key)
 	}
 	s, n := w.byName[c.Key.Stream], c.Key.N
+	if !slices.Contains(s.writers, m) {
+		s.writers = append(s.writers, m)
+	}
 	switch {
 	case c.Mark == frame.Released:
 		w.checkSurvives(m, c.Key)
