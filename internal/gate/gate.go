@@ -9,7 +9,8 @@
 //
 // Nobody configures the link's capacity: the gate takes the best rate at which
 // bytes have lately arrived. The window is more than a round trip at that rate,
-// so if the link can carry more, the rate rises until it cannot.
+// so if the link can carry more, the rate rises until it cannot. Where transfers
+// are too slow for that, the gate finds out by trial, and stretches the window.
 package gate
 
 import (
@@ -116,13 +117,16 @@ type Gate struct {
 	// arrived is the bytes that came in each of the last few beats, oldest first.
 	arrived [beats]int64
 	since   time.Time // when the last of them began
+
+	stretch stretch
 }
 
 type report struct {
 	Report
-	store string
-	at    time.Time
-	ahead int // scratch for Admit: how many of Waiting fit in the window
+	store   string
+	at      time.Time
+	waiting int64 // the weight of Waiting
+	ahead   int   // scratch for Admit: how many of Waiting fit in the window
 }
 
 // Admit takes a store's report, and says how many of its waiting transfers may start.
@@ -131,13 +135,19 @@ func (g *Gate) Admit(now time.Time, store string, r Report) Grant {
 	mine := &report{Report: r, store: store, at: now}
 	g.stores = slices.DeleteFunc(g.stores, func(s *report) bool { return s.store == store || now.Sub(s.at) > reportLife })
 	g.stores = append(g.stores, mine)
+	for _, request := range r.Waiting {
+		mine.waiting += request.Weight
+	}
 
-	window := g.Window()
-	room, pieces := window, 0
+	var moving, waiting int64
+	var pieces int
 	for _, s := range g.stores {
-		room, pieces = room-s.Moving, pieces+s.Pieces
+		moving, waiting, pieces = moving+s.Moving, waiting+s.waiting, pieces+s.Pieces
 		s.ahead = 0
 	}
+	window := g.plainWindow()
+	g.stretch.observe(now, g.horizon(), r.Arrived, float64(moving)/float64(window), float64(waiting)/float64(window))
+	room := g.Window() - moving
 	// Other stores' better requests keep their share of the room: they are
 	// admitted when those stores next report.
 	for room > 0 && mine.ahead < len(mine.Waiting) {
@@ -152,7 +162,7 @@ func (g *Gate) Admit(now time.Time, store string, r Report) Grant {
 	}
 
 	for _, admitted := range mine.Waiting[:mine.ahead] {
-		mine.Moving += admitted.Weight
+		mine.Moving, mine.waiting = mine.Moving+admitted.Weight, mine.waiting-admitted.Weight
 	}
 	mine.Waiting = mine.Waiting[mine.ahead:]
 	// The last few transfers must fill the window between them. Else the rate would
@@ -164,17 +174,24 @@ func piece(window int64, count int) int64 {
 	return min(max(window/int64(cmp.Or(max(count, 0), piecesInWindow))/minPiece*minPiece, minPiece), maxPiece)
 }
 
-// Window is the bytes that keep the link busy: a round trip's worth on the way,
-// one in its queue, one for transfers that are slow, and what drains between reports.
-func (g *Gate) Window() int64 {
+// Window is the weight that may be under way.
+func (g *Gate) Window() int64 { return int64(float64(g.plainWindow()) * g.stretch.factor()) }
+
+// plainWindow is what arrives in a horizon, at the link's best recent rate.
+func (g *Gate) plainWindow() int64 {
+	return max(minWindow, int64(float64(slices.Max(g.arrived[:]))*g.horizon().Seconds()/beat.Seconds()))
+}
+
+// horizon is the time's worth of bytes that keeps the link busy: a round trip on the
+// way, one in its queue, one for transfers that are slow, and what drains between reports.
+func (g *Gate) horizon() time.Duration {
 	var roundTrip time.Duration
 	for _, s := range g.stores {
 		if roundTrip == 0 || s.RoundTrip != 0 && s.RoundTrip < roundTrip {
 			roundTrip = s.RoundTrip
 		}
 	}
-	horizon := 3*roundTrip + 2*ReportEvery
-	return max(minWindow, int64(float64(slices.Max(g.arrived[:]))*horizon.Seconds()/beat.Seconds()))
+	return 3*roundTrip + 2*ReportEvery
 }
 
 func (g *Gate) count(now time.Time, bytes int64) {
