@@ -22,6 +22,9 @@ const (
 	// shedAfter is how long an unpinned frame waits for its second site. After that
 	// the buffer lets it go as held, and backfill takes over.
 	shedAfter = 4 * time.Second
+
+	// modestSpeed is what one connection across a busy link manages, in bytes a second.
+	modestSpeed = 25_000_000
 )
 
 // Custody is the state of one buffer.
@@ -54,6 +57,12 @@ type entry struct {
 }
 
 const unchosen = -1
+
+// delay is a frame's age, less the time that its bytes need to cross. Otherwise
+// large frames would all get extra copies, and slow the stores further, with nothing wrong.
+func (e *entry) delay(now time.Time) time.Duration {
+	return now.Sub(e.since) - time.Duration(e.Size)*time.Second/modestSpeed
+}
 
 // A slot is one copy at one site: wanted, ordered or acknowledged.
 type slot struct {
@@ -219,7 +228,7 @@ func (c *Custody) shouldRelease(now time.Time, e *entry) bool {
 	if !c.links[0].up || !c.links[1].up {
 		wait = lateAfter
 	}
-	return c.at(e, 0) && c.at(e, 1) || c.crowded() || now.Sub(e.since) > wait
+	return c.at(e, 0) && c.at(e, 1) || c.crowded() || e.delay(now) > wait
 }
 
 func (c *Custody) crowded() bool { return c.used > c.capacity/2 }

@@ -183,3 +183,17 @@ func TestOnlyAFullBufferRefuses(t *testing.T) {
 	}
 	s.expect("", "")
 }
+
+func TestALargeFrameIsGivenTimeToCrossBeforeItGetsAnExtraCopy(t *testing.T) {
+	const size = 3 * modestSpeed
+	s := newStory(t)
+	s.capacity = 100 * size
+	s.frame(0, size)
+	s.lands(0, "ridgeway", frame.Primary)
+	s.wait(lateAfter + 2*time.Second)
+	if slices.ContainsFunc(s.open, func(o *Order) bool { return o.Copy.Mark == frame.Extra }) {
+		t.Fatal("an extra copy was ordered while the second could still be on its way")
+	}
+	s.wait(2 * time.Second)
+	s.order(0, "ridgeway", frame.Extra)
+}

@@ -149,7 +149,7 @@ func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 				c.stores[o.To].avoid = now.Add(retryAfter)
 				c.cancel(&e.extra[site], actions)
 			}
-			if !c.held(e, site) && (c.crowded() || !c.links[1-site].up || now.Sub(e.since) > lateAfter) {
+			if !c.held(e, site) && (c.crowded() || !c.links[1-site].up || e.delay(now) > lateAfter) {
 				c.send(now, e, site, &e.extra[site], gate.Local, actions)
 			}
 		case first && (site == e.first || c.needsRescue(now, e, site)):
