@@ -200,7 +200,11 @@ func (c *Custody) Step(now time.Time) Actions {
 // has reports whether a slot's copy can be counted on. A store that has stopped
 // answering or has restarted may have lost its disk, so its word no longer holds.
 func (c *Custody) has(s *slot) bool {
-	return s.store != nil && c.stores[s.store] != nil && c.stores[s.store].boot == s.boot
+	if s.store == nil {
+		return false
+	}
+	known := c.stores[s.store]
+	return known != nil && known.boot == s.boot
 }
 
 func (c *Custody) at(e *entry, site int) bool { return c.has(&e.primary[site]) }

@@ -76,6 +76,9 @@ func (t *Table) adopt(w *worker, r Report) *attempt {
 	if r.Probe || r.State > Finished || w.revoked[r.Attempt] || r.Seal != r.seal(t.config.LeaseKey, w.id) {
 		return nil
 	}
+	if s := t.series[r.Key.Series()]; s != nil && s.facts.Done.Has(r.Key.N) {
+		return nil // as for every output, which is reported once more after its commit
+	}
 	s := t.refresh(r.Key.Series())
 	defer t.release(s)
 	if s.facts.Program == "" || s.facts.Done.Has(r.Key.N) {

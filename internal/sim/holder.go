@@ -22,6 +22,12 @@ type holder struct {
 func startHolder(p *process) {
 	h := &holder{process: p, inventory: catalog.NewInventory()}
 	p.holder, h.publish = h, p.soon(p.world.News, h.wake)
+	// With news this slow, the heartbeat carries it, and all beat together. Else one store's
+	// word could be a second ahead of its neighbour's, which no healthy keeper sees.
+	coarse := p.world.News >= heartbeat
+	if coarse {
+		h.publish = func() {}
+	}
 	var records catalog.Records
 	if p.disk.run.Ended {
 		records.Runs = map[uint64]catalog.RunRecord{run: p.disk.run}
@@ -36,7 +42,16 @@ func startHolder(p *process) {
 		}
 	}
 	h.remember(records)
-	p.every(heartbeat, h.wake)
+	if !coarse {
+		p.every(heartbeat, h.wake)
+		return
+	}
+	var beat func()
+	beat = func() {
+		h.wake()
+		p.after(heartbeat, beat)
+	}
+	p.after(heartbeat-p.world.t%heartbeat, beat)
 }
 
 func (h *holder) wake() {
