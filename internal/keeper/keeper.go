@@ -94,7 +94,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	if k.desk, err = leasing.New(n, site{k}, k.book); err != nil {
 		return err
 	}
-	k.planner = repair.NewPlanner(k.view, k.placement, processing{k})
+	k.planner = repair.NewPlanner(k.view, k.Config, processing{k})
 
 	protocol.ServeHello(ctx, n.Server, protocol.NewBoot())
 	protocol.Admit.Serve(n.Server, k.admit)

@@ -24,9 +24,17 @@ const (
 	kinds
 )
 
-// budget is how many tasks of each kind one keeper has in flight. Most fetches
-// wait at the gate, which sets their pace: there must only be enough to fill its window.
-var budget = [kinds]int{Fetch: 256, Stranded: 256, Restore: 32, Double: 32, Drop: 16, Decide: 2048}
+// budget is how many tasks of each kind one of a site's keepers has in flight.
+//
+// Most fetches wait at the gate, which sets their pace, but there must be enough to fill
+// its window. Each has one piece on its way, and so moves about 30 MB a second however idle
+// the link is. Nobody configures the link's capacity, but it is of no use beyond the stores'.
+func budget(config *cluster.Config, site string) [kinds]int {
+	const leastFetches, fetchesForAStore = 256, 128
+	stores, keepers := len(config.Select(site, cluster.Store)), len(config.Select(site, cluster.Keeper))
+	fetches := max(leastFetches, fetchesForAStore*stores/max(keepers, 1))
+	return [kinds]int{Fetch: fetches, Stranded: fetches, Restore: 32, Double: 32, Drop: 16, Decide: 2048}
+}
 
 const (
 	// patience is how long a frame must look alone, or unclaimed, before it is
@@ -88,6 +96,7 @@ type Planner struct {
 	view       *catalog.View
 	placement  *cluster.Placement
 	processing Processing
+	budget     [kinds]int
 
 	series  map[frame.Series]*work    // only those with something to do
 	stale   map[frame.Series]struct{} // their needs must be worked out again
@@ -107,9 +116,9 @@ type work struct {
 }
 
 // NewPlanner makes a planner for the view's site.
-func NewPlanner(view *catalog.View, placement *cluster.Placement, processing Processing) *Planner {
+func NewPlanner(view *catalog.View, config *cluster.Config, processing Processing) *Planner {
 	return &Planner{
-		view: view, placement: placement, processing: processing,
+		view: view, placement: config.Placement(), processing: processing, budget: budget(config, view.Site()),
 		series: map[frame.Series]*work{}, stale: map[frame.Series]struct{}{}, avoid: map[*cluster.Node]time.Time{},
 	}
 }
@@ -144,7 +153,7 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Task {
 
 	var tasks []Task
 	for kind := range kinds {
-		free := budget[kind] - p.flying[kind]
+		free := p.budget[kind] - p.flying[kind]
 		for _, t := range p.tasks(now, kind, due[kind], free) {
 			w := p.series[t.Series]
 			w.flying[kind] = w.flying[kind].Union(t.Frames)

@@ -33,7 +33,7 @@ func newStory(t *testing.T) *story {
 		{Name: "c0", Location: "corbel", Role: cluster.Store}, {Name: "c1", Location: "corbel", Role: cluster.Store},
 	}}
 	s := &story{T: t, config: config, view: catalog.NewView(config, "ridgeway"), now: time.Unix(1000, 0)}
-	s.planner = NewPlanner(s.view, config.Placement(), s)
+	s.planner = NewPlanner(s.view, config, s)
 	for _, source := range s.view.Sources() {
 		s.view.Hear(s.now, source, catalog.Update{Boot: 1})
 	}

@@ -41,8 +41,13 @@ func TestHalcyon(t *testing.T) {
 			if *long {
 				setup.Progress = func(f Figures) { t.Logf("so far: %+v", f) }
 			}
-			if f := measure(t, setup); f.Taken != setup.Streams*int(setup.Frames) || f.Results != f.Taken {
+			f := measure(t, setup)
+			if f.Taken != setup.Streams*int(setup.Frames) || f.Results != f.Taken {
 				t.Error("not every frame was taken and processed")
+			}
+			// The time is virtual. Of the ten seconds, five pass before a site counts as owing nothing.
+			if f.Debt > 0 && (f.CatchUp == 0 || f.CatchUp > f.Ideal*5/4+10*time.Second) {
+				t.Errorf("catching up took %s, and the link allows %s", f.CatchUp, f.Ideal)
 			}
 		})
 	}

@@ -43,7 +43,7 @@ func startKeeper(p *process) {
 		process: p, view: catalog.NewView(w.config, p.Location), peers: []*machine{p.machine}, awake: w.now, ticked: w.now,
 		unrecorded: map[frame.Series]struct{}{}, writing: map[*cluster.Node]bool{}, shown: make([]frame.Set, len(w.streams)),
 	}
-	p.keeper, k.planner, k.planSoon = k, repair.NewPlanner(k.view, w.placement, k), p.soon(max(w.Step, w.News/4), k.plan)
+	p.keeper, k.planner, k.planSoon = k, repair.NewPlanner(k.view, w.config, k), p.soon(max(w.Step, w.News/4), k.plan)
 	k.book, k.desk = startBook(k), startDesk(k)
 	for i, s := range w.streams {
 		k.shown[i] = s.savedAt[p.location]

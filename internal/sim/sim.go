@@ -57,7 +57,7 @@ type Setup struct {
 	Step, News time.Duration
 
 	Trace io.Writer // if set, gets a line for all that happens to a copy or a machine
-	// Progress, if set, is given the figures so far once a minute.
+	// Progress, if set, is given the figures so far every ten minutes.
 	Progress func(Figures)
 	bug      bug
 }
@@ -123,7 +123,7 @@ func Run(setup Setup) (Figures, *Violation) {
 	w.every(sweepEvery, w.noteAbility)
 	w.every(period, w.measure)
 	if w.Progress != nil {
-		w.every(time.Minute, func() { w.Progress(w.sumUp()) })
+		w.every(10*time.Minute, func() { w.Progress(w.sumUp()) })
 	}
 	for _, m := range w.machines {
 		m.start()
