@@ -4,8 +4,8 @@
 //		program.Serve(func(f program.Frame) ([]byte, error) { return reconstruct(f.Data) })
 //	}
 //
-// The same binary then works whether workers start it for each frame or keep it
-// resident. docs/programs.md gives both conventions, for other languages.
+// The same binary then works whether workers start it for each frame, keep it resident
+// or share it between slots. docs/programs.md gives the conventions, for other languages.
 package program
 
 import (
@@ -40,20 +40,26 @@ type Answer struct {
 	Error string `json:"error,omitempty"`
 }
 
-// Serve calls process for each frame that the worker gives this program, one at
-// a time, and returns when there are no more. If a program that was started for
-// one frame fails on it, Serve ends the process with status 1.
+// Serve calls process for each frame that the worker gives this program, and
+// returns when there are no more. The calls come one at a time, unless the cluster file
+// says that the program is shared. If a program that was started for one frame fails
+// on it, Serve ends the process with status 1.
 //
 // Standard output carries the outputs, so Serve points os.Stdout at standard
 // error, where a stray Println does no harm.
 func Serve(process func(Frame) ([]byte, error)) {
 	out := os.Stdout
 	os.Stdout = os.Stderr
-	serve := serveOne
-	if os.Getenv("BUTTERFLY_RESIDENT") == "1" {
-		serve = ServeResident
+	var err error
+	switch {
+	case os.Getenv("BUTTERFLY_SHARED") == "1":
+		err = serveShared(process)
+	case os.Getenv("BUTTERFLY_RESIDENT") == "1":
+		err = serveResident(os.Stdin, out, process)
+	default:
+		err = serveOne(os.Stdin, out, process)
 	}
-	if err := serve(os.Stdin, out, process); err != nil {
+	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
@@ -95,8 +101,7 @@ func frameFromEnvironment() (Frame, error) {
 	return f, nil
 }
 
-// ServeResident is what Serve does in a resident program, on other streams than the standard ones.
-func ServeResident(in io.Reader, out io.Writer, process func(Frame) ([]byte, error)) error {
+func serveResident(in io.Reader, out io.Writer, process func(Frame) ([]byte, error)) error {
 	frames := bufio.NewReader(in)
 	for {
 		f, err := readFrame(frames)

@@ -114,19 +114,14 @@ func drillProgramCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "program SCENARIO --log FILE",
 		Short: "Be the processing program of a drill",
-		Long:  "Name this as the program \"prompt\" in the cluster file, resident or not.",
+		Long:  "Name this as the program \"prompt\" in the cluster file, of any kind.",
 		Args:  cobra.ExactArgs(1),
 	}
 	log := cmd.Flags().String("log", "", "the `FILE` that attempts are counted in; end its name in .jsonl")
 	firstRun := cmd.Flags().Uint64("first-run", 1, firstRunUsage)
 	cobra.CheckErr(cmd.MarkFlagRequired("log"))
-	pool := cmd.Flags().String("pool", "", "leave the work to the drill that listens at this `SOCKET`")
-	cobra.CheckErr(cmd.Flags().MarkHidden("pool"))
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		slot := witness.Slot{Worker: os.Getenv("BUTTERFLY_WORKER"), BlackHole: rig.BlackHoleFile()}
-		if *pool != "" {
-			return witness.JoinPool(*pool, slot)
-		}
 		s, err := scenario.Load(args[0])
 		if err != nil {
 			return exitError{exitUsage, err}

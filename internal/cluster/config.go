@@ -81,6 +81,8 @@ type Program struct {
 	Dir string `yaml:"dir,omitempty"`
 	// Resident programs start once and are fed frame after frame.
 	Resident bool `yaml:"resident,omitempty"`
+	// Shared programs start once on a worker, and work on all its slots' frames at once.
+	Shared bool `yaml:"shared,omitempty"`
 }
 
 // Etcd says how keepers reach an external ledger.

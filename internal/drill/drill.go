@@ -31,8 +31,9 @@ const (
 	firstRun = 1
 	// leadIn lets the detector make its first frames before they are due.
 	leadIn = 200 * time.Millisecond
-	// poolAbove is how many slots may each have a whole copy of the program; see witness.JoinPool.
-	poolAbove = 200
+	// sharedAbove is how many slots may each have a copy of the program. A copy is
+	// seven threads, and 6,000 need more process IDs than a Linux machine usually has.
+	sharedAbove = 200
 )
 
 // Options say how to play a scenario.
@@ -67,14 +68,6 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 
 	fmt.Fprintf(d.Progress, "starting the cluster of %s\n", s.Name)
 	command := []string{d.Binary, "drill", "program", d.path("scenario.yaml"), "--log", d.path("attempts.jsonl")}
-	if s.Sites[0].Workers+s.Sites[1].Workers > poolAbove {
-		pool, err := witness.Program{Plan: d.Plan, Log: d.path("attempts.jsonl")}.OpenPool(d.path("pool"))
-		if err != nil {
-			return err
-		}
-		defer pool.Close()
-		command = append(command, "--pool", d.path("pool"))
-	}
 	crashes := &crashes{}
 	goodput, err := d.start(ctx, command, crashes)
 	if d.rig != nil {
@@ -133,9 +126,10 @@ func (d *drill) tidyDir() error {
 // start brings the cluster up, and measures what TCP gets through a site's link.
 func (d *drill) start(ctx context.Context, command []string, crashes *crashes) (goodput float64, err error) {
 	s := d.Plan.Scenario
+	shared := s.Sites[0].Workers+s.Sites[1].Workers > sharedAbove
 	d.rig, err = rig.Start(ctx, rig.Options{
 		Scenario: s, Dir: d.path(""), Binary: d.Binary, Crashed: crashes.add,
-		Programs: map[string]cluster.Program{frame.Prompt: {Command: command, Resident: true}},
+		Programs: map[string]cluster.Program{frame.Prompt: {Command: command, Resident: !shared, Shared: shared}},
 		Frames: rig.Frames{Marker: []byte(workload.Marker), Identify: d.Plan.Identify, Content: func(key frame.Key) []byte {
 			f, _ := d.Plan.Find(key)
 			return d.Plan.Content(f)

@@ -31,9 +31,10 @@ type process struct {
 	stop   func() // kills the group and waits; safe to repeat
 }
 
-func start(spec cluster.Program, env []string) (*process, error) {
+func start(spec cluster.Program, env []string, extra ...*os.File) (*process, error) {
 	p := &process{cmd: exec.Command(spec.Command[0], spec.Command[1:]...), exited: make(chan struct{})}
 	p.cmd.Dir, p.cmd.Env, p.cmd.Stderr, p.cmd.SysProcAttr = spec.Dir, env, &p.stderr, ownGroup()
+	p.cmd.ExtraFiles = extra
 	p.cmd.WaitDelay = time.Second // for a child that keeps standard error open
 
 	// Our own pipe, because Wait would close the package's before it is read to its end.

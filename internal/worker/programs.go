@@ -39,6 +39,7 @@ type programs struct {
 	mu        sync.Mutex
 	installed []string
 	idle      map[string][]*resident // by program; the last used last
+	hosts     map[string]*host       // by program
 }
 
 func newPrograms(n *node.Node) *programs {
@@ -49,6 +50,7 @@ func newPrograms(n *node.Node) *programs {
 		log:       n.Log,
 		installed: slices.Sorted(maps.Keys(n.Config.Programs)),
 		idle:      map[string][]*resident{},
+		hosts:     map[string]*host{},
 	}
 	p.look()
 	return p
@@ -84,12 +86,18 @@ func (p *programs) maintain(ctx context.Context) {
 
 func (p *programs) close() { p.retire(0) }
 
-// retire stops the resident processes that have been idle for so long.
+// retire stops the resident and shared processes that have been idle for so long.
 func (p *programs) retire(after time.Duration) {
 	var stopping sync.WaitGroup
 	defer stopping.Wait()
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for name, h := range p.hosts {
+		if h.frames == 0 && time.Since(h.answered) >= after {
+			delete(p.hosts, name)
+			stopping.Go(h.dismiss)
+		}
+	}
 	for name, idle := range p.idle {
 		p.idle[name] = slices.DeleteFunc(idle, func(r *resident) bool {
 			if time.Since(r.idleSince) < after {
@@ -109,6 +117,9 @@ func (p *programs) run(ctx context.Context, name string, f program.Frame) ([]byt
 	}
 	if f.Parameters == nil {
 		f.Parameters = map[string]string{} // so that programs see {}, not null
+	}
+	if spec.Shared {
+		return p.runShared(ctx, name, spec, f)
 	}
 	if !spec.Resident {
 		return p.runOnce(ctx, spec, f)

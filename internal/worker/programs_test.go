@@ -28,7 +28,13 @@ func TestMain(m *testing.M) {
 	if len(os.Args) == 2 && os.Args[1] == "as-program" {
 		program.Serve(func(f program.Frame) ([]byte, error) {
 			fmt.Println("a stray line")
-			switch string(f.Data) {
+			switch word, file, _ := strings.Cut(string(f.Data), " "); word {
+			case "hold":
+				for err := os.WriteFile(file, nil, 0o644); ; time.Sleep(time.Millisecond) {
+					if _, absent := os.Stat(file + ".go"); absent == nil {
+						return []byte(strconv.Itoa(os.Getpid())), err
+					}
+				}
 			case "refuse":
 				return nil, errors.New("bad pedestal")
 			case "crash":

@@ -37,7 +37,7 @@ func startResident(spec cluster.Program, env []string) (*resident, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &resident{process: proc, answers: bufio.NewReaderSize(proc.stdout, maxAnswerLine)}, nil
+	return &resident{process: proc, answers: bufio.NewReader(proc.stdout)}, nil
 }
 
 // feed has the process work on one frame. After anything but an answer, the process is dead.
@@ -45,13 +45,7 @@ func (r *resident) feed(ctx context.Context, f program.Frame, maxOutput int64) (
 	spared := context.AfterFunc(ctx, r.stop)
 	r.stderr.reset()
 	written := make(chan error, 1)
-	go func() {
-		err := json.NewEncoder(r.stdin).Encode(f)
-		if err == nil {
-			_, err = r.stdin.Write(f.Data)
-		}
-		written <- err
-	}()
+	go func() { written <- writeFrame(r.stdin, f) }()
 
 	output, err := readAnswer(r.answers, maxOutput)
 	if _, refused := errors.AsType[refusal](err); err == nil || refused {
@@ -71,8 +65,22 @@ func (r *resident) feed(ctx context.Context, f program.Frame, maxOutput int64) (
 	return nil, r.explain(err)
 }
 
+func writeFrame(to io.Writer, f program.Frame) error {
+	if err := json.NewEncoder(to).Encode(f); err != nil {
+		return err
+	}
+	_, err := to.Write(f.Data)
+	return err
+}
+
 func readAnswer(from *bufio.Reader, maxOutput int64) ([]byte, error) {
-	line, err := from.ReadSlice('\n')
+	var line []byte
+	err := bufio.ErrBufferFull
+	for errors.Is(err, bufio.ErrBufferFull) && len(line) < maxAnswerLine {
+		var part []byte
+		part, err = from.ReadSlice('\n')
+		line = append(line, part...)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("reading the answer: %w", err)
 	}
@@ -99,10 +107,10 @@ func (r *resident) dismiss() {
 	r.stop()
 }
 
-func (r *resident) exitsSoon() bool {
+func (p *process) exitsSoon() bool {
 	select {
-	case <-r.exited:
+	case <-p.exited:
 	case <-time.After(exitWithin):
 	}
-	return !r.alive()
+	return !p.alive()
 }

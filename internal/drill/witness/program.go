@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/drill/history"
@@ -29,7 +30,11 @@ type Program struct {
 
 // Serve is the program's main function.
 func (p Program) Serve(slot Slot) {
-	program.Serve(p.in(slot, func() { os.Exit(70) }))
+	crash := func() { os.Exit(70) }
+	if os.Getenv("BUTTERFLY_SHARED") == "1" {
+		crash = runtime.Goexit // as in a program that forks for each frame: only that frame's socket closes
+	}
+	program.Serve(p.in(slot, crash))
 }
 
 // in makes the attempts of one slot. A poison frame calls crash, which does not return.

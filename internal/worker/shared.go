@@ -1,0 +1,155 @@
+package worker
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/program"
+)
+
+// errHostDied does not say which of the host's frames was the cause.
+var errHostDied = errors.New("the shared program died")
+
+// A host is one process of a shared program. It is handed a socket for each frame,
+// and so works on many at once. docs/programs.md has the protocol.
+type host struct {
+	*process
+	control *net.UnixConn
+
+	// Guarded by programs.mu.
+	frames   int
+	answered time.Time // when it last answered, or started
+}
+
+// runShared gives a frame to the program's host. If that dies, the frame is tried in a
+// process of its own, since a failure counts against a frame and must not be its neighbour's.
+func (p *programs) runShared(ctx context.Context, name string, spec cluster.Program, f program.Frame) ([]byte, error) {
+	h, err := p.enterHost(name, spec)
+	if err != nil {
+		return nil, err
+	}
+	began := time.Now()
+	output, err := h.feed(ctx, f, p.maxOutput)
+	p.leaveHost(name, h, began, ctx.Err() == nil)
+	if !errors.Is(err, errHostDied) || errors.Is(err, errSurroundings) {
+		return output, err
+	}
+	if h, err = startHost(spec, p.env); err != nil {
+		return nil, err
+	}
+	defer h.stop()
+	return h.feed(ctx, f, p.maxOutput)
+}
+
+func (p *programs) enterHost(name string, spec cluster.Program) (*host, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	h := p.hosts[name]
+	if h == nil || !h.alive() {
+		fresh, err := startHost(spec, p.env)
+		if err != nil {
+			return nil, err
+		}
+		if h != nil && h.frames == 0 {
+			h.stop()
+		}
+		h, p.hosts[name] = fresh, fresh
+	}
+	h.frames++
+	return h, nil
+}
+
+// leaveHost ends a frame's stay. One frame cannot be killed, only hung up on. A host that
+// answered nothing during that frame may be stuck, so it gets no more, and goes with its last.
+func (p *programs) leaveHost(name string, h *host, began time.Time, ended bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if ended {
+		h.answered = time.Now()
+	} else if p.hosts[name] == h && h.answered.Before(began) {
+		delete(p.hosts, name)
+	}
+	if h.frames--; h.frames == 0 && p.hosts[name] != h {
+		h.stop()
+	}
+}
+
+func startHost(spec cluster.Program, env []string) (*host, error) {
+	control, theirs, err := socketPair()
+	if err != nil {
+		return nil, err
+	}
+	defer theirs.Close()
+	proc, err := start(spec, slices.Concat(env, []string{"BUTTERFLY_SHARED=1"}), theirs)
+	if err != nil {
+		control.Close()
+		return nil, err
+	}
+	go io.Copy(&proc.stderr, proc.stdout) //nolint:errcheck // it carries no answers, and must not fill
+	stop := proc.stop
+	proc.stop = sync.OnceFunc(func() { control.Close(); stop() })
+	return &host{process: proc, control: control, answered: time.Now()}, nil
+}
+
+func (h *host) feed(ctx context.Context, f program.Frame, maxOutput int64) ([]byte, error) {
+	line, theirs, err := socketPair()
+	if err != nil {
+		return nil, err
+	}
+	defer line.Close()
+	defer context.AfterFunc(ctx, func() { line.Close() })()
+	go func() { // any failure here shows as a missing answer
+		_, _, err := h.control.WriteMsgUnix([]byte{0}, syscall.UnixRights(int(theirs.Fd())), nil)
+		if theirs.Close(); err == nil {
+			_ = writeFrame(line, f)
+		}
+	}()
+
+	output, err := readAnswer(bufio.NewReader(line), maxOutput)
+	if _, refused := errors.AsType[refusal](err); err == nil || refused || ctx.Err() != nil {
+		return output, err
+	}
+	if h.exitsSoon() {
+		return nil, fmt.Errorf("%w: %w", errHostDied, cmp.Or(h.wait(), err))
+	}
+	return nil, h.explain(err)
+}
+
+// dismiss tells an idle host that there are no more frames.
+func (h *host) dismiss() {
+	h.control.Close()
+	h.exitsSoon()
+	h.stop()
+}
+
+func socketPair() (ours *net.UnixConn, theirs *os.File, err error) {
+	syscall.ForkLock.RLock() // no other program may inherit them
+	fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err == nil {
+		syscall.CloseOnExec(fds[0])
+		syscall.CloseOnExec(fds[1])
+	}
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", errSurroundings, err)
+	}
+	file, theirs := os.NewFile(uintptr(fds[0]), "socket"), os.NewFile(uintptr(fds[1]), "socket")
+	defer file.Close()
+	conn, err := net.FileConn(file)
+	if err != nil {
+		theirs.Close()
+		return nil, nil, fmt.Errorf("%w: %w", errSurroundings, err)
+	}
+	return conn.(*net.UnixConn), theirs, nil
+}

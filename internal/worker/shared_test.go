@@ -1,0 +1,90 @@
+package worker
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func sharing(t *testing.T) (p *programs, pid func() string) {
+	spec := goProgram(t, false)
+	spec.Shared = true
+	p = allowing(t, spec)
+	return p, func() string {
+		t.Helper()
+		output, err := p.run(t.Context(), "p", frameOf("pid"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(output)
+	}
+}
+
+// hold has the program begin a frame, and wait with it until finish is called.
+func hold(ctx context.Context, t *testing.T, p *programs) (finish func() (pid string, err error)) {
+	file := filepath.Join(t.TempDir(), "held")
+	var output []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		output, err = p.run(ctx, "p", frameOf("hold "+file))
+		done <- err
+	}()
+	eventually(t, "the program has the frame", func() bool { _, err := os.Stat(file); return err == nil })
+	return func() (string, error) {
+		os.WriteFile(file+".go", nil, 0o644)
+		err := <-done
+		return string(output), err
+	}
+}
+
+func TestASharedProgramWorksOnFramesAtOnce(t *testing.T) {
+	p, pid := sharing(t)
+	finish, first := hold(t.Context(), t, p), pid()
+	output, err := p.run(t.Context(), "p", frameOf(strings.Repeat("x", 1<<20)))
+	if want := "7 s001 4 again a-1 map[gain.adc:2] 1048576"; err != nil || string(output) != want {
+		t.Errorf("got %q, %v", output, err)
+	}
+	if _, err := p.run(t.Context(), "p", frameOf("refuse")); err == nil || err.Error() != "bad pedestal" {
+		t.Errorf("a refusal gave %v", err)
+	}
+	if held, err := finish(); err != nil || held != first || pid() != first {
+		t.Errorf("process %s answered for %s: %v", held, first, err)
+	}
+}
+
+func TestASharedProgramsCrashFailsOnlyTheFrameThatCausedIt(t *testing.T) {
+	p, pid := sharing(t)
+	finish, first := hold(t.Context(), t, p), pid()
+	if _, err := p.run(t.Context(), "p", frameOf("crash")); err == nil || !strings.Contains(err.Error(), "last words") {
+		t.Errorf("the crash gave %v", err)
+	}
+	if held, err := finish(); err != nil || held == first {
+		t.Errorf("its neighbour was answered by process %q after %s: %v", held, first, err)
+	}
+}
+
+func TestASharedProgramIsReplacedOnlyIfItMayBeStuck(t *testing.T) {
+	p, pid := sharing(t)
+	first := pid()
+	ctx, cancel := context.WithCancel(t.Context())
+	finish := hold(ctx, t, p)
+	pid()
+	cancel()
+	time.Sleep(50 * time.Millisecond)
+	if finish(); pid() != first {
+		t.Error("a program that answers was replaced")
+	}
+
+	stuck := p.hosts["p"]
+	syscall.Kill(stuck.cmd.Process.Pid, syscall.SIGSTOP)
+	ctx, cancel = context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if p.run(ctx, "p", frameOf("hang")); stuck.alive() || pid() == first {
+		t.Error("a program that answers nothing was kept")
+	}
+}
