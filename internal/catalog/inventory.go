@@ -165,6 +165,11 @@ func (inv *Inventory) Since(version uint64) Update {
 	}
 	u := Update{Version: inv.version, Runs: map[uint64]RunRecord{}}
 	u.Entries = slices.Grow(u.Entries, min(count, pageSize))
+	if version == 0 { // so that the keeper knows which series are of settled runs, and can wait
+		for run := range inv.runs {
+			u.Runs[run] = inv.Run(run)
+		}
+	}
 	for e := first; e != nil; e = e.Next() {
 		c := e.Value.(*change)
 		if len(u.Entries) == pageSize {
@@ -180,11 +185,11 @@ func (inv *Inventory) Since(version uint64) Update {
 	return u
 }
 
-// Then joins an update and the page that follows it.
-func (u Update) Then(page Update) Update {
-	runs := map[uint64]RunRecord{}
-	maps.Copy(runs, u.Runs)
-	maps.Copy(runs, page.Runs)
-	page.Entries, page.Runs = slices.Concat(u.Entries, page.Entries), runs
-	return page
+// Pieces cuts an update into pages of at most so many entries.
+func (u Update) Pieces(size int) (pages []Update) {
+	for len(u.Entries) > size {
+		pages = append(pages, Update{Boot: u.Boot, More: true, Entries: u.Entries[:size], Runs: u.Runs})
+		u.Entries, u.Runs = u.Entries[size:], nil
+	}
+	return append(pages, u)
 }

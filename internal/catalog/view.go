@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -39,7 +38,7 @@ type Source struct {
 	// said was true at that time or later. It is zero if the node never answered.
 	Asked time.Time
 
-	boot  uint64
+	boot  uint64    // of the life that it last spoke in
 	tried time.Time // as Asked, answered or not
 	down  time.Time // since when it has not answered
 	// Gone says that the store has been silent for the grace period while its
@@ -47,6 +46,9 @@ type Source struct {
 	Gone bool
 	// editions says, for each run, the last edition of its record that the source had in full.
 	editions map[uint64]uint64
+	// held is how many series it is a holder of, and stale how many of those it has
+	// not mentioned in this life. Deleted runs can leave both too high.
+	held, stale int
 }
 
 type run struct {
@@ -57,6 +59,9 @@ type run struct {
 	queued  bool   // for review, which will find whatever changes meanwhile
 	// inherited is how many frames a stream had when the keeper first heard of it; see Vouches.
 	inherited uint32
+
+	holdings sharer[frame.Holding]
+	records  sharer[Record]
 }
 
 type series struct {
@@ -73,30 +78,6 @@ type series struct {
 	holders []Holder // by name
 	summary *Summary // nil if out of date
 	epoch   uint64   // the summary's
-}
-
-// A Holder is what one source last said of one series. A year has 1.4 million.
-type Holder struct {
-	*Source
-	*frame.Holding
-	record *Record
-}
-
-// Most holders have either copies or a record, and share these for the other.
-var (
-	noCopies frame.Holding
-	noRecord Record
-)
-
-func newHolder(from *Source, entry *Entry) Holder {
-	h := Holder{from, &noCopies, &noRecord}
-	if slices.ContainsFunc(entry.Holding.Marked[:], func(s frame.Set) bool { return !s.Empty() }) {
-		h.Holding = new(entry.Holding)
-	}
-	if !entry.Record.Equal(noRecord) {
-		h.record = new(entry.Record)
-	}
-	return h
 }
 
 // NewView makes the view of a keeper at the given site, which has heard nothing yet.
@@ -123,57 +104,6 @@ func (v *View) Sources() []*Source { return v.sources }
 
 // Source finds a buffer or a store.
 func (v *View) Source(n *cluster.Node) *Source { return v.byNode[n] }
-
-// Hear takes in a source's answer to a question sent at the given time. Under a
-// new boot, the update must be the whole inventory.
-func (v *View) Hear(asked time.Time, from *Source, u Update) {
-	firstContact := from.boot == 0
-	if u.Boot != from.boot {
-		v.forget(from)
-	}
-	for _, id := range slices.Backward(slices.Sorted(maps.Keys(u.Runs))) { // the newest is reviewed first
-		record := u.Runs[id]
-		v.MergeRun(id, record)
-		if r := v.runs[id]; r.record.Equal(record) {
-			from.editions[id] = r.edition
-		}
-		if firstContact {
-			v.inherit(id, record.Frames)
-		}
-	}
-	v.setState(from, true, false)
-	from.boot, from.Asked, from.tried, from.Gauges = u.Boot, asked, asked, u.Gauges
-
-	for i := range u.Entries {
-		entry := &u.Entries[i]
-		s := v.touch(entry.Series)
-		if s == nil {
-			continue
-		}
-		s.put(newHolder(from, entry))
-		s.record = s.record.Merge(entry.Record)
-		s.record.Seen = s.record.Seen.Union(entry.Holding.Good()).Union(entry.Holding.Marked[frame.Released])
-		v.noteLosses(entry.Series, s)
-		// On first contact anybody's record counts: ours may have been destroyed, or
-		// an earlier keeper may have shown these while no store could record them. Not when
-		// the source restarts: each keeper would catch it at another moment, and they would differ.
-		if from.Role == cluster.Store && from.Location == v.site || firstContact {
-			s.shown = s.shown.Union(entry.Record.Saved)
-		}
-		if firstContact && entry.Series.Raw() {
-			v.inherit(entry.Series.Run, s.record.Seen.End())
-		}
-	}
-}
-
-func (s *series) put(h Holder) {
-	if i := s.holder(h.Source); i >= 0 {
-		s.holders[i] = h
-		return
-	}
-	i, _ := slices.BinarySearchFunc(s.holders, h, func(a, b Holder) int { return cmp.Compare(a.Name, b.Name) })
-	s.holders = slices.Insert(s.holders, i, h)
-}
 
 // holder is a source's place among the holders, or -1.
 func (s *series) holder(source *Source) int {
@@ -205,23 +135,6 @@ func (v *View) setState(s *Source, up, gone bool) {
 	}
 	s.Up, s.Gone = up, gone
 	v.ChangeAll()
-}
-
-// forget drops all that a source said in its last life.
-func (v *View) forget(from *Source) {
-	from.editions = map[uint64]uint64{}
-	if from.boot == 0 {
-		return
-	}
-	v.ChangeAll()
-	for _, r := range v.runs {
-		r.version++
-		for _, s := range r.series {
-			if i := s.holder(from); i >= 0 {
-				s.holders, s.summary = slices.Delete(s.holders, i, i+1), nil
-			}
-		}
-	}
 }
 
 // MergeRun adds to what is known of a run.

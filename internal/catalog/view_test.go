@@ -132,11 +132,49 @@ func TestAnInventoryComesWholeInPages(t *testing.T) {
 	}
 	u := inv.Since(0)
 	inv.Hold(frame.Series{Stream: "s"}, frame.Holding{Bytes: 2}) // changes between two pages
+	entries := u.Entries
 	for u.More {
-		u = u.Then(inv.Since(u.Version))
+		u = inv.Since(u.Version)
+		entries = append(entries, u.Entries...)
 	}
-	if last := u.Entries[len(u.Entries)-1]; len(u.Entries) != 2*pageSize+2 || last.Holding.Bytes != 2 {
-		t.Fatalf("got %d entries, the last %+v", len(u.Entries), last)
+	if last := entries[len(entries)-1]; len(entries) != 2*pageSize+2 || last.Holding.Bytes != 2 {
+		t.Fatalf("got %d entries, the last %+v", len(entries), last)
+	}
+}
+
+func TestARestartedStoreLacksNothingUntilItsLastPage(t *testing.T) {
+	s := newScene(t)
+	hold := func(runs ...uint64) {
+		for _, run := range runs {
+			var h frame.Holding
+			h.Marked[frame.Primary] = frame.Span(0, uint32(run))
+			s.nodes["r0"].Hold(frame.Series{Run: run, Stream: "s"}, h)
+		}
+	}
+	here := func() (counts [3]int) {
+		for i := range counts {
+			counts[i] = s.Summary(frame.Series{Run: uint64(i + 1), Stream: "s"}).Here.Len()
+		}
+		return counts
+	}
+	hold(1, 2, 3)
+	s.hear()
+	r0, before := s.Sources()[0], s.now
+	for life := range 2 { // the first is cut off after a page
+		s.wipe("r0")
+		hold(3, 1, 3)
+		u := s.nodes["r0"].Since(0)
+		u.Boot = s.boots["r0"]
+		pages := u.Pieces(1)
+		if s.Hear(s.now.Add(time.Second), r0, pages[0]); here() != [3]int{1, 2, 3} || r0.Asked != before {
+			t.Fatalf("after one page it has %v, as of %v", here(), r0.Asked)
+		}
+		if life == 1 {
+			s.Hear(s.now.Add(time.Second), r0, pages[1])
+		}
+	}
+	if here() != [3]int{1, 0, 3} || r0.Asked == before {
+		t.Fatalf("after the last it has %v, as of %v", here(), r0.Asked)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -89,6 +90,11 @@ type Holding struct {
 // Good is the frames whose bytes are here, leaving out undecided outputs.
 func (h Holding) Good() Set {
 	return h.Marked[Primary].Union(h.Marked[Extra]).Union(h.Marked[Pinned]).Union(h.Marked[Unpinned])
+}
+
+// Equal reports whether two holdings say the same.
+func (h Holding) Equal(o Holding) bool {
+	return h.Bytes == o.Bytes && h.Doubled.Equal(o.Doubled) && slices.EqualFunc(h.Marked[:], o.Marked[:], Set.Equal)
 }
 
 // FormatAdler writes an adler32 as grid tools do: always eight hexadecimal digits.

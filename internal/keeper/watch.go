@@ -2,7 +2,6 @@ package keeper
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/catalog"
@@ -18,8 +17,10 @@ const (
 	farPause = 200 * time.Millisecond
 
 	// maxPaging bounds the inventories of several pages that are on their way at once.
-	// A year's, from every store together, would be larger than the view itself.
+	// Decoding a year's from every store together would leave readers no processor.
 	maxPaging = 4
+	// pieceSize is how many entries are taken in without letting go of the lock: a millisecond's worth.
+	pieceSize = 512
 )
 
 // watch keeps the view of one buffer or store up to date.
@@ -30,7 +31,7 @@ func (k *keeper) watch(ctx context.Context, source *catalog.Source) {
 	}
 	for last := (protocol.WatchRequest{}); ctx.Err() == nil; {
 		asked := time.Now()
-		if next, err := k.hear(ctx, asked, source, last); err != nil {
+		if next, err := k.hear(ctx, source, last); err != nil {
 			k.change(func() {
 				k.view.Miss(asked, source)
 				k.bulletin.postUp(source.Node, false)
@@ -43,30 +44,26 @@ func (k *keeper) watch(ctx context.Context, source *catalog.Source) {
 	}
 }
 
-// hear gathers all the pages of an update, since half an inventory would look like
-// a damaged disk, and takes them in. It returns the question to ask next.
-func (k *keeper) hear(ctx context.Context, asked time.Time, source *catalog.Source, req protocol.WatchRequest) (protocol.WatchRequest, error) {
-	update, err := protocol.Watch.Call(ctx, k.Client, source.Node, req)
-	if err != nil {
-		return req, err
-	}
-	if update.More {
-		k.paging <- struct{}{}
-		defer func() { <-k.paging }()
-	}
-	for update.More {
-		page, err := protocol.Watch.Call(ctx, k.Client, source.Node, protocol.WatchRequest{Boot: update.Boot, Version: update.Version})
+// hear takes in all the pages of an update. It returns the question to ask next.
+func (k *keeper) hear(ctx context.Context, source *catalog.Source, req protocol.WatchRequest) (protocol.WatchRequest, error) {
+	for first := true; ; first = false {
+		asked := time.Now()
+		page, err := protocol.Watch.Call(ctx, k.Client, source.Node, req)
 		if err != nil {
 			return req, err
 		}
-		if page.Boot != update.Boot {
-			return req, errors.New("restarted between two pages")
+		if page.More && first {
+			k.paging <- struct{}{}
+			defer func() { <-k.paging }()
 		}
-		update = update.Then(page)
+		for _, piece := range page.Pieces(pieceSize) {
+			k.change(func() {
+				k.view.Hear(asked, source, piece)
+				k.bulletin.postUp(source.Node, source.Up)
+			})
+		}
+		if req = (protocol.WatchRequest{Boot: page.Boot, Version: page.Version}); !page.More {
+			return req, nil
+		}
 	}
-	k.change(func() {
-		k.view.Hear(asked, source, update)
-		k.bulletin.postUp(source.Node, true)
-	})
-	return protocol.WatchRequest{Boot: update.Boot, Version: update.Version}, nil
 }

@@ -1,0 +1,142 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A Holder is what one source last said of one series. A year has 1.4 million.
+type Holder struct {
+	*Source
+	*frame.Holding       // shared with other holders
+	Bytes          int64 // the holding's own is zero, since no two series agree on it
+	record         *Record
+	said           uint64 // the boot in which the source said it
+}
+
+// Most holders have either copies or a record, and share these for the other.
+var (
+	noCopies frame.Holding
+	noRecord Record
+)
+
+// A sharer keeps one copy of values that recur. A run's streams move from store to
+// store together, so its thousands of holders have few different things to say.
+type sharer[T interface{ Equal(T) bool }] struct{ recent []*T }
+
+const maxShared = 16
+
+func (s *sharer[T]) share(value T) *T {
+	for _, known := range slices.Backward(s.recent) {
+		if value.Equal(*known) {
+			return known
+		}
+	}
+	if len(s.recent) == maxShared {
+		s.recent = slices.Delete(s.recent, 0, 1)
+	}
+	s.recent = append(s.recent, new(value))
+	return s.recent[len(s.recent)-1]
+}
+
+// Hear takes in a page of a source's answer to a question sent at the given time.
+// Under a new boot, the pages must add up to the whole inventory. Only with the
+// last has the source answered, and only then is it taken to lack what it had in
+// an earlier life: half an inventory must not look like a damaged disk.
+func (v *View) Hear(asked time.Time, from *Source, u Update) {
+	if u.Boot != from.boot {
+		if from.boot != 0 {
+			v.ChangeAll()
+		}
+		from.boot, from.stale, from.editions = u.Boot, from.held, map[uint64]uint64{}
+	}
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(u.Runs))) { // the newest is reviewed first
+		record := u.Runs[id]
+		v.MergeRun(id, record)
+		if r := v.runs[id]; r.record.Equal(record) {
+			from.editions[id] = r.edition
+		}
+		if from.Asked.IsZero() {
+			v.inherit(id, record.Frames)
+		}
+	}
+	for _, entry := range u.Entries {
+		v.hearEntry(from, entry)
+	}
+	if u.More {
+		return
+	}
+	if from.stale > 0 {
+		v.forgetStale(from)
+	}
+	v.setState(from, true, false)
+	from.Asked, from.tried, from.Gauges = asked, asked, u.Gauges
+}
+
+func (v *View) hearEntry(from *Source, entry Entry) {
+	r := v.run(entry.Series.Run)
+	if r.record.Deleted != 0 {
+		return
+	}
+	h := Holder{from, &noCopies, entry.Holding.Bytes, &noRecord, from.boot}
+	if entry.Holding.Bytes = 0; !entry.Holding.Equal(noCopies) {
+		h.Holding = r.holdings.share(entry.Holding)
+	}
+	if !entry.Record.Equal(noRecord) {
+		h.record = r.records.share(entry.Record)
+	}
+
+	s := r.series[entry.Series]
+	if s == nil {
+		s = v.touch(entry.Series)
+	}
+	if i := s.holder(from); i < 0 {
+		i, _ = slices.BinarySearchFunc(s.holders, h, func(a, b Holder) int { return cmp.Compare(a.Name, b.Name) })
+		s.holders = slices.Insert(s.holders, i, h)
+		from.held++
+	} else {
+		old := s.holders[i]
+		if s.holders[i] = h; old.said != h.said {
+			from.stale--
+		}
+		if old.Bytes == h.Bytes && old.Holding.Equal(*h.Holding) && old.record.Equal(*h.record) {
+			return // as nearly all that a restarted store says
+		}
+	}
+	v.touch(entry.Series)
+	s.record = s.record.Merge(*h.record)
+	s.record.Seen = s.record.Seen.Union(h.Good()).Union(h.Marked[frame.Released])
+	v.noteLosses(entry.Series, s)
+	// On first contact anybody's record counts: ours may have been destroyed, or
+	// an earlier keeper may have shown these while no store could record them. Not when
+	// the source restarts: each keeper would catch it at another moment, and they would differ.
+	if from.Role == cluster.Store && from.Location == v.site || from.Asked.IsZero() {
+		s.shown = s.shown.Union(h.record.Saved)
+	}
+	if from.Asked.IsZero() && entry.Series.Raw() {
+		v.inherit(entry.Series.Run, s.record.Seen.End())
+	}
+}
+
+// forgetStale drops what a source said in an earlier life and has not said again.
+func (v *View) forgetStale(from *Source) {
+	v.ChangeAll()
+	from.held, from.stale = 0, 0
+	for _, r := range v.runs {
+		for _, s := range r.series {
+			switch i := s.holder(from); {
+			case i < 0:
+			case s.holders[i].said == from.boot:
+				from.held++
+			default:
+				s.holders, s.summary = slices.Delete(s.holders, i, i+1), nil
+				r.version++
+			}
+		}
+	}
+}
