@@ -108,11 +108,11 @@ type Planner struct {
 // work is the planner's state for one series.
 type work struct {
 	needs
-	underWay         int // tasks; several may be about the same frames
-	alone, unclaimed lasting
-	flying           [kinds]frame.Set
-	resting          [kinds]frame.Set
-	restUntil        time.Time
+	underWay                   int // tasks; several may be about the same frames
+	alone, unclaimed, orphaned lasting
+	flying                     [kinds]frame.Set
+	resting                    [kinds]frame.Set
+	restUntil                  time.Time
 }
 
 // NewPlanner makes a planner for the view's site.
@@ -135,6 +135,12 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Task {
 		p.decided = now
 	}
 	p.refresh(mine)
+	heard := now // every store here that is up has answered a question sent since
+	for _, s := range p.view.Sources() {
+		if s.Up && s.Location == p.view.Site() && s.Asked.Before(heard) {
+			heard = s.Asked
+		}
+	}
 	var due [kinds][]candidate // in no order: tasks sorts them
 	for name, w := range p.series {
 		if !mine(name) {
@@ -144,7 +150,7 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Task {
 			delete(p.series, name)
 			continue
 		}
-		for kind, frames := range p.due(now, name, w, deciding) {
+		for kind, frames := range p.due(now, heard, name, w, deciding) {
 			if frames = frames.Minus(w.flying[kind]).Minus(w.resting[kind]); !frames.Empty() {
 				due[kind] = append(due[kind], candidate{name, frames})
 			}
@@ -181,13 +187,15 @@ func (p *Planner) refresh(mine func(frame.Series) bool) {
 }
 
 // due is a series' frames that each kind of task could take up now.
-func (p *Planner) due(now time.Time, name frame.Series, w *work, deciding bool) [kinds]frame.Set {
+func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding bool) [kinds]frame.Set {
 	if now.After(w.restUntil) {
 		w.resting, w.restUntil = [kinds]frame.Set{}, now.Add(restFor)
 	}
-	due := [kinds]frame.Set{Restore: w.restore, Double: w.alone.of(now, w.double), Drop: w.drop}
+	due := [kinds]frame.Set{Double: w.alone.of(now, now, w.double), Drop: w.drop}
+	// An extra copy may be heard of before its primary, and a second primary would stay for ever.
+	due[Restore] = w.orphaned.of(now, heard, w.restore)
 	if name.Raw() {
-		due[Stranded] = w.unclaimed.of(now, p.processing.Wanted(name, w.fetch))
+		due[Stranded] = w.unclaimed.of(now, now, p.processing.Wanted(name, w.fetch))
 	} else if deciding && !w.pending.Empty() {
 		due[Decide] = w.pending.Intersect(p.processing.Committed(name))
 	}
@@ -213,9 +221,10 @@ type lasting struct {
 	since      time.Time
 }
 
-func (l *lasting) of(now time.Time, current frame.Set) frame.Set {
+// of goes by news that is complete up to the time heard.
+func (l *lasting) of(now, heard time.Time, current frame.Set) frame.Set {
 	l.young, l.old = l.young.Intersect(current), l.old.Intersect(current)
-	if l.young.Empty() || now.Sub(l.since) >= patience {
+	if l.young.Empty() || heard.Sub(l.since) >= patience {
 		l.old = l.old.Union(l.young)
 		l.young, l.since = current.Minus(l.old), now
 	}

@@ -24,6 +24,7 @@ type story struct {
 	view              *catalog.View
 	now               time.Time
 	committed, wanted frame.Set
+	late              string // a node whose answer is still on its way
 }
 
 func newStory(t *testing.T) *story {
@@ -57,6 +58,11 @@ func (s *story) has(node string, series frame.Series, mark frame.Mark, numbers .
 func (s *story) plans(d time.Duration, want ...string) (tasks []Task) {
 	s.Helper()
 	for end := s.now.Add(d); s.now.Before(end); s.now = s.now.Add(100 * time.Millisecond) {
+		for _, source := range s.view.Sources() {
+			if source.Up && source.Name != s.late {
+				s.view.Hear(s.now, source, catalog.Update{Boot: 1})
+			}
+		}
 		for _, name := range s.view.Changed() {
 			s.planner.Changed(name)
 		}
@@ -77,6 +83,16 @@ func (s *story) plans(d time.Duration, want ...string) (tasks []Task) {
 }
 
 const aWhile = 5 * time.Second
+
+func TestAnExtraCopyThatIsHeardOfFirstIsNotMadePrimary(t *testing.T) {
+	s := newStory(t)
+	s.late = "r0"
+	s.has("r1", raw, frame.Extra, 0)
+	s.plans(aWhile)
+	s.late = ""
+	s.has("r0", raw, frame.Primary, 0)
+	s.plans(aWhile)
+}
 
 func TestAFrameIsFetchedOnceItsBufferHasLetItGo(t *testing.T) {
 	s := newStory(t)
