@@ -140,7 +140,7 @@ func (k *keeper) change(apply func()) {
 		}
 		if k.mine(name) {
 			k.planner.Changed(name)
-			k.recorder.due[name] = struct{}{}
+			k.mustRecord(name)
 			if k.mayDiffer(name) {
 				k.audits[name] = time.Now()
 			}

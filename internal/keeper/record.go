@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 
 const (
 	recordBatch = 4096
+	// Only a loss is urgent in an output's record: the ledger names the rest. Recorded
+	// as they came, outputs were a third of all that keepers heard.
+	recordOutputsEvery = 4 * time.Second
 
 	tendEvery = 500 * time.Millisecond
 	// secondLocationWait is how long opening or ending a run waits for a second
@@ -27,10 +31,21 @@ const (
 type recorder struct {
 	due     map[frame.Series]struct{} // series whose record some store may lack
 	writing map[*cluster.Node]bool    // one Note at a time to each
+	later   map[frame.Series]struct{} // see recordOutputsEvery
+	laterAt time.Time
 }
 
 func newRecorder() recorder {
-	return recorder{due: map[frame.Series]struct{}{}, writing: map[*cluster.Node]bool{}}
+	return recorder{due: map[frame.Series]struct{}{}, later: map[frame.Series]struct{}{}, writing: map[*cluster.Node]bool{}}
+}
+
+// mustRecord notes that a series' record may have changed. The caller holds mu.
+func (k *keeper) mustRecord(name frame.Series) {
+	if name.Raw() || len(k.view.Record(name).Losses) > 0 {
+		k.recorder.due[name] = struct{}{}
+	} else {
+		k.recorder.later[name] = struct{}{}
+	}
 }
 
 // record writes the series' records that are due. The caller holds mu.
@@ -38,6 +53,10 @@ func (k *keeper) record(ctx context.Context) {
 	stores := k.bulletin.upStores(k.Config.Select(k.Self.Location, cluster.Store))
 	if len(stores) == 0 {
 		return
+	}
+	if r := &k.recorder; time.Now().After(r.laterAt) {
+		maps.Copy(r.due, r.later)
+		r.later, r.laterAt = map[frame.Series]struct{}{}, time.Now().Add(recordOutputsEvery)
 	}
 	batches := map[*cluster.Node][]catalog.SeriesRecord{}
 	for name := range k.recorder.due {
