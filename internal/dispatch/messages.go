@@ -58,6 +58,7 @@ func (s State) String() string {
 
 // A Report is a worker's word on one of its leases.
 type Report struct {
+	_ struct{} `cbor:",toarray"`
 	Lease
 	State State
 	Error string

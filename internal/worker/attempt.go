@@ -19,11 +19,35 @@ import (
 )
 
 // A store that has not taken an output within putPatience, plus its size at
-// putRate, is joined by the next. The first to finish is reported.
+// putRate, is joined by the next. The first to finish is reported. If the last put
+// was slow even so, the patience is three times what it took: a put that is broken
+// off costs its connection, and stores that are all busy would drown in handshakes.
 const (
 	putPatience = 300 * time.Millisecond
+	maxPutTook  = time.Second
 	putRate     = 20e6 // bytes a second
 )
+
+// A worker with hundreds of slots may be given all their frames at once, and would open a
+// connection for each. So transfers take turns. One that is slow or stuck gives its turn up.
+const (
+	maxTransfers = 8
+	turnLasts    = 500 * time.Millisecond
+)
+
+func (w *worker) turn(ctx context.Context) (end func()) {
+	select {
+	case w.transfers <- struct{}{}:
+	case <-ctx.Done():
+		return func() {}
+	}
+	overdue := time.AfterFunc(turnLasts, func() { <-w.transfers })
+	return func() {
+		if overdue.Stop() {
+			<-w.transfers
+		}
+	}
+}
 
 // attempt fetches a frame, runs the program on it, and stores the output. Only
 // the program's own failure is reported as Failed.
@@ -73,6 +97,7 @@ func clip(text string) string {
 // never gets bytes that are not verified, and a store that dies half way
 // neither looks like the program's failure nor costs a resident program its life.
 func (w *worker) fetch(ctx context.Context, key frame.Key, holders []string) (frame.Copy, []byte, error) {
+	defer w.turn(ctx)()
 	err := errors.New("no store of this site has it")
 	for _, from := range w.stores(holders) {
 		raw, data, failure := w.fetchFrom(ctx, from, key)
@@ -133,11 +158,14 @@ func (w *worker) store(ctx context.Context, described frame.Copy, output []byte,
 			stores = append(stores, n)
 		}
 	}
-	patience := putPatience + time.Duration(float64(described.Size)/putRate*float64(time.Second))
+	defer w.turn(ctx)()
+	patience := max(putPatience, 3*time.Duration(w.putTook.Load())) + time.Duration(float64(described.Size)/putRate*float64(time.Second))
 	return protocol.Hedge(ctx, stores, patience, func(ctx context.Context, to *cluster.Node) (string, error) {
+		began := time.Now()
 		if err := protocol.Put(ctx, w.node.Client, to, described, bytes.NewReader(output)); err != nil {
 			return "", err
 		}
+		w.putTook.Store(int64(min(time.Since(began), maxPutTook)))
 		w.metrics.bytes.WithLabelValues("stored").Add(float64(described.Size))
 		return to.Name, nil
 	})

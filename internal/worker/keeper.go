@@ -24,6 +24,9 @@ const (
 	retryEvery = 250 * time.Millisecond
 	// compareEvery is the mean time between a worker's looks at another keeper.
 	compareEvery = 3 * time.Second
+	// Every poll carries all of a worker's leases, and each lease brings news, so their cost
+	// would grow as the square. A worker lets news gather for this long a lease, up to maxGather.
+	gatherEach, maxGather = 2 * time.Millisecond, 250 * time.Millisecond
 )
 
 // A contact is the keeper that answered last, and what it said of itself.
@@ -63,6 +66,7 @@ func (w *worker) talk(ctx context.Context) error {
 			background.Go(func() { _ = w.tell(ctx, old, beat) })
 		}
 		last, untried = next, nil
+		clock.Sleep(ctx, min(gatherEach*time.Duration(len(w.slots)), maxGather))
 		select {
 		case next = <-better:
 		default:

@@ -20,14 +20,16 @@ import (
 )
 
 type worker struct {
-	node     *node.Node
-	secret   [16]byte
-	programs *programs
-	metrics  *metrics
-	slots    chan struct{} // holds a token for each attempt under way
-	news     chan struct{} // an attempt has ended
-	attempts sync.WaitGroup
-	keeper   atomic.Pointer[contact] // nil while none answers
+	node      *node.Node
+	secret    [16]byte
+	programs  *programs
+	metrics   *metrics
+	slots     chan struct{} // holds a token for each attempt under way
+	transfers chan struct{} // see turn
+	putTook   atomic.Int64  // see putPatience
+	news      chan struct{} // an attempt has ended
+	attempts  sync.WaitGroup
+	keeper    atomic.Pointer[contact] // nil while none answers
 
 	mu     sync.Mutex
 	seq    uint64
@@ -42,11 +44,12 @@ type lease struct {
 // Run processes frames until ctx ends, and then hands its leases back.
 func Run(ctx context.Context, n *node.Node) error {
 	w := &worker{
-		node:     n,
-		programs: newPrograms(n),
-		slots:    make(chan struct{}, max(n.Self.Slots, 1)),
-		news:     make(chan struct{}, 1),
-		leases:   map[string]*lease{},
+		node:      n,
+		programs:  newPrograms(n),
+		slots:     make(chan struct{}, max(n.Self.Slots, 1)),
+		transfers: make(chan struct{}, maxTransfers),
+		news:      make(chan struct{}, 1),
+		leases:    map[string]*lease{},
 	}
 	rand.Read(w.secret[:])
 	w.metrics = newMetrics(n.Metrics, w.slots)
