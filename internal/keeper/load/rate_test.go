@@ -18,7 +18,7 @@ func BenchmarkTenfold(b *testing.B) {
 	for _, keepers := range []int{1, 3, 6} {
 		b.Run(fmt.Sprint("keepers=", keepers), func(b *testing.B) {
 			site := local.SiteShape{Stores: 16, Keepers: keepers, Workers: 50, Slots: 30}
-			r := &run{stage: newStage(b, 2400, site), frames: 90, period: time.Second, work: 10 * time.Second}
+			r := &run{stage: newStage(b, 80, 2400, site), frames: 90, period: time.Second, work: 10 * time.Second}
 			r.begin(20)
 			phase := func(name string, until uint32) {
 				time.Sleep(time.Until(r.closes(until)))
@@ -54,7 +54,7 @@ func (r *run) drain(pause func()) {
 // BenchmarkWholeRun takes a run's 8.64 M frames in a quarter of an hour, with Corbel away for a fifth of it.
 func BenchmarkWholeRun(b *testing.B) {
 	site := local.SiteShape{Stores: 16, Keepers: 3, Workers: 30, Slots: 100}
-	r := &run{stage: newStage(b, 240, site), frames: runFrames, period: 25 * time.Millisecond, work: 100 * time.Millisecond}
+	r := &run{stage: newStage(b, 80, 240, site), frames: runFrames, period: 25 * time.Millisecond, work: 100 * time.Millisecond}
 	r.begin(1)
 	const steps = 30
 	for step := uint32(1); step <= steps; step++ {

@@ -22,7 +22,7 @@ import (
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
-// A stage is a cluster with Halcyon's 80 buffers, on loopback. Figures are printed,
+// A stage is a cluster on loopback. Figures are printed,
 // because a benchmark's log is cut off at ten lines.
 type stage struct {
 	*testing.B
@@ -33,8 +33,8 @@ type stage struct {
 	token     string
 }
 
-func newStage(b *testing.B, streams int, site local.SiteShape) *stage {
-	shape := local.Shape{Buffers: 80, Sites: [2]local.SiteShape{site, site}, Ledgers: 1}
+func newStage(b *testing.B, buffers, streams int, site local.SiteShape) *stage {
+	shape := local.Shape{Buffers: buffers, Sites: [2]local.SiteShape{site, site}, Ledgers: 1}
 	shape.Programs = map[string]cluster.Program{frame.Prompt: {Command: []string{"cat"}}}
 	for i := range streams {
 		shape.Streams = append(shape.Streams, fmt.Sprintf("s%04d", i))

@@ -80,7 +80,7 @@ func BenchmarkYear(b *testing.B) {
 }
 
 func newYear(b *testing.B) *year {
-	y := &year{stage: newStage(b, 240, local.SiteShape{Stores: 16, Keepers: 1})}
+	y := &year{stage: newStage(b, 80, 240, local.SiteShape{Stores: 16, Keepers: 1})}
 	y.preload()
 	y.start(cluster.Ledger)
 	y.commit(keeper)
