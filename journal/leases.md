@@ -58,6 +58,26 @@ which would take ledger writes for a rare case. So small clusters take longer: a
 
 Benching is for each pass. Otherwise a later pass with bad parameters would bench the workers from the prompt pass, or have its failures confirmed by the prompt pass's successes.
 
+## A frame that kills its worker
+
+Such a frame was tried for ever. No worker is left to report it, and silence is also what preemption looks like, so a count of deaths cannot do: in a storm, a long frame is lost with worker after worker.
+But preemption does not wait for the frame. So the keeper holds a suspect back, sees whether workers die without it, and then whether one dies with it (`fatal.go`).
+
+*Story:* `FuzzPreemptionFailsNoFrame`, ten minutes in which a tenth, half or all of the workers are killed every 2 to 12 s, regularly or not, with frames that often outlast them.
+
+| A frame fails after seven deaths | Schedules in which a sound frame was failed |
+|---|---|
+| in a row | 111 of 200 |
+| unless other workers were lost meanwhile | 6 of 200 |
+| the last four of them after rests that double | 0 of 200 |
+| **both** | 0 of 1,500 |
+
+The rests do the work. The other rule is kept because it ends a sound frame's rest as soon as preemption shows, and because rests alone leave a chance that an endless storm would meet. That chance is
+still not nil for a keeper with one worker, which is why rests are longer there. With ten workers a keeper, a frame that kills at once cost 7 workers and 58 s; one that kills after 10 s, 10 workers and 7 minutes.
+Deaths are not shared between keepers, so a frame that changes hands costs more. A program that kills every worker fails no frame, and goes on killing them.
+
+Two things went wrong on the way, one on paper. Fatal frames that close together would each have taken the others' deaths for preemption, for ever. And a slow one got a backup during its trial, whose death set its count back.
+
 ## What later passes leave free
 
 Prompt frames arrive in bursts, and should not queue behind a later pass. But a later pass has a deadline too. *Story:* steady's shape, with a second pass begun after 60 s.

@@ -33,6 +33,9 @@ type attempt struct {
 	overdue bool   // it is no longer counted on
 	ended   bool
 
+	trial      int // its frame's deaths, if that was a suspect
+	lostBefore int // Table.lost when it began
+
 	committing bool
 	retryAt    time.Time
 	unsecured  int
@@ -44,6 +47,9 @@ func (a *attempt) running() bool { return !a.ended && a.State <= Running }
 func (t *Table) grant(w *worker, k *task) {
 	a := t.offer(w, k.pass, Lease{Key: k.key})
 	a.task, k.attempts = k, append(k.attempts, a)
+	if k.suspect() {
+		t.beginTrial(a)
+	}
 	t.counts.Attempts++
 	if len(k.attempts) > 1 {
 		t.counts.Backups++
@@ -63,7 +69,7 @@ func (t *Table) offer(w *worker, p *pass, lease Lease) *attempt {
 }
 
 func (t *Table) begin(w *worker, p *pass, r Report) *attempt {
-	a := &attempt{Report: r, worker: w, pass: p, started: t.now}
+	a := &attempt{Report: r, worker: w, pass: p, started: t.now, lostBefore: t.lost}
 	w.attempts, w.byName[a.Attempt] = append(w.attempts, a), a
 	p.running = append(p.running, a)
 	t.resize(w, w.slots, w.busy+1)
@@ -94,6 +100,7 @@ func (t *Table) adopt(w *worker, r Report) *attempt {
 	a := t.begin(w, k.pass, Report{Lease: r.Lease, State: Running})
 	a.task, a.adopted, k.attempts = k, true, append(k.attempts, a)
 	k.restUntil = time.Time{}
+	k.acquit() // this may be the worker that was thought dead
 	k.wake()
 	t.counts.Adopted++
 	return a
@@ -118,6 +125,7 @@ func (t *Table) progress(a *attempt, r Report) {
 func (t *Table) finish(a *attempt, r Report) {
 	if !a.adopted {
 		a.pass.took.add(t.since(a.started))
+		a.worker.soundIn, a.worker.soundAt = a.pass, a.started
 	}
 	a.worker.troubles = 0
 	if a.Probe {

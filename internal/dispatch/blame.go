@@ -68,7 +68,7 @@ func (k *task) confirmed() int {
 }
 
 func (k *task) mayBeTried() bool {
-	return k.verdict == nil && (len(k.strikes) < strikesToFail-1 || k.confirmed() == len(k.strikes))
+	return k.verdict == nil && k.deaths < deathsToFail && (len(k.strikes) < strikesToFail-1 || k.confirmed() == len(k.strikes))
 }
 
 // blame sees to an attempt whose program failed.
@@ -79,8 +79,7 @@ func (t *Table) blame(a *attempt) {
 		if a.Probe {
 			return // the worker has since been vouched for
 		}
-		d = &doubt{worker: w}
-		w.doubts[p], p.doubts = d, append(p.doubts, d)
+		d = t.doubt(w, p)
 	}
 	d.since, d.lastErr = t.now, a.Error
 	if a.Probe {
@@ -97,6 +96,13 @@ func (t *Table) blame(a *attempt) {
 		s := &strike{a, t.now, d}
 		k.strikes, d.strikes = append(k.strikes, s), append(d.strikes, s)
 	}
+}
+
+// doubt has a worker probed until it succeeds.
+func (t *Table) doubt(w *worker, p *pass) *doubt {
+	d := &doubt{worker: w, since: t.now}
+	w.doubts[p], p.doubts = d, append(p.doubts, d)
+	return d
 }
 
 func (d *doubt) dropStrikes() {
@@ -177,7 +183,7 @@ func (t *Table) sample(p *pass) (key frame.Key, found bool) {
 		}
 		key = id.At(scatter(untried, p.probes))
 		k := t.lookup(key)
-		found = k == nil || len(k.strikes) == 0
+		found = k == nil || len(k.strikes)+k.deaths == 0
 	}
 	// With nothing else, the failed frame itself shows when the program has been mended.
 	return key, key.Stream != ""

@@ -4,7 +4,7 @@
 // Nothing here keeps a result single: the ledger's commit does that alone.
 // Claims and leases only save effort, so every mistake that a Table can make
 // about time or about another node costs an attempt, never an answer. The one
-// judgement that is final is a committed failure; see blame.go.
+// judgement that is final is a committed failure; see blame.go and fatal.go.
 //
 // A backlog is only ever held as sets (backlog.go). A frame becomes a task when
 // a slot is free for it (task.go), and the task gets attempts (attempt.go) on
@@ -95,6 +95,9 @@ type Table struct {
 	workers map[WorkerID]*worker
 	roster  []*worker // the same, in order of arrival
 	ready   list.List // those with a free slot; the longest without a grant first
+
+	lost   int        // workers that died, other than of a suspect; see fatal.go
+	trials []*attempt // of suspects, beyond their first; some have ended
 
 	counts  Counts
 	history history

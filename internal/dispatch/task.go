@@ -38,6 +38,7 @@ type task struct {
 	strikes     []*strike
 	confirmedAt time.Time // when the last of them was
 	verdict     *attempt  // the failure being committed
+	suspicion
 
 	waiting, closed bool
 }
@@ -114,7 +115,8 @@ func (t *Table) tend(p *pass, slots *budget) {
 
 // serve reports whether the task can now be left alone until something happens to it.
 func (t *Table) serve(k *task, slots *budget) (settled bool) {
-	committing := t.commit(k)
+	awaiting := t.examine(k)
+	committing := t.commit(k) || awaiting
 	needy := k.needsAttempt()
 	switch {
 	case k.claim == claiming:
@@ -146,9 +148,18 @@ func (t *Table) place(k *task, slots *budget) {
 		k.needySince = time.Time{}
 	} else if k.needySince.IsZero() {
 		k.needySince = t.now
-	} else if t.since(k.needySince) >= giveBackAfter {
+	} else if t.since(k.needySince) >= t.keepFor(k) {
 		t.giveBack(k)
 	}
+}
+
+// keepFor is how long a claim may wait for a worker. A suspect's is kept through
+// its rest, since another keeper would begin with it from the start.
+func (t *Table) keepFor(k *task) time.Duration {
+	if k.suspect() && t.counts.Workers > 0 {
+		return giveBackAfter + 2*t.rest(k)
+	}
+	return giveBackAfter
 }
 
 // reclaim sees to a task that has no claim: one that was given back, lost in a
@@ -158,7 +169,7 @@ func (t *Table) reclaim(k *task, needy bool, slots *budget) {
 	case t.now.Before(k.restUntil):
 	case t.seat.Ledger && k.series.facts.Mine.Has(k.key.N):
 		k.claim = claimed // it was won after all, though the answer was lost
-	case len(k.attempts) == 0 && len(k.strikes) == 0:
+	case len(k.attempts) == 0 && len(k.strikes) == 0 && (k.deaths == 0 || !k.series.facts.Due.Has(k.key.N)):
 		t.close(k)
 		t.relist(k.series)
 		t.release(k.series)

@@ -106,6 +106,8 @@ func (t *Table) whyWaiting(key frame.Key, k *task) string {
 		return "this site has no readable copy, or the pass does not cover it"
 	case p != nil && p.stalled != "":
 		return "the pass is stalled: " + p.stalled
+	case k != nil && k.suspect():
+		return "workers have died while on it, and it is held back to see whether they also die without it"
 	case k != nil && len(k.strikes) > 0:
 		return fmt.Sprintf("it has failed %d times, and its workers are being tried on other frames", len(k.strikes))
 	}

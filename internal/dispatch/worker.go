@@ -11,6 +11,7 @@ import (
 type worker struct {
 	id       WorkerID
 	seq      uint64
+	joined   time.Time
 	heard    time.Time
 	programs []string
 
@@ -27,6 +28,9 @@ type worker struct {
 	troubles  int // attempts returned in a row
 	restUntil time.Time
 	doubts    map[*pass]*doubt
+	// soundAt is when it began the attempt that last succeeded, and soundIn in which pass.
+	soundAt time.Time
+	soundIn *pass
 }
 
 // Hear takes in a heartbeat, which must have passed its Check. It reports false
@@ -35,7 +39,7 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat Heartbeat) bool {
 	t.now = now
 	w := t.workers[id]
 	if w == nil {
-		w = &worker{id: id, byName: map[string]*attempt{}, revoked: map[string]bool{}, doubts: map[*pass]*doubt{}}
+		w = &worker{id: id, joined: now, byName: map[string]*attempt{}, revoked: map[string]bool{}, doubts: map[*pass]*doubt{}}
 		t.workers[id], t.roster = w, append(t.roster, w)
 	} else if beat.Seq <= w.seq {
 		return false
@@ -121,6 +125,7 @@ func (t *Table) expireWorkers() {
 			t.count(w)
 			return false
 		}
+		t.mourn(w)
 		for _, a := range slices.Clone(w.attempts) {
 			if a.running() || !a.task.real {
 				t.endAs(a, Expired, "")
@@ -186,6 +191,7 @@ func (t *Table) workerFor(k *task) *worker {
 		switch {
 		case !t.available(w) || !w.suits(k.pass):
 		case len(k.strikes) > 0 && w.doubts[k.pass] != nil: // its failure would prove nothing
+		case k.suspect() && !t.fitForTrial(w, k):
 		case !k.knows(w):
 			return w
 		case again == nil:

@@ -26,6 +26,7 @@ type world struct {
 	streams []string
 	keepers []*keeper
 	workers []*process
+	hired   int
 
 	programs map[string]string // by pass
 	closed   map[frame.Key]time.Time
@@ -101,7 +102,8 @@ func newWorld(t testing.TB, streams, keepersASite, workersAKeeper int) *world {
 }
 
 func (w *world) hire(k *keeper, slots int) *process {
-	name := fmt.Sprint("w", len(w.workers))
+	name := fmt.Sprint("w", w.hired)
+	w.hired++
 	p := &process{id: WorkerID{name, name}, keeper: k, slots: slots, programs: []string{"prompt"}, held: map[string]*Report{}}
 	w.workers = append(w.workers, p)
 	return p

@@ -1,0 +1,114 @@
+package dispatch
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// kill ends a worker without a word. Its batch system starts another a little later.
+func (w *world) kill(p *process) {
+	if !p.silent {
+		p.silent = true
+		w.after(2*time.Second, func() {
+			w.workers = without(w.workers, p)
+			w.hire(p.keeper, p.slots)
+		})
+	}
+}
+
+// fatal makes frames kill their worker, a while after they start.
+func (w *world) fatal(after time.Duration, is func(frame.Key) bool) (killed *int) {
+	healthy, killed := w.program, new(int)
+	w.program = func(p *process, l Lease) (time.Duration, State) {
+		if !is(l.Key) {
+			return healthy(p, l)
+		}
+		*killed++
+		w.after(after, func() { w.kill(p) })
+		return forever, Finished
+	}
+	return killed
+}
+
+func TestAFrameThatKillsItsWorkersFails(t *testing.T) {
+	together := []frame.Key{prompt("s000", 5), prompt("s001", 5), prompt("s002", 5), prompt("s000", 9)}
+	for _, c := range []struct {
+		keepers, workers, slots int // at a site, at a keeper, in a worker
+		after                   time.Duration
+		frames                  []frame.Key
+	}{
+		{3, 10, 1, moment, together[:1]},
+		{3, 10, 1, 10 * time.Second, together[:1]},
+		{1, 10, 1, moment, together},
+		{1, 3, 8, time.Second, together},
+		{1, 1, 8, moment, together[:1]},
+		{3, 1, 2, moment, together[:1]},
+	} {
+		t.Run(fmt.Sprint(c.keepers, c.workers, c.slots, c.after, len(c.frames)), func(t *testing.T) {
+			w := newWorld(t, 4, c.keepers, 0)
+			for i := range c.workers * len(w.keepers) {
+				w.hire(w.keepers[i%len(w.keepers)], c.slots)
+			}
+			killed := w.fatal(c.after, func(key frame.Key) bool { return slices.Contains(c.frames, key) })
+			w.detect(30)
+			w.settle(10*time.Minute, c.frames...)
+			t.Logf("%d workers were killed, and the last result took %s", *killed, slices.Max(w.waits()))
+			if most := 10 * len(c.frames) * len(w.keepers); *killed > most {
+				t.Errorf("more than %d", most)
+			}
+		})
+	}
+}
+
+func TestAProgramThatKillsEveryWorkerFailsNoFrame(t *testing.T) {
+	w := newWorld(t, 2, 1, 5)
+	w.detect(5)
+	w.wait(5 * time.Second)
+	broken := true
+	w.fatal(moment, func(frame.Key) bool { return broken })
+	w.emit(1)
+	w.wait(15 * time.Minute)
+	broken = false
+	w.settle(2 * time.Minute)
+}
+
+// Frames take longer than most workers live, so some are lost with worker after worker.
+func FuzzPreemptionFailsNoFrame(f *testing.F) {
+	for seed := range uint64(40) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		w := newWorld(t, 4, 1, 0)
+		slots := 1 + random.IntN(4)
+		for i := range 2 * (1 + random.IntN(5)) {
+			w.hire(w.keepers[i%2], slots)
+		}
+		w.program = logNormal(time.Duration(1+random.IntN(10))*time.Second, 1)
+		share, gap, regular := []float64{0.1, 0.5, 1}[random.IntN(3)], 2+10*random.Float64(), random.IntN(2) == 0
+		for end := w.now.Add(10 * time.Minute); w.now.Before(end); {
+			if len(w.closed)-len(w.results) < len(w.workers)*slots/2 {
+				w.emit(1)
+			}
+			pause := gap
+			if !regular {
+				pause *= random.ExpFloat64()
+			}
+			w.wait(time.Duration(pause * float64(time.Second)))
+			for _, p := range w.workers {
+				if random.Float64() < share {
+					w.kill(p)
+				}
+			}
+		}
+		for len(w.results) < len(w.closed) && w.now.Sub(w.starts[0].at) < time.Hour {
+			w.wait(time.Second)
+		}
+		w.settle(0)
+	})
+}
