@@ -113,7 +113,7 @@ func Run(ctx context.Context, n *node.Node) error {
 			k.tasks.Go(func() { protocol.Follow(ctx, n.Client, peer, func(boot uint64) { k.peerIs(peer, boot != 0) }) })
 		}
 	}
-	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.tendRuns, k.checkHealth} {
+	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.tendRuns, k.announce, k.checkHealth} {
 		k.tasks.Go(func() { loop(ctx) })
 	}
 	defer k.tasks.Wait()

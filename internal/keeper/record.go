@@ -88,10 +88,9 @@ func (k *keeper) note(ctx context.Context, to *cluster.Node, records catalog.Rec
 	})
 }
 
-// tendRuns settles runs, spreads their records, and tells the ledger what it needs of this keeper.
+// tendRuns settles runs, spreads their records, and has the ledger forget those that are deleted.
 func (k *keeper) tendRuns(ctx context.Context) {
 	for clock.Sleep(ctx, tendEvery) {
-		k.announceWorkers()
 		var deleted []uint64
 		k.change(func() {
 			if !k.current() || (*k.keepers.Load())[0] != k.Self {

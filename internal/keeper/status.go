@@ -1,8 +1,10 @@
 package keeper
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -10,11 +12,16 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-// recentRuns is how many finished runs the status shows.
-const recentRuns = 3
+const (
+	// recentRuns is how many finished runs the status shows.
+	recentRuns = 3
+	// rollCallWait is how long a keeper has to answer for its workers to be counted.
+	rollCallWait = 2 * time.Second
+)
 
 func (k *keeper) getStatus(w http.ResponseWriter, _ *http.Request, _ target) error {
 	status := k.status()
@@ -59,7 +66,34 @@ type announcement struct {
 
 func stallKey(run uint64, pass string) string { return fmt.Sprint(run, "/", pass) }
 
-func (k *keeper) announceWorkers() {
+// announce tells the ledger of this keeper's workers, and reads what the others have told it.
+func (k *keeper) announce(ctx context.Context) {
+	for clock.Sleep(ctx, tendEvery) {
+		all := k.exchangeAnnouncements()
+		k.dropSilent(ctx, all)
+		k.announced.Store(&all)
+	}
+}
+
+// dropSilent leaves out the keepers that do not answer now. A dead one's announcement lasts as
+// long as its session, by when its workers are in another's. If a whole site is silent, they have nowhere to go.
+func (k *keeper) dropSilent(ctx context.Context, all map[*cluster.Node]announcement) {
+	ctx, cancel := context.WithTimeout(ctx, rollCallWait)
+	defer cancel()
+	others := slices.DeleteFunc(slices.Collect(maps.Keys(all)), func(n *cluster.Node) bool { return n == k.Self })
+	boots := askAll(ctx, k.Client, protocol.Hello, others, 0)
+	answers := map[string]bool{k.Self.Location: true}
+	for i, n := range others {
+		answers[n.Location] = answers[n.Location] || boots[i] != 0
+	}
+	for i, n := range others {
+		if boots[i] == 0 && answers[n.Location] {
+			delete(all, n)
+		}
+	}
+}
+
+func (k *keeper) exchangeAnnouncements() map[*cluster.Node]announcement {
 	own := announcement{Workers: k.desk.Workers(), Stalled: map[string]string{}}
 	for _, run := range k.book.Runs() {
 		for _, pass := range k.book.Passes(run) {
@@ -79,7 +113,7 @@ func (k *keeper) announceWorkers() {
 		}
 	}
 	others[k.Self] = own
-	k.announced.Store(&others)
+	return others
 }
 
 func (k *keeper) announcements() map[*cluster.Node]announcement {
