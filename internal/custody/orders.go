@@ -204,11 +204,12 @@ func (c *Custody) send(now time.Time, e *entry, site int, s *slot, class gate.Cl
 	if s.order != nil && (s.order.Class == class || s.order.Class == gate.First) || now.Before(s.retry) || c.links[site].orders[class] >= maxOrders {
 		return
 	}
+	if s.order == nil && !c.links[site].up && !c.crowded() {
+		return
+	}
 	o := &Order{Copy: e.Copy, Class: class, slot: s, sent: now}
 	if s.order != nil {
 		o.To, o.Insist = s.order.To, s.order.Insist // it may have begun, and must not cross twice
-	} else if !c.links[site].up && !c.crowded() {
-		return
 	} else if o.To, o.Insist = c.pick(now, e, site, s); o.To == nil {
 		return
 	}

@@ -107,6 +107,7 @@ func (d *desk) poll(c *call, p *poll) {
 		c.answer(false)
 		return
 	}
+	d.world.heard, p.beat.Reports = p.beat.Reports, nil
 	d.answer(d.polls[p.id])
 	p.call, d.polls[p.id] = c, p
 	if _, urgent := d.table.Orders(p.id); urgent || !p.wait {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/results"
 )
 
@@ -103,7 +104,8 @@ type world struct {
 	byName   map[string]*stream
 	rate     float64 // of all streams, in bytes a second
 	ledger   ledger
-	serial   uint64 // names boots and attempts
+	serial   uint64            // names boots and attempts
+	heard    []dispatch.Report // a heartbeat's, for the next to reuse
 
 	damage    damage
 	calmAt    time.Duration // when the last fault ends

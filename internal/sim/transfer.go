@@ -110,6 +110,20 @@ func (s *store) park(t *transfer) {
 	s.finish(t, false)
 }
 
+// sortLink puts the transfers in the gate's order. Most are in it since the last report.
+func (s *store) sortLink() {
+	compare := func(a, b *transfer) int {
+		return gate.Request{Class: a.class, Key: a.Key}.Compare(gate.Request{Class: b.class, Key: b.Key})
+	}
+	for i := 1; i < len(s.onLink); i++ {
+		if t := s.onLink[i]; compare(t, s.onLink[i-1]) < 0 {
+			at, _ := slices.BinarySearchFunc(s.onLink[:i], t, compare)
+			copy(s.onLink[at+1:i+1], s.onLink[at:i])
+			s.onLink[at] = t
+		}
+	}
+}
+
 // report asks the gate of the site's first keeper that would answer, or else the store's own.
 func (s *store) report() {
 	w := s.world
@@ -121,20 +135,18 @@ func (s *store) report() {
 	s.onLink = slices.DeleteFunc(s.onLink, func(t *transfer) bool { return t.left })
 	// Bytes move only at the next step, which lengthens the round trip that a store sees.
 	report := gate.Report{Arrived: s.arrived, RoundTrip: 2*wanDelay + w.Step/2}
-	var waiting []*transfer
+	s.sortLink()
+	report.Waiting = make([]gate.Request, 0, min(len(s.onLink), maxReported))
+	waiting := make([]*transfer, 0, maxReported)
 	for _, t := range s.onLink {
 		if t.class.InPieces() {
 			report.Pieces++
 		}
-		if !t.started {
-			waiting = append(waiting, t)
-		} else if w.t-t.progress < stuckAfter {
+		if !t.started && len(waiting) < maxReported {
+			waiting, report.Waiting = append(waiting, t), append(report.Waiting, s.request(t))
+		} else if t.started && w.t-t.progress < stuckAfter {
 			report.Moving += s.request(t).Weight
 		}
-	}
-	slices.SortFunc(waiting, func(a, b *transfer) int { return s.request(a).Compare(s.request(b)) })
-	for _, t := range waiting[:min(len(waiting), maxReported)] {
-		report.Waiting = append(report.Waiting, s.request(t))
 	}
 
 	g := &s.own

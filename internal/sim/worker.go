@@ -46,9 +46,11 @@ func (k *worker) home() int { return k.index % k.world.Keepers }
 
 func (k *worker) heartbeat() *poll {
 	k.seq++
-	beat := dispatch.Heartbeat{Seq: k.seq, Slots: k.world.Slots, Programs: programs, Reports: make([]dispatch.Report, len(k.held))}
-	for i, r := range k.held {
-		beat.Reports[i] = *r
+	beat := dispatch.Heartbeat{Seq: k.seq, Slots: k.world.Slots, Programs: programs, Reports: k.world.heard[:0]}
+	k.world.heard = nil
+	beat.Reports = slices.Grow(beat.Reports, len(k.held))
+	for _, r := range k.held {
+		beat.Reports = append(beat.Reports, *r)
 	}
 	return &poll{id: k.id, beat: beat}
 }
