@@ -1,23 +1,39 @@
-# Second copies starve at the true frame size (open)
+# Slow connections look like a full link
 
-The drills use frames of a megabyte or so. On the testbed, with 50 MB frames, one buffer passed. Four and sixteen, with one store a site for each buffer, sent their first copies and almost nothing else:
-about 160 MB/s a buffer of the 300 that were due, for the whole minute. [docs/scale.md](../docs/scale.md#buffers-at-their-true-rate) has the runs.
+**Problem.** The drills use frames of a megabyte or so. On the testbed, with 50 MB frames, four and sixteen buffers sent their first copies and almost nothing else: 53 to 55% of what was due,
+for the whole minute. [docs/scale.md](../docs/scale.md#buffers-at-their-true-rate) has the runs.
 
-## Two explanations
-**The stores' machines were too small.** Each had 4 cores, ran a worker as well, and paid for every packet in a tunnel. They were 64% busy. With twice the stores, the workers elsewhere and faster
-machines as buffers, four buffers passed at the full rate. That changed three things at once.
+**Cause.** [The gate's](backfill.md) window is the link's recent rate times 200 ms, at this distance, and a large transfer weighs 12 MB. So if connections move less than 60 MB/s each, the transfers
+under way outweigh the window however idle the link is. First copies never wait, and once each takes over a second there are always some under way. Nothing else then starts, the rate never rises, and the
+window never grows. Those runs' first copies moved at 25 MB/s, on busy machines with small socket buffers.
 
-**The gate takes slow connections for a full link.** Its window is the link's recent rate times 200 ms, at this distance. A large transfer weighs three pieces, 12 MB, until it is nearly done. So if connections
-move less than 60 MB/s each, the transfers under way outweigh the window however idle the link is. First copies never wait, and once each takes over a second there are always some under way. Nothing gated then starts.
-The failed runs' first copies took 2.1 to 2.2 s, about 25 MB/s. This is read from the code; the gate's state was not recorded.
+Two cheap experiments showed it. In a model of sixteen buffers (`TestSlowConnectionsAreNotTakenForAFullLink`) exactly half the bytes arrived, at 10, 25 and 40 MB/s a connection. And a drill with 4 MB frames, an uncapped link and
+send buffers cut to 200 kB left 1.2 of its 1.9 GB at one site.
 
-They feed each other. A frame whose second copy is late gets an extra copy inside its site, which costs the stores more than the second copy would have.
+## Options
+Twenty transfers that each get a twentieth of a full link, and twenty that are each slow on an empty one, give the gate the same reports.
 
-## What was tried
-A transfer's weight was capped at one piece, 4 MB, which is all that a connection can have on its way with default socket buffers. That moves the threshold to 20 MB/s. I expected the second copies to return.
-On the same sixteen buffers and stores, 2,696 MB/s were sent in place of 2,592, transit rose to 2.5 s, and the worst added wait from 54 to 68 s. So on those machines the weight was not the only limit.
-The change was not kept: it showed no gain, and in a sag it would admit three times the transfers beside the first copies.
+| Option | Outcome |
+|---|---|
+| Weigh a transfer at 4 MB, not 12 | Tried on the testbed: 55% in place of 53%. It only moves the threshold, and triples what is let in during a sag |
+| Weigh it by its measured speed | [Tried earlier](backfill.md#what-went-wrong-on-the-way): on a full link more transfers make each slower, which admits more. Live p99 17 s |
+| Widen while round trips show no queue | Not built. A policer or a shallow router has no queue to show, and a busy machine shows one that the link does not have |
+| Tell sites to use large socket buffers | [We do](../deploy/sysctl), but loss and busy machines slow a connection too |
+| **Admit a quarter more for a second, and keep that if a tenth more arrives** | The model carries everything from 10 to 80 MB/s a connection. The drill's 1.2 GB at one site became 0.17 |
 
-## What would settle it
-Sixteen buffers with the workers on machines of their own, with and without the cap, and then with larger socket buffers. That was being set up when the machines were given up for the run on 1,000.
-The gate's arithmetic can be checked more cheaply, by a drill with 50 MB frames, an uncapped link and enough delay to hold a connection under 50 MB/s.
+The trial asks the very question, needs no knowledge of the network, and is one small state machine, [`stretch`](../internal/gate/stretch.go). It runs only while something has been kept waiting for a whole second.
+
+## What went wrong on the way
+The danger is the opposite case: the link really is full, and first copies need nearly all of it. The model sags to 1.2 times what they need; with no trials at all and fast connections, the slowest takes 2.7 s.
+
+1. **Trials took the credit for a rising rate.** After a start or a sag the rate climbs by itself, so every trial won, and a live frame found 550 ms ahead of it in place of 350. A trial now waits for a steady rate, though not for ever.
+2. **Lost trials ran away: first copies took 29 s.** What a trial lets in stays under way and slows the rest. The next trial began from that larger weight, and so on. A retry now goes only 5% beyond the one that lost, twelve seconds later.
+3. **Wrong guess: take the stretch back faster after a loss.** It changed nothing. The harm was in three trials soon after one another, as the sag began.
+4. **Fading the stretch all the time** let it sink below what slow connections need, again and again, with six seconds of backlog each time. It is left alone while it is just enough.
+
+## What it costs
+In that sag the slowest first copy now takes 3.9 s with fast connections, and 4.7 s with slow ones. corbel-sag.yaml caught up in 181 s, as before; its live transit p99 meanwhile was 2.0 s, against 1.65 to 1.86 (one run, at a load of 90).
+
+## A second fault that fed the first
+A frame that was not at both sites after two seconds got an extra copy. At 25 MB/s a 50 MB frame needs those two seconds just to cross, so every frame got one, which doubled the work of stores that were already the bottleneck.
+The two seconds now begin after the time that the frame's bytes need.
