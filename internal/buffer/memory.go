@@ -95,10 +95,12 @@ func (b *buffer) lookup(ctx context.Context, key frame.Key) (copies []frame.Copy
 	return copies, lost
 }
 
-// tidy forgets the names and checksums of older settled runs, and all of deleted ones.
+// tidy forgets the names and checksums of older settled runs, and all of deleted ones. It also keeps an eye on the disk.
 func (b *buffer) tidy(ctx context.Context) {
 	for clock.Sleep(ctx, tidyEvery) {
+		_, free := b.holder.Disk.Usage()
 		b.tell(func(c *custody.Custody) {
+			c.DiskHas(free)
 			b.cancel(c.Discard(func(kept frame.Copy) bool { return b.holder.Run(kept.Key.Run).Deleted != 0 }))
 		})
 		err := b.holder.Purge()

@@ -32,8 +32,10 @@ type Custody struct {
 	sites     [2]string
 	placement *cluster.Placement
 
-	capacity, used   int64
-	pinLimit, pinned int64
+	capacity, used, pinned int64
+	// short is how much of the capacity the disk has no room for.
+	short    int64
+	pinShare float64
 	// pinsOut is set when the pins have run out, until all have cleared. Handing
 	// each freed pin to the next frame would cut the held frames into many short gaps.
 	pinsOut bool
@@ -84,7 +86,7 @@ type store struct {
 func New(config *cluster.Config, self *cluster.Node) *Custody {
 	c := &Custody{
 		sites: config.Sites, placement: config.Placement(),
-		capacity: int64(self.Capacity), pinLimit: int64(float64(self.Capacity) * config.PinShare),
+		capacity: int64(self.Capacity), pinShare: config.PinShare,
 		stores: map[*cluster.Node]*store{}, firstSite: map[string]int{},
 	}
 	for _, stream := range self.Streams {
@@ -106,13 +108,17 @@ func (c *Custody) Reserve(size int64) bool {
 	return true
 }
 
+// DiskHas says how many bytes the disk has free. On one that is smaller than it should be,
+// or that something else is filling, pins must still leave room for frames to pass through.
+func (c *Custody) DiskHas(free int64) { c.short = max(c.capacity-c.used-free, 0) }
+
 // Unreserve gives back room that no frame took.
 func (c *Custody) Unreserve(size int64) { c.used -= size }
 
 // Pin decides the mark of a frame that is about to be made durable. The mark is
 // written with it, so a pin outlives a restart. If the write fails, call Unpin.
 func (c *Custody) Pin(size int64) frame.Mark {
-	if c.pinned+size > c.pinLimit {
+	if c.pinned+size > int64(float64(c.capacity-c.short)*c.pinShare) {
 		c.pinsOut = true
 	} else if c.pinned == 0 {
 		c.pinsOut = false
@@ -235,7 +241,7 @@ func (c *Custody) shouldRelease(now time.Time, e *entry) bool {
 	return c.at(e, 0) && c.at(e, 1) || c.crowded() || e.delay(now) > wait
 }
 
-func (c *Custody) crowded() bool { return c.used > c.capacity/2 }
+func (c *Custody) crowded() bool { return c.used > (c.capacity-c.short)/2 }
 
 func (c *Custody) forget(e *entry, actions *Actions) {
 	c.Unreserve(e.Size)

@@ -197,3 +197,21 @@ func TestALargeFrameIsGivenTimeToCrossBeforeItGetsAnExtraCopy(t *testing.T) {
 	s.wait(2 * time.Second)
 	s.order(0, "ridgeway", frame.Extra)
 }
+
+// Pins used to fill it, and the buffer then refused every frame until the dark site returned.
+func TestADiskWithLessRoomThanThePinsStillLetsFramesThrough(t *testing.T) {
+	const disk = 20
+	s := newStory(t)
+	s.siteIs("corbel", 0)
+	for n := range uint32(30) {
+		used, _ := s.Usage()
+		if s.DiskHas(disk - used); used+4 > disk {
+			t.Fatalf("the disk has no room for frame %d", n)
+		}
+		s.frame(n, 4)
+		for _, mark := range []frame.Mark{frame.Primary, frame.Extra} {
+			s.Taken(s.now, s.order(n, "ridgeway", mark), 1)
+			s.wait(100 * time.Millisecond)
+		}
+	}
+}
