@@ -37,8 +37,9 @@ in a binary of its own. The cost is that a refactoring can break a pattern; the 
 | a pin is released at the first site's copy | `short/pins` | promise 2, 26 saved frames at neither site |
 | no claims, and every commit wins | `short/rivals` | promise 4, 21 frames with two results |
 | lost frames are left out of the catalog's lists | `short/gaps` | promise 3, a silent gap |
+| outputs stay at the site that made them | `short/rivals` | promise 4, once the audit read outputs from each site's own disks |
 
-The real binary passes the same four drills.
+The real binary passes the same drills.
 
 ## 6,000 slots on one machine
 

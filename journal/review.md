@@ -26,8 +26,7 @@ catalogs a second chance after a lost output, the check of skew no longer looked
 The judge also let a machine that never returns excuse the loss of frames that closed after its death.
 
 **Left open.** If a store's
-copy rots before its extra copy is made, the buffer does not send it to that site again until the other site has it. The audit reads
-outputs through each site, and so does not show that each site has its own copy.
+copy rots before its extra copy is made, the buffer does not send it to that site again until the other site has it.
 
 ## A second reading of changed tests
 

@@ -178,7 +178,9 @@ func (d *drill) play(ctx context.Context, goodput float64) error {
 	for _, observer := range observers {
 		playing.Go(func() error { observer.Watch(stage, calm); return nil })
 	}
-	if err := playing.Wait(); err != nil {
+	var watching errgroup.Group
+	watching.Go(func() error { return d.watchHost(stage) })
+	if err := errors.Join(playing.Wait(), watching.Wait()); err != nil {
 		return err
 	}
 

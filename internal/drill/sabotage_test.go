@@ -46,11 +46,15 @@ var sabotages = []struct {
 	{"a hidden gap", "gaps", []patch{
 		{"catalog", `all := frame\.Span\(0, s\.Known\)`, "s = &Summary{Known: s.Known, Saved: s.Saved.Union(s.Lost), Here: s.Here.Union(s.Lost)}; $0"},
 	}, 3, "a silent gap"},
+	{"outputs that stay at one site", "rivals", []patch{
+		{"keeper", `first := min\(1, len\(far\)\)`, "first := 0"},
+		{"repair", `func \(p \*Planner\) Changed\(name frame\.Series\) \{`, "$0 if !name.Raw() { return };"},
+	}, 4, "cannot serve the output"},
 }
 
 func TestSabotageIsCaught(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it builds four binaries and plays four drills")
+		t.Skip("it builds five binaries and plays five drills")
 	}
 	for _, sabotage := range sabotages {
 		t.Run(sabotage.bug, func(t *testing.T) {

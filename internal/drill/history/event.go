@@ -33,6 +33,7 @@ type Event struct {
 	Gauges  *Gauges  `json:"gauges,omitempty"`
 	Fault   *Fault   `json:"fault,omitempty"`
 	Crash   *Crash   `json:"crash,omitempty"`
+	Stall   *Stall   `json:"stall,omitempty"`
 	Cost    *Cost    `json:"cost,omitempty"`
 }
 
@@ -227,6 +228,13 @@ type Crash struct {
 	Node  string `json:"node"`
 	At    Time   `json:"at"`
 	Error string `json:"error"`
+}
+
+// A Stall is a wait for the processors or the disk of the drill's own machine. It is reported, and excuses nothing.
+type Stall struct {
+	Of   string `json:"of"`
+	At   Time   `json:"at"`
+	Took Time   `json:"took"`
 }
 
 // Cost is what the rig measured, up to the audit.

@@ -43,6 +43,7 @@ type Case struct {
 	attempts map[uint64]int // by run
 	played   []*history.Fault
 	crashes  []*history.Crash
+	stalls   []*history.Stall
 	gauges   []*history.Gauges
 	cost     history.Cost
 
@@ -110,6 +111,8 @@ func (c *Case) Add(e history.Event) error {
 		c.played = append(c.played, e.Fault)
 	case e.Crash != nil:
 		c.crashes = append(c.crashes, e.Crash)
+	case e.Stall != nil:
+		c.stalls = append(c.stalls, e.Stall)
 	case e.Cost != nil:
 		c.cost = *e.Cost
 	}

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -248,4 +249,18 @@ func (c *Case) noteLateFaults() {
 			c.note("%v, due to end at %v, ended only at %s", f.Fault, undone, seconds(f.maybe.to))
 		}
 	}
+}
+
+// noteStalls owns up to a machine that added faults of its own. They excuse nothing.
+func (c *Case) noteStalls() {
+	if len(c.stalls) == 0 {
+		return
+	}
+	var total time.Duration
+	for _, s := range c.stalls {
+		total += s.Took.Sub(0)
+	}
+	worst := slices.MaxFunc(c.stalls, func(a, b *history.Stall) int { return cmp.Compare(a.Took, b.Took) })
+	c.note("the drill's own machine stalled for %s in all (stalls: %d); the longest was of its %s, for %s from %s",
+		seconds(total), len(c.stalls), worst.Of, seconds(worst.Took.Sub(0)), seconds(c.since(worst.At)))
 }

@@ -96,6 +96,7 @@ func (c *Case) Judge() (*Verdict, error) {
 		}
 	}
 	c.noteLateFaults()
+	c.noteStalls()
 	c.measure()
 
 	c.savedMeansTwoLocations()

@@ -109,9 +109,9 @@ func (o *Observer) auditBytes(ctx context.Context, keepers []int, first int, key
 	var read history.Read
 	for try := 0; try < 3 && read.Status == 0; try++ {
 		keeper := keepers[(first+try)%len(keepers)]
-		read = o.readBack(ctx, keeper, key, auditTimeout)
-		for read.Status == http.StatusServiceUnavailable && key.Pass != "" && o.elapsed() < o.limit && clock.Sleep(ctx, time.Second/2) {
-			read = o.readBack(ctx, keeper, key, auditTimeout)
+		read = o.readBack(ctx, keeper, key, local, auditTimeout)
+		for key.Pass != "" && o.elapsed() < o.limit && o.notYet(ctx, keeper, &read) && clock.Sleep(ctx, time.Second/2) {
+			read = o.readBack(ctx, keeper, key, local, auditTimeout)
 		}
 	}
 	if read.Status == http.StatusNotFound {
@@ -121,11 +121,27 @@ func (o *Observer) auditBytes(ctx context.Context, keepers []int, first int, key
 	return read.Status
 }
 
-func (o *Observer) readBack(ctx context.Context, keeper int, key frame.Key, within time.Duration) history.Read {
+// notYet reports whether an output that the site did not serve from its own disks may be
+// on its way there. Any other answer about it takes the place of the site's 404.
+func (o *Observer) notYet(ctx context.Context, keeper int, read *history.Read) bool {
+	if read.Status == http.StatusNotFound {
+		elsewhere := o.readBack(ctx, keeper, frame.Key(read.Key), anywhere, auditTimeout)
+		if elsewhere.OK() && !elsewhere.Garbled {
+			return true
+		}
+		*read = elsewhere
+	}
+	return read.Status == http.StatusServiceUnavailable
+}
+
+// Where a keeper may look for bytes.
+const local, anywhere = "?local=true", ""
+
+func (o *Observer) readBack(ctx context.Context, keeper int, key frame.Key, where string, within time.Duration) history.Read {
 	read := history.Read{Source: o.source(keeper), Key: history.Key(key)}
-	address := o.keepers[keeper] + "/v1/" + key.String()
+	address := o.keepers[keeper] + "/v1/" + key.String() + where
 	if key.Series().Raw() {
-		read.Exchange = o.get(ctx, within, address+"?local=true", func(body io.Reader) error {
+		read.Exchange = o.get(ctx, within, address, func(body io.Reader) error {
 			hash := xxh3.New()
 			_, err := io.Copy(hash, body)
 			read.Sum = hash.Sum64()

@@ -192,11 +192,12 @@ func (o *Observer) spotCheck(ctx context.Context) {
 		o.askCatalog(ctx, keeper, series.Run)
 		here := o.catalogs.here(keeper, series)
 		for _, pass := range []string{"", frame.Prompt} {
+			where := local
 			if pass != "" {
-				here = here.Intersect(o.results.outputs(series.InPass(pass)))
+				here, where = here.Intersect(o.results.outputs(series.InPass(pass))), anywhere
 			}
 			if !here.Empty() {
-				read := o.readBack(ctx, keeper, series.InPass(pass).At(pick(here)), askTimeout)
+				read := o.readBack(ctx, keeper, series.InPass(pass).At(pick(here)), where, askTimeout)
 				read.Spot = true
 				o.Record(history.Event{Read: &read})
 			}
