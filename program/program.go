@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"strconv"
 )
 
@@ -54,6 +55,8 @@ func Serve(process func(Frame) ([]byte, error)) {
 	switch {
 	case os.Getenv("BUTTERFLY_SHARED") == "1":
 		err = serveShared(process)
+		// Collected, its descriptor would go to a socket, and the worker hanging up there would be fatal.
+		runtime.KeepAlive(out)
 	case os.Getenv("BUTTERFLY_RESIDENT") == "1":
 		err = serveResident(os.Stdin, out, process)
 	default:

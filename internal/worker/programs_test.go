@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -35,6 +36,10 @@ func TestMain(m *testing.M) {
 						return []byte(strconv.Itoa(os.Getpid())), err
 					}
 				}
+			case "collect":
+				runtime.GC()
+				time.Sleep(100 * time.Millisecond) // for finalizers
+				return nil, syscall.Fstat(1, new(syscall.Stat_t))
 			case "refuse":
 				return nil, errors.New("bad pedestal")
 			case "crash":

@@ -86,11 +86,16 @@ func (p *programs) leaveHost(name string, h *host, began time.Time, ended bool) 
 }
 
 func startHost(spec cluster.Program, env []string) (*host, error) {
-	control, theirs, err := socketPair()
+	ours, theirs, err := socketPair()
 	if err != nil {
 		return nil, err
 	}
+	defer ours.Close()
 	defer theirs.Close()
+	control, err := net.FileConn(ours)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errSurroundings, err)
+	}
 	proc, err := start(spec, slices.Concat(env, []string{"BUTTERFLY_SHARED=1"}), theirs)
 	if err != nil {
 		control.Close()
@@ -99,7 +104,7 @@ func startHost(spec cluster.Program, env []string) (*host, error) {
 	go io.Copy(&proc.stderr, proc.stdout) //nolint:errcheck // it carries no answers, and must not fill
 	stop := proc.stop
 	proc.stop = sync.OnceFunc(func() { control.Close(); stop() })
-	return &host{process: proc, control: control, answered: time.Now()}, nil
+	return &host{process: proc, control: control.(*net.UnixConn), answered: time.Now()}, nil
 }
 
 func (h *host) feed(ctx context.Context, f program.Frame, maxOutput int64) ([]byte, error) {
@@ -133,23 +138,16 @@ func (h *host) dismiss() {
 	h.stop()
 }
 
-func socketPair() (ours *net.UnixConn, theirs *os.File, err error) {
+// socketPair makes a connection whose one end is for a program.
+func socketPair() (ours, theirs *os.File, err error) {
 	syscall.ForkLock.RLock() // no other program may inherit them
+	defer syscall.ForkLock.RUnlock()
 	fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
-	if err == nil {
-		syscall.CloseOnExec(fds[0])
-		syscall.CloseOnExec(fds[1])
-	}
-	syscall.ForkLock.RUnlock()
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", errSurroundings, err)
 	}
-	file, theirs := os.NewFile(uintptr(fds[0]), "socket"), os.NewFile(uintptr(fds[1]), "socket")
-	defer file.Close()
-	conn, err := net.FileConn(file)
-	if err != nil {
-		theirs.Close()
-		return nil, nil, fmt.Errorf("%w: %w", errSurroundings, err)
-	}
-	return conn.(*net.UnixConn), theirs, nil
+	syscall.CloseOnExec(fds[0])
+	syscall.CloseOnExec(fds[1])
+	_ = syscall.SetNonblock(fds[0], true) // it cannot fail on a new socket
+	return os.NewFile(uintptr(fds[0]), "socket"), os.NewFile(uintptr(fds[1]), "socket"), nil
 }

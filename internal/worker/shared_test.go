@@ -57,6 +57,13 @@ func TestASharedProgramWorksOnFramesAtOnce(t *testing.T) {
 	}
 }
 
+func TestASharedProgramKeepsItsStandardOutputOpen(t *testing.T) {
+	p, _ := sharing(t)
+	if _, err := p.run(t.Context(), "p", frameOf("collect")); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestASharedProgramsCrashFailsOnlyTheFrameThatCausedIt(t *testing.T) {
 	p, pid := sharing(t)
 	finish, first := hold(t.Context(), t, p), pid()
