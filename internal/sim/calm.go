@@ -60,6 +60,9 @@ func (w *world) catalogued(s *stream) *Violation {
 	frames, all := w.atBoth(s, ""), frame.Span(0, w.Frames)
 	for _, m := range slices.Concat(w.keepers[:]...) {
 		view := m.life.keeper.view
+		if !view.Vouches(run) {
+			return w.amiss(3, all, s.raw(), "have no catalog at %s, which still refuses the run", m.Name)
+		}
 		said, missing := view.Summary(s.raw()), frame.Set(nil)
 		for _, gap := range view.Stream(s.raw()).Missing {
 			missing = missing.Union(frame.Span(gap.From, gap.To))
