@@ -130,6 +130,9 @@ func (s Set) union(o Set) Set {
 		return o
 	}
 	out := make(Set, 0, 64)
+	if most := len(s) + len(o); most > cap(out) {
+		out = make(Set, 0, most)
+	}
 	for a, b := s, o; len(a) > 0 || len(b) > 0; {
 		if len(a) == 0 || len(b) > 0 && b[0].From < a[0].From {
 			a, b = b, a

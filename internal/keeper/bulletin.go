@@ -54,11 +54,14 @@ func (k *keeper) post() (news []frame.Series) {
 
 // postReadable copies a raw series from the view, and reports whether its readable frames have changed.
 func (b *bulletin) postReadable(view *catalog.View, name frame.Series) bool {
-	now := readable{frames: view.Summary(name).Here}
+	var now readable
 	for _, h := range view.Holders(name) {
 		if h.Location == view.Site() && h.Up && len(h.Marked[frame.Primary])+len(h.Marked[frame.Extra]) > 0 {
-			now.stores = append(now.stores, h)
+			now.stores, now.frames = append(now.stores, h), now.frames.Union(h.Marked[frame.Primary])
 		}
+	}
+	for _, h := range now.stores { // last, since they are scattered, and seldom add anything
+		now.frames = now.frames.Union(h.Marked[frame.Extra])
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

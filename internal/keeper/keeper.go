@@ -191,12 +191,15 @@ func (k *keeper) hearResults() {
 
 // conclude draws the view's conclusions, and has them recorded.
 func (k *keeper) conclude(ctx context.Context) {
-	for clock.Sleep(ctx, tick) {
+	// When sets are scattered this is long work under the lock, so it takes a fifth of the time at most.
+	for took := time.Duration(0); clock.Sleep(ctx, min(max(tick, 4*took), 5*tick)); {
 		k.change(func() {
+			began := time.Now()
 			if k.hearResults(); k.current() {
 				k.view.Conclude(time.Now(), clock.Now())
 				k.record(ctx)
 			}
+			took = time.Since(began)
 		})
 	}
 }
