@@ -70,19 +70,22 @@ func (r *run) closes(n uint32) time.Time { return r.began.Add(time.Duration(n) *
 
 func (r *run) total() int { return int(r.frames) * len(r.Config.Streams()) }
 
-// detect puts each frame where a buffer would have.
+// detect puts each frame where a buffer would have. If it is late it puts several at
+// once: on a busy machine it would otherwise fall behind, and spare the keepers.
 func (r *run) detect() {
 	streams := r.Config.Streams()
-	for n := uint32(0); n < r.frames && clock.Sleep(r.Context(), time.Until(r.closes(n))); n++ {
+	const sameHome = 128 // see cluster.Placement
+	for n, end := uint32(0), uint32(0); n < r.frames && clock.Sleep(r.Context(), time.Until(r.closes(n))); n = end {
+		end = min(max(uint32(time.Since(r.began)/r.period), n)+1, (n/sameHome+1)*sameHome, r.frames)
 		for _, stream := range streams {
-			name, one := frame.Series{Run: 1, Stream: stream}, frame.SetOf(n)
-			homes, record := r.placement.Homes(local.Ridgeway, name.At(n)), catalog.Record{Seen: one}
-			r.standIns[homes[0]].keep(name, one, frame.Primary)
+			name, due := frame.Series{Run: 1, Stream: stream}, frame.Span(n, end)
+			homes, record := r.placement.Homes(local.Ridgeway, name.At(n)), catalog.Record{Seen: due}
+			r.standIns[homes[0]].keep(name, due, frame.Primary)
 			if r.corbelAway.Load() {
-				r.standIns[homes[1]].keep(name, one, frame.Extra)
+				r.standIns[homes[1]].keep(name, due, frame.Extra)
 			} else {
-				record.Saved = one
-				r.standIns[r.placement.Homes(local.Corbel, name.At(n))[0]].keep(name, one, frame.Primary)
+				record.Saved = due
+				r.standIns[r.placement.Homes(local.Corbel, name.At(n))[0]].keep(name, due, frame.Primary)
 			}
 			r.bufferOf(stream).change(func(inv *catalog.Inventory) {
 				inv.Merge(catalog.Records{Series: []catalog.SeriesRecord{{Series: name, Record: record}}})
