@@ -169,3 +169,12 @@ func TestTwoStoresHearOfOneWinner(t *testing.T) {
 		t.Errorf("the planner is left with %d series and %v tasks", len(s.planner.series), s.planner.flying)
 	}
 }
+
+func TestTheHomesOutputBecomesThePrimary(t *testing.T) {
+	s := newStory(t)
+	const next = 1024 // its home is r1
+	s.committed = frame.SetOf(next)
+	s.has("r0", outputs, frame.Pending, next)
+	s.has("r1", outputs, frame.Pending, next)
+	s.plans(aWhile, "decide 1024 at r1 as primary", "decide 1024 at r0 as extra")
+}

@@ -99,6 +99,12 @@ func (p *Planner) batches(kind Kind, name frame.Series, frames frame.Set) []Task
 	here, there := p.stores(name, true), p.stores(name, false)
 
 	if kind == Decide {
+		// The home's copy becomes the primary. If a neighbour's did whenever both were
+		// seen at once, the two would hold every other output, and their sets stay ragged for good.
+		homes := p.placement.Homes(p.view.Site(), name.At(frames[0].From))
+		if i := slices.IndexFunc(here, func(h catalog.Holder) bool { return len(homes) > 0 && h.Node == homes[0] }); i > 0 {
+			here[0], here[i] = here[i], here[0]
+		}
 		var primary frame.Set // the frames that have a primary copy here, or are about to
 		for _, h := range here {
 			primary = primary.Union(h.Marked[frame.Primary].Intersect(frames))
