@@ -1,5 +1,5 @@
-# Ten times Halcyon's frames and slots on one machine. It loses a keeper, and then half the workers
-# for good, which leaves the rest 80% busy. It needs some thirty cores to itself.
+# Ten times Halcyon's frames and slots on one machine. It loses a ledger member and a keeper (so the seed draws
+# them), and then half the workers for good, which leaves the rest 80% busy. It needs some thirty cores to itself.
 name: tenfold
 seed: 14
 duration: 130s
@@ -19,4 +19,5 @@ wan: {delay: 25ms, link: 0}
 faults:
   - {at: 35s, for: 20s, do: kill, target: ridgeway/control, count: 1}
   - {at: 65s, do: preempt, target: [ridgeway/worker, corbel/worker], share: 50%}
+  - {at: 38s, for: 20s, do: kill, target: ridgeway/control, count: 1}
 expect: {throttled: false, unsaved_at_most: 0%}
