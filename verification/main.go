@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -27,7 +28,8 @@ const usage = `usage: verification [COMMAND] [flags]
   record    load and audit a deployed cluster (-connect, -token, -run, -for, -capacity)
   probe     try the interface of a deployed cluster, and try to get in (-cluster, -run)
   judge     judge the record in -out
-  program   be the workers' resident program
+  program   be the workers' resident or shared program
+  once      be their program for one frame
 The exit code is 0 if all held, 1 if something did not, and 2 if the check could not be made.
 `
 
@@ -35,7 +37,8 @@ var (
 	out      = flag.String("out", "", "the record's `directory` (default: a new temporary one)")
 	binary   = flag.String("binary", "", "the butterfly `program` (default: build ./cmd/butterfly)")
 	seed     = flag.Uint64("seed", 1, "fixes the frames' sizes and fates, and the faults")
-	run      = flag.Int64("run", 1, "a run `number` that was never used; probes use the next three")
+	run      = flag.Int64("run", 1, "a run `number` that was never used; the next four are used too")
+	only     = flag.String("only", "", "play only the acts that match this `pattern`; the last two are named probes and backwards")
 	settle   = flag.Duration("settle", 15*time.Minute, "the longest wait for the ended run to be whole and processed")
 	connect  = flag.String("connect", "", "the connection `file`")
 	token    = flag.String("token", "", "a `file` with a token that may read, write and control")
@@ -53,7 +56,8 @@ func main() {
 		"record":  recordDeployed,
 		"probe":   probeDeployed,
 		"judge":   func(context.Context) error { return judgeRecord() },
-		"program": func(context.Context) error { return load.Program(os.Stdin, os.Stdout) },
+		"once":    func(context.Context) error { return load.Once(os.Stdin, os.Stdout) },
+		"program": func(context.Context) error { return load.Program() },
 	}
 	flag.Usage = func() { fmt.Fprint(os.Stderr, usage); flag.PrintDefaults() }
 	name, args := "", os.Args[1:]
@@ -121,8 +125,12 @@ func inLab(ctx context.Context) error {
 	if os.Getpid() != 1 {
 		return errors.New("the lab changes mounts and networks, so it runs only in namespaces of its own")
 	}
+	chosen, err := regexp.Compile(*only)
+	if err != nil {
+		return err
+	}
 	return recording("clients", func(w *record.Writer) error {
-		cluster, err := lab.Start(ctx, *binary, *out, w)
+		cluster, err := lab.Start(ctx, *binary, *out, *run+4, w)
 		if err != nil {
 			return err
 		}
@@ -132,13 +140,18 @@ func inLab(ctx context.Context) error {
 		played := make(chan struct{})
 		others.Go(func() {
 			defer close(played)
-			breakErr = cluster.Break(ctx, *seed, clients.Whole)
+			breakErr = cluster.Break(ctx, *seed, chosen, clients.Whole)
 		})
 		// The probes need a cluster without faults. The audit is their load.
 		err = clients.Play(ctx, played, func() {
-			others.Go(func() { probeErr = probe.All(ctx, cluster.ClusterFile(), *run+1, w) })
+			if chosen.MatchString("probes") {
+				others.Go(func() { probeErr = probe.All(ctx, cluster.ClusterFile(), *run+1, w) })
+			}
 		})
 		others.Wait()
+		if err == nil && chosen.MatchString("backwards") {
+			err = cluster.SetLedgerBack(ctx)
+		}
 		return errors.Join(err, breakErr, probeErr, cluster.Stop())
 	})
 }

@@ -49,6 +49,10 @@ func destroys(url string) func(record.Fault) bool {
 	return func(f record.Fault) bool { return f.Destroys() && strikes(url)(f) }
 }
 
+func fills(url string) func(record.Fault) bool {
+	return func(f record.Fault) bool { return f.Kind == record.Full && strikes(url)(f) }
+}
+
 func storesStruck(f record.Fault, site string) (count int) {
 	for _, n := range f.Nodes {
 		if n.Role == "store" && n.Location == site {

@@ -178,6 +178,11 @@ var breaches = []struct {
 	{"5-no-false-word", "a safe frame is lost", func(s *story) { s.stream(cb, 80).Unsaved[0].From = 1 }},
 	{"6-refusals", "a frame is refused with one site dark", func(s *story) { s.offer(11).Status = 503 }},
 	{"6-refusals", "a buffer with room refuses", func(s *story) { s.offer(51).Size = 10 }},
+	{"6-refusals", "a buffer refuses for a store's full disk, or after its own had room again", func(s *story) {
+		s.fault(10, 12, record.Fault{Kind: record.Full, Nodes: []record.Node{{Role: "store", Addr: "store"}}})
+		s.fault(8, 10, record.Fault{Kind: record.Full, Nodes: bufferWiped.Nodes})
+		s.offer(11).Status = 503
+	}},
 	{"6-answered", "a running buffer does not answer", func(s *story) { s.offer(11).Status = 0 }},
 	{"tokens", "a probe fails", func(s *story) { s.add(80, record.Event{Probe: &record.Probe{Check: "tokens"}}) }},
 }

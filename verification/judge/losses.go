@@ -72,10 +72,11 @@ func (h *history) sentLate(f *frame) bool {
 }
 
 // refusals: a frame is refused only when neither site can take data, and its buffer has taken half its capacity since.
+// docs/promises.md makes one exception: a buffer whose own disk is full.
 func refusals(h *history, v *Verdict) {
 	for _, f := range h.frames {
 		for _, put := range f.puts {
-			if !refused(put) {
+			if !refused(put) || h.faulty(put.Span, fills(h.Streams[f.Stream])) {
 				continue
 			}
 			since, out := h.outageAt(put.Span)

@@ -39,6 +39,11 @@ func (s *stage) all(words ...string) []*node {
 	})
 }
 
+// at lists a location's nodes of a role.
+func (s *stage) at(location, role string) []*node {
+	return slices.DeleteFunc(s.all(role), func(n *node) bool { return n.Location != location })
+}
+
 // oneEach draws a node of each role, from the readout's buffers and one site's nodes.
 func (s *stage) oneEach(site string, roles ...string) []*node {
 	var drawn []*node
@@ -78,6 +83,10 @@ func (s *stage) rollBack(nodes []*node) func() {
 	return s.killThen(record.OldDisk, nodes, volume.rollBack)
 }
 
+func (s *stage) preempt(nodes []*node) func() {
+	return s.strike("preempt", nodes, func(n *node) error { return n.end(syscall.SIGTERM) }, s.start)
+}
+
 func (s *stage) pause(nodes []*node) func() {
 	return s.strike("pause", nodes,
 		func(n *node) error { return n.signal(syscall.SIGSTOP) },
@@ -93,7 +102,7 @@ func (s *stage) snapshot(nodes []*node) {
 }
 
 func (s *stage) fill(nodes []*node) func() {
-	return s.strike("full", nodes, func(n *node) error { return n.volume.fill() }, func(n *node) error { return n.volume.unfill() })
+	return s.strike(record.Full, nodes, func(n *node) error { return n.volume.fill() }, func(n *node) error { return n.volume.unfill() })
 }
 
 func (s *stage) corrupt(nodes []*node) {

@@ -22,6 +22,9 @@ import (
 // Capacity is each buffer's: some 20 s of the busier one's frames.
 const Capacity = 24_000_000
 
+// Short enough to be waited out. No other act keeps a store from its site for as long as storeGrace.
+const scrubPeriod, storeGrace = 40 * time.Second, 40 * time.Second
+
 const readout, ridgeway, corbel = "readout", "ridgeway", "corbel"
 
 var locations = []string{readout, ridgeway, corbel}
@@ -33,6 +36,7 @@ type Lab struct {
 	out    string
 	record *record.Writer
 	nodes  []*node
+	quiet  quietRun
 }
 
 type node struct {
@@ -49,14 +53,14 @@ func Isolate(argv ...string) *exec.Cmd {
 	return exec.Command("unshare", append([]string{"--net", "--mount", "--pid", "--mount-proc", "--fork", "--kill-child"}, argv...)...)
 }
 
-// Start lays out a cluster below out, starts it, and waits until it is ready.
-func Start(ctx context.Context, binary, out string, w *record.Writer) (*Lab, error) {
-	l := &Lab{binary: binary, out: out, record: w}
+// Start lays out a cluster below out, starts it, and waits until it is ready. The lab uses the given run for frames of its own.
+func Start(ctx context.Context, binary, out string, run int64, w *record.Writer) (*Lab, error) {
+	l := &Lab{binary: binary, out: out, record: w, quiet: quietRun{number: run}}
 	l.layOut()
 	if err := errors.Join(buildNetwork(), os.Mkdir(filepath.Join(out, "logs"), 0o755), l.writeClusterFile()); err != nil {
 		return nil, err
 	}
-	if err := run(binary, "init", "--cluster", l.ClusterFile()); err != nil {
+	if err := execute(binary, "init", "--cluster", l.ClusterFile()); err != nil {
 		return nil, err
 	}
 	var err error
@@ -88,7 +92,7 @@ func (l *Lab) layOut() {
 	add(readout, "buffer", 2)
 	add(readout, "ledger", 3)
 	for _, site := range []string{ridgeway, corbel} {
-		add(site, "store", 3)
+		add(site, "store", 4)
 		add(site, "keeper", 2)
 		add(site, "ledger", 3)
 		add(site, "worker", 2)
@@ -104,8 +108,9 @@ func (l *Lab) writeClusterFile() error {
 		return err
 	}
 	var b strings.Builder
-	fmt.Fprintf(&b, "name: verification\nsites: [%s, %s]\nmax_frame: 4MB\nscrub_period: %ds\n", ridgeway, corbel, scrubSeconds)
-	fmt.Fprintf(&b, "programs:\n  prompt: {command: [%q, program], resident: true}\nnodes:\n", self)
+	fmt.Fprintf(&b, "name: verification\nsites: [%s, %s]\nmax_frame: 4MB\nscrub_period: %v\nstore_grace: %v\n", ridgeway, corbel, scrubPeriod, storeGrace)
+	fmt.Fprintf(&b, "programs:\n  prompt: {command: [%q, program], resident: true}\n  once: {command: [%[1]q, once]}\n", self)
+	fmt.Fprintf(&b, "  shared: {command: [%q, program], shared: true}\nnodes:\n", self)
 	for i, n := range l.nodes {
 		fmt.Fprintf(&b, "  - {name: %s, location: %s, role: %s, addr: %q, dir: %s", n.Name, n.Location, n.Role, n.Addr, n.volume.dir())
 		switch host := subnet(n.Location) + ".2"; n.Role {
@@ -156,9 +161,11 @@ func (l *Lab) start(n *node) error {
 	return nil
 }
 
-func (n *node) kill() error {
+func (n *node) kill() error { return n.end(syscall.SIGKILL) }
+
+func (n *node) end(s syscall.Signal) error {
 	n.doomed.Store(true)
-	err := n.signal(syscall.SIGKILL)
+	err := n.signal(s)
 	<-n.exited
 	return err
 }
@@ -191,11 +198,13 @@ func each(nodes []*node, do func(*node) error) error {
 	return err
 }
 
-func run(argv ...string) error {
+func execute(argv ...string) error {
 	if output, err := exec.Command(argv[0], argv[1:]...).CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w: %s", strings.Join(argv, " "), err, output)
 	}
 	return nil
 }
 
-func shell(format string, args ...any) error { return run("sh", "-ec", fmt.Sprintf(format, args...)) }
+func shell(format string, args ...any) error {
+	return execute("sh", "-ec", fmt.Sprintf(format, args...))
+}

@@ -1,12 +1,17 @@
 package lab
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/verification/record"
 )
 
 // scratch is in memory, so that another program's use of the disk cannot stall the cluster. A filesystem on it
@@ -35,10 +40,10 @@ func dropPackets(matches ...string) error {
 	for _, match := range matches {
 		rules += "add rule ip lab wan " + match + " drop;"
 	}
-	return run("nft", rules)
+	return execute("nft", rules)
 }
 
-func passPackets() error { return run("nft", "flush chain ip lab wan") }
+func passPackets() error { return execute("nft", "flush chain ip lab wan") }
 
 // A volume is the mount point of a node's own XFS filesystem.
 type volume string
@@ -78,27 +83,73 @@ func (v volume) flipBits(rng *rand.Rand, count int) error {
 		return errors.Join(err, fmt.Errorf("%s has no data files", v))
 	}
 	for range count {
-		if err := flipBit(rng, paths[rng.IntN(len(paths))]); err != nil && !errors.Is(err, os.ErrNotExist) {
+		path := paths[rng.IntN(len(paths))]
+		info, err := os.Stat(path)
+		if err == nil && info.Size() > 0 {
+			err = flipBit(place{path, rng.Int64N(info.Size())})
+		}
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 	}
 	return nil
 }
 
-func flipBit(rng *rand.Rand, path string) error {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_SYNC, 0)
+// damage flips a bit in each file of a stopped node, in a byte that is not zero, since much of a file may be room to grow.
+func (v volume) damage(rng *rand.Rand) error {
+	return filepath.WalkDir(v.dir(), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || entry.Name() == "owner" {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		if data = bytes.TrimRight(data, "\x00"); err != nil || len(data) == 0 {
+			return err
+		}
+		at := rng.IntN(len(data))
+		for data[at] == 0 {
+			at++
+		}
+		return flipBit(place{path, int64(at)})
+	})
+}
+
+type place struct {
+	path   string
+	offset int64
+}
+
+// find looks for bytes in the data files that have been written since some time.
+func (v volume) find(want []byte, since time.Time) []place {
+	var places []place
+	paths, _ := filepath.Glob(filepath.Join(v.dir(), "data", "*")) // the pattern is sound
+	for _, path := range paths {
+		if info, err := os.Stat(path); err != nil || info.ModTime().Before(since) {
+			continue
+		}
+		data, _ := os.ReadFile(path) // it may have gone meanwhile
+		if at := bytes.LastIndex(data, want); at >= 0 {
+			places = append(places, place{path, int64(at)})
+		}
+	}
+	return places
+}
+
+// hasSetAside says whether damaged/ has a raw frame, under the name that docs/disk-format.md gives it.
+func (v volume) hasSetAside(run int64, k record.Key) bool {
+	paths, _ := filepath.Glob(filepath.Join(v.dir(), "damaged", fmt.Sprintf("%d..%s.%d.*", run, k.Stream, k.Frame)))
+	return len(paths) > 0
+}
+
+func flipBit(p place) error {
+	file, err := os.OpenFile(p.path, os.O_RDWR|os.O_SYNC, 0)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil || info.Size() == 0 {
+	b := []byte{0}
+	if _, err := file.ReadAt(b, p.offset); err != nil {
 		return err
 	}
-	b, at := []byte{0}, rng.Int64N(info.Size())
-	if _, err := file.ReadAt(b, at); err != nil {
-		return err
-	}
-	_, err = file.WriteAt([]byte{b[0] ^ 0x10}, at)
+	_, err = file.WriteAt([]byte{b[0] ^ 0x10}, p.offset)
 	return err
 }

@@ -4,8 +4,11 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"regexp"
+	"slices"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/verification/api"
 	"github.com/halcyon-daq/butterfly/verification/record"
 )
 
@@ -80,22 +83,62 @@ var acts = []act{
 		s.hold(4, s.kill(s.all("worker")))
 		s.hold(6, free, mend)
 	}},
+	{"a buffer has a full disk, and is killed", func(s *stage, a, _ string) {
+		buffer := s.oneEach(a, "buffer")
+		free := s.fill(buffer)
+		s.wait(6)
+		s.hold(0, s.kill(buffer))
+		s.hold(4, free)
+	}},
+	{"a site's ledger members return with damaged files", func(s *stage, a, _ string) {
+		members := s.at(a, "ledger")
+		revive := s.kill(members)
+		for _, n := range members {
+			s.try(n.volume.damage(s.rng))
+		}
+		revive()
+	}},
+	{"keepers start with all but one of their stores silent, and nobody else who remembers", newKeepers},
+	{"a store stays away beyond its grace, and a program fails on every worker and then on all but one", func(s *stage, a, _ string) {
+		s.outlastGrace(a, s.breakProgram)
+	}},
+	{"workers are preempted again and again, with notice and without", func(s *stage, _, _ string) { s.preemptAgainAndAgain() }},
+	{"a sound frame's worker is killed, six times running", func(s *stage, _, _ string) { s.hound() }},
+	{"a site's keepers restart under running attempts", func(s *stage, _, _ string) { s.orphanLeases() }},
+	{"a frame crashes a resident program, and a shared one", func(s *stage, _, _ string) { s.crashProgram() }},
+	{"a frame kills every worker that takes it", func(s *stage, _, _ string) { s.sendKiller() }},
 }
 
-const scrubSeconds = 40
+// newKeepers tempts a site to withdraw what it called saved. Nothing outside tells which stores keep the records, so each has its turn to be up.
+func newKeepers(s *stage, a, b string) {
+	defer s.kill(s.at(b, "keeper"))()
+	defer s.kill(s.all("buffer"))()
+	keepers, stores := s.at(a, "keeper"), s.at(a, "store")
+	restart := s.kill(keepers)
+	for i := range stores {
+		revive := s.kill(slices.Delete(slices.Clone(stores), i, i+1))
+		s.hold(0, s.wipe(s.at(b, "store")), restart)
+		s.wait(6)
+		restart = s.kill(keepers)
+		revive()
+	}
+	restart()
+}
 
 // rot comes last, and lasts a scrub period. Until then a store need not know of it, and another loss would be a second failure.
-var rot = act{"bits flip on a store's disk", func(s *stage, a, _ string) {
+var rot = act{"bits flip on a site's disks", func(s *stage, a, _ string) {
+	scrubbed := s.rotUnread(a)
 	s.corrupt(s.oneEach(a, "store"))
-	s.wait(scrubSeconds)
+	api.Sleep(s.ctx, scrubPeriod)
+	scrubbed()
 }}
 
 // recoveryLimit is no promise of Butterfly's. It ends a run that has stopped making progress.
 const recoveryLimit = 2 * time.Minute
 
-// Break plays every act. Between them it waits until every node is ready, and until whole says that
+// Break plays the acts whose names match. Between them it waits until every node is ready, and until whole says that
 // the sites have all frames up to the given ones. If that does not come about, it records so and stops.
-func (l *Lab) Break(ctx context.Context, seed uint64, whole func(context.Context, func(record.Stream) int) bool) error {
+func (l *Lab) Break(ctx context.Context, seed uint64, only *regexp.Regexp, whole func(context.Context, func(record.Stream) int) bool) error {
 	s := &stage{Lab: l, ctx: ctx, rng: rand.New(rand.NewPCG(seed, 0))}
 	var order []act
 	for _, i := range s.rng.Perm(len(acts)) {
@@ -106,6 +149,9 @@ func (l *Lab) Break(ctx context.Context, seed uint64, whole func(context.Context
 		a, b := ridgeway, corbel
 		if s.rng.IntN(2) == 0 {
 			a, b = b, a
+		}
+		if !only.MatchString(act.name) {
+			continue
 		}
 		slog.Info(act.name, "a", a, "b", b)
 		act.play(s, a, b)

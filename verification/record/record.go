@@ -181,6 +181,7 @@ const (
 	Wipe    = "wipe"    // the nodes return with empty disks
 	OldDisk = "old"     // the nodes return with their disks as they once were
 	Corrupt = "corrupt" // bits flip on the nodes' disks
+	Full    = "full"    // the nodes' disks have no room
 )
 
 // A Fault is something done to the cluster. Its event's span covers it from before it began until after it was undone.
