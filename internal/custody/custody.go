@@ -46,6 +46,7 @@ type Custody struct {
 	// firstSite is where each stream's first copies go, while that link does well.
 	firstSite map[string]int
 	switched  time.Time
+	withheld  time.Time // when a first copy last had to wait its turn
 }
 
 // An entry is a frame that the buffer has.

@@ -39,6 +39,9 @@ const (
 	// a copy takes at slowestTransfer bytes a second, may be dead.
 	neglectAfter, slowestTransfer = 750 * time.Millisecond, 10_000_000
 
+	// withheldFor is how long a backlog is assumed after a first copy last had to wait its turn.
+	withheldFor = time.Second
+
 	retryAfter = 200 * time.Millisecond
 	avoidFor   = 2 * time.Second
 )
@@ -139,6 +142,13 @@ func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 	// buffer's backlog it gives way to the frames that one site's word will free.
 	first := !at[0] && !at[1] && (e.Mark != frame.Pinned || !c.crowded() || now.Sub(e.since) <= overdueAfter)
 	if first && !c.chooseFirst(now, e) {
+		c.withheld = now
+		return
+	}
+	// The gate cannot see the first copies that wait here, and would admit this frame before them.
+	if !first && !at[0] && !at[1] && now.Sub(c.withheld) < withheldFor {
+		c.cancel(&e.primary[0], actions)
+		c.cancel(&e.primary[1], actions)
 		return
 	}
 

@@ -10,6 +10,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
 var (
@@ -60,8 +63,27 @@ func TestRandomFaults(t *testing.T) {
 
 // TestOldBugs replays the seeds that found a bug. journal/simulation.md tells of each.
 func TestOldBugs(t *testing.T) {
-	for _, seed := range []uint64{21, 516, 710, 1259, 4220, 4419, 5057, 5505} {
+	for _, seed := range []uint64{21, 516, 710, 1259, 4220, 4419, 5057, 5505, 20814} {
 		play(t, Random(seed))
+	}
+}
+
+// TestFullBuffersOnShortLinks aims at promise 6 where it is weakest: a buffer of a dozen large frames
+// is full, and one link of 1.2 must drain it. Some schedules still fail: see journal/simulation.md.
+func TestFullBuffersOnShortLinks(t *testing.T) {
+	if !*long {
+		t.Skip("an open bug: use -long")
+	}
+	for seed := range uint64(450) {
+		s := Random(seed)
+		s.FrameSize, s.Link, s.Frames, s.News = 50e6, 1.2, 70, 200*time.Millisecond
+		s.Faults = append(s.Faults[:min(2, len(s.Faults))], Fault{At: 5 * time.Second, For: s.Buffer, Kind: Cut, Location: cluster.Readout})
+		if kind := []Kind{Cut, Sag, ""}[seed%3]; kind != "" {
+			s.Faults = append(s.Faults, Fault{At: 8 * time.Second, For: time.Minute, Kind: kind, To: 0.1, Location: Sites[0]})
+		}
+		if _, violation := Run(s); violation != nil {
+			t.Errorf("schedule %d: %v", seed, violation)
+		}
 	}
 }
 
