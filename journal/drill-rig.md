@@ -56,6 +56,7 @@ Only a node that a fault may need it for gets a volume: ext4 with a journal on a
 - **rollback** needs a disk as it was at one instant, without stopping the node. Copying files under SIGSTOP
   would stall a store for as long as the copy takes (not built). So these images lie on an XFS, itself on a loop
   device, and a snapshot is one `FICLONE`: 12 ms for 500 MB. Who will lead is unknown, so all candidates get one.
+  Each role at each location has an XFS of its own, or [one node's rollback stalls the others](drills.md#eight-drills-on-one-disk).
   The price, for a direct megabyte and its fsync: 0.72 ms on the host, 0.92 on a volume, 1.47 with XFS beneath (one run).
 - **fill_disk** raises ext4's `reserved_clusters` to the whole disk. A ballast file would leave a buffer whatever
   it frees, and it frees as fast as it writes. Overwrites and preallocated space still work.

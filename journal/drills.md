@@ -102,5 +102,27 @@ pins. Saving should not notice the ledger at all. So that was scripted, on a qui
 | at 18 s, as the disks recover | passed | 5.2 s | 17 s |
 | at 45 s | passed | 6.1 s | 16 s |
 
-One run each. Losing the leader delayed results and made no frame late to read `saved`. The failure did not come back, so **its cause is still not shown**: these runs lack the starved processors and the stalled ledger disks of the original.
-`JOBS=8 scripts/drills` restores the crowding.
+One run each. Losing the leader delayed results and made no frame late to read `saved`. Reading the path from a store's sync to the catalog agreed: it makes no call to the ledger, and the
+one lock that it shares with the ledger's mirror is never held across I/O.
+
+**The link was in the rig.** Every disk that a scenario may roll back was an image on one XFS, on one loop device. In one-machine.yaml those are all nine ledger members *and Corbel's three stores*. Rolling the
+leader back frees nine snapshots and an image there, and Corbel's syncs wait for that. To see it, a 4 kB append was synced over and over on that file system, in one-machine.yaml's cluster
+with two rollbacks for its only faults. Other programs read the host's disk from 45 s to 75 s, and the leader was due at 60 s. One run each, the two rigs side by side, at a load of 70 to 270:
+
+| Others read | The rig | A sync beneath Corbel's stores, before the rollback | The longest from then on | Saved late "with nothing wrong" |
+|---|---|---|---|---|
+| nothing | one XFS | under 0.15 s | 0.27 s, in the rollback | none |
+| 0.8 GB/s | one XFS | up to 1.3 s | **7.5 s**, as the rollback ended | 308 cases |
+| | one for each role and location | up to 0.8 s | 0.8 s | 113 |
+| 1.1 GB/s | one XFS | up to 2.7 s | 3.2 s; the rollback itself waited until the readers had stopped | 478 |
+| | one for each role and location | up to 2.6 s | 2.9 s | 473 |
+
+The four crowded runs **failed** as the original had: promise 1's "within seconds" and nothing else, with pins running out and nothing lost or refused. So there are two causes, both outside Butterfly.
+The rig multiplies a busy host's delays: at 0.8 GB/s the host's own syncs stayed under 0.25 s, while Corbel's stores, two loop devices up, took 4 to 8 s to have a frame. That is enough by itself. And the leader's
+rollback then stalled those stores for seconds more. The original's record is gone, so that it went the same way is an inference, from its symptoms and from the moment at which it began.
+
+Butterfly's part is that slow syncs count about three times: the copy, the record that is already being written, and the record that says *saved*. It does not linger: in the run that failed least, frames that closed a second after the readers
+stopped read `saved` within 2 s. Nor did starving one drill of processors (one core, for 20 and 25 s) leave anything stuck. Those two runs failed, of course, and refused frames; afterwards the links were full within three seconds,
+and frames that closed 15 s after the spell were saved within 4 s.
+
+The rig now has one XFS for each role and location, and a report notes stalls of the machine's processors and disks. They excuse nothing. A crowded disk still fails a drill, so `scripts/drills` keeps to four at a time.

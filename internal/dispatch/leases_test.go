@@ -167,6 +167,18 @@ func TestAWorkerMovesBetweenLiveKeepers(t *testing.T) {
 	w.expectWaste(0)
 }
 
+func TestAFinishedLeaseIsCommittedByAKeeperThatLacksTheClaim(t *testing.T) {
+	w := newWorld(t, 1, 2, 0)
+	p := w.hire(w.keepers[0], 1)
+	w.detect(1)
+	w.hire(w.keepers[0], 1)
+	p.silent = true
+	w.wait(3 * Beat / 2)
+	p.keeper, p.silent = w.keepers[1], false
+	w.settle(Beat)
+	w.expectWaste(0)
+}
+
 func TestLeasesHandedBackAreGivenOutAtOnce(t *testing.T) {
 	w := newWorld(t, 1, 1, 2)
 	w.detect(1)

@@ -256,11 +256,7 @@ func (c *Case) noteStalls() {
 	if len(c.stalls) == 0 {
 		return
 	}
-	var total time.Duration
-	for _, s := range c.stalls {
-		total += s.Took.Sub(0)
-	}
 	worst := slices.MaxFunc(c.stalls, func(a, b *history.Stall) int { return cmp.Compare(a.Took, b.Took) })
-	c.note("the drill's own machine stalled for %s in all (stalls: %d); the longest was of its %s, for %s from %s",
-		seconds(total), len(c.stalls), worst.Of, seconds(worst.Took.Sub(0)), seconds(c.since(worst.At)))
+	c.note("stalls of the drill's own machine, from %s on: %d; the longest was of its %s, for %s from %s",
+		seconds(c.since(c.stalls[0].At)), len(c.stalls), worst.Of, seconds(worst.Took.Sub(0)), seconds(c.since(worst.At)))
 }

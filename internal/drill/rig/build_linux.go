@@ -127,27 +127,37 @@ func (r *Rig) addMachine(n *cluster.Node, grownBy *scenario.Fault) error {
 func (r *Rig) mountVolumes() error {
 	plain := r.exposedTo(scenario.PowerLoss, scenario.FillDisk, scenario.SlowDisk, scenario.Rollback)
 	rolled := r.exposedTo(scenario.Rollback)
-	pool := volume.NewPool(r.mounts, r.dir)
-	var snapshotPool *volume.Pool
-	if len(rolled) > 0 {
-		dir := filepath.Join(r.dir, "faults", "images")
+	// The disks of a pool share one journal and one device, so a rollback stalls them all. It must
+	// not reach the nodes of another role or location: a ledger member's would delay the saving of frames.
+	group := func(m *machine) string { return m.Location + "-" + string(m.Role) }
+	pool, snapshotPools := volume.NewPool(r.mounts, r.dir), map[string]*volume.Pool{}
+	r.disks = map[string]string{"disk": r.dir}
+	for _, m := range rolled {
+		if snapshotPools[group(m)] != nil {
+			continue
+		}
+		dir := filepath.Join(r.dir, "faults", "images", group(m))
 		err := os.MkdirAll(dir, 0o755)
 		if err == nil {
-			snapshotPool, err = volume.NewSnapshotPool(r.mounts, dir, poolSize)
+			snapshotPools[group(m)], err = volume.NewSnapshotPool(r.mounts, dir, poolSize)
 		}
 		if err != nil {
 			return fmt.Errorf("preparing for a rollback: %w", err)
 		}
+		r.disks[group(m)+" disks"] = r.mounts.Path(dir)
 	}
 	return each(plain, func(m *machine) (err error) {
 		if slices.Contains(rolled, m) {
-			m.volume, err = snapshotPool.Mount(m.Dir, volumeSize)
+			m.volume, err = snapshotPools[group(m)].Mount(m.Dir, volumeSize)
 		} else {
 			m.volume, err = pool.Mount(m.Dir, volumeSize)
 		}
 		return err
 	})
 }
+
+// Disks names a directory on each file system that lies beneath the nodes' data.
+func (r *Rig) Disks() map[string]string { return r.disks }
 
 // exposedTo lists the machines that a fault of one of the kinds might strike.
 func (r *Rig) exposedTo(kinds ...scenario.Kind) []*machine {

@@ -42,6 +42,7 @@ type Rig struct {
 	wan      *wan.WAN
 	clients  map[string]*wan.Host // by location
 	machines []*machine           // in the cluster file's order
+	disks    map[string]string
 	tls      *tls.Config
 	token    string
 }

@@ -28,3 +28,4 @@ func (*Rig) Traffic() map[string]Traffic                                        
 func (*Rig) Usage() map[cluster.Role]Usage                                         { return nil }
 func (*Rig) Up(string) bool                                                        { return false }
 func (*Rig) Close() error                                                          { return nil }
+func (*Rig) Disks() map[string]string                                              { return nil }
