@@ -73,10 +73,17 @@ But preemption does not wait for the frame. So the keeper holds a suspect back, 
 | **both** | 0 of 1,500 |
 
 The rests do the work. The other rule is kept because it ends a sound frame's rest as soon as preemption shows, and because rests alone leave a chance that an endless storm would meet. That chance is
-still not nil for a keeper with one worker, which is why rests are longer there. With ten workers a keeper, a frame that kills at once cost 7 workers and 58 s; one that kills after 10 s, 10 workers and 7 minutes.
-Deaths are not shared between keepers, so a frame that changes hands costs more. A program that kills every worker fails no frame, and goes on killing them.
+still not nil for a keeper with one worker, which is why rests are longer there. A program that kills every worker fails no frame, and goes on killing them.
 
-Two things went wrong on the way, one on paper. Fatal frames that close together would each have taken the others' deaths for preemption, for ever. And a slow one got a backup during its trial, whose death set its count back.
+At first a keeper kept its claim through the rests, and they had no bound. The [verification](../docs/verification.md) killed the workers of a sound frame six times, and it waited 288 s beside free workers; a longer one would have
+missed its deadline. Now other keepers may have it, and a rest ends at half of the time that is left, and then proves nothing. Deaths are not shared between keepers, so that has a price. With six keepers of ten workers:
+
+| The frame kills its worker | The claim is kept | **It is given back** |
+|---|---|---|
+| at once | 7 workers, 58 s | 23 workers, 94 s |
+| after 10 s | 10 workers, 7 minutes | 38 workers, 8 minutes |
+
+(The table before was made with the claim kept.) Two more things went wrong on the way, one on paper. Fatal frames that close together would each have taken the others' deaths for preemption, for ever. And a slow one got a backup during its trial, whose death set its count back.
 
 ## What later passes leave free
 

@@ -16,6 +16,9 @@ import (
 // doubles each time, so that no rhythm of preemption fits them all, and the fourth such death
 // in a row is the frame's failure. If other workers are lost meanwhile, the frame is
 // tried again at once, and the count begins anew.
+//
+// A suspect may be sound, and is still due. So other keepers may have it during a rest,
+// and a rest is broken off when it has taken half of what was left of the deadline.
 const (
 	deathsToSuspect = 3
 	deathsToFail    = deathsToSuspect + 4
@@ -29,7 +32,8 @@ const (
 // A suspicion is what a keeper holds against a frame whose workers have died.
 type suspicion struct {
 	deaths     int
-	fatal      *attempt // the last
+	fatal      *attempt  // the last
+	due        time.Time // the deadline, counted from the first of those attempts
 	diedAt     time.Time
 	fuse       time.Duration // the longest that one of those workers may have lasted
 	lostBefore int           // Table.lost when the attempt began that made it a suspect
@@ -62,6 +66,9 @@ func (t *Table) died(k *task, a *attempt) {
 	} else {
 		k.deaths = deathsToSuspect
 	}
+	if k.fatal == nil {
+		k.due = a.started.Add(t.config.Deadline)
+	}
 	if k.deaths == deathsToSuspect {
 		k.lostBefore = a.lostBefore
 	}
@@ -76,6 +83,8 @@ func (t *Table) examine(k *task) (awaiting bool) {
 	switch {
 	case !k.suspect() || k.verdict != nil:
 	case t.lost-k.lostBefore > t.counts.Workers/bystanders:
+		k.acquit()
+	case k.needsAttempt() && k.diedAt.Before(k.due) && t.now.Sub(k.diedAt) > k.due.Sub(t.now):
 		k.acquit()
 	case k.deaths < deathsToFail:
 		t.findSoundWorker(k)

@@ -54,6 +54,9 @@ func TestAFrameThatKillsItsWorkersFails(t *testing.T) {
 			for i := range c.workers * len(w.keepers) {
 				w.hire(w.keepers[i%len(w.keepers)], c.slots)
 			}
+			for _, k := range w.keepers {
+				k.config.Deadline = 15 * time.Minute
+			}
 			killed := w.fatal(c.after, func(key frame.Key) bool { return slices.Contains(c.frames, key) })
 			w.detect(30)
 			w.settle(10*time.Minute, c.frames...)
@@ -62,6 +65,22 @@ func TestAFrameThatKillsItsWorkersFails(t *testing.T) {
 				t.Errorf("more than %d", most)
 			}
 		})
+	}
+}
+
+// Its rests used to add up to 36 minutes, during which its keeper kept it from all others.
+func TestASoundFrameThatLosesSixWorkersIsNotLate(t *testing.T) {
+	for keepers, limit := range map[int]time.Duration{1: 15 * time.Minute, 4: 2 * time.Minute} {
+		w := newWorld(t, 1, 2, 0)
+		for _, k := range w.keepers[:keepers] {
+			k.config.Deadline = 15 * time.Minute
+			w.hire(k, 1)
+		}
+		w.program = logNormal(10*time.Second, 0)
+		unlucky := prompt("s000", 0)
+		w.fatal(8*time.Second, func(key frame.Key) bool { return key == unlucky && len(w.triedBy(key)) <= 6 })
+		w.emit(2)
+		w.settle(limit)
 	}
 }
 

@@ -148,18 +148,9 @@ func (t *Table) place(k *task, slots *budget) {
 		k.needySince = time.Time{}
 	} else if k.needySince.IsZero() {
 		k.needySince = t.now
-	} else if t.since(k.needySince) >= t.keepFor(k) {
+	} else if t.since(k.needySince) >= giveBackAfter {
 		t.giveBack(k)
 	}
-}
-
-// keepFor is how long a claim may wait for a worker. A suspect's is kept through
-// its rest, since another keeper would begin with it from the start.
-func (t *Table) keepFor(k *task) time.Duration {
-	if k.suspect() && t.counts.Workers > 0 {
-		return giveBackAfter + 2*t.rest(k)
-	}
-	return giveBackAfter
 }
 
 // reclaim sees to a task that has no claim: one that was given back, lost in a
