@@ -61,12 +61,24 @@ func ordered(ranges record.Ranges, known int) bool {
 
 // known: a catalog covers every frame that was acknowledged before its as_of, and in the end the whole run.
 func known(h *history, v *Verdict) {
+	acked := map[string][]time.Time{} // for each frame, when it or a later one was first acknowledged
+	for stream, frames := range h.byStream {
+		acked[stream] = make([]time.Time, len(frames))
+		first := h.end.To.Add(time.Hour)
+		for n, f := range slices.Backward(frames) {
+			if put, ok := f.first(acknowledged); ok && put.To.Before(first) {
+				first = put.To
+			}
+			acked[stream][n] = first
+		}
+	}
 	for _, e := range h.catalogs {
 		v.require(e.Catalog.AsOf.Before(e.To.Add(clocksAgree)), e.To, "%s is as of the future: %s", e.Catalog.Keeper, clock(e.Catalog.AsOf))
 		asOf := e.Catalog.AsOf.Add(-clocksAgree)
 		for stream, frames := range h.byStream {
 			s := streamOf(e, stream)
-			i := slices.IndexFunc(frames[max(0, min(s.Known, len(frames))):], func(f *frame) bool {
+			sent, _ := slices.BinarySearchFunc(acked[stream], asOf, time.Time.Compare)
+			i := slices.IndexFunc(frames[max(0, min(s.Known, sent)):sent], func(f *frame) bool {
 				put, acked := f.first(acknowledged)
 				return acked && put.To.Before(asOf) && !h.forgot(f, put.From, e.To)
 			})

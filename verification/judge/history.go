@@ -3,6 +3,7 @@ package judge
 import (
 	"errors"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -16,7 +17,8 @@ type history struct {
 	end                                              record.Event
 	catalogs, listings, reads, faults, probes, loads []record.Event
 	keepers, sites                                   []string
-	finalCatalogs                                    map[string]record.Event // by keeper
+	before                                           map[*record.Catalog]record.Event // each catalog's predecessor from the same keeper
+	latestCatalogs, finalCatalogs                    map[string]record.Event          // by keeper
 	frames                                           []*frame
 	byStream                                         map[string][]*frame
 }
@@ -37,7 +39,7 @@ type result struct {
 }
 
 func newHistory(events []record.Event) (*history, error) {
-	h := &history{finalCatalogs: map[string]record.Event{}, byStream: map[string][]*frame{}}
+	h := &history{before: map[*record.Catalog]record.Event{}, latestCatalogs: map[string]record.Event{}, finalCatalogs: map[string]record.Event{}, byStream: map[string][]*frame{}}
 	for _, e := range events {
 		if e.Plan != nil {
 			h.Plan = *e.Plan
@@ -95,7 +97,8 @@ func (h *history) addCatalog(e record.Event) {
 	if e.Catalog.Final {
 		h.finalCatalogs[e.Catalog.Keeper] = e
 	}
-	h.eachKnown(e, func(s record.Stream, f *frame) {
+	h.before[e.Catalog], h.latestCatalogs[e.Catalog.Keeper] = h.latestCatalogs[e.Catalog.Keeper], e
+	h.eachNew(e, func(s record.Stream, f *frame) {
 		state := s.State(f.Frame)
 		f.wasHeld = f.wasHeld || state == "held"
 		if f.saved.IsZero() && state == "saved" {
@@ -123,6 +126,31 @@ func (h *history) eachKnown(e record.Event, visit func(record.Stream, *frame)) {
 			visit(s, f)
 		}
 	}
+}
+
+// eachNew is eachKnown without the first frames of a stream, as far as the keeper's last catalog said just the same of them.
+// A long run could not be judged otherwise.
+func (h *history) eachNew(e record.Event, visit func(record.Stream, *frame)) {
+	for _, s := range e.Catalog.Streams {
+		old, frames := streamOf(h.before[e.Catalog], s.Stream), h.byStream[s.Stream]
+		same := min(old.Known, agreeUntil(old.Unsaved, s.Unsaved), agreeUntil(old.Missing, s.Missing))
+		for n := max(0, same); n < min(s.Known, len(frames)); n++ {
+			visit(s, frames[n])
+		}
+	}
+}
+
+func agreeUntil(a, b record.Ranges) int {
+	for len(a) > 0 && len(b) > 0 && a[0] == b[0] {
+		a, b = a[1:], b[1:]
+	}
+	until := math.MaxInt
+	for _, rest := range []record.Ranges{a, b} {
+		if len(rest) > 0 {
+			until = min(until, rest[0].From)
+		}
+	}
+	return until
 }
 
 // streamOf is one stream of a catalog. If it is left out, nothing is known of it.

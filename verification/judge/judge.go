@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/verification/record"
@@ -76,11 +77,13 @@ func Judge(events []record.Event) (Report, error) {
 		return Report{}, err
 	}
 	report := Report{Figures: h.figures()}
+	var running sync.WaitGroup
 	for _, check := range checks {
 		v := &Verdict{Name: check.name, history: h}
-		check.run(h, v)
+		running.Go(func() { check.run(h, v) })
 		report.Verdicts = append(report.Verdicts, v)
 	}
+	running.Wait()
 	probes := map[string]*Verdict{}
 	for _, e := range h.probes {
 		name := e.Probe.Check

@@ -44,7 +44,7 @@ func (h *history) trueReasons(f *frame) []string {
 func noFalseWord(h *history, v *Verdict) {
 	for _, e := range h.catalogs {
 		lie := ""
-		h.eachKnown(e, func(s record.Stream, f *frame) {
+		h.eachNew(e, func(s record.Stream, f *frame) {
 			switch state := s.State(f.Frame); {
 			case state == "lost":
 				if r, _ := s.Unsaved.Find(f.Frame); h.safeAt(f, r.LostAt) {

@@ -155,24 +155,30 @@ func unsavedSurvives(h *history, v *Verdict) {
 
 // notWithdrawn: once a keeper has said saved, it never says otherwise, and nor does its peer a little later.
 func notWithdrawn(h *history, v *Verdict) {
-	said := map[string]map[*frame]time.Time{}
+	said := map[string]map[string][]time.Time{} // by keeper, stream and frame
+	top := map[string]int{}                     // no frame from here on has been called saved yet
 	for _, keeper := range h.keepers {
-		said[keeper] = map[*frame]time.Time{}
+		said[keeper] = map[string][]time.Time{}
+		for stream, frames := range h.byStream {
+			said[keeper][stream] = make([]time.Time, len(frames))
+		}
 	}
 	for _, e := range h.catalogs {
 		keeper, denial := e.Catalog.Keeper, ""
+		h.eachNew(e, func(s record.Stream, f *frame) {
+			if first := &said[keeper][s.Stream][f.Frame]; first.IsZero() && s.State(f.Frame) == "saved" {
+				*first, top[s.Stream] = e.To, max(top[s.Stream], f.Frame+1)
+			}
+		})
 		for stream, frames := range h.byStream {
 			s := streamOf(e, stream)
-			for _, f := range frames {
-				if f.saved.IsZero() || f.saved.After(e.To) {
-					continue
-				}
-				if s.State(f.Frame) == "saved" {
-					if _, ok := said[keeper][f]; !ok {
-						said[keeper][f] = e.To
+			for _, r := range append(slices.Clone(s.Unsaved), record.Range{From: s.Known, To: top[stream]}) {
+				for n := max(0, r.From); n < min(r.To, top[stream]); n++ {
+					if f := frames[n]; !f.saved.IsZero() {
+						if who := h.contradicted(said, e, f); who != "" {
+							denial = f.Key.String() + " " + s.State(n) + ", which " + who + " called saved at " + clock(said[who][stream][n])
+						}
 					}
-				} else if who := h.contradicted(said, e, f); who != "" {
-					denial = f.Key.String() + " " + s.State(f.Frame) + ", which " + who + " called saved at " + clock(said[who][f])
 				}
 			}
 		}
@@ -181,10 +187,11 @@ func notWithdrawn(h *history, v *Verdict) {
 }
 
 // contradicted names a keeper whose word a catalog should not have gone back on.
-func (h *history) contradicted(said map[string]map[*frame]time.Time, e record.Event, f *frame) string {
+func (h *history) contradicted(said map[string]map[string][]time.Time, e record.Event, f *frame) string {
 	keeper := e.Catalog.Keeper
 	i := slices.IndexFunc(h.keepers, func(who string) bool {
-		at, ok := said[who][f]
+		at := said[who][f.Stream][f.Frame]
+		ok := !at.IsZero()
 		if who != keeper {
 			at = at.Add(peerLag)
 		}

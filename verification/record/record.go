@@ -5,6 +5,7 @@ package record
 import (
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -125,12 +126,10 @@ type Range struct {
 // Ranges are a list in a catalog.
 type Ranges []Range
 
-// Find returns the range that has a frame.
+// Find returns the range that has a frame. It relies on their order, which the judge checks of every catalog.
 func (rs Ranges) Find(frame int) (Range, bool) {
-	for _, r := range rs {
-		if r.From <= frame && frame < r.To {
-			return r, true
-		}
+	if i := sort.Search(len(rs), func(i int) bool { return frame < rs[i].To }); i < len(rs) && rs[i].From <= frame {
+		return rs[i], true
 	}
 	return Range{}, false
 }
