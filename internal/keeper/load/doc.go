@@ -2,7 +2,7 @@
 // cannot give a whole cluster. Buffers, stores and workers are stand-ins, which speak
 // the real protocol and have no bytes. It has only benchmarks, and each takes minutes:
 //
-//	go test ./internal/keeper/load -timeout 1h -bench Year   # or Tenfold, or WholeRun
+//	go test ./internal/keeper/load -timeout 1h -bench Year   # or Tenfold, WholeRun or Share
 //
-// docs/scale.md has the figures.
+// Share alone has a real buffer and real stores. docs/scale.md has the figures.
 package load

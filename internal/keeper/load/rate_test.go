@@ -51,10 +51,10 @@ func (r *run) drain(pause func()) {
 	}
 }
 
-// BenchmarkWholeRun takes a run's 8.64 M frames in a quarter of an hour, with Corbel away for a fifth of it.
+// BenchmarkWholeRun takes a run's 8.64 M frames in twelve minutes, with Corbel away for a fifth of it.
 func BenchmarkWholeRun(b *testing.B) {
 	site := local.SiteShape{Stores: 16, Keepers: 3, Workers: 30, Slots: 100}
-	r := &run{stage: newStage(b, 80, 240, site), frames: runFrames, period: 25 * time.Millisecond, work: 100 * time.Millisecond}
+	r := &run{stage: newStage(b, 80, 240, site), frames: runFrames, period: 20 * time.Millisecond, work: 100 * time.Millisecond}
 	r.begin(1)
 	const steps = 30
 	for step := uint32(1); step <= steps; step++ {
