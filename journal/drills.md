@@ -87,6 +87,8 @@ disk is the likely cause of their late results and refusals (45 also met the bug
 keeper also lagged another of its site by up to 5.5 s in saying `saved`, and a stalled disk is a fault that Butterfly should ride out.
 A whole site's stores slowed to 20 kB/s, or full, did not reproduce it. The records later gave [the cause](review.md): it also takes a restart at the other site.
 
+Seeds 200 to 213 were played at `d8e1d91`, and 214 to 225 at `3fd5878` with the rig's disks [set apart](#eight-drills-on-one-disk), two at a time at a load of about 100. All 26 passed at their first play, with outputs audited on each site's own disks.
+
 ## Eight drills on one disk
 
 one-machine.yaml once **failed** beside seven other drills and the simulation, at a load of 300: 39 frames read `saved` up to 13 s late "with nothing wrong". Nothing was lost. Its logs show stores of *both* sites

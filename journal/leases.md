@@ -83,7 +83,7 @@ missed its deadline. Now other keepers may have it, and a rest ends at half of t
 | at once | 7 workers, 58 s | 23 workers, 94 s |
 | after 10 s | 10 workers, 7 minutes | 38 workers, 8 minutes |
 
-(The table before was made with the claim kept.) Two more things went wrong on the way, one on paper. Fatal frames that close together would each have taken the others' deaths for preemption, for ever. And a slow one got a backup during its trial, whose death set its count back.
+(The table before was made with the claim kept; with it given back, 500 of those schedules failed no sound frame.) Two more things went wrong on the way, one on paper. Fatal frames that close together would each have taken the others' deaths for preemption, for ever. And a slow one got a backup during its trial, whose death set its count back.
 
 ## What later passes leave free
 
