@@ -14,6 +14,7 @@ const (
 	maxReported = 256
 	maxPartials = 64
 	stuckAfter  = 500 * time.Millisecond
+	maxStuck    = 32
 )
 
 // A transfer is one copy on its way to a store.
@@ -138,13 +139,16 @@ func (s *store) report() {
 	s.sortLink()
 	report.Waiting = make([]gate.Request, 0, min(len(s.onLink), maxReported))
 	waiting := make([]*transfer, 0, maxReported)
+	stuck := 0
 	for _, t := range s.onLink {
 		if t.class.InPieces() {
 			report.Pieces++
 		}
 		if !t.started && len(waiting) < maxReported {
 			waiting, report.Waiting = append(waiting, t), append(report.Waiting, s.request(t))
-		} else if t.started && w.t-t.progress < stuckAfter {
+		} else if t.started && w.t-t.progress >= stuckAfter && stuck < maxStuck {
+			stuck++
+		} else if t.started {
 			report.Moving += s.request(t).Weight
 		}
 	}

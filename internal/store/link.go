@@ -23,6 +23,9 @@ const (
 	// stuckAfter is how long a transfer may go without a byte and still count as
 	// using the link. One whose source has died must not hold up the others.
 	stuckAfter = 500 * time.Millisecond
+	// maxStuck is how many are let off so. On a jammed link all look stuck, and
+	// admitting more for each of them would keep it jammed.
+	maxStuck = 32
 	// A keeper that does not answer within gateWait is left alone for passOverFor.
 	gateWait, passOverFor = 250 * time.Millisecond, 2 * time.Second
 	// roundTripLife is how long the shortest round trip is believed.
@@ -169,13 +172,17 @@ func (l *link) report() (report gate.Report, waiting []*transfer, idle bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	report.Arrived, report.RoundTrip, l.arrived = l.arrived, l.roundTrip, 0
+	stuck := 0
 	for t := range l.transfers {
 		if t.class.InPieces() {
 			report.Pieces++
 		}
-		if !t.started {
+		switch {
+		case !t.started:
 			waiting = append(waiting, t)
-		} else if time.Since(t.progress) < stuckAfter {
+		case time.Since(t.progress) >= stuckAfter && stuck < maxStuck:
+			stuck++
+		default:
 			report.Moving += l.request(t).Weight
 		}
 	}
