@@ -105,7 +105,7 @@ type Report struct {
 	Waiting []Request // sorted, best first
 	// Pieces is how many of its transfers come in pieces, moving or waiting.
 	Pieces int
-	// RoundTrip is the least time that a request across the link has lately taken, or 0.
+	// RoundTrip is the least time that connecting across the link has taken, or 0.
 	RoundTrip time.Duration
 }
 

@@ -28,8 +28,6 @@ const (
 	maxStuck = 32
 	// A keeper that does not answer within gateWait is left alone for passOverFor.
 	gateWait, passOverFor = 250 * time.Millisecond, 2 * time.Second
-	// roundTripLife is how long the shortest round trip is believed.
-	roundTripLife = time.Minute
 )
 
 // A transfer is one copy on its way to this store.
@@ -68,8 +66,9 @@ type link struct {
 	transfers map[*transfer]struct{}
 	arrived   int64
 	grant     gate.Grant // the latest
+	// roundTrip is the least ever. A later one may include a queue, and a window
+	// made from that would keep the queue there. If the path does lengthen, the gate stretches.
 	roundTrip time.Duration
-	measured  time.Time
 }
 
 func newLink(n *node.Node) *link {
@@ -218,12 +217,13 @@ type meter struct {
 }
 
 // meter is called when a part's answer begins, with how much of the copy is yet to arrive.
-func (l *link) meter(t *transfer, body io.Reader, remaining int64) *meter {
+func (l *link) meter(t *transfer, from *cluster.Node, body io.Reader, remaining int64) *meter {
+	took := min(l.Client.RoundTrip(from), stuckAfter)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	t.remaining = remaining
-	if took := time.Since(t.progress); t.class != gate.Local && (took < l.roundTrip || time.Since(l.measured) > roundTripLife) {
-		l.roundTrip, l.measured = min(took, stuckAfter), time.Now()
+	if t.class != gate.Local && (l.roundTrip == 0 || took < l.roundTrip) {
+		l.roundTrip = took
 	}
 	return &meter{link: l, transfer: t, body: body}
 }

@@ -119,7 +119,7 @@ func (s *store) fetchPart(ctx context.Context, t *transfer, from *cluster.Node, 
 		return true, wire.Errorf(http.StatusBadGateway, "%s from %s: %v", t.key, from.Name, err)
 	}
 	defer body.Close()
-	incoming := s.link.meter(t, body, source.Size-part.Offset)
+	incoming := s.link.meter(t, from, body, source.Size-part.Offset)
 	if p.writer == nil {
 		if p.writer, err = s.holder.Create(t.key, source.Size); err != nil {
 			return false, err

@@ -64,8 +64,9 @@ type peer struct {
 	addr        string
 	calls, bulk *http.Transport
 
-	mu   sync.Mutex
-	dial *dial // the latest
+	mu        sync.Mutex
+	dial      *dial         // the latest
+	roundTrip time.Duration // the quickest that a bulk connection was accepted
 }
 
 // A dial is one attempt to connect, shared by all the calls that wait for it.
@@ -86,7 +87,7 @@ func (c *Client) peer(to *cluster.Node) *peer {
 		p.calls.Protocols.SetHTTP2(true)
 		p.calls.DialContext = dialImpatient
 		p.bulk.Protocols.SetHTTP1(true)
-		p.bulk.DialTLSContext = pacedDialer(p.bulk)
+		p.bulk.DialTLSContext = p.pacedDialer()
 		c.peers[key] = p
 	}
 	return p

@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"net/http"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
 // maxHandshakes bounds the bulk connections to one peer that are being opened at once.
@@ -19,9 +21,9 @@ type answered struct{}
 
 var errNotNeeded = errors.New("the transfer no longer needs a connection")
 
-// pacedDialer opens a transport's connections a few at a time. A transfer that
+// pacedDialer opens a peer's bulk connections a few at a time. A transfer that
 // waits meanwhile takes whichever comes free first.
-func pacedDialer(t *http.Transport) func(ctx context.Context, network, addr string) (net.Conn, error) {
+func (p *peer) pacedDialer() func(ctx context.Context, network, addr string) (net.Conn, error) {
 	turns := make(chan struct{}, maxHandshakes)
 	return func(ctx context.Context, network, addr string) (net.Conn, error) {
 		needless, _ := ctx.Value(answered{}).(chan struct{})
@@ -31,16 +33,35 @@ func pacedDialer(t *http.Transport) func(ctx context.Context, network, addr stri
 		case <-needless:
 			return nil, errNotNeeded
 		}
-		raw, err := t.DialContext(ctx, network, addr)
+		began := time.Now()
+		raw, err := p.bulk.DialContext(ctx, network, addr)
 		if err != nil {
 			return nil, err
 		}
+		p.connectedIn(time.Since(began))
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
-		conn := tls.Client(raw, t.TLSClientConfig)
+		conn := tls.Client(raw, p.bulk.TLSClientConfig)
 		if err := conn.HandshakeContext(ctx); err != nil {
 			return nil, errors.Join(err, raw.Close())
 		}
 		return conn, nil
 	}
+}
+
+func (p *peer) connectedIn(took time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.roundTrip == 0 || took < p.roundTrip {
+		p.roundTrip = took
+	}
+}
+
+// RoundTrip is the least time that it has taken to connect to a node for a transfer, or 0.
+// The node's kernel answers that, so it does not count how busy the node is.
+func (c *Client) RoundTrip(to *cluster.Node) time.Duration {
+	p := c.peer(to)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.roundTrip
 }
