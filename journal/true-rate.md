@@ -37,3 +37,7 @@ In that sag the slowest first copy now takes 3.9 s with fast connections, and 4.
 ## A second fault that fed the first
 A frame that was not at both sites after two seconds got an extra copy. At 25 MB/s a 50 MB frame needs those two seconds just to cross, so every frame got one, which doubled the work of stores that were already the bottleneck.
 The two seconds now begin after the time that the frame's bytes need.
+
+## Back on the testbed
+With both fixes, the two shapes that had failed ran at the full rate, with default socket buffers as before: four buffers, and sixteen, which sent 4,806 MB/s in place of 2,592. The machines were not the same ones,
+and the two fixes were not tried apart. **A wrong guess:** that large socket buffers could only help. They cut transit from 1.2 to 0.8 s, but 13 to 20% of the bytes were sent twice, and the one run that failed had them.
