@@ -51,5 +51,8 @@ Each of these had been changed by its author after it failed. A second reader he
 | Each node of `verification` has its own process session (3165492) | As strict. It keeps a stray SIGHUP from a paused node, and changes no check |
 | The audit waits one `scrub_period` after bits flip (adc03da) | **The check was wrong**: it read three rotten frames 37.1 s into a 40 s period. No wrong byte was served, and the other site had them. The record cannot say whether the scrubber would have come in time. The assertions are the same, but **looser than "within `scrub_period`"**: the wait comes on top of recovery and settling, which took 28 s in that run, so a scrubber that took 60 s could pass. To be as strict, read that site's own copies when the period ends |
 | `TestRenewingRestartingAndRebuilding`, mended (ed32b22) | What ed9dd9f lost is back: keepers and workers start empty before the stores, nothing is restarted, and the same audits follow. **The new 503 check is weak**: it asks once, as soon as the port opens, when a keeper that is merely catching up says 503 too. The stores follow at once, so no long wait for them is tried. The simulation's seed 710 is what guards the rule. This verdict and the last are from reading, with nothing run |
+| The rig has one snapshot file system for each role and location (4143bb7) | Sound. Scenarios, limits and checkers are the same. It removes a fault that no scenario asks for, a ledger member's rollback stalling a site's stores; `slow_disk` scripts that one |
+| The audit reads outputs with `local=true` (d8e1d91) | Stricter. It asks again only until `settle` is over, and only while the other site serves the output |
+| The simulation does not check a catalog that its keeper would refuse (3295a84) | Right, since no client sees it. But a keeper that refused for ever would have passed, so in calm that is now a violation (e69b7a0) |
 
 **Left open.** Nodes pool an unused connection for five minutes, where servers keep it for two.
