@@ -35,6 +35,7 @@ type stage struct {
 
 func newStage(b *testing.B, buffers, streams int, site local.SiteShape) *stage {
 	shape := local.Shape{Buffers: buffers, Sites: [2]local.SiteShape{site, site}, Ledgers: 1}
+	shape.Capacity = []cluster.Size{270e3} // for BenchmarkShare: ten buffers' 90 s of its frames
 	shape.Programs = map[string]cluster.Program{frame.Prompt: {Command: []string{"cat"}}}
 	for i := range streams {
 		shape.Streams = append(shape.Streams, fmt.Sprintf("s%04d", i))
