@@ -25,6 +25,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A member that has forgotten](ledger-amnesia.md) | A guard filters raft's messages after every start | Plain etcd lost 100 acknowledged writes; the guard none in 5,000 seeds |
 | **At size** | | |
 | [A keeper with a year of runs](keeper-at-scale.md) | Settled runs are reviewed one at a time; 1,024 frames share a home | Their ranges take 63 MB of heap, down from 463 |
+| [Ten times the frames, for real](ten-times.md) | One shared program for each worker; polls gather news | 60,000 slots in 60 processes; 9 ms of CPU a frame |
 | [Bursts of handshakes](handshake-storm.md) | Eight at a time to a peer | Before: 36,000 failed handshakes for 96,000 frames |
 | [Slow connections look like a full link](true-rate.md) | The gate admits more for a moment, and sees whether more arrives | Sixteen buffers sent 53% of what was due; lighter weights at the gate, 55% |
 | [A jam must not feed itself](jammed-link.md) | Stuck transfers count, beyond a few; the round trip is timed by connecting | halcyon.yaml collapsed on a starved machine, and stayed so |

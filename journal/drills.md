@@ -46,8 +46,8 @@ The real binary passes the same drills.
 The plan was one resident copy of the program in each slot. Measured, a copy is 4.2 MB of private memory and 9 threads; with
 `GOMAXPROCS=1`, still 7. Memory would do (25 GB). Threads would not: 42,000, where `pid_max` is 32,768. Starting the binary for each
 frame cost 47 ms of CPU on a loaded machine, which is 11 cores at 240 frames a second, and leaves 2,400 copies asleep at once anyway.
-So above 200 slots each copy passes its pipes to the drill and becomes `sleep`, one thread. What that gives up: a poison frame
-closes the pipes without ending the process, and a paused worker's frames go on being "worked on".
+So above 200 slots the program is [shared](ten-times.md): one process for each worker. What that gives up: a poison frame
+closes its socket without ending the process.
 
 ## The size of a history
 

@@ -24,7 +24,9 @@ The first two cures alone gave 12 CPU seconds and still 1.3 GB, and still a 503.
 *edition*: it is made outside the lock, compressed once, and served when out of date for ten times as long as it took to make, 250 ms at most. That bounds the cost at a
 tenth of a core for small catalogs and leaves them as fresh as before, and its `as_of` is its own. Caching each stream's part was not built: in a live run every stream changes every second.
 
-**Not cured.** A restarted store's inventory is still taken in under the lock in one piece, since half of it would look like a damaged disk. When all 16 of a site restart together, readers wait for seconds.
+**A restarted store** was at first forgotten and heard again under one hold of the lock, since half an inventory would look like a damaged disk. When 16 restarted, the readers' p99 was 1.0 s. But only *absence* needs the whole.
+Since `7d6ae05` each 512 entries replace what they mention, and one that says nothing new changes nothing. The store has *answered*, and lacks what it left out, only with the last. The p99 is 22 ms.
+A run's holders also share their sets of frames, which recur because its streams move from store to store together. With both, the peak fell from 1,273 to 647 MiB; they were not measured apart.
 
 ## Ten times the frames: a convoy
 At 2,400 frames a second the keepers used a quarter of a core and granted almost no leases. The CPU profile said nothing. The goroutine dump had 1,315 polls waiting
