@@ -41,3 +41,7 @@ The two seconds now begin after the time that the frame's bytes need.
 ## Back on the testbed
 With both fixes, the two shapes that had failed ran at the full rate, with default socket buffers as before: four buffers, and sixteen, which sent 4,806 MB/s in place of 2,592. The machines were not the same ones,
 and the two fixes were not tried apart. **A wrong guess:** that large socket buffers could only help. They cut transit from 1.2 to 0.8 s, but 13 to 20% of the bytes were sent twice, and the one run that failed had them.
+
+**Still open.** A later run of four buffers failed at 77%, on slower machines, one of which could send only 256 MB/s of plain TCP. It was not starvation: the window was 140 to 1,400 MB, where the passing run had 180.
+Two more buffers fell behind after 35 s, with bursts of failed fetches at one site and then the other, and 7% retransmitted. The suspects are the stretch, which may admit too much when one source is the limit, and the extra
+copies that late frames get. Neither was tested. The next step is a drill with one buffer's own link capped a tenth below its load, to see whether the others suffer.

@@ -18,12 +18,12 @@ load:
   queries: {clients: 20, every: 10s}
 wan: {delay: 25ms, loss: 0.1%, link: 1.5}
 faults:
-  - {at: 15s, for: 50s, do: sag, target: corbel, to: 40%}
-  - {at: 79s, for: 22s, do: preempt, target: [ridgeway/worker, corbel/worker], share: 50%}
-  - {at: 111s, for: 10s, do: power_loss, target: readout/buffer, count: 1}
-  - {at: 111s, for: 10s, do: power_loss, target: corbel/store, count: 1}
-  - {at: 111s, for: 10s, do: power_loss, target: ridgeway/control, count: 1}
-  - {at: 140s, for: 65s, do: cut, target: corbel}
-  - {at: 174s, for: 74s, do: wipe, target: ridgeway/store, count: 1}
-  - {at: 174s, for: 112s, do: wipe, target: corbel/control, count: 1}
+  - {at: 18s, for: 50s, do: sag, target: corbel, to: 40%}
+  - {at: 82s, for: 22s, do: preempt, target: [ridgeway/worker, corbel/worker], share: 50%}
+  - {at: 114s, for: 10s, do: power_loss, target: readout/buffer, count: 1}
+  - {at: 114s, for: 10s, do: power_loss, target: corbel/store, count: 1}
+  - {at: 114s, for: 10s, do: power_loss, target: ridgeway/control, count: 1}
+  - {at: 143s, for: 65s, do: cut, target: corbel}
+  - {at: 177s, for: 71s, do: wipe, target: ridgeway/store, count: 1}
+  - {at: 177s, for: 109s, do: wipe, target: corbel/control, count: 1}
 expect: {throttled: false, unsaved_at_most: 2.0%, attempts_at_most: 1.08}
