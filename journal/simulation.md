@@ -19,8 +19,10 @@ None lost a saved frame or gave a frame two results. Each is kept as a test in `
 | A catch-up of 8.5 minutes where 3.3 would do | A piece is an eighth of the gate's window, and the window follows the rate. With few transfers on an idle link, each shrank the other. One 50 MB frame took two minutes to repair | The last few transfers share the whole window: 7 s |
 | Reading `custody`, then a written schedule | A first copy rotted before it was doubled. The buffer went on believing its store, and repair leaves a buffer's frames to the buffer. With the other site dark, the frame had no result until that site returned: 114 s here, and two hours in a long outage | After three failed extra copies, the source is asked for again: 12 s |
 | Seed 516 | A keeper showed frames as saved while none of its stores could record that. After a restart it withdrew them for a moment | A new keeper takes a buffer's word too |
+| Seed 20814 | A buffer orders an eighth of itself at a time, here three frames. The gate saw no more waiting, and gave a fifth of a short link to pinned frames that free no room. A frame was refused ten seconds after a site was back | While first copies wait in a crowded buffer, its pinned frames that no site has are withdrawn |
+| A profile at true size | Of an output's two copies in one site, the first by name became the primary, unless only one had been heard of. Where that was not the home, both stores could end with every other output, for good | The home's copy is the primary |
 
-Random schedules did not find the rotten copy, since their checker excuses a late result near any serious fault. It is the weakest of the six.
+Random schedules did not find the rotten copy, since their checker excuses a late result near any serious fault. It is the weakest of the six checkers.
 
 Seeds 4220, 5057 and 5505 also refused frames needlessly, two of them on links of about 100 kB/s. They pass since the changes above, but which one cured them was not worked out.
 
@@ -28,9 +30,34 @@ Seed 4419 failed once more, for a second reason: a buffer was nearly full after 
 refused a frame that a neighbour could have taken. A crowded buffer now turns to another store when one has acknowledged nothing for three quarters of a second. A flat limit cured that seed and
 broke seed 1259, whose 50 MB frames take that long anyway, so the limit grows with the frame. Moving only first copies was not enough either: the extra copies waited at the same dead store.
 
+## True size
+
+**Catch-up got worse when backfill went to pieces:** 1.38 of the ideal at link 1.5 and 3.2 at 2.5, from 1.05 and 1.47. A fetch has one piece of 4 MB on its way, so it moves about 30 MB/s however idle
+the link is, and a keeper had 256. After a minute dark on a link of 30 GB/s, which allows 43 s:
+
+| Fetches in flight | 256 | 1,024 | 2,048 | 4,096 |
+|---|---|---|---|---|
+| Catch-up | 135 s | 59 s | 49 s | 49 s |
+
+So the budget was the whole reason. A flat 2,048 would lengthen every report of a small cluster, and larger pieces would undo [why there are pieces](backfill.md). A site now has 128 for each store, and a
+keeper at least 256. The two rows came back to 1.05 and 1.09, and the short true-size runs now fail if catch-up is slow. Real processes have not been run at this rate.
+
+**Playing ten hours.** We wanted the simulation five times cheaper, and got less than two: 0.21 CPU seconds a simulated one became 0.12, and 0.35 became 0.2 to 0.3 in a repayment. The profile is flat, and mostly
+waits for memory. Sets now return an operand when nothing changed, the view and the planner keep lists where they sorted maps, and claims are kept as sorted ranges; the traces of 40 schedules were identical
+before and after. A tenth or so of the gain is from a lazier collector, huge pages and a profile-guided build, which are not in the test. Playing the two sites on two cores was not tried: it would save a fifth at most.
+
+One change was to the model. Inventories that came a second apart and out of step showed a keeper an output's second copy before its first, which no healthy keeper sees. They now beat together. The worst wait in the
+dark at link 2.5 has risen from 28.6 s to 33.8 s. We suspect this change, and did not isolate it.
+
 ## Still open
 
-- **A sag leaves many gaps.** A dark site lacks one span of each stream. After 20 minutes at 40% it lacks about 50 to 120, because the few live copies that fit are not always the same streams'. We had meant to shed in long spans.
+- **A small, full buffer on one short link can refuse for more than eight seconds** after a site is back. Seed 20814 was one in 3,000, so we aimed 450 schedules at it: a buffer of 12 to 30 s, 50 MB frames,
+  a link of 1.2, and the other site cut off, at a tenth, or well (`-run FullBuffers -long`, which fails). 80 broke promise 6, and 48 still do. The refusals have their records. In three that we read, under the rival below, first copies
+  sat at the slow site until they were rescued, or a cold gate admitted them all at once so that none finished early, or pins left room for six frames. Keeping six first copies in flight whatever their size
+  left only 23, but broke seeds 1259 and 4419; no bound at all left 39. Halcyon's buffers hold 270 frames, and no row fills more than a third.
+- **A site's fetches are shared out by the cluster file,** so a keeper's share is not taken over while it is down.
+
+- **A sag leaves many gaps.** A dark site lacks one span of each stream. After 20 minutes at 40% it lacks about 50 to 120, because the few live copies that fit are not always the same streams'. We had meant to shed in long spans. The ragged streams are those at the edge of what fits, which moves with each second's frame sizes. Long spans would mean not sending a stream for a while after the link is well again, so we left it.
 
 ## Where the checkers were wrong
 

@@ -27,7 +27,10 @@ func TestHalcyon(t *testing.T) {
 			preemption := Preemption(link, 0.05, time.Hour)
 			many := preemption.Tenth() // with as many workers to preempt, and smaller ones
 			many.Workers, many.Slots = preemption.Workers, preemption.Slots/10
+			brief, half := dark, dark // the detector stops before the debt is repaid
+			brief.Frames, half.Frames = 130*60, min(dark.Frames, 5*3600)
 			for name, setup := range map[string]Setup{
+				"2h10m-dark": brief, "5h-dark": half,
 				"sag": sag, "dark": dark, "preemption": preemption,
 				"tenth-sag": sag.Tenth(), "tenth-dark": dark.Tenth(), "tenth-preemption": many,
 			} {
