@@ -52,7 +52,7 @@ dark at link 2.5 has risen from 28.6 s to 33.8 s. We suspect this change, and di
 ## Still open
 
 - **A small, full buffer on one short link can refuse for more than eight seconds** after a site is back. Seed 20814 was one in 3,000, so we aimed 450 schedules at it: a buffer of 12 to 30 s, 50 MB frames,
-  a link of 1.2, and the other site cut off, at a tenth, or well (`-run FullBuffers -long`, which fails). 80 broke promise 6, and 48 still do. The refusals have their records. In three that we read, under the rival below, first copies
+  a link of 1.2, and the other site cut off, at a tenth, or well (`-run FullBuffers -long`, which fails). 80 broke promise 6, and 48 still do, as does seed 102860, one of 3,254 fresh ones, which failed before the fix too. The refusals have their records. In three that we read, under the rival below, first copies
   sat at the slow site until they were rescued, or a cold gate admitted them all at once so that none finished early, or pins left room for six frames. Keeping six first copies in flight whatever their size
   left only 23, but broke seeds 1259 and 4419; no bound at all left 39. Halcyon's buffers hold 270 frames, and no row fills more than a third.
 - **A site's fetches are shared out by the cluster file,** so a keeper's share is not taken over while it is down.
