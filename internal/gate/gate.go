@@ -64,6 +64,10 @@ const (
 	minPiece, maxPiece = 64 << 10, 4 << 20
 	maxWeightInPieces  = 3
 
+	// For overdueFor after first copies have fallen behind, the stretch is for them
+	// alone. It may have been won by chance, and they would pay with refused frames.
+	overdueFor = 20 * time.Second
+
 	// minWindow gets an idle link going.
 	minWindow = 4 * minPiece
 )
@@ -119,6 +123,7 @@ type Gate struct {
 	since   time.Time // when the last of them began
 
 	stretch stretch
+	overdue time.Time // when an Overdue transfer last waited
 }
 
 type report struct {
@@ -137,6 +142,9 @@ func (g *Gate) Admit(now time.Time, store string, r Report) Grant {
 	g.stores = append(g.stores, mine)
 	for _, request := range r.Waiting {
 		mine.waiting += request.Weight
+		if request.Class == Overdue {
+			g.overdue = now
+		}
 	}
 
 	var moving, waiting int64
@@ -147,7 +155,10 @@ func (g *Gate) Admit(now time.Time, store string, r Report) Grant {
 	}
 	window := g.plainWindow()
 	g.stretch.observe(now, g.horizon(), r.Arrived, float64(moving)/float64(window), float64(waiting)/float64(window))
-	room := g.Window() - moving
+	room, reserved := g.Window()-moving, int64(0)
+	if now.Sub(g.overdue) < overdueFor {
+		reserved = g.Window() - window
+	}
 	// Other stores' better requests keep their share of the room: they are
 	// admitted when those stores next report.
 	for room > 0 && mine.ahead < len(mine.Waiting) {
@@ -157,7 +168,11 @@ func (g *Gate) Admit(now time.Time, store string, r Report) Grant {
 				best = s
 			}
 		}
-		room -= best.Waiting[best.ahead].Weight
+		next := best.Waiting[best.ahead]
+		if next.Class > Overdue && room <= reserved {
+			break
+		}
+		room -= next.Weight
 		best.ahead++
 	}
 

@@ -99,3 +99,14 @@ func TestTrialsDoNotCrowdOutFirstCopies(t *testing.T) {
 		}
 	}
 }
+
+func TestOnceFirstCopiesAreOverdueTheStretchIsTheirsAlone(t *testing.T) {
+	g := Gate{stretch: stretch{kept: 3}}
+	admitted := func(after time.Duration, class Class) int {
+		return g.Admit(start.Add(after), "a", Report{Waiting: requests(class, 9, minWindow)}).Count
+	}
+	before, overdue, soon, later := admitted(0, Late), admitted(0, Overdue), admitted(time.Second, Late), admitted(overdueFor, Late)
+	if before != 3 || overdue != 3 || soon != 1 || later != 3 {
+		t.Fatalf("admitted %d late, %d overdue, and then %d and %d late; want 3, 3, 1 and 3", before, overdue, soon, later)
+	}
+}
