@@ -29,6 +29,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Bursts of handshakes](handshake-storm.md) | Eight at a time to a peer | Before: 36,000 failed handshakes for 96,000 frames |
 | [Slow connections look like a full link](true-rate.md) | The gate admits more for a moment, and sees whether more arrives | Sixteen buffers sent 53% of what was due; lighter weights at the gate, 55% |
 | [A jam must not feed itself](jammed-link.md) | Stuck transfers count, beyond a few; the round trip is timed by connecting | halcyon.yaml collapsed on a starved machine, and stayed so |
+| [Both links at 40%](half-links.md) | Open; the stretch is kept for overdue first copies | half-links.yaml refuses frames in about one play in four |
 | **Using it** | | |
 | [Trust](trust.md) | Certificates for nodes, tokens for clients, tickets for redirects | Argued, not measured |
 | [Client failover](client-failover.md) | A 404 stands only when every keeper that answers says it | A 5 s grace was outlasted under load |

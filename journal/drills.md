@@ -128,3 +128,5 @@ stopped read `saved` within 2 s. Nor did starving one drill of processors (one c
 and frames that closed 15 s after the spell were saved within 4 s.
 
 The rig now has one XFS for each role and location, and a report notes stalls of the machine's processors and disks. They excuse nothing. A crowded disk still fails a drill, so `scripts/drills` keeps to four at a time.
+
+At `5ee88da`, random scenarios 300 to 411 all passed at their first play, two at a time on machines of eight cores.
