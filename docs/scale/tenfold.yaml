@@ -4,12 +4,12 @@ name: tenfold
 seed: 14
 duration: 130s
 deadline: 15m
-settle: 600s
+settle: 90s
 cluster:
   readout: {nodes: 12, buffer: 90s}
   sites:
-    ridgeway: {stores: 4, workers: 30000, slots: 1000}
-    corbel: {stores: 4, workers: 30000, slots: 1000}
+    ridgeway: {stores: 4, workers: 30000, slots: 500}
+    corbel: {stores: 4, workers: 30000, slots: 500}
 load:
   streams: 2400
   period: 1s
