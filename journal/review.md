@@ -54,6 +54,6 @@ Each of these had been changed by its author after it failed. A second reader he
 | The rig has one snapshot file system for each role and location (4143bb7) | Sound. Scenarios, limits and checkers are the same. It removes a fault that no scenario asks for, a ledger member's rollback stalling a site's stores; `slow_disk` scripts that one |
 | The audit reads outputs with `local=true` (d8e1d91) | Stricter. It asks again only until `settle` is over, and only while the other site serves the output |
 | The simulation does not check a catalog that its keeper would refuse (3295a84) | Right, since no client sees it. But a keeper that refused for ever would have passed, so in calm that is now a violation (e69b7a0) |
-| tenfold.yaml's `settle` went from 90 to 600 s, and its workers from 500 slots to 1,000 (8f2cbe2) | **Looser**, and changed after failed plays: there is longer to settle, the scrubber does a seventh of the work, and there are half the workers. Its passes say nothing of the earlier setting, which is still to be played on this code |
+| tenfold.yaml's `settle` went from 90 to 600 s, and its workers from 500 slots to 1,000 (8f2cbe2) | **Looser**, and changed after failed plays: there is longer to settle, the scrubber does a seventh of the work, and there are half the workers. **Taken back.** Its passes say nothing of the earlier setting, which is still to be played on this code |
 
 **Left open.** Nodes pool an unused connection for five minutes, where servers keep it for two.
