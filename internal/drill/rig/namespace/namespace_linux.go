@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -61,12 +62,23 @@ func (n *Net) Fd() int { return int(n.file.Fd()) }
 // Close lets the namespace go once no process or socket is left in it.
 func (n *Net) Close() error { return n.file.Close() }
 
+// join moves the calling thread into the namespace. It holds the descriptor
+// meanwhile: after a Close, the same number could name another namespace.
+func (n *Net) join() (err error) {
+	raw, err := n.file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) { err = unix.Setns(int(fd), unix.CLONE_NEWNET) })
+	return errors.Join(closed, err)
+}
+
 // enter moves the calling goroutine into the namespace until it calls leave.
 func (n *Net) enter() (leave func(), err error) {
 	runtime.LockOSThread()
 	home, err := currentNet()
 	if err == nil {
-		err = unix.Setns(n.Fd(), unix.CLONE_NEWNET)
+		err = n.join()
 	}
 	if err != nil {
 		_ = home.Close()
@@ -74,7 +86,7 @@ func (n *Net) enter() (leave func(), err error) {
 		return nil, fmt.Errorf("entering a network namespace: %w", err)
 	}
 	return sync.OnceFunc(func() {
-		if err := unix.Setns(home.Fd(), unix.CLONE_NEWNET); err != nil {
+		if err := home.join(); err != nil {
 			panic(fmt.Sprintf("a thread cannot leave a network namespace: %v", err))
 		}
 		_ = home.Close()
