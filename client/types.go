@@ -32,6 +32,7 @@ type Catalog struct {
 	Site string `json:"site"`
 	Run  uint64 `json:"run"`
 	// AsOf is when the site last heard from the node that it has not heard from for longest.
+	// It is zero if it never has, or if the site may have forgotten what it once showed as saved.
 	AsOf  time.Time `json:"as_of"`
 	Ended bool      `json:"ended"`
 	// Settled says that the run has ended and every frame is saved or lost.

@@ -34,3 +34,17 @@ digests of the frames that they share. In a running stream a conflict therefore 
 | Answer nothing until the stores return | Three dead machines and a restart stop a site's repair and processing too, though the other site has every record |
 | Keep records on a majority of stores | Many times the writes, and it only moves the limit |
 | **Refuse only a run that could withdraw something** | If every frame from before the keeper's start reads saved or lost, no record can be missing. It costs a 503 for a run with older `held` frames, until `store_grace` |
+
+**The buffers must know what is saved.** On the testbed, an emptied Ridgeway called one saved frame `unknown` while Corbel was cut off (F6 in [the independent check](../docs/verification.md)).
+The record shows why. The buffer had let the frame go just before a power cut, and kept *saved* only in memory. When it started, it asked the keepers once, half a second before they
+concluded that the frame was saved, and nobody told it afterwards. Our first guess was a missing fsync. That would have mended this frame and no other: a buffer never learnt of any held frame that backfill had saved.
+In the model (`TestAnEmptiedSiteLearnsWhatIsSavedFromTheBuffers`) the power cut withdraws 1 frame, and a cut of 45 s withdraws 21 of a stream's 50.
+
+| Option | |
+|---|---|
+| 503 until the other site is heard | A restarted keeper cannot tell empty disks from frames that are held at the dark site, so a cut-off site would stop answering |
+| An old `as_of`, and no more | Honest, but *saved* is withdrawn all the same |
+| Show *saved* only once two locations have the record | A round trip of the WAN for every frame |
+| **Keepers tell a buffer whatever it does not list as saved** | The same *should have minus has* as for stores. No message while the buffer is the first to know, as it is in normal running. It keeps this in memory, and is told again when it restarts |
+
+For what is left, a buffer that forgets while both sites are away, `as_of` is zero as long as the keeper can find an old frame nowhere and has never heard some store.

@@ -207,7 +207,7 @@ func (b *buffer) follow(ctx context.Context, store *cluster.Node) {
 	})
 }
 
-// announce tells keepers of saved frames. After a restart custody works it out again.
+// announce tells keepers of saved frames. After a restart they tell the buffer.
 func (b *buffer) announce(saved []frame.Key) {
 	var records catalog.Records
 	for _, key := range saved {

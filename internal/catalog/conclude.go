@@ -127,20 +127,30 @@ func (v *View) answered(name frame.Series, askedAfter time.Time) (all, allButGon
 	return all, allButGone
 }
 
-// Lacking picks, of the given stores, those that should keep a series' record and do not have all of it.
+// Lacking is those that should keep a series' record and do not have it: some of the
+// given stores, and the stream's buffer.
+//
+// A buffer does not see a frame become saved that it let go as held, and forgets the
+// rest when it restarts. Yet it is all that an emptied site can ask while the other is dark.
 func (v *View) Lacking(name frame.Series, stores []*cluster.Node) (lacking []*cluster.Node) {
 	s := v.series(name)
 	for i := range min(recordCopies, len(stores)) {
 		store := stores[(name.Run+uint64(i))%uint64(len(stores))]
-		var has Record
-		if at := s.holder(v.byNode[store]); at >= 0 {
-			has = *s.holders[at].record
-		}
-		if !has.Equal(s.record) {
+		if !s.recordAt(v.byNode[store]).Equal(s.record) {
 			lacking = append(lacking, store)
 		}
 	}
+	if b := v.buffers[name.Stream]; name.Raw() && b != nil && b.Up && !s.record.Saved.Minus(s.recordAt(b).Saved).Empty() {
+		lacking = append(lacking, b.Node)
+	}
 	return lacking
+}
+
+func (s *series) recordAt(source *Source) Record {
+	if at := s.holder(source); at >= 0 {
+		return *s.holders[at].record
+	}
+	return Record{}
 }
 
 // Unrecorded is the run records that a source lacks.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // storePatience is how long a new keeper waits to hear from all of its site's stores.
@@ -43,6 +44,25 @@ func (v *View) Vouches(id uint64) bool {
 		}
 	}
 	return true
+}
+
+// AsOf is the time of a run's catalog: Heard, or zero while the catalog may be behind
+// what the site once showed. The sign is a frame from before this keeper's start that
+// it can find nowhere, while there is a store, at either site, that it has never heard.
+func (v *View) AsOf(id uint64) time.Time {
+	unheard := func(s *Source) bool { return s.Role == cluster.Store && s.Asked.IsZero() && !s.Gone }
+	if r := v.runs[id]; r != nil && r.inherited > 0 && slices.ContainsFunc(v.sources, unheard) {
+		for name, s := range r.series {
+			if !name.Raw() {
+				continue
+			}
+			sum := v.summary(name, s)
+			if !sum.unexplained.Minus(sum.Saved).Intersect(s.record.Seen).Intersect(frame.Span(0, r.inherited)).Empty() {
+				return time.Time{}
+			}
+		}
+	}
+	return v.Heard()
 }
 
 func (v *View) inherit(id uint64, frames uint32) {

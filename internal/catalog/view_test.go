@@ -238,6 +238,23 @@ func TestAKeeperThatLacksItsSitesRecordsVouchesOnlyForWhatIsSettled(t *testing.T
 	}
 }
 
+func TestACatalogThatMayHaveForgottenIsNotCalledFresh(t *testing.T) {
+	s := newScene(t)
+	s.boots["c0"], s.boots["c1"] = 0, 0
+	s.has("buffer", frame.Released, 0, 2)
+	s.has("r0", frame.Primary, 0)
+	if s.after(9, "known 3, 0-2 unknown"); !s.AsOf(1).IsZero() {
+		t.Error("frame 2 may be saved, and nobody who would know has been heard")
+	}
+
+	// Frame 1 was never sent, and frame 3 is new. Neither can have been shown as saved.
+	s.has("buffer", frame.Released, 0, 2, 3)
+	s.nodes["buffer"].Merge(Records{Series: []SeriesRecord{{Series: stream, Record: Record{Saved: frame.SetOf(0, 2)}}}})
+	if s.after(2, "known 4, 1 unknown, 3 unknown"); !s.AsOf(1).Equal(s.now) {
+		t.Errorf("as of %s", s.AsOf(1))
+	}
+}
+
 func TestSettledRunsAreReviewedBitByBitAndNeverStale(t *testing.T) {
 	s := newScene(t)
 	const runs = 3 * reviewSize

@@ -41,6 +41,7 @@ type Holder struct {
 	Disk *disk.Disk
 	Boot uint64
 
+	role    cluster.Role
 	ballast []byte
 
 	noting sync.Mutex // held from reading the records to publishing them, across the sync
@@ -54,7 +55,7 @@ type Holder struct {
 
 // Open reads a node's data directory.
 func Open(n *node.Node) (*Holder, error) {
-	h := &Holder{Boot: protocol.NewBoot(), ballast: make([]byte, ballastSize), inventory: catalog.NewInventory(), news: make(chan struct{})}
+	h := &Holder{Boot: protocol.NewBoot(), role: n.Self.Role, ballast: make([]byte, ballastSize), inventory: catalog.NewInventory(), news: make(chan struct{})}
 	var err error
 	h.Disk, err = disk.Open(n.Self.Dir, disk.Options{Log: n.Log, ReadSoon: n.Self.Role == cluster.Buffer, Changed: func(s frame.Series, holding frame.Holding) {
 		h.change(func(inv *catalog.Inventory) { inv.Hold(s, holding) })
@@ -87,6 +88,10 @@ func Open(n *node.Node) (*Holder, error) {
 // Serve answers keepers' Watch and Note.
 func (h *Holder) Serve(s *wire.Server, gauges func() catalog.Gauges) {
 	protocol.Note.Serve(s, func(_ context.Context, _ wire.Peer, records catalog.Records) (protocol.Done, error) {
+		if h.role == cluster.Buffer { // on a full disk, its room for notes is for loss records
+			h.Remember(catalog.Records{Series: records.Series})
+			records.Series = nil
+		}
 		return protocol.Done{}, h.Note(records)
 	})
 	protocol.Watch.Serve(s, func(ctx context.Context, _ wire.Peer, req protocol.WatchRequest) (catalog.Update, error) {

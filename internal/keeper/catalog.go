@@ -104,7 +104,7 @@ func (k *keeper) makeEdition(run uint64) (e *edition, err error) {
 	k.mu.Lock()
 	record, version := k.view.Run(run)
 	e = &edition{version: version, ended: record.Ended, made: time.Now()}
-	c := client.Catalog{Site: k.Self.Location, Run: run, AsOf: wallTime(k.view.Heard()), Ended: record.Ended, Settled: k.view.Settled(run)}
+	c := client.Catalog{Site: k.Self.Location, Run: run, AsOf: wallTime(k.view.AsOf(run)), Ended: record.Ended, Settled: k.view.Settled(run)}
 	names := k.rawSeries(run)
 	summaries := make([]*catalog.Summary, len(names))
 	for i, name := range names {

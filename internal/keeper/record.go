@@ -26,10 +26,10 @@ const (
 	secondLocationWait = time.Second
 )
 
-// A recorder has the site's stores keep what the view has concluded. Like
+// A recorder has the site's stores, and the buffers, keep what the view has concluded. Like
 // repair, it works from what they should have minus what they say they have.
 type recorder struct {
-	due     map[frame.Series]struct{} // series whose record some store may lack
+	due     map[frame.Series]struct{} // series whose record one of them may lack
 	writing map[*cluster.Node]bool    // one Note at a time to each
 	later   map[frame.Series]struct{} // see recordOutputsEvery
 	laterAt time.Time

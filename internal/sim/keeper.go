@@ -144,8 +144,8 @@ func (k *keeper) record() {
 			delete(k.unrecorded, name)
 		}
 	}
-	for _, store := range stores {
-		k.note(store, catalog.Records{Series: batches[store]})
+	for _, source := range k.view.Sources() {
+		k.note(source.Node, catalog.Records{Series: batches[source.Node]})
 	}
 }
 
@@ -157,7 +157,13 @@ func (k *keeper) note(to *cluster.Node, records catalog.Records) {
 }
 
 func (k *keeper) send(to *machine, records catalog.Records, done func(ok bool)) {
-	k.call(to, func(c *call) { c.server.holder.note(records, func() { c.answer(true) }) }, done)
+	k.call(to, func(c *call) {
+		if to.Role == cluster.Buffer {
+			c.server.holder.remember(catalog.Records{Series: records.Series})
+			records.Series = nil
+		}
+		c.server.holder.note(records, func() { c.answer(true) })
+	}, done)
 }
 
 func (k *keeper) recordRun(record catalog.RunRecord, written func(at *machine)) {

@@ -96,7 +96,7 @@ func (w *world) wasHeld(key frame.Key) bool {
 func (w *world) checkDamage(hit []*machine) {
 	oneStore := len(hit) == 1 && hit[0].Role == cluster.Store
 	for _, s := range w.streams {
-		if site := hit[0].location; site != readout && len(hit) > 1 {
+		if site := hit[0].location; site != readout && len(hit) > 1 && !w.relearns {
 			s.savedAt[site] = nil
 		}
 		if slices.Contains(hit, s.buffer) {

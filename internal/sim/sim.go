@@ -61,6 +61,8 @@ type Setup struct {
 	// Progress, if set, is given the figures so far every ten minutes.
 	Progress func(Figures)
 	bug      bug
+	// relearns demands that a destroyed site withdraws nothing: a buffer or the other site is there to tell it.
+	relearns bool
 }
 
 // A bug is planted in a shell, to show that the checkers can fail.

@@ -44,3 +44,22 @@ func TestANewKeeperWhoseRecordsAreOnSilentStoresWithdrawsNothing(t *testing.T) {
 	}
 	measure(t, setup)
 }
+
+// Keepers used to tell only their stores of the frames that they had found to be saved.
+func TestAnEmptiedSiteLearnsWhatIsSavedFromTheBuffers(t *testing.T) {
+	for name, earlier := range map[string]Fault{
+		"held frames were backfilled": {At: time.Second, For: 45 * time.Second, Kind: Cut, Location: Sites[1]},
+		"the buffer has restarted":    {At: 20 * time.Second, For: time.Second, Kind: PowerLoss},
+	} {
+		t.Run(name, func(t *testing.T) {
+			setup := Halcyon(2.5, 50*time.Second).Tenth()
+			setup.Buffers, setup.Streams, setup.Settle, setup.relearns = 1, 3, 10*time.Minute, true
+			setup.Faults = []Fault{
+				earlier,
+				{At: 200 * time.Second, For: 30 * time.Second, Kind: Cut, Location: Sites[1]},
+				{At: 205 * time.Second, For: time.Second, Kind: Wipe, Location: Sites[0]},
+			}
+			measure(t, setup)
+		})
+	}
+}
