@@ -98,6 +98,15 @@ Prompt frames arrive in bursts, and should not queue behind a later pass. But a 
 Little is needed, because a prompt frame takes the next slot that comes free. That fails if the later pass's frames are long, so after a tenth of the deadline
 without a slot, the prompt pass evicts the youngest later attempts.
 
+**Later passes share.** They used to go in the order of their runs and names, so a broken one was not even tried for 222 s, behind another's backlog (F7 in [the independent check](../docs/verification.md)).
+*Story:* three passes with endless backlogs, and frames of 20, 2 and 5 s.
+
+| Who claims a free slot | Shares of the slots |
+|---|---|
+| The oldest pass | all, none, none |
+| The one with the fewest frames in hand takes all that are free | 0.07 and 0.18 for the two quick ones: frames that begin together end together, so the passes took equal turns, of unequal length |
+| **The one with the fewest slots takes its part of those that are free** | 0.36, 0.30 and 0.31 |
+
 ## Bugs found
 
 - `FuzzMishaps`: a worker that came back from another keeper with its slots full was also given the grants that it had missed.

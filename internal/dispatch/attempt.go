@@ -72,6 +72,7 @@ func (t *Table) begin(w *worker, p *pass, r Report) *attempt {
 	a := &attempt{Report: r, worker: w, pass: p, started: t.now, lostBefore: t.lost}
 	w.attempts, w.byName[a.Attempt] = append(w.attempts, a), a
 	p.running = append(p.running, a)
+	p.slots++
 	t.resize(w, w.slots, w.busy+1)
 	return a
 }
@@ -132,7 +133,7 @@ func (t *Table) finish(a *attempt, r Report) {
 		t.end(a, r)
 	} else {
 		a.Report, a.overdue = r, false
-		t.resize(a.worker, a.worker.slots, a.worker.busy-1)
+		t.vacate(a)
 		t.counts.Uncommitted++
 		a.task.wake()
 	}
@@ -155,13 +156,18 @@ func (t *Table) troubled(a *attempt) {
 	}
 }
 
+func (t *Table) vacate(a *attempt) {
+	a.pass.slots--
+	t.resize(a.worker, a.worker.slots, a.worker.busy-1)
+}
+
 // end takes an attempt off the books. The worker hears of it in its next Orders.
 func (t *Table) end(a *attempt, last Report) {
 	w := a.worker
 	if a.State == Finished {
 		t.counts.Uncommitted--
 	} else {
-		t.resize(w, w.slots, w.busy-1)
+		t.vacate(a)
 	}
 	a.Report, a.ended = last, true
 	w.attempts = without(w.attempts, a)

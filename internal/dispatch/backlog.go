@@ -134,8 +134,8 @@ func (t *Table) find(id PassID) *pass {
 	return nil
 }
 
-// claim takes up as many of a pass's frames as there are free slots for.
-func (t *Table) claim(p *pass, slots *budget) {
+// claim takes up as many of a pass's frames as there are free slots for, up to a limit.
+func (t *Table) claim(p *pass, slots *budget, limit int) {
 	p.backlog = slices.DeleteFunc(p.backlog, func(s *series) bool {
 		if s.listed = !s.wanted.Empty(); !s.listed {
 			t.release(s)
@@ -146,7 +146,7 @@ func (t *Table) claim(p *pass, slots *budget) {
 		p.starved = time.Time{}
 		return
 	}
-	room := min(slots.spare(t), t.freeFor(p, slots.own+maxClaim)-slots.own)
+	room := min(slots.spare(t), t.freeFor(p, slots.own+limit)-slots.own)
 	var chosen []candidate
 	if room > 0 {
 		chosen = t.choose(p, room, slots.own)

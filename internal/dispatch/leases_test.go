@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -260,6 +261,45 @@ func TestALaterPassUsesWhatThePromptPassLeaves(t *testing.T) {
 	w.settle(time.Minute)
 	w.expectWorstWait(2 * time.Second)
 	w.expectWaste(0)
+}
+
+func TestABrokenPassIsFoundOutBehindAnotherPassesBacklog(t *testing.T) {
+	for _, workers := range []int{1, 4} {
+		w := newWorld(t, 4, 1, workers)
+		w.failWhen(Failed, func(_ *process, key frame.Key) bool { return key.Pass == "bad" })
+		w.programs = map[string]string{"again": "prompt"}
+		w.emit(1000)
+		w.wait(10 * time.Second)
+		w.programs["bad"] = "prompt"
+		w.changedAll("bad")
+		w.wait(20 * time.Second)
+		for _, k := range w.keepers {
+			if why := k.Stalled()[PassID{1, "bad"}]; !strings.Contains(why, "it broke") {
+				t.Errorf("with %d workers, stalled: %q", workers, why)
+			}
+		}
+	}
+}
+
+func TestLaterPassesShareTheSlotsHoweverLongTheirFramesTake(t *testing.T) {
+	w := newWorld(t, 4, 1, 6)
+	work := map[string]time.Duration{"a": 20 * time.Second, "b": 2 * time.Second, "c": 5 * time.Second}
+	w.program = func(_ *process, l Lease) (time.Duration, State) { return work[l.Key.Pass], Finished }
+	w.programs = map[string]string{"a": "prompt"}
+	w.emit(1000)
+	w.wait(time.Second)
+	w.programs["b"], w.programs["c"] = "prompt", "prompt"
+	w.emit(0)
+	w.wait(5 * time.Minute)
+	used := map[string]time.Duration{}
+	for key := range w.results {
+		used[key.Pass] += work[key.Pass]
+	}
+	for pass := range work {
+		if share := used[pass].Minutes() / 5 / float64(len(w.workers)); share < 0.25 {
+			t.Errorf("pass %s had %.2f of the slots", pass, share)
+		}
+	}
 }
 
 func TestThePromptPassEvictsALaterPassWithLongFrames(t *testing.T) {

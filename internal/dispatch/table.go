@@ -89,7 +89,7 @@ type Table struct {
 	swept   time.Time
 	serial  uint64
 
-	passes []*pass // the most urgent first
+	passes []*pass // prompt passes first, the oldest run first
 	series map[frame.Series]*series
 
 	workers map[WorkerID]*worker
@@ -128,6 +128,10 @@ type pass struct {
 	backlog []*series // those with frames that nobody has taken up
 	tasks   int
 	waiting []*task // those that need something of this keeper
+
+	slots    int       // those that its attempts fill
+	claiming int       // those that wait for its claims to come back, in this Step
+	claimed  time.Time // when it last had its share
 
 	running []*attempt // in order of start; some have ended
 	overdue []*attempt
@@ -175,15 +179,36 @@ func (t *Table) Step(now time.Time, seat Seat) Actions {
 		t.sweep()
 	}
 	var slots budget
+	var later []*pass
 	for _, p := range t.passes {
 		slots.next(t, p)
 		t.probe(p, &slots)
 		t.tend(p, &slots)
-		t.claim(p, &slots)
+		if p.prompt() {
+			t.claim(p, &slots, maxClaim)
+		} else {
+			p.claiming, later = slots.own, append(later, p)
+		}
 	}
+	t.share(later, &slots)
 	actions := t.actions
 	t.actions = Actions{}
 	return actions
+}
+
+// share lets one of the later passes claim: of those that can, the one with the fewest
+// slots. It gets only its part of the free slots, so each Step evens them out a little more.
+func (t *Table) share(later []*pass, slots *budget) {
+	slices.SortStableFunc(later, func(a, b *pass) int {
+		return cmp.Or(cmp.Compare(a.slots+a.claiming, b.slots+b.claiming), a.claimed.Compare(b.claimed))
+	})
+	for _, p := range later {
+		slots.resume(p.claiming)
+		if t.claim(p, slots, min(max(slots.spare(t)/len(later), 1), maxClaim)); slots.own > p.claiming {
+			p.claimed = t.now
+			return
+		}
+	}
 }
 
 // since is how long ago something happened, not counting from before this keeper's last pause.
@@ -208,7 +233,7 @@ func (t *Table) sweep() {
 // A budget shares out the free slots during one Step, pass by pass.
 type budget struct {
 	// earlier and own are the slots that wait for a claim to come back: those
-	// of more urgent passes, and this one's.
+	// of the passes seen to before, and this one's.
 	earlier, own int
 	prompt       bool // a prompt pass is under way
 	reserve      int
@@ -222,6 +247,9 @@ func (b *budget) next(t *Table, p *pass) {
 		b.reserve = (t.counts.Slots + headroom/2) / headroom
 	}
 }
+
+// resume turns back to a pass that has had its next, and had so many slots waiting.
+func (b *budget) resume(own int) { b.earlier, b.own = b.earlier+b.own-own, own }
 
 // spare is how many free slots the pass may still take, if their workers suit it.
 func (b *budget) spare(t *Table) int {
