@@ -165,6 +165,7 @@ func (k *keeper) peerIs(peer *cluster.Node, up bool) {
 			k.peers[peer] = up
 			keepers := slices.DeleteFunc(k.Config.Select(k.Self.Location, cluster.Keeper), func(n *cluster.Node) bool { return !k.peers[n] })
 			k.keepers.Store(&keepers)
+			k.planner.Keepers(len(keepers))
 			k.view.ChangeAll()
 		}
 	})

@@ -24,15 +24,14 @@ const (
 	kinds
 )
 
-// budget is how many tasks of each kind one of a site's keepers has in flight.
+// budget is how many tasks of each kind one of a site's live keepers has in flight.
 //
 // Most fetches wait at the gate, which sets their pace, but there must be enough to fill
 // its window. Each has one piece on its way, and so moves about 30 MB a second however idle
 // the link is. Nobody configures the link's capacity, but it is of no use beyond the stores'.
-func budget(config *cluster.Config, site string) [kinds]int {
+func budget(stores, keepers int) [kinds]int {
 	const leastFetches, fetchesForAStore = 256, 128
-	stores, keepers := len(config.Select(site, cluster.Store)), len(config.Select(site, cluster.Keeper))
-	fetches := max(leastFetches, fetchesForAStore*stores/max(keepers, 1))
+	fetches := max(leastFetches, fetchesForAStore*stores/keepers)
 	return [kinds]int{Fetch: fetches, Stranded: fetches, Restore: 32, Double: 32, Drop: 16, Decide: 2048}
 }
 
@@ -96,6 +95,7 @@ type Planner struct {
 	view       *catalog.View
 	placement  *cluster.Placement
 	processing Processing
+	siteStores int
 	budget     [kinds]int
 
 	series  map[frame.Series]*work    // only those with something to do
@@ -115,13 +115,17 @@ type work struct {
 	restUntil                  time.Time
 }
 
-// NewPlanner makes a planner for the view's site.
+// NewPlanner makes a planner for the view's site, whose other keepers have yet to be heard.
 func NewPlanner(view *catalog.View, config *cluster.Config, processing Processing) *Planner {
+	stores := len(config.Select(view.Site(), cluster.Store))
 	return &Planner{
-		view: view, placement: config.Placement(), processing: processing, budget: budget(config, view.Site()),
+		view: view, placement: config.Placement(), processing: processing, siteStores: stores, budget: budget(stores, 1),
 		series: map[frame.Series]*work{}, stale: map[frame.Series]struct{}{}, avoid: map[*cluster.Node]time.Time{},
 	}
 }
+
+// Keepers says how many of the site's keepers are up, this one included.
+func (p *Planner) Keepers(up int) { p.budget = budget(p.siteStores, up) }
 
 // Changed says that the view of a series has changed.
 func (p *Planner) Changed(name frame.Series) { p.stale[name] = struct{}{} }

@@ -27,12 +27,15 @@ type story struct {
 	late              string // a node whose answer is still on its way
 }
 
-func newStory(t *testing.T) *story {
+func newStory(t *testing.T, moreStores ...string) *story {
 	config := &cluster.Config{Sites: [2]string{"ridgeway", "corbel"}, StoreGrace: time.Minute, Nodes: []*cluster.Node{
 		{Name: "buffer", Location: cluster.Readout, Role: cluster.Buffer, Streams: []string{"s"}},
 		{Name: "r0", Location: "ridgeway", Role: cluster.Store}, {Name: "r1", Location: "ridgeway", Role: cluster.Store},
 		{Name: "c0", Location: "corbel", Role: cluster.Store}, {Name: "c1", Location: "corbel", Role: cluster.Store},
 	}}
+	for _, name := range moreStores {
+		config.Nodes = append(config.Nodes, &cluster.Node{Name: name, Location: "ridgeway", Role: cluster.Store})
+	}
 	s := &story{T: t, config: config, view: catalog.NewView(config, "ridgeway"), now: time.Unix(1000, 0)}
 	s.planner = NewPlanner(s.view, config, s)
 	for _, source := range s.view.Sources() {
@@ -108,6 +111,19 @@ func TestAFrameIsFetchedOnceItsBufferHasLetItGo(t *testing.T) {
 	s.has("r1", raw, frame.Primary, 0)
 	if s.plans(aWhile); len(s.planner.series) > 0 {
 		t.Error("the planner keeps a series that needs nothing")
+	}
+}
+
+func TestAKeeperTakesOverTheFetchesOfOneThatIsDown(t *testing.T) {
+	s := newStory(t, "r2", "r3")
+	s.has("c0", raw, frame.Primary, slices.Collect(frame.Span(0, 2000).All())...)
+	s.planner.Changed(raw)
+	s.planner.Keepers(2)
+	mine := func(frame.Series) bool { return true }
+	share := len(s.planner.Plan(s.now, mine))
+	s.planner.Keepers(1)
+	if more := len(s.planner.Plan(s.now, mine)); share == 0 || more != share {
+		t.Errorf("its own share is %d fetches, and it takes over %d", share, more)
 	}
 }
 

@@ -102,6 +102,7 @@ func (k *keeper) peerIs(peer *machine, up bool) {
 	k.peers = slices.DeleteFunc(slices.Clone(k.world.keepers[k.location]), func(m *machine) bool {
 		return m == peer && !up || m != peer && !slices.Contains(k.peers, m)
 	})
+	k.planner.Keepers(len(k.peers))
 	k.view.ChangeAll()
 	k.spread()
 }
