@@ -43,6 +43,8 @@ type Custody struct {
 	frames []*entry // in order of arrival
 	stores map[*cluster.Node]*store
 	links  [2]link
+	// hasRoom is whether a site took the last live copy in time, so that its link carries more than first copies.
+	hasRoom [2]bool
 	// firstSite is where each stream's first copies go, while that link does well.
 	firstSite map[string]int
 	switched  time.Time

@@ -215,3 +215,23 @@ func TestADiskWithLessRoomThanThePinsStillLetsFramesThrough(t *testing.T) {
 		}
 	}
 }
+
+// With both links short, rescues once took a fifth of what they carried, and the buffer refused frames.
+func TestASlowFirstCopyIsRescuedOnlyByALinkWithRoom(t *testing.T) {
+	s := newStory(t)
+	s.frame(0, 1)
+	rescued := func() bool {
+		return slices.ContainsFunc(s.open, func(o *Order) bool {
+			return o.Copy.Key.N == 0 && o.To.Location == "corbel" && o.Class == gate.First
+		})
+	}
+	s.wait(rescueAfter + time.Millisecond)
+	if s.wait(0); rescued() {
+		t.Fatal("a link that has no room for live copies was asked for a rescue")
+	}
+	s.firstSite["s"], s.switched = 0, s.now
+	s.frame(1, 1)
+	if s.lands(1, "corbel", frame.Primary); !rescued() {
+		t.Fatal("the link took a live copy in time, and the first copy was not rescued")
+	}
+}

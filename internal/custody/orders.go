@@ -29,7 +29,7 @@ const (
 	lagMargin = time.Second
 
 	// rescueAfter is how long a first copy may take before the other site, if its
-	// link is doing well, is asked for one too.
+	// link has room, is asked for one too.
 	rescueAfter = 3 * time.Second
 
 	// doubtAfter is how many extra copies may fail before their source is doubted.
@@ -75,6 +75,9 @@ func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 		if known := c.stores[o.To]; known != nil {
 			known.took = now
 		}
+		if o.Class == gate.Live {
+			c.hasRoom[c.siteOf(o.To)] = true
+		}
 	}
 }
 
@@ -92,12 +95,14 @@ func (c *Custody) Refused(now time.Time, o *Order) {
 	}
 }
 
+func (c *Custody) siteOf(n *cluster.Node) int { return slices.Index(c.sites[:], n.Location) }
+
 // survey works out how each link is doing.
 func (c *Custody) survey(now time.Time) {
 	c.links = [2]link{}
 	for n, s := range c.stores {
 		if s.boot != 0 {
-			c.links[slices.Index(c.sites[:], n.Location)].up = true
+			c.links[c.siteOf(n)].up = true
 		}
 	}
 	for _, e := range c.frames {
@@ -165,6 +170,9 @@ func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 		case first && (site == e.first || c.needsRescue(now, e, site)):
 			c.send(now, e, site, &e.primary[site], c.firstClass(now, e), actions)
 		case now.Sub(e.since) > lateAfter:
+			if o := e.primary[site].order; o != nil && o.Class == gate.Live {
+				c.hasRoom[site] = false
+			}
 			c.send(now, e, site, &e.primary[site], gate.Late, actions)
 		default:
 			c.send(now, e, site, &e.primary[site], gate.Live, actions)
@@ -204,9 +212,11 @@ func (c *Custody) chooseFirst(now time.Time, e *entry) bool {
 	return false
 }
 
+// needsRescue reports whether a frame's first copy is so slow that the other site should make one too.
+// That site must have room. When both links are short, every rescue is a frame that crosses twice.
 func (c *Custody) needsRescue(now time.Time, e *entry, site int) bool {
 	slow := e.primary[1-site].order
-	return slow != nil && now.Sub(slow.sent) > rescueAfter && c.links[site].lag < lagMargin
+	return slow != nil && now.Sub(slow.sent) > rescueAfter && c.hasRoom[site] && c.links[site].lag < lagMargin
 }
 
 // send orders a slot's copy, or orders it again in another class. A first copy stays one.
