@@ -13,6 +13,10 @@ const (
 	// A trial lets trialGain times as much be under way, and wins if trialWins times as much arrives.
 	trialGain, trialWins = 1.25, 1.1
 
+	// A trial must stay ahead for this many spells, of the mean of as many before it. A lost packet holds
+	// up all that follows it, so on a full link one spell's rate is often a quarter off, and would win by chance.
+	spellsInTrial = 5
+
 	// A trial that is lost has cost the better classes time. So the next comes
 	// restAfterLoss spells later, and goes little further.
 	restAfterLoss, retryGain = 12, 1.05
@@ -37,9 +41,10 @@ type stretch struct {
 	kept  float64 // the factor that trials have earned, or 0
 	trial float64 // the factor being tried, or 0
 	lost  float64 // the factor of the last trial, if that was lost and the gate has been shut since
-	rate  float64 // smoothed over the last spells, in bytes a second
 	rest  int     // spells until the next trial is due
-	spell spell
+	// The rates of the last few spells before the trial, and of those in it, in bytes a second.
+	before, during []float64
+	spell          spell
 }
 
 // A spell sums up the reports of a second or so.
@@ -56,7 +61,7 @@ func (s *stretch) factor() float64 { return max(1, s.kept, s.trial) }
 // waiting at the whole site, measured in plain windows.
 func (s *stretch) observe(now time.Time, horizon time.Duration, arrived int64, moving, waiting float64) {
 	if now.Sub(s.spell.last) > reportLife {
-		s.trial, s.rate, s.spell = 0, 0, spell{began: now}
+		s.trial, s.before, s.during, s.spell = 0, nil, nil, spell{began: now}
 	}
 	p := &s.spell
 	p.last, p.arrived, p.fill = now, p.arrived+arrived, p.fill+moving
@@ -70,21 +75,30 @@ func (s *stretch) observe(now time.Time, horizon time.Duration, arrived int64, m
 }
 
 func (s *stretch) conclude(rate, fill, shut float64) {
-	trial, rose, fell := s.trial, rate > trialWins*s.rate, rate < s.rate/trialWins
-	s.trial, s.rate = 0, (s.rate+rate)/2
 	s.rest--
 	if shut == 0 || shut >= shutShare {
 		s.kept *= fade
 	}
-	switch {
-	case trial > 0 && rose:
-		// One win is enough to reach the link's rate: the window grows with what arrives.
-		s.kept, s.lost, s.rest = trial, 0, 0
-	case trial > 0:
-		s.lost, s.rest = trial, restAfterLoss
+	usual := mean(s.before)
+	if s.trial > 0 {
+		switch s.during = append(s.during, rate); {
+		case mean(s.during) <= trialWins*usual:
+			s.lost, s.rest, s.trial, s.during = s.trial, restAfterLoss, 0, nil
+		case len(s.during) == spellsInTrial:
+			// One win is enough to reach the link's rate: the window grows with what arrives.
+			*s = stretch{kept: s.trial}
+		}
+		return
+	}
+
+	s.before = append(s.before[max(len(s.before)+1-spellsInTrial, 0):], rate)
+	switch rose, fell := rate > trialWins*usual, rate < usual/trialWins; {
+	case shut < shutShare && s.kept > 1:
+		// If this stretch stops being enough, the link has probably sagged. What it let in must drain before a trial.
+		s.lost, s.rest = 0, restAfterLoss
 	case shut < shutShare:
 		s.lost, s.rest = 0, 0
-	case s.rest > 0:
+	case s.rest > 0 || len(s.before) < spellsInTrial:
 	case (rose || fell) && s.rest > -patience:
 		// A trial would take the credit for a rise. After a fall the window is too wide already.
 	default:
@@ -95,4 +109,11 @@ func (s *stretch) conclude(rate, fill, shut float64) {
 			s.trial = min(s.trial, retryGain*s.lost)
 		}
 	}
+}
+
+func mean(rates []float64) (m float64) {
+	for _, rate := range rates {
+		m += rate / float64(len(rates))
+	}
+	return m
 }

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -96,6 +97,21 @@ func TestTrialsDoNotCrowdOutFirstCopies(t *testing.T) {
 		rate, late := p.play(600)
 		if max(early, late) > 5*time.Second || rate < p.capacity*9/10 {
 			t.Errorf("at %d MB/s a connection, a first copy took %v, then %v, and %d MB/s arrived", speed/1e6, early, late, rate/1e6)
+		}
+	}
+}
+
+// On a full link bytes arrive in lumps. When one good second won a trial, the window grew ninefold in a minute.
+func TestLumpsOnAFullLinkWinNoTrial(t *testing.T) {
+	const capacity = 7e6
+	rng := rand.New(rand.NewPCG(1, 1))
+	var s stretch
+	var heldUp float64
+	for second := range 600 {
+		now := rng.Float64() * capacity / 3
+		s.conclude(capacity+heldUp-now, 2.5, 1)
+		if heldUp = now; s.kept > 0 {
+			t.Fatalf("a trial was won after %d s", second)
 		}
 	}
 }
