@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -35,11 +36,12 @@ type programs struct {
 	env       []string
 	maxOutput int64
 	log       *slog.Logger
+	// installed is in every heartbeat, which must not wait under mu for a program to start.
+	installed atomic.Pointer[[]string]
 
-	mu        sync.Mutex
-	installed []string
-	idle      map[string][]*resident // by program; the last used last
-	hosts     map[string]*host       // by program
+	mu    sync.Mutex
+	idle  map[string][]*resident // by program; the last used last
+	hosts map[string]*host       // by program
 }
 
 func newPrograms(n *node.Node) *programs {
@@ -48,20 +50,16 @@ func newPrograms(n *node.Node) *programs {
 		env:       append(os.Environ(), "BUTTERFLY_SITE="+n.Self.Location, "BUTTERFLY_WORKER="+n.Self.Name),
 		maxOutput: int64(n.Config.MaxFrame),
 		log:       n.Log,
-		installed: slices.Sorted(maps.Keys(n.Config.Programs)),
 		idle:      map[string][]*resident{},
 		hosts:     map[string]*host{},
 	}
+	p.installed.Store(new(slices.Sorted(maps.Keys(p.allowed))))
 	p.look()
 	return p
 }
 
 // offered names the programs that this machine can run.
-func (p *programs) offered() []string {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.installed
-}
+func (p *programs) offered() []string { return *p.installed.Load() }
 
 func (p *programs) look() {
 	var installed []string
@@ -72,9 +70,7 @@ func (p *programs) look() {
 			p.log.Warn("program is not installed here", "program", name, "error", err)
 		}
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.installed = installed
+	p.installed.Store(&installed)
 }
 
 func (p *programs) maintain(ctx context.Context) {

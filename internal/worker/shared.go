@@ -41,7 +41,9 @@ func (p *programs) runShared(ctx context.Context, name string, spec cluster.Prog
 	}
 	began := time.Now()
 	output, err := h.feed(ctx, f, p.maxOutput)
-	p.leaveHost(name, h, began, ctx.Err() == nil)
+	if last := p.leaveHost(name, h, began, ctx.Err() == nil); last {
+		h.stop() // outside the lock: a stuck process may be slow to die
+	}
 	if !errors.Is(err, errHostDied) || errors.Is(err, errSurroundings) {
 		return output, err
 	}
@@ -72,7 +74,7 @@ func (p *programs) enterHost(name string, spec cluster.Program) (*host, error) {
 
 // leaveHost ends a frame's stay. One frame cannot be killed, only hung up on. A host that
 // answered nothing during that frame may be stuck, so it gets no more, and goes with its last.
-func (p *programs) leaveHost(name string, h *host, began time.Time, ended bool) {
+func (p *programs) leaveHost(name string, h *host, began time.Time, ended bool) (last bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if ended {
@@ -80,9 +82,8 @@ func (p *programs) leaveHost(name string, h *host, began time.Time, ended bool) 
 	} else if p.hosts[name] == h && h.answered.Before(began) {
 		delete(p.hosts, name)
 	}
-	if h.frames--; h.frames == 0 && p.hosts[name] != h {
-		h.stop()
-	}
+	h.frames--
+	return h.frames == 0 && p.hosts[name] != h
 }
 
 func startHost(spec cluster.Program, env []string) (*host, error) {

@@ -95,3 +95,25 @@ func TestASharedProgramIsReplacedOnlyIfItMayBeStuck(t *testing.T) {
 		t.Error("a program that answers nothing was kept")
 	}
 }
+
+// A process that is stuck in the kernel outlives SIGKILL. Its worker used to fall silent until it had gone.
+func TestASharedProgramThatIsSlowToDieHoldsUpNothingElse(t *testing.T) {
+	p, pid := sharing(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	finish := hold(ctx, t, p)
+	dying, dead := make(chan struct{}), make(chan struct{})
+	p.mu.Lock()
+	stop := p.hosts["p"].stop
+	p.hosts["p"].stop = func() { close(dying); <-dead; stop() }
+	p.mu.Unlock()
+	cancel()
+	<-dying
+	giveUp := time.AfterFunc(time.Minute, func() { close(dead) })
+	p.offered()
+	pid()
+	if !giveUp.Stop() {
+		t.Fatal("heartbeats and other frames waited for it")
+	}
+	close(dead)
+	finish()
+}
