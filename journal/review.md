@@ -55,5 +55,10 @@ Each of these had been changed by its author after it failed. A second reader he
 | The audit reads outputs with `local=true` (d8e1d91) | Stricter. It asks again only until `settle` is over, and only while the other site serves the output |
 | The simulation does not check a catalog that its keeper would refuse (3295a84) | Right, since no client sees it. But a keeper that refused for ever would have passed, so in calm that is now a violation (e69b7a0) |
 | tenfold.yaml's `settle` went from 90 to 600 s, and its workers from 500 slots to 1,000 (8f2cbe2) | **Looser**, and changed after failed plays: there is longer to settle, the scrubber does a seventh of the work, and there are half the workers. **Taken back.** Its passes say nothing of the earlier setting, which is still to be played on this code |
+| `worker-commits` was rewritten for seals, and no longer wants a second keeper to commit a lease whose first keeper is alive and untold (c37b2fd) | **Stricter** than at cc837b8: every old attack is there, with stolen leases and borrowed seals besides. With the seal's check taken out of the keeper it fails, in 5 cases. The dropped demand was never promised, since a lease only saves effort. `lease-takeover` restarts both keepers, so a worker could in principle return to its own; but with a key for each keeper it failed in 4 runs of 4 |
+| `6-refusals` excuses a buffer whose own disk is full (c37b2fd) | Sound. It came with the first act that fills one, and promises.md already made that exception. It holds only for that buffer, and only while the disk is full; the loss record is still demanded. From reading |
+| `BenchmarkWholeRun`'s detector puts all that is due at once, and closes a frame every 20 ms, not 25 (d22c925, 4ebf510) | Stricter. Waits still count from when a frame was due, and a late detector no longer spares the keepers. It asserts one result a frame and a repaid debt; waits and memory are only printed. From reading |
+| `BenchmarkShare`'s buffer holds 2,700 frames, not 2.5 million (78eb1ba) | **An easier setting**, but the true one: that is a buffer's 90 s at ten times Halcyon's streams, and every PUT must still get 201. What the first run found is not cured: nothing bounds the number of frames in a buffer, and with hundreds of thousands it crawls. From reading |
+| At true size, the simulation's inventories beat together (519deef) | **Looser**, and **taken back**. It hid that a keeper may hear of a second copy before the first, and real keepers that lagged then did (859dfe3). The random schedules were not touched. Out of step, the short true-size runs and the stories pass, and five dark minutes at a tenth of the size cost 20 CPU seconds, not 13. The long ones were not played again |
 
 **Left open.** Nodes pool an unused connection for five minutes, where servers keep it for two.

@@ -46,8 +46,8 @@ keeper at least 256. The two rows came back to 1.05 and 1.09, and the short true
 waits for memory. Sets now return an operand when nothing changed, the view and the planner keep lists where they sorted maps, and claims are kept as sorted ranges; the traces of 40 schedules were identical
 before and after. A tenth or so of the gain is from a lazier collector, huge pages and a profile-guided build, which are not in the test. Playing the two sites on two cores was not tried: it would save a fifth at most.
 
-One change was to the model. Inventories that came a second apart and out of step showed a keeper an output's second copy before its first, which no healthy keeper sees. They now beat together. The worst wait in the
-dark at link 2.5 has risen from 28.6 s to 33.8 s. We suspect this change, and did not isolate it.
+One change was to the model. Inventories that came a second apart and out of step showed a keeper an output's second copy before its first, which we thought no real keeper would see. So they beat together
+for the long runs. That was [taken back](review.md#a-second-reading-of-changed-tests), which also took the worst wait of the short run in the dark from 33.8 s to 29.7.
 
 ## Still open
 

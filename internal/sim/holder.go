@@ -22,12 +22,6 @@ type holder struct {
 func startHolder(p *process) {
 	h := &holder{process: p, inventory: catalog.NewInventory()}
 	p.holder, h.publish = h, p.soon(p.world.News, h.wake)
-	// With news this slow, the heartbeat carries it, and all beat together. Else one store's
-	// word could be a second ahead of its neighbour's, which no healthy keeper sees.
-	coarse := p.world.News >= heartbeat
-	if coarse {
-		h.publish = func() {}
-	}
 	var records catalog.Records
 	if p.disk.run.Ended {
 		records.Runs = map[uint64]catalog.RunRecord{run: p.disk.run}
@@ -42,16 +36,7 @@ func startHolder(p *process) {
 		}
 	}
 	h.remember(records)
-	if !coarse {
-		p.every(heartbeat, h.wake)
-		return
-	}
-	var beat func()
-	beat = func() {
-		h.wake()
-		p.after(heartbeat, beat)
-	}
-	p.after(heartbeat-p.world.t%heartbeat, beat)
+	p.every(heartbeat, h.wake)
 }
 
 func (h *holder) wake() {
