@@ -30,6 +30,7 @@ The danger is the opposite case: the link really is full, and first copies need 
 2. **Lost trials ran away: first copies took 29 s.** What a trial lets in stays under way and slows the rest. The next trial began from that larger weight, and so on. A retry now goes only 5% beyond the one that lost, twelve seconds later.
 3. **Wrong guess: take the stretch back faster after a loss.** It changed nothing. The harm was in three trials soon after one another, as the sag began.
 4. **Fading the stretch all the time** let it sink below what slow connections need, again and again, with six seconds of backlog each time. It is left alone while it is just enough.
+5. **On a real full link, one second's trial was won by chance.** It now [lasts five](half-links.md).
 
 ## What it costs
 In that sag the slowest first copy now takes 3.9 s with fast connections, and 4.7 s with slow ones. corbel-sag.yaml caught up in 181 s, as before; its live transit p99 meanwhile was 2.0 s, against 1.65 to 1.86 (one run, at a load of 90).
