@@ -29,7 +29,8 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Bursts of handshakes](handshake-storm.md) | Eight at a time to a peer | Before: 36,000 failed handshakes for 96,000 frames |
 | [Slow connections look like a full link](true-rate.md) | The gate admits more for a moment, and sees whether more arrives | Sixteen buffers sent 53% of what was due; lighter weights at the gate, 55% |
 | [A jam must not feed itself](jammed-link.md) | Stuck transfers count, beyond a few; the round trip is timed by connecting | halcyon.yaml collapsed on a starved machine, and stayed so |
-| [Both links at 40%](half-links.md) | Open; the stretch is kept for overdue first copies | half-links.yaml refuses frames in about one play in four |
+| [Both links at 40%](half-links.md) | Only a link with room rescues a first copy; a trial lasts five seconds | A fifth of the traffic crossed twice. Eight guesses failed, and one trace found it |
+| [A full buffer behind a short link](full-buffers.md) | Judge its refusals by their number, not their time | Even an ideal sender refuses late |
 | **Using it** | | |
 | [Trust](trust.md) | Certificates for nodes, tokens for clients, tickets for redirects | Argued, not measured |
 | [Client failover](client-failover.md) | A 404 stands only when every keeper that answers says it | A 5 s grace was outlasted under load |
@@ -37,6 +38,8 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [WebDAV](webdav.md) | Sixty lines, not the library | davix and gfal2 could list nothing through the library |
 | [Operations](operations.md) | Edit the cluster file and restart | Following the procedures found three faults |
 | **Checking it** | | |
+| [Simulation](simulation.md) | The real decisions, in shells of the model's own, so that a seed replays | Ten bugs fixed, and 90 TB repaid |
+| [Drills](drills.md) | Record first, judge afterwards | Four planted bugs, four caught |
 | [Simulation](simulation.md) | The real decisions, in shells of the model's own, so that a seed replays | Ten bugs fixed, and 90 TB repaid; a small, full buffer can still refuse for too long |
 | [Drills](drills.md) | Record first, judge afterwards | Five planted bugs, five caught |
 | [Reading the shells](review.md) | Read what the simulation does not run, and ask with no retries | Six bugs; the drills had met one of them |

@@ -51,10 +51,7 @@ for the long runs. That was [taken back](review.md#a-second-reading-of-changed-t
 
 ## Still open
 
-- **A small, full buffer on one short link can refuse for more than eight seconds** after a site is back. Seed 20814 was one in 3,000, so we aimed 450 schedules at it: a buffer of 12 to 30 s, 50 MB frames,
-  a link of 1.2, and the other site cut off, at a tenth, or well (`-run FullBuffers -long`, which fails). 80 broke promise 6, and 48 still do, as does seed 102860, one of 3,254 fresh ones, which failed before the fix too. The refusals have their records. In three that we read, under the rival below, first copies
-  sat at the slow site until they were rescued, or a cold gate admitted them all at once so that none finished early, or pins left room for six frames. Keeping six first copies in flight whatever their size
-  left only 23, but broke seeds 1259 and 4419; no bound at all left 39. Halcyon's buffers hold 270 frames, and no row fills more than a third.
+- **A small, full buffer on one short link can refuse a frame later than eight seconds** after a site is back. That has [an entry of its own](full-buffers.md).
 - **A sag leaves many gaps.** A dark site lacks one span of each stream. After 20 minutes at 40% it lacks about 50 to 120, because the few live copies that fit are not always the same streams'. We had meant to shed in long spans. The ragged streams are those at the edge of what fits, which moves with each second's frame sizes. Long spans would mean not sending a stream for a while after the link is well again, so we left it.
 
 ## Where the checkers were wrong

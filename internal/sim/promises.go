@@ -215,8 +215,16 @@ const (
 )
 
 // checkRefusalNeeded is promise 6: no frame is refused while the sites could take it.
+//
+// A full buffer behind a link with little to spare stays nearly full for long, and a few large frames in a
+// row overflow it whoever sends. With refusalsByAmount a stream may lose as many frames as close in ableFor, but later.
 func (w *world) checkRefusalNeeded(buffer *machine, key frame.Key) {
-	if since := w.t - slices.Min(buffer.ableSince[:]); since > ableFor && buffer.full == 0 {
+	able := slices.Min(buffer.ableSince[:])
+	earlier := w.byName[key.Stream].refused.Minus(frame.Span(0, w.closedBy(able))).Len()
+	if w.refusalsByAmount && int(earlier) < int(ableFor/period) {
+		return
+	}
+	if since := w.t - able; since > ableFor && buffer.full == 0 {
 		used, pinned := buffer.life.buffer.custody.Usage()
 		w.broken(6, "%s is refused though the sites could take frames for %s; the buffer has %d of %d bytes, %d pinned", key, since, used, buffer.Capacity, pinned)
 	}

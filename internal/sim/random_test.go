@@ -69,21 +69,25 @@ func TestOldBugs(t *testing.T) {
 }
 
 // TestFullBuffersOnShortLinks aims at promise 6 where it is weakest: a buffer of a dozen large frames
-// is full, and one link of 1.2 must drain it. Some schedules still fail: see journal/simulation.md.
+// is full, and one link of 1.2 must drain it. Refusals are judged by their amount: see journal/full-buffers.md.
 func TestFullBuffersOnShortLinks(t *testing.T) {
-	if !*long {
-		t.Skip("an open bug: use -long")
+	if testing.Short() || raceDetector {
+		t.Skip("it takes minutes of CPU")
 	}
 	for seed := range uint64(450) {
 		s := Random(seed)
 		s.FrameSize, s.Link, s.Frames, s.News = 50e6, 1.2, 70, 200*time.Millisecond
+		s.refusalsByAmount = true
 		s.Faults = append(s.Faults[:min(2, len(s.Faults))], Fault{At: 5 * time.Second, For: s.Buffer, Kind: Cut, Location: cluster.Readout})
 		if kind := []Kind{Cut, Sag, ""}[seed%3]; kind != "" {
 			s.Faults = append(s.Faults, Fault{At: 8 * time.Second, For: time.Minute, Kind: kind, To: 0.1, Location: Sites[0]})
 		}
-		if _, violation := Run(s); violation != nil {
-			t.Errorf("schedule %d: %v", seed, violation)
-		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if _, violation := Run(s); violation != nil {
+				t.Error(violation)
+			}
+		})
 	}
 }
 

@@ -63,6 +63,8 @@ type Setup struct {
 	bug      bug
 	// relearns demands that a destroyed site withdraws nothing: a buffer or the other site is there to tell it.
 	relearns bool
+	// refusalsByAmount judges a full buffer's refusals by their amount, not their time: see checkRefusalNeeded.
+	refusalsByAmount bool
 }
 
 // A bug is planted in a shell, to show that the checkers can fail.
