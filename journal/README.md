@@ -30,7 +30,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Slow connections look like a full link](true-rate.md) | The gate admits more for a moment, and sees whether more arrives | Sixteen buffers sent 53% of what was due; lighter weights at the gate, 55% |
 | [A jam must not feed itself](jammed-link.md) | Stuck transfers count, beyond a few; the round trip is timed by connecting | halcyon.yaml collapsed on a starved machine, and stayed so |
 | [Both links at 40%](half-links.md) | Only a link with room rescues a first copy; a trial lasts five seconds | A fifth of the traffic crossed twice. Eight guesses failed, and one trace found it |
-| [A full buffer behind a short link](full-buffers.md) | Judge its refusals by their number, not their time | Even an ideal sender refuses late |
+| [A full buffer behind a short link](full-buffers.md) | Open; judge its refusals against a plain sender's | We refuse fewer frames in all, but 61 late to its 28 |
 | **Using it** | | |
 | [Trust](trust.md) | Certificates for nodes, tokens for clients, tickets for redirects | Argued, not measured |
 | [Client failover](client-failover.md) | A 404 stands only when every keeper that answers says it | A 5 s grace was outlasted under load |

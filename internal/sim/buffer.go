@@ -52,7 +52,11 @@ func (b *buffer) put(key frame.Key) {
 	leave := func() {
 		gauges.Arriving = slices.DeleteFunc(slices.Clone(gauges.Arriving), func(k frame.Key) bool { return k == key })
 	}
-	if b.full > 0 || !b.custody.Reserve(c.Size) {
+	refused := b.full > 0 || !b.custody.Reserve(c.Size)
+	if w.onPut != nil {
+		w.onPut(b.machine, c.Size, refused)
+	}
+	if refused {
 		w.checkRefusalNeeded(b.machine, key)
 		loss := recordOf(key.Series(), catalog.Record{Losses: catalog.Losses(frame.SetOf(key.N), catalog.Throttled, w.now)})
 		if w.bug == refuseSilently {

@@ -10,9 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
-
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
 var (
@@ -65,29 +62,6 @@ func TestRandomFaults(t *testing.T) {
 func TestOldBugs(t *testing.T) {
 	for _, seed := range []uint64{21, 516, 710, 1259, 4220, 4419, 5057, 5505, 20814} {
 		play(t, Random(seed))
-	}
-}
-
-// TestFullBuffersOnShortLinks aims at promise 6 where it is weakest: a buffer of a dozen large frames
-// is full, and one link of 1.2 must drain it. Refusals are judged by their amount: see journal/full-buffers.md.
-func TestFullBuffersOnShortLinks(t *testing.T) {
-	if testing.Short() || raceDetector {
-		t.Skip("it takes minutes of CPU")
-	}
-	for seed := range uint64(450) {
-		s := Random(seed)
-		s.FrameSize, s.Link, s.Frames, s.News = 50e6, 1.2, 70, 200*time.Millisecond
-		s.refusalsByAmount = true
-		s.Faults = append(s.Faults[:min(2, len(s.Faults))], Fault{At: 5 * time.Second, For: s.Buffer, Kind: Cut, Location: cluster.Readout})
-		if kind := []Kind{Cut, Sag, ""}[seed%3]; kind != "" {
-			s.Faults = append(s.Faults, Fault{At: 8 * time.Second, For: time.Minute, Kind: kind, To: 0.1, Location: Sites[0]})
-		}
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			if _, violation := Run(s); violation != nil {
-				t.Error(violation)
-			}
-		})
 	}
 }
 
