@@ -235,3 +235,30 @@ func TestASlowFirstCopyIsRescuedOnlyByALinkWithRoom(t *testing.T) {
 		t.Fatal("the link took a live copy in time, and the first copy was not rescued")
 	}
 }
+
+// One buffer on a slow machine once had sixty transfers open, and the others' second copies found both gates shut.
+func TestABufferThatIsBehindHasSecondCopiesFetchedFromTheOtherSite(t *testing.T) {
+	const size, fit = 50_000_000, maxDirect / 50_000_000
+	s := newStory(t)
+	s.capacity = 1000 * size
+	for n := range uint32(3 * fit) {
+		s.frame(n, size)
+	}
+	if seconds := len(s.open) - 3*fit; seconds != fit {
+		t.Fatalf("beside its first copies the buffer sends %d second ones; want %d", seconds, fit)
+	}
+
+	s.lands(fit, "ridgeway", frame.Primary)
+	s.wait(lateAfter + time.Millisecond) // a change of class must not change the source
+	relayed := s.order(fit, "corbel", frame.Primary)
+	if relayed.From == nil || relayed.From.Location != "ridgeway" {
+		t.Fatalf("the second copy comes from %v", relayed.From)
+	}
+
+	s.Refused(s.now, relayed)
+	s.wait(retryAfter)
+	s.lands(0, "corbel", frame.Primary)
+	if again := s.order(fit, "corbel", frame.Primary); again.From != nil {
+		t.Fatal("the other site was tried again, though the two may be cut off from each other")
+	}
+}

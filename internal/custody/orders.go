@@ -18,6 +18,11 @@ const (
 	// share of the buffer. The rest stay free to go to whichever site is quicker.
 	firstShare = 8
 
+	// maxDirect is the bytes in flight to one site, two seconds of a buffer's true rate, from which
+	// second copies come from the other site instead. A buffer whose own link is short would
+	// otherwise open ever more transfers, each slower, until they filled both gates' windows.
+	maxDirect = 300_000_000
+
 	// overdueAfter is the age from which a first copy waits at the gate, as all of a
 	// crowded buffer's do. After an outage every buffer has a backlog. Sent all at once,
 	// these would share the link by connection, and the hottest buffer would go on refusing.
@@ -65,6 +70,7 @@ type link struct {
 	up         bool
 	lag        time.Duration // the age of the oldest first copy in flight
 	firstBytes int64
+	direct     int64                  // the bytes in flight from the buffer itself
 	orders     [gate.Backfill + 1]int // in flight, by class
 }
 
@@ -134,6 +140,9 @@ func (l *link) count(now time.Time, o *Order) {
 		return
 	}
 	l.orders[o.Class]++
+	if o.From == nil {
+		l.direct += o.Copy.Size
+	}
 	if o.Class == gate.First || o.Class == gate.Overdue {
 		l.firstBytes += o.Copy.Size
 		l.lag = max(l.lag, now.Sub(o.sent))
@@ -228,6 +237,12 @@ func (c *Custody) send(now time.Time, e *entry, site int, s *slot, class gate.Cl
 		return
 	}
 	o := &Order{Copy: e.Copy, Class: class, slot: s, sent: now}
+	if class == gate.Live || class == gate.Late {
+		var ok bool
+		if o.From, ok = c.secondSource(e, site); !ok {
+			return
+		}
+	}
 	if s.order != nil {
 		o.To, o.Insist = s.order.To, s.order.Insist // it may have begun, and must not cross twice
 	} else if o.To, o.Insist = c.pick(now, e, site, s); o.To == nil {
@@ -241,6 +256,19 @@ func (c *Custody) send(now time.Time, e *entry, site int, s *slot, class gate.Cl
 	s.order = o
 	c.links[site].count(now, o)
 	actions.Order = append(actions.Order, o)
+}
+
+// secondSource chooses where a site gets its second copy: a store of the other site, or nil for the
+// buffer. It reports false if the copy must wait. After a failure, the sites may be cut off from each other.
+func (c *Custody) secondSource(e *entry, site int) (from *cluster.Node, ok bool) {
+	switch s := &e.primary[site]; {
+	case s.order != nil:
+		return s.order.From, true
+	case c.links[site].direct < maxDirect:
+		return nil, true
+	default:
+		return e.primary[1-site].store, c.at(e, 1-site) && s.tries == 0
+	}
 }
 
 // pick chooses the store for a slot: the first of the frame's homes that is up
