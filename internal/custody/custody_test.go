@@ -262,3 +262,14 @@ func TestABufferThatIsBehindHasSecondCopiesFetchedFromTheOtherSite(t *testing.T)
 		t.Fatal("the other site was tried again, though the two may be cut off from each other")
 	}
 }
+
+func TestACrowdedBufferSendsItsSecondCopiesItself(t *testing.T) {
+	s := newStory(t)
+	s.capacity = 3 * maxDirect
+	s.firstSite["s"] = 1
+	s.frame(0, 2*maxDirect)
+	s.frame(1, 1) // Corbel has its share of first copies, and Ridgeway is sent frame 0
+	if s.order(1, "corbel", frame.Primary).From != nil {
+		t.Fatal("the second copy was left to the other site")
+	}
+}

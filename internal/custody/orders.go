@@ -264,7 +264,8 @@ func (c *Custody) secondSource(e *entry, site int) (from *cluster.Node, ok bool)
 	switch s := &e.primary[site]; {
 	case s.order != nil:
 		return s.order.From, true
-	case c.links[site].direct < maxDirect:
+	case c.links[site].direct < maxDirect || c.crowded():
+		// A crowded buffer needs its pins back, and the other site's link may be the one that sags.
 		return nil, true
 	default:
 		return e.primary[1-site].store, c.at(e, 1-site) && s.tries == 0
