@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -42,16 +43,20 @@ func TestTheWorkersOfALostKeeperAreCountedOnce(t *testing.T) {
 	shape := leanShape()
 	shape.Sites[1].Keepers, shape.Sites[1].Workers = 3, 3
 	o := newUser(t, shape).outsider()
-	// A worker that moves between live keepers may be counted twice for a second, so let them spread out first.
-	for _, keeper := range o.Info().Sites[local.Corbel] {
-		until(t, func() error {
+	// A worker that moves between live keepers may be counted twice for a second, and while the ledger
+	// settles they all move. So they must first stay spread out for longer than any takes to look around.
+	spread := time.Now()
+	until(t, func() error {
+		for _, keeper := range o.Info().Sites[local.Corbel] {
 			if _, metrics := o.ask(http.MethodGet, keeper+"/metrics", nil); !strings.Contains(string(metrics), "\nbutterfly_dispatch_workers 1\n") {
-				return fmt.Errorf("%s does not have one worker", keeper)
+				spread = time.Now()
 			}
-			return nil
-		})
-	}
-	time.Sleep(3 * time.Second)
+		}
+		if time.Since(spread) < 6*time.Second {
+			return errors.New("the keepers do not keep one worker each")
+		}
+		return nil
+	})
 	counted := func() error {
 		for _, site := range o.Config.Sites {
 			status, answer := o.ask(http.MethodGet, o.Info().Sites[site][0]+"/v1/status", nil)
