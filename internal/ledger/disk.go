@@ -8,11 +8,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime/debug"
+	"strings"
 	"syscall"
 	"time"
 
-	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.uber.org/zap"
@@ -50,14 +49,13 @@ func probeRoom(dir string) error {
 
 // openEtcd reads the member's data into a guarded server that has not started.
 func openEtcd(n *node.Node, log *zap.Logger) (server *etcdserver.EtcdServer, raft *guardedNode, err error) {
-	// bbolt maps its file and trusts it: damage shows as a panic or a fault.
-	debug.SetPanicOnFault(true)
+	// etcd and raft meet most damage with a panic.
 	defer func() {
 		if p := recover(); p != nil {
 			err = fmt.Errorf("reading the data: %v", p)
 		}
 	}()
-	if err := readThrough(datadir.ToBackendFileName(dataDir(n.Self))); err != nil {
+	if err := unsealAll(datadir.ToSnapDir(dataDir(n.Self))); err != nil {
 		return nil, nil, err
 	}
 	if server, err = etcdserver.NewServer(etcdConfig(n, log)); err != nil {
@@ -67,29 +65,20 @@ func openEtcd(n *node.Node, log *zap.Logger) (server *etcdserver.EtcdServer, raf
 	return server, raft, err
 }
 
-// readThrough visits every page of the database here, where a panic can be
-// caught. etcd would meet it in a goroutine of its own.
-func readThrough(path string) error {
-	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || (err == nil && info.Size() == 0) {
+// unsealAll sees to the database, and to any that a leader has sent to take its place.
+func unsealAll(dir string) error {
+	files, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	db, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true})
-	if err != nil {
-		return err
+	for _, file := range files {
+		if name := file.Name(); name == "db" || strings.HasSuffix(name, ".snap.db") {
+			if err := unseal(filepath.Join(dir, name)); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+		}
 	}
-	defer db.Close()
-	return db.View(func(tx *bbolt.Tx) error {
-		err := tx.ForEach(func(_ []byte, b *bbolt.Bucket) error {
-			return b.ForEach(func(_, _ []byte) error { return nil })
-		})
-		if err != nil {
-			return err
-		}
-		for problem := range tx.Check() {
-			err = problem
-		}
-		return err
-	})
+	return err
 }
 
 // blameData marks an error in opening etcd as damage, unless it is the machine's

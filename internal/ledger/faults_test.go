@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -107,6 +108,9 @@ func TestFaultsLoseNoWrite(t *testing.T) {
 			story(b)
 			b.write(20)
 			b.verify()
+			if !strings.Contains(name, "damaged") {
+				b.expectNoDamage()
+			}
 		})
 	}
 }
@@ -144,6 +148,7 @@ func TestWipedMemberIsRefilledFromASnapshot(t *testing.T) {
 	b.kill(b.at("")...) // what it was given must also survive a restart
 	b.start(b.at("")...)
 	b.verify()
+	b.expectNoDamage()
 }
 
 // etcd's database has no checksums, so a flipped bit in a value would be served for ever.
@@ -163,8 +168,10 @@ func TestRottenValueIsOutvoted(t *testing.T) {
 	check(t, os.WriteFile(path, bytes.ReplaceAll(db, []byte(value), []byte(strings.ToUpper(value))), 0o600))
 	b.start(victim)
 	b.verify()
+	b.heals(b.direct("corbel-keeper-0", victim), value)
+}
 
-	client := b.direct("corbel-keeper-0", victim)
+func (b *bench) heals(client *clientv3.Client, value string) {
 	b.until("the member to heal", func(ctx context.Context) bool {
 		answer, err := client.Get(ctx, "v")
 		if err != nil {
@@ -174,6 +181,26 @@ func TestRottenValueIsOutvoted(t *testing.T) {
 		return string(answer.Kvs[0].Value) == value
 	})
 	b.verify()
+}
+
+// No seal is read while a member runs. Only the others can tell.
+func TestAValueThatRotsUnderARunningMemberIsOutvoted(t *testing.T) {
+	const victim, value = "ridgeway-ledger-0", "a value that is easy to find"
+	b := newBench(t, "guarded", 1)
+	b.verify()
+	b.until("a commit", func(ctx context.Context) bool { _, err := b.client.Put(ctx, "v", value); return err == nil })
+	client, path := b.direct("corbel-keeper-0", victim), datadir.ToBackendFileName(b.data(victim))
+	b.until("the value to rot", func(ctx context.Context) bool {
+		b.signal(syscall.SIGSTOP, victim)
+		for _, at := range regexp.MustCompile(value).FindAllIndex(readStill(t, path), -1) {
+			b.scribble(path, at[0], at[1])
+		}
+		b.signal(syscall.SIGCONT, victim)
+		b.put(ctx) // or it would go on reading what it has in memory
+		answer, err := client.Get(ctx, "v")
+		return err == nil && string(answer.Kvs[0].Value) != value
+	})
+	b.heals(client, value)
 }
 
 // A paused member keeps its connections open, so only the router can notice.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"reflect"
 	"slices"
@@ -12,6 +13,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
+	etcdstorage "go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -20,8 +23,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/node"
 )
 
-// graft gives a server that has not started a guarded raft node, and our own
-// connections to its peers.
+// graft gives a server that has not started a guarded raft node, our own
+// connections to its peers, and a sealer.
 //
 // etcd has no hook between its transport and raft, so this function, and no other,
 // reaches into unexported fields. A version that moves them fails every test that
@@ -32,6 +35,13 @@ func graft(n *node.Node, server *etcdserver.EtcdServer) (*guardedNode, error) {
 	storage := *field[*raft.MemoryStorage](server, "r", "raftStorage")
 	transport := *field[rafthttp.Transporter](server, "r", "transport")
 	members := server.Cluster().(*membership.RaftCluster)
+
+	hook := field[cindex.ConsistentIndexer](*field[*etcdstorage.BackendHooks](server, "beHooks"), "indexer")
+	tx := server.Backend().BatchTx()
+	tx.LockOutsideApply() // a commit takes this lock on its way to the hook
+	*hook = sealer{*hook}
+	tx.Unlock()
+	tx.Commit()
 
 	state, last, err := stored(storage)
 	if err != nil {
@@ -77,11 +87,19 @@ func field[T any](pointer any, path ...string) *T {
 }
 
 func stored(storage *raft.MemoryStorage) (state *raftpb.HardState, last guard.Position, err error) {
-	if last.Index, err = storage.LastIndex(); err != nil {
-		return nil, last, err
-	}
-	if last.Term, err = storage.Term(last.Index); err != nil {
-		return nil, last, err
+	first, _ := storage.FirstIndex() // only Term can fail
+	end, _ := storage.LastIndex()
+	for index := first - 1; index <= end; index++ {
+		term, err := storage.Term(index)
+		if err != nil {
+			return nil, last, err
+		}
+		// The log's checksums leave out a record's type. A vote that is read as an
+		// entry has a member's ID for a term, or none, and could win any election.
+		if term < last.Term || term > math.MaxUint32 {
+			return nil, last, fmt.Errorf("entry %d has term %d, after %d", index, term, last.Term)
+		}
+		last = guard.Position{Index: index, Term: term}
 	}
 	state, _, err = storage.InitialState()
 	return state, last, err
