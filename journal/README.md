@@ -28,7 +28,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A keeper with a year of runs](keeper-at-scale.md) | Settled runs are reviewed one at a time; 1,024 frames share a home | Their ranges take 63 MB of heap, down from 463 |
 | [Ten times the frames, for real](ten-times.md) | One shared program for each worker; polls gather news | 60,000 slots in 60 processes; 9 ms of CPU a frame |
 | [Bursts of handshakes](handshake-storm.md) | Eight at a time to a peer | Before: 36,000 failed handshakes for 96,000 frames |
-| [Slow connections look like a full link](true-rate.md) | The gate admits more for a moment, and sees whether more arrives | Sixteen buffers sent 53% of what was due; lighter weights at the gate, 55% |
+| [Slow connections look like a full link](true-rate.md) | The gate admits more for a moment, and sees whether more arrives. A slow buffer's second copies come from the other site | Sixteen buffers sent 53% of what was due; lighter weights at the gate, 55%. One slow buffer held four to 85% |
 | [A jam must not feed itself](jammed-link.md) | Stuck transfers count, beyond a few; the round trip is timed by connecting | halcyon.yaml collapsed on a starved machine, and stayed so |
 | [Both links at 40%](half-links.md) | Only a link with room rescues a first copy; a trial lasts five seconds | A fifth of the traffic crossed twice. Eight guesses failed, and one trace found it |
 | [A full buffer behind a short link](full-buffers.md) | Open; judge its refusals against a plain sender's | We refuse fewer frames in all, but 61 late to its 28 |

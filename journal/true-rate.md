@@ -43,6 +43,24 @@ The two seconds now begin after the time that the frame's bytes need.
 With both fixes, the two shapes that had failed ran at the full rate, with default socket buffers as before: four buffers, and sixteen, which sent 4,806 MB/s in place of 2,592. The machines were not the same ones,
 and the two fixes were not tried apart. **A wrong guess:** that large socket buffers could only help. They cut transit from 1.2 to 0.8 s, but 13 to 20% of the bytes were sent twice, and the one run that failed had them.
 
-**Still open.** A later run of four buffers failed at 77%, on slower machines, one of which could send only 256 MB/s of plain TCP. It was not starvation: the window was 140 to 1,400 MB, where the passing run had 180.
-Two more buffers fell behind after 35 s, with bursts of failed fetches at one site and then the other, and 7% retransmitted. The suspects are the stretch, which may admit too much when one source is the limit, and the extra
-copies that late frames get. Neither was tested. The next step is a drill with one buffer's own link capped a tenth below its load, to see whether the others suffer.
+## One slow buffer
+**Problem.** A later run of four buffers failed at 77%. One machine could send only 256 MB/s, and two other buffers fell behind with it. Capping one of four good machines at 265 MB/s did the same: 85%, where they had made 103%.
+
+**Cause.** A trace of every fetch showed it. The gate guards the site's link, and nothing guarded the buffer's own. The slow buffer was granted every second copy, so it had 30 to 60 transfers open in place of 6,
+at some 5 MB/s each. Each weighed 12 MB, so they filled both windows, and for seconds on end the other buffers' second copies all but stopped. Its own first copies took 10 s.
+**Wrong guesses:** that the stretch admitted too much, when its trials were what let the others catch up; and that the bursts of failed fetches were a cause. None had begun: they were orders withdrawn as they waited at the gate.
+
+| Option | Outcome |
+|---|---|
+| The gate shares its window among sources | Not built. The slow buffer would still take all spare room, and slow its own first copies |
+| Bound a buffer's second copies in flight | Not built. Any bound low enough would starve slow connections, as above |
+| **Past 300 MB in flight to a site, that site fetches second copies from the other** | 101%, on the same machines. The slow buffer had 12 transfers open, and transit p99 fell from 9.2 to 3.5 s |
+
+That is two seconds of a buffer's true rate. A frame still enters each site once. If such a fetch fails, the buffer sends the copy itself, since the sites may be cut off from each other.
+
+**What went wrong.** The first version, `ea5f8c8`, refused frames in four seeds of `TestFullBuffersOnShortLinks`, all with one link at a tenth: pinned frames were left to come from that site. A crowded buffer now sends all its copies itself.
+
+**In a sag** the bound is reached too. Corbel's four stores were capped at 90 MB/s each for 30 s, once [before](../docs/scale/4-buffers-sag-before.json) and once [after](../docs/scale/4-buffers-sag.json), at `ea5f8c8`.
+Both passed. Catch-up took 21 s in place of 29, and transit p99 was 7.7 s in place of 15.5, but the worst added wait was 21 s in place of 12. Transit p99 during catch-up was poor in both, 14 and 19 s.
+
+**Still open.** A buffer that is both slow and over half full can fill the windows as before. So can a slow one with small frames, which never reaches the bound. Neither was run, nor were the machines of the 77% run tried again.
