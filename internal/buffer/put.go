@@ -183,7 +183,9 @@ func (b *buffer) commit(u *upload, writer *disk.Writer) (frame.Sum, error) {
 }
 
 func (b *buffer) reserve(ctx context.Context, size int64, wait time.Duration) error {
-	deadline := time.After(wait)
+	b.mu.Lock()
+	deadline := time.After(max(wait, b.custody.Patience(time.Now())))
+	b.mu.Unlock()
 	for {
 		b.mu.Lock()
 		fits, room := b.custody.Reserve(size), b.room

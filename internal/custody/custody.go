@@ -23,6 +23,10 @@ const (
 	// the buffer lets it go as held, and backfill takes over.
 	shedAfter = 4 * time.Second
 
+	// A full buffer is draining if it has let a frame go within drainingFor. Frames cross a few at a
+	// time and so leave in lumps, and a new one may wait for the next lump for roomWait.
+	drainingFor, roomWait = 5 * time.Second, 2 * time.Second
+
 	// modestSpeed is what one connection across a busy link manages, in bytes a second.
 	modestSpeed = 25_000_000
 )
@@ -44,10 +48,12 @@ type Custody struct {
 	stores map[*cluster.Node]*store
 	links  [2]link
 	// hasRoom is whether a site took the last live copy in time, so that its link carries more than first copies.
+	// One that has just come back is taken to have room, since a full buffer has no live copy to try it with.
 	hasRoom [2]bool
 	// firstSite is where each stream's first copies go, while that link does well.
 	firstSite map[string]int
 	switched  time.Time
+	released  time.Time // when a frame was last let go
 	withheld  time.Time // when a first copy last had to wait its turn
 }
 
@@ -109,6 +115,15 @@ func (c *Custody) Reserve(size int64) bool {
 	}
 	c.used += size
 	return true
+}
+
+// Patience is how long a frame that finds no room should wait before it is refused. A refusal
+// is for good, so it is worth a moment of the detector's time, but only while room is being made.
+func (c *Custody) Patience(now time.Time) time.Duration {
+	if now.Sub(c.released) > drainingFor {
+		return 0
+	}
+	return roomWait
 }
 
 // DiskHas says how many bytes the disk has free. On one that is smaller than it should be,
@@ -197,7 +212,7 @@ func (c *Custody) Step(now time.Time) Actions {
 		}
 		if c.mayRelease(e) && c.shouldRelease(now, e) {
 			c.forget(e, &actions)
-			actions.Release = append(actions.Release, e.Copy)
+			actions.Release, c.released = append(actions.Release, e.Copy), now
 			return true
 		}
 		c.order(now, e, &actions)

@@ -273,3 +273,14 @@ func TestACrowdedBufferSendsItsSecondCopiesItself(t *testing.T) {
 		t.Fatal("the second copy was left to the other site")
 	}
 }
+
+func TestAFrameWaitsForRoomOnlyWhileRoomIsBeingMade(t *testing.T) {
+	s := newStory(t)
+	s.frame(0, 10)
+	before := s.Patience(s.now)
+	s.lands(0, "ridgeway", frame.Primary)
+	s.lands(0, "corbel", frame.Primary)
+	if soon, later := s.Patience(s.now), s.Patience(s.now.Add(2*drainingFor)); before != 0 || soon != roomWait || later != 0 {
+		t.Fatalf("it waits %v before any release, %v just after one, and %v long after", before, soon, later)
+	}
+}

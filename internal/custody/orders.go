@@ -111,6 +111,9 @@ func (c *Custody) survey(now time.Time) {
 			c.links[c.siteOf(n)].up = true
 		}
 	}
+	for site, l := range c.links {
+		c.hasRoom[site] = c.hasRoom[site] || !l.up
+	}
 	for _, e := range c.frames {
 		for site := range c.sites {
 			if o := e.primary[site].order; c.neglected(now, o) {

@@ -52,11 +52,23 @@ func (b *buffer) put(key frame.Key) {
 	leave := func() {
 		gauges.Arriving = slices.DeleteFunc(slices.Clone(gauges.Arriving), func(k frame.Key) bool { return k == key })
 	}
-	refused := b.full > 0 || !b.custody.Reserve(c.Size)
 	if w.onPut != nil {
-		w.onPut(b.machine, c.Size, refused)
+		w.onPut(b.machine, c.Size)
 	}
-	if refused {
+	b.keep(c, w.t+b.custody.Patience(w.now), leave)
+}
+
+// keep makes a frame durable if there is room by the deadline, and otherwise refuses it.
+func (b *buffer) keep(c frame.Copy, deadline time.Duration, leave func()) {
+	w, key := b.world, c.Key
+	if b.full > 0 || !b.custody.Reserve(c.Size) {
+		if b.full == 0 && w.t < deadline {
+			b.after(w.Step, func() { b.keep(c, deadline, leave) })
+			return
+		}
+		if w.onRefusal != nil {
+			w.onRefusal(b.machine)
+		}
 		w.checkRefusalNeeded(b.machine, key)
 		loss := recordOf(key.Series(), catalog.Record{Losses: catalog.Losses(frame.SetOf(key.N), catalog.Throttled, w.now)})
 		if w.bug == refuseSilently {

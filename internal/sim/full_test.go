@@ -9,13 +9,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
-// lateSoFar keeps an open failure from growing, and is no promise: it may only be lowered.
-// There are 61 late refusals. Other rules for rescues gave 50 to 57, and undoing a fix for crowded buffers 122 or more.
-const lateSoFar = 80
-
 // TestFullBuffersOnShortLinks aims at promise 6 where it is weakest: a buffer of a dozen large frames is full,
 // and one link of 1.2 must drain it. Any sender then refuses a few frames late, so the measure is a plain
-// sender in the same schedules. With -long it fails: see journal/full-buffers.md.
+// sender in the same schedules. See journal/full-buffers.md.
 func TestFullBuffersOnShortLinks(t *testing.T) {
 	if testing.Short() || raceDetector {
 		t.Skip("it takes minutes of CPU")
@@ -26,7 +22,7 @@ func TestFullBuffersOnShortLinks(t *testing.T) {
 			t.Run(fmt.Sprint(i), func(t *testing.T) {
 				t.Parallel()
 				s := fullBuffers(uint64(i))
-				s.refusalsByAmount, s.onPut = true, rivals[i].put
+				s.refusalsByAmount, s.onPut, s.onRefusal = true, rivals[i].put, rivals[i].refused
 				if _, violation := Run(s); violation != nil {
 					t.Error(violation)
 				}
@@ -43,13 +39,6 @@ func TestFullBuffersOnShortLinks(t *testing.T) {
 	if ours.all > plain.all {
 		t.Error("more frames are refused than by a plain sender")
 	}
-	if ours.late > lateSoFar {
-		t.Errorf("more than %d frames are refused late", lateSoFar)
-	}
-	if !*long {
-		return
-	}
-	// These are open failures.
 	if ours.late > plain.late {
 		t.Error("more frames are refused late than by a plain sender")
 	}
@@ -110,7 +99,13 @@ type plainBuffer struct {
 
 func (b *plainBuffer) fullness() float64 { return float64(b.used) / float64(b.Capacity) }
 
-func (r *rival) put(buffer *machine, size int64, refused bool) {
+func (r *rival) refused(buffer *machine) {
+	if buffer.full == 0 {
+		r.ours.count(buffer)
+	}
+}
+
+func (r *rival) put(buffer *machine, size int64) {
 	if w := buffer.world; r.buffers == nil {
 		for _, m := range w.machines[:w.Buffers] {
 			r.buffers = append(r.buffers, &plainBuffer{machine: m})
@@ -119,9 +114,6 @@ func (r *rival) put(buffer *machine, size int64, refused bool) {
 	}
 	if buffer.full > 0 {
 		return
-	}
-	if refused {
-		r.ours.count(buffer)
 	}
 	if b := r.buffers[buffer.index]; b.used+size > int64(b.Capacity) {
 		r.plain.count(buffer)

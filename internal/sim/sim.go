@@ -65,8 +65,9 @@ type Setup struct {
 	relearns bool
 	// refusalsByAmount judges a full buffer's refusals by their amount, not their time: see checkRefusalNeeded.
 	refusalsByAmount bool
-	// onPut, if set, sees every frame that reaches a buffer.
-	onPut func(buffer *machine, size int64, refused bool)
+	// onPut, if set, sees every frame that reaches a buffer, and onRefusal each that it refuses.
+	onPut     func(buffer *machine, size int64)
+	onRefusal func(buffer *machine)
 }
 
 // A bug is planted in a shell, to show that the checkers can fail.
