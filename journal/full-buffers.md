@@ -5,14 +5,14 @@ a buffer of 12 to 30 s that is full after a cut, 50 MB frames, one to three stre
 [the one to rescues](half-links.md) to 39. Seed 102860, one of 3,254 fresh ones, failed the same way.
 
 **What happens.** The link is busy with first copies throughout, and gains a fifth of a second each second. After eight seconds the buffer has room for one or two more frames. But sizes vary by 30%, and three frames share the link
-and finish together, so a large frame can still find no room, up to 30 s after the return. Such late refusals are 61 of 4,456, and at most five in a schedule.
+and finish together, so a large frame can still find no room, up to 30 s after the return. Such late refusals were 61 of 4,456, and at most five in a schedule.
 
 That is not all chance. 37 of the 39 schedules have the other site cut off or at a tenth, and 16 pin half the buffer, which only a fifth of all schedules do. In schedules 67 and 331, three whole frames
 share the slow link for 18 s and more, and none of them arrives in that time.
 
 | Tried | Schedules that refuse late |
 |---|---|
-| As it is | 39 |
+| Before the fixes below | 39 |
 | An ideal sender: no delay, no outputs, one frame at a time, fullest buffer first, and no other faults | 1, which is not among our 39; up to 5 if it notices the return 1 to 3 s late |
 | Six first copies in flight, whatever their size (when the count was 48) | 23, but it broke seeds 1259 and 4419 |
 | No bound on them (the same) | 39 |
@@ -35,7 +35,7 @@ half a second later. It has no pins, and loses no transfer to a dying store. The
 | | Refused | Late | Schedules that break the rule of eight frames |
 |---|---|---|---|
 | The plain sender | 4,808 | 28 | |
-| **As it is** | **4,456** | **61** | 0 |
+| Ours, before the fixes below | 4,456 | 61 | 0 |
 | The next 450 schedules (the plain sender: 4,628 and 23) | 4,277 | 48 | 2 |
 | Without the random faults (3,632 and 22) | 3,248 | 42 | 0 |
 | The fix for seed 20814 undone | 4,604 | 129 | 2 |
@@ -44,8 +44,25 @@ half a second later. It has no pins, and loses no transfer to a dying store. The
 | A crowded buffer hurries neither extra copies nor letting go | 4,828 | 346 | 11 |
 | Pinned frames do not give way | 6,004 | 182 | 46 |
 
-A schedule stops at the refusal that breaks the rule, so those rows count too few. CI now also demands no more refusals in all than the plain sender's, and at most 80 late ones, which catches each of the last five rows.
-The 80 is no promise; it only keeps the failure from growing. Never rescuing, or rescuing without room, is noticed by none of these rules. The random schedules keep the rule of eight seconds.
+A schedule stops at the refusal that breaks the rule, so those rows count too few. CI also demands no more refusals in all than the plain sender's. A ceiling of 80 late ones caught each of the last five rows.
+Never rescuing, or rescuing without room, is noticed by none of these rules. The random schedules keep the rule of eight seconds.
 
-**Still open.** We refuse twice as many frames late as the plain sender, and schedules 613 and 739 fail: `go test ./internal/sim -run FullBuffers -long` shows both. Seed 102860 fails too. A refused frame is lost, with its record;
-no frame that was taken is. It needs a buffer that is already full. Such a one typically loses one to three seconds of frames after the return. Halcyon's buffers hold 270 frames, and none of its three failures fills more than a third.
+## What mended it
+That left us refusing twice as many frames late as the plain sender, which the reader rightly called a bug. It had two causes.
+
+1. **A frame was refused a moment before room came.** Frames cross a few at a time, and so leave in lumps. Now a frame that finds no room waits up to two seconds, if the buffer has let one go in the last five.
+   With both sites away nothing is let go, and the refusal is immediate, as before. The price is that an overloaded buffer answers its detector two seconds late. The plain sender does not wait, so this borrows room that it lacks.
+2. **[Rescuing only with room](half-links.md) had gone too far.** In schedule 739 all first copies were queued at the slow site when the other came back. A full buffer takes no new frame, so no live copy could show that the returned link
+   had room, and it carried pinned frames, which free nothing. A link that has been down is now taken to have room.
+
+| | Refused | Late | The plain sender's |
+|---|---|---|---|
+| Waiting one second | 4,120 | 45 | 4,805 and 30 |
+| Waiting two | 4,041 | 32 | 4,807 and 31 |
+| **That, and a returned link has room** | **4,036** | **23** | 4,805 and 31 |
+| The same, on the next 450 schedules, and the next | 3,900; 3,669 | 12; 12 | 4,623 and 25; 4,463 and 20 |
+| That, and a frame of over eight windows fills the gate alone (not kept) | 3,755 | 22 | 4,801 and 27 |
+
+The last row left the link idle between frames, which real connections would make worse. CI now demands no more late refusals than the plain sender's, and plays 613 and 739; the ceiling of 80 is gone.
+
+Seed 102860 still breaks the rule of eight seconds, with a run of frames of 60 to 109 MB on a link of 60 MB/s. There the plain sender refuses seven frames, and we refuse two; each has one late.
