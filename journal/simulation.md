@@ -51,7 +51,6 @@ for the long runs. That was [taken back](review.md#a-second-reading-of-changed-t
 
 ## Still open
 
-- **A small, full buffer on one short link can refuse a frame later than eight seconds** after a site is back. That has [an entry of its own](full-buffers.md).
 - **A sag leaves many gaps.** A dark site lacks one span of each stream. After 20 minutes at 40% it lacks about 50 to 120, because the few live copies that fit are not always the same streams'. We had meant to shed in long spans. The ragged streams are those at the edge of what fits, which moves with each second's frame sizes. Long spans would mean not sending a stream for a while after the link is well again, so we left it.
 
 ## Where the checkers were wrong
