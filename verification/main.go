@@ -38,7 +38,7 @@ var (
 	binary   = flag.String("binary", "", "the butterfly `program` (default: build ./cmd/butterfly)")
 	seed     = flag.Uint64("seed", 1, "fixes the frames' sizes and fates, and the faults")
 	run      = flag.Int64("run", 1, "a run `number` that was never used; the next four are used too")
-	only     = flag.String("only", "", "play only the acts that match this `pattern`; the last two are named probes and backwards")
+	only     = flag.String("only", "", "play only the acts that match this `pattern`; the last are named probes, sharing, waiting and backwards")
 	settle   = flag.Duration("settle", 15*time.Minute, "the longest wait for the ended run to be whole and processed")
 	connect  = flag.String("connect", "", "the connection `file`")
 	token    = flag.String("token", "", "a `file` with a token that may read, write and control")
@@ -149,6 +149,12 @@ func inLab(ctx context.Context) error {
 			}
 		})
 		others.Wait()
+		if err == nil && chosen.MatchString("sharing") {
+			err = cluster.SharePasses(ctx)
+		}
+		if err == nil && chosen.MatchString("waiting") {
+			err = cluster.FillBuffer(ctx)
+		}
 		if err == nil && chosen.MatchString("backwards") {
 			err = cluster.SetLedgerBack(ctx)
 		}

@@ -93,6 +93,15 @@ func known(h *history, v *Verdict) {
 	}
 }
 
+// fresh: away from faults as_of keeps up. One that stayed at zero would excuse a catalog from knowing anything.
+func fresh(h *history, v *Verdict) {
+	for _, e := range h.catalogs {
+		if e.From.Sub(h.catalogs[0].From) > silence && !h.faulty(e.Widen(silence, 0), anyFault) {
+			v.require(e.From.Sub(e.Catalog.AsOf) <= silence, e.To, "%s is as of %v", e.Catalog.Keeper, e.Catalog.AsOf)
+		}
+	}
+}
+
 // readable: what a site does not list as missing, it can serve from its own disks, unless a fault has just struck its nodes.
 func readable(h *history, v *Verdict) {
 	for _, e := range h.reads {

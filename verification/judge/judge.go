@@ -28,6 +28,7 @@ var checks = []struct {
 	{"2-not-withdrawn", notWithdrawn},
 	{"3-adds-up", addsUp},
 	{"3-known", known},
+	{"3-fresh", fresh},
 	{"3-readable", readable},
 	{"3-answers", answers},
 	{"4-one-result", oneResult},

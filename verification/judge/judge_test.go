@@ -61,6 +61,7 @@ func sound() *story {
 			}
 			s.add(second, record.Event{Catalog: &record.Catalog{Keeper: keeper, Status: 200, Final: second == 80, AsOf: at(asOf), Streams: []record.Stream{stream}}})
 		}
+		s.add(90, record.Event{Catalog: &record.Catalog{Keeper: keeper, Status: 200, AsOf: at(89), Streams: s.catalog(keeper, 80).Streams}})
 		s.add(6, record.Event{Read: &record.Read{Key: key(0), Keeper: keeper, Local: true, Status: 200, Sum: sum(0)}})
 		s.add(80, record.Event{Listing: &record.Listing{Keeper: keeper, Pass: "prompt", Final: true, Results: slices.Clone(results)}})
 		for n, r := range results {
@@ -154,6 +155,7 @@ var breaches = []struct {
 	{"3-adds-up", "a lost frame is present", func(s *story) { s.stream(rw, 80).Missing = nil }},
 	{"3-known", "a dark site says that it is up to date", func(s *story) { s.catalog(cb, 30).AsOf = at(30) }},
 	{"3-known", "the tail is left out", func(s *story) { s.stream(cb, 80).Known = 4 }},
+	{"3-fresh", "as_of stays at zero", func(s *story) { s.catalog(cb, 90).AsOf = time.Time{} }},
 	{"3-readable", "a listed frame is not there", func(s *story) { s.lose(1, cb) }},
 	{"3-answers", "a dark site is silent", func(s *story) {
 		for second := 15; second < 40; second += 5 {
