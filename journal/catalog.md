@@ -48,3 +48,7 @@ In the model (`TestAnEmptiedSiteLearnsWhatIsSavedFromTheBuffers`) the power cut 
 | **Keepers tell a buffer whatever it does not list as saved** | The same *should have minus has* as for stores. No message while the buffer is the first to know, as it is in normal running. It keeps this in memory, and is told again when it restarts |
 
 For what is left, a buffer that forgets while both sites are away, `as_of` is zero as long as the keeper can find an old frame nowhere and has never heard some store.
+
+**The stores' last word.** In random drill 582 all of Ridgeway's stores were killed as they published a record. Two keepers heard it and one did not, and that one called a saved frame `unknown` for 13 s.
+The keeper that had written the record knew better, but wrote nothing while its site had no store. It now writes to the buffer and to the other site's stores instead, which every keeper hears.
+The drill's race is a few milliseconds wide, so the test is a story in the simulation, with a keeper isolated at the right time.

@@ -52,7 +52,8 @@ func (k *keeper) mustRecord(name frame.Series) {
 func (k *keeper) record(ctx context.Context) {
 	stores := k.bulletin.upStores(k.Config.Select(k.Self.Location, cluster.Store))
 	if len(stores) == 0 {
-		return
+		// Their last word may not have reached all of this site's keepers, which then need it from elsewhere.
+		stores = k.bulletin.upStores(k.Config.Select(k.Config.OtherSite(k.Self.Location), cluster.Store))
 	}
 	if r := &k.recorder; time.Now().After(r.laterAt) {
 		maps.Copy(r.due, r.later)

@@ -133,7 +133,7 @@ func (k *keeper) record() {
 	}
 	stores := k.up(k.world.config.Select(k.Location, cluster.Store))
 	if len(stores) == 0 {
-		return
+		stores = k.up(k.world.config.Select(Sites[1-k.location], cluster.Store))
 	}
 	batches := map[*cluster.Node][]catalog.SeriesRecord{}
 	for _, name := range slices.SortedFunc(maps.Keys(k.unrecorded), frame.Series.Compare) {

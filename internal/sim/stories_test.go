@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // The buffer used to go on asking for an extra copy of a first copy that had rotted. Repair
@@ -60,6 +61,40 @@ func TestAnEmptiedSiteLearnsWhatIsSavedFromTheBuffers(t *testing.T) {
 				{At: 205 * time.Second, For: time.Second, Kind: Wipe, Location: Sites[0]},
 			}
 			measure(t, setup)
+		})
+	}
+}
+
+// In random drill 582 a site's stores died as they told its keepers what was saved, and one keeper
+// missed it. With no store to write to, the others said nothing more until the stores were back.
+func TestAKeeperThatMissedTheStoresLastWordLearnsItElsewhere(t *testing.T) {
+	for name, alsoAway := range map[string]Fault{
+		"from the buffer":     {At: 90 * time.Second, For: 100 * time.Second, Kind: Cut, Location: Sites[1]},
+		"from the other site": {At: 90 * time.Second, For: 100 * time.Second, Kind: Kill, Location: cluster.Readout, Role: cluster.Buffer},
+	} {
+		t.Run(name, func(t *testing.T) {
+			setup := Halcyon(2.5, 30*time.Second).Tenth()
+			setup.Buffers, setup.Streams, setup.Keepers, setup.Settle = 1, 3, 2, 10*time.Minute
+			setup.Faults = []Fault{
+				{At: time.Second, For: 39 * time.Second, Kind: Cut, Location: Sites[0]},
+				{At: 39 * time.Second, For: 61 * time.Second, Kind: Isolate, Location: cluster.Readout, Role: cluster.Buffer},
+				{At: 39 * time.Second, For: 61 * time.Second, Kind: Isolate, Location: Sites[0], Role: cluster.Keeper, Index: []int{1}},
+				{At: 39 * time.Second, For: 151 * time.Second, Kind: Kill, Location: Sites[1], Role: cluster.Keeper},
+				{At: 90 * time.Second, For: 100 * time.Second, Kind: Kill, Location: Sites[0], Role: cluster.Store},
+				alsoAway,
+			}
+			var said [2]frame.Set
+			setup.onPut = func(buffer *machine, _ int64) {
+				w := buffer.world
+				w.after(110*time.Second-w.t, func() {
+					for i, m := range w.keepers[0] {
+						said[i] = m.life.keeper.view.Summary(w.streams[0].raw()).Saved
+					}
+				})
+			}
+			if measure(t, setup); said[0].Empty() || !said[0].Equal(said[1]) {
+				t.Errorf("one keeper calls %s saved, and the other %s", said[0], said[1])
+			}
 		})
 	}
 }
