@@ -34,8 +34,11 @@ The fullest that any buffer got says much more than pass or fail, and needs fewe
 | Rescue only with room | 1 of 12 | 63%, 99% |
 | That, and trials of five seconds | 0 of 9 | 65%, 80% |
 | The same, without `326f597`'s reserve | 0 of 9 | 74%, 89% |
+| With the reserve, and [a moment's wait for room](full-buffers.md) (**kept**) | 0 of 19 | 67%, 93% |
+| That, and overdue copies get a window of their own, beside other buffers' first copies (`6a6b885`) | 0 of 20 | 68%, 88% |
 
-So the reserve stays. Half a buffer is the floor here, since a buffer keeps held frames until it is half full. What crosses twice is now 1.3 MB/s, which is what the links have to spare.
+So the reserve stays. In the fullest play, as the sag began, one buffer's overdue copies waited behind the others' first copies for eight seconds. The last row ends that, but showed no clear gain, and was removed.
+Half a buffer is the floor here, since a buffer keeps held frames until it is half full. What crosses twice is now 1.3 MB/s, which is what the links have to spare.
 
 **Not built.** Telling a full link by its queue: the quickest answer in a second showed one in only three seconds of four. And offering each first copy to both sites, for whichever gate admits it first.
 That would balance the links best, but would scatter each stream over the two sites frame by frame.

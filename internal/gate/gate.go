@@ -106,19 +106,11 @@ func (r Request) Compare(o Request) int {
 type Report struct {
 	Arrived int64     // bytes since the store's last report
 	Moving  int64     // the weight of transfers that are making progress
-	Ungated int64     // the part of Moving that did not wait
 	Waiting []Request // sorted, best first
 	// Pieces is how many of its transfers come in pieces, moving or waiting.
 	Pieces int
 	// RoundTrip is the least time that connecting across the link has taken, or 0.
 	RoundTrip time.Duration
-}
-
-// Add counts a transfer that is making progress.
-func (r *Report) Add(moving Request) {
-	if r.Moving += moving.Weight; !moving.Class.Gated() {
-		r.Ungated += moving.Weight
-	}
 }
 
 // A Gate guards one site's link. The zero Gate is ready for use. It keeps
@@ -155,10 +147,10 @@ func (g *Gate) Admit(now time.Time, store string, r Report) Grant {
 		}
 	}
 
-	var moving, ungated, waiting int64
+	var moving, waiting int64
 	var pieces int
 	for _, s := range g.stores {
-		moving, ungated, waiting, pieces = moving+s.Moving, ungated+s.Ungated, waiting+s.waiting, pieces+s.Pieces
+		moving, waiting, pieces = moving+s.Moving, waiting+s.waiting, pieces+s.Pieces
 		s.ahead = 0
 	}
 	window := g.plainWindow()
@@ -169,7 +161,7 @@ func (g *Gate) Admit(now time.Time, store string, r Report) Grant {
 	}
 	// Other stores' better requests keep their share of the room: they are
 	// admitted when those stores next report.
-	for mine.ahead < len(mine.Waiting) {
+	for room > 0 && mine.ahead < len(mine.Waiting) {
 		best := mine
 		for _, s := range g.stores {
 			if s.ahead < len(s.Waiting) && s.Waiting[s.ahead].Compare(best.Waiting[best.ahead]) < 0 {
@@ -177,9 +169,7 @@ func (g *Gate) Admit(now time.Time, store string, r Report) Grant {
 			}
 		}
 		next := best.Waiting[best.ahead]
-		// Overdue copies leave the ungated out of the count. Otherwise a buffer that had fallen
-		// behind would get nothing until all the others were level, and would fall further.
-		if next.Class > Overdue && room <= reserved || room+ungated <= 0 {
+		if next.Class > Overdue && room <= reserved {
 			break
 		}
 		room -= next.Weight

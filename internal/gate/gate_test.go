@@ -82,16 +82,3 @@ func TestTheWindowFindsTheLink(t *testing.T) {
 		}
 	}
 }
-
-func TestOtherBuffersFirstCopiesDoNotShutOutOverdueOnes(t *testing.T) {
-	var g Gate
-	var busy Report
-	busy.Add(Request{Class: First, Weight: 3 * minWindow})
-	g.Admit(start, "busy", busy)
-	waiting := slices.Concat(requests(Overdue, 1, minWindow/4), requests(Live, 1, 1))
-	beside := g.Admit(start, "a", Report{Waiting: waiting}).Count
-	alone := g.Admit(start, "a", Report{Waiting: requests(Overdue, 9, minWindow/4)}).Count
-	if beside != 1 || alone != 4 {
-		t.Fatalf("admitted %d of an overdue and a live copy, and %d overdue ones; want 1, and a window's 4", beside, alone)
-	}
-}

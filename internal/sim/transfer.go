@@ -149,7 +149,7 @@ func (s *store) report() {
 		} else if t.started && w.t-t.progress >= stuckAfter && stuck < maxStuck {
 			stuck++
 		} else if t.started {
-			report.Add(s.request(t))
+			report.Moving += s.request(t).Weight
 		}
 	}
 

@@ -182,7 +182,7 @@ func (l *link) report() (report gate.Report, waiting []*transfer, idle bool) {
 		case time.Since(t.progress) >= stuckAfter && stuck < maxStuck:
 			stuck++
 		default:
-			report.Add(l.request(t))
+			report.Moving += l.request(t).Weight
 		}
 	}
 	slices.SortFunc(waiting, func(a, b *transfer) int { return l.request(a).Compare(l.request(b)) })
