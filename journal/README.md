@@ -31,7 +31,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Slow connections look like a full link](true-rate.md) | The gate admits more for a moment, and sees whether more arrives. A slow buffer's second copies come from the other site | Sixteen buffers sent 53% of what was due; lighter weights at the gate, 55%. One slow buffer held four to 85% |
 | [A jam must not feed itself](jammed-link.md) | Stuck transfers count, beyond a few; the round trip is timed by connecting | halcyon.yaml collapsed on a starved machine, and stayed so |
 | [Both links at 40%](half-links.md) | Only a link with room rescues a first copy; a trial lasts five seconds | A fifth of the traffic crossed twice. Eight guesses failed, and one trace found it |
-| [A full buffer behind a short link](full-buffers.md) | A frame waits a moment for room, while room is being made | Late refusals fell from 61 to 23; a plain sender has 31 |
+| [A full buffer behind a short link](full-buffers.md) | A frame waits a moment for room, while room is being made | Late refusals fell from 61 to 23. A plain sender has 31, or 7 if it waits too, but refuses more in all |
 | **Using it** | | |
 | [Trust](trust.md) | Certificates for nodes, tokens for clients, tickets for redirects | Argued, not measured |
 | [Client failover](client-failover.md) | A 404 stands only when every keeper that answers says it | A 5 s grace was outlasted under load |

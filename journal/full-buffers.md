@@ -65,4 +65,7 @@ That left us refusing twice as many frames late as the plain sender, which the r
 
 The last row left the link idle between frames, which real connections would make worse. CI now demands no more late refusals than the plain sender's, and plays 613 and 739; the ceiling of 80 is gone.
 
+**What is left.** Given the same wait, [a third reader found](review.md#a-second-reading-of-changed-tests), the plain sender refuses 4,521 frames and 7 late. So we lose a tenth fewer frames than it does, but 16 more of ours come late,
+in 450 schedules aimed at this. It sends one frame at a time at the link's whole speed, which one real connection seldom can.
+
 Seed 102860 still breaks the rule of eight seconds, with a run of frames of 60 to 109 MB on a link of 60 MB/s. There the plain sender refuses seven frames, and we refuse two; each has one late.

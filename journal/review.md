@@ -60,7 +60,7 @@ Each of these had been changed by its author after it failed. A second reader he
 | `BenchmarkWholeRun`'s detector puts all that is due at once, and closes a frame every 20 ms, not 25 (d22c925, 4ebf510) | Stricter. Waits still count from when a frame was due, and a late detector no longer spares the keepers. It asserts one result a frame and a repaid debt; waits and memory are only printed. From reading |
 | `BenchmarkShare`'s buffer holds 2,700 frames, not 2.5 million (78eb1ba) | **An easier setting**, but the true one: that is a buffer's 90 s at ten times Halcyon's streams, and every PUT must still get 201. What the first run found is not cured: nothing bounds the number of frames in a buffer, and with hundreds of thousands it crawls. From reading |
 | At true size, the simulation's inventories beat together (519deef) | **Looser**, and **taken back**. It hid that a keeper may hear of a second copy before the first, and real keepers that lagged then did (859dfe3). The random schedules were not touched. Out of step, the short true-size runs and the stories pass, and five dark minutes at a tenth of the size cost 20 CPU seconds, not 13. The long ones were not played again |
-| `TestFullBuffersOnShortLinks` allows each stream eight refused frames at any time, not none after eight seconds (fc3b2cf) | **The old rule was wrong, but the new one is looser, and hid a real shortfall.** No sender gets to none, but a plain one refuses 28 frames late where we refuse 61. The new rule was the third tried, and 2 of the next 450 schedules break it. It notices the fix for seed 20814 undone, in only 2 schedules, and misses a change that triples the late refusals. **Tightened**: totals are now bounded too, which caught all five such changes. Butterfly was then [mended](full-buffers.md) to match the plain sender |
+| `TestFullBuffersOnShortLinks` allows each stream eight refused frames at any time, not none after eight seconds (fc3b2cf) | **The old rule was wrong, but the new one is looser, and hid a real shortfall.** No sender gets to none, but a plain one refuses 28 frames late where we refuse 61. The new rule was the third tried, and 2 of the next 450 schedules break it. It notices the fix for seed 20814 undone, in only 2 schedules, and misses a change that triples the late refusals. **Tightened**: totals are now bounded too, which caught all five such changes. Butterfly was then [changed](full-buffers.md#what-mended-it): see below |
 | `TestTheWorkersOfALostKeeperAreCountedOnce` waits for six seconds of one worker at each keeper, not one look and three seconds (49800cb) | Sound: only what comes before the faults has changed, and it still fails without the roll call. It failed 1 run in 17 on a double count while workers moved at start-up. That brief overcount is real, and no test covers it |
 | The simulation's stores publish out of step again (3baab05); the ledger's fault stories demand that no sound data is set aside, and rot a running member too (0156aa4) | Stricter, from reading |
 | The same test counts a refusal when its wait is over, and CI now makes the demands that were open (3f5ee68) | **Stricter** than at 551f810. The schedules, the plain sender and the rule of eight frames are the same; the ceiling on late refusals falls from 80 to the plain sender's 31, and 613 and 739 are played. A refusal that has waited counts as later, never earlier. With the wait taken out, it fails: 49 against 28. **But the comparison is no longer like for like**, since only we may wait. Given the same two seconds, the plain sender refuses 4,521 frames, **7 of them late, to our 23** of 4,036. So we refuse fewer in all, and the gap in late ones is not closed. Nor does this test bound the wait: one of 20 s passes |
