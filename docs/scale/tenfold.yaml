@@ -1,5 +1,5 @@
-# Ten times Halcyon's frames and slots on one machine. It loses a ledger member and a keeper (so the seed draws
-# them), and then half the workers for good, which leaves the rest 80% busy. It needs some thirty cores to itself.
+# Ten times Halcyon's frames and slots. It loses a ledger member and a keeper (so the seed draws
+# them), and then half the workers for good, which leaves the rest 80% busy. One machine of 32 cores was too little.
 name: tenfold
 seed: 14
 duration: 130s
