@@ -55,6 +55,13 @@ func (m *memory) save(seen Marks) error {
 	if err := os.Rename(f.Name(), name); err != nil {
 		return err
 	}
+	dir, err := os.Open(m.dir)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+		return err
+	}
 	m.saved = seen
 	return nil
 }
