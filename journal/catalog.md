@@ -52,3 +52,7 @@ For what is left, a buffer that forgets while both sites are away, `as_of` is ze
 **The stores' last word.** In random drill 582 all of Ridgeway's stores were killed as they published a record. Two keepers heard it and one did not, and that one called a saved frame `unknown` for 13 s.
 The keeper that had written the record knew better, but wrote nothing while its site had no store. It now writes to the buffer and to the other site's stores instead, which every keeper hears.
 The drill's race is a few milliseconds wide, so the test is a story in the simulation, with a keeper isolated at the right time.
+
+**Destroyed, and then saved.** A frame was destroyed with its site before it was saved, sent again, and saved. Much later a new keeper could see neither copy, and the old loss record spoke again
+(F10 in [the independent check](../docs/verification.md)). Records only grow and have no order, so *saved, then destroyed* and *destroyed, then saved* looked the same, and only a visible copy told them apart.
+Refusing to answer while a store is unheard would silence a cut-off site. So the loss of a frame that is already saved now has a reason of its own, and *saved* supersedes the other.

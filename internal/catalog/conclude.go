@@ -108,7 +108,8 @@ func (v *View) concludeLost(now, wall time.Time, s *series) {
 	seen := v.Record(name).Seen
 	losses := Losses(d.lost.Minus(seen), NeverReceived, wall)
 	if all {
-		losses = append(losses, Losses(d.lost.Intersect(seen), Destroyed, wall)...)
+		gone := d.lost.Intersect(seen)
+		losses = slices.Concat(losses, Losses(gone.Minus(s.record.Saved), Destroyed, wall), Losses(gone.Intersect(s.record.Saved), destroyedSaved, wall))
 	}
 	if len(losses) > 0 {
 		v.merge(name, Record{Losses: losses})

@@ -24,6 +24,10 @@ const (
 	Throttled     Reason = "throttled"      // the buffer had no room, and refused it
 	NeverReceived Reason = "never_received" // it should exist, and no machine is known to have had it
 	Destroyed     Reason = "destroyed"      // it existed, and every copy is gone
+
+	// destroyedSaved is Destroyed for a frame that was already saved, and is shown as that. Records have
+	// no order, so this is what tells it from a frame that was destroyed, sent again, and then saved.
+	destroyedSaved Reason = "destroyed_saved"
 )
 
 // A Loss is a loss record.

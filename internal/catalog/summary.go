@@ -70,12 +70,13 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	throttled := s.record.Lost(Throttled).Minus(seen)
 	if len(s.record.Losses) > 0 {
 		sum.losses = map[Reason]frame.Set{
-			Throttled:     throttled,
-			NeverReceived: s.record.Lost(NeverReceived).Minus(seen).Minus(throttled),
-			Destroyed:     s.record.Lost(Destroyed).Minus(exists),
+			Throttled:      throttled,
+			NeverReceived:  s.record.Lost(NeverReceived).Minus(seen).Minus(throttled),
+			Destroyed:      s.record.Lost(Destroyed).Minus(exists).Minus(s.record.Saved),
+			destroyedSaved: s.record.Lost(destroyedSaved).Minus(exists),
 		}
 	}
-	sum.Lost = throttled.Union(sum.losses[NeverReceived]).Union(sum.losses[Destroyed])
+	sum.Lost = throttled.Union(sum.losses[NeverReceived]).Union(sum.losses[Destroyed]).Union(sum.losses[destroyedSaved])
 	sum.Saved = s.shown.Minus(sum.Lost)
 	if unsaved := sum.Here.Minus(sum.Saved).Minus(sum.InBuffer); !unsaved.Empty() {
 		// Backfill has landed these, and their extra copies may go before "saved" is recorded.
@@ -133,6 +134,9 @@ func (s *Summary) Catalog(name string) client.StreamCatalog {
 	unsaved := gaps{rest: all.Minus(s.Saved)}
 	for _, l := range s.records {
 		lost := frame.Span(l.From, l.To).Intersect(s.losses[l.Reason])
+		if l.Reason == destroyedSaved {
+			l.Reason = Destroyed
+		}
 		unsaved.explain(lost, client.Gap{State: client.Lost, Reason: string(l.Reason), LostAt: time.UnixMilli(l.At).UTC()})
 	}
 	unsaved.explain(s.Held, client.Gap{State: client.Held})

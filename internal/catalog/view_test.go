@@ -325,3 +325,22 @@ func TestARunWithALostOutputIsListed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldLossDoesNotReturnToAFrameThatWasSavedSince(t *testing.T) {
+	s := newScene(t)
+	s.has("c0", frame.Primary, 0)
+	s.hear()
+	s.wipe("c0")
+	s.after(9, "known 1, 0 lost destroyed")
+	s.has("r0", frame.Primary, 0)
+	s.has("c0", frame.Primary, 0)
+	s.after(3, "known 1")
+
+	// A new keeper finds no copy: one is destroyed, and the other on a store that it has never heard.
+	s.wipe("r0")
+	s.View, s.boots["c0"] = NewView(s.config, "ridgeway"), 0
+	s.after(20, "known 1")
+	s.boots["c0"] = 1
+	s.wipe("c0")
+	s.after(9, "known 1, 0 lost destroyed")
+}
