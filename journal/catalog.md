@@ -56,3 +56,7 @@ The drill's race is a few milliseconds wide, so the test is a story in the simul
 **Destroyed, and then saved.** A frame was destroyed with its site before it was saved, sent again, and saved. Much later a new keeper could see neither copy, and the old loss record spoke again
 (F10 in [the independent check](../docs/verification.md)). Records only grow and have no order, so *saved, then destroyed* and *destroyed, then saved* looked the same, and only a visible copy told them apart.
 Refusing to answer while a store is unheard would silence a cut-off site. So the loss of a frame that is already saved now has a reason of its own, and *saved* supersedes the other.
+
+**A slow PUT is not a loss.** halcyon.yaml **failed** at `ef09bfe`: 38 PUTs of one second took about 7 s, just as Corbel came back, and later frames overtook them. After five seconds they were recorded as never received,
+and 23 still read so just after their 201. Seven seconds is three lost SYNs, probably in the overloaded rig; we did not trace it. We had known of this and let it be, since the copy supersedes the record. But it rings the alarm for lost data,
+so such a frame now gets twenty seconds while its run is open. The price is that a real gap is `unknown` for that much longer.

@@ -13,6 +13,10 @@ const (
 	// arrive out of order, and a run's end may overtake its last frames.
 	lossPatience = 5 * time.Second
 
+	// arrivalPatience takes its place for a frame that nobody has seen, while its run is open. The detector
+	// may still be sending it: after four lost packets in a row, TCP's next try comes at 15 s.
+	arrivalPatience = 20 * time.Second
+
 	// savedPatience is how long Conclude waits for both sites to repeat that they
 	// have a frame, before it starts over with whoever answers now.
 	savedPatience = 3 * time.Second
@@ -99,13 +103,16 @@ func (v *View) concludeLost(now, wall time.Time, s *series) {
 		return
 	}
 
-	all, allButGone := v.answered(name, d.lostSince.Add(lossPatience))
+	seen, patience := s.record.Seen, lossPatience
+	if run, _ := v.Run(name.Run); !run.Ended && !d.lost.Minus(seen).Empty() {
+		patience = arrivalPatience
+	}
+	all, allButGone := v.answered(name, d.lostSince.Add(patience))
 	if !allButGone {
 		return
 	}
 	// A frame that existed may be on a store that is gone, so it waits for all of
 	// them. One that nobody ever saw should not keep a run open for a dead machine.
-	seen := v.Record(name).Seen
 	losses := Losses(d.lost.Minus(seen), NeverReceived, wall)
 	if all {
 		gone := d.lost.Intersect(seen)

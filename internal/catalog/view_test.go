@@ -344,3 +344,11 @@ func TestAnOldLossDoesNotReturnToAFrameThatWasSavedSince(t *testing.T) {
 	s.wipe("c0")
 	s.after(9, "known 1, 0 lost destroyed")
 }
+
+// In halcyon.yaml some PUTs once took 7 s to get through, and their frames were called lost meanwhile.
+func TestAnOvertakenFrameIsWaitedForWhileItsRunIsOpen(t *testing.T) {
+	s := newScene(t)
+	s.has("buffer", frame.Pinned, 1)
+	s.after(16, "known 2, 0 unknown, 1 buffered")
+	s.after(9, "known 2, 0 lost never_received, 1 buffered")
+}
