@@ -109,11 +109,7 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 	if _, err := k.summary(t.Run); err != nil {
 		return err
 	}
-	status := http.StatusCreated
-	if _, err := k.pass(t); err == nil {
-		status = http.StatusOK
-	}
-	begun, err := k.book.Begin(r.Context(), wanted)
+	begun, fresh, err := k.book.Begin(r.Context(), wanted)
 	if err != nil {
 		return wire.Errorf(http.StatusServiceUnavailable, "the ledger could not begin the pass: %v", err)
 	}
@@ -124,7 +120,10 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 	k.mu.Lock()
 	pass := k.progress(begun)
 	k.mu.Unlock()
-	return wire.WriteJSON(w, status, pass)
+	if fresh {
+		return wire.WriteJSON(w, http.StatusCreated, pass)
+	}
+	return wire.WriteJSON(w, http.StatusOK, pass)
 }
 
 func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error) {

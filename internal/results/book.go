@@ -164,22 +164,24 @@ func (b *Book) Announce(value []byte) {
 }
 
 // Begin begins a pass, unless the run has one of that name, and returns the one that it has.
-func (b *Book) Begin(ctx context.Context, p Pass) (winner Pass, err error) {
-	err = b.insist(ctx, func() (t *Txn, err error) {
+// fresh says whether this call began it, or may have, if the ledger's answer was lost.
+func (b *Book) Begin(ctx context.Context, p Pass) (winner Pass, fresh bool, err error) {
+	fresh, err = b.insist(ctx, func() (t *Txn, err error) {
 		t, winner, err = b.clerk.Begin(p)
 		return t, err
 	})
-	return winner, err
+	return winner, fresh, err
 }
 
 // Forget deletes a run's passes and results for good: no pass can begin in it
 // again, and commits fail. Its packs in the archive go with the run's other copies.
 func (b *Book) Forget(ctx context.Context, run uint64) error {
-	return b.insist(ctx, func() (*Txn, error) { return b.clerk.Forget(run) })
+	_, err := b.insist(ctx, func() (*Txn, error) { return b.clerk.Forget(run) })
+	return err
 }
 
 // insist makes the transaction that plan asks for until the mirror shows that none is needed.
-func (b *Book) insist(ctx context.Context, plan func() (*Txn, error)) error {
+func (b *Book) insist(ctx context.Context, plan func() (*Txn, error)) (mayHaveMade bool, _ error) {
 	for {
 		b.mu.Lock()
 		t, err := plan()
@@ -188,12 +190,13 @@ func (b *Book) insist(ctx context.Context, plan func() (*Txn, error)) error {
 		}
 		b.mu.Unlock()
 		if t == nil || err != nil {
-			return err
+			return mayHaveMade, err
 		}
-		if _, revision, err := b.write(ctx, *t, writeTimeout); err == nil {
+		made, revision, err := b.write(ctx, *t, writeTimeout)
+		if mayHaveMade = mayHaveMade || made || err != nil; err == nil {
 			b.await(ctx, revision)
 		} else if !clock.Sleep(ctx, retryGap) {
-			return ctx.Err()
+			return mayHaveMade, ctx.Err()
 		}
 	}
 }

@@ -185,7 +185,7 @@ func TestFirstPassWins(t *testing.T) {
 	for i, k := range []*book{b.keeper("a"), b.keeper("b"), b.keeper("c")} {
 		racers.Go(func() {
 			retry(t, func() (err error) {
-				winners[i], err = k.Begin(t.Context(), results.Pass{Run: 2, Name: "again", Program: fmt.Sprint("\xff", i), Frames: frame.Span(3, 9)})
+				winners[i], _, err = k.Begin(t.Context(), results.Pass{Run: 2, Name: "again", Program: fmt.Sprint("\xff", i), Frames: frame.Span(3, 9)})
 				return err
 			})
 		})
@@ -195,6 +195,26 @@ func TestFirstPassWins(t *testing.T) {
 	for _, w := range winners {
 		if len(passes) != 1 || w.Program != passes[0].Program || !w.Covers("s", frame.Span(0, 5)).Equal(frame.Span(3, 5)) {
 			t.Fatalf("one keeper was given %+v, and the run has %+v", w, passes)
+		}
+	}
+}
+
+// Each repeat comes at once to the other keeper, whose mirror may not show the pass yet.
+func TestOnlyTheFirstToBeginAPassIsToldThatItDid(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	keepers := []*book{b.keeper("a"), b.keeper("b")}
+	for run := range uint64(5) {
+		var began [2]bool
+		for i, k := range keepers {
+			retry(t, func() error {
+				_, fresh, err := k.Begin(t.Context(), results.Pass{Run: 2 + run, Name: "again"})
+				began[i] = began[i] || fresh
+				return err
+			})
+		}
+		if began != [2]bool{true, false} {
+			t.Fatalf("the two calls began the pass: %v", began)
 		}
 	}
 }

@@ -132,7 +132,7 @@ func (b *bed) keeper(name string) *book {
 }
 
 func (k *book) begin(ctx context.Context, run uint64) error {
-	_, err := k.Begin(ctx, results.Pass{Run: run, Name: frame.Prompt})
+	_, _, err := k.Begin(ctx, results.Pass{Run: run, Name: frame.Prompt})
 	return err
 }
 

@@ -199,10 +199,10 @@ func (b book) Passes(uint64) (passes []results.Pass) {
 	return passes
 }
 
-func (b book) Begin(_ context.Context, p results.Pass) (results.Pass, error) {
+func (b book) Begin(_ context.Context, p results.Pass) (results.Pass, bool, error) {
 	b.locked(func() { b.passes = []results.Pass{p} })
 	b.changed()
-	return p, nil
+	return p, true, nil
 }
 
 func (b book) Done(frame.Series) (done, failed frame.Set) {

@@ -46,7 +46,7 @@ type Book interface {
 	Loaded() bool
 	Problem() error
 	Passes(run uint64) []results.Pass
-	Begin(ctx context.Context, p results.Pass) (results.Pass, error)
+	Begin(ctx context.Context, p results.Pass) (results.Pass, bool, error)
 	Done(s frame.Series) (done, failed frame.Set)
 	Claims(s frame.Series) (mine, others frame.Set)
 	Claim(ctx context.Context, keys []frame.Key) (won []frame.Key, err error)

@@ -34,7 +34,7 @@ func (d *Desk) beginPrompt(ctx context.Context, run uint64) {
 	for waited := time.Duration(0); ; waited += dispatch.Tick {
 		parameters, opened := d.site.Prompt(run)
 		if (opened || waited >= openWait) && d.book.Problem() == nil {
-			_, err := d.book.Begin(ctx, results.Pass{Run: run, Name: frame.Prompt, Program: frame.Prompt, Parameters: parameters})
+			_, _, err := d.book.Begin(ctx, results.Pass{Run: run, Name: frame.Prompt, Program: frame.Prompt, Parameters: parameters})
 			if err == nil || errors.Is(err, results.ErrForgotten) {
 				return
 			}
