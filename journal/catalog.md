@@ -60,3 +60,6 @@ Refusing to answer while a store is unheard would silence a cut-off site. So the
 **A slow PUT is not a loss.** halcyon.yaml **failed** at `ef09bfe`: 38 PUTs of one second took about 7 s, just as Corbel came back, and later frames overtook them. After five seconds they were recorded as never received,
 and 23 still read so just after their 201. Seven seconds is three lost SYNs, probably in the overloaded rig; we did not trace it. We had known of this and let it be, since the copy supersedes the record. But it rings the alarm for lost data,
 so such a frame now gets twenty seconds while its run is open. The price is that a real gap is `unknown` for that much longer.
+
+**A late frame in flight.** The check then found a `destroyed` record dated 23 ms after its frame's 201 (F12). A gap is doubted until everybody has been asked again. If the frame turned up meanwhile, and its buffer was heard
+letting it go before any store was heard to have it, the old doubt condemned it at once. A test reproduces that; that the check's frame went this way is an inference. A frame that turns up now leaves the doubt, and can only begin a new one.

@@ -33,6 +33,11 @@ const (
 type doubt struct {
 	saved, lost           frame.Set
 	savedSince, lostSince time.Time
+	seen                  frame.Set // those of lost that were known to have existed when it began
+}
+
+func (d *doubt) lose(now time.Time, gaps, seen frame.Set) {
+	d.lost, d.seen, d.lostSince = gaps, gaps.Intersect(seen), now
 }
 
 // Conclude turns what has stood long enough into records: frames that are at both
@@ -98,8 +103,9 @@ func (v *View) concludeLost(now, wall time.Time, s *series) {
 			}
 		}
 	}
-	if d.lost = d.lost.Intersect(gaps); d.lost.Empty() {
-		d.lost, d.lostSince = gaps, now
+	// A frame that has turned up since is on its way somewhere, and earlier answers say nothing of it.
+	if d.lost = d.lost.Intersect(gaps).Minus(s.record.Seen.Minus(d.seen)); d.lost.Empty() {
+		d.lose(now, gaps, s.record.Seen)
 		return
 	}
 
@@ -121,7 +127,7 @@ func (v *View) concludeLost(now, wall time.Time, s *series) {
 	if len(losses) > 0 {
 		v.merge(name, Record{Losses: losses})
 	}
-	d.lost, d.lostSince = v.Summary(name).unexplained, now
+	d.lose(now, v.Summary(name).unexplained, seen)
 }
 
 // answered reports whether all that could have a series have answered a question sent after a time.

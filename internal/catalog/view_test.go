@@ -352,3 +352,22 @@ func TestAnOvertakenFrameIsWaitedForWhileItsRunIsOpen(t *testing.T) {
 	s.after(16, "known 2, 0 unknown, 1 buffered")
 	s.after(9, "known 2, 0 lost never_received, 1 buffered")
 }
+
+// A late frame can pass through its buffer between two answers, and so be seen and yet nowhere.
+func TestAFrameThatTurnsUpDuringADoubtIsNotCalledDestroyed(t *testing.T) {
+	for turnsUp := range 25 {
+		s := newScene(t)
+		s.has("buffer", frame.Pinned, 1)
+		for range turnsUp {
+			s.hear()
+		}
+		var h frame.Holding
+		h.Marked[frame.Released], h.Marked[frame.Pinned] = frame.SetOf(0), frame.SetOf(1)
+		s.hear("r0", "r1", "c0", "c1")
+		s.nodes["buffer"].Hold(stream, h)
+		s.hear("buffer")
+		if lost := s.Record(stream).Lost(Destroyed); !lost.Empty() {
+			t.Fatalf("after %d s, frame %s was called destroyed before the stores were asked again", turnsUp, lost)
+		}
+	}
+}
