@@ -103,17 +103,17 @@ func (a archive) Put(ctx context.Context, key frame.Key, data []byte) error {
 	return err
 }
 
-func (a archive) Get(ctx context.Context, key frame.Key) ([]byte, error) {
+func (a archive) Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byte, error) {
 	// A pack may be asked for before the inventories show it, so its homes are tried too.
 	stores := slices.Concat(a.holders(key, a.Self.Location), a.holders(key, a.Config.OtherSite(a.Self.Location)), a.homes(key, a.Self.Location))
 	return protocol.Hedge(ctx, stores, promptly, func(ctx context.Context, store *cluster.Node) ([]byte, error) {
-		pack, body, err := protocol.Get(ctx, a.Client, store, key, frame.Sum{}, protocol.Part{})
+		_, body, err := protocol.Get(ctx, a.Client, store, key, sum, protocol.Part{})
 		if err != nil {
 			return nil, err
 		}
 		defer body.Close()
 		data, err := io.ReadAll(body)
-		if err == nil && frame.SumOf(data) != pack.Sum {
+		if err == nil && frame.SumOf(data) != sum {
 			err = fmt.Errorf("%s from %s does not match its checksum", key, store.Name)
 		}
 		return data, err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -32,7 +33,8 @@ func TestRolledBackLedgerIsRefused(t *testing.T) {
 	k.link.cut.Store(true)
 	b.offline(func(dir string) { check(t, errors.Join(os.RemoveAll(dir), os.Rename(backup, dir))) })
 
-	// A keeper that knows no better takes the revision far past what the others saw.
+	// A keeper that knows no better takes the revision far past what the others saw, and writes packs of its own.
+	b.archive.Forked.Store(true)
 	b.keeper("ignorant").fill(t, frame.Span(10, 60))
 	k.link.cut.Store(false)
 	k.refuses(t)
@@ -85,4 +87,27 @@ func TestDamagedMemoryDoesNotStopKeeper(t *testing.T) {
 	check(t, os.WriteFile(file, data, 0o600))
 	check(t, os.Mkdir(file+".new", 0o700)) // fails every save, as a full disk would
 	b.keeper("a").fill(t, frame.SetOf(1))
+}
+
+// Keepers that know nothing of a lost history use its packs' numbers again, and the stores keep both.
+func TestPacksOfALostHistoryAreNotRead(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	k.fill(t, frame.Span(0, 30))
+	b.drained()
+	k.stop()
+	b.offline(func(dir string) { check(t, os.RemoveAll(dir)) })
+	b.archive.Forked.Store(true)
+
+	b.keeper("ignorant").fill(t, frame.Span(100, 130))
+	b.drained()
+	listed, _ := b.keeper("new").list(t, "")
+	var want []results.Result
+	for n := range frame.Span(100, 130).All() {
+		want = append(want, attempt(n, "first"))
+	}
+	if !slices.Equal(listed, want) {
+		t.Fatalf("the ledger has results 100-129, and these are listed: %+v", listed)
+	}
 }

@@ -182,9 +182,9 @@ func BenchmarkPacks(b *testing.B) {
 // everyRun answers for all runs with run 1's packs.
 type everyRun struct{ resultstest.Archive }
 
-func (a *everyRun) Get(ctx context.Context, key frame.Key) ([]byte, error) {
+func (a *everyRun) Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byte, error) {
 	key.Run = 1
-	return a.Archive.Get(ctx, key)
+	return a.Archive.Get(ctx, key, sum)
 }
 
 // BenchmarkYear commits a whole run in memory, copies what that leaves to make

@@ -103,12 +103,15 @@ func (s *sheet) packing(size int) Txn {
 	}
 	covered := coverOf(s.tail[:count])
 	summary.End, summary.Frames, summary.Cover = s.last().End+uint64(count), covered.frames(), deflate(covered)
-	return s.adding(encodeResults(s.tail[:count]), Op{Key: s.pass.numbered(kindSummary, summary.Object), Value: encode(summary)})
+	pack := encodeResults(s.tail[:count])
+	summary.Sum = frame.SumOf(pack)
+	return s.adding(pack, Op{Key: s.pass.numbered(kindSummary, summary.Object), Value: encode(summary)})
 }
 
 // binding makes a volume of the loose packs.
 func (s *sheet) binding() (Txn, error) {
-	volume := span{Object: s.objects(), End: s.last().End, Through: s.last().Through}
+	index := encode(s.loose)
+	volume := span{Object: s.objects(), Sum: frame.SumOf(index), End: s.last().End, Through: s.last().Through}
 	var covers [][]byte
 	for _, summary := range s.loose {
 		volume.Frames, covers = volume.Frames.Union(summary.Frames), append(covers, summary.Cover)
@@ -123,7 +126,7 @@ func (s *sheet) binding() (Txn, error) {
 			return Txn{}, err
 		}
 	}
-	return s.adding(encode(s.loose),
+	return s.adding(index,
 		Op{Key: s.pass.numbered(kindTally, number), Value: encode(tally{Volumes: volumes, Cover: deflate(covered)})},
 		deleteAll(s.pass.key(kindSummary)+"/"),
 	), nil

@@ -131,7 +131,7 @@ func cached[T any](ctx context.Context, l *Library, cache *lru.Cache[frame.Key, 
 	if ok {
 		return v, nil
 	}
-	data, err := l.fetch(ctx, key, s.Object < shelf.archived)
+	data, err := l.fetch(ctx, key, s.Sum, s.Object < shelf.archived)
 	if err == nil {
 		v, err = parse(data)
 	}
@@ -143,13 +143,13 @@ func cached[T any](ctx context.Context, l *Library, cache *lru.Cache[frame.Key, 
 }
 
 // fetch tries the ledger first, because an object only ever moves from there to the archive.
-func (l *Library) fetch(ctx context.Context, key frame.Key, archived bool) ([]byte, error) {
+func (l *Library) fetch(ctx context.Context, key frame.Key, sum frame.Sum, archived bool) ([]byte, error) {
 	if !archived {
 		ctx, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
-		if data, err := l.ledger.Read(ctx, objectKey(key)); err == nil && data != nil {
+		if data, err := l.ledger.Read(ctx, objectKey(key)); err == nil && frame.SumOf(data) == sum {
 			return data, nil
 		}
 	}
-	return l.archive.Get(ctx, key)
+	return l.archive.Get(ctx, key, sum)
 }

@@ -91,10 +91,11 @@ func (p Pass) Covers(stream string, of frame.Set) frame.Set {
 	return of.Intersect(p.Frames)
 }
 
-// An Archive keeps packs of results in the stores. Keys are in frame.PackStream,
-// and a key is always given the same bytes.
+// An Archive keeps packs of results in the stores. Keys are in frame.PackStream.
+// A ledger that has gone backwards uses a key again for other bytes, so both are kept.
 type Archive interface {
 	// Put returns nil only once the bytes are durable at both sites.
 	Put(ctx context.Context, key frame.Key, data []byte) error
-	Get(ctx context.Context, key frame.Key) ([]byte, error)
+	// Get returns only bytes that have the sum.
+	Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byte, error)
 }

@@ -60,6 +60,7 @@ func (c cover) frames() frame.Set {
 type span struct {
 	_       struct{}  `cbor:",toarray"`
 	Object  uint32    // the number of the pack, or of the volume's index
+	Sum     frame.Sum // of its bytes
 	End     uint64    // how many results the pass has, up to the stretch's end
 	Through int64     // the revision of the stretch's last log entry
 	Frames  frame.Set // in any stream: a quick test of where a result may be

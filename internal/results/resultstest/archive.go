@@ -1,7 +1,6 @@
 package resultstest
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,13 +10,19 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// An Archive is a results.Archive. It panics if a key is given two contents. The
-// zero value is empty, and it is safe for concurrent use.
+// An Archive is a results.Archive. The zero value is empty, and it is safe for concurrent use.
 type Archive struct {
-	Dark atomic.Bool  // Put fails
-	Gets atomic.Int64 // counts the calls of Get
+	Dark   atomic.Bool  // Put fails
+	Forked atomic.Bool  // the ledger has gone backwards; until then Put panics if a key is given two contents
+	Gets   atomic.Int64 // counts the calls of Get
 
-	objects sync.Map
+	sums    sync.Map // by key: the first
+	objects sync.Map // by name
+}
+
+type name struct {
+	key frame.Key
+	sum frame.Sum
 }
 
 // Put stores an object, unless a site is dark.
@@ -25,16 +30,18 @@ func (a *Archive) Put(_ context.Context, key frame.Key, data []byte) error {
 	if a.Dark.Load() {
 		return errors.New("a site is dark")
 	}
-	if old, _ := a.objects.LoadOrStore(key, data); !bytes.Equal(old.([]byte), data) {
+	sum := frame.SumOf(data)
+	if first, _ := a.sums.LoadOrStore(key, sum); first != sum && !a.Forked.Load() {
 		panic(fmt.Sprintf("%s was given other bytes", key))
 	}
+	a.objects.Store(name{key, sum}, data)
 	return nil
 }
 
 // Get returns an object.
-func (a *Archive) Get(_ context.Context, key frame.Key) ([]byte, error) {
+func (a *Archive) Get(_ context.Context, key frame.Key, sum frame.Sum) ([]byte, error) {
 	a.Gets.Add(1)
-	if data, ok := a.objects.Load(key); ok {
+	if data, ok := a.objects.Load(name{key, sum}); ok {
 		return data.([]byte), nil
 	}
 	return nil, fmt.Errorf("%s is not in the archive", key)
