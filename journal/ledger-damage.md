@@ -22,3 +22,18 @@ In 50 rounds of `TestNoMomentOfDeathLooksLikeDamage`, 1,000 images of a running 
   acknowledged write. We did not keep its files, so the link is inferred. Since then 210 have come back right.
 - Damage to the seal's own name, or to the list of buckets, passed for a database that has no seal (15 in 300,000, and 2 in 200,000).
 - By reading: the log's checksums leave out a record's type, and a vote read as an entry has a member's ID for its term. Terms must now rise, and be sane.
+
+## Rot under a running member
+
+The seal left one known way to a wrong answer. A value that rotted after the start was served until the members next compared their keys, up to a minute later, and our own test demanded as much. A minute is enough for a keeper to load
+it, or to ship a rotten pack to the stores for good.
+
+| Option | |
+|---|---|
+| Keepers put a checksum in each value | Works with an external etcd too. But a stored revision also has its key's revision numbers, which order the log and decide a transaction's conditions, and no keeper can know those beforehand |
+| Check the seal before each read | 0.3 s a read |
+| A table of checksums in the member's memory | No change of format, but it must follow compactions, and cannot vouch for a database that the leader sends |
+| **A checksum at the end of each stored revision** | Nine bytes, as a protobuf field that etcd ignores. Every read goes through one interface, which etcd lets us replace |
+
+Only the last was built. Our first plan was to strip the checksum on reading. But etcd may resume a compaction before we have replaced anything, and that member's comparison would then have differed from the others', and emptied it.
+So the checksum is verified and left in. The test now demands that the rotten value is never served; the old one lives on with a forged checksum, to keep the comparison tested.

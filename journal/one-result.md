@@ -66,3 +66,11 @@ The watch is never resumed: after any break the mirror is loaded again. With a y
 ## How it was attacked
 A seeded simulation (150 seeds) drives three Clerks with transactions that are lost, late, reordered and doubled. It fails within ten seeds if the check against packed results, the
 condition on a trim or the fence on a pack is removed. On real members under load, commits went on 0.3 to 2.5 s after a member was paused or killed.
+
+## Packs of a history that was lost
+
+`TestRolledBackLedgerIsRefused` once ran slowly enough for a pack to reach the archive before the ledger was rolled back. A keeper that knew no better then wrote another pack 0, and the test's archive panicked, since "a key always
+has the same bytes". That looked like the test's mistake, but the real stores would have kept both and served the earlier. So after an operator accepted a loss, the keepers would list the lost history's results as the ledger's own.
+The manual warned of it. `TestPacksOfALostHistoryAreNotRead` showed it: thirty results listed, none of them in the ledger.
+
+Asking the stores before each shipment would miss one that is away, and a ledger's identity in the name would not change in a rollback. So a span now has its object's checksum, 16 bytes for 4,096 results, and objects are read by it.

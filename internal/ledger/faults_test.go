@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -183,24 +184,69 @@ func (b *bench) heals(client *clientv3.Client, value string) {
 	b.verify()
 }
 
-// No seal is read while a member runs. Only the others can tell.
-func TestAValueThatRotsUnderARunningMemberIsOutvoted(t *testing.T) {
+// No seal is read while a member runs.
+func TestAValueThatRotsUnderARunningMemberIsNeverServed(t *testing.T) {
 	const victim, value = "ridgeway-ledger-0", "a value that is easy to find"
 	b := newBench(t, "guarded", 1)
 	b.verify()
 	b.until("a commit", func(ctx context.Context) bool { _, err := b.client.Put(ctx, "v", value); return err == nil })
-	client, path := b.direct("corbel-keeper-0", victim), datadir.ToBackendFileName(b.data(victim))
-	b.until("the value to rot", func(ctx context.Context) bool {
-		b.signal(syscall.SIGSTOP, victim)
-		for _, at := range regexp.MustCompile(value).FindAllIndex(readStill(t, path), -1) {
-			b.scribble(path, at[0], at[1])
+	client := b.direct("corbel-keeper-0", victim)
+	b.until("the member to find the rot", func(ctx context.Context) bool {
+		if _, err := os.Stat(b.data(victim) + ".damaged"); err == nil {
+			return true
 		}
-		b.signal(syscall.SIGCONT, victim)
+		b.rot(victim, value, false)
 		b.put(ctx) // or it would go on reading what it has in memory
+		if answer, err := client.Get(ctx, "v"); err == nil && string(answer.Kvs[0].Value) != value {
+			t.Fatalf("the member served %q", answer.Kvs[0].Value)
+		}
+		return false
+	})
+	b.heals(client, value)
+}
+
+// A value that went wrong before it got its checksum looks sound. Only the others can tell.
+func TestAWrongValueWithARightChecksumIsOutvoted(t *testing.T) {
+	const victim, value = "ridgeway-ledger-0", "a value that is easy to find"
+	b := newBench(t, "guarded", 1)
+	b.verify()
+	b.until("a commit", func(ctx context.Context) bool { _, err := b.client.Put(ctx, "v", value); return err == nil })
+	client := b.direct("corbel-keeper-0", victim)
+	b.until("the value to go wrong", func(ctx context.Context) bool {
+		b.rot(victim, value, true)
+		b.put(ctx)
 		answer, err := client.Get(ctx, "v")
 		return err == nil && string(answer.Kvs[0].Value) != value
 	})
 	b.heals(client, value)
+}
+
+// rot changes a value in a running member's database, wherever it is.
+func (b *bench) rot(member, value string, withChecksum bool) {
+	b.signal(syscall.SIGSTOP, member)
+	defer b.signal(syscall.SIGCONT, member)
+	file, err := os.OpenFile(datadir.ToBackendFileName(b.data(member)), os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return // it has just been set aside
+	}
+	check(b.t, err)
+	defer file.Close()
+	db := readStill(b.t, file.Name())
+	_ = readPages(db, func(_, revision, sound []byte) { // the caller tries again
+		rotten := bytes.ReplaceAll(sound, []byte(value), []byte(strings.ToUpper(value)))
+		if bytes.Equal(rotten, sound) {
+			return
+		}
+		if body := len(rotten) - checksumSize; withChecksum {
+			copy(rotten[body:], checksum(revision, rotten[:body]))
+		}
+		for at := range len(db) {
+			if bytes.HasPrefix(db[at:], sound) {
+				_, err := file.WriteAt(rotten, int64(at))
+				check(b.t, err)
+			}
+		}
+	})
 }
 
 // A paused member keeps its connections open, so only the router can notice.

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	etcdstorage "go.etcd.io/etcd/server/v3/storage"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -24,7 +25,7 @@ import (
 )
 
 // graft gives a server that has not started a guarded raft node, our own
-// connections to its peers, and a sealer.
+// connections to its peers, a sealer, and checksums on its revisions.
 //
 // etcd has no hook between its transport and raft, so this function, and no other,
 // reaches into unexported fields. A version that moves them fails every test that
@@ -42,6 +43,12 @@ func graft(n *node.Node, server *etcdserver.EtcdServer) (*guardedNode, error) {
 	*hook = sealer{*hook}
 	tx.Unlock()
 	tx.Commit()
+
+	keys := checkedKeys{server.KV(), server.Logger()}
+	if err := keys.Restore(server.Backend()); err != nil {
+		return nil, err
+	}
+	*field[mvcc.WatchableKV](server, "kv") = keys
 
 	state, last, err := stored(storage)
 	if err != nil {
