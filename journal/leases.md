@@ -111,6 +111,8 @@ without a slot, the prompt pass evicts the youngest later attempts.
 
 - `FuzzMishaps`: a worker that came back from another keeper with its slots full was also given the grants that it had missed.
 - By reading: a claim that was won although its answer was lost stayed held for good, if the keeper's last free worker left just then and the run had ended. The story failed before the fix.
+- By a later reading, each with a story that failed. Three outputs that could not be copied, and were then destroyed, filled a frame's attempts for good: it waited for
+  some other keeper to have workers. One is now given up after a quarter of the deadline. And if a worker that was thought dead turned up while its frame's failure was being committed, the ledger's answer went to its attempt, so the failure was never tried again.
 
 ## Size
 

@@ -92,9 +92,8 @@ func (t *Table) adopt(w *worker, r Report) *attempt {
 		return nil
 	}
 	k := t.task(s, r.Key.N)
-	if i := slices.IndexFunc(k.attempts, func(a *attempt) bool { return a.Attempt == r.Attempt }); i >= 0 {
+	if a := k.attempt(r.Attempt); a != nil {
 		// It outlived its worker's silence, because it was finished.
-		a := k.attempts[i]
 		a.worker, w.attempts, w.byName[a.Attempt] = w, append(w.attempts, a), a
 		return a
 	}
@@ -194,7 +193,7 @@ func (t *Table) revoke(a *attempt) {
 	t.stop(a, Returned, "no longer needed")
 }
 
-// stop ends a running attempt, and has its worker kill it.
+// stop ends an attempt, and has its worker kill or forget it.
 func (t *Table) stop(a *attempt, state State, why string) {
 	t.endAs(a, state, why)
 	a.worker.revoked[a.Attempt] = true

@@ -131,3 +131,25 @@ func FuzzPreemptionFailsNoFrame(f *testing.F) {
 		w.settle(0)
 	})
 }
+
+// The failure has the name of the frame's last attempt, and the ledger's answer used to go to the wrong one of the two.
+func TestAFailureIsStillCommittedIfItsWorkerTurnsUpMeanwhile(t *testing.T) {
+	w := newWorld(t, 2, 1, 0)
+	k, deadly := w.keepers[0], prompt("s000", 0)
+	k.config.Deadline = 15 * time.Minute
+	for range 10 {
+		w.hire(k, 1)
+	}
+	w.fatal(moment, func(key frame.Key) bool { return key == deadly })
+	w.emit(1)
+	for k.lookup(deadly) == nil || k.lookup(deadly).verdict == nil {
+		w.wait(moment)
+	}
+	tried := w.triedBy(deadly)
+	last := tried[len(tried)-1]
+	k.Hear(w.now, last.id, last.heartbeat())
+	k.seat.Ledger = false
+	w.wait(time.Second)
+	k.seat.Ledger = true
+	w.settle(time.Minute, deadly)
+}

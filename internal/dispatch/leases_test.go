@@ -205,33 +205,6 @@ func TestAClaimWonUnawaresIsGivenBack(t *testing.T) {
 	w.settle(10 * time.Second)
 }
 
-func TestAHungAttemptGetsABackupAndIsStopped(t *testing.T) {
-	for _, workers := range []int{1, 5} { // alone at its keeper, or not
-		w := newWorld(t, 2, 1, workers)
-		hung := prompt("s000", 30)
-		w.program = func(_ *process, l Lease) (time.Duration, State) {
-			if l.Key == hung && len(w.triedBy(hung)) == 1 {
-				return forever, Finished
-			}
-			return 100 * time.Millisecond, Finished
-		}
-		w.detect(40)
-		w.settle(20 * time.Second)
-		w.expectWaste(1)
-		if held := w.triedBy(hung)[0].held; len(held) > 0 {
-			t.Errorf("the hung worker still holds %v", held)
-		}
-	}
-}
-
-func TestAnOutputThatCannotBeSecuredIsMadeAgain(t *testing.T) {
-	w := newWorld(t, 1, 1, 2)
-	w.secure = func(c Commit) bool { return c.Attempt != w.starts[0].Attempt }
-	w.emit(1)
-	w.settle(10 * time.Second)
-	w.expectWaste(1)
-}
-
 func TestOldestFirstAcrossStreamsFromABacklogOfMillions(t *testing.T) {
 	w := newWorld(t, 4, 1, 0)
 	w.hire(w.keepers[0], 3)

@@ -64,6 +64,13 @@ func (t *Table) lookup(key frame.Key) *task {
 	return nil
 }
 
+func (k *task) attempt(name string) *attempt {
+	if i := slices.IndexFunc(k.attempts, func(a *attempt) bool { return a.Attempt == name }); i >= 0 {
+		return k.attempts[i]
+	}
+	return nil
+}
+
 // wake has the next Step look at the task.
 func (k *task) wake() {
 	if !k.waiting && !k.closed {
@@ -237,9 +244,9 @@ func (t *Table) Committed(now time.Time, c Commit, outcome Outcome) {
 	if k == nil {
 		return
 	}
-	a := k.verdict
-	if i := slices.IndexFunc(k.attempts, func(a *attempt) bool { return a.Attempt == c.Attempt }); i >= 0 {
-		a = k.attempts[i]
+	a := k.verdict // its name is also an attempt's, if a worker that was thought dead has turned up
+	if c.State == Finished {
+		a = k.attempt(c.Attempt)
 	}
 	if a == nil || a.Attempt != c.Attempt {
 		return
@@ -252,5 +259,9 @@ func (t *Table) Committed(now time.Time, c Commit, outcome Outcome) {
 	} else if a.unsecured++; a.unsecured >= maxUnsecured {
 		// Its store may be gone for good. Keep trying, but count on it no longer.
 		a.overdue, a.retryAt = true, now.Add(backoff(a.unsecured-maxUnsecured+1))
+		if len(k.attempts) >= maxAttempts && k.needsAttempt() && t.since(a.started) > t.config.Deadline/4 {
+			// So may the others' be, and no other keeper has taken the frame. Make room for one more.
+			t.stop(a, Returned, "its output could not be copied to a second machine")
+		}
 	}
 }

@@ -1,0 +1,50 @@
+package dispatch
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestAHungAttemptGetsABackupAndIsStopped(t *testing.T) {
+	for _, workers := range []int{1, 5} { // alone at its keeper, or not
+		w := newWorld(t, 2, 1, workers)
+		hung := prompt("s000", 30)
+		w.program = func(_ *process, l Lease) (time.Duration, State) {
+			if l.Key == hung && len(w.triedBy(hung)) == 1 {
+				return forever, Finished
+			}
+			return 100 * time.Millisecond, Finished
+		}
+		w.detect(40)
+		w.settle(20 * time.Second)
+		w.expectWaste(1)
+		if held := w.triedBy(hung)[0].held; len(held) > 0 {
+			t.Errorf("the hung worker still holds %v", held)
+		}
+	}
+}
+
+func TestAnOutputThatCannotBeSecuredIsMadeAgain(t *testing.T) {
+	w := newWorld(t, 1, 1, 2)
+	w.secure = func(c Commit) bool { return c.Attempt != w.starts[0].Attempt }
+	w.emit(1)
+	w.settle(10 * time.Second)
+	w.expectWaste(1)
+}
+
+// They used to fill the frame's attempts for good, so that it waited for another keeper's workers.
+func TestAFrameWhoseOutputsAreAllDestroyedIsMadeAgain(t *testing.T) {
+	w := newWorld(t, 1, 1, 0)
+	w.keepers[0].config.Deadline = 15 * time.Minute
+	w.hire(w.keepers[0], 4)
+	w.secure = func(Commit) bool { return false }
+	w.emit(1)
+	w.wait(5 * time.Minute)
+	w.expectWaste(2 * maxAttempts)
+	destroyed := slices.Clone(w.starts)
+	w.secure = func(c Commit) bool {
+		return !slices.ContainsFunc(destroyed, func(s start) bool { return s.Attempt == c.Attempt })
+	}
+	w.settle(5 * time.Minute)
+}
