@@ -96,7 +96,8 @@ Prompt frames arrive in bursts, and should not queue behind a later pass. But a 
 | a quarter | not measured | no |
 
 Little is needed, because a prompt frame takes the next slot that comes free. That fails if the later pass's frames are long, so after a tenth of the deadline
-without a slot, the prompt pass evicts the youngest later attempts.
+without a slot, the prompt pass evicts the youngest later attempts. At first that held only for frames in the backlog: one that had failed once waited
+as long as the later pass's frames took, if no other keeper had workers. Reading found it, and a story showed it.
 
 **Later passes share.** They used to go in the order of their runs and names, so a broken one was not even tried for 222 s, behind another's backlog (F7 in [the independent check](../docs/verification.md)).
 *Story:* three passes with endless backlogs, and frames of 20, 2 and 5 s.

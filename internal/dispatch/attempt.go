@@ -46,7 +46,7 @@ func (a *attempt) running() bool { return !a.ended && a.State <= Running }
 // grant leases a frame to a worker that has a free slot.
 func (t *Table) grant(w *worker, k *task) {
 	a := t.offer(w, k.pass, Lease{Key: k.key})
-	a.task, k.attempts = k, append(k.attempts, a)
+	a.task, k.attempts, k.starved = k, append(k.attempts, a), time.Time{}
 	if k.suspect() {
 		t.beginTrial(a)
 	}
@@ -230,32 +230,6 @@ func (t *Table) findHung(p *pass) {
 		if a.running() && t.since(a.started) > limit {
 			t.stop(a, Failed, "the program was stopped after "+limit.Round(time.Second).String()+" without an answer")
 			t.blame(a)
-		}
-	}
-}
-
-// evictFor stops later passes' youngest attempts once a prompt pass has wanted
-// their slots for a tenth of its deadline. Headroom makes that rare: it takes a
-// later pass with long frames, such as one that filled every slot between runs.
-func (t *Table) evictFor(p *pass) {
-	if !p.prompt() || p.starved.IsZero() || t.since(p.starved) < t.config.Deadline/10 {
-		return
-	}
-	p.starved = t.now
-	wanted := 0
-	for _, s := range p.backlog {
-		wanted += s.wanted.Len()
-	}
-	for _, later := range slices.Backward(t.passes) {
-		if later.prompt() {
-			return
-		}
-		for _, a := range slices.Backward(slices.Concat(later.overdue, later.running)) {
-			if wanted > 0 && a.running() && a.task != nil && a.worker.suits(p) {
-				t.stop(a, Returned, "the prompt pass needed the slot")
-				t.giveBack(a.task)
-				wanted--
-			}
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 func TestAHungAttemptGetsABackupAndIsStopped(t *testing.T) {
@@ -47,4 +49,36 @@ func TestAFrameWhoseOutputsAreAllDestroyedIsMadeAgain(t *testing.T) {
 		return !slices.ContainsFunc(destroyed, func(s start) bool { return s.Attempt == c.Attempt })
 	}
 	w.settle(5 * time.Minute)
+}
+
+// A frame that has been tried is in no backlog, and used to wait until the later pass was done with a slot.
+func TestAPromptFrameThatHasFailedEvictsALaterPassToo(t *testing.T) {
+	for _, workers := range []int{2, 4} {
+		w := newWorld(t, 4, 1, 0)
+		for range workers {
+			w.hire(w.keepers[0], 1)
+		}
+		unlucky := prompt("s000", 1)
+		w.program = func(_ *process, l Lease) (time.Duration, State) {
+			switch {
+			case l.Key.Pass != frame.Prompt:
+				return time.Hour, Finished
+			case l.Key == unlucky && !l.Probe && len(w.triedBy(unlucky)) <= 2:
+				return 10 * time.Second, Failed
+			}
+			return time.Second, Finished
+		}
+		w.detect(1)
+		w.wait(5 * time.Second)
+		w.programs["slow"] = "prompt"
+		w.changedAll("slow")
+		w.wait(10 * time.Second)
+		w.readable["s000"] = frame.Span(0, 2)
+		w.changedAll(frame.Prompt)
+		w.wait(time.Minute)
+		if r, done := w.results[unlucky]; !done || r.State != Finished {
+			_, waiting := w.keepers[0].Story(unlucky)
+			t.Errorf("with %d workers, after %d attempts: %s", workers, len(w.triedBy(unlucky)), waiting)
+		}
+	}
 }

@@ -31,6 +31,7 @@ type task struct {
 	claim      claimState
 	restUntil  time.Time // it is not claimed again before this
 	needySince time.Time // since when it has been claimed and without a worker
+	starved    time.Time // since when it has wanted one, claimed or not; see evict.go
 
 	attempts    []*attempt // those that may yet give a result
 	tried       []*worker  // those that failed on it or returned it

@@ -198,10 +198,15 @@ func (t *Table) workerFor(k *task) *worker {
 			again = w
 		}
 	}
-	if again == nil || !k.offered || slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(k.pass) && !k.knows(w) }) {
+	if again == nil || !k.offered || t.hasNewWorker(k) {
 		return nil
 	}
 	return again
+}
+
+// hasNewWorker reports whether any worker, free or busy, is fit for a frame and has not had it.
+func (t *Table) hasNewWorker(k *task) bool {
+	return slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(k.pass) && !k.knows(w) })
 }
 
 // knows reports whether a worker has tried the frame, or is trying it.

@@ -1,0 +1,56 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+)
+
+// evictFor stops later passes' youngest attempts once a prompt pass has wanted
+// their slots for a tenth of its deadline. Headroom makes that rare: it takes a
+// later pass with long frames, such as one that filled every slot between runs.
+func (t *Table) evictFor(p *pass) {
+	if !p.prompt() {
+		return
+	}
+	limit := t.config.Deadline / 10
+	if !p.starved.IsZero() && t.since(p.starved) >= limit {
+		p.starved = t.now
+		wanted := 0
+		for _, s := range p.backlog {
+			wanted += s.wanted.Len()
+		}
+		t.evict(wanted, func(w *worker) bool { return w.suits(p) })
+	}
+	// A frame that has been tried is in no backlog, and not every worker will do for it.
+	for _, k := range p.waiting {
+		switch {
+		case !t.seat.Ledger || !k.series.open.Has(k.key.N) || !k.needsAttempt() || k.suspect() || len(k.attempts) >= maxAttempts:
+			k.starved = time.Time{}
+		case k.starved.IsZero():
+			k.starved = t.now
+		case t.since(k.starved) >= limit:
+			k.starved = t.now
+			anyWillDo := !t.hasNewWorker(k)
+			t.evict(1, func(w *worker) bool { return w.suits(p) && (anyWillDo || !k.knows(w)) })
+		}
+	}
+}
+
+// evict frees up to count of later passes' slots, on workers that will do.
+func (t *Table) evict(count int, willDo func(*worker) bool) {
+	for _, later := range slices.Backward(t.passes) {
+		if later.prompt() {
+			return
+		}
+		for _, a := range slices.Backward(slices.Concat(later.overdue, later.running)) {
+			if count == 0 {
+				return
+			}
+			if a.running() && a.task != nil && willDo(a.worker) {
+				t.stop(a, Returned, "the prompt pass needed the slot")
+				t.giveBack(a.task)
+				count--
+			}
+		}
+	}
+}
