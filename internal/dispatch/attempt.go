@@ -61,8 +61,8 @@ func (t *Table) offer(w *worker, p *pass, lease Lease) *attempt {
 	lease.Attempt = w.id.Process + "-" + t.config.Name + "-" + strconv.FormatUint(t.serial, 10)
 	lease.Seal = lease.seal(t.config.LeaseKey, w.id)
 	a := t.begin(w, p, Report{Lease: lease, State: Granted})
-	if w.place != nil {
-		t.ready.MoveToBack(w.place)
+	if w.inReady != nil {
+		t.ready.MoveToBack(w.inReady)
 	}
 	t.actions.Wake = append(t.actions.Wake, w.id)
 	return a
@@ -108,7 +108,8 @@ func (t *Table) adopt(w *worker, r Report) *attempt {
 
 // progress applies a worker's report to a running attempt.
 func (t *Table) progress(a *attempt, r Report) {
-	switch r.Lease = a.Lease; r.State {
+	r.Lease = a.Lease
+	switch r.State {
 	case Running:
 		a.State = Running
 	case Finished:

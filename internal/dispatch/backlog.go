@@ -12,7 +12,7 @@ import (
 // finished runs costs nothing.
 type series struct {
 	id      frame.Series
-	place   int // among the streams
+	stream  int // its place in Config.Streams
 	facts   Facts
 	open    frame.Set // due, without a result, and claimed by no other keeper
 	taken   frame.Set // the frames that have a task
@@ -44,7 +44,7 @@ const (
 // each time, so that they get equal numbers and no keeper keeps a hot stream.
 func (t *Table) rank(s *series, n uint32) rank {
 	keepers := uint64(max(t.seat.Keepers, 1))
-	turn := uint64(s.place) + uint64(n)
+	turn := uint64(s.stream) + uint64(n)
 	switch {
 	case int(turn%keepers) != t.seat.Keeper:
 		return stranger
@@ -63,12 +63,12 @@ func (t *Table) Changed(now time.Time, id frame.Series) {
 func (t *Table) refresh(id frame.Series) *series {
 	s := t.series[id]
 	if s == nil {
-		s = &series{id: id, place: t.streams[id.Stream], tasks: map[uint32]*task{}}
+		s = &series{id: id, stream: t.streams[id.Stream], tasks: map[uint32]*task{}}
 		t.series[id] = s
 	}
 	before := s.facts
 	s.facts = t.config.Facts(id)
-	if p := t.find(PassID{id.Run, id.Pass}); p != nil {
+	if p := t.findPass(PassID{id.Run, id.Pass}); p != nil {
 		p.touched = t.now
 		if before.Program != "" && s.facts.Done.Len() > before.Done.Len() {
 			p.moved = t.now
@@ -125,13 +125,6 @@ func (t *Table) release(s *series) {
 	if !s.listed && len(s.tasks) == 0 && s.strays.Empty() && s.facts.Others.Minus(s.facts.Done).Empty() {
 		delete(t.series, s.id)
 	}
-}
-
-func (t *Table) find(id PassID) *pass {
-	if i, found := slices.BinarySearchFunc(t.passes, id, comparePass); found {
-		return t.passes[i]
-	}
-	return nil
 }
 
 // claim takes up as many of a pass's frames as there are free slots for, up to a limit.

@@ -182,7 +182,7 @@ func (t *Table) sample(p *pass) (key frame.Key, found bool) {
 			continue
 		}
 		key = id.At(scatter(untried, p.probes))
-		k := t.lookup(key)
+		k := t.findTask(key)
 		found = k == nil || len(k.strikes)+k.deaths == 0
 	}
 	// With nothing else, the failed frame itself shows when the program has been mended.

@@ -142,7 +142,7 @@ func TestAFailureIsStillCommittedIfItsWorkerTurnsUpMeanwhile(t *testing.T) {
 	}
 	w.fatal(moment, func(key frame.Key) bool { return key == deadly })
 	w.emit(1)
-	for k.lookup(deadly) == nil || k.lookup(deadly).verdict == nil {
+	for k.findTask(deadly) == nil || k.findTask(deadly).verdict == nil {
 		w.wait(moment)
 	}
 	tried := w.triedBy(deadly)

@@ -27,8 +27,8 @@ const (
 	Tick = 50 * time.Millisecond
 
 	// A worker that has missed one beat gets nothing new. After two it loses its leases.
-	suspectAfter = Beat * 3 / 2
-	expireAfter  = 3 * Beat
+	lateAfter   = Beat * 3 / 2
+	expireAfter = 3 * Beat
 
 	// patience is a first-choice keeper's head start: long enough for its claim
 	// to cross the ledger (two round trips of 50 ms) and reach the other keepers.
@@ -164,6 +164,13 @@ func (t *Table) pass(id PassID, program string) *pass {
 		t.passes = slices.Insert(t.passes, i, &pass{id: id, program: program, touched: t.now, moved: t.now})
 	}
 	return t.passes[i]
+}
+
+func (t *Table) findPass(id PassID) *pass {
+	if i, found := slices.BinarySearchFunc(t.passes, id, comparePass); found {
+		return t.passes[i]
+	}
+	return nil
 }
 
 // Step makes every decision that is due.

@@ -58,7 +58,7 @@ func (t *Table) task(s *series, n uint32) *task {
 	return k
 }
 
-func (t *Table) lookup(key frame.Key) *task {
+func (t *Table) findTask(key frame.Key) *task {
 	if s := t.series[key.Series()]; s != nil {
 		return s.tasks[key.N]
 	}
@@ -190,7 +190,7 @@ func (t *Table) askClaim(k *task) {
 func (t *Table) Claimed(now time.Time, asked, wonKeys []frame.Key) {
 	t.now = now
 	for _, key := range wonKeys {
-		if k := t.lookup(key); k != nil && k.claim == claiming {
+		if k := t.findTask(key); k != nil && k.claim == claiming {
 			k.claim = won
 			if k.series.facts.Mine.Has(key.N) {
 				k.claim = claimed
@@ -198,7 +198,7 @@ func (t *Table) Claimed(now time.Time, asked, wonKeys []frame.Key) {
 		}
 	}
 	for _, key := range asked {
-		if k := t.lookup(key); k != nil && k.claim == claiming {
+		if k := t.findTask(key); k != nil && k.claim == claiming {
 			// It takes a moment for the facts to show who won.
 			k.claim, k.restUntil = unclaimed, now.Add(patience)
 			t.counts.ClaimsLost++
@@ -241,7 +241,7 @@ func (t *Table) askCommit(a *attempt) {
 // Committed answers an Actions.Commit.
 func (t *Table) Committed(now time.Time, c Commit, outcome Outcome) {
 	t.now = now
-	k := t.lookup(c.Key)
+	k := t.findTask(c.Key)
 	if k == nil {
 		return
 	}

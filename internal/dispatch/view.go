@@ -76,7 +76,7 @@ func (t *Table) Story(key frame.Key) (tries []Try, waiting string) {
 			tries = append(tries, t.history.tries[i%historyKept])
 		}
 	}
-	k := t.lookup(key)
+	k := t.findTask(key)
 	if k != nil {
 		for _, a := range k.attempts {
 			tries = append(tries, a.try())
@@ -86,7 +86,7 @@ func (t *Table) Story(key frame.Key) (tries []Try, waiting string) {
 }
 
 func (t *Table) whyWaiting(key frame.Key, k *task) string {
-	facts, p := t.config.Facts(key.Series()), t.find(PassID{key.Run, key.Pass})
+	facts, p := t.config.Facts(key.Series()), t.findPass(PassID{key.Run, key.Pass})
 	switch {
 	case facts.Done.Has(key.N):
 		return ""

@@ -16,14 +16,13 @@ type worker struct {
 	programs []string
 
 	slots, busy int
-	place       *list.Element // in Table.ready, while it has a free slot
+	inReady     *list.Element // its place in Table.ready, while it has a free slot
 
 	attempts []*attempt
 	byName   map[string]*attempt
 	// revoked are attempts that it was told to stop. One that it reports once
 	// more, before it has heard, must not be adopted.
 	revoked map[string]bool
-	drop    []string // what its last heartbeat reported in vain
 
 	troubles  int // attempts returned in a row
 	restUntil time.Time
@@ -44,11 +43,14 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat Heartbeat) bool {
 	} else if beat.Seq <= w.seq {
 		return false
 	}
-	w.seq, w.heard, w.programs, w.drop = beat.Seq, now, beat.Programs, nil
+	w.seq, w.heard, w.programs = beat.Seq, now, beat.Programs
 	t.resize(w, beat.Slots, w.busy)
 
+	var unwanted []string
 	for _, r := range beat.Reports {
-		t.hearReport(w, r, beat.Moved)
+		if !t.hearReport(w, r, beat.Moved) {
+			unwanted = append(unwanted, r.Attempt)
+		}
 	}
 	for _, a := range slices.Clone(w.attempts) {
 		switch reported := a.beat == w.seq; {
@@ -67,13 +69,13 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat Heartbeat) bool {
 		}
 	}
 	clear(w.revoked) // what it still reports is put back
-	for _, name := range w.drop {
+	for _, name := range unwanted {
 		w.revoked[name] = true
 	}
 	return true
 }
 
-func (t *Table) hearReport(w *worker, r Report, moved bool) {
+func (t *Table) hearReport(w *worker, r Report, moved bool) (wanted bool) {
 	a := w.byName[r.Attempt]
 	if a == nil && !moved {
 		a = t.adopt(w, r)
@@ -83,9 +85,7 @@ func (t *Table) hearReport(w *worker, r Report, moved bool) {
 			t.progress(a, r)
 		}
 	}
-	if a == nil || a.ended {
-		w.drop = append(w.drop, r.Attempt)
-	}
+	return a != nil && !a.ended
 }
 
 // Orders is what a worker should change about its last heartbeat. Urgent says
@@ -109,11 +109,11 @@ func (t *Table) resize(w *worker, slots, busy int) {
 	t.counts.Slots += slots - w.slots
 	t.counts.Busy += min(busy, slots) - min(w.busy, w.slots)
 	w.slots, w.busy = slots, busy
-	if free := busy < slots; free && w.place == nil {
-		w.place = t.ready.PushBack(w)
-	} else if !free && w.place != nil {
-		t.ready.Remove(w.place)
-		w.place = nil
+	if free := busy < slots; free && w.inReady == nil {
+		w.inReady = t.ready.PushBack(w)
+	} else if !free && w.inReady != nil {
+		t.ready.Remove(w.inReady)
+		w.inReady = nil
 	}
 }
 
@@ -144,7 +144,7 @@ func (t *Table) count(w *worker) {
 	t.counts.Workers++
 	benched := false
 	for p, d := range w.doubts {
-		if t.find(p.id) != p {
+		if t.findPass(p.id) != p {
 			delete(w.doubts, p)
 		} else if d.benched() {
 			benched = true
@@ -159,7 +159,7 @@ func (t *Table) count(w *worker) {
 
 // available reports whether a worker can be given an attempt now.
 func (t *Table) available(w *worker) bool {
-	return w.busy < w.slots && t.now.Sub(w.heard) <= suspectAfter && !t.now.Before(w.restUntil)
+	return w.busy < w.slots && t.now.Sub(w.heard) <= lateAfter && !t.now.Before(w.restUntil)
 }
 
 // suits reports whether a worker may be given a pass's frames.

@@ -60,13 +60,13 @@ func TestGrownWorkersCanBeDrawnOnlyWhileTheyAreThere(t *testing.T) {
 	r.check(before.Undo())
 	grow := r.play(0)
 	during := r.play(1)
-	if len(before.Hit) != 1 || len(during.Hit) != 3 || len(grow.Hit) != 2 || !r.Up(grow.Hit[1]) {
+	if len(before.Hit) != 1 || len(during.Hit) != 3 || len(grow.Hit) != 2 || !r.up(grow.Hit[1]) {
 		t.Fatalf("hit %v, grew %v, hit %v", before.Hit, grow.Hit, during.Hit)
 	}
 	flag := r.machine(grow.Hit[0]).file("black-hole")
 	_, err := os.Stat(flag)
 	r.check(errors.Join(err, during.Undo(), grow.Undo()))
-	if _, err := os.Stat(flag); err == nil || r.Up(grow.Hit[1]) {
+	if _, err := os.Stat(flag); err == nil || r.up(grow.Hit[1]) {
 		t.Error("the faults were not undone")
 	}
 }

@@ -185,11 +185,6 @@ func (r *Rig) Usage() map[cluster.Role]Usage {
 	return usage
 }
 
-// Up reports whether a node is running and not paused.
-func (r *Rig) Up(node string) bool {
-	return slices.ContainsFunc(r.machines, func(m *machine) bool { return m.Name == node && m.up() })
-}
-
 // Close kills the nodes, and destroys the network and the volumes. The files in
 // the rig's directory stay.
 func (r *Rig) Close() (err error) {

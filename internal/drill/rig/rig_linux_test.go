@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -216,7 +217,7 @@ func TestCrashIsReportedAndNotMended(t *testing.T) {
 		t.Errorf("%s was reported", node)
 	}
 	r.check(r.play(0).Undo())
-	if r.Up("ridgeway-store-0") {
+	if r.up("ridgeway-store-0") {
 		t.Error("the end of a pause restarted it")
 	}
 }
@@ -287,4 +288,9 @@ func TestKilledDrillLeavesNothingBehind(t *testing.T) {
 	}
 	// The pool's device can go only after the volumes that are in it.
 	eventually(t, "its loop devices are gone", func() bool { return loopDevices() == 0 })
+}
+
+// up reports whether a node is running and not paused.
+func (r *Rig) up(node string) bool {
+	return slices.ContainsFunc(r.machines, func(m *machine) bool { return m.Name == node && m.up() })
 }
