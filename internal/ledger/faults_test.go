@@ -146,7 +146,12 @@ func TestWipedMemberIsRefilledFromASnapshot(t *testing.T) {
 	b.wipe(victim)
 	b.start(victim)
 	b.verify()
-	b.kill(b.at("")...) // what it was given must also survive a restart
+	b.until("a later write to reach its database", func(ctx context.Context) bool {
+		_, _ = b.client.Put(ctx, "after the snapshot", "")
+		db, _ := os.ReadFile(datadir.ToBackendFileName(b.data(victim)))
+		return bytes.Contains(db, []byte("after the snapshot"))
+	})
+	b.kill(b.at("")...) // what it was given, and what it wrote since, must also survive a restart
 	b.start(b.at("")...)
 	b.verify()
 	b.expectNoDamage()
