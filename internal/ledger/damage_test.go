@@ -212,6 +212,19 @@ func TestDamageToADatabaseIsFoundOrHarmless(t *testing.T) {
 		}
 	}
 
+	// Chance seldom hits the small entries, such as the voters. A key and its value lie end to end.
+	for name, value := range sound {
+		_, key, _ := strings.Cut(name, "/")
+		spoiled := []byte(key + value)
+		spoiled[len(spoiled)-1] ^= 1
+		if checkDatabase(bytes.ReplaceAll(file, []byte(key+value), spoiled)) == nil {
+			t.Errorf("damage to %q was not found", name)
+		}
+	}
+	if checkDatabase(bytes.ReplaceAll(file, sealKey, []byte("butterfly-seam"))) == nil {
+		t.Error("a seal with a damaged name passes for no seal")
+	}
+
 	found := 0
 	for i := range 1000 * *rounds {
 		spoiled := spoil(random, file)
@@ -241,8 +254,8 @@ func contents(t *testing.T, path string, file []byte) map[string]string {
 		}
 		return tx.ForEach(func(bucket []byte, b *bbolt.Bucket) error {
 			return b.ForEach(func(key, value []byte) error {
-				if entrySum(bucket, key, value) != 0 {
-					entries[string(bucket)+"/"+string(key)] = string(value)
+				if name := string(bucket) + "/" + string(key); name != "meta/butterfly-seal" && name != "meta/confState" {
+					entries[name] = string(value)
 				}
 				return nil
 			})
