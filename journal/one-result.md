@@ -67,6 +67,16 @@ The watch is never resumed: after any break the mirror is loaded again. With a y
 A seeded simulation (150 seeds) drives three Clerks with transactions that are lost, late, reordered and doubled. It fails within ten seeds if the check against packed results, the
 condition on a trim or the fence on a pack is removed. On real members under load, commits went on 0.3 to 2.5 s after a member was paused or killed.
 
+## What the independent check found
+
+Both are in [its findings](../docs/verification.md#findings), and neither lay in the part that the simulation runs.
+
+**F9: six frames were committed twice.** Four keepers refused a ledger that had gone backwards. Two then lost power, came back, and took it. `ledger-seen` was synced before it was renamed,
+but its directory never was, so a cut 8 s later brought back older marks. Killing a process cannot show that. The directory is now synced, and `TestMarksSurviveAPowerCut` cuts the power to a real file system.
+
+**F11: two sites both said that they had begun one pass.** A keeper chose between 201 and 200 by its mirror, which a repeat 10 ms later outran. The pass was still single. The status now follows the ledger's transaction.
+If that answer is lost, a keeper cannot tell, and says 201.
+
 ## Packs of a history that was lost
 
 `TestRolledBackLedgerIsRefused` once ran slowly enough for a pack to reach the archive before the ledger was rolled back. A keeper that knew no better then wrote another pack 0, and the test's archive panicked, since "a key always

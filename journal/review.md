@@ -64,5 +64,8 @@ Each of these had been changed by its author after it failed. A second reader he
 | `TestTheWorkersOfALostKeeperAreCountedOnce` waits for six seconds of one worker at each keeper, not one look and three seconds (49800cb) | Sound: only what comes before the faults has changed, and it still fails without the roll call. It failed 1 run in 17 on a double count while workers moved at start-up. That brief overcount is real, and no test covers it |
 | The simulation's stores publish out of step again (3baab05); the ledger's fault stories demand that no sound data is set aside, and rot a running member too (0156aa4) | Stricter, from reading |
 | The same test counts a refusal when its wait is over, and CI now makes the demands that were open (3f5ee68) | **Stricter** than at 551f810. The schedules, the plain sender and the rule of eight frames are the same; the ceiling on late refusals falls from 80 to the plain sender's 31, and 613 and 739 are played. A refusal that has waited counts as later, never earlier. With the wait taken out, it fails: 49 against 28. **But the comparison is no longer like for like**, since only we may wait. Given the same two seconds, the plain sender refuses 4,521 frames, **7 of them late, to our 23** of 4,036. So we refuse fewer in all, and the gap in late ones is not closed. Nor does this test bound the wait: one of 20 s passes |
+| `damage_test.go`'s set-up (0156aa4), held against an uncommitted draft and [the promise](../docs/ledger.md#damage) | **Stricter than the draft**, which damaged only a database taken outside a compaction, and did not demand a seal. The seeds are the same, but 3 rounds are played, not 5. With the old check put back, a member crashes and it fails. **It was less strict than the promise**: of seven other planted faults, three passed (the voters left out of the seal, a wrong seal in the middle of a long compaction, a seal with a damaged name). It also asked the code under test which entries count. **Tightened** by the reader, and all three now fail. On two cores with `-race` its two largest tests passed twice. With 24 members on one core, `TestKeysOutOfOrderCrashNoMember` **failed** in its set-up, which allows 5 s for a transaction of 4,096 keys; that is unchanged. The seeds fix the damage but not the file, so a miss would not replay |
+| `TestRolledBackLedgerIsRefused` lets the archive take two packs of one number (af76678) | As strict: its assertions are the same, and the panic is lifted only after the rollback, for a keeper that cannot know better. The fault behind the panic was real, and the new test fails if the archive serves the earlier pack. That real stores keep both and serve by checksum is from reading |
+| A value that rots under a running member must never be served (6d594e1, 22692cf) | **Stricter.** With the check taken out, the rotten value is served and it fails. The old test lives on with a forged checksum. Only a plain read is tried, not a watch or a transaction's condition. The reader too found that the leader's snapshot was untested, and the same mend catches it |
 
 **Left open.** Nodes pool an unused connection for five minutes, where servers keep it for two.
