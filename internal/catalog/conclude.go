@@ -33,11 +33,11 @@ const (
 type doubt struct {
 	saved, lost           frame.Set
 	savedSince, lostSince time.Time
-	seen                  frame.Set // those of lost that were known to have existed when it began
+	before                Record // what was known when the doubt of lost began
 }
 
-func (d *doubt) lose(now time.Time, gaps, seen frame.Set) {
-	d.lost, d.seen, d.lostSince = gaps, gaps.Intersect(seen), now
+func (d *doubt) lose(now time.Time, gaps frame.Set, record Record) {
+	d.lost, d.before, d.lostSince = gaps, record, now
 }
 
 // Conclude turns what has stood long enough into records: frames that are at both
@@ -104,8 +104,9 @@ func (v *View) concludeLost(now, wall time.Time, s *series) {
 		}
 	}
 	// A frame that has turned up since is on its way somewhere, and earlier answers say nothing of it.
-	if d.lost = d.lost.Intersect(gaps).Minus(s.record.Seen.Minus(d.seen)); d.lost.Empty() {
-		d.lose(now, gaps, s.record.Seen)
+	turnedUp := s.record.Seen.Minus(d.before.Seen).Union(s.record.Saved.Minus(d.before.Saved))
+	if d.lost = d.lost.Intersect(gaps).Minus(turnedUp); d.lost.Empty() {
+		d.lose(now, gaps, s.record)
 		return
 	}
 
@@ -127,7 +128,7 @@ func (v *View) concludeLost(now, wall time.Time, s *series) {
 	if len(losses) > 0 {
 		v.merge(name, Record{Losses: losses})
 	}
-	d.lose(now, v.Summary(name).unexplained, seen)
+	d.lose(now, v.Summary(name).unexplained, s.record)
 }
 
 // answered reports whether all that could have a series have answered a question sent after a time.
@@ -144,8 +145,8 @@ func (v *View) answered(name frame.Series, askedAfter time.Time) (all, allButGon
 // Lacking is those that should keep a series' record and do not have it: some of the
 // given stores, and the stream's buffer.
 //
-// A buffer does not see a frame become saved that it let go as held, and forgets the
-// rest when it restarts. Yet it is all that an emptied site can ask while the other is dark.
+// A buffer does not see a frame become saved that it let go as held, and may forget
+// others when it restarts. Yet it is all that an emptied site can ask while the other is dark.
 func (v *View) Lacking(name frame.Series, stores []*cluster.Node) (lacking []*cluster.Node) {
 	s := v.series(name)
 	for i := range min(recordCopies, len(stores)) {

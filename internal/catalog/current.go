@@ -8,8 +8,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// storePatience is how long a new keeper waits to hear from all of its site's stores.
-const storePatience = 5 * time.Second
+// startPatience is how long a new keeper waits to hear from every source. Its own
+// stores may be empty or old, and whoever remembers more may be starting too.
+const startPatience = 5 * time.Second
 
 // Current reports whether the view has caught up since the keeper started, or woke,
 // at the given time. Every source must have been asked. And one of the site's stores
@@ -20,7 +21,8 @@ func (v *View) Current(now, since time.Time) bool {
 		return false
 	}
 	stores, unheard, _ := v.rollCall()
-	return unheard == 0 || unheard < stores && now.Sub(v.firstMiss) > storePatience
+	heardAll := !slices.ContainsFunc(v.sources, func(s *Source) bool { return s.Asked.IsZero() })
+	return heardAll || unheard < stores && now.Sub(v.firstMiss) > startPatience
 }
 
 // Vouches reports whether a current view's catalog of a run withdraws nothing that
