@@ -197,6 +197,46 @@ func TestARepeatRescuesAFrameThatIsNowhere(t *testing.T) {
 	})
 }
 
+// The other site may not have heard yet, so the buffer must not forget.
+func TestAnEmptiedSiteLearnsWhatIsSavedFromABufferThatHasRestarted(t *testing.T) {
+	o := newUser(t, leanShape()).outsider()
+	savedPrefix := func() (n uint32) {
+		until(t, func() error {
+			var c client.Catalog
+			status, answer := o.ask(http.MethodGet, o.keepers()[0]+"/v1/runs/1/catalog", nil)
+			if status != http.StatusOK || json.Unmarshal(answer, &c) != nil {
+				return fmt.Errorf("got %d: %s", status, answer)
+			}
+			for _, s := range c.Streams {
+				n += s.SavedPrefix
+			}
+			return nil
+		})
+		return n
+	}
+	key, data := frame.Key{Run: 1, Stream: "s000"}, noise(frameSize)
+	o.offer(key, "", data, http.StatusCreated)
+	o.serves(key.InPass(frame.Prompt).String()+"?local=true", data)
+	until(t, func() error {
+		if _, answer := o.ask(http.MethodGet, o.keepers()[0]+"/v1/"+key.String()+"/story", nil); savedPrefix() != 1 || bytes.Contains(answer, []byte("buffer-0")) {
+			return fmt.Errorf("the buffer does not let go: %s", answer)
+		}
+		return nil
+	})
+
+	for _, role := range []cluster.Role{cluster.Keeper, cluster.Store, cluster.Buffer} {
+		o.each("", role, o.Kill)
+	}
+	must(0, os.RemoveAll(o.Config.Select("ridgeway", cluster.Store)[0].Dir))
+	o.each("", cluster.Buffer, o.StartNode)
+	o.each("ridgeway", cluster.Store, o.StartNode)
+	must(0, o.WaitReady(t.Context(), o.Config.Select("", cluster.Buffer)[0].Name))
+	o.each("ridgeway", cluster.Keeper, o.StartNode)
+	if savedPrefix() != 1 {
+		t.Error("saved was withdrawn")
+	}
+}
+
 func TestTheHighestFrameOfTheLongestRun(t *testing.T) {
 	o := newUser(t, leanShape()).outsider()
 	const run = 1<<53 - 1

@@ -38,6 +38,7 @@ type buffer struct {
 	metrics *metrics
 	tasks   sync.WaitGroup
 	wake    chan struct{} // custody has heard something
+	saved   chan struct{} // unkept has grown
 	turns   turns
 
 	// recalled is closed once a keeper has said what became of earlier frames, or has had its chance.
@@ -49,6 +50,7 @@ type buffer struct {
 	followed map[*cluster.Node]bool
 	arriving map[frame.Key]chan struct{} // each is closed when its upload ends
 	room     chan struct{}               // closed when some is freed
+	unkept   map[frame.Series]struct{}   // have saved frames that the disk does not know of
 	taken    int64                       // bytes from the detector
 }
 
@@ -63,6 +65,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		Node: n, holder: h, custody: custody.New(n.Config, n.Self),
 		turns: make(turns, maxTurns), wake: make(chan struct{}, 1), recalled: make(chan struct{}), room: make(chan struct{}),
 		orders: map[*custody.Order]context.CancelFunc{}, followed: map[*cluster.Node]bool{}, arriving: map[frame.Key]chan struct{}{},
+		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{},
 	}
 	b.metrics = newMetrics(b)
 	if err := b.recover(); err != nil {
@@ -82,6 +85,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	b.tasks.Go(func() { b.drive(ctx) })
 	b.tasks.Go(func() { b.recall(ctx) })
+	b.tasks.Go(func() { b.keepSaved(ctx) })
 	b.tasks.Go(func() { b.tidy(ctx) })
 
 	h.Serve(n.Server, b.gauges)
@@ -205,17 +209,6 @@ func (b *buffer) follow(ctx context.Context, store *cluster.Node) {
 			b.tell(func(c *custody.Custody) { c.StoreIs(store, boot) })
 		})
 	})
-}
-
-// announce tells keepers of saved frames. After a restart they tell the buffer.
-func (b *buffer) announce(saved []frame.Key) {
-	var records catalog.Records
-	for _, key := range saved {
-		records.Series = append(records.Series, catalog.SeriesRecord{Series: key.Series(), Record: catalog.Record{Saved: frame.SetOf(key.N)}})
-	}
-	if !records.Empty() {
-		b.holder.Remember(records)
-	}
 }
 
 // release frees frames' bytes, and keeps their names and checksums.

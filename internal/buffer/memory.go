@@ -2,6 +2,7 @@ package buffer
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -25,10 +26,59 @@ const (
 
 	tidyEvery = 2 * time.Second
 
+	// keepGap is the least time between two writes of what is saved. They stop when
+	// the disk has less than keepAbove bytes free, since its last room is for loss records.
+	keepGap   = 20 * time.Millisecond
+	keepAbove = 16 << 20
+
 	// runsRemembered is how many of the latest runs keep their checksums here even
 	// once settled. A repeat comes soon if at all, and is then judged with no keeper.
 	runsRemembered = 2
 )
+
+// announce tells keepers of saved frames.
+func (b *buffer) announce(saved []frame.Key) {
+	if len(saved) == 0 {
+		return
+	}
+	var records catalog.Records
+	for _, key := range saved {
+		records.Series = append(records.Series, catalog.SeriesRecord{Series: key.Series(), Record: catalog.Record{Saved: frame.SetOf(key.N)}})
+	}
+	b.holder.Remember(records)
+	b.mu.Lock()
+	for _, key := range saved {
+		b.unkept[key.Series()] = struct{}{}
+	}
+	b.mu.Unlock()
+	select {
+	case b.saved <- struct{}{}:
+	default:
+	}
+}
+
+// keepSaved writes down what was announced. One site may show it before the other has heard, and if that site
+// is then emptied as the buffer restarts, nobody else knows. Nothing waits for this, and it leaves the disk to frames.
+func (b *buffer) keepSaved(ctx context.Context) {
+	for took := time.Duration(0); clock.Sleep(ctx, min(max(keepGap, 4*took), tidyEvery)); {
+		select {
+		case <-b.saved:
+		case <-ctx.Done():
+			return
+		}
+		began := time.Now()
+		b.mu.Lock()
+		unkept := b.unkept
+		b.unkept = map[frame.Series]struct{}{}
+		b.mu.Unlock()
+		if _, free := b.holder.Disk.Usage(); free > keepAbove {
+			if err := b.holder.Keep(maps.Keys(unkept)); err != nil {
+				b.Log.Warn("cannot write down which frames are saved", "error", err)
+			}
+		}
+		took = time.Since(began)
+	}
+}
 
 // recall asks a keeper at each site what became of this buffer's earlier frames.
 // The disk cannot say: it may be empty or old, and look no different.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"net/http"
 	"strings"
 	"sync"
@@ -147,27 +148,44 @@ func (h *Holder) Note(records catalog.Records) error {
 	if news.Empty() {
 		return nil
 	}
+	if err := h.write(news); err != nil {
+		return err
+	}
+	h.Remember(news)
+	return nil
+}
 
+// Keep makes durable what has been remembered of some series.
+func (h *Holder) Keep(names iter.Seq[frame.Series]) error {
+	h.noting.Lock()
+	defer h.noting.Unlock()
+	var records catalog.Records
+	for name := range names {
+		if record := h.Record(name); !record.Equal(catalog.Record{}) { // its run may have been deleted
+			records.Series = append(records.Series, catalog.SeriesRecord{Series: name, Record: record})
+		}
+	}
+	return h.write(records)
+}
+
+// write replaces records on the disk. The caller holds noting.
+func (h *Holder) write(records catalog.Records) error {
 	notes := map[string][]byte{}
 	var failed error
 	put := func(name string, one catalog.Records) {
 		note, err := cbor.Marshal(one)
 		notes[notePrefix+name], failed = note, errors.Join(failed, err)
 	}
-	for run, record := range news.Runs {
+	for run, record := range records.Runs {
 		put(fmt.Sprint("runs/", run), catalog.Records{Runs: map[uint64]catalog.RunRecord{run: record}})
 	}
-	for _, s := range news.Series {
+	for _, s := range records.Series {
 		put(s.Series.String(), catalog.Records{Series: []catalog.SeriesRecord{s}})
 	}
 	if failed != nil {
 		return failed
 	}
-	if err := h.Disk.PutNotes(notes); err != nil {
-		return err
-	}
-	h.Remember(news)
-	return nil
+	return h.Disk.PutNotes(notes)
 }
 
 // Remember publishes records that need not outlive the process.

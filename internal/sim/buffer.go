@@ -100,6 +100,7 @@ func (b *buffer) step() {
 	b.cancel(actions.Cancel)
 	for _, key := range actions.Saved {
 		b.holder.remember(recordOf(key.Series(), catalog.Record{Saved: frame.SetOf(key.N)}))
+		b.keepSaved(key.Series())
 	}
 	for _, c := range actions.Release {
 		b.world.checkRelease(b.process, c.Key)
@@ -110,6 +111,19 @@ func (b *buffer) step() {
 			}
 		})
 	}
+}
+
+// keepSaved takes a gap between two writes, and a sync.
+func (b *buffer) keepSaved(name frame.Series) {
+	took := 30 * time.Millisecond
+	if b.slow > 0 {
+		took = 4 * time.Second
+	}
+	b.after(took, func() {
+		if b.full == 0 {
+			b.shelf(name).record = b.holder.inventory.Entry(name).Record
+		}
+	})
 }
 
 func (b *buffer) send(o *custody.Order) {
