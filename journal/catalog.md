@@ -62,4 +62,16 @@ and 23 still read so just after their 201. Seven seconds is three lost SYNs, pro
 so such a frame now gets twenty seconds while its run is open. The price is that a real gap is `unknown` for that much longer.
 
 **A late frame in flight.** The check then found a `destroyed` record dated 23 ms after its frame's 201 (F12). A gap is doubted until everybody has been asked again. If the frame turned up meanwhile, and its buffer was heard
-letting it go before any store was heard to have it, the old doubt condemned it at once. A test reproduces that; that the check's frame went this way is an inference. A frame that turns up now leaves the doubt, and can only begin a new one.
+letting it go before any store was heard to have it, the old doubt condemned it at once. A test reproduces that, and the record agrees: the check's frame came six seconds late, and had been `unknown` until then. A frame that turns up now leaves the doubt, and can only begin a new one.
+
+**The rest of that family.** The check had found four of these and the simulation none. Its detector never sent a frame late or twice, inventories took equally long, all three locations seldom restarted together, and it excused
+a destroyed site whatever it withdrew. `TestRestarts` has all four the other way. With the fixes for F10 and F12 undone it fails 18 and 8 of 300 schedules. We found three more:
+
+| What happened | How we knew | Fix |
+|---|---|---|
+| An emptied site's keeper answered once it had *tried* the others, though they were only starting. In F12's record it did so within 0.1 s | 126 of 400 schedules | It gives every source the five seconds that it gave its own stores. A keeper that starts in an outage is that much later |
+| One site showed a frame as saved a moment before the other had recorded it, and was emptied as the buffer restarted | The 9 of 600 that were left | The buffer writes down what it announces |
+| A destroyed frame was sent again during its doubt, and the buffer was heard first. It was seen already, so F12's fix missed it | Reading, then a unit test | Being newly saved leaves the doubt too |
+
+The buffer writes in the background, and rests four times as long as a write took. Writing first would put a sync before every *saved*, and a mark of its own would change the disk's format; both were weighed on paper.
+So a buffer that dies within some tens of milliseconds still forgets, as it does what keepers told it since its last frame.

@@ -78,7 +78,7 @@ func sumOf(id uint64) (sum frame.Sum) {
 	return sum
 }
 
-// detect closes frame n of every stream at once. Like the real detector, it sends each only once.
+// detect closes frame n of every stream at once. Like the real detector, it sends each only once, unless the setup says otherwise.
 func (w *world) detect(n uint32) {
 	w.after(closeOf(n)-w.t, func() {
 		if n == w.Frames {
@@ -86,13 +86,32 @@ func (w *world) detect(n uint32) {
 			return
 		}
 		for _, s := range w.streams {
-			if p := s.buffer.life; p != nil {
-				p.after(w.about(20*time.Millisecond), func() { p.buffer.put(s.raw().At(n)) })
+			if w.chance(w.strays) {
+				w.after(seconds(w.rng, 1, 25), func() { w.offer(s, n) })
+				continue
+			}
+			if w.offer(s, n); w.chance(w.repeats) {
+				w.after(seconds(w.rng, 3, 25), func() { w.repeat(s, n) })
 			}
 		}
 		w.detect(n + 1)
 	})
 }
+
+func (w *world) offer(s *stream, n uint32) {
+	if p := s.buffer.life; p != nil {
+		p.after(w.about(20*time.Millisecond), func() { p.buffer.put(s.raw().At(n)) })
+	}
+}
+
+// repeat sends a frame again. Only one that was destroyed is taken: a real buffer asks the keepers.
+func (w *world) repeat(s *stream, n uint32) {
+	if s.doomed.Has(n) && !w.exists(s.raw().At(n)) {
+		w.offer(s, n)
+	}
+}
+
+func (w *world) chance(p float64) bool { return p > 0 && w.rng.Float64() < p }
 
 // endRun tells a keeper the run's length, and others in turn until two locations have it.
 func (w *world) endRun() {

@@ -52,7 +52,11 @@ func (h *holder) watch(c *call, update *catalog.Update) {
 	answer := func() {
 		*update = h.inventory.Since(version)
 		update.Boot, update.Gauges = h.boot, h.gauges
-		c.answer(true)
+		if w := h.world; w.lag > 0 && w.chance(0.25) {
+			w.after(w.about(w.lag*2/3), func() { c.answer(true) })
+		} else {
+			c.answer(true)
+		}
 	}
 	if boot != h.boot {
 		version = 0

@@ -22,6 +22,10 @@ func (w *world) checkCatalog(k *keeper) {
 			w.checkSaved(k, s, said)
 		}
 		w.checkGaps(k, s, said, asOf)
+		// A copy hides such a record, and a keeper that cannot see the copy would withdraw the frame.
+		if condemned := k.view.Record(s.raw()).Lost("destroyed_saved").Minus(s.doomed); !condemned.Empty() {
+			w.broken(3, "%s has recorded that %s of %s were saved and then destroyed", k.Name, condemned, s.name)
+		}
 	}
 }
 

@@ -28,6 +28,34 @@ func Random(seed uint64) Setup {
 	return s
 }
 
+// Restarts is Random with other faults: a site is emptied as everything else restarts, and must withdraw nothing.
+// Frames come late or twice, and inventories are held up. Half the time, held frames have been destroyed earlier.
+func Restarts(seed uint64) Setup {
+	s, rng := Random(seed), rand.New(rand.NewPCG(seed, 2))
+	s.Frames, s.Buffer, s.Link, s.StoreGrace, s.Faults = 80, 30*time.Second, 2.5, 10*time.Minute, nil
+	s.strays, s.repeats, s.lag, s.relearns = 0.05, 0.5, pick(rng, []time.Duration{0, 600 * time.Millisecond}), true
+	if first := rng.IntN(4); first < 2 {
+		s.Faults = []Fault{
+			{At: 3 * time.Second, For: 20 * time.Second, Kind: Cut, Location: Sites[first]},
+			{At: seconds(rng, 18, 22), For: time.Second, Kind: Wipe, Location: Sites[1-first]},
+		}
+	}
+	at, emptied := seconds(rng, 60, 90), rng.IntN(2)
+	s.Faults = append(s.Faults, Fault{At: at, For: 3 * time.Second, Kind: pick(rng, []Kind{Wipe, Rollback}), Location: Sites[emptied], Age: seconds(rng, 1, 30)})
+	restart := func(location string, role cluster.Role, count int) {
+		for i := range count {
+			s.Faults = append(s.Faults, Fault{At: at, For: seconds(rng, 2, 5), Kind: Kill, Location: location, Role: role, Index: []int{i}})
+		}
+	}
+	restart(cluster.Readout, cluster.Buffer, s.Buffers)
+	restart(Sites[1-emptied], cluster.Keeper, s.Keepers)
+	restart(Sites[1-emptied], cluster.Store, s.Stores)
+	if rng.IntN(3) == 0 { // only the buffers can tell it
+		s.Faults = append(s.Faults, Fault{At: at, For: 15 * time.Second, Kind: Cut, Location: Sites[1-emptied]})
+	}
+	return s
+}
+
 func seconds(rng *rand.Rand, from, to float64) time.Duration {
 	return time.Duration((from + (to-from)*rng.Float64()) * float64(time.Second)).Round(time.Millisecond)
 }

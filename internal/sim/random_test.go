@@ -19,13 +19,24 @@ var (
 )
 
 func TestRandomFaults(t *testing.T) {
-	if *seed >= 0 {
-		setup := Random(uint64(*seed))
-		setup.Trace = os.Stdout
-		play(t, setup)
-		return
+	played := playSeeds(t, Random, 2000)
+	var frames, refused, damages int
+	for _, f := range played {
+		frames, refused, damages = frames+f.Taken, refused+f.Refused, damages+f.Damages
 	}
-	count := uint64(2000)
+	if len(played) >= 40 && (frames < 30*len(played) || damages < len(played)/2 || refused == 0) {
+		t.Error("too little happened to prove anything")
+	}
+}
+
+func TestRestarts(t *testing.T) { playSeeds(t, Restarts, 300) }
+
+func playSeeds(t *testing.T, draw func(seed uint64) Setup, count uint64) []Figures {
+	if *seed >= 0 {
+		setup := draw(uint64(*seed))
+		setup.Trace = os.Stdout
+		return []Figures{play(t, setup)}
+	}
 	if *seeds > 0 {
 		count = *seeds
 	} else if testing.Short() || raceDetector {
@@ -38,7 +49,7 @@ func TestRandomFaults(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		players.Go(func() {
 			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
-				played[i] = play(t, Random(*from+i))
+				played[i] = play(t, draw(*from+i))
 			}
 		})
 	}
@@ -53,9 +64,7 @@ func TestRandomFaults(t *testing.T) {
 	}
 	t.Logf("%d schedules: %d frames taken, %d refused, %d faults that destroyed copies; the slowest recovery took %s, with seed %d",
 		count, frames, refused, damages, played[slowest].Recovery, *from+uint64(slowest))
-	if count >= 40 && (frames < 30*len(played) || damages < len(played)/2 || refused == 0) {
-		t.Error("too little happened to prove anything")
-	}
+	return played
 }
 
 // TestOldBugs replays the seeds that found a bug. journal/simulation.md tells of each.
@@ -66,7 +75,11 @@ func TestOldBugs(t *testing.T) {
 }
 
 func play(t *testing.T, setup Setup) Figures {
-	replay := fmt.Sprintf("go test ./internal/sim -run TestRandomFaults -v -seed %d", setup.Seed)
+	test := "TestRandomFaults"
+	if setup.strays > 0 {
+		test = "TestRestarts"
+	}
+	replay := fmt.Sprintf("go test ./internal/sim -run %s -v -seed %d", test, setup.Seed)
 	defer func() {
 		if cause := recover(); cause != nil {
 			panic(fmt.Sprintf("%v\nreplay: %s", cause, replay))

@@ -63,6 +63,10 @@ type Setup struct {
 	bug      bug
 	// relearns demands that a destroyed site withdraws nothing: a buffer or the other site is there to tell it.
 	relearns bool
+	// strays is the share of frames that the detector sends late, and repeats that which it sends twice.
+	strays, repeats float64
+	// lag is the longest that an inventory may be held up on its way to a keeper, one time in four.
+	lag time.Duration
 	// refusalsByAmount judges a full buffer's refusals by their amount, not their time: see checkRefusalNeeded.
 	refusalsByAmount bool
 	// onPut, if set, sees every frame that reaches a buffer, and onRefusal each that it refuses.

@@ -137,6 +137,7 @@ func (w *world) written(m *machine, c frame.Copy) {
 		if w.t > closeOf(n)+lossPatience {
 			s.late[n] = w.t
 		}
+		s.doomed = s.doomed.Without(n)
 		if s.taken = s.taken.With(n); c.Mark == frame.Pinned {
 			s.pinned = s.pinned.With(n)
 		}
