@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local/localtest"
 )
@@ -107,6 +108,19 @@ func awaitGone(t *testing.T, n local.NodeInfo) {
 	})
 }
 
+// inheritPorts guards a node's block of ports from the moment that its cluster lets go.
+// Other packages' tests start clusters all the while, and one could take it before this one resumes.
+func inheritPorts(t *testing.T, n local.NodeInfo) {
+	go func() {
+		for clock.Sleep(t.Context(), time.Millisecond) {
+			if guard, err := local.GuardPorts(n.Addr); err == nil {
+				context.AfterFunc(t.Context(), func() { guard.Close() })
+				return
+			}
+		}
+	}()
+}
+
 func TestUp(t *testing.T) {
 	home := t.TempDir()
 	if err := os.WriteFile(filepath.Join(home, "shout.sh"), []byte("tr a-z A-Z\n"), 0o600); err != nil {
@@ -132,6 +146,7 @@ func TestUp(t *testing.T) {
 	expectExit(t, exitFailure, "in use by another process", "up", "--dir", filepath.Join(home, "c"))
 
 	t.Log("SIGTERM stops everything cleanly")
+	inheritPorts(t, u.Nodes[0])
 	for _, cmd := range append(restarted, u.cmd) {
 		cmd.Process.Signal(syscall.SIGTERM)
 		if err := cmd.Wait(); err != nil {

@@ -30,7 +30,7 @@ type ports struct {
 func (p *ports) next() (int, error) {
 	if len(p.free) == 0 {
 		for _, block := range rand.Perm(blocks) {
-			if first := lowestPort + block*blockSize; p.guard(first) {
+			if first := lowestPort + block*blockSize; p.guard(loopback(first)) {
 				if p.free = unused(first); len(p.free) > 0 {
 					break
 				}
@@ -50,15 +50,22 @@ func (p *ports) next() (int, error) {
 func (p *ports) resume(c *cluster.Config) {
 	for _, n := range c.Nodes {
 		for _, addr := range addresses(n) {
-			if a, err := netip.ParseAddrPort(*addr); err == nil {
-				p.guard(int(a.Port()) / blockSize * blockSize)
-			}
+			p.guard(*addr)
 		}
 	}
 }
 
-func (p *ports) guard(first int) bool {
-	conn, err := net.ListenPacket("udp", loopback(first))
+// GuardPorts keeps new clusters out of an address's block of ports, or fails if somebody does already.
+func GuardPorts(addr string) (io.Closer, error) {
+	a, err := netip.ParseAddrPort(addr)
+	if err != nil {
+		return nil, err
+	}
+	return net.ListenPacket("udp", loopback(int(a.Port())/blockSize*blockSize))
+}
+
+func (p *ports) guard(addr string) bool {
+	conn, err := GuardPorts(addr)
 	if err == nil {
 		p.guards = append(p.guards, conn)
 	}
