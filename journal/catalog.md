@@ -75,3 +75,7 @@ a destroyed site whatever it withdrew. `TestRestarts` has all four the other way
 
 The buffer writes in the background, and rests four times as long as a write took. Writing first would put a sync before every *saved*, and a mark of its own would change the disk's format; both were weighed on paper.
 So a buffer that dies within some tens of milliseconds still forgets, as it does what keepers told it since its last frame.
+
+**Still open.** A frame that reaches its buffer just after the buffer's last answer can get a loss record all the same, until a keeper hears of the copy. With late frames and late inventories added to 4,200 ordinary schedules,
+that happened seven times, up to 3.5 s after the frame came, each time as a cut or a pause began. No such record can hide *saved*. Two of those schedules broke promise 6, in the corner of [a full buffer](full-buffers.md).
+Four more failed because the model keeps a destroyed frame's pin or rot when it is sent again, so that mix is not among the tests.
