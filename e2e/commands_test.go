@@ -234,7 +234,7 @@ func TestVerifyNamesWhatASiteLacks(t *testing.T) {
 	u.send(1, "s001", 0, 2)
 	u.expect(0, "run end 1 --frames 2")
 	u.eventually(0, "verify 1", "4 frames and 4 outputs")
-	u.expect(0, "gaps 1", "all 4 frames are saved and here")
+	u.eventually(0, "gaps 1", "all 4 frames are saved and here") // they are held until that is recorded
 
 	// With one good copy left, repair would race this test. So none is left.
 	u.each("", cluster.Buffer, u.Kill)

@@ -61,6 +61,15 @@ func TestGridTools(t *testing.T) {
 	}
 	must(0, os.WriteFile(filepath.Join(g.certificates, "butterfly.pem"), must(os.ReadFile(auth.CAPath(u.Config))), 0o600))
 	g.works("openssl", "rehash", g.certificates)
+	// A copy can be read a moment before it is listed.
+	for _, path := range []string{"runs/7/streams/s000/frames", "runs/7/passes/prompt/streams/s000/frames"} {
+		until(t, func() error {
+			if listed := g.works("davix-ls", g.root+path); len(strings.Fields(listed)) < 2 {
+				return fmt.Errorf("%s has only %q", path, listed)
+			}
+			return nil
+		})
+	}
 	for name, check := range map[string]func(gridUser){"curl": gridUser.checkCurl, "davix": gridUser.checkDavix, "gfal2": gridUser.checkGfal} {
 		t.Run(name, func(t *testing.T) {
 			g := g
