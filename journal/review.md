@@ -67,5 +67,8 @@ Each of these had been changed by its author after it failed. A second reader he
 | `damage_test.go`'s set-up (0156aa4), held against an uncommitted draft and [the promise](../docs/ledger.md#damage) | **Stricter than the draft**, which damaged only a database taken outside a compaction, and did not demand a seal. The seeds are the same, but 3 rounds are played, not 5. With the old check put back, a member crashes and it fails. **It was less strict than the promise**: of seven other planted faults, three passed (the voters left out of the seal, a wrong seal in the middle of a long compaction, a seal with a damaged name). It also asked the code under test which entries count. **Tightened** by the reader, and all three now fail. On two cores with `-race` its two largest tests passed twice. With 24 members on one core, `TestKeysOutOfOrderCrashNoMember` **failed** in its set-up, which allows 5 s for a transaction of 4,096 keys; that is unchanged. The seeds fix the damage but not the file, so a miss would not replay |
 | `TestRolledBackLedgerIsRefused` lets the archive take two packs of one number (af76678) | As strict: its assertions are the same, and the panic is lifted only after the rollback, for a keeper that cannot know better. The fault behind the panic was real, and the new test fails if the archive serves the earlier pack. That real stores keep both and serve by checksum is from reading |
 | A value that rots under a running member must never be served (6d594e1, 22692cf) | **Stricter.** With the check taken out, the rotten value is served and it fails. The old test lives on with a forged checksum. Only a plain read is tried, not a watch or a transaction's condition. The reader too found that the leader's snapshot was untested, and the same mend catches it |
+| The simulation gains `TestRestarts`, and its shells late frames and late inventories (5705e82) | Stricter, from reading. The old seeds draw the same schedules and keep their limits; a frame that is sent again is no longer excused as destroyed. Unlike `TestRandomFaults`, the new test does not check that enough happened |
+| `TestUp` keeps its ports while its cluster is stopped (2e1fa40) | As strict, from reading: no assertion has changed |
+| `TestVerifyNamesWhatASiteLacks` waits for `gaps`, and `TestGridTools` for two listings, after `verify` | **Changed by the reader, and not yet read by another.** Each asked once, just after both sites had served the bytes. The first then failed 3 times in a loop, on frames that were `held` until *saved* was recorded, as promises.md allows. The second failed 1 run in 6, on an output that was committed but not yet listed, which grid-tools.md now says. What they demand is the same, but no longer at once |
 
 **Left open.** Nodes pool an unused connection for five minutes, where servers keep it for two.
