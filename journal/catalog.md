@@ -79,3 +79,6 @@ So a buffer that dies within some tens of milliseconds still forgets, as it does
 **Still open.** A frame that reaches its buffer just after the buffer's last answer can get a loss record all the same, until a keeper hears of the copy. With late frames and late inventories added to 4,200 ordinary schedules,
 that happened seven times, up to 3.5 s after the frame came, each time as a cut or a pause began. No such record can hide *saved*. Two of those schedules broke promise 6, in the corner of [a full buffer](full-buffers.md).
 Four more failed because the model keeps a destroyed frame's pin or rot when it is sent again, so that mix is not among the tests.
+
+**A buffer that wakes.** Random drill 745 paused a buffer across the end of a run. The five seconds ran out while it slept, so its first answer condemned the frames that were still waiting in its sockets, and three read `lost` just after their 201.
+Patience is for the frame to arrive, and time in which the buffer cannot take it should not count. Starting the doubt again would have cost twenty seconds after every outage. The buffer must now just have been answering for five.

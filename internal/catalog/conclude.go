@@ -96,7 +96,8 @@ func (v *View) concludeLost(now, wall time.Time, s *series) {
 		d.lost = nil
 		return
 	}
-	if buffer := v.buffers[name.Stream]; buffer != nil {
+	buffer := v.buffers[name.Stream]
+	if buffer != nil {
 		for _, key := range buffer.Gauges.Arriving {
 			if key.Series() == name && d.lost.Has(key.N) {
 				d.lostSince = now
@@ -115,7 +116,8 @@ func (v *View) concludeLost(now, wall time.Time, s *series) {
 		patience = arrivalPatience
 	}
 	all, allButGone := v.answered(name, d.lostSince.Add(patience))
-	if !allButGone {
+	// A buffer that has just woken may answer before it has read the frames that waited for it.
+	if !allButGone || buffer != nil && name.Raw() && buffer.Asked.Sub(buffer.back) < lossPatience {
 		return
 	}
 	// A frame that existed may be on a store that is gone, so it waits for all of

@@ -74,6 +74,9 @@ func (v *View) Hear(asked time.Time, from *Source, u Update) {
 	if from.stale > 0 {
 		v.forgetStale(from)
 	}
+	if !from.Up || asked.Sub(from.Asked) > lossPatience {
+		from.back = asked
+	}
 	v.setState(from, true, false)
 	from.Asked, from.tried, from.Gauges = asked, asked, u.Gauges
 }

@@ -41,6 +41,7 @@ type Source struct {
 	boot  uint64    // of the life that it last spoke in
 	tried time.Time // as Asked, answered or not
 	down  time.Time // since when it has not answered
+	back  time.Time // since when it has answered without a break
 	// Gone says that the store has been silent for the grace period while its
 	// neighbours answer. Its copies are then replaced.
 	Gone bool

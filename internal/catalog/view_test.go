@@ -371,3 +371,22 @@ func TestAFrameThatTurnsUpDuringADoubtIsNotCalledDestroyed(t *testing.T) {
 		}
 	}
 }
+
+// Random drill 745: a buffer woke after its run had ended, and answered a keeper before it read the frames that were waiting.
+func TestABufferThatWakesGetsTimeToReadItsFrames(t *testing.T) {
+	const waiting = "known 2, 0 buffered, 1 unknown"
+	for name, sleep := range map[string]func(*scene){
+		"unanswered": func(s *scene) { s.boots["buffer"] = 0; s.after(11, waiting); s.boots["buffer"] = 1 },
+		"unasked":    func(s *scene) { s.now = s.now.Add(11 * time.Second) }, // the keeper slept too
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			s.has("buffer", frame.Pinned, 0)
+			s.MergeRun(stream.Run, RunRecord{Ended: true, Frames: 2, Streams: []string{"s"}})
+			s.after(1, waiting)
+			sleep(s)
+			s.after(5, waiting)
+			s.after(2, "known 2, 0 buffered, 1 lost never_received")
+		})
+	}
+}
