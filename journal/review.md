@@ -69,6 +69,6 @@ Each of these had been changed by its author after it failed. A second reader he
 | A value that rots under a running member must never be served (6d594e1, 22692cf) | **Stricter.** With the check taken out, the rotten value is served and it fails. The old test lives on with a forged checksum. Only a plain read is tried, not a watch or a transaction's condition. The reader too found that the leader's snapshot was untested, and the same mend catches it |
 | The simulation gains `TestRestarts`, and its shells late frames and late inventories (5705e82) | Stricter, from reading. The old seeds draw the same schedules and keep their limits; a frame that is sent again is no longer excused as destroyed. Unlike `TestRandomFaults`, the new test does not check that enough happened |
 | `TestUp` keeps its ports while its cluster is stopped (2e1fa40) | As strict, from reading: no assertion has changed |
-| `TestVerifyNamesWhatASiteLacks` waits for `gaps`, and `TestGridTools` for two listings, after `verify` | **Changed by the reader, and not yet read by another.** Each asked once, just after both sites had served the bytes. The first then failed 3 times in a loop, on frames that were `held` until *saved* was recorded, as promises.md allows. The second failed 1 run in 6, on an output that was committed but not yet listed, which grid-tools.md now says. What they demand is the same, but no longer at once |
+| `TestVerifyNamesWhatASiteLacks` waits for `gaps`, and `TestGridTools` for two listings, after `verify` | Changed by the reader, and read by another: sound, since neither has had a fault by then, and the drills bound the time to *saved*. Each asked once, just after both sites had served the bytes. The first then failed 3 times in a loop, on frames that were `held` until *saved* was recorded, as promises.md allows. The second failed 1 run in 6, on an output that was committed but not yet listed, which grid-tools.md now says. What they demand is the same, but no longer at once |
 
 **Left open.** Nodes pool an unused connection for five minutes, where servers keep it for two.
