@@ -80,6 +80,7 @@ by arithmetic a perfect live-first sender scores about 1.07 on `corbel-sag`, not
 |---|---|---|
 | 1, 14, 15 | After the whole cluster lost power, a keeper answered before it had heard its site's stores, and called frames `unknown` that it had called `saved` | `short/cold-start` |
 | 582 | A site's stores died as they published a record, and one keeper called a saved frame `unknown` until they returned | `TestAKeeperThatMissedTheStoresLastWordLearnsItElsewhere` |
+| 745 | A buffer was paused across the end of a run, and three frames that waited for it read `lost` just after their 201 | `TestABufferThatWakesGetsTimeToReadItsFrames` |
 
 Of seeds 1 to 52, on one shared machine with a load average of 200 to 500, 40 passed at their first play (10 once it could be
 played). Three found the bug above, and 20 was the judge's mistake. **Seeds 45 to 52 failed and are not explained away.** They ran in
@@ -132,3 +133,4 @@ The rig now has one XFS for each role and location, and a report notes stalls of
 
 At `5ee88da`, random scenarios 300 to 411 all passed at their first play, two at a time on machines of eight cores.
 At `1ac9700`, 113 of 500 to 613 passed, three at a time. Seed 582 found [a keeper that missed its stores' last word](catalog.md). With that mended, all 114 passed at `a399154`, and again at `80a7d0a`.
+At `2e1fa40`, 119 of 700 to 819 passed. Seed 745 found [a buffer that woke](catalog.md). With that mended, all 240 from 700 to 939 passed at `5c1a92c`.
