@@ -114,6 +114,8 @@ as long as the later pass's frames took, if no other keeper had workers. Reading
 - By reading: a claim that was won although its answer was lost stayed held for good, if the keeper's last free worker left just then and the run had ended. The story failed before the fix.
 - By a later reading, each with a story that failed. Three outputs that could not be copied, and were then destroyed, filled a frame's attempts for good: it waited for
   some other keeper to have workers. One is now given up after a quarter of the deadline. And if a worker that was thought dead turned up while its frame's failure was being committed, the ledger's answer went to its attempt, so the failure was never tried again.
+- [The independent check](../docs/verification.md#findings) saw five running attempts thrown away after both of a site's keepers had restarted (F13). A worker had moved to one, and said farewell to the other, which no longer knew
+  those leases and so marked them as unwanted. A second later the worker moved back, and was told to drop them. The checker suspected that they had never been delivered; the worker's free slots showed only that they were gone, and a story showed why. A farewell now revokes nothing.
 
 ## Size
 

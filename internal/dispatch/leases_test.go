@@ -168,6 +168,28 @@ func TestAWorkerMovesBetweenLiveKeepers(t *testing.T) {
 	w.expectWaste(0)
 }
 
+// F13 in docs/verification.md. A keeper that has restarted hears a farewell from a worker that it never had.
+func TestAWorkerReturnsToItsRestartedKeeper(t *testing.T) {
+	w := newWorld(t, 6, 3, 0)
+	w.program = logNormal(10*time.Second, 0)
+	dead, other, restarted := w.keepers[3], w.keepers[4], w.keepers[5]
+	p := w.hire(dead, 6)
+	w.detect(1)
+	dead.frozen = true
+	w.darken(dead)
+
+	for _, move := range [][2]*keeper{{restarted, other}, {other, restarted}} {
+		p.keeper = move[1]
+		w.poll(p)
+		farewell := p.heartbeat()
+		farewell.Slots, farewell.Moved = 0, true
+		move[0].Hear(w.now, p.id, farewell)
+		w.wait(Beat)
+	}
+	w.settle(20 * time.Second)
+	w.expectWaste(0)
+}
+
 func TestAFinishedLeaseIsCommittedByAKeeperThatLacksTheClaim(t *testing.T) {
 	w := newWorld(t, 1, 2, 0)
 	p := w.hire(w.keepers[0], 1)

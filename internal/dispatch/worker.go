@@ -48,7 +48,8 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat Heartbeat) bool {
 
 	var unwanted []string
 	for _, r := range beat.Reports {
-		if !t.hearReport(w, r, beat.Moved) {
+		// A farewell may name leases that this keeper never had, and the worker may come back with them.
+		if !t.hearReport(w, r, beat.Moved) && (!beat.Moved || w.revoked[r.Attempt]) {
 			unwanted = append(unwanted, r.Attempt)
 		}
 	}
