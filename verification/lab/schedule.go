@@ -118,7 +118,7 @@ func newKeepers(s *stage, a, b string) {
 	for i := range stores {
 		revive := s.kill(slices.Delete(slices.Clone(stores), i, i+1))
 		s.hold(0, s.wipe(s.at(b, "store")), restart)
-		s.wait(6)
+		s.wait(5 + 6) // a new keeper waits 5 s for silent nodes, and only then is tempted
 		restart = s.kill(keepers)
 		revive()
 	}
