@@ -100,8 +100,6 @@ func (k *keeper) locate(r *http.Request, key frame.Key) (found, error) {
 		return found{}, wire.Errorf(http.StatusNotFound, "%s has no committed result, %w", key, errUnheard)
 	case result.Failed:
 		return found{}, wire.Errorf(http.StatusNotFound, "%s has no output: its result is a failure: %s", key, result.Error)
-	case k.outputLost(key):
-		return found{}, wire.Errorf(http.StatusGone, "every copy of %s was destroyed: run the frame again in a new pass", key)
 	}
 	return k.nearest(r, key, func(c frame.Copy) bool { return c.Sum == result.Sum })
 }
@@ -129,13 +127,21 @@ func (k *keeper) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy)
 	k.mu.Lock()
 	seen, lost := k.view.Record(key.Series()).Seen.Has(key.N), k.view.Summary(key.Series()).Lost.Has(key.N)
 	k.mu.Unlock()
+	return found{}, whyAbsent(key, k.Self.Location, local, seen, lost)
+}
+
+// whyAbsent is the answer when no copy was found. It is judged after the search, during which a loss may be recorded.
+func whyAbsent(key frame.Key, site string, local, seen, lost bool) error {
+	output := key.Pass != "" // only a committed one is looked for
 	switch {
+	case lost && output:
+		return wire.Errorf(http.StatusGone, "every copy of %s was destroyed: run the frame again in a new pass", key)
 	case local || lost:
-		return found{}, wire.Errorf(http.StatusNotFound, "%s has no copy of %s; `butterfly where` says why", k.Self.Location, key)
-	case seen || key.Pass != "": // only a committed output is looked for
-		return found{}, wire.Errorf(http.StatusServiceUnavailable, "%s exists, but %w", key, errUnderWay)
+		return wire.Errorf(http.StatusNotFound, "%s has no copy of %s; `butterfly where` says why", site, key)
+	case seen || output:
+		return wire.Errorf(http.StatusServiceUnavailable, "%s exists, but %w", key, errUnderWay)
 	}
-	return found{}, wire.Errorf(http.StatusNotFound, "%s was never sent, %w; `butterfly where` says more", key, errUnheard)
+	return wire.Errorf(http.StatusNotFound, "%s was never sent, %w; `butterfly where` says more", key, errUnheard)
 }
 
 // lookup tells a buffer the checksums under a name that it has forgotten.

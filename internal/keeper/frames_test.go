@@ -1,11 +1,13 @@
 package keeper
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // Found by `butterfly drill random --seed 85`: a reader was sent to an extra copy just as it was dropped.
@@ -20,5 +22,15 @@ func TestAReaderIsSentToTheCopyThatStays(t *testing.T) {
 	}
 	if got := slices.MinFunc(copies, found.compare); got != primary {
 		t.Fatalf("sent to %+v", got)
+	}
+}
+
+// Found by scenarios/short/pins.yaml: an output's loss was recorded while it was being looked for, and the reader got 404.
+func TestADestroyedOutputIsGoneAndNotUnknown(t *testing.T) {
+	output := frame.Series{Run: 1, Pass: frame.Prompt, Stream: "s"}.At(0)
+	for _, local := range []bool{false, true} {
+		if err := whyAbsent(output, "corbel", local, true, true); wire.Status(err) != http.StatusGone {
+			t.Errorf("with local=%t: %v", local, err)
+		}
 	}
 }
