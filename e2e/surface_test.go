@@ -341,3 +341,19 @@ func TestAKeeperThatCannotReadTheLedgerSaysSo(t *testing.T) {
 		t.Errorf("it counts results that it has not read: %+v", pass)
 	}
 }
+
+// F14 in docs/verification.md. A run that nobody opened begins with its first frame, of which keepers hear a moment later.
+func TestAPassCanBeginAsSoonAsItsRunHasAFrame(t *testing.T) {
+	o := newUser(t, leanShape()).outsider()
+	begin := func(keeper string, run uint64, exists bool) {
+		if status, answer := o.ask(http.MethodPut, fmt.Sprint(keeper, "/v1/runs/", run, "/passes/again"), []byte("{}")); (status == http.StatusNotFound) == exists {
+			t.Errorf("run %d got %d: %s", run, status, answer)
+		}
+	}
+	for i, keeper := range o.keepers() {
+		run := uint64(i + 1)
+		o.offer(frame.Key{Run: run, Stream: "s000"}, "", noise(100), http.StatusCreated)
+		begin(keeper, run, true)
+	}
+	begin(o.keepers()[0], 99, false)
+}

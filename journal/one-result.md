@@ -69,13 +69,15 @@ condition on a trim or the fence on a pack is removed. On real members under loa
 
 ## What the independent check found
 
-Both are in [its findings](../docs/verification.md#findings), and neither lay in the part that the simulation runs.
+These are in [its findings](../docs/verification.md#findings), and none lay in the part that the simulation runs.
 
 **F9: six frames were committed twice.** Four keepers refused a ledger that had gone backwards. Two then lost power, came back, and took it. `ledger-seen` was synced before it was renamed,
 but its directory never was, so a cut 8 s later brought back older marks. Killing a process cannot show that. The directory is now synced, and `TestMarksSurviveAPowerCut` cuts the power to a real file system.
 
 **F11: two sites both said that they had begun one pass.** A keeper chose between 201 and 200 by its mirror, which a repeat 10 ms later outran. The pass was still single. The status now follows the ledger's transaction.
 If that answer is lost, a keeper cannot tell, and says 201.
+
+**F14: a pass was refused for a run that had a frame.** The frame's 201 was 12 ms old, and the keeper had not heard of it. The checker took that for a race of its own, but any script would meet it. The request now waits up to 3 s for news.
 
 ## Packs of a history that was lost
 

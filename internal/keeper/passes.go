@@ -106,7 +106,8 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 	if err != nil {
 		return err
 	}
-	if _, err := k.summary(t.Run); err != nil {
+	// The run's first frame may have had its 201 only a moment ago.
+	if err := await(r.Context(), func() error { _, err := k.summary(t.Run); return err }); err != nil {
 		return err
 	}
 	begun, fresh, err := k.book.Begin(r.Context(), wanted)
