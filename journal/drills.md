@@ -133,7 +133,7 @@ The rig now has one XFS for each role and location, and a report notes stalls of
 
 At `5ee88da`, random scenarios 300 to 411 all passed at their first play, two at a time on machines of eight cores.
 At `1ac9700`, 113 of 500 to 613 passed, three at a time. Seed 582 found [a keeper that missed its stores' last word](catalog.md). With that mended, all 114 passed at `a399154`, and again at `80a7d0a`.
-At `2e1fa40`, 119 of 700 to 819 passed. Seed 745 found [a buffer that woke](catalog.md). With that mended, all 240 from 700 to 939 passed at `5c1a92c`.
+At `2e1fa40`, 119 of 700 to 819 passed. Seed 745 found [a buffer that woke](catalog.md). With that mended, all 240 from 700 to 939 passed at `5c1a92c`, and 700 to 819 again at `80d3658` and `18001d2`.
 
 **One answer from two looks.** `short/pins.yaml` failed once, at `5c1a92c`: a destroyed output got 404, where its neighbours got 410 in the same few milliseconds. The keeper asked whether it was lost, searched the stores, and then
 explained their silence from a second look, by which time the loss was on record, and which had only a lost frame's 404 to give. There is now one look, after the search. The cause is from reading and the record's times; the race was not forced.
