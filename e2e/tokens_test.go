@@ -108,5 +108,5 @@ func TestTokensOfAnIssuer(t *testing.T) {
 			}
 		}
 	}
-	u.eventually(0, "gaps 1", "all 2 frames are saved and here")
+	u.expect(0, "gaps 1", "all 2 frames are saved and here")
 }
