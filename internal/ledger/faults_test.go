@@ -192,10 +192,7 @@ func (b *bench) heals(client *clientv3.Client, value string) {
 // No seal is read while a member runs.
 func TestAValueThatRotsUnderARunningMemberIsNeverServed(t *testing.T) {
 	const victim, value = "ridgeway-ledger-0", "a value that is easy to find"
-	b := newBench(t, "guarded", 1)
-	b.verify()
-	b.until("a commit", func(ctx context.Context) bool { _, err := b.client.Put(ctx, "v", value); return err == nil })
-	client := b.direct("corbel-keeper-0", victim)
+	b, client := benchWithValue(t, victim, value)
 	b.until("the member to find the rot", func(ctx context.Context) bool {
 		if _, err := os.Stat(b.data(victim) + ".damaged"); err == nil {
 			return true
@@ -213,10 +210,7 @@ func TestAValueThatRotsUnderARunningMemberIsNeverServed(t *testing.T) {
 // A value that went wrong before it got its checksum looks sound. Only the others can tell.
 func TestAWrongValueWithARightChecksumIsOutvoted(t *testing.T) {
 	const victim, value = "ridgeway-ledger-0", "a value that is easy to find"
-	b := newBench(t, "guarded", 1)
-	b.verify()
-	b.until("a commit", func(ctx context.Context) bool { _, err := b.client.Put(ctx, "v", value); return err == nil })
-	client := b.direct("corbel-keeper-0", victim)
+	b, client := benchWithValue(t, victim, value)
 	b.until("the value to go wrong", func(ctx context.Context) bool {
 		b.rot(victim, value, true)
 		b.put(ctx)
@@ -224,6 +218,14 @@ func TestAWrongValueWithARightChecksumIsOutvoted(t *testing.T) {
 		return err == nil && string(answer.Kvs[0].Value) != value
 	})
 	b.heals(client, value)
+}
+
+// benchWithValue has committed a value, and gives a client of one member alone.
+func benchWithValue(t *testing.T, member, value string) (*bench, *clientv3.Client) {
+	b := newBench(t, "guarded", 1)
+	b.verify()
+	b.until("a commit", func(ctx context.Context) bool { _, err := b.client.Put(ctx, "v", value); return err == nil })
+	return b, b.direct("corbel-keeper-0", member)
 }
 
 // rot changes a value in a running member's database, wherever it is.
