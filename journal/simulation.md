@@ -52,6 +52,9 @@ for the long runs. That was [taken back](review.md#a-second-reading-of-changed-t
 ## Still open
 
 - **A sag leaves many gaps.** A dark site lacks one span of each stream. After 20 minutes at 40% it lacks about 50 to 120, because the few live copies that fit are not always the same streams'. We had meant to shed in long spans. The ragged streams are those at the edge of what fits, which moves with each second's frame sizes. Long spans would mean not sending a stream for a while after the link is well again, so we left it.
+- **Seed 102860 breaks promise 6's rule of eight seconds**, behind [a small full buffer](full-buffers.md). We count that as a limit of the link: a plain sender breaks the rule there too, and refuses seven frames to our two.
+- **`TestRestarts` seed 11723, one of 5,000, breaks promise 3's rule of one second.** A destroyed frame is sent again, and a keeper lists it as lost 1.04 s later. The schedule holds that keeper's news up on purpose, and we see no way to meet a
+  fixed bound when messages may be late: even a buffer's own confirmation would take time to arrive. Adding the delay to the allowance would pass, but would loosen a checker that had failed. So it stays as it is, and the seed still fails.
 
 ## Where the checkers were wrong
 
