@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net"
 	"net/url"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strconv"
@@ -12,10 +13,10 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// roleKeys says which of a node's keys, beyond name, location and role, each role takes.
+// roleKeys says which of a node's keys, beyond name, location, role and machine, each role takes.
 var roleKeys = map[Role]struct{ required, optional []string }{
 	Buffer: {required: []string{"addr", "dir", "capacity"}, optional: []string{"streams"}},
-	Store:  {required: []string{"addr", "dir"}, optional: []string{"draining"}},
+	Store:  {required: []string{"addr"}, optional: []string{"dir", "disks", "draining"}},
 	Keeper: {required: []string{"addr", "dir"}},
 	Ledger: {required: []string{"addr", "dir", "etcd_peer", "etcd_client"}},
 	Worker: {optional: []string{"addr", "dir", "slots"}},
@@ -35,6 +36,7 @@ func (f *file) check(config *Config) {
 	for i, n := range config.Nodes {
 		c.node(index("nodes", i), n)
 	}
+	c.machines()
 	if len(f.mistakes) == 0 {
 		c.shape()
 	}
@@ -109,6 +111,8 @@ func (c checker) node(key string, n *Node) {
 	switch n.Role {
 	case Buffer:
 		locations = []string{Readout}
+	case Store:
+		c.disks(key, n)
 	case Ledger:
 		locations = c.config.Locations()
 		c.must(c.config.Etcd == nil, key+".role", "a cluster with an external etcd has no ledger nodes")
@@ -125,11 +129,47 @@ func (c checker) node(key string, n *Node) {
 	}
 }
 
+func (c checker) disks(key string, n *Node) {
+	c.must(len(n.DataDirs()) > 0, key+".dir", "missing; a store needs it, or disks")
+	for i, disk := range n.Disks {
+		key := index(key+".disks", i)
+		c.must(disk != "", key, "must not be empty")
+		c.must(n.Dir == "" || within(n.Dir, disk), key, "%s is outside the store's dir; leave dir out, and list it among the disks if it holds data", disk)
+		for _, other := range n.Disks[:i] {
+			c.must(!within(other, disk) && !within(disk, other), key, "%s overlaps the disk %s", disk, other)
+		}
+	}
+}
+
+// within reports whether a path is dir, or lies below it.
+func within(dir, path string) bool {
+	rel, err := filepath.Rel(dir, path)
+	return err == nil && filepath.IsLocal(rel)
+}
+
+// machines checks that two stores, or a store and a buffer, are always two
+// machines. Everything else can then count copies by the nodes that have them.
+func (c checker) machines() {
+	first := map[string]*Node{}
+	for i, n := range c.config.Nodes {
+		if n.Role != Store && n.Role != Buffer {
+			continue
+		}
+		other := first[n.Machine]
+		if other == nil {
+			first[n.Machine] = n
+		} else if n.Role == Store || other.Role == Store {
+			c.errorf(index("nodes", i)+".machine", "%s and %s are both on the machine %s, so a copy on each would be lost together; "+
+				"run one store on a machine, with all its disks under `disks`", other.Name, n.Name, n.Machine)
+		}
+	}
+}
+
 func (c checker) keys(key string, n *Node) {
 	keys, v := roleKeys[n.Role], reflect.ValueOf(*n)
 	for i, name := range keysOf(v.Type()) {
 		switch given := !v.Field(i).IsZero(); {
-		case name == "name" || name == "location" || name == "role":
+		case name == "name" || name == "location" || name == "role" || name == "machine":
 		case slices.Contains(keys.required, name):
 			c.must(given, key+"."+name, "missing; a %s needs it", n.Role)
 		case !slices.Contains(keys.optional, name):

@@ -58,8 +58,14 @@ type Node struct {
 	Role     Role   `yaml:"role"`
 	// Addr is the host and port at which others reach the node. A worker needs none.
 	Addr string `yaml:"addr,omitempty"`
+	// Machine names the computer that the node runs on. It defaults to the host in
+	// Addr, except that each node on loopback is a machine of its own.
+	Machine string `yaml:"machine,omitempty"`
 	// Dir holds the node's data and nothing else.
 	Dir string `yaml:"dir,omitempty"`
+	// Disks are the data directories of a store that has several, one on each
+	// filesystem. If Dir is given too, they lie inside it.
+	Disks []string `yaml:"disks,omitempty,flow"`
 
 	// Streams are those that a buffer takes.
 	Streams []string `yaml:"streams,omitempty,flow"`
@@ -72,6 +78,14 @@ type Node struct {
 	// EtcdPeer and EtcdClient are the host and port of a ledger member's two etcd listeners.
 	EtcdPeer   string `yaml:"etcd_peer,omitempty"`
 	EtcdClient string `yaml:"etcd_client,omitempty"`
+}
+
+// DataDirs lists the directories that the node writes to: its disks, or else its one Dir, if it has one.
+func (n *Node) DataDirs() []string {
+	if len(n.Disks) == 0 && n.Dir != "" {
+		return []string{n.Dir}
+	}
+	return n.Disks
 }
 
 // A Program is a command that workers may run on frames.

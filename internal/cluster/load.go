@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -59,7 +60,11 @@ func (c *Config) complete(base string) {
 		paths = append(paths, &c.OIDC.CA)
 	}
 	for _, n := range c.Nodes {
-		paths = append(paths, &n.Dir)
+		n.Machine = cmp.Or(n.Machine, machineOf(n))
+		n.Dir = resolve(base, n.Dir)
+		for i, disk := range n.Disks {
+			n.Disks[i] = resolve(cmp.Or(n.Dir, base), disk)
+		}
 		if n.Role == Worker {
 			n.Slots = cmp.Or(n.Slots, 1)
 		}
@@ -74,6 +79,16 @@ func (c *Config) complete(base string) {
 		p.Dir = resolve(base, p.Dir)
 		c.Programs[name] = p
 	}
+}
+
+// machineOf tells a node's machine from its address. Nodes on loopback are a
+// rehearsal on one computer, in which each plays a machine.
+func machineOf(n *Node) string {
+	host, _, _ := net.SplitHostPort(strings.ToLower(n.Addr))
+	if host == "" || host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return n.Name
+	}
+	return host
 }
 
 func resolve(base, path string) string {

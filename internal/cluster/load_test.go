@@ -15,8 +15,8 @@ sites: [a, b]
 programs: {prompt: {command: [./bin/x, y/z]}}
 nodes:
   - {name: buffer, location: readout, role: buffer, addr: "h:1", dir: d, streams: [s0, s1], capacity: 1.5GB}
-  - {name: a-store, location: a, role: store, addr: "h:2", dir: /d}
-  - {name: b-store, location: b, role: store, addr: "h:3", dir: d}
+  - {name: a-store, location: a, role: store, addr: "i:2", dir: /d}
+  - {name: b-store, location: b, role: store, addr: "j:3", dir: d, disks: [one, two]}
   - {name: a-keeper, location: a, role: keeper, addr: "h:4", dir: d}
   - {name: b-keeper, location: b, role: keeper, addr: "h:5", dir: d}
   - name: worker
@@ -39,6 +39,19 @@ func TestDefaultsAndPaths(t *testing.T) {
 	}
 }
 
+func TestDisksAndMachines(t *testing.T) {
+	text := strings.NewReplacer("i:2", "127.0.0.1:2", "j:3", "127.0.0.1:3").Replace(valid)
+	c, err := Parse("/etc/cluster.yaml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := []any{c.Nodes[0].Machine, c.Nodes[1].Machine, c.Nodes[1].DataDirs(), c.Nodes[2].DataDirs(), len(c.Node("worker").DataDirs())}
+	want := []any{"h", "a-store", []string{"/d"}, []string{"/etc/d/one", "/etc/d/two"}, 0}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v\nwant %v", got, want)
+	}
+}
+
 func TestMistakesNameLineAndKey(t *testing.T) {
 	const end = "\"z:3\", dir: d}\n"
 	for _, c := range []struct{ old, new, want string }{
@@ -55,10 +68,17 @@ func TestMistakesNameLineAndKey(t *testing.T) {
 		{", capacity: 1.5GB", "", "line 5: nodes[0].capacity: missing"},
 		{"[s0, s1]", "[s0, s0]", "line 5: nodes[0].streams[1]: the stream s0 is already used on line 5"},
 		{"[s0, s1]", "[s0, ..]", "line 5: nodes[0].streams[1]: "},
-		{`"h:2"`, `"h"`, "line 6: nodes[1].addr: "},
-		{`"h:2"`, `"0.0.0.0:2"`, "line 6: nodes[1].addr: "},
-		{`"h:2"`, `"h:65536"`, "line 6: nodes[1].addr: "},
-		{`"h:3"`, `"h:2"`, "line 7: nodes[2].addr: the address h:2 is already used on line 6"},
+		{`"i:2"`, `"h"`, "line 6: nodes[1].addr: "},
+		{`"i:2"`, `"0.0.0.0:2"`, "line 6: nodes[1].addr: "},
+		{`"i:2"`, `"h:65536"`, "line 6: nodes[1].addr: "},
+		{`"j:3"`, `"i:2"`, "line 7: nodes[2].addr: the address i:2 is already used on line 6"},
+		{`"j:3"`, `"I:3"`, "line 7: nodes[2].machine: a-store and b-store are both on the machine i"},
+		{`"j:3"`, `"j:3", machine: h`, "line 7: nodes[2].machine: buffer and b-store are both on the machine h"},
+		{", dir: /d", "", "line 6: nodes[1].dir: missing"},
+		{"[one, two]", "[one, ./one]", "line 7: nodes[2].disks[1]: "},
+		{"[one, two]", "[one, one/two]", "line 7: nodes[2].disks[1]: "},
+		{"[one, two]", "[one, /two]", "line 7: nodes[2].disks[1]: /two is outside the store's dir"},
+		{"1.5GB", "1.5GB, disks: [one]", "line 5: nodes[0].disks: a buffer does not take"},
 		{"b-store", "A-store", "line 7: nodes[2].name: the name a-store is already used on line 6"},
 		{"dir: /d", "dir: /d, draining: true", "line 4: nodes: a has no store"},
 		{"location: a, role: keeper", "location: b, role: keeper", "line 4: nodes: a has no keeper"},

@@ -71,6 +71,7 @@ func (s *Scenario) readCluster(m mapping) {
 		s.Sites[i] = Site{
 			Name:    name,
 			Stores:  site.required("stores").integer(0, 1),
+			Disks:   site.optional("disks").integer(1, 1),
 			Workers: site.required("workers").integer(0, 0),
 			Slots:   site.optional("slots").integer(1, 1),
 		}

@@ -39,6 +39,7 @@ type Readout struct {
 type Site struct {
 	Name    string
 	Stores  int
+	Disks   int // in each store
 	Workers int // slots, in all
 	Slots   int // in each worker process
 }

@@ -41,7 +41,7 @@ func (s *Scenario) Shape() local.Shape {
 		Tune:     s.tune,
 	}
 	for i, site := range s.Sites {
-		shape.Sites[i] = local.SiteShape{Stores: site.Stores, Keepers: KeepersPerSite, Workers: site.Processes(), Slots: site.Slots}
+		shape.Sites[i] = local.SiteShape{Stores: site.Stores, Disks: site.Disks, Keepers: KeepersPerSite, Workers: site.Processes(), Slots: site.Slots}
 	}
 	return shape
 }

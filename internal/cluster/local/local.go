@@ -3,7 +3,7 @@
 //	cluster.yaml    the cluster file
 //	cluster.json    how to reach the cluster; there only while it is up
 //	secrets/        as `butterfly init` makes it
-//	data/NODE/
+//	data/NODE/      with disk-0, disk-1, ... in it if the node is a store with several disks
 //	logs/NODE.log
 package local
 

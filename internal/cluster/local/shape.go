@@ -24,6 +24,7 @@ type Shape struct {
 // A SiteShape is the size of one site.
 type SiteShape struct {
 	Stores, Keepers int
+	Disks           int // in each store; more than one are laid out as DIR/disk-0, DIR/disk-1, ...
 	Workers         int // processes
 	Slots           int // in each of them
 }
@@ -88,13 +89,25 @@ func (s Shape) nodes() (nodes []*cluster.Node) {
 	add(cluster.Readout, cluster.Ledger, s.Ledgers)
 	for i, site := range []string{Ridgeway, Corbel} {
 		add(site, cluster.Ledger, s.Ledgers)
-		add(site, cluster.Store, s.Sites[i].Stores)
+		for _, n := range add(site, cluster.Store, s.Sites[i].Stores) {
+			n.Disks = s.Sites[i].diskNames()
+		}
 		add(site, cluster.Keeper, s.Sites[i].Keepers)
 		for _, n := range add(site, cluster.Worker, s.Sites[i].Workers) {
 			n.Slots = s.Sites[i].Slots
 		}
 	}
 	return nodes
+}
+
+// diskNames lists a store's disks, relative to its directory. A store with one disk uses the directory itself.
+func (s SiteShape) diskNames() (names []string) {
+	if s.Disks > 1 {
+		for i := range s.Disks {
+			names = append(names, fmt.Sprint("disk-", i))
+		}
+	}
+	return names
 }
 
 func addresses(n *cluster.Node) []*string {
