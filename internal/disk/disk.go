@@ -45,6 +45,8 @@ type Options struct {
 	// ReadSoon says that most copies are read just after they are written, as a
 	// buffer's are. They then stay in memory for two seconds, as far as they fit.
 	ReadSoon bool
+	// FS, if set, stands in for the directory, as in a simulation.
+	FS FS
 }
 
 // A Disk is the copies and notes in one directory. It is safe for concurrent

@@ -60,6 +60,12 @@ type file interface {
 	Punch(offset, length int64) error
 }
 
+// FS and File name the two for those who bring a filesystem of their own.
+type (
+	FS   = filesystem
+	File = file
+)
+
 // osFS is a real directory.
 type osFS string
 

@@ -58,7 +58,7 @@ type Holder struct {
 func Open(n *node.Node) (*Holder, error) {
 	h := &Holder{Boot: protocol.NewBoot(), role: n.Self.Role, ballast: make([]byte, ballastSize), inventory: catalog.NewInventory(), news: make(chan struct{})}
 	var err error
-	h.Disk, err = disk.Open(n.Self.Dir, disk.Options{Log: n.Log, ReadSoon: n.Self.Role == cluster.Buffer, Changed: func(s frame.Series, holding frame.Holding) {
+	h.Disk, err = n.Env.OpenDisk(n.Self.Dir, disk.Options{Log: n.Log, ReadSoon: n.Self.Role == cluster.Buffer, Changed: func(s frame.Series, holding frame.Holding) {
 		h.change(func(inv *catalog.Inventory) { inv.Hold(s, holding) })
 	}})
 	if err != nil {

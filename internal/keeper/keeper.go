@@ -76,7 +76,10 @@ type keeper struct {
 }
 
 // Run is a keeper, until ctx ends.
-func Run(ctx context.Context, n *node.Node) error {
+func Run(ctx context.Context, n *node.Node) error { return RunWith(ctx, n, results.Open) }
+
+// RunWith is a keeper that reaches the ledger through what open returns. A simulation brings a ledger of its own.
+func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Archive, func(frame.Series)) (*results.Book, error)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	k := &keeper{
 		Node: n, life: ctx, placement: n.Config.Placement(), replan: make(chan struct{}, 1), paging: make(chan struct{}, maxPaging),
@@ -88,7 +91,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	k.keepers.Store(&[]*cluster.Node{n.Self})
 	k.outputLosses.Store(new([]uint64))
 	var err error
-	if k.book, err = results.Open(n, archive{k}, k.resultsChanged); err != nil {
+	if k.book, err = open(n, archive{k}, k.resultsChanged); err != nil {
 		return err
 	}
 	if k.desk, err = leasing.New(n, site{k}, k.book); err != nil {

@@ -29,6 +29,7 @@ type Node struct {
 	Metrics  *prometheus.Registry
 	Client   *wire.Client
 	Server   *wire.Server
+	Env      Env
 }
 
 // Run plays a role as the named node until ctx ends, with its data directory
@@ -57,6 +58,11 @@ func Run(ctx context.Context, config *cluster.Config, name string, role func(con
 
 // New loads a node's secrets. It touches neither its port nor its directory.
 func New(config *cluster.Config, name string, log *slog.Logger) (*Node, error) {
+	return NewIn(System, config, name, log)
+}
+
+// NewIn is New in another environment than the operating system's.
+func NewIn(env Env, config *cluster.Config, name string, log *slog.Logger) (*Node, error) {
 	self := config.Node(name)
 	if self == nil {
 		return nil, fmt.Errorf("the cluster has no node named %q", name)
@@ -76,7 +82,8 @@ func New(config *cluster.Config, name string, log *slog.Logger) (*Node, error) {
 		Identity: identity,
 		Log:      log,
 		Metrics:  newRegistry(identity),
-		Client:   wire.NewClient(identity),
+		Client:   wire.NewClient(identity, env.Network),
+		Env:      env,
 		Server:   wire.NewServer(identity, tokens, log),
 	}, nil
 }
@@ -107,7 +114,7 @@ func (n *Node) Serve(ctx context.Context, ready func() error) error {
 	n.Server.Public("GET /debug/pprof/", auth.Admin, plain(pprof.Index))
 	n.Server.Public("GET /debug/pprof/profile", auth.Admin, plain(pprof.Profile))
 	n.Server.Public("GET /debug/pprof/trace", auth.Admin, plain(pprof.Trace))
-	listener, err := wire.Listen(ctx, n.Self.Addr)
+	listener, err := n.Env.Network.Listen(ctx, n.Self.Addr)
 	if err != nil {
 		if ctx.Err() != nil {
 			return nil

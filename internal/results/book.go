@@ -52,12 +52,13 @@ func Open(n *node.Node, archive Archive, changed func(frame.Series)) (*Book, err
 	if err != nil {
 		return nil, err
 	}
-	b := newBook(n, newEtcd(client, n.Config.Name), archive, changed, ProductionLimits)
+	b := NewBook(n, newEtcd(client, n.Config.Name), archive, changed, ProductionLimits)
 	b.hangUp = client.Close
 	return b, nil
 }
 
-func newBook(n *node.Node, l Ledger, archive Archive, changed func(frame.Series), limits Limits) *Book {
+// NewBook is Open with any Ledger.
+func NewBook(n *node.Node, l Ledger, archive Archive, changed func(frame.Series), limits Limits) *Book {
 	b := &Book{
 		ledger: l, hangUp: func() error { return nil }, archive: archive, library: NewLibrary(l, archive), changed: changed,
 		log: n.Log, memory: memory{dir: n.Self.Dir}, wake: make(chan struct{}, 1), news: make(chan struct{}),

@@ -1,7 +1,6 @@
 package results
 
 var (
-	NewBook = newBook
 	NewEtcd = newEtcd
 )
 

@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
@@ -39,14 +38,15 @@ const (
 // A Client reaches other nodes. It is safe for concurrent use.
 type Client struct {
 	identity *auth.Identity
+	dialer   timedDialer
 
 	mu    sync.Mutex
 	peers map[[2]string]*peer // by name and address
 }
 
-// NewClient makes a client that shows the given identity.
-func NewClient(identity *auth.Identity) *Client {
-	return &Client{identity: identity, peers: map[[2]string]*peer{}}
+// NewClient makes a client that shows the given identity on a network.
+func NewClient(identity *auth.Identity, network Network) *Client {
+	return &Client{identity: identity, dialer: timedDialer{network}, peers: map[[2]string]*peer{}}
 }
 
 // Close ends all calls, and closes the connections that no transfer is using.
@@ -85,7 +85,7 @@ func (c *Client) peer(to *cluster.Node) *peer {
 	if p == nil {
 		p = &peer{addr: to.Addr, calls: c.transport(to), bulk: c.transport(to)}
 		p.calls.Protocols.SetHTTP2(true)
-		p.calls.DialContext = dialImpatient
+		p.calls.DialContext = c.dialImpatient
 		p.bulk.Protocols.SetHTTP1(true)
 		p.bulk.DialTLSContext = p.pacedDialer()
 		c.peers[key] = p
@@ -95,7 +95,7 @@ func (c *Client) peer(to *cluster.Node) *peer {
 
 func (c *Client) transport(to *cluster.Node) *http.Transport {
 	return &http.Transport{
-		DialContext:         batch.Dial(dialer),
+		DialContext:         batch.Dial(c.dialer),
 		TLSClientConfig:     c.identity.ClientTLS(to),
 		TLSHandshakeTimeout: handshakeTimeout,
 		Protocols:           new(http.Protocols),
@@ -111,10 +111,17 @@ func (c *Client) transport(to *cluster.Node) *http.Transport {
 	}
 }
 
-var dialer = &net.Dialer{Timeout: dialTimeout, Control: controlSocket}
+// A timedDialer gives up after dialTimeout.
+type timedDialer struct{ Network }
 
-func dialImpatient(ctx context.Context, network, addr string) (net.Conn, error) {
-	conn, err := dialer.DialContext(ctx, network, addr)
+func (d timedDialer) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return d.Network.DialContext(ctx, network, addr)
+}
+
+func (c *Client) dialImpatient(ctx context.Context, network, addr string) (net.Conn, error) {
+	conn, err := c.dialer.DialContext(ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}
@@ -130,8 +137,6 @@ func (c impatientConn) Read(p []byte) (int, error) {
 	}
 	return c.Conn.Read(p)
 }
-
-func controlSocket(_, _ string, raw syscall.RawConn) error { return raw.Control(preferBBR) }
 
 func (p *peer) callConn(ctx context.Context) (*http.ClientConn, error) {
 	p.mu.Lock()

@@ -45,7 +45,7 @@ func (p *pair) identity(name string) *auth.Identity {
 }
 
 func (p *pair) clientOf(name string) *Client {
-	c := NewClient(p.identity(name))
+	c := NewClient(p.identity(name), TCP{})
 	p.t.Cleanup(c.Close)
 	return c
 }

@@ -17,7 +17,7 @@ import (
 func socketPair(t *testing.T) (dialled, accepted *net.TCPConn) {
 	listener := must(Listen(t.Context(), "127.0.0.1:0"))
 	defer listener.Close()
-	dialled = must(dialer.Dial("tcp", listener.Addr().String())).(*net.TCPConn)
+	dialled = must(TCP{}.DialContext(t.Context(), "tcp", listener.Addr().String())).(*net.TCPConn)
 	accepted = must(listener.Accept()).(*net.TCPConn)
 	t.Cleanup(func() { dialled.Close(); accepted.Close() })
 	return dialled, accepted

@@ -36,6 +36,7 @@ type programs struct {
 	env       []string
 	maxOutput int64
 	log       *slog.Logger
+	standIn   func(context.Context, string, program.Frame) ([]byte, error) // see node.Env
 	// installed is in every heartbeat, which must not wait under mu for a program to start.
 	installed atomic.Pointer[[]string]
 
@@ -50,6 +51,7 @@ func newPrograms(n *node.Node) *programs {
 		env:       append(os.Environ(), "BUTTERFLY_SITE="+n.Self.Location, "BUTTERFLY_WORKER="+n.Self.Name),
 		maxOutput: int64(n.Config.MaxFrame),
 		log:       n.Log,
+		standIn:   n.Env.RunProgram,
 		idle:      map[string][]*resident{},
 		hosts:     map[string]*host{},
 	}
@@ -113,6 +115,9 @@ func (p *programs) run(ctx context.Context, name string, f program.Frame) ([]byt
 	}
 	if f.Parameters == nil {
 		f.Parameters = map[string]string{} // so that programs see {}, not null
+	}
+	if p.standIn != nil {
+		return p.standIn(ctx, name, f)
 	}
 	if spec.Shared {
 		return p.runShared(ctx, name, spec, f)

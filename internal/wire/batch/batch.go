@@ -172,8 +172,13 @@ func Upload(ctx context.Context) context.Context {
 	})
 }
 
+// A Dialer opens connections, as a net.Dialer does.
+type Dialer interface {
+	DialContext(ctx context.Context, network, addr string) (net.Conn, error)
+}
+
 // Dial makes a dialer's connections Conns.
-func Dial(d *net.Dialer) func(ctx context.Context, network, addr string) (net.Conn, error) {
+func Dial(d Dialer) func(ctx context.Context, network, addr string) (net.Conn, error) {
 	return func(ctx context.Context, network, addr string) (net.Conn, error) {
 		return wrap(d.DialContext(ctx, network, addr))
 	}

@@ -1,0 +1,21 @@
+package node
+
+import (
+	"context"
+
+	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/program"
+)
+
+// An Env is a role's way to the world outside its process. A simulation hands
+// the real roles one of its own, so they must not reach a peer or a data disk in any other way.
+type Env struct {
+	Network  wire.Network
+	OpenDisk func(dir string, opt disk.Options) (*disk.Disk, error)
+	// RunProgram, if set, processes a worker's frames in place of the programs' commands.
+	RunProgram func(ctx context.Context, name string, f program.Frame) ([]byte, error)
+}
+
+// System is the operating system's network, disks and processes.
+var System = Env{Network: wire.TCP{}, OpenDisk: disk.Open}
