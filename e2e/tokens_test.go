@@ -18,6 +18,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
 
+	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
@@ -71,13 +72,20 @@ func TestTokensOfAnIssuer(t *testing.T) {
 	}
 
 	writer := []string{"BEARER_TOKEN=" + iam.token("storage.create:/runs/1", time.Hour)}
-	as(writer, 0, "run start 1")
+	controller := []string{"BEARER_TOKEN=" + iam.token("butterfly.control:/runs/1", time.Hour)}
+	as(writer, exitDenied, "run start 1")
+	as(controller, 0, "run start 1")
 	as(writer, 0, "send 1 s000")
 	as(writer, 0, "send 1 s001")
-	as(writer, 0, "run end 1 --frames 1")
+	as(writer, exitDenied, "run end 1 --frames 1")
+	as(writer, exitDenied, "reprocess 1 again")
+	analyst := []string{"BEARER_TOKEN=" + iam.token("compute.create", time.Hour)}
+	as(analyst, exitDenied, "run end 1 --frames 1")
+	as(controller, 0, "run end 1 --frames 1")
 	as(writer, exitDenied, "send 12 s000")
 	as(writer, exitDenied, "get 1 s000 0")
 	u.eventually(0, "verify 1", "2 frames and 2 outputs")
+	as(analyst, 0, "reprocess 1 analysis")
 
 	readerFile := filepath.Join(t.TempDir(), "token")
 	must(0, os.WriteFile(readerFile, []byte(iam.token("openid storage.read:/runs/1", time.Hour)), 0o600))
@@ -109,4 +117,22 @@ func TestTokensOfAnIssuer(t *testing.T) {
 		}
 	}
 	u.expect(0, "gaps 1", "all 2 frames are saved and here")
+}
+
+func TestAPhysicistMayReprocessButNotStopARun(t *testing.T) {
+	u := newUser(t, leanShape())
+	physicist := " --token " + must(auth.ReadToken(u.Config, auth.PhysicistToken))
+	u.expect(0, "run start 1")
+	sent := u.send(1, "s000", 0, 2)
+
+	u.expect(0, "reprocess 1 mine"+physicist)
+	if u.eventually(0, "get 1 s000 0-1 --pass mine"+physicist) != string(sent) {
+		t.Error("the outputs are not the frames'")
+	}
+	for _, line := range []string{"run start 2", "run end 1 --frames 2", "run delete 1", "send 1 s000 --first 2", "reprocess 1 prompt"} {
+		if o := u.pipe(noise(10), line+physicist); o.code != exitDenied || !o.says("403") {
+			t.Errorf("butterfly %s should be forbidden, but: %s", line, o)
+		}
+	}
+	u.expect(exitDenied, "reprocess 1 other --token "+must(auth.ReadToken(u.Config, auth.DetectorToken)), "403")
 }

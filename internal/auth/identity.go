@@ -19,6 +19,17 @@ import (
 type Peer struct {
 	Name, Location string
 	Role           cluster.Role
+	// Job names a batch job that runs as this worker node with a credential of its own.
+	// It is empty for a process that holds the node's key.
+	Job string
+}
+
+// String is NODE, or NODE/JOB for a job. It is the name that `butterfly revoke` takes.
+func (p Peer) String() string {
+	if p.Job == "" {
+		return p.Name
+	}
+	return p.Name + "/" + p.Job
 }
 
 // PeerOf reads the certificate at the other end of a connection. It reports

@@ -29,12 +29,15 @@ const (
 	basePath = "/v1"
 )
 
-// wlcgScopes says what each scope of the WLCG token profile allows here.
+// wlcgScopes says what each scope in an issuer's token allows here. The WLCG
+// profile has no scope for run control, so that one is our own.
 // None of them gives Admin, so no outside issuer can have a run deleted.
 var wlcgScopes = map[string][]Scope{
-	"storage.read":   {Read},
-	"storage.create": {Write, Control},
-	"storage.modify": {Write, Control}, // the profile makes it a superset of create
+	"storage.read":      {Read},
+	"storage.create":    {Write},
+	"storage.modify":    {Write}, // the profile makes it a superset of create
+	"compute.create":    {Process},
+	"butterfly.control": {Control},
 }
 
 // An issuer checks JSON Web Tokens. It is first contacted when one arrives,
@@ -113,7 +116,10 @@ func grants(claim string, scope Scope, path string) bool {
 		path = "/" + below
 	}
 	for field := range strings.FieldsSeq(claim) {
-		name, root, _ := strings.Cut(field, ":")
+		name, root, hasPath := strings.Cut(field, ":")
+		if !hasPath && strings.HasPrefix(name, "compute.") {
+			root = "/" // the profile gives its compute scopes no path
+		}
 		if slices.Contains(wlcgScopes[name], scope) && strings.HasPrefix(root, "/") &&
 			strings.HasPrefix(path+"/", strings.TrimSuffix(root, "/")+"/") {
 			return true

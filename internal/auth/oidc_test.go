@@ -126,7 +126,11 @@ func TestGrants(t *testing.T) {
 		{"storage.create:/", Read, "/v1/runs", false},
 		{"storage.read:/ storage.create:/runs/2", Write, "/v1/runs/1/streams/a/frames/0", false},
 		{"storage.read:/ storage.create:/runs/2", Write, "/v1/runs/2/streams/a/frames/0", true},
-		{"storage.create:/runs", Control, "/v1/runs/2/end", true},
+		{"storage.create:/ storage.modify:/ compute.create", Control, "/v1/runs/2/end", false},
+		{"butterfly.control:/runs", Control, "/v1/runs/2/end", true},
+		{"storage.create:/ storage.modify:/", Process, "/v1/runs/2/passes/p", false},
+		{"compute.create", Process, "/v1/runs/2/passes/p", true},
+		{"compute.create:/runs/1", Process, "/v1/runs/2/passes/p", false},
 		{"storage.modify:/ storage.create:/ admin:/", Admin, "/v1/runs/2", false},
 	} {
 		if got := grants(c.claim, c.scope, c.path); got != c.want {

@@ -43,13 +43,15 @@ const (
 
 // The static tokens that Init makes.
 const (
-	AdminToken    = "admin"
-	ReaderToken   = "reader"
-	DetectorToken = "detector"
+	AdminToken     = "admin"
+	ReaderToken    = "reader"
+	DetectorToken  = "detector"
+	PhysicistToken = "physicist"
 )
 
 var staticTokens = []staticToken{
-	{Name: AdminToken, Scopes: []Scope{Read, Write, Control, Admin}},
+	{Name: AdminToken, Scopes: []Scope{Read, Write, Control, Process, Admin}},
+	{Name: PhysicistToken, Scopes: []Scope{Read, Process}},
 	{Name: ReaderToken, Scopes: []Scope{Read}},
 	{Name: DetectorToken, Scopes: []Scope{Write, Control}},
 }

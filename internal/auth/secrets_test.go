@@ -139,9 +139,9 @@ func TestStaticTokens(t *testing.T) {
 	c := newConfig(t)
 	tokens := must(LoadTokens(c, c.Nodes[0]))
 	for name, allowed := range map[string][]Scope{
-		AdminToken: {Read, Write, Control, Admin}, ReaderToken: {Read}, DetectorToken: {Write, Control},
+		AdminToken: {Read, Write, Control, Process, Admin}, PhysicistToken: {Read, Process}, ReaderToken: {Read}, DetectorToken: {Write, Control},
 	} {
-		for _, scope := range []Scope{Read, Write, Control, Admin} {
+		for _, scope := range []Scope{Read, Write, Control, Process, Admin} {
 			want := ErrOutOfScope
 			if slices.Contains(allowed, scope) {
 				want = nil

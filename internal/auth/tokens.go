@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // A Scope is something that a bearer token allows.
@@ -23,9 +24,19 @@ const (
 	None    Scope = ""        // needs no token: the handler checks for itself
 	Read    Scope = "read"    // catalogs, frames, results, status and metrics
 	Write   Scope = "write"   // sending frames
-	Control Scope = "control" // opening and ending runs, beginning passes
+	Control Scope = "control" // opening and ending runs, controlling the prompt pass
+	Process Scope = "process" // beginning and controlling any other pass
 	Admin   Scope = "admin"   // deleting runs, profiling nodes
 )
+
+// ForPass is the scope that a request needs when its path names a pass. The prompt
+// pass belongs to data taking, so it is for those who control runs.
+func (s Scope) ForPass(pass string) Scope {
+	if s == Process && pass == frame.Prompt {
+		return Control
+	}
+	return s
+}
 
 // ErrOutOfScope is a genuine token's refusal. Any other error from
 // Tokens.Check means that the token is not known to be genuine.

@@ -35,7 +35,7 @@ func (k *keeper) route() {
 	k.handle("GET "+run+frames, auth.Read, k.viewReady, k.listFrames)
 	k.handle("GET "+run+one, auth.Read, k.viewReady, k.redirect)
 	k.handle("GET "+run+one+"/story", auth.Read, k.viewReady, k.vouched(k.getStory))
-	k.handle("PUT "+pass, auth.Control, k.ready, k.beginPass)
+	k.handle("PUT "+pass, auth.Process, k.ready, k.beginPass)
 	k.handle("GET "+pass, auth.Read, k.ready, k.getPass)
 	k.handle("GET "+pass+"/results", auth.Read, k.ready, k.listResults)
 	k.handle("GET "+pass+one, auth.Read, k.ready, k.redirect)

@@ -56,7 +56,7 @@ func (s *Server) Bulk(pattern string, callers []cluster.Role, fn func(http.Respo
 // Public serves a ServeMux pattern to clients whose bearer token has the scope.
 func (s *Server) Public(pattern string, scope auth.Scope, fn func(http.ResponseWriter, *http.Request) error) {
 	s.handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
-		if err := s.authorize(r, scope); err != nil {
+		if err := s.authorize(r, scope.ForPass(r.PathValue("pass"))); err != nil {
 			return err
 		}
 		return fn(w, r)
