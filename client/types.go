@@ -81,6 +81,8 @@ type Result struct {
 	Attempt string `json:"attempt"`
 	Site    string `json:"site"`
 	Worker  string `json:"worker,omitempty"`
+	// ProgramID names the build of the program that made the result.
+	ProgramID string `json:"program_id"`
 	// Error is why a failed frame failed.
 	Error string `json:"error,omitempty"`
 

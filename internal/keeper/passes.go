@@ -165,7 +165,7 @@ func (k *keeper) outputLost(key frame.Key) bool {
 
 func (k *keeper) publicResult(r results.Result) client.Result {
 	result := client.Result{
-		Stream: r.Key.Stream, Frame: r.Key.N, Status: client.Failed, Attempt: r.Attempt, Site: r.Site, Worker: r.Worker, Error: r.Error,
+		Stream: r.Key.Stream, Frame: r.Key.N, Status: client.Failed, Attempt: r.Attempt, Site: r.Site, Worker: r.Worker, ProgramID: r.ProgramID, Error: r.Error,
 		Closed: milliTime(r.Closed), Committed: milliTime(r.Committed), WorkSeconds: r.Work.Seconds(),
 	}
 	if !r.Failed {

@@ -46,7 +46,7 @@ type Book struct {
 
 // Open prepares a Book, which does nothing until it is Run. changed is called,
 // with no lock held, when a series' results or claims change, and with an empty
-// Stream when a pass begins or is forgotten.
+// Stream when a pass begins, its Control changes, or it is forgotten.
 func Open(n *node.Node, archive Archive, changed func(frame.Series)) (*Book, error) {
 	client, err := ledger.Dial(n)
 	if err != nil {

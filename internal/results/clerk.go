@@ -128,8 +128,8 @@ func (c *Clerk) Apply(records []Record) (changed []frame.Series, err error) {
 		if e.claim != nil && e.claim.keeper == c.keeper {
 			c.claimLanded(e.claim)
 		}
-		if len(e.changed) > 0 && c.gone[e.changed[0].Run] {
-			c.recheck()
+		if len(e.changed) > 0 && e.changed[0].Stream == "" {
+			c.recheck() // a whole pass has changed
 		}
 		changed = append(changed, e.changed...)
 	}
@@ -147,8 +147,8 @@ func (c *Clerk) conclude(changed []frame.Series) []frame.Series {
 
 // recheck looks at everything again, after a change that was not to single frames.
 func (c *Clerk) recheck() {
-	for k := range c.committing {
-		if decided, err := c.verdict(k); decided {
+	for k, t := range c.committing {
+		if decided, err := c.verdict(t.result); decided {
 			c.settle(k, err)
 		}
 	}
@@ -164,8 +164,9 @@ func (c *Clerk) settle(k frame.Key, err error) {
 	}
 }
 
-// verdict says whether a commit is pointless: the frame has its result, or can have none.
-func (c *Clerk) verdict(k frame.Key) (decided bool, err error) {
+// verdict says whether a commit is pointless: the frame has its result, or cannot have this one.
+func (c *Clerk) verdict(r *Result) (decided bool, err error) {
+	k := r.Key
 	switch s := c.sheets[passOf(k)]; {
 	case !c.loaded:
 		return true, errNotLoaded
@@ -173,9 +174,11 @@ func (c *Clerk) verdict(k frame.Key) (decided bool, err error) {
 		return true, ErrForgotten
 	case s == nil:
 		return true, ErrNoPass
-	default:
-		return s.done.has(k), nil
+	case s.done.has(k):
+		return true, nil
 	}
+	err = c.controls[passOf(k)].refuses(r)
+	return err != nil, err
 }
 
 // Commit offers a result. Its ticket is answered without an error once the frame
@@ -190,7 +193,7 @@ func (c *Clerk) Commit(r Result) *Ticket {
 	if err := r.check(); err != nil {
 		return t.answer(err)
 	}
-	if decided, err := c.verdict(r.Key); decided {
+	if decided, err := c.verdict(&r); decided {
 		return t.answer(err)
 	}
 	if len(c.commits) >= maxTickets {
@@ -277,6 +280,14 @@ func (c *Clerk) Seen() Marks { return maps.Clone(c.seen) }
 func (c *Clerk) Done(s frame.Series) (done, failed frame.Set) {
 	o := c.outcomes(s)
 	return o.Done, o.Failed
+}
+
+// Pass finds a pass that has begun.
+func (c *Clerk) Pass(run uint64, name string) (_ Pass, begun bool) {
+	if s := c.sheets[passID{run, name}]; s != nil {
+		return s.spec, true
+	}
+	return Pass{}, false
 }
 
 // Passes lists a run's passes by name.

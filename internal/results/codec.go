@@ -75,6 +75,7 @@ type columns struct {
 	Attempt   []string
 	Site      []string
 	Worker    []string
+	ProgramID []string
 	Size      []int64
 	Committed []int64 // less the previous result's
 	Work      []int64
@@ -94,6 +95,7 @@ func encodeResults(results []*Result) []byte {
 		c.Attempt = append(c.Attempt, r.Attempt)
 		c.Site = append(c.Site, r.Site)
 		c.Worker = append(c.Worker, r.Worker)
+		c.ProgramID = append(c.ProgramID, r.ProgramID)
 		c.Size = append(c.Size, r.Size)
 		c.Committed = append(c.Committed, r.Committed-previous.Committed)
 		c.Work = append(c.Work, r.Work.Milliseconds())
@@ -126,7 +128,7 @@ func decodeResults(pass passID, data []byte) ([]*Result, error) {
 		checksums := t.Checksums[i*checksumBytes:]
 		results[i] = &Result{
 			Key: pass.series(stream).At(uint32(n)), Failed: c.Failed[i], Error: c.Error[i],
-			Attempt: c.Attempt[i], Site: c.Site[i], Worker: c.Worker[i],
+			Attempt: c.Attempt[i], Site: c.Site[i], Worker: c.Worker[i], ProgramID: c.ProgramID[i],
 			Sum: frame.Sum(checksums), Adler: binary.BigEndian.Uint32(checksums[len(frame.Sum{}):]), Size: c.Size[i],
 			Closed: committed - c.Work[i] - c.Wait[i], Committed: committed, Work: time.Duration(c.Work[i]) * time.Millisecond,
 		}
@@ -137,7 +139,7 @@ func decodeResults(pass passID, data []byte) ([]*Result, error) {
 func (c *columns) allOfLength(want int) bool {
 	for _, n := range []int{
 		len(c.Frame), len(c.Failed), len(c.Error), len(c.Attempt), len(c.Site),
-		len(c.Worker), len(c.Size), len(c.Committed), len(c.Work), len(c.Wait),
+		len(c.Worker), len(c.ProgramID), len(c.Size), len(c.Committed), len(c.Work), len(c.Wait),
 	} {
 		if n != want {
 			return false

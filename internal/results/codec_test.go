@@ -13,7 +13,7 @@ var testPass = passID{1, frame.Prompt}
 
 func sample() []*Result {
 	return []*Result{
-		{Key: testPass.series("s1").At(frame.MaxN), Attempt: "a", Site: "s", Worker: "w", Sum: frame.SumOf(nil), Adler: 7, Size: 9, Closed: 5, Committed: 2, Work: time.Second},
+		{Key: testPass.series("s1").At(frame.MaxN), Attempt: "a", Site: "s", Worker: "w", ProgramID: "b", Sum: frame.SumOf(nil), Adler: 7, Size: 9, Closed: 5, Committed: 2, Work: time.Second},
 		{Key: testPass.series("s0").At(0), Failed: true, Error: "not UTF-8: \xff\xfe", Closed: math.MinInt64, Committed: math.MaxInt64},
 	}
 }

@@ -19,6 +19,7 @@ const (
 	kindGone  = "gone"  // m/gone/RUN
 
 	kindBegun    = "begun"    // m/run/RUN/PASS/begun
+	kindControl  = "control"  // m/run/RUN/PASS/control
 	kindLog      = "log"      // m/run/RUN/PASS/log/REVISION-NONCE
 	kindSummary  = "summary"  // m/run/RUN/PASS/summary/NUMBER
 	kindTally    = "tally"    // m/run/RUN/PASS/tally/NUMBER
@@ -86,7 +87,7 @@ func parsePath(key string) (p path, err error) {
 		return p, err
 	}
 	switch {
-	case len(parts) == 4 && (p.kind == kindBegun || p.kind == kindFence || p.kind == kindArchived):
+	case len(parts) == 4 && (p.kind == kindBegun || p.kind == kindControl || p.kind == kindFence || p.kind == kindArchived):
 	case len(parts) == 5 && p.kind == kindLog:
 	case len(parts) == 5 && (p.kind == kindSummary || p.kind == kindTally):
 		number, err := strconv.ParseUint(parts[4], 10, 32)

@@ -16,6 +16,7 @@ type mirror struct {
 	live     map[string]Record // by keeper
 	claims   claimTable
 	sheets   map[passID]*sheet
+	controls map[passID]storedControl
 	gone     map[uint64]bool
 }
 
@@ -30,7 +31,7 @@ type effect struct {
 func newMirror() *mirror {
 	return &mirror{
 		marks: Marks{}, live: map[string]Record{}, claims: newClaimTable(),
-		sheets: map[passID]*sheet{}, gone: map[uint64]bool{},
+		sheets: map[passID]*sheet{}, controls: map[passID]storedControl{}, gone: map[uint64]bool{},
 	}
 }
 
@@ -96,12 +97,20 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 		return m.claims.put(p.keeper, r)
 	case kindGone:
 		m.gone[p.pass.run] = true
+		maps.DeleteFunc(m.controls, func(id passID, _ storedControl) bool { return id.run == p.pass.run })
 		for _, id := range m.passes() {
 			if id.run == p.pass.run {
 				delete(m.sheets, id)
 				e.changed = append(e.changed, id.series(""))
 			}
 		}
+	case kindControl:
+		control, err := decode[Control](r.Value)
+		if err != nil {
+			return e, err
+		}
+		m.controls[p.pass] = storedControl{control, r.Revision}
+		e.changed = []frame.Series{p.pass.series("")}
 	case kindBegun:
 		if m.sheets[p.pass] != nil {
 			return e, fmt.Errorf("%w: the pass began twice", errMalformed)
@@ -202,6 +211,11 @@ func differences(a, b *mirror) []frame.Series {
 	for _, pair := range [][2]*mirror{{a, b}, {b, a}} {
 		one, other := pair[0], pair[1]
 		changed = slices.AppendSeq(changed, maps.Keys(one.claims.bySeries))
+		for id, control := range one.controls {
+			if other.controls[id] != control {
+				changed = append(changed, id.series(""))
+			}
+		}
 		for id, s := range one.sheets {
 			if other.sheets[id] == nil {
 				changed = append(changed, id.series(""))

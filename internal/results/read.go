@@ -126,6 +126,13 @@ func (b *Book) Latest(run uint64, pass string, n int) []Result {
 	return nil
 }
 
+// Pass finds a pass that has begun. Callers must not change it.
+func (b *Book) Pass(run uint64, name string) (_ Pass, begun bool) {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return b.clerk.Pass(run, name)
+}
+
 // Passes lists a run's passes by name. Callers must not change them.
 func (b *Book) Passes(run uint64) []Pass {
 	b.mu.RLock()

@@ -32,6 +32,8 @@ type Result struct {
 
 	// Attempt tells this try at the frame from every other. Short names keep the ledger small.
 	Attempt, Site, Worker string
+	// ProgramID names the build of the program that made the result.
+	ProgramID string
 
 	// Sum, Adler and Size describe the output.
 	Sum   frame.Sum
@@ -52,7 +54,7 @@ func (r Result) Same(o Result) bool {
 }
 
 func (r Result) check() error {
-	if max(len(r.Attempt), len(r.Site), len(r.Worker)) > maxText {
+	if max(len(r.Attempt), len(r.Site), len(r.Worker), len(r.ProgramID)) > maxText {
 		return fmt.Errorf("the result of %s has a name longer than %d bytes", r.Key, maxText)
 	}
 	return checkResultKey(r.Key)
@@ -67,10 +69,10 @@ func checkResultKey(k frame.Key) error {
 
 // weight is more than the bytes that the result adds to a table.
 func (r Result) weight() int {
-	return 80 + len(r.Key.Stream) + len(r.Error) + len(r.Attempt) + len(r.Site) + len(r.Worker)
+	return 80 + len(r.Key.Stream) + len(r.Error) + len(r.Attempt) + len(r.Site) + len(r.Worker) + len(r.ProgramID)
 }
 
-// A Pass is one processing of a run. It is fixed when it begins.
+// A Pass is one processing of a run. It is fixed when it begins; its Control is not.
 type Pass struct {
 	Run        uint64
 	Name       string

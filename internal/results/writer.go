@@ -27,7 +27,7 @@ const (
 	tidyGap       = time.Second // between searches for claims that are finished
 	maxInFlight   = 16          // a round trip of 800 ms at the full pace
 	maxAnnounce   = 4 << 10
-	maxPassesSent = 32 // in one write: with maxTidied, within etcd's default of 128 operations
+	maxPassesSent = 30 // in one write: with maxTidied, within etcd's default of 128 operations
 	maxTidied     = 64
 	// maxWriteWeight bounds each of a write's commits, claim and tidying, so
 	// that together they are within etcd's default of 1.5 MB.
@@ -52,7 +52,7 @@ type writer struct {
 
 // A Write is one transaction: a batch of commits, a claim, and small upkeep.
 // Nothing in it is conditional on what other keepers commit or claim, so keepers
-// never make each other try again.
+// make each other try again only when a pass's Control changes.
 type Write struct {
 	Txn
 	tickets []*Ticket
@@ -125,8 +125,10 @@ func (c *Clerk) addCommits(w *Write) {
 		if len(batches) == maxPassesSent || weight > maxWriteWeight {
 			break
 		}
-		if t.carrier == nil {
-			id := passOf(t.result.Key)
+		id := passOf(t.result.Key)
+		// A pass that has no build yet gets that of its first result. The others wait to be refused.
+		otherBuild := len(batches[id]) > 0 && batches[id][0].ProgramID != t.result.ProgramID
+		if t.carrier == nil && !otherBuild {
 			batches[id], weight = append(batches[id], t.result), weight+t.result.weight()
 			w.carry(t)
 		}
@@ -135,8 +137,13 @@ func (c *Clerk) addCommits(w *Write) {
 		// Beginning with a revision puts keys roughly in commit order, so that
 		// one range deletes what a pack has replaced.
 		key := fmt.Sprintf("%s/%012x-%s", id.key(kindLog), c.revision, c.nonce())
-		w.If = append(w.If, present(id.key(kindBegun)), absent(key))
+		control := c.controls[id]
+		w.If = append(w.If, present(id.key(kindBegun)), absent(key), writtenAt(id.key(kindControl), control.revision))
 		w.Then = append(w.Then, Op{Key: key, Value: encodeResults(batches[id])})
+		if build := batches[id][0].ProgramID; control.ProgramID != build {
+			control.ProgramID = build
+			w.Then = append(w.Then, Op{Key: id.key(kindControl), Value: encode(control.Control)})
+		}
 	}
 }
 

@@ -1,0 +1,112 @@
+package results
+
+import (
+	"context"
+	"errors"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+)
+
+var (
+	// ErrPaused and ErrCancelled are returned for a commit in a pass that takes no results.
+	ErrPaused    = errors.New("the pass is paused")
+	ErrCancelled = errors.New("the pass was cancelled")
+	// ErrOtherBuild is returned for a result from another build than the one that its pass keeps to.
+	ErrOtherBuild = errors.New("the pass keeps to another build of its program")
+)
+
+// A Control is the part of a pass that may change after it has begun. It is one key
+// in the ledger, and every commit is conditional on that key's revision. So once a
+// change has been made, no keeper can commit against it, however far behind it is.
+type Control struct {
+	Paused bool `cbor:"1,keyasint,omitempty"`
+	// Cancelled is never taken back.
+	Cancelled bool `cbor:"2,keyasint,omitempty"`
+	// ProgramID is the only build whose results the pass takes. While it is
+	// empty, the next commit sets it.
+	ProgramID string `cbor:"3,keyasint,omitempty"`
+	// AcceptFailures has failures committed however many frames fail.
+	AcceptFailures bool `cbor:"4,keyasint,omitempty"`
+	// AcceptConflict lets a prompt pass go on although its run was opened with
+	// another program or other parameters.
+	AcceptConflict bool `cbor:"5,keyasint,omitempty"`
+}
+
+// refuses says why the pass would not take a result now, or is nil.
+func (c Control) refuses(r *Result) error {
+	switch {
+	case c.Cancelled:
+		return ErrCancelled
+	case c.Paused:
+		return ErrPaused
+	case c.ProgramID != "" && c.ProgramID != r.ProgramID:
+		return ErrOtherBuild
+	}
+	return nil
+}
+
+// A storedControl is a Control and the revision that wrote it, which is 0 if none has.
+type storedControl struct {
+	Control
+	revision int64
+}
+
+// Control is a pass's Control. A prompt pass can have one before it has begun.
+func (c *Clerk) Control(run uint64, pass string) Control {
+	return c.controls[passID{run, pass}].Control
+}
+
+// SetControl returns the transaction that replaces a pass's Control, unless the
+// ledger's is no longer the one in the mirror.
+func (c *Clerk) SetControl(run uint64, pass string, next Control) (*Txn, error) {
+	id := passID{run, pass}
+	if err := checkResultKey(id.series("any").At(0)); err != nil {
+		return nil, err
+	}
+	if c.gone[run] {
+		return nil, ErrForgotten
+	}
+	if c.controls[id].Cancelled && !next.Cancelled {
+		return nil, ErrCancelled
+	}
+	return c.guarded(Txn{
+		If:   []Condition{writtenAt(id.key(kindControl), c.controls[id].revision), absent(goneKey(run))},
+		Then: []Op{{Key: id.key(kindControl), Value: encode(next)}},
+	}), nil
+}
+
+// Control is a pass's Control. A prompt pass can have one before it has begun.
+func (b *Book) Control(run uint64, pass string) Control {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return b.clerk.Control(run, pass)
+}
+
+// ChangeControl changes a pass's Control, and returns once the ledger and this Book show it.
+// It writes even if the mirror needs no change, because the mirror may be behind.
+// change may be called several times, and must not call the Book.
+func (b *Book) ChangeControl(ctx context.Context, run uint64, pass string, change func(*Control)) error {
+	for {
+		b.mu.Lock()
+		next := b.clerk.Control(run, pass)
+		change(&next)
+		t, err := b.clerk.SetControl(run, pass, next)
+		if err == nil {
+			err = b.problem()
+		}
+		b.mu.Unlock()
+		if err != nil {
+			return err
+		}
+		made, revision, err := b.write(ctx, *t, writeTimeout)
+		if err == nil {
+			b.await(ctx, revision)
+		}
+		if made {
+			return nil
+		}
+		if !clock.Sleep(ctx, WriteGap) {
+			return ctx.Err()
+		}
+	}
+}
