@@ -107,6 +107,10 @@ type RunRecord struct {
 	Opened     int64             `cbor:"1,keyasint,omitempty"`
 	Period     time.Duration     `cbor:"2,keyasint,omitempty"`
 	Parameters map[string]string `cbor:"3,keyasint,omitempty"`
+	// Program and Parameters are the prompt pass's. An empty Program is the default.
+	Program string `cbor:"20,keyasint,omitempty"`
+	// Disputed says that the run was opened twice, with different programs or parameters.
+	Disputed bool `cbor:"21,keyasint,omitempty"`
 	// Ended comes with Frames, the length of each of Streams.
 	Ended   bool     `cbor:"4,keyasint,omitempty"`
 	Frames  uint32   `cbor:"5,keyasint,omitempty"`
@@ -119,8 +123,10 @@ type RunRecord struct {
 // Merge is all that either record says. If both sites were told different things
 // while apart, the earlier opening stands, and the longer length, which hides no gap.
 func (r RunRecord) Merge(o RunRecord) RunRecord {
+	differ := r.Program != o.Program || !maps.Equal(r.Parameters, o.Parameters)
+	r.Disputed = r.Disputed || o.Disputed || r.Opened != 0 && o.Opened != 0 && differ
 	if o.Opened != 0 && (r.Opened == 0 || compareOpenings(o, r) < 0) {
-		r.Opened, r.Period, r.Parameters = o.Opened, o.Period, o.Parameters
+		r.Opened, r.Period, r.Program, r.Parameters = o.Opened, o.Period, o.Program, o.Parameters
 	}
 	if !slices.Equal(r.Streams, o.Streams) {
 		r.Streams = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Streams, o.Streams))))
@@ -132,7 +138,7 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 
 // Equal reports whether two records say the same.
 func (r RunRecord) Equal(o RunRecord) bool {
-	return compareOpenings(r, o) == 0 && r.Ended == o.Ended && r.Frames == o.Frames &&
+	return compareOpenings(r, o) == 0 && r.Disputed == o.Disputed && r.Ended == o.Ended && r.Frames == o.Frames &&
 		slices.Equal(r.Streams, o.Streams) && r.Settled == o.Settled && r.Deleted == o.Deleted
 }
 
@@ -143,7 +149,8 @@ func compareOpenings(a, b RunRecord) int {
 		}
 		return pairs
 	}
-	return cmp.Or(cmp.Compare(a.Opened, b.Opened), cmp.Compare(a.Period, b.Period), slices.Compare(flat(a.Parameters), flat(b.Parameters)))
+	return cmp.Or(cmp.Compare(a.Opened, b.Opened), cmp.Compare(a.Period, b.Period), cmp.Compare(a.Program, b.Program),
+		slices.Compare(flat(a.Parameters), flat(b.Parameters)))
 }
 
 // Records are records on their way from one node to another.
