@@ -159,7 +159,7 @@ func (t *Table) probe(p *pass, slots *budget) {
 			continue
 		}
 		d.probeAt = t.now.Add(retryAfter)
-		if key, found := t.sample(p); found && slices.Contains(d.worker.programs, p.program) {
+		if key, found := t.sample(p); found && d.worker.runs(p) {
 			d.probe = t.offer(d.worker, p, Lease{Key: key, Probe: true})
 			t.counts.Probes++
 		}

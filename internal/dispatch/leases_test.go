@@ -323,7 +323,7 @@ func TestAWorkerIsOfferedOnlyProgramsThatItHas(t *testing.T) {
 	if why := w.keepers[0].Stalled()[PassID{1, "special"}]; why != `no worker has program "rare"` {
 		t.Errorf("stalled: %q", why)
 	}
-	w.workers[0].programs = []string{"rare"}
+	w.workers[0].programs = map[string]string{"rare": "v1"}
 	w.settle(2 * time.Minute)
 	for _, s := range w.starts {
 		if s.Key.Pass == "special" && s.by != w.workers[0] {

@@ -14,6 +14,9 @@ import (
 // MaxError bounds the text that explains a failure. It ends up in the ledger.
 const MaxError = 512
 
+// MaxProgramID bounds the ID of a program's build.
+const MaxProgramID = 64
+
 const (
 	maxSlots      = 1 << 16
 	maxReports    = 1 << 17 // a worker's slots, and the outputs that wait for a commit
@@ -62,6 +65,8 @@ type Report struct {
 	Lease
 	State State
 	Error string
+	// ProgramID is the build that finished or failed.
+	ProgramID string
 	// Closed is when the frame closed, in Unix milliseconds, and Work how long the program took.
 	Closed int64
 	Work   time.Duration
@@ -77,8 +82,9 @@ type Heartbeat struct {
 	// Seq rises with each heartbeat of one process.
 	Seq uint64
 	// Slots is zero when the worker is leaving.
-	Slots    int
-	Programs []string
+	Slots int
+	// Programs has the ID of each installed program's build, by the program's name.
+	Programs map[string]string
 	// Reports leaves out the leases that the worker hands back.
 	Reports []Report
 	// Moved says that another keeper now looks after the reported leases.
@@ -97,6 +103,11 @@ func (h Heartbeat) Check() error {
 	if h.Slots < 0 || h.Slots > maxSlots || len(h.Reports) > maxReports {
 		return fmt.Errorf("%d slots and %d reports are out of bounds", h.Slots, len(h.Reports))
 	}
+	for name, id := range h.Programs {
+		if len(id) > MaxProgramID {
+			return fmt.Errorf("the ID of program %.80q is too long", name)
+		}
+	}
 	for _, r := range h.Reports {
 		if err := r.check(); err != nil {
 			return fmt.Errorf("attempt %.96q: %w", r.Attempt, err)
@@ -109,7 +120,7 @@ func (r Report) check() error {
 	switch {
 	case r.State < Running || r.State > Returned:
 		return errors.New("no such state")
-	case len(r.Attempt) > maxAttemptLen || len(r.Error) > MaxError || r.Work < 0:
+	case len(r.Attempt) > maxAttemptLen || len(r.Error) > MaxError || len(r.ProgramID) > MaxProgramID || r.Work < 0:
 		return errors.New("out of bounds")
 	case r.Key.Pass == "" || r.Key.Stream == frame.PackStream:
 		return errors.New("not an attempt at a frame")

@@ -13,7 +13,7 @@ type worker struct {
 	seq      uint64
 	joined   time.Time
 	heard    time.Time
-	programs []string
+	programs map[string]string // see Heartbeat
 
 	slots, busy int
 	inReady     *list.Element // its place in Table.ready, while it has a free slot
@@ -166,7 +166,13 @@ func (t *Table) available(w *worker) bool {
 // suits reports whether a worker may be given a pass's frames.
 func (w *worker) suits(p *pass) bool {
 	d := w.doubts[p]
-	return w.slots > 0 && (d == nil || !d.benched()) && slices.Contains(w.programs, p.program)
+	return w.slots > 0 && (d == nil || !d.benched()) && w.runs(p)
+}
+
+// runs reports whether a worker has a pass's program.
+func (w *worker) runs(p *pass) bool {
+	_, installed := w.programs[p.program]
+	return installed
 }
 
 // freeFor counts the free slots that suit a pass, up to a limit.

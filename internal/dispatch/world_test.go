@@ -67,7 +67,7 @@ type process struct {
 	id       WorkerID
 	keeper   *keeper
 	slots    int
-	programs []string
+	programs map[string]string
 	seq      uint64
 	spoke    time.Time
 	silent   bool
@@ -104,7 +104,7 @@ func newWorld(t testing.TB, streams, keepersASite, workersAKeeper int) *world {
 func (w *world) hire(k *keeper, slots int) *process {
 	name := fmt.Sprint("w", w.hired)
 	w.hired++
-	p := &process{id: WorkerID{name, name}, keeper: k, slots: slots, programs: []string{"prompt"}, held: map[string]*Report{}}
+	p := &process{id: WorkerID{name, name}, keeper: k, slots: slots, programs: map[string]string{"prompt": "v1"}, held: map[string]*Report{}}
 	w.workers = append(w.workers, p)
 	return p
 }
@@ -278,8 +278,10 @@ func (w *world) start(p *process, lease Lease) {
 	if running > p.slots {
 		w.Fatalf("%s was given %d attempts for %d slots", p.id, running, p.slots)
 	}
+	build := p.programs[w.programs[lease.Key.Pass]]
 	work, state := w.program(p, lease)
 	w.after(work, func() {
+		r.ProgramID = build
 		r.State, r.Work, r.Output = state, work, &frame.Copy{Key: lease.Key}
 		if state != Finished {
 			r.Error = "it broke"

@@ -45,7 +45,9 @@ type PollAnswer struct {
 type Job struct {
 	Lease dispatch.Lease
 	// Program is a name in the worker's own configuration, never a command line.
-	Program    string
+	Program string
+	// ProgramID, if set, is the only build of it that will do.
+	ProgramID  string
 	Parameters map[string]string
 	// Holders have the frame and Homes would take the output; the best first.
 	Holders, Homes []string

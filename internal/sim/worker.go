@@ -16,7 +16,7 @@ const (
 	compareEvery = 3 * time.Second
 )
 
-var programs = []string{frame.Prompt}
+var programs = map[string]string{frame.Prompt: ""}
 
 // A worker stands for package worker, with a program that sleeps and never fails.
 // It goes round its site's keepers when one fails, and back to its first when it can.

@@ -65,11 +65,11 @@ func (w *worker) attempt(ctx context.Context, job protocol.Job) dispatch.Report 
 	}
 
 	start := time.Now()
-	output, err := w.programs.run(ctx, job.Program, program.Frame{
+	output, build, err := w.programs.runBuild(ctx, job.Program, job.ProgramID, program.Frame{
 		Run: key.Run, Stream: key.Stream, N: key.N, Pass: key.Pass, Attempt: job.Lease.Attempt,
 		Parameters: job.Parameters, Size: raw.Size, Data: data,
 	})
-	report.Closed, report.Work = raw.Closed, time.Since(start)
+	report.ProgramID, report.Closed, report.Work = build, raw.Closed, time.Since(start)
 	if errors.Is(err, errSurroundings) {
 		return ended(dispatch.Returned, err)
 	} else if err != nil {

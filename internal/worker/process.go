@@ -28,6 +28,7 @@ type process struct {
 	stdout *os.File
 	stderr tail
 	exited chan struct{}
+	build  *build // what was installed when it started, if it serves several frames
 	stop   func() // kills the group and waits; safe to repeat
 }
 

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,7 +23,7 @@ import (
 
 const (
 	// lookEvery is how often a worker checks which programs are installed.
-	lookEvery = 5 * time.Second
+	lookEvery = time.Second
 	// retireAfter is how long a resident process is kept without a frame. It
 	// outlasts the pause between runs, but a finished pass's memory comes back.
 	retireAfter = 30 * time.Minute
@@ -32,13 +31,13 @@ const (
 
 // programs runs those that the worker's own configuration allows.
 type programs struct {
-	allowed   map[string]cluster.Program
+	allowed   map[string]*installation
 	env       []string
 	maxOutput int64
 	log       *slog.Logger
 	standIn   func(context.Context, string, program.Frame) ([]byte, error) // see node.Env
 	// installed is in every heartbeat, which must not wait under mu for a program to start.
-	installed atomic.Pointer[[]string]
+	installed atomic.Pointer[map[string]string]
 
 	mu    sync.Mutex
 	idle  map[string][]*resident // by program; the last used last
@@ -47,7 +46,7 @@ type programs struct {
 
 func newPrograms(n *node.Node) *programs {
 	p := &programs{
-		allowed:   n.Config.Programs,
+		allowed:   map[string]*installation{},
 		env:       append(os.Environ(), "BUTTERFLY_SITE="+n.Self.Location, "BUTTERFLY_WORKER="+n.Self.Name),
 		maxOutput: int64(n.Config.MaxFrame),
 		log:       n.Log,
@@ -55,21 +54,33 @@ func newPrograms(n *node.Node) *programs {
 		idle:      map[string][]*resident{},
 		hosts:     map[string]*host{},
 	}
-	p.installed.Store(new(slices.Sorted(maps.Keys(p.allowed))))
+	assumed := map[string]string{} // so that the first look reports those that are missing
+	for name, spec := range n.Config.Programs {
+		p.allowed[name], assumed[name] = &installation{spec: spec, simulated: p.standIn != nil}, ""
+	}
+	p.installed.Store(&assumed)
 	p.look()
 	return p
 }
 
-// offered names the programs that this machine can run.
-func (p *programs) offered() []string { return *p.installed.Load() }
+// offered has the ID of each program's build, for those that this machine can run.
+func (p *programs) offered() map[string]string { return *p.installed.Load() }
 
+// look brings what is offered up to date with what is installed.
 func (p *programs) look() {
-	var installed []string
-	for _, name := range slices.Sorted(maps.Keys(p.allowed)) {
-		if _, err := exec.LookPath(p.allowed[name].Command[0]); err == nil {
-			installed = append(installed, name)
-		} else if slices.Contains(p.offered(), name) {
-			p.log.Warn("program is not installed here", "program", name, "error", err)
+	before, installed := p.offered(), map[string]string{}
+	for name, in := range p.allowed {
+		b, err := in.look()
+		old, was := before[name]
+		if err != nil {
+			if was {
+				p.log.Warn("program is not installed here", "program", name, "error", err)
+			}
+			continue
+		}
+		installed[name] = b.id
+		if b.id != old {
+			p.log.Info("found a build of a program", "program", name, "program_id", b.id)
 		}
 	}
 	p.installed.Store(&installed)
@@ -107,12 +118,42 @@ func (p *programs) retire(after time.Duration) {
 	}
 }
 
+// runBuild is run, and also names the build that ran. If wanted is set, no other build will do.
+// A program reads its files at moments that the worker cannot see, so whatever
+// it made while they changed is thrown away.
+func (p *programs) runBuild(ctx context.Context, name, wanted string, f program.Frame) (output []byte, id string, err error) {
+	in := p.allowed[name]
+	if in == nil {
+		return nil, "", notAllowed(name)
+	}
+	before, err := in.look()
+	if err != nil || before.id != p.offered()[name] {
+		p.look() // so that the next heartbeat stops the keeper from asking again
+	}
+	if err != nil {
+		return nil, "", fmt.Errorf("%w: program %q: %w", errSurroundings, name, err)
+	}
+	if wanted != "" && wanted != before.id {
+		return nil, "", fmt.Errorf("%w: this worker has build %s, and the pass keeps to %s", errSurroundings, before.id, wanted)
+	}
+	output, err = p.run(ctx, name, f)
+	if after, _ := in.look(); after != before {
+		return nil, "", fmt.Errorf("%w: the program's files changed while it ran", errSurroundings)
+	}
+	return output, before.id, err
+}
+
+func notAllowed(name string) error {
+	return fmt.Errorf("%w: program %.80q is not in this worker's configuration", errSurroundings, name)
+}
+
 // run gives a frame to a program, and returns its output.
 func (p *programs) run(ctx context.Context, name string, f program.Frame) ([]byte, error) {
-	spec, allowed := p.allowed[name]
-	if !allowed {
-		return nil, fmt.Errorf("%w: program %.80q is not in this worker's configuration", errSurroundings, name)
+	in := p.allowed[name]
+	if in == nil {
+		return nil, notAllowed(name)
 	}
+	spec, current := in.spec, in.last.Load()
 	if f.Parameters == nil {
 		f.Parameters = map[string]string{} // so that programs see {}, not null
 	}
@@ -126,12 +167,13 @@ func (p *programs) run(ctx context.Context, name string, f program.Frame) ([]byt
 		return p.runOnce(ctx, spec, f)
 	}
 
-	r := p.takeIdle(name)
+	r := p.takeIdle(name, current)
 	if r == nil {
 		var err error
 		if r, err = startResident(spec, p.env); err != nil {
 			return nil, err
 		}
+		r.build = current
 	}
 	output, err := r.feed(ctx, f, p.maxOutput)
 	p.mu.Lock()
@@ -143,14 +185,14 @@ func (p *programs) run(ctx context.Context, name string, f program.Frame) ([]byt
 }
 
 // takeIdle returns nil if the program has no idle process. One that died while
-// idle is passed over, so that its death is not held against a frame.
-func (p *programs) takeIdle(name string) *resident {
+// idle is passed over, so that its death is not held against a frame. So is one of an older build.
+func (p *programs) takeIdle(name string, current *build) *resident {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for idle := p.idle[name]; len(idle) > 0; idle = p.idle[name] {
 		r := idle[len(idle)-1]
 		p.idle[name] = idle[:len(idle)-1]
-		if r.alive() {
+		if r.alive() && r.build == current {
 			return r
 		}
 		r.stop()

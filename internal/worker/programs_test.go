@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -129,7 +130,7 @@ func TestScripts(t *testing.T) {
 
 func TestOnlyInstalledProgramsOfTheConfigurationRun(t *testing.T) {
 	p := allowing(t, script("true"))
-	if !slices.Equal(p.offered(), []string{"p"}) {
+	if !slices.Equal(slices.Collect(maps.Keys(p.offered())), []string{"p"}) {
 		t.Errorf("offered %v", p.offered())
 	}
 	if _, err := p.run(t.Context(), "sh", frameOf("")); err == nil {

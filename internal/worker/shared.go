@@ -57,12 +57,13 @@ func (p *programs) runShared(ctx context.Context, name string, spec cluster.Prog
 func (p *programs) enterHost(name string, spec cluster.Program) (*host, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	h := p.hosts[name]
-	if h == nil || !h.alive() {
+	h, current := p.hosts[name], p.allowed[name].last.Load()
+	if h == nil || !h.alive() || h.build != current {
 		fresh, err := startHost(spec, p.env)
 		if err != nil {
 			return nil, err
 		}
+		fresh.build = current
 		if h != nil && h.frames == 0 {
 			h.stop()
 		}

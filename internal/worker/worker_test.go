@@ -110,7 +110,7 @@ func TestAWorkersWordCommitsNothingByItself(t *testing.T) {
 	poll := func(name string, secret byte, reports ...dispatch.Report) (protocol.PollAnswer, error) {
 		seq++
 		return protocol.Poll.Call(t.Context(), s.node(name).Client, s.config.Node(keeper0), protocol.PollRequest{
-			Secret: [16]byte{secret}, Heartbeat: dispatch.Heartbeat{Seq: seq, Slots: 1, Programs: []string{frame.Prompt}, Reports: reports},
+			Secret: [16]byte{secret}, Heartbeat: dispatch.Heartbeat{Seq: seq, Slots: 1, Programs: map[string]string{frame.Prompt: ""}, Reports: reports},
 		})
 	}
 	var lease dispatch.Lease

@@ -143,7 +143,7 @@ type lease struct {
 // worker polls as the real one does: it lets the keeper hold the answer until it has news.
 func (r *run) worker(ctx context.Context, n *node.Node, turn int) {
 	keepers := r.Config.Select(n.Self.Location, cluster.Keeper)
-	req := protocol.PollRequest{Heartbeat: dispatch.Heartbeat{Slots: n.Self.Slots, Programs: []string{frame.Prompt}}}
+	req := protocol.PollRequest{Heartbeat: dispatch.Heartbeat{Slots: n.Self.Slots, Programs: map[string]string{frame.Prompt: ""}}}
 	_, _ = rand.Read(req.Secret[:]) // it cannot fail
 	leases := map[string]*lease{}
 	for clock.Sleep(ctx, 20*time.Millisecond) {

@@ -1,0 +1,173 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// stampTick outlasts one tick of the clock from which Linux takes a file's times.
+// Two writes within one tick can leave the same stamp, so a file is read only after it.
+const stampTick = 20 * time.Millisecond
+
+var (
+	interpreter = regexp.MustCompile(`^((ba|da|z|k|c|tc)?sh|python|pypy|perl|ruby|node|julia|lua|Rscript|root|java|awk)[0-9.]*$`)
+	codeSuffix  = regexp.MustCompile(`\.(sh|py|pl|rb|js|jl|lua|R|C|jar|sif)$`)
+
+	errChanging = errors.New("its files are being changed")
+)
+
+// A build is a program's files as they were at one time. docs/programs.md says which files count.
+type build struct {
+	// id is a checksum of the files and the arguments. It is the same on every worker that has them.
+	id     string
+	stamps []stamp
+}
+
+// A stamp changes whenever its file is written or replaced, and is far cheaper to read than the file.
+type stamp struct {
+	path     string
+	inode    uint64
+	size     int64
+	modified unix.Timespec
+	changed  unix.Timespec // unlike modified, no tool can set it back
+}
+
+// An installation is one program on this machine.
+type installation struct {
+	spec cluster.Program
+	// simulated says that a function stands in for the program, so there are no files.
+	simulated bool
+	reading   sync.Mutex
+	// last is replaced whenever a stamp changes, even if the ID does not. So two looks
+	// that give the same pointer show that nothing changed between them.
+	last atomic.Pointer[build]
+}
+
+// look returns the build that is installed now.
+func (in *installation) look() (*build, error) {
+	if in.simulated {
+		in.last.CompareAndSwap(nil, &build{id: "simulated"})
+		return in.last.Load(), nil
+	}
+	stamps, arguments, err := survey(in.spec)
+	if err != nil {
+		return nil, err
+	}
+	in.reading.Lock()
+	defer in.reading.Unlock()
+	if last := in.last.Load(); last != nil && slices.Equal(last.stamps, stamps) {
+		return last, nil
+	}
+
+	time.Sleep(stampTick)
+	id, err := checksum(stamps, arguments)
+	if err != nil {
+		return nil, err
+	}
+	if after, _, _ := survey(in.spec); !slices.Equal(after, stamps) {
+		return nil, errChanging
+	}
+	in.last.Store(&build{id, stamps})
+	return in.last.Load(), nil
+}
+
+// survey finds the files of a program's build, and the arguments that belong to it.
+func survey(spec cluster.Program) (stamps []stamp, arguments []string, err error) {
+	command := spec.Command[0]
+	if strings.ContainsRune(command, '/') {
+		command = within(spec.Dir, command)
+	}
+	if command, err = exec.LookPath(command); err != nil {
+		return nil, nil, err
+	}
+	files := spec.Build
+	if len(files) == 0 {
+		files, arguments = codeIn(spec)
+		// An interpreter belongs to the machine, like the C library, and may differ between sites.
+		if !isInterpreter(spec.Command[0]) {
+			files = append(files, command)
+		}
+	}
+	for _, path := range files {
+		path = within(spec.Dir, path)
+		var info unix.Stat_t
+		if err := unix.Stat(path, &info); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", path, err)
+		}
+		stamps = append(stamps, stamp{path, info.Ino, info.Size, info.Mtim, info.Ctim})
+	}
+	return stamps, arguments, nil
+}
+
+// codeIn sorts a program's arguments into files of code and the rest. A file that does
+// not look like code may be a log or a lock, which the program itself keeps changing.
+func codeIn(spec cluster.Program) (files, rest []string) {
+	interpreted := isInterpreter(spec.Command[0])
+	for _, argument := range spec.Command[1:] {
+		if isCode(within(spec.Dir, argument), interpreted) {
+			files = append(files, argument)
+		} else {
+			rest = append(rest, argument)
+			// It may be a shell's command line, as in: sh -c '. setup.sh; ./reconstruct'
+			for _, word := range strings.FieldsFunc(argument, func(r rune) bool { return strings.ContainsRune(" \t\n;&|()'\"", r) }) {
+				if isCode(within(spec.Dir, word), false) {
+					files = append(files, word)
+				}
+			}
+		}
+		interpreted = isInterpreter(argument) || interpreted && strings.HasPrefix(argument, "-")
+	}
+	return files, rest
+}
+
+func isInterpreter(command string) bool { return interpreter.MatchString(filepath.Base(command)) }
+
+// isCode reports whether a file is one that an interpreter was given, is executable, or is named like a script.
+func isCode(path string, interpreted bool) bool {
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() || isInterpreter(path) {
+		return false
+	}
+	return interpreted || info.Mode()&0o111 != 0 || codeSuffix.MatchString(path)
+}
+
+// within finds a file as a program does that runs in dir.
+func within(dir, path string) string {
+	if filepath.IsAbs(path) || dir == "" {
+		return path
+	}
+	return filepath.Join(dir, path)
+}
+
+// checksum leaves the files' paths out, so that each site may install a build where it likes.
+func checksum(files []stamp, arguments []string) (string, error) {
+	all := frame.NewHasher()
+	fmt.Fprintf(all, "%q", arguments)
+	for _, file := range files {
+		f, err := os.Open(file.path)
+		if err != nil {
+			return "", err
+		}
+		fmt.Fprintf(all, " %d ", file.size)
+		_, err = io.Copy(all, f)
+		if err = errors.Join(err, f.Close()); err != nil {
+			return "", err
+		}
+	}
+	return fmt.Sprintf("%016x", all.Sum64()), nil
+}

@@ -1,0 +1,95 @@
+package worker
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+func write(t *testing.T, path, text string, mode os.FileMode) {
+	t.Helper()
+	if err := os.WriteFile(path, []byte(text), mode); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestWhichFilesMakeABuild(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		spec   cluster.Program
+		file   string
+		mode   os.FileMode
+		counts bool
+	}{
+		{"the command", cluster.Program{Command: []string{"./reco"}}, "reco", 0o700, true},
+		{"an interpreter's script", cluster.Program{Command: []string{"sh", "-e", "reco"}}, "reco", 0o600, true},
+		{"a script behind a wrapper", cluster.Program{Command: []string{"env", "A=1", "python3.12", "-u", "reco"}}, "reco", 0o600, true},
+		{"a program in a shell's line", cluster.Program{Command: []string{"sh", "-c", "cd .; exec ./reco --fast"}}, "reco", 0o700, true},
+		{"a file that a shell's line reads", cluster.Program{Command: []string{"sh", "-c", ". ./setup.sh; cat"}}, "setup.sh", 0o600, true},
+		{"a file named in build", cluster.Program{Command: []string{"cat"}, Build: []string{"libreco.so"}}, "libreco.so", 0o600, true},
+		{"a log", cluster.Program{Command: []string{"sh", "-c", "echo >>$0", "log"}}, "log", 0o600, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			idOf := func(in *installation, text string) string {
+				write(t, filepath.Join(in.spec.Dir, c.file), text, c.mode)
+				b, err := in.look()
+				if err != nil {
+					t.Fatal(err)
+				}
+				return b.id
+			}
+			here, there := &installation{spec: c.spec}, &installation{spec: c.spec}
+			here.spec.Dir, there.spec.Dir = t.TempDir(), t.TempDir()
+			first, edited, restored := idOf(here, "one"), idOf(here, "two"), idOf(here, "one")
+			if elsewhere := idOf(there, "one"); (first != edited) != c.counts || restored != first || elsewhere != first {
+				t.Errorf("first %s, edited %s, restored %s, elsewhere %s", first, edited, restored, elsewhere)
+			}
+		})
+	}
+}
+
+func TestAnOutputIsDroppedIfTheProgramChangedWhileItRan(t *testing.T) {
+	// It even puts its old text back, so only the stamps can tell.
+	path := filepath.Join(t.TempDir(), "reco.sh")
+	write(t, path, "cp $0 $0.old; echo >>$0; cat $0.old >$0; exit\n", 0o600)
+	_, _, err := allowing(t, cluster.Program{Command: []string{"sh", path}}).runBuild(t.Context(), "p", "", frameOf(""))
+	if !errors.Is(err, errSurroundings) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAResidentProcessIsNotTakenForTheBuildThatReplacedIt(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "reco.sh")
+	version := func(v string) { write(t, path, `while read -r _; do printf '{"size":1}\n`+v+`'; done`, 0o600) }
+	version("1")
+	p := allowing(t, cluster.Program{Command: []string{"sh", path}, Resident: true})
+	old, oldID, _ := p.runBuild(t.Context(), "p", "", frameOf(""))
+	version("2")
+	if _, _, err := p.runBuild(t.Context(), "p", oldID, frameOf("")); !errors.Is(err, errSurroundings) {
+		t.Errorf("a pass that keeps to the old build: %v", err)
+	}
+	output, id, err := p.runBuild(t.Context(), "p", "", frameOf(""))
+	if string(old) != "1" || string(output) != "2" || id == oldID || p.offered()["p"] != id {
+		t.Errorf("%s from %s, and then %s from %s: %v", old, oldID, output, id, err)
+	}
+}
+
+func TestASharedProcessIsReplacedWithItsBuild(t *testing.T) {
+	spec := goProgram(t, false)
+	spec.Shared, spec.Build = true, []string{filepath.Join(t.TempDir(), "libreco.so")}
+	write(t, spec.Build[0], "1", 0o600)
+	p := allowing(t, spec)
+	hostAfter := func(text string) *host {
+		write(t, spec.Build[0], text, 0o600)
+		if _, _, err := p.runBuild(t.Context(), "p", "", frameOf("")); err != nil {
+			t.Fatal(err)
+		}
+		return p.hosts["p"]
+	}
+	if old, fresh := hostAfter("1"), hostAfter("2"); old == fresh || old.alive() {
+		t.Error("the old process lives on")
+	}
+}
