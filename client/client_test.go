@@ -95,7 +95,7 @@ func TestAtNeverAsksTheOtherSite(t *testing.T) {
 
 func TestARefusalIsFinal(t *testing.T) {
 	c := twoSites(t, answer(409, `{"detail":"the run is open"}`), unasked(t))
-	if err := c.DeleteRun(t.Context(), 1); StatusOf(err) != 409 || !strings.Contains(err.Error(), "the run is open") {
+	if _, err := c.DeleteRun(t.Context(), 1, DeleteOptions{}); StatusOf(err) != 409 || !strings.Contains(err.Error(), "the run is open") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -22,9 +22,17 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return get[Status](ctx, c, "/v1/status")
 }
 
-// Runs sums up every run.
+// Runs sums up every run, the highest number first.
 func (c *Client) Runs(ctx context.Context) ([]Run, error) {
-	return get[[]Run](ctx, c, "/v1/runs")
+	runs := []Run{}
+	for path := "/v1/runs"; ; {
+		page, err := get[[]Run](ctx, c, path)
+		if err != nil || len(page) == 0 {
+			return runs, err
+		}
+		runs = append(runs, page...)
+		path = fmt.Sprint("/v1/runs?before=", page[len(page)-1].Run)
+	}
 }
 
 // Run sums up one run.
@@ -42,14 +50,52 @@ func (c *Client) StartRun(ctx context.Context, run uint64, spec RunSpec) error {
 	return c.call(ctx, http.MethodPut, runPath(run), spec, nil)
 }
 
-// EndRun says that every stream should have frames 0 to frames-1.
+// EndRun says that every stream should have frames 0 to frames-1. It is for the detector, which
+// knows: it fails only if a later frame has been seen, or the run has ended with another length.
 func (c *Client) EndRun(ctx context.Context, run uint64, frames uint32) error {
-	return c.call(ctx, http.MethodPost, runPath(run)+"/end", map[string]uint32{"frames": frames}, nil)
+	return c.EndRunWith(ctx, run, RunEnd{Frames: frames})
 }
 
-// DeleteRun frees an ended and processed run at both sites, for good.
-func (c *Client) DeleteRun(ctx context.Context, run uint64) error {
-	return c.call(ctx, http.MethodDelete, runPath(run), nil, nil)
+// A RunEnd ends a run.
+type RunEnd struct {
+	// Frames is the length of every stream.
+	Frames uint32 `json:"frames"`
+	// Check is for a length that somebody typed. It must be that of the longest stream
+	// that the site has seen. If it is, it replaces the length of a run that has ended.
+	Check bool `json:"check,omitempty"`
+	// Force takes the length whatever has been seen, also in place of an earlier one.
+	Force bool `json:"force,omitempty"`
+}
+
+// EndRunWith ends a run, or corrects its length. Losses beyond the new end are withdrawn.
+func (c *Client) EndRunWith(ctx context.Context, run uint64, end RunEnd) error {
+	return c.call(ctx, http.MethodPost, runPath(run)+"/end", end, nil)
+}
+
+// ReopenRun withdraws the end of a run.
+func (c *Client) ReopenRun(ctx context.Context, run uint64) error {
+	return c.call(ctx, http.MethodPost, runPath(run)+"/reopen", nil, nil)
+}
+
+// DeleteOptions widen what DeleteRun does.
+type DeleteOptions struct {
+	// Force deletes a run that has not ended, settled or been processed, unless it is receiving frames.
+	Force bool
+	// Now cuts short the grace of a run that has already been deleted.
+	Now bool
+}
+
+// DeleteRun hides an ended and processed run at both sites. After the cluster's
+// delete_grace its frames, outputs and results are removed for good.
+func (c *Client) DeleteRun(ctx context.Context, run uint64, options DeleteOptions) (deleted Run, err error) {
+	path := fmt.Sprintf("%s?force=%t&now=%t", runPath(run), options.Force, options.Now)
+	err = c.call(ctx, http.MethodDelete, path, nil, &deleted)
+	return deleted, err
+}
+
+// UndeleteRun undoes DeleteRun, while its grace lasts.
+func (c *Client) UndeleteRun(ctx context.Context, run uint64) error {
+	return c.call(ctx, http.MethodPost, runPath(run)+"/undelete", nil, nil)
 }
 
 // Story is all that a site knows of one frame. The name's pass is ignored.

@@ -56,6 +56,9 @@ type StreamCatalog struct {
 	Missing []Gap `json:"missing"`
 	// Conflicts are frames under whose name different bytes were sent. All are kept.
 	Conflicts []Range `json:"conflicts,omitempty"`
+	// BeyondEnd are frames that were sent although the run ended before them. They are kept and can be
+	// read, but are not counted or processed unless the run's end is corrected.
+	BeyondEnd []Range `json:"beyond_end,omitempty"`
 }
 
 // A Frame describes one frame that a site has.
@@ -137,18 +140,27 @@ type RunSpec struct {
 
 // A Run sums up one site's catalog of a run.
 type Run struct {
-	Run     uint64    `json:"run"`
-	Period  string    `json:"period,omitempty"`
-	Opened  time.Time `json:"opened,omitzero"`
-	Deleted time.Time `json:"deleted,omitzero"`
-	Ended   bool      `json:"ended"`
-	Settled bool      `json:"settled"`
+	Run    uint64    `json:"run"`
+	Period string    `json:"period,omitempty"`
+	Opened time.Time `json:"opened,omitzero"`
+	// Live marks the run that the detector is taking, or else took last.
+	Live  bool `json:"live,omitempty"`
+	Ended bool `json:"ended"`
+	// Frames is the length of each stream, once the run has ended.
+	Frames  uint32 `json:"frames,omitempty"`
+	Settled bool   `json:"settled"`
+	// A run that is Deleted can be undeleted for about GraceSeconds more. Soon after, it is Purged.
+	Deleted      time.Time `json:"deleted,omitzero"`
+	GraceSeconds float64   `json:"grace_s,omitempty"`
+	Purged       bool      `json:"purged,omitempty"`
 
 	Known    int `json:"known"`
 	Saved    int `json:"saved"`
 	Held     int `json:"held"`
 	Buffered int `json:"buffered"`
 	Lost     int `json:"lost"`
+	// BeyondEnd counts the frames that the catalog lists under that name. They are in no other count but Owed.
+	BeyondEnd int `json:"beyond_end,omitempty"`
 	// Owed is, for each site, the frames that exist and that it does not have.
 	Owed      map[string]int   `json:"owed"`
 	OwedBytes map[string]int64 `json:"owed_bytes"`

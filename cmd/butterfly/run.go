@@ -20,7 +20,7 @@ func init() {
 		Use: "run", Short: "Start, end, list and delete runs", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(runStartCommand(), runEndCommand(), runListCommand(), runDeleteCommand())
+	cmd.AddCommand(runStartCommand(), runEndCommand(), runReopenCommand(), runListCommand(), runDeleteCommand(), runUndeleteCommand())
 	root.AddCommand(cmd)
 }
 
@@ -41,24 +41,75 @@ func runStartCommand() *cobra.Command {
 }
 
 func runEndCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "end RUN --frames N", Short: "End a run, saying how many frames each stream should have", Args: cobra.ExactArgs(1)}
-	frames := cmd.Flags().Uint32("frames", 0, "expect `N` frames of each stream")
+	cmd := &cobra.Command{
+		Use:   "end RUN --frames N",
+		Short: "End a run, saying how many frames each stream should have",
+		Long: `End a run, saying how many frames each stream should have. A frame below N that never
+arrives is recorded as lost.
+
+N must be the length of the longest stream that the site has seen. Use --force if it is right all
+the same: when the last frames of every stream were lost, say, or the site cannot hear the readout.
+
+To correct a wrong length, end the run again. Losses beyond the new end are withdrawn.`,
+		Args: cobra.ExactArgs(1),
+	}
+	end := client.RunEnd{Check: true}
+	cmd.Flags().Uint32Var(&end.Frames, "frames", 0, "expect `N` frames of each stream")
+	cmd.Flags().BoolVar(&end.Force, "force", false, "take N even if it differs from what was seen")
 	cobra.CheckErr(cmd.MarkFlagRequired("frames"))
 	return onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
-		if err := s.client.EndRun(ctx, run, *frames); err != nil {
+		if err := s.client.EndRunWith(ctx, run, end); err != nil {
 			return err
 		}
 		return s.printRunState(run, "ended")
 	})
 }
 
-func runDeleteCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "delete RUN", Short: "Free an ended and processed run at both sites, for good", Args: cobra.ExactArgs(1)}
+func runReopenCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "reopen RUN", Short: "Withdraw the end of a run that was ended by mistake", Args: cobra.ExactArgs(1)}
 	return onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
-		if err := s.client.DeleteRun(ctx, run); err != nil {
+		if err := s.client.ReopenRun(ctx, run); err != nil {
 			return err
 		}
-		return s.printRunState(run, "deleted")
+		return s.printRunState(run, "open")
+	})
+}
+
+func runDeleteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "delete RUN",
+		Short: "Delete an ended and processed run at both sites",
+		Long: `Delete an ended and processed run at both sites. It is hidden at once, and can be undeleted
+for the cluster's delete_grace. Then its frames, outputs and results are removed for good.
+Its number cannot be used again.`,
+		Args: cobra.ExactArgs(1),
+	}
+	var options client.DeleteOptions
+	cmd.Flags().BoolVar(&options.Force, "force", false, "delete a run that is unfinished, unless it is receiving frames")
+	cmd.Flags().BoolVar(&options.Now, "now", false, "remove a run that was deleted before, without waiting for its grace to end")
+	return onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
+		deleted, err := s.client.DeleteRun(ctx, run, options)
+		if err != nil {
+			return err
+		}
+		return s.print(map[string]any{"run": run, "state": "deleted", "grace_s": deleted.GraceSeconds}, func(w io.Writer) {
+			if deleted.GraceSeconds == 0 {
+				fmt.Fprintf(w, "Run %d is deleted for good.\n", run)
+				return
+			}
+			grace := time.Duration(deleted.GraceSeconds) * time.Second
+			fmt.Fprintf(w, "Run %d is deleted. Its room is freed in about %s, and until then `butterfly run undelete %[1]d` brings it back.\n", run, grace)
+		})
+	})
+}
+
+func runUndeleteCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "undelete RUN", Short: "Bring back a deleted run and its results, while its grace lasts", Args: cobra.ExactArgs(1)}
+	return onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
+		if err := s.client.UndeleteRun(ctx, run); err != nil {
+			return err
+		}
+		return s.printRunState(run, "kept")
 	})
 }
 
@@ -99,12 +150,16 @@ func printRuns(w io.Writer, runs []client.Run) {
 
 func runState(r client.Run) string {
 	switch {
+	case r.Purged:
+		return "deleted for good"
 	case !r.Deleted.IsZero():
 		return "deleted"
 	case r.Settled:
 		return "settled"
 	case r.Ended:
 		return "ended"
+	case r.Opened.IsZero():
+		return "never opened"
 	}
 	return "open"
 }

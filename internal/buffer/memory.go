@@ -89,12 +89,18 @@ func (b *buffer) recall(ctx context.Context) {
 	for _, site := range b.Config.Sites {
 		sites.Go(func() {
 			keepers := b.Config.Select(site, cluster.Keeper)
+			var req protocol.RecallRequest
 			for i := rand.IntN(len(keepers)); ctx.Err() == nil; i++ {
-				if records, err := protocol.Recall.Call(ctx, b.Client, keepers[i%len(keepers)], protocol.Done{}); err == nil {
-					b.holder.Remember(records)
+				page, err := protocol.Recall.Call(ctx, b.Client, keepers[i%len(keepers)], req)
+				if err != nil {
+					clock.Sleep(ctx, protocol.Redial)
+					continue
+				}
+				b.holder.Remember(page.Records)
+				if page.Before == 0 {
 					return
 				}
-				clock.Sleep(ctx, protocol.Redial)
+				req.Before = page.Before
 			}
 		})
 	}
@@ -151,7 +157,7 @@ func (b *buffer) tidy(ctx context.Context) {
 		_, free := b.holder.Disk.Usage()
 		b.tell(func(c *custody.Custody) {
 			c.DiskHas(free)
-			b.cancel(c.Discard(func(kept frame.Copy) bool { return b.holder.Run(kept.Key.Run).Deleted != 0 }))
+			b.cancel(c.Discard(func(kept frame.Copy) bool { return b.holder.Run(kept.Key.Run).Purged() }))
 		})
 		err := b.holder.Purge()
 		holdings := b.holder.Disk.Holdings()

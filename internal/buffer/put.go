@@ -54,7 +54,7 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	if !slices.Contains(b.Self.Streams, u.key.Stream) {
 		return wire.Errorf(http.StatusNotFound, "%s does not take stream %s", b.Self.Name, u.key.Stream)
 	}
-	if b.holder.Run(u.key.Run).Deleted != 0 { // not 410, which would tell the detector of a loss record
+	if b.holder.Run(u.key.Run).Deleted() { // not 410, which would tell the detector of a loss record
 		return wire.Errorf(http.StatusConflict, "run %d was deleted, and its number cannot be used again", u.key.Run)
 	}
 	leave, err := b.enter(r.Context(), u.key)

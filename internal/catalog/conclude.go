@@ -169,14 +169,3 @@ func (s *series) recordAt(source *Source) Record {
 	}
 	return Record{}
 }
-
-// Unrecorded is the run records that a source lacks.
-func (v *View) Unrecorded(s *Source) map[uint64]RunRecord {
-	lacks := map[uint64]RunRecord{}
-	for id, r := range v.runs {
-		if s.editions[id] != r.edition {
-			lacks[id] = r.record
-		}
-	}
-	return lacks
-}

@@ -34,7 +34,7 @@ func (v *View) Current(now, since time.Time) bool {
 // its start unsettled. Stores that stay silent beyond their grace count as destroyed.
 func (v *View) Vouches(id uint64) bool {
 	r := v.runs[id]
-	if _, unheard, gone := v.rollCall(); unheard < recordCopies || gone == unheard || r == nil || r.record.Deleted != 0 {
+	if _, unheard, gone := v.rollCall(); unheard < recordCopies || gone == unheard || r == nil || r.record.Purged() {
 		return true
 	}
 	if !r.record.Ended && v.Heard().IsZero() {

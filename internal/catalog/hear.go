@@ -66,7 +66,7 @@ func (v *View) Hear(asked time.Time, from *Source, u Update) {
 		}
 	}
 	for _, entry := range u.Entries {
-		v.hearEntry(from, entry)
+		v.hearEntry(asked, from, entry)
 	}
 	if u.More {
 		return
@@ -81,9 +81,9 @@ func (v *View) Hear(asked time.Time, from *Source, u Update) {
 	from.Asked, from.tried, from.Gauges = asked, asked, u.Gauges
 }
 
-func (v *View) hearEntry(from *Source, entry Entry) {
+func (v *View) hearEntry(asked time.Time, from *Source, entry Entry) {
 	r := v.run(entry.Series.Run)
-	if r.record.Deleted != 0 {
+	if r.record.Purged() {
 		return
 	}
 	h := Holder{from, &noCopies, entry.Holding.Bytes, &noRecord, from.boot}
@@ -112,9 +112,13 @@ func (v *View) hearEntry(from *Source, entry Entry) {
 		}
 	}
 	v.touch(entry.Series)
+	length := s.record.Offered().End()
 	s.record = s.record.Merge(*h.record)
 	s.record.Seen = s.record.Seen.Union(h.Good()).Union(h.Marked[frame.Released])
 	v.noteLosses(entry.Series, s)
+	if entry.Series.Raw() && !from.Asked.IsZero() && s.record.Offered().End() > length && asked.After(r.grew) {
+		r.grew = asked
+	}
 	// On first contact anybody's record counts: ours may have been destroyed, or
 	// an earlier keeper may have shown these while no store could record them. Not when
 	// the source restarts: each keeper would catch it at another moment, and they would differ.

@@ -8,7 +8,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// pageSize bounds an Update, so that a year's inventory comes in pieces of a few megabytes.
+// pageSize bounds the entries in an Update, as PageBytes does their size.
 const pageSize = 8192
 
 // An Entry is all that one machine has to say of one series.
@@ -83,7 +83,7 @@ func (inv *Inventory) Run(run uint64) RunRecord {
 
 // Hold replaces what the machine has of a series.
 func (inv *Inventory) Hold(s frame.Series, h frame.Holding) {
-	if inv.Run(s.Run).Deleted == 0 {
+	if !inv.Run(s.Run).Purged() {
 		inv.touchSeries(s).Holding = h
 	}
 }
@@ -101,7 +101,7 @@ func (inv *Inventory) News(records Records) Records {
 	news.Series = slices.Grow(news.Series, len(records.Series))
 	for _, s := range records.Series {
 		old := inv.Entry(s.Series).Record
-		if s.Record = old.Merge(s.Record); !s.Record.Equal(old) && inv.Run(s.Series.Run).Deleted == 0 {
+		if s.Record = old.Merge(s.Record); !s.Record.Equal(old) && !inv.Run(s.Series.Run).Purged() {
 			news.Series = append(news.Series, s)
 		}
 	}
@@ -117,12 +117,12 @@ func (inv *Inventory) Merge(records Records) {
 			inv.runs[run] = inv.changes.PushBack(&change{entry: Entry{Series: frame.Series{Run: run}}})
 		}
 		inv.touch(inv.runs[run]).run = &record
-		if record.Deleted != 0 {
+		if record.Purged() {
 			inv.drop(run)
 		}
 	}
 	for _, s := range news.Series {
-		if inv.Run(s.Series.Run).Deleted == 0 {
+		if !inv.Run(s.Series.Run).Purged() {
 			entry := inv.touchSeries(s.Series)
 			entry.Record = entry.Record.Merge(s.Record)
 		}
@@ -165,21 +165,29 @@ func (inv *Inventory) Since(version uint64) Update {
 	}
 	u := Update{Version: inv.version, Runs: map[uint64]RunRecord{}}
 	u.Entries = slices.Grow(u.Entries, min(count, pageSize))
-	if version == 0 { // so that the keeper knows which series are of settled runs, and can wait
-		for run := range inv.runs {
-			u.Runs[run] = inv.Run(run)
+	if version == 0 {
+		// A keeper that knows which series are of settled runs can put off its work on them.
+		// So runs' records come first, as far as they fit, and again in their turn.
+		ahead := PageBytes
+		for _, run := range slices.Sorted(maps.Keys(inv.runs)) {
+			if ahead -= inv.Run(run).size(); ahead > 0 {
+				u.Runs[run] = inv.Run(run)
+			}
 		}
 	}
+	room := PageBytes
 	for e := first; e != nil; e = e.Next() {
 		c := e.Value.(*change)
-		if len(u.Entries) == pageSize {
+		if len(u.Entries) == pageSize || room <= 0 {
 			u.Version, u.More = c.version-1, true
 			break
 		}
 		if c.run != nil {
 			u.Runs[c.entry.Series.Run] = *c.run
+			room -= c.run.size()
 		} else {
 			u.Entries = append(u.Entries, c.entry)
+			room -= c.entry.size()
 		}
 	}
 	return u

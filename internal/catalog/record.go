@@ -9,7 +9,6 @@ package catalog
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -83,6 +82,9 @@ func (r Record) Lost(reason Reason) frame.Set {
 	return lost
 }
 
+// Offered is the frames that the detector is known to have sent, whether they were taken or refused.
+func (r Record) Offered() frame.Set { return r.Seen.Union(r.Lost(Throttled)) }
+
 // mergeLosses joins records that touch and share a reason, keeping the earliest
 // time, so that an hour of throttling is one record.
 func mergeLosses(a, b []Loss) []Loss {
@@ -100,57 +102,6 @@ func mergeLosses(a, b []Loss) []Loss {
 		}
 	}
 	return merged
-}
-
-// A RunRecord is the history of one run. Times are Unix milliseconds, and 0 until it happens.
-type RunRecord struct {
-	Opened     int64             `cbor:"1,keyasint,omitempty"`
-	Period     time.Duration     `cbor:"2,keyasint,omitempty"`
-	Parameters map[string]string `cbor:"3,keyasint,omitempty"`
-	// Program and Parameters are the prompt pass's. An empty Program is the default.
-	Program string `cbor:"20,keyasint,omitempty"`
-	// Disputed says that the run was opened twice, with different programs or parameters.
-	Disputed bool `cbor:"21,keyasint,omitempty"`
-	// Ended comes with Frames, the length of each of Streams.
-	Ended   bool     `cbor:"4,keyasint,omitempty"`
-	Frames  uint32   `cbor:"5,keyasint,omitempty"`
-	Streams []string `cbor:"6,keyasint,omitempty"`
-	// Settled lets buffers forget the run's names and checksums.
-	Settled bool  `cbor:"7,keyasint,omitempty"`
-	Deleted int64 `cbor:"8,keyasint,omitempty"`
-}
-
-// Merge is all that either record says. If both sites were told different things
-// while apart, the earlier opening stands, and the longer length, which hides no gap.
-func (r RunRecord) Merge(o RunRecord) RunRecord {
-	differ := r.Program != o.Program || !maps.Equal(r.Parameters, o.Parameters)
-	r.Disputed = r.Disputed || o.Disputed || r.Opened != 0 && o.Opened != 0 && differ
-	if o.Opened != 0 && (r.Opened == 0 || compareOpenings(o, r) < 0) {
-		r.Opened, r.Period, r.Program, r.Parameters = o.Opened, o.Period, o.Program, o.Parameters
-	}
-	if !slices.Equal(r.Streams, o.Streams) {
-		r.Streams = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Streams, o.Streams))))
-	}
-	r.Ended, r.Frames = r.Ended || o.Ended, max(r.Frames, o.Frames)
-	r.Settled, r.Deleted = r.Settled || o.Settled, max(r.Deleted, o.Deleted)
-	return r
-}
-
-// Equal reports whether two records say the same.
-func (r RunRecord) Equal(o RunRecord) bool {
-	return compareOpenings(r, o) == 0 && r.Disputed == o.Disputed && r.Ended == o.Ended && r.Frames == o.Frames &&
-		slices.Equal(r.Streams, o.Streams) && r.Settled == o.Settled && r.Deleted == o.Deleted
-}
-
-func compareOpenings(a, b RunRecord) int {
-	flat := func(m map[string]string) (pairs []string) {
-		for _, name := range slices.Sorted(maps.Keys(m)) {
-			pairs = append(pairs, name, m[name])
-		}
-		return pairs
-	}
-	return cmp.Or(cmp.Compare(a.Opened, b.Opened), cmp.Compare(a.Period, b.Period), cmp.Compare(a.Program, b.Program),
-		slices.Compare(flat(a.Parameters), flat(b.Parameters)))
 }
 
 // Records are records on their way from one node to another.

@@ -21,6 +21,9 @@ type Summary struct {
 	There    frame.Set // at the other site, when last heard
 	InBuffer frame.Set // in the buffer, when last heard
 	Doubled  frame.Set // with different bytes under one name
+	// BeyondEnd is the frames from Known on that were sent all the same. They are kept like any other,
+	// and may be in the sets above, but are no part of the run unless its end is corrected.
+	BeyondEnd frame.Set
 	// MeanSize is that of the copies that exist.
 	MeanSize int64
 
@@ -65,13 +68,25 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	exists = sum.Here.Union(sum.There).Union(sum.InBuffer).Union(exists)
 	sum.MeanSize = bytes / max(copies, 1)
 
-	// A verified copy supersedes a loss record, so no frame is both lost and saved.
 	seen := s.record.Seen
+	should := seen
+	offered := s.record.Offered().Union(s.record.Saved)
+	sum.Known = offered.End()
+	if name.Raw() {
+		if run, _ := v.Run(name.Run); run.Ended {
+			sum.Known = run.Frames
+			sum.BeyondEnd = offered.Minus(frame.Span(0, sum.Known))
+		}
+		should = should.Union(frame.Span(0, sum.Known))
+	}
+
+	// A verified copy supersedes a loss record, so no frame is both lost and saved. So does
+	// a corrected end: a frame that should never have existed is not lost.
 	throttled := s.record.Lost(Throttled).Minus(seen)
 	if len(s.record.Losses) > 0 {
 		sum.losses = map[Reason]frame.Set{
 			Throttled:      throttled,
-			NeverReceived:  s.record.Lost(NeverReceived).Minus(seen).Minus(throttled),
+			NeverReceived:  s.record.Lost(NeverReceived).Minus(seen).Minus(throttled).Intersect(should),
 			Destroyed:      s.record.Lost(Destroyed).Minus(exists).Minus(s.record.Saved),
 			destroyedSaved: s.record.Lost(destroyedSaved).Minus(exists),
 		}
@@ -85,16 +100,6 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	sum.Held = twice.Minus(sum.Saved)
 	sum.Buffered = sum.InBuffer.Minus(sum.Saved).Minus(sum.Held)
 
-	should := seen
-	sum.Known = max(seen.End(), sum.Lost.End(), sum.Saved.End())
-	if name.Raw() {
-		if run, _ := v.Run(name.Run); run.Ended {
-			if _, found := slices.BinarySearch(run.Streams, name.Stream); found {
-				sum.Known = max(sum.Known, run.Frames)
-			}
-		}
-		should = frame.Span(0, sum.Known)
-	}
 	sum.unexplained = should.Minus(exists).Minus(sum.Lost)
 	return sum
 }
@@ -151,11 +156,14 @@ func (s *Summary) Catalog(name string) client.StreamCatalog {
 
 	stream := client.StreamCatalog{
 		Stream: name, Known: s.Known,
-		SavedPrefix: s.Saved.Prefix(), SettledPrefix: s.Saved.Union(s.Lost).Prefix(),
+		SavedPrefix: min(s.Saved.Prefix(), s.Known), SettledPrefix: min(s.Saved.Union(s.Lost).Prefix(), s.Known),
 		Unsaved: unsaved.sorted(), Missing: missing.sorted(),
 	}
 	for _, r := range s.Doubled {
 		stream.Conflicts = append(stream.Conflicts, client.Range(r))
+	}
+	for _, r := range s.BeyondEnd {
+		stream.BeyondEnd = append(stream.BeyondEnd, client.Range(r))
 	}
 	return stream
 }

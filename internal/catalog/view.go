@@ -27,6 +27,7 @@ type View struct {
 	// epoch rises when a source's coming or going may have changed every summary.
 	epoch        uint64
 	outputLosses []uint64 // see OutputLosses
+	restorals    uint64   // see Restorals
 }
 
 // A Source is a buffer or a store, as last heard.
@@ -60,6 +61,11 @@ type run struct {
 	queued  bool   // for review, which will find whatever changes meanwhile
 	// inherited is how many frames a stream had when the keeper first heard of it; see Vouches.
 	inherited uint32
+	// grew is when a frame was last heard of that is beyond all earlier ones of its stream.
+	grew time.Time
+	// stepBegan is when the view was first seen to have stepEdition; see waitOutGrace.
+	stepBegan   time.Time
+	stepEdition uint64
 
 	holdings sharer[frame.Holding]
 	records  sharer[Record]
@@ -145,6 +151,9 @@ func (v *View) MergeRun(id uint64, record RunRecord) {
 	if merged.Equal(r.record) {
 		return
 	}
+	if r.record.Purged() && !merged.Purged() {
+		v.restorals++
+	}
 	r.record = merged
 	r.edition++
 	r.version++
@@ -154,12 +163,21 @@ func (v *View) MergeRun(id uint64, record RunRecord) {
 	for _, stream := range merged.Streams {
 		v.touch(frame.Series{Run: id, Stream: stream})
 	}
-	if merged.Deleted != 0 {
+	for name := range r.series {
+		if name.Raw() { // the run's end bears on each, also on one that it did not begin with
+			v.touch(name)
+		}
+	}
+	if merged.Purged() {
 		v.announceRun(r)
 		v.doubtful = slices.DeleteFunc(v.doubtful, func(s *series) bool { return s.name.Run == id })
-		r.series = nil
+		r.series = map[frame.Series]*series{}
 	}
 }
+
+// Restorals counts the runs that looked purged, until it turned out that the deletion did not name
+// them. What sources said of them meanwhile was passed over, so each must say everything again.
+func (v *View) Restorals() uint64 { return v.restorals }
 
 // Expect says that these outputs are committed, and so should exist.
 func (v *View) Expect(name frame.Series, outputs frame.Set) {
@@ -235,10 +253,10 @@ func (v *View) series(name frame.Series) *series {
 	return &series{}
 }
 
-// touch is for changing a series. It returns nil if the run was deleted.
+// touch is for changing a series. It returns nil if the run was purged.
 func (v *View) touch(name frame.Series) *series {
 	r := v.run(name.Run)
-	if r.record.Deleted != 0 {
+	if r.record.Purged() {
 		return nil
 	}
 	s := r.series[name]

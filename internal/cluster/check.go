@@ -78,6 +78,7 @@ func (c checker) settings() {
 	c.must(config.Deadline > 0, "deadline", "must be more than 0")
 	c.must(config.ScrubPeriod > 0, "scrub_period", "must be more than 0")
 	c.must(config.StoreGrace > 0, "store_grace", "must be more than 0")
+	c.must(config.DeleteGrace > 0, "delete_grace", "must be more than 0")
 	for _, name := range slices.Sorted(maps.Keys(config.Programs)) {
 		command := config.Programs[name].Command
 		c.name("programs."+name, name)

@@ -40,6 +40,8 @@ type Config struct {
 	ScrubPeriod time.Duration `yaml:"scrub_period,omitempty"`
 	// StoreGrace is how long a store may be silent before its site replaces its copies.
 	StoreGrace time.Duration `yaml:"store_grace,omitempty"`
+	// DeleteGrace is how long the deletion of a run can be undone, before its copies are removed.
+	DeleteGrace time.Duration `yaml:"delete_grace,omitempty"`
 
 	// Programs are all that workers will run, by name. The prompt pass runs "prompt".
 	Programs map[string]Program `yaml:"programs,omitempty"`
@@ -127,6 +129,7 @@ func Defaults() *Config {
 		Deadline:    15 * time.Minute,
 		ScrubPeriod: 30 * 24 * time.Hour,
 		StoreGrace:  10 * time.Minute,
+		DeleteGrace: 24 * time.Hour,
 	}
 }
 

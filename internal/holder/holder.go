@@ -209,7 +209,7 @@ func (h *Holder) Run(run uint64) catalog.RunRecord {
 
 // Create begins a copy, unless its run was deleted.
 func (h *Holder) Create(key frame.Key, size int64) (*disk.Writer, error) {
-	if h.Run(key.Run).Deleted != 0 {
+	if h.Run(key.Run).Purged() {
 		return nil, wire.Errorf(http.StatusGone, "run %d was deleted", key.Run)
 	}
 	return h.Disk.Create(key, size)
@@ -221,7 +221,7 @@ func (h *Holder) Purge() error {
 	deleted := map[uint64]bool{}
 	notes := map[string][]byte{}
 	for s := range h.Disk.Holdings() {
-		if h.Run(s.Run).Deleted != 0 {
+		if h.Run(s.Run).Purged() {
 			deleted[s.Run], notes[notePrefix+s.String()] = true, nil
 		}
 	}

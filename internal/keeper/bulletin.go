@@ -23,6 +23,7 @@ type bulletin struct {
 }
 
 // readable is the frames of a raw series that the site can read, and the stores that have them.
+// Those beyond the end of their run are left out, as are those of a deleted run, so that nobody processes them.
 type readable struct {
 	frames frame.Set
 	stores []catalog.Holder
@@ -62,6 +63,11 @@ func (b *bulletin) postReadable(view *catalog.View, name frame.Series) bool {
 	}
 	for _, h := range now.stores { // last, since they are scattered, and seldom add anything
 		now.frames = now.frames.Union(h.Marked[frame.Extra])
+	}
+	if run, _ := view.Run(name.Run); run.Deleted() {
+		now.frames = nil
+	} else if run.Ended {
+		now.frames = now.frames.Intersect(frame.Span(0, run.Frames))
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -30,11 +30,19 @@ const (
 
 type edition struct {
 	version        uint64
-	ended          bool
+	end            runEnd
 	made           time.Time
 	reuse          time.Duration
 	plain, gzipped []byte
 }
+
+// A runEnd is what a client may just have changed, and so must see at once.
+type runEnd struct {
+	ended  bool
+	frames uint32
+}
+
+func endOf(record catalog.RunRecord) runEnd { return runEnd{record.Ended, record.Frames} }
 
 type catalogCache struct {
 	making sync.Mutex
@@ -72,7 +80,7 @@ func (k *keeper) edition(run uint64) (*edition, error) {
 
 	asked := time.Now()
 	latest := func(grace time.Duration) *edition {
-		if e := cache.latest.Load(); e != nil && e.ended == record.Ended {
+		if e := cache.latest.Load(); e != nil && e.end == endOf(record) {
 			if age := asked.Sub(e.made); age < e.reuse+grace || e.version >= version && age < maxEditionAge {
 				return e
 			}
@@ -103,7 +111,7 @@ func (k *keeper) edition(run uint64) (*edition, error) {
 func (k *keeper) makeEdition(run uint64) (e *edition, err error) {
 	k.mu.Lock()
 	record, version := k.view.Run(run)
-	e = &edition{version: version, ended: record.Ended, made: time.Now()}
+	e = &edition{version: version, end: endOf(record), made: time.Now()}
 	c := client.Catalog{Site: k.Self.Location, Run: run, AsOf: wallTime(k.view.AsOf(run)), Ended: record.Ended, Settled: k.view.Settled(run)}
 	names := k.rawSeries(run)
 	summaries := make([]*catalog.Summary, len(names))

@@ -52,6 +52,7 @@ type keeper struct {
 	bulletin     *bulletin
 	keepers      atomic.Pointer[[]*cluster.Node] // those of the site that are up; changed under mu
 	outputLosses atomic.Pointer[[]uint64]        // the view's, so that listing results seldom needs mu
+	restorals    atomic.Uint64                   // the view's, likewise
 	announced    atomic.Pointer[map[*cluster.Node]announcement]
 
 	checkup checkup
@@ -137,6 +138,7 @@ func (k *keeper) change(apply func()) {
 	k.mu.Lock()
 	apply()
 	k.outputLosses.Store(new(k.view.OutputLosses()))
+	k.restorals.Store(k.view.Restorals())
 	for _, name := range k.view.Changed() {
 		if name.Raw() {
 			k.unposted[name] = struct{}{}

@@ -26,6 +26,7 @@ func (k *keeper) getOverview(w http.ResponseWriter, r *http.Request, _ target) e
 	run, view := numbers[0], frame.Range{From: uint32(numbers[1]), To: uint32(numbers[2])}
 
 	overview := web.Overview{Status: k.judged()}
+	overview.Status.Runs = firstPage(overview.Status.Runs)
 	k.checkup.mu.Lock()
 	overview.History = k.checkup.monitor.History(query.Get("history") == "long")
 	k.checkup.mu.Unlock()

@@ -138,11 +138,11 @@ func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error)
 	if _, known := k.Config.Programs[p.Program]; !known {
 		return p, wire.Errorf(http.StatusBadRequest, "%.80q is not one of the cluster's programs: %v", p.Program, slices.Sorted(maps.Keys(k.Config.Programs)))
 	}
-	streams := append(k.Config.Streams(), k.runRecord(t.Run).Streams...)
+	streams := k.streamsOf(t.Run)
 	p.Streams = slices.Compact(slices.Sorted(slices.Values(spec.Streams)))
 	for _, stream := range p.Streams {
 		if !slices.Contains(streams, stream) {
-			return p, wire.Errorf(http.StatusBadRequest, "there is no stream %.80q", stream)
+			return p, wire.Errorf(http.StatusBadRequest, "run %d has no stream %.80q", t.Run, stream)
 		}
 	}
 	for _, r := range spec.Frames {

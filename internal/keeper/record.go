@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -59,12 +60,14 @@ func (k *keeper) record(ctx context.Context) {
 		maps.Copy(r.due, r.later)
 		r.later, r.laterAt = map[frame.Series]struct{}{}, time.Now().Add(recordOutputsEvery)
 	}
-	batches := map[*cluster.Node][]catalog.SeriesRecord{}
+	batches, sizes := map[*cluster.Node][]catalog.SeriesRecord{}, map[*cluster.Node]int{}
 	for name := range k.recorder.due {
 		lacking := k.view.Lacking(name, stores)
 		for _, store := range lacking {
-			if !k.recorder.writing[store] && len(batches[store]) < recordBatch {
-				batches[store] = append(batches[store], catalog.SeriesRecord{Series: name, Record: k.view.Record(name)})
+			if !k.recorder.writing[store] && len(batches[store]) < recordBatch && sizes[store] < catalog.PageBytes {
+				record := catalog.SeriesRecord{Series: name, Record: k.view.Record(name)}
+				batches[store] = append(batches[store], record)
+				sizes[store] += record.Size()
 			}
 		}
 		if len(lacking) == 0 || !k.mine(name) {
@@ -89,19 +92,18 @@ func (k *keeper) note(ctx context.Context, to *cluster.Node, records catalog.Rec
 	})
 }
 
-// tendRuns settles runs, spreads their records, and has the ledger forget those that are deleted.
+// tendRuns moves runs on in their lives, spreads their records, and has the ledger forget those that are purged.
 func (k *keeper) tendRuns(ctx context.Context) {
 	for clock.Sleep(ctx, tendEvery) {
-		var deleted []uint64
+		var purged []uint64
 		k.change(func() {
 			if !k.current() || (*k.keepers.Load())[0] != k.Self {
 				return
 			}
+			k.view.TendRuns(time.Now(), rand.Uint64)
 			for _, run := range k.view.Runs() {
-				if record, _ := k.view.Run(run); record.Deleted != 0 {
-					deleted = append(deleted, run)
-				} else if !record.Settled && k.view.Settled(run) {
-					k.view.MergeRun(run, catalog.RunRecord{Settled: true})
+				if record, _ := k.view.Run(run); record.Purged() {
+					purged = append(purged, run)
 				}
 			}
 			for _, s := range k.view.Sources() {
@@ -112,7 +114,7 @@ func (k *keeper) tendRuns(ctx context.Context) {
 				}
 			}
 		})
-		for _, run := range deleted {
+		for _, run := range purged {
 			if len(k.book.Passes(run)) > 0 && k.book.Problem() == nil {
 				if err := k.book.Forget(ctx, run); err != nil {
 					k.Log.Warn("cannot yet remove a deleted run from the ledger", "run", run, "error", err)
@@ -124,7 +126,8 @@ func (k *keeper) tendRuns(ctx context.Context) {
 
 // recordRun makes a run's record durable: in two locations if they can be reached,
 // and in any case on one machine. It needs no ledger, so a run can begin in an outage.
-func (k *keeper) recordRun(ctx context.Context, run uint64, record catalog.RunRecord) error {
+// It returns the number of locations.
+func (k *keeper) recordRun(ctx context.Context, run uint64, record catalog.RunRecord) (int, error) {
 	records := catalog.Records{Runs: map[uint64]catalog.RunRecord{run: record}}
 	sources := k.view.Sources()
 	written := make(chan string, len(sources)) // the location, or "" for a failure
@@ -149,36 +152,28 @@ func (k *keeper) recordRun(ctx context.Context, run uint64, record catalog.RunRe
 		case <-enough:
 			left = 0
 		case <-ctx.Done():
-			return ctx.Err()
+			return 0, ctx.Err()
 		}
 	}
 	if len(locations) == 0 {
-		return wire.Errorf(http.StatusServiceUnavailable, "no store or buffer could record run %d", run)
+		return 0, wire.Errorf(http.StatusServiceUnavailable, "no store or buffer could record run %d", run)
 	}
 	k.change(func() { k.view.MergeRun(run, record) })
-	return nil
+	return len(locations), nil
 }
 
-// recall tells a buffer the history of its streams.
-func (k *keeper) recall(ctx context.Context, from wire.Peer, _ protocol.Done) (catalog.Records, error) {
-	records := catalog.Records{Runs: map[uint64]catalog.RunRecord{}}
+// recall tells a buffer a page of the history of its streams.
+func (k *keeper) recall(ctx context.Context, from wire.Peer, req protocol.RecallRequest) (protocol.Recalled, error) {
 	buffer := k.Config.Node(from.Name)
 	if buffer == nil {
-		return records, wire.Errorf(http.StatusNotFound, "%s is not in this keeper's cluster file", from.Name)
+		return protocol.Recalled{}, wire.Errorf(http.StatusNotFound, "%s is not in this keeper's cluster file", from.Name)
 	}
 	if err := await(ctx, k.viewReady); err != nil {
-		return records, err
+		return protocol.Recalled{}, err
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	for _, run := range k.view.Runs() {
-		records.Runs[run], _ = k.view.Run(run)
-		for _, stream := range buffer.Streams {
-			name := frame.Series{Run: run, Stream: stream}
-			if record := k.view.Record(name); !record.Equal(catalog.Record{}) {
-				records.Series = append(records.Series, catalog.SeriesRecord{Series: name, Record: record})
-			}
-		}
-	}
-	return records, nil
+	var page protocol.Recalled
+	page.Records, page.Before = k.view.History(buffer.Streams, req.Before)
+	return page, nil
 }

@@ -30,7 +30,9 @@ func (k *keeper) route() {
 	k.handle("GET "+run, auth.Read, k.viewReady, k.vouched(k.getRun))
 	k.handle("PUT "+run, auth.Control, k.viewReady, k.openRun)
 	k.handle("POST "+run+"/end", auth.Control, k.viewReady, k.endRun)
+	k.handle("POST "+run+"/reopen", auth.Control, k.viewReady, k.reopenRun)
 	k.handle("DELETE "+run, auth.Admin, k.ready, k.deleteRun)
+	k.handle("POST "+run+"/undelete", auth.Admin, k.viewReady, k.undeleteRun)
 	k.handle("GET "+run+"/catalog", auth.Read, k.viewReady, k.vouched(k.getCatalog))
 	k.handle("GET "+run+frames, auth.Read, k.viewReady, k.listFrames)
 	k.handle("GET "+run+one, auth.Read, k.viewReady, k.redirect)
@@ -51,8 +53,8 @@ func (k *keeper) handle(pattern string, scope auth.Scope, ready func() error, an
 		if err := await(r.Context(), ready); err != nil {
 			return err
 		}
-		// A deleted run leaves its record, and nothing else.
-		if r.PathValue("run") != "" && r.Pattern != "GET /v1/runs/{run}" && r.Method != http.MethodDelete && k.runRecord(t.Run).Deleted != 0 {
+		// Of a deleted run, clients see only its record.
+		if r.PathValue("run") != "" && r.Pattern != "GET /v1/runs/{run}" && scope != auth.Admin && k.runRecord(t.Run).Deleted() {
 			return wire.Errorf(http.StatusGone, "run %d was deleted", t.Run)
 		}
 		return answer(w, r, t)

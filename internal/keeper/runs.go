@@ -1,7 +1,10 @@
 package keeper
 
 import (
+	"encoding/json"
+	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
@@ -38,6 +41,36 @@ func (k *keeper) runRecord(run uint64) catalog.RunRecord {
 	return record
 }
 
+// begunRecord is runRecord for a request that may be the first news of its run.
+func (k *keeper) begunRecord(run uint64) catalog.RunRecord {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.view.Begun(run, rand.Uint64())
+}
+
+func (k *keeper) nextSequence() uint64 {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.view.NextSequence()
+}
+
+// liveRun is the run that the detector is taking, or else took last.
+func (k *keeper) liveRun() (run uint64, ok bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.view.Live(time.Now())
+}
+
+// streamsOf lists a run's streams, whatever the cluster file says by now.
+func (k *keeper) streamsOf(run uint64) (streams []string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, name := range k.rawSeries(run) {
+		streams = append(streams, name.Stream)
+	}
+	return streams
+}
+
 func (k *keeper) openRun(w http.ResponseWriter, r *http.Request, t target) error {
 	var spec client.RunSpec
 	if err := wire.ReadJSON(r, &spec); err != nil {
@@ -50,8 +83,12 @@ func (k *keeper) openRun(w http.ResponseWriter, r *http.Request, t target) error
 	if err := checkParameters(spec.Parameters); err != nil {
 		return err
 	}
-	record, status := k.runRecord(t.Run), http.StatusOK
+	record, status := k.begunRecord(t.Run), http.StatusOK
+	if record.Ended {
+		return wire.Errorf(http.StatusConflict, "run %d has ended, with %d frames a stream: choose a new number, or reopen it if it was ended by mistake", t.Run, record.Frames)
+	}
 	if record.Opened == 0 {
+		record.Sequence = k.nextSequence() // a stray frame may have begun it long ago
 		record.Opened, record.Period, record.Parameters = clock.Now().UnixMilli(), period, spec.Parameters
 		status = http.StatusCreated
 	}
@@ -61,47 +98,8 @@ func (k *keeper) openRun(w http.ResponseWriter, r *http.Request, t target) error
 	return k.changeRun(w, r, t.Run, record, status)
 }
 
-func (k *keeper) endRun(w http.ResponseWriter, r *http.Request, t target) error {
-	var end struct {
-		Frames *uint32 `json:"frames"`
-	}
-	if err := wire.ReadJSON(r, &end); err != nil {
-		return err
-	}
-	if end.Frames == nil {
-		return wire.Errorf(http.StatusBadRequest, `say how many frames each stream has: {"frames": N}`)
-	}
-	record := k.runRecord(t.Run)
-	if !record.Ended {
-		record.Ended, record.Frames, record.Streams = true, *end.Frames, slices.Sorted(slices.Values(k.Config.Streams()))
-	}
-	if record.Frames != *end.Frames {
-		return wire.Errorf(http.StatusConflict, "run %d has already ended, with %d frames", t.Run, record.Frames)
-	}
-	return k.changeRun(w, r, t.Run, record, http.StatusOK)
-}
-
-func (k *keeper) deleteRun(w http.ResponseWriter, r *http.Request, t target) error {
-	run, err := k.summary(t.Run)
-	if err != nil {
-		return err
-	}
-	record := k.runRecord(t.Run)
-	if record.Deleted == 0 {
-		if !run.Settled {
-			return wire.Errorf(http.StatusConflict, "run %d is open, or has frames that are neither saved nor lost", t.Run)
-		}
-		if i := slices.IndexFunc(run.Passes, func(p client.Pass) bool { return !p.Complete }); i >= 0 {
-			return wire.Errorf(http.StatusConflict, "pass %s over run %d is not complete", run.Passes[i].Name, t.Run)
-		}
-		record.Deleted = clock.Now().UnixMilli()
-		k.Log.Warn("deleting a run", "run", t.Run, "frames", run.Saved, "client", r.RemoteAddr)
-	}
-	return k.changeRun(w, r, t.Run, record, http.StatusOK)
-}
-
 func (k *keeper) changeRun(w http.ResponseWriter, r *http.Request, id uint64, record catalog.RunRecord, status int) error {
-	if err := k.recordRun(r.Context(), id, record); err != nil {
+	if _, err := k.recordRun(r.Context(), id, record); err != nil {
 		return err
 	}
 	run, err := k.summary(id)
@@ -111,10 +109,10 @@ func (k *keeper) changeRun(w http.ResponseWriter, r *http.Request, id uint64, re
 	return wire.WriteJSON(w, status, run)
 }
 
-// rawSeries lists a run's streams: until it has ended, all that the cluster has. The caller holds mu.
+// rawSeries lists a run's streams: the cluster's, until the run has recorded its own. The caller holds mu.
 func (k *keeper) rawSeries(run uint64) []frame.Series {
 	names := k.view.Series(run, "")
-	if record, _ := k.view.Run(run); !record.Ended {
+	if record, _ := k.view.Run(run); len(record.Streams) == 0 {
 		for _, stream := range k.Config.Streams() {
 			names = append(names, frame.Series{Run: run, Stream: stream})
 		}
@@ -146,18 +144,55 @@ func (k *keeper) getRun(w http.ResponseWriter, _ *http.Request, t target) error 
 	return wire.WriteJSON(w, http.StatusOK, run)
 }
 
-func (k *keeper) getRuns(w http.ResponseWriter, _ *http.Request, _ target) error {
-	return wire.WriteJSON(w, http.StatusOK, k.summaries())
-}
-
-// summaries sums up every run, the newest first.
-func (k *keeper) summaries() []client.Run {
+// getRuns lists the runs, the highest number first. It answers with one page of them, and
+// links to the next: that of the numbers below `before`.
+func (k *keeper) getRuns(w http.ResponseWriter, r *http.Request, _ target) error {
 	k.mu.Lock()
 	ids := k.view.Runs()
 	k.mu.Unlock()
+	if r.URL.Query().Has("before") {
+		before, err := frame.ParseRun(r.URL.Query().Get("before"))
+		if err != nil {
+			return wire.Errorf(http.StatusBadRequest, "before: %w", err)
+		}
+		below, _ := slices.BinarySearch(ids, before)
+		ids = ids[:below]
+	}
+	slices.Reverse(ids)
+	page := firstPage(k.summariesOf(ids))
+	if len(page) < len(ids) {
+		w.Header().Set("Link", fmt.Sprintf(`</v1/runs?before=%d>; rel="next"`, page[len(page)-1].Run))
+	}
+	return wire.WriteJSON(w, http.StatusOK, page)
+}
+
+// firstPage is as many runs as fit one answer, and at least one if there are any.
+func firstPage(runs []client.Run) []client.Run {
+	room := catalog.PageBytes
+	for i, run := range runs {
+		if room <= 0 {
+			return runs[:i]
+		}
+		text, _ := json.Marshal(run) // it is strings and numbers
+		room -= len(text)
+	}
+	return runs
+}
+
+// summaries sums up every run that is not deleted, the newest first.
+func (k *keeper) summaries() []client.Run {
+	k.mu.Lock()
+	ids := k.view.NewestFirst(time.Now())
+	k.mu.Unlock()
+	return k.summariesOf(ids)
+}
+
+func (k *keeper) summariesOf(ids []uint64) []client.Run {
+	live, _ := k.liveRun()
 	runs := []client.Run{}
-	for _, id := range slices.Backward(ids) {
+	for _, id := range ids {
 		if run, err := k.summary(id); err == nil {
+			run.Live = id == live && run.Deleted.IsZero()
 			runs = append(runs, run)
 		}
 	}
@@ -171,7 +206,7 @@ func (k *keeper) summary(id uint64) (client.Run, error) {
 	a := k.answersFor(id)
 	if a.version == 0 {
 		k.mu.Unlock()
-		return client.Run{}, wire.Errorf(http.StatusNotFound, "%s has not heard of run %d", k.Self.Location, id)
+		return client.Run{}, k.unheardOf(id)
 	}
 	if a.run == nil {
 		a.run = k.sumUp(id)
@@ -193,8 +228,12 @@ func (k *keeper) sumUp(id uint64) *client.Run {
 	record, _ := k.view.Run(id)
 	here, there := k.Self.Location, k.Config.OtherSite(k.Self.Location)
 	run := &client.Run{
-		Run: id, Opened: milliTime(record.Opened), Deleted: milliTime(record.Deleted), Ended: record.Ended, Settled: k.view.Settled(id),
+		Run: id, Opened: milliTime(record.Opened), Ended: record.Ended, Frames: record.Frames, Settled: k.view.Settled(id),
 		Owed: map[string]int{here: 0, there: 0}, OwedBytes: map[string]int64{here: 0, there: 0}, Passes: []client.Pass{},
+	}
+	if record.Deleted() {
+		run.Deleted, run.Purged = milliTime(record.Deletion.At), record.Purged()
+		run.GraceSeconds = record.Deletion.GraceLeft().Seconds()
 	}
 	if record.Period != 0 {
 		run.Period = record.Period.String()
@@ -202,10 +241,11 @@ func (k *keeper) sumUp(id uint64) *client.Run {
 	for _, name := range k.view.Series(id, "") {
 		s := k.view.Summary(name)
 		run.Known += int(s.Known)
-		run.Saved += s.Saved.Len()
-		run.Held += s.Held.Len()
-		run.Buffered += s.Buffered.Len()
-		run.Lost += s.Lost.Len()
+		run.Saved += s.Saved.Minus(s.BeyondEnd).Len()
+		run.Held += s.Held.Minus(s.BeyondEnd).Len()
+		run.Buffered += s.Buffered.Minus(s.BeyondEnd).Len()
+		run.Lost += s.Lost.Minus(s.BeyondEnd).Len()
+		run.BeyondEnd += s.BeyondEnd.Len()
 		exists := k.view.Record(name).Seen.Minus(s.Lost)
 		for site, has := range map[string]frame.Set{here: s.Here, there: s.There} {
 			owed := exists.Minus(has).Len()
@@ -213,7 +253,7 @@ func (k *keeper) sumUp(id uint64) *client.Run {
 			run.OwedBytes[site] += int64(owed) * s.MeanSize
 		}
 	}
-	if record.Deleted == 0 {
+	if !record.Deleted() {
 		for _, pass := range k.passes(id) {
 			run.Passes = append(run.Passes, k.progress(pass))
 		}

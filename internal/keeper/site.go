@@ -33,6 +33,8 @@ func (s site) Holders(key frame.Key) (stores []*cluster.Node) {
 
 func (s site) Homes(key frame.Key) []*cluster.Node { return s.homes(key, s.Self.Location) }
 
+func (s site) Streams(run uint64) []string { return s.streamsOf(run) }
+
 func (s site) Keepers() []*cluster.Node { return *s.keepers.Load() }
 
 func (s site) Prompt(run uint64) (map[string]string, bool) {

@@ -25,7 +25,7 @@ const (
 
 func (k *keeper) getStatus(w http.ResponseWriter, _ *http.Request, _ target) error {
 	status := k.status()
-	status.Health = k.judged().Health
+	status.Runs, status.Health = firstPage(status.Runs), k.judged().Health
 	return wire.WriteJSON(w, http.StatusOK, status)
 }
 
@@ -36,8 +36,8 @@ func (k *keeper) status() client.Status {
 	}
 	for i, run := range k.summaries() {
 		owed := run.Owed[k.Config.Sites[0]] + run.Owed[k.Config.Sites[1]]
-		unfinished := !run.Settled || owed > 0 || slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return !p.Complete })
-		if run.Deleted.IsZero() && (i < recentRuns || unfinished) {
+		unfinished := !run.Settled || owed > 0 || run.BeyondEnd > 0 || slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return !p.Complete })
+		if i < recentRuns || unfinished {
 			status.Runs = append(status.Runs, run)
 		}
 	}

@@ -117,7 +117,7 @@ func (k *keeper) runEntries(context.Context, target) (entries []entry, _ error) 
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for _, run := range k.view.Runs() {
-		if record, _ := k.view.Run(run); record.Deleted == 0 {
+		if record, _ := k.view.Run(run); !record.Deleted() {
 			entries = append(entries, entry{name: fmt.Sprint(run), modified: milliTime(record.Opened)})
 		}
 	}

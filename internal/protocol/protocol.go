@@ -40,7 +40,7 @@ var (
 	Digest = method[Selection, frame.Sum]("digest", cluster.Keeper)
 	Decide = method[[]frame.Copy, Done]("decide", cluster.Keeper)
 	Drop   = method[DropRequest, Done]("drop", cluster.Keeper)
-	Recall = method[Done, catalog.Records]("recall", cluster.Buffer)
+	Recall = method[RecallRequest, Recalled]("recall", cluster.Buffer)
 	Lookup = method[frame.Key, []frame.Copy]("lookup", cluster.Buffer)
 	Hello  = method[uint64, uint64]("hello", cluster.Buffer, cluster.Store, cluster.Keeper)
 )
@@ -88,6 +88,19 @@ type Taken struct {
 type WatchRequest struct {
 	_             struct{} `cbor:",toarray"`
 	Boot, Version uint64
+}
+
+// A RecallRequest asks for a page of the history of the caller's streams.
+type RecallRequest struct {
+	// Before is 0 for the first page, and otherwise what the last page said.
+	Before uint64 `cbor:"1,keyasint,omitempty"`
+}
+
+// Recalled answers a RecallRequest.
+type Recalled struct {
+	Records catalog.Records `cbor:"1,keyasint"`
+	// Before is 0 on the last page. Otherwise the runs with lower numbers are still to come.
+	Before uint64 `cbor:"2,keyasint,omitempty"`
 }
 
 // A StatRequest asks for the copies of a key.

@@ -37,6 +37,8 @@ type Site interface {
 	Secure(ctx context.Context, output frame.Copy, at *cluster.Node) error
 	// Keepers is this site's live keepers, this one included, in the file's order.
 	Keepers() []*cluster.Node
+	// Streams is a run's streams, which may not be those of today's cluster file.
+	Streams(run uint64) []string
 	// Prompt is what a run was opened with. A run may never be opened.
 	Prompt(run uint64) (parameters map[string]string, opened bool)
 }
@@ -59,7 +61,6 @@ type Desk struct {
 	node    *node.Node
 	site    Site
 	book    Book
-	streams []string
 	kick    chan struct{}
 	calls   sync.WaitGroup // those to the ledger and the stores that are under way
 	summary atomic.Pointer[summary]
@@ -89,14 +90,14 @@ func New(n *node.Node, site Site, book Book) (*Desk, error) {
 		return nil, err
 	}
 	d := &Desk{
-		node: n, site: site, book: book, streams: n.Config.Streams(),
+		node: n, site: site, book: book,
 		kick:      make(chan struct{}, 1),
 		changed:   map[frame.Series]struct{}{},
 		polls:     map[dispatch.WorkerID]chan struct{}{},
 		beginning: map[uint64]bool{},
 	}
 	d.table = dispatch.New(dispatch.Config{
-		Name: strings.ToLower(rand.Text()[:6]), LeaseKey: key, Streams: d.streams, Deadline: n.Config.Deadline, Facts: d.facts,
+		Name: strings.ToLower(rand.Text()[:6]), LeaseKey: key, Streams: n.Config.Streams(), Deadline: n.Config.Deadline, Facts: d.facts,
 	})
 	d.summary.Store(&summary{})
 	d.metrics = newMetrics(n.Metrics, d.summary.Load)
@@ -183,7 +184,7 @@ func (d *Desk) seat() dispatch.Seat {
 func (d *Desk) refresh(ctx context.Context, now time.Time, s frame.Series) {
 	switch {
 	case s.Stream == "":
-		for _, s.Stream = range d.streams {
+		for _, s.Stream = range d.site.Streams(s.Run) {
 			d.refresh(ctx, now, s)
 		}
 	case s.Raw():

@@ -1,0 +1,79 @@
+package keeper
+
+import (
+	"net/http"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// endRun records a run's length, or corrects it.
+func (k *keeper) endRun(w http.ResponseWriter, r *http.Request, t target) error {
+	var body struct {
+		client.RunEnd
+		Frames *uint32 `json:"frames"` // to tell 0 from none
+	}
+	if err := wire.ReadJSON(r, &body); err != nil {
+		return err
+	}
+	if body.Frames == nil {
+		return wire.Errorf(http.StatusBadRequest, `say how many frames each stream has: {"frames": N}`)
+	}
+	end := body.RunEnd
+	end.Frames = *body.Frames
+
+	err := k.checkEnd(t.Run, end)
+	if err != nil && end.Check {
+		// The end may have overtaken the last frames, or the news of them.
+		err = await(r.Context(), func() error { return k.checkEnd(t.Run, end) })
+	}
+	if err != nil {
+		return err
+	}
+	record := k.begunRecord(t.Run)
+	if record.Ended && record.Frames != end.Frames {
+		k.Log.Warn("correcting the length of a run", "run", t.Run, "from", record.Frames, "to", end.Frames, "client", r.RemoteAddr)
+	}
+	return k.changeRun(w, r, t.Run, record.WithEnd(end.Frames), http.StatusOK)
+}
+
+// checkEnd compares an end with what the site has seen. One that is too short is certainly wrong.
+// One that is too long may be right, since the last frames may be lost, late or out of this
+// site's hearing, so it is refused only to a client that has asked for the check.
+func (k *keeper) checkEnd(run uint64, end client.RunEnd) error {
+	k.mu.Lock()
+	record, version := k.view.Run(run)
+	longest := k.view.Longest(run)
+	k.mu.Unlock()
+	switch {
+	case end.Force || record.Ended && record.Frames == end.Frames:
+		return nil
+	case record.Ended && !end.Check:
+		return wire.Errorf(http.StatusConflict, "run %d has already ended, with %d frames a stream", run, record.Frames)
+	case version == 0 && end.Check:
+		return k.unheardOf(run)
+	case end.Frames < longest:
+		return wire.Errorf(http.StatusConflict, "run %d cannot end with %d frames a stream, since its longest stream has %d. "+
+			"If the later frames were sent by mistake, force the end: they are then kept, but not processed", run, end.Frames, longest)
+	case end.Frames > longest && end.Check:
+		return wire.Errorf(http.StatusConflict, "the longest stream of run %d has %d frames, not %d, as far as %s has heard. "+
+			"If %[3]d is right, force the end: frames that never arrive are then recorded as lost", run, longest, end.Frames, k.Self.Location)
+	}
+	return nil
+}
+
+// reopenRun withdraws a run's end.
+func (k *keeper) reopenRun(w http.ResponseWriter, r *http.Request, t target) error {
+	if _, err := k.summary(t.Run); err != nil {
+		return err
+	}
+	record := k.begunRecord(t.Run)
+	if record.Ended {
+		k.Log.Warn("reopening a run", "run", t.Run, "frames", record.Frames, "client", r.RemoteAddr)
+	}
+	return k.changeRun(w, r, t.Run, record.WithoutEnd(), http.StatusOK)
+}
+
+func (k *keeper) unheardOf(run uint64) error {
+	return wire.Errorf(http.StatusNotFound, "%s has not heard of run %d", k.Self.Location, run)
+}
