@@ -174,7 +174,9 @@ func (s *shift) serials() map[string]string {
 }
 
 func TestADeletedRunNeverComesBack(t *testing.T) {
-	s := newShift(t, shiftShape())
+	shape := shiftShape()
+	shape.Tune = func(c *cluster.Config) { c.DeleteGrace = time.Millisecond }
+	s := newShift(t, shape)
 	workers := s.Config.Select("", cluster.Worker)
 	// The run is large enough that a store gives its room back at once.
 	const doomed, deleteIt = 100, "run delete 100"
