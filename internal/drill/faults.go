@@ -51,7 +51,9 @@ func (d *drill) playFault(ctx context.Context, index int, f scenario.Fault) erro
 	d.say("%s %s", f.Do, brief(effect.Hit))
 	for _, name := range effect.Hit {
 		if n := d.rig.Cluster.Config.Node(name); n != nil {
-			played.Struck = append(played.Struck, history.Node{Name: n.Name, Location: n.Location, Role: n.Role, Streams: n.Streams})
+			played.Struck = append(played.Struck, history.Node{
+				Name: n.Name, Location: n.Location, Role: n.Role, Streams: n.Streams, Disks: effect.Disks[name],
+			})
 		}
 	}
 	for _, key := range effect.Corrupted {

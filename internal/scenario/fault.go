@@ -3,6 +3,7 @@ package scenario
 import (
 	"cmp"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -31,6 +32,8 @@ const (
 	Corrupt   Kind = "corrupt"
 	FillDisk  Kind = "fill_disk"
 	SlowDisk  Kind = "slow_disk"
+	FailDisk  Kind = "fail_disk"
+	HangDisk  Kind = "hang_disk"
 
 	Preempt   Kind = "preempt"
 	Grow      Kind = "grow"
@@ -50,6 +53,10 @@ const (
 	// Control is every process that is not a buffer, a store or a worker.
 	Control cluster.Role = "control"
 )
+
+// WindDown is how long after a hung disk recovers a process that had given up
+// on it may take to end. It cannot end while one of its writes is waiting.
+const WindDown = 5 * time.Second
 
 // A Target is a location, or one role in it, or the Leader or the Detector.
 type Target struct {
@@ -82,6 +89,7 @@ type Fault struct {
 	Targets []Target
 	Count   int     // 0 if not given
 	Share   float64 // 0 if not given
+	Disks   int     // of each machine; 0 for all
 
 	To     float64       // sag, lossy: a share. slow_disk: bytes a second
 	From   []Target      // cut: the other side; everyone else if empty
@@ -124,12 +132,25 @@ func Draw[T any](f Fault, candidates []T) []T {
 	return drawn
 }
 
+// DrawDisks picks which of a machine's disks the fault strikes, afresh for each machine.
+func (f Fault) DrawDisks(machine string, disks int) []int {
+	all := make([]int, disks)
+	for i := range all {
+		all[i] = i
+	}
+	return Draw(Fault{Seed: f.Seed ^ uint64(crc32.ChecksumIEEE([]byte(machine))), Count: f.Disks}, all)
+}
+
 func (f Fault) String() string {
 	names := make([]string, len(f.Targets))
 	for i, t := range f.Targets {
 		names[i] = t.String()
 	}
-	return fmt.Sprintf("%s %s", f.Do, strings.Join(names, ", "))
+	text := fmt.Sprintf("%s %s", f.Do, strings.Join(names, ", "))
+	if f.Disks > 0 {
+		text += fmt.Sprintf(" (disks: %d)", f.Disks)
+	}
+	return text
 }
 
 // maxRepeats bounds what one line of a file can expand to.
@@ -186,7 +207,7 @@ func (s *Scenario) readFault(m mapping) Fault {
 	case Cut:
 		f.From = s.readTargets(m.optional("from"))
 		f.OneWay = m.optional("one_way").boolean()
-	case Kill, Pause, PowerLoss, Wipe, Corrupt, FillDisk:
+	case Kill, Pause, PowerLoss, Wipe, Corrupt, FillDisk, FailDisk, HangDisk:
 	case Rollback:
 		f.Age = m.required("age").duration(0, time.Millisecond)
 	case SlowDisk:
@@ -209,6 +230,9 @@ func (s *Scenario) readFault(m mapping) Fault {
 		return f
 	default:
 		do.require(false, "%.40q is not a fault", f.Do)
+	}
+	if f.Is(Wipe, FillDisk, SlowDisk, FailDisk, HangDisk) {
+		f.Disks = m.optional("disks").integer(0, 1)
 	}
 	aims("processes", processes)
 	return f

@@ -221,9 +221,10 @@ type Node struct {
 	Location string       `json:"location"`
 	Role     cluster.Role `json:"role"`
 	Streams  []string     `json:"streams,omitempty"`
+	Disks    []int        `json:"disks,omitempty"` // those struck, if the fault says how many
 }
 
-// A Crash is a process that ended though no fault struck it.
+// A Crash is a process that ended by itself. The judge decides whether a fault gave it cause.
 type Crash struct {
 	Node  string `json:"node"`
 	At    Time   `json:"at"`

@@ -82,8 +82,10 @@ func (r *Rig) prepareCluster(o Options) error {
 	}
 	for _, m := range r.machines {
 		m.Node = r.Cluster.Config.Node(m.Name) // as the node itself will read it
-		if err := os.MkdirAll(m.Dir, 0o755); err != nil {
-			return err
+		for _, dir := range m.DataDirs() {
+			if err := os.MkdirAll(dir, 0o755); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -117,15 +119,16 @@ func (r *Rig) addMachine(n *cluster.Node, grownBy *scenario.Fault) error {
 	}
 	r.machines = append(r.machines, &machine{
 		Node: n, rig: r, host: host, grownBy: grownBy,
-		condition: conditionOf(nil, grownBy != nil), snapshots: map[uint64]*volume.Snapshot{},
+		condition: conditionOf(nil, grownBy != nil), snapshots: map[uint64][]*volume.Snapshot{},
 	})
 	return nil
 }
 
-// mountVolumes gives a volume only to the nodes that a fault may need one for.
-// The others use the host's file system, which is cheaper.
+// mountVolumes gives volumes only to the nodes that have several disks, or that
+// a fault may need one for. The others use the host's file system, which is cheaper.
 func (r *Rig) mountVolumes() error {
-	plain := r.exposedTo(scenario.PowerLoss, scenario.FillDisk, scenario.SlowDisk, scenario.Rollback)
+	exposed := r.exposedTo(scenario.PowerLoss, scenario.FillDisk, scenario.SlowDisk, scenario.FailDisk, scenario.HangDisk, scenario.Rollback)
+	mounted := r.where(func(m *machine) bool { return len(m.DataDirs()) > 1 || slices.Contains(exposed, m) })
 	rolled := r.exposedTo(scenario.Rollback)
 	// The disks of a pool share one journal and one device, so a rollback stalls them all. It must
 	// not reach the nodes of another role or location: a ledger member's would delay the saving of frames.
@@ -146,13 +149,19 @@ func (r *Rig) mountVolumes() error {
 		}
 		r.disks[group(m)+" disks"] = r.mounts.Path(dir)
 	}
-	return each(plain, func(m *machine) (err error) {
+	return each(mounted, func(m *machine) error {
+		images := pool
 		if slices.Contains(rolled, m) {
-			m.volume, err = snapshotPools[group(m)].Mount(m.Dir, volumeSize)
-		} else {
-			m.volume, err = pool.Mount(m.Dir, volumeSize)
+			images = snapshotPools[group(m)]
 		}
-		return err
+		for _, dir := range m.DataDirs() {
+			v, err := images.Mount(dir, volumeSize)
+			if err != nil {
+				return err
+			}
+			m.volumes = append(m.volumes, v)
+		}
+		return nil
 	})
 }
 

@@ -6,15 +6,13 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/scenario"
 )
 
-// A condition is what the faults on one machine add up to. Overlapping faults
+// A condition is what the faults on one machine add up to, apart from its disks. Overlapping faults
 // need no other rule: a node killed twice is down until both are undone.
 type condition struct {
 	joined      bool // it is part of the cluster
 	down        bool
 	paused      bool
 	blackHole   bool
-	diskFull    bool
-	diskRate    int64 // bytes a second; 0 is unlimited
 	clockOffset time.Duration
 }
 
@@ -32,12 +30,6 @@ func conditionOf(faults []scenario.Fault, spare bool) condition {
 			c.paused = true
 		case scenario.BlackHole:
 			c.blackHole = true
-		case scenario.FillDisk:
-			c.diskFull = true
-		case scenario.SlowDisk:
-			if rate := max(int64(f.To), 2); c.diskRate == 0 || rate < c.diskRate { // the kernel's least is 2
-				c.diskRate = rate
-			}
 		case scenario.SkewClock:
 			c.clockOffset += f.Offset
 		default:

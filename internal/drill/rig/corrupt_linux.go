@@ -32,6 +32,7 @@ const (
 type sighting struct {
 	key     frame.Key
 	machine *machine
+	disk    int
 	path    string
 	offset  int64
 }
@@ -44,7 +45,7 @@ func (r *Rig) corrupt(ctx context.Context, f scenario.Fault, candidates []*machi
 		var seen []sighting
 		for _, m := range candidates {
 			if m.Role == cluster.Buffer || m.Role == cluster.Store {
-				seen = append(seen, r.frames.find(m, r.mounts.Path(m.Dir))...)
+				seen = append(seen, r.frames.find(m)...)
 			}
 		}
 		// The order of names on a disk should not decide the draw.
@@ -79,8 +80,11 @@ func (r *Rig) corrupt(ctx context.Context, f scenario.Fault, candidates []*machi
 // set aside may still hold the frame, and only the node knows which copy counts.
 func (f Frames) flipAll(drawn sighting, seen []sighting, random *rand.Rand) (flipped bool) {
 	content := f.Content(drawn.key)
+	m := drawn.machine
+	m.mu.Lock() // so that no disk hangs under the write
+	defer m.mu.Unlock()
 	for _, s := range seen {
-		if s.key == drawn.key && s.machine == drawn.machine && s.flip(content, random) == nil {
+		if s.key == drawn.key && s.machine == m && !m.diskCondition(s.disk).Hung && s.flip(content, random) == nil {
 			flipped = true
 		}
 	}
@@ -92,19 +96,21 @@ func distinct(sorted []sighting) int {
 }
 
 // find reads all the files of a running node, and passes over any that vanish meanwhile.
-func (f Frames) find(m *machine, dir string) []sighting {
+func (f Frames) find(m *machine) []sighting {
 	var seen []sighting
 	buffer := make([]byte, scanChunk+headSize)
-	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() {
+	for disk, dir := range m.DataDirs() {
+		_ = filepath.WalkDir(m.rig.mounts.Path(dir), func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || !entry.Type().IsRegular() {
+				return nil
+			}
+			if file, err := os.Open(path); err == nil {
+				f.scan(file, buffer, func(key frame.Key, offset int64) { seen = append(seen, sighting{key, m, disk, path, offset}) })
+				_ = file.Close()
+			}
 			return nil
-		}
-		if file, err := os.Open(path); err == nil {
-			f.scan(file, buffer, func(key frame.Key, offset int64) { seen = append(seen, sighting{key, m, path, offset}) })
-			_ = file.Close()
-		}
-		return nil
-	})
+		})
+	}
 	return seen
 }
 

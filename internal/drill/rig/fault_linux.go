@@ -25,13 +25,16 @@ func (r *Rig) Apply(ctx context.Context, f scenario.Fault) (Effect, error) {
 		}
 		return unplayable(fmt.Errorf("line %d, %s: %w", f.Line, f, err))
 	}
+	began := time.Now()
 	effect, err := r.apply(ctx, f)
 	undo := effect.Undo
 	effect.Undo = func() error {
-		if undo == nil {
-			return nil
+		if undo != nil {
+			if err := undo(); err != nil {
+				return explain(err)
+			}
 		}
-		return explain(undo())
+		return explain(each(r.machines, func(m *machine) error { return m.restartIfStopped(began) }))
 	}
 	return effect, explain(err)
 }
@@ -54,6 +57,12 @@ func (r *Rig) apply(ctx context.Context, f scenario.Fault) (Effect, error) {
 	effect := Effect{Hit: names(hit), Undo: func() error {
 		return each(hit, func(m *machine) error { return m.remove(f) })
 	}}
+	if f.Disks > 0 {
+		effect.Disks = map[string][]int{}
+		for _, m := range hit {
+			effect.Disks[m.Name] = m.disksStruckBy(f)
+		}
+	}
 	if f.Is(takesDown...) {
 		return effect, r.takeDown(ctx, f, hit)
 	}
@@ -81,16 +90,16 @@ func (r *Rig) takeDown(ctx context.Context, f scenario.Fault, hit []*machine) er
 		}
 		switch f.Do {
 		case scenario.PowerLoss:
-			return m.volume.CutPower()
+			return m.cutPower()
 		case scenario.Wipe:
-			return m.wipe()
+			return m.wipe(f)
 		case scenario.Rollback:
 			return m.restore(f)
 		}
 		return nil
 	})
 	if f.Do == scenario.Rollback {
-		err = errors.Join(err, each(r.machines, func(m *machine) error { return m.dropSnapshot(f) }))
+		err = errors.Join(err, each(r.machines, func(m *machine) error { return m.dropSnapshots(f.Seed) }))
 	}
 	return err
 }

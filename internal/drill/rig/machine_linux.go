@@ -3,6 +3,7 @@ package rig
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -29,8 +30,8 @@ type machine struct {
 	grownBy *scenario.Fault
 
 	mu        sync.Mutex
-	volume    *volume.Volume              // nil if no fault needs one
-	snapshots map[uint64]*volume.Snapshot // by their rollback's seed
+	volumes   []*volume.Volume              // one for each disk, or none if it uses the host's
+	snapshots map[uint64][]*volume.Snapshot // of each volume, by their rollback's seed
 	faults    []scenario.Fault
 	condition condition
 	process   *process // nil while it should be down; kept if it crashes
@@ -63,13 +64,17 @@ func (m *machine) add(f scenario.Fault) error {
 	return m.settle()
 }
 
+// remove ends a fault. A grown worker goes away, and the repair of a failed disk restarts its node.
 func (m *machine) remove(f scenario.Fault) error {
-	m.faults = slices.DeleteFunc(m.faults, func(other scenario.Fault) bool { return other.Seed == f.Seed })
-	if f.Do == scenario.Grow {
+	if f.Is(scenario.Grow, scenario.FailDisk) {
 		if err := m.kill(); err != nil {
 			return err
 		}
 	}
+	if f.Do == scenario.HangDisk && m.process != nil {
+		go m.awaitWindDown(m.process)
+	}
+	m.faults = slices.DeleteFunc(m.faults, func(other scenario.Fault) bool { return other.Seed == f.Seed })
 	return m.settle()
 }
 
@@ -85,12 +90,7 @@ func (m *machine) settle() error {
 	} else if was.blackHole && !now.blackHole {
 		errs = append(errs, os.Remove(m.file("black-hole")))
 	}
-	if m.volume != nil && now.diskFull != was.diskFull {
-		errs = append(errs, m.volume.SetFull(now.diskFull))
-	}
-	if m.volume != nil && now.diskRate != was.diskRate {
-		errs = append(errs, m.volume.Throttle(now.diskRate))
-	}
+	errs = append(errs, m.settleDisks())
 	if m.process == nil && !now.down {
 		errs = append(errs, m.start())
 	}
@@ -138,53 +138,31 @@ func (m *machine) kill() error {
 		return nil
 	}
 	m.process.end(unix.SIGKILL)
-	var err error
-	if m.volume != nil && m.condition.diskRate > 0 {
-		// A process cannot die while it waits for its disk.
-		err = m.volume.Throttle(0)
-		<-m.process.ended
-		err = errors.Join(err, m.volume.Throttle(m.condition.diskRate))
-	}
+	err := m.unblockDisks() // a process cannot die while it waits for a disk
 	<-m.process.ended
 	m.spent = m.spent.plus(m.process.measure())
 	m.process = nil
-	return err
+	return errors.Join(err, m.settleDisks())
 }
 
-func (m *machine) wipe() error {
-	if m.volume != nil {
-		return m.volume.Wipe()
-	}
-	entries, err := os.ReadDir(m.Dir)
-	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(m.Dir, entry.Name())))
-	}
-	return err
-}
-
-func (m *machine) snapshot(rollback scenario.Fault) error {
-	s, err := m.volume.Snapshot()
-	if err == nil {
-		m.snapshots[rollback.Seed] = s
-	}
-	return err
-}
-
-func (m *machine) restore(rollback scenario.Fault) error {
-	s := m.snapshots[rollback.Seed]
-	if s == nil {
-		return fmt.Errorf("no snapshot was taken %s ago", rollback.Age)
-	}
-	return m.volume.Restore(s)
-}
-
-func (m *machine) dropSnapshot(rollback scenario.Fault) error {
-	s := m.snapshots[rollback.Seed]
-	if s == nil {
+// restartIfStopped starts the node again if it has ended by itself since a moment.
+func (m *machine) restartIfStopped(since time.Time) error {
+	if m.process == nil || !m.process.stoppedSince(since) {
 		return nil
 	}
-	delete(m.snapshots, rollback.Seed)
-	return s.Close()
+	return errors.Join(m.kill(), m.settle())
+}
+
+// awaitWindDown restarts a process that could not end until its disk recovered.
+func (m *machine) awaitWindDown(p *process) {
+	select {
+	case <-p.ended:
+		err := m.locked(func() error { return m.restartIfStopped(time.Time{}) })
+		if err != nil && m.rig.ctx.Err() == nil {
+			slog.Error("a node that stopped itself could not be started again", "err", err)
+		}
+	case <-time.After(scenario.WindDown):
+	}
 }
 
 // up reports whether the node is running and not paused.
@@ -213,13 +191,10 @@ func (m *machine) usage() Usage {
 func (m *machine) close() error {
 	m.closed = true
 	err := m.kill()
-	for _, s := range m.snapshots {
-		err = errors.Join(err, s.Close())
+	for seed := range m.snapshots {
+		err = errors.Join(err, m.dropSnapshots(seed))
 	}
-	if m.volume != nil {
-		err = errors.Join(err, m.volume.Close())
-	}
-	return err
+	return errors.Join(err, m.eachVolume(func(_ int, v *volume.Volume) error { return v.Close() }))
 }
 
 func (u Usage) plus(other Usage) Usage {

@@ -22,8 +22,9 @@ type process struct {
 	ended chan struct{}
 
 	mu       sync.Mutex
-	reaped   bool // after which pid may be another's
-	expected bool // a fault is ending it
+	reaped   bool      // after which pid may be another's
+	expected bool      // a fault is ending it
+	stopped  time.Time // when it ended by itself, if it did
 	usage    Usage
 }
 
@@ -46,6 +47,9 @@ func watch(cmd *exec.Cmd, crashed func(error)) *process {
 		p.mu.Lock()
 		p.reaped = true
 		expected := p.expected
+		if !expected {
+			p.stopped = time.Now()
+		}
 		p.mu.Unlock()
 		_ = cmd.Wait() // the state says the same
 		if !expected {
@@ -59,6 +63,13 @@ func (p *process) running() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return !p.reaped
+}
+
+// stoppedSince reports whether the process has ended by itself, after a moment.
+func (p *process) stoppedSince(t time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.stopped.After(t)
 }
 
 // measure reads /proc, because wait's own figures include a process's children,

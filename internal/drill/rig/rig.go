@@ -2,7 +2,7 @@
 //
 // Each node is a real process on a machine of its own, as far as namespaces can
 // make one: its own address behind an emulated WAN, its own process IDs, and,
-// if the scenario may break it, its own disk. None of that has a name on the
+// if the scenario may break it, its own disks. None of that has a name on the
 // host, so rigs do not collide, and one that is killed leaves only files in its
 // directory.
 package rig
@@ -27,8 +27,8 @@ type Options struct {
 	Programs map[string]cluster.Program
 	// Frames is needed only by a scenario that corrupts some.
 	Frames Frames
-	// Crashed is told of a node that ended though no fault ended it. The node
-	// stays down unless a later fault restarts it.
+	// Crashed is told of a node that ended though no fault ended it. If a fault is
+	// in effect, the node starts again when that ends; otherwise it stays down.
 	Crashed func(node string, err error)
 }
 
@@ -46,6 +46,8 @@ type Frames struct {
 type Effect struct {
 	// Hit names the nodes, or for a fault of whole links the locations.
 	Hit []string
+	// Disks lists the disks that it struck on each node, if the fault says how many.
+	Disks map[string][]int
 	// Corrupted lists the frames whose bits were flipped.
 	Corrupted []frame.Key
 	// Undo ends the fault. It starts nodes again, but does not wait until they are ready.

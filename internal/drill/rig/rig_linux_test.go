@@ -66,6 +66,7 @@ func playNode(clusterFile, name string) error {
 				n.Log.Info("noticed")
 			}
 		}
+		go stopWhenTold(n.Self.DataDirs()[0])
 		leads := prometheus.NewGauge(prometheus.GaugeOpts{Name: leaderMetric})
 		if name == testLeader {
 			leads.Set(1)
@@ -73,6 +74,21 @@ func playNode(clusterFile, name string) error {
 		n.Metrics.MustRegister(leads)
 		return n.Serve(ctx, nil)
 	})
+}
+
+const (
+	giveUp           = syscall.SIGUSR1
+	patienceWithDisk = 200 * time.Millisecond
+)
+
+// stopWhenTold begins a write at the signal giveUp, and soon exits, as a node that has lost its disk.
+func stopWhenTold(dir string) {
+	told := make(chan os.Signal, 1)
+	signal.Notify(told, giveUp)
+	<-told
+	go func() { _ = os.WriteFile(filepath.Join(dir, "last"), nil, 0o644) }()
+	time.Sleep(patienceWithDisk)
+	os.Exit(1)
 }
 
 var testFrames = Frames{
@@ -88,7 +104,8 @@ var testFrames = Frames{
 	},
 }
 
-func options(dir string, faults ...string) (Options, error) {
+// options are for a cluster in which each of Corbel's stores has some disks.
+func options(dir string, disks int, faults ...string) (Options, error) {
 	s, err := scenario.Parse([]byte(`name: test
 duration: 100s
 settle: 30s
@@ -96,7 +113,7 @@ cluster:
   readout: {nodes: 1, buffer: 10s}
   sites:
     ridgeway: {stores: 1, workers: 1}
-    corbel: {stores: 2, workers: 2}
+    corbel: {stores: 2, workers: 2, disks: ` + fmt.Sprint(disks) + `}
 load: {streams: 1, period: 1s, rate: 3MB/s}
 wan: {delay: 5ms}
 faults: [` + strings.Join(faults, ", ") + "]"))
@@ -111,10 +128,12 @@ type testRig struct {
 	crashes chan string
 }
 
-func start(t *testing.T, faults ...string) testRig {
+func start(t *testing.T, faults ...string) testRig { return startWithDisks(t, 1, faults...) }
+
+func startWithDisks(t *testing.T, disks int, faults ...string) testRig {
 	t.Parallel()
 	r := testRig{t: t, crashes: make(chan string, 100)}
-	o, err := options(t.TempDir(), faults...)
+	o, err := options(t.TempDir(), disks, faults...)
 	r.check(err)
 	o.Crashed = func(node string, _ error) { r.crashes <- node }
 	r.Rig, err = Start(t.Context(), o)
@@ -223,7 +242,7 @@ func TestCrashIsReportedAndNotMended(t *testing.T) {
 }
 
 func TestSagOfAnUncappedLinkIsUnplayable(t *testing.T) {
-	o, err := options(t.TempDir(), "{at: 1s, do: sag, target: corbel, to: 40%}")
+	o, err := options(t.TempDir(), 1, "{at: 1s, do: sag, target: corbel, to: 40%}")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -236,7 +255,8 @@ func TestSagOfAnUncappedLinkIsUnplayable(t *testing.T) {
 // playDoomedDrill gets into the state that is hardest to clean up, says which
 // processes it has, and waits to be killed.
 func playDoomedDrill(dir string) error {
-	o, err := options(dir, "{at: 1s, do: pause, target: corbel}", "{at: 9s, do: rollback, target: corbel/store, age: 20s}")
+	o, err := options(dir, 1, "{at: 1s, do: pause, target: corbel}", "{at: 2s, do: hang_disk, target: ridgeway/store}",
+		"{at: 9s, do: rollback, target: corbel/store, age: 20s}")
 	if err != nil {
 		return err
 	}
@@ -245,9 +265,16 @@ func playDoomedDrill(dir string) error {
 		return err
 	}
 	r.Begin()
-	if _, err := r.Apply(context.Background(), o.Scenario.Faults[0]); err != nil {
-		return err
+	for _, f := range o.Scenario.Faults[:2] {
+		if _, err := r.Apply(context.Background(), f); err != nil {
+			return err
+		}
 	}
+	// Both a node and the drill itself wait for the hung disk, where no signal reaches them.
+	hung := testRig{Rig: r}.machine("ridgeway-store-0")
+	hung.process.signalAll(giveUp)
+	go func() { _ = os.WriteFile(r.mounts.Path(hung.Dir+"/file"), nil, 0o644) }()
+	time.Sleep(2 * patienceWithDisk)
 	for _, m := range r.machines {
 		for _, pid := range append(children(m.process.pid), m.process.pid) {
 			fmt.Println(pid)
@@ -278,7 +305,7 @@ func TestKilledDrillLeavesNothingBehind(t *testing.T) {
 	}
 	before := loopDevices()
 	_, _ = drill.Process.Kill(), drill.Wait()
-	if before != 3 || len(pids) == 0 {
+	if before != 4 || len(pids) == 0 {
 		t.Fatalf("the drill had %d loop devices and the processes %q", before, pids)
 	}
 	for line := range strings.Lines(string(pids)) {

@@ -15,7 +15,7 @@ const (
 	blkioLimit = "blkio.throttle.write_bps_device"
 )
 
-// CanThrottle says why Throttle would fail on this machine, or returns nil.
+// CanThrottle says why a limit on the rate would fail on this machine, or returns nil.
 func CanThrottle() error {
 	_, err := limitFiles()
 	return err

@@ -30,10 +30,21 @@ type Volume struct {
 	size   int64
 	image  *os.File
 	device *os.File // nil while not mounted
+	freeze *freeze  // nil while not frozen
 
-	// These last through a power cut and a restore.
-	full bool
-	rate int64
+	condition Condition // it lasts through a power cut, a wipe and a restore
+}
+
+// A Condition is what is wrong with a volume.
+type Condition struct {
+	// Full makes every write that needs a new block fail with ENOSPC.
+	Full bool
+	// Rate limits writes, in bytes a second. 0 is no limit.
+	Rate int64
+	// Hung keeps every write waiting. What had been written before is synced first.
+	Hung bool
+	// Failed makes every read and write fail with EIO, and loses what was not synced.
+	Failed bool
 }
 
 // A Snapshot is what a power cut at one instant would have left on a volume.
@@ -62,6 +73,7 @@ func (v *Volume) Wipe() error {
 	if err != nil {
 		return errors.Join(err, image.Close())
 	}
+	condition := v.condition
 	if err := v.swap(image); err != nil {
 		return err
 	}
@@ -69,10 +81,11 @@ func (v *Volume) Wipe() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.Remove(filepath.Join(root.Name(), "lost+found")), root.Sync(), root.Close())
+	err = errors.Join(os.Remove(filepath.Join(root.Name(), "lost+found")), root.Sync(), root.Close())
+	return errors.Join(err, v.Set(condition))
 }
 
-// swap takes an image over, and mounts it in place of the one before.
+// swap takes an image over, and mounts it in place of the one before, with nothing wrong.
 func (v *Volume) swap(image *os.File) error {
 	if err := v.unplug(); err != nil {
 		return errors.Join(err, image.Close())
@@ -97,16 +110,13 @@ func (v *Volume) mount() error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("mounting %s: %w", v.at, err), device.Close())
 	}
-	v.device = device
-	if v.full {
-		err = v.SetFull(true)
-	}
-	return errors.Join(err, v.Throttle(v.rate))
+	v.device, v.condition = device, Condition{}
+	return nil
 }
 
-// unplug stops the file system without letting it write any more, and unmounts it.
-func (v *Volume) unplug() error {
-	if v.device == nil {
+// shutDown stops the file system without letting it write any more. Writes that were waiting fail.
+func (v *Volume) shutDown() error {
+	if v.condition.Failed {
 		return nil
 	}
 	root, err := os.Open(v.pool.mounts.Path(v.at))
@@ -115,7 +125,19 @@ func (v *Volume) unplug() error {
 	}
 	err = errors.Join(throttle(v.device, 0), unix.IoctlSetPointerInt(int(root.Fd()), shutdownIoctl, noLogFlush), root.Close())
 	if err != nil {
-		return fmt.Errorf("shutting down %s: %w", v.at, err)
+		err = fmt.Errorf("shutting down %s: %w", v.at, err)
+	}
+	return errors.Join(err, v.setFrozen(false))
+}
+
+// unplug shuts the file system down, and unmounts it.
+func (v *Volume) unplug() error {
+	if v.device == nil {
+		return nil
+	}
+	err := v.shutDown()
+	if err != nil {
+		return err
 	}
 	for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {
 		err = v.pool.mounts.Do(func() error { return unix.Unmount(v.at, 0) })
@@ -133,11 +155,16 @@ func (v *Volume) unplug() error {
 
 // CutPower loses what was not synced, and mounts the volume again. No process
 // may be using it.
-func (v *Volume) CutPower() error {
+func (v *Volume) CutPower() error { return v.remount(v.condition) }
+
+func (v *Volume) remount(c Condition) error {
 	if err := v.unplug(); err != nil {
 		return err
 	}
-	return v.mount()
+	if err := v.mount(); err != nil {
+		return err
+	}
+	return v.Set(c)
 }
 
 // Snapshot needs a volume from a snapshot pool, which may be in use.
@@ -155,17 +182,42 @@ func (v *Volume) Restore(s *Snapshot) error {
 	if err != nil {
 		return err
 	}
-	return v.swap(image)
+	condition := v.condition
+	if err := v.swap(image); err != nil {
+		return err
+	}
+	return v.Set(condition)
 }
 
-// SetFull makes every write that needs a new block fail with ENOSPC, or no
-// longer. It reserves the whole disk for ext4 itself: a file of ballast would
-// leave the node whatever it freed.
-func (v *Volume) SetFull(full bool) error {
-	if v.device == nil {
+// Condition is what was last set.
+func (v *Volume) Condition() Condition { return v.condition }
+
+// Set brings the volume into a condition. To recover from a failure it must be
+// mounted again, so then no process may be using it.
+func (v *Volume) Set(c Condition) (err error) {
+	was := v.condition
+	switch {
+	case v.device == nil:
 		return fmt.Errorf("%s is not mounted", v.at)
+	case c == was:
+		return nil
+	case was.Failed && !c.Failed:
+		return v.remount(c)
+	case c.Failed:
+		err = v.shutDown()
+	default:
+		if c.Hung { // a freeze waits for all that has been written, which a limit would drag out
+			err = throttle(v.device, 0)
+		}
+		err = errors.Join(err, v.setFull(c.Full), v.setFrozen(c.Hung), throttle(v.device, c.Rate))
 	}
-	v.full = full
+	v.condition = c
+	return err
+}
+
+// setFull reserves the whole disk for ext4 itself: a file of ballast would
+// leave the node whatever it freed.
+func (v *Volume) setFull(full bool) error {
 	reserved := int64(4096) // ext4's default, in blocks
 	if full {
 		reserved = v.size/sector - 1
@@ -174,13 +226,15 @@ func (v *Volume) SetFull(full bool) error {
 	return os.WriteFile(setting, strconv.AppendInt(nil, reserved, 10), 0)
 }
 
-// Throttle limits writes to the device, in bytes a second. 0 lifts the limit.
-func (v *Volume) Throttle(rate int64) error {
-	if v.device == nil {
-		return fmt.Errorf("%s is not mounted", v.at)
+func (v *Volume) setFrozen(frozen bool) (err error) {
+	switch {
+	case frozen && v.freeze == nil:
+		v.freeze, err = newFreeze(v.pool.mounts, v.at)
+	case !frozen && v.freeze != nil:
+		err = v.freeze.thaw()
+		v.freeze = nil
 	}
-	v.rate = rate
-	return throttle(v.device, rate)
+	return err
 }
 
 // Close destroys the volume. No process may be using it.

@@ -94,7 +94,7 @@ func TestFullDiskStaysFullWhateverIsFreed(t *testing.T) {
 	data := block(t, 1<<20)
 	check(t, write(dir+"/freed", 0, data, true))
 	check(t, write(dir+"/kept", 0, data, true))
-	check(t, v.SetFull(true))
+	check(t, v.Set(Condition{Full: true}))
 	check(t, os.Remove(dir+"/freed"))
 	check(t, write(dir+"/kept", 0, data, true)) // an overwrite needs no room
 	for range 2 {
@@ -105,8 +105,58 @@ func TestFullDiskStaysFullWhateverIsFreed(t *testing.T) {
 		}
 		check(t, v.CutPower())
 	}
-	check(t, v.SetFull(false))
+	check(t, v.Set(Condition{}))
 	check(t, write(dir+"/after", 0, data, true))
+}
+
+func TestFailedDiskGivesErrorsAndComesBackWithWhatWasSynced(t *testing.T) {
+	v, dir := mount(t, false)
+	data := block(t, 1<<20)
+	check(t, write(dir+"/synced", 0, data, true))
+	check(t, write(dir+"/unsynced", 0, data, false))
+	open, err := os.OpenFile(dir+"/synced", os.O_RDWR|unix.O_DIRECT, 0)
+	check(t, err)
+	check(t, v.Set(Condition{Failed: true}))
+	_, readErr := open.ReadAt(block(t, sector), 0)
+	_, writeErr := open.WriteAt(data, 0)
+	for what, err := range map[string]error{"read": readErr, "write": writeErr, "sync": open.Sync(), "create": write(dir+"/new", 0, data, true)} {
+		if !errors.Is(err, unix.EIO) {
+			t.Errorf("a %s got %v", what, err)
+		}
+	}
+	check(t, errors.Join(open.Close(), v.CutPower()))
+	if holds(dir+"/synced", data) {
+		t.Error("a power cut repaired the disk")
+	}
+	check(t, v.Set(Condition{}))
+	if !holds(dir+"/synced", data) || holds(dir+"/unsynced", data) {
+		t.Error("the repaired disk should have the synced file, and only that")
+	}
+}
+
+func TestHungWritesWaitUntilTheDiskRecoversOrFails(t *testing.T) {
+	for next, want := range map[Condition]error{{}: nil, {Hung: true, Failed: true}: unix.EIO} {
+		v, dir := mount(t, false)
+		data := block(t, 1<<20)
+		check(t, v.Set(Condition{Hung: true}))
+		check(t, v.Wipe()) // the hang must follow the volume to its next device
+		done := make(chan error, len(modes))
+		for name, flags := range modes {
+			go func() { done <- write(dir+"/"+name, flags, data, true) }()
+		}
+		select {
+		case err := <-done:
+			t.Fatalf("a write to a hung disk returned %v", err)
+		case <-time.After(500 * time.Millisecond):
+		}
+		check(t, v.freeze.guard.Process.Kill()) // the volume does not depend on it
+		check(t, v.Set(next))
+		for range modes {
+			if err := <-done; !errors.Is(err, want) {
+				t.Errorf("with the disk %+v, a waiting write got %v", next, err)
+			}
+		}
+	}
 }
 
 func TestThrottleBites(t *testing.T) {
@@ -117,7 +167,7 @@ func TestThrottleBites(t *testing.T) {
 	timed := func(t *testing.T, do func(path string) error) {
 		t.Parallel()
 		v, dir := mount(t, false)
-		check(t, v.Throttle(rate))
+		check(t, v.Set(Condition{Rate: rate}))
 		check(t, v.CutPower()) // the limit must follow the volume to its next device
 		start := time.Now()
 		check(t, do(dir+"/file"))
