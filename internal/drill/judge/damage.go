@@ -10,8 +10,8 @@ import (
 )
 
 // A blow is a fault that may have destroyed copies of a frame or an output,
-// or put them out of reach for good. Kills, pauses, cuts, full disks and losses
-// of power that come to an end are not blows: they excuse no loss.
+// or put them out of reach for good. Kills, pauses, cuts, losses of power, and
+// full, failed or hung disks that come to an end are not blows: they excuse no loss.
 type blow struct {
 	span
 	location string

@@ -4,7 +4,11 @@ package judge
 func (c *Case) expectations() {
 	expect, v := c.scenario.Expect, &c.verdict
 	for _, crash := range c.crashes {
-		c.broken(Expectation, "%s ended by itself at %s: %s", crash.Node, seconds(c.since(crash.At)), crash.Error)
+		if c.hadCauseToStop(crash) {
+			c.note("%s stopped itself at %s, with no working disk: %s", crash.Node, seconds(c.since(crash.At)), crash.Error)
+		} else {
+			c.broken(Expectation, "%s ended by itself at %s: %s", crash.Node, seconds(c.since(crash.At)), crash.Error)
+		}
 	}
 	if expect.Throttled != nil && *expect.Throttled && v.Frames.Refused == 0 {
 		c.broken(Expectation, "throttled: some frame should have been refused, and none was")

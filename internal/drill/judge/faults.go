@@ -72,7 +72,7 @@ func (c *Case) declaredFault(f scenario.Fault, slack time.Duration) fault {
 			return
 		}
 		for i := range count {
-			n := history.Node{Name: fmt.Sprint(location, role, i), Location: location, Role: role}
+			n := history.Node{Name: fmt.Sprintf("%s-%s-%d", location, role, i), Location: location, Role: role}
 			for stream := i; role == cluster.Buffer && stream < len(c.plan.Streams); stream += count {
 				n.Streams = append(n.Streams, c.plan.Streams[stream])
 			}
@@ -91,13 +91,21 @@ func (c *Case) declaredFault(f scenario.Fault, slack time.Duration) fault {
 
 // strikes is how many of a location's nodes with a role the fault may have struck.
 func (f *fault) strikes(location string, role cluster.Role) int {
+	return f.strikesAmong(f.candidates, location, role)
+}
+
+func (f *fault) strikesAmong(nodes []history.Node, location string, role cluster.Role) int {
 	n := 0
-	for _, node := range f.candidates {
+	for _, node := range nodes {
 		if node.Location == location && node.Role == role {
 			n++
 		}
 	}
 	return min(n, f.drawn)
+}
+
+func (f *fault) strikesNode(name string) bool {
+	return slices.ContainsFunc(f.candidates, func(n history.Node) bool { return n.Name == name })
 }
 
 func (f *fault) strikesBufferOf(stream string) bool {
@@ -115,9 +123,10 @@ func (f *fault) ofLinks() bool {
 		f.Do == scenario.Cut && f.Count == 0 && f.Share == 0 && !slices.ContainsFunc(slices.Concat(f.Targets, f.From), part)
 }
 
-// stops reports whether the struck nodes are of no use to the others meanwhile.
+// stops reports whether the struck nodes, or their struck disks, are of no use to the others meanwhile.
 func (f *fault) stops() bool {
-	return f.Is(scenario.Kill, scenario.PowerLoss, scenario.Wipe, scenario.Rollback, scenario.Pause) || f.Do == scenario.Cut && !f.ofLinks()
+	return f.Is(scenario.Kill, scenario.PowerLoss, scenario.Wipe, scenario.Rollback, scenario.Pause) ||
+		f.disablesDisks() || f.Do == scenario.Cut && !f.ofLinks()
 }
 
 // hampers reports whether the struck nodes may be unable to store anything meanwhile.
@@ -190,10 +199,7 @@ func (c *Case) stopped(t moment, site int, role cluster.Role) int {
 // writable is how many of a site's stores are surely able to take frames at t.
 func (c *Case) writable(t moment, site int) int {
 	return c.scenario.Sites[site].Stores - c.count(t, func(f *fault) int {
-		if !f.hampers() {
-			return 0
-		}
-		return f.strikes(c.siteName(site), cluster.Store)
+		return f.strikesAmong(c.disables(f), c.siteName(site), cluster.Store)
 	})
 }
 

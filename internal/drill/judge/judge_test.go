@@ -63,14 +63,16 @@ func loseHeld(n int) func(*world) {
 
 func replace(n int, l life) func(*world) { return func(w *world) { w.lives[0][n] = l } }
 
-// Each story is a drill that must pass, or must break one named rule. Most come
+// A story is a drill that must pass, or must break one named rule. Most come
 // in pairs that differ by one fact, to pin down where the line is.
-var stories = []struct {
+type story struct {
 	name, faults string
 	play         func(*world)
 	promise      int
 	detail       string // empty if it must pass
-}{
+}
+
+var stories = []story{
 	{"nothing goes wrong", "", then(), 0, ""},
 
 	{"pins that fit the buffer", cutCorbel, behind(10), 0, ""},
@@ -183,7 +185,7 @@ var stories = []struct {
 }
 
 func TestStories(t *testing.T) {
-	for _, story := range stories {
+	for _, story := range slices.Concat(stories, diskStories) {
 		t.Run(story.name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, story.faults)

@@ -64,10 +64,20 @@ func (c *Case) pinsFit(site int, cut span) {
 	}
 }
 
-// troubled is from each fault that disturbs until its debt is repaid.
+// troubled is from each fault that disturbs until its debt is repaid. A store
+// that loses only some of its disks must get over that, even if they stay away.
 func (c *Case) troubled() spans {
 	owing := merged(slices.Concat(c.owing[0], c.owing[1]))
-	troubled := c.while(recovery, (*fault).disturbs)
+	var all []span
+	for i := range c.faults {
+		switch f := &c.faults[i]; {
+		case f.disablesDisks() && f.disturbs() && len(c.disables(f)) == 0:
+			all = append(all, f.unsettled(recovery)...)
+		case f.disturbs():
+			all = append(all, span{f.maybe.from, f.maybe.to + recovery})
+		}
+	}
+	troubled := merged(all)
 	for i, s := range troubled {
 		troubled[i].to = owing.after(s.to)
 	}

@@ -26,6 +26,7 @@ func (c *Case) noGapIsSilent() {
 	for w, s := range c.testimony() {
 		c.answersAddUp(w, s)
 		c.asOfIsHonest(w, s)
+		c.deadDisksAreNotListed(w, s)
 		if last := c.lastWord(w, s); last != nil {
 			c.lastWordIsTrue(w, s, last)
 		}
@@ -143,17 +144,35 @@ func (c *Case) keeperAnswers(w *witness) {
 }
 
 // listedFramesAreThere judges the spot checks that no fault at the site explains.
+// One that got no answer counts only while the site should know of a failed or hung disk.
 func (c *Case) listedFramesAreThere() {
 	for _, read := range c.spots {
-		if read.Key.Pass != "" || read.OK() || read.Status == 0 {
+		if read.Key.Pass != "" || read.OK() {
 			continue
 		}
-		explained := c.while(recovery, func(f *fault) bool {
-			ours := f.strikes(read.Site, cluster.Store)+f.strikes(read.Site, cluster.Keeper) > 0
-			return ours && (f.hampers() || f.Do == scenario.Corrupt && f.destroys(read.Key, 0, never))
+		asked := span{c.since(read.Sent), c.since(read.Got())}
+		knowsOfDisk := slices.ContainsFunc(c.faults, func(f fault) bool {
+			return f.disablesDisks() && f.strikes(read.Site, cluster.Store) > 0 && f.noticed().has(asked.from)
 		})
-		if at := c.since(read.Sent); !explained.meets(span{at, c.since(read.Got())}) {
-			c.broken(3, "%s had just listed frame %s as there at %s, but could not serve it (%s)", read.Source, read.Key, seconds(at), outcome(read.Exchange))
+		if (read.Status != 0 || knowsOfDisk) && !c.unreadable(read.Site, read.Key).meets(asked) {
+			c.broken(3, "%s had just listed frame %s as there at %s, but could not serve it (%s)", read.Source, read.Key, seconds(asked.from), outcome(read.Exchange))
 		}
 	}
+}
+
+// unreadable is when the faults may keep a site from serving a frame that it lists.
+func (c *Case) unreadable(site string, key history.Key) spans {
+	var all []span
+	for i := range c.faults {
+		f := &c.faults[i]
+		stores, keepers := f.strikes(site, cluster.Store), f.strikes(site, cluster.Keeper)
+		switch {
+		case stores+keepers == 0:
+		case f.disablesDisks() && keepers == 0:
+			all = append(all, f.unsettled(0)...)
+		case f.hampers() || f.Do == scenario.Corrupt && f.destroys(key, 0, never):
+			all = append(all, span{f.maybe.from, f.maybe.to + recovery})
+		}
+	}
+	return merged(all)
 }

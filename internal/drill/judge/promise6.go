@@ -26,7 +26,9 @@ func (c *Case) refused(f *fate) bool {
 		return false
 	}
 	dead := c.while(recovery, func(x *fault) bool {
-		return x.stops() && (x.Do != scenario.Pause || x.For == 0) && x.strikesBufferOf(f.key.Stream)
+		// A buffer whose disk is disabled may have stopped itself, but then nobody waits for it.
+		alive := x.Do == scenario.Pause && x.For > 0 || x.disablesDisks() && f.put.TimedOut
+		return x.stops() && !alive && x.strikesBufferOf(f.key.Stream)
 	})
 	return f.put.Status != 0 || !dead.meets(span{f.closed, f.answered})
 }

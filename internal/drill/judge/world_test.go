@@ -29,8 +29,8 @@ settle: 30s
 cluster:
   readout: {nodes: 2, buffer: 10s}
   sites:
-    ridgeway: {stores: 3, workers: 4}
-    corbel: {stores: 3, workers: 4}
+    ridgeway: {stores: 3, workers: 4, disks: 3}
+    corbel: {stores: 3, workers: 4, disks: 3}
 load: {streams: 2, period: 1s, rate: 2MB/s, work: {mean: 1s, output: 0%}}
 wan: {delay: 25ms, link: 2}
 `

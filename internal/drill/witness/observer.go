@@ -181,11 +181,23 @@ func (o *Observer) finished() bool {
 	return true
 }
 
-// spotCheck reads back a frame and an output a second, of those just listed.
+// spotInterval is shorter while a disk is failed or hung, since only a frame
+// that was on that very disk can show that it is still listed.
+func (o *Observer) spotInterval() time.Duration {
+	now := o.elapsed()
+	for _, f := range o.Plan.Scenario.Faults {
+		if f.Is(scenario.FailDisk, scenario.HangDisk) && now >= f.At && (f.For == 0 || now < f.At+f.For) {
+			return 100 * time.Millisecond
+		}
+	}
+	return time.Second
+}
+
+// spotCheck keeps reading back a frame and an output, of those just listed.
 func (o *Observer) spotCheck(ctx context.Context) {
 	random := rand.New(rand.NewPCG(uint64(o.Plan.Scenario.Seed), workload.Sum([]byte(o.site))))
 	pick := func(s frame.Set) uint32 { return s.Lowest(1+random.IntN(s.Len())).End() - 1 }
-	for clock.Sleep(ctx, time.Second) {
+	for clock.Sleep(ctx, o.spotInterval()) {
 		begun := o.runsBegun()
 		keeper := random.IntN(len(o.keepers))
 		series := frame.Series{Run: begun[random.IntN(len(begun))].Number, Stream: o.Plan.Streams[random.IntN(len(o.Plan.Streams))]}
