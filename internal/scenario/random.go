@@ -16,6 +16,9 @@ import (
 // while two faults together may leave no majority, no workers or no copy.
 func Random(seed int64) string {
 	g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 0xd1ce))}
+	// What concerns disks has a source of its own, so that it leaves a seed's other draws as they were.
+	ofDisks := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 0xd15c))}
+	g.disks = pick(ofDisks, 1, 1, 1, 2, 3)
 	g.duration = g.between(40, 60)
 	g.doomed = pick(g, local.Ridgeway, local.Corbel, local.Ridgeway, local.Corbel, cluster.Readout, Leader)
 	fmt.Fprintf(&g.text, "# Made by `butterfly drill random --seed %d`.\nname: random-%[1]d\nseed: %[1]d\n", seed)
@@ -30,6 +33,10 @@ func Random(seed int64) string {
 	for range g.between(0, 3) {
 		g.add(g.ofWork)
 	}
+	g.Rand = ofDisks.Rand
+	for range g.between(0, min(g.disks, 2)) {
+		g.add(g.ofDisk)
+	}
 	g.writeFaults()
 	return g.text.String()
 }
@@ -39,6 +46,7 @@ type generator struct {
 	text     strings.Builder
 	duration int    // seconds, as all times here
 	stores   int    // at the site that has fewer
+	disks    int    // in each store
 	doomed   string // the one location, or the Leader, that may lose data
 	capped   bool   // only then can a link sag
 	events   []event
@@ -77,7 +85,11 @@ func (g *generator) writeShape() {
 	ridgeway, corbel := g.between(2, 4), g.between(2, 4)
 	g.stores = min(ridgeway, corbel)
 	fmt.Fprintf(&g.text, "cluster:\n  readout: {nodes: %d, buffer: %ds}\n  sites:\n", g.between(1, min(streams, 4)), g.between(10, 16))
-	fmt.Fprintf(&g.text, "    ridgeway: {stores: %d, workers: %d, slots: %d}\n    corbel: {stores: %d, workers: %[2]d, slots: %[3]d}\n", ridgeway, workers, slots, corbel)
+	rest := fmt.Sprintf("workers: %d, slots: %d", workers, slots)
+	if g.disks > 1 {
+		rest += fmt.Sprintf(", disks: %d", g.disks)
+	}
+	fmt.Fprintf(&g.text, "    ridgeway: {stores: %d, %s}\n    corbel: {stores: %d, %[2]s}\n", ridgeway, rest, corbel)
 	fmt.Fprintf(&g.text, "load:\n  streams: %d\n  period: %dms\n  rate: %dMB/s\n  skew: %v\n  size_sigma: %v\n  runs: %d\n",
 		streams, period, g.between(2, 4), pick(g, 0, 0.7, 1.5), pick(g, 0, 0.3, 0.5), pick(g, 1, 1, 2, 3))
 	fmt.Fprintf(&g.text, "  work: {mean: %dms, sigma: %v, output: %d%%}\n  queries: {clients: 4, every: 1s}\n", work, pick(g, 0, 0.3, 0.5), pick(g, 1, 5, 10))
@@ -165,6 +177,31 @@ func (g *generator) ofMachine() event {
 		e.text, e.length, e.blocks = "do: kill, "+target, forGood, false
 	default:
 		e.text = g.strike(site) + ", " + target
+	}
+	return e
+}
+
+// ofDisk is a disk that fails or hangs, or any fault of one disk among a store's several.
+func (g *generator) ofDisk() event {
+	site, _ := g.site()
+	do := "do: " + pick(g, "fail_disk", "hang_disk")
+	e := event{length: g.between(4, 22), where: site, blocks: true}
+	oneDisk := fmt.Sprintf(", target: %s/store, count: 1, disks: 1", site)
+	switch choice := g.IntN(10); {
+	case choice == 0:
+		e.text, e.where = do+", target: leader", everywhere
+	case choice == 1:
+		e.text, e.where, e.costs = do+", target: readout/buffer, count: 1", cluster.Readout, true
+	case choice == 2:
+		e.text = do + ", target: " + site + pick(g, "", "/store", "/control")
+	case g.disks == 1 || choice == 3:
+		e.text = fmt.Sprintf("%s, target: %s/%s, count: 1", do, site, pick(g, "store", "store", "control"))
+	case choice <= 5 && site == g.doomed:
+		e.text = "do: wipe" + oneDisk
+	case choice <= 7 && site == g.doomed:
+		e.text, e.length, e.blocks = "do: fail_disk"+oneDisk, forGood, false
+	default:
+		e.text = pick(g, do, do, do, "do: fill_disk", "do: slow_disk, to: 100kB/s") + oneDisk
 	}
 	return e
 }

@@ -69,6 +69,7 @@ func TestErrorsNameLineAndKey(t *testing.T) {
 		"name: again":                    "line 11: name: given twice",
 		"expect: {unsaved_at_most: 0.1}": `line 11: expect.unsaved_at_most: "0.1" is not a share`,
 		"faults:\n- {at: 1s, do: kill, target: corbel, to: 4%}":     "line 12: faults[0].to: unknown key",
+		"faults:\n- {at: 1s, do: kill, target: corbel, disks: 1}":   "line 12: faults[0].disks: unknown key",
 		"faults:\n- {at: 1s, do: melt, target: corbel}":             `line 12: faults[0].do: "melt" is not a fault`,
 		"faults:\n- {at: 1s, do: sag, target: corbel}":              `line 12: faults[0]: the key "to" is missing`,
 		"faults:\n- {at: 1s, do: kill, target: readout/store}":      "line 12: faults[0].target: there is no target",
@@ -94,7 +95,7 @@ func FuzzParse(f *testing.F) {
 }
 
 func TestRandomScenariosParseAndCoverEveryFault(t *testing.T) {
-	kinds := map[Kind]bool{}
+	kinds, ofSomeDisks := map[Kind]bool{}, map[Kind]bool{}
 	for seed := range int64(100) {
 		s, err := Parse([]byte(Random(seed)))
 		if err != nil {
@@ -104,10 +105,12 @@ func TestRandomScenariosParseAndCoverEveryFault(t *testing.T) {
 			t.Fatalf("seed %d gives two scenarios", seed)
 		}
 		for _, f := range s.Faults {
-			kinds[f.Do] = true
+			if kinds[f.Do] = true; f.Disks > 0 && f.Disks < s.Sites[0].Disks {
+				ofSomeDisks[f.Do] = true
+			}
 		}
 	}
-	if len(kinds) != 19 {
-		t.Errorf("a hundred seeds play only %v", kinds)
+	if len(kinds) != 21 || len(ofSomeDisks) != 5 {
+		t.Errorf("a hundred seeds play only %v, and on some of a store's disks %v", kinds, ofSomeDisks)
 	}
 }
