@@ -110,7 +110,7 @@ func TestACancelledSlurmJobHandsItsLeasesBack(t *testing.T) {
 	const batch = "corbel-worker-0"
 	shape := leanShape()
 	shape.Programs[client.Prompt] = cluster.Program{Command: []string{"sh", "-c", `sleep "$WORK"; cat`}}
-	shape.Tune = func(c *cluster.Config) { c.Node(batch).Dir = "" }
+	shape.Tune = func(c *cluster.Config) { c.Node(batch).Dir, c.Node(batch).MaxSlots = "", 6 }
 	u := newUser(t, shape)
 	u.each("", cluster.Worker, u.Kill)
 

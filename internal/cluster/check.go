@@ -19,7 +19,7 @@ var roleKeys = map[Role]struct{ required, optional []string }{
 	Store:  {required: []string{"addr"}, optional: []string{"dir", "disks", "draining"}},
 	Keeper: {required: []string{"addr", "dir"}},
 	Ledger: {required: []string{"addr", "dir", "etcd_peer", "etcd_client"}},
-	Worker: {optional: []string{"addr", "dir", "slots"}},
+	Worker: {optional: []string{"addr", "dir", "slots", "max_slots"}},
 }
 
 // A checker finds what makes no sense in a file that has the right form.
@@ -83,6 +83,7 @@ func (c checker) settings() {
 		command := config.Programs[name].Command
 		c.name("programs."+name, name)
 		c.must(len(command) > 0 && command[0] != "", "programs."+name+".command", "missing")
+		c.must(config.MaxOutput(name) <= int64(config.MaxFrame), "programs."+name+".max_output", "must be at most max_frame")
 	}
 }
 
@@ -119,6 +120,7 @@ func (c checker) node(key string, n *Node) {
 		c.must(c.config.Etcd == nil, key+".role", "a cluster with an external etcd has no ledger nodes")
 	case Worker:
 		c.must(n.Slots > 0, key+".slots", "must be more than 0")
+		c.must(n.SlotsInAll() >= n.Slots, key+".max_slots", "must be at least slots, which is %d", n.Slots)
 	}
 	c.must(slices.Contains(locations, n.Location), key+".location", "a %s is at %s, not at %q", n.Role, strings.Join(locations, " or "), n.Location)
 	c.address(key+".addr", n.Addr)

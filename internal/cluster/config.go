@@ -2,6 +2,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -75,8 +76,10 @@ type Node struct {
 	Capacity Size `yaml:"capacity,omitempty"`
 	// Draining tells a site to move everything off this store.
 	Draining bool `yaml:"draining,omitempty"`
-	// Slots is how many frames a worker processes at once.
+	// Slots is how many frames a worker's process works on at once.
 	Slots int `yaml:"slots,omitempty"`
+	// MaxSlots, if set, bounds the slots of all the processes that run as this worker. See SlotsInAll.
+	MaxSlots int `yaml:"max_slots,omitempty"`
 	// EtcdPeer and EtcdClient are the host and port of a ledger member's two etcd listeners.
 	EtcdPeer   string `yaml:"etcd_peer,omitempty"`
 	EtcdClient string `yaml:"etcd_client,omitempty"`
@@ -90,6 +93,9 @@ func (n *Node) DataDirs() []string {
 	return n.Disks
 }
 
+// SlotsInAll is how many slots a worker's processes may have between them.
+func (n *Node) SlotsInAll() int { return cmp.Or(n.MaxSlots, n.Slots) }
+
 // A Program is a command that workers may run on frames.
 type Program struct {
 	Command []string `yaml:"command,flow"`
@@ -101,6 +107,8 @@ type Program struct {
 	Resident bool `yaml:"resident,omitempty"`
 	// Shared programs start once on a worker, and work on all its slots' frames at once.
 	Shared bool `yaml:"shared,omitempty"`
+	// MaxOutput, if set, bounds one output in place of MaxFrame.
+	MaxOutput Size `yaml:"max_output,omitempty"`
 }
 
 // Etcd says how keepers reach an external ledger.
@@ -131,6 +139,11 @@ func Defaults() *Config {
 		StoreGrace:  10 * time.Minute,
 		DeleteGrace: 24 * time.Hour,
 	}
+}
+
+// MaxOutput is the most bytes that one output of a program may have.
+func (c *Config) MaxOutput(program string) int64 {
+	return int64(cmp.Or(c.Programs[program].MaxOutput, c.MaxFrame))
 }
 
 // Locations lists the readout and then the two sites.

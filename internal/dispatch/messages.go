@@ -21,6 +21,7 @@ const (
 	maxSlots      = 1 << 16
 	maxReports    = 1 << 17 // a worker's slots, and the outputs that wait for a commit
 	maxAttemptLen = 96
+	maxPrograms   = 1 << 10
 )
 
 // A Lease lets one worker make one attempt at one frame.
@@ -103,9 +104,12 @@ func (h Heartbeat) Check() error {
 	if h.Slots < 0 || h.Slots > maxSlots || len(h.Reports) > maxReports {
 		return fmt.Errorf("%d slots and %d reports are out of bounds", h.Slots, len(h.Reports))
 	}
+	if len(h.Programs) > maxPrograms {
+		return fmt.Errorf("%d programs are too many", len(h.Programs))
+	}
 	for name, id := range h.Programs {
-		if len(id) > MaxProgramID {
-			return fmt.Errorf("the ID of program %.80q is too long", name)
+		if frame.CheckName(name) != nil || len(id) > MaxProgramID {
+			return fmt.Errorf("program %.80q has an impossible name or ID", name)
 		}
 	}
 	for _, r := range h.Reports {

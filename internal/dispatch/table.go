@@ -58,6 +58,8 @@ type Config struct {
 	Name string
 	// LeaseKey seals leases. A site's keepers share it, and no worker has it.
 	LeaseKey []byte
+	// MaxSlots bounds the slots of all the processes of one worker node.
+	MaxSlots func(node string) int
 	// Streams is every stream, in the same order at every keeper.
 	Streams []string
 	// Deadline is how long after its close a frame's prompt result is due.
@@ -95,6 +97,8 @@ type Table struct {
 	workers map[WorkerID]*worker
 	roster  []*worker // the same, in order of arrival
 	ready   list.List // those with a free slot; the longest without a grant first
+	// allotted is the slots that each worker node's processes use up; see slots.go.
+	allotted map[string]int
 
 	lost   int        // workers that died, other than of a suspect; see fatal.go
 	trials []*attempt // of suspects, beyond their first; some have ended
@@ -107,10 +111,11 @@ type Table struct {
 // New makes an empty table.
 func New(config Config) *Table {
 	t := &Table{
-		config:  config,
-		streams: map[string]int{},
-		series:  map[frame.Series]*series{},
-		workers: map[WorkerID]*worker{},
+		config:   config,
+		streams:  map[string]int{},
+		series:   map[frame.Series]*series{},
+		workers:  map[WorkerID]*worker{},
+		allotted: map[string]int{},
 	}
 	for i, stream := range config.Streams {
 		t.streams[stream] = i

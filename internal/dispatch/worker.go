@@ -16,6 +16,7 @@ type worker struct {
 	programs map[string]string // see Heartbeat
 
 	slots, busy int
+	allotted    int           // its share of Table.allotted
 	inReady     *list.Element // its place in Table.ready, while it has a free slot
 
 	attempts []*attempt
@@ -44,7 +45,7 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat Heartbeat) bool {
 		return false
 	}
 	w.seq, w.heard, w.programs = beat.Seq, now, beat.Programs
-	t.resize(w, beat.Slots, w.busy)
+	t.resize(w, t.allot(w, beat.Slots), w.busy)
 
 	var unwanted []string
 	for _, r := range beat.Reports {
@@ -69,6 +70,7 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat Heartbeat) bool {
 			t.endAs(a, Returned, "the worker had no slot for it")
 		}
 	}
+	t.charge(w, max(w.slots, w.busy))
 	clear(w.revoked) // what it still reports is put back
 	for _, name := range unwanted {
 		w.revoked[name] = true
@@ -122,6 +124,9 @@ func (t *Table) resize(w *worker, slots, busy int) {
 func (t *Table) expireWorkers() {
 	t.counts.Workers, t.counts.Benched, t.counts.Idle = 0, 0, 0
 	t.roster = slices.DeleteFunc(t.roster, func(w *worker) bool {
+		if t.since(w.heard) > lateAfter {
+			t.charge(w, 0) // it gets nothing new, and its successor may be waiting
+		}
 		if t.since(w.heard) <= expireAfter {
 			t.count(w)
 			return false

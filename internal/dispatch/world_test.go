@@ -90,7 +90,8 @@ func newWorld(t testing.TB, streams, keepersASite, workersAKeeper int) *world {
 		k := &keeper{seat: Seat{Site: i / keepersASite, Keeper: i % keepersASite, Keepers: keepersASite, Ledger: true}}
 		k.Table = New(Config{
 			Name: fmt.Sprint("k", i), Streams: w.streams, Deadline: time.Minute,
-			Facts: func(s frame.Series) Facts { return w.facts(k, s) },
+			MaxSlots: func(string) int { return maxSlots },
+			Facts:    func(s frame.Series) Facts { return w.facts(k, s) },
 		})
 		w.keepers = append(w.keepers, k)
 		for range workersAKeeper {

@@ -41,6 +41,8 @@ const (
 type Holder struct {
 	Disk *disk.Disk
 	Boot uint64
+	// Watched, if it is set before Serve, is shown every Watch.
+	Watched func(wire.Peer, protocol.WatchRequest)
 
 	role    cluster.Role
 	ballast []byte
@@ -95,7 +97,10 @@ func (h *Holder) Serve(s *wire.Server, gauges func() catalog.Gauges) {
 		}
 		return protocol.Done{}, h.Note(records)
 	})
-	protocol.Watch.Serve(s, func(ctx context.Context, _ wire.Peer, req protocol.WatchRequest) (catalog.Update, error) {
+	protocol.Watch.Serve(s, func(ctx context.Context, from wire.Peer, req protocol.WatchRequest) (catalog.Update, error) {
+		if h.Watched != nil {
+			h.Watched(from, req)
+		}
 		if req.Boot == h.Boot {
 			h.await(ctx, req.Version)
 		} else {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
@@ -52,6 +53,9 @@ func (k *keeper) watch(ctx context.Context, source *catalog.Source) {
 func (k *keeper) hear(ctx context.Context, source *catalog.Source, req protocol.WatchRequest) (protocol.WatchRequest, error) {
 	for first := true; ; first = false {
 		asked := time.Now()
+		if source.Role == cluster.Store && source.Location == k.Self.Location {
+			req.Permits = new(k.desk.PermitKey())
+		}
 		page, err := protocol.Watch.Call(ctx, k.Client, source.Node, req)
 		if err != nil {
 			return req, err

@@ -15,6 +15,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -22,6 +23,7 @@ import (
 // beside them as text: in the query of a request, in a header of an answer.
 const (
 	bytesPath  = "/bulk/copy"
+	leasedPath = "/bulk/leased" // the same for workers, who show a permit
 	copyHeader = "Butterfly-Copy"
 )
 
@@ -39,7 +41,22 @@ func (p Part) Of(size int64) int64 {
 // Get reads part of a copy's bytes. A zero sum asks for whichever
 // bytes the node serves under the key. The caller checks them against the Copy.
 func Get(ctx context.Context, c *wire.Client, from *cluster.Node, key frame.Key, sum frame.Sum, part Part) (frame.Copy, io.ReadCloser, error) {
-	path := fmt.Sprintf("%s?copy=%s&offset=%d&length=%d", bytesPath, encodeCopy(frame.Copy{Key: key, Sum: sum}), part.Offset, part.Length)
+	return get(ctx, c, from, bytesPath+"?", key, sum, part)
+}
+
+// GetInput is a worker's Get, of an input of its lease.
+func GetInput(ctx context.Context, c *wire.Client, from *cluster.Node, token permit.Token, key frame.Key) (frame.Copy, io.ReadCloser, error) {
+	return get(ctx, c, from, leased(token), key, frame.Sum{}, Part{})
+}
+
+func leased(token permit.Token) string {
+	return leasedPath + "?permit=" + url.QueryEscape(string(token)) + "&"
+}
+
+func tokenOf(r *http.Request) permit.Token { return permit.Token(r.URL.Query().Get("permit")) }
+
+func get(ctx context.Context, c *wire.Client, from *cluster.Node, prefix string, key frame.Key, sum frame.Sum, part Part) (frame.Copy, io.ReadCloser, error) {
+	path := fmt.Sprintf("%scopy=%s&offset=%d&length=%d", prefix, encodeCopy(frame.Copy{Key: key, Sum: sum}), part.Offset, part.Length)
 	resp, err := c.Bulk(ctx, from, http.MethodGet, path, nil, 0)
 	if err != nil {
 		return frame.Copy{}, nil, err
@@ -57,7 +74,16 @@ func Get(ctx context.Context, c *wire.Client, from *cluster.Node, key frame.Key,
 
 // Put gives a store new bytes, and returns once they are durable there.
 func Put(ctx context.Context, c *wire.Client, to *cluster.Node, described frame.Copy, body io.Reader) error {
-	resp, err := c.Bulk(ctx, to, http.MethodPut, bytesPath+"?copy="+encodeCopy(described), body, described.Size)
+	return put(ctx, c, to, bytesPath+"?", described, body)
+}
+
+// PutOutput is a worker's Put, of the output of its lease.
+func PutOutput(ctx context.Context, c *wire.Client, to *cluster.Node, token permit.Token, described frame.Copy, body io.Reader) error {
+	return put(ctx, c, to, leased(token), described, body)
+}
+
+func put(ctx context.Context, c *wire.Client, to *cluster.Node, prefix string, described frame.Copy, body io.Reader) error {
+	resp, err := c.Bulk(ctx, to, http.MethodPut, prefix+"copy="+encodeCopy(described), body, described.Size)
 	if err != nil {
 		return err
 	}
@@ -73,12 +99,25 @@ type Source interface {
 
 // ServeGet answers Get with what open finds.
 func ServeGet(s *wire.Server, callers []cluster.Role, open func(frame.Key, frame.Sum) (Source, error)) {
-	s.Bulk("GET "+bytesPath, callers, func(w http.ResponseWriter, r *http.Request, _ wire.Peer) error {
+	serveGet(s, bytesPath, callers, func(_ *http.Request, _ wire.Peer, asked frame.Copy) (Source, error) {
+		return open(asked.Key, asked.Sum)
+	})
+}
+
+// ServeGetInput answers GetInput with what open finds.
+func ServeGetInput(s *wire.Server, open func(context.Context, wire.Peer, permit.Token, frame.Key) (Source, error)) {
+	serveGet(s, leasedPath, workers, func(r *http.Request, from wire.Peer, asked frame.Copy) (Source, error) {
+		return open(r.Context(), from, tokenOf(r), asked.Key)
+	})
+}
+
+func serveGet(s *wire.Server, path string, callers []cluster.Role, open func(*http.Request, wire.Peer, frame.Copy) (Source, error)) {
+	s.Bulk("GET "+path, callers, func(w http.ResponseWriter, r *http.Request, from wire.Peer) error {
 		asked, part, err := parseQuery(r.URL.Query())
 		if err != nil {
 			return err
 		}
-		source, err := open(asked.Key, asked.Sum)
+		source, err := open(r, from, asked)
 		if err != nil {
 			return err
 		}
@@ -107,12 +146,23 @@ func ServeGet(s *wire.Server, callers []cluster.Role, open func(frame.Key, frame
 
 // ServePut hands the bytes of each Put to keep.
 func ServePut(s *wire.Server, callers []cluster.Role, keep func(wire.Peer, frame.Copy, io.Reader) error) {
-	s.Bulk("PUT "+bytesPath, callers, func(_ http.ResponseWriter, r *http.Request, from wire.Peer) error {
+	servePut(s, bytesPath, callers, func(from wire.Peer, _ permit.Token, c frame.Copy, body io.Reader) error {
+		return keep(from, c, body)
+	})
+}
+
+// ServePutOutput hands the bytes of each PutOutput to keep.
+func ServePutOutput(s *wire.Server, keep func(wire.Peer, permit.Token, frame.Copy, io.Reader) error) {
+	servePut(s, leasedPath, workers, keep)
+}
+
+func servePut(s *wire.Server, path string, callers []cluster.Role, keep func(wire.Peer, permit.Token, frame.Copy, io.Reader) error) {
+	s.Bulk("PUT "+path, callers, func(_ http.ResponseWriter, r *http.Request, from wire.Peer) error {
 		described, _, err := parseQuery(r.URL.Query())
 		if err != nil {
 			return err
 		}
-		return keep(from, described, io.LimitReader(r.Body, described.Size))
+		return keep(from, tokenOf(r), described, io.LimitReader(r.Body, described.Size))
 	})
 }
 

@@ -5,15 +5,18 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
+
+var workers = []cluster.Role{cluster.Worker}
 
 // All that a worker says to a keeper, which must be of its own site.
 var (
 	// Poll renews and reports a worker's leases, and fetches new ones.
-	Poll = wire.Method[PollRequest, PollAnswer]{Name: "poll", Callers: []cluster.Role{cluster.Worker}}
+	Poll = wire.Method[PollRequest, PollAnswer]{Name: "poll", Callers: workers}
 	// Weigh asks a keeper how much it has to look after, so that workers can spread out.
-	Weigh = wire.Method[struct{}, Weight]{Name: "weigh", Callers: []cluster.Role{cluster.Worker}}
+	Weigh = wire.Method[struct{}, Weight]{Name: "weigh", Callers: workers}
 )
 
 // A PollRequest is a worker's heartbeat.
@@ -24,12 +27,17 @@ type PollRequest struct {
 	// Wait lets the keeper hold the answer until it has orders, for up to dispatch.Beat.
 	Wait      bool
 	Heartbeat dispatch.Heartbeat
+	// Renew names the reported attempts that need a new permit.
+	Renew []string `cbor:",omitempty"`
 }
 
 // Check refuses a request that no worker would send.
 func (r PollRequest) Check() error {
 	if r.Secret == [16]byte{} {
 		return errors.New("a worker needs a secret")
+	}
+	if len(r.Renew) > len(r.Heartbeat.Reports) {
+		return errors.New("more permits are asked for than leases are held")
 	}
 	return r.Heartbeat.Check()
 }
@@ -39,6 +47,8 @@ type PollAnswer struct {
 	Start  []Job
 	Drop   []string
 	Weight Weight
+	// Permits answers Renew, by attempt.
+	Permits map[string]permit.Token `cbor:",omitempty"`
 }
 
 // A Job is a lease, what to run, and where the bytes are to come from and go to.
@@ -51,6 +61,8 @@ type Job struct {
 	Parameters map[string]string
 	// Holders have the frame and Homes would take the output; the best first.
 	Holders, Homes []string
+	// Permit lets the worker read the inputs and write the output.
+	Permit permit.Token
 }
 
 // A Weight is what a worker chooses its keeper by.

@@ -2,8 +2,8 @@
 //
 //	from           to             message
 //	buffer keeper  store          Take     fetch a copy from a node, verify it, make it durable
-//	any            buffer store   Get      the bytes of a copy
-//	worker keeper  store          Put      the bytes of an output, or of packed results
+//	store keeper   buffer store   Get      the bytes of a copy
+//	keeper         store          Put      the bytes of packed results
 //	store          keeper         Admit    which waiting transfers may use the link
 //	keeper         buffer store   Watch    what has changed in your inventory
 //	keeper         buffer store   Note     merge these records into yours
@@ -16,7 +16,7 @@
 //	buffer         keeper         Lookup   the checksum of a frame that I have forgotten
 //	any            store keeper   Hello    tell me when you restart
 //
-// Workers and keepers have messages of their own, about leases.
+// Workers send none of these. They have Poll and Weigh for keepers, and GetInput and PutOutput for stores.
 package protocol
 
 import (
@@ -26,6 +26,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/gate"
+	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -88,6 +89,8 @@ type Taken struct {
 type WatchRequest struct {
 	_             struct{} `cbor:",toarray"`
 	Boot, Version uint64
+	// Permits goes only to the stores of the keeper's own site.
+	Permits *permit.Key
 }
 
 // A RecallRequest asks for a page of the history of the caller's streams.

@@ -47,7 +47,7 @@ type job struct {
 func startDesk(k *keeper) *desk {
 	w := k.world
 	d := &desk{keeper: k, stale: make([]bool, len(w.streams)), polls: map[dispatch.WorkerID]*poll{}, checked: make([]frame.Set, len(w.streams))}
-	d.table = dispatch.New(dispatch.Config{Name: fmt.Sprint("k", k.boot), Streams: w.config.Streams(), Deadline: w.Deadline, Facts: d.facts})
+	d.table = dispatch.New(dispatch.Config{Name: fmt.Sprint("k", k.boot), Streams: w.config.Streams(), Deadline: w.Deadline, Facts: d.facts, MaxSlots: func(string) int { return w.Slots }})
 	k.every(max(dispatch.Tick, w.News/4), d.step)
 	return d
 }

@@ -11,6 +11,7 @@ import (
 
 type metrics struct {
 	fetches       *prometheus.CounterVec
+	forbidden     *prometheus.CounterVec
 	scrubBegan    prometheus.Gauge
 	scrubProgress prometheus.Gauge
 }
@@ -30,6 +31,7 @@ func newMetrics(s *store) *metrics {
 	with.NewGauge(prometheus.GaugeOpts{Name: "scrub_period_seconds", Help: "The time within which every copy should be reread."}).Set(s.Config.ScrubPeriod.Seconds())
 	m := &metrics{
 		fetches:       with.NewCounterVec(prometheus.CounterOpts{Name: "fetches_total", Help: "Copies fetched from other nodes: done or failed."}, []string{"outcome"}),
+		forbidden:     with.NewCounterVec(prometheus.CounterOpts{Name: "forbidden_total", Help: "Requests of a worker that no lease of its own allowed."}, []string{"worker"}),
 		scrubBegan:    with.NewGauge(prometheus.GaugeOpts{Name: "scrub_began_timestamp_seconds", Help: "When the scrubber began this round."}),
 		scrubProgress: with.NewGauge(prometheus.GaugeOpts{Name: "scrub_progress_ratio", Help: "The share of this round's bytes that it has reread."}),
 	}

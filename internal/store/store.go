@@ -19,6 +19,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/holder"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/repair"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -37,6 +38,8 @@ type store struct {
 	holder  *holder.Holder
 	link    *link
 	tickets *auth.Tickets
+	permits permit.Checker
+	outputs outputs
 	metrics *metrics
 
 	mu       sync.Mutex
@@ -64,11 +67,15 @@ func Run(ctx context.Context, n *node.Node) error {
 	tasks.Go(func() { s.link.run(ctx) })
 	tasks.Go(func() { s.scrub(ctx) })
 	tasks.Go(func() { s.tidy(ctx) })
+	tasks.Go(func() { s.forgetDecidedOutputs(ctx) })
 
+	h.Watched = s.watched
 	h.Serve(n.Server, s.gauges)
 	protocol.ServeHello(ctx, n.Server, h.Boot)
-	protocol.ServeGet(n.Server, []cluster.Role{cluster.Store, cluster.Keeper, cluster.Worker}, h.Read)
-	protocol.ServePut(n.Server, []cluster.Role{cluster.Keeper, cluster.Worker}, s.put)
+	protocol.ServeGet(n.Server, []cluster.Role{cluster.Store, cluster.Keeper}, h.Read)
+	protocol.ServePut(n.Server, []cluster.Role{cluster.Keeper}, s.putPack)
+	protocol.ServeGetInput(n.Server, s.readInput)
+	protocol.ServePutOutput(n.Server, s.putOutput)
 	protocol.Take.Serve(n.Server, s.take)
 	protocol.Stat.Serve(n.Server, s.stat)
 	protocol.List.Serve(n.Server, s.list)
@@ -80,17 +87,16 @@ func Run(ctx context.Context, n *node.Node) error {
 	return n.Serve(ctx, func() error { return nil })
 }
 
-// put keeps a worker's output, or a keeper's packed results. Raw frames enter
-// only through a buffer.
-func (s *store) put(from wire.Peer, c frame.Copy, body io.Reader) error {
-	output := c.Key.Pass != "" && c.Key.Stream != frame.PackStream && c.Mark == frame.Pending
-	pack := c.Key.Stream == frame.PackStream && c.Mark == frame.Primary
-	switch {
-	case !(from.Role == cluster.Worker && output || from.Role == cluster.Keeper && pack):
+// putPack keeps a keeper's packed results. Raw frames enter only through a buffer.
+func (s *store) putPack(from wire.Peer, c frame.Copy, body io.Reader) error {
+	if c.Key.Stream != frame.PackStream || c.Mark != frame.Primary {
 		return wire.Errorf(http.StatusForbidden, "a %s may not store %s as %s", from.Role, c.Key, c.Mark)
-	case output && c.Size > int64(s.Config.MaxFrame):
-		return wire.Errorf(http.StatusRequestEntityTooLarge, "an output may have at most %d bytes", s.Config.MaxFrame)
 	}
+	return s.keep(c, body)
+}
+
+// keep makes a new copy of the bytes that a peer sends.
+func (s *store) keep(c frame.Copy, body io.Reader) error {
 	writer, err := s.holder.Create(c.Key, c.Size)
 	if err != nil {
 		return holder.Explain(c.Key, err)

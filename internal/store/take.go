@@ -90,6 +90,11 @@ func (s *store) fetch(ctx context.Context, t *transfer, from *cluster.Node, req 
 	if s.Self.Draining || !req.Insist && s.holder.Disk.Lag() > slowAt {
 		return frame.Copy{}, wire.Errorf(http.StatusServiceUnavailable, "%s is draining, or its disk is slow", s.Self.Name)
 	}
+	if req.Mark == frame.Pending {
+		if err := s.roomForOutput(req.Size); err != nil {
+			return frame.Copy{}, err
+		}
+	}
 	p := s.resume(req.Key, req.Sum)
 	for p.writer == nil || p.writer.Size() < p.source.Size {
 		if resumable, err := s.fetchPart(ctx, t, from, p); err != nil {

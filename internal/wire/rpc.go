@@ -25,16 +25,23 @@ const (
 	// Workers run other people's programs on borrowed machines, and have little to say.
 	maxWorkerMessage = 4 << 20
 	maxElements      = 1 << 23
+	// An element of one byte may decode to hundreds, so a worker's arrays are shorter too. No real message of its size has longer ones.
+	maxWorkerElements = 1 << 16
 )
 
 var (
-	encoding = must(cbor.EncOptions{Time: cbor.TimeRFC3339NanoUTC}.EncMode())
-	decoding = must(cbor.DecOptions{
+	encoding       = must(cbor.EncOptions{Time: cbor.TimeRFC3339NanoUTC}.EncMode())
+	decoding       = decoder(maxElements)
+	workerDecoding = decoder(maxWorkerElements)
+)
+
+func decoder(maxElements int) cbor.DecMode {
+	return must(cbor.DecOptions{
 		MaxArrayElements: maxElements,
 		MaxMapPairs:      maxElements,
 		UTF8:             cbor.UTF8DecodeInvalid, // a program's last words may be any bytes
 	}.DecMode())
-)
+}
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -114,9 +121,9 @@ func (m Method[Req, Resp]) Serve(s *Server, fn func(ctx context.Context, from Pe
 }
 
 func readRequest(r *http.Request, from Peer, req any) error {
-	limit := int64(maxMessage)
+	limit, decoding := int64(maxMessage), decoding
 	if from.Role == cluster.Worker {
-		limit = maxWorkerMessage
+		limit, decoding = maxWorkerMessage, workerDecoding
 	}
 	message, err := readBounded(r.Body, limit)
 	if err != nil {

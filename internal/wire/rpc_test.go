@@ -108,6 +108,18 @@ func TestAWorkerMaySayLittle(t *testing.T) {
 	}
 }
 
+// Four million nulls fit a worker's message, and each would be decoded into a whole struct.
+func TestAWorkersMessageCannotSwell(t *testing.T) {
+	p := newPair(t)
+	callers := []cluster.Role{cluster.Worker}
+	Method[[]note, bool]{Name: "say", Callers: callers}.Serve(p.server, func(context.Context, Peer, []note) (bool, error) { return true, nil })
+	p.serve()
+	nulls := Method[[]*note, bool]{Name: "say", Callers: callers}
+	if _, err := nulls.Call(t.Context(), p.clientOf("worker"), p.store, make([]*note, 4_000_000)); Status(err) != http.StatusBadRequest {
+		t.Errorf("the answer is %v", err)
+	}
+}
+
 func TestManyLongCallsShareOneConnection(t *testing.T) {
 	const calls = 2000
 	p := newPair(t)

@@ -14,6 +14,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/program"
 )
@@ -51,7 +52,7 @@ func (w *worker) turn(ctx context.Context) (end func()) {
 
 // attempt fetches a frame, runs the program on it, and stores the output. Only
 // the program's own failure is reported as Failed.
-func (w *worker) attempt(ctx context.Context, job protocol.Job) dispatch.Report {
+func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) dispatch.Report {
 	key := job.Lease.Key
 	report := dispatch.Report{Lease: job.Lease}
 	ended := func(state dispatch.State, err error) dispatch.Report {
@@ -59,7 +60,12 @@ func (w *worker) attempt(ctx context.Context, job protocol.Job) dispatch.Report 
 		return report
 	}
 
-	raw, data, err := w.fetch(ctx, key.InPass(""), job.Holders)
+	var raw frame.Copy
+	var data []byte
+	err := w.withPermit(ctx, l, func(use *permitUse) (err error) {
+		raw, data, err = w.fetch(ctx, use, key.InPass(""), job.Holders)
+		return err
+	})
 	if err != nil {
 		return ended(dispatch.Returned, fmt.Errorf("fetching the frame: %w", err))
 	}
@@ -79,7 +85,11 @@ func (w *worker) attempt(ctx context.Context, job protocol.Job) dispatch.Report 
 
 	if !job.Lease.Probe {
 		described := describe(key, output)
-		if report.Store, err = w.store(ctx, described, output, job.Homes); err != nil {
+		err = w.withPermit(ctx, l, func(use *permitUse) (err error) {
+			report.Store, err = w.store(ctx, use, described, output, job.Homes)
+			return err
+		})
+		if err != nil {
 			return ended(dispatch.Returned, fmt.Errorf("storing the output: %w", err))
 		}
 		report.Output = &described
@@ -96,12 +106,12 @@ func clip(text string) string {
 // fetch reads the whole frame before the program sees any of it. So the program
 // never gets bytes that are not verified, and a store that dies half way
 // neither looks like the program's failure nor costs a resident program its life.
-func (w *worker) fetch(ctx context.Context, key frame.Key, holders []string) (frame.Copy, []byte, error) {
+func (w *worker) fetch(ctx context.Context, use *permitUse, key frame.Key, holders []string) (frame.Copy, []byte, error) {
 	defer w.turn(ctx)()
 	err := errors.New("no store of this site has it")
 	for _, from := range w.stores(holders) {
-		raw, data, failure := w.fetchFrom(ctx, from, key)
-		if failure == nil {
+		raw, data, failure := w.fetchFrom(ctx, from, use.token, key)
+		if use.note(failure) == nil {
 			w.metrics.bytes.WithLabelValues("fetched").Add(float64(raw.Size))
 			return raw, data, nil
 		}
@@ -110,8 +120,8 @@ func (w *worker) fetch(ctx context.Context, key frame.Key, holders []string) (fr
 	return frame.Copy{}, nil, err
 }
 
-func (w *worker) fetchFrom(ctx context.Context, from *cluster.Node, key frame.Key) (frame.Copy, []byte, error) {
-	raw, body, err := protocol.Get(ctx, w.node.Client, from, key, frame.Sum{}, protocol.Part{})
+func (w *worker) fetchFrom(ctx context.Context, from *cluster.Node, token permit.Token, key frame.Key) (frame.Copy, []byte, error) {
+	raw, body, err := protocol.GetInput(ctx, w.node.Client, from, token, key)
 	if err != nil {
 		return raw, nil, err
 	}
@@ -151,7 +161,7 @@ func describe(key frame.Key, output []byte) frame.Copy {
 
 // store puts an output at one store, and names it. The homes were chosen before
 // the work began, so the site's other stores are tried after them.
-func (w *worker) store(ctx context.Context, described frame.Copy, output []byte, homes []string) (string, error) {
+func (w *worker) store(ctx context.Context, use *permitUse, described frame.Copy, output []byte, homes []string) (string, error) {
 	stores := w.stores(homes)
 	for _, n := range w.node.Config.Select(w.node.Self.Location, cluster.Store) {
 		if !n.Draining && !slices.Contains(stores, n) {
@@ -162,8 +172,8 @@ func (w *worker) store(ctx context.Context, described frame.Copy, output []byte,
 	patience := max(putPatience, 3*time.Duration(w.putTook.Load())) + time.Duration(float64(described.Size)/putRate*float64(time.Second))
 	return protocol.Hedge(ctx, stores, patience, func(ctx context.Context, to *cluster.Node) (string, error) {
 		began := time.Now()
-		if err := protocol.Put(ctx, w.node.Client, to, described, bytes.NewReader(output)); err != nil {
-			return "", err
+		if err := protocol.PutOutput(ctx, w.node.Client, to, use.token, described, bytes.NewReader(output)); err != nil {
+			return "", use.note(err)
 		}
 		w.putTook.Store(int64(min(time.Since(began), maxPutTook)))
 		w.metrics.bytes.WithLabelValues("stored").Add(float64(described.Size))

@@ -134,7 +134,9 @@ func (w *worker) exchange(ctx context.Context, keeper *cluster.Node, wait bool) 
 			interrupted <- false
 		}
 	}()
-	answer, err := protocol.Poll.Call(ctx, w.node.Client, keeper, protocol.PollRequest{Secret: w.secret, Wait: wait, Heartbeat: w.heartbeat()})
+	req := protocol.PollRequest{Secret: w.secret, Wait: wait, Heartbeat: w.heartbeat()}
+	req.Renew = w.awaitingPermits(req.Heartbeat.Reports)
+	answer, err := protocol.Poll.Call(ctx, w.node.Client, keeper, req)
 	cancel()
 	if <-interrupted {
 		return protocol.PollAnswer{}, errNews // any orders will be given again

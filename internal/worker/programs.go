@@ -33,7 +33,7 @@ const (
 type programs struct {
 	allowed   map[string]*installation
 	env       []string
-	maxOutput int64
+	maxOutput func(program string) int64
 	log       *slog.Logger
 	standIn   func(context.Context, string, program.Frame) ([]byte, error) // see node.Env
 	// installed is in every heartbeat, which must not wait under mu for a program to start.
@@ -48,7 +48,7 @@ func newPrograms(n *node.Node) *programs {
 	p := &programs{
 		allowed:   map[string]*installation{},
 		env:       append(os.Environ(), "BUTTERFLY_SITE="+n.Self.Location, "BUTTERFLY_WORKER="+n.Self.Name),
-		maxOutput: int64(n.Config.MaxFrame),
+		maxOutput: n.Config.MaxOutput,
 		log:       n.Log,
 		standIn:   n.Env.RunProgram,
 		idle:      map[string][]*resident{},
@@ -164,7 +164,7 @@ func (p *programs) run(ctx context.Context, name string, f program.Frame) ([]byt
 		return p.runShared(ctx, name, spec, f)
 	}
 	if !spec.Resident {
-		return p.runOnce(ctx, spec, f)
+		return p.runOnce(ctx, spec, f, p.maxOutput(name))
 	}
 
 	r := p.takeIdle(name, current)
@@ -175,7 +175,7 @@ func (p *programs) run(ctx context.Context, name string, f program.Frame) ([]byt
 		}
 		r.build = current
 	}
-	output, err := r.feed(ctx, f, p.maxOutput)
+	output, err := r.feed(ctx, f, p.maxOutput(name))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if r.alive() {
@@ -201,7 +201,7 @@ func (p *programs) takeIdle(name string, current *build) *resident {
 }
 
 // runOnce starts a process for one frame. Its output ends when its standard output is closed.
-func (p *programs) runOnce(ctx context.Context, spec cluster.Program, f program.Frame) ([]byte, error) {
+func (p *programs) runOnce(ctx context.Context, spec cluster.Program, f program.Frame, maxOutput int64) ([]byte, error) {
 	proc, err := start(spec, slices.Concat(p.env, environment(f)))
 	if err != nil {
 		return nil, err
@@ -213,9 +213,9 @@ func (p *programs) runOnce(ctx context.Context, spec cluster.Program, f program.
 		proc.stdin.Close()
 	}()
 
-	output, err := io.ReadAll(io.LimitReader(proc.stdout, p.maxOutput+1))
-	if int64(len(output)) > p.maxOutput {
-		return nil, fmt.Errorf("the output is larger than max_frame, %d bytes", p.maxOutput)
+	output, err := io.ReadAll(io.LimitReader(proc.stdout, maxOutput+1))
+	if int64(len(output)) > maxOutput {
+		return nil, fmt.Errorf("the output is larger than max_frame or the program's max_output, %d bytes", maxOutput)
 	}
 	if failure := proc.wait(); failure != nil {
 		return nil, failure

@@ -91,7 +91,7 @@ func readAnswer(from *bufio.Reader, maxOutput int64) ([]byte, error) {
 	case err != nil || answer.Size == nil:
 		return nil, fmt.Errorf(`the answer %.80q is neither {"size":N} nor {"error":"why"}`, line)
 	case *answer.Size < 0 || *answer.Size > maxOutput:
-		return nil, fmt.Errorf("the output's size, %d, is not from 0 to max_frame, %d", *answer.Size, maxOutput)
+		return nil, fmt.Errorf("the output's size, %d, is not from 0 to %d, which max_output or max_frame allows", *answer.Size, maxOutput)
 	}
 	output := make([]byte, *answer.Size)
 	if _, err := io.ReadFull(from, output); err != nil {

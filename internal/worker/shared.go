@@ -40,7 +40,7 @@ func (p *programs) runShared(ctx context.Context, name string, spec cluster.Prog
 		return nil, err
 	}
 	began := time.Now()
-	output, err := h.feed(ctx, f, p.maxOutput)
+	output, err := h.feed(ctx, f, p.maxOutput(name))
 	if last := p.leaveHost(name, h, began, ctx.Err() == nil); last {
 		h.stop() // outside the lock: a stuck process may be slow to die
 	}
@@ -51,7 +51,7 @@ func (p *programs) runShared(ctx context.Context, name string, spec cluster.Prog
 		return nil, err
 	}
 	defer h.stop()
-	return h.feed(ctx, f, p.maxOutput)
+	return h.feed(ctx, f, p.maxOutput(name))
 }
 
 func (p *programs) enterHost(name string, spec cluster.Program) (*host, error) {

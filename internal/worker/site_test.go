@@ -17,6 +17,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/leasing"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/results"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -46,6 +47,7 @@ func newSite(t *testing.T, keepers, workers int, prompt cluster.Program) *site {
 	shape := local.DefaultShape()
 	shape.Streams, shape.Buffers, shape.Programs = []string{raw.Stream}, 1, map[string]cluster.Program{frame.Prompt: prompt}
 	shape.Sites[0] = local.SiteShape{Stores: 3, Keepers: keepers, Workers: workers, Slots: 1}
+	shape.Tune = func(c *cluster.Config) { c.Node(worker0).MaxSlots = 6 } // several processes run under its name
 	c, err := local.Prepare(t.TempDir(), shape, "unused")
 	if err != nil {
 		t.Fatal(err)
@@ -93,8 +95,7 @@ func (s source) Copy() frame.Copy { return s.described }
 func (source) Close() error       { return nil }
 
 func (s *site) store(ctx context.Context, n *node.Node, i int) error {
-	callers := []cluster.Role{cluster.Worker}
-	protocol.ServeGet(n.Server, callers, func(key frame.Key, _ frame.Sum) (protocol.Source, error) {
+	protocol.ServeGetInput(n.Server, func(_ context.Context, _ wire.Peer, _ permit.Token, key frame.Key) (protocol.Source, error) {
 		data := []byte(key.String())
 		described := frame.Copy{Key: key, Sum: frame.SumOf(data), Size: int64(len(data)), Closed: 1234}
 		if i == 0 {
@@ -102,7 +103,7 @@ func (s *site) store(ctx context.Context, n *node.Node, i int) error {
 		}
 		return source{bytes.NewReader(data), described}, nil
 	})
-	protocol.ServePut(n.Server, callers, func(_ wire.Peer, _ frame.Copy, body io.Reader) error {
+	protocol.ServePutOutput(n.Server, func(_ wire.Peer, _ permit.Token, _ frame.Copy, body io.Reader) error {
 		if i == 0 {
 			<-ctx.Done()
 		}

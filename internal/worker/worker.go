@@ -27,7 +27,7 @@ type worker struct {
 	slots     chan struct{} // holds a token for each attempt under way
 	transfers chan struct{} // see turn
 	putTook   atomic.Int64  // see putPatience
-	news      chan struct{} // an attempt has ended
+	news      chan struct{} // an attempt has ended, or needs a permit
 	attempts  sync.WaitGroup
 	keeper    atomic.Pointer[contact] // nil while none answers
 
@@ -39,6 +39,7 @@ type worker struct {
 type lease struct {
 	report dispatch.Report
 	cancel context.CancelFunc
+	permit heldPermit
 }
 
 // Run processes frames until ctx ends, and then hands its leases back.
@@ -92,12 +93,18 @@ func (w *worker) obey(ctx context.Context, answer protocol.PollAnswer) {
 			delete(w.leases, attempt)
 		}
 	}
+	for attempt, token := range answer.Permits {
+		if l := w.leases[attempt]; l != nil {
+			l.permit.receive(token)
+		}
+	}
 	for _, job := range answer.Start {
 		if w.leases[job.Lease.Attempt] != nil {
 			continue
 		}
 		ctx, cancel := context.WithCancel(ctx)
-		l := &lease{dispatch.Report{Lease: job.Lease, State: dispatch.Running}, cancel}
+		l := &lease{report: dispatch.Report{Lease: job.Lease, State: dispatch.Running}, cancel: cancel}
+		l.permit.receive(job.Permit)
 		w.leases[job.Lease.Attempt] = l
 		w.attempts.Go(func() { w.occupySlot(ctx, l, job) })
 	}
@@ -110,7 +117,7 @@ func (w *worker) occupySlot(ctx context.Context, l *lease, job protocol.Job) {
 	case <-ctx.Done():
 		return
 	}
-	report := w.attempt(ctx, job)
+	report := w.attempt(ctx, l, job)
 	<-w.slots
 	if ctx.Err() != nil && report.State != dispatch.Finished {
 		w.metrics.attempts.WithLabelValues("stopped").Inc()
@@ -124,6 +131,11 @@ func (w *worker) occupySlot(ctx context.Context, l *lease, job protocol.Job) {
 	w.mu.Lock()
 	l.report = report
 	w.mu.Unlock()
+	w.announce()
+}
+
+// announce has the next heartbeat sent at once.
+func (w *worker) announce() {
 	select {
 	case w.news <- struct{}{}:
 	default:

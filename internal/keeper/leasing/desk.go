@@ -18,6 +18,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/results"
 )
@@ -61,6 +62,8 @@ type Desk struct {
 	node    *node.Node
 	site    Site
 	book    Book
+	workers map[string]*cluster.Node // those that the cluster file lists at this site
+	permits *permit.Issuer
 	kick    chan struct{}
 	calls   sync.WaitGroup // those to the ledger and the stores that are under way
 	summary atomic.Pointer[summary]
@@ -91,16 +94,23 @@ func New(n *node.Node, site Site, book Book) (*Desk, error) {
 	}
 	d := &Desk{
 		node: n, site: site, book: book,
+		workers:   map[string]*cluster.Node{},
+		permits:   permit.NewIssuer(time.Now()),
 		kick:      make(chan struct{}, 1),
 		changed:   map[frame.Series]struct{}{},
 		polls:     map[dispatch.WorkerID]chan struct{}{},
 		beginning: map[uint64]bool{},
 	}
+	for _, w := range n.Config.Select(n.Self.Location, cluster.Worker) {
+		d.workers[w.Name] = w
+	}
 	d.table = dispatch.New(dispatch.Config{
 		Name: strings.ToLower(rand.Text()[:6]), LeaseKey: key, Streams: n.Config.Streams(), Deadline: n.Config.Deadline, Facts: d.facts,
+		MaxSlots: func(node string) int { return d.workers[node].SlotsInAll() },
 	})
 	d.summary.Store(&summary{})
 	d.metrics = newMetrics(n.Metrics, d.summary.Load)
+	n.Metrics.MustRegister(slotsByNode{d})
 	protocol.Poll.Serve(n.Server, d.poll)
 	protocol.Weigh.Serve(n.Server, d.weigh)
 	return d, nil

@@ -15,10 +15,11 @@ import (
 )
 
 type metrics struct {
-	commits       *prometheus.CounterVec
-	commitSeconds prometheus.Histogram
-	addedWait     prometheus.Histogram
-	commitLog     rate.Sometimes // in an outage, every slot has the same complaint
+	commits              *prometheus.CounterVec
+	results, outputBytes *prometheus.CounterVec // by worker node
+	commitSeconds        prometheus.Histogram
+	addedWait            prometheus.Histogram
+	commitLog            rate.Sometimes // in an outage, every slot has the same complaint
 }
 
 func newMetrics(registry prometheus.Registerer, latest func() *summary) *metrics {
@@ -50,6 +51,12 @@ func newMetrics(registry prometheus.Registerer, latest func() *summary) *metrics
 		commits: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "commits_total", Help: "Commits: ok, failed, or beaten by another attempt's.",
 		}, []string{"outcome"}),
+		results: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "worker_results_total", Help: "Results committed, by the worker node that made them.",
+		}, []string{"worker"}),
+		outputBytes: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "worker_output_bytes_total", Help: "Bytes of committed outputs, by the worker node that made them.",
+		}, []string{"worker"}),
 		commitSeconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "commit_seconds", Help: "Time to copy an output to a second machine and commit it.",
 		}),
@@ -69,7 +76,27 @@ func (m *metrics) committed(r results.Result, won bool) {
 	default:
 		m.commits.WithLabelValues(client.OK).Inc()
 	}
+	if won {
+		m.results.WithLabelValues(r.Worker).Inc()
+		m.outputBytes.WithLabelValues(r.Worker).Add(float64(r.Size))
+	}
 	if won && r.Key.Pass == frame.Prompt {
 		m.addedWait.Observe(float64(clock.Now().UnixMilli()-r.Closed)/1000 - r.Work.Seconds())
+	}
+}
+
+// slotsByNode is a gauge with a value for each worker node.
+type slotsByNode struct{ desk *Desk }
+
+var slotsByNodeDesc = prometheus.NewDesc("butterfly_dispatch_worker_slots", "Slots that a worker node's processes have at this keeper.", []string{"worker"}, nil)
+
+func (slotsByNode) Describe(to chan<- *prometheus.Desc) { to <- slotsByNodeDesc }
+
+func (s slotsByNode) Collect(to chan<- prometheus.Metric) {
+	s.desk.mu.Lock()
+	byNode := s.desk.table.SlotsByNode()
+	s.desk.mu.Unlock()
+	for node, slots := range byNode {
+		to <- prometheus.MustNewConstMetric(slotsByNodeDesc, prometheus.GaugeValue, float64(slots), node)
 	}
 }

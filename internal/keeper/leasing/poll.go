@@ -29,7 +29,8 @@ func (d *Desk) poll(ctx context.Context, from wire.Peer, req protocol.PollReques
 	d.mu.Lock()
 	current := d.table.Hear(time.Now(), id, req.Heartbeat)
 	orders, urgent := d.table.Orders(id)
-	wait := current && req.Wait && !urgent
+	renewed := d.held(id, req.Renew)
+	wait := current && req.Wait && !urgent && len(renewed) == 0
 	if wait {
 		d.answer(id)
 		d.polls[id] = woken
@@ -44,7 +45,9 @@ func (d *Desk) poll(ctx context.Context, from wire.Peer, req protocol.PollReques
 	if wait {
 		orders = d.await(ctx, id, woken)
 	}
-	return d.brief(orders), nil
+	answer := d.brief(from, orders)
+	answer.Permits = d.renew(from, renewed)
+	return answer, nil
 }
 
 func (d *Desk) await(ctx context.Context, id dispatch.WorkerID, woken chan struct{}) dispatch.Orders {
@@ -72,8 +75,8 @@ func (d *Desk) answer(id dispatch.WorkerID) {
 
 func (d *Desk) admit(from wire.Peer, reports []dispatch.Report) error {
 	site := d.node.Self.Location
-	if from.Location != site {
-		return wire.Errorf(http.StatusForbidden, "%s is not a worker of %s", from.Name, site)
+	if from.Location != site || d.workers[from.Name] == nil {
+		return wire.Errorf(http.StatusForbidden, "this keeper's cluster file does not list %s as a worker of %s", from.Name, site)
 	}
 	if !d.book.Loaded() {
 		return wire.Errorf(http.StatusServiceUnavailable, "this keeper is catching up with the ledger")
@@ -84,6 +87,9 @@ func (d *Desk) admit(from wire.Peer, reports []dispatch.Report) error {
 		}
 		if at := d.node.Config.Node(r.Store); at == nil || at.Role != cluster.Store || at.Location != site {
 			return wire.Errorf(http.StatusBadRequest, "%.80q is not a store of %s", r.Store, site)
+		}
+		if r.Output.Size < 0 || r.Output.Size > int64(d.node.Config.MaxFrame) {
+			return wire.Errorf(http.StatusBadRequest, "%d bytes is not the size of an output", r.Output.Size)
 		}
 	}
 	return nil
@@ -97,7 +103,7 @@ func identify(from wire.Peer, secret [16]byte) dispatch.WorkerID {
 }
 
 // brief adds to each new lease what its worker needs to know.
-func (d *Desk) brief(orders dispatch.Orders) protocol.PollAnswer {
+func (d *Desk) brief(to wire.Peer, orders dispatch.Orders) protocol.PollAnswer {
 	answer := protocol.PollAnswer{Drop: orders.Drop, Weight: d.weight()}
 	for _, lease := range orders.Start {
 		pass, homes := d.pass(lease.Key.Run, lease.Key.Pass), d.site.Homes(lease.Key)
@@ -105,6 +111,7 @@ func (d *Desk) brief(orders dispatch.Orders) protocol.PollAnswer {
 			Lease: lease, Program: pass.Program, Parameters: pass.Parameters,
 			Holders: names(d.site.Holders(lease.Key.InPass(""))),
 			Homes:   names(homes[:min(len(homes), homesOffered)]),
+			Permit:  d.permit(to, lease),
 		})
 	}
 	return answer

@@ -1,0 +1,37 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+func TestANodesProcessesShareItsSlots(t *testing.T) {
+	table := New(Config{MaxSlots: func(string) int { return 5 }, Facts: func(frame.Series) Facts { return Facts{} }})
+	now, seq := time.Unix(1e9, 0), uint64(0)
+	offer := func(node, process string, slots, want int) {
+		t.Helper()
+		seq++
+		id := WorkerID{Node: node, Process: process}
+		table.Hear(now, id, Heartbeat{Seq: seq, Slots: slots})
+		if got := table.workers[id].slots; got != want {
+			t.Errorf("%s offered %d slots and has %d, not %d", id, slots, got, want)
+		}
+	}
+	offer("batch", "a", 3, 3)
+	offer("batch", "b", 3, 2)
+	offer("batch", "c", 3, 0)
+	offer("other", "d", maxSlots, 5)
+
+	offer("batch", "a", 0, 0) // it leaves
+	offer("batch", "b", 3, 3)
+	offer("batch", "c", 3, 2)
+
+	// A process that was killed holds up its successor only until it has missed a beat.
+	for end := now.Add(lateAfter + sweepEvery); !now.After(end); now = now.Add(Tick) {
+		table.Step(now, Seat{Keepers: 1})
+	}
+	offer("batch", "e", 5, 5)
+	offer("batch", "b", 3, 0)
+}

@@ -1,0 +1,166 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/permit"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// A worker may do two things at a store, and each needs the permit of a lease:
+// read that lease's inputs, and write its output.
+
+// rawReserve is the share of a store that new outputs may not fill. They can be made again, and frames cannot.
+const rawReserve = 0.05
+
+// watched takes the key of a keeper's permits from its Watch.
+func (s *store) watched(from wire.Peer, req protocol.WatchRequest) {
+	if req.Permits != nil && from.Location == s.Self.Location {
+		s.permits.Trust(time.Now(), *req.Permits)
+	}
+}
+
+// permit opens a worker's token. The status 401 tells the worker to get a new one.
+func (s *store) permit(from wire.Peer, token permit.Token) (permit.Permit, error) {
+	if from.Location != s.Self.Location {
+		return permit.Permit{}, s.forbid(from, "%s is not a worker of %s", from.Name, s.Self.Location)
+	}
+	p, err := s.permits.Check(time.Now(), token, from.String())
+	switch {
+	case errors.Is(err, permit.ErrStale):
+		return p, wire.Errorf(http.StatusUnauthorized, "%w", err)
+	case err != nil:
+		return p, s.forbid(from, "%w", err)
+	}
+	return p, nil
+}
+
+// forbid refuses what no honest worker asks for, and counts it for the operators.
+func (s *store) forbid(from wire.Peer, format string, args ...any) error {
+	s.metrics.forbidden.WithLabelValues(from.Name).Inc()
+	return wire.Errorf(http.StatusForbidden, format, args...)
+}
+
+// readInput opens an input of a worker's lease.
+func (s *store) readInput(_ context.Context, from wire.Peer, token permit.Token, key frame.Key) (protocol.Source, error) {
+	p, err := s.permit(from, token)
+	if err != nil {
+		return nil, err
+	}
+	if !p.Reads(key) {
+		return nil, s.forbid(from, "%s is not an input of the lease %s", key, p.Attempt)
+	}
+	return s.holder.Read(key, frame.Sum{})
+}
+
+// putOutput keeps the output of a worker's lease.
+func (s *store) putOutput(from wire.Peer, token permit.Token, c frame.Copy, body io.Reader) error {
+	p, err := s.permit(from, token)
+	if err != nil {
+		return err
+	}
+	if !p.Writes(c.Key) || c.Mark != frame.Pending {
+		return s.forbid(from, "%s, marked %s, is not the output of the lease %s", c.Key, c.Mark, p.Attempt)
+	}
+	if c.Size > p.MaxOutput {
+		return wire.Errorf(http.StatusRequestEntityTooLarge, "this program's output may have at most %d bytes", p.MaxOutput)
+	}
+	if err := s.roomForOutput(c.Size); err != nil {
+		return err
+	}
+	if !s.outputs.begin(p.Attempt, c) {
+		return wire.Errorf(http.StatusConflict, "the lease %s has already sent an output", p.Attempt)
+	}
+	err = s.keep(c, body)
+	s.outputs.end(p.Attempt, err == nil)
+	return err
+}
+
+// roomForOutput refuses a new output that would eat into rawReserve.
+func (s *store) roomForOutput(size int64) error {
+	room := s.gauges()
+	if float64(room.Used+size) > (1-rawReserve)*float64(room.Capacity) {
+		return wire.Errorf(http.StatusInsufficientStorage, "%s keeps its remaining room for frames", s.Self.Name)
+	}
+	return nil
+}
+
+func (s *store) forgetDecidedOutputs(ctx context.Context) {
+	for clock.Sleep(ctx, permit.Life) {
+		s.outputs.sweep(func(c frame.Copy) bool {
+			kept, err := s.holder.Find(c.Key, c.Sum)
+			return err == nil && kept.Mark == frame.Pending
+		})
+	}
+}
+
+// outputs remembers what each attempt has sent, so that it gets to store one output.
+// The zero value remembers none.
+type outputs struct {
+	mu        sync.Mutex
+	byAttempt map[string]*output
+}
+
+type output struct {
+	frame.Copy
+	arriving, kept bool
+	decided        bool // at the last sweep
+}
+
+// begin reports whether an attempt may send an output now. It may send the same
+// one again, since the answer may have been lost, but not twice at a time.
+func (o *outputs) begin(attempt string, c frame.Copy) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	sent := o.byAttempt[attempt]
+	if sent == nil {
+		if o.byAttempt == nil {
+			o.byAttempt = map[string]*output{}
+		}
+		sent = &output{Copy: c}
+		o.byAttempt[attempt] = sent
+	}
+	if sent.arriving || sent.Sum != c.Sum {
+		return false
+	}
+	sent.arriving, sent.decided = true, false
+	return true
+}
+
+func (o *outputs) end(attempt string, kept bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	sent := o.byAttempt[attempt]
+	sent.arriving, sent.kept = false, sent.kept || kept
+	if !sent.kept {
+		delete(o.byAttempt, attempt)
+	}
+}
+
+// sweep forgets the outputs that were already decided at the last sweep. Their
+// leases ended before that, so their last permits have lapsed.
+func (o *outputs) sweep(pending func(frame.Copy) bool) {
+	o.mu.Lock()
+	all := maps.Clone(o.byAttempt)
+	o.mu.Unlock()
+	for attempt, sent := range all {
+		decided := !pending(sent.Copy) // this may read the disk, so it is outside the lock
+		o.mu.Lock()
+		if sent.kept && !sent.arriving {
+			if decided && sent.decided {
+				delete(o.byAttempt, attempt)
+			}
+			sent.decided = decided
+		}
+		o.mu.Unlock()
+	}
+}
