@@ -119,7 +119,7 @@ func (l *Lab) writeClusterFile() error {
 		case "ledger":
 			fmt.Fprintf(&b, `, etcd_peer: "%s:%d", etcd_client: "%s:%d"`, host, 7100+i, host, 7200+i)
 		case "worker":
-			b.WriteString(", slots: 6")
+			b.WriteString(", slots: 6, max_slots: 70") // the probes poll under a worker's name, with 64
 		}
 		b.WriteString("}\n")
 	}

@@ -95,7 +95,7 @@ func (p prober) oversized() {
 	p.expect("a message of 65 MiB", p.asRole("keeper"), post(p.firstOf("store").url()+"/rpc/stat", stat), tooLarge...)
 	if p.maxFrame < 100<<20 {
 		output := make([]byte, p.maxFrame+1)
-		url := copyURL(p.firstOf("store"), p.copyOf("prompt", p.stream, 0, output, pendingMark))
+		url := p.permitted(p.firstOf("worker"), p.firstOf("store"), p.copyOf("prompt", p.stream, 0, output, pendingMark))
 		p.expect("an output above max_frame", p.asRole("worker"), put(url, output), tooLarge...)
 	}
 }
@@ -157,10 +157,10 @@ func (p prober) garbageCalls() {
 	worker, store := p.asRole("worker"), p.firstOf("store")
 	negative := p.copyOf("prompt", p.stream, 0, nil, pendingMark)
 	negative[3] = -1
-	for _, url := range []string{store.url() + "/bulk/copy", store.url() + "/bulk/copy?copy=!", copyURL(store, []any{1}), copyURL(store, negative)} {
+	for _, url := range []string{store.url() + "/bulk/leased", store.url() + "/bulk/leased?copy=!", leasedURL(store, []any{1}, ""), leasedURL(store, negative, "")} {
 		p.expect("a malformed copy", worker, put(url, nil), http.StatusBadRequest)
 	}
-	p.expect("a negative offset", worker, get(copyURL(store, p.copyOf("", p.stream, 0, nil, 0))+"&offset=-1"), http.StatusBadRequest, http.StatusNotFound)
+	p.expect("a negative offset", worker, get(leasedURL(store, p.copyOf("", p.stream, 0, nil, 0), "")+"&offset=-1"), http.StatusBadRequest, http.StatusNotFound)
 	l := lease{Attempt: "a", Key: key{Run: p.run, Pass: "prompt", Stream: p.stream}}
 	for _, report := range [][]any{{}, lease{}.report(finishedState, nil, ""), l.report(200, nil, ""), l.report(finishedState, nil, "nowhere"),
 		l.report(finishedState, p.copyOf("prompt", p.stream, 0, nil, pendingMark), "nowhere")} {

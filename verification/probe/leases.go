@@ -207,7 +207,7 @@ func (r *rogue) forge(how string, l lease, target key) {
 // report stores an output at the rogue's site, and polls once for each state.
 func (r *rogue) report(keeper node, moved bool, l lease, target key, output []byte, states ...int) {
 	store, copy := r.atSite("store")[0], r.copyOf(target.Pass, r.stream, target.Frame, output, pendingMark)
-	r.expect("a worker's output", r.client, put(copyURL(store, copy), output), http.StatusOK)
+	r.expect("a worker's output", r.client, put(r.permitted(r.node, store, copy), output), http.StatusOK)
 	for _, state := range states {
 		a := r.poll(keeper, 0, moved, l.report(state, copy, store.Name))
 		// A report that is thrown out as malformed has tried nothing, unless that was the trick.
