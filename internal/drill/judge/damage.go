@@ -16,6 +16,7 @@ type blow struct {
 	span
 	location string
 	machines int
+	only     string // the machine's name, if just one can have been struck
 }
 
 // damage is all the blows that one frame or output may have taken.
@@ -32,24 +33,24 @@ func (c *Case) damageTo(key history.Key, born moment, reached [2]moment) damage 
 	for i := range c.faults {
 		f := &c.faults[i]
 		if key.Pass == "" && f.strikesBufferOf(key.Stream) && f.destroys(key, born, born+c.scenario.Readout.Buffer) {
-			d.blows = append(d.blows, blow{f.maybe, cluster.Readout, 1})
+			d.blows = append(d.blows, blow{f.maybe, cluster.Readout, 1, ""})
 		}
 		for site, by := range reached {
 			if machines := f.strikes(c.siteName(site), cluster.Store); machines > 0 && f.destroys(key, born, by) {
 				if f.Do == scenario.Corrupt {
 					machines = min(machines, max(f.hitsOn(key), 1))
 				}
-				d.blows = append(d.blows, blow{f.maybe, c.siteName(site), machines})
+				d.blows = append(d.blows, blow{f.maybe, c.siteName(site), machines, f.onlyStore(c.siteName(site))})
 			}
 		}
 	}
 	for site, s := range c.scenario.Sites {
 		if c.mute(site) {
-			d.blows = append(d.blows, blow{span{0, never}, s.Name, max(s.Stores, 2)})
+			d.blows = append(d.blows, blow{span{0, never}, s.Name, max(s.Stores, 2), ""})
 		}
 	}
 	if key.Pass == "" && c.intake(theEnd) == 0 { // what is in a buffer stays there
-		d.blows = append(d.blows, blow{span{0, never}, cluster.Readout, 1})
+		d.blows = append(d.blows, blow{span{0, never}, cluster.Readout, 1, ""})
 	}
 	return d
 }
@@ -69,6 +70,15 @@ func (f *fault) destroys(key history.Key, earliest, latest moment) bool {
 		return earliest <= f.surely.from && latest >= f.maybe.from-f.Age
 	}
 	return false
+}
+
+// onlyStore names the one store of a site that the fault can have struck, or is empty.
+func (f *fault) onlyStore(site string) string {
+	stores := slices.DeleteFunc(slices.Clone(f.candidates), func(n history.Node) bool { return n.Location != site || n.Role != cluster.Store })
+	if len(stores) != 1 {
+		return ""
+	}
+	return stores[0].Name
 }
 
 func (f *fault) hitsOn(key history.Key) int {
@@ -94,9 +104,11 @@ func (d damage) atTwoLocations() bool {
 
 // toTwoMachines is beyond what a held frame or an output must survive.
 func (d damage) toTwoMachines() bool {
-	return slices.ContainsFunc(d.blows, func(b blow) bool { return b.machines >= 2 }) ||
-		d.twice(func(a, b blow) bool { return a.location != cluster.Readout && b.location != cluster.Readout }) ||
-		d.atTwoLocations()
+	twoStores := func(a, b blow) bool {
+		sameStore := a.only != "" && a.only == b.only
+		return a.location != cluster.Readout && b.location != cluster.Readout && !sameStore
+	}
+	return slices.ContainsFunc(d.blows, func(b blow) bool { return b.machines >= 2 }) || d.twice(twoStores) || d.atTwoLocations()
 }
 
 // toBuffer is beyond what a frame that is only buffered must survive.
@@ -120,10 +132,28 @@ func (c *Case) mayBeLost(f *fate) bool {
 	case f.firstSaved() < never:
 		return d.atTwoLocations()
 	case f.held < never:
-		return d.toTwoMachines()
+		return c.untilVanished(f, d).toTwoMachines()
 	default:
 		return !f.accepted() || d.toBuffer() || d.toTwoMachines()
 	}
+}
+
+// untilVanished leaves out the blows that fell when a held frame had already
+// vanished: no keeper listed it, although every store and keeper was well.
+func (c *Case) untilVanished(f *fate, d damage) damage {
+	s := c.seriesOf(c.plan.RunAt(f.Tick))[f.Stream]
+	hampered := c.while(recovery, func(x *fault) bool {
+		return x.hampers() && slices.ContainsFunc(x.candidates, func(n history.Node) bool { return n.Role == cluster.Store || n.Role == cluster.Keeper })
+	})
+	vanished := never
+	for _, b := range d.blows {
+		before := b.from - 1
+		if f.held+clockSlack < before && hampered.after(before) == before && !s.listed(f.key.N, span{before - clockSlack, before}) {
+			vanished = min(vanished, b.from)
+		}
+	}
+	d.blows = slices.DeleteFunc(slices.Clone(d.blows), func(b blow) bool { return b.from >= vanished })
+	return d
 }
 
 // mayLoseOutput reports whether the faults went beyond what a committed output must survive.

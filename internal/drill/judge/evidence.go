@@ -132,6 +132,19 @@ func (s *series) digest(witnesses []*witness) {
 	s.survivors = s.where((*fate).survives)
 }
 
+// listed reports whether any keeper's latest answer had a frame as there, at some moment of a span.
+func (s *series) listed(n uint32, during span) bool {
+	for _, views := range s.views {
+		for i, v := range views {
+			superseded := i+1 < len(views) && views[i+1].got < during.from
+			if v.got <= during.to && !superseded && v.here.Has(n) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func sortViews(views []view) {
 	slices.SortStableFunc(views, func(a, b view) int { return cmp.Compare(a.got, b.got) })
 }

@@ -1,12 +1,14 @@
 package judge
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/drill/history"
 )
 
@@ -14,6 +16,9 @@ const (
 	cutCorbel    = "faults:\n- {at: 10.7s, for: 13s, do: cut, target: corbel}\n"
 	cutBoth      = "faults:\n- {at: 10.7s, for: 20s, do: cut, target: [ridgeway, corbel]}\n"
 	wipeRidgeway = "- {at: 22s, for: 1s, do: wipe, target: ridgeway}\n"
+	wipeOneStore = "- {at: 22s, for: 1s, do: wipe, target: ridgeway/store, count: 1}\n"
+	wipeAnother  = "- {at: 24s, for: 1s, do: wipe, target: ridgeway/store, count: 1}\n"
+	wipeLater    = "- {at: 35s, for: 1s, do: wipe, target: ridgeway/store, count: 1}\n"
 )
 
 // behind keeps frames 10 to 22 from Corbel until 30 s. The first pinned of them are saved meanwhile.
@@ -61,6 +66,18 @@ func loseHeld(n int) func(*world) {
 	}
 }
 
+// strike makes the drill one that played its own faults. The first is of a link,
+// and each of the others struck one of Ridgeway's stores.
+func strike(stores ...int) func(*world) {
+	return func(w *world) {
+		struck := [][]history.Node{nil}
+		for _, store := range stores {
+			struck = append(struck, []history.Node{{Name: fmt.Sprint("ridgeway-store-", store), Location: "ridgeway", Role: cluster.Store}})
+		}
+		w.play(struck...)
+	}
+}
+
 func replace(n int, l life) func(*world) { return func(w *world) { w.lives[0][n] = l } }
 
 // A story is a drill that must pass, or must break one named rule. Most come
@@ -92,6 +109,11 @@ var stories = []story{
 	{"a held frame dies with one store", cutCorbel + "- {at: 22s, for: 1s, do: wipe, target: ridgeway/store, count: 1}", then(behind(2), loseHeld(15)), 2, "was called held"},
 	{"a held frame dies with stores that were dead before it", cutCorbel + "- {at: 2s, do: kill, target: ridgeway/store, count: 2}", then(behind(2), loseHeld(15)), 2, "was called held"},
 	{"a held frame dies in a loss of power", cutCorbel + "- {at: 22s, for: 1s, do: power_loss, target: ridgeway}", then(behind(2), loseHeld(15)), 2, "was called held"},
+	{"a held frame dies with one store, wiped twice", cutCorbel + wipeOneStore + wipeAnother, then(behind(2), loseHeld(15), strike(0, 0)), 2, "was called held"},
+	{"a held frame dies with two stores, one after the other", cutCorbel + wipeOneStore + wipeAnother, then(behind(2), loseHeld(15), strike(0, 1)), 0, ""},
+	{"a held frame dies with one store, and another is wiped later", cutCorbel + wipeOneStore + wipeLater, then(behind(2), loseHeld(15), strike(0, 1)), 2, "was called held"},
+	{"a held frame outlives one store, and dies with the next", cutCorbel + wipeOneStore + wipeLater,
+		then(behind(2), loseHeld(15), strike(0, 1), func(w *world) { w.lives[0][15].destroy(35 * sec) }), 0, ""},
 	{"a buffered frame is wiped", "faults: [{at: 6.1s, for: 1s, do: wipe, target: readout/buffer}]", replace(5, nowhere(201, 20*sec, "destroyed")), 0, ""},
 	{"a frame is lost after the wipe", "faults: [{at: 4.1s, for: 1s, do: wipe, target: readout/buffer}]", replace(5, nowhere(201, 20*sec, "destroyed")), 2, "acknowledged as durable"},
 	{"acknowledged before fsync", "faults: [{at: 6.1s, for: 1s, do: power_loss, target: readout/buffer}]", replace(5, nowhere(201, 20*sec, "destroyed")), 2, "acknowledged as durable"},

@@ -43,6 +43,7 @@ type world struct {
 	lives  [2][]life // by stream and frame
 	doctor func(*history.Event)
 	extra  []history.Event
+	rigged bool
 }
 
 // A life is the truth about a frame, and when each site learns it.
@@ -69,6 +70,15 @@ func newWorld(t testing.TB, faultsAndExpect string) *world {
 		}
 	}
 	return w
+}
+
+// play records each of the scenario's faults as played on time, on the given nodes.
+func (w *world) play(struck ...[]history.Node) {
+	w.rigged = true
+	for i, f := range w.plan.Scenario.Faults {
+		from, to := epoch.Add(f.At), epoch.Add(f.At+f.Notice+f.For)
+		w.extra = append(w.extra, history.Event{Fault: &history.Fault{Index: i, From: from, Done: from.Add(f.Notice), Undoing: to, To: to, Struck: struck[i]}})
+	}
 }
 
 // each changes the frames from, to-1 of the first stream.
@@ -123,7 +133,7 @@ func withPrefixes(e history.Entry) history.Entry {
 
 func (w *world) events() []history.Event {
 	events := []history.Event{
-		{Start: &history.Start{At: epoch, FirstRun: 1, Scenario: w.plan.Scenario.Source}},
+		{Start: &history.Start{At: epoch, FirstRun: 1, Scenario: w.plan.Scenario.Source, Rigged: w.rigged}},
 		{Control: &history.Control{Do: history.EndRun, Run: 1, Exchange: exchange(40*sec, 200)}},
 	}
 	for site, s := range w.plan.Scenario.Sites {
