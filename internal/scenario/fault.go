@@ -25,6 +25,7 @@ const (
 	Kill      Kind = "kill"
 	Pause     Kind = "pause"
 	SkewClock Kind = "skew_clock"
+	SlowCPU   Kind = "slow_cpu"
 
 	PowerLoss Kind = "power_loss"
 	Wipe      Kind = "wipe"
@@ -91,7 +92,7 @@ type Fault struct {
 	Share   float64 // 0 if not given
 	Disks   int     // of each machine; 0 for all
 
-	To     float64       // sag, lossy: a share. slow_disk: bytes a second
+	To     float64       // sag, lossy: a share. slow_disk: bytes a second. slow_cpu: cores
 	From   []Target      // cut: the other side; everyone else if empty
 	OneWay bool          // cut
 	Age    time.Duration // rollback
@@ -212,6 +213,8 @@ func (s *Scenario) readFault(m mapping) Fault {
 		f.Age = m.required("age").duration(0, time.Millisecond)
 	case SlowDisk:
 		f.To = m.required("to").rate()
+	case SlowCPU:
+		f.To = m.required("to").number(1, 0.01, 1e4) // the kernel hands out no less than 1 ms in a period
 	case SkewClock:
 		f.Offset = m.required("by").duration(0, -maxDuration)
 	case Preempt, BlackHole:

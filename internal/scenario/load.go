@@ -116,7 +116,9 @@ func (s *Scenario) readWAN(m mapping) {
 		ReadoutLink: m.optional("readout_link").number(0, 0, 1e6),
 		MTU:         m.optional("mtu").integer(9000, 576),
 		Queue:       m.optional("queue").duration(2*delay, 0),
+		Window:      m.optional("window").size(),
 	}
+	m.require(s.WAN.Window == 0 || s.WAN.Window >= s.WAN.MTU, "the window must hold at least one packet")
 	m.require(s.WAN.MTU <= 65535, "no packet is larger than 65535 bytes")
 }
 

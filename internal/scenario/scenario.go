@@ -77,6 +77,7 @@ type WAN struct {
 	ReadoutLink float64       // the readout's uplink, likewise
 	MTU         int
 	Queue       time.Duration // each link's queue, at its full capacity
+	Window      int           // the most bytes that one connection has in flight; 0 leaves it to Linux
 }
 
 // Expect is what must hold beyond the promises. A nil field expects nothing.

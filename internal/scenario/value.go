@@ -117,6 +117,13 @@ func (v value) percentage(def, most float64) float64 {
 	})
 }
 
+func (v value) size() int {
+	return read(v, 0, "a size such as 200kB", func(s string) (int, bool) {
+		size, err := cluster.ParseSize(s)
+		return int(size), err == nil && size > 0
+	})
+}
+
 func (v value) rate() float64 {
 	return read(v, 0, "a rate such as 5MB/s", func(s string) (float64, bool) {
 		digits, perSecond := strings.CutSuffix(s, "/s")

@@ -32,9 +32,9 @@ func checkPlayable(o Options) error {
 			err = checkSag(f, o.Scenario.WAN)
 		case scenario.SlowDisk:
 			err = volume.CanThrottle()
-		case scenario.Pause:
+		case scenario.Pause, scenario.SlowCPU:
 			if _, err = os.Stat("/proc/thread-self/children"); err != nil {
-				err = fmt.Errorf("pausing a node's children (needs CONFIG_PROC_CHILDREN): %w", err)
+				err = fmt.Errorf("finding a node's children (needs CONFIG_PROC_CHILDREN): %w", err)
 			}
 		case scenario.Corrupt:
 			if len(o.Frames.Marker) == 0 {
@@ -121,6 +121,28 @@ func (r *Rig) addMachine(n *cluster.Node, grownBy *scenario.Fault) error {
 		Node: n, rig: r, host: host, grownBy: grownBy,
 		condition: conditionOf(nil, grownBy != nil), snapshots: map[uint64][]*volume.Snapshot{},
 	})
+	return nil
+}
+
+// makeCPUGroups makes an empty group for each slow_cpu fault.
+func (r *Rig) makeCPUGroups() (err error) {
+	if !r.scenario.Has(scenario.SlowCPU) {
+		return nil
+	}
+	if r.homeGroup, err = homeGroup(); err != nil {
+		return err
+	}
+	r.cpuGroups = map[uint64]cpuGroup{}
+	for _, f := range r.scenario.Faults {
+		if f.Do != scenario.SlowCPU {
+			continue
+		}
+		group, err := r.homeGroup.newChild(f.To)
+		if err != nil {
+			return err
+		}
+		r.cpuGroups[f.Seed] = group
+	}
 	return nil
 }
 

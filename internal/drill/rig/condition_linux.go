@@ -14,6 +14,9 @@ type condition struct {
 	paused      bool
 	blackHole   bool
 	clockOffset time.Duration
+	// starvedBy is the seed of the slow_cpu fault that leaves the fewest cores, or 0.
+	starvedBy uint64
+	cores     float64
 }
 
 // takesDown lists the faults that end a node's process.
@@ -30,6 +33,10 @@ func conditionOf(faults []scenario.Fault, spare bool) condition {
 			c.paused = true
 		case scenario.BlackHole:
 			c.blackHole = true
+		case scenario.SlowCPU:
+			if c.cores == 0 || f.To < c.cores {
+				c.starvedBy, c.cores = f.Seed, f.To
+			}
 		case scenario.SkewClock:
 			c.clockOffset += f.Offset
 		default:

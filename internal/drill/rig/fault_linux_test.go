@@ -71,6 +71,40 @@ func TestGrownWorkersCanBeDrawnOnlyWhileTheyAreThere(t *testing.T) {
 	}
 }
 
+func TestStarvedProcessesShareTheirCoresWithTheirPrograms(t *testing.T) {
+	const workers, cores = "corbel/worker", 0.1
+	r := start(t, "{at: 1s, do: slow_cpu, target: "+workers+", to: 0.1}", "{at: 2s, do: kill, target: "+workers+", count: 1}")
+	slow := r.play(0)
+	r.check(r.play(1).Undo()) // one of the two starts during the fault
+	var spinners []int
+	for _, worker := range slow.Hit {
+		r.program(worker)
+		r.check(syscall.Kill(r.pid(worker), spin))
+		spinners = append(spinners, r.child(worker, "sh"))
+	}
+	// used is the cores that the programs get in two seconds.
+	used := func() (seconds float64) {
+		read := func() (total float64) {
+			for _, pid := range spinners {
+				total += (&process{pid: pid}).measure().CPU.Seconds()
+			}
+			return total
+		}
+		began, before := time.Now(), read()
+		time.Sleep(2 * time.Second)
+		return (read() - before) / time.Since(began).Seconds()
+	}
+	if got := used(); len(spinners) != 2 || got > 1.4*cores {
+		t.Errorf("%d programs used %.2f cores", len(spinners), got)
+	}
+	r.check(slow.Undo())
+	eventually(t, "they get more again", func() bool { return used() > 2*cores })
+	r.check(r.Close())
+	if _, err := os.Stat(string(r.cpuGroups[r.scenario.Faults[0].Seed])); err == nil {
+		t.Error("the cgroup was left behind")
+	}
+}
+
 func TestSkewsAddUp(t *testing.T) {
 	r := start(t, "{at: 1s, do: skew_clock, target: corbel, by: -10m}", "{at: 2s, do: skew_clock, target: corbel/store, by: 1m}")
 	first, second := r.play(0), r.play(1)

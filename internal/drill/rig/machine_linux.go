@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -93,6 +94,10 @@ func (m *machine) settle() error {
 	errs = append(errs, m.settleDisks())
 	if m.process == nil && !now.down {
 		errs = append(errs, m.start())
+		was.starvedBy = 0
+	}
+	if m.process != nil && now.starvedBy != was.starvedBy {
+		errs = append(errs, cmp.Or(m.rig.cpuGroups[now.starvedBy], m.rig.homeGroup).take(m.process))
 	}
 	if m.process != nil && now.paused {
 		m.process.signalAll(unix.SIGSTOP)

@@ -103,20 +103,24 @@ func (p *process) end(signal unix.Signal) {
 
 // signalAll signals the process and all its descendants.
 func (p *process) signalAll(signal unix.Signal) {
+	p.visitFamily(func(pid int) { _ = unix.Kill(pid, signal) })
+}
+
+// visitFamily calls visit once with the process, and once with each of its descendants.
+func (p *process) visitFamily(visit func(pid int)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.reaped {
 		return
 	}
-	// A child may be born while its parent's signal is on its way, so look
-	// again until nothing is new.
-	signalled := map[int]bool{}
-	for before := -1; len(signalled) > before; {
-		before = len(signalled)
+	// A child may be born during its parent's visit, so look again until nothing is new.
+	visited := map[int]bool{}
+	for before := -1; len(visited) > before; {
+		before = len(visited)
 		for family := []int{p.pid}; len(family) > 0; family = family[1:] {
-			if pid := family[0]; !signalled[pid] {
-				signalled[pid] = true
-				_ = unix.Kill(pid, signal)
+			if pid := family[0]; !visited[pid] {
+				visited[pid] = true
+				visit(pid)
 			}
 			family = append(family, children(family[0])...)
 		}

@@ -38,13 +38,15 @@ type Rig struct {
 	cancel   context.CancelFunc
 	closing  sync.Once
 
-	mounts   *namespace.Mounts
-	wan      *wan.WAN
-	clients  map[string]*wan.Host // by location
-	machines []*machine           // in the cluster file's order
-	disks    map[string]string
-	tls      *tls.Config
-	token    string
+	mounts    *namespace.Mounts
+	wan       *wan.WAN
+	clients   map[string]*wan.Host // by location
+	machines  []*machine           // in the cluster file's order
+	disks     map[string]string
+	homeGroup cpuGroup
+	cpuGroups map[uint64]cpuGroup // by their slow_cpu fault's seed
+	tls       *tls.Config
+	token     string
 }
 
 // Start returns once every node is ready. The error is an *Unplayable if this
@@ -104,6 +106,9 @@ func (r *Rig) build(o Options) (err error) {
 		return err
 	}
 	r.token, r.tls = info.Token, &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}
+	if err := r.makeCPUGroups(); err != nil {
+		return err
+	}
 	return r.mountVolumes()
 }
 
@@ -137,7 +142,7 @@ func (r *Rig) wanSettings() wan.Settings {
 	s := r.scenario
 	site := wan.Link{In: s.WAN.Link * s.Load.Rate, Out: s.WAN.Link * s.Load.Rate}
 	return wan.Settings{
-		Delay: s.WAN.Delay, Loss: s.WAN.Loss, MTU: s.WAN.MTU, Queue: s.WAN.Queue, Seed: uint64(s.Seed),
+		Delay: s.WAN.Delay, Loss: s.WAN.Loss, MTU: s.WAN.MTU, Queue: s.WAN.Queue, Window: s.WAN.Window, Seed: uint64(s.Seed),
 		Links: []wan.Link{{Out: s.WAN.ReadoutLink * s.Load.Rate}, site, site},
 	}
 }
@@ -191,6 +196,9 @@ func (r *Rig) Close() (err error) {
 	r.closing.Do(func() {
 		r.cancel()
 		err = each(r.machines, (*machine).close)
+		for _, group := range r.cpuGroups {
+			err = errors.Join(err, group.remove())
+		}
 		if r.Cluster != nil {
 			r.Cluster.Stop()
 		}

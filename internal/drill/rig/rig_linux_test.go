@@ -58,11 +58,14 @@ func playNode(clusterFile, name string) error {
 	return node.Run(context.Background(), config, name, func(ctx context.Context, n *node.Node) error {
 		if n.Self.Role == cluster.Worker {
 			notice := make(chan os.Signal, 1)
-			signal.Notify(notice, syscall.SIGTERM)
+			signal.Notify(notice, syscall.SIGTERM, spin)
 			if err := exec.Command("sleep", "1000").Start(); err != nil {
 				return err
 			}
-			for range notice {
+			for got := range notice {
+				if got == spin {
+					_ = exec.Command("sh", "-c", "while :; do :; done").Start()
+				}
 				n.Log.Info("noticed")
 			}
 		}
@@ -78,6 +81,7 @@ func playNode(clusterFile, name string) error {
 
 const (
 	giveUp           = syscall.SIGUSR1
+	spin             = syscall.SIGUSR2 // a worker starts a program that uses all the processor time it can get
 	patienceWithDisk = 200 * time.Millisecond
 )
 
@@ -188,10 +192,12 @@ func (r testRig) writeSynced(node, file string, data []byte) error {
 }
 
 // program is the process that a worker runs.
-func (r testRig) program(worker string) (pid int) {
-	eventually(r.t, worker+" runs its program", func() bool {
+func (r testRig) program(worker string) int { return r.child(worker, "sleep") }
+
+func (r testRig) child(worker, command string) (pid int) {
+	eventually(r.t, worker+" runs "+command, func() bool {
 		for _, child := range children(r.machine(worker).process.pid) {
-			if name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", child)); string(name) == "sleep\n" {
+			if name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", child)); string(name) == command+"\n" {
 				pid = child
 			}
 		}

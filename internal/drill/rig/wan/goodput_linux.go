@@ -1,21 +1,26 @@
 package wan
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"net/netip"
 	"syscall"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// goodputStreams keeps one connection's window from being what is measured.
-	goodputStreams = 8
+	leastConnections = 8
+	// usualWindow is what a connection can be relied on to have in flight, with Linux's 4 MB for a socket.
+	usualWindow = 2_000_000
 	// goodputWarmUp lets the connections leave their slow start.
 	goodputWarmUp = 2 * time.Second
 	goodputSpan   = 3 * time.Second
@@ -27,10 +32,31 @@ const (
 func (w *WAN) Goodput(ctx context.Context, from, to int) (float64, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	conns, err := w.Flood(ctx, from, to, w.Enough(to), func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) })
+	if err != nil {
+		return 0, err
+	}
+	clock.Sleep(ctx, goodputWarmUp)
+	start, before := time.Now(), delivered(conns)
+	clock.Sleep(ctx, goodputSpan)
+	return float64(delivered(conns)-before) / time.Since(start).Seconds(), ctx.Err()
+}
+
+// Enough is how many connections fill a location's link twice over, so that their windows are not what limits them.
+func (w *WAN) Enough(location int) int {
+	s := w.settings
+	inFlight := s.Links[location].In * (2 * s.Delay).Seconds()
+	window := min(cmp.Or(s.Window, usualWindow), usualWindow)
+	return max(int(math.Ceil(2*inFlight/float64(window))), leastConnections)
+}
+
+// Flood sends as fast as it can from one location to another, until ctx ends. It
+// returns the sending ends of its connections, and gives each other end to receive.
+func (w *WAN) Flood(ctx context.Context, from, to, connections int, receive func(net.Conn)) ([]*net.TCPConn, error) {
 	sender, err1 := w.AddHost(from)
 	receiver, err2 := w.AddHost(to)
 	if err := errors.Join(err1, err2); err != nil {
-		return 0, err
+		return nil, err
 	}
 	var listener *net.TCPListener
 	err := receiver.Do(func() (err error) {
@@ -38,25 +64,24 @@ func (w *WAN) Goodput(ctx context.Context, from, to int) (float64, error) {
 		return err
 	})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	defer listener.Close()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	go accept(ctx, listener, receive)
 
-	go drain(ctx, listener)
-	var conns []*net.TCPConn
-	for range goodputStreams {
-		conn, err := sender.Dial(ctx, "tcp", listener.Addr().String())
-		if err != nil {
-			return 0, err
-		}
-		conns = append(conns, conn.(*net.TCPConn))
-		go flood(ctx, conn.(*net.TCPConn))
+	conns := make([]*net.TCPConn, connections)
+	var dialing errgroup.Group
+	for i := range conns {
+		dialing.Go(func() error {
+			conn, err := sender.Dial(ctx, "tcp", listener.Addr().String())
+			if err == nil {
+				conns[i] = conn.(*net.TCPConn)
+				go flood(ctx, conns[i])
+			}
+			return err
+		})
 	}
-
-	clock.Sleep(ctx, goodputWarmUp)
-	start, before := time.Now(), delivered(conns)
-	clock.Sleep(ctx, goodputSpan)
-	return float64(delivered(conns)-before) / time.Since(start).Seconds(), ctx.Err()
+	return conns, dialing.Wait()
 }
 
 // delivered is the payload that has reached the receiver, in order or not. What
@@ -80,14 +105,14 @@ func control(conn syscall.Conn, fn func(fd int)) {
 	}
 }
 
-func drain(ctx context.Context, listener net.Listener) {
+func accept(ctx context.Context, listener net.Listener, receive func(net.Conn)) {
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
 			return
 		}
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
-		go func() { _, _ = io.Copy(io.Discard, conn) }()
+		go receive(conn)
 	}
 }
 
@@ -95,7 +120,9 @@ func flood(ctx context.Context, conn *net.TCPConn) {
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	_ = conn.SetLinger(0) // unsent bytes would keep the namespace for minutes
 	control(conn, func(fd int) { _ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
-	for chunk := make([]byte, 256<<10); ; {
+	chunk := make([]byte, 256<<10)
+	_, _ = rand.Read(chunk) // as incompressible as a frame, should the receiver store it
+	for {
 		if _, err := conn.Write(chunk); err != nil {
 			return
 		}

@@ -1,9 +1,9 @@
 // Package wan joins network namespaces through an emulated wide-area network.
-// It moves IP packets, and reads nothing of them but their addresses.
+// It moves IP packets, and reads nothing of them but their headers.
 //
 // Between two locations a packet takes this path:
 //
-//	host ─ router ─ TUN ─▶ cut? ─▶ link out ─▶ loss? ─▶ link in ─▶ delay ─▶ TUN ─ router ─ host
+//	host ─ router ─ TUN ─▶ cut? ─▶ window ─▶ link out ─▶ loss? ─▶ link in ─▶ delay ─▶ TUN ─ router ─ host
 //
 // All between the TUN devices is the model, which has no clock and does no I/O.
 package wan
@@ -23,6 +23,8 @@ type Settings struct {
 	Queue time.Duration // what each link's queue holds, as time at full capacity
 	Links []Link        // one for each location; elsewhere, locations are indexes into this
 	Seed  uint64
+	// Window is the most bytes that one connection or flow between locations can have in flight. 0 is no limit.
+	Window int
 }
 
 // A Link is a location's capacity, in bytes of IP packets a second. 0 is uncapped.
@@ -115,6 +117,7 @@ func (q *queue) pop() *packet {
 type model struct {
 	settings         Settings
 	random           *rand.Rand
+	window           *window
 	deliver, discard func(*packet)
 
 	impairments []*Impairment
@@ -124,7 +127,7 @@ type model struct {
 }
 
 func newModel(s Settings, deliver, discard func(*packet)) *model {
-	m := &model{settings: s, random: rand.New(rand.NewPCG(s.Seed, 0)), deliver: deliver, discard: discard}
+	m := &model{settings: s, random: rand.New(rand.NewPCG(s.Seed, 0)), window: newWindow(s), deliver: deliver, discard: discard}
 	for _, link := range s.Links {
 		m.in = append(m.in, queue{capacity: link.In, limit: int(link.In * s.Queue.Seconds())})
 		m.out = append(m.out, queue{capacity: link.Out, limit: int(link.Out * s.Queue.Seconds())})
@@ -166,7 +169,7 @@ func (m *model) offer(now time.Duration, p *packet) {
 		m.discard(p)
 	case p.from == p.to:
 		m.deliver(p)
-	case !m.out[p.from].push(now, p):
+	case !m.window.admits(now, p) || !m.out[p.from].push(now, p):
 		m.discard(p)
 	}
 }

@@ -15,8 +15,6 @@ const (
 	tick = 500 * time.Microsecond
 	// readBatch bounds the packets read from one location before the others get their turn.
 	readBatch = 64
-
-	ipv4Header = 20
 )
 
 // A mover is the model's I/O: it reads and writes each location's TUN device.

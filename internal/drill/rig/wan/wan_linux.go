@@ -13,7 +13,7 @@ import (
 
 // A WAN is a running network. It is safe for concurrent use.
 type WAN struct {
-	mtu int
+	settings Settings
 
 	mu          sync.Mutex
 	mover       *moverProcess
@@ -30,7 +30,7 @@ type Host struct {
 
 // New starts a WAN with no hosts.
 func New(s Settings) (*WAN, error) {
-	w := &WAN{mtu: s.MTU}
+	w := &WAN{settings: s}
 	var tuns []*os.File
 	for range s.Links {
 		r, err := newRouter(s.MTU)
@@ -60,7 +60,7 @@ func (w *WAN) AddHost(location int) (*Host, error) {
 	r := w.routers[location]
 	h := &Host{Net: ns, Addr: hostAddr(location, len(r.hosts))}
 	r.hosts = append(r.hosts, h)
-	if err := r.plug(h, w.mtu); err != nil {
+	if err := r.plug(h, w.settings.MTU); err != nil {
 		return nil, fmt.Errorf("plugging in host %s: %w", h.Addr, err)
 	}
 	return h, nil

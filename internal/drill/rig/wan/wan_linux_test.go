@@ -3,6 +3,7 @@ package wan
 import (
 	"encoding/binary"
 	"errors"
+	"io"
 	"io/fs"
 	"net"
 	"net/netip"
@@ -142,13 +143,40 @@ func TestTCPGetsNoMoreThanASaggingLinkHas(t *testing.T) {
 	}
 }
 
+func TestOneConnectionCarriesOneWindowARoundTrip(t *testing.T) {
+	t.Parallel()
+	s := settings()
+	s.Links[corbel], s.Window = Link{}, 100_000
+	w := start(t, s)
+	conns, err := w.Flood(t.Context(), readout, corbel, 1, func(conn net.Conn) {
+		_ = conn.(*net.TCPConn).SetReadBuffer(4 << 20) // asking for more must not help
+		_, _ = io.Copy(io.Discard, conn)
+	})
+	check(t, err)
+	began, widest := time.Now(), uint32(0)
+	for delivered(conns) < 4e6 && time.Since(began) < time.Minute {
+		time.Sleep(10 * time.Millisecond)
+		control(conns[0], func(fd int) {
+			info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+			check(t, err)
+			widest = max(widest, info.Snd_wnd)
+		})
+	}
+	rate := float64(delivered(conns)) / time.Since(began).Seconds()
+	t.Logf("%.0f bytes a second", rate)
+	if widest > 100_000 || widest < 98_000 || rate > 2e6 || delivered(conns) < 4e6 {
+		t.Errorf("%.0f bytes a second, and a window of up to %d; want 100 kB in each 50 ms", rate, widest)
+	}
+}
+
 // BenchmarkAgainstSettings fills one link with TCP, and times datagrams on another.
 func BenchmarkAgainstSettings(b *testing.B) {
 	for name, s := range map[string]Settings{
-		"18MBps-mtu9000":  {MTU: 9000, Links: []Link{{}, {}, {18e6, 18e6}}},
-		"100MBps-mtu9000": {MTU: 9000, Links: []Link{{}, {}, {100e6, 100e6}}},
-		"18MBps-mtu1500":  {MTU: 1500, Links: []Link{{}, {}, {18e6, 18e6}}},
-		"100MBps-mtu1500": {MTU: 1500, Links: []Link{{}, {}, {100e6, 100e6}}},
+		"18MBps-mtu9000":     {MTU: 9000, Links: []Link{{}, {}, {18e6, 18e6}}},
+		"100MBps-mtu9000":    {MTU: 9000, Links: []Link{{}, {}, {100e6, 100e6}}},
+		"36MBps-window100kB": {MTU: 9000, Window: 100_000, Links: []Link{{}, {}, {36e6, 36e6}}},
+		"18MBps-mtu1500":     {MTU: 1500, Links: []Link{{}, {}, {18e6, 18e6}}},
+		"100MBps-mtu1500":    {MTU: 1500, Links: []Link{{}, {}, {100e6, 100e6}}},
 	} {
 		b.Run(name, func(b *testing.B) {
 			s.Delay, s.Queue, s.Loss = 25*time.Millisecond, 50*time.Millisecond, 0.001
