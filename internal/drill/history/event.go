@@ -174,6 +174,7 @@ type Attempt struct {
 	Key    Key    `json:"key"`
 	At     Time   `json:"at"`
 	Worker string `json:"worker"`
+	Name   string `json:"name,omitempty"` // as in its result, if it wins
 }
 
 // An Audit marks the end of an observer's wait. What it records afterwards is the site's last word.

@@ -47,6 +47,8 @@ type Case struct {
 	gauges   []*history.Gauges
 	cost     history.Cost
 
+	promptAttempts map[history.Key][]*history.Attempt // by frame
+
 	faults      []fault
 	owing       [2]spans // when each site lacked a frame that was no longer fresh
 	verdict     Verdict
@@ -67,6 +69,7 @@ func newCase(options Options) *Case {
 		options: options, audit: [2]moment{never, never},
 		witnessOf: map[witnessName]*witness{}, entries: map[entryName]*entry{},
 		attempts: map[uint64]int{}, violationOf: map[string]int{},
+		promptAttempts: map[history.Key][]*history.Attempt{},
 	}
 }
 
@@ -84,7 +87,7 @@ func (c *Case) Add(e history.Event) error {
 	case e.Start != nil:
 		return c.begin(*e.Start)
 	case e.Attempt != nil:
-		c.attempts[e.Attempt.Key.Run]++
+		c.addAttempt(e.Attempt)
 	case c.plan == nil:
 		return errors.New("the history does not begin with a start")
 	case e.Put != nil:
@@ -183,6 +186,14 @@ func (c *Case) addPut(put *history.Put) error {
 	}
 	f.put, f.closed, f.answered = put, c.since(put.Sent), c.since(put.Got())
 	return nil
+}
+
+func (c *Case) addAttempt(a *history.Attempt) {
+	c.attempts[a.Key.Run]++
+	if raw := a.Key; raw.Pass == frame.Prompt {
+		raw.Pass = ""
+		c.promptAttempts[raw] = append(c.promptAttempts[raw], a)
+	}
 }
 
 func (c *Case) addResult(line *history.Result) error {

@@ -130,7 +130,9 @@ func (f *fault) stops() bool {
 }
 
 // hampers reports whether the struck nodes may be unable to store anything meanwhile.
-func (f *fault) hampers() bool { return f.stops() || f.Is(scenario.FillDisk, scenario.SlowDisk) }
+func (f *fault) hampers() bool {
+	return f.stops() || f.Is(scenario.FillDisk, scenario.SlowDisk, scenario.SlowCPU)
+}
 
 // severs reports whether no connection works between two locations meanwhile.
 func (f *fault) severs(a, b string) bool {

@@ -13,7 +13,7 @@ import (
 func (c *Case) measure() {
 	v := &c.verdict
 	var emitted float64
-	var waits []time.Duration
+	var added, own []time.Duration
 	for f := range c.fates() {
 		if f.put != nil {
 			v.Frames.Emitted++
@@ -31,14 +31,13 @@ func (c *Case) measure() {
 			v.Results.Committed += min(len(r.lines), 1)
 		}
 		if wait, ok := c.addedWait(f); ok {
-			waits = append(waits, wait)
+			added, own = append(added, wait), append(own, wait-c.lostWork(f))
 		}
 	}
 	for _, run := range c.plan.Runs {
 		v.Results.Attempts += c.attempts[run.Number]
 	}
-	slices.Sort(waits)
-	v.AddedWait.P50, v.AddedWait.P99, v.AddedWait.Max = quantile(waits, 0.5), quantile(waits, 0.99), quantile(waits, 1)
+	v.AddedWait, v.OwnWait = summarize(added), summarize(own)
 	c.measureTransit()
 	c.measureCatchUp()
 	c.drawTimeline()
@@ -64,6 +63,11 @@ func (c *Case) addedWait(f *fate) (time.Duration, bool) {
 		return seen - f.closed, seen < never
 	}
 	return seen - f.closed - c.plan.Work(f.Frame), seen < never
+}
+
+func summarize(waits []time.Duration) Waits {
+	slices.Sort(waits)
+	return Waits{P50: quantile(waits, 0.5), P99: quantile(waits, 0.99), Max: quantile(waits, 1)}
 }
 
 func round(x float64) float64 { return math.Round(x*1000) / 1000 }
@@ -159,6 +163,7 @@ func (c *Case) measureCatchUp() {
 	if c.start.Rigged {
 		ended = last.maybe.to
 	}
+	c.measureLinkUse(ended)
 	caughtUp := merged(slices.Concat(c.owing[0], c.owing[1])).after(ended)
 	if caughtUp >= never {
 		caughtUp = max(c.audit[0], c.audit[1])

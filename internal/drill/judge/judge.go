@@ -28,11 +28,9 @@ type Verdict struct {
 		Committed int `json:"committed"`
 		Attempts  int `json:"attempts"`
 	} `json:"results"`
-	AddedWait struct {
-		P50 float64 `json:"p50"`
-		P99 float64 `json:"p99"`
-		Max float64 `json:"max"`
-	} `json:"added_wait_s"`
+	AddedWait Waits `json:"added_wait_s"`
+	// OwnWait is the added wait less the work that faults destroyed.
+	OwnWait     Waits `json:"own_wait_s"`
 	LiveTransit struct {
 		P50              float64 `json:"p50"`
 		P99              float64 `json:"p99"`
@@ -41,6 +39,9 @@ type Verdict struct {
 	CatchUp struct {
 		Took       float64 `json:"took_s"`
 		LinkAllows float64 `json:"link_allows_s"`
+		LinkUse    float64 `json:"link_use"`
+		// LinkUseByFrames leaves out the outputs, whose arrival is only inferred.
+		LinkUseByFrames float64 `json:"link_use_by_frames"`
 	} `json:"catch_up"`
 	PeakBytesAtOneSite int64            `json:"peak_bytes_at_one_site"`
 	WANBytesPerByte    float64          `json:"wan_bytes_per_byte"`
@@ -52,6 +53,13 @@ type Verdict struct {
 	LinkGoodput float64 `json:"link_goodput"`
 
 	Timeline Timeline `json:"-"`
+}
+
+// Waits sums up a wait over all frames, in seconds.
+type Waits struct {
+	P50 float64 `json:"p50"`
+	P99 float64 `json:"p99"`
+	Max float64 `json:"max"`
 }
 
 // Expectation stands in a Violation for what is not one of the six promises:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/scenario"
 )
 
 // propagation is how long one keeper may lag behind another of its site in calling a frame saved.
@@ -40,7 +41,9 @@ func (c *Case) savedIsNeverWithdrawn() {
 	saved := func(e *entry) frame.Set { return e.saved }
 	var asleep [2]spans // a keeper that wakes answers its first questions before it has heard any news
 	for site := range asleep {
-		asleep[site] = c.while(0, func(f *fault) bool { return f.stops() && f.strikes(c.siteName(site), cluster.Keeper) > 0 })
+		asleep[site] = c.while(0, func(f *fault) bool {
+			return (f.stops() || f.Do == scenario.SlowCPU) && f.strikes(c.siteName(site), cluster.Keeper) > 0
+		})
 	}
 	for _, s := range c.series {
 		bySite := [2]growth{grow(s.bySite[0], saved), grow(s.bySite[1], saved)}

@@ -16,6 +16,8 @@ type Timeline struct {
 	Faults   []Mark
 	// Waits are added waits, by the time at which the frames closed.
 	MedianWait, WorstWait []Point
+	// WorstOwnWait leaves out the work that faults destroyed.
+	WorstOwnWait []Point
 	// AtOneSite is bytes of frames that one site has and the other lacks.
 	AtOneSite []Point
 	Sites     [2]SiteTimeline
@@ -68,9 +70,11 @@ func (c *Case) drawTimeline() {
 func (c *Case) drawWaits() {
 	ticks := (c.plan.Ticks + maxPoints - 1) / maxPoints // in each point
 	groups := make([][]time.Duration, c.plan.Ticks/ticks+1)
+	own := make([][]time.Duration, len(groups))
 	for f := range c.fates() {
 		if wait, ok := c.addedWait(f); ok {
 			groups[f.Tick/ticks] = append(groups[f.Tick/ticks], wait)
+			own[f.Tick/ticks] = append(own[f.Tick/ticks], wait-c.lostWork(f))
 		}
 	}
 	t := &c.verdict.Timeline
@@ -79,6 +83,7 @@ func (c *Case) drawWaits() {
 			at := c.plan.Closes(i * ticks).Seconds()
 			t.MedianWait = append(t.MedianWait, Point{at, quantile(waits, 0.5)})
 			t.WorstWait = append(t.WorstWait, Point{at, quantile(waits, 1)})
+			t.WorstOwnWait = append(t.WorstOwnWait, Point{at, summarize(own[i]).Max})
 		}
 	}
 }

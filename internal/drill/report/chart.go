@@ -72,7 +72,9 @@ func charts(t judge.Timeline) []chart {
 	debts := bySite("lacks", "", func(s judge.SiteTimeline) (a, b []judge.Point) { return s.Debt, nil })
 	return []chart{
 		plot(t, "Added wait, by the time the frame closed", outside, unit("%.3g s", 1), []line{
-			{Name: "worst", Colour: "#222", values: t.WorstWait}, {Name: "median", Colour: "#009e73", values: t.MedianWait}}),
+			{Name: "worst", Colour: "#222", values: t.WorstWait},
+			{Name: "worst own wait: less the work that faults destroyed", Colour: "#cc79a7", Dashed: true, values: t.WorstOwnWait},
+			{Name: "median", Colour: "#009e73", values: t.MedianWait}}),
 		plot(t, "Debt: frames older than 5 s that a site lacks", outside, size,
 			append([]line{{Name: "at one site only, of any age", Colour: "#999", Dashed: true, values: t.AtOneSite}}, debts...)),
 		plot(t, "The fullest buffer", inside, unit("%.3g%%", 100),

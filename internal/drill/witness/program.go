@@ -45,7 +45,7 @@ func (p Program) in(slot Slot, crash func()) func(program.Frame) ([]byte, error)
 		if !planned {
 			return nil, fmt.Errorf("%s is not a frame of scenario %s", key, p.Plan.Scenario.Name)
 		}
-		attempt := history.Attempt{Key: history.Key(key), At: history.Now(), Worker: slot.Worker}
+		attempt := history.Attempt{Key: history.Key(key), At: history.Now(), Worker: slot.Worker, Name: in.Attempt}
 		if err := history.Append(p.Log, history.Event{Attempt: &attempt}); err != nil {
 			return nil, err
 		}

@@ -85,8 +85,12 @@ func (p *Plan) Output(f Frame, pass string, o Origin) []byte {
 	head := binary.BigEndian.AppendUint64(nil, o.Input)
 	head = binary.BigEndian.AppendUint64(head, o.Attempt)
 	head = binary.BigEndian.AppendUint64(head, o.Nonce)
-	size := min(max(float64(p.Size(f))*p.Scenario.Load.Work.Output, minSize), maxSize)
-	return withNoise(head, int(size), Sum([]byte(pass)))
+	return withNoise(head, p.OutputSize(f), Sum([]byte(pass)))
+}
+
+// OutputSize is the length of every output made from a frame.
+func (p *Plan) OutputSize(f Frame) int {
+	return int(min(max(float64(p.Size(f))*p.Scenario.Load.Work.Output, minSize), maxSize))
 }
 
 // Trace reads an output's origin, and reports whether every byte is as Output made it.
