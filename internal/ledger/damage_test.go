@@ -201,7 +201,7 @@ func TestDamageToADatabaseIsFoundOrHarmless(t *testing.T) {
 	file = file[:native.Uint64(newestMeta(file)[40:])*uint64(os.Getpagesize())]
 	sound := contents(t, path, file)
 	check(t, unseal(path))
-	check(t, unseal(path)) // as after a death in the first moments
+	check(t, checkDatabase(readStill(t, path))) // as after a death in the first moments
 
 	// The list of buckets is one page among many, and the seal goes with it.
 	for count := range uint16(len(schema.AllBuckets)) {

@@ -8,26 +8,47 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"syscall"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.uber.org/zap"
-
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/node"
 )
 
-// errDamaged marks a failure that starting again from the same data would repeat.
-var errDamaged = errors.New("the member's data is damaged")
+// version is that of a member's data, and of what members say to each other and to keepers.
+const version = 2
+
+// dataName is where etcd keeps a member's data. The version is in the name, where
+// damage to the files cannot reach it and no crash can part it from them.
+var (
+	dataName    = fmt.Sprint("etcd-v", version)
+	anyDataName = regexp.MustCompile(`^etcd(-v[0-9]+)?$`) // version 1 had no number
+)
+
+func dataDir(self *cluster.Node) string { return filepath.Join(self.Dir, dataName) }
+
+// checkVersion refuses a directory that holds another version's data. Starting
+// blank beside it would look like a lost disk, and hide the mistake.
+func checkVersion(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if name := entry.Name(); name != dataName && anyDataName.MatchString(name) {
+			return fmt.Errorf("%s is a ledger in another format, and this build reads only version %d: run the build that wrote it",
+				filepath.Join(dir, name), version)
+		}
+	}
+	return err
+}
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // awaitRoom returns once the disk takes what etcd writes when it starts.
 func awaitRoom(ctx context.Context, n *node.Node) error {
 	for warned := false; ; warned = true {
 		err := probeRoom(n.Self.Dir)
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		if !isFull(err) {
 			return err
 		}
 		if !warned {
@@ -47,58 +68,28 @@ func probeRoom(dir string) error {
 	return os.WriteFile(path, filler, 0o600)
 }
 
-// openEtcd reads the member's data into a guarded server that has not started.
-func openEtcd(n *node.Node, log *zap.Logger) (server *etcdserver.EtcdServer, raft *guardedNode, err error) {
-	// etcd and raft meet most damage with a panic.
-	defer func() {
-		if p := recover(); p != nil {
-			err = fmt.Errorf("reading the data: %v", p)
+// probeDisk makes one small write durable.
+func probeDisk(dir string) error {
+	file, err := os.OpenFile(filepath.Join(dir, "probe"), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString("This file is rewritten to learn whether the disk works.\n")
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// setAside turns damage into amnesia, which the guard cures. The data moves to a
+// name that was never used, and only an operator deletes it: it may be all that is left of the ledger.
+func setAside(dir string) (aside string, err error) {
+	aside = dir + ".damaged"
+	for n := 2; ; n++ {
+		_, err := os.Lstat(aside)
+		if errors.Is(err, fs.ErrNotExist) {
+			return aside, os.Rename(dir, aside)
 		}
-	}()
-	if err := unsealAll(datadir.ToSnapDir(dataDir(n.Self))); err != nil {
-		return nil, nil, err
-	}
-	if server, err = etcdserver.NewServer(etcdConfig(n, log)); err != nil {
-		return nil, nil, err
-	}
-	raft, err = graft(n, server)
-	return server, raft, err
-}
-
-// unsealAll sees to the database, and to any that a leader has sent to take its place.
-func unsealAll(dir string) error {
-	files, err := os.ReadDir(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for _, file := range files {
-		if name := file.Name(); name == "db" || strings.HasSuffix(name, ".snap.db") {
-			if err := unseal(filepath.Join(dir, name)); err != nil {
-				return fmt.Errorf("%s: %w", name, err)
-			}
+		if err != nil {
+			return "", err
 		}
+		aside = fmt.Sprint(dir, ".damaged-", n)
 	}
-	return err
-}
-
-// blameData marks an error in opening etcd as damage, unless it is the machine's
-// own trouble, such as no room or no permission, which an empty disk would not cure.
-func blameData(n *node.Node, err error) error {
-	errno, ok := errors.AsType[syscall.Errno](err)
-	if ok && errno != syscall.EIO && errno != syscall.ENOENT {
-		return err
-	}
-	if probeRoom(n.Self.Dir) != nil { // etcd keeps only the text of some errors
-		return err
-	}
-	return fmt.Errorf("%w: %w", errDamaged, err)
-}
-
-// setAside turns damage into amnesia, which the guard cures. The latest damaged data is kept.
-func setAside(dir string) error {
-	aside := dir + ".damaged"
-	if err := os.RemoveAll(aside); err != nil {
-		return err
-	}
-	return os.Rename(dir, aside)
 }

@@ -1,14 +1,11 @@
 package ledger
 
 import (
-	"crypto/tls"
 	"math"
 	"net/url"
-	"path/filepath"
 	"time"
 
 	"go.etcd.io/bbolt"
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -48,18 +45,14 @@ func init() {
 	rafthttp.ConnReadTimeout = streamTimeout
 }
 
-func dataDir(self *cluster.Node) string { return filepath.Join(self.Dir, "etcd") }
-
 func urls(addr string) types.URLs { return types.URLs{url.URL{Scheme: "https", Host: addr}} }
 
+// etcdConfig names no certificates: every connection is made by peerTransport, with the node's own identity.
 func etcdConfig(n *node.Node, log *zap.Logger) config.ServerConfig {
 	peers := types.URLsMap{}
-	var names []string
 	for _, member := range n.Config.Select("", cluster.Ledger) {
 		peers[member.Name] = urls(member.EtcdPeer)
-		names = append(names, member.Name)
 	}
-	ca, cert, key := n.Identity.Files()
 	return config.ServerConfig{
 		Name:              n.Self.Name,
 		DataDir:           dataDir(n.Self),
@@ -68,7 +61,6 @@ func etcdConfig(n *node.Node, log *zap.Logger) config.ServerConfig {
 
 		PeerURLs:            urls(n.Self.EtcdPeer),
 		ClientURLs:          urls(n.Self.EtcdClient),
-		PeerTLSInfo:         transport.TLSInfo{TrustedCAFile: ca, CertFile: cert, KeyFile: key, AllowedCNs: names, MinVersion: tls.VersionTLS13},
 		InitialPeerURLsMap:  peers,
 		InitialClusterToken: n.Config.Name,
 		// An empty disk always starts as at the first boot. etcd would ask the others

@@ -75,6 +75,7 @@ func graft(n *node.Node, server *etcdserver.EtcdServer) (*guardedNode, error) {
 	}
 	*field[http.RoundTripper](transport, "streamRt") = peerTransport(n, true)
 	*field[http.RoundTripper](transport, "pipelineRt") = peerTransport(n, false)
+	*field[http.RoundTripper](server, "peerRt") = peerTransport(n, false)
 	for _, peer := range peers {
 		transport.AddPeer(peer.ID, peer.PeerURLs)
 	}
@@ -104,7 +105,7 @@ func stored(storage *raft.MemoryStorage) (state *raftpb.HardState, last guard.Po
 		// The log's checksums leave out a record's type. A vote that is read as an
 		// entry has a member's ID for a term, or none, and could win any election.
 		if term < last.Term || term > math.MaxUint32 {
-			return nil, last, fmt.Errorf("entry %d has term %d, after %d", index, term, last.Term)
+			return nil, last, damaged(fmt.Errorf("entry %d has term %d, after %d", index, term, last.Term))
 		}
 		last = guard.Position{Index: index, Term: term}
 	}
@@ -132,7 +133,7 @@ func startRaft(server *etcdserver.EtcdServer, storage *raft.MemoryStorage, state
 		return raft.RestartNode(config), nil
 	}
 	if last, _ := storage.LastIndex(); last > 0 || len(members) != count {
-		return nil, fmt.Errorf("the log ends within the list of members, at entry %d", state.GetCommit())
+		return nil, damaged(fmt.Errorf("the log ends within the list of members, at entry %d", state.GetCommit()))
 	}
 	var peers []raft.Peer
 	for _, m := range members {

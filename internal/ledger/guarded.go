@@ -20,10 +20,11 @@ type guardedNode struct {
 	stopped  chan struct{}
 	resetOne sync.Mutex // two resets at once would shrink the majority
 
-	mu    sync.Mutex
-	guard *guard.Guard
-	heard time.Time // from a leader
-	began time.Time // to store the Ready in hand, if any
+	mu      sync.Mutex
+	guard   *guard.Guard
+	heard   time.Time // from a leader
+	began   time.Time // to store the Ready in hand, if any
+	probing time.Time // since when a probe of the disk has been under way, if one is
 }
 
 func newGuardedNode(inner raft.Node, g *guard.Guard) *guardedNode {
@@ -120,10 +121,23 @@ func (n *guardedNode) answer(ctx context.Context, fence uint64) (report, error) 
 func (n *guardedNode) report() report {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	r := report{Report: n.guard.Report()}
-	stalled := !n.began.IsZero() && time.Since(n.began) > leaderSilence
-	r.Serving = r.Current && !stalled && (r.Leads || (r.HasLeader && time.Since(n.heard) < leaderSilence))
+	r := report{Version: version, Report: n.guard.Report()}
+	overdue := func(since time.Time) bool { return !since.IsZero() && time.Since(since) > leaderSilence }
+	r.Stalled = overdue(n.began) || overdue(n.probing)
+	r.Serving = r.Current && !r.Stalled && (r.Leads || (r.HasLeader && time.Since(n.heard) < leaderSilence))
 	return r
+}
+
+// probe tries the disk. The member reports itself stalled if that takes too long.
+func (n *guardedNode) probe(dir string) error {
+	since := func(t time.Time) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.probing = t
+	}
+	since(time.Now())
+	defer since(time.Time{})
+	return probeDisk(dir)
 }
 
 // learn shows the guard a survey, and returns the fence for the next.

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 
@@ -56,8 +57,9 @@ func runPlain(ctx context.Context, n *node.Node) error {
 	config.InitialCluster = ours.InitialPeerURLsMap.String()
 	config.ListenPeerUrls, config.AdvertisePeerUrls = ours.PeerURLs, ours.PeerURLs
 	config.ListenClientUrls, config.AdvertiseClientUrls = ours.ClientURLs, ours.ClientURLs
-	ours.PeerTLSInfo.AllowedCNs = nil
-	config.PeerTLSInfo, config.ClientTLSInfo = ours.PeerTLSInfo, ours.PeerTLSInfo
+	ca, cert, key := n.Identity.Files()
+	config.PeerTLSInfo = transport.TLSInfo{TrustedCAFile: ca, CertFile: cert, KeyFile: key}
+	config.ClientTLSInfo = config.PeerTLSInfo
 	if _, err := embed.StartEtcd(config); err != nil {
 		return err
 	}
@@ -70,6 +72,7 @@ type bench struct {
 	*local.Cluster
 	t      *testing.T
 	client *clientv3.Client // a keeper's at Corbel
+	mayEnd sync.Map         // for each member that is expected to stop by itself, a channel that is closed when it has
 
 	mu    sync.Mutex
 	next  int
@@ -88,7 +91,13 @@ func newBench(t *testing.T, role string, perLocation int) *bench {
 	c.Wrap = func(_ *cluster.Node, cmd *exec.Cmd) {
 		cmd.Env = append(os.Environ(), roleVariable+"="+role, "GOMAXPROCS=2")
 	}
-	c.Exited = func(name string, state *os.ProcessState) { t.Errorf("%s ended by itself: %v", name, state) }
+	c.Exited = func(name string, state *os.ProcessState) {
+		if ended, ok := b.mayEnd.Load(name); ok {
+			close(ended.(chan struct{}))
+			return
+		}
+		t.Errorf("%s ended by itself: %v", name, state)
+	}
 	t.Cleanup(func() {
 		c.Stop()
 		for _, name := range b.at("") {

@@ -61,9 +61,11 @@ func restart(n *node.Node, cause error) error {
 	n.Log.Error("etcd failed; starting again", "error", cause)
 	time.Sleep(time.Second) // a failure that repeats must not spin
 	if errors.Is(cause, errDamaged) {
-		if err := setAside(dataDir(n.Self)); err != nil {
-			n.Log.Error("could not set the damaged data aside", "error", err)
+		aside, err := setAside(dataDir(n.Self))
+		if err != nil {
+			return fmt.Errorf("%w, and cannot be set aside: %w", cause, err)
 		}
+		n.Log.Error("the damaged data was set aside; this member starts blank", "path", aside)
 	}
 	binary, err := os.Executable()
 	if err != nil {
@@ -104,6 +106,9 @@ func (m *member) expose() {
 }
 
 func (m *member) answer(ctx context.Context, from wire.Peer, q question) (report, error) {
+	if q.Version != version {
+		return report{}, wire.Errorf(http.StatusBadRequest, "%w", unknownVersion(from.Name, q.Version))
+	}
 	e := m.etcd.Load()
 	if e == nil {
 		return report{}, wire.Errorf(http.StatusServiceUnavailable, "%w", errStarting)
@@ -136,13 +141,11 @@ func (m *member) complete(e *running, r report) report {
 
 // problem is nil once the member is current and has a leader.
 func (m *member) problem() error {
-	switch r := m.report(); {
-	case m.etcd.Load() == nil:
+	if m.etcd.Load() == nil {
 		return errStarting
-	case !r.Current:
-		return fmt.Errorf("not yet known to be current; silent members: %v", *m.silent.Load())
-	case !r.Serving:
-		return fmt.Errorf("no leader; silent members: %v", *m.silent.Load())
+	}
+	if why := m.report().problem(); why != "" {
+		return fmt.Errorf("this member %s; silent members: %v", why, *m.silent.Load())
 	}
 	return nil
 }

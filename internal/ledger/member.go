@@ -13,10 +13,12 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.uber.org/zap"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/ledger/guard"
+	"github.com/halcyon-daq/butterfly/internal/node"
 )
 
 const (
@@ -36,16 +38,22 @@ type running struct {
 
 // run returns when ctx ends or etcd fails.
 func (m *member) run(ctx context.Context) error {
+	if err := checkVersion(m.node.Self.Dir); err != nil {
+		return err
+	}
 	if err := awaitRoom(ctx, m.node); err != nil {
 		return err
 	}
 	fatal := make(chan error, 1)
 	e, err := m.open(fatal)
-	if err != nil {
-		return etcdFailure{blameData(m.node, err)}
-	}
-	if err := m.checkMembers(e.server); err != nil {
-		return err
+	switch {
+	case err == nil:
+	case errors.Is(err, io.ErrUnexpectedEOF): // a record is cut short, and it is not the last, which etcd repairs
+		return etcdFailure{damaged(err)}
+	case errors.Is(err, errDamaged), isFull(err), isFull(probeRoom(m.node.Self.Dir)): // etcd keeps only the text of some errors
+		return etcdFailure{err}
+	default:
+		return fmt.Errorf("etcd cannot start, and its data stays where it is: %w", err)
 	}
 	e.server.Start()
 	m.etcd.Store(e)
@@ -56,6 +64,11 @@ func (m *member) run(ctx context.Context) error {
 	defer closePorts()
 	go func() {
 		if err := m.watch(ctx, e); err != nil {
+			fatal <- err
+		}
+	}()
+	go func() {
+		if err := m.watchDisk(ctx, e); err != nil {
 			fatal <- err
 		}
 	}()
@@ -90,9 +103,35 @@ func (m *member) open(fatal chan error) (*running, error) {
 	}
 }
 
+// openEtcd reads the member's data into a guarded server that has not started.
+func openEtcd(n *node.Node, log *zap.Logger) (server *etcdserver.EtcdServer, raft *guardedNode, err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("etcd panicked: %v", p)
+		}
+	}()
+	databases, err := checkData(dataDir(n.Self))
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, path := range databases {
+		if err := unseal(path); err != nil {
+			return nil, nil, err
+		}
+	}
+	if server, err = etcdserver.NewServer(etcdConfig(n, log)); err != nil {
+		return nil, nil, err
+	}
+	if err := checkMembers(server); err != nil {
+		return nil, nil, err
+	}
+	raft, err = graft(n, server)
+	return server, raft, err
+}
+
 // checkMembers refuses a cluster file that lists other members than the data does.
 // The guard counts by the file and raft by the data, so they must be the same.
-func (m *member) checkMembers(server *etcdserver.EtcdServer) error {
+func checkMembers(server *etcdserver.EtcdServer) error {
 	stored, listed := server.Cluster().Members(), server.Cfg.InitialPeerURLsMap
 	for _, member := range stored {
 		if !slices.Equal(member.PeerURLs, listed[member.Name].StringSlice()) {
@@ -101,7 +140,7 @@ func (m *member) checkMembers(server *etcdserver.EtcdServer) error {
 	}
 	// A member that crashed in its first moments has yet to store the list.
 	if len(stored) != len(listed) && server.Cluster().Version() != nil {
-		return fmt.Errorf("the ledger was founded with %d members, and cannot have %d", len(stored), len(listed))
+		return fmt.Errorf("the ledger was founded with %d members, and cannot have %d: docs/operations.md says how to grow it", len(stored), len(listed))
 	}
 	return nil
 }
@@ -180,6 +219,22 @@ func (m *member) watch(ctx context.Context, e *running) error {
 			pause = idleSurveyEvery
 		default:
 			pause = surveyEvery
+		}
+	}
+	return nil
+}
+
+// watchDisk tries the disk whenever the log has stood still for a while. Otherwise an
+// idle member with a dead disk would pass for sound, and could lead, until the next commit.
+func (m *member) watchDisk(ctx context.Context, e *running) error {
+	var last guard.Position
+	for clock.Sleep(ctx, surveyEvery) {
+		if now := e.raft.report().Last; now != last {
+			last = now
+			continue
+		}
+		if err := e.raft.probe(m.node.Self.Dir); err != nil && !isFull(err) {
+			return fmt.Errorf("the disk has failed: %w", err)
 		}
 	}
 	return nil

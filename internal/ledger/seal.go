@@ -114,13 +114,10 @@ func checkDatabase(file []byte) error {
 	return nil
 }
 
-// unseal checks a database and takes its seal off, since etcd commits while it opens, before it has a sealer.
+// unseal takes the seal off a database that has been checked, since etcd commits while it opens, before it has a sealer.
 func unseal(path string) error {
-	file, err := os.ReadFile(path)
-	if err != nil || len(file) == 0 {
-		return err
-	}
-	if err := checkDatabase(file); err != nil {
+	info, err := os.Stat(path)
+	if err != nil || info.Size() == 0 {
 		return err
 	}
 	db, err := bbolt.Open(path, 0o600, &bbolt.Options{NoFreelistSync: true})

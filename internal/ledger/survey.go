@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -17,15 +18,63 @@ const surveyTimeout = 1500 * time.Millisecond
 var askMember = wire.Method[question, report]{Name: "ledger.Report", Callers: []cluster.Role{cluster.Ledger, cluster.Keeper}}
 
 type question struct {
-	Fence uint64 // see guard.Guard.Fence; heeded only from a member
+	Version int
+	Fence   uint64 // see guard.Guard.Fence; heeded only from a member
 }
 
 type report struct {
+	Version int
 	guard.Report
+	Stalled bool   // a write to its disk has not returned
 	Serving bool   // current, in touch with a leader, and not stuck on its disk
 	Applied uint64 // index of the last entry applied
 	Reach   int    // members that answered its last survey
 	Digest  digest
+}
+
+// problem says why a member does not serve, to follow its name in a sentence. It is empty if it does.
+func (r report) problem() string {
+	switch {
+	case r.Stalled:
+		return "is waiting for its disk"
+	case !r.Current:
+		return "is not yet known to be current"
+	case !r.Serving:
+		return "has no leader"
+	}
+	return ""
+}
+
+func unknownVersion(speaker string, spoken int) error {
+	return fmt.Errorf("%s speaks version %d of the ledger's messages, and this build only version %d", speaker, spoken, version)
+}
+
+// ask puts a question to a member. An answer in another version is no answer.
+func ask(ctx context.Context, c *wire.Client, member *cluster.Node, q question) (report, error) {
+	q.Version = version
+	r, err := askMember.Call(ctx, c, member, q)
+	if err == nil && r.Version != version {
+		return report{}, unknownVersion(member.Name, r.Version)
+	}
+	return r, err
+}
+
+// A State is how one member is, as a keeper finds it.
+type State struct {
+	Leads bool
+	// Problem is empty for a member that serves, and otherwise follows its name in a sentence.
+	Problem string
+}
+
+// StateOf asks a member how it is.
+func StateOf(ctx context.Context, c *wire.Client, member *cluster.Node) State {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	r, err := ask(ctx, c, member, question{})
+	if err != nil {
+		return State{Problem: "does not answer"}
+	}
+	return State{Leads: r.Leads && r.Serving, Problem: r.problem()}
 }
 
 // A digest is a checksum of the keys that a compaction went through.
@@ -44,7 +93,7 @@ func survey(ctx context.Context, c *wire.Client, members []*cluster.Node, q ques
 	var wg sync.WaitGroup
 	for i, member := range members {
 		wg.Go(func() {
-			if r, err := askMember.Call(ctx, c, member, q); err == nil {
+			if r, err := ask(ctx, c, member, q); err == nil {
 				reports[i] = &r
 				if goodEnough(r) {
 					time.AfterFunc(moment, cancel)
