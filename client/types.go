@@ -242,9 +242,11 @@ type Status struct {
 	Keeper string    `json:"keeper"`
 	AsOf   time.Time `json:"as_of"`
 	// Ledger is empty while results can be committed, and otherwise says why not.
-	Ledger  string             `json:"ledger_problem,omitempty"`
-	Nodes   []NodeStatus       `json:"nodes"`
-	Workers map[string]Workers `json:"workers"`
+	Ledger string `json:"ledger_problem,omitempty"`
+	// LedgerMembers is empty if the ledger is an external etcd.
+	LedgerMembers []LedgerMember     `json:"ledger_members,omitempty"`
+	Nodes         []NodeStatus       `json:"nodes"`
+	Workers       map[string]Workers `json:"workers"`
 	// Runs are the newest few, and every one that is unfinished; newest first.
 	Runs   []Run  `json:"runs"`
 	Health Health `json:"health"`

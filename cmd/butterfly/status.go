@@ -31,6 +31,7 @@ func printStatus(w io.Writer, status client.Status) {
 	fmt.Fprintln(w)
 	printMachines(w, status.Nodes)
 	fmt.Fprintln(w)
+	printLedger(w, status.LedgerMembers)
 	row(w, "SITE", "WORKERS", "BENCHED", "SLOTS", "BUSY")
 	for _, site := range slices.Sorted(maps.Keys(status.Workers)) {
 		workers := status.Workers[site]
@@ -71,6 +72,18 @@ func printMachines(w io.Writer, nodes []client.NodeStatus) {
 			fmt.Fprintf(w, "%s is drained, and may be removed.\n", n.Name)
 		}
 	}
+}
+
+func printLedger(w io.Writer, members []client.LedgerMember) {
+	if len(members) == 0 {
+		return
+	}
+	out := slices.DeleteFunc(slices.Clone(members), func(m client.LedgerMember) bool { return m.Serving })
+	fmt.Fprintf(w, "%d of %d ledger members serve.\n", len(members)-len(out), len(members))
+	for _, m := range out {
+		fmt.Fprintf(w, "    %s %s.\n", m.Name, m.Problem)
+	}
+	fmt.Fprintln(w)
 }
 
 func fill(n client.NodeStatus) float64 {

@@ -118,11 +118,12 @@ groups:
           summary: 'No keeper can commit results'
           runbook: docs/runbook.md#nocommits
       - alert: LedgerMemberNotServing
-        expr: butterfly_ledger_is_serving == 0
+        # By the keepers' word, so that a dead member counts as well as one that runs.
+        expr: max by (member) (butterfly_keeper_ledger_member_serving) == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: '{{ $labels.node }} is running, but is no use to the ledger'
+          summary: '{{ $labels.member }} is of no use to the ledger'
           runbook: docs/runbook.md#ledgermembernotserving
       - alert: LedgerWentBackwards
         expr: max(butterfly_results_ledger_backwards) == 1

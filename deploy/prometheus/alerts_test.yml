@@ -141,7 +141,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'butterfly_results_ledger_usable{node="r"}', values: '0x20'}
-      - {series: 'butterfly_ledger_is_serving{node="l"}', values: '0x9 1x10'}
+      - {series: 'butterfly_keeper_ledger_member_serving{node="r", member="l"}', values: '0x9 1x10'}
       - {series: 'butterfly_results_ledger_backwards{node="r"}', values: '0x9 1x10'}
     promql_expr_test:
       - expr: *firing

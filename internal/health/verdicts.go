@@ -184,6 +184,9 @@ func (f facts) sites() client.Verdict {
 	}) {
 		d.raise(client.Warning, "A store is nearly full", "%s has only %s free.", n.Name, size(n.CapacityBytes-n.UsedBytes))
 	}
+	for _, m := range first(f.status.LedgerMembers, func(m client.LedgerMember) bool { return m.OutSeconds > grace.Seconds() }) {
+		d.raise(client.Warning, "A ledger member is out of service", "%s %s, and has not served for %s.", m.Name, m.Problem, span(m.OutSeconds))
+	}
 	if d.Level == client.Fine {
 		d.say("Every store answers, and neither site is in debt.")
 	}

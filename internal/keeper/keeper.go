@@ -56,6 +56,7 @@ type keeper struct {
 	announced    atomic.Pointer[map[*cluster.Node]announcement]
 
 	checkup checkup
+	members memberStates
 	metrics metrics
 
 	gateMu sync.Mutex
@@ -117,7 +118,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 			k.tasks.Go(func() { protocol.Follow(ctx, n.Client, peer, func(boot uint64) { k.peerIs(peer, boot != 0) }) })
 		}
 	}
-	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.tendRuns, k.announce, k.checkHealth} {
+	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.tendRuns, k.announce, k.checkHealth, k.watchMembers} {
 		k.tasks.Go(func() { loop(ctx) })
 	}
 	defer k.tasks.Wait()

@@ -90,6 +90,9 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 		gauge("debt_bytes", "The size of the site's debt.", float64(s.DebtBytes), site)
 		gauge("site_behind", "1 if the site lacks more than the frames that have only just closed.", map[bool]float64{true: 1}[s.Behind], site)
 	}
+	for _, m := range status.LedgerMembers {
+		gauge("ledger_member_serving", "1 if the ledger member tells this keeper that it serves.", map[bool]float64{true: 1}[m.Serving], prometheus.Labels{"member": m.Name})
+	}
 	for _, location := range j.Config.Locations() {
 		var watched, silent, longest float64
 		for _, n := range status.Nodes {

@@ -23,7 +23,7 @@ export function drawLists({status, map}) {
   show($('machines'), ...locations.map(location => {
     const nodes = status.nodes.filter(n => n.location === location);
     return row(title(location), el('div', {className: 'nodes'}, ...nodes.map(machine)), `${nodes.filter(n => n.up).length} of ${nodes.length} ${nodes[0].role}s up`);
-  }));
+  }), ...ledger(status.ledger_members));
   show($('workers'), ...status.health.sites.map(({name}) => {
     const {workers, benched, busy, slots} = status.workers[name];
     const text = workers ? `${number(busy)} of ${number(slots)} slots busy${benched ? `, ${benched} benched` : ''}` : 'no workers';
@@ -49,6 +49,15 @@ function machine(n) {
   if (!n.up) return el('span', {className: 'node silent', title: `${n.name}: silent for ${span(n.silent_s)}`}, '×');
   const text = `${n.name}: ${size(n.used_bytes)} of ${size(n.capacity_bytes)}${n.draining ? ', draining' : ''}`;
   return el('span', {className: 'node', title: text}, filled('height', n.used_bytes / n.capacity_bytes));
+}
+
+// An external etcd has no members to show.
+function ledger(members) {
+  if (!members) return [];
+  const member = m => m.serving
+    ? el('span', {className: 'node', title: `${m.name} ${m.leads ? 'leads' : 'serves'}`})
+    : el('span', {className: 'node silent', title: `${m.name} ${m.problem}`}, '×');
+  return [row('Ledger', el('div', {className: 'nodes'}, ...members.map(member)), `${members.filter(m => m.serving).length} of ${members.length} members serve`)];
 }
 
 const losses = records => table(['Stream', 'Frames', 'Reason', 'Recorded'], records.map(l => [
