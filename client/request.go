@@ -117,19 +117,26 @@ func (c *Client) call(ctx context.Context, method, path string, in, out any) err
 		}
 		req.header = http.Header{"Content-Type": {"application/json"}}
 	}
-	return c.ask(ctx, new(backoff), func(k *keeper) error {
+	answer, err := c.exchange(ctx, path, req)
+	if err != nil || out == nil {
+		return err
+	}
+	return json.Unmarshal(answer, out)
+}
+
+// exchange makes a request of one keeper after another, and returns the first whole answer.
+func (c *Client) exchange(ctx context.Context, path string, req request) (answer []byte, err error) {
+	err = c.ask(ctx, new(backoff), func(k *keeper) error {
 		req.url = k.url + path
 		resp, err := c.do(ctx, req)
 		if err != nil {
 			return err
 		}
 		defer resp.Body.Close()
-		data, err := io.ReadAll(resp.Body)
-		if err != nil || out == nil {
-			return err
-		}
-		return json.Unmarshal(data, out)
+		answer, err = io.ReadAll(resp.Body)
+		return err
 	})
+	return answer, err
 }
 
 type request struct {

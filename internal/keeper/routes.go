@@ -42,6 +42,7 @@ func (k *keeper) route() {
 	k.handle("GET "+pass+"/results", auth.Read, k.ready, k.listResults)
 	k.handle("GET "+pass+one, auth.Read, k.ready, k.redirect)
 	k.routeTree()
+	k.routeLedger()
 }
 
 func (k *keeper) handle(pattern string, scope auth.Scope, ready func() error, answer handler) {

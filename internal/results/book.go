@@ -52,13 +52,16 @@ func Open(n *node.Node, archive Archive, changed func(frame.Series)) (*Book, err
 	if err != nil {
 		return nil, err
 	}
-	b := NewBook(n, newEtcd(client, n.Config.Name), archive, changed, ProductionLimits)
+	b, err := NewBook(n, newEtcd(client, n.Config.Name), archive, changed, ProductionLimits)
+	if err != nil {
+		return nil, errors.Join(err, client.Close())
+	}
 	b.hangUp = client.Close
 	return b, nil
 }
 
 // NewBook is Open with any Ledger.
-func NewBook(n *node.Node, l Ledger, archive Archive, changed func(frame.Series), limits Limits) *Book {
+func NewBook(n *node.Node, l Ledger, archive Archive, changed func(frame.Series), limits Limits) (*Book, error) {
 	b := &Book{
 		ledger: l, hangUp: func() error { return nil }, archive: archive, library: NewLibrary(l, archive), changed: changed,
 		log: n.Log, memory: memory{dir: n.Self.Dir}, wake: make(chan struct{}, 1), news: make(chan struct{}),
@@ -66,13 +69,16 @@ func NewBook(n *node.Node, l Ledger, archive Archive, changed func(frame.Series)
 		lost: errNotLoaded, unrenewed: errors.New("none has been granted yet"),
 	}
 	seen, err := b.memory.recall()
+	if errors.Is(err, errVersion) {
+		return nil, err
+	}
 	if err != nil {
 		b.log.Warn("cannot recall how far the ledger had come, and will take it as it is", "error", err)
 	}
 	incarnation := strings.ToLower(rand.Text()[:12]) // 60 bits
 	b.clerk = NewClerk(n.Self.Name, incarnation, seen, limits)
 	b.metrics = newMetrics(n.Metrics, b)
-	return b
+	return b, nil
 }
 
 // Loaded reports whether the Book may answer reads: it has all that was in the

@@ -19,9 +19,20 @@ const (
 	maxShipped  = 8 // objects in one shipment
 )
 
-type idleness struct {
+// An idleness says since when a pass's results, and those of them that are packed, have stayed as many.
+type idleness struct{ results, packed standstill }
+
+type standstill struct {
 	count uint64
 	since time.Time
+}
+
+// at notes the count, and says for how long it has been the same.
+func (s *standstill) at(now time.Time, count uint64) time.Duration {
+	if s.count != count || s.since.IsZero() {
+		*s = standstill{count, now}
+	}
+	return now.Sub(s.since)
 }
 
 // packer reports whether this keeper's session is the oldest. Chores are safe
@@ -42,13 +53,14 @@ func (c *Clerk) Chores(now time.Time) ([]*Txn, error) {
 	packer := c.packer()
 	for _, id := range c.passes() {
 		s := c.sheets[id]
-		if c.idle[id].count != s.count() {
-			c.idle[id] = idleness{s.count(), now}
-		}
+		still := c.idle[id]
+		idle := still.results.at(now, s.count()) >= c.limits.Idle
+		overdue := still.packed.at(now, s.last().End) >= c.limits.Idle
+		c.idle[id] = still
 		if len(chores) >= maxChores || !packer && len(s.tail)+len(s.spent) < packerGrace*c.limits.Pack {
 			continue
 		}
-		shelving, err := s.shelving(c.limits, now.Sub(c.idle[id].since) >= c.limits.Idle)
+		shelving, err := s.shelving(c.limits, idle, overdue)
 		if err != nil {
 			return nil, err
 		}
@@ -61,11 +73,11 @@ func (c *Clerk) Chores(now time.Time) ([]*Txn, error) {
 	return chores, nil
 }
 
-func (s *sheet) shelving(limits Limits, idle bool) (Txn, error) {
+func (s *sheet) shelving(limits Limits, idle, overdue bool) (Txn, error) {
 	switch {
 	case len(s.loose) >= limits.Volume || len(s.loose) > 0 && (s.looseBytes() > maxTally || idle && len(s.tail) == 0):
 		return s.binding()
-	case len(s.tail) >= limits.Pack || len(s.tail) > 0 && idle:
+	case len(s.tail) >= limits.Pack || len(s.tail) > 0 && (idle || overdue): // what is not packed would be lost with the ledger
 		return s.packing(limits.Pack), nil
 	}
 	return Txn{}, nil
@@ -103,7 +115,11 @@ func (s *sheet) packing(size int) Txn {
 	}
 	covered := coverOf(s.tail[:count])
 	summary.End, summary.Frames, summary.Cover = s.last().End+uint64(count), covered.frames(), deflate(covered)
-	pack := encodeResults(s.tail[:count])
+	t := tableOf(s.tail[:count])
+	if summary.Object == 0 {
+		t.Pass = &s.spec
+	}
+	pack := encode(t)
 	summary.Sum = frame.SumOf(pack)
 	return s.adding(pack, Op{Key: s.pass.numbered(kindSummary, summary.Object), Value: encode(summary)})
 }
@@ -111,7 +127,16 @@ func (s *sheet) packing(size int) Txn {
 // binding makes a volume of the loose packs.
 func (s *sheet) binding() (Txn, error) {
 	index := encode(s.loose)
-	volume := span{Object: s.objects(), Sum: frame.SumOf(index), End: s.last().End, Through: s.last().Through}
+	number, t, err := s.tallied(frame.SumOf(index))
+	if err != nil {
+		return Txn{}, err
+	}
+	return s.adding(index, Op{Key: s.pass.numbered(kindTally, number), Value: encode(t)}, deleteAll(s.pass.key(kindSummary)+"/")), nil
+}
+
+// tallied is the tally to write, and its number, once an index with the given sum has taken the loose packs' place.
+func (s *sheet) tallied(index frame.Sum) (uint32, tally, error) {
+	volume := span{Object: s.objects(), Sum: index, End: s.last().End, Through: s.last().Through}
 	var covers [][]byte
 	for _, summary := range s.loose {
 		volume.Frames, covers = volume.Frames.Union(summary.Frames), append(covers, summary.Cover)
@@ -123,13 +148,10 @@ func (s *sheet) binding() (Txn, error) {
 	covered := cover{}
 	for _, data := range covers {
 		if err := covered.addDeflated(data); err != nil {
-			return Txn{}, err
+			return 0, tally{}, err
 		}
 	}
-	return s.adding(index,
-		Op{Key: s.pass.numbered(kindTally, number), Value: encode(tally{Volumes: volumes, Cover: deflate(covered)})},
-		deleteAll(s.pass.key(kindSummary)+"/"),
-	), nil
+	return number, tally{Volumes: volumes, Cover: deflate(covered)}, nil
 }
 
 // trimming deletes the spent entries that sort before every live one, unless an

@@ -52,7 +52,7 @@ type Clerk struct {
 func NewClerk(keeper, incarnation string, seen Marks, limits Limits) *Clerk {
 	return &Clerk{
 		mirror: newMirror(), writer: writer{tidying: map[string]*Write{}},
-		recent: recent{byKey: map[frame.Key]*Result{}}, limits: limits, idle: map[passID]idleness{},
+		recent: newRecent(), limits: limits, idle: map[passID]idleness{},
 		keeper: keeper, incarnation: incarnation, seen: seen,
 		committing: map[frame.Key]*Ticket{}, mine: map[frame.Series]frame.Set{},
 	}
@@ -98,7 +98,9 @@ func (c *Clerk) Load(revision int64, records []Record) (changed []frame.Series, 
 	if err != nil {
 		return nil, err
 	}
-	if err := c.seen.missingFrom(m.marks); err != nil {
+	if slices.Contains(m.founding.Replaces, c.seen.identity()) {
+		c.recent = newRecent() // a restore may have put results in other places
+	} else if err := c.seen.missingFrom(m.marks); err != nil {
 		return nil, err
 	}
 	changed = differences(c.mirror, m)
@@ -307,7 +309,7 @@ type Limits struct {
 	Pack   int           // results in a pack
 	Volume int           // packs in a volume
 	Recent int           // packed results that stay in memory
-	Idle   time.Duration // without a new result, after which a pass is packed to its end
+	Idle   time.Duration // the longest that a result waits to be packed; a pass with no new one for so long is bound too
 }
 
 // ProductionLimits make a pack of about 150 kB, which is one small read, and an

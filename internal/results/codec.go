@@ -13,7 +13,7 @@ import (
 )
 
 // Every value is a format byte and then CBOR.
-const format = 1
+const format = 2
 
 const (
 	checksumBytes = len(frame.Sum{}) + 4 // an output's Sum and Adler
@@ -22,6 +22,7 @@ const (
 
 var (
 	errMalformed = errors.New("malformed")
+	errVersion   = errors.New("unknown format")
 
 	encoding = must(cbor.CoreDetEncOptions().EncMode())
 	// A program's last words need not be UTF-8, and a value that one keeper can
@@ -42,8 +43,11 @@ func must[T any](v T, err error) T {
 func encode(v any) []byte { return append([]byte{format}, must(encoding.Marshal(v))...) }
 
 func decode[T any](data []byte) (v T, err error) {
-	if len(data) == 0 || data[0] != format {
-		return v, fmt.Errorf("%w, or in a newer format than %d", errMalformed, format)
+	if len(data) == 0 {
+		return v, fmt.Errorf("%w: it has no version, and this build reads only version %d", errVersion, format)
+	}
+	if data[0] != format {
+		return v, fmt.Errorf("%w: it is in version %d, and this build reads only version %d", errVersion, data[0], format)
 	}
 	return v, decoding.Unmarshal(data[1:], &v)
 }
@@ -60,9 +64,10 @@ func inflate[T any](data []byte) (v T, err error) {
 // A table is results of one pass: a log entry or a pack. Checksums are kept
 // apart because they do not compress, and would spoil the statistics of what does.
 type table struct {
-	_         struct{} `cbor:",toarray"`
-	Checksums []byte
-	Columns   []byte // deflated
+	Checksums []byte `cbor:"1,keyasint"`
+	Columns   []byte `cbor:"2,keyasint"` // deflated
+	// Pass is set in a pass's first pack, so that its definition outlives the ledger.
+	Pass *Pass `cbor:"3,keyasint,omitempty"`
 }
 
 // columns puts like with like, and small differences in place of large numbers.
@@ -82,7 +87,9 @@ type columns struct {
 	Wait      []int64 // Committed less Closed less Work
 }
 
-func encodeResults(results []*Result) []byte {
+func encodeResults(results []*Result) []byte { return encode(tableOf(results)) }
+
+func tableOf(results []*Result) table {
 	var t table
 	var c columns
 	previous := &Result{}
@@ -103,7 +110,7 @@ func encodeResults(results []*Result) []byte {
 		previous = r
 	}
 	t.Columns = deflate(c)
-	return encode(t)
+	return t
 }
 
 func decodeResults(pass passID, data []byte) ([]*Result, error) {

@@ -105,7 +105,9 @@ func openBook(b testing.TB, dir string, client *clientv3.Client, archive results
 	check(b, os.MkdirAll(dir, 0o700))
 	n := &node.Node{Self: &cluster.Node{Name: filepath.Base(dir), Dir: dir}, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
 	k := &book{link: &link{Ledger: results.NewEtcd(client, "test")}}
-	k.Book = results.NewBook(n, k.link, archive, func(s frame.Series) { k.changed.Store(s, true) }, limits)
+	var err error
+	k.Book, err = results.NewBook(n, k.link, archive, func(s frame.Series) { k.changed.Store(s, true) }, limits)
+	check(b, err)
 	k.run(b)
 	return k
 }

@@ -53,6 +53,11 @@ func (p passID) numbered(kind string, number uint32) string {
 	return fmt.Sprintf("%s/%010d", p.key(kind), number)
 }
 
+// logKey begins with a revision, which puts keys roughly in commit order, so that one range deletes what a pack has replaced.
+func (p passID) logKey(revision int64, nonce string) string {
+	return fmt.Sprintf("%s/%012x-%s", p.key(kindLog), revision, nonce)
+}
+
 func nodeKey(kind, name string) string  { return Mirrored + kind + "/" + name }
 func goneKey(run uint64) string         { return nodeKey(kindGone, strconv.FormatUint(run, 10)) }
 func runDirectory(run uint64) string    { return fmt.Sprintf("%srun/%d/", Mirrored, run) }

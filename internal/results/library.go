@@ -22,8 +22,14 @@ const (
 type Library struct {
 	ledger  Reader
 	archive Archive
-	packs   *lru.Cache[frame.Key, *openPack]
-	indexes *lru.Cache[frame.Key, []span]
+	packs   *lru.Cache[objectID, *openPack]
+	indexes *lru.Cache[objectID, []span]
+}
+
+// An objectID has the sum too, because a restored ledger may use a number again.
+type objectID struct {
+	key frame.Key
+	sum frame.Sum
 }
 
 type openPack struct {
@@ -35,7 +41,7 @@ type openPack struct {
 func NewLibrary(ledger Reader, archive Archive) *Library {
 	return &Library{
 		ledger: ledger, archive: archive,
-		packs: must(lru.New[frame.Key, *openPack](cachedPacks)), indexes: must(lru.New[frame.Key, []span](cachedIndexes)),
+		packs: must(lru.New[objectID, *openPack](cachedPacks)), indexes: must(lru.New[objectID, []span](cachedIndexes)),
 	}
 }
 
@@ -66,7 +72,7 @@ func (l *Library) search(ctx context.Context, shelf Shelf, summaries []span, k f
 		if !s.Frames.Has(k.N) {
 			continue
 		}
-		if p, ok := l.packs.Get(shelf.pass.object(s.Object)); !ok {
+		if p, ok := l.packs.Get(objectID{shelf.pass.object(s.Object), s.Sum}); !ok {
 			unopened = append(unopened, s)
 		} else if r := p.byKey[k]; r != nil {
 			return r, nil
@@ -125,9 +131,9 @@ func (l *Library) index(ctx context.Context, shelf Shelf, volume span) ([]span, 
 	return cached(ctx, l, l.indexes, shelf, volume, decode[[]span])
 }
 
-func cached[T any](ctx context.Context, l *Library, cache *lru.Cache[frame.Key, T], shelf Shelf, s span, parse func([]byte) (T, error)) (T, error) {
+func cached[T any](ctx context.Context, l *Library, cache *lru.Cache[objectID, T], shelf Shelf, s span, parse func([]byte) (T, error)) (T, error) {
 	key := shelf.pass.object(s.Object)
-	v, ok := cache.Get(key)
+	v, ok := cache.Get(objectID{key, s.Sum})
 	if ok {
 		return v, nil
 	}
@@ -138,7 +144,7 @@ func cached[T any](ctx context.Context, l *Library, cache *lru.Cache[frame.Key, 
 	if err != nil {
 		return v, fmt.Errorf("reading %s: %w", key, err)
 	}
-	cache.Add(key, v)
+	cache.Add(objectID{key, s.Sum}, v)
 	return v, nil
 }
 

@@ -16,13 +16,31 @@ import (
 // But a keeper that knows of a loss writes nothing, so its head stays behind.
 type Marks map[string]int64
 
+const howToRestore = "restore it with `butterfly ledger import` or `butterfly ledger recover`"
+
+// A founding is the value of a ledger's identity.
+type founding struct {
+	// Replaces has the identities of the lost ledgers that this one was restored from.
+	// A keeper that remembers one of them takes this ledger in its place.
+	Replaces []string `cbor:"1,keyasint,omitempty"`
+}
+
+// unfounded holds in a ledger that has no identity yet.
+func unfounded() Condition {
+	return Condition{Key: nodeKey(kindHead, identityMark), End: nodeKey(kindHead, string(identityMark[0]+1))}
+}
+
+func isIdentity(r Record) bool { return strings.HasPrefix(r.Key, nodeKey(kindHead, identityMark)) }
+
 // missingFrom names a write that was once seen and that the ledger no longer has.
 func (seen Marks) missingFrom(now Marks) error {
 	for _, name := range slices.Sorted(maps.Keys(seen)) {
 		switch {
 		case now[name] >= seen[name]:
+		case now.identity() == "":
+			return fmt.Errorf("%w: it is empty, and this keeper has used it before; %s", ErrBackwards, howToRestore)
 		case strings.HasPrefix(name, identityMark):
-			return fmt.Errorf("%w: it is empty, or another ledger than %s", ErrBackwards, name)
+			return fmt.Errorf("%w: it is another ledger than %s", ErrBackwards, name)
 		default:
 			return fmt.Errorf("%w: %s wrote revision %d, but its last write there is %d", ErrBackwards, name, seen[name], now[name])
 		}

@@ -14,7 +14,8 @@ import (
 const memoryFile = "ledger-seen"
 
 // memory keeps Marks across restarts, in a file: their checksum, and then the
-// marks. Any marks that were once true are safe to recall, so an empty or old
+// marks, as a value with its version. That layout never changes, so damage cannot pass for
+// another version. Any marks that were once true are safe to recall, so an empty or old
 // disk needs no care; marks that were never true would refuse a good ledger.
 type memory struct {
 	dir   string
@@ -33,7 +34,11 @@ func (m *memory) recall() (Marks, error) {
 	if len(data) < sumBytes || frame.Sum(data) != frame.SumOf(data[sumBytes:]) {
 		return nil, fmt.Errorf("%s fails its checksum", memoryFile)
 	}
-	return decode[Marks](data[sumBytes:])
+	seen, err := decode[Marks](data[sumBytes:])
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(m.dir, memoryFile), err)
+	}
+	return seen, nil
 }
 
 // save leaves the old marks in place if it fails.
@@ -43,7 +48,7 @@ func (m *memory) save(seen Marks) error {
 	}
 	// One fixed name for the new file, so that crashes leave no litter.
 	name, value := filepath.Join(m.dir, memoryFile), encode(seen)
-	f, err := os.Create(name + ".new")
+	f, err := os.OpenFile(name+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -13,6 +14,7 @@ import (
 type mirror struct {
 	revision int64
 	marks    Marks
+	founding founding
 	live     map[string]Record // by keeper
 	claims   claimTable
 	sheets   map[passID]*sheet
@@ -84,6 +86,9 @@ func (m *mirror) apply(r Record) (e effect, err error) {
 }
 
 func unreadable(r Record, err error) error {
+	if r.Key == restoreKey {
+		return errRestoring
+	}
 	return fmt.Errorf("%w: key %.200q at revision %d: %w", errUnreadable, r.Key, r.Revision, err)
 }
 
@@ -91,6 +96,10 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 	switch p.kind {
 	case kindHead:
 		m.marks[p.keeper] = r.Revision
+		if strings.HasPrefix(p.keeper, identityMark) {
+			m.founding, err = decode[founding](r.Value)
+		}
+		return e, err
 	case kindLive:
 		m.live[p.keeper] = r
 	case kindClaim:

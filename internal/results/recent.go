@@ -89,3 +89,5 @@ func (c *Clerk) latest(s *sheet, n int) []Result {
 	slices.Reverse(newest)
 	return newest
 }
+
+func newRecent() recent { return recent{byKey: map[frame.Key]*Result{}} }

@@ -100,4 +100,7 @@ type Archive interface {
 	Put(ctx context.Context, key frame.Key, data []byte) error
 	// Get returns only bytes that have the sum.
 	Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byte, error)
+	// Used reports whether the stores hold any pack or output, which proves that there
+	// has been a ledger. It says no only once every store has answered.
+	Used() (bool, error)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,16 +29,24 @@ const (
 // Run follows the ledger and writes to it until ctx ends, whatever fails meanwhile.
 func (b *Book) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){b.follow, b.keepSession, b.admit, b.send, b.doChores, b.ship, b.remember} {
+	for _, loop := range []func(context.Context){b.follow, b.keepSession, b.admit, b.send, b.doChores, b.ship} {
 		loops.Go(func() { loop(ctx) })
 	}
+	remembered := make(chan struct{})
+	go func() {
+		defer close(remembered)
+		b.remember(ctx)
+	}()
 	loops.Wait()
 	b.mu.Lock()
 	b.lost = errStopped
 	b.clerk.AbandonAll(errStopped)
 	b.mu.Unlock()
 	close(b.stopped)
-	b.save()
+	select {
+	case <-remembered:
+	case <-time.After(rememberGap): // a disk that hangs must not keep the keeper from stopping
+	}
 	_ = b.hangUp() // nothing is left that a failure to close could harm
 	return nil
 }
@@ -71,6 +80,11 @@ func (b *Book) follow(ctx context.Context) {
 type follower struct{ *Book }
 
 func (f follower) Load(revision int64, records []Record) error {
+	if !slices.ContainsFunc(records, func(r Record) bool { return isIdentity(r) || r.Key == restoreKey }) {
+		if err := f.mayFound(); err != nil {
+			return err
+		}
+	}
 	return f.update(func() ([]frame.Series, error) {
 		changed, err := f.clerk.Load(revision, records)
 		if err == nil {
@@ -80,6 +94,21 @@ func (f follower) Load(revision int64, records []Record) error {
 		}
 		return changed, err
 	})
+}
+
+// mayFound says why this keeper must not begin a new ledger in an empty one.
+func (b *Book) mayFound() error {
+	b.mu.RLock()
+	err := b.clerk.seen.missingFrom(Marks{})
+	b.mu.RUnlock()
+	if err != nil {
+		return err
+	}
+	used, err := b.archive.Used()
+	if used {
+		return fmt.Errorf("%w: it is empty, and the stores hold results; %s", ErrBackwards, howToRestore)
+	}
+	return err
 }
 
 func (f follower) Apply(records []Record) error {
@@ -296,6 +325,8 @@ func (b *Book) remember(ctx context.Context) {
 	for clock.Sleep(ctx, rememberGap) {
 		b.save()
 	}
+	<-b.stopped
+	b.save()
 }
 
 // save may fail, or hang, without harm to anything but the next start's vigilance.

@@ -45,21 +45,27 @@ func (s *sheet) enter(r Record) (winners []*Result, err error) {
 		if err != nil {
 			return nil, err
 		}
-		for _, result := range offered {
-			if !s.done.has(result.Key) && s.inTail[result.Key] == nil {
-				s.inTail[result.Key] = result
-				winners = append(winners, result)
-			}
-		}
+		winners = s.admit(offered)
 	}
 	if len(winners) == 0 {
 		s.spent[r.Key] = struct{}{}
 		return nil, nil
 	}
-	s.done.add(coverOf(winners))
-	s.tail = append(s.tail, winners...)
 	s.live = append(s.live, entry{key: r.Key, revision: r.Revision, winners: len(winners)})
 	return winners, nil
+}
+
+// admit adds to the tail those results whose frames have none yet.
+func (s *sheet) admit(offered []*Result) (winners []*Result) {
+	for _, result := range offered {
+		if !s.done.has(result.Key) && s.inTail[result.Key] == nil {
+			s.inTail[result.Key] = result
+			winners = append(winners, result)
+		}
+	}
+	s.done.add(coverOf(winners))
+	s.tail = append(s.tail, winners...)
+	return winners
 }
 
 // cut takes from the tail what a new pack holds.

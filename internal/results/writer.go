@@ -2,7 +2,6 @@ package results
 
 import (
 	"bytes"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -74,9 +73,8 @@ func (c *Clerk) Next(now time.Time) *Write {
 	}
 	w := &Write{}
 	if c.seen.identity() == "" {
-		heads := nodeKey(kindHead, identityMark)
-		w.If = []Condition{{Key: heads, End: nodeKey(kindHead, string(identityMark[0]+1))}}
-		w.Then = []Op{{Key: heads + c.incarnation}}
+		w.If = []Condition{unfounded(), absent(restoreKey)}
+		w.Then = []Op{{Key: nodeKey(kindHead, identityMark+c.incarnation), Value: encode(founding{})}}
 	} else {
 		c.addCommits(w)
 		if c.session != 0 {
@@ -134,9 +132,7 @@ func (c *Clerk) addCommits(w *Write) {
 		}
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(batches), passID.compare) {
-		// Beginning with a revision puts keys roughly in commit order, so that
-		// one range deletes what a pack has replaced.
-		key := fmt.Sprintf("%s/%012x-%s", id.key(kindLog), c.revision, c.nonce())
+		key := id.logKey(c.revision, c.nonce())
 		control := c.controls[id]
 		w.If = append(w.If, present(id.key(kindBegun)), absent(key), writtenAt(id.key(kindControl), control.revision))
 		w.Then = append(w.Then, Op{Key: key, Value: encodeResults(batches[id])})

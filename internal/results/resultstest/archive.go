@@ -38,6 +38,20 @@ func (a *Archive) Put(_ context.Context, key frame.Key, data []byte) error {
 	return nil
 }
 
+// Used reports whether any object was put, unless a test has chosen to fork the ledger.
+func (a *Archive) Used() (bool, error) { return len(a.Copies()) > 0 && !a.Forked.Load(), nil }
+
+// Copies lists the objects.
+func (a *Archive) Copies() (copies []frame.Copy) {
+	for n := range a.objects.Range {
+		copies = append(copies, frame.Copy{Key: n.(name).key, Sum: n.(name).sum, Mark: frame.Primary})
+	}
+	return copies
+}
+
+// Destroy loses an object.
+func (a *Archive) Destroy(c frame.Copy) { a.objects.Delete(name{c.Key, c.Sum}) }
+
 // Get returns an object.
 func (a *Archive) Get(_ context.Context, key frame.Key, sum frame.Sum) ([]byte, error) {
 	a.Gets.Add(1)
