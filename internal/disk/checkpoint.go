@@ -25,13 +25,14 @@ func (l limits) due(snapshotSize int64) int64 { return snapshotSize + max(l.logB
 
 // A snapshot is the index, but for the content of its pages.
 type snapshot struct {
-	_        struct{} `cbor:",toarray"`
-	Version  int
-	LastFile uint64
-	Damaged  bool
-	Series   []seriesSnapshot
-	Files    map[uint64]int
-	Notes    map[string][]byte
+	Version  int               `cbor:"1,keyasint"`
+	LastFile uint64            `cbor:"2,keyasint"`
+	Damaged  bool              `cbor:"3,keyasint"`
+	Series   []seriesSnapshot  `cbor:"4,keyasint"`
+	Files    map[uint64]int    `cbor:"5,keyasint"`
+	Notes    map[string][]byte `cbor:"6,keyasint"`
+	Open     accounts          `cbor:"7,keyasint"` // the data files that were still being written
+	Missing  []uint64          `cbor:"8,keyasint"`
 }
 
 type seriesSnapshot struct {
@@ -42,8 +43,8 @@ type seriesSnapshot struct {
 }
 
 // snapshot needs every page to be stored.
-func (x *index) snapshot(lastFile uint64) snapshot {
-	s := snapshot{Version: formatVersion, LastFile: lastFile, Damaged: x.damaged, Files: maps.Clone(x.files), Notes: x.notes}
+func (x *index) snapshot(lastFile uint64, open accounts) snapshot {
+	s := snapshot{Version: formatVersion, LastFile: lastFile, Damaged: x.damaged, Files: maps.Clone(x.files), Notes: x.notes, Open: open, Missing: x.missing}
 	for _, at := range x.retired {
 		if s.Files[at.File]--; s.Files[at.File] <= 0 {
 			delete(s.Files, at.File)
@@ -55,34 +56,36 @@ func (x *index) snapshot(lastFile uint64) snapshot {
 	return s
 }
 
-func decodeSnapshot(payload []byte) (x *index, lastFile uint64, err error) {
-	var s snapshot
+func decodeSnapshot(payload []byte) (x *index, s snapshot, err error) {
 	if err := decoder.Unmarshal(payload, &s); err != nil {
-		return nil, 0, err
+		return nil, s, err
 	}
 	if s.Version != formatVersion {
-		return nil, 0, fmt.Errorf("its format is %d, and this program knows %d", s.Version, formatVersion)
+		return nil, s, formatError(s.Version)
 	}
 	x = newIndex()
-	x.damaged = s.Damaged
+	x.damaged, x.missing = s.Damaged, s.Missing
 	maps.Copy(x.files, s.Files)
 	maps.Copy(x.notes, s.Notes)
 	for _, series := range s.Series {
 		x.hold(series.Series, series.Holding)
 		x.stored[series.Series] = series.Pages
 	}
-	return x, s.LastFile, nil
+	return x, s, nil
 }
 
 // prepareLog makes a checkpoint if one is due, and fails only if there is no log to append to.
 func (d *Disk) prepareLog() error {
 	d.mu.Lock()
-	closed := d.closed
+	closed, abandoned := d.closed, d.space.abandoned
 	d.mu.Unlock()
 	if closed {
 		return errClosed
 	}
-	if l := d.log; l != nil && (l.end < l.retry || l.end < l.due && len(d.index.loaded) < d.limits.loadedPages) {
+	if err := d.failure(); err != nil {
+		return err
+	}
+	if l := d.log; l != nil && (l.end < l.retry || !abandoned && l.end < l.due && len(d.index.loaded) < d.limits.loadedPages) {
 		return nil
 	}
 	err := d.checkpoint()
@@ -103,15 +106,20 @@ func (d *Disk) checkpoint() error {
 	}
 	d.mu.Lock()
 	d.index.store(places)
-	lastFile := d.space.lastFile
 	d.mu.Unlock()
 	s.letGo()
 
-	if err := d.replaceLog(encode(d.index.snapshot(lastFile))); err != nil {
-		return fmt.Errorf("writing a new log: %w", err)
-	}
+	d.mu.Lock()
+	lastFile, open, abandoned := d.space.lastFile, d.space.openFiles(), d.space.abandoned
+	d.space.abandoned = false
+	d.mu.Unlock()
+	err = d.replaceLog(encode(d.index.snapshot(lastFile, open)))
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if err != nil {
+		d.space.abandoned = d.space.abandoned || abandoned
+		return fmt.Errorf("writing a new log: %w", err)
+	}
 	d.index.freeRetired()
 	return nil
 }

@@ -75,7 +75,7 @@ func (d *Disk) commitBatch(requests []*request) error {
 		d.endDoubt()
 		for _, r := range batch {
 			for _, c := range r.changes {
-				r.kept = d.index.apply(c)
+				r.kept = d.apply(c)
 			}
 		}
 	}
@@ -88,6 +88,14 @@ func (d *Disk) commitBatch(requests []*request) error {
 		d.changed(s, d.index.holdings[s])
 	}
 	return err
+}
+
+// apply makes a change that the log has.
+func (d *Disk) apply(c change) entry {
+	if c.Op == opPut {
+		d.space.accounts.add(c.Entry.At)
+	}
+	return d.index.apply(c)
 }
 
 // admit picks the requests that the log has room for and whose pages could be
@@ -104,7 +112,7 @@ func (d *Disk) admit(requests []*request) (batch []*request, payload []byte) {
 		if r.refused == nil {
 			batch, payload = append(batch, r), append(payload, r.encoded...)
 		} else {
-			d.discard(r.records()...)
+			d.abandon(r.records()...)
 		}
 	}
 	return batch, payload
@@ -115,6 +123,7 @@ func (d *Disk) doubt(batch []*request) {
 	for _, r := range batch {
 		for _, at := range r.records() {
 			d.space.hold(at)
+			d.space.abandon(at)
 			d.inDoubt = append(d.inDoubt, at)
 		}
 	}
@@ -125,6 +134,5 @@ func (d *Disk) endDoubt() {
 	for _, at := range d.inDoubt {
 		d.space.letGo(at)
 	}
-	d.space.discard(d.inDoubt...)
 	d.inDoubt = nil
 }

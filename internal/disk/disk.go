@@ -7,8 +7,8 @@
 //
 //  1. Bytes are durable before the log names them.
 //  2. A change is durable before the index shows it.
-//  3. Space is given back only once no durable log can name it, and no place
-//     in a data file is ever written twice.
+//  3. Space is given back only once no durable log can name it, and never just
+//     because the log is silent about it. No record is ever overwritten.
 //  4. Nothing waits for the disk while it holds Disk.mu.
 package disk
 
@@ -32,6 +32,8 @@ var (
 	ErrCorrupt = errors.New("corrupt on disk")
 	// ErrFull means that the filesystem has no room. The same call may succeed later.
 	ErrFull = errors.New("disk is full")
+	// ErrOutOfService means that the disk has failed, or hangs.
+	ErrOutOfService = errors.New("disk is out of service")
 
 	errClosed = errors.New("disk is closed")
 )
@@ -59,6 +61,8 @@ type Disk struct {
 	limits   limits
 	readSoon bool
 	corrupt  atomic.Int64
+	probes   group[struct{}]
+	failed   atomic.Pointer[error]
 
 	packed, aligned lane
 

@@ -21,20 +21,21 @@ import (
 //	| magic | length (4) | payload XXH3 (8) | header XXH3, and place, (8) |
 //	+-------+------------+------------------+-----------------------------+
 //
-// The last field also covers the file's number and the envelope's offset. So
-// an envelope is valid only where it was written, and not, say, inside a frame
-// that holds the image of another disk.
+// The magic's last byte is the format's version. The last field also covers the
+// file's number and the envelope's offset. So an envelope is valid only where it was
+// written, and not, say, inside a frame that holds the image of another disk.
 //
 // The log and the index pages are mirrored (header, header, payload, payload):
 // a flipped bit there would cost many copies, or a loss record.
 const (
-	magic      = "\xb7fly"
-	headerSize = 24
+	magicPrefix = "\xb7fl"
+	magic       = magicPrefix + string(rune(formatVersion))
+	headerSize  = 24
 
 	single   = 1
 	mirrored = 2
 
-	formatVersion = 1
+	formatVersion = 2
 )
 
 // A place is an offset in a data file, or in the log if file is 0.
@@ -78,7 +79,8 @@ func openEnvelope(data []byte, p place, times int) (payload []byte, ok bool) {
 	}
 	for header := range slices.Chunk(data[:times*headerSize], headerSize) {
 		length := int64(binary.LittleEndian.Uint32(header[4:]))
-		if binary.LittleEndian.Uint64(header[16:]) != p.checksum(header) || int64(times)*(headerSize+length) > int64(len(data)) {
+		if string(header[:len(magic)]) != magic || binary.LittleEndian.Uint64(header[16:]) != p.checksum(header) ||
+			int64(times)*(headerSize+length) > int64(len(data)) {
 			continue
 		}
 		for i := range int64(times) {

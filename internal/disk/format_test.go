@@ -35,7 +35,7 @@ func FuzzPayloads(f *testing.F) {
 	f.Add(encode(trailer{Copy: c, Blocks: blockSums{}.add(content(c))}))
 	f.Add(encode([]entry{e}))
 	f.Add(append(encode(change{Op: opPut, Series: raw, Entry: e}), encode(change{Op: opMark, Series: raw, Entry: e})...))
-	f.Add(encode(x.snapshot(2)))
+	f.Add(encode(x.snapshot(2, accounts{})))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		for _, found := range records(appendEnvelope(content(c), payload, place{1, c.Size}, single), place{file: 1}) {
 			if err := found.check(); err != nil || found.Entry.Sum != frame.SumOf(content(c)[c.Size-found.Entry.Size:]) {

@@ -15,6 +15,7 @@ import (
 const (
 	logName    = "log"
 	newLogName = "log.new"
+	probeName  = "probe"
 	dataDir    = "data"
 	damagedDir = "damaged"
 )
@@ -41,6 +42,7 @@ type filesystem interface {
 	Create(name string, direct bool) (file, error)
 	Open(name string, direct bool) (file, error)
 	Rename(from, to string) error
+	Link(from, to string) error
 	Remove(name string) error
 	Mkdir(dir string) error
 	List(dir string) ([]string, error)
@@ -90,8 +92,9 @@ func (root osFS) Rename(from, to string) error {
 	return classify(os.Rename(root.path(from), root.path(to)))
 }
 
-func (root osFS) Remove(name string) error { return os.Remove(root.path(name)) }
-func (root osFS) Mkdir(dir string) error   { return classify(os.MkdirAll(root.path(dir), 0o750)) }
+func (root osFS) Link(from, to string) error { return os.Link(root.path(from), root.path(to)) }
+func (root osFS) Remove(name string) error   { return os.Remove(root.path(name)) }
+func (root osFS) Mkdir(dir string) error     { return classify(os.MkdirAll(root.path(dir), 0o750)) }
 
 func (root osFS) List(dir string) ([]string, error) {
 	f, err := os.Open(root.path(dir))

@@ -14,6 +14,7 @@ const (
 	opMark                    // give the entry's copy the entry's mark
 	opDelete                  // remove the copy, if it has the entry's mark
 	opDrop                    // remove the copy, if it is at the entry's place: it is corrupt
+	opForget                  // the same, but its record could not be set aside, and so is never freed
 	opClear                   // remove every copy in the entry's page
 	opLoad                    // only load the entry's page, to find out whether it is lost
 	opNotes                   // set or delete notes
@@ -51,6 +52,9 @@ type index struct {
 	// damaged means that data files may have good copies that the index has
 	// forgotten. Until a rebuild, no file may be taken for an orphan.
 	damaged bool
+
+	// missing is the data files that had copies, and that Open did not find. They may yet be put back.
+	missing []uint64
 
 	retired []extent // pages since rewritten, which the present log's snapshot still names
 
@@ -114,6 +118,10 @@ func (x *index) apply(c change) entry {
 	case c.Op == opMark && page[i].hasBytes():
 		x.mark(id, i, e.Mark)
 	case c.Op == opDelete && page[i].Mark == e.Mark, c.Op == opDrop && page[i].At == e.At:
+		x.remove(id, i)
+	case c.Op == opForget && page[i].At == e.At:
+		x.bytes[id.series] -= page[i].Size
+		page[i].At = extent{}
 		x.remove(id, i)
 	}
 	return entry{}

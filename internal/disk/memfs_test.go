@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"syscall"
 	"unsafe"
 )
 
@@ -25,6 +26,8 @@ type memFS struct {
 
 	// before is called, without mu, ahead of every step that changes anything, and may fail it.
 	before func(step, name string) error
+	// unreadable says whether a read that begins at an offset meets a bad sector.
+	unreadable func(name string, offset int64) bool
 }
 
 type sector = *[sectorSize]byte // never changed; nil is zeros
@@ -188,6 +191,10 @@ func (fs *memFS) Rename(from, to string) error {
 	})
 }
 
+func (fs *memFS) Link(from, to string) error {
+	return fs.change("link", from, func() error { fs.names[to] = fs.names[from]; return nil })
+}
+
 func (fs *memFS) Remove(name string) error {
 	return fs.change("remove", name, func() error { delete(fs.names, name); return nil })
 }
@@ -233,6 +240,9 @@ func (f *memFile) checkAlignment(p []byte, offset int64) {
 
 func (f *memFile) ReadAt(p []byte, offset int64) (int, error) {
 	f.checkAlignment(p, offset)
+	if f.fs.unreadable != nil && f.fs.unreadable(f.name, offset) {
+		return 0, syscall.EIO
+	}
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()
 	n := max(min(int64(len(p)), f.size-offset), 0)

@@ -47,6 +47,9 @@ func open(fs filesystem, opt Options, limits limits) (*Disk, error) {
 
 // recover has the Disk to itself, and so needs no turn of commits.
 func (d *Disk) recover() error {
+	if err := checkFormat(d.fs); err != nil {
+		return err
+	}
 	// The sync of "." also covers a log that was renamed just before a kill.
 	if err := errors.Join(d.fs.Mkdir(dataDir), d.fs.Mkdir(damagedDir), d.fs.SyncDir("."), d.fs.SyncDir("..")); err != nil {
 		return err
@@ -56,14 +59,15 @@ func (d *Disk) recover() error {
 		return err
 	}
 	slices.Sort(files)
-	puts, err := d.replay(len(files) > 0)
+	if len(files) > 0 {
+		d.space.lastFile = files[len(files)-1]
+	}
+	past, err := d.replay(len(files) > 0)
 	if err != nil {
 		return err
 	}
-	if len(files) > 0 {
-		d.space.lastFile = max(d.space.lastFile, files[len(files)-1])
-	}
-	if err := d.mend(files, puts); errors.Is(err, ErrFull) {
+	if err := d.mend(files, past); errors.Is(err, ErrFull) {
+		d.index.damaged = d.index.damaged || len(files) > 0
 		d.logger.Error("the index is not mended until the next start", "error", err)
 	} else if err != nil {
 		return err
@@ -80,58 +84,72 @@ func (d *Disk) recover() error {
 	return nil
 }
 
-// replay builds the index from the log, and returns the puts that followed the snapshot.
-func (d *Disk) replay(expected bool) (puts []change, err error) {
+// replayed is what the log says beyond the index.
+type replayed struct {
+	lastFile uint64   // of the snapshot
+	puts     []change // since the snapshot
+}
+
+// replay builds the index from the log.
+func (d *Disk) replay(expected bool) (past replayed, err error) {
 	f, err := d.fs.Open(logName, false)
 	if errors.Is(err, os.ErrNotExist) {
 		d.index.damaged = expected
-		return nil, nil
+		return past, nil
 	} else if err != nil {
-		return nil, err
+		return past, err
 	}
 	d.log = &logFile{file: f}
-	data, err := readTail(f, 0)
+	size, err := f.Size()
 	if err != nil {
-		return nil, err
+		return past, err
+	}
+	data, holes, err := readAround(f, 0, size)
+	if err != nil {
+		return past, err
 	}
 	var last []byte
 	for offset, payload := range envelopes(data, place{}, mirrored) {
 		// A crash tears only the last batch. Anything else that is missing was damaged.
-		d.index.damaged = d.index.damaged || offset != d.log.end
+		holes = holes || offset != d.log.end
 		d.log.end = offset + envelopeSize(len(payload), mirrored)
 		if offset == 0 {
-			err = d.restore(payload)
+			past.lastFile, err = d.restore(payload)
 		} else {
-			puts, err = d.redo(payload, puts)
+			past.puts, err = d.redo(payload, past.puts)
 			last = payload
 		}
 		if err != nil {
-			return nil, fmt.Errorf("the log, at %d: %w", offset, err)
+			return past, fmt.Errorf("the log, at %d: %w", offset, err)
 		}
 	}
 	_, freed := d.index.settle()
 	d.space.discard(freed...)
-	if d.log.due == 0 { // there was no snapshot
+	if holes || d.log.due == 0 { // or there was no snapshot
 		d.index.damaged = true
-		return puts, d.closeLog()
+		d.setAsideLog()
+		return past, d.closeLog()
 	}
 	d.log.allocated = int64(len(data))
 	_ = f.Allocate(0, d.log.allocated) // a copied log has holes for a reserve
 	if last == nil {
-		return puts, nil
+		return past, nil
 	}
 	// The last batch may be only in the page cache, even marked clean by a sync
 	// that failed. It is written again, for from now on it is vouched for.
 	d.log.end -= envelopeSize(len(last), mirrored)
-	return puts, d.log.append(last)
+	return past, d.log.append(last)
 }
 
-func (d *Disk) restore(snapshot []byte) error {
-	x, lastFile, err := decodeSnapshot(snapshot)
-	if err == nil {
-		d.index, d.space.lastFile, d.log.due = x, lastFile, d.limits.due(d.log.end)
+func (d *Disk) restore(payload []byte) (lastFile uint64, err error) {
+	x, s, err := decodeSnapshot(payload)
+	if err != nil {
+		return 0, err
 	}
-	return err
+	d.index, d.log.due = x, d.limits.due(d.log.end)
+	d.space.lastFile = max(d.space.lastFile, s.LastFile)
+	maps.Copy(d.space.accounts, s.Open)
+	return s.LastFile, nil
 }
 
 func (d *Disk) redo(batch []byte, puts []change) ([]change, error) {
@@ -143,7 +161,7 @@ func (d *Disk) redo(batch []byte, puts []change) ([]change, error) {
 		return nil, err
 	}
 	for _, c := range changes {
-		d.index.apply(c)
+		d.apply(c)
 		if c.Op == opPut {
 			puts = append(puts, c)
 			d.space.lastFile = max(d.space.lastFile, c.Entry.At.File)
@@ -152,42 +170,48 @@ func (d *Disk) redo(batch []byte, puts []change) ([]change, error) {
 	return puts, nil
 }
 
-// readTail reads a file from an offset on, with zeros for what the device cannot read.
-func readTail(f file, from int64) ([]byte, error) {
-	size, err := f.Size()
-	if err != nil {
-		return nil, err
-	}
-	data := make([]byte, max(size-from, 0))
+// readAround reads part of a file. It gives zeros for what the device cannot read, and says whether there were such holes.
+func readAround(f file, from, to int64) (data []byte, holes bool, err error) {
+	data = make([]byte, max(to-from, 0))
 	for done := 0; done < len(data); {
 		n, err := f.ReadAt(data[done:], from+int64(done))
-		if done += n; errors.Is(unreadable(err), ErrCorrupt) {
-			done += alignment
+		done += n
+		if errors.Is(unreadable(err), ErrCorrupt) {
+			done, holes = done+alignment, true
 		} else if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
-	return data, nil
+	return data, holes, nil
 }
 
-// mend makes the index agree with the data files. After a crash it finds
-// nothing to do; it is for damage, and for a directory that was copied while in use.
-func (d *Disk) mend(files []uint64, puts []change) error {
-	missing := maps.Clone(d.index.files)
-	for _, id := range files {
-		delete(missing, id)
+// mend makes the index agree with the data files. After a crash it finds at most the
+// last few records; the rest is for damage, and for a directory that was copied while in use.
+func (d *Disk) mend(files []uint64, past replayed) error {
+	x := d.index
+	x.damaged = x.damaged || slices.ContainsFunc(x.missing, func(id uint64) bool { return listed(files, id) })
+	if !x.damaged {
+		if err := d.salvage(files, past.lastFile); err != nil {
+			return err
+		}
 	}
-	if len(missing) > 0 || d.index.damaged {
+	known := len(x.missing)
+	for id := range x.files {
+		if !listed(files, id) {
+			x.missing = append(x.missing, id)
+		}
+	}
+	if len(x.missing) > known || x.damaged {
 		if err := d.recount(files); err != nil {
 			return err
 		}
 	}
-	if d.log == nil || d.index.damaged {
+	if d.log == nil || x.damaged {
 		if err := d.checkpoint(); err != nil {
 			return err
 		}
 	}
-	if err := d.checkNewest(puts); err != nil || !d.index.damaged {
+	if err := d.checkNewest(past.puts); err != nil || !x.damaged {
 		return err
 	}
 	return d.rebuild(files)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"sync"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -175,6 +174,7 @@ func (r *Reader) next() ([]byte, error) {
 }
 
 func (r *Reader) fail(err error) error {
+	err = r.disk.blame(err)
 	r.err = fmt.Errorf("reading %s: %w", r.copy.Key, err)
 	if errors.Is(err, ErrCorrupt) {
 		r.disk.setAside(r.copy.Key.Series(), r.entry, err)
@@ -241,43 +241,4 @@ func (r *Reader) Close() error {
 		return nil
 	}
 	return r.file.Close()
-}
-
-// setAside takes a corrupt copy out of the index, and leaves its bytes for a
-// person: it may have been the last, and most of it is probably right. The
-// caller holds the record.
-func (d *Disk) setAside(s frame.Series, e entry, cause error) {
-	name := fmt.Sprintf("%s/%d.%s.%s.%d.%s", damagedDir, s.Run, s.Pass, s.Stream, e.N, e.Sum)
-	err := d.commit(change{Op: opDrop, Series: s, Entry: e})
-	if err == nil && e.Size > chunkSize { // it has a file of its own
-		err = d.fs.Rename(dataName(e.At.File), name)
-	} else if err == nil {
-		err = d.copyOut(e.At, name)
-	}
-	d.corrupt.Add(1)
-	d.logger.Error("corrupt copy set aside", "key", s.At(e.N), "cause", cause, "to", name, "error", err)
-}
-
-// removeDamaged removes a run's copies that were set aside.
-func (d *Disk) removeDamaged(run uint64) error {
-	names, err := d.fs.List(damagedDir)
-	for _, name := range names {
-		if strings.HasPrefix(name, fmt.Sprint(run, ".")) {
-			err = errors.Join(err, d.fs.Remove(damagedDir+"/"+name))
-		}
-	}
-	return err
-}
-
-func (d *Disk) copyOut(at extent, name string) error {
-	data, err := readRange(d.fs, dataName(at.File), at.Offset, at.Length)
-	if len(data) == 0 {
-		return err
-	}
-	f, err := d.fs.Create(name, false)
-	if err != nil {
-		return err
-	}
-	_, err = f.WriteAt(data, 0)
-	return errors.Join(err, f.Close())
 }

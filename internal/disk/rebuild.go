@@ -35,7 +35,7 @@ func (d *Disk) recount(files []uint64) error {
 			}
 			t.Bytes += e.Size
 			counts[e.At.File]++
-			if _, present := slices.BinarySearch(files, e.At.File); !present {
+			if !listed(files, e.At.File) {
 				gone = append(gone, change{Op: opDrop, Series: id.series, Entry: e})
 			}
 		}
@@ -47,10 +47,20 @@ func (d *Disk) recount(files []uint64) error {
 		x.hold(s, t.Holding)
 	}
 	x.settle()
-	if len(gone) > 0 {
-		d.logger.Error("copies are gone with their data files", "copies", len(gone))
+	if len(gone) == 0 {
+		return nil
+	}
+	d.logger.Error("copies are gone with their data files", "copies", len(gone))
+	if err := d.checkpoint(); err != nil { // so that the files are on record as missing
+		return err
 	}
 	return d.commitAll(gone)
+}
+
+// listed reports whether a data file is among some sorted ones.
+func listed(files []uint64, id uint64) bool {
+	_, found := slices.BinarySearch(files, id)
+	return found
 }
 
 func (d *Disk) commitAll(changes []change) error {
@@ -80,6 +90,9 @@ func (d *Disk) rebuild(files []uint64) error {
 			if known, err := d.find(c.Series.At(c.Entry.N), c.Entry.Sum); err != nil {
 				return err
 			} else if known == (entry{}) {
+				if c.Entry.Mark == frame.Unpinned {
+					c.Entry.Mark = frame.Pinned // it may have been pinned since, and called saved
+				}
 				found = append(found, c)
 			}
 		}
@@ -90,8 +103,12 @@ func (d *Disk) rebuild(files []uint64) error {
 			found = nil
 		}
 	}
+	if err := d.setAsideUnused(files); err != nil {
+		return err
+	}
 	clear(d.space.garbage)
 	d.index.damaged = false
+	d.index.missing = slices.DeleteFunc(d.index.missing, func(id uint64) bool { return listed(files, id) })
 	return d.checkpoint()
 }
 
@@ -111,9 +128,9 @@ func (d *Disk) scan(id uint64) ([]change, error) {
 	}
 	from := place{file: id}
 	if size > maxSegment {
-		from.offset = size - blockSumsSize(size) - 2*alignment
+		from.offset = longFileTail(size)
 	}
-	data, err := readTail(f, from.offset)
+	data, _, err := readAround(f, from.offset, size)
 	if err != nil {
 		return nil, err
 	}
@@ -123,6 +140,9 @@ func (d *Disk) scan(id uint64) ([]change, error) {
 	}
 	return nil, nil
 }
+
+// longFileTail is an offset beyond which lies the trailer of a file with one record.
+func longFileTail(size int64) int64 { return size - blockSumsSize(size) - 2*alignment }
 
 // records lists a put for each intact record whose trailer is in data, which was read from p.
 func records(data []byte, p place) (puts []change) {
@@ -135,9 +155,6 @@ func records(data []byte, p place) (puts []change) {
 		at := extent{File: p.file, Offset: offset - c.Size, Length: recordSize(c.Size, payload)}
 		if at.Offset >= p.offset && frame.SumOf(data[at.Offset-p.offset:][:c.Size]) != c.Sum {
 			continue
-		}
-		if c.Mark == frame.Unpinned {
-			c.Mark = frame.Pinned // it may have been pinned since, and called saved
 		}
 		puts = append(puts, change{Op: opPut, Series: c.Key.Series(), Entry: entryOf(c, at)})
 	}

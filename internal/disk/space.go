@@ -32,10 +32,15 @@ type space struct {
 	held     map[extent]int       // in use, though perhaps dead
 	garbage  map[uint64][]extent  // also has every file that may have died whole
 	scraps   map[uint64]frame.Set // dead bytes that fill no whole block yet
+
+	accounts accounts
+	// abandoned says that a record was given up since the last snapshot, which is due
+	// again. Otherwise the next Open would recover it, even after a later copy's deletion.
+	abandoned bool
 }
 
 func newSpace() *space {
-	return &space{writing: map[uint64]bool{}, held: map[extent]int{}, garbage: map[uint64][]extent{}, scraps: map[uint64]frame.Set{}}
+	return &space{writing: map[uint64]bool{}, held: map[extent]int{}, garbage: map[uint64][]extent{}, scraps: map[uint64]frame.Set{}, accounts: accounts{}}
 }
 
 // beginFile numbers a new data file, which is left alone until endFile.
@@ -48,6 +53,25 @@ func (s *space) beginFile() uint64 {
 func (s *space) endFile(id uint64) {
 	delete(s.writing, id)
 	s.discard(extent{File: id})
+}
+
+// openFiles drops the accounts of the files that are finished, and gives the others to a snapshot.
+func (s *space) openFiles() accounts {
+	open := accounts{}
+	for id := range s.writing {
+		open[id] = s.accounts[id]
+	}
+	s.accounts = maps.Clone(open)
+	return open
+}
+
+// abandon gives up records that may be intact, but that the log does not name.
+func (s *space) abandon(records ...extent) {
+	for _, at := range records {
+		s.accounts.add(at)
+		s.abandoned = true
+	}
+	s.discard(records...)
 }
 
 func (s *space) hold(at extent) { s.held[at]++ }
@@ -141,6 +165,12 @@ func (d *Disk) discard(dead ...extent) {
 	d.space.discard(dead...)
 }
 
+func (d *Disk) abandon(records ...extent) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.space.abandon(records...)
+}
+
 func (d *Disk) letGo(at extent) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -176,6 +206,9 @@ func (d *Disk) reclaim() {
 	d.recents.expire(1)
 	sweeps := d.space.collect(d.index.files)
 	d.mu.Unlock()
+	if d.failure() != nil { // by now its path may lead to another disk
+		return
+	}
 	for _, s := range sweeps {
 		if err := d.sweep(s); err != nil && !errors.Is(err, os.ErrNotExist) {
 			d.logger.Warn("room not given back", "error", err)

@@ -174,7 +174,7 @@ func (w *Writer) commit(c frame.Copy) (entry, error) {
 		err = s.sync()
 	}
 	if err != nil {
-		d.discard(at)
+		d.abandon(at)
 		d.laneFor(c.Size).seal(func(open *segment) bool { return open == s })
 		return entry{}, err
 	}
