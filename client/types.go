@@ -226,6 +226,17 @@ type NodeStatus struct {
 	// LiveBytes and BackfillBytes count what has arrived since the node started.
 	LiveBytes     int64 `json:"live_bytes"`
 	BackfillBytes int64 `json:"backfill_bytes"`
+
+	// Disks counts the node's disks. Those in DisksOut have failed or hang, and count
+	// in none of the figures above. A store with no disk in service is not Up.
+	Disks    int           `json:"disks"`
+	DisksOut []DiskProblem `json:"disks_out,omitempty"`
+}
+
+// A DiskProblem is why a disk is out of service.
+type DiskProblem struct {
+	Dir     string `json:"dir"`
+	Problem string `json:"problem"`
 }
 
 // Workers counts the workers of one site.

@@ -68,6 +68,8 @@ func printMachines(w io.Writer, nodes []client.NodeStatus) {
 		case !n.Draining || !n.Up:
 		case n.UsedBytes > 0:
 			fmt.Fprintf(w, "%s is draining, and has %s left.\n", n.Name, size(n.UsedBytes))
+		case len(n.DisksOut) > 0:
+			fmt.Fprintf(w, "%s is drained, except for the disks that are out of service.\n", n.Name)
 		default:
 			fmt.Fprintf(w, "%s is drained, and may be removed.\n", n.Name)
 		}

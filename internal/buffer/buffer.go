@@ -3,6 +3,7 @@
 package buffer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -49,14 +50,15 @@ type buffer struct {
 	orders   map[*custody.Order]context.CancelFunc
 	followed map[*cluster.Node]bool
 	arriving map[frame.Key]chan struct{} // each is closed when its upload ends
-	room     chan struct{}               // closed when some is freed
-	unkept   map[frame.Series]struct{}   // have saved frames that the disk does not know of
-	taken    int64                       // bytes from the detector
+	relaying map[frame.Key]*relayed
+	room     chan struct{}             // closed when some is freed
+	unkept   map[frame.Series]struct{} // have saved frames that the disk does not know of
+	taken    int64                     // bytes from the detector
 }
 
 // Run is a buffer node, until ctx ends.
 func Run(ctx context.Context, n *node.Node) error {
-	h, err := holder.Open(n)
+	h, err := holder.Open(ctx, n)
 	if err != nil {
 		return err
 	}
@@ -65,9 +67,10 @@ func Run(ctx context.Context, n *node.Node) error {
 		Node: n, holder: h, custody: custody.New(n.Config, n.Self),
 		turns: make(turns, maxTurns), wake: make(chan struct{}, 1), recalled: make(chan struct{}), room: make(chan struct{}),
 		orders: map[*custody.Order]context.CancelFunc{}, followed: map[*cluster.Node]bool{}, arriving: map[frame.Key]chan struct{}{},
-		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{},
+		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{}, relaying: map[frame.Key]*relayed{},
 	}
 	b.metrics = newMetrics(b)
+	_, diskChanged := h.Hello()
 	if err := b.recover(); err != nil {
 		return err
 	}
@@ -84,6 +87,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		}
 	}
 	b.tasks.Go(func() { b.drive(ctx) })
+	b.tasks.Go(func() { b.followDisk(ctx, diskChanged) })
 	b.tasks.Go(func() { b.recall(ctx) })
 	b.tasks.Go(func() { b.keepSaved(ctx) })
 	b.tasks.Go(func() { b.tidy(ctx) })
@@ -91,23 +95,45 @@ func Run(ctx context.Context, n *node.Node) error {
 	h.Serve(n.Server, b.gauges)
 	protocol.ServeGet(n.Server, []cluster.Role{cluster.Store}, b.read)
 	n.Server.Public("PUT /v1/runs/{run}/streams/{stream}/frames/{frame}", auth.Write, b.put)
-	return n.Serve(ctx, func() error { return nil })
+	return n.Serve(ctx, h.Disk.Problem)
 }
 
-// recover takes charge of the frames that the disk still has, oldest first.
+// followDisk recovers anew whenever the disk leaves or enters service.
+func (b *buffer) followDisk(ctx context.Context, changed <-chan struct{}) {
+	for {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+		_, changed = b.holder.Hello()
+		for err := b.recover(); err != nil && clock.Sleep(ctx, time.Second); err = b.recover() {
+			b.Log.Error("cannot take charge of the frames on the disk", "error", err)
+		}
+	}
+}
+
+// recover takes charge of the frames that the disk has, oldest first, and of no others that are
+// not in memory. Those on a disk that is out of service are then the keepers' to repair.
 func (b *buffer) recover() error {
+	// This comes first, so that a frame that arrives meanwhile is at worst in custody twice.
+	b.tell(func(c *custody.Custody) {
+		b.cancel(c.Discard(func(kept frame.Copy) bool { return b.relaying[kept.Key] == nil }))
+	})
 	var found []frame.Copy
 	for series, holding := range b.holder.Disk.Holdings() {
-		copies, err := b.holder.Select(series, holding.Good())
+		copies, err := b.holder.Disk.Select(series, holding.Good())
 		if err != nil {
 			return err
 		}
 		found = append(found, slices.DeleteFunc(copies, func(c frame.Copy) bool { return c.Mark == frame.Released })...)
 	}
 	slices.SortFunc(found, func(x, y frame.Copy) int { return x.Key.Compare(y.Key) })
-	for _, c := range found {
-		b.custody.Recover(time.Now(), c)
-	}
+	b.tell(func(c *custody.Custody) {
+		for _, copy := range found {
+			c.Recover(time.Now(), copy)
+		}
+	})
 	return nil
 }
 
@@ -153,7 +179,8 @@ func (b *buffer) drive(ctx context.Context) {
 		b.cancel(actions.Cancel)
 		if len(actions.Release) > 0 {
 			b.offerRoom()
-			b.tasks.Go(func() { b.release(ctx, actions.Release) })
+			onDisk := b.endRelays(actions.Release)
+			b.tasks.Go(func() { b.release(ctx, onDisk) })
 		}
 		b.mu.Unlock()
 		b.announce(actions.Saved)
@@ -231,11 +258,17 @@ func (b *buffer) release(ctx context.Context, copies []frame.Copy) {
 // read opens a frame for a store. If the bytes have rotted there is nothing left
 // to have custody of: keepers repair from a site's copy, or record the loss.
 func (b *buffer) read(key frame.Key, sum frame.Sum) (protocol.Source, error) {
+	b.mu.Lock()
+	r := b.relaying[key]
+	b.mu.Unlock()
+	if r != nil && r.copy.Sum == sum {
+		return relayReader{bytes.NewReader(r.data), r.copy}, nil
+	}
 	source, err := b.holder.Read(key, sum)
 	if wire.Status(err) == http.StatusNotFound {
 		b.tell(func(c *custody.Custody) {
 			// A frame is on the disk before it is in custody, so if it is absent now, it is gone.
-			if _, err := b.holder.Find(key, sum); errors.Is(err, disk.ErrNotFound) {
+			if _, err := b.holder.Find(key, sum); errors.Is(err, disk.ErrNotFound) && b.relaying[key] == nil {
 				b.cancel(c.Discard(func(kept frame.Copy) bool { return kept.Key == key && kept.Sum == sum }))
 			}
 		})

@@ -155,6 +155,9 @@ func (b *buffer) lookup(ctx context.Context, key frame.Key) (copies []frame.Copy
 func (b *buffer) tidy(ctx context.Context) {
 	for clock.Sleep(ctx, tidyEvery) {
 		_, free := b.holder.Disk.Usage()
+		if b.holder.Disk.Problem() != nil {
+			free = int64(b.Self.Capacity) // relayed frames need no disk
+		}
 		b.tell(func(c *custody.Custody) {
 			c.DiskHas(free)
 			b.cancel(c.Discard(func(kept frame.Copy) bool { return b.holder.Run(kept.Key.Run).Purged() }))
@@ -187,7 +190,7 @@ func oldestRemembered(holdings map[frame.Series]frame.Holding) uint64 {
 // forget keeps only that the frames existed, which sends a repeat to the keepers.
 func (b *buffer) forget(series frame.Series, released frame.Set) error {
 	b.holder.Remember(catalog.Records{Series: []catalog.SeriesRecord{{Series: series, Record: catalog.Record{Seen: released}}}})
-	copies, err := b.holder.Select(series, released)
+	copies, err := b.holder.Disk.Select(series, released)
 	if err != nil {
 		return err
 	}

@@ -17,9 +17,9 @@ const complainEvery = 30 * time.Second
 
 // metrics count what became of the detector's frames, and log the bad news sparingly.
 type metrics struct {
-	log                       *slog.Logger
-	pinned, unpinned, refusal prometheus.Counter
-	pinLog, refusalLog        rate.Sometimes
+	log                                *slog.Logger
+	pinned, unpinned, relayed, refusal prometheus.Counter
+	pinLog, refusalLog                 rate.Sometimes
 }
 
 func newMetrics(b *buffer) *metrics {
@@ -33,11 +33,12 @@ func newMetrics(b *buffer) *metrics {
 	with.NewCounterFunc(prometheus.CounterOpts{Name: "taken_bytes_total", Help: "Bytes taken from the detector."},
 		func() float64 { return float64(b.gauges().Live) })
 	frames := with.NewCounterVec(prometheus.CounterOpts{
-		Name: "frames_total", Help: "New frames: pinned, unpinned because the pins had run out, or refused with a loss record.",
+		Name: "frames_total", Help: "New frames: pinned, unpinned because the pins had run out, relayed because the disk is out of service, or refused with a loss record.",
 	}, []string{"outcome"})
 	return &metrics{
 		log:    b.Log,
-		pinned: frames.WithLabelValues("pinned"), unpinned: frames.WithLabelValues("unpinned"), refusal: frames.WithLabelValues("refused"),
+		pinned: frames.WithLabelValues("pinned"), unpinned: frames.WithLabelValues("unpinned"),
+		relayed: frames.WithLabelValues("relayed"), refusal: frames.WithLabelValues("refused"),
 		pinLog: rate.Sometimes{Interval: complainEvery}, refusalLog: rate.Sometimes{Interval: complainEvery},
 	}
 }

@@ -24,10 +24,11 @@ var errNoRoom = errors.New("the buffer is full of frames that no site has been a
 
 // An upload is one PUT of a frame.
 type upload struct {
-	key    frame.Key
-	size   int64 // -1 if the sender did not say
-	wait   time.Duration
-	closed time.Time
+	key      frame.Key
+	size     int64 // -1 if the sender did not say
+	wait     time.Duration
+	closed   time.Time
+	reserved int64 // room that must be given back, unless the frame takes it
 
 	body    io.Reader
 	bodyErr error // the sender's failure, as opposed to the disk's
@@ -64,6 +65,10 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	defer leave()
 
 	status, sum, err := b.receive(r.Context(), u)
+	if errors.Is(err, disk.ErrOutOfService) {
+		// A refusal would be for good. This frame may be on the disk after all, and a repeat will be relayed.
+		return fmt.Errorf("%w; send the frame again", err)
+	}
 	if errors.Is(err, errNoRoom) || errors.Is(err, disk.ErrFull) {
 		return b.refuse(u, err)
 	}
@@ -131,16 +136,17 @@ func (u *upload) compare(earlier []frame.Copy) (status int, sum frame.Sum, err e
 
 // keep finds room for a frame, and makes it durable unless it differs from the earlier copies.
 func (b *buffer) keep(ctx context.Context, u *upload, earlier []frame.Copy) (sum frame.Sum, err error) {
-	var reserved int64
-	defer func() { b.tell(func(c *custody.Custody) { c.Unreserve(reserved) }) }()
-	if u.size >= 0 {
-		if err := b.reserve(ctx, u.size, u.wait); err != nil {
-			return sum, err
-		}
-		reserved = u.size
+	defer func() { b.tell(func(c *custody.Custody) { c.Unreserve(u.reserved) }) }()
+	if err := b.reserve(ctx, u, max(u.size, 0)); err != nil {
+		return sum, err
 	}
-	defer b.turns.take(ctx, u.size)()
+	endTurn := b.turns.take(ctx, u.size)
 	writer, err := b.holder.Create(u.key, u.size)
+	if errors.Is(err, disk.ErrOutOfService) {
+		endTurn()
+		return b.relay(ctx, u, earlier)
+	}
+	defer endTurn()
 	if err != nil {
 		return sum, err
 	}
@@ -149,20 +155,17 @@ func (b *buffer) keep(ctx context.Context, u *upload, earlier []frame.Copy) (sum
 	if err := u.judge(err, writer.Sum(), earlier); err != nil {
 		return sum, err
 	}
-	if u.size < 0 {
-		if err := b.reserve(ctx, writer.Size(), u.wait); err != nil {
-			return sum, err
-		}
-		reserved = writer.Size()
+	if err := b.reserve(ctx, u, writer.Size()); err != nil {
+		return sum, err
 	}
 	if sum, err = b.commit(u, writer); err == nil {
-		reserved = 0 // the room is the frame's now
+		u.reserved = 0 // the room is the frame's now
 	}
 	return sum, err
 }
 
 // commit makes a frame durable with its mark, and only then gives it to custody.
-func (b *buffer) commit(u *upload, writer *disk.Writer) (frame.Sum, error) {
+func (b *buffer) commit(u *upload, writer *disk.ArrayWriter) (frame.Sum, error) {
 	size := writer.Size()
 	b.mu.Lock()
 	mark := b.custody.Pin(size)
@@ -182,15 +185,20 @@ func (b *buffer) commit(u *upload, writer *disk.Writer) (frame.Sum, error) {
 	return copy.Sum, err
 }
 
-func (b *buffer) reserve(ctx context.Context, size int64, wait time.Duration) error {
+// reserve makes room for an upload of the given size, unless it has that room already.
+func (b *buffer) reserve(ctx context.Context, u *upload, size int64) error {
+	if u.reserved == size {
+		return nil
+	}
 	b.mu.Lock()
-	deadline := time.After(max(wait, b.custody.Patience(time.Now())))
+	deadline := time.After(max(u.wait, b.custody.Patience(time.Now())))
 	b.mu.Unlock()
 	for {
 		b.mu.Lock()
 		fits, room := b.custody.Reserve(size), b.room
 		b.mu.Unlock()
 		if fits {
+			u.reserved = size
 			return nil
 		}
 		select {

@@ -139,6 +139,8 @@ func (v *View) answered(name frame.Series, askedAfter time.Time) (all, allButGon
 	for _, s := range v.sources {
 		if matters := s.Role == cluster.Store || name.Raw() && s == v.buffers[name.Stream]; matters && !(s.Up && s.Asked.After(askedAfter)) {
 			all, allButGone = false, allButGone && s.Gone
+		} else if matters && len(s.Gauges.DisksOut) > 0 {
+			all = false // the frame may be on a disk that comes back
 		}
 	}
 	return all, allButGone

@@ -77,7 +77,9 @@ func (v *View) Hear(asked time.Time, from *Source, u Update) {
 	if !from.Up || asked.Sub(from.Asked) > lossPatience {
 		from.back = asked
 	}
-	v.setState(from, true, false)
+	// A store with no working disk has said that it has nothing, so there is no grace to wait out.
+	diskless := from.Role == cluster.Store && u.Gauges.Diskless()
+	v.setState(from, !diskless, diskless)
 	from.Asked, from.tried, from.Gauges = asked, asked, u.Gauges
 }
 

@@ -22,8 +22,8 @@ type Entry struct {
 // An Update is what has changed in an Inventory. It carries whole entries, never
 // differences, so a keeper that missed some needs nothing but the next.
 type Update struct {
-	// Boot names one life of the process. Under a new one, the disk may be empty
-	// or old, and nothing heard from the node before counts.
+	// Boot names one life of the process, and changes too when a disk goes out of service. Under
+	// a new one, the disks may be empty or old, and nothing heard from the node before counts.
 	Boot    uint64               `cbor:"1,keyasint"`
 	Version uint64               `cbor:"2,keyasint"`
 	More    bool                 `cbor:"3,keyasint,omitempty"`
@@ -40,7 +40,20 @@ type Gauges struct {
 	Live, Backfill int64
 	// Arriving is the frames that the detector is sending now. They are not gaps.
 	Arriving []frame.Key
+	// Disks counts the machine's disks. DisksOut are those out of service: Used and Capacity
+	// leave them out, and so does the inventory, though their copies may come back.
+	Disks    int
+	DisksOut []DiskProblem
 }
+
+// A DiskProblem is why a disk is out of service.
+type DiskProblem struct {
+	Dir     string `cbor:"1,keyasint"`
+	Problem string `cbor:"2,keyasint"`
+}
+
+// Diskless reports whether none of the machine's disks is in service.
+func (g Gauges) Diskless() bool { return g.Disks > 0 && len(g.DisksOut) == g.Disks }
 
 // An Inventory is what one buffer or store publishes. Each change gets a
 // version, so that keepers can ask for what is new to them.

@@ -1,5 +1,8 @@
 // Package disk keeps durable copies on one machine, for buffers and stores.
 //
+// A Disk is one directory. An Array is all the disks of a machine: it watches
+// them, and goes on without those that fail or hang.
+//
 // Bytes go into data files: a shared segment for a small copy, a file of its
 // own for a large one. What the disk holds is decided by one log of changes,
 // and the index is that log's outcome. docs/disk-format.md has the formats.
@@ -34,6 +37,8 @@ var (
 	ErrFull = errors.New("disk is full")
 	// ErrOutOfService means that the disk has failed, or hangs.
 	ErrOutOfService = errors.New("disk is out of service")
+	// ErrNotMounted means that a new disk's directory is on a filesystem that is not its own.
+	ErrNotMounted = errors.New("no filesystem of its own is mounted there")
 
 	errClosed = errors.New("disk is closed")
 )
@@ -47,6 +52,8 @@ type Options struct {
 	// ReadSoon says that most copies are read just after they are written, as a
 	// buffer's are. They then stay in memory for two seconds, as far as they fit.
 	ReadSoon bool
+
+	corrupt *atomic.Int64 // counts the copies set aside, on all the disks of an Array
 	// FS, if set, stands in for the directory, as in a simulation.
 	FS FS
 }
@@ -60,7 +67,7 @@ type Disk struct {
 	lag      *lagMeter
 	limits   limits
 	readSoon bool
-	corrupt  atomic.Int64
+	corrupt  *atomic.Int64
 	probes   group[struct{}]
 	failed   atomic.Pointer[error]
 
@@ -92,21 +99,18 @@ func (d *Disk) Stat(key frame.Key) ([]frame.Copy, error) {
 	return copies, err
 }
 
-// List gives the copies of the first limit frames that are numbered from or
-// more, in order. A frame's copies are never split between two calls.
-func (d *Disk) List(s frame.Series, from uint32, limit int) ([]frame.Copy, error) {
-	d.mu.Lock()
-	holding := d.index.holdings[s]
-	d.mu.Unlock()
-	wanted := members(holding).Minus(frame.Span(0, from)).Lowest(limit)
+// Select lists the copies of some frames of a series, in order.
+func (d *Disk) Select(s frame.Series, frames frame.Set) ([]frame.Copy, error) {
 	var copies []frame.Copy
-	for _, id := range pagesOf(s, wanted) {
-		entries, err := d.entries(id, frame.Range{From: from, To: wanted.End()})
+	for _, id := range pagesOf(s, frames) {
+		entries, err := d.entries(id, frame.Range{From: frames[0].From, To: frames.End()})
 		if err != nil {
 			return nil, err
 		}
 		for _, e := range entries {
-			copies = append(copies, e.copy(s))
+			if frames.Has(e.N) {
+				copies = append(copies, e.copy(s))
+			}
 		}
 	}
 	return copies, nil
@@ -185,10 +189,10 @@ func (d *Disk) PutNotes(notes map[string][]byte) error {
 }
 
 // Notes is every note.
-func (d *Disk) Notes() (map[string][]byte, error) {
+func (d *Disk) Notes() map[string][]byte {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return cloneNotes(d.index.notes), nil
+	return cloneNotes(d.index.notes)
 }
 
 func cloneNotes(notes map[string][]byte) map[string][]byte {
@@ -210,9 +214,6 @@ func (d *Disk) Usage() (used, free int64) {
 // Lag is how slow the disk is now: the age of the oldest write or sync in
 // progress, or the longest that lately ended.
 func (d *Disk) Lag() time.Duration { return d.lag.read(time.Now()) }
-
-// Corrupt is how many copies have been set aside since Open.
-func (d *Disk) Corrupt() int64 { return d.corrupt.Load() }
 
 // Close ends the use of the disk. It has nothing to save: the next Open does
 // the same work as after a crash, so that path is always the tested one.

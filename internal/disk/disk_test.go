@@ -243,12 +243,12 @@ func TestLagRisesWithAStallAndIsForgotten(t *testing.T) {
 	}
 }
 
-func TestListLimitCountsFrames(t *testing.T) {
+func TestSelectGivesEveryCopyOfTheFrames(t *testing.T) {
 	d := openMem(t, newMemFS(), eager, Options{})
 	for i, n := range []uint32{1, 62, 63, 500, 500, 501} {
 		play(t, d, newModel(), put(newCopy(raw.At(n), uint32(i), 10, frame.Primary)))
 	}
-	if got, err := d.List(raw, 63, 2); err != nil || len(got) != 3 || got[0].Key.N != 63 || got[2].Key.N != 500 {
+	if got, err := d.Select(raw, frame.SetOf(63, 64, 500)); err != nil || len(got) != 3 || got[0].Key.N != 63 || got[2].Key.N != 500 {
 		t.Errorf("got %v, %v", got, err)
 	}
 }

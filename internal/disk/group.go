@@ -6,7 +6,7 @@ import "sync"
 // while a round runs form the next, so nobody waits on a timer, and a round is
 // bounded by the number of callers.
 type group[T any] struct {
-	turn sync.Mutex // held while a round runs
+	turn ioLock // held while a round runs
 	mu   sync.Mutex
 	next *round[T]
 }
@@ -40,3 +40,17 @@ func (g *group[T]) join(item T, run func([]T) error) error {
 	<-r.done
 	return r.err
 }
+
+// An ioLock is a mutex that is held while the disk works. It is made of a channel, because
+// testing/synctest stops its clock for a goroutine that waits for a sync.Mutex.
+type ioLock struct {
+	made sync.Once
+	held chan struct{}
+}
+
+func (l *ioLock) Lock() {
+	l.made.Do(func() { l.held = make(chan struct{}, 1) })
+	l.held <- struct{}{}
+}
+
+func (l *ioLock) Unlock() { <-l.held }

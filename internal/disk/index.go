@@ -77,9 +77,11 @@ func newIndex() *index {
 }
 
 // has answers from the holdings alone, so that asking for what is absent costs no read.
-func (x *index) has(key frame.Key) bool {
-	h := x.holdings[key.Series()]
-	return slices.ContainsFunc(h.Marked[:], func(s frame.Set) bool { return s.Has(key.N) })
+func (x *index) has(key frame.Key) bool { return holds(x.holdings[key.Series()], key.N) }
+
+// holds reports whether a frame has a copy with any mark.
+func holds(h frame.Holding, n uint32) bool {
+	return slices.ContainsFunc(h.Marked[:], func(s frame.Set) bool { return s.Has(n) })
 }
 
 // unloaded gives the place of a page that must be read before it can be used.

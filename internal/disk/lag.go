@@ -2,6 +2,7 @@ package disk
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +15,9 @@ type lagMeter struct {
 	running       map[*time.Time]struct{}
 	period        time.Time
 	worst, before time.Duration
+
+	// progress counts the writes and syncs that the device has finished. A write to the page cache is none.
+	progress atomic.Uint64
 }
 
 func newLagMeter() *lagMeter { return &lagMeter{running: map[*time.Time]struct{}{}} }
@@ -67,18 +71,20 @@ type timedFS struct {
 
 func (fs timedFS) Create(name string, direct bool) (file, error) {
 	defer fs.lag.time()()
-	return fs.timed(fs.filesystem.Create(name, direct))
+	f, err := fs.filesystem.Create(name, direct)
+	return fs.timed(f, direct, err)
 }
 
 func (fs timedFS) Open(name string, direct bool) (file, error) {
-	return fs.timed(fs.filesystem.Open(name, direct))
+	f, err := fs.filesystem.Open(name, direct)
+	return fs.timed(f, direct, err)
 }
 
-func (fs timedFS) timed(f file, err error) (file, error) {
+func (fs timedFS) timed(f file, direct bool, err error) (file, error) {
 	if err != nil {
 		return nil, err
 	}
-	return timedFile{f, fs.lag}, nil
+	return timedFile{f, direct, fs.lag}, nil
 }
 
 func (fs timedFS) SyncDir(dir string) error {
@@ -88,15 +94,20 @@ func (fs timedFS) SyncDir(dir string) error {
 
 type timedFile struct {
 	file
-	lag *lagMeter
+	direct bool
+	lag    *lagMeter
 }
 
 func (f timedFile) WriteAt(p []byte, offset int64) (int, error) {
 	defer f.lag.time()()
+	if f.direct {
+		defer f.lag.progress.Add(1)
+	}
 	return f.file.WriteAt(p, offset)
 }
 
 func (f timedFile) Sync() error {
 	defer f.lag.time()()
+	defer f.lag.progress.Add(1)
 	return f.file.Sync()
 }

@@ -1,6 +1,11 @@
 package disk
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
+
+var errLogFull = errors.New("the log cannot grow")
 
 // The log keeps room ahead of its end, for when somebody fills the filesystem.
 // New copies may not use it, and notes may not use the last of it: there must
@@ -31,7 +36,7 @@ func (l *logFile) makeRoom(n, spare int64) error {
 	if err == nil {
 		l.allocated = size
 	} else if l.end+n+spare > l.allocated {
-		return fmt.Errorf("growing the log: %w", err)
+		return fmt.Errorf("%w: %w", errLogFull, err)
 	}
 	return nil
 }

@@ -184,9 +184,9 @@ func (m model) holdings() map[frame.Series]frame.Holding {
 // observe reads a whole disk, and checks that it agrees with itself.
 func observe(d *Disk) (model, error) {
 	m, holdings := newModel(), d.Holdings()
-	m.notes, _ = d.Notes()
-	for s := range holdings {
-		copies, err := d.List(s, 0, 1<<30)
+	m.notes = d.Notes()
+	for s, h := range holdings {
+		copies, err := d.Select(s, members(h))
 		if err != nil {
 			return m, err
 		}

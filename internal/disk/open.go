@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -29,7 +30,7 @@ func Open(dir string, opt Options) (*Disk, error) {
 func open(fs filesystem, opt Options, limits limits) (*Disk, error) {
 	lag := newLagMeter()
 	d := &Disk{
-		fs: timedFS{fs, lag}, lag: lag, limits: limits, readSoon: opt.ReadSoon,
+		fs: timedFS{fs, lag}, lag: lag, limits: limits, readSoon: opt.ReadSoon, corrupt: cmp.Or(opt.corrupt, &atomic.Int64{}),
 		logger:  cmp.Or(opt.Log, slog.New(slog.DiscardHandler)),
 		changed: func(frame.Series, frame.Holding) {},
 		index:   newIndex(), space: newSpace(), cache: map[extent][]entry{}, recents: recents{},

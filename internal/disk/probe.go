@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -70,6 +71,14 @@ func (d *Disk) blame(err error) error {
 		return failure
 	}
 	return err
+}
+
+// examine explains a change's error by the disk's failure, if it has failed.
+func (d *Disk) examine(err error) error {
+	if err == nil || shortage(err) {
+		return err
+	}
+	return cmp.Or(d.probe(), err)
 }
 
 // shortage reports whether an error is a lack of room, memory or descriptors, which says nothing against a disk.

@@ -2,7 +2,6 @@ package disk
 
 import (
 	"errors"
-	"sync"
 	"sync/atomic"
 )
 
@@ -73,6 +72,18 @@ func (s *segment) sync() error {
 	})
 }
 
+// void wipes the trailer of a record that the log had no room for. Its sender is told
+// that it was refused, and with no room for a checkpoint, the next Open would recover it.
+func (s *segment) void(at extent, size int64) {
+	from := at.Offset + size
+	if direct(size) {
+		from = alignDown(from)
+	}
+	if _, err := s.file.WriteAt(makeAligned(int(at.end()-from)), from); err == nil {
+		_ = s.sync() // at worst it is recovered, and a verified copy supersedes a loss record
+	}
+}
+
 // letGo ends one use. A user stays until the index has whatever it wrote.
 func (s *segment) letGo() {
 	if s.users.Add(-1) > 0 {
@@ -91,7 +102,7 @@ func (s *segment) letGo() {
 type lane struct {
 	disk   *Disk
 	direct bool
-	mu     sync.Mutex
+	mu     ioLock
 	open   *segment
 }
 

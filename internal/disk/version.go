@@ -18,7 +18,10 @@ func formatError(version int) error {
 		"Use the build that wrote them, or give this node another directory", ErrFormat, version, formatVersion)
 }
 
-// checkFormat refuses a directory of another format, and only reads. It goes by
+// CheckFormat refuses a directory of another format, as Open does. It only reads.
+func CheckFormat(dir string) error { return checkFormat(osFS(dir)) }
+
+// checkFormat goes by
 // the first intact header: in the log, or failing that in a data file.
 func checkFormat(fs filesystem) error {
 	version, err := formatOf(fs, logName, 0)

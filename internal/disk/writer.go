@@ -181,7 +181,11 @@ func (w *Writer) commit(c frame.Copy) (entry, error) {
 	d.mu.Lock()
 	d.recents.add(at, w.recent) // before anybody can hear of the copy
 	d.mu.Unlock()
-	return d.submit([]change{{Op: opPut, Series: c.Key.Series(), Entry: entryOf(c, at)}})
+	e, err := d.submit([]change{{Op: opPut, Series: c.Key.Series(), Entry: entryOf(c, at)}})
+	if errors.Is(err, errLogFull) {
+		s.void(at, c.Size)
+	}
+	return e, err
 }
 
 func (d *Disk) laneFor(size int64) *lane {

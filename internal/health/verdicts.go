@@ -60,6 +60,7 @@ func (f facts) data() client.Verdict {
 		d.raise(client.Warning, "Frames are at one site only", "%s held, the oldest for %s. They would survive a machine's loss, but not that site's.",
 			count(f.total.Held, "frame"), span(f.OldestUnsavedSeconds))
 	}
+	f.disks(d)
 	if f.total.Lost > 0 && d.Level == client.Fine {
 		d.Headline = "Data is safe now"
 	}
@@ -68,6 +69,19 @@ func (f facts) data() client.Verdict {
 		d.say("Run %d has lost %s: `butterfly gaps %[1]d`", r.Run, count(r.Lost, "frame"))
 	}
 	return d.Verdict
+}
+
+// disks names those that are out of service.
+func (f facts) disks(d *draft) {
+	for _, n := range first(f.status.Nodes, func(n client.NodeStatus) bool { return len(n.DisksOut) > 0 }) {
+		level := client.Warning
+		if n.Role == string(cluster.Buffer) { // its frames now depend on the sites' answering at once
+			level = client.Alarm
+		}
+		out := n.DisksOut[0]
+		d.raise(level, "A disk is out of service", "%s has %d of %s in service. %s: %s.",
+			n.Name, n.Disks-len(n.DisksOut), count(n.Disks, "disk"), out.Dir, clause(out.Problem))
+	}
 }
 
 // processing is promise 4.
@@ -202,6 +216,9 @@ func (f facts) silent(location string) []client.NodeStatus {
 func silence(nodes []client.NodeStatus) string {
 	longest := slices.MaxFunc(nodes, bySilence)
 	text := fmt.Sprintf("%s has been silent for %s", longest.Name, span(longest.SilentSeconds))
+	if longest.Disks > 0 && len(longest.DisksOut) == longest.Disks {
+		text = longest.Name + " has no disk in service"
+	}
 	if len(nodes) > 1 {
 		text += fmt.Sprintf(", and %s too", count(len(nodes)-1, "other"))
 	}

@@ -1,4 +1,4 @@
-// Package holder is what buffers and stores have in common: a disk of copies,
+// Package holder is what buffers and stores have in common: disks of copies,
 // records kept beside them, and an inventory of both that keepers watch.
 package holder
 
@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"log/slog"
 	"net/http"
 	"strings"
 	"sync"
@@ -37,14 +38,14 @@ const (
 	notePrefix = "records/"
 )
 
-// A Holder is an open data directory.
+// A Holder is a node's open disks.
 type Holder struct {
-	Disk *disk.Disk
-	Boot uint64
+	Disk *disk.Array
 	// Watched, if it is set before Serve, is shown every Watch.
 	Watched func(wire.Peer, protocol.WatchRequest)
 
 	role    cluster.Role
+	log     *slog.Logger
 	ballast []byte
 
 	noting sync.Mutex // held from reading the records to publishing them, across the sync
@@ -54,38 +55,44 @@ type Holder struct {
 	published uint64        // the version that watchers have been woken for
 	news      chan struct{} // closed when published rises
 	gathering bool
+	service   service
 }
 
-// Open reads a node's data directory.
-func Open(n *node.Node) (*Holder, error) {
-	h := &Holder{Boot: protocol.NewBoot(), role: n.Self.Role, ballast: make([]byte, ballastSize), inventory: catalog.NewInventory(), news: make(chan struct{})}
+// Open reads a node's disks. The caller must close Disk.
+func Open(ctx context.Context, n *node.Node) (*Holder, error) {
+	dirs := n.Self.DataDirs()
+	h := &Holder{
+		role: n.Self.Role, log: n.Log, ballast: make([]byte, ballastSize), inventory: catalog.NewInventory(), news: make(chan struct{}),
+		service: service{boot: protocol.NewBoot(), disks: len(dirs), changed: make(chan struct{})},
+	}
 	var err error
-	h.Disk, err = n.Env.OpenDisk(n.Self.Dir, disk.Options{Log: n.Log, ReadSoon: n.Self.Role == cluster.Buffer, Changed: func(s frame.Series, holding frame.Holding) {
-		h.change(func(inv *catalog.Inventory) { inv.Hold(s, holding) })
-	}})
+	h.Disk, err = disk.OpenArray(ctx, dirs, disk.ArrayOptions{
+		Options: disk.Options{Log: n.Log, ReadSoon: n.Self.Role == cluster.Buffer, Changed: func(s frame.Series, holding frame.Holding) {
+			h.change(func(inv *catalog.Inventory) { inv.Hold(s, holding) })
+		}},
+		Open: n.Env.OpenDisk, Claim: n.ClaimDisk, ServiceChanged: h.serviceChanged,
+	})
 	if err != nil {
 		return nil, err
 	}
-	notes, err := h.Disk.Notes()
-	if err != nil {
-		return nil, errors.Join(err, h.Disk.Close())
-	}
-	for name, note := range notes {
+	h.readRecords()
+	exposeDisks(n.Metrics, h.Disk)
+	return h, nil
+}
+
+// readRecords publishes the records on the disks in service. They only grow, so old ones do no harm.
+func (h *Holder) readRecords() {
+	for name, note := range h.Disk.Notes() {
 		var records catalog.Records
 		if !strings.HasPrefix(name, notePrefix) {
 			continue
 		}
 		if err := cbor.Unmarshal(note, &records); err != nil {
-			n.Log.Warn("unreadable record; keepers will write it again", "note", name, "error", err)
+			h.log.Warn("unreadable record; keepers will write it again", "note", name, "error", err)
 			continue
 		}
 		h.Remember(records)
 	}
-	for s, holding := range h.Disk.Holdings() {
-		h.change(func(inv *catalog.Inventory) { inv.Hold(s, holding) })
-	}
-	exposeDisk(n.Metrics, h.Disk)
-	return h, nil
 }
 
 // Serve answers keepers' Watch and Note.
@@ -101,16 +108,18 @@ func (h *Holder) Serve(s *wire.Server, gauges func() catalog.Gauges) {
 		if h.Watched != nil {
 			h.Watched(from, req)
 		}
-		if req.Boot == h.Boot {
+		if req.Boot == h.Boot() {
 			h.await(ctx, req.Version)
-		} else {
-			req.Version = 0
 		}
 		now := gauges()
 		h.mu.Lock()
 		defer h.mu.Unlock()
+		if req.Boot != h.service.boot {
+			req.Version = 0
+		}
+		now.Disks, now.DisksOut = h.service.disks, h.service.out
 		update := h.inventory.Since(req.Version)
-		update.Boot, update.Gauges = h.Boot, now
+		update.Boot, update.Gauges = h.service.boot, now
 		return update, nil
 	})
 }
@@ -151,7 +160,7 @@ func (h *Holder) Note(records catalog.Records) error {
 	news := h.inventory.News(records)
 	h.mu.Unlock()
 	if news.Empty() {
-		return nil
+		return h.Disk.Problem() // the disks that have them may be out of service
 	}
 	if err := h.write(news); err != nil {
 		return err
@@ -213,7 +222,7 @@ func (h *Holder) Run(run uint64) catalog.RunRecord {
 }
 
 // Create begins a copy, unless its run was deleted.
-func (h *Holder) Create(key frame.Key, size int64) (*disk.Writer, error) {
+func (h *Holder) Create(key frame.Key, size int64) (*disk.ArrayWriter, error) {
 	if h.Run(key.Run).Purged() {
 		return nil, wire.Errorf(http.StatusGone, "run %d was deleted", key.Run)
 	}
@@ -269,28 +278,13 @@ func (h *Holder) Read(key frame.Key, sum frame.Sum) (protocol.Source, error) {
 	return reader, nil
 }
 
-// Select lists the copies of some frames of a series.
-func (h *Holder) Select(s frame.Series, frames frame.Set) ([]frame.Copy, error) {
-	var selected []frame.Copy
-	for _, r := range frames {
-		copies, err := h.Disk.List(s, r.From, int(r.To-r.From))
-		if err != nil {
-			return nil, err
-		}
-		for _, c := range copies {
-			if c.Key.N < r.To {
-				selected = append(selected, c)
-			}
-		}
-	}
-	return selected, nil
-}
-
 // Explain gives a disk's error the status that tells a peer what to do about it.
 func Explain(key frame.Key, err error) error {
 	switch {
 	case errors.Is(err, disk.ErrNotFound), errors.Is(err, disk.ErrCorrupt):
 		return wire.Errorf(http.StatusNotFound, "%s: %w", key, err)
+	case errors.Is(err, disk.ErrOutOfService):
+		return wire.Errorf(http.StatusServiceUnavailable, "%s: %w", key, err)
 	case errors.Is(err, disk.ErrFull):
 		return wire.Errorf(http.StatusInsufficientStorage, "%s: %w", key, err)
 	}

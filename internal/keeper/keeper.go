@@ -101,7 +101,8 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	}
 	k.planner = repair.NewPlanner(k.view, k.Config, processing{k})
 
-	protocol.ServeHello(ctx, n.Server, protocol.NewBoot())
+	boot := protocol.NewBoot()
+	protocol.ServeHello(ctx, n.Server, func() (uint64, <-chan struct{}) { return boot, nil })
 	protocol.Admit.Serve(n.Server, k.admit)
 	protocol.Recall.Serve(n.Server, k.recall)
 	protocol.Lookup.Serve(n.Server, k.lookup)

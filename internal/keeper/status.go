@@ -49,7 +49,10 @@ func (k *keeper) status() client.Status {
 		n := client.NodeStatus{
 			Name: s.Name, Location: s.Location, Role: string(s.Role), Up: s.Up, Draining: s.Draining,
 			UsedBytes: s.Gauges.Used, CapacityBytes: s.Gauges.Capacity, PinnedBytes: s.Gauges.Pinned,
-			LiveBytes: s.Gauges.Live, BackfillBytes: s.Gauges.Backfill,
+			LiveBytes: s.Gauges.Live, BackfillBytes: s.Gauges.Backfill, Disks: s.Gauges.Disks,
+		}
+		for _, out := range s.Gauges.DisksOut {
+			n.DisksOut = append(n.DisksOut, client.DiskProblem(out))
 		}
 		if !s.Up {
 			n.SilentSeconds = min(time.Since(s.Asked), time.Since(k.awake)).Seconds()

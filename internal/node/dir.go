@@ -19,13 +19,13 @@ const ownerFile = "owner"
 // lockWait lets a node that was just killed finish dying before its successor gives up.
 const lockWait = 2 * time.Second
 
-// claimDir locks the node's directory until the returned file is closed, and
+// claimDir locks a data directory until the returned file is closed, and
 // refuses one that another node has written to.
-func (n *Node) claimDir() (*os.File, error) {
-	if err := os.MkdirAll(n.Self.Dir, 0o755); err != nil {
+func (n *Node) claimDir(path string) (*os.File, error) {
+	if err := os.MkdirAll(path, 0o755); err != nil {
 		return nil, err
 	}
-	dir, err := os.Open(n.Self.Dir)
+	dir, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +34,7 @@ func (n *Node) claimDir() (*os.File, error) {
 	}
 	if err != nil {
 		dir.Close()
-		return nil, fmt.Errorf("data directory %s: %w", n.Self.Dir, err)
+		return nil, fmt.Errorf("data directory %s: %w", path, err)
 	}
 	return dir, nil
 }

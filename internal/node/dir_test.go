@@ -12,7 +12,7 @@ import (
 
 func claim(dir, clusterName, name string) (*os.File, error) {
 	n := &Node{Config: &cluster.Config{Name: clusterName}, Self: &cluster.Node{Name: name, Dir: dir}, Log: slog.New(slog.DiscardHandler)}
-	return n.claimDir()
+	return n.claimDir(n.Self.Dir)
 }
 
 // expect claims a directory and lets it go. An empty refusal expects success.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
@@ -30,6 +31,9 @@ type Node struct {
 	Client   *wire.Client
 	Server   *wire.Server
 	Env      Env
+	// ClaimDisk, if set, reserves one of a buffer's or a store's data directories until its result is closed.
+	// Those roles claim their disks one by one, so as to go on without the ones that fail.
+	ClaimDisk func(dir string) (io.Closer, error)
 }
 
 // Run plays a role as the named node until ctx ends, with its data directory
@@ -41,8 +45,10 @@ func Run(ctx context.Context, config *cluster.Config, name string, role func(con
 		return err
 	}
 	defer n.Client.Close()
-	if n.Self.Dir != "" {
-		lock, err := n.claimDir()
+	if n.Self.Role == cluster.Buffer || n.Self.Role == cluster.Store {
+		n.ClaimDisk = n.claimDisk
+	} else if n.Self.Dir != "" {
+		lock, err := n.claimDir(n.Self.Dir)
 		if err != nil {
 			return err
 		}

@@ -19,19 +19,22 @@ const (
 	Redial = 250 * time.Millisecond
 )
 
-// NewBoot names one life of a process. It is never 0, which stands for "down".
+// NewBoot names one life of a process, or the part of one that follows a disk's loss. It is never 0, which stands for "down".
 func NewBoot() uint64 { return rand.Uint64() | 1 }
 
 // ServeHello tells callers this process's boot, at once if it is news to them.
-func ServeHello(ctx context.Context, s *wire.Server, boot uint64) {
+// Beside the boot, current gives a channel that is closed when it may have changed.
+func ServeHello(ctx context.Context, s *wire.Server, current func() (uint64, <-chan struct{})) {
 	Hello.Serve(s, func(call context.Context, _ wire.Peer, known uint64) (uint64, error) {
-		if known == boot {
+		if boot, changed := current(); known == boot {
 			select {
+			case <-changed:
 			case <-time.After(helloHold):
 			case <-call.Done():
 			case <-ctx.Done():
 			}
 		}
+		boot, _ := current()
 		return boot, ctx.Err()
 	})
 }

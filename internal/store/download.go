@@ -25,7 +25,7 @@ func (s *store) stat(_ context.Context, _ wire.Peer, req protocol.StatRequest) (
 	}
 	stated := protocol.Stated{Ticket: s.tickets.Issue(req.Key.String(), ticketLife)}
 	for _, c := range copies {
-		if !req.Verify || s.verify(c) == nil {
+		if !req.Verify || s.verify(s.holder.Disk.Read, c) == nil {
 			stated.Copies = append(stated.Copies, c)
 		}
 	}
@@ -33,13 +33,13 @@ func (s *store) stat(_ context.Context, _ wire.Peer, req protocol.StatRequest) (
 }
 
 // verify rereads a copy. The disk takes a corrupt one out of the inventory, and repair does the rest.
-func (s *store) verify(c frame.Copy) error {
-	reader, err := s.holder.Disk.Read(c.Key, c.Sum)
+func (s *store) verify(read func(frame.Key, frame.Sum) (*disk.Reader, error), c frame.Copy) error {
+	reader, err := read(c.Key, c.Sum)
 	if err == nil {
 		defer reader.Close()
 		_, err = reader.WriteTo(io.Discard)
 	}
-	if err != nil && !errors.Is(err, disk.ErrNotFound) {
+	if err != nil && !errors.Is(err, disk.ErrNotFound) && !errors.Is(err, disk.ErrOutOfService) {
 		s.Log.Error("bad copy", "key", c.Key.String(), "error", err)
 	}
 	return err

@@ -12,8 +12,8 @@ import (
 type metrics struct {
 	fetches       *prometheus.CounterVec
 	forbidden     *prometheus.CounterVec
-	scrubBegan    prometheus.Gauge
-	scrubProgress prometheus.Gauge
+	scrubBegan    *prometheus.GaugeVec
+	scrubProgress *prometheus.GaugeVec
 }
 
 func newMetrics(s *store) *metrics {
@@ -28,14 +28,18 @@ func newMetrics(s *store) *metrics {
 		defer s.mu.Unlock()
 		return float64(len(s.taking))
 	})
-	with.NewGauge(prometheus.GaugeOpts{Name: "scrub_period_seconds", Help: "The time within which every copy should be reread."}).Set(s.Config.ScrubPeriod.Seconds())
+	period := with.NewGaugeVec(prometheus.GaugeOpts{Name: "scrub_period_seconds", Help: "The time within which every copy should be reread."}, []string{"disk"})
 	m := &metrics{
 		fetches:       with.NewCounterVec(prometheus.CounterOpts{Name: "fetches_total", Help: "Copies fetched from other nodes: done or failed."}, []string{"outcome"}),
 		forbidden:     with.NewCounterVec(prometheus.CounterOpts{Name: "forbidden_total", Help: "Requests of a worker that no lease of its own allowed."}, []string{"worker"}),
-		scrubBegan:    with.NewGauge(prometheus.GaugeOpts{Name: "scrub_began_timestamp_seconds", Help: "When the scrubber began this round."}),
-		scrubProgress: with.NewGauge(prometheus.GaugeOpts{Name: "scrub_progress_ratio", Help: "The share of this round's bytes that it has reread."}),
+		scrubBegan:    with.NewGaugeVec(prometheus.GaugeOpts{Name: "scrub_began_timestamp_seconds", Help: "When the scrubber began this round."}, []string{"disk"}),
+		scrubProgress: with.NewGaugeVec(prometheus.GaugeOpts{Name: "scrub_progress_ratio", Help: "The share of this round's bytes that it has reread."}, []string{"disk"}),
 	}
-	m.scrubBegan.Set(float64(clock.Now().Unix()))
+	for _, v := range s.holder.Disk.Volumes() {
+		period.WithLabelValues(v.Dir).Set(s.Config.ScrubPeriod.Seconds())
+		m.scrubBegan.WithLabelValues(v.Dir).Set(float64(clock.Now().Unix()))
+		m.scrubProgress.WithLabelValues(v.Dir)
+	}
 	m.fetches.WithLabelValues("done")
 	m.fetches.WithLabelValues("failed")
 	return m

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -20,29 +22,29 @@ const (
 	scrubPage      = 256
 )
 
-// scrub rereads every copy, over and over. A round is paced to take half the
+// scrub rereads every copy on a disk, over and over. A round is paced to take half the
 // period, which leaves the other half for a busy disk and for repair.
-func (s *store) scrub(ctx context.Context) {
+func (s *store) scrub(ctx context.Context, v *disk.Volume) {
 	var place frame.Key
-	if notes, err := s.holder.Disk.Notes(); err == nil && cbor.Unmarshal(notes[scrubNote], &place) != nil {
+	if cbor.Unmarshal(v.Notes()[scrubNote], &place) != nil {
 		place = frame.Key{}
 	}
 	for clock.Sleep(ctx, min(time.Second, s.Config.ScrubPeriod/10)) {
-		if err := s.scrubRound(ctx, place); err != nil && ctx.Err() == nil {
-			s.Log.Error("scrub interrupted", "error", err)
+		if err := s.scrubRound(ctx, v, place); err != nil && ctx.Err() == nil {
+			s.Log.Error("scrub interrupted", "disk", v.Dir, "error", err)
 		}
 		place = frame.Key{}
 	}
 }
 
 // scrubRound rereads, from a key on, the copies that are there when it begins.
-func (s *store) scrubRound(ctx context.Context, place frame.Key) error {
-	holdings := s.holder.Disk.Holdings()
+func (s *store) scrubRound(ctx context.Context, v *disk.Volume, place frame.Key) error {
+	holdings := v.Holdings()
 	var total, done int64
 	for _, h := range holdings {
 		total += h.Bytes
 	}
-	s.metrics.scrubBegan.Set(float64(clock.Now().Unix()))
+	s.metrics.scrubBegan.WithLabelValues(v.Dir).Set(float64(clock.Now().Unix()))
 	began, noted := time.Now(), time.Now()
 	for _, series := range slices.SortedFunc(maps.Keys(holdings), frame.Series.Compare) {
 		left := holdings[series].Good()
@@ -52,21 +54,21 @@ func (s *store) scrubRound(ctx context.Context, place frame.Key) error {
 			left = left.Minus(frame.Span(0, place.N))
 		}
 		for ; !left.Empty(); left = left.Minus(left.Lowest(scrubPage)) {
-			copies, err := s.holder.Select(series, left.Lowest(scrubPage))
-			if err != nil {
+			copies, err := v.Select(series, left.Lowest(scrubPage))
+			if err = cmp.Or(err, v.Problem()); err != nil {
 				return err
 			}
 			for _, c := range copies {
-				_ = s.verify(c) // logged there
+				_ = s.verify(v.Read, c) // logged there
 				done += c.Size
-				s.metrics.scrubProgress.Set(float64(done) / float64(max(total, done, 1)))
+				s.metrics.scrubProgress.WithLabelValues(v.Dir).Set(float64(done) / float64(max(total, done, 1)))
 				due := began.Add(time.Duration(float64(s.Config.ScrubPeriod/2) * float64(done) / float64(max(total, done, 1))))
 				if !clock.Sleep(ctx, time.Until(due)) {
 					return ctx.Err()
 				}
 				if time.Since(noted) > scrubNoteEvery {
 					noted = time.Now()
-					s.notePlace(c.Key)
+					s.notePlace(v, c.Key)
 				}
 			}
 		}
@@ -74,10 +76,10 @@ func (s *store) scrubRound(ctx context.Context, place frame.Key) error {
 	return nil
 }
 
-func (s *store) notePlace(key frame.Key) {
+func (s *store) notePlace(v *disk.Volume, key frame.Key) {
 	note, err := cbor.Marshal(key)
 	if err == nil {
-		err = s.holder.Disk.PutNotes(map[string][]byte{scrubNote: note})
+		err = v.PutNotes(map[string][]byte{scrubNote: note})
 	}
 	if err != nil {
 		s.Log.Warn("cannot note the scrubber's place", "error", err)

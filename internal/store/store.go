@@ -25,12 +25,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-const (
-	// slowAt is the delay of the disk's writes at which the store asks to be passed over.
-	slowAt = time.Second
-
-	tidyEvery = 2 * time.Second
-)
+const tidyEvery = 2 * time.Second
 
 type store struct {
 	*node.Node
@@ -49,7 +44,7 @@ type store struct {
 
 // Run is a store, until ctx ends.
 func Run(ctx context.Context, n *node.Node) error {
-	h, err := holder.Open(n)
+	h, err := holder.Open(ctx, n)
 	if err != nil {
 		return err
 	}
@@ -65,13 +60,16 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	s.metrics = newMetrics(s)
 	tasks.Go(func() { s.link.run(ctx) })
-	tasks.Go(func() { s.scrub(ctx) })
+	for _, v := range h.Disk.Volumes() {
+		go s.scrub(ctx, v) // not waited for, since it may be reading from a hung disk
+	}
+	tasks.Go(func() { h.SpreadRecords(ctx) })
 	tasks.Go(func() { s.tidy(ctx) })
 	tasks.Go(func() { s.forgetDecidedOutputs(ctx) })
 
 	h.Watched = s.watched
 	h.Serve(n.Server, s.gauges)
-	protocol.ServeHello(ctx, n.Server, h.Boot)
+	protocol.ServeHello(ctx, n.Server, h.Hello)
 	protocol.ServeGet(n.Server, []cluster.Role{cluster.Store, cluster.Keeper}, h.Read)
 	protocol.ServePut(n.Server, []cluster.Role{cluster.Keeper}, s.putPack)
 	protocol.ServeGetInput(n.Server, s.readInput)
@@ -84,7 +82,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.Drop.Serve(n.Server, s.drop)
 	n.Server.Public("GET /v1/runs/{run}/streams/{stream}/frames/{frame}", auth.None, s.download)
 	n.Server.Public("GET /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}", auth.None, s.download)
-	return n.Serve(ctx, func() error { return nil })
+	return n.Serve(ctx, h.Disk.Problem)
 }
 
 // putPack keeps a keeper's packed results. Raw frames enter only through a buffer.
@@ -110,7 +108,7 @@ func (s *store) keep(c frame.Copy, body io.Reader) error {
 }
 
 // commit makes bytes durable if they are the ones described.
-func commit(writer *disk.Writer, c frame.Copy) (frame.Copy, error) {
+func commit(writer *disk.ArrayWriter, c frame.Copy) (frame.Copy, error) {
 	if writer.Sum() != c.Sum || writer.Size() != c.Size {
 		return c, wire.Errorf(http.StatusBadRequest, "%s arrived as %d bytes with checksum %s, not %d with %s", c.Key, writer.Size(), writer.Sum(), c.Size, c.Sum)
 	}
@@ -145,7 +143,7 @@ func (s *store) drop(ctx context.Context, _ wire.Peer, req protocol.DropRequest)
 	if err != nil {
 		return protocol.Done{}, err
 	}
-	own, err := s.holder.Select(req.Series, req.Frames)
+	own, err := s.holder.Disk.Select(req.Series, req.Frames)
 	if err != nil {
 		return protocol.Done{}, err
 	}
@@ -164,7 +162,7 @@ func (s *store) testimony(ctx context.Context, name, site string, frames protoco
 // list says what the store has. A draining store calls all of it extra, in case
 // the asker's cluster file is older than its own.
 func (s *store) list(_ context.Context, _ wire.Peer, req protocol.Selection) ([]frame.Copy, error) {
-	copies, err := s.holder.Select(req.Series, req.Frames)
+	copies, err := s.holder.Disk.Select(req.Series, req.Frames)
 	for i := range copies {
 		if s.Self.Draining && copies[i].Mark == frame.Primary {
 			copies[i].Mark = frame.Extra
@@ -174,7 +172,7 @@ func (s *store) list(_ context.Context, _ wire.Peer, req protocol.Selection) ([]
 }
 
 func (s *store) digest(_ context.Context, _ wire.Peer, req protocol.Selection) (frame.Sum, error) {
-	copies, err := s.holder.Select(req.Series, req.Frames)
+	copies, err := s.holder.Disk.Select(req.Series, req.Frames)
 	sums := make([]byte, 0, len(copies)*len(frame.Sum{}))
 	for _, c := range copies {
 		sums = append(sums, c.Sum[:]...)

@@ -24,7 +24,7 @@ const (
 )
 
 type partial struct {
-	writer *disk.Writer
+	writer *disk.ArrayWriter
 	source frame.Copy
 	broke  time.Time
 }
@@ -45,6 +45,7 @@ func (s *store) take(ctx context.Context, _ wire.Peer, req protocol.TakeRequest)
 	}
 	defer s.endTurn(t)
 
+	boot := s.holder.Boot()
 	kept, err := s.holder.Find(req.Key, req.Sum)
 	if errors.Is(err, disk.ErrNotFound) {
 		kept, err = s.fetch(ctx, t, from, req)
@@ -54,7 +55,7 @@ func (s *store) take(ctx context.Context, _ wire.Peer, req protocol.TakeRequest)
 		kept.Mark = mark
 		err = s.holder.Disk.Mark(kept)
 	}
-	return protocol.Taken{Copy: kept, Boot: s.holder.Boot}, holder.Explain(req.Key, err)
+	return protocol.Taken{Copy: kept, Boot: boot}, holder.Explain(req.Key, err)
 }
 
 // turn waits until no other request is busy with the key, and meanwhile lends that one its class.
@@ -87,8 +88,11 @@ func (s *store) endTurn(t *transfer) {
 
 // fetch reads, verifies and syncs a copy.
 func (s *store) fetch(ctx context.Context, t *transfer, from *cluster.Node, req protocol.TakeRequest) (frame.Copy, error) {
-	if s.Self.Draining || !req.Insist && s.holder.Disk.Lag() > slowAt {
-		return frame.Copy{}, wire.Errorf(http.StatusServiceUnavailable, "%s is draining, or its disk is slow", s.Self.Name)
+	if s.Self.Draining || !req.Insist && s.holder.Disk.Lag() > disk.SlowAt {
+		return frame.Copy{}, wire.Errorf(http.StatusServiceUnavailable, "%s is draining, or its disks are slow", s.Self.Name)
+	}
+	if err := s.holder.Disk.Problem(); err != nil { // before any of the link is spent
+		return frame.Copy{}, err
 	}
 	if req.Mark == frame.Pending {
 		if err := s.roomForOutput(req.Size); err != nil {

@@ -1,0 +1,92 @@
+package buffer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/custody"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// While its disk is out of service, a buffer relays: it keeps each frame in memory, and
+// answers the detector only once custody lets the frame go. The frame is then
+// durable on two stores, which is more than the buffer's disk would have given.
+
+// relayFor is how long the sites have to take a relayed frame. It covers the
+// wait for the second site, an extra copy, and a dead store or two on the way.
+const relayFor = 10 * time.Second
+
+var errNotRelayed = errors.New("the buffer's disk is out of service, and the sites did not confirm the frame; send it again")
+
+// A relayed frame is one that the buffer has only in memory.
+type relayed struct {
+	copy     frame.Copy
+	data     []byte
+	released chan struct{}
+}
+
+// relay takes a frame without the disk, unless it differs from the earlier copies.
+func (b *buffer) relay(ctx context.Context, u *upload, earlier []frame.Copy) (frame.Sum, error) {
+	data := bytes.NewBuffer(make([]byte, 0, max(u.size, 0)+bytes.MinRead))
+	_, err := data.ReadFrom(u)
+	r := &relayed{data: data.Bytes(), released: make(chan struct{})}
+	r.copy = frame.Copy{
+		Key: u.key, Sum: frame.SumOf(r.data), Adler: u.adler.Sum32(), Size: int64(len(r.data)),
+		Closed: u.closed.UnixMilli(), Mark: frame.Unpinned,
+	}
+	if err := u.judge(err, r.copy.Sum, earlier); err != nil {
+		return r.copy.Sum, err
+	}
+	if err := b.reserve(ctx, u, r.copy.Size); err != nil {
+		return r.copy.Sum, err
+	}
+	b.tell(func(c *custody.Custody) {
+		b.relaying[u.key] = r
+		c.Add(time.Now(), r.copy)
+		u.reserved = 0 // the room is the frame's now
+	})
+
+	timeout := time.NewTimer(relayFor)
+	defer timeout.Stop()
+	select {
+	case <-r.released:
+		b.holder.Remember(catalog.Records{Series: []catalog.SeriesRecord{{Series: u.key.Series(), Record: catalog.Record{Seen: frame.SetOf(u.key.N)}}}})
+		b.metrics.relayed.Inc()
+		return r.copy.Sum, nil
+	case <-timeout.C:
+	case <-ctx.Done():
+	}
+	b.tell(func(c *custody.Custody) {
+		delete(b.relaying, u.key)
+		b.cancel(c.Discard(func(kept frame.Copy) bool { return kept == r.copy }))
+	})
+	return r.copy.Sum, fmt.Errorf("%s: %w", u.key, errNotRelayed) // no refusal, since a store may have it
+}
+
+// endRelays answers the uploads of the released frames that were relayed, and returns the others. The caller holds mu.
+func (b *buffer) endRelays(released []frame.Copy) (onDisk []frame.Copy) {
+	for _, c := range released {
+		r := b.relaying[c.Key]
+		if r == nil || r.copy != c {
+			onDisk = append(onDisk, c)
+			continue
+		}
+		delete(b.relaying, c.Key)
+		b.taken += c.Size
+		close(r.released)
+	}
+	return onDisk
+}
+
+// A relayReader gives a store the bytes of a relayed frame.
+type relayReader struct {
+	*bytes.Reader
+	copy frame.Copy
+}
+
+func (r relayReader) Copy() frame.Copy { return r.copy }
+func (r relayReader) Close() error     { return nil }

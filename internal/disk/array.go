@@ -1,0 +1,234 @@
+package disk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// noteCopies is how many of an Array's disks keep its notes.
+const noteCopies = 3
+
+// An Array is all the disks of one machine. It has the copies that are on the disks in service,
+// and presents them as one: a copy that is on two of its disks is still one copy.
+//
+// It is not RAID. Each disk is complete in itself, and what is lost with one is fetched from another machine.
+type Array struct {
+	volumes []*Volume
+	options ArrayOptions
+	stop    context.CancelFunc
+	closed  map[*Volume]chan struct{}
+
+	mu       sync.Mutex // held while the owner is told of a change, to keep changes in order
+	holdings map[frame.Series]frame.Holding
+}
+
+// Volumes lists the disks, in service or not.
+func (a *Array) Volumes() []*Volume { return a.volumes }
+
+func (a *Array) inService() []*Volume {
+	return slices.DeleteFunc(slices.Clone(a.volumes), func(v *Volume) bool { return v.Problem() != nil })
+}
+
+// Problem is nil while any disk is in service, and otherwise says what is wrong with each.
+func (a *Array) Problem() error {
+	var problems []error
+	for _, v := range a.volumes {
+		problem := v.Problem()
+		if problem == nil {
+			return nil
+		}
+		problems = append(problems, fmt.Errorf("%s: %w", v.Dir, problem))
+	}
+	return errors.Join(problems...)
+}
+
+// Holdings is what the array has of each series of which it has anything.
+func (a *Array) Holdings() map[frame.Series]frame.Holding {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return maps.Clone(a.holdings)
+}
+
+// refresh works out a series' holding anew. The caller holds mu.
+func (a *Array) refresh(s frame.Series) (all frame.Holding) {
+	for _, v := range a.volumes {
+		all = combine(all, v.holding(s))
+	}
+	if all.Equal(frame.Holding{}) {
+		delete(a.holdings, s)
+	} else {
+		a.holdings[s] = all
+	}
+	return all
+}
+
+// combine is what two disks hold together. They have a copy in common if one was out of
+// service and the copy was replaced meanwhile. It is then primary if either says so.
+func combine(x, y frame.Holding) frame.Holding {
+	x.Marked[frame.Extra] = x.Marked[frame.Extra].Minus(y.Marked[frame.Primary])
+	y.Marked[frame.Extra] = y.Marked[frame.Extra].Minus(x.Marked[frame.Primary])
+	for mark := range x.Marked {
+		x.Marked[mark] = x.Marked[mark].Union(y.Marked[mark])
+	}
+	x.Doubled = x.Doubled.Union(y.Doubled)
+	x.Bytes += y.Bytes
+	return x
+}
+
+// Stat lists every copy under a key, by Copy.Compare.
+func (a *Array) Stat(key frame.Key) ([]frame.Copy, error) {
+	return a.Select(key.Series(), frame.SetOf(key.N))
+}
+
+// Select lists the copies of some frames of a series, in order.
+func (a *Array) Select(s frame.Series, frames frame.Set) ([]frame.Copy, error) {
+	var all []frame.Copy
+	for _, v := range a.volumes {
+		copies, err := v.Select(s, frames)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, copies...)
+	}
+	slices.SortFunc(all, func(x, y frame.Copy) int {
+		return cmp.Or(cmp.Compare(x.Key.N, y.Key.N), x.Compare(y), cmp.Compare(x.Mark, y.Mark))
+	})
+	// A pending twin stays in the list, so that it gets decided too.
+	return slices.CompactFunc(all, func(x, y frame.Copy) bool {
+		return x.Key == y.Key && x.Sum == y.Sum && (x.Mark == frame.Pending) == (y.Mark == frame.Pending)
+	}), nil
+}
+
+// Read opens a copy, on the first disk that can give it.
+func (a *Array) Read(key frame.Key, sum frame.Sum) (*Reader, error) {
+	failure := fmt.Errorf("reading %s: %w", key, ErrNotFound)
+	for _, v := range a.volumes {
+		if !v.has(key) {
+			continue
+		}
+		r, err := v.Read(key, sum)
+		if err == nil {
+			return r, nil
+		}
+		if !errors.Is(err, ErrNotFound) {
+			failure = err
+		}
+	}
+	return nil, failure
+}
+
+// Mark is Disk.Mark, on the disks that have the copies. It never turns a primary copy into an extra one.
+func (a *Array) Mark(copies ...frame.Copy) error {
+	return a.changeEach(copies, (*Disk).Mark, func(h frame.Holding, c frame.Copy) bool {
+		return c.Mark != frame.Extra || !h.Marked[frame.Primary].Has(c.Key.N) || h.Marked[frame.Pending].Has(c.Key.N)
+	})
+}
+
+// Delete is Disk.Delete, on the disks that have the copies.
+func (a *Array) Delete(copies ...frame.Copy) error {
+	return a.changeEach(copies, (*Disk).Delete, func(h frame.Holding, c frame.Copy) bool { return h.Marked[c.Mark].Has(c.Key.N) })
+}
+
+// changeEach gives each disk those of the copies that it has and that the change applies to. It waits for no other disk.
+func (a *Array) changeEach(copies []frame.Copy, change func(*Disk, ...frame.Copy) error, applies func(frame.Holding, frame.Copy) bool) error {
+	return a.onEach(func(v *Volume) error {
+		own := slices.DeleteFunc(slices.Clone(copies), func(c frame.Copy) bool {
+			h := v.holding(c.Key.Series())
+			return c.Mark >= frame.Marks || !holds(h, c.Key.N) || !applies(h, c)
+		})
+		if len(own) == 0 {
+			return nil
+		}
+		return v.change(func(d *Disk) error { return change(d, own...) })
+	})
+}
+
+// DeleteRun is Disk.DeleteRun, on every disk in service.
+func (a *Array) DeleteRun(run uint64) error {
+	return a.onEach(func(v *Volume) error {
+		return v.change(func(d *Disk) error { return d.DeleteRun(run) })
+	})
+}
+
+// onEach works on all the disks in service at once.
+func (a *Array) onEach(work func(*Volume) error) error {
+	volumes := a.inService()
+	if len(volumes) == 1 {
+		return work(volumes[0])
+	}
+	failures := make([]error, len(volumes))
+	var all sync.WaitGroup
+	for i, v := range volumes {
+		all.Go(func() { failures[i] = work(v) })
+	}
+	all.Wait()
+	return errors.Join(failures...)
+}
+
+// PutNotes sets notes on the first few disks in service, and returns once any of them has
+// made them durable. The others follow in order, so that a slow disk holds up nobody.
+// When a disk enters or leaves service, the owner should put all its notes again.
+func (a *Array) PutNotes(notes map[string][]byte) error {
+	volumes := a.inService()
+	volumes = volumes[:min(len(volumes), noteCopies)]
+	if len(volumes) == 0 {
+		return cmp.Or(a.Problem(), ErrOutOfService)
+	}
+	done := make(chan error, len(volumes))
+	for _, v := range volumes {
+		v.queueNotes(notes, done)
+	}
+	var failures error
+	for range volumes {
+		err := <-done
+		if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
+
+// Notes yields the notes of each disk in service. A name comes once for each disk that has it, and some values may be old.
+func (a *Array) Notes() iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for _, v := range a.volumes {
+			for name, note := range v.Notes() {
+				if !yield(name, note) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Usage adds up the disks in service.
+func (a *Array) Usage() (used, free int64) {
+	for _, v := range a.volumes {
+		u, f := v.Usage()
+		used, free = used+u, free+f
+	}
+	return used, free
+}
+
+// Lag is that of the quickest disk in service, since new copies avoid the slow ones.
+func (a *Array) Lag() (least time.Duration) {
+	for i, v := range a.inService() {
+		if lag := v.disk.Lag(); i == 0 || lag < least {
+			least = lag
+		}
+	}
+	return least
+}
+
+// Corrupt is how many copies have been set aside since the disks were opened.
+func (a *Array) Corrupt() int64 { return a.options.corrupt.Load() }

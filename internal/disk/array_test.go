@@ -1,0 +1,266 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A drive is a memFS that can fail, hang and be slow. Its tests run on synctest's clock.
+type drive struct {
+	*memFS
+	broken atomic.Bool
+	hung   atomic.Bool
+	delay  atomic.Int64 // of each sync
+	free   atomic.Int64
+}
+
+func newDrive() *drive {
+	d := &drive{memFS: newMemFS()}
+	d.free.Store(1 << 40)
+	d.before = func(step, _ string) error {
+		for d.hung.Load() {
+			time.Sleep(time.Millisecond)
+		}
+		if step == "sync" {
+			time.Sleep(time.Duration(d.delay.Load()))
+		}
+		if d.broken.Load() {
+			return syscall.EIO
+		}
+		return nil
+	}
+	return d
+}
+
+func (d *drive) Free() int64 { return d.free.Load() }
+
+// A machine is an Array on drives, and what its owner has been told.
+type machine struct {
+	*Array
+	t      *testing.T
+	drives map[string]*drive
+
+	mu     sync.Mutex
+	told   map[frame.Series]frame.Holding
+	losses int
+}
+
+func newMachine(t *testing.T, names ...string) *machine {
+	m := &machine{t: t, drives: map[string]*drive{}}
+	for _, name := range names {
+		m.drives[name] = newDrive()
+	}
+	must(t, m.start())
+	return m
+}
+
+func (m *machine) start() (err error) {
+	m.mu.Lock()
+	m.told = map[frame.Series]frame.Holding{}
+	m.mu.Unlock()
+	m.Array, err = OpenArray(m.t.Context(), slices.Sorted(maps.Keys(m.drives)), ArrayOptions{
+		Options: Options{Changed: func(s frame.Series, h frame.Holding) {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.told[s] = h
+		}},
+		Open: func(dir string, opt Options) (*Disk, error) {
+			opt.FS = m.drives[dir]
+			return Open(dir, opt)
+		},
+		ServiceChanged: func(c ServiceChange) {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			maps.Copy(m.told, c.Holdings)
+			if c.Left {
+				m.losses++
+			}
+		},
+	})
+	if err == nil {
+		m.t.Cleanup(m.Close)
+	}
+	return err
+}
+
+func (m *machine) put(c frame.Copy) error {
+	w, err := m.Create(c.Key, c.Size)
+	if err != nil {
+		return err
+	}
+	defer w.Abort()
+	if _, err := w.ReadFrom(bytes.NewReader(content(c))); err != nil {
+		return err
+	}
+	_, err = w.Commit(c)
+	return err
+}
+
+// fill puts a copy in each of some pages, so that they spread over the disks.
+func (m *machine) fill(from, to uint32, mark frame.Mark) {
+	for page := from; page < to; page++ {
+		must(m.t, m.put(newCopy(raw.At(page*pageFrames), page, 100, mark)))
+	}
+}
+
+// check compares what the owner was told with what the array lists.
+func (m *machine) check(want frame.Set, losses int) {
+	m.t.Helper()
+	m.mu.Lock()
+	told, toldLosses := m.told[raw].Good(), m.losses
+	m.mu.Unlock()
+	copies, err := m.Select(raw, frame.Span(0, frame.MaxN))
+	if err != nil || !told.Equal(want) || len(copies) != want.Len() || toldLosses != losses {
+		m.t.Fatalf("told of %v and %d losses, and lists %d copies (%v); want %v and %d", told, toldLosses, len(copies), err, want, losses)
+	}
+}
+
+func (m *machine) on(disk int) frame.Set { return m.volumes[disk].holding(raw).Good() }
+
+func TestIdleDiskThatFailsTakesOnlyItsOwnCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, "a", "b", "c")
+		m.fill(0, 30, frame.Primary)
+		must(t, m.PutNotes(map[string][]byte{"lost": {1}}))
+		left := m.on(1).Union(m.on(2))
+		if left.Len() == 30 || left.Empty() {
+			t.Fatalf("%d of 30 copies are on two of three disks", left.Len())
+		}
+		m.drives["a"].broken.Store(true)
+		time.Sleep(2 * time.Second)
+		m.check(left, 1)
+		if used, free := m.Usage(); used != int64(100*left.Len()) || free != 2<<40 {
+			t.Errorf("%d bytes are used and %d free", used, free)
+		}
+
+		m.Close()
+		must(t, m.start())
+		m.check(left, 1)
+		if notes := maps.Collect(m.Notes()); len(notes["lost"]) != 1 {
+			t.Errorf("the notes are %v", notes)
+		}
+		m.fill(0, 30, frame.Primary)
+
+		m.drives["b"].broken.Store(true)
+		m.drives["c"].broken.Store(true)
+		time.Sleep(2 * time.Second)
+		if _, err := m.Create(raw.At(0), 1); !errors.Is(err, ErrOutOfService) || m.Problem() == nil || m.start() == nil {
+			t.Errorf("with no disk, Create gave %v", err)
+		}
+	})
+}
+
+// The disk that returns has copies that were replaced meanwhile, with another mark.
+func TestHungDiskLeavesServiceAndReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, "a", "b")
+		m.fill(0, 10, frame.Extra)
+		all, onA, onB := m.on(0).Union(m.on(1)), m.on(0), m.on(1)
+		copyOf := func(n uint32) frame.Copy { return newCopy(raw.At(n), n/pageFrames, 100, frame.Primary) }
+
+		m.drives["a"].hung.Store(true)
+		began := time.Now()
+		must(t, errors.Join(m.PutNotes(map[string][]byte{"x": {1}}), m.Mark(copyOf(onB[0].From))))
+		time.Sleep(2 * time.Second)
+		m.fill(10, 20, frame.Primary)
+		if took := time.Since(began); took > 2*time.Second {
+			t.Errorf("calls that did not need the hung disk waited for %v", took-2*time.Second)
+		}
+		if err := m.Mark(copyOf(onA[0].From)); !errors.Is(err, ErrOutOfService) || time.Since(began) > 9*time.Second {
+			t.Errorf("a call that needed it gave %v after %v", err, time.Since(began))
+		}
+		synctest.Wait()
+		all = all.Union(m.on(1))
+		m.check(all.Minus(onA), 1)
+
+		for n := range onA.All() {
+			must(t, m.put(copyOf(n)))
+		}
+		m.drives["a"].hung.Store(false)
+		time.Sleep(2 * time.Second)
+		m.check(all, 1)
+		twin := marked(copyOf(onA.End()-1), frame.Extra)
+		must(t, errors.Join(m.Mark(twin), m.Delete(twin)))
+		if h := m.Holdings()[raw]; !m.on(0).Equal(onA.Without(twin.Key.N)) || !onA.Minus(h.Marked[frame.Primary]).Empty() || !h.Marked[frame.Extra].Intersect(onA).Empty() {
+			t.Errorf("the disk is back with %v, and the array holds %v", m.on(0), h)
+		}
+	})
+}
+
+func TestSlowDiskStaysInService(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, "a")
+		m.drives["a"].delay.Store(int64(6 * time.Second))
+		m.fill(0, 1, frame.Primary)
+		m.check(frame.SetOf(0), 0)
+		m.drives["a"].delay.Store(0)
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestFullDiskStaysInServiceAndIsPassedOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, "a", "b")
+		m.drives["a"].setFull(true)
+		m.drives["a"].free.Store(0)
+		time.Sleep(5 * time.Second)
+		m.fill(0, 20, frame.Primary)
+		m.check(m.on(1), 0)
+	})
+}
+
+func TestArrayStartsWithoutAHungDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, "a", "b")
+		m.fill(0, 10, frame.Primary)
+		all, onB := m.on(0).Union(m.on(1)), m.on(1)
+		m.Close()
+		m.drives["a"].hung.Store(true)
+		must(t, m.start())
+		m.check(onB, 0)
+		m.drives["a"].hung.Store(false)
+		time.Sleep(time.Second)
+		m.check(all, 0)
+	})
+}
+
+func TestDisksFillUpTogether(t *testing.T) {
+	small, large := candidate{volume: &Volume{Dir: "small"}, free: 1 << 40}, candidate{volume: &Volume{Dir: "large"}, free: 3 << 40}
+	chosen := map[string]int{}
+	for page := range uint32(4000) {
+		chosen[choose([]candidate{small, large}, raw.At(page*pageFrames), 50e6).Dir]++
+	}
+	if chosen["small"] < 900 || chosen["small"] > 1100 {
+		t.Errorf("a disk with a quarter of the room was chosen so: %v", chosen)
+	}
+}
+
+// The sender was told that it was refused, so it must not be recovered.
+func TestRecordThatAFullLogRefusedStaysRefused(t *testing.T) {
+	for _, size := range []int64{100, blockSize + 1} {
+		fs := newMemFS()
+		d := openMem(t, fs, defaultLimits, Options{})
+		m := play(t, d, newModel(), put(newCopy(raw.At(0), 0, size, frame.Pinned)))
+		d.log.allocated = d.log.end + reserve
+		fs.before = func(step, _ string) error {
+			if step == "allocate" {
+				return ErrFull
+			}
+			return nil
+		}
+		if _, err := write(d, newCopy(raw.At(1), 2, size, frame.Pinned)); !errors.Is(err, ErrFull) {
+			t.Fatalf("%d bytes: got %v", size, err)
+		}
+		expect(t, openMem(t, fs.kill(), defaultLimits, Options{}), m)
+	}
+}

@@ -1,0 +1,158 @@
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const (
+	// SlowAt is the lag from which a disk is passed over, if there is any other.
+	SlowAt = time.Second
+
+	// spareRoom is what a disk should have free beyond a new copy: room for a segment, and for the log to grow.
+	spareRoom = maxSegment + reserve
+)
+
+// A candidate is what placement knows of a disk in service.
+type candidate struct {
+	volume *Volume
+	free   int64
+	lag    time.Duration
+	hasKey bool
+}
+
+// choose picks the disk for a copy. It prefers one with room, then one that is not slow, then one that has other bytes
+// under the key, so that it can flag them. The rest is a draw, weighted by free room so that disks fill up together.
+//
+// The draw is by rendezvous hashing, and the same for a page's worth of frames: a disk's holding is then a few ranges, and so is what goes missing with it.
+func choose(candidates []candidate, key frame.Key, size int64) *Volume {
+	page := pageOf(key)
+	draw := func(c candidate) float64 {
+		hash := xxh3.HashString(fmt.Sprint(c.volume.Dir, page.series, page.number))
+		return float64(c.free) / -math.Log((float64(hash>>12)+0.5)/(1<<52))
+	}
+	merit := func(c candidate) (merit int) {
+		for _, good := range []bool{c.free >= size+spareRoom, c.lag <= SlowAt, c.hasKey} {
+			merit *= 2
+			if good {
+				merit++
+			}
+		}
+		return merit
+	}
+	return slices.MaxFunc(candidates, func(x, y candidate) int {
+		return cmp.Or(cmp.Compare(merit(x), merit(y)), cmp.Compare(draw(x), draw(y)))
+	}).volume
+}
+
+// Create begins a copy on a disk that suits it. The size is -1 if it is not known.
+func (a *Array) Create(key frame.Key, size int64) (*ArrayWriter, error) {
+	var candidates []candidate
+	for _, v := range a.inService() {
+		candidates = append(candidates, candidate{v, v.free.Load(), v.disk.Lag(), v.has(key)})
+	}
+	if len(candidates) == 0 {
+		return nil, cmp.Or(a.Problem(), ErrOutOfService)
+	}
+	v := choose(candidates, key, size)
+	w, err := v.disk.Create(key, size)
+	if err != nil {
+		return nil, err
+	}
+	return &ArrayWriter{volume: v, writer: w, sum: w.Sum()}, nil
+}
+
+// An ArrayWriter is a Writer that gives up when its disk goes out of service.
+type ArrayWriter struct {
+	volume *Volume
+	size   int64
+	sum    frame.Sum
+	err    error // it has given up, or ended
+
+	mu     ioLock // held by whichever call has the writer, though it be abandoned
+	writer *Writer
+}
+
+// Size counts the bytes taken so far.
+func (w *ArrayWriter) Size() int64 { return w.size }
+
+// Sum is the checksum of the bytes taken so far.
+func (w *ArrayWriter) Sum() frame.Sum { return w.sum }
+
+// ReadFrom is Writer.ReadFrom. Once it has returned, nothing reads from r.
+func (w *ArrayWriter) ReadFrom(r io.Reader) (int64, error) {
+	source := &revocable{reader: r}
+	defer source.revoke()
+	n, err := use(w, func() (int64, error) { return w.writer.ReadFrom(source) })
+	if w.err != nil {
+		return n, err
+	}
+	w.size, w.sum = w.writer.Size(), w.writer.Sum()
+	return n, err
+}
+
+// Commit is Writer.Commit. If it gives up, the copy may still appear when the disk is back in service.
+func (w *ArrayWriter) Commit(c frame.Copy) (frame.Copy, error) {
+	return use(w, func() (frame.Copy, error) { return w.writer.Commit(c) })
+}
+
+// use makes one call to the writer.
+func use[T any](w *ArrayWriter, f func() (T, error)) (none T, _ error) {
+	if w.err != nil {
+		return none, w.err
+	}
+	result, err := call(w.volume, func() (T, error) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		result, err := f()
+		if w.writer.err != nil { // or else the source failed
+			err = w.volume.disk.examine(err)
+		}
+		return result, err
+	}, nil)
+	if errors.Is(err, ErrOutOfService) {
+		w.err = err
+	}
+	return result, err
+}
+
+// Abort discards the bytes, without waiting for the disk. After Commit it does nothing.
+func (w *ArrayWriter) Abort() {
+	w.err = errFinished
+	go func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.writer.Abort()
+	}()
+}
+
+// A revocable is a reader that its owner can take back from a call that it has abandoned.
+type revocable struct {
+	mu     sync.Mutex
+	reader io.Reader
+}
+
+func (r *revocable) Read(p []byte) (int, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.reader == nil {
+		return 0, io.ErrClosedPipe
+	}
+	return r.reader.Read(p)
+}
+
+func (r *revocable) revoke() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.reader = nil
+}

@@ -1,0 +1,236 @@
+package disk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const (
+	// Time is counted in ticks that the process has seen, so that one that was paused
+	// or starved of the processor does not blame its disks.
+	watchTick  = 250 * time.Millisecond
+	probeTicks = 4
+
+	// A disk hangs if it finishes no write or sync in hungTicks while a probe waits. The longest single
+	// write is a chunk, so a disk that manages 150 kB a second, a thousandth of its speed, is only slow.
+	hungTicks = 28
+	hungAfter = hungTicks * watchTick
+)
+
+// ArrayOptions are an Array's links to its owner. Options.Changed is told of the array as a whole.
+type ArrayOptions struct {
+	Options
+	// Open opens each disk. It is the function of that name, except in a simulation.
+	Open func(dir string, opt Options) (*Disk, error)
+	// Claim, if set, reserves a directory for this process, until its result is closed.
+	Claim func(dir string) (io.Closer, error)
+	// ServiceChanged, if set, is called when a disk enters or leaves service, in order with Changed. It must not wait for the Array.
+	ServiceChanged func(ServiceChange)
+}
+
+// A ServiceChange is a disk's entering or leaving service.
+type ServiceChange struct {
+	// Left says that copies have left the array, so that what it acknowledged before no longer holds.
+	Left bool
+	// Holdings are those of the series that the disk has a part of.
+	Holdings map[frame.Series]frame.Holding
+	// Problems has the reason for each disk that is now out of service, by directory.
+	Problems map[string]error
+}
+
+// OpenArray begins to use some directories, each on a disk of its own. It goes on without the disks that
+// fail, unless all do, and without those that take long, which join later. But it refuses them all if one is
+// of another format or cannot be claimed: that is an operator's mistake, and somebody should look.
+func OpenArray(ctx context.Context, dirs []string, opt ArrayOptions) (*Array, error) {
+	opt.Log = cmp.Or(opt.Log, slog.New(slog.DiscardHandler))
+	opt.corrupt = &atomic.Int64{}
+	life, stop := context.WithCancel(context.Background())
+	a := &Array{options: opt, stop: stop, closed: map[*Volume]chan struct{}{}, holdings: map[frame.Series]frame.Holding{}}
+	for _, dir := range dirs {
+		v := newVolume(dir)
+		a.volumes = append(a.volumes, v)
+		a.closed[v] = make(chan struct{})
+	}
+	opened := make(chan error, len(dirs))
+	for _, v := range a.volumes {
+		go a.run(life, v, opened)
+	}
+	if err := a.awaitOpening(ctx, opened); err != nil {
+		a.Close()
+		return nil, err
+	}
+	return a, nil
+}
+
+// awaitOpening waits for every disk, or for a while after the first that works.
+func (a *Array) awaitOpening(ctx context.Context, opened <-chan error) error {
+	var enough <-chan time.Time
+	for range a.volumes {
+		select {
+		case err := <-opened:
+			if err != nil && !brokenDisk(err) {
+				return err
+			}
+			if err == nil && enough == nil {
+				enough = time.After(hungAfter)
+			}
+		case <-enough:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return a.Problem()
+}
+
+// brokenDisk reports whether an error is the disk's own, as opposed to a refusal of what is on it.
+func brokenDisk(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) || errors.Is(err, ErrOutOfService) || errors.Is(err, ErrNotMounted)
+}
+
+// run is a volume's life: it opens the disk, watches it, and closes it.
+func (a *Array) run(ctx context.Context, v *Volume, opened chan<- error) {
+	defer close(a.closed[v])
+	claim, err := a.open(v)
+	if err != nil {
+		a.setService(v, fmt.Errorf("%w: %w", ErrOutOfService, err))
+		opened <- err
+		return
+	}
+	defer claim.Close()
+	defer v.disk.Close() // also after a failure, so that the disk can be unmounted
+	a.setService(v, nil)
+	opened <- nil
+	a.watch(ctx, v)
+}
+
+func (a *Array) open(v *Volume) (claim io.Closer, err error) {
+	claim = io.NopCloser(nil)
+	if a.options.Claim != nil {
+		if claim, err = a.options.Claim(v.Dir); err != nil {
+			return nil, err
+		}
+	}
+	opt := a.options.Options
+	opt.Log = opt.Log.With("disk", v.Dir)
+	opt.Changed = a.changed
+	if v.disk, err = a.options.Open(v.Dir, opt); err != nil {
+		return nil, errors.Join(err, claim.Close())
+	}
+	v.free.Store(v.disk.fs.Free())
+	return claim, nil
+}
+
+// watch probes a disk until it fails, or ctx ends. It takes a hung one out of service, and puts it back.
+func (a *Array) watch(ctx context.Context, v *Volume) {
+	ticker := time.NewTicker(watchTick)
+	defer ticker.Stop()
+	var dog watchdog
+	var probed chan struct{} // nil unless a probe is under way
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-probed:
+			probed = nil
+			// Abandoned calls must have ended, so that the owner hears of all that they did.
+			if v.Problem() != nil && v.disk.failure() == nil && v.abandoned.Load() == 0 {
+				a.setService(v, nil)
+			}
+		case <-ticker.C:
+			if dog.tick(probed != nil, v.disk.lag.progress.Load()) {
+				a.setService(v, fmt.Errorf("%w: it hangs, and has finished no write in %s", ErrOutOfService, hungAfter))
+			}
+			if probed == nil && dog.ticks%probeTicks == 0 {
+				probed = make(chan struct{})
+				go v.probe(probed)
+			}
+		}
+		if err := v.disk.failure(); err != nil {
+			a.setService(v, err)
+			return
+		}
+	}
+}
+
+func (v *Volume) probe(done chan<- struct{}) {
+	defer close(done)
+	_ = v.disk.probe() // a failure stays with the disk
+	v.free.Store(v.disk.fs.Free())
+	v.disk.commits.turn.Lock()
+	v.disk.commits.turn.Unlock() //nolint:staticcheck // having the turn shows that the log is not stuck
+}
+
+// A watchdog tells a hung disk from a slow one.
+type watchdog struct {
+	ticks, stalled int
+	progress       uint64
+}
+
+// tick is told whether a probe is waiting, and how many writes the disk has ever finished.
+// It returns true at the moment when the disk begins to count as hung.
+func (w *watchdog) tick(probing bool, progress uint64) bool {
+	w.ticks++
+	w.stalled++
+	if !probing || progress != w.progress {
+		w.stalled, w.progress = 0, progress
+	}
+	return w.stalled == hungTicks
+}
+
+func (a *Array) changed(s frame.Series, _ frame.Holding) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	holding := a.refresh(s)
+	if a.options.Changed != nil {
+		a.options.Changed(s, holding)
+	}
+}
+
+// setService takes a volume out of service, or puts it in if there is no problem, and tells the owner.
+func (a *Array) setService(v *Volume, problem error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	change := ServiceChange{Left: problem != nil && v.Problem() == nil, Holdings: map[frame.Series]frame.Holding{}, Problems: map[string]error{}}
+	if problem != nil {
+		v.leaveService(problem)
+	} else {
+		v.enterService()
+	}
+	if v.disk != nil {
+		for s := range v.disk.Holdings() {
+			change.Holdings[s] = a.refresh(s)
+		}
+	}
+	for _, v := range a.volumes {
+		if problem := v.Problem(); problem != nil {
+			change.Problems[v.Dir] = problem
+		}
+	}
+	if a.options.ServiceChanged != nil {
+		a.options.ServiceChanged(change)
+	}
+	if problem != nil {
+		a.options.Log.Error("a disk is out of service", "disk", v.Dir, "error", problem)
+	} else {
+		a.options.Log.Info("a disk is in service", "disk", v.Dir)
+	}
+}
+
+// Close ends the use of the disks. It does not wait for those that are out of service.
+func (a *Array) Close() {
+	a.stop()
+	for _, v := range a.inService() {
+		<-a.closed[v]
+	}
+}

@@ -1,0 +1,210 @@
+package disk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A Volume is one disk of an Array, in service or not. Out of service it has no copies and takes none.
+//
+// A system call on a hung disk cannot be interrupted. So each call to the disk runs
+// in a goroutine of its own, which the caller abandons if the disk goes out of service.
+type Volume struct {
+	Dir string
+
+	disk      *Disk // set before the first term of service
+	term      atomic.Pointer[term]
+	abandoned atomic.Int32 // calls that still run, with nobody waiting
+	free      atomic.Int64 // at the last probe
+
+	mu      sync.Mutex
+	notes   map[string][]byte // waiting to be written
+	waiters []chan<- error    // for those notes
+	noting  bool              // a goroutine is writing notes
+}
+
+// A term is one unbroken time in service. Its context ends with it, and the cause says why.
+type term struct {
+	context.Context
+	end context.CancelCauseFunc
+}
+
+func newVolume(dir string) *Volume {
+	v := &Volume{Dir: dir}
+	v.leaveService(fmt.Errorf("%w: it is still being opened", ErrOutOfService))
+	return v
+}
+
+func newTerm() *term {
+	ctx, end := context.WithCancelCause(context.Background())
+	return &term{ctx, end}
+}
+
+func (v *Volume) enterService() { v.term.Store(newTerm()) }
+
+// leaveService also serves to give a new reason.
+func (v *Volume) leaveService(reason error) {
+	ended := newTerm()
+	ended.end(reason)
+	if old := v.term.Swap(ended); old != nil {
+		old.end(reason)
+	}
+}
+
+// Problem is why the volume is out of service, or nil.
+func (v *Volume) Problem() error { return context.Cause(v.term.Load()) }
+
+// call runs f, unless the volume is out of service or goes out first. If f
+// is abandoned and later succeeds, its result is handed to discard, which may be nil.
+func call[T any](v *Volume, f func() (T, error), discard func(T)) (none T, _ error) {
+	term := v.term.Load()
+	if term.Err() != nil {
+		return none, context.Cause(term)
+	}
+	var result T
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		result, err = f()
+	}()
+	select {
+	case <-done:
+		return result, err
+	case <-term.Done():
+	}
+	v.abandoned.Add(1)
+	go func() {
+		defer v.abandoned.Add(-1)
+		<-done
+		if err == nil && discard != nil {
+			discard(result)
+		}
+	}()
+	return none, context.Cause(term)
+}
+
+// change is call for a change with no result.
+func (v *Volume) change(f func(*Disk) error) error {
+	_, err := call(v, func() (struct{}, error) { return struct{}{}, v.disk.examine(f(v.disk)) }, nil)
+	return err
+}
+
+// holding is what the volume has of a series. It never waits for the disk.
+func (v *Volume) holding(s frame.Series) frame.Holding {
+	if v.Problem() != nil {
+		return frame.Holding{}
+	}
+	v.disk.mu.Lock()
+	defer v.disk.mu.Unlock()
+	return v.disk.index.holdings[s]
+}
+
+func (v *Volume) has(key frame.Key) bool { return holds(v.holding(key.Series()), key.N) }
+
+// Holdings is what the volume has of each series of which it has anything.
+func (v *Volume) Holdings() map[frame.Series]frame.Holding {
+	if v.Problem() != nil {
+		return nil
+	}
+	return v.disk.Holdings()
+}
+
+// Usage is the bytes of the volume's copies, and those that were free a moment ago.
+func (v *Volume) Usage() (used, free int64) {
+	if v.Problem() != nil {
+		return 0, 0
+	}
+	v.disk.mu.Lock()
+	defer v.disk.mu.Unlock()
+	return v.disk.index.used, v.free.Load()
+}
+
+// Lag is Disk.Lag, while the volume is in service.
+func (v *Volume) Lag() time.Duration {
+	if v.Problem() != nil {
+		return 0
+	}
+	return v.disk.Lag()
+}
+
+// Select lists the volume's copies of some frames of a series, in order.
+func (v *Volume) Select(s frame.Series, frames frame.Set) ([]frame.Copy, error) {
+	var held frame.Set
+	for _, marked := range v.holding(s).Marked {
+		held = held.Union(frames.Intersect(marked))
+	}
+	if held.Empty() {
+		return nil, nil
+	}
+	copies, err := call(v, func() ([]frame.Copy, error) { return v.disk.Select(s, held) }, nil)
+	if errors.Is(err, ErrOutOfService) {
+		return nil, nil
+	}
+	return copies, err
+}
+
+// Read opens a copy, as Disk.Read does. Only the opening gives up on a hung disk.
+func (v *Volume) Read(key frame.Key, sum frame.Sum) (*Reader, error) {
+	return call(v, func() (*Reader, error) { return v.disk.Read(key, sum) }, func(r *Reader) { _ = r.Close() })
+}
+
+// Notes is every note on the volume.
+func (v *Volume) Notes() map[string][]byte {
+	if v.Problem() != nil {
+		return nil
+	}
+	return v.disk.Notes()
+}
+
+// PutNotes durably sets notes on this volume alone.
+func (v *Volume) PutNotes(notes map[string][]byte) error {
+	done := make(chan error, 1)
+	v.queueNotes(notes, done)
+	return <-done
+}
+
+// queueNotes has notes written, after all that were queued before, and the outcome sent to done, which must have room.
+// Notes that wait for a slow disk replace earlier ones of the same name, so the queue stays short.
+func (v *Volume) queueNotes(notes map[string][]byte, done chan<- error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.notes == nil {
+		v.notes = map[string][]byte{}
+	}
+	maps.Copy(v.notes, notes)
+	v.waiters = append(v.waiters, done)
+	if !v.noting {
+		v.noting = true
+		go v.writeNotes()
+	}
+}
+
+func (v *Volume) writeNotes() {
+	for {
+		v.mu.Lock()
+		notes, waiters := v.notes, v.waiters
+		v.notes, v.waiters, v.noting = nil, nil, len(waiters) > 0
+		v.mu.Unlock()
+		if len(waiters) == 0 {
+			return
+		}
+		err := v.change(func(d *Disk) error {
+			d.mu.Lock()
+			maps.DeleteFunc(notes, func(name string, note []byte) bool { return len(note) > 0 && bytes.Equal(note, d.index.notes[name]) })
+			d.mu.Unlock()
+			return d.PutNotes(notes)
+		})
+		for _, done := range waiters {
+			done <- err
+		}
+	}
+}

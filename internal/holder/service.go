@@ -1,0 +1,107 @@
+package holder
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+// service is which of a node's disks are in service, as it tells others.
+type service struct {
+	// boot changes when a disk goes out of service. Others then forget
+	// what this node has acknowledged, as they do when it restarts.
+	boot    uint64
+	disks   int
+	out     []catalog.DiskProblem
+	changed chan struct{} // closed at the next change
+}
+
+// serviceChanged publishes a disk's coming or going in one step, so that no keeper sees copies vanish without the reason.
+func (h *Holder) serviceChanged(c disk.ServiceChange) {
+	h.change(func(inv *catalog.Inventory) {
+		for _, s := range slices.SortedFunc(maps.Keys(c.Holdings), frame.Series.Compare) {
+			if c.Left && h.role == cluster.Buffer { // so that it still tells a repeat from a new frame
+				had := inv.Entry(s).Holding
+				seen := catalog.Record{Seen: had.Good().Union(had.Marked[frame.Released])}
+				inv.Merge(catalog.Records{Series: []catalog.SeriesRecord{{Series: s, Record: seen}}})
+			}
+			inv.Hold(s, c.Holdings[s])
+		}
+		if c.Left {
+			h.service.boot = protocol.NewBoot()
+		}
+		h.service.out = nil
+		for _, dir := range slices.Sorted(maps.Keys(c.Problems)) {
+			h.service.out = append(h.service.out, catalog.DiskProblem{Dir: dir, Problem: c.Problems[dir].Error()})
+		}
+		close(h.service.changed)
+		h.service.changed = make(chan struct{})
+	})
+}
+
+// Boot names the time since the process started, or a disk last went out of service.
+// To acknowledge a copy, read it first and then look for the copy.
+func (h *Holder) Boot() uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.service.boot
+}
+
+// Hello is the Boot, or 0 with no disk in service, and a channel that is closed when a disk next enters or leaves service.
+func (h *Holder) Hello() (boot uint64, changed <-chan struct{}) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.service.out) < h.service.disks {
+		boot = h.service.boot
+	}
+	return boot, h.service.changed
+}
+
+// SpreadRecords keeps every record on several disks as they come and go, until ctx ends.
+func (h *Holder) SpreadRecords(ctx context.Context) {
+	for {
+		_, changed := h.Hello()
+		h.spread()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// spread gives every record to the disks that now keep the notes, which may be new or have been away.
+func (h *Holder) spread() {
+	if len(h.Disk.Volumes()) == 1 || h.Disk.Problem() != nil {
+		return
+	}
+	h.readRecords()
+	for version, more := uint64(0), true; more; {
+		var err error
+		if version, more, err = h.spreadPage(version); err != nil {
+			h.log.Error("cannot copy the records to the disks in service", "error", err)
+			return
+		}
+	}
+}
+
+func (h *Holder) spreadPage(after uint64) (version uint64, more bool, err error) {
+	h.noting.Lock()
+	defer h.noting.Unlock()
+	h.mu.Lock()
+	page := h.inventory.Since(after)
+	h.mu.Unlock()
+	records := catalog.Records{Runs: page.Runs}
+	for _, e := range page.Entries {
+		if !e.Record.Equal(catalog.Record{}) {
+			records.Series = append(records.Series, catalog.SeriesRecord{Series: e.Series, Record: e.Record})
+		}
+	}
+	return page.Version, page.More, h.write(records)
+}
