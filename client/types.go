@@ -261,4 +261,16 @@ type Status struct {
 	// Runs are the newest few, and every one that is unfinished; newest first.
 	Runs   []Run  `json:"runs"`
 	Health Health `json:"health"`
+	// Builds are those of this keeper and the nodes that it talks to, the commonest first.
+	// The other site's workers are not among them.
+	Builds []Build `json:"builds"`
+}
+
+// A Build is one build of Butterfly, and the nodes that run it.
+type Build struct {
+	Name     string `json:"name"`
+	Protocol int    `json:"protocol"`
+	// Understood is false if the keeper refuses these nodes' messages, because it does not know their protocol.
+	Understood bool     `json:"understood"`
+	Nodes      []string `json:"nodes"`
 }

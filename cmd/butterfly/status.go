@@ -30,6 +30,7 @@ func printStatus(w io.Writer, status client.Status) {
 	printVerdicts(w, status.Health.Verdicts)
 	fmt.Fprintln(w)
 	printMachines(w, status.Nodes)
+	printBuilds(w, status.Builds)
 	fmt.Fprintln(w)
 	printLedger(w, status.LedgerMembers)
 	row(w, "SITE", "WORKERS", "BENCHED", "SLOTS", "BUSY")
@@ -86,6 +87,21 @@ func printLedger(w io.Writer, members []client.LedgerMember) {
 		fmt.Fprintf(w, "    %s %s.\n", m.Name, m.Problem)
 	}
 	fmt.Fprintln(w)
+}
+
+func printBuilds(w io.Writer, builds []client.Build) {
+	const named = 5
+	if len(builds) < 2 {
+		return
+	}
+	fmt.Fprintln(w, "\nThe nodes run mixed builds:")
+	for _, b := range builds {
+		nodes := strings.Join(b.Nodes[:min(len(b.Nodes), named)], ", ")
+		if len(b.Nodes) > named {
+			nodes += fmt.Sprintf(" and %d more", len(b.Nodes)-named)
+		}
+		fmt.Fprintf(w, "    %s on %s\n", b.Name, nodes)
+	}
 }
 
 func fill(n client.NodeStatus) float64 {

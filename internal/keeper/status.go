@@ -32,6 +32,7 @@ func (k *keeper) getStatus(w http.ResponseWriter, _ *http.Request, _ target) err
 func (k *keeper) status() client.Status {
 	status := client.Status{Site: k.Self.Location, Keeper: k.Self.Name, AsOf: clock.Now().UTC(), Workers: k.workers(), Runs: []client.Run{}}
 	status.LedgerMembers = k.ledgerMembers()
+	status.Builds = k.builds()
 	if err := k.book.Problem(); err != nil {
 		status.Ledger = err.Error()
 	}

@@ -7,14 +7,20 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/halcyon-daq/butterfly/internal/version"
 )
 
-// ownerFile says whose a data directory is.
+// ownerFile says whose a data directory is, and in which format.
 const ownerFile = "owner"
+
+// dirFormat is the version of a data directory's layout. The files in it have their own versions too.
+const dirFormat = 2
 
 // lockWait lets a node that was just killed finish dying before its successor gives up.
 const lockWait = 2 * time.Second
@@ -51,9 +57,13 @@ func lock(dir *os.File) error {
 
 func (n *Node) checkOwner(dir *os.File) error {
 	path := filepath.Join(dir.Name(), ownerFile)
-	self := owner{cluster: n.Config.Name, node: n.Self.Name}
+	self := owner{format: dirFormat, cluster: n.Config.Name, node: n.Self.Name}
 	text, err := os.ReadFile(path)
 	if found, ok := parseOwner(string(text)); ok {
+		if found.format != dirFormat {
+			return fmt.Errorf("it is in format %d, and build %s reads only format %d; nothing in it was changed. Use the build that wrote it, or give this node another directory",
+				found.format, version.Build(), dirFormat)
+		}
 		if found != self {
 			return fmt.Errorf("it belongs to node %s of cluster %s, not to %s of %s", found.node, found.cluster, self.node, self.cluster)
 		}
@@ -85,17 +95,30 @@ func syncDir(path string) error {
 	return dir.Sync()
 }
 
-type owner struct{ cluster, node string }
+type owner struct {
+	format        int
+	cluster, node string
+}
 
-const ownerFormat = "cluster %s\nnode %s\n"
+const ownerLines = "format %d\ncluster %s\nnode %s\n"
 
-// String is the owner file's content. Its checksum tells damage from another's name.
+// String is the owner file's content.
 func (o owner) String() string {
-	text := fmt.Sprintf(ownerFormat, o.cluster, o.node)
+	return withChecksum(fmt.Sprintf(ownerLines, o.format, o.cluster, o.node))
+}
+
+// withChecksum adds the last line, which tells damage from another node's name or another format.
+func withChecksum(text string) string {
 	return fmt.Sprintf("%scrc32 %08x\n", text, crc32.ChecksumIEEE([]byte(text)))
 }
 
-func parseOwner(text string) (o owner, ok bool) {
-	_, err := fmt.Sscanf(text, ownerFormat, &o.cluster, &o.node)
-	return o, err == nil && o.String() == text
+// parseOwner reads an owner file, unless it is damaged. Of another format it reads only the number.
+func parseOwner(text string) (o owner, intact bool) {
+	end := strings.LastIndex(text, "crc32 ")
+	if end < 0 || withChecksum(text[:end]) != text {
+		return owner{}, false
+	}
+	o.format = 1 // the first format had no such line
+	_, err := fmt.Sscanf(text, ownerLines, &o.format, &o.cluster, &o.node)
+	return o, err == nil || o.format != dirFormat
 }

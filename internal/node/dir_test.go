@@ -51,7 +51,7 @@ func TestADirectoryHasOneOwner(t *testing.T) {
 
 func TestADamagedOwnerFileIsMended(t *testing.T) {
 	dir := t.TempDir()
-	good := owner{"c", "a"}.String()
+	good := owner{dirFormat, "c", "a"}.String()
 	for i := range good {
 		damaged := []byte(good)
 		damaged[i] ^= 1 << (i % 8)
@@ -63,10 +63,26 @@ func TestADamagedOwnerFileIsMended(t *testing.T) {
 	}
 }
 
+func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
+	for lines, refusal := range map[string]string{
+		"cluster c\nnode a\n":             "it is in format 1",
+		"format 3\nsomething quite new\n": "it is in format 3",
+	} {
+		path := filepath.Join(t.TempDir(), ownerFile)
+		if err := os.WriteFile(path, []byte(withChecksum(lines)), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		expect(t, filepath.Dir(path), "c", "a", refusal)
+		if text, _ := os.ReadFile(path); string(text) != withChecksum(lines) {
+			t.Errorf("the owner file became %q", text)
+		}
+	}
+}
+
 func FuzzParseOwner(f *testing.F) {
-	f.Add(owner{"c", "a"}.String())
+	f.Add(owner{dirFormat, "c", "a"}.String())
 	f.Fuzz(func(t *testing.T, text string) {
-		if o, ok := parseOwner(text); ok && (o.cluster == "" || o.node == "") {
+		if o, ok := parseOwner(text); ok && o.format == dirFormat && (o.cluster == "" || o.node == "") {
 			t.Errorf("%q names nobody", text)
 		}
 	})

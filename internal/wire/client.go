@@ -39,6 +39,7 @@ const (
 type Client struct {
 	identity *auth.Identity
 	dialer   timedDialer
+	versions peerVersions
 
 	mu    sync.Mutex
 	peers map[[2]string]*peer // by name and address
@@ -61,7 +62,8 @@ func (c *Client) Close() {
 
 // A peer is the connections to one node.
 type peer struct {
-	addr        string
+	name, addr  string
+	versions    *peerVersions // the client's
 	calls, bulk *http.Transport
 
 	mu        sync.Mutex
@@ -83,7 +85,7 @@ func (c *Client) peer(to *cluster.Node) *peer {
 	key := [2]string{to.Name, to.Addr}
 	p := c.peers[key]
 	if p == nil {
-		p = &peer{addr: to.Addr, calls: c.transport(to), bulk: c.transport(to)}
+		p = &peer{name: to.Name, addr: to.Addr, versions: &c.versions, calls: c.transport(to), bulk: c.transport(to)}
 		p.calls.Protocols.SetHTTP2(true)
 		p.calls.DialContext = c.dialImpatient
 		p.bulk.Protocols.SetHTTP1(true)

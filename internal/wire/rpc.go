@@ -83,11 +83,12 @@ func (p *peer) call(ctx context.Context, method string, req, resp any) error {
 	if err != nil {
 		return err
 	}
+	request.Header[versionHeader] = ownVersion
 	answer, err := conn.RoundTrip(request)
 	if err != nil {
 		return err
 	}
-	if err := readProblem(answer); err != nil {
+	if err := p.versions.checkAnswer(p.name, answer); err != nil {
 		return err
 	}
 	defer answer.Body.Close()

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/wire/batch"
@@ -28,15 +30,17 @@ const (
 
 // A Server is a node's handlers. Register them all before Serve.
 type Server struct {
-	identity *auth.Identity
-	tokens   *auth.Tokens
-	log      *slog.Logger
-	mux      *http.ServeMux
+	identity   *auth.Identity
+	tokens     *auth.Tokens
+	log        *slog.Logger
+	mux        *http.ServeMux
+	versions   peerVersions
+	versionLog rate.Sometimes
 }
 
 // NewServer makes a server with no handlers.
 func NewServer(identity *auth.Identity, tokens *auth.Tokens, log *slog.Logger) *Server {
-	return &Server{identity: identity, tokens: tokens, log: log, mux: http.NewServeMux()}
+	return &Server{identity: identity, tokens: tokens, log: log, mux: http.NewServeMux(), versionLog: rate.Sometimes{Interval: time.Minute}}
 }
 
 // Bulk serves a ServeMux pattern to nodes with one of the given roles.
@@ -48,6 +52,11 @@ func (s *Server) Bulk(pattern string, callers []cluster.Role, fn func(http.Respo
 		}
 		if !slices.Contains(callers, from.Role) {
 			return Errorf(http.StatusForbidden, "%s is a %s, which may not do this", from.Name, from.Role)
+		}
+		w.Header()[versionHeader] = ownVersion
+		if err := s.versions.check(from.Name, r.Header); err != nil {
+			s.versionLog.Do(func() { s.log.Error("refusing a node's messages", "error", err) })
+			return err
 		}
 		return fn(w, r, from)
 	})

@@ -92,8 +92,8 @@ func TestTheServerGivesUpOnAStalledClient(t *testing.T) {
 	for _, transport := range transports {
 		source, sink := io.Pipe()
 		defer sink.Close()
-		go transport.RoundTrip(must(http.NewRequest("PUT", "https://"+p.store.Addr+"/bulk/up", source)))
-		defer must(transport.RoundTrip(must(http.NewRequest("GET", "https://"+p.store.Addr+"/bulk/down", nil)))).Body.Close()
+		go transport.RoundTrip(p.nodeRequest("PUT", "/bulk/up", source))
+		defer must(transport.RoundTrip(p.nodeRequest("GET", "/bulk/down", nil))).Body.Close()
 	}
 	for range 2 * len(transports) {
 		if <-freed == nil {

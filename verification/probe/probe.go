@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -125,6 +126,9 @@ func post(url string, body []byte) request { return request{http.MethodPost, url
 func remove(url string) request            { return request{method: http.MethodDelete, url: url} }
 
 func (p prober) do(c *api.Client, r request) api.Answer {
+	if strings.Contains(r.url, "/rpc/") || strings.Contains(r.url, "/bulk/") {
+		r.headers = append([]string{"Butterfly-Version", "2 probe"}, r.headers...)
+	}
 	return c.Do(p.ctx, r.method, r.url, r.body, r.headers...)
 }
 

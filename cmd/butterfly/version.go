@@ -1,0 +1,19 @@
+package main
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/internal/version"
+)
+
+func init() {
+	root.AddCommand(&cobra.Command{
+		Use: "version", Short: "Print this program's build", Args: cobra.NoArgs,
+		Run: func(cmd *cobra.Command, _ []string) {
+			fmt.Fprintf(cmd.OutOrStdout(), "butterfly %s (protocol %d, %s, %s/%s)\n", version.Build(), version.Protocol, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		},
+	})
+}

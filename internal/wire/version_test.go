@@ -1,0 +1,57 @@
+package wire
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/version"
+)
+
+var unknownVersions = []string{"", fmt.Sprint(version.NewestProtocol+1, " v9"), "two v9"}
+
+// nodeRequest is a request as another node would begin it.
+func (p *pair) nodeRequest(method, path string, body io.Reader) *http.Request {
+	req := must(http.NewRequest(method, "https://"+p.store.Addr+path, body))
+	req.Header[versionHeader] = ownVersion
+	return req
+}
+
+func TestARequestOfAnUnknownVersionReachesNoHandler(t *testing.T) {
+	p := newPair(t)
+	p.server.Bulk("/bulk/any", keepers, func(http.ResponseWriter, *http.Request, Peer) error {
+		t.Error("the handler ran")
+		return nil
+	})
+	p.serve()
+	for _, unknown := range unknownVersions {
+		req := p.nodeRequest("GET", "/bulk/any", http.NoBody)
+		req.Header.Set(versionHeader, unknown)
+		err := readProblem(must(p.client.peer(p.store).bulk.RoundTrip(req)))
+		if Status(err) != http.StatusUpgradeRequired || !strings.Contains(err.Error(), "speaks protocol") {
+			t.Errorf("version %q: %v", unknown, err)
+		}
+		if v := PeerVersions(p.client, p.server)["keeper"]; v.Understood() || v.Build == "" {
+			t.Errorf("version %q is remembered as %+v", unknown, v)
+		}
+	}
+}
+
+func TestAnAnswerOfAnUnknownVersionIsNotRead(t *testing.T) {
+	p := newPair(t)
+	p.server.Bulk("/{kind}/{i}", keepers, func(w http.ResponseWriter, r *http.Request, _ Peer) error {
+		w.Header().Set(versionHeader, unknownVersions[r.PathValue("i")[0]-'0'])
+		_, err := w.Write(must(encoding.Marshal(1)))
+		return err
+	})
+	p.serve()
+	for i := range unknownVersions {
+		_, callErr := Method[int, int]{Name: fmt.Sprint(i)}.Call(t.Context(), p.client, p.store, 0)
+		_, bulkErr := p.client.Bulk(t.Context(), p.store, "GET", fmt.Sprint("/bulk/", i), nil, 0)
+		if Status(callErr) != http.StatusUpgradeRequired || Status(bulkErr) != http.StatusUpgradeRequired {
+			t.Errorf("version %q: %v; %v", unknownVersions[i], callErr, bulkErr)
+		}
+	}
+}
