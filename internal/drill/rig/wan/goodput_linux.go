@@ -87,11 +87,12 @@ func (w *WAN) Flood(ctx context.Context, from, to, connections int, receive func
 // delivered is the payload that has reached the receiver, in order or not. What
 // the receiver has read would not do: bytes that arrived in the warm-up, behind
 // a loss, are read after it, and made a link seem to carry 108% of its cap.
+// Nor would counting segments: a connection at its window sends short ones.
 func delivered(conns []*net.TCPConn) (bytes int64) {
 	for _, conn := range conns {
 		control(conn, func(fd int) {
 			if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				bytes += int64(info.Delivered) * int64(info.Snd_mss)
+				bytes += int64(info.Bytes_acked) + int64(info.Sacked)*int64(info.Snd_mss)
 			}
 		})
 	}

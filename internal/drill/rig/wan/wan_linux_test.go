@@ -169,6 +169,18 @@ func TestOneConnectionCarriesOneWindowARoundTrip(t *testing.T) {
 	}
 }
 
+func TestGoodputOfNarrowConnectionsIsNoMoreThanTheLinkHas(t *testing.T) {
+	t.Parallel()
+	s := settings()
+	s.Links[corbel], s.MTU, s.Window = Link{10e6, 10e6}, 9000, 30_000
+	goodput, err := start(t, s).Goodput(t.Context(), readout, corbel)
+	check(t, err)
+	// The 2% are for what arrives around the two readings.
+	if t.Logf("%.0f bytes a second", goodput); goodput > 1.02*10e6 {
+		t.Error("that is more than the link's 10 MB/s")
+	}
+}
+
 // BenchmarkAgainstSettings fills one link with TCP, and times datagrams on another.
 func BenchmarkAgainstSettings(b *testing.B) {
 	for name, s := range map[string]Settings{
