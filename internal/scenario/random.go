@@ -33,11 +33,15 @@ func Random(seed int64) string {
 	for range g.between(0, 3) {
 		g.add(g.ofWork)
 	}
+	g.text.WriteString("faults:\n")
+	g.writeEvents(0)
+	earlier := len(g.events)
 	g.Rand = ofDisks.Rand
 	for range g.between(0, min(g.disks, 2)) {
 		g.add(g.ofDisk)
 	}
-	g.writeFaults()
+	g.writeEvents(earlier) // last, since a fault's place in the file decides whom it draws
+	g.writeExpectations()
 	return g.text.String()
 }
 
@@ -231,20 +235,27 @@ func (g *generator) ofWork() event {
 	return e
 }
 
-func (g *generator) writeFaults() {
-	// A node that restarts counts as absent for a moment more, until others have vouched for it.
-	const margin = 5
-	slices.SortStableFunc(g.events, func(a, b event) int { return a.at - b.at })
-	var excused []string
-	excuse := func(from, to int) { excused = append(excused, fmt.Sprintf("[%ds, %ds]", from, to)) }
-	costs := false
-	g.text.WriteString("faults:\n")
-	for i, e := range g.events {
+func byTime(a, b event) int { return a.at - b.at }
+
+// writeEvents writes the events from an index on, in order of time.
+func (g *generator) writeEvents(first int) {
+	for _, e := range slices.SortedStableFunc(slices.Values(g.events[first:]), byTime) {
 		length := fmt.Sprintf(" for: %ds,", e.length)
 		if e.length == 0 || e.length == forGood {
 			length = ""
 		}
 		fmt.Fprintf(&g.text, "  - {at: %ds,%s %s}\n", e.at, length, e.text)
+	}
+}
+
+func (g *generator) writeExpectations() {
+	// A node that restarts counts as absent for a moment more, until others have vouched for it.
+	const margin = 5
+	slices.SortStableFunc(g.events, byTime)
+	var excused []string
+	excuse := func(from, to int) { excused = append(excused, fmt.Sprintf("[%ds, %ds]", from, to)) }
+	costs := false
+	for i, e := range g.events {
 		if costs = costs || e.costs; e.halts {
 			excuse(e.at, e.end()+margin)
 		}

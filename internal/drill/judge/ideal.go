@@ -173,8 +173,11 @@ func (c *Case) idealShare(f *fault, site int) float64 {
 		return f.To
 	case f.Do == scenario.Lossy:
 		return 1 - f.To
+	case !f.ofLinks() && len(c.disables(f)) == 0:
+		return 1 // every store has a good disk left
 	case f.Do == scenario.SlowDisk:
-		return min(f.To*float64(c.scenario.Sites[site].Stores)/c.capacity(c.scenario.WAN.Link), 1)
+		disks := c.scenario.Sites[site].Stores * c.scenario.Sites[site].Disks
+		return min(f.To*float64(disks)/c.capacity(c.scenario.WAN.Link), 1)
 	case f.ofLinks() && !(f.severs(name, cluster.Readout) && (f.severs(name, other) || f.severs(other, cluster.Readout))):
 		return 1 // the frames can still come, if by way of the other site
 	}
