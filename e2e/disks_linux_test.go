@@ -97,13 +97,29 @@ func (r machineRoom) home(site string) *cluster.Node {
 
 func frameOfRun1(n uint32) client.Name { return client.Name{Run: 1, Stream: "s000", Frame: n} }
 
+// contentOf is a frame's bytes. The first few that meet a broken disk in these tests are too long for one write.
+func contentOf(n uint32) []byte {
+	if n == 1 || n == 10 {
+		return bytes.Repeat(content(frameOfRun1(n)), 250)
+	}
+	return content(frameOfRun1(n))
+}
+
 func (r machineRoom) sendFrames(from, to uint32) {
 	r.t.Helper()
 	for n := from; n < to; n++ {
-		if err := r.client.Send(r.t.Context(), frameOfRun1(n), content(frameOfRun1(n)), 0); err != nil {
+		if err := r.client.Send(r.t.Context(), frameOfRun1(n), contentOf(n), 0); err != nil {
 			r.t.Fatalf("frame %d: %v", n, err)
 		}
 	}
+}
+
+// sendOnce is sendFrames for a detector that never repeats itself.
+func (r machineRoom) sendOnce(from, to uint32) {
+	r.t.Helper()
+	defer func(patience time.Duration) { r.client.Patience = patience }(r.client.Patience)
+	r.client.Patience = time.Nanosecond
+	r.sendFrames(from, to)
 }
 
 // awaitCatalog waits until a site's catalog of the stream satisfies a condition.
@@ -131,7 +147,7 @@ func (r machineRoom) awaitWhole(frames uint32) {
 				}
 				defer reader.Close()
 				var data bytes.Buffer
-				if _, err := data.ReadFrom(reader); err != nil || !bytes.Equal(data.Bytes(), content(frameOfRun1(n))) {
+				if _, err := data.ReadFrom(reader); err != nil || !bytes.Equal(data.Bytes(), contentOf(n)) {
 					return fmt.Errorf("frame %d at %s has other bytes: %v", n, site, err)
 				}
 				return nil
@@ -247,9 +263,10 @@ func TestBufferRelaysWhenItsDiskDies(t *testing.T) {
 	r.awaitCatalog(local.Ridgeway, func(c client.StreamCatalog) bool { return c.SavedPrefix == 10 })
 
 	disks[0].fail()
+	r.sendOnce(10, 12) // before the buffer can have noticed
 	r.each(local.Corbel, cluster.Store, r.StartNode)
-	r.awaitWhole(10) // though they were pinned
-	r.sendFrames(10, 20)
+	r.awaitWhole(12) // though ten were pinned
+	r.sendOnce(12, 20)
 	r.awaitWhole(20)
 	r.sendFrames(9, 11) // repeats
 	if err := r.client.Send(t.Context(), frameOfRun1(15), []byte("other bytes"), 0); client.StatusOf(err) != http.StatusConflict {
@@ -269,7 +286,7 @@ func TestBufferAnswersWhileItsDiskHangs(t *testing.T) {
 	r.sendFrames(0, 1)
 
 	disks[0].hang()
-	r.sendFrames(1, 3) // the first is stuck in its write, and the client sends it again
+	r.sendOnce(1, 3) // the first is stuck in its write
 	r.awaitWhole(3)
 	disks[0].recover()
 	r.awaitDisksOut(buffer, 0)

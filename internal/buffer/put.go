@@ -140,18 +140,24 @@ func (b *buffer) keep(ctx context.Context, u *upload, earlier []frame.Copy) (sum
 	if err := b.reserve(ctx, u, max(u.size, 0)); err != nil {
 		return sum, err
 	}
-	endTurn := b.turns.take(ctx, u.size)
-	writer, err := b.holder.Create(u.key, u.size)
-	if errors.Is(err, disk.ErrOutOfService) {
-		endTurn()
-		return b.relay(ctx, u, earlier)
+	head := newHead()
+	defer head.free()
+	sum, err = b.write(ctx, u, head, earlier)
+	if errors.Is(err, disk.ErrOutOfService) && head.whole() {
+		return b.relay(ctx, u, head.data, earlier)
 	}
-	defer endTurn()
+	return sum, err
+}
+
+// write puts a frame on the disk, and copies what it reads to head.
+func (b *buffer) write(ctx context.Context, u *upload, head io.Writer, earlier []frame.Copy) (sum frame.Sum, err error) {
+	defer b.turns.take(ctx, u.size)()
+	writer, err := b.holder.Create(u.key, u.size)
 	if err != nil {
 		return sum, err
 	}
 	defer writer.Abort()
-	_, err = writer.ReadFrom(u)
+	_, err = writer.ReadFrom(io.TeeReader(u, head))
 	if err := u.judge(err, writer.Sum(), earlier); err != nil {
 		return sum, err
 	}

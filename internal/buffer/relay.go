@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/custody"
+	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -29,9 +31,36 @@ type relayed struct {
 	released chan struct{}
 }
 
-// relay takes a frame without the disk, unless it differs from the earlier copies.
-func (b *buffer) relay(ctx context.Context, u *upload, earlier []frame.Copy) (frame.Sum, error) {
-	data := bytes.NewBuffer(make([]byte, 0, max(u.size, 0)+bytes.MinRead))
+// A head is the first bytes of an upload. A disk that has just failed is
+// found out only by writing to it, and the frame can then still be relayed.
+type head struct {
+	data []byte
+	read int
+}
+
+var heads = sync.Pool{New: func() any { return &head{} }}
+
+func newHead() *head { return heads.Get().(*head) }
+
+func (h *head) Write(p []byte) (int, error) {
+	h.read += len(p)
+	if h.read <= disk.WriteBehind {
+		h.data = append(h.data, p...)
+	}
+	return len(p), nil
+}
+
+// whole reports whether it has all that was read.
+func (h *head) whole() bool { return h.read == len(h.data) }
+
+func (h *head) free() {
+	h.data, h.read = h.data[:0], 0
+	heads.Put(h)
+}
+
+// relay takes a frame without the disk, unless it differs from the earlier copies. Some of it may have been read already.
+func (b *buffer) relay(ctx context.Context, u *upload, head []byte, earlier []frame.Copy) (frame.Sum, error) {
+	data := bytes.NewBuffer(append(make([]byte, 0, max(u.size, 0)+bytes.MinRead), head...))
 	_, err := data.ReadFrom(u)
 	r := &relayed{data: data.Bytes(), released: make(chan struct{})}
 	r.copy = frame.Copy{
