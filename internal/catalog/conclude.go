@@ -139,7 +139,7 @@ func (v *View) answered(name frame.Series, askedAfter time.Time) (all, allButGon
 	for _, s := range v.sources {
 		if matters := s.Role == cluster.Store || name.Raw() && s == v.buffers[name.Stream]; matters && !(s.Up && s.Asked.After(askedAfter)) {
 			all, allButGone = false, allButGone && s.Gone
-		} else if matters && len(s.Gauges.DisksOut) > 0 {
+		} else if matters && s.Gauges.Unread {
 			all = false // the frame may be on a disk that comes back
 		}
 	}

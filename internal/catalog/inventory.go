@@ -41,9 +41,11 @@ type Gauges struct {
 	// Arriving is the frames that the detector is sending now. They are not gaps.
 	Arriving []frame.Key
 	// Disks counts the machine's disks. DisksOut are those out of service: Used and Capacity
-	// leave them out, and so does the inventory, though their copies may come back.
+	// leave them out, and the inventory calls their frames Offline.
 	Disks    int
 	DisksOut []DiskProblem
+	// Unread says that one of those could not even be opened, and so may have any frame.
+	Unread bool
 }
 
 // A DiskProblem is why a disk is out of service.

@@ -51,7 +51,7 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 			continue
 		}
 		good := h.Good()
-		exists = exists.Union(h.Marked[frame.Pending])
+		exists = exists.Union(h.Marked[frame.Pending]).Union(h.Offline)
 		sum.Doubled = sum.Doubled.Union(h.Doubled)
 		bytes, copies = bytes+h.Bytes, copies+int64(good.Len()+h.Marked[frame.Pending].Len())
 		switch {

@@ -18,9 +18,10 @@ var stream = frame.Series{Run: 1, Stream: "s"}
 type scene struct {
 	*testing.T
 	*View
-	now   time.Time
-	nodes map[string]*Inventory
-	boots map[string]uint64 // 0 while a node is down
+	now    time.Time
+	nodes  map[string]*Inventory
+	boots  map[string]uint64 // 0 while a node is down
+	gauges map[string]Gauges
 }
 
 func newScene(t *testing.T, moreStores ...string) *scene {
@@ -55,6 +56,7 @@ func (s *scene) hear(nodes ...string) {
 			continue
 		}
 		u := s.nodes[source.Name].Since(0)
+		u.Gauges = s.gauges[source.Name]
 		if u.Boot = s.boots[source.Name]; u.Boot == 0 {
 			s.Miss(s.now, source)
 		} else {

@@ -58,16 +58,23 @@ func (a *Array) Holdings() map[frame.Series]frame.Holding {
 	return maps.Clone(a.holdings)
 }
 
-// refresh works out a series' holding anew. The caller holds mu.
+// refresh works out a series' holding anew, and gives it as the owner is to hear it. The caller holds mu.
 func (a *Array) refresh(s frame.Series) (all frame.Holding) {
+	var offline frame.Set
 	for _, v := range a.volumes {
-		all = combine(all, v.holding(s))
+		if v.Problem() == nil {
+			all = combine(all, v.disk.holding(s))
+		} else if v.read {
+			h := v.disk.holding(s)
+			offline = offline.Union(h.Good()).Union(h.Marked[frame.Pending])
+		}
 	}
 	if all.Equal(frame.Holding{}) {
 		delete(a.holdings, s)
 	} else {
 		a.holdings[s] = all
 	}
+	all.Offline = offline
 	return all
 }
 

@@ -139,6 +139,9 @@ func TestIdleDiskThatFailsTakesOnlyItsOwnCopies(t *testing.T) {
 		m.drives["a"].broken.Store(true)
 		time.Sleep(2 * time.Second)
 		m.check(left, 1)
+		if offline := m.told[raw].Offline; offline.Len() != 30-left.Len() || !offline.Intersect(left).Empty() {
+			t.Errorf("%v are offline", offline)
+		}
 		if used, free := m.Usage(); used != int64(100*left.Len()) || free != 2<<40 {
 			t.Errorf("%d bytes are used and %d free", used, free)
 		}

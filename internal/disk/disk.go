@@ -123,6 +123,12 @@ func (d *Disk) Holdings() map[frame.Series]frame.Holding {
 	return maps.Clone(d.index.holdings)
 }
 
+func (d *Disk) holding(s frame.Series) frame.Holding {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.index.holdings[s]
+}
+
 // Mark durably sets each copy's mark, and skips those that are absent.
 // Released frees the bytes and keeps the Copy; only a new Commit undoes it.
 func (d *Disk) Mark(copies ...frame.Copy) error { return d.commitEach(opMark, copies) }

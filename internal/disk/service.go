@@ -45,6 +45,8 @@ type ServiceChange struct {
 	Holdings map[frame.Series]frame.Holding
 	// Problems has the reason for each disk that is now out of service, by directory.
 	Problems map[string]error
+	// Unread says that one of those has not been opened, so that nobody knows what it has.
+	Unread bool
 }
 
 // OpenArray begins to use some directories, each on a disk of its own. It goes on without the disks that
@@ -205,9 +207,10 @@ func (a *Array) setService(v *Volume, problem error) {
 	if problem != nil {
 		v.leaveService(problem)
 	} else {
+		v.read = true
 		v.enterService()
 	}
-	if v.disk != nil {
+	if v.read {
 		for s := range v.disk.Holdings() {
 			change.Holdings[s] = a.refresh(s)
 		}
@@ -215,6 +218,7 @@ func (a *Array) setService(v *Volume, problem error) {
 	for _, v := range a.volumes {
 		if problem := v.Problem(); problem != nil {
 			change.Problems[v.Dir] = problem
+			change.Unread = change.Unread || !v.read
 		}
 	}
 	if a.options.ServiceChanged != nil {

@@ -21,6 +21,7 @@ type Volume struct {
 	Dir string
 
 	disk      *Disk // set before the first term of service
+	read      bool  // it has been in service; guarded by Array.mu
 	term      atomic.Pointer[term]
 	abandoned atomic.Int32 // calls that still run, with nobody waiting
 	free      atomic.Int64 // at the last probe
@@ -103,9 +104,7 @@ func (v *Volume) holding(s frame.Series) frame.Holding {
 	if v.Problem() != nil {
 		return frame.Holding{}
 	}
-	v.disk.mu.Lock()
-	defer v.disk.mu.Unlock()
-	return v.disk.index.holdings[s]
+	return v.disk.holding(s)
 }
 
 func (v *Volume) has(key frame.Key) bool { return holds(v.holding(key.Series()), key.N) }

@@ -85,6 +85,8 @@ type Holding struct {
 	Marked  [Marks]Set // the frames that have a copy with each mark
 	Doubled Set        // the frames that have copies with different sums, Pending ones aside
 	Bytes   int64      // of all copies but the Released
+	// Offline is the frames whose bytes are on a disk that is out of service. They are no use now, but not destroyed.
+	Offline Set
 }
 
 // Good is the frames whose bytes are here, leaving out undecided outputs.
@@ -94,7 +96,7 @@ func (h Holding) Good() Set {
 
 // Equal reports whether two holdings say the same.
 func (h Holding) Equal(o Holding) bool {
-	return h.Bytes == o.Bytes && h.Doubled.Equal(o.Doubled) && slices.EqualFunc(h.Marked[:], o.Marked[:], Set.Equal)
+	return h.Bytes == o.Bytes && h.Doubled.Equal(o.Doubled) && h.Offline.Equal(o.Offline) && slices.EqualFunc(h.Marked[:], o.Marked[:], Set.Equal)
 }
 
 // FormatAdler writes an adler32 as grid tools do: always eight hexadecimal digits.

@@ -117,7 +117,7 @@ func (h *Holder) Serve(s *wire.Server, gauges func() catalog.Gauges) {
 		if req.Boot != h.service.boot {
 			req.Version = 0
 		}
-		now.Disks, now.DisksOut = h.service.disks, h.service.out
+		now.Disks, now.DisksOut, now.Unread = h.service.disks, h.service.out, h.service.unread
 		update := h.inventory.Since(req.Version)
 		update.Boot, update.Gauges = h.service.boot, now
 		return update, nil

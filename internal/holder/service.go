@@ -19,6 +19,7 @@ type service struct {
 	boot    uint64
 	disks   int
 	out     []catalog.DiskProblem
+	unread  bool
 	changed chan struct{} // closed at the next change
 }
 
@@ -36,7 +37,7 @@ func (h *Holder) serviceChanged(c disk.ServiceChange) {
 		if c.Left {
 			h.service.boot = protocol.NewBoot()
 		}
-		h.service.out = nil
+		h.service.out, h.service.unread = nil, c.Unread
 		for _, dir := range slices.Sorted(maps.Keys(c.Problems)) {
 			h.service.out = append(h.service.out, catalog.DiskProblem{Dir: dir, Problem: c.Problems[dir].Error()})
 		}
