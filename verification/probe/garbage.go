@@ -89,7 +89,7 @@ func (p prober) oversized() {
 	tooLarge := []int{http.StatusRequestEntityTooLarge, http.StatusBadRequest, 0}
 	padding := strings.Repeat(" ", 5<<20)
 	p.expect("5 MiB of JSON", p.admin, put(p.keeper(""), []byte(`{"period":`+padding+`"1s"}`)), tooLarge...)
-	poll := encode(map[string]any{"Secret": random(16), "Heartbeat": map[string]any{"Seq": 1, "Programs": []string{padding}}})
+	poll := encode(map[string]any{"Secret": random(16), "Heartbeat": map[string]any{"Seq": 1, "Programs": map[string]string{"prompt": padding}}})
 	p.expect("a poll of 5 MiB", p.asRole("worker"), post(p.firstOf("keeper").url()+"/rpc/poll", poll), tooLarge...)
 	stat := encode(map[string]any{"Key": []any{p.run, "", p.stream, 0}, "Padding": make([]byte, 65<<20)})
 	p.expect("a message of 65 MiB", p.asRole("keeper"), post(p.firstOf("store").url()+"/rpc/stat", stat), tooLarge...)

@@ -33,7 +33,7 @@ type lease struct {
 }
 
 func (l lease) report(state int, output []any, store string) []any {
-	return []any{l.Attempt, l.Key, false, l.Seal, state, "", time.Now().UnixMilli(), time.Second, output, store}
+	return []any{l.Attempt, l.Key, false, l.Seal, state, "", "", time.Now().UnixMilli(), time.Second, output, store}
 }
 
 // A rogue is a worker's certificate in other hands. Its secret makes it a process.
@@ -166,7 +166,7 @@ func (r *rogue) atSite(role string) []node {
 }
 
 func (r *rogue) poll(keeper node, slots int, moved bool, reports ...any) api.Answer {
-	heartbeat := map[string]any{"Seq": time.Now().UnixMicro(), "Slots": slots, "Programs": []string{"prompt"}, "Reports": reports, "Moved": moved}
+	heartbeat := map[string]any{"Seq": time.Now().UnixMicro(), "Slots": slots, "Programs": map[string]string{"prompt": ""}, "Reports": reports, "Moved": moved}
 	message := encode(map[string]any{"Secret": r.secret, "Wait": slots > 0, "Heartbeat": heartbeat})
 	return r.do(r.client, post(keeper.url()+"/rpc/poll", message))
 }
