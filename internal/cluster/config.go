@@ -107,6 +107,8 @@ type Program struct {
 	Resident bool `yaml:"resident,omitempty"`
 	// Shared programs start once on a worker, and work on all its slots' frames at once.
 	Shared bool `yaml:"shared,omitempty"`
+	// Unconfined programs run outside the sandbox, and can read their worker's key.
+	Unconfined bool `yaml:"unconfined,omitempty"`
 	// MaxOutput, if set, bounds one output in place of MaxFrame.
 	MaxOutput Size `yaml:"max_output,omitempty"`
 }

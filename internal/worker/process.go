@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -32,10 +33,19 @@ type process struct {
 	stop   func() // kills the group and waits; safe to repeat
 }
 
-func start(spec cluster.Program, env []string, extra ...*os.File) (*process, error) {
-	p := &process{cmd: exec.Command(spec.Command[0], spec.Command[1:]...), exited: make(chan struct{})}
-	p.cmd.Dir, p.cmd.Env, p.cmd.Stderr, p.cmd.SysProcAttr = spec.Dir, env, &p.stderr, ownGroup()
-	p.cmd.ExtraFiles = extra
+// command prepares a program's process, with some more variables in its environment.
+func (p *programs) command(spec cluster.Program, env ...string) *exec.Cmd {
+	cmd := exec.Command(spec.Command[0], spec.Command[1:]...)
+	cmd.Dir, cmd.Env, cmd.SysProcAttr = spec.Dir, slices.Concat(p.env, env), ownGroup()
+	if !spec.Unconfined {
+		p.sandbox.Confine(cmd)
+	}
+	return cmd
+}
+
+func start(cmd *exec.Cmd, extra ...*os.File) (*process, error) {
+	p := &process{cmd: cmd, exited: make(chan struct{})}
+	p.cmd.Stderr, p.cmd.ExtraFiles = &p.stderr, extra
 	p.cmd.WaitDelay = time.Second // for a child that keeps standard error open
 
 	// Our own pipe, because Wait would close the package's before it is read to its end.

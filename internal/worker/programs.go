@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -33,6 +33,7 @@ const (
 type programs struct {
 	allowed   map[string]*installation
 	env       []string
+	sandbox   *sandbox.Sandbox
 	maxOutput func(program string) int64
 	log       *slog.Logger
 	standIn   func(context.Context, string, program.Frame) ([]byte, error) // see node.Env
@@ -47,12 +48,15 @@ type programs struct {
 func newPrograms(n *node.Node) *programs {
 	p := &programs{
 		allowed:   map[string]*installation{},
-		env:       append(os.Environ(), "BUTTERFLY_SITE="+n.Self.Location, "BUTTERFLY_WORKER="+n.Self.Name),
+		env:       append(sandbox.Environ(), "BUTTERFLY_SITE="+n.Self.Location, "BUTTERFLY_WORKER="+n.Self.Name),
 		maxOutput: n.Config.MaxOutput,
 		log:       n.Log,
 		standIn:   n.Env.RunProgram,
 		idle:      map[string][]*resident{},
 		hosts:     map[string]*host{},
+	}
+	if p.standIn == nil {
+		p.sandbox = newSandbox(n)
 	}
 	assumed := map[string]string{} // so that the first look reports those that are missing
 	for name, spec := range n.Config.Programs {
@@ -61,6 +65,15 @@ func newPrograms(n *node.Node) *programs {
 	p.installed.Store(&assumed)
 	p.look()
 	return p
+}
+
+// newSandbox finds what this machine can do to keep programs from the node's secrets, and tells the operator.
+func newSandbox(n *node.Node) *sandbox.Sandbox {
+	s, err := sandbox.New(n.Config.Secrets)
+	if err != nil {
+		n.Log.Warn("programs do not get the best kind of sandbox; docs/security.md says what that means", "sandbox", s.Kind, "error", err)
+	}
+	return s
 }
 
 // offered has the ID of each program's build, for those that this machine can run.
@@ -170,7 +183,7 @@ func (p *programs) run(ctx context.Context, name string, f program.Frame) ([]byt
 	r := p.takeIdle(name, current)
 	if r == nil {
 		var err error
-		if r, err = startResident(spec, p.env); err != nil {
+		if r, err = p.startResident(spec); err != nil {
 			return nil, err
 		}
 		r.build = current
@@ -202,7 +215,7 @@ func (p *programs) takeIdle(name string, current *build) *resident {
 
 // runOnce starts a process for one frame. Its output ends when its standard output is closed.
 func (p *programs) runOnce(ctx context.Context, spec cluster.Program, f program.Frame, maxOutput int64) ([]byte, error) {
-	proc, err := start(spec, slices.Concat(p.env, environment(f)))
+	proc, err := start(p.command(spec, environment(f)...))
 	if err != nil {
 		return nil, err
 	}

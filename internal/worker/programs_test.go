@@ -20,6 +20,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -68,7 +69,7 @@ func goProgram(t *testing.T, resident bool) cluster.Program {
 
 func script(text string) cluster.Program { return cluster.Program{Command: []string{"sh", "-c", text}} }
 
-func allowing(t *testing.T, spec cluster.Program) *programs {
+func allowing(t testing.TB, spec cluster.Program) *programs {
 	p := newPrograms(&node.Node{
 		Config: &cluster.Config{MaxFrame: maxTestFrame, Programs: map[string]cluster.Program{"p": spec, "absent": {Command: []string{"/no/such"}}}},
 		Self:   &cluster.Node{Name: "w", Location: "corbel"},
@@ -242,4 +243,24 @@ func FuzzReadAnswer(f *testing.F) {
 			t.Errorf("read %q", output)
 		}
 	})
+}
+
+// BenchmarkStart is what the sandbox adds to each frame of a program that is not resident.
+func BenchmarkStart(b *testing.B) {
+	for _, heap := range []int{0, 500 << 20} {
+		for _, kind := range []sandbox.Kind{sandbox.None, sandbox.Landlock, sandbox.Namespaces} {
+			b.Run(fmt.Sprintf("%s/heap=%dMiB", kind, heap>>20), func(b *testing.B) {
+				p := allowing(b, cluster.Program{Command: []string{"true"}})
+				p.sandbox, _ = sandbox.New(b.TempDir())
+				p.sandbox.Kind = kind
+				frames := bytes.Repeat([]byte{1}, heap)
+				for b.Loop() {
+					if _, err := p.run(b.Context(), "p", frameOf("")); err != nil {
+						b.Fatal(err)
+					}
+				}
+				runtime.KeepAlive(frames)
+			})
+		}
+	}
 }

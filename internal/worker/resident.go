@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -32,8 +31,8 @@ type refusal string
 
 func (r refusal) Error() string { return string(r) }
 
-func startResident(spec cluster.Program, env []string) (*resident, error) {
-	proc, err := start(spec, slices.Concat(env, []string{"BUTTERFLY_RESIDENT=1"}))
+func (p *programs) startResident(spec cluster.Program) (*resident, error) {
+	proc, err := start(p.command(spec, "BUTTERFLY_RESIDENT=1"))
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -47,7 +46,7 @@ func (p *programs) runShared(ctx context.Context, name string, spec cluster.Prog
 	if !errors.Is(err, errHostDied) || errors.Is(err, errSurroundings) {
 		return output, err
 	}
-	if h, err = startHost(spec, p.env); err != nil {
+	if h, err = p.startHost(spec); err != nil {
 		return nil, err
 	}
 	defer h.stop()
@@ -59,7 +58,7 @@ func (p *programs) enterHost(name string, spec cluster.Program) (*host, error) {
 	defer p.mu.Unlock()
 	h, current := p.hosts[name], p.allowed[name].last.Load()
 	if h == nil || !h.alive() || h.build != current {
-		fresh, err := startHost(spec, p.env)
+		fresh, err := p.startHost(spec)
 		if err != nil {
 			return nil, err
 		}
@@ -87,7 +86,7 @@ func (p *programs) leaveHost(name string, h *host, began time.Time, ended bool) 
 	return h.frames == 0 && p.hosts[name] != h
 }
 
-func startHost(spec cluster.Program, env []string) (*host, error) {
+func (p *programs) startHost(spec cluster.Program) (*host, error) {
 	ours, theirs, err := socketPair()
 	if err != nil {
 		return nil, err
@@ -98,7 +97,7 @@ func startHost(spec cluster.Program, env []string) (*host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errSurroundings, err)
 	}
-	proc, err := start(spec, slices.Concat(env, []string{"BUTTERFLY_SHARED=1"}), theirs)
+	proc, err := start(p.command(spec, "BUTTERFLY_SHARED=1"), theirs)
 	if err != nil {
 		control.Close()
 		return nil, err

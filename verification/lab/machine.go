@@ -21,8 +21,9 @@ const scratch = "/run/volumes"
 func subnet(location string) string { return fmt.Sprintf("10.9.%d", slices.Index(locations, location)) }
 
 // buildNetwork makes this namespace a router, with an interface named for each location.
+// Its mounts are shared, so that a volume that is unmounted does not live on in the namespaces of nodes and programs.
 func buildNetwork() error {
-	err := shell(`mount -t tmpfs -o size=8g tmpfs /run; ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward
+	err := shell(`mount --make-rshared /; mount -t tmpfs -o size=8g tmpfs /run; ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward
 		nft 'add table ip lab; add chain ip lab wan { type filter hook forward priority 0; }'`)
 	for _, location := range locations {
 		err = errors.Join(err, shell(`l=%s net=%s

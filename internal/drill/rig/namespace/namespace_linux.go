@@ -133,6 +133,10 @@ func NewMounts() (*Mounts, error) {
 		if err == nil {
 			err = unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, "")
 		}
+		if err == nil {
+			// Programs get copies of this namespace. A volume that is unmounted here must not live on in them.
+			err = unix.Mount("", "/", "", unix.MS_REC|unix.MS_SHARED, "")
+		}
 		ready <- err
 		if err != nil {
 			return

@@ -1,0 +1,143 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A launcher's arguments are: launcherName KIND HIDDEN... -- PATH [ARGV...]
+const launcherName = "butterfly-sandbox"
+
+// cannotRun is the status with which a shell says the same.
+const cannotRun = 126
+
+// The launcher runs as this package is initialised. Go does that on the main thread, to which
+// the restrictions apply, and so every binary that has a worker in it is also its launcher.
+func init() {
+	if os.Args[0] != launcherName {
+		return
+	}
+	split := slices.Index(os.Args, "--")
+	if err := launch(Kind(os.Args[1]), os.Args[2:split], os.Args[split+1], os.Args[split+2:]); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(cannotRun)
+	}
+	os.Exit(0)
+}
+
+func launch(kind Kind, hidden []string, path string, argv []string) error {
+	shutIn := cover
+	if kind == Landlock {
+		shutIn = restrict
+	}
+	if err := errors.Join(shutIn(hidden), dropPowers()); err != nil {
+		return fmt.Errorf("cannot hide the worker's secrets: %w", err)
+	}
+	if path == "" {
+		return nil
+	}
+	return fmt.Errorf("cannot start %s: %w", path, syscall.Exec(path, argv, os.Environ()))
+}
+
+// cover mounts something empty over each path.
+// The user namespace by itself keeps the program from /proc/PID and ptrace of any process outside it.
+func cover(hidden []string) error {
+	for _, path := range hidden {
+		info, err := os.Stat(path)
+		switch {
+		case err != nil: // it lies within one that is already covered
+			continue
+		case info.IsDir():
+			err = unix.Mount("none", path, "tmpfs", unix.MS_RDONLY, "")
+		default:
+			err = unix.Mount(os.DevNull, path, "", unix.MS_BIND, "")
+		}
+		if err != nil {
+			return fmt.Errorf("mounting over %s: %w", path, err)
+		}
+	}
+	// A working directory among the secrets would still lead to them.
+	dir, err := unix.Getwd()
+	if err == nil && slices.ContainsFunc(hidden, func(path string) bool { return within(path, dir) }) {
+		return fmt.Errorf("the program would run in %s, which is among them", dir)
+	}
+	return nil
+}
+
+// dropPowers gives up the capabilities with which a program could unmount, or look into other processes.
+func dropPowers() error {
+	// Nobody but root keeps a capability through exec that is not inheritable.
+	header, sets := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
+	err := unix.Capget(&header, &sets[0])
+	sets[0].Inheritable, sets[1].Inheritable = 0, 0
+	err = errors.Join(err, unix.Capset(&header, &sets[0]))
+	if os.Geteuid() != 0 {
+		return err
+	}
+	// Root gets back all that are in its bounding set.
+	for _, capability := range []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_PERFMON} {
+		if has, _ := unix.PrctlRetInt(unix.PR_CAPBSET_READ, capability, 0, 0, 0); has == 1 {
+			err = errors.Join(err, unix.Prctl(unix.PR_CAPBSET_DROP, capability, 0, 0, 0))
+		}
+	}
+	return err
+}
+
+// within reports whether a path is dir, or lies below it.
+func within(dir, path string) bool {
+	return path == dir || strings.HasPrefix(path, strings.TrimSuffix(dir, "/")+"/")
+}
+
+// restrict allows reading everywhere but in the hidden paths. Landlock by itself keeps
+// the program from /proc/PID and ptrace of any process outside it, and from mounting.
+func restrict(hidden []string) error {
+	// Moving a file between directories must be allowed in so many words. It never makes a file readable.
+	attr := unix.LandlockRulesetAttr{Handled_access_fs: unix.LANDLOCK_ACCESS_FS_READ_FILE | unix.LANDLOCK_ACCESS_FS_REFER}
+	rules, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&attr)), unsafe.Sizeof(attr), 0)
+	if errno != 0 {
+		return fmt.Errorf("making a Landlock ruleset: %w", errno)
+	}
+	allow(rules, "/", unix.LANDLOCK_ACCESS_FS_REFER)
+	allowReading(rules, "/", hidden)
+	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+		return err
+	}
+	if _, _, errno := unix.Syscall(unix.SYS_LANDLOCK_RESTRICT_SELF, rules, 0, 0); errno != 0 {
+		return fmt.Errorf("applying the Landlock ruleset: %w", errno)
+	}
+	return nil
+}
+
+// allowReading allows a path whole if nothing within it is hidden, and otherwise entry by entry.
+func allowReading(rules uintptr, path string, hidden []string) {
+	switch {
+	case slices.Contains(hidden, path):
+	case slices.ContainsFunc(hidden, func(secret string) bool { return within(path, secret) }):
+		entries, _ := os.ReadDir(path) // what cannot be listed stays forbidden
+		for _, entry := range entries {
+			allowReading(rules, filepath.Join(path, entry.Name()), hidden)
+		}
+	default:
+		allow(rules, path, unix.LANDLOCK_ACCESS_FS_READ_FILE)
+	}
+}
+
+// allow adds a rule. It follows no symbolic link, which might lead to the secrets.
+// A failure leaves the path forbidden.
+func allow(rules uintptr, path string, access uint64) {
+	fd, err := unix.Open(path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(fd)
+	rule := unix.LandlockPathBeneathAttr{Allowed_access: access, Parent_fd: int32(fd)}
+	_, _, _ = unix.Syscall6(unix.SYS_LANDLOCK_ADD_RULE, rules, unix.LANDLOCK_RULE_PATH_BENEATH, uintptr(unsafe.Pointer(&rule)), 0, 0, 0)
+}

@@ -1,0 +1,43 @@
+// Package sandbox starts a program so that it cannot get at its worker's secrets, with no need for root.
+//
+// Go cannot run code between fork and exec. So the worker starts its own binary
+// again as a launcher, which shuts itself in and then becomes the program. The
+// program keeps that process, and so is the worker's child like any other.
+package sandbox
+
+import (
+	"os"
+	"slices"
+	"strings"
+)
+
+// A Kind is the kernel feature that keeps a program from the secrets.
+type Kind string
+
+// The kinds, the best first.
+const (
+	// Namespaces gives the program a user and a mount namespace, in which the secrets' directory is empty.
+	Namespaces Kind = "namespaces"
+	// Landlock lets the program read every file that is not among the secrets. The kernel takes only lists of
+	// what is allowed, so the program cannot read what is created, after its start, in a directory above them.
+	Landlock Kind = "landlock"
+	// None leaves the files readable.
+	None Kind = "none"
+)
+
+// A Sandbox hides some files and directories from programs.
+type Sandbox struct {
+	Kind   Kind
+	hidden []string
+}
+
+// credentials are the environment variables that hold a credential for Butterfly, or say where one is.
+var credentials = []string{"BEARER_TOKEN", "BEARER_TOKEN_FILE", "BUTTERFLY_CONNECT", "CREDENTIALS_DIRECTORY"}
+
+// Environ is this process's environment, less its credentials.
+func Environ() []string {
+	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		name, _, _ := strings.Cut(variable, "=")
+		return slices.Contains(credentials, name)
+	})
+}

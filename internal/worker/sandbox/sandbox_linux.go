@@ -1,0 +1,100 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// New finds the best kind of sandbox that works on this machine, by trying each. It hides
+// the given paths, and those at which grid tools and systemd keep credentials.
+// The sandbox is always usable. The error says why it is not of a better kind.
+func New(secrets ...string) (*Sandbox, error) {
+	return newOf([]Kind{Namespaces, Landlock}, append(secrets, credentialPaths()...))
+}
+
+func newOf(kinds []Kind, secrets []string) (_ *Sandbox, err error) {
+	// What the worker has inherited, from a batch system for one, is not for its programs.
+	_ = unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC) // Linux before 5.11 cannot
+	for _, kind := range kinds {
+		s := &Sandbox{Kind: kind, hidden: slices.DeleteFunc(secrets, func(path string) bool { return path == "" })}
+		trial := &exec.Cmd{} // with no program, the launcher stops once it has shut itself in
+		s.Confine(trial)
+		complaint, failure := trial.CombinedOutput()
+		if failure == nil {
+			return s, err
+		}
+		err = errors.Join(err, fmt.Errorf("%s: %w %s", kind, failure, complaint))
+	}
+	// Both kinds keep a program out of the worker's memory. So does this, unless the program runs as root.
+	return &Sandbox{Kind: None}, errors.Join(err, unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0))
+}
+
+// credentialPaths follows WLCG token discovery.
+func credentialPaths() []string {
+	token := "bt_u" + strconv.Itoa(os.Geteuid())
+	paths := []string{os.Getenv("BEARER_TOKEN_FILE"), os.Getenv("CREDENTIALS_DIRECTORY"), filepath.Join("/tmp", token)}
+	if dir := os.Getenv("XDG_RUNTIME_DIR"); dir != "" {
+		paths = append(paths, filepath.Join(dir, token))
+	}
+	return paths
+}
+
+// Confine changes a command, which has not been started, to run inside the sandbox.
+func (s *Sandbox) Confine(cmd *exec.Cmd) {
+	if s.Kind == None {
+		return
+	}
+	cmd.Args = slices.Concat([]string{launcherName, string(s.Kind)}, existing(s.hidden), []string{"--", cmd.Path}, cmd.Args)
+	cmd.Path = "/proc/self/exe"
+	if s.Kind != Namespaces {
+		return
+	}
+	if cmd.SysProcAttr == nil {
+		cmd.SysProcAttr = &syscall.SysProcAttr{}
+	}
+	attr := cmd.SysProcAttr
+	attr.Cloneflags |= unix.CLONE_NEWUSER | unix.CLONE_NEWNS
+	attr.UidMappings = sameIDs(os.Geteuid(), "/proc/self/uid_map")
+	attr.GidMappings = sameIDs(os.Getegid(), "/proc/self/gid_map")
+	attr.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN} // for the launcher, which gives it up
+}
+
+// existing resolves the paths that exist now.
+func existing(paths []string) (resolved []string) {
+	for _, path := range paths {
+		path, err := filepath.Abs(path)
+		if err == nil {
+			path, err = filepath.EvalSymlinks(path)
+		}
+		if err == nil {
+			resolved = append(resolved, path)
+		}
+	}
+	return resolved
+}
+
+// sameIDs maps user or group IDs to themselves. Anybody may map their own.
+// Root maps all that it has, so that its programs can still reach other users' files.
+func sameIDs(own int, mapFile string) (ids []syscall.SysProcIDMap) {
+	if os.Geteuid() != 0 {
+		return []syscall.SysProcIDMap{{ContainerID: own, HostID: own, Size: 1}}
+	}
+	ranges, _ := os.ReadFile(mapFile) // without it there are no user namespaces, and the trial fails
+	for line := range strings.Lines(string(ranges)) {
+		var first, outside, count int
+		if _, err := fmt.Sscan(line, &first, &outside, &count); err == nil {
+			ids = append(ids, syscall.SysProcIDMap{ContainerID: first, HostID: first, Size: count})
+		}
+	}
+	return ids
+}

@@ -1,0 +1,16 @@
+//go:build !linux
+
+package sandbox
+
+import (
+	"errors"
+	"os/exec"
+)
+
+// New returns a sandbox of the kind None, and says why.
+func New(...string) (*Sandbox, error) {
+	return &Sandbox{Kind: None}, errors.New("only Linux can hide files from a program")
+}
+
+// Confine does nothing here.
+func (s *Sandbox) Confine(*exec.Cmd) {}
