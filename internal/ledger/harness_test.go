@@ -79,7 +79,7 @@ type bench struct {
 	acked map[string]int64 // the revision of each key
 }
 
-func newBench(t *testing.T, role string, perLocation int) *bench {
+func newBench(t *testing.T, role string, perLocation int, beforeStart ...func(*bench)) *bench {
 	t.Parallel()
 	binary, err := os.Executable()
 	check(t, err)
@@ -92,7 +92,7 @@ func newBench(t *testing.T, role string, perLocation int) *bench {
 		cmd.Env = append(os.Environ(), roleVariable+"="+role, "GOMAXPROCS=2")
 	}
 	c.Exited = func(name string, state *os.ProcessState) {
-		if ended, ok := b.mayEnd.Load(name); ok {
+		if ended, ok := b.mayEnd.LoadAndDelete(name); ok {
 			close(ended.(chan struct{}))
 			return
 		}
@@ -113,6 +113,9 @@ func newBench(t *testing.T, role string, perLocation int) *bench {
 		keeper.Config.Etcd = b.external(keeper, b.at("")...)
 	}
 	b.client = b.dial(keeper)
+	for _, prepare := range beforeStart {
+		prepare(b)
+	}
 	b.start(b.at("")...)
 	return b
 }

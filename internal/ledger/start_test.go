@@ -81,8 +81,15 @@ func (b *bench) failsToStart(name, why string) {
 	b.t.Helper()
 	ended := make(chan struct{})
 	b.mayEnd.Store(name, ended)
-	defer b.mayEnd.Delete(name)
 	b.start(name)
+	b.awaitEnd(name, ended)
+	if log := b.LogTail(name); !strings.Contains(log, why) {
+		b.t.Errorf("%s should say %q:\n%s", name, why, log)
+	}
+}
+
+func (b *bench) awaitEnd(name string, ended chan struct{}) {
+	b.t.Helper()
 	b.until(name+" to stop", func(ctx context.Context) bool {
 		select {
 		case <-ended:
@@ -91,9 +98,6 @@ func (b *bench) failsToStart(name, why string) {
 			return false
 		}
 	})
-	if log := b.LogTail(name); !strings.Contains(log, why) {
-		b.t.Errorf("%s should say %q:\n%s", name, why, log)
-	}
 }
 
 func filesIn(t *testing.T, dir string) map[string][]byte {
