@@ -37,3 +37,22 @@ it, or to ship a rotten pack to the stores for good.
 
 Only the last was built. Our first plan was to strip the checksum on reading. But etcd may resume a compaction before we have replaced anything, and that member's comparison would then have differed from the others', and emptied it.
 So the checksum is verified and left in. The test now demands that the rotten value is never served; the old one lives on with a forged checksum, to keep the comparison tested.
+
+## Damage that was not damage
+
+Every start-up error without an errno counted as damage. etcd cannot parse a `ca.pem` that has a revocation list in it, so such a file and a cold start made every member set its data aside.
+The next try failed in the same way, and deleted that data to make room for an empty directory. A new test reproduced it: no member came back.
+
+| Option | |
+|---|---|
+| List the errors that mean damage | etcd keeps only the text of many, and panics for others |
+| Open a blank directory with the same settings, and blame the data if that works | An inference. A bug in a new etcd that trips on sound data would empty every member |
+| **Read the files ourselves first, and change nothing** | An error of a function that only reads bytes is about those bytes. It has to catch all that would stop etcd, or a damaged member needs an operator |
+
+Only the last was built, from etcd's own log decoder and our page reader. One error from etcd itself still counts: a record cut short that is not the log's last. An I/O error, which used to count, no longer does.
+etcd also no longer reads certificates, since all its connections now use the node's own. The format's version is in the directory's name, because a version file could rot and then pass for another version.
+
+## A disk that hangs
+
+We expected a leader with a hung log to go on sending heartbeats, and planned to stop it. It does not: etcd ticks and writes in one goroutine. On a frozen file system, and with no change, the next commit came after
+1.8 s; after a failed one, 2.7 s. What we did find was an *idle* leader that still reported itself serving 12 s after its disk froze. Each member now syncs a small file once a second while its log stands still, and the same leader was out of service in 2.8 s.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -63,7 +64,7 @@ func (k *keeper) restoreLedger(w http.ResponseWriter, r *http.Request, _ target)
 	restored, err := k.book.Restore(r.Context(), func() results.Evidence {
 		e := results.Evidence{Cluster: k.Config.Name, File: file, Stores: archive{k}, AcceptLoss: r.URL.Query().Get("accept_loss") == "true"}
 		e.Keepers, e.Silent = k.mirrors(r.Context())
-		e.Silent = append(e.Silent, k.silentStores()...)
+		e.Silent = append(e.Silent, k.storesWhere(func(s *catalog.Source) bool { return !s.Up || len(s.Gauges.DisksOut) > 0 })...)
 		return e
 	})
 	switch {
@@ -105,12 +106,11 @@ func (k *keeper) mirrors(ctx context.Context) (exports []*results.Export, silent
 	return exports, silent
 }
 
-// silentStores names the stores that do not answer now.
-func (k *keeper) silentStores() (names []string) {
+func (k *keeper) storesWhere(match func(*catalog.Source) bool) (names []string) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for _, s := range k.view.Sources() {
-		if s.Role == cluster.Store && !s.Up {
+		if s.Role == cluster.Store && match(s) {
 			names = append(names, s.Name)
 		}
 	}
@@ -119,7 +119,8 @@ func (k *keeper) silentStores() (names []string) {
 
 // Used reports whether the stores hold any pack or output.
 func (a archive) Used() (bool, error) {
-	silent := a.silentStores() // first, or a store could answer in between, and go uncounted
+	// The silent come first, or a store could answer in between and go uncounted.
+	silent := a.storesWhere(func(s *catalog.Source) bool { return !s.Up })
 	switch {
 	case len(a.Series()) > 0:
 		return true, nil

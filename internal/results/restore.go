@@ -40,7 +40,7 @@ type Evidence struct {
 	File    *Export
 	Keepers []*Export
 	Stores  Stores
-	// Silent names the keepers and stores that did not answer. What they alone know is lost.
+	// Silent names the keepers and stores that did not answer, or have a disk out of service. What they alone know is lost.
 	Silent []string
 	// AcceptLoss lets the restore go on without them, and without results that an export says existed.
 	AcceptLoss bool
@@ -77,7 +77,7 @@ func (b *Book) Restore(ctx context.Context, gather func() Evidence) (Restored, e
 		return Restored{}, err
 	}
 	if r.Lost > 0 && !evidence.AcceptLoss {
-		return Restored{}, fmt.Errorf("%w: %d results are known to have existed, and no store has their packs or outputs", ErrRefused, r.Lost)
+		return Restored{}, fmt.Errorf("%w: %d results are known to have existed, and no store has their packs or outputs: bring back the stores, or accept the loss", ErrRefused, r.Lost)
 	}
 	return r.Restored, b.writeRestored(ctx, writes, founding{Replaces: replaces})
 }
@@ -145,7 +145,7 @@ func (e Evidence) exports() (exports []*Export, identities []string, _ error) {
 		exports, remembered, replaced = append(exports, f), append(remembered, f.Ledger), append(replaced, f.Replaces...)
 	}
 	if len(e.Silent) > 0 && !e.AcceptLoss {
-		return nil, nil, fmt.Errorf("%w: %s may know of results, and did not answer", ErrRefused, strings.Join(e.Silent, ", "))
+		return nil, nil, fmt.Errorf("%w: %s may know of results, and did not answer in full: bring them back, or accept the loss", ErrRefused, strings.Join(e.Silent, ", "))
 	}
 	exports = slices.DeleteFunc(exports, func(x *Export) bool { return slices.Contains(replaced, x.Ledger) })
 	slices.SortStableFunc(exports, func(a, b *Export) int { return cmp.Compare(b.Revision, a.Revision) })

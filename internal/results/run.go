@@ -69,7 +69,7 @@ func (b *Book) follow(ctx context.Context) {
 		pause := retryGap
 		if refused {
 			pause = SessionTTL
-			b.log.Error("refusing the ledger; see docs/results.md", "error", err)
+			b.log.Error("refusing the ledger; see docs/operations.md", "error", err)
 		} else if previous == nil && ctx.Err() == nil {
 			b.log.Warn("lost sight of the ledger", "error", err)
 		}
