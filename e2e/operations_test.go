@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"net"
@@ -317,8 +318,13 @@ func (s *shift) awaitAtBothSites(run uint64, stream string, first uint32, data [
 		for _, site := range s.Config.Sites {
 			until(s.t, func() error {
 				for _, store := range s.Config.Select(site, cluster.Store) {
-					stated, _ := protocol.Stat.Call(s.t.Context(), keeper.Client, store, protocol.StatRequest{Key: key, Verify: true})
-					if slices.ContainsFunc(stated.Copies, func(c frame.Copy) bool { return c.Sum == frame.SumOf(part) }) {
+					_, body, err := protocol.Get(s.t.Context(), keeper.Client, store, key, frame.SumOf(part), protocol.Part{})
+					if err != nil {
+						continue
+					}
+					data, _ := io.ReadAll(body)
+					body.Close()
+					if bytes.Equal(data, part) {
 						return nil
 					}
 				}

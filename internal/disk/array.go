@@ -115,6 +115,16 @@ func (a *Array) Select(s frame.Series, frames frame.Set) ([]frame.Copy, error) {
 	}), nil
 }
 
+// VolumeOf is the disk that Read tries first, or nil if none has the key.
+func (a *Array) VolumeOf(key frame.Key) *Volume {
+	for _, v := range a.volumes {
+		if v.has(key) {
+			return v
+		}
+	}
+	return nil
+}
+
 // Read opens a copy, on the first disk that can give it.
 func (a *Array) Read(key frame.Key, sum frame.Sum) (*Reader, error) {
 	failure := fmt.Errorf("reading %s: %w", key, ErrNotFound)

@@ -54,7 +54,7 @@ func (f found) compare(o found) int {
 	return cmp.Or(f.Compare(o.Copy), cmp.Compare(stays(f), stays(o)))
 }
 
-// redirect sends a client to a store with a good copy of a frame or an output.
+// redirect sends a client to a store with a copy of a frame or an output.
 func (k *keeper) redirect(w http.ResponseWriter, r *http.Request, key target) error {
 	c, err := k.locate(r, key)
 	for began := time.Now(); time.Since(began) < worthWaiting(err) && clock.Sleep(r.Context(), tick/2); {
@@ -64,6 +64,17 @@ func (k *keeper) redirect(w http.ResponseWriter, r *http.Request, key target) er
 		return err
 	}
 	query := url.Values{"checksum": {c.Sum.String()}, "ticket": {c.ticket}}
+	if r.URL.Query().Get("local") == "true" {
+		query.Set("local", "true")
+	}
+	// No byte has been read yet, so the copy may be corrupt. The store then turns to these.
+	for _, site := range k.sitesToRead(r) {
+		for _, store := range k.holders(key, site) {
+			if store != c.store {
+				query.Add("fallback", store.Name)
+			}
+		}
+	}
 	to := url.URL{Scheme: "https", Host: c.store.Addr, Path: "/v1/" + key.String(), RawQuery: query.Encode()}
 	w.Header().Set("Cache-Control", "no-store")
 	http.Redirect(w, r, to.String(), http.StatusTemporaryRedirect)
@@ -104,18 +115,19 @@ func (k *keeper) locate(r *http.Request, key frame.Key) (found, error) {
 	return k.nearest(r, key, func(c frame.Copy) bool { return c.Sum == result.Sum })
 }
 
-// nearest finds a good copy, at this site if there is one.
+// sitesToRead is the sites whose copies a reader will take, the nearest first.
+func (k *keeper) sitesToRead(r *http.Request) []string {
+	if r.URL.Query().Get("local") == "true" {
+		return []string{k.Self.Location}
+	}
+	return []string{k.Self.Location, k.Config.OtherSite(k.Self.Location)}
+}
+
+// nearest finds a copy, at this site if there is one.
 func (k *keeper) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy) bool) (found, error) {
 	local := r.URL.Query().Get("local") == "true"
-	sites := []string{k.Self.Location}
-	if !local {
-		sites = append(sites, k.Config.OtherSite(k.Self.Location))
-	}
-	// A store checks every block that it sends, but by then it is too late to turn to
-	// another copy. For a few ranges of a large frame, that risk is the better bargain.
-	req := protocol.StatRequest{Key: key, Verify: r.Method == http.MethodGet && r.Header.Get("Range") == ""}
-	for _, site := range sites {
-		copies, silent := k.find(r.Context(), req, site)
+	for _, site := range k.sitesToRead(r) {
+		copies, silent := k.find(r.Context(), protocol.StatRequest{Key: key}, site)
 		if i := slices.IndexFunc(copies, func(c found) bool { return wanted(c.Copy) }); i >= 0 {
 			return copies[i], nil
 		}

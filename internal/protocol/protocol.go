@@ -109,8 +109,6 @@ type Recalled struct {
 // A StatRequest asks for the copies of a key.
 type StatRequest struct {
 	Key frame.Key
-	// Verify has them reread first, so that a reader is not sent to a corrupt one.
-	Verify bool
 }
 
 // Check refuses a malformed key.

@@ -2,13 +2,15 @@ package store
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net/http"
+	"slices"
+	"sync"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/holder"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -23,26 +25,7 @@ func (s *store) stat(_ context.Context, _ wire.Peer, req protocol.StatRequest) (
 	if err != nil {
 		return protocol.Stated{}, err
 	}
-	stated := protocol.Stated{Ticket: s.tickets.Issue(req.Key.String(), ticketLife)}
-	for _, c := range copies {
-		if !req.Verify || s.verify(s.holder.Disk.Read, c) == nil {
-			stated.Copies = append(stated.Copies, c)
-		}
-	}
-	return stated, nil
-}
-
-// verify rereads a copy. The disk takes a corrupt one out of the inventory, and repair does the rest.
-func (s *store) verify(read func(frame.Key, frame.Sum) (*disk.Reader, error), c frame.Copy) error {
-	reader, err := read(c.Key, c.Sum)
-	if err == nil {
-		defer reader.Close()
-		_, err = reader.WriteTo(io.Discard)
-	}
-	if err != nil && !errors.Is(err, disk.ErrNotFound) && !errors.Is(err, disk.ErrOutOfService) {
-		s.Log.Error("bad copy", "key", c.Key.String(), "error", err)
-	}
-	return err
+	return protocol.Stated{Copies: copies, Ticket: s.tickets.Issue(req.Key.String(), ticketLife)}, nil
 }
 
 // download serves a client that a keeper has redirected here.
@@ -58,17 +41,129 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
-	source, err := s.holder.Read(key, sum)
-	if err != nil {
+	source, err := s.openDownload(r, key, sum)
+	defer source.Close()
+	if err != nil && r.URL.Query().Get("local") != "true" {
+		return wire.Errorf(http.StatusServiceUnavailable, "no good copy of %s can be reached from here; ask a keeper again: %v", key, err)
+	} else if err != nil {
 		return err
 	}
-	defer source.Close()
 
-	c := source.Copy()
+	c := source.described
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Butterfly-Checksum", c.Sum.String())
 	w.Header().Set("ETag", `"`+c.Sum.String()+`"`)
 	w.Header().Set("Digest", "adler32="+frame.FormatAdler(c.Adler))
 	http.ServeContent(w, r, "", time.UnixMilli(c.Closed), source)
 	return nil
+}
+
+// openDownload opens this store's copy, and notes the stores that the keeper has named to fall back on.
+// The caller closes what it returns, also after an error.
+func (s *store) openDownload(r *http.Request, key frame.Key, sum frame.Sum) (*failover, error) {
+	f := &failover{ctx: r.Context(), client: s.Client, described: frame.Copy{Key: key, Sum: sum}}
+	for _, name := range r.URL.Query()["fallback"] {
+		if n := s.Config.Node(name); n != nil && n.Role == cluster.Store && n != s.Self && !slices.Contains(f.others, n) {
+			f.others = append(f.others, n)
+		}
+	}
+	own, err := s.readInBackground(r.Context(), key, sum)
+	if err != nil {
+		return f, f.turnElsewhere(err)
+	}
+	f.own, f.described = own, own.Copy()
+	if len(f.others) > 0 || r.Method != http.MethodGet || r.Header.Get("Range") != "" {
+		return f, nil
+	}
+	// With nothing to fall back on, a corrupt block would break the answer off. Reading twice
+	// buys an honest status instead. For a few ranges of a large frame that is too dear.
+	_, err = own.WriteTo(io.Discard)
+	return f, holder.Explain(key, err)
+}
+
+// A failover reads a store's own copy. If that turns out corrupt, or its disk fails, it
+// goes on from the same byte at another store. Every store verifies each block before it sends it.
+type failover struct {
+	ctx    context.Context
+	client *wire.Client
+
+	// For a request with several ranges, net/http may still be reading when the handler returns.
+	mu        sync.Mutex
+	described frame.Copy
+	offset    int64
+	own       protocol.Source // nil once it has failed
+	others    []*cluster.Node // the first is the one in use, once own has failed
+	remote    io.ReadCloser   // its bytes from offset on, if they have been asked for
+}
+
+// turnElsewhere asks the other stores in order for the rest of the bytes. If none has them, it returns the cause.
+func (f *failover) turnElsewhere(cause error) error {
+	f.release()
+	for ; len(f.others) > 0; f.others = f.others[1:] {
+		described, body, err := protocol.Get(f.ctx, f.client, f.others[0], f.described.Key, f.described.Sum, protocol.Part{Offset: f.offset})
+		if err == nil {
+			f.described, f.remote = described, body
+			return nil
+		}
+	}
+	return cause
+}
+
+func (f *failover) Read(p []byte) (n int, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.offset >= f.described.Size {
+		return 0, io.EOF
+	}
+	for err = io.ErrUnexpectedEOF; ; {
+		if f.own != nil {
+			n, err = f.own.Read(p)
+		} else if f.remote != nil {
+			if n, err = f.remote.Read(p); n == 0 && err != nil {
+				f.others = f.others[1:]
+			}
+		}
+		if n > 0 || err == nil {
+			f.offset += int64(n)
+			return n, nil
+		}
+		if err := f.turnElsewhere(err); err != nil {
+			return 0, err
+		}
+	}
+}
+
+func (f *failover) Seek(offset int64, whence int) (int64, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch whence {
+	case io.SeekCurrent:
+		offset += f.offset
+	case io.SeekEnd:
+		offset += f.described.Size
+	}
+	f.offset = offset
+	if f.own != nil {
+		return f.own.Seek(offset, io.SeekStart)
+	}
+	f.release() // the next Read asks again, from here
+	return offset, nil
+}
+
+func (f *failover) Close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.release()
+	f.others = nil
+}
+
+// release lets go of whichever copy is being read.
+func (f *failover) release() {
+	if f.own != nil {
+		f.own.Close()
+	}
+	if f.remote != nil {
+		f.remote.Close()
+	}
+	f.own, f.remote = nil, nil
 }

@@ -3,6 +3,8 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io"
 	"maps"
 	"slices"
 	"time"
@@ -84,4 +86,17 @@ func (s *store) notePlace(v *disk.Volume, key frame.Key) {
 	if err != nil {
 		s.Log.Warn("cannot note the scrubber's place", "error", err)
 	}
+}
+
+// verify rereads a copy. The disk takes a corrupt one out of the inventory, and repair does the rest.
+func (s *store) verify(read func(frame.Key, frame.Sum) (*disk.Reader, error), c frame.Copy) error {
+	reader, err := read(c.Key, c.Sum)
+	if err == nil {
+		defer reader.Close()
+		_, err = reader.WriteTo(io.Discard)
+	}
+	if err != nil && !errors.Is(err, disk.ErrNotFound) && !errors.Is(err, disk.ErrOutOfService) {
+		s.Log.Error("bad copy", "key", c.Key.String(), "error", err)
+	}
+	return err
 }

@@ -29,13 +29,14 @@ const tidyEvery = 2 * time.Second
 
 type store struct {
 	*node.Node
-	life    context.Context // ends when the store stops
-	holder  *holder.Holder
-	link    *link
-	tickets *auth.Tickets
-	permits permit.Checker
-	outputs outputs
-	metrics *metrics
+	life      context.Context // ends when the store stops
+	holder    *holder.Holder
+	link      *link
+	tickets   *auth.Tickets
+	permits   permit.Checker
+	outputs   outputs
+	scheduler *scheduler
+	metrics   *metrics
 
 	mu       sync.Mutex
 	taking   map[frame.Key]*transfer
@@ -55,7 +56,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer stop()
 
 	s := &store{
-		Node: n, life: ctx, holder: h, link: newLink(n), tickets: auth.NewTickets(),
+		Node: n, life: ctx, holder: h, link: newLink(n), tickets: auth.NewTickets(), scheduler: newScheduler(h.Disk.Volumes()),
 		taking: map[frame.Key]*transfer{}, partials: map[frame.Key]*partial{},
 	}
 	s.metrics = newMetrics(s)

@@ -51,7 +51,7 @@ func (s *store) forbid(from wire.Peer, format string, args ...any) error {
 }
 
 // readInput opens an input of a worker's lease.
-func (s *store) readInput(_ context.Context, from wire.Peer, token permit.Token, key frame.Key) (protocol.Source, error) {
+func (s *store) readInput(ctx context.Context, from wire.Peer, token permit.Token, key frame.Key) (protocol.Source, error) {
 	p, err := s.permit(from, token)
 	if err != nil {
 		return nil, err
@@ -59,7 +59,10 @@ func (s *store) readInput(_ context.Context, from wire.Peer, token permit.Token,
 	if !p.Reads(key) {
 		return nil, s.forbid(from, "%s is not an input of the lease %s", key, p.Attempt)
 	}
-	return s.holder.Read(key, frame.Sum{})
+	if isUrgent(p.Output) {
+		return s.readUrgently(key)
+	}
+	return s.readInBackground(ctx, key, frame.Sum{})
 }
 
 // putOutput keeps the output of a worker's lease.
@@ -79,6 +82,9 @@ func (s *store) putOutput(from wire.Peer, token permit.Token, c frame.Copy, body
 	}
 	if !s.outputs.begin(p.Attempt, c) {
 		return wire.Errorf(http.StatusConflict, "the lease %s has already sent an output", p.Attempt)
+	}
+	if isUrgent(c.Key) {
+		defer s.scheduler.beginUrgent()()
 	}
 	err = s.keep(c, body)
 	s.outputs.end(p.Attempt, err == nil)

@@ -1,0 +1,174 @@
+package store
+
+import (
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+// Live frames and the prompt pass are urgent, and go to the disks at once. Reads by users and
+// by later passes are background reads. Each disk serves those one piece at a time, in turn, so
+// that urgent work finds at most one piece ahead of it however many readers there are. While
+// the store has urgent work, a disk also rests after each piece. A disk that is busy takes longer
+// over a piece and so rests longer, and yet a reader is never stopped altogether.
+const (
+	pieceSize = 1 << 20
+	// restFactor leaves background reads a quarter of a disk's time.
+	restFactor = 3
+	// maxRest keeps one piece that was stuck behind a sync from looking like a stall to every reader.
+	maxRest = 250 * time.Millisecond
+)
+
+// A scheduler makes a store's background reads yield to its urgent work.
+type scheduler struct {
+	urgent atomic.Int64 // transfers under way
+	queues map[*disk.Volume]*readQueue
+}
+
+// A readQueue is one disk's background reads.
+type readQueue struct {
+	turn      chan struct{} // holds a token while a piece has its turn
+	restUntil time.Time     // guarded by turn
+}
+
+func newScheduler(volumes []*disk.Volume) *scheduler {
+	s := &scheduler{queues: map[*disk.Volume]*readQueue{nil: {turn: make(chan struct{}, 1)}}} // nil is for copies that no disk has
+	for _, v := range volumes {
+		s.queues[v] = &readQueue{turn: make(chan struct{}, 1)}
+	}
+	return s
+}
+
+// isUrgent reports whether work on a key is for data taking: it is a frame, or an output of the prompt pass.
+func isUrgent(key frame.Key) bool { return key.Pass == "" || key.Pass == frame.Prompt }
+
+// beginUrgent has background reads yield until end is called.
+func (s *scheduler) beginUrgent() (end func()) {
+	s.urgent.Add(1)
+	return sync.OnceFunc(func() { s.urgent.Add(-1) })
+}
+
+// inTurn waits for a disk's turn, and reads from it.
+func (s *scheduler) inTurn(ctx context.Context, v *disk.Volume, read func() error) error {
+	q := s.queues[v]
+	select {
+	case q.turn <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-q.turn }()
+	if rest := time.Until(q.restUntil); rest > 0 && s.urgent.Load() > 0 && !clock.Sleep(ctx, rest) {
+		return ctx.Err()
+	}
+	began := time.Now()
+	err := read()
+	q.restUntil = time.Now().Add(min(restFactor*time.Since(began), maxRest))
+	return err
+}
+
+// readUrgently opens a copy for the prompt pass.
+func (s *store) readUrgently(key frame.Key) (protocol.Source, error) {
+	end := s.scheduler.beginUrgent()
+	source, err := s.holder.Read(key, frame.Sum{})
+	if err != nil {
+		end()
+		return nil, err
+	}
+	return urgentSource{source, end}, nil
+}
+
+type urgentSource struct {
+	protocol.Source
+	end func()
+}
+
+func (u urgentSource) Close() error {
+	defer u.end()
+	return u.Source.Close()
+}
+
+// readInBackground opens a copy for a user or a later pass.
+func (s *store) readInBackground(ctx context.Context, key frame.Key, sum frame.Sum) (protocol.Source, error) {
+	b, volume := &backgroundSource{}, s.holder.Disk.VolumeOf(key)
+	b.inTurn = func(read func() error) error { return s.scheduler.inTurn(ctx, volume, read) }
+	err := b.inTurn(func() (err error) {
+		b.Source, err = s.holder.Read(key, sum)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return b, nil
+}
+
+// A backgroundSource reads a piece in its turn, and hands it on outside it. So a slow reader holds up nobody.
+type backgroundSource struct {
+	protocol.Source
+	inTurn func(read func() error) error
+	offset int64
+	buffer []byte
+	unread []byte // in buffer, from offset on
+}
+
+// next gives some bytes from the offset on.
+func (b *backgroundSource) next() ([]byte, error) {
+	left := b.Copy().Size - b.offset
+	switch {
+	case len(b.unread) > 0:
+		return b.unread, nil
+	case left <= 0:
+		return nil, io.EOF
+	case b.buffer == nil:
+		b.buffer = make([]byte, min(b.Copy().Size, pieceSize))
+	}
+	piece := b.buffer[:min(left, pieceSize)]
+	err := b.inTurn(func() error {
+		_, err := io.ReadFull(b.Source, piece)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	b.unread = piece
+	return piece, nil
+}
+
+func (b *backgroundSource) advance(n int) { b.unread, b.offset = b.unread[n:], b.offset+int64(n) }
+
+func (b *backgroundSource) Read(p []byte) (int, error) {
+	data, err := b.next()
+	n := copy(p, data)
+	b.advance(n)
+	return n, err
+}
+
+func (b *backgroundSource) WriteTo(w io.Writer) (total int64, err error) {
+	for err == nil && b.offset < b.Copy().Size {
+		var data []byte
+		if data, err = b.next(); err == nil {
+			var n int
+			n, err = w.Write(data)
+			b.advance(n)
+			total += int64(n)
+		}
+	}
+	return total, err
+}
+
+func (b *backgroundSource) Seek(offset int64, whence int) (int64, error) {
+	if whence == io.SeekCurrent {
+		offset, whence = b.offset+offset, io.SeekStart
+	}
+	offset, err := b.Source.Seek(offset, whence)
+	if err == nil {
+		b.offset, b.unread = offset, nil
+	}
+	return offset, err
+}
