@@ -278,7 +278,10 @@ func (r *rebuilder) define(ctx context.Context, p *rebuiltPass, exported []expor
 		if err != nil {
 			return err
 		}
-		p.begun, p.control.ProgramID = begun, newest[len(newest)-1].ProgramID
+		p.begun = begun
+		for _, result := range newest { // a failure that a keeper concluded may name no build
+			p.control.ProgramID = cmp.Or(result.ProgramID, p.control.ProgramID)
+		}
 	}
 	name := fmt.Sprint(id.run, "/", id.name)
 	switch {
