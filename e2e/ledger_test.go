@@ -1,8 +1,12 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -81,23 +85,33 @@ func TestGrowingAndRestoringTheLedger(t *testing.T) {
 
 // Only the stores are left. The program's output is different each time, so a second result would show.
 func TestRecoveringWithoutAnExport(t *testing.T) {
+	const frames = 2100 // in each of two streams: enough for one pack, and some to spare
 	shape := leanShape()
+	shape.Sites[0].Slots, shape.Sites[1].Slots = 32, 32
 	shape.Programs = map[string]cluster.Program{client.Prompt: {Command: []string{"head", "-c", "100", "/dev/urandom"}}}
 	u := newUser(t, shape)
-	checksums := func(line string) (sums []string) {
-		for _, r := range decode[client.Result](t, u.eventually(0, line+" --json")) {
-			sums = append(sums, r.Checksum)
-		}
-		return slices.Sorted(slices.Values(sums))
+	list := func(pass string) []client.Result {
+		return decode[client.Result](t, u.eventually(0, "results 1 --json --pass "+pass))
 	}
 	u.expect(0, "run start 1")
-	u.send(1, "s000", 0, 5)
-	u.send(1, "s001", 0, 5)
-	u.expect(0, "run end 1 --frames 5")
-	u.expect(0, "reprocess 1 again")
+	for _, stream := range u.Config.Streams() {
+		if o := u.pipe(noise(frames*10), "send 1 "+stream+" --frame-size 10B"); o.code != 0 {
+			t.Fatal(o)
+		}
+	}
+	u.expect(0, fmt.Sprint("run end 1 --frames ", frames))
+	u.expect(0, "reprocess 1 again --frames 0-4")
 	u.expect(0, "wait 1")
 	u.expect(0, "wait 1 --pass again")
-	prompt, again := checksums("results 1"), checksums("results 1 --pass again")
+	prompt, again := list(client.Prompt), list("again")
+	until(t, func() error {
+		o := u.outsider()
+		_, metrics := o.ask(http.MethodGet, o.keepers()[0]+"/metrics", nil)
+		if !regexp.MustCompile(`(?s)results_unarchived_packs 0\n.*results_unpacked \d{1,3}\n`).Match(metrics) {
+			return errors.New("no pack has reached the stores")
+		}
+		return nil
+	})
 
 	for _, role := range []cluster.Role{cluster.Ledger, cluster.Keeper} {
 		u.each("", role, u.Kill)
@@ -111,10 +125,23 @@ func TestRecoveringWithoutAnExport(t *testing.T) {
 	u.send(2, "s001", 0, 1)
 	u.expect(0, "run end 2 --frames 1")
 
-	u.eventually(0, "ledger recover", "Restored 2 passes", "20 from outputs alone", "1/again")
-	u.eventually(0, "wait 2")
-	if !slices.Equal(checksums("results 1"), prompt) || !slices.Equal(checksums("results 1 --pass again"), again) {
-		t.Error("run 1 has other results than before")
+	restored := decode[client.Restored](t, u.eventually(0, "ledger recover --json"))[0]
+	if restored.FromPacks < 4096 || restored.FromPacks+restored.FromOutputs != 2*frames+10 || !slices.Equal(restored.Cancelled, []string{"1/again"}) {
+		t.Fatalf("restored %+v", restored)
 	}
-	u.eventually(0, "verify 1", "10 frames and 20 outputs")
+	u.eventually(0, "wait 2")
+	if packed := restored.FromPacks; !slices.Equal(list(client.Prompt)[:packed], prompt[:packed]) {
+		t.Error("the packed results are not as they were")
+	}
+	if !slices.Equal(outputsOf(list(client.Prompt)), outputsOf(prompt)) || !slices.Equal(outputsOf(list("again")), outputsOf(again)) {
+		t.Error("run 1 has other outputs than before")
+	}
+	u.eventually(0, "verify 1", fmt.Sprintf("%d frames and %d outputs", 2*frames, 2*frames+10))
+}
+
+func outputsOf(results []client.Result) (outputs []string) {
+	for _, r := range results {
+		outputs = append(outputs, fmt.Sprint(r.Stream, "/", r.Frame, " ", r.Checksum))
+	}
+	return slices.Sorted(slices.Values(outputs))
 }
