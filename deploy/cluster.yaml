@@ -23,14 +23,14 @@ nodes:
   - {name: rw-store-3, location: ridgeway, role: store, addr: "rw-store-3.example:7000", dir: /data/store}
   - {name: rw-keeper-1, location: ridgeway, role: keeper, addr: "rw-keeper-1.example:7000", dir: /data/keeper}
   - {name: rw-keeper-2, location: ridgeway, role: keeper, addr: "rw-keeper-2.example:7000", dir: /data/keeper}
-  - {name: rw-batch, location: ridgeway, role: worker, slots: 8}
+  - {name: rw-batch, location: ridgeway, role: worker, slots: 8, max_slots: 3000}
 
   - {name: cb-store-1, location: corbel, role: store, addr: "cb-store-1.example:7000", dir: /data/store}
   - {name: cb-store-2, location: corbel, role: store, addr: "cb-store-2.example:7000", dir: /data/store}
   - {name: cb-store-3, location: corbel, role: store, addr: "cb-store-3.example:7000", dir: /data/store}
   - {name: cb-keeper-1, location: corbel, role: keeper, addr: "cb-keeper-1.example:7000", dir: /data/keeper}
   - {name: cb-keeper-2, location: corbel, role: keeper, addr: "cb-keeper-2.example:7000", dir: /data/keeper}
-  - {name: cb-batch, location: corbel, role: worker, slots: 8}
+  - {name: cb-batch, location: corbel, role: worker, slots: 8, max_slots: 3000}
 
   # The ledger's members are fixed at its first start. Host names let a machine be replaced.
   - {name: ro-ledger-1, location: readout, role: ledger, addr: "ro-ledger-1.example:7000", dir: /data/ledger,

@@ -193,6 +193,19 @@ groups:
         annotations:
           summary: '{{ $labels.node }} is down'
           runbook: docs/runbook.md#nodedown
+      - alert: WorkerMisbehaves
+        expr: increase(butterfly_store_forbidden_total[15m]) > 0 or increase(butterfly_dispatch_hasty_total[15m]) > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: 'A worker does what no sound one would; the log of {{ $labels.node }} names it'
+          runbook: docs/runbook.md#workermisbehaves
+      - alert: SlotsRefused
+        expr: butterfly_dispatch_refused_slots > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: 'Workers offer {{ $labels.node }} {{ $value }} slots more than the cluster file grants'
+          runbook: docs/runbook.md#slotsrefused
       - alert: CertificateExpiring
         expr: butterfly_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}

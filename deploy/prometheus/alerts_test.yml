@@ -178,6 +178,21 @@ tests:
           - {labels: '{alertname="RepairFailing"}', value: 1}
           - {labels: '{alertname="BufferDown"}', value: 1}
 
+  - name: A worker's key is in other hands
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_store_forbidden_total{node="s"}', values: '0x9 0+1x20'}
+      - {series: 'butterfly_dispatch_refused_slots{node="r"}', values: '0 8 0x7 500x20'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="WorkerMisbehaves"}', value: 1}
+          - {labels: '{alertname="SlotsRefused"}', value: 1}
+
   - name: A scrubber stops, outputs are destroyed, and a certificate grows old
     interval: 5m
     input_series:

@@ -6,6 +6,8 @@
 # BUTTERFLY_NODE is a worker of this site with no addr and no dir, so that any number of
 # jobs may be it. The job's user must be able to read that node's secrets.
 #
+# All its jobs together get no more than that node's max_slots.
+#
 # When the job is cancelled, preempted or out of time, the worker hears SIGTERM and hands
 # its leases back. If it is killed unwarned, they expire within seconds.
 #

@@ -31,6 +31,7 @@ type attempt struct {
 	adopted bool   // it started under another keeper, so its time here says nothing
 	beat    uint64 // the last heartbeat that reported it
 	overdue bool   // it is no longer counted on
+	hasty   bool   // it was reported finished too soon
 	ended   bool
 
 	trial      int // its frame's deaths, if that was a suspect
@@ -109,6 +110,9 @@ func (t *Table) adopt(w *worker, r Report) *attempt {
 // progress applies a worker's report to a running attempt.
 func (t *Table) progress(a *attempt, r Report) {
 	r.Lease = a.Lease
+	if r.State == Finished && t.hasty(a) {
+		r.State = Running
+	}
 	switch r.State {
 	case Running:
 		a.State = Running

@@ -1,7 +1,5 @@
 package dispatch
 
-import "maps"
-
 // Any number of processes may run under one worker node's name, and each says
 // for itself how many slots it has. The cluster file bounds their sum. First come
 // is first served, and a process that finds none left asks again with each heartbeat.
@@ -18,8 +16,18 @@ func (t *Table) charge(w *worker, slots int) {
 	w.allotted = slots
 }
 
-// SlotsByNode is the slots that each worker node's processes use up at this keeper.
-func (t *Table) SlotsByNode() map[string]int { return maps.Clone(t.allotted) }
+// hasty reports whether it is too soon to believe that an attempt has finished. The attempt then
+// keeps its slot, and a later heartbeat's report counts. So a worker gains nothing by answering at once.
+func (t *Table) hasty(a *attempt) bool {
+	if t.config.MinWork == nil || t.now.Sub(a.started) >= t.config.MinWork(a.pass.program) {
+		return false
+	}
+	if !a.hasty && !a.adopted { // an adopted attempt did its work before it came here
+		a.hasty, t.counts.LastHasty = true, a.worker.id
+		t.counts.Hasty++
+	}
+	return true
+}
 
 // Holds returns the lease of an attempt, if the worker is running it.
 func (t *Table) Holds(id WorkerID, attempt string) (Lease, bool) {

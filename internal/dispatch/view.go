@@ -12,12 +12,17 @@ type Counts struct {
 	Workers, Benched int
 	// Idle is the free slots of workers that are fit to fill them.
 	Slots, Busy, Idle int
+	// Refused is the slots that are offered beyond Config.MaxSlots, some of them by LastRefused.
+	Refused     int
+	LastRefused WorkerID
 	// Uncommitted is the outputs that wait for their commit.
 	Uncommitted int
 
 	// The rest only rise. Backups are among the Attempts; Probes and Adopted are not.
 	ClaimsWon, ClaimsLost              int
 	Attempts, Backups, Probes, Adopted int
+	Hasty                              int
+	LastHasty                          WorkerID
 	Ended                              [Expired + 1]int
 }
 

@@ -17,6 +17,7 @@ type worker struct {
 
 	slots, busy int
 	allotted    int           // its share of Table.allotted
+	refused     int           // the slots that it offers in vain
 	inReady     *list.Element // its place in Table.ready, while it has a free slot
 
 	attempts []*attempt
@@ -46,6 +47,7 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat Heartbeat) bool {
 	}
 	w.seq, w.heard, w.programs = beat.Seq, now, beat.Programs
 	t.resize(w, t.allot(w, beat.Slots), w.busy)
+	w.refused = beat.Slots - w.slots
 
 	var unwanted []string
 	for _, r := range beat.Reports {
@@ -122,7 +124,7 @@ func (t *Table) resize(w *worker, slots, busy int) {
 
 // expireWorkers forgets the silent. Their finished attempts need them no longer, and stay.
 func (t *Table) expireWorkers() {
-	t.counts.Workers, t.counts.Benched, t.counts.Idle = 0, 0, 0
+	t.counts.Workers, t.counts.Benched, t.counts.Idle, t.counts.Refused = 0, 0, 0, 0
 	t.roster = slices.DeleteFunc(t.roster, func(w *worker) bool {
 		if t.since(w.heard) > lateAfter {
 			t.charge(w, 0) // it gets nothing new, and its successor may be waiting
@@ -144,6 +146,9 @@ func (t *Table) expireWorkers() {
 }
 
 func (t *Table) count(w *worker) {
+	if w.refused > 0 {
+		t.counts.Refused, t.counts.LastRefused = t.counts.Refused+w.refused, w.id
+	}
 	if w.slots == 0 {
 		return
 	}

@@ -2,16 +2,19 @@ package store
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 )
 
 type metrics struct {
 	fetches       *prometheus.CounterVec
-	forbidden     *prometheus.CounterVec
+	forbidden     prometheus.Counter
+	forbiddenLog  rate.Sometimes
 	scrubBegan    *prometheus.GaugeVec
 	scrubProgress *prometheus.GaugeVec
 }
@@ -31,7 +34,8 @@ func newMetrics(s *store) *metrics {
 	period := with.NewGaugeVec(prometheus.GaugeOpts{Name: "scrub_period_seconds", Help: "The time within which every copy should be reread."}, []string{"disk"})
 	m := &metrics{
 		fetches:       with.NewCounterVec(prometheus.CounterOpts{Name: "fetches_total", Help: "Copies fetched from other nodes: done or failed."}, []string{"outcome"}),
-		forbidden:     with.NewCounterVec(prometheus.CounterOpts{Name: "forbidden_total", Help: "Requests of a worker that no lease of its own allowed."}, []string{"worker"}),
+		forbidden:     with.NewCounter(prometheus.CounterOpts{Name: "forbidden_total", Help: "Requests of a worker that no lease of its own allowed."}),
+		forbiddenLog:  rate.Sometimes{Interval: 30 * time.Second},
 		scrubBegan:    with.NewGaugeVec(prometheus.GaugeOpts{Name: "scrub_began_timestamp_seconds", Help: "When the scrubber began this round."}, []string{"disk"}),
 		scrubProgress: with.NewGaugeVec(prometheus.GaugeOpts{Name: "scrub_progress_ratio", Help: "The share of this round's bytes that it has reread."}, []string{"disk"}),
 	}

@@ -44,10 +44,14 @@ func (s *store) permit(from wire.Peer, token permit.Token) (permit.Permit, error
 	return p, nil
 }
 
-// forbid refuses what no honest worker asks for, and counts it for the operators.
+// forbid refuses what no honest worker asks for, and tells the operators.
 func (s *store) forbid(from wire.Peer, format string, args ...any) error {
-	s.metrics.forbidden.WithLabelValues(from.Name).Inc()
-	return wire.Errorf(http.StatusForbidden, format, args...)
+	err := wire.Errorf(http.StatusForbidden, format, args...)
+	s.metrics.forbidden.Inc()
+	s.metrics.forbiddenLog.Do(func() {
+		s.Log.Warn("a worker asked for more than its lease allows", "worker", from.String(), "error", err)
+	})
+	return err
 }
 
 // readInput opens an input of a worker's lease.

@@ -107,10 +107,10 @@ func New(n *node.Node, site Site, book Book) (*Desk, error) {
 	d.table = dispatch.New(dispatch.Config{
 		Name: strings.ToLower(rand.Text()[:6]), LeaseKey: key, Streams: n.Config.Streams(), Deadline: n.Config.Deadline, Facts: d.facts,
 		MaxSlots: func(node string) int { return d.workers[node].SlotsInAll() },
+		MinWork:  func(program string) time.Duration { return n.Config.Programs[program].MinWork },
 	})
 	d.summary.Store(&summary{})
 	d.metrics = newMetrics(n.Metrics, d.summary.Load)
-	n.Metrics.MustRegister(slotsByNode{d})
 	protocol.Poll.Serve(n.Server, d.poll)
 	protocol.Weigh.Serve(n.Server, d.weigh)
 	return d, nil
@@ -245,6 +245,14 @@ func (d *Desk) publish(next *summary) {
 		if next.stalled[id] == "" {
 			d.node.Log.Info("pass no longer stalled", "run", id.Run, "pass", id.Name)
 		}
+	}
+	if next.counts.Refused > 0 && last.counts.Refused == 0 {
+		d.node.Log.Info("a worker offers more slots than its max_slots leaves", "worker", next.counts.LastRefused.String())
+	}
+	if next.counts.Hasty > last.counts.Hasty {
+		d.metrics.hastyLog.Do(func() {
+			d.node.Log.Warn("a worker finished sooner than the program's min_work", "worker", next.counts.LastHasty.String())
+		})
 	}
 	if next.counts.Benched > last.counts.Benched {
 		d.node.Log.Warn("worker benched: it failed on a frame that others process", "benched", next.counts.Benched)

@@ -19,6 +19,7 @@ type metrics struct {
 	results, outputBytes *prometheus.CounterVec // by worker node
 	commitSeconds        prometheus.Histogram
 	addedWait            prometheus.Histogram
+	hastyLog             rate.Sometimes
 	commitLog            rate.Sometimes // in an outage, every slot has the same complaint
 }
 
@@ -33,6 +34,7 @@ func newMetrics(registry prometheus.Registerer, latest func() *summary) *metrics
 	gauge("workers", "Worker processes that talk to this keeper.", func(s *summary) int { return s.counts.Workers })
 	gauge("benched_workers", "Workers that fail on frames which others process.", func(s *summary) int { return s.counts.Benched })
 	gauge("slots", "Slots of this keeper's workers.", func(s *summary) int { return s.counts.Slots })
+	gauge("refused_slots", "Slots that workers offer beyond their max_slots.", func(s *summary) int { return s.counts.Refused })
 	gauge("busy_slots", "Slots with an attempt.", func(s *summary) int { return s.counts.Busy })
 	gauge("uncommitted_outputs", "Finished outputs that wait for their commit.", func(s *summary) int { return s.counts.Uncommitted })
 	gauge("stalled_passes", "Passes that none of this keeper's workers can process.", func(s *summary) int { return len(s.stalled) })
@@ -41,12 +43,14 @@ func newMetrics(registry prometheus.Registerer, latest func() *summary) *metrics
 	counter("attempts_total", "Leases granted, backups included.", nil, func(s *summary) int { return s.counts.Attempts })
 	counter("backups_total", "Leases granted beside an overdue attempt.", nil, func(s *summary) int { return s.counts.Backups })
 	counter("probes_total", "Frames given to try a worker after a failure.", nil, func(s *summary) int { return s.counts.Probes })
+	counter("hasty_total", "Attempts that were reported finished before their program's min_work.", nil, func(s *summary) int { return s.counts.Hasty })
 	counter("adopted_total", "Leases that workers brought from another keeper.", nil, func(s *summary) int { return s.counts.Adopted })
 	for state := dispatch.Finished; state <= dispatch.Expired; state++ {
 		counter("ended_total", "Attempts and probes, by how they ended.", prometheus.Labels{"state": state.String()},
 			func(s *summary) int { return s.counts.Ended[state] })
 	}
 	return &metrics{
+		hastyLog:  rate.Sometimes{Interval: 30 * time.Second},
 		commitLog: rate.Sometimes{Interval: 30 * time.Second},
 		commits: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "commits_total", Help: "Commits: ok, failed, or beaten by another attempt's.",
@@ -82,21 +86,5 @@ func (m *metrics) committed(r results.Result, won bool) {
 	}
 	if won && r.Key.Pass == frame.Prompt {
 		m.addedWait.Observe(float64(clock.Now().UnixMilli()-r.Closed)/1000 - r.Work.Seconds())
-	}
-}
-
-// slotsByNode is a gauge with a value for each worker node.
-type slotsByNode struct{ desk *Desk }
-
-var slotsByNodeDesc = prometheus.NewDesc("butterfly_dispatch_worker_slots", "Slots that a worker node's processes have at this keeper.", []string{"worker"}, nil)
-
-func (slotsByNode) Describe(to chan<- *prometheus.Desc) { to <- slotsByNodeDesc }
-
-func (s slotsByNode) Collect(to chan<- prometheus.Metric) {
-	s.desk.mu.Lock()
-	byNode := s.desk.table.SlotsByNode()
-	s.desk.mu.Unlock()
-	for node, slots := range byNode {
-		to <- prometheus.MustNewConstMetric(slotsByNodeDesc, prometheus.GaugeValue, float64(slots), node)
 	}
 }
