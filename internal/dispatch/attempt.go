@@ -70,6 +70,7 @@ func (t *Table) offer(w *worker, p *pass, lease Lease) *attempt {
 }
 
 func (t *Table) begin(w *worker, p *pass, r Report) *attempt {
+	r.ProgramID = w.programs[p.program] // until the worker says which build it ran
 	a := &attempt{Report: r, worker: w, pass: p, started: t.now, lostBefore: t.lost}
 	w.attempts, w.byName[a.Attempt] = append(w.attempts, a), a
 	p.running = append(p.running, a)
@@ -89,7 +90,7 @@ func (t *Table) adopt(w *worker, r Report) *attempt {
 	}
 	s := t.refresh(r.Key.Series())
 	defer t.release(s)
-	if s.facts.Program == "" || s.facts.Done.Has(r.Key.N) {
+	if !s.facts.active() || s.facts.Done.Has(r.Key.N) {
 		return nil
 	}
 	k := t.task(s, r.Key.N)
@@ -112,6 +113,9 @@ func (t *Table) progress(a *attempt, r Report) {
 	r.Lease = a.Lease
 	if r.State == Finished && t.hasty(a) {
 		r.State = Running
+	}
+	if (r.State == Finished || r.State == Failed) && !a.pass.takes(r.ProgramID) {
+		r = Report{Lease: a.Lease, State: Returned, Error: "the pass keeps to another build than " + r.ProgramID}
 	}
 	switch r.State {
 	case Running:
@@ -186,7 +190,7 @@ func (t *Table) end(a *attempt, last Report) {
 
 // endAs ends an attempt without its worker's word.
 func (t *Table) endAs(a *attempt, state State, why string) {
-	t.end(a, Report{Lease: a.Lease, State: state, Error: why})
+	t.end(a, Report{Lease: a.Lease, State: state, Error: why, ProgramID: a.ProgramID})
 }
 
 // revoke ends an attempt whose frame no longer needs it.
@@ -227,8 +231,15 @@ func (t *Table) findHung(p *pass) {
 		p.running[0], p.running = nil, p.running[1:]
 	}
 	p.overdue = slices.DeleteFunc(p.overdue, func(a *attempt) bool { return !a.running() })
+	if !t.seat.Ledger {
+		p.moved = t.now // the lack of results is not the program's doing
+	}
+	if len(p.overdue) > 0 && t.since(p.moved) > t.hungAfter(p) {
+		p.hung = true
+	}
 	if p.took.count == 0 {
-		return // for all we know, the program is just slow
+		t.cutShort(p)
+		return
 	}
 	limit = max(t.config.Deadline, hungFactor*p.took.longest())
 	for _, a := range p.overdue {
@@ -237,6 +248,24 @@ func (t *Table) findHung(p *pass) {
 			t.blame(a)
 		}
 	}
+}
+
+// hungAfter is how long a pass with overdue attempts may go without a result before it counts as hung.
+func (t *Table) hungAfter(p *pass) time.Duration { return max(t.overdueAfter(p), t.config.Deadline/4) }
+
+// cutShort starts over the attempts of a prompt pass that has never finished one, in case whatever
+// they wait for has been mended. For all we know the program is just slow, so this counts against
+// no frame and the limit doubles each time. A later pass has no deadline, and may take hours.
+func (t *Table) cutShort(p *pass) {
+	limit := t.config.Deadline << p.cutShort
+	if !p.prompt() || len(p.overdue) == 0 || t.since(p.overdue[0].started) <= limit {
+		return
+	}
+	p.cutShort++
+	for _, a := range p.overdue {
+		t.stop(a, Returned, "the program has finished no frame in "+limit.String())
+	}
+	p.overdue = nil
 }
 
 // workTimes remembers how long a pass's last successful attempts took.

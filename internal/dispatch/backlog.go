@@ -17,7 +17,8 @@ type series struct {
 	open    frame.Set // due, without a result, and claimed by no other keeper
 	taken   frame.Set // the frames that have a task
 	tasks   map[uint32]*task
-	wanted  frame.Set // open, less taken
+	held    frame.Set // the frames whose failures are held back; see held.go
+	wanted  frame.Set // open, less taken and held
 	listed  bool      // in its pass's backlog
 	strays  frame.Set // claimed here by accident, and already being given back
 	notices []notice
@@ -68,16 +69,16 @@ func (t *Table) refresh(id frame.Series) *series {
 	}
 	before := s.facts
 	s.facts = t.config.Facts(id)
-	if p := t.findPass(PassID{id.Run, id.Pass}); p != nil {
-		p.touched = t.now
-		if before.Program != "" && s.facts.Done.Len() > before.Done.Len() {
-			p.moved = t.now
-		}
-	}
 
 	open := s.facts.Due.Minus(s.facts.Done).Minus(s.facts.Others)
+	if !s.facts.active() {
+		open = nil
+	}
 	s.announce(t.now, open.Minus(s.open), before.Others)
 	s.open = open
+	if p := t.findPass(PassID{id.Run, id.Pass}); p != nil {
+		t.updatePass(p, s, before)
+	}
 	for n := range s.taken.All() {
 		t.review(s.tasks[n])
 	}
@@ -113,16 +114,20 @@ func (s *series) barred(now time.Time, n uint32, r rank) bool {
 
 // relist brings the backlog up to date with a series' open and taken frames.
 func (t *Table) relist(s *series) {
-	s.wanted = s.open.Minus(s.taken)
+	held := s.held
+	if !held.Empty() && t.pass(s).retry.Series() == s.id {
+		held = held.Without(t.pass(s).retry.N)
+	}
+	s.wanted = s.open.Minus(s.taken).Minus(held)
 	if !s.listed && !s.wanted.Empty() {
-		p := t.pass(PassID{s.id.Run, s.id.Pass}, s.facts.Program)
+		p := t.pass(s)
 		p.backlog, s.listed = append(p.backlog, s), true
 	}
 }
 
 // release forgets a series that has nothing left to do or to watch.
 func (t *Table) release(s *series) {
-	if !s.listed && len(s.tasks) == 0 && s.strays.Empty() && s.facts.Others.Minus(s.facts.Done).Empty() {
+	if !s.listed && len(s.tasks) == 0 && s.held.Empty() && s.strays.Empty() && s.facts.Others.Minus(s.facts.Done).Empty() {
 		delete(t.series, s.id)
 	}
 }
@@ -138,6 +143,9 @@ func (t *Table) claim(p *pass, slots *budget, limit int) {
 	if len(p.backlog) == 0 || !t.seat.Ledger || t.counts.Uncommitted >= t.maxUncommitted() {
 		p.starved = time.Time{}
 		return
+	}
+	if p.hung {
+		limit = max(1-slots.own, 0)
 	}
 	room := min(slots.spare(t), t.freeFor(p, slots.own+limit)-slots.own)
 	var chosen []candidate

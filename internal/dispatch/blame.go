@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -22,9 +21,6 @@ import (
 // worker's. The third waits until both are confirmed. Otherwise all three could
 // fall within milliseconds, during a hiccup of something that the frame depends on.
 const strikesToFail = 3
-
-// stallAfter is how long a pass may go without a result before a keeper says that it is stalled.
-const stallAfter = 5 * time.Second
 
 // A strike is one failure of one frame.
 type strike struct {
@@ -90,6 +86,10 @@ func (t *Table) blame(a *attempt) {
 	}
 	k := a.task
 	k.avoid(w)
+	// While failures are being held back, there is no point in proving another.
+	if len(p.held) > 0 && t.holdBack(k, a) {
+		return
+	}
 	// A backup or an adopted attempt may have run beside the others, and so cannot be the third.
 	last := len(k.strikes) == strikesToFail-1 && k.confirmed() == len(k.strikes) && !a.started.Before(k.confirmedAt)
 	if !d.benched() && (len(k.strikes) < strikesToFail-1 || last) {
@@ -118,6 +118,11 @@ func (t *Table) vouch(a *attempt) {
 	d := w.doubts[p]
 	if d == nil || a.adopted {
 		return
+	}
+	for _, s := range slices.Backward(d.strikes) {
+		if s.attempt.ProgramID != a.ProgramID {
+			s.drop() // the program has been changed since
+		}
 	}
 	d.strikes = slices.DeleteFunc(d.strikes, func(s *strike) bool {
 		if a.started.Before(s.at) {
@@ -170,7 +175,7 @@ func (t *Table) probe(p *pass, slots *budget) {
 // is none, any frame will do that has not just failed: to succeed on it proves as much.
 func (t *Table) sample(p *pass) (key frame.Key, found bool) {
 	p.probes++
-	streams := t.config.Streams
+	streams := p.streams
 	for i := range streams {
 		id := frame.Series{Run: p.id.Run, Pass: p.id.Name, Stream: streams[(p.probes+uint64(i))%uint64(len(streams))]}
 		facts := t.config.Facts(id)
@@ -194,21 +199,4 @@ func scatter(set frame.Set, turn uint64) uint32 {
 	const golden = 0x9e3779b97f4a7c15
 	index := (turn * golden >> 32) * uint64(set.Len()) >> 32
 	return set.Lowest(int(index)+1).End() - 1
-}
-
-// whyStalled is empty unless a pass has frames to process, gets no results at
-// any keeper, and can use none of this keeper's workers.
-func (t *Table) whyStalled(p *pass) string {
-	if !p.busy() {
-		p.moved = t.now
-	}
-	if t.since(p.moved) < stallAfter || t.counts.Workers == 0 ||
-		slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(p) }) {
-		return ""
-	}
-	if i := slices.IndexFunc(p.doubts, (*doubt).benched); i >= 0 {
-		d := p.doubts[i]
-		return fmt.Sprintf("program %q fails on every worker; on %s: %s", p.program, d.worker.id.Node, d.lastErr)
-	}
-	return fmt.Sprintf("no worker has program %q", p.program)
 }

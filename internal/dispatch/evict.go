@@ -5,11 +5,11 @@ import (
 	"time"
 )
 
-// evictFor stops later passes' youngest attempts once a prompt pass has wanted
-// their slots for a tenth of its deadline. Headroom makes that rare: it takes a
-// later pass with long frames, such as one that filled every slot between runs.
+// evictFor stops the youngest attempts of passes with a lower priority, once a prompt pass
+// has wanted their slots for a tenth of its deadline. Headroom makes that rare: it takes a
+// pass that hangs, or one with long frames that filled every slot between runs.
 func (t *Table) evictFor(p *pass) {
-	if !p.prompt() {
+	if p.priority == background {
 		return
 	}
 	limit := t.config.Deadline / 10
@@ -19,7 +19,7 @@ func (t *Table) evictFor(p *pass) {
 		for _, s := range p.backlog {
 			wanted += s.wanted.Len()
 		}
-		t.evict(wanted, func(w *worker) bool { return w.suits(p) })
+		t.evict(p, wanted, func(w *worker) bool { return w.suits(p) })
 	}
 	// A frame that has been tried is in no backlog, and not every worker will do for it.
 	for _, k := range p.waiting {
@@ -31,24 +31,26 @@ func (t *Table) evictFor(p *pass) {
 		case t.since(k.starved) >= limit:
 			k.starved = t.now
 			anyWillDo := !t.hasNewWorker(k)
-			t.evict(1, func(w *worker) bool { return w.suits(p) && (anyWillDo || !k.knows(w)) })
+			t.evict(p, 1, func(w *worker) bool { return w.suits(p) && (anyWillDo || !k.knows(w)) })
 		}
 	}
 }
 
-// evict frees up to count of later passes' slots, on workers that will do.
-func (t *Table) evict(count int, willDo func(*worker) bool) {
-	for _, later := range slices.Backward(t.passes) {
-		if later.prompt() {
+// evict frees up to count slots for a pass, on workers that will do.
+func (t *Table) evict(p *pass, count int, willDo func(*worker) bool) {
+	for _, later := range slices.Backward(t.order) {
+		if later.priority <= p.priority {
 			return
 		}
 		for _, a := range slices.Backward(slices.Concat(later.overdue, later.running)) {
 			if count == 0 {
 				return
 			}
-			if a.running() && a.task != nil && willDo(a.worker) {
-				t.stop(a, Returned, "the prompt pass needed the slot")
-				t.giveBack(a.task)
+			if a.running() && willDo(a.worker) {
+				t.stop(a, Returned, "a more urgent pass needed the slot")
+				if a.task != nil {
+					t.giveBack(a.task)
+				}
 				count--
 			}
 		}

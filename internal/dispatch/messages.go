@@ -149,6 +149,12 @@ type PassID struct {
 type Facts struct {
 	// Program is empty if there is no such pass: not yet, or not any more.
 	Program string
+	// ProgramID is the only build of it whose results count. Any will do while it is empty.
+	ProgramID string
+	// Halted, if set, says why the pass is to have no attempts, such as "the pass is paused".
+	Halted string
+	// AcceptFailures says that failures are committed however many frames fail.
+	AcceptFailures bool
 	// Due is the frames that the pass covers and that this site can read now.
 	Due frame.Set
 	// Done is the frames with a result, of which the Failed are a part.
@@ -156,6 +162,8 @@ type Facts struct {
 	// Mine and Others are the frames claimed by this keeper and by any other.
 	Mine, Others frame.Set
 }
+
+func (f Facts) active() bool { return f.Program != "" && f.Halted == "" }
 
 // A Commit is a result to be put to the ledger. A Finished attempt's output must
 // be on a second machine first. A Failed one stands for the frame's committed failure.

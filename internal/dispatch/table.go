@@ -4,11 +4,11 @@
 // Nothing here keeps a result single: the ledger's commit does that alone.
 // Claims and leases only save effort, so every mistake that a Table can make
 // about time or about another node costs an attempt, never an answer. The one
-// judgement that is final is a committed failure; see blame.go and fatal.go.
+// judgement that is final is a committed failure; see blame.go, fatal.go and held.go.
 //
 // A backlog is only ever held as sets (backlog.go). A frame becomes a task when
 // a slot is free for it (task.go), and the task gets attempts (attempt.go) on
-// the workers that talk to this keeper (worker.go).
+// the workers that talk to this keeper (worker.go). Passes take turns by priority (pass.go).
 package dispatch
 
 import (
@@ -47,8 +47,8 @@ const (
 
 	// maxClaim bounds the frames of one pass that one Step claims.
 	maxClaim = 256
-	// headroom is the share of slots, one in ten, that later passes leave free
-	// for the prompt pass's next frames.
+	// headroom is the share of slots, one in ten, that other passes leave free
+	// for the next frames of the most urgent.
 	headroom = 10
 )
 
@@ -76,6 +76,8 @@ type Seat struct {
 	Site, Keeper, Keepers int
 	// Ledger says that claims and commits stand a chance.
 	Ledger bool
+	// Live is the run that the detector is taking, or 0 between runs.
+	Live uint64
 }
 
 // A Table is one keeper's claims, leases and workers. It is not safe for concurrent use.
@@ -93,8 +95,10 @@ type Table struct {
 	swept   time.Time
 	serial  uint64
 
-	passes []*pass // prompt passes first, the oldest run first
-	series map[frame.Series]*series
+	passes   []*pass              // by run and name
+	order    []*pass              // the same, as of the last Step, by priority
+	lastLive map[uint64]time.Time // when each run was last live, if that was lately
+	series   map[frame.Series]*series
 
 	workers map[WorkerID]*worker
 	roster  []*worker // the same, in order of arrival
@@ -117,67 +121,13 @@ func New(config Config) *Table {
 		streams:  map[string]int{},
 		series:   map[frame.Series]*series{},
 		workers:  map[WorkerID]*worker{},
+		lastLive: map[uint64]time.Time{},
 		allotted: map[string]int{},
 	}
 	for i, stream := range config.Streams {
 		t.streams[stream] = i
 	}
 	return t
-}
-
-// A pass is what a keeper knows of a pass while there is work in it.
-type pass struct {
-	id      PassID
-	program string
-	touched time.Time // when its facts last changed
-	moved   time.Time // when it last got a result, at any keeper
-
-	backlog []*series // those with frames that nobody has taken up
-	tasks   int
-	waiting []*task // those that need something of this keeper
-
-	slots    int       // those that its attempts fill
-	claiming int       // those that wait for its claims to come back, in this Step
-	claimed  time.Time // when it last had its share
-
-	running []*attempt // in order of start; some have ended
-	overdue []*attempt
-	took    workTimes
-
-	doubts  []*doubt
-	probes  uint64
-	starved time.Time // since when frames have wanted a slot, if they do
-	stalled string
-}
-
-func (p *pass) prompt() bool { return p.id.Name == frame.Prompt }
-
-func (p *pass) busy() bool { return p.tasks > 0 || len(p.backlog) > 0 }
-
-func comparePass(p *pass, id PassID) int {
-	later := func(id PassID) int {
-		if id.Name == frame.Prompt {
-			return 0
-		}
-		return 1
-	}
-	return cmp.Or(cmp.Compare(later(p.id), later(id)), cmp.Compare(p.id.Run, id.Run), cmp.Compare(p.id.Name, id.Name))
-}
-
-// pass finds a pass, or starts keeping track of it.
-func (t *Table) pass(id PassID, program string) *pass {
-	i, found := slices.BinarySearchFunc(t.passes, id, comparePass)
-	if !found {
-		t.passes = slices.Insert(t.passes, i, &pass{id: id, program: program, touched: t.now, moved: t.now})
-	}
-	return t.passes[i]
-}
-
-func (t *Table) findPass(id PassID) *pass {
-	if i, found := slices.BinarySearchFunc(t.passes, id, comparePass); found {
-		return t.passes[i]
-	}
-	return nil
 }
 
 // Step makes every decision that is due.
@@ -188,17 +138,18 @@ func (t *Table) Step(now time.Time, seat Seat) Actions {
 		t.awake = now
 	}
 	t.stepped = now
+	t.prioritize()
 	if now.Sub(t.swept) >= sweepEvery {
 		t.swept = now
 		t.sweep()
 	}
 	var slots budget
 	var later []*pass
-	for _, p := range t.passes {
+	for _, p := range t.order {
 		slots.next(t, p)
 		t.probe(p, &slots)
 		t.tend(p, &slots)
-		if p.prompt() {
+		if p.priority < background {
 			t.claim(p, &slots, maxClaim)
 		} else {
 			p.claiming, later = slots.own, append(later, p)
@@ -210,7 +161,7 @@ func (t *Table) Step(now time.Time, seat Seat) Actions {
 	return actions
 }
 
-// share lets one of the later passes claim: of those that can, the one with the fewest
+// share lets one of the background passes claim: of those that can, the one with the fewest
 // slots. It gets only its part of the free slots, so each Step evens them out a little more.
 func (t *Table) share(later []*pass, slots *budget) {
 	slices.SortStableFunc(later, func(a, b *pass) int {
@@ -237,6 +188,7 @@ func (t *Table) sweep() {
 		t.findHung(p)
 		t.dropStaleStrikes(p)
 		t.evictFor(p)
+		t.reviewHeld(p)
 		p.stalled = t.whyStalled(p)
 	}
 	t.passes = slices.DeleteFunc(t.passes, func(p *pass) bool {
@@ -249,15 +201,16 @@ type budget struct {
 	// earlier and own are the slots that wait for a claim to come back: those
 	// of the passes seen to before, and this one's.
 	earlier, own int
-	prompt       bool // a prompt pass is under way
+	first        *pass // the one with the highest priority
 	reserve      int
 }
 
 func (b *budget) next(t *Table, p *pass) {
 	b.earlier, b.own, b.reserve = b.earlier+b.own, 0, 0
-	if p.prompt() {
-		b.prompt = true
-	} else if b.prompt {
+	if b.first == nil {
+		b.first = p
+	}
+	if p.priority > b.first.priority {
 		b.reserve = (t.counts.Slots + headroom/2) / headroom
 	}
 }

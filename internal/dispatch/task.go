@@ -39,6 +39,7 @@ type task struct {
 	strikes     []*strike
 	confirmedAt time.Time // when the last of them was
 	verdict     *attempt  // the failure being committed
+	letThrough  bool      // and it was not held back
 	suspicion
 
 	waiting, closed bool
@@ -48,7 +49,7 @@ type task struct {
 func (t *Table) task(s *series, n uint32) *task {
 	k := s.tasks[n]
 	if k == nil {
-		p := t.pass(PassID{s.id.Run, s.id.Pass}, s.facts.Program)
+		p := t.pass(s)
 		k = &task{key: s.id.At(n), series: s, pass: p, real: s.facts.Due.Has(n)}
 		s.tasks[n], s.taken = k, s.taken.With(n)
 		p.tasks++
@@ -84,14 +85,45 @@ func (t *Table) review(k *task) {
 	facts, n := &k.series.facts, k.key.N
 	k.real = k.real || facts.Due.Has(n)
 	switch {
-	case facts.Program == "" || facts.Done.Has(n):
+	case !facts.active() || facts.Done.Has(n):
 		t.close(k)
+		return
 	case k.claim == won && facts.Mine.Has(n):
 		k.claim = claimed
 	case k.claim == won && facts.Others.Has(n), k.claim == claimed && !facts.Mine.Has(n):
 		k.claim = unclaimed
 		k.wake()
 	}
+	t.dropOtherBuilds(k)
+}
+
+// dropOtherBuilds forgets what builds that the pass does not take have made of a frame.
+func (t *Table) dropOtherBuilds(k *task) {
+	other := func(a *attempt) bool { return a != nil && !k.pass.takes(a.ProgramID) }
+	for _, a := range slices.Backward(k.attempts) {
+		if other(a) {
+			t.revoke(a)
+		}
+	}
+	for _, s := range slices.Backward(k.strikes) {
+		if other(s.attempt) {
+			s.drop()
+		}
+	}
+	if other(k.fatal) {
+		k.suspicion = suspicion{}
+		k.wake()
+	}
+	if other(k.verdict) {
+		k.dropVerdict()
+	}
+}
+
+func (k *task) dropVerdict() {
+	if k.letThrough {
+		k.pass.committing--
+	}
+	k.verdict, k.letThrough = nil, false
 }
 
 // close forgets a task, and stops whatever is still being done for it.
@@ -102,6 +134,7 @@ func (t *Table) close(k *task) {
 	for _, s := range slices.Clone(k.strikes) {
 		s.drop()
 	}
+	k.dropVerdict()
 	k.closed = true
 	k.pass.tasks--
 	delete(k.series.tasks, k.key.N)
@@ -124,6 +157,9 @@ func (t *Table) tend(p *pass, slots *budget) {
 // serve reports whether the task can now be left alone until something happens to it.
 func (t *Table) serve(k *task, slots *budget) (settled bool) {
 	awaiting := t.examine(k)
+	if k.verdict != nil && t.holdBack(k, k.verdict) {
+		return true
+	}
 	committing := t.commit(k) || awaiting
 	needy := k.needsAttempt()
 	switch {
@@ -218,6 +254,10 @@ func (t *Table) giveBack(k *task) {
 // commit asks for the commits that are due, and reports whether any is still to be decided.
 func (t *Table) commit(k *task) (pending bool) {
 	if k.verdict != nil {
+		if !k.letThrough {
+			k.letThrough = true
+			k.pass.committing++
+		}
 		t.askCommit(k.verdict)
 		pending = true
 	}

@@ -65,6 +65,10 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat Heartbeat) bool {
 			if a.task != nil {
 				t.giveBack(a.task)
 			}
+		case a.ProgramID != w.programs[a.pass.program]:
+			// Its output would be thrown away, and it may be the hang that the new build mends.
+			t.stop(a, Returned, "the program was changed on the worker")
+			unwanted = append(unwanted, a.Attempt)
 		case !reported && a.State == Running:
 			t.endAs(a, Returned, "the worker handed it back")
 		case !reported && w.busy > w.slots:
@@ -179,14 +183,17 @@ func (w *worker) suits(p *pass) bool {
 	return w.slots > 0 && (d == nil || !d.benched()) && w.runs(p)
 }
 
-// runs reports whether a worker has a pass's program.
+// runs reports whether a worker has a build of a pass's program that the pass takes.
 func (w *worker) runs(p *pass) bool {
-	_, installed := w.programs[p.program]
-	return installed
+	build, installed := w.programs[p.program]
+	return installed && p.takes(build)
 }
 
 // freeFor counts the free slots that suit a pass, up to a limit.
 func (t *Table) freeFor(p *pass, limit int) int {
+	if p.restrained() {
+		return 0
+	}
 	free := 0
 	for e := t.ready.Front(); e != nil && free < limit; e = e.Next() {
 		if w := e.Value.(*worker); t.available(w) && w.suits(p) {
@@ -199,7 +206,7 @@ func (t *Table) freeFor(p *pass, limit int) int {
 // workerFor finds a free worker for a task, or nil. A worker gets the same frame
 // again only if there is no other here, and other keepers have had their turn.
 func (t *Table) workerFor(k *task) *worker {
-	if len(k.attempts) >= maxAttempts {
+	if len(k.attempts) >= maxAttempts || k.pass.restrained() {
 		return nil
 	}
 	var again *worker

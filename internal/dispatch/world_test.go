@@ -28,11 +28,13 @@ type world struct {
 	workers []*process
 	hired   int
 
-	programs map[string]string // by pass
-	closed   map[frame.Key]time.Time
-	readable map[string]frame.Set // by stream
-	ledger   map[frame.Series]*entries
-	results  map[frame.Key]result
+	programs  map[string]string // by pass
+	controls  map[PassID]Facts  // each pass's ProgramID, Halted and AcceptFailures
+	closed    map[frame.Key]time.Time
+	readable  map[string]frame.Set // by stream
+	secondRun frame.Set            // of every stream
+	ledger    map[frame.Series]*entries
+	results   map[frame.Key]result
 
 	// program says how long an attempt takes and how it ends.
 	program func(*process, Lease) (time.Duration, State)
@@ -78,7 +80,7 @@ type process struct {
 func newWorld(t testing.TB, streams, keepersASite, workersAKeeper int) *world {
 	w := &world{
 		TB: t, now: time.Unix(1e9, 0), agenda: map[time.Time][]func(){},
-		programs: map[string]string{frame.Prompt: "prompt"}, closed: map[frame.Key]time.Time{},
+		programs: map[string]string{frame.Prompt: "prompt"}, controls: map[PassID]Facts{}, closed: map[frame.Key]time.Time{},
 		readable: map[string]frame.Set{}, ledger: map[frame.Series]*entries{}, results: map[frame.Key]result{},
 		program: func(*process, Lease) (time.Duration, State) { return 2 * time.Second, Finished },
 		secure:  func(Commit) bool { return true },
@@ -119,9 +121,12 @@ func (w *world) entries(s frame.Series) *entries {
 
 func (w *world) facts(k *keeper, s frame.Series) Facts {
 	e := w.entries(s)
-	f := Facts{Program: w.programs[s.Pass], Done: e.done, Failed: e.failed, Mine: e.claims[k]}
-	if f.Program != "" {
+	f := w.controls[PassID{s.Run, s.Pass}]
+	f.Program, f.Done, f.Failed, f.Mine = w.programs[s.Pass], e.done, e.failed, e.claims[k]
+	if f.Program != "" && s.Run == 1 {
 		f.Due = w.readable[s.Stream]
+	} else if f.Program != "" {
+		f.Due = w.secondRun
 	}
 	for other, claims := range e.claims {
 		if other != k {
@@ -221,12 +226,17 @@ func (w *world) carryOut(k *keeper, actions Actions) {
 }
 
 func (w *world) commit(k *keeper, c Commit) Outcome {
+	id := PassID{c.Key.Run, c.Key.Pass}
+	control := w.controls[id]
 	switch e := w.entries(c.Key.Series()); {
 	case c.State == Finished && !w.secure(c):
 		return Unsecured
-	case !k.seat.Ledger:
+	case !k.seat.Ledger || control.Halted != "" || control.ProgramID != "" && control.ProgramID != c.ProgramID:
 		return Undecided
 	case !e.done.Has(c.Key.N):
+		if control.ProgramID != c.ProgramID {
+			defer w.control(id, func(f *Facts) { f.ProgramID = c.ProgramID })
+		}
 		w.results[c.Key], e.done = result{c, w.now}, e.done.With(c.Key.N)
 		if c.State == Failed {
 			e.failed = e.failed.With(c.Key.N)
@@ -237,6 +247,15 @@ func (w *world) commit(k *keeper, c Commit) Outcome {
 		w.changed(c.Key.Series())
 	}
 	return Decided
+}
+
+func (w *world) control(id PassID, change func(*Facts)) {
+	f := w.controls[id]
+	change(&f)
+	w.controls[id] = f
+	for _, stream := range w.streams {
+		w.changed(frame.Series{Run: id.Run, Pass: id.Name, Stream: stream})
+	}
 }
 
 func (p *process) heartbeat() Heartbeat {

@@ -1,0 +1,182 @@
+package dispatch
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// stallAfter is how long a pass may go without a result before a keeper says that it is stalled.
+const stallAfter = 5 * time.Second
+
+// A pass is what a keeper knows of a pass while there is work in it.
+type pass struct {
+	id       PassID
+	program  string
+	build    string // see Facts.ProgramID
+	streams []string // today's, and any other in which it has had work
+	priority priority
+	touched  time.Time // when its facts last changed
+	moved    time.Time // when it last got a result, at any keeper
+
+	backlog []*series // those with frames that nobody has taken up
+	tasks   int
+	waiting []*task // those that need something of this keeper
+
+	slots    int       // those that its attempts fill
+	claiming int       // those that wait for its claims to come back, in this Step
+	claimed  time.Time // when it last had its share
+
+	running []*attempt // in order of start; some have ended
+	overdue []*attempt
+	took    workTimes
+	// hung says that attempts are overdue, and that no keeper has had a result since long before.
+	hung bool
+	// cutShort counts the times that its attempts were stopped before any had ever finished.
+	cutShort int
+
+	doubts  []*doubt
+	probes  uint64
+	starved time.Time // since when frames have wanted a slot, if they do
+	stalled string
+	failures
+}
+
+func (p *pass) prompt() bool { return p.id.Name == frame.Prompt }
+
+func (p *pass) busy() bool { return p.tasks > 0 || len(p.backlog) > 0 || len(p.held) > 0 }
+
+// takes reports whether the pass would take a result from a build of its program.
+func (p *pass) takes(build string) bool { return p.build == "" || p.build == build }
+
+// restrained reports whether a hung pass has its one fresh attempt, which would show that it works again.
+func (p *pass) restrained() bool { return p.hung && p.slots > len(p.overdue) }
+
+func comparePass(p *pass, id PassID) int {
+	return cmp.Or(cmp.Compare(p.id.Run, id.Run), cmp.Compare(p.id.Name, id.Name))
+}
+
+// pass finds a series' pass, or starts keeping track of it.
+func (t *Table) pass(s *series) *pass {
+	id := PassID{s.id.Run, s.id.Pass}
+	i, found := slices.BinarySearchFunc(t.passes, id, comparePass)
+	if !found {
+		p := &pass{id: id, program: s.facts.Program, build: s.facts.ProgramID, touched: t.now, moved: t.now}
+		p.streams, p.accepted = slices.Clip(t.config.Streams), s.facts.AcceptFailures
+		t.passes = slices.Insert(t.passes, i, p)
+	}
+	p := t.passes[i]
+	if _, today := t.streams[s.id.Stream]; !today && !slices.Contains(p.streams, s.id.Stream) {
+		p.streams = append(p.streams, s.id.Stream)
+	}
+	return p
+}
+
+func (t *Table) findPass(id PassID) *pass {
+	if i, found := slices.BinarySearchFunc(t.passes, id, comparePass); found {
+		return t.passes[i]
+	}
+	return nil
+}
+
+// updatePass applies to a pass what the new facts of one of its series say of all of it.
+func (t *Table) updatePass(p *pass, s *series, before Facts) {
+	p.touched = t.now
+	if before.Program != "" && s.facts.Done.Len() > before.Done.Len() {
+		p.moved, p.hung = t.now, false
+	}
+	if rebuilt := p.build != "" && p.build != s.facts.ProgramID; rebuilt || !s.facts.active() {
+		t.startAfresh(p)
+	}
+	p.build = s.facts.ProgramID
+	t.updateFailures(p, s)
+}
+
+// startAfresh forgets what is held against a pass's program, which has been stopped or replaced.
+func (t *Table) startAfresh(p *pass) {
+	for _, d := range p.doubts {
+		d.dropStrikes()
+		delete(d.worker.doubts, p)
+		if d.probe != nil && d.probe.running() {
+			t.revoke(d.probe)
+		}
+	}
+	p.doubts, p.hung, p.moved = nil, false, t.now
+	t.releaseAll(p)
+}
+
+// A priority says which passes get a free slot first, and whose attempts they may stop to get one.
+type priority uint8
+
+const (
+	// urgent is the prompt pass of the live run, and of one that was live a moment ago. The older goes
+	// first, because its frames are due first.
+	urgent priority = iota
+	// arrears is the prompt passes of older runs, the oldest first.
+	arrears
+	// background is later passes, and prompt passes that hang. They share what is left equally.
+	background
+)
+
+// prioritize puts the passes in the order in which they get slots.
+func (t *Table) prioritize() {
+	// A run that has ended keeps its place for most of the deadline. If its backlog is still
+	// not cleared, that is probably late already, and the live run can still be on time.
+	maps.DeleteFunc(t.lastLive, func(_ uint64, at time.Time) bool { return t.now.Sub(at) > t.config.Deadline*3/4 })
+	t.lastLive[t.seat.Live] = t.now
+	for _, p := range t.passes {
+		switch _, live := t.lastLive[p.id.Run]; {
+		case !p.prompt() || p.hung:
+			p.priority = background
+		case live:
+			p.priority = urgent
+		default:
+			p.priority = arrears
+		}
+	}
+	t.order = append(t.order[:0], t.passes...)
+	slices.SortStableFunc(t.order, func(a, b *pass) int { return cmp.Compare(a.priority, b.priority) })
+}
+
+// whyStalled says why a pass that has frames to process cannot go on, or is empty.
+func (t *Table) whyStalled(p *pass) string {
+	if !p.busy() {
+		p.moved, p.hung = t.now, false
+	}
+	switch quiet := t.since(p.moved); {
+	case t.counts.Workers == 0:
+		return "" // this keeper cannot tell
+	case t.failsOnMost(p):
+		return fmt.Sprintf("program %q fails on most frames, so its failures are held back; the last was: %s", p.program, p.lastFailure)
+	case p.hung:
+		return fmt.Sprintf("program %q hangs, or is very slow: it has finished no frame in over %s", p.program, t.hungAfter(p).Round(time.Second))
+	case quiet < stallAfter || slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(p) }):
+		return ""
+	}
+	if i := slices.IndexFunc(p.doubts, func(d *doubt) bool { return d.benched() && d.worker.runs(p) }); i >= 0 {
+		d := p.doubts[i]
+		return fmt.Sprintf("program %q fails on every worker; on %s: %s", p.program, d.worker.id.Node, d.lastErr)
+	}
+	if t.claimedElsewhere(p) {
+		return "" // another keeper has a worker for it
+	}
+	for _, w := range t.roster {
+		if build, installed := w.programs[p.program]; installed && w.slots > 0 {
+			return fmt.Sprintf("the pass keeps to build %s of program %q, which no worker has; %s has build %s", p.build, p.program, w.id.Node, build)
+		}
+	}
+	return fmt.Sprintf("no worker has program %q", p.program)
+}
+
+func (t *Table) claimedElsewhere(p *pass) bool {
+	for id, s := range t.series {
+		if (PassID{id.Run, id.Pass}) == p.id && !s.facts.Others.Minus(s.facts.Done).Empty() {
+			return true
+		}
+	}
+	return false
+}

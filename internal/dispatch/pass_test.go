@@ -1,0 +1,260 @@
+package dispatch
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+var firstRun = PassID{1, frame.Prompt}
+
+func (w *world) setLive(run uint64) {
+	for _, k := range w.keepers {
+		k.seat.Live = run
+	}
+}
+
+// detectSecondRun makes run 2 the live one, and closes a frame a second on each of its streams.
+func (w *world) detectSecondRun(seconds int) {
+	w.setLive(2)
+	for range seconds {
+		n := w.secondRun.End()
+		w.secondRun = frame.Span(0, n+1)
+		for _, stream := range w.streams {
+			w.closed[frame.Key{Run: 2, Stream: stream, N: n}] = w.now
+			w.changed(frame.Series{Run: 2, Pass: frame.Prompt, Stream: stream})
+		}
+		w.wait(time.Second)
+	}
+}
+
+// expectRunWithin demands that each of a run's frames got its prompt result so soon after its close.
+func (w *world) expectRunWithin(run uint64, limit time.Duration) {
+	w.Helper()
+	var worst time.Duration
+	missing := 0
+	for raw, closed := range w.closed {
+		if r, done := w.results[raw.InPass(frame.Prompt)]; raw.Run == run && done {
+			worst = max(worst, r.at.Sub(closed))
+		} else if raw.Run == run {
+			missing++
+		}
+	}
+	w.Logf("run %d: the worst wait is %s, and %d frames have no result", run, worst, missing)
+	if worst > limit || missing > 0 {
+		w.Errorf("want every result within %s", limit)
+	}
+}
+
+// expectStalled demands that some keeper gives this reason or, if it is empty, that none gives any.
+func (w *world) expectStalled(id PassID, reason string) {
+	w.Helper()
+	all := ""
+	for _, k := range w.keepers {
+		all += k.Stalled()[id]
+	}
+	if !strings.Contains(all, reason) || reason == "" && all != "" {
+		w.Errorf("stalled: %q, want %q", all, reason)
+	}
+}
+
+func (w *world) failed() (count int) {
+	for _, r := range w.results {
+		if r.State == Failed {
+			count++
+		}
+	}
+	return count
+}
+
+func (w *world) install(build string, workers ...*process) {
+	for _, p := range workers {
+		p.programs = map[string]string{"prompt": build}
+	}
+}
+
+func (w *world) hangWhen(hangs func(*process, frame.Key) bool) {
+	healthy := w.program
+	w.program = func(p *process, l Lease) (time.Duration, State) {
+		if hangs(p, l.Key) {
+			return forever, Finished
+		}
+		return healthy(p, l)
+	}
+}
+
+func TestTheLiveRunGoesBeforeAnOldRunsBacklog(t *testing.T) {
+	w := newWorld(t, 8, 1, 10) // the live run needs 16 of the 20 slots
+	w.emit(1000)
+	w.wait(5 * time.Second)
+	w.detectSecondRun(60)
+	w.wait(10 * time.Second)
+	w.expectRunWithin(2, 6*time.Second)
+	if old := len(w.results) - 8*60; old < 100 {
+		t.Errorf("the old run got only %d results from the spare slots", old)
+	}
+}
+
+func TestARunThatHasJustEndedKeepsItsDeadline(t *testing.T) {
+	w := newWorld(t, 8, 1, 10)
+	w.setLive(1)
+	for _, k := range w.keepers {
+		k.seat.Ledger = false
+	}
+	w.detect(50)
+	for _, k := range w.keepers {
+		k.seat.Ledger = true
+	}
+	w.detectSecondRun(120)
+	w.wait(time.Minute)
+	w.expectRunWithin(1, time.Minute)
+	w.expectRunWithin(2, time.Minute)
+}
+
+func TestAProgramThatHangsFromItsFirstFrameBlocksNoLaterRun(t *testing.T) {
+	for _, workers := range []int{1, 10} {
+		t.Run(fmt.Sprint(workers), func(t *testing.T) {
+			w := newWorld(t, 4, 1, workers)
+			w.program = logNormal(200*time.Millisecond, 0)
+			w.hangWhen(func(_ *process, key frame.Key) bool { return key.Run == 1 })
+			w.setLive(1)
+			w.detect(10)
+			w.detectSecondRun(120)
+			w.wait(20 * time.Second)
+			w.expectRunWithin(2, 20*time.Second)
+			w.expectStalled(firstRun, "hangs")
+			w.expectStalled(PassID{2, frame.Prompt}, "")
+		})
+	}
+}
+
+func TestAHangFromTheFirstFrameEndsWhenItsCauseDoes(t *testing.T) {
+	for name, limit := range map[string]time.Duration{"a new build": 20 * time.Second, "a database that is back": 2 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			w, hangs := newWorld(t, 2, 1, 2), true
+			w.hangWhen(func(*process, frame.Key) bool { return hangs })
+			w.emit(10)
+			w.wait(30 * time.Second)
+			if hangs = false; name == "a new build" {
+				w.install("v2", w.workers...)
+			}
+			w.settle(limit)
+			w.expectStalled(firstRun, "")
+		})
+	}
+}
+
+func TestAProgramThatIsSlowerThanTheDeadlineStillFinishes(t *testing.T) {
+	w := newWorld(t, 2, 1, 2)
+	w.program = logNormal(3*time.Minute, 0)
+	w.emit(2)
+	w.settle(20 * time.Minute)
+}
+
+func TestAHaltedPassGivesUpItsSlotsAndClaims(t *testing.T) {
+	w, hangs := newWorld(t, 2, 1, 2), true
+	w.hangWhen(func(*process, frame.Key) bool { return hangs })
+	w.emit(10)
+	w.wait(30 * time.Second)
+	w.control(firstRun, func(f *Facts) { f.Halted = "the pass is paused" })
+	w.wait(2 * time.Second)
+	for _, k := range w.keepers {
+		if _, why := k.Story(prompt("s000", 0)); k.Counts().Busy+len(k.series) > 0 || why != "the pass is paused" {
+			t.Errorf("%d series, %+v, waiting because %s", len(k.series), k.Counts(), why)
+		}
+	}
+	w.expectStalled(firstRun, "")
+	hangs = false
+	w.control(firstRun, func(f *Facts) { f.Halted = "" })
+	w.settle(20 * time.Second)
+}
+
+func TestAPassKeepsToOneBuild(t *testing.T) {
+	w := newWorld(t, 2, 1, 4)
+	w.program = logNormal(7*time.Second, 0)
+	w.emit(20)
+	w.wait(10 * time.Second)
+	w.install("v2", w.workers[1:]...)
+	for range 30 {
+		w.wait(time.Second)
+		w.expectStalled(firstRun, "") // one worker is left, at one of the keepers
+	}
+	w.install("v2", w.workers[0])
+	w.wait(10 * time.Second)
+	w.expectStalled(firstRun, `keeps to build v1 of program "prompt", which no worker has`)
+	w.expectWaste(len(w.workers))
+	for key, r := range w.results {
+		if r.ProgramID != "v1" {
+			t.Errorf("%s is from %s", key, r.ProgramID)
+		}
+	}
+	w.control(firstRun, func(f *Facts) { f.ProgramID = "v2" })
+	w.settle(time.Minute)
+}
+
+func TestTwoBuildsThatStartAtOnceLeaveOneInThePass(t *testing.T) {
+	w := newWorld(t, 4, 1, 4)
+	w.install("v2", w.workers[0], w.workers[2], w.workers[5], w.workers[7])
+	w.emit(5)
+	w.settle(time.Minute)
+}
+
+func TestFailuresAreHeldBackWhenMostNewFramesFail(t *testing.T) {
+	for name, remedy := range map[string]func(w *world, broken *bool){
+		"the cause goes away": func(_ *world, broken *bool) { *broken = false },
+		"a new build": func(w *world, broken *bool) {
+			*broken = false
+			w.install("v2", w.workers...)
+			w.control(firstRun, func(f *Facts) { f.ProgramID = "v2" })
+		},
+		"they are accepted": func(w *world, _ *bool) { w.control(firstRun, func(f *Facts) { f.AcceptFailures = true }) },
+	} {
+		for _, spared := range []uint32{0, 5} { // none, or one in five
+			t.Run(fmt.Sprint(name, "/", spared), func(t *testing.T) {
+				w, broken := drillWorld(t), true
+				w.failWhen(Failed, func(_ *process, key frame.Key) bool {
+					return broken && key.N >= 10 && (spared == 0 || key.N%spared != 0)
+				})
+				w.detect(60)
+				w.wait(30 * time.Second)
+				early := w.failed()
+				t.Logf("%d failures of %d frames were committed, in %d attempts", early, len(w.closed), len(w.starts))
+				if early > 2*freeFailures {
+					t.Error("that is too many")
+				}
+				w.expectStalled(firstRun, "held back; the last was: it broke")
+				remedy(w, &broken)
+				w.wait(3 * time.Minute)
+				if len(w.results) != len(w.closed) || !broken && w.failed() != early {
+					t.Errorf("%d results of %d, with %d failures", len(w.results), len(w.closed), w.failed())
+				}
+				w.expectStalled(firstRun, "")
+			})
+		}
+	}
+}
+
+func TestFailuresOfAMinorityOfFramesNeedNobody(t *testing.T) {
+	for name, bad := range map[string]func(frame.Key) bool{
+		"one stream":         func(key frame.Key) bool { return key.Stream == "s001" },
+		"every third number": func(key frame.Key) bool { return key.N%3 == 0 },
+		"a short burst":      func(key frame.Key) bool { return 10 <= key.N && key.N < 14 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := drillWorld(t)
+			w.failWhen(Failed, func(_ *process, key frame.Key) bool { return bad(key) })
+			w.detect(30)
+			var failing []frame.Key
+			for raw := range w.closed {
+				if bad(raw) {
+					failing = append(failing, raw.InPass(frame.Prompt))
+				}
+			}
+			w.settle(time.Minute, failing...)
+			w.expectRunWithin(1, time.Minute)
+		})
+	}
+}
