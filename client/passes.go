@@ -41,13 +41,52 @@ func (c *Client) Pass(ctx context.Context, run uint64, pass string) (Pass, error
 	return get[Pass](ctx, c, path)
 }
 
+// PausePass stops a pass's attempts. Once it has returned, the pass gets no result until ResumePass.
+func (c *Client) PausePass(ctx context.Context, run uint64, pass string) (Pass, error) {
+	return c.control(ctx, run, pass, "pause", nil)
+}
+
+// ResumePass lets a paused pass go on. For a cancelled one it is a 409.
+func (c *Client) ResumePass(ctx context.Context, run uint64, pass string) (Pass, error) {
+	return c.control(ctx, run, pass, "resume", nil)
+}
+
+// CancelPass stops a pass for good, unless it is complete. Its results stay.
+func (c *Client) CancelPass(ctx context.Context, run uint64, pass string) (Pass, error) {
+	return c.control(ctx, run, pass, "cancel", nil)
+}
+
+// AcceptFailures has a pass's failures committed even if most of its frames fail.
+func (c *Client) AcceptFailures(ctx context.Context, run uint64, pass string) (Pass, error) {
+	return c.control(ctx, run, pass, "accept-failures", nil)
+}
+
+// AcceptParameters lets a prompt pass with a Conflict go on as it began.
+func (c *Client) AcceptParameters(ctx context.Context, run uint64, pass string) (Pass, error) {
+	return c.control(ctx, run, pass, "accept-parameters", nil)
+}
+
+// SwitchBuild has the rest of a pass processed by another of its Builds.
+func (c *Client) SwitchBuild(ctx context.Context, run uint64, pass, programID string) (Pass, error) {
+	return c.control(ctx, run, pass, "switch-build", BuildSwitch{programID})
+}
+
+func (c *Client) control(ctx context.Context, run uint64, pass, action string, body any) (after Pass, _ error) {
+	path, err := passPath(run, pass)
+	if err != nil {
+		return after, err
+	}
+	err = c.call(ctx, http.MethodPost, path+"/"+action, body, &after)
+	return after, err
+}
+
 // Results yields the results committed so far, each once, behind the one whose
 // Cursor is `after`, or from the first if that is empty. An error is yielded last.
 func (c *Client) Results(ctx context.Context, run uint64, pass, after string) iter.Seq2[Result, error] {
 	return c.results(ctx, run, pass, after, false)
 }
 
-// Follow is Results, and goes on with each new result until the pass is complete.
+// Follow is Results, and goes on with each new result until the pass is complete or cancelled.
 // When its keeper fails it resumes at another, and neither skips nor repeats one.
 func (c *Client) Follow(ctx context.Context, run uint64, pass, after string) iter.Seq2[Result, error] {
 	return c.results(ctx, run, pass, after, true)
@@ -73,7 +112,7 @@ func (c *Client) results(ctx context.Context, run uint64, pass, after string, fo
 			if follow {
 				query.Set("follow", "true")
 			}
-			// A keeper ends a followed listing in good order only when the pass is complete.
+			// A keeper ends a followed listing in good order only when the pass is over.
 			return lines(ctx, c, k.url+path+"/results?"+query.Encode(), &b, func(r Result) bool {
 				cursor = r.Cursor
 				return yield(r, nil)

@@ -45,7 +45,9 @@ func (c *Client) Catalog(ctx context.Context, run uint64) (Catalog, error) {
 	return get[Catalog](ctx, c, runPath(run)+"/catalog")
 }
 
-// StartRun opens a run, and fixes its prompt pass's parameters.
+// StartRun opens a run, and fixes its prompt pass's program and parameters. It is a 409 if that
+// pass has begun otherwise. It succeeds without the ledger too, but the pass is then Waiting, and
+// stalls with a Conflict if it turns out to have begun otherwise.
 func (c *Client) StartRun(ctx context.Context, run uint64, spec RunSpec) error {
 	return c.call(ctx, http.MethodPut, runPath(run), spec, nil)
 }

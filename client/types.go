@@ -118,6 +118,13 @@ type Pass struct {
 	Run  uint64 `json:"run"`
 	Name string `json:"name"`
 	PassSpec
+	State string `json:"state"`
+	// ProgramID is the build of the program that the pass keeps to: that of its first result, unless it was switched.
+	ProgramID string `json:"program_id,omitempty"`
+	// Builds counts the workers' slots by the build of the program that they have, while the pass is not Over.
+	Builds map[string]int `json:"builds,omitempty"`
+	// AcceptFailures says that failures are committed even if most frames fail.
+	AcceptFailures bool `json:"accept_failures,omitempty"`
 	// Frames that should get a result are Due: those known so far, less the lost.
 	Due         int `json:"due"`
 	Done        int `json:"done"`
@@ -128,13 +135,35 @@ type Pass struct {
 	Complete bool `json:"complete"`
 	// Stalled, if set, says why the pass cannot go on.
 	Stalled string `json:"stalled,omitempty"`
+	// Conflict says that a prompt pass is stalled because it began otherwise than its run was opened.
+	Conflict bool `json:"conflict,omitempty"`
+	// Waiting, if set, says why a prompt pass has not begun. Its program and parameters are not yet final.
+	Waiting string `json:"waiting,omitempty"`
+}
+
+// The states of a Pass.
+const (
+	Running   = "running"
+	Paused    = "paused"
+	Stalled   = "stalled"
+	Cancelled = "cancelled"
+	Complete  = "complete"
+)
+
+// Over reports whether the pass is complete or cancelled, and so will get no more results.
+func (p Pass) Over() bool { return p.Complete || p.State == Cancelled }
+
+// A BuildSwitch names the build that is to process the rest of a pass.
+type BuildSwitch struct {
+	ProgramID string `json:"program_id"`
 }
 
 // A RunSpec opens a run.
 type RunSpec struct {
 	// Period is the time between a stream's frames, such as "1s".
 	Period string `json:"period"`
-	// Parameters are the prompt pass's.
+	// Program and Parameters are the prompt pass's.
+	Program    string            `json:"program,omitempty"`
 	Parameters map[string]string `json:"parameters,omitempty"`
 }
 

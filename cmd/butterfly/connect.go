@@ -112,6 +112,9 @@ func parseParameters(pairs []string) (map[string]string, error) {
 		if !ok || name == "" {
 			return nil, exitError{exitUsage, fmt.Errorf("parameter %q is not NAME=VALUE", pair)}
 		}
+		if _, twice := parameters[name]; twice {
+			return nil, exitError{exitUsage, fmt.Errorf("parameter %q is given twice", name)}
+		}
 		parameters[name] = value
 	}
 	return parameters, nil

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -18,7 +19,7 @@ func init() {
 		Long: `Begin another pass over a run, or over some of its frames, under the name PASS.
 
 Its program and parameters are fixed from now on. It uses only the workers that
-prompt passes leave idle.`,
+prompt passes leave idle. "butterfly pass" pauses or cancels it.`,
 		Args: cobra.ExactArgs(2),
 	}
 	var spec client.PassSpec
@@ -39,8 +40,20 @@ prompt passes leave idle.`,
 				spec.Frames = append(spec.Frames, client.Range(r))
 			}
 		}
+		// An empty list would mean all, and most likely comes from a variable that was not set.
+		if cmd.Flags().Changed("frames") && len(spec.Frames) == 0 || cmd.Flags().Changed("streams") && len(spec.Streams) == 0 {
+			return exitError{exitUsage, errors.New("--frames or --streams is empty; leave it out to process them all")}
+		}
 		if err := s.client.BeginPass(ctx, run, args[0], spec); err != nil {
 			return err
+		}
+		// The pass may have been begun before. If this cannot be found out, it has still begun.
+		pass, _ := s.client.Pass(ctx, run, args[0])
+		if pass.State == client.Cancelled {
+			return exitError{exitRefused, fmt.Errorf("pass %s of run %d was cancelled: choose a new name", args[0], run)}
+		}
+		if note := passNote(pass); note != "" {
+			fmt.Fprintln(s.notes, note)
 		}
 		return s.print(map[string]any{"run": run, "pass": args[0]}, func(w io.Writer) {
 			fmt.Fprintf(w, "Pass %s has begun. To wait for it: butterfly wait %d --pass %[1]s\n", args[0], run)

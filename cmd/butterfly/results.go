@@ -21,7 +21,7 @@ resumes the listing behind that result.`,
 		Args: cobra.ExactArgs(1),
 	}
 	pass := cmd.Flags().String("pass", client.Prompt, "the pass")
-	follow := cmd.Flags().BoolP("follow", "f", false, "go on until the pass is complete")
+	follow := cmd.Flags().BoolP("follow", "f", false, "go on until the pass is complete; exit 3 if it is cancelled")
 	after := cmd.Flags().String("after", "", "resume behind the result with this `cursor`")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
 		results, cursor := s.client.Results, *after
@@ -46,6 +46,17 @@ resumes the listing behind that result.`,
 				return err
 			}
 			cursor = r.Cursor
+		}
+		// A listing cannot say that its run does not exist, that it ended early, or that it is not to be trusted.
+		state, err := s.client.Pass(ctx, run, *pass)
+		if err != nil {
+			return err
+		}
+		if *follow && state.State == client.Cancelled {
+			return errCancelled(state)
+		}
+		if note := passNote(state); note != "" {
+			fmt.Fprintln(s.notes, note)
 		}
 		return nil
 	}))

@@ -25,16 +25,22 @@ func init() {
 }
 
 func runStartCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "start RUN", Short: "Open a run, and fix its prompt pass's parameters", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "start RUN", Short: "Open a run, and fix its prompt pass's program and parameters", Args: cobra.ExactArgs(1)}
 	period := cmd.Flags().Duration("period", time.Second, "the time between a stream's frames")
+	program := cmd.Flags().String("program", "", "one of the cluster file's programs (default prompt)")
 	pairs := cmd.Flags().StringArray("param", nil, "a `NAME=VALUE` for the program; may be repeated")
 	return onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
 		parameters, err := parseParameters(*pairs)
 		if err != nil {
 			return err
 		}
-		if err := s.client.StartRun(ctx, run, client.RunSpec{Period: period.String(), Parameters: parameters}); err != nil {
+		if err := s.client.StartRun(ctx, run, client.RunSpec{Period: period.String(), Program: *program, Parameters: parameters}); err != nil {
 			return err
+		}
+		// Run, unlike Pass, is answered without the ledger.
+		if opened, err := s.client.Run(ctx, run); err == nil && slices.ContainsFunc(opened.Passes, func(p client.Pass) bool { return p.Waiting != "" }) {
+			fmt.Fprintf(s.notes, "Warning: the ledger has not confirmed the prompt pass's program and parameters. If the pass turns out\n"+
+				"to have begun otherwise, it will stall. Check later, with: butterfly pass show %d prompt\n", run)
 		}
 		return s.printRunState(run, "open")
 	})
@@ -169,8 +175,13 @@ func passProgress(p client.Pass) string {
 	if p.Failed > 0 {
 		text += fmt.Sprintf(" (%d failed)", p.Failed)
 	}
-	if p.Stalled != "" {
-		text += " STALLED"
+	switch {
+	case p.State == client.Stalled, p.State == client.Paused:
+		text += " " + strings.ToUpper(p.State)
+	case p.State == client.Cancelled:
+		text += " cancelled"
+	case p.Waiting != "":
+		text += " not begun"
 	}
 	return text
 }

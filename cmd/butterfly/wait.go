@@ -20,7 +20,8 @@ func init() {
 		Use:   "wait RUN",
 		Short: "Wait until a pass is complete",
 		Long: `Wait until a pass is complete: the run has ended, and every frame has a result or
-a loss record. Then exit 0, even if some of those results are failures.`,
+a loss record. Then exit 0, even if some of those results are failures. If the pass is
+cancelled, exit 3.`,
 		Args: cobra.ExactArgs(1),
 	}
 	name := cmd.Flags().String("pass", client.Prompt, "the pass")
@@ -56,9 +57,11 @@ func (s *session) waitFor(ctx context.Context, run uint64, name string) (last cl
 			return last, err
 		case pass.Complete:
 			return pass, nil
-		case pass.Stalled != "" && last.Stalled == "":
+		case pass.State == client.Cancelled:
+			return pass, errCancelled(pass)
+		case passNote(pass) != "" && pass.State != last.State:
 			progress.close()
-			fmt.Fprintln(s.notes, "The pass is stalled:", pass.Stalled)
+			fmt.Fprintln(s.notes, passNote(pass))
 			progress = newBar(s.notes, "results", 0, counting())
 		}
 		last = pass

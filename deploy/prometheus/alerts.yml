@@ -137,8 +137,15 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: 'No worker can process some pass'
+          summary: 'Some pass cannot go on'
           runbook: docs/runbook.md#passstalled
+      - alert: PromptPassStalled
+        expr: max(butterfly_keeper_stalled_prompt_passes) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: 'A prompt pass cannot go on until someone acts'
+          runbook: docs/runbook.md#promptpassstalled
       - alert: OutputsLost
         expr: max(butterfly_keeper_lost_outputs - butterfly_keeper_lost_outputs offset 1h) > 0
         for: 5m

@@ -137,6 +137,18 @@ tests:
           - {labels: '{alertname="ResultsFallingBehind"}', value: 1}
           - {labels: '{alertname="ResultsLate"}', value: 1}
 
+  - name: The prompt program begins to fail on every new frame, and is mended
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_keeper_stalled_prompt_passes{node="r"}', values: '0 1x3 0x5'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="PromptPassStalled"}', value: 1}
+      - expr: *firing
+        eval_time: 7m
+
   - name: The ledger loses its majority, and returns without some writes
     interval: 1m
     input_series:

@@ -32,7 +32,7 @@ const (
 // failures is the part of a pass that decides whether its failures are committed.
 type failures struct {
 	accepted   bool             // see Facts.AcceptFailures
-	facts    map[string]Facts // every stream's latest, from the first failure on
+	facts      map[string]Facts // every stream's latest, from the first failure on
 	committing int              // failures that were let through, and have no result yet
 
 	held        []*series // those with held frames

@@ -17,8 +17,8 @@ const stallAfter = 5 * time.Second
 type pass struct {
 	id       PassID
 	program  string
-	build    string // see Facts.ProgramID
-	streams []string // today's, and any other in which it has had work
+	build    string   // see Facts.ProgramID
+	streams  []string // today's, and any other in which it has had work
 	priority priority
 	touched  time.Time // when its facts last changed
 	moved    time.Time // when it last got a result, at any keeper

@@ -44,6 +44,17 @@ func (t *Table) Stalled() map[PassID]string {
 	return stalled
 }
 
+// Builds counts the workers' slots by their build of a program.
+func (t *Table) Builds(program string) map[string]int {
+	builds := map[string]int{}
+	for _, w := range t.roster {
+		if build, installed := w.programs[program]; installed && w.slots > 0 {
+			builds[build] += w.slots
+		}
+	}
+	return builds
+}
+
 // A Try is an attempt, for people to read.
 type Try struct {
 	Attempt string

@@ -108,6 +108,12 @@ func (f facts) processing() client.Verdict {
 		p := r.Passes[slices.IndexFunc(r.Passes, stalled)]
 		d.raise(client.Warning, "A pass is stalled", "Pass %s of run %d is stalled: %s.", p.Name, r.Run, clause(p.Stalled))
 	}
+	for _, r := range first(f.status.Runs, func(r client.Run) bool { return slices.ContainsFunc(r.Passes, pausedPrompt) }) {
+		d.raise(client.Warning, "A prompt pass is paused", "Its frames get no results until `butterfly pass resume %d prompt`.", r.Run)
+	}
+	for _, r := range first(f.status.Runs, func(r client.Run) bool { return r.Opened.IsZero() && slices.ContainsFunc(r.Passes, waiting) }) {
+		d.raise(client.Warning, "A run has not been opened", "Run %d has frames, whose processing waits for `butterfly run start %[1]d`.", r.Run)
+	}
 	if f.total.Failed > 0 {
 		d.say("The %s program has failed on %s.", frame.Prompt, count(f.total.Failed, "frame"))
 	}
@@ -118,6 +124,9 @@ func (f facts) processing() client.Verdict {
 }
 
 func stalled(p client.Pass) bool { return p.Stalled != "" }
+func waiting(p client.Pass) bool { return p.Waiting != "" }
+
+func pausedPrompt(p client.Pass) bool { return p.Name == frame.Prompt && p.State == client.Paused }
 
 func (f facts) workers(d *draft) {
 	if f.status.Workers[f.Sites[0].Name].Slots+f.status.Workers[f.Sites[1].Name].Slots == 0 && f.Unprocessed > 0 {

@@ -41,7 +41,7 @@ func (k *keeper) checkDeletion(run client.Run, force bool) error {
 	k.mu.Lock()
 	receiving := k.view.Receiving(run.Run, time.Now())
 	k.mu.Unlock()
-	incomplete := slices.IndexFunc(run.Passes, func(p client.Pass) bool { return !p.Complete })
+	incomplete := slices.IndexFunc(run.Passes, func(p client.Pass) bool { return !p.Over() })
 	switch {
 	case receiving:
 		return wire.Errorf(http.StatusConflict, "run %d is open, and is receiving frames", run.Run)
@@ -52,7 +52,7 @@ func (k *keeper) checkDeletion(run client.Run, force bool) error {
 	case run.BeyondEnd > 0:
 		return wire.Errorf(http.StatusConflict, "run %d has %d frames beyond its end, which have not been processed or exported", run.Run, run.BeyondEnd)
 	case incomplete >= 0:
-		return wire.Errorf(http.StatusConflict, "pass %s over run %d is not complete", run.Passes[incomplete].Name, run.Run)
+		return wire.Errorf(http.StatusConflict, "pass %s over run %d is not complete: wait for it, or cancel it", run.Passes[incomplete].Name, run.Run)
 	}
 	return nil
 }

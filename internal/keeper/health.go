@@ -61,7 +61,7 @@ func (k *keeper) sample() health.Sample {
 	s := health.Sample{Status: k.status()}
 	for i, run := range s.Status.Runs {
 		// With a store away, every run that it has a part of is in the status, for its debt alone.
-		if i < recentRuns || !run.Settled || slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return p.Name == frame.Prompt && !p.Complete }) {
+		if i < recentRuns || !run.Settled || slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return p.Name == frame.Prompt && !p.Over() }) {
 			s.Streams = append(s.Streams, k.sampleRun(run.Run)...)
 		}
 		if len(s.Waits) == 0 {
@@ -74,7 +74,7 @@ func (k *keeper) sample() health.Sample {
 }
 
 func (k *keeper) sampleRun(run uint64) (streams []health.Stream) {
-	loaded := k.book.Loaded()
+	awaited := k.book.Loaded() && !k.book.Control(run, frame.Prompt).Cancelled
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	opening, _ := k.view.Run(run)
@@ -89,7 +89,7 @@ func (k *keeper) sampleRun(run uint64) (streams []health.Stream) {
 		if opening.Opened != 0 {
 			s.Age = clock.Now().Sub(time.UnixMilli(opening.Opened))
 		}
-		if loaded {
+		if awaited {
 			done, _ := k.book.Done(name.InPass(frame.Prompt))
 			s.Unprocessed = record.Seen.Minus(summary.Lost).Minus(done)
 		}

@@ -53,6 +53,7 @@ type keeper struct {
 	keepers      atomic.Pointer[[]*cluster.Node] // those of the site that are up; changed under mu
 	outputLosses atomic.Pointer[[]uint64]        // the view's, so that listing results seldom needs mu
 	restorals    atomic.Uint64                   // the view's, likewise
+	runNotes     atomic.Pointer[runNotes]
 	announced    atomic.Pointer[map[*cluster.Node]announcement]
 
 	checkup checkup
@@ -92,6 +93,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	}
 	k.keepers.Store(&[]*cluster.Node{n.Self})
 	k.outputLosses.Store(new([]uint64))
+	k.runNotes.Store(&runNotes{})
 	var err error
 	if k.book, err = open(n, archive{k}, k.resultsChanged); err != nil {
 		return err
@@ -119,7 +121,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 			k.tasks.Go(func() { protocol.Follow(ctx, n.Client, peer, func(boot uint64) { k.peerIs(peer, boot != 0) }) })
 		}
 	}
-	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.tendRuns, k.announce, k.checkHealth, k.watchMembers} {
+	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.tendRuns, k.noteRuns, k.announce, k.checkHealth, k.watchMembers} {
 		k.tasks.Go(func() { loop(ctx) })
 	}
 	defer k.tasks.Wait()

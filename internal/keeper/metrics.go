@@ -50,6 +50,20 @@ func (k *keeper) countRepair(t repair.Task, err error) {
 	}
 }
 
+func (k *keeper) stalledPromptPasses(runs []client.Run) (count int) {
+	if !k.book.Loaded() {
+		return 0 // every pass would count, and the ledger has alerts of its own
+	}
+	for _, run := range runs {
+		for _, p := range run.Passes {
+			if p.Name == client.Prompt && p.State == client.Stalled {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // judgement is the keeper's health as metrics. A keeper that is catching up
 // reports none of it, since a stale figure would pass for a true one.
 type judgement struct{ *keeper }
@@ -82,6 +96,7 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 	gauge("oldest_unprocessed_seconds", "Age of the oldest frame without a prompt result.", h.OldestUnprocessedSeconds, nil)
 	gauge("unprocessed_frames", "Frames without a prompt result.", float64(h.Unprocessed), nil)
 	gauge("deadline_seconds", "How long after its close a frame's prompt result is due.", h.DeadlineSeconds, nil)
+	gauge("stalled_prompt_passes", "Prompt passes that cannot go on until someone acts.", float64(j.stalledPromptPasses(status.Runs)), nil)
 	gauge("lost_outputs", "Committed outputs of which every copy is gone.", float64(total.OutputsLost), nil)
 
 	for _, s := range h.Sites {

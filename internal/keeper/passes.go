@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,8 +14,10 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/leasing"
 	"github.com/halcyon-daq/butterfly/internal/results"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -47,7 +50,7 @@ func checkParameters(parameters map[string]string) error {
 func (k *keeper) passes(run uint64) []results.Pass {
 	passes := k.book.Passes(run)
 	if !slices.ContainsFunc(passes, func(p results.Pass) bool { return p.Name == frame.Prompt }) {
-		passes = append([]results.Pass{{Run: run, Name: frame.Prompt, Program: frame.Prompt}}, passes...)
+		passes = append([]results.Pass{{Run: run, Name: frame.Prompt}}, passes...)
 	}
 	return passes
 }
@@ -55,8 +58,12 @@ func (k *keeper) passes(run uint64) []results.Pass {
 // progress counts a pass's results against the catalog. The caller holds mu.
 func (k *keeper) progress(p results.Pass) client.Pass {
 	record, _ := k.view.Run(p.Run)
+	control, waiting := k.book.Control(p.Run, p.Name), ""
+	if _, begun := k.book.Pass(p.Run, p.Name); !begun {
+		p, waiting = promptOf(p.Run, record), k.whyNotBegun(record)
+	}
 	pass := client.Pass{
-		Run: p.Run, Name: p.Name, Complete: record.Ended,
+		Run: p.Run, Name: p.Name, ProgramID: control.ProgramID, AcceptFailures: control.AcceptFailures,
 		PassSpec: client.PassSpec{Program: p.Program, Parameters: p.Parameters, Streams: p.Streams},
 	}
 	for _, r := range p.Frames {
@@ -73,7 +80,40 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 		pass.Lost += lost.Len()
 		pass.OutputsLost += k.view.Summary(name.InPass(p.Name)).Lost.Len()
 	}
-	pass.Complete = pass.Complete && pass.Done == pass.Due
+	conflict := ""
+	if p.Name == frame.Prompt {
+		conflict = k.conflict(p.Run, record)
+	}
+	switch {
+	case control.Cancelled:
+		pass.State = client.Cancelled
+	case conflict != "": // even if it has all its results, since they may all be wrong
+		pass.State, pass.Stalled, pass.Conflict = client.Stalled, conflict, true
+	case record.Ended && pass.Done == pass.Due:
+		pass.State, pass.Complete = client.Complete, true
+	case control.Paused:
+		pass.State, pass.Waiting = client.Paused, waiting
+	default:
+		pass.State, pass.Waiting = client.Running, waiting
+	}
+	return pass
+}
+
+func (k *keeper) whyNotBegun(record catalog.RunRecord) string {
+	if record.Opened != 0 {
+		return "the ledger has not confirmed its program and parameters"
+	}
+	return fmt.Sprintf("nobody has opened the run, so it begins without parameters %s after the first frame", leasing.OpenWait(k.Config))
+}
+
+// withWorkers adds to a pass's progress what keepers have announced of their workers.
+func (k *keeper) withWorkers(pass client.Pass) client.Pass {
+	if !pass.Over() {
+		pass.Builds = k.programBuilds(pass.Program)
+	}
+	if why := k.stalled(pass.Run, pass.Name); why != "" && pass.State == client.Running {
+		pass.State, pass.Stalled = client.Stalled, why
+	}
 	return pass
 }
 
@@ -99,7 +139,7 @@ func (k *keeper) getPass(w http.ResponseWriter, _ *http.Request, t target) error
 
 func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) error {
 	var spec client.PassSpec
-	if err := wire.ReadJSON(r, &spec); err != nil {
+	if err := readSpec(r, &spec); err != nil {
 		return err
 	}
 	wanted, err := k.parsePass(t, spec)
@@ -110,21 +150,56 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 	if err := await(r.Context(), func() error { _, err := k.summary(t.Run); return err }); err != nil {
 		return err
 	}
+	if err := k.checkAgainstRun(wanted); err != nil {
+		return err
+	}
 	begun, fresh, err := k.book.Begin(r.Context(), wanted)
 	if err != nil {
 		return wire.Errorf(http.StatusServiceUnavailable, "the ledger could not begin the pass: %v", err)
 	}
-	if begun.Program != wanted.Program || !maps.Equal(begun.Parameters, wanted.Parameters) ||
-		!slices.Equal(begun.Streams, wanted.Streams) || !begun.Frames.Equal(wanted.Frames) {
+	if !sameSpec(begun, wanted) {
 		return wire.Errorf(http.StatusConflict, "pass %s over run %d began with another program, parameters or frames: choose a new name", t.Pass, t.Run)
 	}
 	k.mu.Lock()
 	pass := k.progress(begun)
 	k.mu.Unlock()
+	pass = k.withWorkers(pass)
 	if fresh {
 		return wire.WriteJSON(w, http.StatusCreated, pass)
 	}
 	return wire.WriteJSON(w, http.StatusOK, pass)
+}
+
+func sameSpec(a, b results.Pass) bool {
+	return a.Program == b.Program && maps.Equal(a.Parameters, b.Parameters) && slices.Equal(a.Streams, b.Streams) && a.Frames.Equal(b.Frames)
+}
+
+// readSpec is wire.ReadJSON for a body in which every key matters. One that
+// is mistyped or not supported would otherwise change the results unnoticed.
+func readSpec(r *http.Request, spec any) error {
+	var text json.RawMessage
+	if err := wire.ReadJSON(r, &text); err != nil || len(text) == 0 {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(spec); err != nil {
+		return wire.Errorf(http.StatusBadRequest, "the body has a key or a value that is not supported: %.200s", err.Error())
+	}
+	return nil
+}
+
+// checkAgainstRun refuses a pass that cannot be what was meant, given its run.
+func (k *keeper) checkAgainstRun(p results.Pass) error {
+	record := k.runRecord(p.Run)
+	if opened := promptOf(p.Run, record); p.Name == frame.Prompt && record.Opened != 0 && !sameSpec(p, opened) {
+		return wire.Errorf(http.StatusConflict, "run %d was opened with %s for its prompt pass: choose a new name", p.Run, describe(opened))
+	}
+	_, begun := k.book.Pass(p.Run, p.Name)
+	if !begun && record.Ended && !p.Frames.Empty() && p.Frames[0].From >= record.Frames {
+		return wire.Errorf(http.StatusBadRequest, "run %d has %d frames a stream, and so none of %.80s", p.Run, record.Frames, p.Frames)
+	}
+	return nil
 }
 
 func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error) {
@@ -132,10 +207,12 @@ func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error)
 	if p.Program == "" {
 		p.Program = frame.Prompt
 	}
-	if t.Pass == frame.Prompt {
-		return p, wire.Errorf(http.StatusConflict, "the prompt pass begins by itself, with the parameters that its run was opened with")
+	if t.Pass == frame.Prompt && len(spec.Streams)+len(spec.Frames) > 0 {
+		return p, wire.Errorf(http.StatusBadRequest, "the prompt pass covers the whole run: give a pass over a part of it another name")
 	}
-	if _, known := k.Config.Programs[p.Program]; !known {
+	// A cluster with no prompt program can still take runs.
+	bare := t.Pass == frame.Prompt && spec.Program == ""
+	if _, known := k.Config.Programs[p.Program]; !known && !bare {
 		return p, wire.Errorf(http.StatusBadRequest, "%.80q is not one of the cluster's programs: %v", p.Program, slices.Sorted(maps.Keys(k.Config.Programs)))
 	}
 	streams := k.streamsOf(t.Run)
@@ -175,7 +252,7 @@ func (k *keeper) publicResult(r results.Result) client.Result {
 	return result
 }
 
-// listResults writes a line for each result. With follow, it goes on until the pass is complete.
+// listResults writes a line for each result. With follow, it goes on until the pass is over.
 func (k *keeper) listResults(w http.ResponseWriter, r *http.Request, t target) error {
 	if _, err := k.pass(t); err != nil && t.Pass != frame.Prompt {
 		return err
@@ -194,8 +271,8 @@ func (k *keeper) listResults(w http.ResponseWriter, r *http.Request, t target) e
 	})
 	err := l.list(ctx, true)
 	stop()
-	if tending.Wait(); !l.complete {
-		return errors.Join(err, r.Context().Err()) // an orderly end would say that the pass is complete
+	if tending.Wait(); !l.over {
+		return errors.Join(err, r.Context().Err()) // an orderly end would say that the pass is over
 	}
 	return l.list(r.Context(), false)
 }
@@ -203,9 +280,9 @@ func (k *keeper) listResults(w http.ResponseWriter, r *http.Request, t target) e
 // A listing is results on their way to one reader.
 type listing struct {
 	*keeper
-	target   target
-	cursor   string
-	complete bool
+	target target
+	cursor string
+	over   bool
 
 	writing sync.Mutex
 	w       http.ResponseWriter
@@ -231,14 +308,14 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 	return nil
 }
 
-// tend flushes a followed listing until its pass is complete or its reader has gone.
+// tend flushes a followed listing until its pass is over or its reader has gone.
 func (l *listing) tend(ctx context.Context) {
 	var checked time.Time
-	for ok := true; ok && !l.complete; ok = clock.Sleep(ctx, flushEvery) {
+	for ok := true; ok && !l.over; ok = clock.Sleep(ctx, flushEvery) {
 		due := time.Since(checked) > keepAlive
 		if due {
 			pass, _ := l.pass(l.target)
-			l.complete, checked = pass.Complete, time.Now()
+			l.over, checked = pass.Over(), time.Now()
 		}
 		if l.flush(due) != nil {
 			return

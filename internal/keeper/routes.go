@@ -38,6 +38,9 @@ func (k *keeper) route() {
 	k.handle("GET "+run+one, auth.Read, k.viewReady, k.redirect)
 	k.handle("GET "+run+one+"/story", auth.Read, k.viewReady, k.vouched(k.getStory))
 	k.handle("PUT "+pass, auth.Process, k.ready, k.beginPass)
+	for name := range actions {
+		k.handle("POST "+pass+"/"+name, auth.Process, k.ready, k.controlPass(name))
+	}
 	k.handle("GET "+pass, auth.Read, k.ready, k.getPass)
 	k.handle("GET "+pass+"/results", auth.Read, k.ready, k.listResults)
 	k.handle("GET "+pass+one, auth.Read, k.ready, k.redirect)

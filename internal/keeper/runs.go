@@ -3,7 +3,6 @@ package keeper
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -73,14 +72,15 @@ func (k *keeper) streamsOf(run uint64) (streams []string) {
 
 func (k *keeper) openRun(w http.ResponseWriter, r *http.Request, t target) error {
 	var spec client.RunSpec
-	if err := wire.ReadJSON(r, &spec); err != nil {
+	if err := readSpec(r, &spec); err != nil {
 		return err
 	}
 	period, err := time.ParseDuration(spec.Period)
 	if err != nil || period <= 0 {
 		return wire.Errorf(http.StatusBadRequest, `"period" must be a duration such as "1s", not %.40q`, spec.Period)
 	}
-	if err := checkParameters(spec.Parameters); err != nil {
+	prompt, err := k.parsePass(target{Run: t.Run, Pass: frame.Prompt}, client.PassSpec{Program: spec.Program, Parameters: spec.Parameters})
+	if err != nil {
 		return err
 	}
 	record, status := k.begunRecord(t.Run), http.StatusOK
@@ -89,11 +89,19 @@ func (k *keeper) openRun(w http.ResponseWriter, r *http.Request, t target) error
 	}
 	if record.Opened == 0 {
 		record.Sequence = k.nextSequence() // a stray frame may have begun it long ago
-		record.Opened, record.Period, record.Parameters = clock.Now().UnixMilli(), period, spec.Parameters
+		record.Opened, record.Period = clock.Now().UnixMilli(), period
+		record.Program, record.Parameters = prompt.Program, prompt.Parameters
 		status = http.StatusCreated
 	}
-	if record.Period != period || !maps.Equal(record.Parameters, spec.Parameters) {
-		return wire.Errorf(http.StatusConflict, "run %d was opened with another period or other parameters", t.Run)
+	if opened := promptOf(t.Run, record); record.Period != period || !sameSpec(opened, prompt) {
+		return wire.Errorf(http.StatusConflict, "run %d was opened otherwise: with the period %s, %s", t.Run, record.Period, describe(opened))
+	}
+	confirmed, err := k.beginPrompt(r.Context(), prompt)
+	if err != nil {
+		return err
+	}
+	if !confirmed {
+		status = http.StatusAccepted
 	}
 	return k.changeRun(w, r, t.Run, record, status)
 }
@@ -216,9 +224,7 @@ func (k *keeper) summary(id uint64) (client.Run, error) {
 
 	run.Passes = slices.Clone(run.Passes)
 	for i, pass := range run.Passes {
-		if !pass.Complete {
-			run.Passes[i].Stalled = k.stalled(id, pass.Name)
-		}
+		run.Passes[i] = k.withWorkers(pass)
 	}
 	return run, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/gate"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/results"
 )
 
 // promptly is how long a store has to take an output's second copy before another is asked as well.
@@ -37,12 +38,14 @@ func (s site) Streams(run uint64) []string { return s.streamsOf(run) }
 
 func (s site) Keepers() []*cluster.Node { return *s.keepers.Load() }
 
-func (s site) Prompt(run uint64) (map[string]string, bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	record, _ := s.view.Run(run)
-	return record.Parameters, record.Opened != 0
+func (s site) Prompt(run uint64) (results.Pass, bool) {
+	record := s.runRecord(run)
+	return promptOf(run, record), record.Opened != 0
 }
+
+func (s site) Live() uint64 { return s.runNotes.Load().live }
+
+func (s site) Halts(run uint64, pass string) string { return s.runNotes.Load().halts(run, pass) }
 
 // Secure has a second store take an output: one of the other site's if it is
 // prompt, and otherwise a neighbour. Taking it also proves that the first has it.

@@ -12,7 +12,9 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/results"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -21,6 +23,8 @@ const (
 	recentRuns = 3
 	// rollCallWait is how long a keeper has to answer for its workers to be counted.
 	rollCallWait = 2 * time.Second
+	// shortestReason is as far as the reason for a stall is shortened. Beyond that, passes are left out.
+	shortestReason = 64
 )
 
 func (k *keeper) getStatus(w http.ResponseWriter, _ *http.Request, _ target) error {
@@ -38,7 +42,7 @@ func (k *keeper) status() client.Status {
 	}
 	for i, run := range k.summaries() {
 		owed := run.Owed[k.Config.Sites[0]] + run.Owed[k.Config.Sites[1]]
-		unfinished := !run.Settled || owed > 0 || run.BeyondEnd > 0 || slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return !p.Complete })
+		unfinished := !run.Settled || owed > 0 || run.BeyondEnd > 0 || slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return !p.Over() })
 		if i < recentRuns || unfinished {
 			status.Runs = append(status.Runs, run)
 		}
@@ -67,6 +71,29 @@ func (k *keeper) status() client.Status {
 type announcement struct {
 	Workers client.Workers
 	Stalled map[string]string `json:",omitempty"` // by stallKey
+	// Builds counts its workers' slots, by program and build.
+	Builds map[string]map[string]int `json:",omitempty"`
+}
+
+// encode shortens the announcement until the ledger takes it, since one that is cut off cannot be read.
+func (a announcement) encode() []byte {
+	a.Stalled = maps.Clone(a.Stalled)
+	for keep := dispatch.MaxError; ; keep /= 2 {
+		value, _ := json.Marshal(a) // it is strings and numbers
+		if len(value) <= results.MaxAnnouncement {
+			return value
+		}
+		for _, key := range slices.Sorted(maps.Keys(a.Stalled)) {
+			if keep >= shortestReason {
+				a.Stalled[key] = a.Stalled[key][:min(keep, len(a.Stalled[key]))]
+			} else if len(a.Stalled) > keep {
+				delete(a.Stalled, key)
+			}
+		}
+		if keep == 0 {
+			a.Builds = nil
+		}
+	}
 }
 
 func stallKey(run uint64, pass string) string { return fmt.Sprint(run, "/", pass) }
@@ -99,7 +126,7 @@ func (k *keeper) dropSilent(ctx context.Context, all map[*cluster.Node]announcem
 }
 
 func (k *keeper) exchangeAnnouncements() map[*cluster.Node]announcement {
-	own := announcement{Workers: k.desk.Workers(), Stalled: map[string]string{}}
+	own := announcement{Workers: k.desk.Workers(), Stalled: map[string]string{}, Builds: k.desk.Builds()}
 	for _, run := range k.book.Runs() {
 		for _, pass := range k.book.Passes(run) {
 			if why := k.desk.Stalled(run, pass.Name); why != "" {
@@ -107,9 +134,7 @@ func (k *keeper) exchangeAnnouncements() map[*cluster.Node]announcement {
 			}
 		}
 	}
-	if value, err := json.Marshal(own); err == nil {
-		k.book.Announce(value)
-	}
+	k.book.Announce(own.encode())
 	others := map[*cluster.Node]announcement{}
 	for name, value := range k.book.Announced() {
 		var a announcement
@@ -140,6 +165,17 @@ func (k *keeper) workers() map[string]client.Workers {
 		sites[n.Location] = sum
 	}
 	return sites
+}
+
+// programBuilds counts all workers' slots by their build of a program.
+func (k *keeper) programBuilds(program string) map[string]int {
+	builds := map[string]int{}
+	for _, a := range k.announcements() {
+		for build, slots := range a.Builds[program] {
+			builds[build] += slots
+		}
+	}
+	return builds
 }
 
 // stalled is some keeper's reason why a pass cannot go on, or empty.

@@ -32,17 +32,23 @@ type Control struct {
 	AcceptConflict bool `cbor:"5,keyasint,omitempty"`
 }
 
-// refuses says why the pass would not take a result now, or is nil.
-func (c Control) refuses(r *Result) error {
+// Halted says why the pass takes no results at all, or is nil.
+func (c Control) Halted() error {
 	switch {
 	case c.Cancelled:
 		return ErrCancelled
 	case c.Paused:
 		return ErrPaused
-	case c.ProgramID != "" && c.ProgramID != r.ProgramID:
-		return ErrOtherBuild
 	}
 	return nil
+}
+
+// refuses says why the pass would not take a result now, or is nil.
+func (c Control) refuses(r *Result) error {
+	if c.ProgramID != "" && c.ProgramID != r.ProgramID {
+		return ErrOtherBuild
+	}
+	return c.Halted()
 }
 
 // A storedControl is a Control and the revision that wrote it, which is 0 if none has.

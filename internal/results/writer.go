@@ -16,6 +16,8 @@ const (
 	// once. Under load, this is what makes batches: most of what a transaction
 	// costs the links is raft's messages, however little it carries.
 	WriteGap = 50 * time.Millisecond
+	// MaxAnnouncement bounds what a keeper announces.
+	MaxAnnouncement = 4 << 10
 	// steadyGap is the pace of a keeper that has used up a burst. A claim does
 	// not wait for it, because a worker stands idle meanwhile.
 	steadyGap = 200 * time.Millisecond
@@ -25,8 +27,7 @@ const (
 	announceGap   = time.Second
 	tidyGap       = time.Second // between searches for claims that are finished
 	maxInFlight   = 16          // a round trip of 800 ms at the full pace
-	maxAnnounce   = 4 << 10
-	maxPassesSent = 30 // in one write: with maxTidied, within etcd's default of 128 operations
+	maxPassesSent = 30          // in one write: with maxTidied, within etcd's default of 128 operations
 	maxTidied     = 64
 	// maxWriteWeight bounds each of a write's commits, claim and tidying, so
 	// that together they are within etcd's default of 1.5 MB.
@@ -62,7 +63,7 @@ func (c *Clerk) SetSession(session int64) { c.session, c.announcedAt = session, 
 
 // Announce sets the value that other keepers see for this one while it has a session.
 func (c *Clerk) Announce(value []byte) {
-	c.announcement = slices.Clone(value[:min(len(value), maxAnnounce)])
+	c.announcement = slices.Clone(value[:min(len(value), MaxAnnouncement)])
 }
 
 // Next returns the write to make now, if any. The caller must report its outcome

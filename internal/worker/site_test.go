@@ -176,7 +176,12 @@ func (s *site) Homes(frame.Key) []*cluster.Node   { return s.stores[:2] }
 func (s *site) Streams(uint64) []string           { return s.config.Streams() }
 func (s *site) Keepers() []*cluster.Node          { return s.config.Select(local.Ridgeway, cluster.Keeper) }
 
-func (s *site) Prompt(uint64) (map[string]string, bool) { return map[string]string{"gain": "2"}, true }
+func (s *site) Prompt(run uint64) (results.Pass, bool) {
+	return results.Pass{Run: run, Name: frame.Prompt, Program: frame.Prompt, Parameters: map[string]string{"gain": "2"}}, true
+}
+
+func (s *site) Live() uint64                { return raw.Run }
+func (s *site) Halts(uint64, string) string { return "" }
 
 func (s *site) Secure(_ context.Context, output frame.Copy, _ *cluster.Node) error {
 	s.mu.Lock()
@@ -200,6 +205,15 @@ func (b book) Passes(uint64) (passes []results.Pass) {
 	b.locked(func() { passes = slices.Clone(b.passes) })
 	return passes
 }
+
+func (b book) Pass(run uint64, _ string) (results.Pass, bool) {
+	if passes := b.Passes(run); len(passes) > 0 {
+		return passes[0], true
+	}
+	return results.Pass{}, false
+}
+
+func (book) Control(uint64, string) results.Control { return results.Control{} }
 
 func (b book) Begin(_ context.Context, p results.Pass) (results.Pass, bool, error) {
 	b.locked(func() { b.passes = []results.Pass{p} })

@@ -40,8 +40,12 @@ type Site interface {
 	Keepers() []*cluster.Node
 	// Streams is a run's streams, which may not be those of today's cluster file.
 	Streams(run uint64) []string
-	// Prompt is what a run was opened with. A run may never be opened.
-	Prompt(run uint64) (parameters map[string]string, opened bool)
+	// Prompt is the pass that a run was opened with. A run may never be opened.
+	Prompt(run uint64) (_ results.Pass, opened bool)
+	// Live is the run that the detector is taking, or 0.
+	Live() uint64
+	// Halts says why a run's state keeps one of its passes from being processed, or is empty.
+	Halts(run uint64, pass string) string
 }
 
 // A Book is what a Desk needs of a results.Book.
@@ -49,6 +53,8 @@ type Book interface {
 	Loaded() bool
 	Problem() error
 	Passes(run uint64) []results.Pass
+	Pass(run uint64, name string) (_ results.Pass, begun bool)
+	Control(run uint64, pass string) results.Control
 	Begin(ctx context.Context, p results.Pass) (results.Pass, bool, error)
 	Done(s frame.Series) (done, failed frame.Set)
 	Claims(s frame.Series) (mine, others frame.Set)
@@ -186,6 +192,7 @@ func (d *Desk) seat() dispatch.Seat {
 		Site:    slices.Index(d.node.Config.Sites[:], self.Location),
 		Keeper:  slices.IndexFunc(keepers, func(k *cluster.Node) bool { return k.Name == self.Name }),
 		Keepers: len(keepers),
+		Live:    d.site.Live(),
 		Ledger:  d.book.Problem() == nil,
 	}
 }
@@ -214,12 +221,8 @@ func (d *Desk) refresh(ctx context.Context, now time.Time, s frame.Series) {
 func isPrompt(p results.Pass) bool { return p.Name == frame.Prompt }
 
 func (d *Desk) pass(run uint64, name string) results.Pass {
-	for _, p := range d.book.Passes(run) {
-		if p.Name == name {
-			return p
-		}
-	}
-	return results.Pass{}
+	p, _ := d.book.Pass(run, name)
+	return p
 }
 
 func (d *Desk) facts(s frame.Series) (f dispatch.Facts) {
@@ -228,6 +231,11 @@ func (d *Desk) facts(s frame.Series) (f dispatch.Facts) {
 		return f
 	}
 	f.Program, f.Due = p.Program, p.Covers(s.Stream, d.site.Readable(s.InPass("")))
+	control := d.book.Control(s.Run, s.Pass)
+	f.ProgramID, f.AcceptFailures, f.Halted = control.ProgramID, control.AcceptFailures, d.site.Halts(s.Run, s.Pass)
+	if err := control.Halted(); err != nil {
+		f.Halted = err.Error()
+	}
 	// Claims first: a commit ends a claim, and a frame must not be seen with neither.
 	f.Mine, f.Others = d.book.Claims(s)
 	f.Done, f.Failed = d.book.Done(s)
@@ -263,6 +271,17 @@ func (d *Desk) publish(next *summary) {
 func (d *Desk) Workers() client.Workers {
 	c := d.summary.Load().counts
 	return client.Workers{Workers: c.Workers, Benched: c.Benched, Slots: c.Slots, Busy: c.Busy}
+}
+
+// Builds counts the slots of this keeper's workers, by program and build.
+func (d *Desk) Builds() map[string]map[string]int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	all := map[string]map[string]int{}
+	for program := range d.node.Config.Programs {
+		all[program] = d.table.Builds(program)
+	}
+	return all
 }
 
 // Idle is the free slots that have nothing to do.

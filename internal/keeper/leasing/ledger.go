@@ -6,17 +6,13 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/results"
 )
 
 const (
-	// openWait is how long frames wait to hear that their run was opened, since
-	// that fixes the prompt pass's parameters. It may never be: a buffer takes
-	// frames of any run.
-	openWait = 3 * time.Second
-
 	// claimTimeout outlasts an election. Slots stand empty for a claim until it is answered.
 	claimTimeout = 5 * time.Second
 	// commitTimeout bounds how long ago an output was last seen on two machines
@@ -24,17 +20,29 @@ const (
 	commitTimeout = 10 * time.Second
 )
 
-// beginPrompt begins a run's prompt pass. Every keeper tries, and the first wins.
+// OpenWait is how long a run's frames wait for someone to open it, which fixes the prompt
+// pass's program and parameters. Nobody may: a buffer takes frames of any run.
+func OpenWait(config *cluster.Config) time.Duration { return config.Deadline / 3 }
+
+// beginPrompt begins the prompt pass of a run that has frames, unless opening the run has done so.
+// Every keeper tries, and the first wins. The wait is counted on this keeper's own clock from
+// when its site had a frame, so no wrong clock can shorten it.
 func (d *Desk) beginPrompt(ctx context.Context, run uint64) {
 	defer func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		delete(d.beginning, run)
 	}()
-	for waited := time.Duration(0); ; waited += dispatch.Tick {
-		parameters, opened := d.site.Prompt(run)
-		if (opened || waited >= openWait) && d.book.Problem() == nil {
-			_, _, err := d.book.Begin(ctx, results.Pass{Run: run, Name: frame.Prompt, Program: frame.Prompt, Parameters: parameters})
+	for first := time.Now(); ; {
+		if _, begun := d.book.Pass(run, frame.Prompt); begun {
+			return
+		}
+		prompt, opened := d.site.Prompt(run)
+		if (opened || time.Since(first) >= OpenWait(d.node.Config)) && d.book.Problem() == nil {
+			_, fresh, err := d.book.Begin(ctx, prompt)
+			if err == nil && fresh && !opened {
+				d.node.Log.Warn("nobody has opened a run, so its prompt pass has begun without parameters", "run", run)
+			}
 			if err == nil || errors.Is(err, results.ErrForgotten) {
 				return
 			}

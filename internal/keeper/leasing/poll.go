@@ -109,9 +109,10 @@ func (d *Desk) brief(to wire.Peer, orders dispatch.Orders) protocol.PollAnswer {
 		pass, homes := d.pass(lease.Key.Run, lease.Key.Pass), d.site.Homes(lease.Key)
 		answer.Start = append(answer.Start, protocol.Job{
 			Lease: lease, Program: pass.Program, Parameters: pass.Parameters,
-			Holders: names(d.site.Holders(lease.Key.InPass(""))),
-			Homes:   names(homes[:min(len(homes), homesOffered)]),
-			Permit:  d.permit(to, lease),
+			ProgramID: d.book.Control(pass.Run, pass.Name).ProgramID,
+			Holders:   names(d.site.Holders(lease.Key.InPass(""))),
+			Homes:     names(homes[:min(len(homes), homesOffered)]),
+			Permit:    d.permit(to, lease),
 		})
 	}
 	return answer

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/client"
+)
+
+func init() {
+	// Without a RunE, cobra would answer a mistyped subcommand with help and exit code 0.
+	cmd := &cobra.Command{
+		Use: "pass", Short: "Show, pause, resume and cancel passes, and get a stalled one going", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(
+		passCommand("show", "Say how far a pass has got, and what keeps it", "", (*client.Client).Pass),
+		passCommand("pause", "Stop a pass until it is resumed",
+			"Its running attempts are stopped, and it gets no results meanwhile. Those that it has stay.",
+			(*client.Client).PausePass),
+		passCommand("resume", "Let a paused pass go on", "", (*client.Client).ResumePass),
+		passCommand("cancel", "Stop a pass for good",
+			"Its results stay, but it gets no more. It cannot be resumed, and its name cannot be used again in this run.\n"+
+				"It no longer keeps the run from being deleted.",
+			(*client.Client).CancelPass),
+		passCommand("accept-failures", "Commit a pass's failures even though most of its frames fail",
+			"This holds for the rest of the pass, or until it is switched to another build.",
+			(*client.Client).AcceptFailures),
+		passCommand("accept-parameters", "Let a prompt pass go on although its run was opened with other parameters",
+			"The pass keeps the program and parameters that it began with. To use the others, reprocess the run.",
+			(*client.Client).AcceptParameters),
+		switchBuildCommand(),
+	)
+	root.AddCommand(cmd)
+}
+
+// passCommand makes a command that does something to a pass, and then shows it. The
+// pass must always be named, so that a forgotten argument cannot stop the prompt pass.
+func passCommand(name, short, long string, act func(*client.Client, context.Context, uint64, string) (client.Pass, error)) *cobra.Command {
+	cmd := &cobra.Command{Use: name + " RUN PASS", Short: short, Long: short + ".\n\n" + long, Args: cobra.ExactArgs(2)}
+	return onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
+		return s.printPass(act(s.client, ctx, run, args[0]))
+	})
+}
+
+func switchBuildCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "switch-build RUN PASS PROGRAM_ID",
+		Short: "Have another build of its program process the rest of a pass",
+		Long: `Have another build of its program process the rest of a pass.
+
+A pass keeps to the build that made its first result. "butterfly pass show" lists
+the builds that workers have. Each result says which build made it.`,
+		Args: cobra.ExactArgs(3),
+	}
+	return onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
+		return s.printPass(s.client.SwitchBuild(ctx, run, args[0], args[1]))
+	})
+}
+
+func (s *session) printPass(p client.Pass, err error) error {
+	if err != nil {
+		return err
+	}
+	return s.print(p, func(w io.Writer) {
+		fmt.Fprintf(w, "Pass %s of run %d is %s: %d of %d frames have a result, %d of them a failure.\n", p.Name, p.Run, p.State, p.Done, p.Due, p.Failed)
+		if note := passNote(p); note != "" {
+			fmt.Fprintln(w, note)
+		}
+		row(w, "program", p.Program)
+		for _, name := range slices.Sorted(maps.Keys(p.Parameters)) {
+			row(w, "parameter", name+"="+firstLine(p.Parameters[name]))
+		}
+		if p.ProgramID != "" {
+			row(w, "build", p.ProgramID)
+		}
+		for _, build := range slices.Sorted(maps.Keys(p.Builds)) {
+			row(w, "installed", fmt.Sprintf("%s, on %d slots", build, p.Builds[build]))
+		}
+		if p.AcceptFailures {
+			row(w, "failures", "accepted")
+		}
+	})
+}
+
+// passNote says what keeps a pass from going on, or is empty.
+func passNote(p client.Pass) string {
+	switch {
+	case p.State == client.Paused:
+		return fmt.Sprintf("The pass is paused. To go on: butterfly pass resume %d %s", p.Run, p.Name)
+	case p.State == client.Stalled:
+		return "The pass is stalled: " + p.Stalled
+	case p.Waiting != "":
+		return "The pass has not begun: " + p.Waiting
+	}
+	return ""
+}
+
+// errCancelled is what a command returns that waited for a pass in vain.
+func errCancelled(p client.Pass) error {
+	return exitError{exitUnfinished, fmt.Errorf("pass %s of run %d was cancelled, with %d of %d results", p.Name, p.Run, p.Done, p.Due)}
+}

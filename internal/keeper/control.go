@@ -1,0 +1,111 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/results"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// controlWithin bounds the wait for the ledger. A client that is refused can still try the other site.
+const controlWithin = results.SessionTTL
+
+// An action is something that a person does to a pass. Given the pass as it
+// stands, it returns the change to make, or nil if there is nothing to do.
+type action func(r *http.Request, pass client.Pass) (func(*results.Control), error)
+
+// actions are the last words of the paths that control a pass.
+var actions = map[string]action{
+	"pause":             unlessOver(func(c *results.Control) { c.Paused = true }),
+	"cancel":            unlessOver(func(c *results.Control) { c.Cancelled = true }),
+	"accept-failures":   unlessOver(func(c *results.Control) { c.AcceptFailures = true }),
+	"resume":            resume,
+	"accept-parameters": acceptParameters,
+	"switch-build":      switchBuild,
+}
+
+func unlessOver(change func(*results.Control)) action {
+	return func(_ *http.Request, pass client.Pass) (func(*results.Control), error) {
+		if pass.Over() {
+			return nil, nil
+		}
+		return change, nil
+	}
+}
+
+func resume(*http.Request, client.Pass) (func(*results.Control), error) {
+	// The ledger refuses to take a cancellation back, whatever this keeper has heard so far.
+	return func(c *results.Control) { c.Paused, c.Cancelled = false, false }, nil
+}
+
+func acceptParameters(_ *http.Request, pass client.Pass) (func(*results.Control), error) {
+	if !pass.Conflict {
+		return nil, nil // a conflict that nobody has seen yet must still stall the pass
+	}
+	return func(c *results.Control) { c.AcceptConflict = true }, nil
+}
+
+func switchBuild(r *http.Request, pass client.Pass) (func(*results.Control), error) {
+	var wanted client.BuildSwitch
+	if err := readSpec(r, &wanted); err != nil {
+		return nil, err
+	}
+	switch {
+	case wanted.ProgramID == "":
+		return nil, wire.Errorf(http.StatusBadRequest, `say which build: {"program_id": "ID"}`)
+	case pass.Over() && wanted.ProgramID == pass.ProgramID:
+		return nil, nil
+	case pass.Over():
+		return nil, wire.Errorf(http.StatusConflict, "pass %s over run %d is %s: begin a new one", pass.Name, pass.Run, pass.State)
+	case pass.Builds[wanted.ProgramID] == 0 && wanted.ProgramID != pass.ProgramID:
+		return nil, wire.Errorf(http.StatusBadRequest, "no worker has build %.80q of program %q; they have %v",
+			wanted.ProgramID, pass.Program, slices.Sorted(maps.Keys(pass.Builds)))
+	}
+	return func(c *results.Control) {
+		if c.ProgramID != wanted.ProgramID {
+			c.ProgramID, c.AcceptFailures = wanted.ProgramID, false // it was the old build's failures that were accepted
+		}
+	}, nil
+}
+
+// controlPass answers a request for an action with the pass as it then stands.
+func (k *keeper) controlPass(name string) handler {
+	return func(w http.ResponseWriter, r *http.Request, t target) error {
+		// The pass may have begun only a moment ago, at another keeper.
+		var pass client.Pass
+		if err := await(r.Context(), func() (err error) { pass, err = k.pass(t); return err }); err != nil {
+			return err
+		}
+		change, err := actions[name](r, pass)
+		if err != nil {
+			return err
+		}
+		if change != nil {
+			if err := k.changeControl(r.Context(), t, change); err != nil {
+				return err
+			}
+			k.Log.Info("a pass was changed", "run", t.Run, "pass", t.Pass, "action", name, "client", r.RemoteAddr)
+		}
+		return k.getPass(w, r, t)
+	}
+}
+
+func (k *keeper) changeControl(ctx context.Context, t target, change func(*results.Control)) error {
+	ctx, cancel := context.WithTimeout(ctx, controlWithin)
+	defer cancel()
+	switch err := k.book.ChangeControl(ctx, t.Run, t.Pass, change); {
+	case errors.Is(err, results.ErrCancelled):
+		return wire.Errorf(http.StatusConflict, "pass %s over run %d was cancelled, which is final: begin a new one", t.Pass, t.Run)
+	case err != nil:
+		return wire.Errorf(http.StatusServiceUnavailable, "the ledger did not confirm the change: %v", err)
+	}
+	// The mirror has the change, but may not have told the cache of answers yet.
+	k.bulletin.postResults(frame.Series{Run: t.Run, Pass: t.Pass})
+	return nil
+}

@@ -1,0 +1,118 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/results"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// A prompt pass's program and parameters are written in two places. The ledger has those that it
+// runs with, and decides every race. The run's record has those that were asked for, because a
+// run can be opened while the ledger is out of reach. If the two come to differ, the pass stalls.
+
+// confirmWithin is how long opening a run waits for the ledger. It outlasts an election.
+const confirmWithin = 3 * time.Second
+
+// promptOf is the prompt pass that a run's record asks for. That of a run that nobody has opened is bare.
+func promptOf(run uint64, record catalog.RunRecord) results.Pass {
+	return results.Pass{Run: run, Name: frame.Prompt, Program: cmp.Or(record.Program, frame.Prompt), Parameters: record.Parameters}
+}
+
+// beginPrompt begins the prompt pass of a run that is being opened. If the ledger
+// does not answer, the pass begins later, from the run's record.
+func (k *keeper) beginPrompt(ctx context.Context, wanted results.Pass) (confirmed bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, confirmWithin)
+	defer cancel()
+	for {
+		begun, _, err := k.book.Begin(ctx, wanted)
+		switch {
+		case err == nil && !sameSpec(begun, wanted):
+			return false, wire.Errorf(http.StatusConflict,
+				"the prompt pass of run %d has already begun, with %s: process the run again under another name, with `butterfly reprocess`",
+				wanted.Run, describe(begun))
+		case err == nil:
+			return true, nil
+		case errors.Is(err, results.ErrForgotten):
+			return false, wire.Errorf(http.StatusGone, "run %d was deleted", wanted.Run)
+		case !clock.Sleep(ctx, tick):
+			k.Log.Warn("opening a run without the ledger", "run", wanted.Run, "error", err)
+			return false, nil
+		}
+	}
+}
+
+func describe(p results.Pass) string {
+	if len(p.Parameters) == 0 {
+		return fmt.Sprintf("program %q and no parameters", p.Program)
+	}
+	return fmt.Sprintf("program %q and the parameters %.200s", p.Program, fmt.Sprint(p.Parameters)[len("map"):])
+}
+
+// conflict says how a run's prompt pass differs from what someone was told that it would be, or is empty.
+func (k *keeper) conflict(run uint64, record catalog.RunRecord) string {
+	running, begun := k.book.Pass(run, frame.Prompt)
+	if !begun || record.Opened == 0 || k.book.Control(run, frame.Prompt).AcceptConflict {
+		return ""
+	}
+	if asked := promptOf(run, record); !sameSpec(running, asked) {
+		return fmt.Sprintf("it began with %s, but the run was opened with %s", describe(running), describe(asked))
+	}
+	if record.Disputed {
+		return fmt.Sprintf("it began with %s, but the run was also opened otherwise, while the sites were apart", describe(running))
+	}
+	return ""
+}
+
+// runNotes are what the desk needs to know of runs at every step, and so reads without a lock.
+type runNotes struct {
+	live       uint64          // 0 between runs
+	conflicted map[uint64]bool // see conflict
+	deleted    map[uint64]bool // and not yet purged
+}
+
+// noteRuns keeps the runNotes up to date.
+func (k *keeper) noteRuns(ctx context.Context) {
+	for clock.Sleep(ctx, tendEvery) {
+		notes := &runNotes{conflicted: map[uint64]bool{}, deleted: map[uint64]bool{}}
+		if run, ok := k.liveRun(); ok && !k.runRecord(run).Ended {
+			notes.live = run
+		}
+		for _, run := range k.book.Runs() {
+			if record := k.runRecord(run); record.Deleted() {
+				notes.deleted[run] = true
+			} else if k.conflict(run, record) != "" {
+				notes.conflicted[run] = true
+			}
+		}
+		before := k.runNotes.Swap(notes)
+		if maps.Equal(before.conflicted, notes.conflicted) && maps.Equal(before.deleted, notes.deleted) {
+			continue
+		}
+		for _, run := range k.book.Runs() {
+			if before.halts(run, frame.Prompt) != notes.halts(run, frame.Prompt) {
+				k.desk.Changed(frame.Series{Run: run})
+			}
+		}
+	}
+}
+
+// halts says why a run's state keeps one of its passes from being processed, or is empty.
+func (n *runNotes) halts(run uint64, pass string) string {
+	switch {
+	case n.deleted[run]:
+		return "the run was deleted"
+	case n.conflicted[run] && pass == frame.Prompt:
+		return "the pass began otherwise than its run was opened"
+	}
+	return ""
+}
