@@ -113,6 +113,7 @@ func TestACancelledSlurmJobHandsItsLeasesBack(t *testing.T) {
 	shape.Tune = func(c *cluster.Config) { c.Node(batch).Dir, c.Node(batch).MaxSlots = "", 6 }
 	u := newUser(t, shape)
 	u.each("", cluster.Worker, u.Kill)
+	u.expect(0, "run start 1")
 
 	env := append(startSlurm(t), "BUTTERFLY_CLUSTER="+u.ConfigPath(), "BUTTERFLY_NODE="+batch, "PATH="+filepath.Dir(localtest.Binary(t))+":"+os.Getenv("PATH"))
 	slurm := func(work, name string, args ...string) string {

@@ -36,6 +36,7 @@ func TestGridTools(t *testing.T) {
 	shape := leanShape()
 	shape.Programs[client.Prompt] = cluster.Program{Command: []string{"tail", "-c", "+2"}}
 	u := newUser(t, shape)
+	u.expect(0, "run start 7")
 	// The first frame is several of the disk's blocks. The second's adler32 begins with zeros.
 	large, small := noise(9_000_001), []byte{0, 1, 0}
 	for n, data := range [][]byte{large, small} {

@@ -181,6 +181,7 @@ func TestADeletedRunNeverComesBack(t *testing.T) {
 	workers := s.Config.Select("", cluster.Worker)
 	// The run is large enough that a store gives its room back at once.
 	const doomed, deleteIt = 100, "run delete 100"
+	s.expect(0, "run start 100")
 	marker := s.send(doomed, "s000", 0, 20)[5000:5032]
 	s.send(doomed, "s001", 0, 20)
 	s.eventually(0, "verify 100", "40 frames and 40 outputs")

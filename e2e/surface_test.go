@@ -241,6 +241,7 @@ func TestTheHighestFrameOfTheLongestRun(t *testing.T) {
 	o := newUser(t, leanShape()).outsider()
 	const run = 1<<53 - 1
 	first, last := frame.Key{Run: run, Stream: "s000"}, frame.Key{Run: run, Stream: "s000", N: frame.MaxN}
+	o.expect(0, fmt.Sprint("run start ", run))
 	o.offer(first, "", nil, http.StatusCreated)
 	o.offer(last, "", []byte("last"), http.StatusCreated)
 	o.expect(0, fmt.Sprint("run end ", run, " --frames ", uint32(frame.MaxN+1)))

@@ -112,7 +112,7 @@ func (f facts) processing() client.Verdict {
 		d.raise(client.Warning, "A prompt pass is paused", "Its frames get no results until `butterfly pass resume %d prompt`.", r.Run)
 	}
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return r.Opened.IsZero() && slices.ContainsFunc(r.Passes, waiting) }) {
-		d.raise(client.Warning, "A run has not been opened", "Run %d has frames, whose processing waits for `butterfly run start %[1]d`.", r.Run)
+		d.raise(client.Warning, "A run has not been opened", "Run %d has frames, but its prompt pass waits for parameters: `butterfly pass show %[1]d prompt`", r.Run)
 	}
 	if f.total.Failed > 0 {
 		d.say("The %s program has failed on %s.", frame.Prompt, count(f.total.Failed, "frame"))

@@ -103,7 +103,8 @@ func (k *keeper) whyNotBegun(record catalog.RunRecord) string {
 	if record.Opened != 0 {
 		return "the ledger has not confirmed its program and parameters"
 	}
-	return fmt.Sprintf("nobody has opened the run, so it begins without parameters %s after the first frame", leasing.OpenWait(k.Config))
+	return fmt.Sprintf("nobody has opened the run, so it will begin without parameters %s after the first frame, "+
+		"unless `butterfly run start` or `butterfly reprocess RUN prompt` begins it sooner", leasing.OpenWait(k.Config))
 }
 
 // withWorkers adds to a pass's progress what keepers have announced of their workers.
