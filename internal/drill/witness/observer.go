@@ -210,6 +210,9 @@ func (o *Observer) spotCheck(ctx context.Context) {
 			}
 			if !here.Empty() {
 				read := o.readBack(ctx, keeper, series.InPass(pass).At(pick(here)), where, askTimeout)
+				if ctx.Err() != nil {
+					return // the drill itself broke the read off
+				}
 				read.Spot = true
 				o.Record(history.Event{Read: &read})
 			}
