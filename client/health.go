@@ -27,6 +27,7 @@ type Health struct {
 	IntakeRate float64        `json:"intake_rate"`
 	Buffers    []BufferHealth `json:"buffers"`
 	Sites      []SiteHealth   `json:"sites"`
+	Silence    Silence        `json:"silence,omitzero"`
 
 	// OldestUnsavedSeconds is the age of the oldest frame that is neither saved nor
 	// lost. OldestExposedSeconds is that of the oldest which for 10 s has not been held either.
@@ -40,6 +41,16 @@ type Health struct {
 	// The waits run from a frame's close to its prompt result, over the latest results.
 	MedianWaitSeconds  float64 `json:"median_wait_s,omitempty"`
 	LongestWaitSeconds float64 `json:"longest_wait_s,omitempty"`
+}
+
+// Silence is the streams of the open, live run that have sent nothing for three periods, and at least 10 s.
+type Silence struct {
+	Run     uint64   `json:"run"`
+	Streams []string `json:"streams"`
+	// All says that no stream is known to be sending.
+	All bool `json:"all"`
+	// Seconds is how long the first of them has been silent.
+	Seconds float64 `json:"for_s"`
 }
 
 // BufferHealth is the outlook of a buffer that answers.

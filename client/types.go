@@ -59,6 +59,8 @@ type StreamCatalog struct {
 	// BeyondEnd are frames that were sent although the run ended before them. They are kept and can be
 	// read, but are not counted or processed unless the run's end is corrected.
 	BeyondEnd []Range `json:"beyond_end,omitempty"`
+	// Rejected are frames under whose name other bytes were sent after the run had ended. Those were not kept.
+	Rejected []Range `json:"rejected,omitempty"`
 }
 
 // A Frame describes one frame that a site has.
@@ -188,8 +190,9 @@ type Run struct {
 	Held     int `json:"held"`
 	Buffered int `json:"buffered"`
 	Lost     int `json:"lost"`
-	// BeyondEnd counts the frames that the catalog lists under that name. They are in no other count but Owed.
+	// BeyondEnd and Rejected count what the catalog lists under those names, apart from the counts above.
 	BeyondEnd int `json:"beyond_end,omitempty"`
+	Rejected  int `json:"rejected,omitempty"`
 	// Owed is, for each site, the frames that exist and that it does not have.
 	Owed      map[string]int   `json:"owed"`
 	OwedBytes map[string]int64 `json:"owed_bytes"`

@@ -72,7 +72,12 @@ type gap struct {
 	missing string
 }
 
-const conflict = "conflict"
+// What a gap's state may be, beside a frame's.
+const (
+	conflict  = "conflict"
+	beyondEnd = "beyond_end"
+	rejected  = "rejected"
+)
 
 // gapsOf crosses a catalog's two lists, of unsaved and of missing frames.
 func gapsOf(catalog client.Catalog) []gap {
@@ -88,9 +93,14 @@ func gapsOf(catalog client.Catalog) []gap {
 				}
 			}
 		}
-		for _, r := range stream.Conflicts {
-			gaps = append(gaps, gap{stream: stream.Stream, frames: frame.Span(r.From, r.To), state: conflict})
+		flag := func(state string, ranges []client.Range) {
+			for _, r := range ranges {
+				gaps = append(gaps, gap{stream: stream.Stream, frames: frame.Span(r.From, r.To), state: state})
+			}
 		}
+		flag(conflict, stream.Conflicts)
+		flag(beyondEnd, stream.BeyondEnd)
+		flag(rejected, stream.Rejected)
 	}
 	return gaps
 }
@@ -156,6 +166,10 @@ func advice(g gap) string {
 		return "lost: never_received: no buffer got them. If the detector still has them:\n  `butterfly send RUN STREAM --first FRAME FILE...`."
 	case g.state == client.Lost:
 		return "lost: " + g.reason + ": no copy is left on any machine that answers."
+	case g.state == beyondEnd:
+		return "beyond_end: sent although the run ended before them. They are kept, but not processed.\n  If they belong to it, end it again with its true length, or `butterfly run reopen RUN`."
+	case g.state == rejected:
+		return "rejected: other bytes were sent under these names after the run had ended, and were\n  turned away. The run's own frames are unchanged. Did the detector use its number again?"
 	case g.state == conflict:
 		return "conflict: different bytes were sent under one name. All are kept; the first are served."
 	}

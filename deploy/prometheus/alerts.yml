@@ -76,6 +76,19 @@ groups:
         annotations:
           summary: '{{ $value | printf "%.0f" }} frames have been lost in the last five minutes'
           runbook: docs/runbook.md#frameslost
+      - alert: StreamsSilent
+        expr: min(butterfly_keeper_silent_streams and on (node) node:butterfly_keeper_informed) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $value | printf "%.0f" }} streams of the open run are sending nothing'
+          runbook: docs/runbook.md#streamssilent
+      - alert: FramesAfterEnd
+        expr: max(butterfly_keeper_frames_after_end - butterfly_keeper_frames_after_end offset 5m) > 0
+        labels: {severity: page}
+        annotations:
+          summary: 'Frames are being sent to a run that has ended'
+          runbook: docs/runbook.md#framesafterend
       - alert: NoCatalog
         expr: |
           max by (location) (up{job="butterfly", role="keeper"})

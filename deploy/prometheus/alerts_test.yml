@@ -222,3 +222,20 @@ tests:
           - {labels: '{alertname="OutputsLost"}', value: 1}
           - {labels: '{alertname="ScrubBehind"}', value: 1}
           - {labels: '{alertname="CertificateExpiring"}', value: 1}
+
+  - name: The detector stops for five minutes, and goes on after its run was ended
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_keeper_silent_nodes{node="r", at="readout"}', values: '0x20'}
+      - {series: 'butterfly_keeper_watched_nodes{node="r", at="readout"}', values: '80x20'}
+      - {series: 'butterfly_keeper_silent_streams{node="r"}', values: '0x4 240x4 0x10'}
+      - {series: 'butterfly_keeper_frames_after_end{node="r"}', values: '3x11 3+240x8'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="StreamsSilent"}', value: 1}
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="FramesAfterEnd"}', value: 1}

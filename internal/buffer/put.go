@@ -72,6 +72,9 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	if errors.Is(err, errNoRoom) || errors.Is(err, disk.ErrFull) {
 		return b.refuse(u, err)
 	}
+	if wire.Status(err) == http.StatusConflict && b.holder.Run(u.key.Run).Ended {
+		return b.reject(u.key, err)
+	}
 	if err != nil {
 		return err
 	}
@@ -222,12 +225,25 @@ func (b *buffer) refuse(u *upload, cause error) error {
 	if _, err := io.Copy(io.Discard, u); err != nil {
 		return u.judge(err, frame.Sum{}, nil) // it was never a whole frame, and may be sent again
 	}
-	loss := catalog.Record{Losses: catalog.Losses(frame.SetOf(u.key.N), catalog.Throttled, clock.Now())}
-	if err := b.holder.Note(catalog.Records{Series: []catalog.SeriesRecord{{Series: u.key.Series(), Record: loss}}}); err != nil {
+	if err := b.recordLoss(u.key, catalog.Throttled); err != nil {
 		return fmt.Errorf("%w, and the loss record could not be written: %w", cause, err)
 	}
 	b.metrics.refused(u.key, cause)
 	return wire.Errorf(http.StatusServiceUnavailable, "%s is refused, with a loss record: %w", u.key, cause)
+}
+
+// reject answers other bytes under a name that an ended run has used. They are likely to be a new
+// run's under an old number, so the catalog must show that they were turned away.
+func (b *buffer) reject(key frame.Key, cause error) error {
+	if err := b.recordLoss(key, catalog.Rejected); err != nil {
+		b.Log.Error("cannot record that a frame was rejected", "frame", key.String(), "error", err)
+	}
+	return wire.Errorf(http.StatusConflict, "run %d has ended, so send new frames under a new number: %w", key.Run, cause)
+}
+
+func (b *buffer) recordLoss(key frame.Key, reason catalog.Reason) error {
+	loss := catalog.Record{Losses: catalog.Losses(frame.SetOf(key.N), reason, clock.Now())}
+	return b.holder.Note(catalog.Records{Series: []catalog.SeriesRecord{{Series: key.Series(), Record: loss}}})
 }
 
 func (u *upload) Read(p []byte) (int, error) {

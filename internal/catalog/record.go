@@ -24,6 +24,10 @@ const (
 	NeverReceived Reason = "never_received" // it should exist, and no machine is known to have had it
 	Destroyed     Reason = "destroyed"      // it existed, and every copy is gone
 
+	// Rejected records that other bytes were sent under a frame's name after its run had ended, most likely
+	// because the run's number was used again. Those bytes were lost. The frame itself is not.
+	Rejected Reason = "rejected"
+
 	// destroyedSaved is Destroyed for a frame that was already saved, and is shown as that. Records have
 	// no order, so this is what tells it from a frame that was destroyed, sent again, and then saved.
 	destroyedSaved Reason = "destroyed_saved"

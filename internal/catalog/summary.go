@@ -24,6 +24,7 @@ type Summary struct {
 	// BeyondEnd is the frames from Known on that were sent all the same. They are kept like any other,
 	// and may be in the sets above, but are no part of the run unless its end is corrected.
 	BeyondEnd frame.Set
+	Rejected  frame.Set // with a record of that reason
 	// MeanSize is that of the copies that exist.
 	MeanSize int64
 
@@ -43,7 +44,7 @@ func (v *View) summary(name frame.Series, s *series) *Summary {
 }
 
 func (v *View) summarise(name frame.Series, s *series) *Summary {
-	sum := &Summary{records: s.record.Losses}
+	sum := &Summary{records: s.record.Losses, Rejected: s.record.Lost(Rejected)}
 	var exists, twice frame.Set
 	var bytes, copies int64
 	for _, h := range s.holders {
@@ -164,6 +165,9 @@ func (s *Summary) Catalog(name string) client.StreamCatalog {
 	}
 	for _, r := range s.BeyondEnd {
 		stream.BeyondEnd = append(stream.BeyondEnd, client.Range(r))
+	}
+	for _, r := range s.Rejected {
+		stream.Rejected = append(stream.Rejected, client.Range(r))
 	}
 	return stream
 }

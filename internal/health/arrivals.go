@@ -33,6 +33,9 @@ func (a *arrivals) note(now time.Time, known uint32) {
 	}
 }
 
+// latest is when the stream last grew, or else was first noted.
+func (a *arrivals) latest() time.Time { return a.marks[len(a.marks)-1].at }
+
 // leastMissed is the mark whose neighbours are closest together for their age.
 // Forgetting it keeps the error of every age a small share of that age.
 func (a *arrivals) leastMissed(now time.Time) (best int) {

@@ -52,6 +52,8 @@ type Stream struct {
 	// Unsaved frames are neither saved nor lost. Exposed ones are not on two stores either.
 	Unsaved, Exposed, Unprocessed frame.Set
 	Throttled                     int
+	// Unheard says that the stream's buffer does not answer.
+	Unheard bool
 }
 
 // A Monitor turns a keeper's samples into its judgement.
@@ -61,8 +63,8 @@ type Monitor struct {
 	streams  map[frame.Series]*memory
 	history  history
 
-	lastLoss, lastRefusal time.Time
-	spells                map[string]spell // by topic
+	lastLoss, lastRefusal, lastOverrun time.Time
+	spells                             map[string]spell // by topic
 }
 
 // A reading is the part of a Sample that trends are drawn from.
@@ -78,6 +80,7 @@ type reading struct {
 type memory struct {
 	arrivals
 	exposed []frame.Set // in the samples of the last grace
+	unheard time.Time   // when its buffer last did not answer
 }
 
 // stillExposed leaves out frames that have not been exposed throughout the grace. An old
@@ -106,6 +109,8 @@ type Totals struct {
 	// Results and Failed count prompt results.
 	Results, Failed int
 	OutputsLost     int
+	// AfterEnd counts the frames that were sent to runs that had ended, and are no part of them.
+	AfterEnd int
 
 	owed      map[string]int
 	owedBytes map[string]int64
@@ -117,6 +122,7 @@ func Total(runs []client.Run) Totals {
 	for _, r := range runs {
 		t.Known, t.Saved, t.Held = t.Known+r.Known, t.Saved+r.Saved, t.Held+r.Held
 		t.Buffered, t.Lost = t.Buffered+r.Buffered, t.Lost+r.Lost
+		t.AfterEnd += r.BeyondEnd + r.Rejected
 		for site, owed := range r.Owed {
 			t.owed[site] += owed
 			t.owedBytes[site] += r.OwedBytes[site]
@@ -152,6 +158,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 	m.read(now, s)
 	h := client.Health{DeadlineSeconds: m.config.Deadline.Seconds()}
 	m.age(now, s.Streams, &h)
+	h.Silence = m.listen(now, s)
 	for _, site := range m.config.Sites {
 		h.Sites = append(h.Sites, m.site(site))
 	}
@@ -165,6 +172,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 	f := facts{
 		Health: h, status: s.Status, total: m.latest().total,
 		losing: now.Sub(m.lastLoss) < lossAlarm, refusing: now.Sub(m.lastRefusal) < rateWindow,
+		overrunning: now.Sub(m.lastOverrun) < lossAlarm,
 	}
 	for _, v := range []client.Verdict{f.data(), f.processing(), f.readout(), f.sites()} {
 		if m.spells[v.Topic].headline != v.Headline {
@@ -189,6 +197,9 @@ func (m *Monitor) read(now time.Time, s Sample) {
 		}
 		if r.throttled > m.latest().throttled {
 			m.lastRefusal = now
+		}
+		if r.total.AfterEnd > m.latest().total.AfterEnd {
+			m.lastOverrun = now
 		}
 	}
 	m.readings = append(m.readings, r)

@@ -16,9 +16,9 @@ const nearlyFull = 0.9
 // facts are all that the verdicts rest on.
 type facts struct {
 	client.Health
-	status           client.Status
-	total            Totals
-	losing, refusing bool
+	status                        client.Status
+	total                         Totals
+	losing, refusing, overrunning bool
 }
 
 // A draft is a verdict in the making. Headlines carry no figures, so that a new headline is news.
@@ -166,6 +166,7 @@ func (f facts) readout() client.Verdict {
 	if silent := f.silent(cluster.Readout); len(silent) > 0 {
 		d.raise(client.Warning, "A buffer is silent", "%s", silence(silent))
 	}
+	f.detector(d)
 	if fullest.Fill > nearlyFull {
 		d.raise(client.Warning, "A buffer is nearly full", "%s is %.0f%% full.", fullest.Name, 100*fullest.Fill)
 	} else if fullest.Name != "" {

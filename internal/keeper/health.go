@@ -13,6 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/health"
 )
@@ -78,6 +79,7 @@ func (k *keeper) sampleRun(run uint64) (streams []health.Stream) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	opening, _ := k.view.Run(run)
+	silentBuffers := slices.DeleteFunc(slices.Clone(k.view.Sources()), func(s *catalog.Source) bool { return s.Up || s.Role != cluster.Buffer })
 	for _, name := range k.view.Series(run, "") {
 		summary, record := k.view.Summary(name), k.view.Record(name)
 		s := health.Stream{
@@ -85,6 +87,7 @@ func (k *keeper) sampleRun(run uint64) (streams []health.Stream) {
 			Unsaved:   frame.Span(0, summary.Known).Minus(summary.Saved).Minus(summary.Lost),
 			Throttled: record.Lost(catalog.Throttled).Len(),
 		}
+		s.Unheard = slices.ContainsFunc(silentBuffers, func(b *catalog.Source) bool { return slices.Contains(b.Streams, name.Stream) })
 		s.Exposed = s.Unsaved.Minus(summary.Held).Minus(summary.Here.Intersect(summary.There))
 		if opening.Opened != 0 {
 			s.Age = clock.Now().Sub(time.UnixMilli(opening.Opened))

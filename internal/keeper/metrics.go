@@ -97,6 +97,8 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 	gauge("unprocessed_frames", "Frames without a prompt result.", float64(h.Unprocessed), nil)
 	gauge("deadline_seconds", "How long after its close a frame's prompt result is due.", h.DeadlineSeconds, nil)
 	gauge("stalled_prompt_passes", "Prompt passes that cannot go on until someone acts.", float64(j.stalledPromptPasses(status.Runs)), nil)
+	gauge("silent_streams", "Streams of the open, live run that have sent nothing for three periods.", float64(len(h.Silence.Streams)), nil)
+	gauge("frames_after_end", "Frames that were sent to runs that had ended, and are no part of them.", float64(total.AfterEnd), nil)
 	gauge("lost_outputs", "Committed outputs of which every copy is gone.", float64(total.OutputsLost), nil)
 
 	for _, s := range h.Sites {

@@ -252,6 +252,7 @@ func (k *keeper) sumUp(id uint64) *client.Run {
 		run.Buffered += s.Buffered.Minus(s.BeyondEnd).Len()
 		run.Lost += s.Lost.Minus(s.BeyondEnd).Len()
 		run.BeyondEnd += s.BeyondEnd.Len()
+		run.Rejected += s.Rejected.Len()
 		exists := k.view.Record(name).Seen.Minus(s.Lost)
 		for site, has := range map[string]frame.Set{here: s.Here, there: s.There} {
 			owed := exists.Minus(has).Len()

@@ -42,7 +42,7 @@ func (k *keeper) status() client.Status {
 	}
 	for i, run := range k.summaries() {
 		owed := run.Owed[k.Config.Sites[0]] + run.Owed[k.Config.Sites[1]]
-		unfinished := !run.Settled || owed > 0 || run.BeyondEnd > 0 || slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return !p.Over() })
+		unfinished := !run.Settled || owed > 0 || run.BeyondEnd+run.Rejected > 0 || slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return !p.Over() })
 		if i < recentRuns || unfinished {
 			status.Runs = append(status.Runs, run)
 		}
