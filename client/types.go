@@ -251,6 +251,10 @@ type NodeStatus struct {
 	Up            bool    `json:"up"`
 	SilentSeconds float64 `json:"silent_s"`
 	Draining      bool    `json:"draining,omitempty"`
+	// Foreign says that the node has a disk from before the cluster was wiped, and is ignored until that is
+	// set aside. SetAside lists the directories to which that was done, until somebody removes them.
+	Foreign  bool     `json:"foreign,omitempty"`
+	SetAside []string `json:"set_aside,omitempty"`
 
 	UsedBytes     int64 `json:"used_bytes"`
 	CapacityBytes int64 `json:"capacity_bytes"`

@@ -134,7 +134,8 @@ func TestAStrayFrameAndASilentDetector(t *testing.T) {
 
 	s.expect(exitRefused, "run delete 999", "is open")
 	s.expect(0, "run delete 999 --force", "run undelete 999")
-	if runs := must(s.client.Status(t.Context())).Runs; len(runs) != 1 {
+	s.eventually(0, "run list --site ridgeway", "999 deleted")
+	if runs := must(s.client.At(local.Ridgeway).Status(t.Context())).Runs; len(runs) != 1 {
 		t.Errorf("the status still has the runs %+v", runs)
 	}
 }
@@ -236,6 +237,29 @@ func TestBothSitesChangeARunWhileApart(t *testing.T) {
 	s.atBothSites(0, "run list", "2 settled 6 6 0 0 0 - prompt 6/6", "1 settled 4 4")
 	s.eventually(0, "run delete 2")
 	s.atBothSites(0, "run list", "2 deleted")
+}
+
+// Each command goes to the other site than the last, before the news of that could have come by itself.
+func TestAChangeAtOneSiteBuildsOnTheLastAtTheOther(t *testing.T) {
+	s := newOperator(t, leanShape())
+	ctx, here, there := t.Context(), s.client.At(local.Ridgeway), s.client.At(local.Corbel)
+	for run := range uint64(10) {
+		must(0, here.StartRun(ctx, run, client.RunSpec{Period: "1s"}))
+		if err := there.StartRun(ctx, run, client.RunSpec{Period: "2s"}); client.StatusOf(err) != http.StatusConflict {
+			t.Fatalf("opening run %d otherwise got %v", run, err)
+		}
+		must(0, here.EndRun(ctx, run, 30))
+		must(0, there.EndRunWith(ctx, run, client.RunEnd{Frames: 0, Force: true}))
+		if err := here.EndRun(ctx, run, 0); err != nil {
+			t.Fatalf("the correction of run %d did not stand: %v", run, err)
+		}
+		must(0, here.ReopenRun(ctx, run))
+		must(0, there.EndRun(ctx, run, 1))
+		if err := here.StartRun(ctx, run, client.RunSpec{Period: "1s"}); client.StatusOf(err) != http.StatusConflict {
+			t.Fatalf("opening the ended run %d got %v", run, err)
+		}
+		here, there = there, here
+	}
 }
 
 func TestAThousandRunsWithLargeParameters(t *testing.T) {

@@ -95,7 +95,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	h.Serve(n.Server, b.gauges)
 	protocol.ServeGet(n.Server, []cluster.Role{cluster.Store}, b.read)
 	n.Server.Public("PUT /v1/runs/{run}/streams/{stream}/frames/{frame}", auth.Write, b.put)
-	return n.Serve(ctx, h.Disk.Problem)
+	return h.Serving(ctx, n)
 }
 
 // followDisk recovers anew whenever the disk leaves or enters service.
@@ -196,7 +196,7 @@ func (b *buffer) send(ctx context.Context, o *custody.Order) {
 	b.follow(ctx, o.To)
 	req := protocol.TakeRequest{
 		Key: o.Copy.Key, Sum: o.Copy.Sum, Size: o.Copy.Size, Mark: o.Copy.Mark,
-		From: b.Self.Name, Class: o.Class, Insist: o.Insist,
+		Incarnation: b.holder.Incarnation(), From: b.Self.Name, Class: o.Class, Insist: o.Insist,
 	}
 	if o.From != nil {
 		req.From = o.From.Name

@@ -91,6 +91,7 @@ func (b *buffer) recall(ctx context.Context) {
 			keepers := b.Config.Select(site, cluster.Keeper)
 			var req protocol.RecallRequest
 			for i := rand.IntN(len(keepers)); ctx.Err() == nil; i++ {
+				req.Incarnation = b.holder.Incarnation()
 				page, err := protocol.Recall.Call(ctx, b.Client, keepers[i%len(keepers)], req)
 				if err != nil {
 					clock.Sleep(ctx, protocol.Redial)

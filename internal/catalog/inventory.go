@@ -30,6 +30,8 @@ type Update struct {
 	Entries []Entry              `cbor:"4,keyasint,omitempty"`
 	Runs    map[uint64]RunRecord `cbor:"5,keyasint,omitempty"`
 	Gauges  Gauges               `cbor:"6,keyasint"`
+	// Incarnation is that of the node's disks. Under another than its own, a keeper believes none of the rest.
+	Incarnation Incarnation `cbor:"10,keyasint,omitempty"`
 }
 
 // Gauges are a machine's present figures.
@@ -46,6 +48,8 @@ type Gauges struct {
 	DisksOut []DiskProblem
 	// Unread says that one of those could not even be opened, and so may have any frame.
 	Unread bool
+	// Asides are the directories with what its disks held from before the cluster was wiped.
+	Asides []string
 }
 
 // A DiskProblem is why a disk is out of service.

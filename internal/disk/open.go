@@ -51,6 +51,9 @@ func (d *Disk) recover() error {
 	if err := checkFormat(d.fs); err != nil {
 		return err
 	}
+	if err := finishSettingAside(d.fs); err != nil {
+		return err
+	}
 	// The sync of "." also covers a log that was renamed just before a kill.
 	if err := errors.Join(d.fs.Mkdir(dataDir), d.fs.Mkdir(damagedDir), d.fs.SyncDir("."), d.fs.SyncDir("..")); err != nil {
 		return err

@@ -164,6 +164,16 @@ func (v *Volume) Notes() map[string][]byte {
 	return v.disk.Notes()
 }
 
+// Note is one note on the volume, or nil. It never waits for the disk.
+func (v *Volume) Note(name string) []byte {
+	if v.Problem() != nil {
+		return nil
+	}
+	v.disk.mu.Lock()
+	defer v.disk.mu.Unlock()
+	return bytes.Clone(v.disk.index.notes[name])
+}
+
 // PutNotes durably sets notes on this volume alone.
 func (v *Volume) PutNotes(notes map[string][]byte) error {
 	done := make(chan error, 1)

@@ -61,6 +61,7 @@ func (f facts) data() client.Verdict {
 			count(f.total.Held, "frame"), span(f.OldestUnsavedSeconds))
 	}
 	f.disks(d)
+	f.oldDisks(d)
 	if f.total.Lost > 0 && d.Level == client.Fine {
 		d.Headline = "Data is safe now"
 	}
@@ -69,6 +70,16 @@ func (f facts) data() client.Verdict {
 		d.say("Run %d has lost %s: `butterfly gaps %[1]d`", r.Run, count(r.Lost, "frame"))
 	}
 	return d.Verdict
+}
+
+// oldDisks names the disks that are, or were, from before the cluster was wiped.
+func (f facts) oldDisks(d *draft) {
+	for _, n := range first(f.status.Nodes, func(n client.NodeStatus) bool { return n.Foreign }) {
+		d.raise(client.Warning, "A disk is from before the cluster was wiped", "%s is out of service until most machines in two locations answer, and it can be set aside.", n.Name)
+	}
+	for _, n := range first(f.status.Nodes, func(n client.NodeStatus) bool { return len(n.SetAside) > 0 }) {
+		d.raise(client.Warning, "A disk's contents were set aside", "%s had a disk from before the cluster was wiped. Archive or remove %s.", n.Name, n.SetAside[0])
+	}
 }
 
 // disks names those that are out of service.

@@ -48,6 +48,8 @@ type Holder struct {
 	log     *slog.Logger
 	ballast []byte
 
+	membership membership
+
 	noting sync.Mutex // held from reading the records to publishing them, across the sync
 
 	mu        sync.Mutex
@@ -65,6 +67,7 @@ func Open(ctx context.Context, n *node.Node) (*Holder, error) {
 		role: n.Self.Role, log: n.Log, ballast: make([]byte, ballastSize), inventory: catalog.NewInventory(), news: make(chan struct{}),
 		service: service{boot: protocol.NewBoot(), disks: len(dirs), changed: make(chan struct{})},
 	}
+	h.membership.news = make(chan struct{}, 1)
 	var err error
 	h.Disk, err = disk.OpenArray(ctx, dirs, disk.ArrayOptions{
 		Options: disk.Options{Log: n.Log, ReadSoon: n.Self.Role == cluster.Buffer, Changed: func(s frame.Series, holding frame.Holding) {
@@ -74,6 +77,12 @@ func Open(ctx context.Context, n *node.Node) (*Holder, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	for _, v := range h.Disk.Volumes() {
+		if _, err := incarnationOf(v); err != nil {
+			h.Disk.Close()
+			return nil, err
+		}
 	}
 	h.readRecords()
 	exposeDisks(n.Metrics, h.Disk)
@@ -95,7 +104,7 @@ func (h *Holder) readRecords() {
 	}
 }
 
-// Serve answers keepers' Watch and Note.
+// Serve answers keepers' Watch, Note and ReadRun.
 func (h *Holder) Serve(s *wire.Server, gauges func() catalog.Gauges) {
 	protocol.Note.Serve(s, func(_ context.Context, _ wire.Peer, records catalog.Records) (protocol.Done, error) {
 		if h.role == cluster.Buffer { // on a full disk, its room for notes is for loss records
@@ -108,20 +117,34 @@ func (h *Holder) Serve(s *wire.Server, gauges func() catalog.Gauges) {
 		if h.Watched != nil {
 			h.Watched(from, req)
 		}
+		h.hearOffer(req.Offer)
 		if req.Boot == h.Boot() {
 			h.await(ctx, req.Version)
 		}
-		now := gauges()
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		if req.Boot != h.service.boot {
-			req.Version = 0
-		}
-		now.Disks, now.DisksOut, now.Unread = h.service.disks, h.service.out, h.service.unread
-		update := h.inventory.Since(req.Version)
-		update.Boot, update.Gauges = h.service.boot, now
+		update := h.since(req, gauges())
+		// Only now, so that the incarnation covers every disk that the update tells of.
+		update.Incarnation, update.Gauges.Asides = h.Incarnation(), h.asides()
 		return update, nil
 	})
+	protocol.ReadRun.Serve(s, func(_ context.Context, _ wire.Peer, req protocol.RunRequest) (catalog.RunRecord, error) {
+		record := h.Run(req.Run)
+		if own := h.Incarnation(); own != catalog.NoIncarnation && own != req.Incarnation {
+			return catalog.RunRecord{}, ErrForeign
+		}
+		return record, nil
+	})
+}
+
+func (h *Holder) since(req protocol.WatchRequest, now catalog.Gauges) catalog.Update {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if req.Boot != h.service.boot {
+		req.Version = 0
+	}
+	now.Disks, now.DisksOut, now.Unread = h.service.disks, h.service.out, h.service.unread
+	update := h.inventory.Since(req.Version)
+	update.Boot, update.Gauges = h.service.boot, now
+	return update
 }
 
 func (h *Holder) await(ctx context.Context, version uint64) {
@@ -184,6 +207,9 @@ func (h *Holder) Keep(names iter.Seq[frame.Series]) error {
 
 // write replaces records on the disk. The caller holds noting.
 func (h *Holder) write(records catalog.Records) error {
+	if h.Incarnation() == catalog.MixedIncarnations { // an old disk's records must not spread to the others
+		return ErrForeign
+	}
 	notes := map[string][]byte{}
 	var failed error
 	put := func(name string, one catalog.Records) {
@@ -229,9 +255,12 @@ func (h *Holder) Create(key frame.Key, size int64) (*disk.ArrayWriter, error) {
 	return h.Disk.Create(key, size)
 }
 
-// Purge frees the copies and series' records of every deleted run. The record of
+// Purge frees the copies and series' records of every run whose deletion has outlasted its grace. The record of
 // the deletion stays, so a copy that comes back with an old disk goes again.
 func (h *Holder) Purge() error {
+	if h.Incarnation() == catalog.MixedIncarnations { // the deletion may be from one disk, and the copies on another
+		return nil
+	}
 	deleted := map[uint64]bool{}
 	notes := map[string][]byte{}
 	for s := range h.Disk.Holdings() {

@@ -60,6 +60,9 @@ type keeper struct {
 	members memberStates
 	metrics metrics
 
+	censusMu sync.Mutex // may be taken under mu
+	census   *catalog.Census
+
 	gateMu sync.Mutex
 	gate   gate.Gate
 
@@ -87,7 +90,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	k := &keeper{
 		Node: n, life: ctx, placement: n.Config.Placement(), replan: make(chan struct{}, 1), paging: make(chan struct{}, maxPaging),
 		view: catalog.NewView(n.Config, n.Self.Location), awake: time.Now(), ticked: time.Now(),
-		peers: map[*cluster.Node]bool{n.Self: true}, bulletin: newBulletin(),
+		peers: map[*cluster.Node]bool{n.Self: true}, bulletin: newBulletin(), census: catalog.NewCensus(n.Config),
 		recorder: newRecorder(), unposted: map[frame.Series]struct{}{}, audits: map[frame.Series]time.Time{},
 		answers: map[uint64]*answers{}, catalogs: map[uint64]*catalogCache{},
 	}
@@ -133,6 +136,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 		return k.book.Run(ctx)
 	})
 	group.Go(func() error { return k.desk.Run(ctx) })
+	group.Go(func() error { return k.keepCensus(ctx) })
 	group.Go(func() error { return n.Serve(ctx, k.ready) })
 	return group.Wait()
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/catalog"
@@ -114,8 +115,10 @@ func (k *keeper) tendRuns(ctx context.Context) {
 				}
 			}
 		})
+		// Until a quorum confirms the incarnation, the runs may be an old disk's, and the ledger's are today's.
+		certain := fromCensus(k, (*catalog.Census).Offer).Certain
 		for _, run := range purged {
-			if len(k.book.Passes(run)) > 0 && k.book.Problem() == nil {
+			if certain && len(k.book.Passes(run)) > 0 && k.book.Problem() == nil {
 				if err := k.book.Forget(ctx, run); err != nil {
 					k.Log.Warn("cannot yet remove a deleted run from the ledger", "run", run, "error", err)
 				}
@@ -129,37 +132,68 @@ func (k *keeper) tendRuns(ctx context.Context) {
 // It returns the number of locations.
 func (k *keeper) recordRun(ctx context.Context, run uint64, record catalog.RunRecord) (int, error) {
 	records := catalog.Records{Runs: map[uint64]catalog.RunRecord{run: record}}
-	sources := k.view.Sources()
-	written := make(chan string, len(sources)) // the location, or "" for a failure
+	sources := slices.DeleteFunc(slices.Clone(k.view.Sources()), func(s *catalog.Source) bool { return k.foreign(s.Node) })
+	locations := k.inTwoLocations(ctx, sources, func(n *cluster.Node) error {
+		_, err := protocol.Note.Call(k.life, k.Client, n, records)
+		return err
+	})
+	if locations == 0 {
+		return 0, wire.Errorf(http.StatusServiceUnavailable, "no store or buffer could record run %d", run)
+	}
+	k.change(func() { k.view.MergeRun(run, record) })
+	return locations, nil
+}
+
+// refreshed guards a request that changes a run's record. It first reads the record from two locations, if
+// they answer. So it builds on a change that another keeper has just acknowledged, and this one has not yet heard of.
+func (k *keeper) refreshed(answer handler) handler {
+	return func(w http.ResponseWriter, r *http.Request, t target) error {
+		k.mu.Lock()
+		sources := slices.DeleteFunc(slices.Clone(k.view.Sources()), func(s *catalog.Source) bool { return !s.Up })
+		k.mu.Unlock()
+		req := protocol.RunRequest{Run: t.Run, Incarnation: fromCensus(k, (*catalog.Census).Chosen)}
+		k.inTwoLocations(r.Context(), sources, func(n *cluster.Node) error {
+			record, err := protocol.ReadRun.Call(r.Context(), k.Client, n, req)
+			if !record.Equal(catalog.RunRecord{}) {
+				k.change(func() { k.view.MergeRun(t.Run, record) })
+			}
+			return err
+		})
+		if err := k.refuseDeleted(r, t); err != nil {
+			return err
+		}
+		return answer(w, r, t)
+	}
+}
+
+// inTwoLocations makes a call to every source, and waits until one has succeeded in each of two locations, or
+// for secondLocationWait after the first. It returns the number of locations. The other calls go on.
+func (k *keeper) inTwoLocations(ctx context.Context, sources []*catalog.Source, call func(*cluster.Node) error) int {
+	ended := make(chan string, len(sources)) // the location, or "" for a failure
 	for _, s := range sources {
 		k.tasks.Go(func() {
 			location := s.Location
-			if _, err := protocol.Note.Call(k.life, k.Client, s.Node, records); err != nil {
+			if call(s.Node) != nil {
 				location = ""
 			}
-			written <- location
+			ended <- location
 		})
 	}
-
 	locations := map[string]bool{}
 	var enough <-chan time.Time
 	for left := len(sources); left > 0 && len(locations) < 2; left-- {
 		select {
-		case location := <-written:
+		case location := <-ended:
 			if location != "" && !locations[location] {
 				locations[location], enough = true, time.After(secondLocationWait)
 			}
 		case <-enough:
-			left = 0
+			return len(locations)
 		case <-ctx.Done():
-			return 0, ctx.Err()
+			return len(locations)
 		}
 	}
-	if len(locations) == 0 {
-		return 0, wire.Errorf(http.StatusServiceUnavailable, "no store or buffer could record run %d", run)
-	}
-	k.change(func() { k.view.MergeRun(run, record) })
-	return len(locations), nil
+	return len(locations)
 }
 
 // recall tells a buffer a page of the history of its streams.
@@ -170,6 +204,9 @@ func (k *keeper) recall(ctx context.Context, from wire.Peer, req protocol.Recall
 	}
 	if err := await(ctx, k.viewReady); err != nil {
 		return protocol.Recalled{}, err
+	}
+	if req.Incarnation.Conflicts(fromCensus(k, (*catalog.Census).Chosen)) {
+		return protocol.Recalled{}, wire.Errorf(http.StatusConflict, "%s or this keeper goes by a disk from before the cluster was wiped", from.Name)
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -28,11 +29,11 @@ func (k *keeper) route() {
 	k.handle("GET /v1/overview", auth.Read, k.viewReady, k.getOverview)
 	k.handle("GET /v1/runs", auth.Read, k.viewReady, k.getRuns)
 	k.handle("GET "+run, auth.Read, k.viewReady, k.vouched(k.getRun))
-	k.handle("PUT "+run, auth.Control, k.viewReady, k.openRun)
-	k.handle("POST "+run+"/end", auth.Control, k.viewReady, k.endRun)
-	k.handle("POST "+run+"/reopen", auth.Control, k.viewReady, k.reopenRun)
-	k.handle("DELETE "+run, auth.Admin, k.ready, k.deleteRun)
-	k.handle("POST "+run+"/undelete", auth.Admin, k.viewReady, k.undeleteRun)
+	k.handle("PUT "+run, auth.Control, k.viewReady, k.refreshed(k.openRun))
+	k.handle("POST "+run+"/end", auth.Control, k.viewReady, k.refreshed(k.endRun))
+	k.handle("POST "+run+"/reopen", auth.Control, k.viewReady, k.refreshed(k.reopenRun))
+	k.handle("DELETE "+run, auth.Admin, k.ready, k.refreshed(k.deleteRun))
+	k.handle("POST "+run+"/undelete", auth.Admin, k.viewReady, k.refreshed(k.undeleteRun))
 	k.handle("GET "+run+"/catalog", auth.Read, k.viewReady, k.vouched(k.getCatalog))
 	k.handle("GET "+run+frames, auth.Read, k.viewReady, k.listFrames)
 	k.handle("GET "+run+one, auth.Read, k.viewReady, k.redirect)
@@ -57,12 +58,20 @@ func (k *keeper) handle(pattern string, scope auth.Scope, ready func() error, an
 		if err := await(r.Context(), ready); err != nil {
 			return err
 		}
-		// Of a deleted run, clients see only its record.
-		if r.PathValue("run") != "" && r.Pattern != "GET /v1/runs/{run}" && scope != auth.Admin && k.runRecord(t.Run).Deleted() {
-			return wire.Errorf(http.StatusGone, "run %d was deleted", t.Run)
+		if err := k.refuseDeleted(r, t); err != nil {
+			return err
 		}
 		return answer(w, r, t)
 	})
+}
+
+// refuseDeleted lets clients do nothing with a deleted run but see its record, and delete or undelete it.
+func (k *keeper) refuseDeleted(r *http.Request, t target) error {
+	allowed := []string{"GET /v1/runs/{run}", "DELETE /v1/runs/{run}", "POST /v1/runs/{run}/undelete"}
+	if r.PathValue("run") != "" && !slices.Contains(allowed, r.Pattern) && k.runRecord(t.Run).Deleted() {
+		return wire.Errorf(http.StatusGone, "run %d was deleted", t.Run)
+	}
+	return nil
 }
 
 // vouched guards an answer that says which of a run's frames are saved.

@@ -56,8 +56,13 @@ func (k *keeper) hear(ctx context.Context, source *catalog.Source, req protocol.
 		if source.Role == cluster.Store && source.Location == k.Self.Location {
 			req.Permits = new(k.desk.PermitKey())
 		}
+		req.Offer = fromCensus(k, (*catalog.Census).Offer)
 		page, err := protocol.Watch.Call(ctx, k.Client, source.Node, req)
 		if err != nil {
+			k.missInCensus(source.Node)
+			return req, err
+		}
+		if err := k.checkIncarnation(ctx, source.Node, page.Incarnation); err != nil {
 			return req, err
 		}
 		if page.More && first {

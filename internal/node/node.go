@@ -36,10 +36,23 @@ type Node struct {
 	ClaimDisk func(dir string) (io.Closer, error)
 }
 
+// ErrRestart is what a role returns to be started again, with nothing in its memory.
+var ErrRestart = errors.New("the node restarts")
+
 // Run plays a role as the named node until ctx ends, with its data directory
 // locked. It logs JSON to standard error.
 func Run(ctx context.Context, config *cluster.Config, name string, role func(context.Context, *Node) error) error {
 	log := slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	for {
+		err := runOnce(ctx, config, name, log, role)
+		if !errors.Is(err, ErrRestart) {
+			return err
+		}
+		log.Warn("restarting", "node", name, "reason", err)
+	}
+}
+
+func runOnce(ctx context.Context, config *cluster.Config, name string, log *slog.Logger, role func(context.Context, *Node) error) error {
 	n, err := New(config, name, log)
 	if err != nil {
 		return err

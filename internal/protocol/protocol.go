@@ -7,6 +7,7 @@
 //	store          keeper         Admit    which waiting transfers may use the link
 //	keeper         buffer store   Watch    what has changed in your inventory
 //	keeper         buffer store   Note     merge these records into yours
+//	keeper         buffer store   ReadRun  your record of one run, which I am about to change
 //	keeper         store          Stat     the copies of one key, and a ticket to read them
 //	keeper store   store          List     the copies of many keys
 //	keeper         store          Digest   a checksum of what List would say
@@ -32,18 +33,19 @@ import (
 
 // The messages, and the roles that may send each.
 var (
-	Take   = method[TakeRequest, Taken]("take", cluster.Buffer, cluster.Keeper)
-	Admit  = method[gate.Report, gate.Grant]("admit", cluster.Store)
-	Watch  = method[WatchRequest, catalog.Update]("watch", cluster.Keeper)
-	Note   = method[catalog.Records, Done]("note", cluster.Keeper)
-	Stat   = method[StatRequest, Stated]("stat", cluster.Keeper)
-	List   = method[Selection, []frame.Copy]("list", cluster.Keeper, cluster.Store)
-	Digest = method[Selection, frame.Sum]("digest", cluster.Keeper)
-	Decide = method[[]frame.Copy, Done]("decide", cluster.Keeper)
-	Drop   = method[DropRequest, Done]("drop", cluster.Keeper)
-	Recall = method[RecallRequest, Recalled]("recall", cluster.Buffer)
-	Lookup = method[frame.Key, []frame.Copy]("lookup", cluster.Buffer)
-	Hello  = method[uint64, uint64]("hello", cluster.Buffer, cluster.Store, cluster.Keeper)
+	Take    = method[TakeRequest, Taken]("take", cluster.Buffer, cluster.Keeper)
+	Admit   = method[gate.Report, gate.Grant]("admit", cluster.Store)
+	Watch   = method[WatchRequest, catalog.Update]("watch", cluster.Keeper)
+	Note    = method[catalog.Records, Done]("note", cluster.Keeper)
+	ReadRun = method[RunRequest, catalog.RunRecord]("read-run", cluster.Keeper)
+	Stat    = method[StatRequest, Stated]("stat", cluster.Keeper)
+	List    = method[Selection, []frame.Copy]("list", cluster.Keeper, cluster.Store)
+	Digest  = method[Selection, frame.Sum]("digest", cluster.Keeper)
+	Decide  = method[[]frame.Copy, Done]("decide", cluster.Keeper)
+	Drop    = method[DropRequest, Done]("drop", cluster.Keeper)
+	Recall  = method[RecallRequest, Recalled]("recall", cluster.Buffer)
+	Lookup  = method[frame.Key, []frame.Copy]("lookup", cluster.Buffer)
+	Hello   = method[uint64, uint64]("hello", cluster.Buffer, cluster.Store, cluster.Keeper)
 )
 
 func method[Req, Resp any](name string, callers ...cluster.Role) wire.Method[Req, Resp] {
@@ -64,6 +66,8 @@ type TakeRequest struct {
 	Class gate.Class
 	// Insist asks a store whose disk is slow to try all the same: no other would.
 	Insist bool
+	// Incarnation is a buffer's. Keepers need not say theirs, since they ask only stores that share it.
+	Incarnation catalog.Incarnation
 }
 
 // Check refuses a request for a copy that a store cannot have.
@@ -91,12 +95,20 @@ type WatchRequest struct {
 	Boot, Version uint64
 	// Permits goes only to the stores of the keeper's own site.
 	Permits *permit.Key
+	Offer   catalog.Offer
+}
+
+// A RunRequest asks for one run's record, if the node is of the same incarnation.
+type RunRequest struct {
+	Run         uint64              `cbor:"1,keyasint"`
+	Incarnation catalog.Incarnation `cbor:"2,keyasint,omitempty"`
 }
 
 // A RecallRequest asks for a page of the history of the caller's streams.
 type RecallRequest struct {
 	// Before is 0 for the first page, and otherwise what the last page said.
-	Before uint64 `cbor:"1,keyasint,omitempty"`
+	Before      uint64              `cbor:"1,keyasint,omitempty"`
+	Incarnation catalog.Incarnation `cbor:"2,keyasint,omitempty"`
 }
 
 // Recalled answers a RecallRequest.

@@ -83,7 +83,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.Drop.Serve(n.Server, s.drop)
 	n.Server.Public("GET /v1/runs/{run}/streams/{stream}/frames/{frame}", auth.None, s.download)
 	n.Server.Public("GET /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}", auth.None, s.download)
-	return n.Serve(ctx, h.Disk.Problem)
+	return h.Serving(ctx, n)
 }
 
 // putPack keeps a keeper's packed results. Raw frames enter only through a buffer.

@@ -36,6 +36,9 @@ func (s *store) take(ctx context.Context, _ wire.Peer, req protocol.TakeRequest)
 	if from == nil || from.Role != cluster.Store && from.Role != cluster.Buffer {
 		return protocol.Taken{}, wire.Errorf(http.StatusBadRequest, "%q is no buffer or store", req.From)
 	}
+	if req.Incarnation.Conflicts(s.holder.Incarnation()) {
+		return protocol.Taken{}, holder.ErrForeign
+	}
 	if req.Class != gate.Backfill && isUrgent(req.Key) {
 		defer s.scheduler.beginUrgent()()
 	}

@@ -1,0 +1,140 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+)
+
+// A wipedCluster was commissioned, and then had all its disks emptied. Copies of them were kept.
+type wipedCluster struct {
+	*shift
+	old    string // has each node's old directory
+	marker []byte // part of a frame of the old run 2
+}
+
+// newWipedCluster deletes run 1 for good, ends run 2 with five frames a stream, and stops and wipes every node.
+func newWipedCluster(t *testing.T, shape local.Shape) wipedCluster {
+	s := newOperator(t, shape)
+	w := wipedCluster{shift: s, old: t.TempDir()}
+	s.take(1, 3)
+	s.expect(0, "run end 1 --frames 3")
+	w.marker = s.take(2, 5)[5000:5032]
+	s.expect(0, "run end 2 --frames 5")
+	s.eventually(0, "verify 2", "10 frames and 10 outputs")
+	s.eventually(0, "run delete 1 --site ridgeway")
+	s.expect(0, "run delete 1 --now --site ridgeway")
+	for _, n := range slices.Concat(s.Config.Select("", cluster.Store), s.Config.Select("", cluster.Buffer)) {
+		until(t, func() error {
+			if !s.runsRecordedAt(n)[1].Purged() {
+				return fmt.Errorf("%s has not heard that run 1 is purged", n.Name)
+			}
+			return nil
+		})
+	}
+	s.kill(s.Config.Nodes...)
+	for _, n := range s.Config.Nodes {
+		must(0, os.Rename(n.Dir, filepath.Join(w.old, n.Name)))
+	}
+	return w
+}
+
+// takeToday takes two new runs under the old numbers, and returns the bytes of each one's first stream.
+func (w wipedCluster) takeToday() (today [2]string) {
+	for i := range today {
+		today[i] = string(w.take(i+1, 2))
+		w.eventually(0, "run list --site ridgeway", fmt.Sprint(i+1, " open 4 4 0 0 0"))
+	}
+	return today
+}
+
+// putBack stops a node, and replaces one of its directories with the old one.
+func (w wipedCluster) putBack(n *cluster.Node, dir string) {
+	w.kill(n)
+	must(0, os.RemoveAll(dir))
+	must(0, os.Rename(filepath.Join(w.old, n.Name, must(filepath.Rel(n.Dir, dir))), dir))
+}
+
+func (w wipedCluster) checkToday(today [2]string) {
+	w.t.Helper()
+	w.atBothSites(0, "run list", "2 open 4 4 0 0 0 - prompt 4/4", "1 open 4 4 0 0 0 - prompt 4/4")
+	for i, data := range today {
+		for _, site := range w.Config.Sites {
+			if got := w.eventually(0, fmt.Sprint("get ", i+1, " s000 0-1 --local --site ", site)); got != data {
+				w.t.Errorf("%s does not serve today's run %d", site, i+1)
+			}
+		}
+		w.eventually(0, fmt.Sprint("gaps ", i+1), "all 4 frames are saved and here")
+		w.send(i+1, "s000", 2, 1)
+	}
+}
+
+func TestDisksFromBeforeAWipeAreSetAside(t *testing.T) {
+	shape := leanShape()
+	shape.Sites[1].Disks = 2
+	w := newWipedCluster(t, shape)
+	w.start(w.Config.Nodes...)
+	today := w.takeToday()
+	w.atBothSites(0, "run list", "2 open 4 4 0 0 0 - prompt 4/4", "1 open 4 4 0 0 0 - prompt 4/4")
+
+	// The store is back before the others after a power cut, so that a keeper takes its disk for today's.
+	store, keeper := w.Config.Node("ridgeway-store-0"), w.Config.Node("ridgeway-keeper-0")
+	rest := slices.DeleteFunc(slices.Clone(w.Config.Nodes), func(n *cluster.Node) bool {
+		return n == store || n == keeper || n.Role == cluster.Ledger
+	})
+	w.kill(append(rest, keeper)...)
+	w.putBack(store, store.Dir)
+	w.start(store, keeper)
+	w.start(rest...)
+	w.atBothSites(0, "status", "A disk's contents were set aside", filepath.Join(store.Dir, "set-aside-1"))
+	w.eventually(0, "verify 2", "4 frames and 4 outputs")
+
+	// One disk of a store that has two, and then the buffer.
+	for _, n := range []*cluster.Node{w.Config.Node("corbel-store-0"), w.Config.Node("readout-buffer-0")} {
+		dir := n.DataDirs()[0]
+		w.putBack(n, dir)
+		w.start(n)
+		w.atBothSites(0, "status", filepath.Join(dir, "set-aside-1"))
+	}
+	w.checkToday(today)
+	if w.onDisk(w.marker) == nil {
+		t.Error("the old frames were destroyed, not set aside")
+	}
+
+	must(0, os.RemoveAll(filepath.Join(store.Dir, "set-aside-1")))
+	until(t, func() error {
+		if o := w.pipe(nil, "status"); o.code != 0 || o.says(store.Dir) {
+			return fmt.Errorf("%s", o)
+		}
+		return nil
+	})
+}
+
+// With a whole site left out of the wipe, the cluster cannot tell it from the loss of
+// the other two locations, and takes that site's runs back. Its deletions must still do no harm.
+func TestAnOldDeletionSparesTodaysRun(t *testing.T) {
+	w := newWipedCluster(t, leanShape())
+	store := w.Config.Node("corbel-store-0")
+	for _, n := range w.Config.Nodes {
+		if n != store { // keepers are never ready, since a new ledger waits for every store
+			must(0, w.StartNode(n.Name))
+		}
+	}
+	w.eventually(0, "run list --site ridgeway", "No runs yet")
+	today := w.take(1, 2)
+	w.eventually(0, "run list --site ridgeway", "1 open 4 4")
+
+	w.putBack(store, store.Dir)
+	w.start(store)
+	for _, site := range w.Config.Sites {
+		w.eventually(0, "run list --site "+site, "2 settled")
+		if got := w.eventually(0, "get 1 s000 0-1 --local --site "+site); got != string(today) {
+			t.Errorf("%s does not serve today's run", site)
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package catalog
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// Each story is what a keeper hears, in order: NODE=N is an answer with incarnation N, and NODE- is no answer.
+// It would found incarnation 9. The nodes are a buffer, and stores r0 and r1 at Ridgeway and c0 and c1 at Corbel.
+func TestTheCensusFindsTodaysIncarnation(t *testing.T) {
+	for _, story := range []struct{ name, hears, want string }{
+		{"a new cluster founds one", "buffer=0 r0=0 r1=0 c0=0 c1=0", "chose 9, offers 9"},
+		{"also with a store away", "buffer=0 r0=0 r1=0 c0=0 c1-", "chose 9, offers 9"},
+		{"but not before all have been asked", "buffer=0 r0=0 r1=0 c0=0", "chose 0, offers 0"},
+		{"nor while a site is silent", "buffer=0 r0=0 r1=0 c0- c1-", "chose 0, offers 0"},
+		{"nor with one location's machines and few others", "buffer=0 r0=0 r1- c0=0 c1-", "chose 0, offers 0"},
+		{"the last disk left gives its own to all", "buffer=0 r0=0 r1=0 c0=0 c1=5", "chose 5, offers 5"},
+		{"the first to answer does not decide", "c1=5", "chose 0, offers 0"},
+		{"a quorum does", "c1=5 buffer=7 r0=7 r1=7", "chose 7, offers 7 for certain, c1 is foreign"},
+		{"a cut-off site goes by most of its own, and offers nothing", "r0=7 r1=7 c0- c1- buffer-", "chose 7, offers 0"},
+		{"a tie decides nothing", "r0=5 r1=7 c0- c1- buffer-", "chose 0, offers 0"},
+		{"an old disk that was alone gives way", "r0=5 r1- c0- c1- buffer- r1=7 c0=7", "chose 5, offers 0, r1 is foreign, c0 is foreign, mistaken"},
+		{"and its incarnation is not offered to an empty one", "r0=5 buffer=0 r1- c0- c1-", "chose 5, offers 0"},
+		{"a whole site's old disks do not outvote a quorum", "buffer=7 r0=7 r1=7 c0=5 c1=5", "chose 7, offers 7 for certain, c0 is foreign, c1 is foreign"},
+		{"a machine with both has no vote", "r0=1 r1=1 c0=7 c1- buffer-", "chose 7, offers 0, r0 is foreign, r1 is foreign"},
+	} {
+		config := newScene(t).config
+		c := NewCensus(config)
+		for event := range strings.FieldsSeq(story.hears) {
+			if name, said, answered := strings.Cut(event, "="); answered {
+				c.Hear(config.Node(name), Incarnation(said[0]-'0'))
+			} else {
+				c.Miss(config.Node(strings.TrimSuffix(name, "-")))
+			}
+			c.Found(9)
+		}
+		got := fmt.Sprintf("chose %d, offers %d", c.Chosen(), c.Offer().Incarnation)
+		if c.Offer().Certain {
+			got += " for certain"
+		}
+		for _, n := range config.Nodes {
+			if c.Foreign(n) {
+				got += ", " + n.Name + " is foreign"
+			}
+		}
+		if c.Mistaken() {
+			got += ", mistaken"
+		}
+		if got != story.want {
+			t.Errorf("%s: the census %s, want: %s", story.name, got, story.want)
+		}
+	}
+}
