@@ -93,7 +93,7 @@ func (b *buffer) recall(ctx context.Context) {
 			for i := rand.IntN(len(keepers)); ctx.Err() == nil; i++ {
 				req.Incarnation = b.holder.Incarnation()
 				page, err := protocol.Recall.Call(ctx, b.Client, keepers[i%len(keepers)], req)
-				if err != nil {
+				if err != nil || b.holder.FinishPurge(page.Records) != nil {
 					clock.Sleep(ctx, protocol.Redial)
 					continue
 				}

@@ -91,6 +91,7 @@ func Open(ctx context.Context, n *node.Node) (*Holder, error) {
 
 // readRecords publishes the records on the disks in service. They only grow, so old ones do no harm.
 func (h *Holder) readRecords() {
+	runs := map[uint64]catalog.RunRecord{} // merged first, since one disk's alone may look purged
 	for name, note := range h.Disk.Notes() {
 		var records catalog.Records
 		if !strings.HasPrefix(name, notePrefix) {
@@ -100,8 +101,12 @@ func (h *Holder) readRecords() {
 			h.log.Warn("unreadable record; keepers will write it again", "note", name, "error", err)
 			continue
 		}
-		h.Remember(records)
+		for run, record := range records.Runs {
+			runs[run] = runs[run].Merge(record)
+		}
+		h.Remember(catalog.Records{Series: records.Series})
 	}
+	h.Remember(catalog.Records{Runs: runs})
 }
 
 // Serve answers keepers' Watch, Note and ReadRun.
@@ -185,10 +190,24 @@ func (h *Holder) Note(records catalog.Records) error {
 	if news.Empty() {
 		return h.Disk.Problem() // the disks that have them may be out of service
 	}
+	if err := h.FinishPurge(news); err != nil {
+		return err
+	}
 	if err := h.write(news); err != nil {
 		return err
 	}
 	h.Remember(news)
+	return nil
+}
+
+// FinishPurge comes before records are merged. If they show that a run of a purged number lives, with an ID that the
+// deletion did not name, it removes what is left here of the purged one. That must not pass for the other's frames.
+func (h *Holder) FinishPurge(records catalog.Records) error {
+	for run, record := range records.Runs {
+		if own := h.Run(run); own.Purged() && !own.Merge(record).Purged() {
+			return h.Purge()
+		}
+	}
 	return nil
 }
 
