@@ -17,6 +17,8 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [The disk layout](disk-layout.md) | Segments, with direct I/O from 64 KiB | A file for each small copy costs 3 to 14 times the CPU; 10 M copies reopen in 0.8 s |
 | [Checksums](checksums.md) | XXH3-128; adler32 only for grid tools | 0.24 CPU s/GB, where SHA-256 would cost 2.1 |
 | [The catalog](catalog.md) | Nodes publish ranges of frames; keepers listen | 8,600 ranges for a run of 8.64 M frames (arithmetic) |
+| [Which run 1](run-identity.md) | An incarnation on every disk, and random IDs in every run's record | An old disk erased today's run in 6 s; now its contents are set aside |
+| [A run's life](run-life.md) | An end is checked and can be corrected; a deletion waits a day, counted in steps | A typo recorded 1,863 false losses for good; now it is refused, or withdrawn |
 | **Processing them** | | |
 | [Sharing work](sharing-work.md) | Claims pulled as slots come free, not a fixed split | Worst added wait 1.9 to 2.0 s, against 2.6 to 3.1 |
 | [Leases and blame](leases.md) | One heartbeat says everything; a backup starts after twice the longest recent work | 0.14% of attempts wasted, against 6% at three times the mean (simulated) |

@@ -1,0 +1,33 @@
+# Which run 1?
+
+**Problem.** A cluster was wiped after commissioning, and one store came back later with its old disk. That disk's record said that run 1 was deleted. Records only
+grow and are merged wherever two meet, so within 6 s today's open run 1 was erased at both sites. An old *end* would have spread in the same way, and old frames would have been
+repaired into today's run.
+
+What makes it hard is that two honest cases look the same. A run may be opened at both sites while they are apart, or by nobody. So "two records of run 1 with different
+identities" may be one run or two, and nothing in the records says which.
+
+**Options.** Only the last two were built. The others were reasoned about.
+
+| Option | Why not, or why |
+|---|---|
+| An ID for each run, and a mismatch means another run | Splits a run that both sites opened. Frames carry no ID, since a buffer takes them before any keeper knows of the run |
+| Compare the times of opening | Rests on wall clocks |
+| Have the operator rename the cluster at a wipe | The owner file then refuses old disks, and the documents advise it. But forgetting a step is the very mistake to survive |
+| An identity for the cluster, kept in the ledger | The ledger can be lost and made anew while the stores live on, and a keeper must answer without it |
+| Stop a node that has an old disk | Destroys nothing. But its site would wait `store_grace` before replacing its copies, and a buffer must take frames at once |
+| **An incarnation on every disk; a node sets a foreign disk's contents aside, and rejoins** | Deals with deletions, ends, records and frames at one stroke. Within an incarnation a number is used once, so it is an identity, also for a run that nobody opened |
+| **A set of IDs in each run's record; a deletion must name them all** | Covers the case that the incarnation cannot, below. Its failure is safe: a deletion that misses an ID does nothing |
+
+**Who decides.** A keeper has no disk, and after a power cut the first store that it hears may be the old one. So it takes a census (`catalog.Census`): most machines in two of the three locations decide.
+The count is by location because 80 buffers outnumber all the stores, and a readout that had lost its disks must not outvote both sites. Without a quorum, a keeper goes by the most that it hears, so
+that a cut-off site still answers. It then sets nothing aside and removes nothing from the ledger, and restarts itself if it proves wrong.
+Only the first keeper in the cluster file founds an incarnation. Two founders could split a new cluster, and the losing half would set aside its first frames. Nothing waits for the founding.
+
+**What it cannot tell.** One site with old disks and two locations with empty ones is either a careless wipe, or a disaster that left that site with the only copy. We take it for the disaster, and found
+nothing until both sites have answered. The old runs then come back, and an old end or old frames can still mix with a new run of that number. Only the deletion is stopped, by the IDs.
+
+**A wrong guess: that a void deletion need do nothing.** The test of that case failed at first: Corbel served the old run's bytes. Its store had been stopped between recording the purge and carrying it out,
+and today's ID arrived before it got to that. A node now finishes its own purge before it takes in the ID that voids it.
+
+**Checked by** `TestDisksFromBeforeAWipeAreSetAside` (a whole store that is first up after a power cut, one disk of two, and a buffer), `TestAnOldDeletionSparesTodaysRun`, and fourteen stories of the census.
