@@ -38,7 +38,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | **Using it** | | |
 | [Trust](trust.md) | Certificates for nodes, tokens for clients, tickets for redirects | Argued, not measured |
 | [Permits](permits.md) | A MAC with each lease, dated by the keeper's own clock | A stolen worker key gets its leases and no more, for 4 µs a frame |
-| [The program's sandbox](sandbox.md) | Namespaces first, Landlock as the fallback | Twelve ways to the key are closed, with or without root |
+| [The program's sandbox](sandbox.md) | Namespaces first, Landlock as the fallback | Thirteen ways to the key are closed, with or without root |
 | [Reads that yield](reads-that-yield.md) | Read when the redirect is followed, a piece at a time | With 32 readers, the median wait fell from 11.1 s to 1.5 s |
 | [Client failover](client-failover.md) | A 404 stands only when every keeper that answers says it | A 5 s grace was outlasted under load |
 | [The dashboard](dashboard.md) | One judgement, in Go; the page only draws | The map of a whole run is 21 kB |

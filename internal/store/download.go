@@ -42,12 +42,12 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
 	source, err := s.openDownload(r, key, sum)
-	defer source.Close()
 	if err != nil && r.URL.Query().Get("local") != "true" {
 		return wire.Errorf(http.StatusServiceUnavailable, "no good copy of %s can be reached from here; ask a keeper again: %v", key, err)
 	} else if err != nil {
 		return err
 	}
+	defer source.Close()
 
 	c := source.described
 	w.Header().Set("Content-Type", "application/octet-stream")
@@ -59,7 +59,6 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 }
 
 // openDownload opens this store's copy, and notes the stores that the keeper has named to fall back on.
-// The caller closes what it returns, also after an error.
 func (s *store) openDownload(r *http.Request, key frame.Key, sum frame.Sum) (*failover, error) {
 	f := &failover{ctx: r.Context(), client: s.Client, described: frame.Copy{Key: key, Sum: sum}}
 	for _, name := range r.URL.Query()["fallback"] {
@@ -77,8 +76,11 @@ func (s *store) openDownload(r *http.Request, key frame.Key, sum frame.Sum) (*fa
 	}
 	// With nothing to fall back on, a corrupt block would break the answer off. Reading twice
 	// buys an honest status instead. For a few ranges of a large frame that is too dear.
-	_, err = own.WriteTo(io.Discard)
-	return f, holder.Explain(key, err)
+	if _, err := own.WriteTo(io.Discard); err != nil {
+		f.Close()
+		return nil, holder.Explain(key, err)
+	}
+	return f, nil
 }
 
 // A failover reads a store's own copy. If that turns out corrupt, or its disk fails, it

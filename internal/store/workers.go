@@ -97,11 +97,14 @@ func (s *store) putOutput(from wire.Peer, token permit.Token, c frame.Copy, body
 
 // roomForOutput refuses a new output that would eat into rawReserve.
 func (s *store) roomForOutput(size int64) error {
-	room := s.gauges()
-	if float64(room.Used+size) > (1-rawReserve)*float64(room.Capacity) {
+	if used, free := s.holder.Disk.Usage(); !outputFits(size, used, free) {
 		return wire.Errorf(http.StatusInsufficientStorage, "%s keeps its remaining room for frames", s.Self.Name)
 	}
 	return nil
+}
+
+func outputFits(size, used, free int64) bool {
+	return float64(free-size) >= rawReserve*float64(used+free)
 }
 
 func (s *store) forgetDecidedOutputs(ctx context.Context) {

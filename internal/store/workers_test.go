@@ -29,3 +29,9 @@ func TestAnAttemptStoresOneOutput(t *testing.T) {
 		t.Error("a decided output is remembered for ever")
 	}
 }
+
+func TestOutputsLeaveRoomForFrames(t *testing.T) {
+	if !outputFits(40, 900, 100) || outputFits(60, 900, 100) || outputFits(1, 960, 40) {
+		t.Error("outputs should fill a store to 95%, and no further")
+	}
+}
