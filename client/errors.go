@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
+	"time"
 )
 
 var (
@@ -24,6 +26,8 @@ var (
 type Error struct {
 	Status int    `json:"status"`
 	Detail string `json:"detail"`
+	// RetryAfter is how long the node asked to be left alone, if it did.
+	RetryAfter time.Duration `json:"-"`
 }
 
 func (e *Error) Error() string {
@@ -53,7 +57,8 @@ func problem(resp *http.Response) *Error {
 	if json.Unmarshal(body, &p) != nil {
 		p.Detail = strings.TrimSpace(string(body))
 	}
-	return &Error{Status: resp.StatusCode, Detail: cmp.Or(p.Detail, p.Title, "the request failed")}
+	seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After")) // nodes never send a date
+	return &Error{Status: resp.StatusCode, Detail: cmp.Or(p.Detail, p.Title, "the request failed"), RetryAfter: time.Duration(seconds) * time.Second}
 }
 
 // A transient error may not happen again, at another node or a moment later.

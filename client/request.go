@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"sync/atomic"
@@ -151,7 +152,27 @@ var errStalled = errors.New("the node stopped making progress")
 
 // do makes one attempt, following redirects. Any answer but a success is an
 // error. Errors in reading the response's body are transient.
+//
+// While the token is over its limit, do waits as long as it is told to, and asks the same
+// node again. That node is answering, so the wait does not count against Patience.
 func (c *Client) do(ctx context.Context, r request) (*http.Response, error) {
+	for {
+		resp, err := c.doOnce(ctx, r)
+		limited, ok := errors.AsType[*Error](err)
+		if !ok || limited.Status != http.StatusTooManyRequests {
+			return resp, err
+		}
+		// Up to half as long again, so that those who share a token do not all come back at once.
+		pause := max(limited.RetryAfter, time.Second)
+		select {
+		case <-time.After(pause + rand.N(pause/2)):
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (c *Client) doOnce(ctx context.Context, r request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	limit := c.stall + r.wait
 	dog := time.AfterFunc(limit, func() { cancel(errStalled) })

@@ -13,7 +13,7 @@ func init() {
 	var path string
 	var renew bool
 	cmd := &cobra.Command{
-		Use:   "init --cluster FILE",
+		Use:   "init --cluster FILE [--renew [NODE | token:NAME]...]",
 		Short: "Make a cluster's certificates and tokens",
 		Long: `Check a cluster file, and make whatever is missing from its secrets directory.
 It lists the files that it wrote. Run it again after adding or moving a node.
@@ -21,13 +21,16 @@ It lists the files that it wrote. Run it again after adding or moving a node.
 Give each machine the cluster file and nodes/NAME for its own nodes.
 Give each client connect.json, ca.pem and one of tokens/.
 Keep authority.pem, which can make any certificate, to yourself.`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		Args: cobra.ArbitraryArgs,
+		RunE: func(cmd *cobra.Command, names []string) error {
+			if len(names) > 0 && !renew {
+				return exitError{exitUsage, fmt.Errorf("to reissue %s, give --renew", names[0])}
+			}
 			config, err := cluster.Load(path)
 			if err != nil {
 				return exitError{exitUsage, err}
 			}
-			written, err := auth.Init(config, renew)
+			written, err := auth.Init(config, renew, names...)
 			for _, file := range written {
 				fmt.Fprintln(cmd.OutOrStdout(), file)
 			}
@@ -35,7 +38,7 @@ Keep authority.pem, which can make any certificate, to yourself.`,
 		},
 	}
 	cmd.Flags().StringVar(&path, "cluster", "", "the cluster `FILE`")
-	cmd.Flags().BoolVar(&renew, "renew", false, "reissue every node's certificate; running nodes pick theirs up")
+	cmd.Flags().BoolVar(&renew, "renew", false, "reissue the named certificates and tokens, or every node's certificate; the old ones work until they are revoked")
 	cobra.CheckErr(cmd.MarkFlagRequired("cluster"))
 	root.AddCommand(cmd)
 }

@@ -8,7 +8,9 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"math/big"
 	"net"
 	"slices"
 	"time"
@@ -35,8 +37,9 @@ func caTemplate(c *cluster.Config, now time.Time) *x509.Certificate {
 	}
 }
 
-func nodeTemplate(c *cluster.Config, n *cluster.Node, now time.Time) *x509.Certificate {
+func nodeTemplate(c *cluster.Config, n *cluster.Node, serial int64, now time.Time) *x509.Certificate {
 	t := &x509.Certificate{
+		SerialNumber: big.NewInt(serial),
 		Subject: pkix.Name{
 			CommonName:         n.Name,
 			Organization:       []string{c.Name},
@@ -97,12 +100,29 @@ func encodePEM(kind string, der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})
 }
 
+// parseCertificates returns the certificates in some PEM text, and skips all else.
+func parseCertificates(text []byte) (certs []*x509.Certificate) {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
+			certs = append(certs, cert)
+		}
+	}
+	return certs
+}
+
+// verifyNode checks that the authority issued a node's certificate, and that it is valid at a time.
+func verifyNode(cert *x509.Certificate, roots *x509.CertPool, at time.Time) error {
+	_, err := cert.Verify(x509.VerifyOptions{Roots: roots, CurrentTime: at, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	if err == nil && !cert.SerialNumber.IsInt64() {
+		return errors.New("it has a random serial number, so it could not be revoked")
+	}
+	return err
+}
+
 // checkFit says why a certificate cannot serve a node as the cluster file now
 // describes it. It leaves expiry aside, which is for peers to judge.
 func checkFit(cert *x509.Certificate, c *cluster.Config, n *cluster.Node, roots *x509.CertPool) error {
-	if _, err := cert.Verify(x509.VerifyOptions{
-		Roots: roots, CurrentTime: cert.NotBefore.Add(backdate), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-	}); err != nil {
+	if err := verifyNode(cert, roots, cert.NotBefore.Add(backdate)); err != nil {
 		return err
 	}
 	if !slices.Equal(cert.Subject.Organization, []string{c.Name}) {

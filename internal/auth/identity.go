@@ -5,14 +5,15 @@ package auth
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // A Peer is a node as its certificate describes it.
@@ -32,13 +33,36 @@ func (p Peer) String() string {
 	return p.Name + "/" + p.Job
 }
 
-// PeerOf reads the certificate at the other end of a connection. It reports
-// false if that end showed none.
+// PeerOf reads the certificate at the other end of a connection that Listener or
+// Connect made. It reports false if that end showed none.
 func PeerOf(state *tls.ConnectionState) (Peer, bool) {
-	if state == nil || len(state.VerifiedChains) == 0 {
+	if state == nil {
 		return Peer{}, false
 	}
-	return peerIn(state.VerifiedChains[0][0])
+	return peerInChain(state.PeerCertificates)
+}
+
+// peerInChain reads a node's certificate, or a job's followed by its node's.
+func peerInChain(chain []*x509.Certificate) (Peer, bool) {
+	switch len(chain) {
+	case 1:
+		return peerIn(chain[0])
+	case 2:
+		peer, ok := peerIn(chain[1])
+		peer.Job = chain[0].Subject.CommonName
+		return peer, ok && frame.CheckName(peer.Job) == nil
+	}
+	return Peer{}, false
+}
+
+// credentialsIn lists what a chain depends on: its node's certificate, and then its job's.
+func credentialsIn(chain []*x509.Certificate) []Credential {
+	peer, _ := peerInChain(chain)
+	credentials := []Credential{{peer.Name, chain[len(chain)-1].SerialNumber.Int64()}}
+	if peer.Job != "" {
+		credentials = append(credentials, Credential{peer.String(), JobSerial})
+	}
+	return credentials
 }
 
 func peerIn(cert *x509.Certificate) (Peer, bool) {
@@ -49,23 +73,40 @@ func peerIn(cert *x509.Certificate) (Peer, bool) {
 	return Peer{Name: s.CommonName, Location: s.Locality[0], Role: cluster.Role(s.OrganizationalUnit[0])}, true
 }
 
-// An Identity is one node's certificate, and the authority that it trusts.
+// An Identity is one node's certificate, and whom that node trusts.
 type Identity struct {
-	dir   string
-	roots *x509.CertPool
+	// Revocations starts empty. Package revocation keeps it up to date.
+	Revocations *Revocations
+
+	config    *cluster.Config
+	name, dir string // the node's; empty for a job
+	authority *x509.Certificate
+	roots     *x509.CertPool
 
 	mu   sync.Mutex
 	cert *tls.Certificate
 	file os.FileInfo // of cert, to notice a renewal
 }
 
+func newIdentity(c *cluster.Config, authority *x509.Certificate) *Identity {
+	id := &Identity{Revocations: newRevocations(), config: c, authority: authority, roots: x509.NewCertPool()}
+	id.roots.AddCert(authority)
+	return id
+}
+
 // LoadIdentity reads a node's secrets, and checks that they are that node's.
 func LoadIdentity(c *cluster.Config, self *cluster.Node) (*Identity, error) {
-	id := &Identity{dir: nodeDir(c, self.Name)}
-	var err error
-	if id.roots, err = LoadCA(filepath.Join(id.dir, caFile)); err != nil {
-		return nil, fmt.Errorf("%w (run `butterfly init`, and copy %s to this machine)", err, id.dir)
+	dir := nodeDir(c, self.Name)
+	text, err := os.ReadFile(filepath.Join(dir, caFile))
+	authorities := parseCertificates(text)
+	if err == nil && len(authorities) != 1 {
+		err = fmt.Errorf("%s should hold one certificate", caFile)
 	}
+	if err != nil {
+		return nil, fmt.Errorf("%w (run `butterfly init`, and copy %s to this machine)", err, dir)
+	}
+	id := newIdentity(c, authorities[0])
+	id.name, id.dir = self.Name, dir
 	cert, err := id.certificate()
 	if err != nil {
 		return nil, err
@@ -107,6 +148,9 @@ func (id *Identity) Leaf() *x509.Certificate {
 func (id *Identity) certificate() (*tls.Certificate, error) {
 	id.mu.Lock()
 	defer id.mu.Unlock()
+	if id.dir == "" {
+		return id.cert, nil
+	}
 	path := filepath.Join(id.dir, pairFile)
 	file, err := os.Stat(path)
 	if err == nil && (id.cert == nil || !os.SameFile(file, id.file) || !file.ModTime().Equal(id.file.ModTime())) {
@@ -121,36 +165,25 @@ func (id *Identity) certificate() (*tls.Certificate, error) {
 	return id.cert, nil
 }
 
-// ServerTLS accepts other nodes, and clients that show no certificate.
-func (id *Identity) ServerTLS() *tls.Config {
-	return &tls.Config{
-		MinVersion:     tls.VersionTLS13,
-		Time:           clock.Now,
-		ClientAuth:     tls.VerifyClientCertIfGiven,
-		ClientCAs:      id.roots,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.certificate() },
-		// Short first records suit web pages, and cost system calls on frames.
-		DynamicRecordSizingDisabled: true,
+// Revoked fails while this node knows that its own certificate is revoked.
+func (id *Identity) Revoked() error {
+	revoked, _ := id.Revocations.List()
+	if revoked[id.name] == 0 || revoked[id.name] < id.Leaf().SerialNumber.Int64() {
+		return nil
 	}
+	return fmt.Errorf("the certificate of %s was revoked: run `butterfly init --renew %[1]s`, and copy the new node.pem to its machine", id.name)
 }
 
-// ClientTLS accepts the given node and no other.
-func (id *Identity) ClientTLS(to *cluster.Node) *tls.Config {
-	return &tls.Config{
-		MinVersion:           tls.VersionTLS13,
-		Time:                 clock.Now,
-		RootCAs:              id.roots,
-		ServerName:           to.Name,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.certificate() },
-		// ServerName is not enough: one node's host may bear another node's name.
-		VerifyConnection: func(state tls.ConnectionState) error {
-			if peer, _ := PeerOf(&state); peer != peerFor(to) {
-				return errors.New("the certificate is that of another node, " + peer.Name)
-			}
-			return nil
-		},
-		DynamicRecordSizingDisabled: true,
+// Identify verifies a static token, or a node's certificate in PEM, and says which it is.
+func (id *Identity) Identify(text string) (Credential, error) {
+	chain := parseCertificates([]byte(text))
+	if len(chain) != 1 {
+		return verifyToken(strings.TrimSpace(text), id.authority)
 	}
+	return credentialsIn(chain)[0], verifyNode(chain[0], id.roots, clock.Now())
 }
+
+// Issued reads the serial of each credential that Init last issued. Only keepers have the list.
+func (id *Identity) Issued() (Serials, error) { return readIssued(filepath.Join(id.dir, issuedFile)) }
 
 func peerFor(n *cluster.Node) Peer { return Peer{Name: n.Name, Location: n.Location, Role: n.Role} }

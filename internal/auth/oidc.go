@@ -74,26 +74,26 @@ func (t pacedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	return t.next.RoundTrip(r)
 }
 
-func (i *issuer) check(ctx context.Context, token string, scope Scope, path string) error {
+func (i *issuer) check(ctx context.Context, token string, scope Scope, path string) (subject string, err error) {
 	if i.verifier.Load() == nil {
 		if _, err, _ := i.discovery.Do("", func() (any, error) { return nil, i.discover() }); err != nil {
-			return fmt.Errorf("the token's issuer cannot be reached: %w", err)
+			return "", fmt.Errorf("the token's issuer cannot be reached: %w", err)
 		}
 	}
 	verified, err := i.verifier.Load().Verify(ctx, token)
 	if err != nil {
-		return err
+		return "", err
 	}
 	var claims struct {
 		Scope string `json:"scope"`
 	}
 	if err := verified.Claims(&claims); err != nil {
-		return err
+		return "", err
 	}
 	if !grants(claims.Scope, scope, path) {
-		return fmt.Errorf("%w: its scopes do not give %s at %.200s", ErrOutOfScope, scope, path)
+		return "", fmt.Errorf("%w: its scopes do not give %s at %.200s", ErrOutOfScope, scope, path)
 	}
-	return nil
+	return verified.Subject, nil
 }
 
 func (i *issuer) discover() error {

@@ -61,12 +61,12 @@ func (i *testIssuer) token(key crypto.Signer, changes claims) string {
 
 func TestJWTs(t *testing.T) {
 	i := startIssuer(t)
-	tokens := must(LoadTokens(i.config, i.config.Nodes[0]))
+	tokens := tokensOf(i.config)
 	good := i.token(i.key, nil)
-	if err := tokens.Check(t.Context(), good, Read, "/v1/runs/1"); err != nil {
+	if _, err := tokens.Check(t.Context(), good, Read, "/v1/runs/1"); err != nil {
 		t.Fatal(err)
 	}
-	if err := tokens.Check(t.Context(), good, Write, "/v1/runs/1"); !errors.Is(err, ErrOutOfScope) {
+	if _, err := tokens.Check(t.Context(), good, Write, "/v1/runs/1"); !errors.Is(err, ErrOutOfScope) {
 		t.Errorf("a reader that writes: %v", err)
 	}
 
@@ -82,7 +82,7 @@ func TestJWTs(t *testing.T) {
 		"no audience":      i.token(i.key, claims{"aud": nil}),
 		"another issuer":   i.token(i.key, claims{"iss": "https://other.example"}),
 	} {
-		if err := tokens.Check(t.Context(), token, Read, "/v1/runs/1"); err == nil || errors.Is(err, ErrOutOfScope) {
+		if _, err := tokens.Check(t.Context(), token, Read, "/v1/runs/1"); err == nil || errors.Is(err, ErrOutOfScope) {
 			t.Errorf("%s: passed for genuine (%v)", name, err)
 		}
 	}
@@ -91,8 +91,11 @@ func TestJWTs(t *testing.T) {
 func TestIssuerDown(t *testing.T) {
 	i := startIssuer(t)
 	i.down.Store(true)
-	tokens := must(LoadTokens(i.config, i.config.Nodes[0]))
-	check := func(token string) error { return tokens.Check(t.Context(), token, Read, "/v1/status") }
+	tokens := tokensOf(i.config)
+	check := func(token string) error {
+		_, err := tokens.Check(t.Context(), token, Read, "/v1/status")
+		return err
+	}
 	if err := check(must(ReadToken(i.config, ReaderToken))); err != nil {
 		t.Errorf("a static token: %v", err)
 	}

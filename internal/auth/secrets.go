@@ -3,7 +3,6 @@ package auth
 import (
 	"bytes"
 	"crypto/hkdf"
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -11,8 +10,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,34 +28,20 @@ import (
 //	ca.pem                    the authority's certificate, for clients
 //	authority.pem             the same with its key; needed only by Init
 //	connect.json              the addresses that clients need
+//	issued.json               the serial of the latest certificate or token under each name
 //	tokens/NAME               a bearer token, for clients
 //	nodes/NODE/ca.pem
 //	nodes/NODE/node.pem       the node's certificate and key
-//	nodes/NODE/tokens.json    the tokens' hashes and scopes
+//	nodes/KEEPER/issued.json  a copy, by which a keeper knows what `revoke` means by a name
 //	nodes/KEEPER/lease.key    with which a site's keepers seal leases
 const (
 	caFile        = "ca.pem"
 	authorityFile = "authority.pem"
 	connectFile   = "connect.json"
 	pairFile      = "node.pem"
-	hashesFile    = "tokens.json"
+	issuedFile    = "issued.json"
 	leaseKeyFile  = "lease.key"
 )
-
-// The static tokens that Init makes.
-const (
-	AdminToken     = "admin"
-	ReaderToken    = "reader"
-	DetectorToken  = "detector"
-	PhysicistToken = "physicist"
-)
-
-var staticTokens = []staticToken{
-	{Name: AdminToken, Scopes: []Scope{Read, Write, Control, Process, Admin}},
-	{Name: PhysicistToken, Scopes: []Scope{Read, Process}},
-	{Name: ReaderToken, Scopes: []Scope{Read}},
-	{Name: DetectorToken, Scopes: []Scope{Write, Control}},
-}
 
 // CAPath is the file by which clients recognise the cluster's nodes.
 func CAPath(c *cluster.Config) string { return filepath.Join(c.Secrets, caFile) }
@@ -75,20 +62,34 @@ func tokenPath(c *cluster.Config, name string) string {
 func nodeDir(c *cluster.Config, name string) string { return filepath.Join(c.Secrets, "nodes", name) }
 
 // Init makes whatever is missing from the secrets directory, or no longer fits
-// the cluster file, and lists the files that it wrote. With renew, it reissues
-// every node's certificate.
-func Init(c *cluster.Config, renew bool) (written []string, err error) {
+// the cluster file, and lists the files that it wrote. With renew, it reissues the
+// named credentials (NODE or token:NAME), or every node's if none is named.
+func Init(c *cluster.Config, renew bool, names ...string) (written []string, err error) {
+	for _, name := range names {
+		token, isToken := strings.CutPrefix(name, TokenPrefix)
+		if c.Node(name) == nil && (!isToken || staticScopes[token] == nil) {
+			return nil, fmt.Errorf("the cluster has no node or token named %q", name)
+		}
+	}
 	s := &secrets{config: c, now: time.Now()}
 	if err := s.loadAuthority(); err != nil {
 		return s.written, err
 	}
-	if err := s.loadTokens(); err != nil {
+	if s.issued, err = readIssued(filepath.Join(c.Secrets, issuedFile)); err != nil {
 		return s.written, err
 	}
+	for _, name := range slices.Sorted(maps.Keys(staticScopes)) {
+		if err := s.equipToken(name, renew && slices.Contains(names, TokenPrefix+name)); err != nil {
+			return s.written, fmt.Errorf("token %s: %w", name, err)
+		}
+	}
 	for _, n := range c.Nodes {
-		if err := s.equip(n, renew); err != nil {
+		if err := s.equip(n, renew && (len(names) == 0 || slices.Contains(names, n.Name))); err != nil {
 			return s.written, fmt.Errorf("node %s: %w", n.Name, err)
 		}
+	}
+	if err := s.writeIssued(); err != nil {
+		return s.written, err
 	}
 	conn := Connection(c)
 	conn.CA = caFile // beside it, wherever the two are copied
@@ -117,8 +118,8 @@ type secrets struct {
 	config    *cluster.Config
 	now       time.Time
 	authority tls.Certificate
-	ca        []byte // the content of every caFile
-	hashes    []byte // the content of every hashesFile
+	ca        []byte  // the content of every caFile
+	issued    Serials // also of nodes that have left, whose names may be used again
 	written   []string
 }
 
@@ -150,30 +151,86 @@ func (s *secrets) newAuthority(path string) ([]byte, error) {
 	return pair, s.write(path, pair, 0o600)
 }
 
-func (s *secrets) loadTokens() (err error) {
-	var hashes []staticToken
-	for _, t := range staticTokens {
-		token, err := ReadToken(s.config, t.Name)
-		if errors.Is(err, fs.ErrNotExist) {
-			token = rand.Text()
-			err = s.write(tokenPath(s.config, t.Name), []byte(token+"\n"), 0o600)
-		}
-		if err != nil {
+// nextSerial is above every earlier one. It is the time if that is higher still, so
+// that serials go on rising after the directory has been restored from a backup.
+func (s *secrets) nextSerial(name string) int64 {
+	serial := s.now.UnixMicro()
+	for _, earlier := range s.issued {
+		serial = max(serial, earlier+1)
+	}
+	s.issued[name] = serial
+	return serial
+}
+
+// IssueTime is about when the credential with a serial was issued, for people to read.
+func IssueTime(serial int64) time.Time { return time.UnixMicro(serial).UTC().Truncate(time.Second) }
+
+const issuedVersion = 2
+
+type issuedList struct {
+	Version int     `json:"version"`
+	Serials Serials `json:"serials"`
+}
+
+// readIssued takes a missing file for an empty list.
+func readIssued(path string) (Serials, error) {
+	list := issuedList{Serials: Serials{}}
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return list.Serials, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &list)
+	}
+	if err == nil && (list.Version != issuedVersion || list.Serials == nil) {
+		err = fmt.Errorf("it has version %d, and this build reads lists of version %d", list.Version, issuedVersion)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", path, err)
+	}
+	return list.Serials, nil
+}
+
+func (s *secrets) writeIssued() error {
+	text, err := json.MarshalIndent(issuedList{issuedVersion, s.issued}, "", "  ")
+	if err != nil {
+		return err
+	}
+	dirs := []string{s.config.Secrets}
+	for _, keeper := range s.config.Select("", cluster.Keeper) {
+		dirs = append(dirs, nodeDir(s.config, keeper.Name))
+	}
+	for _, dir := range dirs {
+		if err := s.write(filepath.Join(dir, issuedFile), append(text, '\n'), 0o644); err != nil {
 			return err
 		}
-		t.SHA256 = hashToken(token)
-		hashes = append(hashes, t)
 	}
-	s.hashes, err = json.MarshalIndent(hashes, "", "  ")
-	return err
+	return nil
+}
+
+// keep notes a credential that need not be issued again.
+func (s *secrets) keep(c Credential) { s.issued[c.Name] = max(s.issued[c.Name], c.Serial) }
+
+func (s *secrets) equipToken(name string, renew bool) error {
+	old, err := os.ReadFile(tokenPath(s.config, name))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	credential, err := verifyToken(strings.TrimSpace(string(old)), s.authority.Leaf)
+	if !renew && err == nil && credential.Name == TokenPrefix+name {
+		s.keep(credential)
+		return nil
+	}
+	token, err := signToken(name, s.nextSerial(TokenPrefix+name), &s.authority)
+	if err != nil {
+		return err
+	}
+	return s.write(tokenPath(s.config, name), []byte(token+"\n"), 0o600)
 }
 
 func (s *secrets) equip(n *cluster.Node, renew bool) error {
 	dir := nodeDir(s.config, n.Name)
 	if err := s.write(filepath.Join(dir, caFile), s.ca, 0o644); err != nil {
-		return err
-	}
-	if err := s.write(filepath.Join(dir, hashesFile), s.hashes, 0o644); err != nil {
 		return err
 	}
 	if n.Role == cluster.Keeper {
@@ -186,9 +243,10 @@ func (s *secrets) equip(n *cluster.Node, renew bool) error {
 	roots.AddCert(s.authority.Leaf)
 	old, err := tls.LoadX509KeyPair(path, path)
 	if !renew && err == nil && checkFit(old.Leaf, s.config, n, roots) == nil && s.now.Before(old.Leaf.NotAfter) {
+		s.keep(Credential{n.Name, old.Leaf.SerialNumber.Int64()})
 		return nil
 	}
-	pair, err := sign(nodeTemplate(s.config, n, s.now), &s.authority)
+	pair, err := sign(nodeTemplate(s.config, n, s.nextSerial(n.Name), s.now), &s.authority)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
@@ -28,6 +30,8 @@ func newConfig(t testing.TB) *cluster.Config {
 	return c
 }
 
+func tokensOf(c *cluster.Config) *Tokens { return must(NewTokens(must(LoadIdentity(c, c.Nodes[0])))) }
+
 func TestInitWritesOnlyWhatIsNeeded(t *testing.T) {
 	c := newConfig(t)
 	expect := func(why string, renew bool, want ...string) {
@@ -42,16 +46,25 @@ func TestInitWritesOnlyWhatIsNeeded(t *testing.T) {
 	}
 	expect("again", false)
 	c.Nodes = append(c.Nodes, &cluster.Node{Name: "new", Location: "corbel", Role: cluster.Store, Addr: "10.0.0.1:7000"})
-	expect("a node added", false, "nodes/new/ca.pem", "nodes/new/tokens.json", "nodes/new/node.pem")
+	expect("a node added", false, "nodes/new/ca.pem", "nodes/new/node.pem", "issued.json")
 	c.Nodes[0].Addr = "elsewhere.example:7000"
-	expect("a node moved", false, "nodes/store/node.pem")
-	expect("renewal", true, "nodes/store/node.pem", "nodes/worker/node.pem", "nodes/new/node.pem")
+	expect("a node moved", false, "nodes/store/node.pem", "issued.json")
+	expect("renewal", true, "nodes/store/node.pem", "nodes/worker/node.pem", "nodes/new/node.pem", "issued.json")
 
-	old := must(ReadToken(c, ReaderToken))
 	must(0, os.Remove(tokenPath(c, ReaderToken)))
-	expect("a token withdrawn", false, "tokens/reader", "nodes/store/tokens.json", "nodes/worker/tokens.json", "nodes/new/tokens.json")
-	if must(LoadTokens(c, c.Nodes[0])).Check(t.Context(), old, Read, "/") == nil {
-		t.Error("the withdrawn token still works")
+	expect("a token deleted", false, "tokens/reader", "issued.json")
+	if _, err := Init(c, true, "stoer"); err == nil {
+		t.Error("a misspelt name was taken")
+	}
+}
+
+func TestSerialsRiseThoughTheClockGoesBack(t *testing.T) {
+	c := newConfig(t)
+	tomorrow := time.Now().Add(day).UnixMicro()
+	must(0, os.WriteFile(filepath.Join(c.Secrets, issuedFile), must(json.Marshal(issuedList{issuedVersion, Serials{"store": tomorrow}})), 0o600))
+	must(Init(c, true, "store"))
+	if serial := must(LoadIdentity(c, c.Nodes[0])).Leaf().SerialNumber.Int64(); serial <= tomorrow {
+		t.Errorf("serial %d follows %d", serial, tomorrow)
 	}
 }
 
@@ -63,7 +76,7 @@ func TestAMachineNeedsOnlyItsOwnSecrets(t *testing.T) {
 	must(0, os.CopyFS(nodeDir(&machine, "store"), own))
 	must(LoadIdentity(&machine, c.Nodes[0]))
 	token := must(ReadToken(c, AdminToken))
-	if err := must(LoadTokens(&machine, c.Nodes[0])).Check(t.Context(), token, Admin, "/"); err != nil {
+	if _, err := tokensOf(&machine).Check(t.Context(), token, Admin, "/"); err != nil {
 		t.Error(err)
 	}
 
@@ -137,7 +150,7 @@ func TestRenewalIsPickedUpAndDamageIsNot(t *testing.T) {
 
 func TestStaticTokens(t *testing.T) {
 	c := newConfig(t)
-	tokens := must(LoadTokens(c, c.Nodes[0]))
+	tokens := tokensOf(c)
 	for name, allowed := range map[string][]Scope{
 		AdminToken: {Read, Write, Control, Process, Admin}, PhysicistToken: {Read, Process}, ReaderToken: {Read}, DetectorToken: {Write, Control},
 	} {
@@ -146,13 +159,15 @@ func TestStaticTokens(t *testing.T) {
 			if slices.Contains(allowed, scope) {
 				want = nil
 			}
-			if err := tokens.Check(t.Context(), must(ReadToken(c, name)), scope, "/v1/runs"); !errors.Is(err, want) {
+			if _, err := tokens.Check(t.Context(), must(ReadToken(c, name)), scope, "/v1/runs"); !errors.Is(err, want) {
 				t.Errorf("%s for %s: %v, want %v", name, scope, err, want)
 			}
 		}
 	}
-	for _, token := range []string{"", "a.b.c", tokens.static[0].SHA256} {
-		if err := tokens.Check(t.Context(), token, Read, "/"); err == nil || errors.Is(err, ErrOutOfScope) {
+	reader := strings.SplitN(must(ReadToken(c, ReaderToken)), "-", 3)
+	promoted, renewed := "admin-"+reader[1]+"-"+reader[2], "reader-"+reader[1]+"0-"+reader[2]
+	for _, token := range []string{"", "a.b.c", promoted, renewed, must(ReadToken(newConfig(t), AdminToken))} {
+		if _, err := tokens.Check(t.Context(), token, Read, "/"); err == nil || errors.Is(err, ErrOutOfScope) {
 			t.Errorf("%q passed for genuine: %v", token, err)
 		}
 	}

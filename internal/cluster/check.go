@@ -33,6 +33,7 @@ func (f *file) check(config *Config) {
 	c := checker{f, config, map[[2]string]string{}}
 	c.settings()
 	c.services()
+	c.limits()
 	for i, n := range config.Nodes {
 		c.node(index("nodes", i), n)
 	}

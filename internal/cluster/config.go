@@ -50,6 +50,8 @@ type Config struct {
 	Etcd *Etcd `yaml:"etcd,omitempty"`
 	// OIDC, if set, is an issuer whose tokens are accepted beside the cluster's own.
 	OIDC *OIDC `yaml:"oidc,omitempty"`
+	// Limits bounds what readers take, by identity. See Limit.
+	Limits map[string]Limit `yaml:"limits,omitempty"`
 
 	Nodes []*Node `yaml:"nodes"`
 }

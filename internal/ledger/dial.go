@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"slices"
@@ -159,8 +158,10 @@ func (r *router) dial(ctx context.Context, _ string) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(chosen, cancel)
-	dialer := tls.Dialer{Config: r.node.Identity.ClientTLS(r.members[member])}
-	conn, err := dialer.DialContext(ctx, "tcp", r.members[member].EtcdClient)
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", r.members[member].EtcdClient)
+	if err == nil {
+		conn, err = r.node.Identity.Connect(ctx, conn, r.members[member])
+	}
 	if err != nil {
 		release()
 		return nil, err

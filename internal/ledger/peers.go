@@ -2,17 +2,14 @@ package ledger
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -37,17 +34,7 @@ func listen(ctx context.Context, n *node.Node, addr, protocol string, roles ...c
 	if err != nil {
 		return nil, err
 	}
-	config := n.Identity.ServerTLS()
-	config.NextProtos = []string{protocol}
-	config.ClientAuth = tls.RequireAndVerifyClientCert
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if peer, _ := auth.PeerOf(&state); !slices.Contains(roles, peer.Role) {
-			n.Log.Warn("refused a node on an etcd port", slog.String("peer", peer.Name), slog.String("port", addr))
-			return fmt.Errorf("a %s may not connect to %s", peer.Role, addr)
-		}
-		return nil
-	}
-	return tls.NewListener(impatientListener{l}, config), nil
+	return n.Identity.Listener(impatientListener{l}, []string{protocol}, roles...), nil
 }
 
 // peerTransport reaches other members' peer ports: for etcd's streams, which are
@@ -69,9 +56,8 @@ func peerTransport(n *node.Node, streams bool) *http.Transport {
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
 		impatient := &impatientConn{Conn: raw}
-		conn := tls.Client(impatient, n.Identity.ClientTLS(members[i]))
-		if err := conn.HandshakeContext(ctx); err != nil {
-			raw.Close()
+		conn, err := n.Identity.Connect(ctx, impatient, members[i])
+		if err != nil {
 			return nil, err
 		}
 		impatient.reads = streams

@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 	"github.com/halcyon-daq/butterfly/program"
@@ -15,6 +17,15 @@ type Env struct {
 	OpenDisk func(dir string, opt disk.Options) (*disk.Disk, error)
 	// RunProgram, if set, processes a worker's frames in place of the programs' commands.
 	RunProgram func(ctx context.Context, name string, f program.Frame) ([]byte, error)
+	// JobCredential, if set, is a batch job's own, which it shows in place of its node's secrets.
+	JobCredential []byte
+}
+
+func (e Env) identity(config *cluster.Config, self *cluster.Node) (*auth.Identity, error) {
+	if e.JobCredential != nil {
+		return auth.LoadJob(config, self, e.JobCredential)
+	}
+	return auth.LoadIdentity(config, self)
 }
 
 // System is the operating system's network, disks and processes.

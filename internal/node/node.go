@@ -18,6 +18,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/revocation"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -42,9 +43,14 @@ var ErrRestart = errors.New("the node restarts")
 // Run plays a role as the named node until ctx ends, with its data directory
 // locked. It logs JSON to standard error.
 func Run(ctx context.Context, config *cluster.Config, name string, role func(context.Context, *Node) error) error {
+	return RunIn(ctx, System, config, name, role)
+}
+
+// RunIn is Run in a given environment.
+func RunIn(ctx context.Context, env Env, config *cluster.Config, name string, role func(context.Context, *Node) error) error {
 	log := slog.New(slog.NewJSONHandler(os.Stderr, nil))
 	for {
-		err := runOnce(ctx, config, name, log, role)
+		err := runOnce(ctx, env, config, name, log, role)
 		if !errors.Is(err, ErrRestart) {
 			return err
 		}
@@ -52,22 +58,27 @@ func Run(ctx context.Context, config *cluster.Config, name string, role func(con
 	}
 }
 
-func runOnce(ctx context.Context, config *cluster.Config, name string, log *slog.Logger, role func(context.Context, *Node) error) error {
-	n, err := New(config, name, log)
+func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, log *slog.Logger, role func(context.Context, *Node) error) error {
+	n, err := NewIn(env, config, name, log)
 	if err != nil {
 		return err
 	}
 	defer n.Client.Close()
+	revocations := revocation.New(config, n.Self, n.Identity, n.Client, n.Server, n.Log)
 	if n.Self.Role == cluster.Buffer || n.Self.Role == cluster.Store {
-		n.ClaimDisk = n.claimDisk
+		n.ClaimDisk = revocations.OnDisk(n.claimDisk)
 	} else if n.Self.Dir != "" {
-		lock, err := n.claimDir(n.Self.Dir)
+		lock, err := revocations.OnDisk(func(dir string) (io.Closer, error) { return n.claimDir(dir) })(n.Self.Dir)
 		if err != nil {
 			return err
 		}
 		defer lock.Close()
 	}
 	n.Log.Info("starting", "role", n.Self.Role, "location", n.Self.Location, "addr", n.Self.Addr, "pid", os.Getpid())
+	revocations.CatchUp(ctx, env.Network)
+	following, stop := context.WithCancel(ctx)
+	defer stop()
+	go revocations.Run(following)
 	if err := role(ctx, n); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return err
 	}
@@ -86,11 +97,11 @@ func NewIn(env Env, config *cluster.Config, name string, log *slog.Logger) (*Nod
 	if self == nil {
 		return nil, fmt.Errorf("the cluster has no node named %q", name)
 	}
-	identity, err := auth.LoadIdentity(config, self)
+	identity, err := env.identity(config, self)
 	if err != nil {
 		return nil, err
 	}
-	tokens, err := auth.LoadTokens(config, self)
+	tokens, err := auth.NewTokens(identity)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +114,7 @@ func NewIn(env Env, config *cluster.Config, name string, log *slog.Logger) (*Nod
 		Metrics:  newRegistry(identity),
 		Client:   wire.NewClient(identity, env.Network),
 		Env:      env,
-		Server:   wire.NewServer(identity, tokens, log),
+		Server:   wire.NewServer(config, identity, tokens, log),
 	}, nil
 }
 
@@ -127,8 +138,8 @@ func (n *Node) Serve(ctx context.Context, ready func() error) error {
 		<-ctx.Done()
 		return nil
 	}
-	n.Server.Public("GET /healthz", auth.None, check(nil))
-	n.Server.Public("GET /readyz", auth.None, check(ready))
+	n.Server.Public("GET /healthz", auth.None, check())
+	n.Server.Public("GET /readyz", auth.None, check(n.Identity.Revoked, ready))
 	n.Server.Public("GET /metrics", auth.Read, plain(promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}).ServeHTTP))
 	n.Server.Public("GET /debug/pprof/", auth.Admin, plain(pprof.Index))
 	n.Server.Public("GET /debug/pprof/profile", auth.Admin, plain(pprof.Profile))
@@ -143,9 +154,12 @@ func (n *Node) Serve(ctx context.Context, ready func() error) error {
 	return n.Server.Serve(ctx, listener)
 }
 
-func check(problem func() error) func(http.ResponseWriter, *http.Request) error {
+func check(problems ...func() error) func(http.ResponseWriter, *http.Request) error {
 	return func(w http.ResponseWriter, _ *http.Request) error {
-		if problem != nil {
+		for _, problem := range problems {
+			if problem == nil {
+				continue
+			}
 			if err := problem(); err != nil {
 				return wire.Errorf(http.StatusServiceUnavailable, "%w", err)
 			}

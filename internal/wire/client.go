@@ -63,6 +63,8 @@ func (c *Client) Close() {
 // A peer is the connections to one node.
 type peer struct {
 	name, addr  string
+	node        *cluster.Node
+	identity    *auth.Identity
 	versions    *peerVersions // the client's
 	calls, bulk *http.Transport
 
@@ -85,9 +87,15 @@ func (c *Client) peer(to *cluster.Node) *peer {
 	key := [2]string{to.Name, to.Addr}
 	p := c.peers[key]
 	if p == nil {
-		p = &peer{name: to.Name, addr: to.Addr, versions: &c.versions, calls: c.transport(to), bulk: c.transport(to)}
+		p = &peer{name: to.Name, addr: to.Addr, node: to, identity: c.identity, versions: &c.versions, calls: c.transport(), bulk: c.transport()}
 		p.calls.Protocols.SetHTTP2(true)
-		p.calls.DialContext = c.dialImpatient
+		p.calls.DialTLSContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			raw, err := c.dialer.DialContext(ctx, network, addr)
+			if err != nil {
+				return nil, err
+			}
+			return p.handshake(ctx, impatientConn{raw}, "h2")
+		}
 		p.bulk.Protocols.SetHTTP1(true)
 		p.bulk.DialTLSContext = p.pacedDialer()
 		c.peers[key] = p
@@ -95,11 +103,9 @@ func (c *Client) peer(to *cluster.Node) *peer {
 	return p
 }
 
-func (c *Client) transport(to *cluster.Node) *http.Transport {
+func (c *Client) transport() *http.Transport {
 	return &http.Transport{
 		DialContext:         batch.Dial(c.dialer),
-		TLSClientConfig:     c.identity.ClientTLS(to),
-		TLSHandshakeTimeout: handshakeTimeout,
 		Protocols:           new(http.Protocols),
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: maxIdleConns,
@@ -122,12 +128,14 @@ func (d timedDialer) DialContext(ctx context.Context, network, addr string) (net
 	return d.Network.DialContext(ctx, network, addr)
 }
 
-func (c *Client) dialImpatient(ctx context.Context, network, addr string) (net.Conn, error) {
-	conn, err := c.dialer.DialContext(ctx, network, addr)
+func (p *peer) handshake(ctx context.Context, raw net.Conn, protocols ...string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	conn, err := p.identity.Connect(ctx, raw, p.node, protocols...)
 	if err != nil {
 		return nil, err
 	}
-	return impatientConn{conn}, nil
+	return conn, nil
 }
 
 // An impatientConn fails when its peer is silent for silenceLimit.

@@ -35,7 +35,8 @@ func newPair(t *testing.T) *pair {
 	}}}
 	must(auth.Init(p.config, false))
 	p.store = p.config.Node("store")
-	p.server = NewServer(p.identity("store"), must(auth.LoadTokens(p.config, p.store)), slog.New(slog.DiscardHandler))
+	identity := p.identity("store")
+	p.server = NewServer(p.config, identity, must(auth.NewTokens(identity)), slog.New(slog.DiscardHandler))
 	p.client = p.clientOf("keeper")
 	return p
 }

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"time"
@@ -39,13 +38,7 @@ func (p *peer) pacedDialer() func(ctx context.Context, network, addr string) (ne
 			return nil, err
 		}
 		p.connectedIn(time.Since(began))
-		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-		defer cancel()
-		conn := tls.Client(raw, p.bulk.TLSClientConfig)
-		if err := conn.HandshakeContext(ctx); err != nil {
-			return nil, errors.Join(err, raw.Close())
-		}
-		return conn, nil
+		return p.handshake(ctx, raw)
 	}
 }
 

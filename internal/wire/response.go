@@ -32,7 +32,8 @@ type response struct {
 	dog     *watchdog
 	conn    *batch.Conn // nil unless the connection is this request's alone
 	http1   bool
-	begun   bool // the status is sent, so an error can no longer be
+	begun   bool            // the status is sent, so an error can no longer be
+	sent    func(bytes int) // nil unless the answer counts against a limit
 }
 
 // watchExchange puts a request's body and its answer under one watchdog.
@@ -80,6 +81,9 @@ func (r *response) WriteHeader(status int) {
 
 func (r *response) Write(p []byte) (written int, err error) {
 	r.begun = true
+	if r.sent != nil {
+		r.sent(len(p))
+	}
 	r.conn.Hold()
 	for written < len(p) && err == nil {
 		var n int

@@ -78,9 +78,8 @@ func TestCallersAreChecked(t *testing.T) {
 	}
 
 	// A stranger who trusts our authority, with a keeper's certificate from another.
-	stranger := newPair(t).client.transport(p.store)
+	stranger := &http.Transport{TLSClientConfig: newPair(t).identity("keeper").ClientTLS(p.store)}
 	stranger.TLSClientConfig.RootCAs = must(auth.LoadCA(auth.CAPath(p.config)))
-	stranger.Protocols.SetHTTP1(true)
 	if resp, err := stranger.RoundTrip(must(http.NewRequest("POST", "https://"+p.store.Addr+"/rpc/echo", nil))); err == nil {
 		t.Errorf("another cluster's certificate got as far as %s", resp.Status)
 	}

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -36,11 +35,15 @@ type Server struct {
 	mux        *http.ServeMux
 	versions   peerVersions
 	versionLog rate.Sometimes
+	limiter    limiter
 }
 
 // NewServer makes a server with no handlers.
-func NewServer(identity *auth.Identity, tokens *auth.Tokens, log *slog.Logger) *Server {
-	return &Server{identity: identity, tokens: tokens, log: log, mux: http.NewServeMux(), versionLog: rate.Sometimes{Interval: time.Minute}}
+func NewServer(config *cluster.Config, identity *auth.Identity, tokens *auth.Tokens, log *slog.Logger) *Server {
+	return &Server{
+		identity: identity, tokens: tokens, log: log, mux: http.NewServeMux(),
+		versionLog: rate.Sometimes{Interval: time.Minute}, limiter: limiter{limitOf: config.Limit},
+	}
 }
 
 // Bulk serves a ServeMux pattern to nodes with one of the given roles.
@@ -60,34 +63,6 @@ func (s *Server) Bulk(pattern string, callers []cluster.Role, fn func(http.Respo
 		}
 		return fn(w, r, from)
 	})
-}
-
-// Public serves a ServeMux pattern to clients whose bearer token has the scope.
-func (s *Server) Public(pattern string, scope auth.Scope, fn func(http.ResponseWriter, *http.Request) error) {
-	s.handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
-		if err := s.authorize(r, scope.ForPass(r.PathValue("pass"))); err != nil {
-			return err
-		}
-		return fn(w, r)
-	})
-}
-
-// authorize returns a 401 or 403 error unless the request's bearer token has the scope.
-func (s *Server) authorize(r *http.Request, scope auth.Scope) error {
-	if scope == auth.None {
-		return nil
-	}
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return Errorf(http.StatusUnauthorized, "this needs the header Authorization: Bearer TOKEN")
-	}
-	switch err := s.tokens.Check(r.Context(), strings.TrimSpace(token), scope, r.URL.Path); {
-	case errors.Is(err, auth.ErrOutOfScope):
-		return Errorf(http.StatusForbidden, "%w", err)
-	case err != nil:
-		return Errorf(http.StatusUnauthorized, "%w", err)
-	}
-	return nil
 }
 
 func (s *Server) handle(pattern string, fn func(http.ResponseWriter, *http.Request) error) {
@@ -157,20 +132,15 @@ func Listen(ctx context.Context, addr string) (net.Listener, error) {
 	return config.Listen(ctx, "tcp", ":"+port)
 }
 
-// tlsConfig picks HTTP/1.1 for every client that can speak it. Uploads on one HTTP/2
+// protocols picks HTTP/1.1 for every client that can speak it. Uploads on one HTTP/2
 // connection share a window: those that wait for room in a buffer would fill it,
 // and those that have room would never get their bytes. Calls offer HTTP/2 alone.
-func (s *Server) tlsConfig() *tls.Config {
-	config := s.identity.ServerTLS()
-	config.NextProtos = []string{"http/1.1", "h2"}
-	return config
-}
+var protocols = []string{"http/1.1", "h2"}
 
 // Serve answers requests until ctx ends, which also ends their contexts.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	server := &http.Server{
 		Handler:           http.HandlerFunc(s.route),
-		TLSConfig:         s.tlsConfig(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ReadHeaderTimeout: headerTimeout,
@@ -188,7 +158,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		},
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.ServeTLS(batch.Listener{Listener: l}, "", "") }()
+	go func() { failed <- server.Serve(s.identity.Listener(batch.Listener{Listener: l}, protocols)) }()
 	defer server.Close()
 	select {
 	case err := <-failed:

@@ -8,7 +8,6 @@ package batch
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http/httptrace"
 	"sync"
@@ -62,9 +61,11 @@ type Conn struct {
 // Under finds the Conn beneath a TLS connection. If there is none it gives nil,
 // on which Hold and Flush do nothing.
 func Under(conn net.Conn) *Conn {
-	if secure, ok := conn.(*tls.Conn); ok {
-		c, _ := secure.NetConn().(*Conn)
-		return c
+	switch layer := conn.(type) {
+	case *Conn:
+		return layer
+	case interface{ NetConn() net.Conn }:
+		return Under(layer.NetConn())
 	}
 	return nil
 }

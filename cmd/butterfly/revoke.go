@@ -1,0 +1,143 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/halcyon-daq/butterfly/client"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "revoke NODE | NODE/JOB | token:NAME",
+		Short: "Shut out a node's certificate, a batch job or a static token",
+		Long: `Shut out a node's present certificate and all its earlier ones, at every node,
+with no restart. A worker's batch jobs go with it; NODE/JOB shuts out one alone.
+token:NAME does the same for a static token. It needs the admin token.
+
+There is no undoing it, but what "butterfly init --renew NAME" issues afterwards works.
+To replace a credential with no pause, issue the new one first, put it to use, and
+name its file with --keep. The admin and detector tokens can only be replaced that way.
+
+On a terminal it asks first if the cluster would lack something that it needs.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	keep := cmd.Flags().String("keep", "", "revoke only what was issued before the node.pem or token in this `FILE`")
+	dryRun := cmd.Flags().Bool("dry-run", false, "say what would be revoked, and change nothing")
+	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask")
+	list := cmd.Flags().Bool("list", false, "list what has been revoked")
+	root.AddCommand(connected(cmd, func(ctx context.Context, s *session, args []string) (err error) {
+		if *list != (len(args) == 0) {
+			return exitError{exitUsage, errors.New("give one name to revoke, or --list")}
+		}
+		if *list {
+			return listRevoked(ctx, s)
+		}
+		req := client.RevokeRequest{Name: args[0], DryRun: *dryRun}
+		if req.Keep, err = readKept(*keep); err != nil {
+			return exitError{exitUsage, err}
+		}
+		if !*yes && !*dryRun && term.IsTerminal(int(os.Stdin.Fd())) && isTerminal(s.notes) {
+			if err := confirmRevoking(ctx, s, req); err != nil {
+				return err
+			}
+		}
+		outcome, err := s.client.Revoke(ctx, req)
+		if err != nil {
+			return err
+		}
+		return s.print(outcome, func(w io.Writer) { printRevocation(w, req, outcome) })
+	}))
+}
+
+// readKept reads a token, or a certificate without the key beside it, which must not leave this machine.
+func readKept(path string) (string, error) {
+	if path == "" {
+		return "", nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == "CERTIFICATE" {
+			return string(pem.EncodeToMemory(block)), nil
+		}
+	}
+	if words := strings.Fields(string(text)); len(words) == 1 {
+		return words[0], nil
+	}
+	return "", fmt.Errorf("%s holds neither a certificate nor a token", path)
+}
+
+func confirmRevoking(ctx context.Context, s *session, req client.RevokeRequest) error {
+	req.DryRun = true
+	outcome, err := s.client.Revoke(ctx, req)
+	if err != nil || outcome.Warning == "" || outcome.Already {
+		return err
+	}
+	fmt.Fprintf(s.notes, "%s\nRevoke it? [y/N] ", outcome.Warning)
+	line := make(chan string, 1)
+	go func() {
+		text, _ := bufio.NewReader(s.in).ReadString('\n') // no answer means no
+		line <- strings.ToLower(strings.TrimSpace(text))
+	}()
+	select {
+	case answer := <-line:
+		if answer == "y" || answer == "yes" {
+			return nil
+		}
+	case <-ctx.Done():
+	}
+	return errors.New("nothing was revoked")
+}
+
+func printRevocation(w io.Writer, req client.RevokeRequest, outcome client.Revocation) {
+	verb := "is revoked"
+	switch {
+	case outcome.Already:
+		verb = "was already revoked"
+	case req.DryRun:
+		verb = "would be revoked"
+	}
+	fmt.Fprintf(w, "%s %s: %s.\n", outcome.Name, verb, extent(outcome.Revoked))
+	if outcome.Warning != "" {
+		fmt.Fprintln(w, outcome.Warning)
+	}
+	if len(outcome.Unreached) > 0 {
+		fmt.Fprintf(w, "These nodes have not confirmed it, and will hear of it when they are back: %s.\n", strings.Join(outcome.Unreached, ", "))
+	}
+	if req.Keep == "" && !req.DryRun && !outcome.Issued.IsZero() {
+		fmt.Fprintf(w, "To issue a new credential: butterfly init --cluster FILE --renew %s\n", outcome.Name)
+	}
+}
+
+func extent(r client.Revoked) string {
+	if r.Issued.IsZero() {
+		return "every credential of that job"
+	}
+	return "every credential issued up to " + r.Issued.Format(time.RFC3339)
+}
+
+func listRevoked(ctx context.Context, s *session) error {
+	list, err := s.client.Revocations(ctx)
+	if err != nil {
+		return err
+	}
+	return s.print(list, func(w io.Writer) {
+		row(w, "NAME", "REVOKED")
+		for _, r := range list {
+			row(w, r.Name, extent(r))
+		}
+	})
+}

@@ -1,0 +1,268 @@
+package e2e
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+)
+
+// A thief has a copy of a node's or a job's key, and runs none of our code.
+type thief struct {
+	user
+	config *tls.Config
+}
+
+func (u user) steal(node string) thief {
+	return u.thiefWith(must(os.ReadFile(filepath.Join(u.Config.Secrets, "nodes", node, "node.pem"))))
+}
+
+func (u user) thiefWith(pem []byte) thief {
+	pair := must(tls.X509KeyPair(pem, pem))
+	return thief{u, &tls.Config{
+		RootCAs:              must(auth.LoadCA(auth.CAPath(u.Config))),
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil },
+	}}
+}
+
+// connect returns a connection on which the node has answered a request.
+func (t thief) connect(addr string) (net.Conn, error) {
+	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 10 * time.Second}, "tcp", addr, t.config)
+	if err != nil {
+		return nil, err
+	}
+	t.t.Cleanup(func() { conn.Close() })
+	fmt.Fprint(conn, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
+	_, err = conn.Read(make([]byte, 4096))
+	return conn, err
+}
+
+// getsIn requires each address to admit the key, and returns the open connections.
+func (t thief) getsIn(addrs ...string) (conns []net.Conn) {
+	t.t.Helper()
+	for _, addr := range addrs {
+		conn, err := t.connect(addr)
+		if err != nil {
+			t.t.Fatalf("%s does not admit the key: %v", addr, err)
+		}
+		conns = append(conns, conn)
+	}
+	return conns
+}
+
+// staysOut waits for each address to listen, and requires its very first answer to be a refusal.
+func (t thief) staysOut(addrs ...string) {
+	t.t.Helper()
+	for _, addr := range addrs {
+		_, err := t.connect(addr)
+		for began := time.Now(); errors.Is(err, syscall.ECONNREFUSED) && time.Since(began) < hangLimit; time.Sleep(time.Millisecond) {
+			_, err = t.connect(addr)
+		}
+		if refusal, ok := errors.AsType[*net.OpError](err); !ok || refusal.Op != "remote error" {
+			t.t.Fatalf("%s should refuse the key in the handshake, but: %v", addr, err)
+		}
+	}
+}
+
+func (t thief) isCutOff(conns []net.Conn) {
+	t.t.Helper()
+	for _, conn := range conns {
+		_ = conn.SetReadDeadline(time.Now().Add(10 * time.Second)) // it may be closed already
+		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.t.Fatalf("the connection to %s is still open", conn.RemoteAddr())
+		}
+	}
+}
+
+// addresses are those of the nodes that have one, but for the named ones.
+func addresses(nodes []*cluster.Node, except ...string) (addrs []string) {
+	for _, n := range nodes {
+		if n.Addr != "" && !slices.Contains(except, n.Name) {
+			addrs = append(addrs, n.Addr)
+		}
+	}
+	return addrs
+}
+
+func TestARevokedWorkerStaysOut(t *testing.T) {
+	const name = "corbel-worker-0"
+	u := newUser(t, leanShape())
+	everywhere := addresses(u.Config.Nodes)
+	older := u.steal(name)
+	u.expect(0, "init --renew "+name+" --cluster "+u.ConfigPath())
+	stolen := u.steal(name)
+	open := append(stolen.getsIn(everywhere...), older.getsIn(everywhere...)...)
+
+	u.expect(exitNotFound, "revoke corbel-wroker-0", "no node")
+	u.expect(exitDenied, "revoke "+name+" --token "+must(auth.ReadToken(u.Config, auth.PhysicistToken)))
+	u.expect(0, "revoke "+name+" --dry-run", "would")
+	stolen.getsIn(everywhere...)
+
+	u.expect(0, "revoke "+name, name+" is revoked")
+	stolen.isCutOff(open)
+	stolen.staysOut(everywhere...)
+	older.staysOut(everywhere...)
+	u.expect(0, "revoke "+name, "already revoked")
+	u.expect(0, "revoke --list", name)
+	u.steal("ridgeway-worker-0").getsIn(everywhere...)
+
+	// With an empty disk and no keeper to tell it, a store must ask the others before it admits anybody.
+	store := u.Config.Node("corbel-store-0")
+	u.each("", cluster.Keeper, u.Kill)
+	must(0, u.Kill(store.Name))
+	must(0, os.RemoveAll(store.Dir))
+	must(0, u.StartNode(store.Name))
+	stolen.staysOut(store.Addr)
+
+	// Alone, it has only its own disk to go by.
+	until(t, func() error { _, err := os.Stat(filepath.Join(store.Dir, "revocations")); return err })
+	for _, n := range u.Config.Nodes {
+		_ = u.Kill(n.Name) // the keepers are dead already
+	}
+	must(0, u.StartNode(store.Name))
+	stolen.staysOut(store.Addr)
+	for _, n := range u.Config.Nodes {
+		if n != store && n.Name != "ridgeway-worker-0" {
+			must(0, u.StartNode(n.Name))
+		}
+	}
+	stolen.staysOut(everywhere...)
+
+	// The only worker that runs takes up a new certificate with no restart.
+	u.expect(0, "init --renew "+name+" --cluster "+u.ConfigPath())
+	u.send(1, "s000", 0, 2)
+	u.eventually(0, "verify 1", "2 frames and 2 outputs")
+	stolen.staysOut(everywhere...)
+}
+
+func TestARevocationNeedsNoLedgerAndReachesASiteThatWasAway(t *testing.T) {
+	const name = "ridgeway-worker-0"
+	u := newUser(t, leanShape())
+	stolen := u.steal(name)
+	corbel := append(u.Config.Select(local.Corbel, cluster.Store), u.Config.Select(local.Corbel, cluster.Keeper)...)
+	open := stolen.getsIn(addresses(corbel)...)
+	u.each("", cluster.Ledger, u.Kill)
+	for _, n := range corbel {
+		must(0, u.Signal(n.Name, syscall.SIGSTOP))
+	}
+
+	u.expect(0, "revoke "+name+" --site ridgeway", "is revoked", "corbel-store-0")
+	stolen.staysOut(u.Config.Node("ridgeway-store-0").Addr, u.Config.Node("readout-buffer-0").Addr)
+
+	// The keeper that took the command is gone when Corbel comes back.
+	u.each(local.Ridgeway, cluster.Keeper, u.Kill)
+	for _, n := range corbel {
+		must(0, u.Signal(n.Name, syscall.SIGCONT))
+	}
+	stolen.isCutOff(open)
+	stolen.staysOut(addresses(corbel)...)
+}
+
+func TestAnyRoleCanBeRevokedAndComeBack(t *testing.T) {
+	u := newUser(t, shiftShape())
+	u.expect(0, "run start 1")
+	const buffer = "readout-buffer-0"
+	names := []string{"corbel-ledger-0", "corbel-store-0", "ridgeway-keeper-0"}
+	everywhere := addresses(u.Config.Nodes, names...)
+	member := u.Config.Node("readout-ledger-0")
+	for _, name := range names {
+		stolen, ports := u.steal(name), everywhere
+		if u.Config.Node(name).Role == cluster.Ledger {
+			ports = append(slices.Clip(ports), member.EtcdPeer)
+		}
+		open := stolen.getsIn(ports...)
+		u.expect(0, "revoke "+name+" --site ridgeway", "is revoked")
+		stolen.isCutOff(open)
+		stolen.staysOut(ports...)
+	}
+	u.steal("ridgeway-keeper-0").staysOut(member.EtcdClient)
+	u.eventually(0, "status --json --site ridgeway", `"site":"corbel"`, `"name":"corbel-store-0","location":"corbel","role":"store","up":false`)
+	u.send(1, "s000", 0, 4)
+	u.eventually(0, "results 1 --json --site corbel", `"frame":3`, `"frame":2`, `"frame":1`, `"frame":0`)
+
+	// A buffer gets its new certificate first, so that data taking goes on.
+	u.expect(0, "revoke "+buffer+" --dry-run", "data taking")
+	stolen := u.steal(buffer)
+	u.expect(0, "init --renew --cluster "+u.ConfigPath())
+	u.expect(exitUsage, "revoke "+buffer+" --keep "+filepath.Join(u.Config.Secrets, "nodes/corbel-store-1/node.pem"), "corbel-store-1")
+	u.expect(0, "revoke "+buffer+" --keep "+filepath.Join(u.Config.Secrets, "nodes", buffer, "node.pem"))
+	stolen.staysOut(addresses(u.Config.Nodes, append(names, buffer)...)...)
+
+	u.send(1, "s000", 4, 4)
+	u.eventually(0, "verify 1", "8 frames and 8 outputs")
+	ctx, cancel := context.WithTimeout(t.Context(), hangLimit)
+	defer cancel()
+	must(0, u.WaitReady(ctx))
+}
+
+func TestTheLastKeeperCannotBeRevoked(t *testing.T) {
+	u := newUser(t, leanShape())
+	u.expect(0, "revoke corbel-keeper-0")
+	u.expect(exitRefused, "revoke ridgeway-keeper-0", "last keeper")
+}
+
+func TestANodeThatLeftTheClusterFileIsRefused(t *testing.T) {
+	s := newShift(t, leanShape())
+	gone, store := s.Config.Node("corbel-worker-0"), s.Config.Node("corbel-store-0")
+	stolen := s.steal(gone.Name)
+	s.kill(gone, store)
+	s.edit(func(c *cluster.Config) {
+		c.Nodes = slices.DeleteFunc(c.Nodes, func(n *cluster.Node) bool { return n == gone })
+	})
+	s.start(store)
+	stolen.staysOut(store.Addr)
+}
+
+func TestATokenIsReplacedWithNoRestart(t *testing.T) {
+	u := newUser(t, leanShape())
+	file := func(name string) string { return filepath.Join(u.Config.Secrets, "tokens", name) }
+	as := func(name string) string { return " --token " + must(auth.ReadToken(u.Config, name)) }
+	u.expect(0, "run start 1")
+	u.send(1, "s000", 0, 1)
+
+	// A leaked token is in use for a listing that never ends by itself.
+	leaked := as(auth.ReaderToken)
+	conn := u.Info().Connection
+	conn.Token = must(auth.ReadToken(u.Config, auth.ReaderToken))
+	reader := must(client.New(conn, ""))
+	defer reader.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), hangLimit)
+	defer cancel()
+	for _, err := range reader.Follow(ctx, 1, client.Prompt, "") {
+		if err == nil {
+			u.expect(0, "revoke token:reader", "is revoked")
+		} else if client.StatusOf(err) != http.StatusUnauthorized {
+			t.Fatalf("the listing should end with 401, but: %v", err)
+		}
+	}
+	u.expect(exitDenied, "status --site ridgeway"+leaked, "revoked")
+	u.expect(0, "init --renew token:reader --cluster "+u.ConfigPath())
+	u.expect(0, "status"+as(auth.ReaderToken))
+
+	for _, name := range []string{auth.DetectorToken, auth.AdminToken} {
+		old := as(name)
+		u.expect(exitRefused, "revoke token:"+name, "--keep")
+		u.expect(0, "init --renew token:"+name+" --cluster "+u.ConfigPath())
+		u.expect(0, "run start 2"+old)
+		u.expect(0, "revoke token:"+name+" --keep "+file(name))
+		u.expect(exitDenied, "run start 2"+old, "revoked")
+		if o := u.pipe(noise(10), "send 2 s000"+old); o.code != exitDenied {
+			t.Errorf("the buffer takes the old token: %s", o)
+		}
+		u.expect(0, "run start 2"+as(name))
+	}
+}

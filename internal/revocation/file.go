@@ -1,0 +1,159 @@
+package revocation
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+)
+
+const (
+	fileName    = "revocations"
+	fileVersion = 2
+)
+
+// OnDisk wraps a function that claims a data directory. The node then learns the revocations
+// that are saved there, and saves them there from then on, until the claim is closed.
+func (s *Service) OnDisk(claim func(dir string) (io.Closer, error)) func(dir string) (io.Closer, error) {
+	return func(dir string) (io.Closer, error) {
+		lock, err := claim(dir)
+		if err != nil {
+			return nil, err
+		}
+		f := &file{dir: dir}
+		saved, err := f.load(s.log)
+		if err != nil {
+			lock.Close()
+			return nil, err
+		}
+		s.identity.Revocations.Add(saved)
+		ctx, stop := context.WithCancel(context.Background())
+		go s.keepSaved(ctx, f) // never waited for, since its disk may hang
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.files = append(s.files, f)
+		return closerFunc(func() error {
+			stop()
+			s.mu.Lock()
+			s.files = slices.DeleteFunc(slices.Clone(s.files), func(other *file) bool { return other == f })
+			s.mu.Unlock()
+			return lock.Close()
+		}), nil
+	}
+}
+
+type closerFunc func() error
+
+func (f closerFunc) Close() error { return f() }
+
+func (s *Service) keepSaved(ctx context.Context, f *file) {
+	for ctx.Err() == nil {
+		known, changed := s.identity.Revocations.List()
+		if err := f.save(known); err != nil {
+			s.log.Warn("cannot save the revocations; after a restart this node must learn them from others", "error", err)
+		}
+		await(ctx, changed)
+	}
+}
+
+// save returns once one of the node's disks has all the revocations that the node knows.
+func (s *Service) save(ctx context.Context) error {
+	known, _ := s.identity.Revocations.List()
+	s.mu.Lock()
+	files := s.files
+	s.mu.Unlock()
+	outcomes := make(chan error, len(files))
+	for _, f := range files {
+		go func() { outcomes <- f.save(known) }()
+	}
+	err := errors.New("this node has no disk on which to save revocations")
+	for range files {
+		select {
+		case err = <-outcomes:
+			if err == nil {
+				return nil
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return err
+}
+
+// A file is the revocations in a node's data directory: a line of JSON, and a line with
+// its CRC-32. One flipped digit could otherwise shut a name out for good, at every node.
+type file struct {
+	dir string
+
+	mu    sync.Mutex
+	saved auth.Serials
+}
+
+type content struct {
+	Version int          `json:"version"`
+	Revoked auth.Serials `json:"revoked"`
+}
+
+func withChecksum(line string) string {
+	return fmt.Sprintf("%s\ncrc32 %08x\n", line, crc32.ChecksumIEEE([]byte(line)))
+}
+
+// load passes over a file that is damaged, since other nodes have the same list.
+func (f *file) load(log *slog.Logger) (auth.Serials, error) {
+	path := filepath.Join(f.dir, fileName)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	line, _, _ := strings.Cut(string(text), "\n")
+	if withChecksum(line) != string(text) {
+		log.Warn("the file of revocations is damaged; learning them from other nodes", "path", path, "error", err)
+		return nil, nil
+	}
+	var c content
+	if json.Unmarshal([]byte(line), &c) != nil || c.Version != fileVersion {
+		return nil, fmt.Errorf("%s has version %d, and this build reads version %d", path, c.Version, fileVersion)
+	}
+	f.saved = c.Revoked
+	return c.Revoked, nil
+}
+
+// save makes a list durable, unless one that covers it already is.
+func (f *file) save(revoked auth.Serials) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.saved.Covers(revoked) {
+		return nil
+	}
+	line, err := json.Marshal(content{fileVersion, revoked})
+	if err != nil {
+		return err
+	}
+	err = renameio.WriteFile(filepath.Join(f.dir, fileName), []byte(withChecksum(string(line))), 0o644, renameio.WithTempDir(f.dir))
+	if err != nil {
+		return err
+	}
+	dir, err := os.Open(f.dir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if err := dir.Sync(); err != nil {
+		return err
+	}
+	f.saved = revoked
+	return nil
+}

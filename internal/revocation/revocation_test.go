@@ -1,0 +1,104 @@
+package revocation
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+var quiet = slog.New(slog.DiscardHandler)
+
+// newServices makes a keeper, three stores and a worker. Only those in serving listen.
+func newServices(t *testing.T, serving ...string) map[string]*Service {
+	config := &cluster.Config{Name: "test", Secrets: t.TempDir(), Sites: [2]string{"corbel", "ridgeway"}}
+	for _, name := range []string{"keeper", "store-0", "store-1", "store-2", "worker"} {
+		role, _, _ := strings.Cut(name, "-")
+		config.Nodes = append(config.Nodes, &cluster.Node{Name: name, Location: "corbel", Role: cluster.Role(role), Addr: "127.0.0.1:1"})
+	}
+	listeners := map[string]net.Listener{}
+	for _, name := range serving {
+		listeners[name] = must(wire.Listen(t.Context(), "127.0.0.1:0"))
+		config.Node(name).Addr = listeners[name].Addr().String()
+	}
+	must(auth.Init(config, false))
+	services := map[string]*Service{}
+	for _, n := range config.Nodes {
+		id := must(auth.LoadIdentity(config, n))
+		client, server := wire.NewClient(id, wire.TCP{}), wire.NewServer(config, id, must(auth.NewTokens(id)), quiet)
+		t.Cleanup(client.Close)
+		services[n.Name] = New(config, n, id, client, server, quiet)
+		if l := listeners[n.Name]; l != nil {
+			go server.Serve(t.Context(), l)
+		}
+	}
+	return services
+}
+
+func (s *Service) known() auth.Serials {
+	known, _ := s.identity.Revocations.List()
+	return known
+}
+
+func TestOnlyAKeeperCanBringRevocationsToANode(t *testing.T) {
+	services := newServices(t, "store-0")
+	store := services["store-0"]
+	for _, caller := range []string{"worker", "store-1", "keeper"} {
+		// The answer may be that the store has no disk.
+		_, _ = exchange.Call(context.Background(), services[caller].client, store.self, request{Known: auth.Serials{"named by " + caller: 7}})
+	}
+	if got := store.known(); !maps.Equal(got, auth.Serials{"named by keeper": 7}) {
+		t.Errorf("the store has %v", got)
+	}
+}
+
+func TestAStartingNodeDoesNotBelieveARevokedOne(t *testing.T) {
+	const forever = 1 << 62
+	services := newServices(t, "keeper", "store-0", "store-1")
+	truth := auth.Serials{"store-0": services["store-0"].identity.Leaf().SerialNumber.Int64()}
+	services["keeper"].identity.Revocations.Add(truth)
+	services["store-1"].identity.Revocations.Add(truth)
+	services["store-0"].identity.Revocations.Add(auth.Serials{"keeper": forever, "store-1": forever})
+
+	starting := services["store-2"]
+	starting.CatchUp(t.Context(), wire.TCP{})
+	if got := starting.known(); !maps.Equal(got, truth) {
+		t.Errorf("it learned %v, not %v", got, truth)
+	}
+}
+
+func TestTheFileIsCheckedBeforeItIsBelieved(t *testing.T) {
+	dir, saved := t.TempDir(), auth.Serials{"store": 1234}
+	path := filepath.Join(dir, fileName)
+	load := func() (auth.Serials, error) { return (&file{dir: dir}).load(quiet) }
+	must(0, (&file{dir: dir}).save(saved))
+	if got := must(load()); !maps.Equal(got, saved) {
+		t.Errorf("read back %v", got)
+	}
+
+	must(0, os.WriteFile(path, []byte(strings.Replace(string(must(os.ReadFile(path))), "1234", "9234", 1)), 0o600))
+	if got := must(load()); len(got) > 0 {
+		t.Errorf("a damaged file gave %v", got)
+	}
+
+	must(0, os.WriteFile(path, []byte(withChecksum(fmt.Sprintf(`{"version":%d}`, fileVersion+1))), 0o600))
+	if _, err := load(); err == nil {
+		t.Error("a later version was taken")
+	}
+}

@@ -1,0 +1,192 @@
+package revocation
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// list answers GET /v1/revocations.
+func (s *Service) list(w http.ResponseWriter, _ *http.Request) error {
+	known, _ := s.identity.Revocations.List()
+	list := []client.Revoked{}
+	for _, name := range slices.Sorted(maps.Keys(known)) {
+		list = append(list, describe(auth.Credential{Name: name, Serial: known[name]}))
+	}
+	return wire.WriteJSON(w, http.StatusOK, list)
+}
+
+func describe(c auth.Credential) client.Revoked {
+	revoked := client.Revoked{Name: c.Name, Serial: c.Serial}
+	if c.Serial != auth.JobSerial {
+		revoked.Issued = auth.IssueTime(c.Serial)
+	}
+	return revoked
+}
+
+// revoke answers POST /v1/revocations.
+func (s *Service) revoke(w http.ResponseWriter, r *http.Request) error {
+	var req client.RevokeRequest
+	if err := wire.ReadJSON(r, &req); err != nil {
+		return err
+	}
+	target, warning, err := s.choose(r.Context(), req)
+	if err != nil {
+		return err
+	}
+	outcome := client.Revocation{Revoked: describe(target), Warning: warning, Already: s.identity.Revocations.Check(target) != nil}
+	if !req.DryRun {
+		outcome.Sites, outcome.Unreached = s.spread(r.Context(), target)
+	}
+	return wire.WriteJSON(w, http.StatusOK, outcome)
+}
+
+// choose finds the newest credential that a request means to shut out, and what that would cost.
+func (s *Service) choose(ctx context.Context, req client.RevokeRequest) (target auth.Credential, warning string, err error) {
+	target.Name = req.Name
+	if req.Keep != "" {
+		kept, err := s.identity.Identify(req.Keep)
+		if err == nil && kept.Name != req.Name {
+			err = fmt.Errorf("it belongs to %s, not to %.80s", kept.Name, req.Name)
+		}
+		if err == nil {
+			err = s.identity.Revocations.Check(kept)
+		}
+		if err != nil {
+			return target, "", wire.Errorf(http.StatusBadRequest, "the credential to keep: %w", err)
+		}
+		target.Serial = kept.Serial - 1
+		return target, "", nil
+	}
+
+	if node, job, isJob := strings.Cut(req.Name, "/"); isJob {
+		if n := s.config.Node(node); n == nil || n.Role != cluster.Worker || frame.CheckName(job) != nil {
+			return target, "", wire.Errorf(http.StatusNotFound, "%.140q is not WORKER/JOB for any worker in the cluster file", req.Name)
+		}
+		target.Serial = auth.JobSerial
+		if s.newest(ctx, req.Name) == 0 {
+			warning = "No keeper is talking to a job of that name just now, so check its spelling."
+		}
+		return target, warning, nil
+	}
+
+	if warning, err = s.weigh(req.Name); err != nil {
+		return target, "", err
+	}
+	if target.Serial = s.newest(ctx, req.Name); target.Serial == 0 {
+		return target, "", wire.Errorf(http.StatusNotFound, "no keeper knows of a credential named %.80q: there is no node or token:NAME of that name, or "+
+			"the keepers' issued.json is older than it", req.Name)
+	}
+	return target, warning, nil
+}
+
+// weigh says what the cluster will lack while a name has no credential that works.
+// It refuses what would leave nobody to revoke with, or stop every stream at once.
+func (s *Service) weigh(name string) (warning string, err error) {
+	const replaceFirst = "Issue a new one with `butterfly init --renew %s`, put it to use, and then revoke with --keep FILE"
+	switch name {
+	case auth.TokenPrefix + auth.AdminToken:
+		return "", wire.Errorf(http.StatusConflict, "that would lock you out. "+replaceFirst, name)
+	case auth.TokenPrefix + auth.DetectorToken:
+		return "", wire.Errorf(http.StatusConflict, "that would stop data taking. "+replaceFirst, name)
+	case s.self.Name:
+		if s.working("", cluster.Keeper, s.self) == 0 {
+			return "", wire.Errorf(http.StatusConflict, "%s is the last keeper, so nothing could be revoked after it. "+replaceFirst, name, name)
+		}
+		return "", wire.Errorf(http.StatusServiceUnavailable, "a keeper cannot see its own revocation through: ask another")
+	}
+	n := s.config.Node(name)
+	switch {
+	case n == nil:
+		return "", nil
+	case n.Role == cluster.Buffer:
+		return fmt.Sprintf("No frame can leave %s until it has a new certificate. Once it is full, data taking stops for its streams.", name), nil
+	case n.Role == cluster.Ledger:
+		if 2*s.working("", n.Role, n) <= len(s.config.Select("", n.Role)) {
+			return fmt.Sprintf("Without %s the ledger has no majority, so no result can be committed.", name), nil
+		}
+	case s.working(n.Location, n.Role, n) == 0:
+		return fmt.Sprintf("Without %s, %s has no %s.", name, n.Location, n.Role), nil
+	}
+	return "", nil
+}
+
+// working counts the nodes with a role, but for one, whose newest certificate is not revoked.
+func (s *Service) working(location string, role cluster.Role, but *cluster.Node) (count int) {
+	known, _ := s.identity.Revocations.List()
+	for _, n := range s.config.Select(location, role) {
+		if n != but && (known[n.Name] == 0 || known[n.Name] < s.newestHere(n.Name)) {
+			count++
+		}
+	}
+	return count
+}
+
+// newest is the highest serial under a name that any keeper knows of, or 0.
+func (s *Service) newest(ctx context.Context, name string) int64 {
+	ctx, cancel := context.WithTimeout(ctx, answerWait/2)
+	defer cancel()
+	// The node in question has no say, or it could rule out every certificate of its successors.
+	keepers := slices.DeleteFunc(s.others("", cluster.Keeper), func(n *cluster.Node) bool { return n.Name == name })
+	newest := s.newestHere(name)
+	for reply := range ask(ctx, s.client, keepers, request{About: name}) {
+		newest = max(newest, reply.Newest)
+	}
+	return newest
+}
+
+// newestHere goes by what this keeper has been shown, and by what `init` last issued.
+func (s *Service) newestHere(name string) int64 {
+	issued, err := s.identity.Issued()
+	if err != nil {
+		s.log.Warn("cannot read which credentials were issued", "error", err)
+	}
+	return max(issued[name], s.identity.Revocations.Newest(name))
+}
+
+// spread revokes a credential here, and has every node that it can reach save that.
+// It returns the sites where a keeper has done so, and the nodes that will hear later.
+func (s *Service) spread(ctx context.Context, target auth.Credential) (sites, unreached []string) {
+	news := auth.Serials{target.Name: target.Serial}
+	// The node itself is told first, while we may still talk to it. If it is
+	// honest it then says why it is not ready, and sends its clients elsewhere.
+	if n := s.config.Node(target.Name); n != nil && n.Addr != "" && n != s.self {
+		ctx, cancel := context.WithTimeout(ctx, answerWait/2)
+		_, _ = exchange.Call(ctx, s.client, n, request{Known: news}) // it may well be dead
+		cancel()
+	}
+	s.identity.Revocations.Add(news)
+	s.log.Warn("revoked", "name", target.Name, "serial", target.Serial)
+
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	known, _ := s.identity.Revocations.List()
+	sites = []string{s.self.Location}
+	// Those that are revoked themselves are not waited for.
+	others := slices.DeleteFunc(s.followed(), func(n *cluster.Node) bool {
+		return known[n.Name] != 0 && known[n.Name] >= s.newestHere(n.Name)
+	})
+	replies := ask(ctx, s.client, others, request{Known: known})
+	if err := s.save(ctx); err != nil {
+		unreached = append(unreached, s.self.Name)
+	}
+	for reply := range replies {
+		switch {
+		case reply.err != nil:
+			unreached = append(unreached, reply.from.Name)
+		case reply.from.Role == cluster.Keeper && !slices.Contains(sites, reply.from.Location):
+			sites = append(sites, reply.from.Location)
+		}
+	}
+	slices.Sort(unreached)
+	return sites, unreached
+}

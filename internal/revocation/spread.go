@@ -1,0 +1,255 @@
+// Package revocation spreads the list of revoked credentials to every node, keeps
+// it on their disks, and serves `butterfly revoke`.
+//
+// The list only grows, so it needs no agreement and no ledger: two nodes that talk
+// end up with the union of their lists. Each keeper keeps a call open to every node but
+// the workers, and each worker to its site's keepers. A node believes the answers of
+// those it calls, and the calls of keepers. So nobody ever believes a worker.
+package revocation
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+const (
+	// hold is how long an exchange stays unanswered while there is no news.
+	hold = 30 * time.Second
+	// answerWait is how long a node has to answer before it is passed over.
+	answerWait = 2 * time.Second
+
+	// A starting node asks every keeper, and a few nodes of each other role in each location.
+	askedOfEachKind = 3
+	// It goes on once it has two answers, because one may be the revoked node's own.
+	enoughAnswers = 2
+)
+
+var exchange = wire.Method[request, answer]{
+	Name:    "revocations",
+	Callers: []cluster.Role{cluster.Buffer, cluster.Store, cluster.Keeper, cluster.Ledger, cluster.Worker},
+}
+
+type request struct {
+	Known auth.Serials `cbor:"1,keyasint,omitempty"`
+	// Wait holds the answer back until it would have news. Without it,
+	// a keeper's list is on the node's disk by the time of the answer.
+	Wait bool `cbor:"2,keyasint,omitempty"`
+	// About asks a keeper for the newest serial that it knows under a name.
+	About string `cbor:"3,keyasint,omitempty"`
+}
+
+type answer struct {
+	Known  auth.Serials `cbor:"1,keyasint,omitempty"`
+	Newest int64        `cbor:"2,keyasint,omitempty"`
+}
+
+// A Service is one node's part in spreading revocations.
+type Service struct {
+	config   *cluster.Config
+	self     *cluster.Node
+	identity *auth.Identity
+	client   *wire.Client
+	log      *slog.Logger
+
+	mu    sync.Mutex
+	files []*file // one on each disk that is in service
+}
+
+// New adds its handlers to the node's server.
+func New(config *cluster.Config, self *cluster.Node, identity *auth.Identity, client *wire.Client, server *wire.Server, log *slog.Logger) *Service {
+	s := &Service{config: config, self: self, identity: identity, client: client, log: log}
+	exchange.Serve(server, s.answer)
+	if self.Role == cluster.Keeper {
+		server.Public("GET /v1/revocations", auth.Admin, s.list)
+		server.Public("POST /v1/revocations", auth.Admin, s.revoke)
+	}
+	return s
+}
+
+// CatchUp learns what the node's disk may have missed. Call it before the node listens or
+// calls anybody: then every node that answers has caught up itself. A node that is alone
+// goes on with what it has, since data must be taken whoever else is down.
+func (s *Service) CatchUp(ctx context.Context, network wire.Network) {
+	// A client of its own, because most of these connections are not needed again.
+	client := wire.NewClient(s.identity, network)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	var reports []report
+	for reply := range ask(ctx, client, s.sample(), request{}) {
+		if reply.err == nil {
+			sender := auth.Credential{Name: reply.from.Name, Serial: s.identity.Revocations.Newest(reply.from.Name)}
+			reports = append(reports, report{sender, reply.Known})
+		}
+		if undisputed(reports) >= enoughAnswers {
+			break
+		}
+	}
+	for _, r := range credible(reports) {
+		s.identity.Revocations.Add(r.known)
+	}
+}
+
+// A report is one node's list. The node may be revoked itself, and lie: by leaving
+// itself out, or by listing everybody else, which would spread from here for good.
+type report struct {
+	sender auth.Credential
+	known  auth.Serials
+}
+
+// accusers counts the other reports that list a report's sender as revoked.
+func (r report) accusers(reports []report) (count int) {
+	for _, other := range reports {
+		if other.sender != r.sender && other.known[r.sender.Name] >= r.sender.Serial {
+			count++
+		}
+	}
+	return count
+}
+
+func undisputed(reports []report) (count int) {
+	for _, r := range reports {
+		if r.accusers(reports) == 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// credible leaves out the reports whose senders are revoked according to most of the others.
+func credible(reports []report) []report {
+	return slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return 2*r.accusers(reports) > len(reports)-1 })
+}
+
+// sample chooses the nodes that a starting node asks. A worker keeps to its own site.
+func (s *Service) sample() (nodes []*cluster.Node) {
+	for _, location := range s.config.Locations() {
+		if s.self.Role == cluster.Worker && location != s.self.Location {
+			continue
+		}
+		nodes = append(nodes, s.others(location, cluster.Keeper)...)
+		for _, role := range []cluster.Role{cluster.Buffer, cluster.Store, cluster.Ledger} {
+			kind := s.others(location, role)
+			rand.Shuffle(len(kind), func(i, j int) { kind[i], kind[j] = kind[j], kind[i] })
+			nodes = append(nodes, kind[:min(len(kind), askedOfEachKind)]...)
+		}
+	}
+	return nodes
+}
+
+// others lists the nodes, but for this one, with some roles in a location or in all.
+func (s *Service) others(location string, roles ...cluster.Role) (nodes []*cluster.Node) {
+	for _, role := range roles {
+		nodes = append(nodes, s.config.Select(location, role)...)
+	}
+	return slices.DeleteFunc(nodes, func(n *cluster.Node) bool { return n == s.self })
+}
+
+// followed lists the nodes to which this one keeps a call open.
+func (s *Service) followed() []*cluster.Node {
+	switch s.self.Role {
+	case cluster.Keeper:
+		return s.others("", cluster.Buffer, cluster.Store, cluster.Keeper, cluster.Ledger)
+	case cluster.Worker:
+		return s.others(s.self.Location, cluster.Keeper)
+	}
+	return nil
+}
+
+// Run exchanges revocations with other nodes, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var following sync.WaitGroup
+	defer following.Wait()
+	for _, n := range s.followed() {
+		following.Go(func() { s.follow(ctx, n) })
+	}
+	for ctx.Err() == nil {
+		_, changed := s.identity.Revocations.List()
+		if err := s.identity.Revoked(); err != nil {
+			s.log.Error("this node is shut out", "error", err)
+		}
+		await(ctx, changed)
+	}
+}
+
+// await returns once the list has changed, hold has passed, or ctx has ended.
+func await(ctx context.Context, changed <-chan struct{}) {
+	select {
+	case <-changed:
+	case <-time.After(hold):
+	case <-ctx.Done():
+	}
+}
+
+// follow keeps a call open to a node, and makes it anew whenever either side has news.
+func (s *Service) follow(ctx context.Context, n *cluster.Node) {
+	for ctx.Err() == nil {
+		known, changed := s.identity.Revocations.List()
+		call, hangUp := context.WithCancel(ctx)
+		go func() {
+			defer hangUp()
+			select {
+			case <-changed:
+			case <-call.Done():
+			}
+		}()
+		reply, err := exchange.Call(call, s.client, n, request{Known: known, Wait: true})
+		s.identity.Revocations.Add(reply.Known)
+		if err != nil {
+			clock.Sleep(call, protocol.Redial)
+		}
+		hangUp()
+	}
+}
+
+func (s *Service) answer(ctx context.Context, from wire.Peer, req request) (reply answer, err error) {
+	if from.Role == cluster.Keeper {
+		s.identity.Revocations.Add(req.Known)
+	}
+	known, changed := s.identity.Revocations.List()
+	switch {
+	case req.Wait && req.Known.Covers(known):
+		await(ctx, changed)
+		err = ctx.Err() // or a node that is stopping would be called again and again
+	case req.Wait || from.Role != cluster.Keeper:
+	case req.About != "":
+		reply.Newest = s.newestHere(req.About)
+	case len(req.Known) > 0:
+		err = s.save(ctx)
+	}
+	reply.Known, _ = s.identity.Revocations.List()
+	return reply, err
+}
+
+type reply struct {
+	answer
+	from *cluster.Node
+	err  error
+}
+
+// ask calls some nodes at once. The channel is closed after the last reply, and need not be read.
+func ask(ctx context.Context, client *wire.Client, nodes []*cluster.Node, req request) <-chan reply {
+	replies := make(chan reply, len(nodes))
+	var calls sync.WaitGroup
+	for _, n := range nodes {
+		calls.Go(func() {
+			got, err := exchange.Call(ctx, client, n, req)
+			replies <- reply{got, n, err}
+		})
+	}
+	go func() {
+		calls.Wait()
+		close(replies)
+	}()
+	return replies
+}

@@ -1,0 +1,81 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"strings"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+)
+
+// Public serves a ServeMux pattern to clients whose bearer token has the scope.
+func (s *Server) Public(pattern string, scope auth.Scope, fn func(http.ResponseWriter, *http.Request) error) {
+	if scope == auth.None {
+		s.handle(pattern, fn)
+		return
+	}
+	s.handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
+		scope := scope.ForPass(r.PathValue("pass"))
+		bearer, err := s.authorize(r, scope)
+		if err != nil {
+			return err
+		}
+		release, err := s.admit(r, scope, bearer)
+		if err != nil {
+			return Errorf(http.StatusUnauthorized, "%w", err)
+		}
+		defer release()
+		metrics := r.URL.Path == "/metrics"
+		// What a revoked node knows goes stale. A buffer still takes frames, to pass on with its next certificate.
+		if err := s.identity.Revoked(); err != nil && scope != auth.Write && !metrics {
+			return Errorf(http.StatusServiceUnavailable, "%w", err)
+		}
+		// Frames, run control and the admin's commands never wait for readers.
+		if scope == auth.Read || scope == auth.Process {
+			if err := s.limit(w, account{bearer.Name, metrics}); err != nil {
+				return err
+			}
+		}
+		return fn(w, r.WithContext(context.WithValue(r.Context(), bearerKey{}, bearer.Name)))
+	})
+}
+
+type bearerKey struct{}
+
+// Bearer names whose token a request has: token:NAME, or user:SUBJECT for an issuer's.
+func Bearer(r *http.Request) string {
+	name, _ := r.Context().Value(bearerKey{}).(string)
+	return name
+}
+
+// authorize returns a 401 or 403 error unless the request's bearer token has the scope.
+func (s *Server) authorize(r *http.Request, scope auth.Scope) (auth.Credential, error) {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return auth.Credential{}, Errorf(http.StatusUnauthorized, "this needs the header Authorization: Bearer TOKEN")
+	}
+	bearer, err := s.tokens.Check(r.Context(), strings.TrimSpace(token), scope, r.URL.Path)
+	switch {
+	case errors.Is(err, auth.ErrOutOfScope):
+		return bearer, Errorf(http.StatusForbidden, "%w", err)
+	case err != nil:
+		return bearer, Errorf(http.StatusUnauthorized, "%w", err)
+	}
+	return bearer, nil
+}
+
+// admit refuses a static token that is revoked, and closes the request's
+// connection if the token is revoked before release is called.
+func (s *Server) admit(r *http.Request, scope auth.Scope, bearer auth.Credential) (release func(), err error) {
+	if !strings.HasPrefix(bearer.Name, auth.TokenPrefix) {
+		return func() {}, nil // an issuer's token expires instead
+	}
+	conn := r.Context().Value(connKey{}).(net.Conn)
+	return s.identity.Revocations.Admit(func() {
+		if scope != auth.Admin { // that request may be the revocation itself
+			conn.Close()
+		}
+	}, bearer)
+}
