@@ -115,7 +115,7 @@ func TestACancelledSlurmJobHandsItsLeasesBack(t *testing.T) {
 	u.each("", cluster.Worker, u.Kill)
 	u.expect(0, "run start 1")
 
-	env := append(startSlurm(t), "BUTTERFLY_CLUSTER="+u.ConfigPath(), "BUTTERFLY_NODE="+batch, "PATH="+filepath.Dir(localtest.Binary(t))+":"+os.Getenv("PATH"))
+	env := append(startSlurm(t), "BUTTERFLY_CLUSTER="+u.ConfigPath(), "PATH="+filepath.Dir(localtest.Binary(t))+":"+os.Getenv("PATH"))
 	slurm := func(work, name string, args ...string) string {
 		cmd := exec.Command(name, args...)
 		cmd.Env, cmd.Dir = append(slices.Clip(env), "WORK="+work), u.dir
@@ -125,8 +125,16 @@ func TestACancelledSlurmJobHandsItsLeasesBack(t *testing.T) {
 		}
 		return strings.TrimSpace(o.out)
 	}
-	submit := func(work string, args ...string) string {
-		return slurm(work, "sbatch", append(args, "--parsable", "--cpus-per-task=3", must(filepath.Abs("../deploy/slurm/worker.sbatch")))...)
+	// submit returns each job's number and name. The jobs start only once their node's secrets are out of reach.
+	submit := func(work, count string) []string {
+		secrets, away := filepath.Join(u.Config.Secrets, "nodes", batch), filepath.Join(u.dir, "away")
+		_ = os.Rename(away, secrets) // the first time, they are there
+		jobs := strings.Fields(slurm(work, must(filepath.Abs("../deploy/slurm/submit")), batch, count, "--cpus-per-task=3", "--hold"))
+		must(0, os.Rename(secrets, away))
+		for job := range slices.Chunk(jobs, 2) {
+			slurm("", "scontrol", "release", job[0])
+		}
+		return jobs
 	}
 	t.Cleanup(func() {
 		slurm("", "scancel", "--partition=scavenger")
@@ -139,22 +147,29 @@ func TestACancelledSlurmJobHandsItsLeasesBack(t *testing.T) {
 	})
 
 	sent := u.send(1, "s000", 0, 3)
-	slow := submit("3600")
+	slow := submit("3600", "1")
 	for n := range 3 {
-		u.eventually(0, fmt.Sprint("where 1 s000 ", n, " --site corbel --json"), `"state":"running"`)
+		u.eventually(0, fmt.Sprint("where 1 s000 ", n, " --site corbel --json"), `"state":"running"`, slow[1])
 	}
-	slurm("", "scancel", slow)
+	slurm("", "scancel", slow[0])
 	for n := range 3 {
 		// Not expired, which is what becomes of a worker that is killed; and not failed.
 		u.eventually(0, fmt.Sprint("where 1 s000 ", n, " --site corbel --json"), `"state":"returned"`)
 	}
 
-	submit("0", "--array=1-2")
+	quick := submit("0", "2")
 	u.eventually(0, "status --json", `"corbel":{"workers":2,"benched":0,"slots":6`)
 	u.eventually(0, "verify 1", "3 frames and 3 outputs")
 	if u.expect(0, "get 1 s000 0-2 --pass prompt") != string(sent) {
 		t.Error("the outputs are not the frames'")
 	}
+	for _, r := range decode[client.Result](t, u.expect(0, "results 1 --json")) {
+		if r.Worker != quick[1] && r.Worker != quick[3] {
+			t.Errorf("a result names %s, and the jobs are %v", r.Worker, quick)
+		}
+	}
+	u.expect(0, "revoke "+quick[1], "is revoked")
+	u.eventually(0, "status --json", `"corbel":{"workers":1,"benched":0,"slots":3`)
 }
 
 func TestEachDependencyHasItsReason(t *testing.T) {

@@ -33,6 +33,7 @@ func (u user) steal(node string) thief {
 
 func (u user) thiefWith(pem []byte) thief {
 	pair := must(tls.X509KeyPair(pem, pem))
+	pair.Certificate = pair.Certificate[:min(len(pair.Certificate), 2)] // a job does not show the authority's
 	return thief{u, &tls.Config{
 		RootCAs:              must(auth.LoadCA(auth.CAPath(u.Config))),
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil },

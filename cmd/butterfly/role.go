@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +13,7 @@ import (
 
 // addRole adds the command that runs a node of one role.
 func addRole(role cluster.Role, short string, run func(context.Context, *node.Node) error) *cobra.Command {
-	var path, name string
+	var path, name, credential string
 	cmd := &cobra.Command{
 		Use:   string(role) + " --cluster FILE --node NAME",
 		Short: short,
@@ -26,11 +27,20 @@ func addRole(role cluster.Role, short string, run func(context.Context, *node.No
 			if self := config.Node(name); self == nil || self.Role != role {
 				return exitError{exitUsage, fmt.Errorf("%s has no %s named %q", path, role, name)}
 			}
-			return node.Run(cmd.Context(), config, name, run)
+			env := node.System
+			if credential != "" {
+				if env.JobCredential, err = os.ReadFile(credential); err != nil {
+					return exitError{exitUsage, err}
+				}
+			}
+			return node.RunIn(cmd.Context(), env, config, name, run)
 		},
 	}
 	cmd.Flags().StringVar(&path, "cluster", "", "the cluster `FILE`")
 	cmd.Flags().StringVar(&name, "node", "", "this node's `NAME` in it")
+	if role == cluster.Worker {
+		cmd.Flags().StringVar(&credential, "credential", "", "run as the batch job whose credential is in this `FILE`, without the node's secrets")
+	}
 	cobra.CheckErr(cmd.MarkFlagRequired("cluster"))
 	cobra.CheckErr(cmd.MarkFlagRequired("node"))
 	root.AddCommand(cmd)

@@ -135,9 +135,21 @@ func (r Report) check() error {
 }
 
 // A WorkerID names one worker process. Several may run under one node's name.
-type WorkerID struct{ Node, Process string }
+type WorkerID struct {
+	Node, Process string
+	// Job is set for a batch job that has a credential of its own.
+	Job string
+}
 
-func (id WorkerID) String() string { return id.Node + "/" + id.Process }
+func (id WorkerID) String() string { return id.Name() + "/" + id.Process }
+
+// Name is NODE or NODE/JOB: what results call the worker, and what can be revoked.
+func (id WorkerID) Name() string {
+	if id.Job == "" {
+		return id.Node
+	}
+	return id.Node + "/" + id.Job
+}
 
 // A PassID names one pass over one run.
 type PassID struct {

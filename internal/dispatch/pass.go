@@ -159,7 +159,7 @@ func (t *Table) whyStalled(p *pass) string {
 	}
 	if i := slices.IndexFunc(p.doubts, func(d *doubt) bool { return d.benched() && d.worker.runs(p) }); i >= 0 {
 		d := p.doubts[i]
-		return fmt.Sprintf("program %q fails on every worker; on %s: %s", p.program, d.worker.id.Node, d.lastErr)
+		return fmt.Sprintf("program %q fails on every worker; on %s: %s", p.program, d.worker.id.Name(), d.lastErr)
 	}
 	if t.claimedElsewhere(p) {
 		return "" // another keeper has a worker for it

@@ -117,7 +117,7 @@ func (t *Table) whyWaiting(key frame.Key, k *task) string {
 		if a.State == Finished {
 			return "its output, at " + a.Store + ", is being copied and committed"
 		}
-		return "it is being processed by " + a.worker.id.Node
+		return "it is being processed by " + a.worker.id.Name()
 	case facts.Others.Has(key.N):
 		return "another keeper has claimed it"
 	case !facts.Due.Has(key.N):

@@ -107,7 +107,7 @@ func newWorld(t testing.TB, streams, keepersASite, workersAKeeper int) *world {
 func (w *world) hire(k *keeper, slots int) *process {
 	name := fmt.Sprint("w", w.hired)
 	w.hired++
-	p := &process{id: WorkerID{name, name}, keeper: k, slots: slots, programs: map[string]string{"prompt": "v1"}, held: map[string]*Report{}}
+	p := &process{id: WorkerID{Node: name, Process: name}, keeper: k, slots: slots, programs: map[string]string{"prompt": "v1"}, held: map[string]*Report{}}
 	w.workers = append(w.workers, p)
 	return p
 }

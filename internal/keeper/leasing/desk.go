@@ -299,7 +299,7 @@ func (d *Desk) Attempts(key frame.Key) (attempts []client.Attempt, waiting strin
 	defer d.mu.Unlock()
 	tries, waiting := d.table.Story(key)
 	for _, t := range tries {
-		attempts = append(attempts, client.Attempt{Attempt: t.Attempt, Worker: t.Worker.Node, State: t.State.String(), Error: t.Error})
+		attempts = append(attempts, client.Attempt{Attempt: t.Attempt, Worker: t.Worker.Name(), State: t.State.String(), Error: t.Error})
 	}
 	return attempts, waiting
 }

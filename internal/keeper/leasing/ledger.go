@@ -84,7 +84,7 @@ func (d *Desk) commit(ctx context.Context, c dispatch.Commit) {
 
 func (d *Desk) secureAndCommit(ctx context.Context, c dispatch.Commit) (dispatch.Outcome, error) {
 	r := results.Result{
-		Key: c.Key, Attempt: c.Attempt, Site: d.node.Self.Location, Worker: c.Worker.Node, ProgramID: c.ProgramID,
+		Key: c.Key, Attempt: c.Attempt, Site: d.node.Self.Location, Worker: c.Worker.Name(), ProgramID: c.ProgramID,
 		Closed: c.Closed, Work: c.Work,
 	}
 	if c.State == dispatch.Failed {

@@ -98,8 +98,8 @@ func (d *Desk) admit(from wire.Peer, reports []dispatch.Report) error {
 // identify names a process by a hash of its certificate's name and its secret.
 // The name is public, in every attempt's, and of no use to any other process.
 func identify(from wire.Peer, secret [16]byte) dispatch.WorkerID {
-	sum := sha256.Sum256(slices.Concat(secret[:], []byte(from.Name)))
-	return dispatch.WorkerID{Node: from.Name, Process: strings.ToLower(base32.StdEncoding.EncodeToString(sum[:10]))}
+	sum := sha256.Sum256(slices.Concat(secret[:], []byte(from.String())))
+	return dispatch.WorkerID{Node: from.Name, Job: from.Job, Process: strings.ToLower(base32.StdEncoding.EncodeToString(sum[:10]))}
 }
 
 // brief adds to each new lease what its worker needs to know.

@@ -1,0 +1,81 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+const batchNode = "corbel-worker-0"
+
+// newBatchUser has no worker running, and room for two jobs of batchNode.
+func newBatchUser(t *testing.T) user {
+	shape := leanShape()
+	shape.Tune = func(c *cluster.Config) { c.Node(batchNode).Dir, c.Node(batchNode).MaxSlots = "", 4 }
+	u := newUser(t, shape)
+	u.each("", cluster.Worker, u.Kill)
+	return u
+}
+
+func (u user) credential(job, lifetime string) []byte {
+	return []byte(u.expect(0, fmt.Sprint("credential --cluster ", u.ConfigPath(), " --node ", batchNode, " --lifetime ", lifetime, " ", job)))
+}
+
+// job is a worker that has the cluster file and its credential, and no secrets directory.
+func (u user) job(credential []byte) *exec.Cmd {
+	dir := u.t.TempDir()
+	must(0, os.WriteFile(filepath.Join(dir, "cluster.yaml"), must(os.ReadFile(u.ConfigPath())), 0o600))
+	must(0, os.WriteFile(filepath.Join(dir, "credential"), credential, 0o600))
+	return u.command(fmt.Sprintf("worker --cluster %s/cluster.yaml --node %s --credential %[1]s/credential", dir, batchNode))
+}
+
+func (u user) startJob(credential []byte) {
+	cmd := u.job(credential)
+	must(0, cmd.Start())
+	u.t.Cleanup(func() { _ = cmd.Wait() }) // the test's end kills it
+}
+
+func TestJobsAreRevokedAloneOrWithTheirNode(t *testing.T) {
+	u := newBatchUser(t)
+	everywhere := addresses(u.Config.Nodes)
+	first, second := u.credential("first", "1h"), u.credential("second", "1h")
+	u.startJob(first)
+	u.expect(0, "run start 1")
+	u.send(1, "s000", 0, 1)
+	u.eventually(0, "results 1 --json", `"worker":"`+batchNode+`/first"`)
+
+	leaked := u.thiefWith(first)
+	open := leaked.getsIn(everywhere...)
+	u.expect(0, "revoke "+batchNode+"/frist", "check its spelling")
+	u.expect(0, "revoke "+batchNode+"/first", "is revoked")
+	leaked.isCutOff(open)
+	leaked.staysOut(everywhere...)
+
+	u.startJob(second)
+	u.send(1, "s000", 1, 1)
+	u.eventually(0, "results 1 --json", `"worker":"`+batchNode+`/second"`)
+
+	other := u.thiefWith(second)
+	open = other.getsIn(everywhere...)
+	u.expect(0, "revoke "+batchNode)
+	other.isCutOff(open)
+	other.staysOut(everywhere...)
+	u.thiefWith(u.credential("third", "1h")).staysOut(everywhere...)
+}
+
+func TestAJobsCredentialExpires(t *testing.T) {
+	u := newBatchUser(t)
+	store := u.Config.Node("corbel-store-0").Addr
+	credential := u.credential("brief", "8s")
+	leaked := u.thiefWith(credential)
+	open := leaked.getsIn(store)
+	if o := finish(t, u.job(credential)); o.code != 0 || !o.says("about to expire") {
+		t.Errorf("the job should stop by itself, but: %s", o)
+	}
+	leaked.isCutOff(open)
+	leaked.staysOut(store)
+}
