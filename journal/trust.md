@@ -2,7 +2,8 @@
 
 The rule that shaped everything: saving a frame never waits for a keeper or the ledger, and no decision rests on a wall clock.
 So no check of identity may need a service to be up, or two clocks to agree closely. These choices were argued, not measured.
-docs/security.md describes the result.
+docs/security.md describes the result. [Revocation](revocation.md) later reversed two of them: callers are now looked up in the cluster
+file, and static tokens are signed.
 
 **The role is in the certificate**, not looked up in the cluster file. A node added later is then accepted by nodes that have not
 been restarted, and thousands of batch jobs can share one worker's name. The price is that nothing revokes a certificate. A
