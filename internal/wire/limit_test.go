@@ -1,0 +1,37 @@
+package wire
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+func TestAnAccountGetsItsRateAndItsBurst(t *testing.T) {
+	l := limiter{limitOf: func(string) cluster.Limit { return cluster.Limit{Requests: 10, Bytes: 1000} }}
+	ada, eve, start := account{identity: "ada"}, account{identity: "eve"}, time.Now()
+	granted := 0
+	for ms := range 60_000 {
+		if l.request(start.Add(time.Duration(ms)*time.Millisecond), eve) == 0 {
+			granted++
+		}
+	}
+	if granted != 700 {
+		t.Errorf("a minute at 10 a second, and 10 s ahead, came to %d requests", granted)
+	}
+
+	now := start.Add(time.Minute)
+	if l.request(now, ada) != 0 {
+		t.Error("one identity's flood held up another")
+	}
+	l.send(now, ada, 25_000)
+	if wait := l.request(now, ada); wait != 15*time.Second {
+		t.Errorf("25 s worth of bytes must wait %v", wait)
+	}
+	if wait := l.request(now.Add(15*time.Second), ada); wait != 0 {
+		t.Errorf("it was told to wait 15 s, and then %v more", wait)
+	}
+	if l.request(now.Add(time.Hour), ada); len(l.usages) != 1 {
+		t.Errorf("idle accounts are remembered: %v", l.usages)
+	}
+}
