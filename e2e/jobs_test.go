@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
@@ -15,6 +16,8 @@ const batchNode = "corbel-worker-0"
 // newBatchUser has no worker running, and room for two jobs of batchNode.
 func newBatchUser(t *testing.T) user {
 	shape := leanShape()
+	// The program fails if it can read its job's credential.
+	shape.Programs[client.Prompt] = cluster.Program{Command: []string{"sh", "-c", `! grep -qs KEY "$CREDENTIAL" && cat`}}
 	shape.Tune = func(c *cluster.Config) { c.Node(batchNode).Dir, c.Node(batchNode).MaxSlots = "", 4 }
 	u := newUser(t, shape)
 	u.each("", cluster.Worker, u.Kill)
@@ -30,7 +33,9 @@ func (u user) job(credential []byte) *exec.Cmd {
 	dir := u.t.TempDir()
 	must(0, os.WriteFile(filepath.Join(dir, "cluster.yaml"), must(os.ReadFile(u.ConfigPath())), 0o600))
 	must(0, os.WriteFile(filepath.Join(dir, "credential"), credential, 0o600))
-	return u.command(fmt.Sprintf("worker --cluster %s/cluster.yaml --node %s --credential %[1]s/credential", dir, batchNode))
+	cmd := u.command("worker --cluster cluster.yaml --credential credential --node " + batchNode)
+	cmd.Dir, cmd.Env = dir, append(cmd.Env, "CREDENTIAL="+filepath.Join(dir, "credential"))
+	return cmd
 }
 
 func (u user) startJob(credential []byte) {
@@ -46,7 +51,7 @@ func TestJobsAreRevokedAloneOrWithTheirNode(t *testing.T) {
 	u.startJob(first)
 	u.expect(0, "run start 1")
 	u.send(1, "s000", 0, 1)
-	u.eventually(0, "results 1 --json", `"worker":"`+batchNode+`/first"`)
+	u.eventually(0, "results 1 --json", `"worker":"`+batchNode+`/first"`, `"status":"ok"`)
 
 	leaked := u.thiefWith(first)
 	open := leaked.getsIn(everywhere...)

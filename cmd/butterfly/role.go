@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -28,11 +27,7 @@ func addRole(role cluster.Role, short string, run func(context.Context, *node.No
 				return exitError{exitUsage, fmt.Errorf("%s has no %s named %q", path, role, name)}
 			}
 			env := node.System
-			if credential != "" {
-				if env.JobCredential, err = os.ReadFile(credential); err != nil {
-					return exitError{exitUsage, err}
-				}
-			}
+			env.JobCredential = credential
 			return node.RunIn(cmd.Context(), env, config, name, run)
 		},
 	}

@@ -17,7 +17,7 @@ func init() {
 		if slots > 0 {
 			n.Self.Slots = int(slots)
 		}
-		if n.Env.JobCredential != nil {
+		if n.Env.JobCredential != "" {
 			return runJob(ctx, n)
 		}
 		return worker.Run(ctx, n)

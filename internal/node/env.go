@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"os"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -17,15 +18,19 @@ type Env struct {
 	OpenDisk func(dir string, opt disk.Options) (*disk.Disk, error)
 	// RunProgram, if set, processes a worker's frames in place of the programs' commands.
 	RunProgram func(ctx context.Context, name string, f program.Frame) ([]byte, error)
-	// JobCredential, if set, is a batch job's own, which it shows in place of its node's secrets.
-	JobCredential []byte
+	// JobCredential, if set, is the file with a batch job's own credential, which stands in for its node's secrets.
+	JobCredential string
 }
 
 func (e Env) identity(config *cluster.Config, self *cluster.Node) (*auth.Identity, error) {
-	if e.JobCredential != nil {
-		return auth.LoadJob(config, self, e.JobCredential)
+	if e.JobCredential == "" {
+		return auth.LoadIdentity(config, self)
 	}
-	return auth.LoadIdentity(config, self)
+	credential, err := os.ReadFile(e.JobCredential)
+	if err != nil {
+		return nil, err
+	}
+	return auth.LoadJob(config, self, credential)
 }
 
 // System is the operating system's network, disks and processes.

@@ -69,7 +69,7 @@ func newPrograms(n *node.Node) *programs {
 
 // newSandbox finds what this machine can do to keep programs from the node's secrets, and tells the operator.
 func newSandbox(n *node.Node) *sandbox.Sandbox {
-	s, err := sandbox.New(n.Config.Secrets)
+	s, err := sandbox.New(n.Config.Secrets, n.Env.JobCredential)
 	if err != nil {
 		n.Log.Warn("programs do not get the best kind of sandbox; docs/security.md says what that means", "sandbox", s.Kind, "error", err)
 	}
