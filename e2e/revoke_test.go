@@ -145,6 +145,7 @@ func TestARevokedWorkerStaysOut(t *testing.T) {
 
 	// The only worker that runs takes up a new certificate with no restart.
 	u.expect(0, "init --renew "+name+" --cluster "+u.ConfigPath())
+	u.eventually(0, "run start 1")
 	u.send(1, "s000", 0, 2)
 	u.eventually(0, "verify 1", "2 frames and 2 outputs")
 	stolen.staysOut(everywhere...)
