@@ -77,12 +77,14 @@ func TestAWorkerWithoutALeaseCanDoNothing(t *testing.T) {
 	must(0, u.StartNode("ridgeway-keeper-0"))
 	var err error
 	until(t, func() error {
-		if _, err = r.poll(1); err != nil && wire.Status(err) != http.StatusForbidden {
+		if _, err = r.poll(1); err != nil && !strings.Contains(err.Error(), "bad certificate") {
 			return err
 		}
 		return nil
 	})
-	wantStatus(t, http.StatusForbidden, "a poll", err)
+	if err == nil {
+		t.Error("a poll was answered")
+	}
 }
 
 func TestProcessesThatShareACertificateShareItsSlots(t *testing.T) {

@@ -166,7 +166,7 @@ func (t *Table) whyStalled(p *pass) string {
 	}
 	for _, w := range t.roster {
 		if build, installed := w.programs[p.program]; installed && w.slots > 0 {
-			return fmt.Sprintf("the pass keeps to build %s of program %q, which no worker has; %s has build %s", p.build, p.program, w.id.Node, build)
+			return fmt.Sprintf("the pass keeps to build %s of program %q, which no worker has; %s has build %s", p.build, p.program, w.id.Name(), build)
 		}
 	}
 	return fmt.Sprintf("no worker has program %q", p.program)
