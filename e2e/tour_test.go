@@ -37,7 +37,8 @@ func TestDemo(t *testing.T) {
 		t.Error(o)
 	}
 	for line := range strings.Lines(o.out) {
-		if len([]rune(line)) > 80 || strings.Contains(line, "\x1b") {
+		link := strings.Contains(line, "/#token=") // which would not work if it were broken in two
+		if len([]rune(line)) > 80 && !link || strings.Contains(line, "\x1b") {
 			t.Errorf("%q is too wide, or not plain text", line)
 		}
 	}
