@@ -56,3 +56,6 @@ etcd also no longer reads certificates, since all its connections now use the no
 
 We expected a leader with a hung log to go on sending heartbeats, and planned to stop it. It does not: etcd ticks and writes in one goroutine. On a frozen file system, and with no change, the next commit came after
 1.8 s; after a failed one, 2.7 s. What we did find was an *idle* leader that still reported itself serving 12 s after its disk froze. Each member now syncs a small file once a second while its log stands still, and the same leader was out of service in 2.8 s.
+
+One drill with nine members hung and then failed, for 15 s each, the leader's disk and those of all the readout's members. It then hung Corbel's members and keepers, and failed Ridgeway's.
+Every frame got its one result, and the worst added wait was 3.9 s. With the new check of the files, 120 randomly damaged members came back right, and 80 cold starts set nothing aside.
