@@ -240,18 +240,14 @@ func TestAProgramThatHangsBlocksNoLaterRun(t *testing.T) {
 func TestTheLiveRunGoesBeforeAnOldRunsBacklog(t *testing.T) {
 	p := newProgrammer(t, "sleep 1; cat")
 	p.expect(0, "run start 1")
-	p.expect(0, "pass pause 1 prompt")
-	p.send(1, "s000", 0, 100)
-	p.eventually(0, "run end 1 --frames 100")
-	p.each("", cluster.Keeper, p.Kill) // to those that start, it is an old run
-	p.each("", cluster.Keeper, p.StartNode)
-	p.eventually(0, "pass resume 1 prompt")
+	p.send(1, "s000", 0, 300) // far more than a deadline's worth
+	p.eventually(0, "run end 1 --frames 300")
 	p.awaitPass("1 prompt", func(pass client.Pass) bool { return pass.Done > 0 })
 	p.expect(0, "run start 2")
 	p.send(2, "s000", 0, 8)
 	p.awaitPass("2 prompt", func(pass client.Pass) bool { return pass.Done == 8 })
-	if old := p.pass("1 prompt"); old.Done == old.Due {
-		t.Error("the live run waited for all of the old one")
+	if old := p.pass("1 prompt"); old.Done > old.Due/2 {
+		t.Error("the live run waited for the old one")
 	}
 }
 

@@ -3,7 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"fmt"
-	"maps"
+	"iter"
 	"slices"
 	"time"
 
@@ -113,8 +113,7 @@ func (t *Table) startAfresh(p *pass) {
 type priority uint8
 
 const (
-	// urgent is the prompt pass of the live run, and of one that was live a moment ago. The older goes
-	// first, because its frames are due first.
+	// urgent is the prompt passes of the runs that Urgent picks. The older goes first, because its frames are due first.
 	urgent priority = iota
 	// arrears is the prompt passes of older runs, the oldest first.
 	arrears
@@ -122,17 +121,39 @@ const (
 	background
 )
 
+// A Progress is how far a run's prompt pass has got, in the time that the detector took to make the frames.
+type Progress struct {
+	Run           uint64
+	Ended         bool
+	Done, Backlog time.Duration
+}
+
+// Urgent picks the runs whose prompt passes go before all else: the live one, and those that have only
+// just ended and can still be on time. They hold the live run up by no more than a deadline's worth of frames.
+// It needs no clock and no memory, so a keeper that has just started picks the same as the others.
+func Urgent(newestFirst iter.Seq[Progress], deadline time.Duration) (runs []uint64) {
+	var doneSince, ahead time.Duration
+	newest := true
+	for p := range newestFirst {
+		if live := newest && !p.Ended; !live {
+			ahead += p.Backlog
+		}
+		if doneSince >= deadline || ahead > deadline {
+			break
+		}
+		runs = append(runs, p.Run)
+		doneSince, newest = doneSince+p.Done, false
+	}
+	return runs
+}
+
 // prioritize puts the passes in the order in which they get slots.
 func (t *Table) prioritize() {
-	// A run that has ended keeps its place for most of the deadline. If its backlog is still
-	// not cleared, that is probably late already, and the live run can still be on time.
-	maps.DeleteFunc(t.lastLive, func(_ uint64, at time.Time) bool { return t.now.Sub(at) > t.config.Deadline*3/4 })
-	t.lastLive[t.seat.Live] = t.now
 	for _, p := range t.passes {
-		switch _, live := t.lastLive[p.id.Run]; {
+		switch {
 		case !p.prompt() || p.hung:
 			p.priority = background
-		case live:
+		case slices.Contains(t.seat.Urgent, p.id.Run):
 			p.priority = urgent
 		default:
 			p.priority = arrears

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,16 +12,26 @@ import (
 
 var firstRun = PassID{1, frame.Prompt}
 
-func (w *world) setLive(run uint64) {
+// pickUrgent does for run 2, which is live, and for run 1 what a keeper does twice a second.
+func (w *world) pickUrgent() {
+	runs := []Progress{{Run: 2}, {Run: 1, Ended: true}}
+	for i, run := range runs {
+		for _, stream := range w.streams {
+			facts := w.facts(nil, frame.Series{Run: run.Run, Pass: frame.Prompt, Stream: stream})
+			perFrame := time.Second / time.Duration(len(w.streams))
+			runs[i].Done += time.Duration(facts.Done.Len()) * perFrame
+			runs[i].Backlog += time.Duration(facts.Due.Minus(facts.Done).Len()) * perFrame
+		}
+	}
 	for _, k := range w.keepers {
-		k.seat.Live = run
+		k.seat.Urgent = Urgent(slices.Values(runs), k.config.Deadline)
 	}
 }
 
 // detectSecondRun makes run 2 the live one, and closes a frame a second on each of its streams.
 func (w *world) detectSecondRun(seconds int) {
-	w.setLive(2)
 	for range seconds {
+		w.pickUrgent()
 		n := w.secondRun.End()
 		w.secondRun = frame.Span(0, n+1)
 		for _, stream := range w.streams {
@@ -86,6 +97,24 @@ func (w *world) hangWhen(hangs func(*process, frame.Key) bool) {
 	}
 }
 
+func TestWhichRunsAreUrgent(t *testing.T) {
+	const s = time.Second
+	for name, c := range map[string]struct {
+		newestFirst []Progress
+		want        []uint64
+	}{
+		"the live run, however far behind": {[]Progress{{2, false, 0, 900 * s}}, []uint64{2}},
+		"the last run, between runs":       {[]Progress{{2, true, 900 * s, 10 * s}, {1, true, 0, s}}, []uint64{2}},
+		"two short ones just before it":    {[]Progress{{3, false, 0, s}, {2, true, 0, 20 * s}, {1, true, 0, 30 * s}}, []uint64{3, 2, 1}},
+		"not one that is late already":     {[]Progress{{2, false, 0, s}, {1, true, 0, 61 * s}}, []uint64{2}},
+		"not the end of an old backlog":    {[]Progress{{2, false, 60 * s, s}, {1, true, 900 * s, s}}, []uint64{2}},
+	} {
+		if got := Urgent(slices.Values(c.newestFirst), time.Minute); !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
 func TestTheLiveRunGoesBeforeAnOldRunsBacklog(t *testing.T) {
 	w := newWorld(t, 8, 1, 10) // the live run needs 16 of the 20 slots
 	w.emit(1000)
@@ -100,7 +129,6 @@ func TestTheLiveRunGoesBeforeAnOldRunsBacklog(t *testing.T) {
 
 func TestARunThatHasJustEndedKeepsItsDeadline(t *testing.T) {
 	w := newWorld(t, 8, 1, 10)
-	w.setLive(1)
 	for _, k := range w.keepers {
 		k.seat.Ledger = false
 	}
@@ -120,7 +148,6 @@ func TestAProgramThatHangsFromItsFirstFrameBlocksNoLaterRun(t *testing.T) {
 			w := newWorld(t, 4, 1, workers)
 			w.program = logNormal(200*time.Millisecond, 0)
 			w.hangWhen(func(_ *process, key frame.Key) bool { return key.Run == 1 })
-			w.setLive(1)
 			w.detect(10)
 			w.detectSecondRun(120)
 			w.wait(20 * time.Second)

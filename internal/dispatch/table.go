@@ -76,8 +76,8 @@ type Seat struct {
 	Site, Keeper, Keepers int
 	// Ledger says that claims and commits stand a chance.
 	Ledger bool
-	// Live is the run that the detector is taking, or 0 between runs.
-	Live uint64
+	// Urgent is what the function of that name has lately picked.
+	Urgent []uint64
 }
 
 // A Table is one keeper's claims, leases and workers. It is not safe for concurrent use.
@@ -95,10 +95,9 @@ type Table struct {
 	swept   time.Time
 	serial  uint64
 
-	passes   []*pass              // by run and name
-	order    []*pass              // the same, as of the last Step, by priority
-	lastLive map[uint64]time.Time // when each run was last live, if that was lately
-	series   map[frame.Series]*series
+	passes []*pass // by run and name
+	order  []*pass // the same, as of the last Step, by priority
+	series map[frame.Series]*series
 
 	workers map[WorkerID]*worker
 	roster  []*worker // the same, in order of arrival
@@ -121,7 +120,6 @@ func New(config Config) *Table {
 		streams:  map[string]int{},
 		series:   map[frame.Series]*series{},
 		workers:  map[WorkerID]*worker{},
-		lastLive: map[uint64]time.Time{},
 		allotted: map[string]int{},
 	}
 	for i, stream := range config.Streams {

@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/results"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -75,7 +78,7 @@ func (k *keeper) conflict(run uint64, record catalog.RunRecord) string {
 
 // runNotes are what the desk needs to know of runs at every step, and so reads without a lock.
 type runNotes struct {
-	live       uint64          // 0 between runs
+	urgent     []uint64
 	conflicted map[uint64]bool // see conflict
 	deleted    map[uint64]bool // and not yet purged
 }
@@ -84,9 +87,7 @@ type runNotes struct {
 func (k *keeper) noteRuns(ctx context.Context) {
 	for clock.Sleep(ctx, tendEvery) {
 		notes := &runNotes{conflicted: map[uint64]bool{}, deleted: map[uint64]bool{}}
-		if run, ok := k.liveRun(); ok && !k.runRecord(run).Ended {
-			notes.live = run
-		}
+		notes.urgent = dispatch.Urgent(k.promptProgress, k.Config.Deadline)
 		for _, run := range k.book.Runs() {
 			if record := k.runRecord(run); record.Deleted() {
 				notes.deleted[run] = true
@@ -102,6 +103,31 @@ func (k *keeper) noteRuns(ctx context.Context) {
 			if before.halts(run, frame.Prompt) != notes.halts(run, frame.Prompt) {
 				k.desk.Changed(frame.Series{Run: run})
 			}
+		}
+	}
+}
+
+// promptProgress yields how far each run's prompt pass has got, the newest run first.
+func (k *keeper) promptProgress(yield func(dispatch.Progress) bool) {
+	k.mu.Lock()
+	ids := k.view.NewestFirst(time.Now())
+	k.mu.Unlock()
+	for _, id := range ids {
+		run, _ := k.summary(id)
+		i := slices.IndexFunc(run.Passes, func(p client.Pass) bool { return p.Name == frame.Prompt })
+		if i < 0 {
+			continue // it has been deleted since
+		}
+		pass, period := run.Passes[i], cmp.Or(k.runRecord(id).Period, time.Second)
+		if pass.Over() {
+			pass.Done = pass.Due
+		}
+		perFrame := period.Seconds() / float64(max(len(k.streamsOf(id)), 1))
+		timeOf := func(frames int) time.Duration { // clipped, so that no sum of them overflows
+			return time.Duration(min(float64(frames)*perFrame, 2*k.Config.Deadline.Seconds()) * float64(time.Second))
+		}
+		if !yield(dispatch.Progress{Run: id, Ended: run.Ended, Done: timeOf(pass.Done), Backlog: timeOf(pass.Due - pass.Done)}) {
+			return
 		}
 	}
 }

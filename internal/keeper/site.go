@@ -43,7 +43,7 @@ func (s site) Prompt(run uint64) (results.Pass, bool) {
 	return promptOf(run, record), record.Opened != 0
 }
 
-func (s site) Live() uint64 { return s.runNotes.Load().live }
+func (s site) Urgent() []uint64 { return s.runNotes.Load().urgent }
 
 func (s site) Halts(run uint64, pass string) string { return s.runNotes.Load().halts(run, pass) }
 

@@ -180,7 +180,7 @@ func (s *site) Prompt(run uint64) (results.Pass, bool) {
 	return results.Pass{Run: run, Name: frame.Prompt, Program: frame.Prompt, Parameters: map[string]string{"gain": "2"}}, true
 }
 
-func (s *site) Live() uint64                { return raw.Run }
+func (s *site) Urgent() []uint64            { return nil }
 func (s *site) Halts(uint64, string) string { return "" }
 
 func (s *site) Secure(_ context.Context, output frame.Copy, _ *cluster.Node) error {

@@ -42,8 +42,8 @@ type Site interface {
 	Streams(run uint64) []string
 	// Prompt is the pass that a run was opened with. A run may never be opened.
 	Prompt(run uint64) (_ results.Pass, opened bool)
-	// Live is the run that the detector is taking, or 0.
-	Live() uint64
+	// Urgent is the runs that dispatch.Urgent picks.
+	Urgent() []uint64
 	// Halts says why a run's state keeps one of its passes from being processed, or is empty.
 	Halts(run uint64, pass string) string
 }
@@ -192,7 +192,7 @@ func (d *Desk) seat() dispatch.Seat {
 		Site:    slices.Index(d.node.Config.Sites[:], self.Location),
 		Keeper:  slices.IndexFunc(keepers, func(k *cluster.Node) bool { return k.Name == self.Name }),
 		Keepers: len(keepers),
-		Live:    d.site.Live(),
+		Urgent:  d.site.Urgent(),
 		Ledger:  d.book.Problem() == nil,
 	}
 }
