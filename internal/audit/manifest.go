@@ -38,6 +38,7 @@ type Row struct {
 	Closed    time.Time `parquet:"closed,optional,timestamp(millisecond)"`
 	Committed time.Time `parquet:"committed,optional,timestamp(millisecond)"`
 	Attempt   string    `parquet:"attempt,optional"`
+	ProgramID string    `parquet:"program_id,optional"`
 }
 
 // Manifest calls each with a Row for every frame that the run should have, then
@@ -100,6 +101,7 @@ func frameRows(run uint64, stream client.StreamCatalog, frames []client.Frame, e
 
 func resultRow(run uint64, pass string, r client.Result) Row {
 	row := newRow(client.Name{Run: run, Pass: pass, Stream: r.Stream, Frame: r.Frame}, r.Status)
+	row.ProgramID = r.ProgramID
 	row.Reason, row.Attempt, row.Closed, row.Committed = r.Error, r.Attempt, r.Closed, r.Committed
 	if r.OutputLost {
 		row.State = outputLost

@@ -141,6 +141,7 @@ func (t *Table) finish(a *attempt, r Report) {
 		t.end(a, r)
 	} else {
 		a.Report, a.overdue = r, false
+		a.pass.moved, a.pass.hung = t.now, false
 		t.vacate(a)
 		t.counts.Uncommitted++
 		a.task.wake()

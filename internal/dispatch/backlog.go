@@ -144,7 +144,7 @@ func (t *Table) claim(p *pass, slots *budget, limit int) {
 		p.starved = time.Time{}
 		return
 	}
-	if p.hung {
+	if p.yields {
 		limit = max(1-slots.own, 0)
 	}
 	room := min(slots.spare(t), t.freeFor(p, slots.own+limit)-slots.own)

@@ -21,7 +21,7 @@ type pass struct {
 	streams  []string // today's, and any other in which it has had work
 	priority priority
 	touched  time.Time // when its facts last changed
-	moved    time.Time // when it last got a result, at any keeper
+	moved    time.Time // when it last got an output here, or a result at any keeper
 
 	backlog []*series // those with frames that nobody has taken up
 	tasks   int
@@ -36,6 +36,8 @@ type pass struct {
 	took    workTimes
 	// hung says that attempts are overdue, and that no keeper has had a result since long before.
 	hung bool
+	// yields says that it is hung, and that another pass could use the slots.
+	yields bool
 	// cutShort counts the times that its attempts were stopped before any had ever finished.
 	cutShort int
 
@@ -53,8 +55,8 @@ func (p *pass) busy() bool { return p.tasks > 0 || len(p.backlog) > 0 || len(p.h
 // takes reports whether the pass would take a result from a build of its program.
 func (p *pass) takes(build string) bool { return p.build == "" || p.build == build }
 
-// restrained reports whether a hung pass has its one fresh attempt, which would show that it works again.
-func (p *pass) restrained() bool { return p.hung && p.slots > len(p.overdue) }
+// restrained reports whether a pass that must yield has its one fresh attempt, which would show that it works again.
+func (p *pass) restrained() bool { return p.yields && p.slots > len(p.overdue) }
 
 func comparePass(p *pass, id PassID) int {
 	return cmp.Or(cmp.Compare(p.id.Run, id.Run), cmp.Compare(p.id.Name, id.Name))
@@ -149,7 +151,9 @@ func Urgent(newestFirst iter.Seq[Progress], deadline time.Duration) (runs []uint
 
 // prioritize puts the passes in the order in which they get slots.
 func (t *Table) prioritize() {
+	working := slices.ContainsFunc(t.passes, func(p *pass) bool { return !p.hung })
 	for _, p := range t.passes {
+		p.yields = p.hung && working
 		switch {
 		case !p.prompt() || p.hung:
 			p.priority = background

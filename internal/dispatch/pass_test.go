@@ -152,6 +152,10 @@ func TestAProgramThatHangsFromItsFirstFrameBlocksNoLaterRun(t *testing.T) {
 			w.detectSecondRun(120)
 			w.wait(20 * time.Second)
 			w.expectRunWithin(2, 20*time.Second)
+			w.expectWorstWait(20 * time.Second)
+			if waits := w.waits(); workers > 1 && waits[len(waits)/2] > 300*time.Millisecond {
+				t.Errorf("the hung pass keeps taking the slots: the median added wait is %s", waits[len(waits)/2])
+			}
 			w.expectStalled(firstRun, "hangs")
 			w.expectStalled(PassID{2, frame.Prompt}, "")
 		})
