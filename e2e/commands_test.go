@@ -97,7 +97,7 @@ func (u user) checkManifests(files [][]byte) {
 	for name, state := range map[string]string{"runs/7/streams/s001/frames/1": "saved", "runs/7/passes/prompt/streams/s001/frames/1": "ok"} {
 		row := rows[name]
 		if row.State != state || row.Size == nil || *row.Size != int64(len(files[1])) ||
-			row.Checksum != frame.SumOf(files[1]).String() || row.Adler32 != adler || row.Closed.IsZero() {
+			row.Checksum != frame.SumOf(files[1]).String() || row.Adler32 != adler || row.Closed.IsZero() || (row.ProgramID != "") != (state == "ok") {
 			u.t.Errorf("%s is %+v", name, row)
 		}
 	}

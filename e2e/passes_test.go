@@ -106,18 +106,23 @@ func TestARunThatIsOpenedLateGetsItsParametersOrARefusal(t *testing.T) {
 	p.expect(0, "run start 3 --program copy")
 	p.serves("runs/3/passes/prompt/streams/s000/frames/0", p.send(3, "s000", 0, 1))
 
-	// Both sites at once.
 	for run := 10; run < 20; run++ {
-		statuses := make(chan int)
-		for gain, keeper := range p.keepers() {
-			go func() {
-				status, _ := p.ask(http.MethodPut, fmt.Sprint(keeper, "/v1/runs/", run), fmt.Appendf(nil, `{"period": "1s", "parameters": {"gain": "%d"}}`, gain))
-				statuses <- status
-			}()
-		}
-		if got := slices.Sorted(slices.Values([]int{<-statuses, <-statuses})); got[0] != http.StatusCreated || got[1] != http.StatusConflict {
-			t.Errorf("two openings of run %d got %v", run, got)
-		}
+		p.openAtBothSites(run, http.StatusCreated, http.StatusConflict)
+	}
+}
+
+// openAtBothSites opens a run at both sites at once, with different parameters. The lower status comes first.
+func (o outsider) openAtBothSites(run int, want ...int) {
+	o.t.Helper()
+	statuses := make(chan int)
+	for gain, keeper := range o.keepers() {
+		go func() {
+			status, _ := o.ask(http.MethodPut, fmt.Sprint(keeper, "/v1/runs/", run), fmt.Appendf(nil, `{"period": "1s", "parameters": {"gain": "%d"}}`, gain))
+			statuses <- status
+		}()
+	}
+	if got := slices.Sorted(slices.Values([]int{<-statuses, <-statuses})); !slices.Equal(got, want) {
+		o.t.Errorf("two openings of run %d got %v", run, got)
 	}
 }
 
@@ -139,7 +144,12 @@ func TestAnOpeningThatTheLedgerNeverSawIsNotOverruledInSilence(t *testing.T) {
 	})
 	p.expect(0, "run start 2 --param gain=2", "Warning: the ledger has not confirmed")
 	p.send(2, "s000", 0, 1)
+	p.openAtBothSites(3, http.StatusAccepted, http.StatusAccepted)
+	p.expectStatus(http.StatusServiceUnavailable, http.MethodPost, "2/passes/prompt/pause", "")
 	p.each("", cluster.Ledger, p.StartNode)
+	p.send(3, "s000", 0, 1)
+	p.eventually(0, "pass show 3 prompt", "is stalled", "also opened otherwise")
+	p.expect(0, "pass cancel 3 prompt", "is cancelled")
 	p.eventually(0, "get 2 s000 0 --pass prompt", "gain=2")
 
 	p.eventually(0, "pass show 1 prompt", "is stalled", "no parameters, but the run was opened with", "gain:2")
@@ -152,6 +162,16 @@ func TestAnOpeningThatTheLedgerNeverSawIsNotOverruledInSilence(t *testing.T) {
 	}
 	p.expect(0, "pass accept-parameters 1 prompt")
 	p.expect(0, "wait 1", "2 results")
+}
+
+func TestAPromptPassCanBePausedBeforeItBeginsAndBegunAfterItsRunHasEnded(t *testing.T) {
+	p := newProgrammer(t, printGain)
+	p.send(1, "s000", 0, 1)
+	p.expect(0, "pass pause 1 prompt", "is paused")
+	p.eventually(0, "run end 1 --frames 1")
+	p.expect(0, "reprocess 1 prompt --param gain=2", "is paused")
+	p.expect(0, "pass resume 1 prompt")
+	p.eventually(0, "get 1 s000 0 --pass prompt", "gain=2")
 }
 
 func TestPausingResumingAndCancelling(t *testing.T) {

@@ -22,6 +22,8 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | **Processing them** | | |
 | [Sharing work](sharing-work.md) | Claims pulled as slots come free, not a fixed split | Worst added wait 1.9 to 2.0 s, against 2.6 to 3.1 |
 | [Leases and blame](leases.md) | One heartbeat says everything; a backup starts after twice the longest recent work | 0.14% of attempts wasted, against 6% at three times the mean (simulated) |
+| [Stopping a pass, and one build](pass-control.md) | Every commit is conditional on the pass's control key | Without it, a commit in transit lands after a cancel |
+| [Broken programs](broken-programs.md) | The live run goes first; a failure is committed only among successes | 11 of 600 failures committed, where all were (simulated) |
 | [One result](one-result.md) | The first entry in a log, not a key for each frame | 86 kB/s against 120, at 240 results a second; a year is 0.4 MB |
 | [etcd over the WAN](ledger.md) | Embedded, with its leader at the readout | A commit takes 115 ms; a dark site pauses them for under 0.8 s |
 | [A member that has forgotten](ledger-amnesia.md) | A guard filters raft's messages after every start | Plain etcd lost 100 acknowledged writes; the guard none in 5,000 seeds |

@@ -93,6 +93,10 @@ func passNote(p client.Pass) string {
 	switch {
 	case p.State == client.Paused:
 		return fmt.Sprintf("The pass is paused. To go on: butterfly pass resume %d %s", p.Run, p.Name)
+	case p.Conflict:
+		return fmt.Sprintf("The pass is stalled: %s\nTo go on as it began: butterfly pass accept-parameters %d %s", p.Stalled, p.Run, p.Name)
+	case p.State == client.Stalled && p.ProgramID != "" && len(p.Builds) > 0 && p.Builds[p.ProgramID] == 0:
+		return fmt.Sprintf("The pass is stalled: %s\nTo go on with another build: butterfly pass switch-build %d %s PROGRAM_ID", p.Stalled, p.Run, p.Name)
 	case p.State == client.Stalled:
 		return "The pass is stalled: " + p.Stalled
 	case p.Waiting != "":

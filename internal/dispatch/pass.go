@@ -176,7 +176,8 @@ func (t *Table) whyStalled(p *pass) string {
 	case t.counts.Workers == 0:
 		return "" // this keeper cannot tell
 	case t.failsOnMost(p):
-		return fmt.Sprintf("program %q fails on most frames, so its failures are held back; the last was: %s", p.program, p.lastFailure)
+		return fmt.Sprintf("program %q fails on most frames, so until it is mended or someone runs `butterfly pass accept-failures`, "+
+			"its failures are held back; the last was: %s", p.program, p.lastFailure)
 	case p.hung:
 		return fmt.Sprintf("program %q hangs, or is very slow: it has finished no frame in over %s", p.program, t.hungAfter(p).Round(time.Second))
 	case quiet < stallAfter || slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(p) }):
