@@ -63,7 +63,7 @@ func (k *keeper) redirect(w http.ResponseWriter, r *http.Request, key target) er
 	if err != nil {
 		return err
 	}
-	query := url.Values{"checksum": {c.Sum.String()}, "ticket": {c.ticket}}
+	query := url.Values{"checksum": {c.Sum.String()}, "reader": {wire.Bearer(r)}, "ticket": {c.ticket}}
 	if r.URL.Query().Get("local") == "true" {
 		query.Set("local", "true")
 	}
@@ -127,7 +127,7 @@ func (k *keeper) sitesToRead(r *http.Request) []string {
 func (k *keeper) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy) bool) (found, error) {
 	local := r.URL.Query().Get("local") == "true"
 	for _, site := range k.sitesToRead(r) {
-		copies, silent := k.find(r.Context(), protocol.StatRequest{Key: key}, site)
+		copies, silent := k.find(r.Context(), protocol.StatRequest{Key: key, Reader: wire.Bearer(r)}, site)
 		if i := slices.IndexFunc(copies, func(c found) bool { return wanted(c.Copy) }); i >= 0 {
 			return copies[i], nil
 		}

@@ -121,6 +121,8 @@ type Recalled struct {
 // A StatRequest asks for the copies of a key.
 type StatRequest struct {
 	Key frame.Key
+	// Reader is the identity that the ticket is for, and whose limit the bytes count against.
+	Reader string
 }
 
 // Check refuses a malformed key.

@@ -25,8 +25,11 @@ func (s *store) stat(_ context.Context, _ wire.Peer, req protocol.StatRequest) (
 	if err != nil {
 		return protocol.Stated{}, err
 	}
-	return protocol.Stated{Copies: copies, Ticket: s.tickets.Issue(req.Key.String(), ticketLife)}, nil
+	return protocol.Stated{Copies: copies, Ticket: s.tickets.Issue(ticketSubject(req.Key, req.Reader), ticketLife)}, nil
 }
+
+// ticketSubject binds a ticket to its reader, who could otherwise spend somebody else's limit.
+func ticketSubject(key frame.Key, reader string) string { return key.String() + " for " + reader }
 
 // download serves a client that a keeper has redirected here.
 func (s *store) download(w http.ResponseWriter, r *http.Request) error {
@@ -34,8 +37,12 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
-	if err := s.tickets.Check(key.String(), r.URL.Query().Get("ticket")); err != nil {
+	reader := r.URL.Query().Get("reader")
+	if err := s.tickets.Check(ticketSubject(key, reader), r.URL.Query().Get("ticket")); err != nil {
 		return wire.Errorf(http.StatusUnauthorized, "ask a keeper for %s, and follow its redirect: %v", key, err)
+	}
+	if err := s.Server.Limit(w, reader); err != nil {
+		return err
 	}
 	sum, err := frame.ParseSum(r.URL.Query().Get("checksum"))
 	if err != nil {

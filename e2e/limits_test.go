@@ -1,0 +1,99 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+)
+
+// flood repeats a GET until it is answered with 429, and returns that answer.
+func (o outsider) flood(token, url string, most int) *http.Response {
+	o.t.Helper()
+	for range most {
+		req := must(http.NewRequest(http.MethodGet, url, nil))
+		req.Header.Set("Authorization", "Bearer "+token)
+		resp := must(o.http.Do(req))
+		must(io.Copy(io.Discard, resp.Body))
+		resp.Body.Close()
+		if resp.StatusCode != http.StatusTooManyRequests {
+			continue
+		}
+		if seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After")); seconds < 1 || resp.Header.Get("Content-Type") != "application/problem+json" {
+			o.t.Errorf("a 429 has the headers %v", resp.Header)
+		}
+		return resp
+	}
+	o.t.Fatalf("%d requests for %s met no limit", most, url)
+	return nil
+}
+
+func TestEachReaderHasALimit(t *testing.T) {
+	shape := leanShape()
+	shape.Tune = func(c *cluster.Config) {
+		c.Limits = map[string]cluster.Limit{"default": {Bytes: frameSize / 2}, "token:physicist": {Requests: 1}, "token:admin": {Requests: 1}}
+	}
+	o := newUser(t, shape).outsider()
+	token := func(name string) string { return must(auth.ReadToken(o.Config, name)) }
+	keeper := o.Info().Sites[local.Corbel][0]
+	o.expect(0, "run start 1")
+	sent := o.send(1, "s000", 0, 1)
+
+	// The physicist's flood holds up neither another reader nor the physicist's own monitoring.
+	o.flood(token(auth.PhysicistToken), keeper+"/v1/status", 100)
+	reader := " --site corbel --token " + token(auth.ReaderToken)
+	o.eventually(0, "get 1 s000 0 --local"+reader)
+	if refused := o.flood(token(auth.PhysicistToken), keeper+"/v1/status", 3); refused != nil {
+		req := must(http.NewRequest(http.MethodGet, keeper+"/metrics", nil))
+		req.Header = refused.Request.Header
+		if resp := must(o.http.Do(req)); resp.Body.Close() != nil || resp.StatusCode != http.StatusOK {
+			t.Errorf("metrics: %s", resp.Status)
+		}
+	}
+
+	// Bytes are counted where they are sent, so asking for a redirect's address again is no way round.
+	atStore := o.flood(token(auth.ReaderToken), keeper+"/v1/runs/1/streams/s000/frames/0", 20).Request.URL
+	if atStore.Host != o.Config.Node("corbel-store-0").Addr {
+		t.Errorf("the 429 came from %s", atStore.Host)
+	}
+	o.flood("", atStore.String(), 3)
+	query := atStore.Query()
+	query.Set("reader", "token:admin")
+	atStore.RawQuery = query.Encode()
+	if status, _ := o.ask(http.MethodGet, atStore.String(), nil); status != http.StatusUnauthorized {
+		t.Errorf("a ticket under another's name got %d", status)
+	}
+
+	// The client waits, even with no patience.
+	began := time.Now()
+	for range 2 {
+		if o.expect(0, "get 1 s000 0 --patience 0s"+reader) != string(sent) {
+			t.Error("other bytes came back than were sent")
+		}
+	}
+	if took := time.Since(began); took < time.Second {
+		t.Errorf("four seconds' worth of bytes, over the limit, took %v", took)
+	}
+
+	// A token that is over its limit at every node still sends frames and ends runs.
+	admin, buffer := token(auth.AdminToken), o.Info().Streams["s000"]
+	o.flood(admin, keeper+"/v1/status", 100)
+	o.flood(admin, buffer+"/metrics", 100)
+	for n := 1; n <= 20; n++ {
+		if status, answer := o.ask(http.MethodPut, fmt.Sprint(buffer, "/v1/runs/1/streams/s000/frames/", n), sent); status != http.StatusCreated {
+			t.Fatalf("frame %d: %d %s", n, status, answer)
+		}
+		if status, answer := o.ask(http.MethodPut, keeper+"/v1/runs/1", []byte(`{"period": "1s"}`)); status/100 != 2 {
+			t.Fatalf("opening the run: %d %s", status, answer)
+		}
+	}
+	if status, answer := o.ask(http.MethodPost, keeper+"/v1/runs/1/end", []byte(`{"frames": 21}`)); status/100 != 2 {
+		t.Errorf("ending the run: %d %s", status, answer)
+	}
+}
