@@ -113,7 +113,13 @@ type PassSpec struct {
 	// Streams and Frames, if set, limit the pass to part of the run.
 	Streams []string `json:"streams,omitempty"`
 	Frames  []Range  `json:"frames,omitempty"`
+	// Only, if set, limits the pass to these frames of these streams, in MaxRanges ranges at most.
+	// It can be long, so it is left out where passes are listed.
+	Only map[string][]Range `json:"only,omitempty"`
 }
+
+// MaxRanges bounds a PassSpec's Only.
+const MaxRanges = 1 << 16
 
 // A Pass is a pass over one run, and how far it has got.
 type Pass struct {

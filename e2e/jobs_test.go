@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -83,4 +84,35 @@ func TestAJobsCredentialExpires(t *testing.T) {
 	}
 	leaked.isCutOff(open)
 	leaked.staysOut(store)
+}
+
+func TestARevokedJobsResultsAreListedAndRedone(t *testing.T) {
+	u := newBatchUser(t)
+	const rogue = batchNode + "/first"
+	u.startJob(u.credential("first", "1h"))
+	u.expect(0, "run start 1 --param gain=7")
+	u.send(1, "s000", 0, 1)
+	u.send(1, "s001", 1, 1)
+	u.eventually(0, "redo --list "+batchNode, "prompt/streams/s000/frames/0 ok "+rogue, "prompt/streams/s001/frames/1 ok "+rogue)
+	u.expect(0, "revoke "+rogue)
+
+	u.startJob(u.credential("first-class", "1h"))
+	u.send(1, "s000", 1, 1)
+	u.send(1, "s001", 0, 1)
+	u.eventually(0, "run end 1 --frames 2")
+	u.expect(0, "wait 1")
+	u.expect(0, "redo "+batchNode+"/frist", "No result")
+
+	type redone struct{ Pass string }
+	pass := decode[redone](t, u.expect(0, "redo --json "+rogue))[0].Pass
+	u.expect(0, "wait 1 --json --pass "+pass, `"gain":"7"`)
+	u.expect(0, "redo "+rogue+" 1", "pass "+pass+" redoes 2 results")
+	var got []string
+	for _, r := range decode[client.Result](t, u.expect(0, "results 1 --json --pass "+pass)) {
+		got = append(got, fmt.Sprint(r.Stream, " ", r.Frame, " ", r.Worker))
+	}
+	slices.Sort(got)
+	if want := []string{"s000 0 " + rogue + "-class", "s001 1 " + rogue + "-class"}; !slices.Equal(got, want) {
+		t.Errorf("the new pass has %q, not %q", got, want)
+	}
 }

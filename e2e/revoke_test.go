@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -204,7 +205,16 @@ func TestAnyRoleCanBeRevokedAndComeBack(t *testing.T) {
 	u.expect(0, "revoke "+buffer+" --keep "+filepath.Join(u.Config.Secrets, "nodes", buffer, "node.pem"))
 	stolen.staysOut(addresses(u.Config.Nodes, append(names, buffer)...)...)
 
-	u.send(1, "s000", 4, 4)
+	u.send(1, "s000", 4, 2)
+	u.eventually(0, "verify 1", "6 frames and 6 outputs")
+
+	// If it is revoked outright, it keeps what it is sent until it has another.
+	u.expect(0, "revoke "+buffer, "data taking")
+	u.send(1, "s000", 6, 2)
+	if status, answer := u.outsider().ask(http.MethodGet, u.Info().Streams["s000"]+"/readyz", nil); !strings.Contains(string(answer), "init --renew") {
+		t.Errorf("a revoked buffer's /readyz says %d %s", status, answer)
+	}
+	u.expect(0, "init --renew "+buffer+" --cluster "+u.ConfigPath())
 	u.eventually(0, "verify 1", "8 frames and 8 outputs")
 	ctx, cancel := context.WithTimeout(t.Context(), hangLimit)
 	defer cancel()

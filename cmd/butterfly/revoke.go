@@ -29,6 +29,8 @@ There is no undoing it, but what "butterfly init --renew NAME" issues afterwards
 To replace a credential with no pause, issue the new one first, put it to use, and
 name its file with --keep. The admin and detector tokens can only be replaced that way.
 
+"butterfly redo" lists a worker's results, and makes them again.
+
 On a terminal it asks first if the cluster would lack something that it needs.`,
 		Args: cobra.MaximumNArgs(1),
 	}

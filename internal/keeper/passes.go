@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -135,6 +136,13 @@ func (k *keeper) getPass(w http.ResponseWriter, _ *http.Request, t target) error
 	if err != nil {
 		return err
 	}
+	begun, _ := k.book.Pass(t.Run, t.Pass)
+	pass.Only = map[string][]client.Range{}
+	for stream, frames := range begun.Only {
+		for _, r := range frames {
+			pass.Only[stream] = append(pass.Only[stream], client.Range(r))
+		}
+	}
 	return wire.WriteJSON(w, http.StatusOK, pass)
 }
 
@@ -172,7 +180,8 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 }
 
 func sameSpec(a, b results.Pass) bool {
-	return a.Program == b.Program && maps.Equal(a.Parameters, b.Parameters) && slices.Equal(a.Streams, b.Streams) && a.Frames.Equal(b.Frames)
+	return a.Program == b.Program && maps.Equal(a.Parameters, b.Parameters) && slices.Equal(a.Streams, b.Streams) &&
+		a.Frames.Equal(b.Frames) && maps.EqualFunc(a.Only, b.Only, frame.Set.Equal)
 }
 
 // readSpec is wire.ReadJSON for a body in which every key matters. One that
@@ -208,7 +217,7 @@ func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error)
 	if p.Program == "" {
 		p.Program = frame.Prompt
 	}
-	if t.Pass == frame.Prompt && len(spec.Streams)+len(spec.Frames) > 0 {
+	if t.Pass == frame.Prompt && len(spec.Streams)+len(spec.Frames)+len(spec.Only) > 0 {
 		return p, wire.Errorf(http.StatusBadRequest, "the prompt pass covers the whole run: give a pass over a part of it another name")
 	}
 	// A cluster with no prompt program can still take runs.
@@ -218,18 +227,48 @@ func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error)
 	}
 	streams := k.streamsOf(t.Run)
 	p.Streams = slices.Compact(slices.Sorted(slices.Values(spec.Streams)))
-	for _, stream := range p.Streams {
+	for _, stream := range slices.Concat(p.Streams, slices.Collect(maps.Keys(spec.Only))) {
 		if !slices.Contains(streams, stream) {
 			return p, wire.Errorf(http.StatusBadRequest, "run %d has no stream %.80q", t.Run, stream)
 		}
 	}
-	for _, r := range spec.Frames {
-		if r.From >= r.To {
-			return p, wire.Errorf(http.StatusBadRequest, "the range from %d to %d has no frame", r.From, r.To)
-		}
-		p.Frames = p.Frames.Union(frame.Span(r.From, r.To))
+	var err error
+	if p.Frames, err = parseRanges(spec.Frames); err != nil {
+		return p, err
+	}
+	if p.Only, err = parseOnly(spec.Only); err != nil {
+		return p, err
 	}
 	return p, checkParameters(spec.Parameters)
+}
+
+func parseRanges(given []client.Range) (frame.Set, error) {
+	var ranges []frame.Range
+	for _, r := range given {
+		if r.From >= r.To {
+			return nil, wire.Errorf(http.StatusBadRequest, "the range from %d to %d has no frame", r.From, r.To)
+		}
+		ranges = append(ranges, frame.Range(r))
+	}
+	slices.SortFunc(ranges, func(a, b frame.Range) int { return cmp.Compare(a.From, b.From) })
+	return frame.Join(ranges), nil
+}
+
+func parseOnly(given map[string][]client.Range) (only map[string]frame.Set, err error) {
+	if len(given) == 0 {
+		return nil, nil
+	}
+	only, count := map[string]frame.Set{}, 0
+	for stream, ranges := range given {
+		count += len(ranges)
+		if len(ranges) == 0 || count > client.MaxRanges {
+			return nil, wire.Errorf(http.StatusBadRequest, "only: each stream needs a range, and all together may have %d", client.MaxRanges)
+		}
+		if only[stream], err = parseRanges(ranges); err != nil {
+			return nil, err
+		}
+	}
+	return only, nil
 }
 
 func (k *keeper) outputLost(key frame.Key) bool {

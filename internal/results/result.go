@@ -78,12 +78,16 @@ type Pass struct {
 	Name       string
 	Program    string
 	Parameters map[string]string
-	Streams    []string  // empty: every stream
-	Frames     frame.Set // empty: every frame
+	Streams    []string             // empty: every stream
+	Frames     frame.Set            // empty: every frame
+	Only       map[string]frame.Set // if not empty, no frames but these, by stream
 }
 
 // Covers is those of a stream's frames that the pass is to process.
 func (p Pass) Covers(stream string, of frame.Set) frame.Set {
+	if len(p.Only) > 0 {
+		of = of.Intersect(p.Only[stream])
+	}
 	switch {
 	case len(p.Streams) > 0 && !slices.Contains(p.Streams, stream):
 		return nil

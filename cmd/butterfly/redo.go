@@ -1,0 +1,157 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "redo WORKER[/JOB] [RUN...]",
+		Short: "Process again the frames whose results a worker made",
+		Long: `Process again the frames whose results a worker made, as after "butterfly revoke".
+A worker's results include its jobs'. With no RUN it reads the results of every run.
+
+A committed result is never replaced. For each pass in which the worker has results,
+this begins a new one over just those frames, with the same program and parameters.
+Revoke the worker first, or it may be given them again.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	list := cmd.Flags().Bool("list", false, "only list the results")
+	root.AddCommand(connected(cmd, func(ctx context.Context, s *session, args []string) error {
+		runs, err := chosenRuns(ctx, s, args[1:])
+		if err != nil {
+			return err
+		}
+		r := redoer{session: s, worker: args[0], listOnly: *list}
+		for _, run := range runs {
+			for _, pass := range run.Passes {
+				if err := r.redo(ctx, pass); err != nil {
+					return fmt.Errorf("run %d, pass %s: %w", run.Run, pass.Name, err)
+				}
+			}
+		}
+		if r.found == 0 {
+			fmt.Fprintf(s.notes, "No result in these runs was made by %s.\n", r.worker)
+		}
+		return nil
+	}))
+}
+
+// chosenRuns is the named runs, or else all that are not deleted.
+func chosenRuns(ctx context.Context, s *session, names []string) (runs []client.Run, err error) {
+	if len(names) == 0 {
+		runs, err = s.client.Runs(ctx)
+		return slices.DeleteFunc(runs, func(r client.Run) bool { return !r.Deleted.IsZero() }), err
+	}
+	for _, name := range names {
+		number, err := frame.ParseRun(name)
+		if err != nil {
+			return nil, exitError{exitUsage, err}
+		}
+		run, err := s.client.Run(ctx, number)
+		if err != nil {
+			return nil, err
+		}
+		runs = append(runs, run)
+	}
+	return runs, nil
+}
+
+type redoer struct {
+	*session
+	worker   string
+	listOnly bool
+	found    int
+}
+
+func (r *redoer) redo(ctx context.Context, pass client.Pass) error {
+	made, count := map[string][]uint32{}, 0
+	for result, err := range r.client.Results(ctx, pass.Run, pass.Name, "") {
+		if err != nil {
+			return err
+		}
+		if !strings.HasPrefix(result.Worker+"/", r.worker+"/") {
+			continue
+		}
+		made[result.Stream] = append(made[result.Stream], result.Frame)
+		count++
+		if r.listOnly {
+			if err := r.printResult(pass, result); err != nil {
+				return err
+			}
+		}
+	}
+	r.found += count
+	if r.listOnly || count == 0 {
+		return nil
+	}
+
+	spec := pass.PassSpec
+	spec.Streams, spec.Frames, spec.Only = nil, nil, rangesOf(made, client.MaxRanges)
+	name, err := redoName(pass.Name, spec)
+	if err == nil {
+		err = r.client.BeginPass(ctx, pass.Run, name, spec)
+	}
+	if err != nil {
+		return err
+	}
+	return r.print(map[string]any{"run": pass.Run, "of": pass.Name, "pass": name, "results": count}, func(w io.Writer) {
+		fmt.Fprintf(w, "Run %d: pass %s redoes %d results of pass %s. To wait for it: butterfly wait %[1]d --pass %[2]s\n", pass.Run, name, count, pass.Name)
+	})
+}
+
+func (r *redoer) printResult(pass client.Pass, result client.Result) error {
+	line := struct {
+		Run  uint64 `json:"run"`
+		Pass string `json:"pass"`
+		client.Result
+	}{pass.Run, pass.Name, result}
+	return r.print(line, func(w io.Writer) {
+		row(w, client.Name{Run: pass.Run, Pass: pass.Name, Stream: result.Stream, Frame: result.Frame}, result.Status, result.Worker)
+	})
+}
+
+// redoName follows from what is to be done, so that the command can be repeated.
+func redoName(of string, spec client.PassSpec) (string, error) {
+	text, err := json.Marshal([]any{of, spec})
+	sum := sha256.Sum256(text)
+	return fmt.Sprintf("%.48s-redo-%x", of, sum[:4]), err
+}
+
+// rangesOf turns each stream's frames into ranges. If that takes more than limit, it
+// bridges the smallest gaps, which costs some needless work and leaves nothing out.
+func rangesOf(frames map[string][]uint32, limit int) map[string][]client.Range {
+	for list := range maps.Values(frames) {
+		slices.Sort(list)
+	}
+	for gap := uint32(0); ; gap = 2*gap + 1 {
+		ranges, count := map[string][]client.Range{}, 0
+		for stream, list := range frames {
+			var joined []client.Range
+			for _, n := range list {
+				if last := len(joined) - 1; last >= 0 && n-joined[last].To <= gap {
+					joined[last].To = n + 1
+				} else {
+					joined = append(joined, client.Range{From: n, To: n + 1})
+				}
+			}
+			ranges[stream] = joined
+			count += len(joined)
+		}
+		if count <= max(limit, len(frames)) {
+			return ranges
+		}
+	}
+}
