@@ -39,6 +39,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A full buffer behind a short link](full-buffers.md) | A frame waits a moment for room, while room is being made | Late refusals fell from 61 to 23. A plain sender has 31, or 7 if it waits too, but refuses more in all |
 | **Using it** | | |
 | [Trust](trust.md) | Certificates for nodes, tokens for clients, tickets for redirects | Argued, not measured |
+| [Revocation](revocation.md) | Rising serials, in a list that only grows and needs no ledger; jobs get proxy certificates; stores count what readers take | The last open connection closes within 65 ms, on one machine |
 | [Permits](permits.md) | A MAC with each lease, dated by the keeper's own clock | A stolen worker key gets its leases and no more, for 4 µs a frame |
 | [The program's sandbox](sandbox.md) | Namespaces first, Landlock as the fallback | Thirteen ways to the key are closed, with or without root |
 | [Reads that yield](reads-that-yield.md) | Read when the redirect is followed, a piece at a time | With 32 readers, the median wait fell from 11.1 s to 1.5 s |
