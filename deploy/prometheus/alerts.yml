@@ -65,7 +65,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: '{{ $labels.node }} is not rereading its copies within the scrub period'
+          summary: '{{ $labels.node }} is not rereading {{ $labels.disk }} within the scrub period'
           runbook: docs/runbook.md#scrubbehind
 
   - name: "Promise 3: no gap is silent"
@@ -187,18 +187,31 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: '{{ $labels.node }} has {{ $value | humanizePercentage }} of its disk free'
+          summary: '{{ $labels.node }} has {{ $value | humanizePercentage }} of {{ $labels.disk }} free'
           runbook: docs/runbook.md#disknearlyfull
       - alert: DiskSlow
         expr: quantile_over_time(0.5, butterfly_disk_lag_seconds[5m]) > 1
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: 'Writes on {{ $labels.node }} take {{ $value | humanizeDuration }}'
+          summary: 'Writes to {{ $labels.disk }} on {{ $labels.node }} take {{ $value | humanizeDuration }}'
           runbook: docs/runbook.md#diskslow
 
   - name: "Machines"
     rules:
+      - alert: BufferDiskOutOfService
+        expr: butterfly_disk_in_service{role="buffer"} == 0
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.node }} has no working disk, and can take frames only while a site answers'
+          runbook: docs/runbook.md#bufferdiskoutofservice
+      - alert: StoreDiskOutOfService
+        expr: butterfly_disk_in_service{role="store"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $labels.disk }} on {{ $labels.node }} has failed or hangs'
+          runbook: docs/runbook.md#storediskoutofservice
       - alert: BufferDown
         expr: up{job="butterfly", role="buffer"} == 0
         for: 15s

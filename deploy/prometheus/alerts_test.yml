@@ -205,6 +205,22 @@ tests:
           - {labels: '{alertname="WorkerMisbehaves"}', value: 1}
           - {labels: '{alertname="SlotsRefused"}', value: 1}
 
+  - name: A store's disk hangs for a moment and later dies, and then a buffer's
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_disk_in_service{node="s", role="store", disk="/data/0"}', values: '1 0 1x3 0x9'}
+      - {series: 'butterfly_disk_in_service{node="s", role="store", disk="/data/1"}', values: '1x15'}
+      - {series: 'butterfly_disk_in_service{node="b", role="buffer", disk="/data"}', values: '1x9 0x5'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="StoreDiskOutOfService"}', value: 1}
+          - {labels: '{alertname="BufferDiskOutOfService"}', value: 1}
+
   - name: A scrubber stops, outputs are destroyed, and a certificate grows old
     interval: 5m
     input_series:
