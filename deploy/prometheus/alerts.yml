@@ -61,7 +61,7 @@ groups:
           summary: '{{ $labels.node }} has found corrupt copies on its disk'
           runbook: docs/runbook.md#corruptcopies
       - alert: ScrubBehind
-        expr: time() - butterfly_store_scrub_began_timestamp_seconds > 0.6 * butterfly_store_scrub_period_seconds
+        expr: time() - butterfly_store_scrub_began_timestamp_seconds > 0.6 * butterfly_store_scrub_period_seconds unless butterfly_disk_in_service == 0
         for: 10m
         labels: {severity: ticket}
         annotations:

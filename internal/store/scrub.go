@@ -27,15 +27,20 @@ const (
 // scrub rereads every copy on a disk, over and over. A round is paced to take half the
 // period, which leaves the other half for a busy disk and for repair.
 func (s *store) scrub(ctx context.Context, v *disk.Volume) {
-	var place frame.Key
-	if cbor.Unmarshal(v.Notes()[scrubNote], &place) != nil {
-		place = frame.Key{}
-	}
+	resuming := true
 	for clock.Sleep(ctx, min(time.Second, s.Config.ScrubPeriod/10)) {
-		if err := s.scrubRound(ctx, v, place); err != nil && ctx.Err() == nil {
+		if v.Problem() != nil {
+			resuming = true
+			continue
+		}
+		var place frame.Key
+		if resuming && cbor.Unmarshal(v.Notes()[scrubNote], &place) != nil {
+			place = frame.Key{}
+		}
+		resuming = false
+		if err := s.scrubRound(ctx, v, place); err != nil && ctx.Err() == nil && v.Problem() == nil {
 			s.Log.Error("scrub interrupted", "disk", v.Dir, "error", err)
 		}
-		place = frame.Key{}
 	}
 }
 
@@ -83,7 +88,7 @@ func (s *store) notePlace(v *disk.Volume, key frame.Key) {
 	if err == nil {
 		err = v.PutNotes(map[string][]byte{scrubNote: note})
 	}
-	if err != nil {
+	if err != nil && v.Problem() == nil {
 		s.Log.Warn("cannot note the scrubber's place", "error", err)
 	}
 }
