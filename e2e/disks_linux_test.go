@@ -226,6 +226,29 @@ func TestDisksOfAStoreFailAndHangAlone(t *testing.T) {
 	r.awaitDisksOut(store, 1)
 }
 
+// The store lives on, so only its word can tell the buffer that what it acknowledged is gone.
+func TestABufferSendsAgainWhatAFailedDiskHadAcknowledged(t *testing.T) {
+	r := newMachineRoom(t, 2, 0.25)
+	store := r.home(local.Ridgeway)
+	disks := r.mount(store)
+	for _, other := range r.Config.Select("", cluster.Store) {
+		if other != store {
+			must(0, r.Kill(other.Name))
+		}
+	}
+	r.expect(0, "run start 1")
+	r.sendFrames(0, 5)
+	whole := func(c client.StreamCatalog) bool { return c.Known == 5 && len(c.Missing) == 0 }
+	r.awaitCatalog(local.Ridgeway, whole)
+
+	// The five share a disk, which is the one with frame 1's long file.
+	disks[slices.IndexFunc(disks, func(fs filesystem) bool {
+		return slices.ContainsFunc(must(os.ReadDir(filepath.Join(fs.dir, "data"))), func(e os.DirEntry) bool { return must(e.Info()).Size() >= 5_000_000 })
+	})].fail()
+	r.awaitDisksOut(store, 1)
+	r.awaitCatalog(local.Ridgeway, whole)
+}
+
 // Every copy of these frames is on a disk that hangs. They are missing, and not lost.
 func TestFramesOnHungDisksAreNotCalledLost(t *testing.T) {
 	r := newMachineRoom(t, 1, 0)
