@@ -15,6 +15,8 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Backfill](backfill.md) | One window for the whole link, backfill in pieces | Catch-up in 112 to 124 s, where three rivals took 156 to 177. corbel-sag still misses: 1.21 for an aim of 1.15 |
 | [Slow or dead](timeouts.md) | Time out on silence, never on total time | A cut is noticed in 4 s, and a 17 s upload is not mistaken for one |
 | [The disk layout](disk-layout.md) | Segments, with direct I/O from 64 KiB | A file for each small copy costs 3 to 14 times the CPU; 10 M copies reopen in 0.8 s |
+| [Disks that fail](failing-disks.md) | One store a machine; probe each disk; a buffer without one relays | Out of service in 1 s if dead and 8 s if hung, at no CPU cost that shows |
+| [A lost end of the log](lost-log-tail.md) | Recover the intact records that the log does not account for | One zeroed sector had cost 27 frames |
 | [Checksums](checksums.md) | XXH3-128; adler32 only for grid tools | 0.24 CPU s/GB, where SHA-256 would cost 2.1 |
 | [The catalog](catalog.md) | Nodes publish ranges of frames; keepers listen | 8,600 ranges for a run of 8.64 M frames (arithmetic) |
 | [Which run 1](run-identity.md) | An incarnation on every disk, and random IDs in every run's record | An old disk erased today's run in 6 s; now its contents are set aside |

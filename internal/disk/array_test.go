@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -265,5 +267,21 @@ func TestRecordThatAFullLogRefusedStaysRefused(t *testing.T) {
 			t.Fatalf("%d bytes: got %v", size, err)
 		}
 		expect(t, openMem(t, fs.kill(), defaultLimits, Options{}), m)
+	}
+}
+
+// An unmounted disk leaves an empty directory, in which every write would succeed.
+func TestDiskThatVanishesIsNotBegunAgain(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "disk")
+	left := make(chan bool, 2)
+	a, err := OpenArray(t.Context(), []string{dir}, ArrayOptions{Open: Open, ServiceChanged: func(c ServiceChange) { left <- c.Left }})
+	must(t, err)
+	defer a.Close()
+	<-left
+	must(t, errors.Join(os.Rename(dir, dir+".gone"), os.Mkdir(dir, 0o750)))
+	<-left
+	if names, _ := os.ReadDir(dir); !errors.Is(a.Problem(), ErrOutOfService) || len(names) > 0 {
+		t.Errorf("its problem is %v, and the directory has %v", a.Problem(), names)
 	}
 }
