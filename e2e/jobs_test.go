@@ -70,7 +70,11 @@ func TestJobsAreRevokedAloneOrWithTheirNode(t *testing.T) {
 	u.expect(0, "revoke "+batchNode)
 	other.isCutOff(open)
 	other.staysOut(everywhere...)
-	u.thiefWith(u.credential("third", "1h")).staysOut(everywhere...)
+	third := u.credential("third", "1h")
+	u.thiefWith(third).staysOut(everywhere...)
+	if o := finish(t, u.job(third)); o.code != 1 || !o.says("keepers refuse") {
+		t.Errorf("a job that is shut out should give its machine back, but: %s", o)
+	}
 }
 
 func TestAJobsCredentialExpires(t *testing.T) {

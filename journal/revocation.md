@@ -55,10 +55,13 @@ mattered until the demo's test of line width failed.
 | The worker's certificate is an intermediate authority | Every client that trusts `ca.pem` would then have to enforce its constraints, or a worker could pose as a keeper |
 | **The worker's key signs a job's certificate, as with a grid proxy** | Chosen. Only our own nodes accept it. Revoking the node takes its jobs along |
 
+A revoked job at first went on dialling until its time was up. Four handshakes a second from each of 3,000 jobs would load the keepers just when they are needed
+(reckoned, not tried), so a job now stops once most of its keepers refuse it.
+
 Job arrays had to go, because an array's tasks share one script. The credential is made at submission, so its life must cover the queue. Its expiry does rest on wall clocks, as any certificate's does.
 
 ## Limits
 
 I first meant to charge a frame's size at the keeper's redirect. But a reader may take one range, or nothing, or use the redirect's address for a whole minute.
-With the limit at keepers alone, `TestEachReaderHasALimit` read twice its allowance and met no 429. So the ticket names the reader, and each store counts what it sends.
+With the limit at keepers alone, `TestEachReaderHasALimit` read 20 frames where about 5 were allowed, and met no 429. So the ticket names the reader, and each store counts what it sends.
 Limits are for each node, not for the cluster: what they protect is a node, and a shared count would need agreement. The defaults are guesses, not measurements.

@@ -40,6 +40,8 @@ type Node struct {
 // ErrRestart is what a role returns to be started again, with nothing in its memory.
 var ErrRestart = errors.New("the node restarts")
 
+var errJobRefused = errors.New("the keepers refuse this job's credential: it was revoked, or their cluster file does not list its worker")
+
 // Run plays a role as the named node until ctx ends, with its data directory
 // locked. It logs JSON to standard error.
 func Run(ctx context.Context, config *cluster.Config, name string, role func(context.Context, *Node) error) error {
@@ -76,11 +78,24 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 	}
 	n.Log.Info("starting", "role", n.Self.Role, "location", n.Self.Location, "addr", n.Self.Addr, "pid", os.Getpid())
 	revocations.CatchUp(ctx, env.Network)
-	following, stop := context.WithCancel(ctx)
-	defer stop()
-	go revocations.Run(following)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go revocations.Run(ctx)
+	if env.JobCredential != "" {
+		// A node may yet be given a new certificate. A job cannot be, and would only pester its keepers.
+		go func() {
+			select {
+			case <-revocations.Refused():
+				stop(errJobRefused)
+			case <-ctx.Done():
+			}
+		}()
+	}
 	if err := role(ctx, n); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return err
+	}
+	if errors.Is(context.Cause(ctx), errJobRefused) {
+		return errJobRefused
 	}
 	n.Log.Info("stopped")
 	return nil

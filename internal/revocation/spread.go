@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -61,13 +62,19 @@ type Service struct {
 	client   *wire.Client
 	log      *slog.Logger
 
-	mu    sync.Mutex
-	files []*file // one on each disk that is in service
+	mu          sync.Mutex
+	files       []*file                // one on each disk that is in service
+	refusers    map[*cluster.Node]bool // the followed nodes that last turned this one's certificate down
+	refused     chan struct{}
+	refusedOnce sync.Once
 }
 
 // New adds its handlers to the node's server.
 func New(config *cluster.Config, self *cluster.Node, identity *auth.Identity, client *wire.Client, server *wire.Server, log *slog.Logger) *Service {
-	s := &Service{config: config, self: self, identity: identity, client: client, log: log}
+	s := &Service{
+		config: config, self: self, identity: identity, client: client, log: log,
+		refusers: map[*cluster.Node]bool{}, refused: make(chan struct{}),
+	}
 	exchange.Serve(server, s.answer)
 	if self.Role == cluster.Keeper {
 		server.Public("GET /v1/revocations", auth.Admin, s.list)
@@ -205,10 +212,30 @@ func (s *Service) follow(ctx context.Context, n *cluster.Node) {
 		}()
 		reply, err := exchange.Call(call, s.client, n, request{Known: known, Wait: true})
 		s.identity.Revocations.Add(reply.Known)
+		s.noteOutcome(n, err)
 		if err != nil {
 			clock.Sleep(call, protocol.Redial)
 		}
 		hangUp()
+	}
+}
+
+// Refused is closed once most of the nodes that this one follows have turned its certificate down.
+// That is all that a revoked worker ever learns.
+func (s *Service) Refused() <-chan struct{} { return s.refused }
+
+func (s *Service) noteOutcome(n *cluster.Node, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil {
+		delete(s.refusers, n)
+	}
+	// Package tls gives an alert no type of its own.
+	if err != nil && strings.Contains(err.Error(), "remote error: tls: bad certificate") {
+		s.refusers[n] = true
+		if 2*len(s.refusers) > len(s.followed()) {
+			s.refusedOnce.Do(func() { close(s.refused) })
+		}
 	}
 }
 
