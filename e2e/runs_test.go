@@ -94,6 +94,7 @@ func TestFramesSentToAnEndedRunAreKeptApart(t *testing.T) {
 	s.atBothSites(0, "where 1 s000 4", "is saved", "beyond the run's end")
 	s.atBothSites(0, "run list", "1 settled 6 6 0 0 0 - prompt 6/6")
 	s.expect(exitRefused, "run delete 1", "4 frames beyond its end")
+	s.eventually(exitUnfinished, "verify 1", "runs/1/streams/s001/frames/3: 2 frames from here on lie beyond the run's end", "6 frames and 6 outputs")
 	for _, site := range s.Config.Sites {
 		if got := s.eventually(0, "get 1 s000 0-4 --local --site "+site); got != string(first)+string(late) {
 			t.Errorf("%s does not serve the bytes that were taken", site)
@@ -260,6 +261,40 @@ func TestAChangeAtOneSiteBuildsOnTheLastAtTheOther(t *testing.T) {
 		}
 		here, there = there, here
 	}
+}
+
+func TestSendStopsAtASlipAndSaysWhatLooksLikeOne(t *testing.T) {
+	s := newOperator(t, leanShape())
+	s.expect(0, "run start 1")
+	s.expect(0, "send 1 s000", "Nothing was sent")
+
+	// An interrupted send is repeated with another frame size. Its later frames would take names for good.
+	data := noise(4 * frameSize)
+	if o := s.pipe(data[:frameSize], "send 1 s000 --frame-size 100KB"); o.code != 0 || o.says("Note:") {
+		t.Fatal(o)
+	}
+	if o := s.pipe(data, "send 1 s000 --frame-size 50KB"); o.code != exitRefused || o.says("durable") {
+		t.Error(o)
+	}
+	if o := s.pipe(data, "send 1 s000 --frame-size 100KB"); o.code != 0 {
+		t.Error(o)
+	}
+
+	// Frame numbers must not wrap around to 0.
+	s.expect(0, "run start 2")
+	if o := s.pipe(data, "send 2 s000 --frame-size 100KB --first 4294967293"); o.code == 0 || !o.says("Frames 4294967293-4294967294 of") {
+		t.Error(o)
+	}
+
+	if o := s.pipe(noise(1), "send 11 s000"); o.code != 0 || !o.says("Note: nobody has opened run 11") {
+		t.Error(o)
+	}
+	s.expect(0, "run end 1 --frames 4")
+	if o := s.pipe(noise(1), "send 1 s001 --first 4"); o.code != 0 || !o.says("Note: run 1 has ended with 4 frames", "not processed") {
+		t.Error(o)
+	}
+	s.expect(0, "run start 3")
+	s.eventually(0, "status", "Run 2 has not ended", "Run 11 has frames, but was never opened")
 }
 
 func TestAThousandRunsWithLargeParameters(t *testing.T) {

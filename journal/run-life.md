@@ -36,4 +36,7 @@ This rests on a step being far longer than a message takes, which a grace of mil
 **Pages.** Inventories, notes, recalls and the list of runs are cut by an upper bound of their encoded size. With 1,100 runs of 65 kB each, a keeper at 58c55f6 was not ready after 40 s, and now the test passes.
 Each keeper still reads those 70 MB from every buffer and store when it starts. At full size that would be slow, and it has not been measured. Sending a digest of the parameters would cure it.
 
+**`send`, tried with slips.** Reading it showed two ways to give a name the wrong bytes for good. It kept three frames in flight, so when it was repeated with another frame size, later frames could be taken while the first
+got its 409; now the first goes alone. And its frame numbers wrapped around to 0.
+
 **Left open.** A deleted run's number is used up, also a stray one's. To use it again, every copy would need to name its run's ID.

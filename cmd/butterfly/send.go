@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"net/http"
 	"os"
 	"sync"
 	"time"
@@ -22,6 +24,9 @@ import (
 // sendWindow is how many frames are on their way at once. With the one being
 // read, that is all that send keeps in memory.
 const sendWindow = 3
+
+// adviceWait bounds the question about the run that follows a send, which itself needs no keeper.
+const adviceWait = time.Second
 
 func init() {
 	cmd := &cobra.Command{
@@ -72,35 +77,50 @@ func (s *session) send(ctx context.Context, next client.Name, frames iter.Seq2[[
 	var mu sync.Mutex
 	var sent, refused frame.Set
 	var bytes int64
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(sendWindow)
-	var readErr error
-	for data, err := range frames {
-		if readErr = errors.Join(err, ctx.Err()); readErr != nil {
-			break
+	sendOne := func(ctx context.Context, name client.Name, data []byte) error {
+		err := s.client.Send(ctx, name, data, wait)
+		progress.IncrBy(len(data))
+		mu.Lock()
+		defer mu.Unlock()
+		switch {
+		case err == nil:
+			sent, bytes = sent.With(name.Frame), bytes+int64(len(data))
+		case errors.Is(err, client.ErrRefused):
+			refused = refused.With(name.Frame)
+		default:
+			return fmt.Errorf("frame %d: %w", name.Frame, err)
 		}
+		return nil
+	}
+
+	group, sending := errgroup.WithContext(ctx)
+	group.SetLimit(sendWindow)
+	first := next.Frame
+	var stopped error
+	for data, err := range frames {
 		name := next
 		next.Frame++
-		group.Go(func() error {
-			err := s.client.Send(ctx, name, data, wait)
-			progress.IncrBy(len(data))
-			mu.Lock()
-			defer mu.Unlock()
-			switch {
-			case err == nil:
-				sent, bytes = sent.With(name.Frame), bytes+int64(len(data))
-			case errors.Is(err, client.ErrRefused):
-				refused = refused.With(name.Frame)
-			default:
-				return fmt.Errorf("frame %d: %w", name.Frame, err)
-			}
-			return nil
-		})
+		switch stopped = errors.Join(err, sending.Err()); {
+		case stopped != nil:
+		case name.Frame > frame.MaxN:
+			stopped = fmt.Errorf("there are more frames than numbers: the highest is %d", uint32(frame.MaxN))
+		case name.Frame == first:
+			// It goes alone. If its name has other bytes, the run, stream or frame size is
+			// wrong, and the frames after it must not take names, which they would keep for good.
+			stopped = sendOne(sending, name, data)
+		default:
+			group.Go(func() error { return sendOne(sending, name, data) })
+		}
+		if stopped != nil {
+			break
+		}
 	}
-	err := group.Wait()
+	err := cmp.Or(group.Wait(), stopped)
 	progress.close()
-	if err == nil {
-		err = readErr
+	if !sent.Empty() {
+		s.adviseOnRun(ctx, next.Run, sent)
+	} else if err == nil && refused.Empty() {
+		fmt.Fprintln(s.notes, "Nothing was sent: standard input was empty.")
 	}
 	if err == nil && !refused.Empty() {
 		err = fmt.Errorf("%w: the buffer had no room for frames %s, and they are recorded as lost", client.ErrRefused, refused)
@@ -110,6 +130,20 @@ func (s *session) send(ctx context.Context, next client.Name, frames iter.Seq2[[
 			fmt.Fprintf(w, "Frames %s of %s (%s) are durable in its buffer.\n", sent, next.Stream, size(bytes))
 		}
 	}))
+}
+
+// adviseOnRun says if frames went to a run that does not expect them, which is most often a mistyped number.
+func (s *session) adviseOnRun(ctx context.Context, number uint64, sent frame.Set) {
+	ctx, cancel := context.WithTimeout(ctx, adviceWait)
+	defer cancel()
+	once := *s.client
+	once.Patience = 0
+	switch run, err := once.Run(ctx, number); {
+	case err == nil && run.Ended && sent.End() > run.Frames:
+		fmt.Fprintf(s.notes, "Note: run %d has ended with %d frames a stream. Those beyond its end are kept, but not processed: `butterfly gaps %[1]d`\n", number, run.Frames)
+	case err == nil && !run.Ended && run.Opened.IsZero(), client.StatusOf(err) == http.StatusNotFound:
+		fmt.Fprintf(s.notes, "Note: nobody has opened run %d. If the number is right: `butterfly run start %[1]d`\n", number)
+	}
 }
 
 func totalSize(files []string) (total int64, err error) {

@@ -80,6 +80,11 @@ func (v *verifier) frames(ctx context.Context, run uint64) error {
 	group.SetLimit(readers)
 	for _, s := range streams {
 		v.verdict.Lost += s.lost.Len()
+		if !s.beyondEnd.Empty() {
+			v.differ(client.Name{Run: run, Stream: s.name, Frame: s.beyondEnd[0].From},
+				fmt.Sprintf("%d frames from here on lie beyond the run's end, and were not read", s.beyondEnd.Len()),
+				"if they belong to the run, end it again with its true length")
+		}
 		for n := range frame.Span(0, s.known).Minus(s.lost).All() {
 			if ctx.Err() != nil {
 				return cmp.Or(group.Wait(), ctx.Err())
@@ -97,9 +102,9 @@ func (v *verifier) frames(ctx context.Context, run uint64) error {
 
 // A stream is what either site knows of one.
 type stream struct {
-	name            string
-	known           uint32
-	lost, conflicts frame.Set
+	name                       string
+	known                      uint32
+	lost, conflicts, beyondEnd frame.Set
 }
 
 func survey(ctx context.Context, c *client.Client, run uint64) ([]*stream, error) {
@@ -121,6 +126,9 @@ func survey(ctx context.Context, c *client.Client, run uint64) ([]*stream, error
 				if gap.State == client.Lost {
 					s.lost = s.lost.Union(frame.Span(gap.From, gap.To))
 				}
+			}
+			for _, r := range entry.BeyondEnd {
+				s.beyondEnd = s.beyondEnd.Union(frame.Span(r.From, r.To))
 			}
 			for _, r := range entry.Conflicts {
 				s.conflicts = s.conflicts.Union(frame.Span(r.From, r.To))

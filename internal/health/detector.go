@@ -50,6 +50,12 @@ func (f facts) detector(d *draft) {
 		}
 		d.raise(client.Warning, "Some streams are silent", "In run %d, no frame has come from %s for up to %s.", s.Run, names, span(s.Seconds))
 	}
+	for _, r := range first(f.status.Runs, func(r client.Run) bool { return !r.Live && !r.Ended && !r.Opened.IsZero() }) {
+		d.say("Run %d has not ended, so its last frames may be missing unnoticed: `butterfly run end %[1]d --frames N`", r.Run)
+	}
+	for _, r := range first(f.status.Runs, func(r client.Run) bool { return !r.Ended && r.Opened.IsZero() && r.Known > 0 }) {
+		d.say("Run %d has frames, but was never opened.", r.Run)
+	}
 	if f.overrunning {
 		d.raise(client.Alarm, "Frames are being sent to a run that has ended", "Either the detector has the wrong run number, or the run was ended by mistake.")
 	}
