@@ -157,10 +157,22 @@ func TestADeletionCanBeUndoneWithinItsGrace(t *testing.T) {
 		s.eventually(0, "run delete 1", "in about 24h0m0s", "butterfly run undelete 1")
 	}
 	s.atBothSites(exitNotFound, "get 1 s000 0", "was deleted")
+	buffer := s.Config.Select("", cluster.Buffer)[0]
+	until(t, func() error {
+		if !s.runsRecordedAt(buffer)[1].Deleted() {
+			return fmt.Errorf("%s has not heard of the deletion", buffer.Name)
+		}
+		return nil
+	})
 	s.restart(cluster.Store, cluster.Keeper)
 	time.Sleep(3 * time.Second) // longer than a store takes to purge
+	s.kill(buffer)
 	for range 2 {
 		s.expect(0, "run undelete 1 --site corbel")
+	}
+	s.start(buffer)
+	if o := s.pipe(data[:frameSize], "send 1 s000"); o.code != 0 {
+		t.Errorf("a buffer that missed the undoing: %s", o)
 	}
 	s.eventually(0, "verify 1", "40 frames and 40 outputs")
 	if after := s.expect(0, "results 1 --json"); after != results {

@@ -55,8 +55,8 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	if !slices.Contains(b.Self.Streams, u.key.Stream) {
 		return wire.Errorf(http.StatusNotFound, "%s does not take stream %s", b.Self.Name, u.key.Stream)
 	}
-	if b.holder.Run(u.key.Run).Deleted() { // not 410, which would tell the detector of a loss record
-		return wire.Errorf(http.StatusConflict, "run %d was deleted, and its number cannot be used again", u.key.Run)
+	if err := b.refuseDeleted(r.Context(), u.key.Run); err != nil {
+		return err
 	}
 	leave, err := b.enter(r.Context(), u.key)
 	if err != nil {
@@ -81,6 +81,24 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Butterfly-Checksum", sum.String())
 	w.WriteHeader(status)
 	return nil
+}
+
+// refuseDeleted turns away the frames of a deleted run. A buffer that has just started first gives the keepers
+// their chance to speak: the deletion may have been undone, or its disk may be from before the cluster was wiped.
+func (b *buffer) refuseDeleted(ctx context.Context, run uint64) error {
+	if !b.holder.Run(run).Deleted() {
+		return nil
+	}
+	select {
+	case <-b.recalled:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if !b.holder.Run(run).Deleted() {
+		return nil
+	}
+	// Not 410, which would tell the detector of a loss record.
+	return wire.Errorf(http.StatusConflict, "run %d was deleted, and its number cannot be used again", run)
 }
 
 // enter waits until no other upload has the frame's name.

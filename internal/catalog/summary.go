@@ -71,12 +71,13 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 
 	seen := s.record.Seen
 	should := seen
-	offered := s.record.Offered().Union(s.record.Saved)
-	sum.Known = offered.End()
+	offered := s.record.Offered()
+	sum.Known = max(offered.End(), s.record.Saved.End())
 	if name.Raw() {
 		if run, _ := v.Run(name.Run); run.Ended {
+			beyond := frame.Span(run.Frames, sum.Known)
+			sum.BeyondEnd = beyond.Intersect(offered).Union(beyond.Intersect(s.record.Saved))
 			sum.Known = run.Frames
-			sum.BeyondEnd = offered.Minus(frame.Span(0, sum.Known))
 		}
 		should = should.Union(frame.Span(0, sum.Known))
 	}
