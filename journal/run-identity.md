@@ -31,3 +31,4 @@ nothing until both sites have answered. The old runs then come back, and an old 
 and today's ID arrived before it got to that. A node now finishes its own purge before it takes in the ID that voids it.
 
 **Checked by** `TestDisksFromBeforeAWipeAreSetAside` (a whole store that is first up after a power cut, one disk of two, and a buffer), `TestAnOldDeletionSparesTodaysRun`, and fourteen stories of the census.
+With the check of the incarnation taken out, the first of these fails: the old disk's end gives today's run 1 two false losses.

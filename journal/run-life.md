@@ -10,7 +10,7 @@ Unless it says so, each rival below was only reasoned about.
 Loss records are not erased by a correction. A `never_received` record simply does not count beyond the run's length, so an old disk cannot bring a false loss back.
 
 A counter goes wrong if the keeper that raises it has not heard of the last change: an end at one site and its correction at the other, a moment later, get the same count, and the longer wins although
-the correction was acknowledged. The first version had this. A test showed the lag, when it asked one keeper for what another had just done. Now a change first reads the record from two locations. Putting runs
+the correction was acknowledged. The first version had this. Now a change first reads the record from two locations; with that taken out, `TestAChangeAtOneSiteBuildsOnTheLastAtTheOther` loses the very first correction. Putting runs
 in the ledger would be simpler, but a run must begin and end while that has no majority.
 
 **Checking an end.** Too short is provably wrong, and is refused. Too long is not: the buffer may be dead, the site cut off, or the last frames still on their way. The detector knows its length, so its call is
