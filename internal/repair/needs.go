@@ -17,8 +17,10 @@ import (
 // needs is what one series lacks at this site, by what must be done about it.
 type needs struct {
 	// The site should have a primary copy of each frame that any store has.
-	fetch   frame.Set // only the other site has it
-	restore frame.Set // an extra copy or a draining store has it here
+	fetch frame.Set // only the other site has it
+	// A buffer has these, and should be making the site's copy. If that takes too long, they are fetched too.
+	undelivered frame.Set
+	restore     frame.Set // an extra copy or a draining store has it here
 	// A frame that the other site lacks should be on two machines here.
 	double frame.Set
 	// An extra copy, or one on a draining store, is needless once both sites have a primary.
@@ -28,7 +30,7 @@ type needs struct {
 }
 
 func (n needs) empty() bool {
-	return n.fetch.Empty() && n.restore.Empty() && n.double.Empty() && n.drop.Empty() && n.pending.Empty()
+	return n.fetch.Empty() && n.undelivered.Empty() && n.restore.Empty() && n.double.Empty() && n.drop.Empty() && n.pending.Empty()
 }
 
 // tally is the copies of one series at one site.
@@ -80,7 +82,7 @@ func otherSiteUnheard(view *catalog.View) bool {
 
 func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs {
 	var here, there tally
-	// While a buffer has a frame, making its copies is the buffer's job.
+	// While a buffer has a frame, making its copies is first of all the buffer's job.
 	var buffered frame.Set
 	for _, h := range view.Holders(name) {
 		switch {
@@ -105,10 +107,11 @@ func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs
 	inHand := buffered.Union(here.pending)
 	lacking := here.up.Union(there.up).Minus(here.primaryUp).Minus(here.primaryDown).Minus(inHand)
 	return needs{
-		fetch:   lacking.Minus(here.up),
-		restore: lacking.Intersect(here.up),
-		double:  here.up.Minus(there.up).Minus(there.down).Minus(there.pending).Minus(here.upTwice).Minus(inHand).Minus(lacking),
-		drop:    here.spare.Intersect(here.primaryUp).Intersect(there.primaryUp),
-		pending: here.pending,
+		fetch:       lacking.Minus(here.up),
+		undelivered: buffered.Minus(here.up).Minus(here.primaryDown),
+		restore:     lacking.Intersect(here.up),
+		double:      here.up.Minus(there.up).Minus(there.down).Minus(there.pending).Minus(here.upTwice).Minus(inHand).Minus(lacking),
+		drop:        here.spare.Intersect(here.primaryUp).Intersect(there.primaryUp),
+		pending:     here.pending,
 	}
 }

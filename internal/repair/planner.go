@@ -15,7 +15,7 @@ type Kind uint8
 
 // The kinds of task.
 const (
-	Fetch    Kind = iota // copy a frame from the other site
+	Fetch    Kind = iota // copy a frame from the other site, or from a buffer
 	Stranded             // the same, and soon: nobody is processing it
 	Restore              // make a primary copy from another in this site
 	Double               // make an extra copy
@@ -39,6 +39,10 @@ const (
 	// patience is how long a frame must look alone, or unclaimed, before it is
 	// doubled or called stranded. Word from the other site takes a moment.
 	patience = time.Second
+
+	// deliveryTime is how long a buffer has to bring a frame to the site before the site fetches it. If the
+	// buffer is only waiting for the link, both ask the same store, and the frame still crosses once.
+	deliveryTime = 10 * time.Second
 
 	// restFor keeps a frame out of the plan after a task: a failure then blocks no
 	// other frame, and a success has time to show in the catalog.
@@ -102,17 +106,26 @@ type Planner struct {
 	stale   map[frame.Series]struct{} // their needs must be worked out again
 	flying  [kinds]int
 	decided time.Time
-	avoid   map[*cluster.Node]time.Time // stores that have just failed a task
+	// failedTo and failedFrom are the nodes whose latest task failed, as its target and as its source.
+	failedTo   map[*cluster.Node]backoff
+	failedFrom map[*cluster.Node]time.Time
+}
+
+// A backoff keeps a store from being given copies until a time. The pause grows while the store goes on
+// failing. With a fixed one, a few bad stores would take turns for ever, and no good one would be reached.
+type backoff struct {
+	until time.Time
+	pause time.Duration
 }
 
 // work is the planner's state for one series.
 type work struct {
 	needs
-	underWay                   int // tasks; several may be about the same frames
-	alone, unclaimed, orphaned lasting
-	flying                     [kinds]frame.Set
-	resting                    [kinds]frame.Set
-	restUntil                  time.Time
+	underWay                            int // tasks; several may be about the same frames
+	alone, unclaimed, orphaned, overdue lasting
+	flying                              [kinds]frame.Set
+	resting                             [kinds]frame.Set
+	restUntil                           time.Time
 }
 
 // NewPlanner makes a planner for the view's site, whose other keepers have yet to be heard.
@@ -120,7 +133,8 @@ func NewPlanner(view *catalog.View, config *cluster.Config, processing Processin
 	stores := len(config.Select(view.Site(), cluster.Store))
 	return &Planner{
 		view: view, placement: config.Placement(), processing: processing, siteStores: stores, budget: budget(stores, 1),
-		series: map[frame.Series]*work{}, stale: map[frame.Series]struct{}{}, avoid: map[*cluster.Node]time.Time{},
+		series: map[frame.Series]*work{}, stale: map[frame.Series]struct{}{},
+		failedTo: map[*cluster.Node]backoff{}, failedFrom: map[*cluster.Node]time.Time{},
 	}
 }
 
@@ -195,15 +209,16 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 	if now.After(w.restUntil) {
 		w.resting, w.restUntil = [kinds]frame.Set{}, now.Add(restFor)
 	}
-	due := [kinds]frame.Set{Double: w.alone.of(now, now, w.double), Drop: w.drop}
+	due := [kinds]frame.Set{Double: w.alone.of(now, now, patience, w.double), Drop: w.drop}
 	// An extra copy may be heard of before its primary, and a second primary would stay for ever.
-	due[Restore] = w.orphaned.of(now, heard, w.restore)
+	due[Restore] = w.orphaned.of(now, heard, patience, w.restore)
+	fetch := w.fetch.Union(w.overdue.of(now, now, deliveryTime, w.undelivered))
 	if name.Raw() {
-		due[Stranded] = w.unclaimed.of(now, now, p.processing.Wanted(name, w.fetch))
+		due[Stranded] = w.unclaimed.of(now, now, patience, p.processing.Wanted(name, w.fetch))
 	} else if deciding && !w.pending.Empty() {
 		due[Decide] = w.pending.Intersect(p.processing.Committed(name))
 	}
-	due[Fetch] = w.fetch.Minus(due[Stranded])
+	due[Fetch] = fetch.Minus(due[Stranded])
 	return due
 }
 
@@ -214,8 +229,17 @@ func (p *Planner) Finished(now time.Time, t Task, failed bool) {
 	w.resting[t.Kind] = w.resting[t.Kind].Union(t.Frames)
 	w.underWay--
 	p.flying[t.Kind]--
-	if failed {
-		p.avoid[t.To] = now.Add(2 * restFor)
+	if !failed {
+		delete(p.failedTo, t.To)
+		delete(p.failedFrom, t.From)
+		return
+	}
+	p.failedFrom[t.From] = now
+	// Tasks that were under way together count as one failure. The longest pause leaves time to try every other store.
+	if b := p.failedTo[t.To]; now.After(b.until) {
+		b.pause = min(b.pause+2*restFor, 2*restFor*time.Duration(p.siteStores))
+		b.until = now.Add(b.pause)
+		p.failedTo[t.To] = b
 	}
 }
 
@@ -226,9 +250,9 @@ type lasting struct {
 }
 
 // of goes by news that is complete up to the time heard.
-func (l *lasting) of(now, heard time.Time, current frame.Set) frame.Set {
+func (l *lasting) of(now, heard time.Time, while time.Duration, current frame.Set) frame.Set {
 	l.young, l.old = l.young.Intersect(current), l.old.Intersect(current)
-	if l.young.Empty() || heard.Sub(l.since) >= patience {
+	if l.young.Empty() || heard.Sub(l.since) >= while {
 		l.old = l.old.Union(l.young)
 		l.young, l.since = current.Minus(l.old), now
 	}

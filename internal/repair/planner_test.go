@@ -194,3 +194,61 @@ func TestTheHomesOutputBecomesThePrimary(t *testing.T) {
 	s.has("r1", outputs, frame.Pending, next)
 	s.plans(aWhile, "decide 1024 at r1 as primary", "decide 1024 at r0 as extra")
 }
+
+// A buffer that has a frame makes its copies, but it may be unable to: it may not reach this site, or not know its stores.
+func TestAFrameThatStaysInABufferIsFetchedInTheEnd(t *testing.T) {
+	s := newStory(t)
+	s.has("buffer", raw, frame.Pinned, 0, 1)
+	s.has("c0", raw, frame.Primary, 0)
+	s.plans(aWhile)
+	tasks := s.plans(time.Minute, "fetch 0 at r0 as primary", "fetch 1 at r0 as primary")
+	if from := fmt.Sprint(tasks[0].From.Name, " ", tasks[1].From.Name); from != "c0 buffer" {
+		t.Errorf("they come from %s", from)
+	}
+}
+
+// repairs plays the planner for a minute against stores that refuse some tasks, and returns the first task that succeeds.
+func (s *story) repairs(refused func(Task) bool) Task {
+	s.Helper()
+	for range 600 {
+		s.now = s.now.Add(100 * time.Millisecond)
+		for _, name := range s.view.Changed() {
+			s.planner.Changed(name)
+		}
+		for _, t := range s.planner.Plan(s.now, func(frame.Series) bool { return true }) {
+			if !refused(t) {
+				return t
+			}
+			s.planner.Finished(s.now, t, true)
+		}
+	}
+	s.Fatal("repair has stalled")
+	return Task{}
+}
+
+func TestRepairGetsPastAnyNumberOfStoresThatRefuse(t *testing.T) {
+	s := newStory(t, "r2", "r3", "r4", "r5", "r6", "r7")
+	s.has("c0", raw, frame.Primary, 0)
+	s.repairs(func(t Task) bool { return t.To.Name != "r7" })
+}
+
+func TestRepairGetsPastASourceThatFails(t *testing.T) {
+	for _, bad := range []string{"c0", "c1"} {
+		s := newStory(t)
+		s.has("c0", raw, frame.Primary, 0)
+		s.has("c1", raw, frame.Extra, 0)
+		s.repairs(func(t Task) bool { return t.From.Name == bad })
+	}
+}
+
+func TestAFullStoreIsNotAsked(t *testing.T) {
+	s := newStory(t)
+	entry := catalog.Entry{Series: raw, Holding: frame.Holding{Bytes: 50}}
+	entry.Holding.Marked[frame.Primary] = frame.SetOf(0)
+	s.view.Hear(s.now, s.source("c0"), catalog.Update{Boot: 1, Entries: []catalog.Entry{entry}})
+	s.view.Hear(s.now, s.source("r0"), catalog.Update{Boot: 1, Gauges: catalog.Gauges{Used: 990, Capacity: 1000}})
+	s.view.Hear(s.now, s.source("r1"), catalog.Update{Boot: 1, Gauges: catalog.Gauges{Used: 0, Capacity: 1000}})
+	if task := s.repairs(func(Task) bool { return false }); task.To.Name != "r1" {
+		t.Errorf("it asked %s", task.To.Name)
+	}
+}

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -54,11 +55,7 @@ func (p *Planner) tasks(now time.Time, kind Kind, due []candidate, limit int) []
 func (p *Planner) copy(now time.Time, kind Kind, key frame.Key) (Task, bool) {
 	name := key.Series()
 	t := Task{Kind: kind, Series: name, Frames: frame.SetOf(key.N), Mark: frame.Primary, Size: p.view.Summary(name).MeanSize}
-	for _, h := range p.stores(name, kind == Restore || kind == Double) {
-		if h.Marked[frame.Primary].Has(key.N) || t.From == nil && h.Marked[frame.Extra].Has(key.N) {
-			t.From = h.Node
-		}
-	}
+	t.From = p.source(key, kind == Restore || kind == Double)
 	if t.From == nil {
 		return t, false
 	}
@@ -70,22 +67,45 @@ func (p *Planner) copy(now time.Time, kind Kind, key frame.Key) (Task, bool) {
 		t.Mark = frame.Extra
 	}
 
+	t.To, t.Insist = p.target(now, t, key)
+	return t, t.To != nil
+}
+
+// source chooses a node that has the frame, at this site or away from it. One whose last task succeeded
+// comes before one that failed, then a primary copy before an extra one, and that before a buffer's.
+func (p *Planner) source(key frame.Key, here bool) (best *cluster.Node) {
+	marks := []frame.Mark{frame.Primary, frame.Extra, frame.Pinned, frame.Unpinned}
+	bestMark := 0
+	for _, h := range p.view.Holders(key.Series()) {
+		if !h.Up || (h.Location == p.view.Site()) != here {
+			continue
+		}
+		mark := slices.IndexFunc(marks, func(m frame.Mark) bool { return h.Marked[m].Has(key.N) })
+		if mark >= 0 && (best == nil || cmp.Or(p.failedFrom[h.Node].Compare(p.failedFrom[best]), mark-bestMark) < 0) {
+			best, bestMark = h.Node, mark
+		}
+	}
+	return best
+}
+
+// target chooses the first of the frame's homes that has room and has not just failed.
+// If there is none, it insists on the one whose backoff ends first.
+func (p *Planner) target(now time.Time, t Task, key frame.Key) (to *cluster.Node, insist bool) {
 	for _, n := range p.placement.Homes(p.view.Site(), key) {
 		s := p.view.Source(n)
 		cramped := float64(s.Gauges.Used) > float64(s.Gauges.Capacity)*(1-roomForExtras)
-		if !s.Up || n == t.From || kind == Double && cramped {
+		if !s.Up || n == t.From || t.Kind == Double && cramped {
 			continue
 		}
-		if now.After(p.avoid[n]) {
-			t.To, t.Insist = n, false
-			break
+		full := s.Gauges.Capacity > 0 && s.Gauges.Capacity-s.Gauges.Used < t.Size
+		if !full && now.After(p.failedTo[n].until) {
+			return n, false
 		}
-		// Of those that have all just failed, try the one that failed longest ago.
-		if t.To == nil || p.avoid[n].Before(p.avoid[t.To]) {
-			t.To, t.Insist = n, true
+		if to == nil || p.failedTo[n].until.Before(p.failedTo[to].until) {
+			to = n
 		}
 	}
-	return t, t.To != nil
+	return to, true
 }
 
 // batches makes a Drop or a Decide for each store that has some of the frames.
