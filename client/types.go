@@ -273,6 +273,9 @@ type NodeStatus struct {
 	// in none of the figures above. A store with no disk in service is not Up.
 	Disks    int           `json:"disks"`
 	DisksOut []DiskProblem `json:"disks_out,omitempty"`
+	// CaughtUp says of a store that its site's records have been made whole since it started.
+	// A site whose stores have all restarted gives no catalog until it hears from another location.
+	CaughtUp bool `json:"caught_up,omitempty"`
 }
 
 // A DiskProblem is why a disk is out of service.

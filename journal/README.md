@@ -21,6 +21,9 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [The catalog](catalog.md) | Nodes publish ranges of frames; keepers listen | 8,600 ranges for a run of 8.64 M frames (arithmetic) |
 | [Which run 1](run-identity.md) | An incarnation on every disk, and random IDs in every run's record | An old disk erased today's run in 6 s; now its contents are set aside |
 | [A run's life](run-life.md) | An end is checked and can be corrected; a deletion waits a day, counted in steps | A typo recorded 1,863 false losses for good; now it is refused, or withdrawn |
+| [Losses and memory rest on answers](answers-not-timers.md) | The buffer has the last word on a loss; a restarted site needs another location's word | Both faults became unit tests that failed, and seed 11723 passes |
+| [Repair that cannot stall](repair-stalls.md) | A growing backoff, any source, and frames that stay in a buffer | Three stalls, each reproduced |
+| [Versions](versions.md) | An unknown file stops the node; an unknown message is refused | Argued, not measured |
 | **Processing them** | | |
 | [Sharing work](sharing-work.md) | Claims pulled as slots come free, not a fixed split | Worst added wait 1.9 to 2.0 s, against 2.6 to 3.1 |
 | [Leases and blame](leases.md) | One heartbeat says everything; a backup starts after twice the longest recent work | 0.14% of attempts wasted, against 6% at three times the mean (simulated) |

@@ -8,70 +8,131 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
+// Inventories are heard at different moments, so together they can show what was never so: a frame at both
+// sites when one had already lost it, or at neither while it moved. One rule guards both conclusions.
+// What the view shows is only a doubt, until the machines say it again in answer to questions sent afterwards.
+// Silence never counts as an answer, however long it lasts.
+
 const (
-	// lossPatience is how long a gap must last before it is a loss. Frames may
-	// arrive out of order, and a run's end may overtake its last frames.
-	lossPatience = 5 * time.Second
+	// No answer can say that a frame is not about to arrive, so the machines must go on lacking it for a while.
+	// That is sendingTime for a frame that nobody has seen, while its run is open: after four lost packets
+	// in a row, TCP's next try comes at 15 s. For any other it is landingTime.
+	sendingTime, landingTime = 20 * time.Second, 5 * time.Second
 
-	// arrivalPatience takes its place for a frame that nobody has seen, while its run is open. The detector
-	// may still be sending it: after four lost packets in a row, TCP's next try comes at 15 s.
-	arrivalPatience = 20 * time.Second
-
-	// savedPatience is how long Conclude waits for both sites to repeat that they
-	// have a frame, before it starts over with whoever answers now.
-	savedPatience = 3 * time.Second
+	// Heartbeat is how long a buffer or a store keeps a question before it answers that it has no news.
+	Heartbeat = time.Second
 
 	// recordCopies is how many of a site's stores keep a series' record. A run's
 	// own record is small and seldom changes, so every buffer and store keeps it.
 	recordCopies = 3
 )
 
-// Inventories are heard at different moments, so together they can show what was
-// never so: a frame at both sites when one had already lost it, or at neither
-// while it moved. A doubt is such an appearance, and the time it was first seen.
-// It becomes a fact only if it stands after the machines are asked again.
+// A doubt is the frames of a series that seem to be at both sites, and those that seem to be nowhere.
 type doubt struct {
-	saved, lost           frame.Set
-	savedSince, lostSince time.Time
-	before                Record // what was known when the doubt of lost began
+	saved      frame.Set
+	savedSince time.Time
+	lost       search
 }
 
-func (d *doubt) lose(now time.Time, gaps frame.Set, record Record) {
-	d.lost, d.before, d.lostSince = gaps, record, now
+// A search asks every machine that could have some frames. The stores answer first.
+// Their buffer has the last word, because only it can be given a frame that nobody has.
+type search struct {
+	frames frame.Set
+	began  time.Time
+	before Record // what was known when it began
+	// lacked is for how long all of them have been answering, up to the time heard.
+	lacked time.Duration
+	heard  time.Time
+	// lastAsked is when the buffer was asked for its last word. It is zero until then.
+	lastAsked time.Time
 }
 
-// Conclude turns what has stood long enough into records: frames that are at both
+// answers are the times up to which groups of stores have all answered.
+type answers struct {
+	// up is the stores that are answering. The other two are zero unless all in the group are answering:
+	// present leaves out those that are gone, and all needs every disk of every store.
+	up, present, all time.Time
+}
+
+func (v *View) storesAnswered(now time.Time) answers {
+	a := answers{now, now, now}
+	for _, s := range v.sources {
+		if s.Role != cluster.Store {
+			continue
+		}
+		if s.Up {
+			a.up = earlier(a.up, s.Asked)
+		}
+		if !s.Gone {
+			a.present = earlier(a.present, s.answered())
+		}
+		a.all = earlier(a.all, s.answeredForAllDisks())
+	}
+	return a
+}
+
+// answered is when the question was sent that the source last answered, or zero if it has fallen silent.
+func (s *Source) answered() time.Time {
+	if !s.Up {
+		return time.Time{}
+	}
+	return s.Asked
+}
+
+// answeredForAllDisks is zero too while the source has a disk whose contents it cannot list, since that disk may come back.
+func (s *Source) answeredForAllDisks() time.Time {
+	if s.Gauges.Unread {
+		return time.Time{}
+	}
+	return s.answered()
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// Conclude turns doubts that the answers bear out into records: frames that are at both
 // sites become saved, and frames that are nowhere become lost. It measures time by
 // now, and only stamps loss records with the wall clock.
 func (v *View) Conclude(now, wall time.Time) {
 	v.review()
+	stores := v.storesAnswered(now)
+	catchingUp := slices.ContainsFunc(v.sources, func(s *Source) bool { return v.isOwnStore(s) && s.Up && !s.CaughtUp })
+	v.recorded = catchingUp && len(v.queue) == 0
 	v.doubtful = slices.DeleteFunc(v.doubtful, func(s *series) bool {
 		if s.doubt == nil {
 			s.doubt = &doubt{}
 		}
-		v.concludeSaved(now, s)
-		v.concludeLost(now, wall, s)
-		if s.doubt.saved.Empty() && s.doubt.lost.Empty() {
+		v.concludeSaved(now, stores, s)
+		v.concludeLost(now, wall, stores, s)
+		if catchingUp && !v.storesRecall(s) {
+			v.recorded = false
+		} else if s.doubt.saved.Empty() && s.doubt.lost.frames.Empty() {
 			s.doubt, s.doubtful = nil, false
 		}
 		return !s.doubtful
 	})
 }
 
-func (v *View) concludeSaved(now time.Time, s *series) {
-	name, d := s.name, s.doubt
-	if d.saved = d.saved.Minus(s.record.Saved); !d.saved.Empty() {
+func (v *View) concludeSaved(now time.Time, stores answers, s *series) {
+	d := s.doubt
+	d.saved = d.saved.Minus(s.record.Saved)
+	if !d.saved.Empty() {
 		if saved := d.saved.Intersect(v.atBoth(s, d.savedSince)); !saved.Empty() {
-			v.merge(name, Record{Saved: saved})
+			v.merge(s.name, Record{Saved: saved})
 			d.saved = d.saved.Minus(saved)
 		}
 	}
-	if d.saved.Empty() || now.Sub(d.savedSince) > savedPatience {
+	// What is still in doubt when every store has answered again was not so.
+	if d.saved.Empty() || stores.up.After(d.savedSince) {
 		d.saved, d.savedSince = v.atBoth(s, time.Time{}).Minus(s.record.Saved), now
 	}
 	// With no store to record it, what is saved is still saved.
-	if !s.shown.Equal(s.record.Saved) && !slices.ContainsFunc(v.sources, func(s *Source) bool { return s.Location == v.site && s.Up }) {
-		v.touch(name).shown = s.record.Saved
+	if !s.shown.Equal(s.record.Saved) && !slices.ContainsFunc(v.sources, func(s *Source) bool { return v.isOwnStore(s) && s.Up }) {
+		v.touch(s.name).shown = s.record.Saved
 	}
 }
 
@@ -90,60 +151,68 @@ func (v *View) atBoth(s *series, askedAfter time.Time) frame.Set {
 	return here.Intersect(there)
 }
 
-func (v *View) concludeLost(now, wall time.Time, s *series) {
-	name, d, gaps := s.name, s.doubt, v.summary(s.name, s).unexplained
-	if gaps.Empty() {
-		d.lost = nil
-		return
+func (v *View) concludeLost(now, wall time.Time, stores answers, s *series) {
+	q, gaps := &s.doubt.lost, v.summary(s.name, s).unexplained
+	if !q.frames.Empty() {
+		// A frame that has turned up since is on its way somewhere, and earlier answers say nothing of it.
+		turnedUp := s.record.Seen.Minus(q.before.Seen).Union(s.record.Saved.Minus(q.before.Saved))
+		q.frames = q.frames.Intersect(gaps).Minus(turnedUp)
 	}
-	buffer := v.buffers[name.Stream]
-	if buffer != nil {
-		for _, key := range buffer.Gauges.Arriving {
-			if key.Series() == name && d.lost.Has(key.N) {
-				d.lostSince = now
-			}
-		}
-	}
-	// A frame that has turned up since is on its way somewhere, and earlier answers say nothing of it.
-	turnedUp := s.record.Seen.Minus(d.before.Seen).Union(s.record.Saved.Minus(d.before.Saved))
-	if d.lost = d.lost.Intersect(gaps).Minus(turnedUp); d.lost.Empty() {
-		d.lose(now, gaps, s.record)
+	if q.frames.Empty() {
+		*q = newSearch(now, gaps, s.record)
 		return
 	}
 
-	seen, patience := s.record.Seen, lossPatience
-	if run, _ := v.Run(name.Run); !run.Ended && !d.lost.Minus(seen).Empty() {
-		patience = arrivalPatience
+	// Outputs have no buffer, and nor has a stream that was taken out of the cluster file.
+	heard, lastWord := stores, stores.present
+	if buffer := v.buffers[s.name.Stream]; buffer != nil && s.name.Raw() {
+		lastWord = buffer.answered()
+		heard.present, heard.all = earlier(heard.present, lastWord), earlier(heard.all, buffer.answeredForAllDisks())
+		if slices.ContainsFunc(buffer.Gauges.Arriving, func(key frame.Key) bool { return key.Series() == s.name && q.frames.Has(key.N) }) {
+			*q = newSearch(now, q.frames, s.record)
+		}
 	}
-	all, allButGone := v.answered(name, d.lostSince.Add(patience))
-	// A buffer that has just woken may answer before it has read the frames that waited for it.
-	if !allButGone || buffer != nil && name.Raw() && buffer.Asked.Sub(buffer.back) < lossPatience {
+	unseen, wait := q.frames.Minus(s.record.Seen), landingTime
+	if run, _ := v.Run(s.name.Run); !run.Ended && !unseen.Empty() {
+		wait = sendingTime
+	}
+	if !q.finished(now, heard.present, lastWord, wait) {
 		return
 	}
+
 	// A frame that existed may be on a store that is gone, so it waits for all of
 	// them. One that nobody ever saw should not keep a run open for a dead machine.
-	losses := Losses(d.lost.Minus(seen), NeverReceived, wall)
-	if all {
-		gone := d.lost.Intersect(seen)
-		losses = slices.Concat(losses, Losses(gone.Minus(s.record.Saved), Destroyed, wall), Losses(gone.Intersect(s.record.Saved), destroyedSaved, wall))
+	at := wall.Add(lastWord.Sub(now))
+	losses := Losses(unseen, NeverReceived, at)
+	if heard.all.After(q.began) {
+		gone := q.frames.Minus(unseen)
+		losses = slices.Concat(losses, Losses(gone.Minus(s.record.Saved), Destroyed, at), Losses(gone.Intersect(s.record.Saved), destroyedSaved, at))
 	}
 	if len(losses) > 0 {
-		v.merge(name, Record{Losses: losses})
+		v.merge(s.name, Record{Losses: losses})
 	}
-	d.lose(now, v.Summary(name).unexplained, s.record)
+	*q = newSearch(now, v.Summary(s.name).unexplained, s.record)
 }
 
-// answered reports whether all that could have a series have answered a question sent after a time.
-func (v *View) answered(name frame.Series, askedAfter time.Time) (all, allButGone bool) {
-	all, allButGone = true, true
-	for _, s := range v.sources {
-		if matters := s.Role == cluster.Store || name.Raw() && s == v.buffers[name.Stream]; matters && !(s.Up && s.Asked.After(askedAfter)) {
-			all, allButGone = false, allButGone && s.Gone
-		} else if matters && s.Gauges.Unread {
-			all = false // the frame may be on a disk that comes back
-		}
+func newSearch(now time.Time, frames frame.Set, known Record) search {
+	return search{frames: frames, began: now, before: known, heard: now}
+}
+
+// finished reports whether the machines have lacked the frames for the given time, and the buffer has then said so
+// again. All have answered up to heard, which is zero while one is silent. The buffer has answered up to lastWord.
+func (q *search) finished(now, heard, lastWord time.Time, wait time.Duration) bool {
+	if heard.After(q.heard) {
+		// A longer step is a break in the answers. A buffer that was paused may not yet have read the frames that waited for it.
+		q.lacked += min(heard.Sub(q.heard), Heartbeat)
+		q.heard = heard
 	}
-	return all, allButGone
+	switch {
+	case heard.IsZero() || q.lacked < wait:
+		q.lastAsked = time.Time{}
+	case q.lastAsked.IsZero():
+		q.lastAsked = now
+	}
+	return !q.lastAsked.IsZero() && lastWord.After(q.lastAsked)
 }
 
 // Lacking is those that should keep a series' record and do not have it: some of the

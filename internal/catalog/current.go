@@ -28,11 +28,14 @@ func (v *View) Current(now, since time.Time) bool {
 // Vouches reports whether a current view's catalog of a run withdraws nothing that
 // the site showed before this keeper started.
 //
-// It may not, if every store that kept a record is among those that it has never heard.
+// It vouches for nothing until it is Informed. Even then it may withdraw something, if every store that kept a record is among those that it has never heard.
 // The other site's records usually make up for them, but an empty or old disk there looks
 // no different. So it asks of them what it can check: they must leave no frame from before
 // its start unsettled. Stores that stay silent beyond their grace count as destroyed.
 func (v *View) Vouches(id uint64) bool {
+	if !v.informed {
+		return false
+	}
 	r := v.runs[id]
 	if _, unheard, gone := v.rollCall(); unheard < recordCopies || gone == unheard || r == nil || r.record.Purged() {
 		return true
@@ -47,6 +50,55 @@ func (v *View) Vouches(id uint64) bool {
 	}
 	return true
 }
+
+// Informed reports whether the view has heard from machines that cannot all have forgotten what the site has shown.
+func (v *View) Informed() bool { return v.informed }
+
+// heardEnough is the rule for Informed. A store that has restarted may have an empty or an old disk, and looks no different.
+// So the keeper needs its own site's records from stores that have caught up since. Failing that, it needs another
+// location's, because only one location is assumed to be destroyed at a time: those of the other site, or of all the buffers.
+func (v *View) heardEnough() bool {
+	heard := func(s *Source) bool { return !s.Asked.IsZero() && !s.Gauges.Diskless() }
+	return v.coversRecords(v.site, func(s *Source) bool { return s.CaughtUp }) ||
+		v.coversRecords(v.config.OtherSite(v.site), heard) ||
+		!v.Heard().IsZero()
+}
+
+// coversRecords reports whether so many of a site's stores pass a test that each record is on one of them.
+func (v *View) coversRecords(site string, test func(*Source) bool) bool {
+	passed, failed := 0, 0
+	for _, s := range v.sources {
+		switch {
+		case s.Role != cluster.Store || s.Location != site:
+		case test(s):
+			passed++
+		default:
+			failed++
+		}
+	}
+	return passed > 0 && failed < recordCopies
+}
+
+// catchUp is the boot in which one of the site's stores should now be told that it has caught up, or 0.
+func (v *View) catchUp(s *Source) uint64 {
+	if !v.informed || !v.recorded || !v.isOwnStore(s) || s.CaughtUp {
+		return 0
+	}
+	return s.boot
+}
+
+// storesRecall reports whether the site's answering stores have recorded all that is shown of a raw series.
+func (v *View) storesRecall(s *series) bool {
+	unrecorded := s.shown
+	for _, h := range s.holders {
+		if v.isOwnStore(h.Source) && h.Up {
+			unrecorded = unrecorded.Minus(h.record.Saved)
+		}
+	}
+	return unrecorded.Empty() || !s.name.Raw()
+}
+
+func (v *View) isOwnStore(s *Source) bool { return s.Role == cluster.Store && s.Location == v.site }
 
 // AsOf is the time of a run's catalog: Heard, or zero while the catalog may be behind
 // what the site once showed. The sign is a frame from before this keeper's start that
@@ -74,7 +126,7 @@ func (v *View) inherit(id uint64, frames uint32) {
 // rollCall counts the site's stores, those of them that have never answered, and those of these that are gone.
 func (v *View) rollCall() (stores, unheard, gone int) {
 	for _, s := range v.sources {
-		if s.Role != cluster.Store || s.Location != v.site {
+		if !v.isOwnStore(s) {
 			continue
 		}
 		if stores++; s.Asked.IsZero() {

@@ -53,6 +53,7 @@ func (v *View) Hear(asked time.Time, from *Source, u Update) {
 		if from.boot != 0 {
 			v.ChangeAll()
 		}
+		v.recorded = false
 		from.boot, from.stale, from.editions = u.Boot, from.held, map[uint64]uint64{}
 	}
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(u.Runs))) { // the newest is reviewed first
@@ -74,13 +75,12 @@ func (v *View) Hear(asked time.Time, from *Source, u Update) {
 	if from.stale > 0 {
 		v.forgetStale(from)
 	}
-	if !from.Up || asked.Sub(from.Asked) > lossPatience {
-		from.back = asked
-	}
 	// A store with no working disk has said that it has nothing, so there is no grace to wait out.
 	diskless := from.Role == cluster.Store && u.Gauges.Diskless()
 	v.setState(from, !diskless, diskless)
 	from.Asked, from.tried, from.Gauges = asked, asked, u.Gauges
+	from.CaughtUp = u.CaughtUp == u.Boot
+	v.informed = v.informed || v.heardEnough()
 }
 
 func (v *View) hearEntry(asked time.Time, from *Source, entry Entry) {

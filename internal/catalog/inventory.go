@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"container/list"
 	"maps"
 	"slices"
@@ -32,6 +33,8 @@ type Update struct {
 	Gauges  Gauges               `cbor:"6,keyasint"`
 	// Incarnation is that of the node's disks. Under another than its own, a keeper believes none of the rest.
 	Incarnation Incarnation `cbor:"10,keyasint,omitempty"`
+	// CaughtUp is the Boot in which the store was last told that it has caught up.
+	CaughtUp uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Gauges are a machine's present figures.
@@ -64,10 +67,11 @@ func (g Gauges) Diskless() bool { return g.Disks > 0 && len(g.DisksOut) == g.Dis
 // An Inventory is what one buffer or store publishes. Each change gets a
 // version, so that keepers can ask for what is new to them.
 type Inventory struct {
-	version uint64
-	series  map[frame.Series]*list.Element
-	runs    map[uint64]*list.Element
-	changes list.List // of *change, one for each series and run, by version
+	version  uint64
+	caughtUp uint64
+	series   map[frame.Series]*list.Element
+	runs     map[uint64]*list.Element
+	changes  list.List // of *change, one for each series and run, by version
 }
 
 type change struct {
@@ -111,7 +115,7 @@ func (inv *Inventory) Hold(s frame.Series, h frame.Holding) {
 // say more than before. The inventory is left as it is, so that the caller can
 // make them durable before it publishes them with Merge.
 func (inv *Inventory) News(records Records) Records {
-	news := Records{Runs: map[uint64]RunRecord{}}
+	news := Records{Runs: map[uint64]RunRecord{}, CaughtUp: records.CaughtUp}
 	for run, record := range records.Runs {
 		if old := inv.Run(run); !old.Merge(record).Equal(old) {
 			news.Runs[run] = old.Merge(record)
@@ -130,6 +134,7 @@ func (inv *Inventory) News(records Records) Records {
 // Merge adds records to the inventory.
 func (inv *Inventory) Merge(records Records) {
 	news := inv.News(records)
+	inv.caughtUp = cmp.Or(news.CaughtUp, inv.caughtUp)
 	for _, run := range slices.Sorted(maps.Keys(news.Runs)) {
 		record := news.Runs[run]
 		if inv.runs[run] == nil {
@@ -182,7 +187,7 @@ func (inv *Inventory) Since(version uint64) Update {
 	for e := inv.changes.Back(); e != nil && e.Value.(*change).version > version; e = e.Prev() {
 		first, count = e, count+1
 	}
-	u := Update{Version: inv.version, Runs: map[uint64]RunRecord{}}
+	u := Update{Version: inv.version, CaughtUp: inv.caughtUp, Runs: map[uint64]RunRecord{}}
 	u.Entries = slices.Grow(u.Entries, min(count, pageSize))
 	if version == 0 {
 		// A keeper that knows which series are of settled runs can put off its work on them.

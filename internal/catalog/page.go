@@ -44,12 +44,16 @@ func (e Entry) size() int {
 }
 
 // Unrecorded is a page of the run records that a source lacks, the highest numbers first.
-func (v *View) Unrecorded(s *Source) map[uint64]RunRecord {
+// A store that lacks none may be due to hear that it has caught up.
+func (v *View) Unrecorded(s *Source) Records {
 	var ids []uint64
 	for id, r := range v.runs {
 		if s.editions[id] != r.edition {
 			ids = append(ids, id)
 		}
+	}
+	if len(ids) == 0 {
+		return Records{CaughtUp: v.catchUp(s)}
 	}
 	slices.Sort(ids)
 	page, room := map[uint64]RunRecord{}, PageBytes
@@ -58,7 +62,7 @@ func (v *View) Unrecorded(s *Source) map[uint64]RunRecord {
 		page[ids[i]] = record
 		room -= record.size()
 	}
-	return page
+	return Records{Runs: page}
 }
 
 // History is a page of the records of runs and of some of their streams, the highest numbers first.

@@ -112,6 +112,8 @@ func mergeLosses(a, b []Loss) []Loss {
 type Records struct {
 	Runs   map[uint64]RunRecord `cbor:"1,keyasint,omitempty"`
 	Series []SeriesRecord       `cbor:"2,keyasint,omitempty"`
+	// CaughtUp tells a store that it has caught up, in the life with this Boot. It is never written to disk.
+	CaughtUp uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // A SeriesRecord is a Record with its name.
@@ -122,7 +124,7 @@ type SeriesRecord struct {
 }
 
 // Empty reports whether there is nothing to send.
-func (r Records) Empty() bool { return len(r.Runs)+len(r.Series) == 0 }
+func (r Records) Empty() bool { return len(r.Runs)+len(r.Series) == 0 && r.CaughtUp == 0 }
 
 // Check refuses records with a name that no cluster could hold.
 func (r Records) Check() error {

@@ -45,3 +45,62 @@ func TestAFrameThatIsSentAgainDuringADoubtIsNotCondemnedAsSaved(t *testing.T) {
 		}
 	}
 }
+
+// Empty or old disks look like any others, so a site whose stores have restarted must hear from another location.
+func TestASiteWhoseStoresRestartedVouchesForNothingUntilItHearsAnotherLocation(t *testing.T) {
+	for _, returning := range [][]string{{"c0", "c1"}, {"buffer"}} {
+		s := newScene(t)
+		s.boots["buffer"], s.boots["c0"], s.boots["c1"] = 0, 0, 0
+		s.nodes[returning[0]].Merge(Records{Series: []SeriesRecord{{Series: stream, Record: Record{Saved: frame.SetOf(0)}}}})
+		if s.after(3600, "known 0"); s.Vouches(1) {
+			t.Fatal("it would say that a saved frame never existed")
+		}
+		for _, name := range returning {
+			s.boots[name] = 1
+		}
+		if s.after(1, "known 1"); !s.Vouches(1) {
+			t.Fatalf("it has heard %s, and still says nothing", returning)
+		}
+	}
+}
+
+// Cutting or pausing the buffer leaves the keeper with its earlier answer, and other answers go on arriving.
+func TestNoLossRestsOnAnOldAnswerOfTheBuffer(t *testing.T) {
+	for cutAfter := range 25 {
+		s := newScene(t)
+		s.has("buffer", frame.Pinned, 1)
+		for range cutAfter {
+			s.hear()
+		}
+		s.hear("buffer")
+		before := s.Record(stream)
+		for range 30 { // frame 0 may have come by now
+			s.hear("r0", "r1", "c0", "c1")
+		}
+		if now := s.Record(stream); !now.Equal(before) {
+			t.Fatalf("with the buffer silent after %d s, the record became %+v", cutAfter, now)
+		}
+	}
+}
+
+func TestStoresHaveCaughtUpOnlyOnceTheyHaveRecordedWhatIsShown(t *testing.T) {
+	s := newScene(t)
+	r0 := s.Sources()[0]
+	s.nodes["buffer"].Merge(Records{Series: []SeriesRecord{{Series: stream, Record: Record{Saved: frame.SetOf(0)}}}})
+	if s.hear(); !s.Unrecorded(r0).Empty() {
+		t.Fatal("it would be told so before any store has the record")
+	}
+	s.hear()
+	s.nodes["r0"].Merge(s.Unrecorded(r0))
+
+	s.boots["buffer"], s.boots["c0"], s.boots["c1"] = 0, 0, 0
+	s.View = NewView(s.config, "ridgeway")
+	if s.after(1, "known 1"); !s.Vouches(1) {
+		t.Error("a new keeper of a cut-off site says nothing, though its stores have caught up")
+	}
+	s.boots["r0"]++
+	s.View = NewView(s.config, "ridgeway")
+	if s.hear(); s.Vouches(1) {
+		t.Error("a store's restart does not undo its catching up")
+	}
+}

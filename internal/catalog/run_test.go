@@ -206,7 +206,7 @@ func TestEveryListOfRunsComesInPages(t *testing.T) {
 		view.Hear(view.now, view.Sources()[0], u)
 	}
 	empty, noted := view.Sources()[1], 0
-	for page := view.Unrecorded(empty); len(page) > 0; page = view.Unrecorded(empty) {
+	for page := view.Unrecorded(empty).Runs; len(page) > 0; page = view.Unrecorded(empty).Runs {
 		bounded("unrecorded runs", page)
 		view.Hear(view.now, empty, Update{Boot: 1, Runs: page})
 		noted += len(page)

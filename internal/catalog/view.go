@@ -20,6 +20,10 @@ type View struct {
 	runs    map[uint64]*run
 	// firstMiss is when a source first failed to answer.
 	firstMiss time.Time
+	// informed is set for good once heardEnough is true.
+	informed bool
+	// recorded says that a store was catching up at the last Conclude, and that the site's stores had recorded all that is shown.
+	recorded bool
 
 	changed  []*series // since the last call of Changed
 	doubtful []*series // see Conclude
@@ -39,10 +43,12 @@ type Source struct {
 	// said was true at that time or later. It is zero if the node never answered.
 	Asked time.Time
 
+	// CaughtUp says that, since the store started, a keeper has made sure that its site has the records of all that it had shown.
+	CaughtUp bool
+
 	boot  uint64    // of the life that it last spoke in
 	tried time.Time // as Asked, answered or not
 	down  time.Time // since when it has not answered
-	back  time.Time // since when it has answered without a break
 	// Gone says that the store has been silent for the grace period while its
 	// neighbours answer. Its copies are then replaced.
 	Gone bool

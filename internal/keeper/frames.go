@@ -138,7 +138,11 @@ func (k *keeper) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy)
 
 	k.mu.Lock()
 	seen, lost := k.view.Record(key.Series()).Seen.Has(key.N), k.view.Summary(key.Series()).Lost.Has(key.N)
+	informed := k.view.Informed()
 	k.mu.Unlock()
+	if !informed && !local {
+		return found{}, wire.Errorf(http.StatusServiceUnavailable, "%s is not at %s, which has heard from no other location since it restarted", key, k.Self.Location)
+	}
 	return found{}, whyAbsent(key, k.Self.Location, local, seen, lost)
 }
 

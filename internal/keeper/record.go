@@ -109,8 +109,8 @@ func (k *keeper) tendRuns(ctx context.Context) {
 			}
 			for _, s := range k.view.Sources() {
 				if s.Up && (s.Role == cluster.Buffer || s.Location == k.Self.Location) && !k.recorder.writing[s.Node] {
-					if lacks := k.view.Unrecorded(s); len(lacks) > 0 {
-						k.note(ctx, s.Node, catalog.Records{Runs: lacks})
+					if lacks := k.view.Unrecorded(s); !lacks.Empty() {
+						k.note(ctx, s.Node, lacks)
 					}
 				}
 			}

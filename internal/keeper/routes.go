@@ -81,7 +81,7 @@ func (k *keeper) vouched(answer handler) handler {
 		vouches := k.view.Vouches(t.Run)
 		k.mu.Unlock()
 		if !vouches {
-			return wire.Errorf(http.StatusServiceUnavailable, "the stores that may have run %d's records have been silent since this keeper started: ask another", t.Run)
+			return wire.Errorf(http.StatusServiceUnavailable, "this site's disks may be empty or old, and the machines that have run %d's records have not answered this keeper yet; ask the other site", t.Run)
 		}
 		return answer(w, r, t)
 	}

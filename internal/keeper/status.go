@@ -52,7 +52,7 @@ func (k *keeper) status() client.Status {
 	defer k.mu.Unlock()
 	for _, s := range k.view.Sources() {
 		n := client.NodeStatus{
-			Name: s.Name, Location: s.Location, Role: string(s.Role), Up: s.Up, Draining: s.Draining,
+			Name: s.Name, Location: s.Location, Role: string(s.Role), Up: s.Up, Draining: s.Draining, CaughtUp: s.CaughtUp,
 			UsedBytes: s.Gauges.Used, CapacityBytes: s.Gauges.Capacity, PinnedBytes: s.Gauges.Pinned,
 			LiveBytes: s.Gauges.Live, BackfillBytes: s.Gauges.Backfill, Disks: s.Gauges.Disks,
 			Foreign: k.foreign(s.Node), SetAside: s.Gauges.Asides,

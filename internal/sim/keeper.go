@@ -185,7 +185,7 @@ func (k *keeper) tendRun() {
 	}
 	for _, s := range k.view.Sources() {
 		if s.Up && (s.Role == cluster.Buffer || s.Location == k.Location) {
-			k.note(s.Node, catalog.Records{Runs: k.view.Unrecorded(s)})
+			k.note(s.Node, k.view.Unrecorded(s))
 		}
 	}
 }

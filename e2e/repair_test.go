@@ -1,0 +1,91 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+func (u user) sendWholeRun(run, frames int) {
+	u.t.Helper()
+	u.expect(0, fmt.Sprint("run start ", run))
+	for _, stream := range u.Config.Streams() {
+		u.send(run, stream, 0, frames)
+	}
+}
+
+func TestFramesReachASiteWhoseUsualStoresAreDead(t *testing.T) {
+	shape := leanShape()
+	shape.Streams, shape.Sites[1].Stores = shape.Streams[:1], 8
+	u := newUser(t, shape)
+	for _, store := range u.Config.Select("corbel", cluster.Store)[:6] {
+		if err := u.Kill(store.Name); err != nil {
+			t.Fatal(err)
+		}
+	}
+	u.sendWholeRun(4, 3)
+	u.expect(0, "run end 4 --frames 3")
+	u.eventually(0, "verify 4")
+	u.eventually(0, "status", "1 of 1 buffers 0 B") // the buffer has heard of Corbel's copies, and has let its own go
+}
+
+func TestABufferDeliversTheFramesOfAStreamThatHasMovedAway(t *testing.T) {
+	shape := leanShape()
+	shape.Buffers = 2
+	s := &shift{user: newUser(t, shape)}
+	buffers := s.Config.Select("", cluster.Buffer)
+	s.each("corbel", cluster.Store, s.Kill)
+	s.sendWholeRun(1, 3)
+	s.eventually(0, "where 1 s000 2", "saved")
+
+	s.edit(func(*cluster.Config) { buffers[0].Streams, buffers[1].Streams = nil, []string{"s000", "s001"} })
+	s.restart(cluster.Buffer)
+	s.start(s.Config.Select("corbel", cluster.Store)...)
+	s.restart(cluster.Keeper)
+	s.expect(0, "run end 1 --frames 3")
+	s.eventually(0, "verify 1")
+	s.eventually(0, "status", "2 of 2 buffers 0 B")
+}
+
+func TestAnEmptiedSiteGivesNoCatalogUntilItHearsAnotherLocation(t *testing.T) {
+	s := &shift{user: newUser(t, leanShape())}
+	o, corbel := s.outsider(), s.Info().Sites["corbel"][0]
+	s.sendWholeRun(1, 3)
+	s.expect(0, "run end 1 --frames 3")
+	s.eventually(0, "gaps 1 --site corbel")
+	catalogOrNone := func() error {
+		status, answer := o.ask("GET", corbel+"/v1/runs/1/catalog", nil)
+		if status == 0 || status == http.StatusServiceUnavailable {
+			return fmt.Errorf("no catalog: %s", answer)
+		}
+		if strings.Count(string(answer), `"saved_prefix":3`) != 2 {
+			t.Fatalf("saved frames were withdrawn: %d %s", status, answer)
+		}
+		return nil
+	}
+
+	s.kill(s.Config.Nodes...)
+	s.each("corbel", cluster.Store, func(name string) error { return os.RemoveAll(s.Config.Node(name).Dir) })
+	s.each("corbel", cluster.Store, s.StartNode)
+	s.each("corbel", cluster.Keeper, s.StartNode)
+	for began := time.Now(); time.Since(began) < 12*time.Second; time.Sleep(time.Second) {
+		_ = catalogOrNone() // it fails the test if the site answers wrongly
+		if status, answer := o.ask("GET", corbel+"/v1/runs/1/streams/s000/frames/0", nil); status == http.StatusNotFound {
+			t.Fatalf("it denies a saved frame: %s", answer)
+		}
+	}
+	s.each("", cluster.Buffer, s.StartNode)
+	until(t, catalogOrNone)
+
+	// Once the stores have caught up, a keeper can restart with no other location there.
+	s.eventually(0, "status --site corbel --json", `"caught_up":true`)
+	s.each("", cluster.Buffer, s.Kill)
+	s.each("corbel", cluster.Keeper, s.Kill)
+	s.each("corbel", cluster.Keeper, s.StartNode)
+	until(t, catalogOrNone)
+}
