@@ -48,7 +48,7 @@ type buffer struct {
 	mu       sync.Mutex
 	custody  *custody.Custody
 	orders   map[*custody.Order]context.CancelFunc
-	followed map[*cluster.Node]bool
+	followed map[*cluster.Node]context.CancelFunc
 	arriving map[frame.Key]chan struct{} // each is closed when its upload ends
 	relaying map[frame.Key]*relayed
 	room     chan struct{}             // closed when some is freed
@@ -66,7 +66,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	b := &buffer{
 		Node: n, holder: h, custody: custody.New(n.Config, n.Self),
 		turns: make(turns, maxTurns), wake: make(chan struct{}, 1), recalled: make(chan struct{}), room: make(chan struct{}),
-		orders: map[*custody.Order]context.CancelFunc{}, followed: map[*cluster.Node]bool{}, arriving: map[frame.Key]chan struct{}{},
+		orders: map[*custody.Order]context.CancelFunc{}, followed: map[*cluster.Node]context.CancelFunc{}, arriving: map[frame.Key]chan struct{}{},
 		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{}, relaying: map[frame.Key]*relayed{},
 	}
 	b.metrics = newMetrics(b)
@@ -78,20 +78,14 @@ func Run(ctx context.Context, n *node.Node) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer b.tasks.Wait()
 	defer stop()
-	placement := n.Config.Placement()
-	for _, site := range n.Config.Sites {
-		for _, stream := range n.Self.Streams {
-			for _, store := range placement.Near(site, stream) {
-				b.follow(ctx, store)
-			}
-		}
-	}
+	b.tell(func(*custody.Custody) { b.followContacts(ctx) })
 	b.tasks.Go(func() { b.drive(ctx) })
 	b.tasks.Go(func() { b.followDisk(ctx, diskChanged) })
 	b.tasks.Go(func() { b.recall(ctx) })
 	b.tasks.Go(func() { b.keepSaved(ctx) })
 	b.tasks.Go(func() { b.tidy(ctx) })
 
+	h.Told = b.keepLater
 	h.Serve(n.Server, b.gauges)
 	protocol.ServeGet(n.Server, []cluster.Role{cluster.Store}, b.read)
 	n.Server.Public("PUT /v1/runs/{run}/streams/{stream}/frames/{frame}", auth.Write, b.put)
@@ -225,15 +219,35 @@ func (b *buffer) cancel(orders []*custody.Order) {
 	}
 }
 
-// follow keeps custody told of a store's life, from now on.
+// followContacts follows the stores that custody wants to hear of, and no others. The caller holds mu.
+func (b *buffer) followContacts(ctx context.Context) {
+	contacts := b.custody.Contacts(time.Now())
+	for store, stop := range b.followed {
+		if !contacts[store] {
+			stop()
+			delete(b.followed, store)
+		}
+	}
+	for _, store := range b.Config.Select("", cluster.Store) {
+		if contacts[store] {
+			b.follow(ctx, store)
+		}
+	}
+}
+
+// follow keeps custody told of a store's life. The caller holds mu.
 func (b *buffer) follow(ctx context.Context, store *cluster.Node) {
-	if b.followed[store] {
+	if b.followed[store] != nil {
 		return
 	}
-	b.followed[store] = true
+	ctx, b.followed[store] = context.WithCancel(ctx)
 	b.tasks.Go(func() {
 		protocol.Follow(ctx, b.Client, store, func(boot uint64) {
-			b.tell(func(c *custody.Custody) { c.StoreIs(store, boot) })
+			b.tell(func(c *custody.Custody) {
+				if ctx.Err() == nil {
+					c.StoreIs(store, boot)
+				}
+			})
 		})
 	})
 }

@@ -46,9 +46,14 @@ func (b *buffer) announce(saved []frame.Key) {
 		records.Series = append(records.Series, catalog.SeriesRecord{Series: key.Series(), Record: catalog.Record{Saved: frame.SetOf(key.N)}})
 	}
 	b.holder.Remember(records)
+	b.keepLater(records.Series)
+}
+
+// keepLater has keepSaved write down records that so far are only in memory.
+func (b *buffer) keepLater(records []catalog.SeriesRecord) {
 	b.mu.Lock()
-	for _, key := range saved {
-		b.unkept[key.Series()] = struct{}{}
+	for _, r := range records {
+		b.unkept[r.Series] = struct{}{}
 	}
 	b.mu.Unlock()
 	select {
@@ -57,7 +62,7 @@ func (b *buffer) announce(saved []frame.Key) {
 	}
 }
 
-// keepSaved writes down what was announced. One site may show it before the other has heard, and if that site
+// keepSaved writes down what is saved. One site may show it before the other has heard, and if that site
 // is then emptied as the buffer restarts, nobody else knows. Nothing waits for this, and it leaves the disk to frames.
 func (b *buffer) keepSaved(ctx context.Context) {
 	for took := time.Duration(0); clock.Sleep(ctx, min(max(keepGap, 4*took), tidyEvery)); {
@@ -152,7 +157,7 @@ func (b *buffer) lookup(ctx context.Context, key frame.Key) (copies []frame.Copy
 	return copies, lost
 }
 
-// tidy forgets the names and checksums of older settled runs, and all of deleted ones. It also keeps an eye on the disk.
+// tidy forgets the names and checksums of older settled runs, and all of deleted ones. It also keeps an eye on the disk, and on which stores to follow.
 func (b *buffer) tidy(ctx context.Context) {
 	for clock.Sleep(ctx, tidyEvery) {
 		_, free := b.holder.Disk.Usage()
@@ -161,6 +166,7 @@ func (b *buffer) tidy(ctx context.Context) {
 		}
 		b.tell(func(c *custody.Custody) {
 			c.DiskHas(free)
+			b.followContacts(ctx)
 			b.cancel(c.Discard(func(kept frame.Copy) bool { return b.holder.Run(kept.Key.Run).Purged() }))
 		})
 		err := b.holder.Purge()

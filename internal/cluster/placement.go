@@ -48,10 +48,19 @@ func (p *Placement) Homes(site string, key frame.Key) []*Node {
 	return p.from(site, p.Index(key.Stream)+turn)
 }
 
-// Near lists the stores of a site that a stream uses unless several have failed.
-func (p *Placement) Near(site, stream string) []*Node {
-	stores := p.from(site, p.Index(stream))
-	return stores[:min(len(stores), placementWidth+placementSpares)]
+// Near lists the stores of a site that a stream's buffer keeps in touch with. It is a
+// handful, and one more for each of them that is failing.
+func (p *Placement) Near(site, stream string, failing func(*Node) bool) []*Node {
+	stores, working := p.from(site, p.Index(stream)), 0
+	for i, store := range stores {
+		if !failing(store) {
+			working++
+		}
+		if working == placementWidth+placementSpares {
+			return stores[:i+1]
+		}
+	}
+	return stores
 }
 
 func (p *Placement) from(site string, start int) []*Node {

@@ -34,6 +34,7 @@ const (
 // Custody is the state of one buffer.
 type Custody struct {
 	sites     [2]string
+	streams   []string // the buffer's own
 	placement *cluster.Placement
 
 	capacity, used, pinned int64
@@ -94,7 +95,7 @@ type store struct {
 // New makes the custody of an empty buffer.
 func New(config *cluster.Config, self *cluster.Node) *Custody {
 	c := &Custody{
-		sites: config.Sites, placement: config.Placement(),
+		sites: config.Sites, streams: self.Streams, placement: config.Placement(),
 		capacity: int64(self.Capacity), pinShare: config.PinShare,
 		stores: map[*cluster.Node]*store{}, firstSite: map[string]int{},
 	}

@@ -25,8 +25,6 @@ import (
 )
 
 const (
-	// heartbeat is how long a Watch waits for news before it answers that there is none.
-	heartbeat = time.Second
 	// gather is how long news waits for more news. All watchers then hear it together.
 	gather = 20 * time.Millisecond
 
@@ -43,6 +41,9 @@ type Holder struct {
 	Disk *disk.Array
 	// Watched, if it is set before Serve, is shown every Watch.
 	Watched func(wire.Peer, protocol.WatchRequest)
+	// Told, if set before Serve, takes over making the series' records that keepers send durable.
+	// A buffer puts that off, because on a full disk its room for notes is for loss records.
+	Told func([]catalog.SeriesRecord)
 
 	role    cluster.Role
 	log     *slog.Logger
@@ -112,8 +113,9 @@ func (h *Holder) readRecords() {
 // Serve answers keepers' Watch, Note and ReadRun.
 func (h *Holder) Serve(s *wire.Server, gauges func() catalog.Gauges) {
 	protocol.Note.Serve(s, func(_ context.Context, _ wire.Peer, records catalog.Records) (protocol.Done, error) {
-		if h.role == cluster.Buffer { // on a full disk, its room for notes is for loss records
+		if h.Told != nil {
 			h.Remember(catalog.Records{Series: records.Series})
+			h.Told(records.Series)
 			records.Series = nil
 		}
 		return protocol.Done{}, h.Note(records)
@@ -159,7 +161,7 @@ func (h *Holder) await(ctx context.Context, version uint64) {
 	if !behind {
 		select {
 		case <-news:
-		case <-time.After(heartbeat):
+		case <-time.After(catalog.Heartbeat):
 		case <-ctx.Done():
 		}
 	}

@@ -30,7 +30,7 @@ func startBuffer(p *process) {
 		raw := w.byName[name].raw()
 		found = append(found, p.list(raw, p.shelf(raw).Good())...)
 		for _, site := range Sites {
-			for _, store := range w.placement.Near(site, name) {
+			for _, store := range w.placement.Near(site, name, func(*cluster.Node) bool { return false }) {
 				b.followStore(store)
 			}
 		}

@@ -1,0 +1,41 @@
+package custody
+
+import (
+	"maps"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+// Contacts is the stores that the buffer should report to StoreIs from now on. They are those near its
+// own streams, those near any stream that has moved away and left frames here, and those that its frames rely on.
+func (c *Custody) Contacts(now time.Time) map[*cluster.Node]bool {
+	contacts, streams := map[*cluster.Node]bool{}, map[string]bool{}
+	for _, stream := range c.streams {
+		streams[stream] = true
+	}
+	for _, e := range c.frames {
+		streams[e.Key.Stream] = true
+		for _, s := range []*slot{&e.primary[0], &e.primary[1], &e.extra[0], &e.extra[1]} {
+			if s.order != nil {
+				contacts[s.order.To] = true
+			}
+			if s.store != nil {
+				contacts[s.store] = true
+			}
+		}
+	}
+	failing := func(n *cluster.Node) bool {
+		known := c.stores[n]
+		return known != nil && (known.boot == 0 || now.Before(known.avoid))
+	}
+	for stream := range streams {
+		for _, site := range c.sites {
+			for _, store := range c.placement.Near(site, stream, failing) {
+				contacts[store] = true
+			}
+		}
+	}
+	maps.DeleteFunc(c.stores, func(n *cluster.Node, _ *store) bool { return !contacts[n] })
+	return contacts
+}
