@@ -20,4 +20,8 @@ six working stores a site for each stream that it has or has frames of. While a 
 **Why ten seconds.** The buffer should normally win, since only its own orders free its pins. If it is merely waiting for the link, repair asks the same home, and the store fetches the frame once.
 We did not measure other values.
 
+**What went wrong.** The first version also fetched from buffers that were over half full. The simulation **failed** at once: seed 1679 broke promise 6, and `TestFullBuffersOnShortLinks` had 58 late refusals
+where a plain sender has 30. Repair was spending a short link on frames that free no room. A crowded buffer already asks every store, so repair now leaves its frames to it.
+The model's buffers had never reported how full they are, as real ones do, and now report it.
+
 Each case has a test that failed before: four in `internal/repair`, and two on real clusters in `e2e/repair_test.go`.

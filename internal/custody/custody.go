@@ -260,7 +260,10 @@ func (c *Custody) shouldRelease(now time.Time, e *entry) bool {
 	return c.at(e, 0) && c.at(e, 1) || c.crowded() || e.delay(now) > wait
 }
 
-func (c *Custody) crowded() bool { return c.used > (c.capacity-c.short)/2 }
+// Crowded reports whether a buffer is so full that freeing room comes before all else.
+func Crowded(used, capacity int64) bool { return used > capacity/2 }
+
+func (c *Custody) crowded() bool { return Crowded(c.used, c.capacity-c.short) }
 
 func (c *Custody) forget(e *entry, actions *Actions) {
 	c.Unreserve(e.Size)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/custody"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -83,13 +84,17 @@ func otherSiteUnheard(view *catalog.View) bool {
 func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs {
 	var here, there tally
 	// While a buffer has a frame, making its copies is first of all the buffer's job.
-	var buffered frame.Set
+	var buffered, deliverable frame.Set
 	for _, h := range view.Holders(name) {
 		switch {
 		case h.Gone:
 		case h.Role == cluster.Buffer:
 			if h.Up {
 				buffered = buffered.Union(h.Good())
+			}
+			// A crowded buffer is already asking every store, and chooses which frames cross so as to refuse the fewest.
+			if h.Up && !custody.Crowded(h.Gauges.Used, h.Gauges.Capacity) {
+				deliverable = deliverable.Union(h.Good())
 			}
 		case h.Location == view.Site():
 			here.add(h)
@@ -108,7 +113,7 @@ func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs
 	lacking := here.up.Union(there.up).Minus(here.primaryUp).Minus(here.primaryDown).Minus(inHand)
 	return needs{
 		fetch:       lacking.Minus(here.up),
-		undelivered: buffered.Minus(here.up).Minus(here.primaryDown),
+		undelivered: deliverable.Minus(here.up).Minus(here.primaryDown),
 		restore:     lacking.Intersect(here.up),
 		double:      here.up.Minus(there.up).Minus(there.down).Minus(there.pending).Minus(here.upTwice).Minus(inHand).Minus(lacking),
 		drop:        here.spare.Intersect(here.primaryUp).Intersect(there.primaryUp),

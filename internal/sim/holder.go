@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -52,6 +53,10 @@ func (h *holder) watch(c *call, update *catalog.Update) {
 	answer := func() {
 		*update = h.inventory.Since(version)
 		update.Boot, update.Gauges = h.boot, h.gauges
+		if h.Role == cluster.Buffer {
+			update.Gauges.Used, _ = h.buffer.custody.Usage()
+			update.Gauges.Capacity = int64(h.Capacity)
+		}
 		if w := h.world; w.lag > 0 && w.chance(0.25) {
 			w.after(w.about(w.lag*2/3), func() { c.answer(true) })
 		} else {
