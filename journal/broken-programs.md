@@ -27,10 +27,10 @@ Workers that failed were probed with old frames, succeeded, and so confirmed eve
 |---|---|
 | A share of the last commits | Only reasoned about. Failures take three attempts and come last, so one bad stream in 240 would look like total failure at a run's end |
 | A budget of failures that successes refill | Only reasoned about. Every keeper would spend the same budget at once |
-| **Half of the frames around it must have succeeded**, after the first ten | 11 of 600 committed. With one frame in five still working, 12 of 480. On a real cluster, 10 of 80 |
+| **Half of the frames around it must have succeeded**, after the first ten | 11 of 600 committed. With one frame in five still working, 10 of 480. On a real cluster, 10 of 80 |
 
-One bad stream, every third frame, and a burst of 48 were all committed unaided, within 31 s.
+One bad stream, every third frame, and a burst of 48 were all committed unaided, within 11 s.
 
-Holding back is not free. Each keeper tries each frame once for itself, and probes afterwards: 4,672 attempts for 720 frames, against 3,734 when all were committed.
+Holding back is not free. Each keeper tries each frame once for itself, and probes afterwards: 4,679 attempts for 720 frames, against 3,734 when all were committed.
 At first a held frame was retried every second whatever else was waiting. A run that begins with 20 bad frames in 40 then took 150 s on four workers, and failed an
 existing test that allows 120 s. Retrying only when no untried frame waits made it 110 s. Without holding back it takes 90 s.

@@ -87,7 +87,8 @@ func (t *Table) blame(a *attempt) {
 	k := a.task
 	k.avoid(w)
 	// While failures are being held back, there is no point in proving another.
-	if len(p.held) > 0 && t.holdBack(k, a) {
+	if len(p.held) > 0 && !k.letThrough && !t.mayFail(p, k.key.N) {
+		t.hold(k, a)
 		return
 	}
 	// A backup or an adopted attempt may have run beside the others, and so cannot be the third.

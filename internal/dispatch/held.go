@@ -23,6 +23,9 @@ const (
 	neighboursBefore, neighboursAfter = freeFailures, 128
 	minNumbersAfter                   = 4
 
+	// maxPending bounds the proven failures that wait, at one keeper, for their neighbours to be tried.
+	maxPending = 16
+
 	// retryHeldEvery paces the retries that show when the program has been mended.
 	retryHeldEvery = time.Second
 	// reviewsASweep bounds the held frames whose neighbours are counted again in one sweep.
@@ -33,6 +36,7 @@ const (
 type failures struct {
 	accepted   bool             // see Facts.AcceptFailures
 	facts      map[string]Facts // every stream's latest, from the first failure on
+	pending    int              // failures that are proven, and wait for their neighbours
 	committing int              // failures that were let through, and have no result yet
 
 	held        []*series // those with held frames
@@ -88,11 +92,45 @@ func (t *Table) mayFail(p *pass, n uint32) bool {
 	return 2*succeeded >= all
 }
 
-// holdBack holds a frame whose failure is not to be committed, and reports whether it did.
-func (t *Table) holdBack(k *task, failure *attempt) bool {
-	hasOutput := slices.ContainsFunc(k.attempts, func(a *attempt) bool { return a.State == Finished })
-	if k.letThrough || hasOutput || t.mayFail(k.pass, k.key.N) {
-		return false
+// judge lets a proven failure through to its commit, holds its frame, or has it wait.
+//
+// Until the frames after it have been tried, a burst of bad frames looks like a breakdown. Holding a
+// frame gives up its claim and its proof, which every keeper then makes again. So a few may wait with both.
+func (t *Table) judge(k *task) {
+	p := k.pass
+	if k.letThrough {
+		return
+	}
+	if k.pendingSince.IsZero() {
+		k.pendingSince = t.now
+		p.pending++
+	}
+	if t.mayFail(p, k.key.N) {
+		k.letThrough = true
+		p.pending--
+		p.committing++
+		return
+	}
+	nothingToWaitFor := len(p.backlog) == 0 && t.quiet(p)
+	if len(p.held) > 0 || p.pending > maxPending || nothingToWaitFor || t.since(k.pendingSince) > t.config.Deadline/2 {
+		t.hold(k, k.verdict)
+	}
+}
+
+// dropVerdict forgets a task's failure, however far it had got.
+func (k *task) dropVerdict() {
+	if k.letThrough {
+		k.pass.committing--
+	} else if !k.pendingSince.IsZero() {
+		k.pass.pending--
+	}
+	k.verdict, k.pendingSince, k.letThrough = nil, time.Time{}, false
+}
+
+// hold closes the task of a frame that has failed, unless it has an output after all.
+func (t *Table) hold(k *task, failure *attempt) {
+	if slices.ContainsFunc(k.attempts, func(a *attempt) bool { return a.State == Finished }) {
+		return
 	}
 	p, s := k.pass, k.series
 	t.giveBack(k)
@@ -102,7 +140,6 @@ func (t *Table) holdBack(k *task, failure *attempt) bool {
 	}
 	p.lastFailure = failure.Error
 	t.setHeld(p, s, s.held.With(k.key.N))
-	return true
 }
 
 func (t *Table) setHeld(p *pass, s *series, held frame.Set) {
@@ -152,5 +189,10 @@ func (t *Table) failsOnMost(p *pass) bool {
 	for _, s := range p.held {
 		held += s.held.Len()
 	}
-	return held >= freeFailures || held > 0 && t.since(p.moved) > max(stallAfter, overdueFactor*p.took.longest())
+	return held >= freeFailures || held > 0 && t.quiet(p)
+}
+
+// quiet reports whether a pass has gone without a result for longer than its frames take.
+func (t *Table) quiet(p *pass) bool {
+	return t.since(p.moved) > max(stallAfter, overdueFactor*p.took.longest())
 }

@@ -289,3 +289,21 @@ func TestFailuresOfAMinorityOfFramesNeedNobody(t *testing.T) {
 		})
 	}
 }
+
+// Until the frames after it have been tried, a burst looks like a breakdown.
+func TestABurstOfBadFramesCostsABusyFarmNoExtraAttempts(t *testing.T) {
+	w := newWorld(t, 8, 3, 0)
+	for i := range 6 {
+		w.hire(w.keepers[i], 2)
+	}
+	w.program = logNormal(time.Second, 0.3)
+	var poison []frame.Key
+	for i := range 20 {
+		poison = append(poison, prompt(w.streams[i%8], uint32(5+i/8)))
+	}
+	w.poison(poison...)
+	w.detect(60)
+	w.settle(time.Minute, poison...)
+	w.expectWaste(160) // it is 158 if no failure is ever held back
+	w.expectRunWithin(1, 30*time.Second)
+}

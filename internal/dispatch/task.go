@@ -33,13 +33,14 @@ type task struct {
 	needySince time.Time // since when it has been claimed and without a worker
 	starved    time.Time // since when it has wanted one, claimed or not; see evict.go
 
-	attempts    []*attempt // those that may yet give a result
-	tried       []*worker  // those that failed on it or returned it
-	offered     bool       // other keepers have had a turn since the last of those
-	strikes     []*strike
-	confirmedAt time.Time // when the last of them was
-	verdict     *attempt  // the failure being committed
-	letThrough  bool      // and it was not held back
+	attempts     []*attempt // those that may yet give a result
+	tried        []*worker  // those that failed on it or returned it
+	offered      bool       // other keepers have had a turn since the last of those
+	strikes      []*strike
+	confirmedAt  time.Time // when the last of them was
+	verdict      *attempt  // the failure that is proven
+	pendingSince time.Time // since when it has been before judge
+	letThrough   bool      // judge has let it be committed
 	suspicion
 
 	waiting, closed bool
@@ -119,13 +120,6 @@ func (t *Table) dropOtherBuilds(k *task) {
 	}
 }
 
-func (k *task) dropVerdict() {
-	if k.letThrough {
-		k.pass.committing--
-	}
-	k.verdict, k.letThrough = nil, false
-}
-
 // close forgets a task, and stops whatever is still being done for it.
 func (t *Table) close(k *task) {
 	for _, a := range slices.Clone(k.attempts) {
@@ -157,7 +151,10 @@ func (t *Table) tend(p *pass, slots *budget) {
 // serve reports whether the task can now be left alone until something happens to it.
 func (t *Table) serve(k *task, slots *budget) (settled bool) {
 	awaiting := t.examine(k)
-	if k.verdict != nil && t.holdBack(k, k.verdict) {
+	if k.verdict != nil {
+		t.judge(k)
+	}
+	if k.closed {
 		return true
 	}
 	committing := t.commit(k) || awaiting
@@ -254,11 +251,9 @@ func (t *Table) giveBack(k *task) {
 // commit asks for the commits that are due, and reports whether any is still to be decided.
 func (t *Table) commit(k *task) (pending bool) {
 	if k.verdict != nil {
-		if !k.letThrough {
-			k.letThrough = true
-			k.pass.committing++
+		if k.letThrough {
+			t.askCommit(k.verdict)
 		}
-		t.askCommit(k.verdict)
 		pending = true
 	}
 	for _, a := range k.attempts {

@@ -124,7 +124,7 @@ func (t *Table) whyWaiting(key frame.Key, k *task) string {
 		return "this site has no readable copy, or the pass does not cover it"
 	case p != nil && p.stalled != "":
 		return "the pass is stalled: " + p.stalled
-	case t.series[key.Series()] != nil && t.series[key.Series()].held.Has(key.N):
+	case k != nil && k.verdict != nil && !k.letThrough, t.series[key.Series()] != nil && t.series[key.Series()].held.Has(key.N):
 		return "it has failed, which is held back until most of the frames around it have succeeded"
 	case k != nil && k.suspect():
 		return "workers have died while on it, and it is held back to see whether they also die without it"

@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -179,5 +178,5 @@ func (a archive) Copies(ctx context.Context, name frame.Series, except frame.Set
 // Prompt is a run's prompt pass, by the run's record.
 func (a archive) Prompt(run uint64) results.Pass {
 	record := a.runRecord(run)
-	return results.Pass{Run: run, Name: frame.Prompt, Program: cmp.Or(record.Program, frame.Prompt), Parameters: record.Parameters}
+	return promptOf(run, record)
 }
