@@ -66,6 +66,7 @@ func TestPrometheusFindsEveryMetricAndSeesAnOutage(t *testing.T) {
 	shape.Sites = [2]local.SiteShape{{Stores: 2, Keepers: 1, Workers: 1, Slots: 2}, {Stores: 1, Keepers: 1}}
 	u := newUser(t, shape)
 	p := u.startPrometheus()
+	u.expect(0, "run start 1")
 	u.send(1, "s000", 0, 3)
 
 	// A selector with its labels, so that a misspelt label or value fails too.

@@ -287,6 +287,7 @@ func TestDoingWithoutKeepers(t *testing.T) {
 	s.awaitAtBothSites(200, "s000", 3, other)
 
 	s.start(slices.Concat(ledger, keepers)...)
+	s.expect(0, "run start 200")
 	s.expect(0, "run end 200 --frames 20")
 	s.eventually(exitUnfinished, "verify 200", "runs/200/streams/s000/frames/3: different bytes were sent under this name", "40 frames and 40 outputs")
 	for _, site := range s.Config.Sites {

@@ -127,6 +127,9 @@ func TestUp(t *testing.T) {
 		t.Fatal(err)
 	}
 	u := startUp(t, home, "sh", "shout.sh")
+	if err := u.request("PUT", u.Sites["ridgeway"][0]+"/v1/runs/1", `{"period": "1s"}`, 201, ""); err != nil {
+		t.Fatal(err)
+	}
 	u.send(0)
 	u.awaitOutput(0)
 
