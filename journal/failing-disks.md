@@ -32,6 +32,9 @@ And the sites can take the frame, so refusing it breaks the sixth promise. Relay
 The frame whose write discovers the failure has been partly read. So the buffer keeps the first 2 MiB of each upload aside. In `scenarios/dead-disks.yaml`, with two buffers' disks dead for 15 s and all four hung for 20 s,
 no frame was refused, and 1,794 of 1,800 were saved. The other six were sent while the drill was restarting their buffers. The worst added wait was 9.9 s.
 
+## bad-disks.yaml
+The first play failed on one read, which the drill's own observer had cancelled as it ended. With the observer mended it passed: 3,000 of 3,000 frames saved, and a worst added wait of 8.0 s.
+
 ## Cost
 Each call that may touch a disk now runs in its own goroutine, so that it can be abandoned. `butterfly bench`, alternating, on a machine too busy for its rates to mean anything:
 
