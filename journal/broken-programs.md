@@ -34,3 +34,15 @@ One bad stream, every third frame, and a burst of 48 were all committed unaided,
 Holding back is not free. Each keeper tries each frame once for itself, and probes afterwards: 4,679 attempts for 720 frames, against 3,734 when all were committed.
 At first a held frame was retried every second whatever else was waiting. A run that begins with 20 bad frames in 40 then took 150 s on four workers, and failed an
 existing test that allows 120 s. Retrying only when no untried frame waits made it 110 s. Without holding back it takes 90 s.
+
+Then a drill with a burst of 20 bad frames failed promise 4: 8 frames a second of 1 s each on 10 slots, a black hole, a restart of both sites, and a deadline of 30 s. The frames after the burst had not been tried yet, so the burst
+was held and every keeper proved it again. Now up to 16 proven failures wait at a keeper, with their claims, for their neighbours to be tried.
+
+| | Simulated: extra attempts, worst wait | The drill: attempts for 720 frames, worst added wait |
+|---|---|---|
+| Held at once | 190, 23.8 s | 1,064, 48 s |
+| Waiting first | 158, 16.4 s | 956, 38 s |
+| Never held | 158, 16.4 s | 916, 38 s |
+
+That drill still fails, and so it does with nothing ever held: its farm is 84% busy before any fault, and the machine was shared and heavily loaded. Each row is one play.
+The remaining cost is the proof itself, at least three attempts and three probes for each bad frame.
