@@ -112,7 +112,7 @@ func (l *Lab) writeClusterFile() error {
 	fmt.Fprintf(&b, "programs:\n  prompt: {command: [%q, program], resident: true}\n  once: {command: [%[1]q, once]}\n", self)
 	fmt.Fprintf(&b, "  shared: {command: [%q, program], shared: true}\nnodes:\n", self)
 	for i, n := range l.nodes {
-		fmt.Fprintf(&b, "  - {name: %s, location: %s, role: %s, addr: %q, dir: %s", n.Name, n.Location, n.Role, n.Addr, n.volume.dir())
+		fmt.Fprintf(&b, "  - {name: %s, location: %s, role: %s, addr: %q, dir: %s, machine: %[1]s", n.Name, n.Location, n.Role, n.Addr, n.volume.dir())
 		switch host := subnet(n.Location) + ".2"; n.Role {
 		case "buffer":
 			fmt.Fprintf(&b, ", capacity: %dMB, streams: [s00%d, s00%d, s00%d]", Capacity/1_000_000, i, i+2, i+4)
