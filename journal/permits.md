@@ -23,6 +23,9 @@ can send a worker to it. Issuing and checking a permit take 4.2 µs together (`B
 A worker asks for a new permit only when it is about to use one that is over 30 s old, or a store has answered 401. So 10 s of work never renews, and an hour of work renews once. The price
 is that such long work waits for a keeper before it can store its output. It would have needed one for the commit anyway. A permit lists its inputs as sets of frames, so a task with many inputs fits.
 
+**Cost.** One play each of steady.yaml, on a busy machine, before permits, the sandbox and yielding reads, and after (with other changes of the same day): added wait p50 1.09 and 1.10 s, p99 1.72 and 1.76 s,
+worst 2.16 and 1.99 s, and 291 and 293 CPU seconds a GB. The bench's CPU over its floor's was 1.16 and 1.19 before, and 1.07 and 1.24 after, the last at a load average above 400. That shows no difference beyond the noise.
+
 ## Slots
 
 `slots` had meant one process's share, and batch jobs share a name, so the total needed a key of its own: `max_slots`. It defaults to `slots`, because a default of no limit would

@@ -31,3 +31,4 @@ that was busy with other work, which is why the last row is as slow as it is. "B
 The readers lost little, because half of what the disk had read for them was the check.
 
 **Not done.** The cap in this measurement was on reads alone, so it says nothing of how live writes fare on a spinning disk. The share is of each disk's time, and nothing limits readers on the store's network interface.
+A disk serves one background piece at a time even when nothing is urgent. That may cost readers throughput on a fast disk or a starved processor, and was not measured.
