@@ -169,6 +169,31 @@ func (a *Array) changeEach(copies []frame.Copy, change func(*Disk, ...frame.Copy
 	})
 }
 
+// DropTwins deletes a copy from the other disks, now that it has been read whole from this one. Only a disk
+// with a stronger mark, or with the same mark and an earlier place in the array, may so replace another's copy.
+func (a *Array) DropTwins(sound *Volume, c frame.Copy) error {
+	place := slices.Index(a.volumes, sound)
+	for i, v := range a.volumes {
+		if v == sound {
+			continue
+		}
+		copies, err := v.Select(c.Key.Series(), frame.SetOf(c.Key.N))
+		if err != nil {
+			return err
+		}
+		for _, twin := range copies {
+			weaker := cmp.Or(cmp.Compare(twin.Mark, c.Mark), cmp.Compare(i, place)) > 0
+			if twin.Sum != c.Sum || twin.Mark == frame.Pending || !weaker {
+				continue
+			}
+			if err := v.change(func(d *Disk) error { return d.Delete(twin) }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // DeleteRun is Disk.DeleteRun, on every disk in service.
 func (a *Array) DeleteRun(run uint64) error {
 	return a.onEach(func(v *Volume) error {

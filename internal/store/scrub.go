@@ -66,7 +66,7 @@ func (s *store) scrubRound(ctx context.Context, v *disk.Volume, place frame.Key)
 				return err
 			}
 			for _, c := range copies {
-				_ = s.verify(v.Read, c) // logged there
+				s.scrubCopy(v, c)
 				done += c.Size
 				s.metrics.scrubProgress.WithLabelValues(v.Dir).Set(float64(done) / float64(max(total, done, 1)))
 				due := began.Add(time.Duration(float64(s.Config.ScrubPeriod/2) * float64(done) / float64(max(total, done, 1))))
@@ -81,6 +81,17 @@ func (s *store) scrubRound(ctx context.Context, v *disk.Volume, place frame.Key)
 		}
 	}
 	return nil
+}
+
+// scrubCopy rereads a copy. If it is sound, the store needs no second one on another
+// disk, as it has after a disk was away and its copies were replaced meanwhile.
+func (s *store) scrubCopy(v *disk.Volume, c frame.Copy) {
+	if s.verify(v.Read, c) != nil {
+		return // logged there
+	}
+	if err := s.holder.Disk.DropTwins(v, c); err != nil {
+		s.Log.Warn("cannot delete a second copy on another disk", "key", c.Key.String(), "error", err)
+	}
 }
 
 func (s *store) notePlace(v *disk.Volume, key frame.Key) {
