@@ -3,13 +3,15 @@ package buffer
 import (
 	"context"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // Large uploads take turns. If many share the disk they all end late, and
 // together; none fits in memory, and each is read back for both sites, which
 // slows the disk again. A few at a time keep it just as busy.
 const (
-	largeUpload = 16 << 20
+	largeUpload = 16 * frame.MiB
 	maxTurns    = 3
 
 	// turnWait bounds what slow or stalled senders can cost the others.

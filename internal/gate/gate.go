@@ -61,7 +61,7 @@ const (
 	// A piece is a small share of the window. At most it is about what one connection
 	// can have on its way with Linux's default socket buffers.
 	piecesInWindow     = 8
-	minPiece, maxPiece = 64 << 10, 4 << 20
+	minPiece, maxPiece = 64 * frame.KiB, 4 * frame.MiB
 	maxWeightInPieces  = 3
 
 	// For overdueFor after first copies have fallen behind, the stretch is for them

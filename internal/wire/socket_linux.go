@@ -18,6 +18,9 @@ func bytesMoved(conn net.Conn) (n uint64) {
 	if layer, ok := conn.(interface{ NetConn() net.Conn }); ok {
 		return bytesMoved(layer.NetConn())
 	}
+	if simulated, ok := conn.(interface{ BytesMoved() uint64 }); ok {
+		return simulated.BytesMoved()
+	}
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
 		return 0

@@ -26,7 +26,7 @@ import (
 const (
 	putPatience = 300 * time.Millisecond
 	maxPutTook  = time.Second
-	putRate     = 20e6 // bytes a second
+	putRate     = 19531 * frame.KiB // 20 MB, in bytes a second
 )
 
 // A worker with hundreds of slots may be given all their frames at once, and would open a
