@@ -15,11 +15,12 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/lab/memfs"
 )
 
-// A drive is a memFS that can fail, hang and be slow. Its tests run on synctest's clock.
+// A drive is a memfs.FS that can fail, hang and be slow. Its tests run on synctest's clock.
 type drive struct {
-	*memFS
+	*memfs.FS
 	broken atomic.Bool
 	hung   atomic.Bool
 	delay  atomic.Int64 // of each sync
@@ -27,9 +28,9 @@ type drive struct {
 }
 
 func newDrive() *drive {
-	d := &drive{memFS: newMemFS()}
+	d := &drive{FS: memfs.New()}
 	d.free.Store(1 << 40)
-	d.before = func(step, _ string) error {
+	d.Before = func(step, _ string) error {
 		for d.hung.Load() {
 			time.Sleep(time.Millisecond)
 		}
@@ -216,7 +217,7 @@ func TestSlowDiskStaysInService(t *testing.T) {
 func TestFullDiskStaysInServiceAndIsPassedOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMachine(t, "a", "b")
-		m.drives["a"].setFull(true)
+		m.drives["a"].SetFull(true)
 		m.drives["a"].free.Store(0)
 		time.Sleep(5 * time.Second)
 		m.fill(0, 20, frame.Primary)
@@ -253,11 +254,11 @@ func TestDisksFillUpTogether(t *testing.T) {
 // The sender was told that it was refused, so it must not be recovered.
 func TestRecordThatAFullLogRefusedStaysRefused(t *testing.T) {
 	for _, size := range []int64{100, blockSize + 1} {
-		fs := newMemFS()
+		fs := memfs.New()
 		d := openMem(t, fs, defaultLimits, Options{})
 		m := play(t, d, newModel(), put(newCopy(raw.At(0), 0, size, frame.Pinned)))
 		d.log.allocated = d.log.end + reserve
-		fs.before = func(step, _ string) error {
+		fs.Before = func(step, _ string) error {
 			if step == "allocate" {
 				return ErrFull
 			}
@@ -266,7 +267,7 @@ func TestRecordThatAFullLogRefusedStaysRefused(t *testing.T) {
 		if _, err := write(d, newCopy(raw.At(1), 2, size, frame.Pinned)); !errors.Is(err, ErrFull) {
 			t.Fatalf("%d bytes: got %v", size, err)
 		}
-		expect(t, openMem(t, fs.kill(), defaultLimits, Options{}), m)
+		expect(t, openMem(t, fs.Kill(), defaultLimits, Options{}), m)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/lab/memfs"
 )
 
 // story takes every kind of step: both lanes, a file of its own, checkpoints, punches and removals.
@@ -33,28 +34,28 @@ func story() []action {
 }
 
 // survives checks every way in which a filesystem may come back from this moment.
-func survives(t *testing.T, fs *memFS, random *rand.Rand, before, after model) error {
+func survives(t *testing.T, fs *memfs.FS, random *rand.Rand, before, after model) error {
 	t.Helper()
 	for _, chance := range []float64{0, 0.5} {
-		d := openMem(t, fs.powerCut(chance, random), eager, Options{})
+		d := openMem(t, fs.PowerCut(chance, random), eager, Options{})
 		d.reclaim()
 		if err := between(d, before, after); err != nil {
 			return fmt.Errorf("after a power cut that kept %v of unsynced writes: %w", chance, err)
 		}
 	}
 	// What the next process shows after a kill must itself be durable.
-	fs = fs.kill()
+	fs = fs.Kill()
 	d := openMem(t, fs, eager, Options{})
 	d.reclaim()
 	shown, err := observe(d)
 	if err = errors.Join(err, between(d, before, after)); err != nil {
 		return fmt.Errorf("after a kill: %w", err)
 	}
-	if err := between(openMem(t, fs.powerCut(0, random), eager, Options{}), shown, shown); err != nil {
+	if err := between(openMem(t, fs.PowerCut(0, random), eager, Options{}), shown, shown); err != nil {
 		return fmt.Errorf("after a kill, a start and a power cut: %w", err)
 	}
 	next := play(t, d, shown, note("next", []byte{1}))
-	if err := between(openMem(t, fs.powerCut(0, random), eager, Options{}), next, next); err != nil {
+	if err := between(openMem(t, fs.PowerCut(0, random), eager, Options{}), next, next); err != nil {
 		return fmt.Errorf("after a kill, a start, a change and a power cut: %w", err)
 	}
 	return nil
@@ -62,14 +63,14 @@ func survives(t *testing.T, fs *memFS, random *rand.Rand, before, after model) e
 
 func TestCrashAtEveryStep(t *testing.T) {
 	t.Parallel()
-	fs, random := newMemFS(), rand.New(rand.NewPCG(1, 2))
+	fs, random := memfs.New(), rand.New(rand.NewPCG(1, 2))
 	var mu sync.Mutex
-	var moments []*memFS
+	var moments []*memfs.FS
 	steps := map[string]int{}
-	fs.before = func(step, _ string) error {
+	fs.Before = func(step, _ string) error {
 		mu.Lock()
 		defer mu.Unlock()
-		moments = append(moments, fs.kill())
+		moments = append(moments, fs.Kill())
 		steps[step]++
 		return nil
 	}
@@ -98,10 +99,10 @@ func TestErrorAtEveryStep(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(3, 4))
 	for doomed := int64(1); ; doomed++ {
-		fs := newMemFS()
+		fs := memfs.New()
 		d, m := openMem(t, fs, eager, Options{}), newModel()
 		var steps atomic.Int64
-		fs.before = func(string, string) error {
+		fs.Before = func(string, string) error {
 			if steps.Add(1) == doomed {
 				return syscall.EIO
 			}
@@ -116,12 +117,12 @@ func TestErrorAtEveryStep(t *testing.T) {
 				}
 			}
 			if m = next; earlier < doomed && doomed <= steps.Load() {
-				if err := between(openMem(t, fs.powerCut(0, random), eager, Options{}), m, m); err != nil {
+				if err := between(openMem(t, fs.PowerCut(0, random), eager, Options{}), m, m); err != nil {
 					t.Fatalf("%s succeeded after a fault at step %d: %v", a.name, doomed, err)
 				}
 			}
 		}
-		expect(t, openMem(t, fs.powerCut(0, random), eager, Options{}), m)
+		expect(t, openMem(t, fs.PowerCut(0, random), eager, Options{}), m)
 		if steps.Load() < doomed {
 			return
 		}
@@ -129,9 +130,9 @@ func TestErrorAtEveryStep(t *testing.T) {
 }
 
 func TestRecordIsKeptWhileTheLogMayNameIt(t *testing.T) {
-	fs := newMemFS()
+	fs := memfs.New()
 	d, a := openMem(t, fs, defaultLimits, Options{}), put(newCopy(raw.At(0), 0, chunkSize+1, frame.Primary))
-	fs.before = func(step, name string) error {
+	fs.Before = func(step, name string) error {
 		if step == "sync" && name == newLogName { // the name that the log was created under
 			return syscall.EIO
 		}
@@ -141,21 +142,21 @@ func TestRecordIsKeptWhileTheLogMayNameIt(t *testing.T) {
 		t.Fatal("a commit succeeded without its sync")
 	}
 	d.reclaim()
-	expect(t, openMem(t, fs.kill(), defaultLimits, Options{}), newModel().after(a))
+	expect(t, openMem(t, fs.Kill(), defaultLimits, Options{}), newModel().after(a))
 
-	fs.before = nil
-	if play(t, d, newModel(), note("a", []byte{1}), reclaim); fs.taken() > 0 {
-		t.Errorf("%d bytes are left after the failed batch was overwritten", fs.taken())
+	fs.Before = nil
+	if play(t, d, newModel(), note("a", []byte{1}), reclaim); fs.Taken(dataDir) > 0 {
+		t.Errorf("%d bytes are left after the failed batch was overwritten", fs.Taken(dataDir))
 	}
 }
 
 // Here writers share segments and syncs, of which some fail.
 func TestPowerCutUnderLoadKeepsWhatWasAcknowledged(t *testing.T) {
 	t.Parallel()
-	fs := newMemFS()
+	fs := memfs.New()
 	d := openMem(t, fs, limits{logBytes: 16 << 10, loadedPages: 64}, Options{})
 	var steps atomic.Int64
-	fs.before = func(string, string) error {
+	fs.Before = func(string, string) error {
 		if steps.Add(1)%37 == 0 {
 			return syscall.EIO
 		}
@@ -163,7 +164,7 @@ func TestPowerCutUnderLoadKeepsWhatWasAcknowledged(t *testing.T) {
 	}
 	var mu sync.Mutex
 	var kept []frame.Copy
-	cuts := map[*memFS]int{}
+	cuts := map[*memfs.FS]int{}
 	var writers sync.WaitGroup
 	for w := range uint32(32) {
 		writers.Go(func() {
@@ -179,7 +180,7 @@ func TestPowerCutUnderLoadKeepsWhatWasAcknowledged(t *testing.T) {
 				}
 				mu.Lock()
 				if kept = append(kept, c); len(kept)%40 == 0 {
-					cuts[fs.powerCut(0.3, rand.New(rand.NewPCG(uint64(i), 0)))] = len(kept)
+					cuts[fs.PowerCut(0.3, rand.New(rand.NewPCG(uint64(i), 0)))] = len(kept)
 				}
 				mu.Unlock()
 			}
@@ -202,12 +203,12 @@ func TestPowerCutUnderLoadKeepsWhatWasAcknowledged(t *testing.T) {
 
 func TestFullDisk(t *testing.T) {
 	t.Parallel()
-	fs := newMemFS()
+	fs := memfs.New()
 	d := openMem(t, fs, eager, Options{})
 	old, extra := newCopy(raw.At(0), 0, 500, frame.Pinned), newCopy(later.At(0), 0, 500, frame.Extra)
 	m := play(t, d, newModel(), put(old), put(extra))
 
-	fs.setFull(true)
+	fs.SetFull(true)
 	var refused []action
 	for n, size := range []int64{0, 100, blockSize, 2 * chunkSize} {
 		refused = append(refused, put(newCopy(raw.At(uint32(n+1)), 0, size, frame.Pinned)))
@@ -215,7 +216,7 @@ func TestFullDisk(t *testing.T) {
 			t.Fatalf("%d bytes: got %v, want ErrFull", size, err)
 		}
 	}
-	fs = fs.powerCut(0, rand.New(rand.NewPCG(0, 0)))
+	fs = fs.PowerCut(0, rand.New(rand.NewPCG(0, 0)))
 	d = openMem(t, fs, eager, Options{})
 
 	// Notes go on until they reach the room that is kept for deletions.
@@ -233,18 +234,18 @@ func TestFullDisk(t *testing.T) {
 	m = play(t, d, m, mark(marked(old, frame.Released)), remove(extra), reclaim)
 	expect(t, d, m)
 
-	fs.setFull(false)
+	fs.SetFull(false)
 	m = play(t, d, m, append(refused, note("lost", nil))...)
 	must(t, survives(t, fs, rand.New(rand.NewPCG(0, 0)), m, m))
 }
 
 func TestFirstOpenOnFullDisk(t *testing.T) {
-	fs := newMemFS()
-	fs.setFull(true)
+	fs := memfs.New()
+	fs.SetFull(true)
 	d, a := openMem(t, fs, eager, Options{}), note("a", []byte{1})
 	if err := a.disk(d); !errors.Is(err, ErrFull) {
 		t.Fatalf("got %v, want ErrFull", err)
 	}
-	fs.setFull(false)
+	fs.SetFull(false)
 	expect(t, d, play(t, d, newModel(), a))
 }

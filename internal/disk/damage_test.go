@@ -10,12 +10,13 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/lab/memfs"
 )
 
 // stocked gives a disk with stored pages, loaded pages and notes.
-func stocked(t *testing.T, sizes ...int64) (*memFS, *Disk, model) {
+func stocked(t *testing.T, sizes ...int64) (*memfs.FS, *Disk, model) {
 	t.Helper()
-	fs, m := newMemFS(), newModel()
+	fs, m := memfs.New(), newModel()
 	d := openMem(t, fs, defaultLimits, Options{})
 	for _, s := range []frame.Series{raw, later} {
 		must(t, d.checkpoint())
@@ -34,7 +35,7 @@ func recordOf(t *testing.T, d *Disk, key frame.Key) (frame.Copy, extent) {
 	return entries[0].copy(key.Series()), entries[0].At
 }
 
-func filesIn(fs *memFS, dir string) []string {
+func filesIn(fs *memfs.FS, dir string) []string {
 	names, _ := fs.List(dir)
 	for i := range names {
 		names[i] = path.Join(dir, names[i])
@@ -47,13 +48,13 @@ func TestBitFlipAnywhere(t *testing.T) {
 	t.Parallel()
 	fs, d, m := stocked(t, 0, 20, 30)
 	for _, name := range append(filesIn(fs, dataDir), logName) {
-		size := fs.names[name].size
+		size := int64(len(fs.Bytes(name)))
 		if name == logName {
 			size = d.log.end + 2*headerSize
 		}
 		for offset := int64(0); offset < size; offset += 3 {
-			damaged, want := fs.kill(), m.after(reclaim)
-			damaged.flip(name, offset)
+			damaged, want := fs.Kill(), m.after(reclaim)
+			damaged.Flip(name, offset)
 			reopened := openMem(t, damaged, defaultLimits, Options{})
 			for id, c := range m.copies {
 				if _, at := recordOf(t, d, c.Key); dataName(at.File) == name && at.Offset <= offset && offset < at.Offset+c.Size {
@@ -75,13 +76,13 @@ func TestCorruptCopyIsNeverServedAndIsSetAside(t *testing.T) {
 	for _, size := range []int64{1, blockSize, 2*chunkSize + 7} {
 		fs, d, m := stocked(t, size)
 		c, at := recordOf(t, d, raw.At(0))
-		fs.flip(dataName(at.File), at.Offset+size-1)
+		fs.Flip(dataName(at.File), at.Offset+size-1)
 		if data, err := read(d, c); !errors.Is(err, ErrCorrupt) || !bytes.HasPrefix(content(c), data) {
 			t.Fatalf("%d bytes: read %d, and got %v", size, len(data), err)
 		}
 		m = play(t, d, m.after(remove(c)), reclaim)
 		expect(t, d, m)
-		if aside := filesIn(fs, damagedDir); len(aside) != 1 || fs.names[aside[0]].size < size {
+		if aside := filesIn(fs, damagedDir); len(aside) != 1 || int64(len(fs.Bytes(aside[0]))) < size {
 			t.Errorf("%d bytes: set aside %v", size, aside)
 		}
 		expect(t, d, play(t, d, m, put(c), reclaim))
@@ -91,32 +92,32 @@ func TestCorruptCopyIsNeverServedAndIsSetAside(t *testing.T) {
 func TestDamagedTrailerCostsNothing(t *testing.T) {
 	fs, d, m := stocked(t, chunkSize+1)
 	c, at := recordOf(t, d, raw.At(0))
-	fs.flip(dataName(at.File), at.Offset+c.Size+40)
+	fs.Flip(dataName(at.File), at.Offset+c.Size+40)
 	expect(t, d, m)
 }
 
-func ruinPage(fs *memFS, d *Disk) {
+func ruinPage(fs *memfs.FS, d *Disk) {
 	at := d.index.stored[raw][0]
-	fs.flip(dataName(at.File), at.Offset+9)
-	fs.flip(dataName(at.File), at.Offset+headerSize+9)
+	fs.Flip(dataName(at.File), at.Offset+9)
+	fs.Flip(dataName(at.File), at.Offset+headerSize+9)
 }
 
 func TestIndexIsRebuiltFromData(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		ruin      func(*memFS, *Disk)
+		ruin      func(*memfs.FS, *Disk)
 		notesGone []frame.Series
 	}{
-		"log removed":   {func(fs *memFS, _ *Disk) { delete(fs.names, logName) }, []frame.Series{raw, later}},
-		"pages removed": {func(fs *memFS, d *Disk) { delete(fs.names, dataName(d.index.stored[raw][0].File)) }, nil},
-		"snapshot ruined": {func(fs *memFS, _ *Disk) {
-			fs.flip(logName, 9)
-			fs.flip(logName, headerSize+9)
+		"log removed":   {func(fs *memfs.FS, _ *Disk) { delete(fs.Names, logName) }, []frame.Series{raw, later}},
+		"pages removed": {func(fs *memfs.FS, d *Disk) { delete(fs.Names, dataName(d.index.stored[raw][0].File)) }, nil},
+		"snapshot ruined": {func(fs *memfs.FS, _ *Disk) {
+			fs.Flip(logName, 9)
+			fs.Flip(logName, headerSize+9)
 		}, []frame.Series{raw}},
-		"batch ruined": {func(fs *memFS, d *Disk) {
+		"batch ruined": {func(fs *memfs.FS, d *Disk) {
 			first := d.log.due - d.limits.logBytes
-			fs.flip(logName, first+9)
-			fs.flip(logName, first+headerSize+9)
+			fs.Flip(logName, first+9)
+			fs.Flip(logName, first+headerSize+9)
 		}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -126,11 +127,11 @@ func TestIndexIsRebuiltFromData(t *testing.T) {
 			for _, s := range c.notesGone {
 				delete(m.notes, s.String())
 			}
-			fs = fs.kill()
-			var moments []*memFS
-			fs.before = func(string, string) error { moments = append(moments, fs.kill()); return nil }
+			fs = fs.Kill()
+			var moments []*memfs.FS
+			fs.Before = func(string, string) error { moments = append(moments, fs.Kill()); return nil }
 			openMem(t, fs, defaultLimits, Options{}).reclaim()
-			for _, moment := range append(moments, fs.kill()) { // a kill does not end the rebuild
+			for _, moment := range append(moments, fs.Kill()) { // a kill does not end the rebuild
 				d = openMem(t, moment, defaultLimits, Options{})
 				d.reclaim()
 				expect(t, d, m)
@@ -141,9 +142,9 @@ func TestIndexIsRebuiltFromData(t *testing.T) {
 
 func TestRebuildFindsLongFilesAndPinsToBeSafe(t *testing.T) {
 	t.Parallel()
-	fs, c := newMemFS(), newCopy(raw.At(0), 0, maxSegment+1, frame.Unpinned)
+	fs, c := memfs.New(), newCopy(raw.At(0), 0, maxSegment+1, frame.Unpinned)
 	play(t, openMem(t, fs, eager, Options{}), newModel(), put(c))
-	delete(fs.names, logName)
+	delete(fs.Names, logName)
 	expect(t, openMem(t, fs, eager, Options{}), newModel().after(put(marked(c, frame.Pinned))))
 }
 
@@ -164,19 +165,19 @@ func TestPageLostWhileRunning(t *testing.T) {
 // `cp -a` takes each file at another moment. Whatever such a disk claims, it must have.
 func TestDirectoryCopiedWhileInUse(t *testing.T) {
 	t.Parallel()
-	fs, m := newMemFS(), newModel()
+	fs, m := memfs.New(), newModel()
 	d := openMem(t, fs, eager, Options{})
-	var moments []*memFS
+	var moments []*memfs.FS
 	for n := range uint32(30) {
 		m = play(t, d, m, put(newCopy(raw.At(n*20), n, []int64{100, 3000, blockSize}[n%3], frame.Primary)), reclaim)
-		moments = append(moments, fs.kill())
+		moments = append(moments, fs.Kill())
 	}
 	random := rand.New(rand.NewPCG(5, 6))
 	for range 60 {
-		mixed, began := newMemFS(), random.IntN(len(moments)-8)
-		for _, name := range slices.Sorted(maps.Keys(moments[began].names)) {
-			if n := moments[began+random.IntN(8)].kill().names[name]; n != nil {
-				mixed.names[name] = n
+		mixed, began := memfs.New(), random.IntN(len(moments)-8)
+		for _, name := range slices.Sorted(maps.Keys(moments[began].Names)) {
+			if n := moments[began+random.IntN(8)].Kill().Names[name]; n != nil {
+				mixed.Names[name] = n
 			}
 		}
 		d := openMem(t, mixed, eager, Options{})
@@ -201,7 +202,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 func TestCopiesSetAsideGoWithTheirRun(t *testing.T) {
 	fs, d, _ := stocked(t, 20, 30)
 	c, at := recordOf(t, d, raw.At(0))
-	fs.flip(dataName(at.File), at.Offset)
+	fs.Flip(dataName(at.File), at.Offset)
 	if _, err := read(d, c); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("reading gave %v", err)
 	}

@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/disk/vfs"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -34,7 +35,7 @@ var (
 	// ErrCorrupt means that the copy was here, and its bytes cannot be trusted.
 	ErrCorrupt = errors.New("corrupt on disk")
 	// ErrFull means that the filesystem has no room. The same call may succeed later.
-	ErrFull = errors.New("disk is full")
+	ErrFull = vfs.ErrFull
 	// ErrOutOfService means that the disk has failed, or hangs.
 	ErrOutOfService = errors.New("disk is out of service")
 	// ErrNotMounted means that a new disk's directory is on a filesystem that is not its own.
@@ -55,7 +56,7 @@ type Options struct {
 
 	corrupt *atomic.Int64 // counts the copies set aside, on all the disks of an Array
 	// FS, if set, stands in for the directory, as in a simulation.
-	FS FS
+	FS vfs.FS
 }
 
 // A Disk is the copies and notes in one directory. It is safe for concurrent

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/lab/memfs"
 )
 
 func TestEverySizeOnRealFilesystem(t *testing.T) {
@@ -59,7 +60,7 @@ func TestReaderSeeks(t *testing.T) {
 }
 
 func TestWriterResumes(t *testing.T) {
-	d, c := openMem(t, newMemFS(), eager, Options{}), newCopy(raw.At(0), 0, 2*chunkSize+9, frame.Primary)
+	d, c := openMem(t, memfs.New(), eager, Options{}), newCopy(raw.At(0), 0, 2*chunkSize+9, frame.Primary)
 	w, err := d.Create(c.Key, c.Size)
 	must(t, err)
 	for _, end := range []int64{0, 7, chunkSize, chunkSize + 1, c.Size} {
@@ -74,7 +75,7 @@ func TestWriterResumes(t *testing.T) {
 }
 
 func TestWrongSizeLeavesNothing(t *testing.T) {
-	fs := newMemFS()
+	fs := memfs.New()
 	d := openMem(t, fs, eager, Options{})
 	for _, sent := range []int{2*chunkSize - 1, 2*chunkSize + 1} {
 		w, err := d.Create(raw.At(0), 2*chunkSize)
@@ -84,13 +85,13 @@ func TestWrongSizeLeavesNothing(t *testing.T) {
 			t.Errorf("committed %d bytes", sent)
 		}
 	}
-	if d.reclaim(); fs.taken() > 0 {
-		t.Errorf("%d bytes are left", fs.taken())
+	if d.reclaim(); fs.Taken(dataDir) > 0 {
+		t.Errorf("%d bytes are left", fs.Taken(dataDir))
 	}
 }
 
 func TestRacingWritersKeepOneCopy(t *testing.T) {
-	d := openMem(t, newMemFS(), eager, Options{})
+	d := openMem(t, memfs.New(), eager, Options{})
 	kept := make([]frame.Copy, 16)
 	var writers sync.WaitGroup
 	for i := range kept {
@@ -108,7 +109,7 @@ func TestRacingWritersKeepOneCopy(t *testing.T) {
 func TestReleasedRoomComesBackAroundPinnedCopies(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int64{1000, blockSize} {
-		fs := newMemFS()
+		fs := memfs.New()
 		d, m := openMem(t, fs, defaultLimits, Options{}), newModel()
 		var copies []frame.Copy
 		for n := range uint32(3 * sealAtGarbage / size) {
@@ -116,7 +117,7 @@ func TestReleasedRoomComesBackAroundPinnedCopies(t *testing.T) {
 			_, err := write(d, copies[n])
 			must(t, err)
 		}
-		whole := fs.taken()
+		whole := fs.Taken(dataDir)
 		for n, c := range copies {
 			if n%(len(copies)/3) != 0 {
 				c.Mark = frame.Released
@@ -125,16 +126,16 @@ func TestReleasedRoomComesBackAroundPinnedCopies(t *testing.T) {
 			}
 			m.copies[identity{c.Key, c.Sum}] = c
 		}
-		if expect(t, d, m); fs.taken() > whole/8 {
-			t.Errorf("copies of %d bytes: %d bytes of %d are still taken", size, fs.taken(), whole)
+		if expect(t, d, m); fs.Taken(dataDir) > whole/8 {
+			t.Errorf("copies of %d bytes: %d bytes of %d are still taken", size, fs.Taken(dataDir), whole)
 		}
 	}
 }
 
 func TestDeletedRunsLeaveNoPages(t *testing.T) {
 	fs, d, m := stocked(t, blockSize)
-	if play(t, d, m, deleteRun(raw.Run), deleteRun(later.Run), reclaim); fs.taken() > 0 {
-		t.Errorf("%d bytes are left in %v", fs.taken(), filesIn(fs, dataDir))
+	if play(t, d, m, deleteRun(raw.Run), deleteRun(later.Run), reclaim); fs.Taken(dataDir) > 0 {
+		t.Errorf("%d bytes are left in %v", fs.Taken(dataDir), filesIn(fs, dataDir))
 	}
 }
 
@@ -148,13 +149,13 @@ func TestCopyOutlivesDeletionWhileRead(t *testing.T) {
 		t.Fatalf("read %d bytes: %v", len(got), err)
 	}
 	must(t, r.Close())
-	if d.reclaim(); fs.names[dataName(at.File)] != nil {
+	if d.reclaim(); fs.Names[dataName(at.File)] != nil {
 		t.Error("its file outlived the reader")
 	}
 }
 
 func TestStalledWritersStarveNobody(t *testing.T) {
-	d := openMem(t, newMemFS(), eager, Options{})
+	d := openMem(t, memfs.New(), eager, Options{})
 	for n := range uint32(maxChunks + 1) {
 		w, err := d.Create(later.At(n), -1)
 		must(t, err)
@@ -166,7 +167,7 @@ func TestStalledWritersStarveNobody(t *testing.T) {
 
 func TestRecentCopyIsReadFromMemory(t *testing.T) {
 	takeWindow(chunkSize).giveBack()
-	fs, free := newMemFS(), freeChunks()
+	fs, free := memfs.New(), freeChunks()
 	d := openMem(t, fs, eager, Options{ReadSoon: true})
 	whole, partial := newCopy(raw.At(0), 0, 2*chunkSize+9, frame.Pinned), newCopy(raw.At(1), 1, 3*chunkSize, frame.Pinned)
 	m := play(t, d, newModel(), put(whole))
@@ -183,9 +184,9 @@ func TestRecentCopyIsReadFromMemory(t *testing.T) {
 	if kept := len(d.recents[at].chunks); kept != 1 {
 		t.Errorf("kept %d chunks with memory short", kept)
 	}
-	fs.flip(dataName(at.File), 0)
+	fs.Flip(dataName(at.File), 0)
 	_, at = recordOf(t, d, whole.Key)
-	fs.flip(dataName(at.File), whole.Size-1)
+	fs.Flip(dataName(at.File), whole.Size-1)
 	r, err := d.Read(whole.Key, whole.Sum)
 	must(t, err)
 	expect(t, d, m)
@@ -209,7 +210,7 @@ func TestReadsDoNotWaitForWrites(t *testing.T) {
 	fs, d, m := stocked(t, 100, blockSize)
 	d.log.due = 0 // so that a checkpoint's steps are among the stalled
 	stalled, resume, done := make(chan string), make(chan struct{}), make(chan error)
-	fs.before = func(step, _ string) error {
+	fs.Before = func(step, _ string) error {
 		stalled <- step
 		<-resume
 		return nil
@@ -244,7 +245,7 @@ func TestLagRisesWithAStallAndIsForgotten(t *testing.T) {
 }
 
 func TestSelectGivesEveryCopyOfTheFrames(t *testing.T) {
-	d := openMem(t, newMemFS(), eager, Options{})
+	d := openMem(t, memfs.New(), eager, Options{})
 	for i, n := range []uint32{1, 62, 63, 500, 500, 501} {
 		play(t, d, newModel(), put(newCopy(raw.At(n), uint32(i), 10, frame.Primary)))
 	}

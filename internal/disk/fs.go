@@ -9,6 +9,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/halcyon-daq/butterfly/internal/disk/vfs"
 )
 
 // The names in a Disk's directory. Others there belong to somebody else.
@@ -34,38 +36,9 @@ func listData(fs filesystem) ([]uint64, error) {
 	return ids, err
 }
 
-// A filesystem is the only way from a Disk to its directory, so that tests can
-// break every step. Any call that needs room may fail with ErrFull.
-type filesystem interface {
-	// Create and Open give a file for reading and writing. A direct one bypasses
-	// the page cache, and takes only aligned offsets, lengths and memory.
-	Create(name string, direct bool) (file, error)
-	Open(name string, direct bool) (file, error)
-	Rename(from, to string) error
-	Link(from, to string) error
-	Remove(name string) error
-	Mkdir(dir string) error
-	List(dir string) ([]string, error)
-	SyncDir(dir string) error
-	Free() int64
-}
-
-type file interface {
-	io.ReaderAt
-	io.WriterAt
-	io.Closer
-	Size() (int64, error)
-	Sync() error
-	// Allocate takes room for a range, and Punch gives it back. Both do nothing
-	// where the filesystem cannot.
-	Allocate(offset, length int64) error
-	Punch(offset, length int64) error
-}
-
-// FS and File name the two for those who bring a filesystem of their own.
 type (
-	FS   = filesystem
-	File = file
+	filesystem = vfs.FS
+	file       = vfs.File
 )
 
 // osFS is a real directory.

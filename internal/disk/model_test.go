@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/lab/memfs"
 )
 
 // eager makes a checkpoint every few changes.
@@ -26,7 +27,7 @@ var (
 )
 
 // openMem opens a Disk that reclaims only when the test says so.
-func openMem(t rapid.TB, fs *memFS, limits limits, opt Options) *Disk {
+func openMem(t rapid.TB, fs *memfs.FS, limits limits, opt Options) *Disk {
 	t.Helper()
 	d, err := open(fs, opt, limits)
 	if err != nil {
@@ -233,7 +234,7 @@ func expect(t rapid.TB, d *Disk, m model) {
 
 func TestDiskAgreesWithModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		fs, m := newMemFS(), newModel()
+		fs, m := memfs.New(), newModel()
 		told := map[frame.Series]frame.Holding{}
 		opt := Options{Changed: func(s frame.Series, h frame.Holding) {
 			if told[s] = h; members(h).Empty() {
@@ -269,7 +270,7 @@ func TestDiskAgreesWithModel(t *testing.T) {
 				m = play(t, d, m, note("\xffa", rapid.SampledFrom([][]byte{nil, {}, {1}}).Draw(t, "value")))
 			},
 			"power cut": func(t *rapid.T) {
-				fs = fs.powerCut(0.5, rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)))
+				fs = fs.PowerCut(0.5, rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)))
 				d = openMem(t, fs, limits, opt)
 			},
 			"": func(t *rapid.T) {

@@ -19,7 +19,7 @@ const checkedFiles = 1024
 // Open begins to use a directory, and makes it if need be. The caller must keep
 // other processes out. Changed is not called for what Open finds: ask Holdings.
 func Open(dir string, opt Options) (*Disk, error) {
-	d, err := open(cmp.Or[FS](opt.FS, osFS(dir)), opt, defaultLimits)
+	d, err := open(cmp.Or[filesystem](opt.FS, osFS(dir)), opt, defaultLimits)
 	if err != nil {
 		return nil, fmt.Errorf("opening the disk in %s: %w", dir, err)
 	}

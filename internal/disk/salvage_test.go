@@ -13,12 +13,13 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/lab/memfs"
 )
 
 func TestLostEndOfTheLogCostsNoCopy(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int64{300, blockSize, chunkSize + 1, maxSegment + 1} {
-		fs := newMemFS()
+		fs := memfs.New()
 		d := openMem(t, fs, defaultLimits, Options{})
 		deleted := newCopy(raw.At(0), 0, min(size, blockSize), frame.Extra)
 		m := play(t, d, newModel(), put(deleted), remove(deleted))
@@ -32,7 +33,7 @@ func TestLostEndOfTheLogCostsNoCopy(t *testing.T) {
 		_, err = log.WriteAt(make([]byte, d.log.end-intact), intact)
 		must(t, errors.Join(err, log.Sync()))
 		for range 2 {
-			fs = fs.powerCut(0, rand.New(rand.NewPCG(0, 0)))
+			fs = fs.PowerCut(0, rand.New(rand.NewPCG(0, 0)))
 			d = openMem(t, fs, defaultLimits, Options{})
 			d.reclaim()
 			expect(t, d, m)
@@ -42,13 +43,13 @@ func TestLostEndOfTheLogCostsNoCopy(t *testing.T) {
 
 func TestTornRecordIsNotRecovered(t *testing.T) {
 	t.Parallel()
-	fs, c := newMemFS(), newCopy(raw.At(0), 0, maxSegment+1, frame.Pinned)
+	fs, c := memfs.New(), newCopy(raw.At(0), 0, maxSegment+1, frame.Pinned)
 	d := openMem(t, fs, defaultLimits, Options{})
-	empty := fs.kill().names[logName]
+	empty := fs.Kill().Names[logName]
 	play(t, d, newModel(), put(c))
 	_, at := recordOf(t, d, c.Key)
-	fs.names[logName] = empty
-	fs.flip(dataName(at.File), 5)
+	fs.Names[logName] = empty
+	fs.Flip(dataName(at.File), 5)
 	expect(t, openMem(t, fs, defaultLimits, Options{}), newModel())
 }
 
@@ -56,12 +57,12 @@ func TestTornRecordIsNotRecovered(t *testing.T) {
 func TestWhatCannotBeReadIsSetAside(t *testing.T) {
 	fs, d, _ := stocked(t, chunkSize+1)
 	_, at := recordOf(t, d, later.At(0))
-	fs = fs.kill()
-	log, data := fs.names[logName], fs.names[dataName(at.File)]
-	fs.unreadable = func(name string, _ int64) bool { return name == logName || name == dataName(at.File) }
+	fs = fs.Kill()
+	log, data := fs.Names[logName], fs.Names[dataName(at.File)]
+	fs.Unreadable = func(name string, _ int64) bool { return name == logName || name == dataName(at.File) }
 	openMem(t, fs, defaultLimits, Options{}).reclaim()
-	for name, kept := range map[string]*inode{"the log": log, "the data file": data} {
-		if !slices.ContainsFunc(filesIn(fs, damagedDir), func(name string) bool { return fs.names[name] == kept }) {
+	for name, kept := range map[string]*memfs.Inode{"the log": log, "the data file": data} {
+		if !slices.ContainsFunc(filesIn(fs, damagedDir), func(name string) bool { return fs.Names[name] == kept }) {
 			t.Errorf("%s is not among %v", name, filesIn(fs, damagedDir))
 		}
 	}
@@ -72,8 +73,8 @@ func TestBadCopyStaysUntilItCanBeSetAside(t *testing.T) {
 	for name, size := range map[string]int64{"in a segment": blockSize, "in its own file": chunkSize + 1} {
 		fs, d, _ := stocked(t, size)
 		c, at := recordOf(t, d, raw.At(0))
-		fs.flip(dataName(at.File), at.Offset)
-		fs.before = func(step, name string) error {
+		fs.Flip(dataName(at.File), at.Offset)
+		fs.Before = func(step, name string) error {
 			if step == "rename" && name != newLogName || strings.HasPrefix(name, damagedDir) {
 				return syscall.ENOSPC
 			}
@@ -84,12 +85,12 @@ func TestBadCopyStaysUntilItCanBeSetAside(t *testing.T) {
 		}
 		must(t, d.checkpoint())
 		must(t, d.Close())
-		fs.before = nil
+		fs.Before = nil
 		openMem(t, fs, defaultLimits, Options{}).reclaim()
-		last := (at.Offset + size - 1) / sectorSize
+		last := (at.Offset + size - 1) / 512 * 512
 		if !slices.ContainsFunc(append(filesIn(fs, dataDir), filesIn(fs, damagedDir)...), func(name string) bool {
-			s := fs.names[name].live[last]
-			return s != nil && s[0] == content(c)[last*sectorSize-at.Offset]
+			data := fs.Bytes(name)
+			return last < int64(len(data)) && data[last] == content(c)[last-at.Offset]
 		}) {
 			t.Errorf("%s: the bytes are gone", name)
 		}
@@ -129,13 +130,13 @@ func TestDataFileThatIsPutBackIsRecovered(t *testing.T) {
 	fs, d, m := stocked(t, chunkSize+1)
 	c, at := recordOf(t, d, raw.At(0))
 	name := dataName(at.File)
-	away := fs.names[name]
-	delete(fs.names, name)
+	away := fs.Names[name]
+	delete(fs.Names, name)
 	d = openMem(t, fs, defaultLimits, Options{})
 	d.reclaim()
 	expect(t, d, m.after(remove(c)))
 
-	fs.names[name] = away
+	fs.Names[name] = away
 	d = openMem(t, fs, defaultLimits, Options{})
 	d.reclaim()
 	expect(t, d, m)
@@ -143,20 +144,20 @@ func TestDataFileThatIsPutBackIsRecovered(t *testing.T) {
 
 func TestCopiesAreNotBlamedForTheirDisk(t *testing.T) {
 	fs, d, m := stocked(t, 100, chunkSize+1)
-	fs.unreadable = func(string, int64) bool { return true }
+	fs.Unreadable = func(string, int64) bool { return true }
 	for _, c := range m.copies {
 		if _, err := read(d, c); !errors.Is(err, ErrOutOfService) {
 			t.Errorf("reading %s gave %v", c.Key, err)
 		}
 	}
 	d.reclaim()
-	expect(t, openMem(t, fs.kill(), defaultLimits, Options{}), m)
+	expect(t, openMem(t, fs.Kill(), defaultLimits, Options{}), m)
 }
 
 func TestBadSectorCostsOneCopy(t *testing.T) {
 	fs, d, m := stocked(t, 100, 200)
 	c, at := recordOf(t, d, raw.At(0))
-	fs.unreadable = func(name string, offset int64) bool {
+	fs.Unreadable = func(name string, offset int64) bool {
 		return name == dataName(at.File) && offset == at.Offset || name == probeName && offset == 0
 	}
 	if _, err := read(d, c); !errors.Is(err, ErrCorrupt) {

@@ -1,6 +1,8 @@
-package disk
+// Package memfs is a filesystem in memory, which the tests of package disk and the simulation can break at any step.
+package memfs
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"maps"
@@ -11,47 +13,54 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"github.com/halcyon-daq/butterfly/internal/disk/vfs"
 )
 
-const sectorSize = 512
+const (
+	sectorSize = 512
+	alignment  = 4096 // of direct I/O
+)
 
-// A memFS is a filesystem that promises no more than POSIX does. A power cut
+// An FS is a filesystem that promises no more than POSIX does. A power cut
 // keeps any part of what was not synced, and a failed sync forgets for good
 // what it should have written, as Linux does.
-type memFS struct {
+type FS struct {
 	mu      sync.Mutex
-	names   map[string]*inode
-	durable map[string]*inode
+	Names   map[string]*Inode
+	durable map[string]*Inode
 	full    bool
 
-	// before is called, without mu, ahead of every step that changes anything, and may fail it.
-	before func(step, name string) error
-	// unreadable says whether a read that begins at an offset meets a bad sector.
-	unreadable func(name string, offset int64) bool
+	// Before is called, without mu, ahead of every step that changes anything, and may fail it.
+	Before func(step, name string) error
+	// Unreadable says whether a read that begins at an offset meets a bad sector.
+	Unreadable func(name string, offset int64) bool
 }
 
 type sector = *[sectorSize]byte // never changed; nil is zeros
 
-type inode struct {
+// An Inode is a file, whatever its names.
+type Inode struct {
 	live, durable     map[int64]sector
 	dirty             map[int64]bool
 	size, durableSize int64
 	allocated         int64
 }
 
-func newInode() *inode {
-	return &inode{live: map[int64]sector{}, durable: map[int64]sector{}, dirty: map[int64]bool{}}
+func newInode() *Inode {
+	return &Inode{live: map[int64]sector{}, durable: map[int64]sector{}, dirty: map[int64]bool{}}
 }
 
-func newMemFS() *memFS { return &memFS{names: map[string]*inode{}, durable: map[string]*inode{}} }
+// New makes an empty filesystem.
+func New() *FS { return &FS{Names: map[string]*Inode{}, durable: map[string]*Inode{}} }
 
-// kill is the filesystem as the next process would find it now.
-func (fs *memFS) kill() *memFS {
+// Kill is the filesystem as the next process would find it now.
+func (fs *FS) Kill() *FS {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	clones := map[*inode]*inode{}
-	clone := func(names map[string]*inode) map[string]*inode {
-		out := map[string]*inode{}
+	clones := map[*Inode]*Inode{}
+	clone := func(names map[string]*Inode) map[string]*Inode {
+		out := map[string]*Inode{}
 		for name, n := range names {
 			if clones[n] == nil {
 				c := *n
@@ -62,22 +71,22 @@ func (fs *memFS) kill() *memFS {
 		}
 		return out
 	}
-	return &memFS{names: clone(fs.names), durable: clone(fs.durable), full: fs.full}
+	return &FS{Names: clone(fs.Names), durable: clone(fs.durable), full: fs.full}
 }
 
-// powerCut is the filesystem after a power cut now. Each unsynced sector, size and name survives with the given chance.
-func (fs *memFS) powerCut(chance float64, random *rand.Rand) *memFS {
-	after := fs.kill()
+// PowerCut is the filesystem after a power cut now. Each unsynced sector, size and name survives with the given chance.
+func (fs *FS) PowerCut(chance float64, random *rand.Rand) *FS {
+	after := fs.Kill()
 	survives := func() bool { return random.Float64() < chance }
 	all := maps.Clone(after.durable)
-	maps.Copy(all, after.names)
+	maps.Copy(all, after.Names)
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		n := after.durable[name]
 		if survives() {
-			n = after.names[name]
+			n = after.Names[name]
 		}
-		if after.names[name] = n; n == nil {
-			delete(after.names, name)
+		if after.Names[name] = n; n == nil {
+			delete(after.Names, name)
 			continue
 		}
 		for _, i := range slices.Sorted(maps.Keys(n.dirty)) {
@@ -92,35 +101,36 @@ func (fs *memFS) powerCut(chance float64, random *rand.Rand) *memFS {
 		n.live, n.size, n.allocated = maps.Clone(n.durable), n.durableSize, min(n.allocated, n.durableSize)
 		clear(n.dirty)
 	}
-	after.durable = maps.Clone(after.names)
+	after.durable = maps.Clone(after.Names)
 	return after
 }
 
-// flip changes one bit behind the Disk's back.
-func (fs *memFS) flip(name string, offset int64) {
+// Flip changes one bit behind the Disk's back.
+func (fs *FS) Flip(name string, offset int64) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	n, i := fs.names[name], offset/sectorSize
+	n, i := fs.Names[name], offset/sectorSize
 	s := copySector(n.live[i])
 	s[offset%sectorSize] ^= 1 << (offset % 8)
 	n.live[i], n.durable[i] = s, s
 }
 
-// taken is the room of the data files.
-func (fs *memFS) taken() (bytes int64) {
+// Taken is the room of the files in a directory.
+func (fs *FS) Taken(dir string) (room int64) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	for name, n := range fs.names {
+	for name, n := range fs.Names {
 		for _, s := range n.live {
-			if s != nil && path.Dir(name) == dataDir {
-				bytes += sectorSize
+			if s != nil && path.Dir(name) == dir {
+				room += sectorSize
 			}
 		}
 	}
-	return bytes
+	return room
 }
 
-func (fs *memFS) setFull(full bool) {
+// SetFull makes every call that needs room fail, or work again.
+func (fs *FS) SetFull(full bool) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	fs.full = full
@@ -134,17 +144,17 @@ func copySector(s sector) sector {
 	return &c
 }
 
-func (fs *memFS) step(step, name string, do func(fault error) error) error {
+func (fs *FS) step(step, name string, do func(fault error) error) error {
 	var fault error
-	if fs.before != nil {
-		fault = fs.before(step, name)
+	if fs.Before != nil {
+		fault = fs.Before(step, name)
 	}
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	return do(fault)
 }
 
-func (fs *memFS) change(step, name string, do func() error) error {
+func (fs *FS) change(step, name string, do func() error) error {
 	return fs.step(step, name, func(fault error) error {
 		if fault != nil {
 			return fault
@@ -153,16 +163,17 @@ func (fs *memFS) change(step, name string, do func() error) error {
 	})
 }
 
-func (fs *memFS) Create(name string, direct bool) (file, error) {
+// Create and the methods after it make an FS a vfs.FS.
+func (fs *FS) Create(name string, direct bool) (vfs.File, error) {
 	f := &memFile{fs, newInode(), name, direct}
 	err := fs.change("create", name, func() error {
 		if fs.full {
-			return ErrFull
+			return vfs.ErrFull
 		}
-		if fs.names[name] != nil {
+		if fs.Names[name] != nil {
 			return os.ErrExist
 		}
-		fs.names[name] = f.inode
+		fs.Names[name] = f.Inode
 		return nil
 	})
 	if err != nil {
@@ -171,38 +182,38 @@ func (fs *memFS) Create(name string, direct bool) (file, error) {
 	return f, nil
 }
 
-func (fs *memFS) Open(name string, direct bool) (file, error) {
+func (fs *FS) Open(name string, direct bool) (vfs.File, error) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	if fs.names[name] == nil {
+	if fs.Names[name] == nil {
 		return nil, os.ErrNotExist
 	}
-	return &memFile{fs, fs.names[name], name, direct}, nil
+	return &memFile{fs, fs.Names[name], name, direct}, nil
 }
 
-func (fs *memFS) Rename(from, to string) error {
+func (fs *FS) Rename(from, to string) error {
 	return fs.change("rename", from, func() error {
-		if fs.names[from] == nil {
+		if fs.Names[from] == nil {
 			return os.ErrNotExist
 		}
-		fs.names[to] = fs.names[from]
-		delete(fs.names, from)
+		fs.Names[to] = fs.Names[from]
+		delete(fs.Names, from)
 		return nil
 	})
 }
 
-func (fs *memFS) Link(from, to string) error {
-	return fs.change("link", from, func() error { fs.names[to] = fs.names[from]; return nil })
+func (fs *FS) Link(from, to string) error {
+	return fs.change("link", from, func() error { fs.Names[to] = fs.Names[from]; return nil })
 }
 
-func (fs *memFS) Remove(name string) error {
-	return fs.change("remove", name, func() error { delete(fs.names, name); return nil })
+func (fs *FS) Remove(name string) error {
+	return fs.change("remove", name, func() error { delete(fs.Names, name); return nil })
 }
 
-func (fs *memFS) List(dir string) (names []string, _ error) {
+func (fs *FS) List(dir string) (names []string, _ error) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	for _, name := range slices.Sorted(maps.Keys(fs.names)) {
+	for _, name := range slices.Sorted(maps.Keys(fs.Names)) {
 		if path.Dir(name) == dir {
 			names = append(names, path.Base(name))
 		}
@@ -210,10 +221,10 @@ func (fs *memFS) List(dir string) (names []string, _ error) {
 	return names, nil
 }
 
-func (fs *memFS) SyncDir(dir string) error {
+func (fs *FS) SyncDir(dir string) error {
 	return fs.change("syncdir", dir, func() error {
-		maps.DeleteFunc(fs.durable, func(name string, _ *inode) bool { return path.Dir(name) == dir })
-		for name, n := range fs.names {
+		maps.DeleteFunc(fs.durable, func(name string, _ *Inode) bool { return path.Dir(name) == dir })
+		for name, n := range fs.Names {
 			if path.Dir(name) == dir {
 				fs.durable[name] = n
 			}
@@ -222,12 +233,21 @@ func (fs *memFS) SyncDir(dir string) error {
 	})
 }
 
-func (fs *memFS) Mkdir(string) error { return nil }
-func (fs *memFS) Free() int64        { return 0 }
+func (fs *FS) Mkdir(string) error { return nil }
+
+// Free is a terabyte, or nothing.
+func (fs *FS) Free() int64 {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if fs.full {
+		return 0
+	}
+	return 1 << 40
+}
 
 type memFile struct {
-	fs *memFS
-	*inode
+	fs *FS
+	*Inode
 	name   string
 	direct bool
 }
@@ -240,7 +260,7 @@ func (f *memFile) checkAlignment(p []byte, offset int64) {
 
 func (f *memFile) ReadAt(p []byte, offset int64) (int, error) {
 	f.checkAlignment(p, offset)
-	if f.fs.unreadable != nil && f.fs.unreadable(f.name, offset) {
+	if f.fs.Unreadable != nil && f.fs.Unreadable(f.name, offset) {
 		return 0, syscall.EIO
 	}
 	f.fs.mu.Lock()
@@ -263,16 +283,21 @@ func (f *memFile) WriteAt(p []byte, offset int64) (int, error) {
 	f.checkAlignment(p, offset)
 	err := f.fs.step("write", f.name, func(fault error) error {
 		if f.fs.full && offset+int64(len(p)) > f.allocated {
-			fault = ErrFull
+			fault = vfs.ErrFull
 		}
 		if fault != nil {
 			p = p[:len(p)/2]
 		}
+		var last sector
 		for at := offset; at < offset+int64(len(p)); {
 			i := at / sectorSize
-			s := copySector(f.live[i])
-			at += int64(copy(s[at%sectorSize:], p[at-offset:]))
-			f.live[i], f.dirty[i], f.size = s, true, max(f.size, at)
+			if rest := p[at-offset:]; last != nil && at%sectorSize == 0 && bytes.HasPrefix(rest, last[:]) {
+				at += sectorSize // equal sectors are kept once, so that large frames of filler cost little
+			} else {
+				last = copySector(f.live[i])
+				at += int64(copy(last[at%sectorSize:], rest))
+			}
+			f.live[i], f.dirty[i], f.size = last, true, max(f.size, at)
 		}
 		return fault
 	})
@@ -295,7 +320,7 @@ func (f *memFile) Sync() error {
 func (f *memFile) Allocate(offset, length int64) error {
 	return f.fs.change("allocate", f.name, func() error {
 		if f.fs.full && offset+length > f.allocated {
-			return ErrFull
+			return vfs.ErrFull
 		}
 		f.allocated, f.size = max(f.allocated, offset+length), max(f.size, offset+length)
 		return nil
@@ -318,3 +343,17 @@ func (f *memFile) Size() (int64, error) {
 }
 
 func (f *memFile) Close() error { return nil }
+
+// Bytes is the content of a file. No hook hears of the read.
+func (fs *FS) Bytes(name string) []byte {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	n := fs.Names[name]
+	data := make([]byte, n.size)
+	for i, s := range n.live {
+		if s != nil && i*sectorSize < n.size {
+			copy(data[i*sectorSize:], s[:])
+		}
+	}
+	return data
+}
