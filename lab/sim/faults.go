@@ -1,0 +1,204 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+// A Kind is a kind of fault.
+type Kind string
+
+// Faults that cost only time. Any number may overlap.
+const (
+	Kill      Kind = "kill"       // peers hear of it at once
+	PowerLoss Kind = "power-loss" // they hear nothing
+	Pause     Kind = "pause"
+	Isolate   Kind = "isolate"
+	FillDisk  Kind = "fill-disk"
+	SlowDisk  Kind = "slow-disk"
+	HangDisk  Kind = "hang-disk" // one Disk of each machine
+	FailDisk  Kind = "fail-disk" // every call of it fails; at the end it is mended, and its machine restarted
+	Preempt   Kind = "preempt"   // a worker gets SIGTERM
+	Cut       Kind = "cut"       // a location, from Other or from both
+	Sag       Kind = "sag"       // a site's link, To a share of itself
+	Lossy     Kind = "lossy"     // messages are held up and connections broken, everywhere
+	NoLedger  Kind = "no-ledger"
+)
+
+// Faults that destroy copies. The promises cover one at a time, so one that
+// falls due before the last is mended is played as a power loss.
+const (
+	Wipe     Kind = "wipe"
+	Rollback Kind = "rollback" // to the disk as it was Age ago
+	Corrupt  Kind = "corrupt"  // silently, until the copies are read or scrubbed
+)
+
+// A Fault befalls every machine that its Location, Role and Index match. Empty ones match all.
+type Fault struct {
+	At, For  time.Duration
+	Kind     Kind
+	Location string
+	Role     cluster.Role
+	Index    []int
+
+	Disk  int
+	Other string
+	To    float64
+	Age   time.Duration
+}
+
+func (f Fault) String() string {
+	text := fmt.Sprintf("at %s for %s: %s %s %s %v", f.At, f.For, f.Kind, f.Location, f.Role, f.Index)
+	switch f.Kind {
+	case Cut:
+		text += " from " + f.Other
+	case HangDisk, FailDisk:
+		text += fmt.Sprint(" disk ", f.Disk)
+	case Sag:
+		text += fmt.Sprintf(" to %.2f", f.To)
+	case Rollback:
+		text += " by " + f.Age.String()
+	}
+	return text
+}
+
+func (f Fault) hits(m *machine) bool {
+	return (f.Location == "" || f.Location == m.Location) && (f.Role == "" || f.Role == m.Role) && (f.Index == nil || slices.Contains(f.Index, m.index))
+}
+
+func (w *world) schedule() {
+	for _, f := range w.Faults {
+		w.calmAt = max(w.calmAt, f.At+f.For)
+		hit := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !f.hits(m) })
+		old := map[*machine]disks{}
+		if f.Kind == Rollback {
+			time.AfterFunc(max(0, f.At-f.Age), func() {
+				for _, m := range hit {
+					old[m] = m.disks.afterPowerCut(0)
+				}
+			})
+		}
+		time.AfterFunc(f.At, func() {
+			w.trace(hit[0], "fault", f)
+			if f.Kind == Wipe || f.Kind == Rollback || f.Kind == Corrupt {
+				if !w.mended() {
+					f.Kind = PowerLoss
+				} else {
+					w.destroy(f, hit, old)
+				}
+			}
+			w.apply(f, hit, 1)
+			time.Sleep(f.For)
+			w.trace(hit[0], "end of the fault", f)
+			w.apply(f, hit, -1)
+		})
+	}
+}
+
+// apply begins a fault, by 1, or ends it, by -1.
+func (w *world) apply(f Fault, hit []*machine, by int) {
+	here := hit[0].location
+	switch f.Kind {
+	case Cut:
+		for other := range w.cut {
+			if other != here && (f.Other == "" || f.Other == locationName(other)) {
+				w.cut[here][other] += by
+				w.cut[other][here] += by
+			}
+		}
+	case Sag:
+		if i := slices.Index(w.sags[here], f.To); by < 0 {
+			w.sags[here] = slices.Delete(w.sags[here], i, i+1)
+		} else {
+			w.sags[here] = append(w.sags[here], f.To)
+		}
+	case Lossy:
+		w.lossy += by
+	case NoLedger:
+		w.ledger.outages += by
+	default:
+		for _, m := range hit {
+			m.apply(f, by)
+		}
+	}
+}
+
+// preemptNotice is the time from SIGTERM to SIGKILL.
+const preemptNotice = 5 * time.Second
+
+func (m *machine) apply(f Fault, by int) {
+	m.hampered = m.world.now()
+	switch f.Kind {
+	case Preempt:
+		if by > 0 && m.running() {
+			m.life.terminate()
+			time.AfterFunc(preemptNotice, m.life.kill)
+			m.life = nil
+		}
+		m.down += by
+	case Kill:
+		m.down += by
+	case PowerLoss, Wipe, Rollback:
+		m.down, m.dark = m.down+by, m.dark+by
+		if by > 0 {
+			m.disks = m.disks.afterPowerCut(rand.Float64())
+		}
+	case Pause:
+		m.paused += by
+		if m.running() {
+			m.life.Resume()
+		} else if m.life != nil {
+			m.life.Pause()
+		}
+	case Isolate:
+		m.isolated += by
+	case FillDisk:
+		m.full += by
+		for _, v := range m.disks {
+			v.fs.SetFull(m.full > 0)
+		}
+	case HangDisk:
+		m.hung[f.Disk] += by
+	case FailDisk:
+		if m.failed[f.Disk] += by; by < 0 {
+			m.apply(Fault{Kind: PowerLoss}, 1)
+			m.apply(Fault{Kind: PowerLoss}, -1)
+		}
+	case SlowDisk:
+		m.slow += by
+	}
+	if m.down > 0 && m.life != nil {
+		m.life.kill()
+		m.life = nil
+	} else if m.down == 0 && m.life == nil {
+		m.start()
+	}
+}
+
+// destroy takes copies off disks, and has the checker look at what is left.
+func (w *world) destroy(f Fault, hit []*machine, old map[*machine]disks) {
+	w.figures.Damages++
+	w.damage = damage{at: w.now(), silent: f.Kind == Corrupt, disks: map[*machine]disks{}}
+	for _, m := range hit {
+		if f.Kind == Wipe {
+			must(os.RemoveAll(m.Dir))
+		}
+		w.damage.disks[m] = m.disks.afterPowerCut(0)
+		for slot, v := range m.disks {
+			switch f.Kind {
+			case Wipe:
+				m.disks[slot] = newVolume(m, slot)
+			case Rollback:
+				m.disks[slot] = old[m][slot]
+			default:
+				v.rot()
+			}
+		}
+	}
+	w.checkDamage(hit)
+}

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// settledAfter is the age at which a frame that a site lacks counts as owed, and not as on its way.
+const settledAfter = 5 * time.Second
+
+// Figures are what a simulation measured.
+type Figures struct {
+	Lasted, Recovery          time.Duration // in all, and after the last frame and fault
+	Taken, Refused            int
+	FirstRefusal, LastRefusal time.Duration
+	Results, Attempts         int
+	Damages                   int // faults that destroyed copies
+
+	// The added wait is from a frame's close to its result, less its work.
+	MedianWait, P99Wait, WorstWait time.Duration
+
+	// Pinned counts the frames that were saved by their first copy.
+	Pinned int
+	// The peaks are of frames that a site lacks: how many, how many of them are not
+	// saved, and in how many gaps. PeakFill is the fullest that any buffer was.
+	PeakOwed, PeakHeld, PeakGaps int
+	PeakFill                     float64
+	// HeldSeconds sums, over all frames, the time for which each was owed and not saved.
+	HeldSeconds int
+
+	// Debt is the bytes that the worse site lacked when the last sag or cut ended. CatchUp
+	// is how long it then took to owe nothing, and Ideal the least that its link allows.
+	Debt           int64
+	CatchUp, Ideal time.Duration
+	WANPerByte     float64
+
+	// Ours and Plain compare refusals, with Setup.Rival.
+	Ours, Plain Refusals
+
+	// CPU is what the simulation itself cost.
+	CPU time.Duration
+
+	wanBytes, takenBytes int64
+}
+
+// measure runs once a period.
+func (w *world) measure() {
+	f := &w.figures
+	for _, m := range w.machines[:w.Buffers] {
+		f.PeakFill = max(f.PeakFill, m.fill())
+	}
+	owed, held, gaps := 0, 0, 0
+	for _, s := range w.streams {
+		old := s.taken.Intersect(frame.Span(0, w.closedBy(w.now()-settledAfter))).Minus(s.doomed)
+		lacking := old.Minus(s.reached[0].Intersect(s.reached[1]))
+		owed, held, gaps = owed+lacking.Len(), held+lacking.Minus(s.saved).Len(), gaps+len(lacking)
+	}
+	f.PeakOwed, f.PeakHeld, f.PeakGaps = max(f.PeakOwed, owed), max(f.PeakHeld, held), max(f.PeakGaps, gaps)
+	f.HeldSeconds += held
+
+	switch healed := w.healed(); {
+	case healed == 0 || w.now() < healed || f.CatchUp != 0:
+	case w.now() < healed+period:
+		f.Debt = max(w.debt(0), w.debt(1))
+		f.Ideal = w.ideal(f.Debt)
+	case owed == 0 && w.now() >= healed+settledAfter:
+		f.CatchUp = w.now() - healed
+	}
+}
+
+// healed is when the last sag or cut ends.
+func (w *world) healed() (at time.Duration) {
+	for _, f := range w.Faults {
+		if f.Kind == Sag || f.Kind == Cut {
+			at = max(at, f.At+f.For)
+		}
+	}
+	return at
+}
+
+// debt is the bytes of frames and outputs that a site lacks.
+func (w *world) debt(site int) (bytes int64) {
+	for _, s := range w.streams {
+		for n := range s.taken.Minus(s.reached[site]).All() {
+			bytes += w.size(s.raw().At(n))
+		}
+		for n := range s.done.Minus(w.at(site, s, frame.Prompt)).All() {
+			bytes += w.size(s.outputs().At(n))
+		}
+	}
+	return bytes
+}
+
+// ideal is the time to repay a debt from now, over a link that also carries the
+// live frames, and the half of their outputs that the other site makes.
+func (w *world) ideal(debt int64) time.Duration {
+	link, live := w.Link*w.rate, w.rate*(1+0.5/outputShare)
+	seconds := float64(debt) / (link - live)
+	if running := max(0, closeOf(w.Frames)-w.now()).Seconds(); seconds > running {
+		seconds = (float64(debt) + live*running) / link
+	}
+	return time.Duration(seconds * float64(time.Second))
+}
+
+func (w *world) sumUp() Figures {
+	f := w.figures
+	f.Lasted, f.Results = w.now(), len(w.waits)
+	for _, s := range w.streams {
+		f.Taken, f.Pinned = f.Taken+s.taken.Len(), f.Pinned+s.pinned.Len()
+	}
+	f.WANPerByte = float64(f.wanBytes) / float64(max(f.takenBytes, 1))
+	if slices.Sort(w.waits); len(w.waits) > 0 {
+		last := len(w.waits) - 1
+		f.MedianWait, f.P99Wait, f.WorstWait = w.waits[last/2], w.waits[last*99/100], w.waits[last]
+	}
+	return f
+}

@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/results"
+	"github.com/halcyon-daq/butterfly/internal/results/resultstest"
+	"github.com/halcyon-daq/butterfly/lab/sim/lockstep"
+)
+
+// ledgerSilence is how long a keeper follows a ledger that it cannot reach, as with etcd.
+const ledgerSilence = 3 * time.Second
+
+var errNoLedger = errors.New("the ledger does not answer")
+
+// The ledger is one etcd that never forgets, and can be reached from a majority
+// of locations. Its members and their guard have a model of their own, in package guard.
+type ledger struct {
+	resultstest.Ledger
+	outages  int
+	sessions map[int64]time.Duration // when each was last renewed
+	news     chan struct{}           // closed and replaced at each change
+}
+
+func (l *ledger) announce() {
+	close(l.news)
+	l.news = make(chan struct{})
+}
+
+func (w *world) expireSessions() {
+	for id, renewed := range w.ledger.sessions {
+		if w.ledger.outages == 0 && w.now()-renewed > results.SessionTTL {
+			w.ledger.expire(id)
+		}
+	}
+}
+
+func (l *ledger) expire(session int64) {
+	delete(l.sessions, session)
+	l.Expire(session)
+	l.announce()
+}
+
+// A ledgerClient is one keeper's results.Ledger.
+type ledgerClient struct {
+	*machine
+	*ledger
+}
+
+func (p *process) openBook(n *node.Node, archive results.Archive, changed func(frame.Series)) (*results.Book, error) {
+	return results.NewBook(n, ledgerClient{p.machine, &p.world.ledger}, archive, changed, p.world.Packing)
+}
+
+func (c ledgerClient) reaches() bool {
+	w := c.world
+	return c.outages == 0 && c.isolated == 0 && (w.cut[c.location][readout] == 0 || w.cut[0][1] == 0)
+}
+
+// delay is one way to a majority, which always lies in another location.
+func (c ledgerClient) delay() time.Duration {
+	if c.world.lossy > 0 && chance(0.25) {
+		return wanDelay + about(400*time.Millisecond)
+	}
+	return wanDelay
+}
+
+// ask has the ledger do something, once it can be reached. While messages are lost, a
+// request may go unanswered and still take effect, long after its caller has given up.
+func (c ledgerClient) ask(ctx context.Context, do func()) error {
+	for !c.reaches() {
+		if !clock.Sleep(ctx, resendGap) {
+			return errNoLedger
+		}
+	}
+	if c.world.lossy > 0 && chance(0.1) {
+		lockstep.After(about(4*time.Second), do)
+		clock.Sleep(ctx, time.Minute)
+		return errNoLedger
+	}
+	answered := make(chan struct{})
+	lockstep.After(c.delay(), func() {
+		do()
+		lockstep.After(c.delay(), func() { close(answered) })
+	})
+	select {
+	case <-answered:
+		return nil
+	case <-ctx.Done():
+		return errNoLedger
+	}
+}
+
+func (c ledgerClient) Write(ctx context.Context, t results.Txn) (bool, int64, error) {
+	var made bool
+	var revision int64
+	err := c.ask(ctx, func() {
+		made, revision = c.Ledger.Write(t), c.Revision()
+		c.announce()
+	})
+	return made && err == nil, revision, err
+}
+
+func (c ledgerClient) Grant(ctx context.Context) (int64, error) {
+	var session int64
+	if err := c.ask(ctx, func() {
+		session = c.Ledger.Grant()
+		c.sessions[session] = c.world.now()
+	}); err != nil {
+		return 0, err
+	}
+	return session, nil
+}
+
+func (c ledgerClient) Renew(ctx context.Context, session int64) error {
+	var live bool
+	err := c.ask(ctx, func() {
+		if _, live = c.sessions[session]; live {
+			c.sessions[session] = c.world.now()
+		}
+	})
+	if err == nil && !live {
+		return results.ErrLapsed
+	}
+	return err
+}
+
+func (c ledgerClient) Revoke(ctx context.Context, session int64) error {
+	return c.ask(ctx, func() { c.expire(session) })
+}
+
+func (c ledgerClient) Follow(ctx context.Context, f results.Follower) error {
+	var revision int64
+	var records []results.Record
+	loading, cancel := context.WithTimeout(ctx, ledgerSilence)
+	defer cancel()
+	if err := c.ask(loading, func() { revision, records = c.Snapshot() }); err != nil {
+		return err
+	}
+	err := f.Load(revision, records)
+	for heard := time.Now(); err == nil && ctx.Err() == nil; {
+		switch latest := c.Revision(); {
+		case !c.reaches() && time.Since(heard) > ledgerSilence:
+			return errNoLedger
+		case !c.reaches():
+			clock.Sleep(ctx, resendGap)
+		case latest > revision:
+			clock.Sleep(ctx, c.delay())
+			err = f.Apply(c.Changes(revision, latest))
+			revision, heard = latest, time.Now()
+		default:
+			heard = time.Now()
+			select {
+			case <-c.news:
+			case <-time.After(time.Second):
+			}
+		}
+	}
+	return errors.Join(err, ctx.Err())
+}

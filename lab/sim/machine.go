@@ -1,0 +1,163 @@
+package sim
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/buffer"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/keeper"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/store"
+	"github.com/halcyon-daq/butterfly/internal/worker"
+	"github.com/halcyon-daq/butterfly/lab/sim/lockstep"
+)
+
+// Locations are numbered: the two sites, and then the readout.
+const readout = 2
+
+func locationName(location int) string {
+	if location == readout {
+		return cluster.Readout
+	}
+	return Sites[location]
+}
+
+// A machine is a node, with what outlives its process.
+type machine struct {
+	*cluster.Node
+	world           *world
+	location, index int
+	disks           disks    // of a buffer or a store
+	life            *process // nil while it is down
+
+	// Faults may overlap, so each of these counts the ones in force.
+	down, dark, paused, isolated, full, slow int
+	failed, hung                             map[int]int // by disk
+
+	// hampered is when its process was last not running, or its disk full or slow.
+	hampered time.Duration
+	// heard is when every keeper could last hear a store, and gone when one last had not for the grace period.
+	heard, gone time.Duration
+	// ableSince is since when each site alone, and then the two together, could have taken all of a buffer's frames.
+	ableSince [3]time.Duration
+}
+
+func (m *machine) running() bool { return m.life != nil && m.paused == 0 }
+
+// unwell reports whether a disk of the machine is full, slow, failed or hung.
+func (m *machine) unwell() bool {
+	return m.full+m.slow > 0 || slices.ContainsFunc(m.disks, func(v *volume) bool { return m.failed[v.slot]+m.hung[v.slot] > 0 })
+}
+
+// fill is the share of a buffer that frames take.
+func (m *machine) fill() (share float64) {
+	for _, h := range m.disks[0].holdings {
+		share += float64(h.Bytes) / float64(m.Capacity)
+	}
+	return share
+}
+
+// A process is one life of a node.
+type process struct {
+	*machine
+	lockstep.Process
+	terminate context.CancelFunc // SIGTERM
+	listener  *listener
+	conns     map[*conn]bool
+
+	// client asks the node from its own machine, so that no fault of the network hides it. alive ends with the process.
+	client *http.Client
+	alive  context.Context
+	died   context.CancelFunc
+
+	// What a keeper has answered.
+	shown     []shown // for each stream
+	settled   bool
+	noCatalog error // why it last gave none
+}
+
+// start runs the machine's role, as the butterfly command would.
+func (m *machine) start() {
+	p := &process{machine: m, conns: map[*conn]bool{}}
+	p.client = p.newClient()
+	p.alive, p.died = context.WithCancel(context.Background())
+	m.life, m.hampered = p, m.world.now()
+	if m.Dir != "" {
+		must(os.MkdirAll(m.Dir, 0o755))
+	}
+	ctx, terminate := context.WithCancel(context.Background())
+	p.terminate = terminate
+	exited := make(chan error, 1)
+	p.Process = lockstep.Start(func() { exited <- p.main(ctx) })
+	if m.paused > 0 {
+		p.Pause()
+	}
+	go p.supervise(exited)
+	if m.Role == cluster.Keeper {
+		p.observe()
+	}
+}
+
+func (p *process) main(ctx context.Context) error {
+	env := node.Env{Network: p, OpenDisk: p.openDisk, RunProgram: p.world.process}
+	logs := slog.DiscardHandler
+	if p.world.Trace {
+		logs = slog.NewTextHandler(p, nil)
+	}
+	n := value(node.NewIn(env, p.world.config, p.Name, slog.New(logs)))
+	switch p.Role {
+	case cluster.Buffer:
+		return buffer.Run(ctx, n)
+	case cluster.Store:
+		return store.Run(ctx, n)
+	case cluster.Keeper:
+		return keeper.RunWith(ctx, n, p.openBook)
+	}
+	return worker.Run(ctx, n)
+}
+
+// Write traces a line of the node's log, without its time.
+func (p *process) Write(line []byte) (int, error) {
+	_, text, _ := strings.Cut(strings.TrimSpace(string(line)), " ")
+	p.world.trace(p.machine, text)
+	return len(line), nil
+}
+
+// supervise is systemd. Only a node that cannot start on a bad disk may exit unasked.
+func (p *process) supervise(exited <-chan error) {
+	select {
+	case <-p.alive.Done():
+	case err := <-exited:
+		p.kill()
+		if p.life != p {
+			return // it was told to
+		}
+		if !p.unwell() {
+			p.world.broken(0, "%s has exited: %v", p.Name, err)
+		}
+		p.life = nil
+		time.Sleep(time.Second)
+		if p.life == nil && p.down == 0 {
+			p.start()
+		}
+	}
+}
+
+// kill ends the process where it is. Its peers are told, unless the machine has lost power.
+func (p *process) kill() {
+	p.Kill()
+	p.died()
+	for c := range p.conns {
+		if p.dark > 0 {
+			c.closed, c.unsent = true, nil
+		} else {
+			c.Close()
+		}
+	}
+}

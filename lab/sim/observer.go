@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// shown is what one life of a keeper has shown of a stream.
+type shown struct {
+	known                           uint32
+	saved, lost, throttled, missing frame.Set // in its latest catalog
+	done                            frame.Set
+}
+
+func (p *process) newClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		DialContext:         func(context.Context, string, string) (net.Conn, error) { return p.accept(p.machine, nil) },
+		TLSClientConfig:     &tls.Config{RootCAs: p.world.roots},
+		MaxIdleConnsPerHost: 64,
+		DisableCompression:  true,
+	}}
+}
+
+// ask makes a request of the public interface, and has read take an answer that is a success. The status is 0 if none came.
+func (p *process) ask(method, path string, body []byte, read func(*json.Decoder) error) (status int, err error) {
+	request := value(http.NewRequestWithContext(p.alive, method, "https://"+p.Addr+"/v1/"+path, bytes.NewReader(body)))
+	request.Header.Set("Authorization", "Bearer "+p.world.token)
+	response, err := p.client.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 == 2 && read != nil {
+		err = read(json.NewDecoder(response.Body))
+	}
+	if rest, _ := io.ReadAll(response.Body); response.StatusCode/100 != 2 {
+		err = fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(rest))
+	}
+	return response.StatusCode, err
+}
+
+// observe polls a keeper's catalog and follows its results, for as long as it lives.
+// A keeper is held to all that its site had shown as saved before it started.
+func (p *process) observe() {
+	w := p.world
+	for _, s := range w.streams {
+		p.shown = append(p.shown, shown{saved: s.savedAt[p.location]})
+	}
+	go func() {
+		for clock.Sleep(p.alive, about(w.Poll)) {
+			p.noCatalog = p.askCatalog()
+		}
+	}()
+	go func() {
+		for cursor := ""; clock.Sleep(p.alive, w.Poll); {
+			_ = p.listResults("?follow=true&after="+url.QueryEscape(cursor), func(s *stream, r client.Result) { // it goes on from the cursor
+				if p.shown[s.index].done.Has(r.Frame) {
+					w.broken(4, "%s lists a result for %s twice", p.Name, s.outputs().At(r.Frame))
+				}
+				cursor, p.shown[s.index].done = r.Cursor, p.shown[s.index].done.With(r.Frame)
+			})
+		}
+	}()
+}
+
+func (p *process) askCatalog() error {
+	var catalog client.Catalog
+	_, err := p.ask(http.MethodGet, fmt.Sprintf("runs/%d/catalog", run), nil, func(d *json.Decoder) error { return d.Decode(&catalog) })
+	if err != nil || p.life != p {
+		return err
+	}
+	entries := map[string]client.StreamCatalog{}
+	for _, entry := range catalog.Streams {
+		entries[entry.Stream] = entry
+	}
+	for _, s := range p.world.streams {
+		p.world.checkCatalog(p, s, entries[s.name], catalog.AsOf)
+	}
+	p.settled = catalog.Settled
+	return nil
+}
+
+// framesIn is the frames of those gaps that match.
+func framesIn(gaps []client.Gap, match func(client.Gap) bool) (frames frame.Set) {
+	for _, g := range gaps {
+		if match == nil || match(g) {
+			frames = frames.Union(frame.Span(g.From, g.To))
+		}
+	}
+	return frames
+}
+
+// listResults checks each result that the keeper lists, and hands it on.
+func (p *process) listResults(query string, each func(*stream, client.Result)) error {
+	_, err := p.ask(http.MethodGet, fmt.Sprintf("runs/%d/passes/%s/results%s", run, frame.Prompt, query), nil, func(lines *json.Decoder) error {
+		for {
+			var r client.Result
+			if err := lines.Decode(&r); errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			s := p.world.byName[r.Stream]
+			p.world.checkResult(p.machine, s, r)
+			each(s, r)
+		}
+	})
+	return err
+}

@@ -1,0 +1,315 @@
+package sim
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// These checks hold at every moment, under faults. Those in calm.go hold once they are over.
+
+// checkCatalog looks at what a keeper has just answered about a stream.
+func (w *world) checkCatalog(k *process, s *stream, entry client.StreamCatalog, asOf time.Time) {
+	said := shown{
+		known:     entry.Known,
+		saved:     frame.Span(0, entry.Known).Minus(framesIn(entry.Unsaved, nil)),
+		lost:      framesIn(entry.Unsaved, func(g client.Gap) bool { return g.State == client.Lost }),
+		throttled: framesIn(entry.Unsaved, func(g client.Gap) bool { return g.Reason == string(catalog.Throttled) }),
+		missing:   framesIn(entry.Missing, nil),
+		done:      k.shown[s.index].done,
+	}
+	if both := said.saved.Intersect(framesIn(entry.Missing, func(g client.Gap) bool { return g.Reason == client.Lost })); !both.Empty() {
+		w.broken(3, "%s lists %s of %s as both lost and saved", k.Name, both, s.name)
+	}
+	w.checkSaved(k, s, said)
+	w.checkGaps(k, s, said, asOf)
+	k.shown[s.index] = said
+}
+
+// checkRecords looks for a false record that a saved frame was destroyed. No catalog
+// shows it while it sees a copy, but a keeper that cannot see one would withdraw the frame.
+func (w *world) checkRecords() {
+	for _, m := range slices.Concat(w.stores[:]...) {
+		records := m.disks.records()
+		for _, s := range w.streams {
+			if condemned := records.Entry(s.raw()).Record.Lost("destroyed_saved").Minus(s.doomed); !condemned.Empty() {
+				w.broken(3, "%s has a record that %s of %s were saved and then destroyed", m.Name, condemned, s.name)
+			}
+		}
+	}
+}
+
+// checkKeepersAgree is for Setup.AgreeAt.
+func (w *world) checkKeepersAgree() {
+	first := w.keepers[0][0].life.shown[0].saved
+	for _, m := range w.keepers[0] {
+		if saved := m.life.shown[0].saved; saved.Empty() || !saved.Equal(first) {
+			w.broken(1, "one keeper calls %s saved, and %s calls %s so", first, m.Name, saved)
+		}
+	}
+}
+
+// checkAcknowledged is promise 2 as the detector is told that a frame is durable:
+// it has been on the buffer's disk or, if it was relayed, on two stores.
+func (w *world) checkAcknowledged(s *stream, key frame.Key) {
+	if at := w.copies(key, 0); !s.buffered.Has(key.N) && at[0]+at[1] < 2 && !s.doomed.Has(key.N) {
+		w.broken(2, "%s is acknowledged before it is durable", key)
+	}
+}
+
+// checkSaved is promise 1: a frame counts as saved only when it is durable in two locations.
+func (w *world) checkSaved(k *process, s *stream, said shown) {
+	for n := range said.saved.Minus(s.saved).All() {
+		first, second := s.reached[0].Has(n), s.reached[1].Has(n)
+		switch {
+		case s.refused.Has(n):
+			w.broken(5, "%s shows %s as saved, and it was refused", k.Name, s.raw().At(n))
+		case !(first && second || s.pinned.Has(n) && (first || second)):
+			w.broken(1, "%s shows %s as saved, and it was never in two locations", k.Name, s.raw().At(n))
+		case !w.exists(s.raw().At(n)):
+			w.broken(2, "%s shows %s as saved, and every copy is gone", k.Name, s.raw().At(n))
+		}
+	}
+	if withdrawn := k.shown[s.index].saved.Minus(said.saved); !withdrawn.Empty() {
+		w.broken(1, "%s no longer shows %s of %s as saved", k.Name, withdrawn, s.name)
+	}
+	s.savedAt[k.location] = s.savedAt[k.location].Union(said.saved)
+	s.saved = s.saved.Union(said.saved)
+}
+
+// knownSince is the time after which a machine that lets a copy go cannot be expected to know of damage elsewhere.
+func (w *world) knownSince(m *machine) time.Duration {
+	since := w.now() - noticeWithin
+	if m.hampered > since || w.damage.silent {
+		return 0
+	}
+	return since
+}
+
+// checkRelease is promise 2 as a buffer lets go: both sites have the frame, or it is
+// unpinned and on two machines of one. The buffer is excused a loss that it cannot yet have noticed.
+func (w *world) checkRelease(buffer *machine, key frame.Key) {
+	at := w.copies(key, w.knownSince(buffer))
+	if pinned := w.byName[key.Stream].pinned.Has(key.N); min(at[0], at[1]) == 0 && (pinned || max(at[0], at[1]) < 2) {
+		w.broken(2, "%s lets go of %s (pinned: %t), with %d and %d copies at the sites", buffer.Name, key, pinned, at[0], at[1])
+	}
+}
+
+// checkDrop is promise 2 as a store drops an extra copy: both sites have one, or had when it could last have asked.
+func (w *world) checkDrop(store *machine, key frame.Key) {
+	if at := w.copies(key, w.knownSince(store)); min(at[0], at[1]) == 0 {
+		w.broken(2, "%s drops %s, leaving %d and %d copies at the sites", store.Name, key, at[0], at[1])
+	}
+}
+
+// checkSurvives is promise 2 as a copy goes: no node deletes the last of a frame, or of a committed output.
+func (w *world) checkSurvives(m *machine, key frame.Key) {
+	s := w.byName[key.Stream]
+	expected := !s.doomed.Has(key.N)
+	if key.Pass != "" {
+		expected = s.done.Has(key.N) && !s.doomedOutputs.Has(key.N)
+	}
+	switch {
+	case !expected || w.exists(key):
+	case m.location == readout && !s.saved.Has(key.N) && !s.pinned.Has(key.N) && w.wasHeld(key):
+		// Its site has just been destroyed, which the buffer cannot yet have noticed. checkRelease has timed that.
+		s.doomed = s.doomed.With(key.N)
+	default:
+		w.broken(2, "%s has deleted the last copy of %s", m.Name, key)
+	}
+}
+
+// wasHeld reports whether the last damage took a frame from two machines of one site.
+func (w *world) wasHeld(key frame.Key) bool {
+	at := w.copies(key, 0)
+	return max(at[0], at[1]) >= 2
+}
+
+// checkDamage is promise 2 as disks fail. The loss of a location may take what is not
+// saved, and that of a buffer what no site has yet. The loss of one store takes nothing.
+func (w *world) checkDamage(hit []*machine) {
+	oneStore := len(hit) == 1 && hit[0].Role == cluster.Store
+	for _, s := range w.streams {
+		if site := hit[0].location; site != readout && len(hit) > 1 && !w.Relearns {
+			s.savedAt[site] = nil
+		}
+		if slices.Contains(hit, s.buffer) {
+			s.forgotten = frame.Span(0, w.closedBy(w.now()))
+		}
+		for n := range s.taken.Minus(s.doomed).All() {
+			if key := s.raw().At(n); !w.exists(key) {
+				if s.doomed = s.doomed.With(n); s.saved.Has(n) || oneStore {
+					w.broken(2, "%s is lost with %s (saved: %t)", key, hit[0].Name, s.saved.Has(n))
+				}
+			}
+		}
+		for n := range s.done.Minus(s.doomedOutputs).All() {
+			if key := s.outputs().At(n); !w.exists(key) {
+				if s.doomedOutputs = s.doomedOutputs.With(n); len(hit) == 1 {
+					w.broken(4, "the output %s is lost with one machine, %s", key, hit[0].Name)
+				}
+			}
+		}
+	}
+}
+
+// checkGaps is promise 3: the catalog reaches as far as its as_of says, and lists as lost only what is.
+func (w *world) checkGaps(k *process, s *stream, said shown, asOf time.Time) {
+	known := said.known
+	if i := sort.Search(len(s.takenAt), func(i int) bool { return !w.began.Add(s.takenAt[i].at).Before(asOf) }); i > 0 {
+		if n := s.takenAt[i-1].n; n >= known && !s.forgotten.Has(n) {
+			w.broken(3, "%s knows %d frames of %s as of %s, when frame %d had been taken", k.Name, known, s.name, asOf.Sub(w.began), n)
+		}
+	}
+	for n := range said.lost.Minus(s.lost).All() {
+		if at, ok := s.late[n]; ok && w.now() < at+newsWithin {
+			continue
+		}
+		if key := s.raw().At(n); w.exists(key) && !s.doomed.Has(n) && !(w.storeWasGone() && s.forgotten.Has(n)) {
+			w.broken(3, "%s lists %s as lost, and there are copies %v", k.Name, key, w.copies(key, w.now()))
+		}
+	}
+	s.lost = s.lost.Union(said.lost)
+}
+
+// storeWasGone reports whether some keeper may have given a store up, having not heard from it for the grace period.
+func (w *world) storeWasGone() bool {
+	return slices.ContainsFunc(slices.Concat(w.stores[:]...), func(m *machine) bool { return m.gone > 0 && w.now()-m.gone < noticeWithin })
+}
+
+// checkWinner is promise 4 as a keeper lists an output, or a store keeps one: there is only one, and it was on two machines.
+func (w *world) checkWinner(m *machine, key frame.Key, sum frame.Sum) {
+	s := w.byName[key.Stream]
+	if winner, ok := s.sums[key]; ok {
+		if sum != winner {
+			w.broken(4, "%s has a second result for %s", m.Name, key)
+		}
+		return
+	}
+	s.sums[key], s.done = sum, s.done.With(key.N)
+	if at := w.copies(key, 0); at[0]+at[1] < 2 {
+		w.broken(4, "%s is committed with its output on %d machines", key, at[0]+at[1])
+	} else if !w.exists(key) {
+		s.doomedOutputs = s.doomedOutputs.With(key.N)
+	}
+}
+
+// checkResult is promise 4 as a keeper lists a result: it is the only one, and on time.
+func (w *world) checkResult(keeper *machine, s *stream, r client.Result) {
+	key := s.outputs().At(r.Frame)
+	sum, err := frame.ParseSum(r.Checksum)
+	if err != nil {
+		w.broken(4, "%s lists %s as %s (%s), though the program never fails", keeper.Name, key, r.Status, r.Error)
+	}
+	w.checkWinner(keeper, key, sum)
+	if s.listed.Has(key.N) {
+		return
+	}
+	w.trace(keeper, "result", key)
+	s.listed = s.listed.With(key.N)
+	waited := w.now() - closeOf(key.N)
+	w.waits = append(w.waits, waited-time.Duration(r.WorkSeconds*float64(time.Second)))
+	if waited > w.Deadline && !w.excused(key.N) {
+		w.broken(4, "the result of %s comes %s after its close", key, waited)
+	}
+}
+
+// excused reports whether faults may have kept a frame from a majority, workers or its copies.
+// It does not look closely: but for one sag, cut or preemption, any within the deadline will do.
+func (w *world) excused(n uint32) bool {
+	slight := func(f Fault) bool {
+		return f.Kind == Preempt && f.Index != nil || (f.Kind == Sag || f.Kind == Cut) && f.Location != cluster.Readout
+	}
+	count := 0
+	for _, f := range w.Faults {
+		if f.At < w.now() && f.At+f.For > closeOf(n)-w.Deadline {
+			if count++; !slight(f) {
+				return true
+			}
+		}
+	}
+	return count > 1 && w.now() < w.calmAt+w.Deadline
+}
+
+// refused is promise 5: a frame is refused only once its loss record is durable.
+func (w *world) refused(s *stream, key frame.Key) {
+	buffer := s.buffer
+	w.trace(buffer, "refused", key)
+	w.checkRefusalNeeded(buffer, key)
+	if w.Rival && buffer.full == 0 {
+		w.figures.Ours.count(buffer)
+	}
+	s.refused = s.refused.With(key.N)
+	w.figures.LastRefusal = w.now()
+	if w.figures.Refused++; w.figures.Refused == 1 {
+		w.figures.FirstRefusal = w.now()
+	}
+	if !buffer.disks.records().Entry(key.Series()).Record.Lost(catalog.Throttled).Has(key.N) {
+		w.broken(5, "%s is refused without a loss record", key)
+	}
+}
+
+const (
+	// ableFor is how long the sites must have been able to take all frames before a refusal is
+	// needless: long enough to notice that, and to send a full buffer's first frames.
+	ableFor = 8 * time.Second
+	// ableLink is the multiple of the data rate that is enough, with outputs on the link too.
+	ableLink = 1.15
+)
+
+// checkRefusalNeeded is promise 6: no frame is refused while the sites could take it.
+//
+// A full buffer behind a link with little to spare stays nearly full for long, and a few large frames in a
+// row overflow it whoever sends. With Setup.Rival a stream may lose as many frames as close in ableFor, but later.
+func (w *world) checkRefusalNeeded(buffer *machine, key frame.Key) {
+	able := slices.Min(buffer.ableSince[:])
+	earlier := w.byName[key.Stream].refused.Minus(frame.Span(0, w.closedBy(able))).Len()
+	if w.Rival && int(earlier) < int(ableFor/period) {
+		return
+	}
+	if since := w.now() - able; since > ableFor && buffer.full == 0 {
+		w.broken(6, "%s is refused though the sites could take frames for %s; the buffer is %.0f%% full", key, since, 100*buffer.fill())
+	}
+}
+
+// noteAbility keeps each buffer's ableSince. A site can take frames if two of its stores
+// can, since a frame that is at one site alone needs two machines there.
+func (w *world) noteAbility() {
+	for _, m := range w.machines {
+		if !m.running() || m.unwell() {
+			m.hampered = w.now()
+		}
+	}
+	var stores [2]int
+	for site := range Sites {
+		for _, m := range w.stores[site] {
+			if m.running() && m.failed[0]+m.hung[0] == 0 && !slices.ContainsFunc(slices.Concat(w.keepers[:]...), func(k *machine) bool { return k.running() && !w.connected(k, m) }) {
+				m.heard = w.now()
+			} else if w.now()-m.heard > w.StoreGrace-time.Second {
+				m.gone = w.now()
+			}
+			if m.running() && m.isolated == 0 && !m.unwell() {
+				stores[site]++
+			}
+		}
+	}
+	for _, b := range w.machines[:w.Buffers] {
+		var offered [3]float64
+		for site := range Sites {
+			if stores[site] >= 2 && w.cut[readout][site] == 0 && b.running() && b.isolated == 0 && !b.unwell() {
+				offered[site] = w.capacity(site)
+				offered[2] += offered[site]
+			}
+		}
+		for i, capacity := range offered {
+			if capacity < ableLink*w.rate || i == 2 && min(offered[0], offered[1]) == 0 {
+				b.ableSince[i] = w.now()
+			}
+		}
+	}
+}

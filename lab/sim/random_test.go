@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+func TestRandomFaults(t *testing.T) {
+	t.Parallel()
+	played, sum := playSeeds(t, Random, 600)
+	if len(played) >= 40 && (sum.Taken < 30*len(played) || sum.Damages < len(played)/2 || sum.Refused == 0) {
+		t.Error("too little happened to prove anything")
+	}
+}
+
+func TestRestarts(t *testing.T) {
+	t.Parallel()
+	playSeeds(t, Restarts, 100)
+}
+
+func TestBadDisks(t *testing.T) {
+	t.Parallel()
+	playSeeds(t, BadDisks, 150)
+}
+
+// TestFullBuffersOnShortLinks aims at promise 6 where it is weakest: a buffer of a dozen large frames is full,
+// and one link of 1.2 must drain it. Any sender then refuses a few frames late, so the measure is a plain
+// sender in the same schedules. See journal/full-buffers.md.
+func TestFullBuffersOnShortLinks(t *testing.T) {
+	t.Parallel()
+	played, _ := playSeeds(t, fullBuffers, 150)
+	var ours, plain Refusals
+	for _, o := range played {
+		ours = Refusals{ours.All + o.Ours.All, ours.Late + o.Ours.Late}
+		plain = Refusals{plain.All + o.Plain.All, plain.Late + o.Plain.Late}
+	}
+	t.Logf("refused %+v; a plain sender, %+v", ours, plain)
+	if len(played) <= sample {
+		return // too few to compare
+	}
+	if ours.All > plain.All {
+		t.Error("more frames are refused than by a plain sender")
+	}
+	if ours.Late > plain.Late {
+		t.Error("more frames are refused late than by a plain sender")
+	}
+}
+
+// A frame uses only one connection, so on slower ones the roles still lose to the plain sender: see docs/simulation.md.
+var connection = flag.Float64("connection", 80e6, "one connection's bytes a second in TestFullBuffersOnShortLinks; 0 draws each from 25 to 80 MB/s")
+
+func fullBuffers(seed uint64) Setup {
+	s := Random(seed)
+	s.FrameSize, s.RealBytes, s.Link, s.Frames, s.Poll, s.Rival = 50e6, false, 1.2, 70, 200*time.Millisecond, true
+	s.Connection = *connection
+	s.Faults = append(s.Faults[:min(2, len(s.Faults))], Fault{At: 5 * time.Second, For: s.Buffer, Kind: Cut, Location: cluster.Readout})
+	if kind := []Kind{Cut, Sag, ""}[seed%3]; kind != "" {
+		s.Faults = append(s.Faults, Fault{At: 8 * time.Second, For: time.Minute, Kind: kind, To: 0.1, Location: Sites[0]})
+	}
+	return s
+}
+
+// TestOldBugs plays the schedules that once found a bug. They are kept whole, so that no change to Random
+// can alter them. journal/simulation.md tells of each.
+func TestOldBugs(t *testing.T) {
+	t.Parallel()
+	for _, path := range value(filepath.Glob("testdata/*.json")) {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			var setup Setup
+			must(json.Unmarshal(value(os.ReadFile(path)), &setup))
+			play(t, setup)
+		})
+	}
+}
+
+func TestASeedDecidesEverything(t *testing.T) {
+	t.Parallel()
+	first, _ := playSeeds(t, BadDisks, 10)
+	second, _ := playSeeds(t, BadDisks, 10)
+	for i := range first {
+		if first[i].Fingerprint != second[i].Fingerprint {
+			t.Errorf("seed %d gave two histories", i)
+		}
+		if i > 0 && first[i].Fingerprint == first[i-1].Fingerprint {
+			t.Errorf("seed %d gave the same history as the one before", i)
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"sync"
+
+	"github.com/halcyon-daq/butterfly/lab/sim/lockstep"
+)
+
+// plaintext keeps TLS's handshakes, and so who may do what, but sends the rest as it
+// is. The network can then tell a frame's bytes from others, and deliver part of a write.
+var plaintext = []lockstep.Edit{
+	{File: "std/crypto/tls/conn.go", Old: "c.writeRecordLocked(recordTypeApplicationData, b)", New: "c.conn.Write(b)"},
+	{File: "std/crypto/tls/conn.go", Old: "for c.input.Len() == 0 {", New: `if c.rawInput.Len() > 0 { return c.rawInput.Read(b) }
+		if c.input.Len() == 0 { return c.conn.Read(b) }
+		for c.input.Len() == 0 {`},
+	{File: "std/crypto/tls/conn.go", Old: "c.closeNotifyErr = c.sendAlertLocked(alertCloseNotify)"},
+	{File: "std/crypto/tls/handshake_server_tls13.go", Old: "if hs.c.config.SessionTicketsDisabled {", New: "if true {"},
+}
+
+// heavyBytes shrinks every limit that the roles set on a frame's bytes, so that one byte stands for a KiB.
+var heavyBytes = lockstep.Edit{File: "internal/frame/size.go", Old: "KiB = 1 << 10", New: "KiB = 1"}
+
+// A Simulator plays setups with the roles as they are in this source tree. It is safe for concurrent use.
+type Simulator struct {
+	dir     string
+	players map[bool]func() (binary string, err error) // by Setup.RealBytes; each is built when first needed
+}
+
+// New makes a simulator that keeps its programs in dir. Edits, if any, plant bugs in the roles.
+func New(dir string, edits ...lockstep.Edit) *Simulator {
+	build := func(more ...lockstep.Edit) func() (string, error) {
+		return sync.OnceValues(func() (string, error) {
+			dir, err := os.MkdirTemp(dir, "player")
+			if err != nil {
+				return "", err
+			}
+			return lockstep.Build("github.com/halcyon-daq/butterfly/lab/sim/player", dir, append(append(more, plaintext...), edits...)...)
+		})
+	}
+	return &Simulator{dir: dir, players: map[bool]func() (string, error){true: build(), false: build(heavyBytes)}}
+}
+
+// Run plays a setup until all is in order after its last fault, or a promise is broken.
+// An error means that the program could not be built, or that a role panicked.
+func (s *Simulator) Run(setup Setup) (outcome Outcome, err error) {
+	binary, err := s.players[setup.RealBytes]()
+	if err != nil {
+		return outcome, err
+	}
+	// The nodes' certificates and a few small files are real. They are synced, which costs nothing in memory.
+	dir, err := os.MkdirTemp("/dev/shm", "butterfly-sim")
+	if err != nil {
+		if dir, err = os.MkdirTemp(s.dir, "cluster"); err != nil {
+			return outcome, err
+		}
+	}
+	defer os.RemoveAll(dir)
+	text, err := json.Marshal(setup)
+	if err != nil {
+		return outcome, err
+	}
+	var complaints bytes.Buffer
+	cmd := exec.Command(binary)
+	cmd.Dir, cmd.Stdin, cmd.Stderr = dir, bytes.NewReader(text), &complaints
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GODEBUG=tlsmlkem=0")
+	if setup.Trace {
+		cmd.Stderr = os.Stdout
+	}
+	answer, err := cmd.Output()
+	if err != nil {
+		return outcome, fmt.Errorf("%w\n%.4000s", err, &complaints)
+	}
+	err = json.Unmarshal(answer, &outcome)
+	outcome.CPU = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	return outcome, err
+}
+
+// Play is the main function of the program that Run starts. It reads a Setup, and writes an Outcome.
+func Play() {
+	var setup Setup
+	if err := json.NewDecoder(os.Stdin).Decode(&setup); err != nil {
+		log.Fatal(err)
+	}
+	lockstep.Run(setup.Seed, func() { simulate(setup) })
+}

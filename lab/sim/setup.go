@@ -1,0 +1,104 @@
+// Package sim runs Butterfly's real buffers, stores, keepers and workers in virtual time, from a seed.
+//
+// Each role is the code that a site installs, down to its HTTP connections and its
+// files. Only what lies outside the process is a model: the network (network.go,
+// link.go), the disks (disk.go), the ledger (ledger.go), and the detector and the
+// processing program (detector.go). Faults come first (faults.go), and then calm.
+// Meanwhile every keeper is asked what it shows (observer.go), and the checkers
+// (promises.go, calm.go) hold that against what is on the disks (truth.go).
+//
+// Run plays one Setup in a process of its own, which package lockstep makes repeatable.
+// See docs/simulation.md.
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/results"
+)
+
+// Sites are the two sites' names.
+var Sites = [2]string{"ridgeway", "corbel"}
+
+// A simulation is one run, with a frame a second in each stream.
+const (
+	run    = 1
+	period = time.Second
+)
+
+// A Setup is all that decides what happens in a simulation.
+type Setup struct {
+	Seed uint64
+
+	Buffers, Streams         int
+	Stores, Keepers, Workers int // at each site
+	Disks                    int // of each store; 0 is 1
+	Slots                    int // of each worker
+
+	Frames    uint32  // of each stream
+	FrameSize int64   // the mean over all streams
+	Skew      float64 // the nth hottest stream's frames are n to the power of -Skew of the hottest's
+	Work      time.Duration
+	Buffer    time.Duration // how much of its own streams a buffer holds
+	// Strays is the share of frames that the detector sends late, and Repeats that which it sends twice.
+	Strays, Repeats float64
+	// RealBytes has frames take as many bytes in memory as FrameSize says. Otherwise a byte stands for a KiB.
+	RealBytes bool
+
+	Link float64 // each site's, as a multiple of the data rate
+	// Connection is the most that one connection carries between locations, in bytes a
+	// second. If it is 0, each connection gets from 25 to 80 MB/s.
+	Connection float64
+	// Lag is the longest that a message from a buffer or a store may be held up on its way to a keeper.
+	Lag time.Duration
+
+	PinShare   float64
+	Deadline   time.Duration
+	StoreGrace time.Duration
+	Packing    results.Limits
+
+	Faults []Fault
+	// Settle is how long after the last frame and the last fault all must be in order.
+	Settle time.Duration
+	// Poll is how often each keeper is asked for its catalog.
+	Poll time.Duration
+
+	// Relearns demands that a destroyed site withdraws nothing: a buffer or the other site is there to tell it.
+	Relearns bool
+	// AgreeAt, if set, is a moment at which the first site's keepers must call the same frames saved.
+	AgreeAt time.Duration
+	// Rival measures refusals against a plain sender's, and allows a few late ones. See rival.go.
+	Rival bool
+
+	// Trace prints the nodes' logs, and a line for all that happens to a copy or a machine.
+	Trace bool
+}
+
+// weight is how many bytes of a frame each byte in memory stands for.
+func (s *Setup) weight() int64 {
+	if s.RealBytes {
+		return 1
+	}
+	return 1 << 10
+}
+
+// An Outcome is what came of a simulation.
+type Outcome struct {
+	Figures
+	// Violation is the first broken promise, which ends a simulation, or nil.
+	Violation *Violation
+	// Fingerprint is a hash of the time and the bytes of every message.
+	Fingerprint uint64
+}
+
+// A Violation is a broken promise. Promise 0 is that no node crashes.
+type Violation struct {
+	Promise int
+	At      time.Duration
+	What    string
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("promise %d is broken at %s: %s", v.Promise, v.At, v.What)
+}

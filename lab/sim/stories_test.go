@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+// The buffer used to go on asking for an extra copy of a first copy that had rotted. Repair
+// leaves a buffer's frames to the buffer, so the frame waited for the dark site to return.
+func TestAFirstCopyRotsWhileASiteIsDark(t *testing.T) {
+	needs(t, full, "a minute of CPU: use -full")
+	t.Parallel()
+	setup := Halcyon(1.5, 2*time.Minute).Part(10)
+	setup.Settle = 10 * time.Minute
+	setup.Faults = []Fault{
+		// A new cluster begins its ledger only once every store has answered. The first frame closes after this.
+		{At: time.Second, For: 99 * time.Second, Kind: Cut, Location: Sites[1]},
+		{For: 15 * time.Second, Kind: FillDisk, Location: Sites[0], Role: cluster.Store, Index: []int{1, 2}},
+		{At: 10 * time.Second, For: time.Second, Kind: Corrupt, Location: Sites[0], Role: cluster.Store, Index: []int{0}},
+	}
+	if f := measure(t, setup); f.WorstWait > time.Minute {
+		t.Errorf("a frame waited %s", f.WorstWait)
+	}
+}
+
+// With nothing else on the link, pieces and the gate's window used to shrink each other.
+func TestALoneFrameIsRepairedAtSpeed(t *testing.T) {
+	t.Parallel()
+	setup := Halcyon(2.5, time.Second).Part(10)
+	setup.Buffers, setup.Streams, setup.Settle = 1, 1, 10*time.Minute
+	setup.Faults = []Fault{{At: 30 * time.Second, For: time.Second, Kind: Wipe, Location: Sites[1], Role: cluster.Store}}
+	if f := measure(t, setup); f.Recovery > 15*time.Second {
+		t.Errorf("one frame of 50 MB took %s", f.Recovery)
+	}
+}
+
+// A new keeper used to go by the other site's records, though that site had just lost them.
+func TestANewKeeperWhoseRecordsAreOnSilentStoresWithdrawsNothing(t *testing.T) {
+	t.Parallel()
+	setup := Halcyon(2.5, 20*time.Second).Part(10)
+	setup.Buffers, setup.Streams, setup.Stores, setup.Settle = 1, 3, 4, 10*time.Minute
+	setup.Faults = []Fault{
+		{At: 40 * time.Second, For: time.Minute, Kind: Kill, Location: Sites[0], Role: cluster.Store, Index: []int{1, 2, 3}},
+		{At: 40 * time.Second, For: time.Second, Kind: Kill, Location: Sites[0], Role: cluster.Keeper},
+		{At: 40 * time.Second, For: time.Second, Kind: Kill, Location: cluster.Readout, Role: cluster.Buffer},
+		{At: 40 * time.Second, For: time.Second, Kind: Wipe, Location: Sites[1]},
+	}
+	measure(t, setup)
+}
+
+// Keepers used to tell only their stores of the frames that they had found to be saved.
+func TestAnEmptiedSiteLearnsWhatIsSavedFromTheBuffers(t *testing.T) {
+	t.Parallel()
+	for name, earlier := range map[string]Fault{
+		"held frames were backfilled": {At: time.Second, For: 45 * time.Second, Kind: Cut, Location: Sites[1]},
+		"the buffer has restarted":    {At: 20 * time.Second, For: time.Second, Kind: PowerLoss},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			setup := Halcyon(2.5, 50*time.Second).Part(10)
+			setup.Buffers, setup.Streams, setup.Settle, setup.Relearns = 1, 3, 10*time.Minute, true
+			setup.Faults = []Fault{
+				earlier,
+				{At: 200 * time.Second, For: 30 * time.Second, Kind: Cut, Location: Sites[1]},
+				{At: 205 * time.Second, For: time.Second, Kind: Wipe, Location: Sites[0]},
+			}
+			measure(t, setup)
+		})
+	}
+}
+
+// In random drill 582 a site's stores died as they told its keepers what was saved, and one keeper
+// missed it. With no store to write to, the others said nothing more until the stores were back.
+func TestAKeeperThatMissedTheStoresLastWordLearnsItElsewhere(t *testing.T) {
+	t.Parallel()
+	for name, alsoAway := range map[string]Fault{
+		"from the buffer":     {At: 90 * time.Second, For: 100 * time.Second, Kind: Cut, Location: Sites[1]},
+		"from the other site": {At: 90 * time.Second, For: 100 * time.Second, Kind: Kill, Location: cluster.Readout, Role: cluster.Buffer},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			setup := Halcyon(2.5, 30*time.Second).Part(10)
+			setup.Buffers, setup.Streams, setup.Keepers, setup.Settle = 1, 3, 2, 10*time.Minute
+			setup.Faults = []Fault{
+				{At: time.Second, For: 39 * time.Second, Kind: Cut, Location: Sites[0]},
+				{At: 39 * time.Second, For: 61 * time.Second, Kind: Isolate, Location: cluster.Readout, Role: cluster.Buffer},
+				{At: 39 * time.Second, For: 61 * time.Second, Kind: Isolate, Location: Sites[0], Role: cluster.Keeper, Index: []int{1}},
+				{At: 39 * time.Second, For: 151 * time.Second, Kind: Kill, Location: Sites[1], Role: cluster.Keeper},
+				{At: 90 * time.Second, For: 100 * time.Second, Kind: Kill, Location: Sites[0], Role: cluster.Store},
+				alsoAway,
+			}
+			setup.AgreeAt = 110 * time.Second
+			measure(t, setup)
+		})
+	}
+}
