@@ -11,9 +11,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/verification/api"
 	"github.com/halcyon-daq/butterfly/verification/judge"
@@ -24,7 +28,7 @@ import (
 )
 
 const usage = `usage: verification [COMMAND] [flags]
-  (none)    start a cluster here, load it, break it, probe it and judge it; needs Linux and root
+  (none)    start clusters here, load them, break them, probe them and judge them; needs Linux and root
   record    load and audit a deployed cluster (-connect, -token, -run, -for, -capacity)
   probe     try the interface of a deployed cluster, and try to get in (-cluster, -run)
   judge     judge the record in -out
@@ -37,8 +41,10 @@ var (
 	out      = flag.String("out", "", "the record's `directory` (default: a new temporary one)")
 	binary   = flag.String("binary", "", "the butterfly `program` (default: build ./cmd/butterfly)")
 	seed     = flag.Uint64("seed", 1, "fixes the frames' sizes and fates, and the faults")
-	run      = flag.Int64("run", 1, "a run `number` that was never used; the next four are used too")
-	only     = flag.String("only", "", "play only the acts that match this `pattern`; the last are named probes, sharing, waiting and backwards")
+	run      = flag.Int64("run", 1, "a run `number` that was never used; later ones are used too")
+	only     = flag.String("only", "", "play only the acts that match this `pattern`; the probes are named probes")
+	parts    = flag.String("parts", "", "play only the parts that match this `pattern`")
+	atOnce   = flag.Int("at-once", max(1, runtime.NumCPU()/3), "how many parts are played side by side")
 	settle   = flag.Duration("settle", 15*time.Minute, "the longest wait for the ended run to be whole and processed")
 	connect  = flag.String("connect", "", "the connection `file`")
 	token    = flag.String("token", "", "a `file` with a token that may read, write and control")
@@ -47,7 +53,10 @@ var (
 	cluster  = flag.String("cluster", "", "the cluster `file`, with its secrets beside it")
 )
 
-var errBroken = errors.New("not everything held")
+var (
+	errBroken = errors.New("not everything held")
+	errBusy   = errors.New("the machine was too busy for some checks to be judged")
+)
 
 func main() {
 	commands := map[string]func(context.Context) error{
@@ -77,7 +86,7 @@ func main() {
 	}
 }
 
-// isolate runs this program again in namespaces of its own, and judges what that records.
+// isolate runs this program again for each part, in namespaces of its own, and judges what they record.
 func isolate(context.Context) (err error) {
 	if *out == "" {
 		if *out, err = os.MkdirTemp("", "verification-"); err != nil {
@@ -94,11 +103,20 @@ func isolate(context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	argv := append([]string{self, "lab"}, os.Args[1:]...)
-	if err := foreground(lab.Isolate(append(argv, "-out", *out, "-binary", *binary)...)); err != nil {
+	chosen, err := regexp.Compile(*parts)
+	if err != nil {
 		return err
 	}
-	return judgeRecord()
+	var labs errgroup.Group
+	labs.SetLimit(*atOnce)
+	for _, part := range lab.Parts {
+		argv := slices.Concat([]string{self, "lab"}, os.Args[1:], []string{"-out", filepath.Join(*out, part.Name), "-binary", *binary, "-parts", part.Name})
+		if chosen.MatchString(part.Name) {
+			labs.Go(func() error { return foreground(lab.Isolate(argv...)) })
+		}
+	}
+	err = labs.Wait()
+	return errors.Join(err, judgeRecord())
 }
 
 func foreground(cmd *exec.Cmd) error {
@@ -129,34 +147,30 @@ func inLab(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	part := lab.Parts[slices.IndexFunc(lab.Parts, func(p lab.Part) bool { return p.Name == *parts })]
 	return recording("clients", func(w *record.Writer) error {
-		cluster, err := lab.Start(ctx, *binary, *out, *run+4, w)
+		cluster, err := lab.Start(ctx, part, *binary, *out, *run+4, w)
 		if err != nil {
 			return err
 		}
 		clients := newLoad(cluster.Client, w)
+		clients.Heavy, clients.Capacity = part.Heavy, part.Capacity()
 		var others sync.WaitGroup
 		var breakErr, probeErr error
 		played := make(chan struct{})
 		others.Go(func() {
 			defer close(played)
-			breakErr = cluster.Break(ctx, *seed, chosen, clients.Whole)
+			breakErr = cluster.Break(ctx, *seed, chosen, clients)
 		})
 		// The probes need a cluster without faults. The audit is their load.
 		err = clients.Play(ctx, played, func() {
-			if chosen.MatchString("probes") {
+			if part.Probed && chosen.MatchString("probes") {
 				others.Go(func() { probeErr = probe.All(ctx, cluster.ClusterFile(), *run+1, w) })
 			}
 		})
 		others.Wait()
-		if err == nil && chosen.MatchString("sharing") {
-			err = cluster.SharePasses(ctx)
-		}
-		if err == nil && chosen.MatchString("waiting") {
-			err = cluster.FillBuffer(ctx)
-		}
-		if err == nil && chosen.MatchString("backwards") {
-			err = cluster.SetLedgerBack(ctx)
+		if err == nil {
+			err = cluster.Finish(ctx, *seed, chosen)
 		}
 		return errors.Join(err, breakErr, probeErr, cluster.Stop())
 	})
@@ -178,21 +192,31 @@ func probeDeployed(ctx context.Context) error {
 	return recording("probes", func(w *record.Writer) error { return probe.All(ctx, *cluster, *run+1, w) })
 }
 
+// judgeRecord judges the record in the directory, or else those of the parts below it.
 func judgeRecord() error {
-	events, err := record.Load(*out)
-	if err != nil {
-		return err
+	paths, err := filepath.Glob(filepath.Join(*out, "*", "clients.jsonl"))
+	if len(paths) == 0 {
+		paths = []string{filepath.Join(*out, "clients.jsonl")}
 	}
-	report, err := judge.Judge(events)
-	if err != nil {
-		return err
+	reports := map[string]judge.Report{}
+	for _, path := range paths {
+		dir := filepath.Dir(path)
+		events, failure := record.Load(dir)
+		if failure == nil {
+			reports[filepath.Base(dir)], failure = judge.Judge(events)
+		}
+		if failure != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", dir, failure))
+		}
 	}
+	report := judge.Merge(reports)
 	fmt.Printf("%sThe record is in %s\n", report, *out)
-	if err := os.WriteFile(filepath.Join(*out, "report.txt"), []byte(report.String()), 0o644); err != nil {
-		return err
+	err = errors.Join(err, os.WriteFile(filepath.Join(*out, "report.txt"), []byte(report.String()), 0o644))
+	switch {
+	case report.Broken():
+		return errors.Join(err, errBroken)
+	case !report.Held():
+		return errors.Join(err, errBusy)
 	}
-	if !report.Held() {
-		return errBroken
-	}
-	return nil
+	return err
 }

@@ -15,9 +15,14 @@ const (
 	inTransit   = 5 * time.Second        // docs/promises.md: "a few seconds" for a copy to be made, or a gap to be noticed
 	restart     = 10 * time.Second       // ours: from a process's start until it listens
 	failover    = 15 * time.Second       // ours: a 5 s session, a 3 s election, and a frame's work, with room to spare
+	diskFound   = 10 * time.Second       // docs/disks.md: a bad disk leaves service "within about eight seconds"
+	revoking    = 5 * time.Second        // docs/security.md: "at once", and "about a second" after a site is back
 	clocksAgree = 250 * time.Millisecond // ours: where a node's time is compared with a client's
 	pinShare    = 0.25                   // the cluster file's default
 )
+
+// busyLoad is the load average, for each core, above which lateness says nothing about Butterfly.
+const busyLoad = 2
 
 const readout = "readout"
 
@@ -43,6 +48,18 @@ func strikes(url string) func(record.Fault) bool {
 	return func(f record.Fault) bool {
 		return slices.ContainsFunc(f.Nodes, func(n record.Node) bool { return n.URL() == url })
 	}
+}
+
+// stops is like strikes, but leaves out bad disks, which are no reason for a process to be silent.
+func stops(url string) func(record.Fault) bool {
+	return func(f record.Fault) bool { return !f.BadDisk() && strikes(url)(f) }
+}
+
+// diskJustSpoilt says whether a bad disk among those that are picked may not have left service yet.
+func (h *history) diskJustSpoilt(span record.Span, is func(record.Fault) bool) bool {
+	return slices.ContainsFunc(h.during(span, is), func(e record.Event) bool {
+		return e.Fault.BadDisk() && span.From.Before(e.Fault.Firm.From.Add(diskFound))
+	})
 }
 
 func destroys(url string) func(record.Fault) bool {
@@ -108,7 +125,7 @@ func (h *history) cuts() []record.Fault {
 func (h *history) outageAt(at record.Span) (since time.Time, ok bool) {
 	for _, site := range h.sites {
 		out := h.during(at.Widen(inTransit, 0), func(f record.Fault) bool {
-			return f.Kind == record.Cut && (f.Location == site || f.Location == readout) || storesStruck(f, site) > 1
+			return f.Kind == record.Cut && (f.Location == site || f.Location == readout) || storesStruck(f, site) > 1 && !f.BadDisk()
 		})
 		if len(out) == 0 {
 			return time.Time{}, false

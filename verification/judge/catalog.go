@@ -97,17 +97,19 @@ func known(h *history, v *Verdict) {
 func fresh(h *history, v *Verdict) {
 	for _, e := range h.catalogs {
 		if e.From.Sub(h.catalogs[0].From) > silence && !h.faulty(e.Widen(silence, 0), anyFault) {
-			v.require(e.From.Sub(e.Catalog.AsOf) <= silence, e.To, "%s is as of %v", e.Catalog.Keeper, e.Catalog.AsOf)
+			v.requireInTime(e.From.Sub(e.Catalog.AsOf) <= silence, e.To, "%s is as of %v", e.Catalog.Keeper, e.Catalog.AsOf)
 		}
 	}
 }
 
 // readable: what a site does not list as missing, it can serve from its own disks, unless a fault has just struck its nodes.
+// A bad disk is an excuse only until it must have left service.
 func readable(h *history, v *Verdict) {
 	for _, e := range h.reads {
 		if r := e.Read; r.Local && !r.Final {
 			site := h.Keepers[r.Keeper]
-			struck := h.faulty(e.Widen(silence, 0), func(f record.Fault) bool { return storesStruck(f, site) > 0 || strikes(r.Keeper)(f) })
+			here := func(f record.Fault) bool { return storesStruck(f, site) > 0 || strikes(r.Keeper)(f) }
+			struck := h.diskJustSpoilt(e.Span, here) || h.faulty(e.Widen(silence, 0), func(f record.Fault) bool { return here(f) && !f.BadDisk() })
 			v.require(r.Status == http.StatusOK || struck, e.To, "%s listed %s as present, and answered %d for it", r.Keeper, r.Key, r.Status)
 		}
 	}
@@ -134,6 +136,6 @@ func answers(h *history, v *Verdict) {
 			faults := h.during(gap, anyFault)
 			gap.From = faults[len(faults)-1].To
 		}
-		v.require(gap.To.Sub(gap.From) <= silence, e.To, "%s gave no catalog since %s", keeper, clock(gap.From))
+		v.requireInTime(gap.To.Sub(gap.From) <= silence, e.To, "%s gave no catalog since %s", keeper, clock(gap.From))
 	}
 }

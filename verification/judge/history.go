@@ -16,6 +16,8 @@ type history struct {
 	record.Plan
 	end                                              record.Event
 	catalogs, listings, reads, faults, probes, loads []record.Event
+	controls, knocks                                 []record.Event
+	began                                            time.Time
 	keepers, sites                                   []string
 	before                                           map[*record.Catalog]record.Event // each catalog's predecessor from the same keeper
 	latestCatalogs, finalCatalogs                    map[string]record.Event          // by keeper
@@ -42,7 +44,7 @@ func newHistory(events []record.Event) (*history, error) {
 	h := &history{before: map[*record.Catalog]record.Event{}, latestCatalogs: map[string]record.Event{}, finalCatalogs: map[string]record.Event{}, byStream: map[string][]*frame{}}
 	for _, e := range events {
 		if e.Plan != nil {
-			h.Plan = *e.Plan
+			h.Plan, h.began = *e.Plan, e.To
 		} else if e.End != nil {
 			h.end = e
 		}
@@ -83,6 +85,10 @@ func (h *history) add(e record.Event) {
 		if e.Read.Final && e.Read.Pass == "" {
 			h.frame(e.Read.Key).audit[h.Keepers[e.Read.Keeper]] = e
 		}
+	case e.Control != nil:
+		h.controls = append(h.controls, e)
+	case e.Knock != nil:
+		h.knocks = append(h.knocks, e)
 	case e.Fault != nil:
 		h.faults = append(h.faults, e)
 	case e.Probe != nil:
@@ -180,8 +186,16 @@ func (h *history) loadAt(t time.Time) float64 {
 	return 0
 }
 
-// mayHaveBeenTaken says whether an offer was acknowledged, or got no answer.
-func mayHaveBeenTaken(put record.Event) bool { return put.Put.Status == 0 || acknowledged(put) }
+func (h *history) tooBusyAt(t time.Time) bool {
+	return h.Cores > 0 && h.loadAt(t) > busyLoad*float64(h.Cores)
+}
+
+// undecided says whether an offer got no answer, or the one that says to send it again.
+func undecided(put record.Event) bool {
+	return put.Put.Status == 0 || put.Put.Status == http.StatusInternalServerError
+}
+
+func mayHaveBeenTaken(put record.Event) bool { return undecided(put) || acknowledged(put) }
 
 func acknowledged(put record.Event) bool { return put.Put.Status/100 == 2 }
 

@@ -36,10 +36,13 @@ var checks = []struct {
 	{"4-every-frame", everyFrame},
 	{"4-outputs", outputs},
 	{"4-commits-go-on", commitsGoOn},
+	{"4-one-build", oneBuild},
+	{"4-paused", paused},
 	{"5-loss-records", lossRecords},
 	{"5-no-false-word", noFalseWord},
 	{"6-refusals", refusals},
 	{"6-answered", answered},
+	{"revoked-key", revokedKey},
 }
 
 const examples = 4
@@ -48,17 +51,32 @@ const examples = 4
 type Verdict struct {
 	Name          string
 	Cases, Broken int
+	Busy          int // cases that were late while the machine was too busy to judge; they neither held nor broke
 	Examples      []string
 	history       *history
 }
 
-// require counts a case, and describes it if it is among the first that are broken.
+// require counts a case that no slowness could excuse.
 func (v *Verdict) require(ok bool, at time.Time, format string, args ...any) {
+	v.count(&v.Broken, ok, at, format, args...)
+}
+
+// requireInTime counts a case that a starved machine could fail through no fault of Butterfly's.
+func (v *Verdict) requireInTime(ok bool, at time.Time, format string, args ...any) {
+	if !ok && v.history.tooBusyAt(at) {
+		v.count(&v.Busy, ok, at, format, args...)
+	} else {
+		v.count(&v.Broken, ok, at, format, args...)
+	}
+}
+
+// count describes a case if it is among the first that failed.
+func (v *Verdict) count(failures *int, ok bool, at time.Time, format string, args ...any) {
 	v.Cases++
 	if ok {
 		return
 	}
-	if v.Broken++; v.Broken <= examples {
+	if *failures++; *failures <= examples {
 		v.Examples = append(v.Examples, fmt.Sprintf("%s (load %.0f): %s", clock(at), v.history.loadAt(at), fmt.Sprintf(format, args...)))
 	}
 }
@@ -91,7 +109,11 @@ func Judge(events []record.Event) (Report, error) {
 		if probes[name] == nil {
 			probes[name] = &Verdict{Name: name, history: h}
 		}
-		probes[name].require(e.Probe.OK, e.To, "%s", e.Probe.What)
+		require := probes[name].require
+		if e.Probe.Timed {
+			require = probes[name].requireInTime
+		}
+		require(e.Probe.OK, e.To, "%s", e.Probe.What)
 	}
 	for _, name := range slices.Sorted(maps.Keys(probes)) {
 		report.Verdicts = append(report.Verdicts, probes[name])
@@ -99,9 +121,37 @@ func Judge(events []record.Event) (Report, error) {
 	return report, nil
 }
 
-// Held says whether nothing was broken.
+// Broken says whether any check failed.
+func (r Report) Broken() bool {
+	return slices.ContainsFunc(r.Verdicts, func(v *Verdict) bool { return v.Broken > 0 })
+}
+
+// Held says whether every case was judged, and none was broken.
 func (r Report) Held() bool {
-	return !slices.ContainsFunc(r.Verdicts, func(v *Verdict) bool { return v.Broken > 0 })
+	return !slices.ContainsFunc(r.Verdicts, func(v *Verdict) bool { return v.Broken+v.Busy > 0 })
+}
+
+// Merge adds up the reports of several clusters. Examples and figures get their report's name.
+func Merge(reports map[string]Report) Report {
+	var merged Report
+	for _, name := range slices.Sorted(maps.Keys(reports)) {
+		for _, v := range reports[name].Verdicts {
+			i := slices.IndexFunc(merged.Verdicts, func(m *Verdict) bool { return m.Name == v.Name })
+			if i < 0 {
+				i = len(merged.Verdicts)
+				merged.Verdicts = append(merged.Verdicts, &Verdict{Name: v.Name})
+			}
+			sum := merged.Verdicts[i]
+			sum.Cases += v.Cases
+			sum.Broken += v.Broken
+			sum.Busy += v.Busy
+			for _, example := range v.Examples {
+				sum.Examples = append(sum.Examples, name+", "+example)
+			}
+		}
+		merged.Figures = append(merged.Figures, name+": "+strings.Join(reports[name].Figures, "\n"))
+	}
+	return merged
 }
 
 func (r Report) String() string {
@@ -110,6 +160,8 @@ func (r Report) String() string {
 		switch {
 		case v.Broken > 0:
 			fmt.Fprintf(&b, "%-20s BROKEN in %d of %d cases\n    %s\n", v.Name, v.Broken, v.Cases, strings.Join(v.Examples, "\n    "))
+		case v.Busy > 0:
+			fmt.Fprintf(&b, "%-20s TOO BUSY TO JUDGE %d late cases of %d\n    %s\n", v.Name, v.Busy, v.Cases, strings.Join(v.Examples, "\n    "))
 		case v.Cases == 0:
 			fmt.Fprintf(&b, "%-20s NOT EXERCISED\n", v.Name)
 		default:
@@ -137,12 +189,13 @@ func (h *history) figures() []string {
 	for _, e := range h.loads {
 		load = max(load, e.Load)
 	}
-	figures := []string{fmt.Sprintf("%d frames, %d MB, %d faults, load average up to %.0f", len(h.frames), bytes/1e6, len(h.faults), load)}
+	figures := []string{fmt.Sprintf("%d frames, %d MB at %.1f MB/s, %d faults, load average up to %.0f",
+		len(h.frames), bytes/1e6, float64(bytes)/1e6/h.end.From.Sub(h.began).Seconds(), len(h.faults), load)}
 	for _, fate := range slices.Sorted(maps.Keys(fates)) {
 		figures = append(figures, fmt.Sprintf("  %5d %s", fates[fate], fate))
 	}
 	if slices.Sort(waits); len(waits) > 0 {
-		figures = append(figures, fmt.Sprintf("from a frame's close until its prompt result was seen, faults included: p50 %v, p99 %v, worst %v",
+		figures = append(figures, fmt.Sprintf("  from a frame's close until its prompt result was seen, faults included: p50 %v, p99 %v, worst %v",
 			waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1]))
 	}
 	return figures

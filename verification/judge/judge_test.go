@@ -29,6 +29,14 @@ func (s *story) put(second, n, size, status int) {
 	s.add(second, record.Event{Put: &record.Put{Key: key(n), Sum: sum(n), Size: size, Status: status}})
 }
 
+func (s *story) control(second int, verb string) {
+	s.add(second, record.Event{Control: &record.Control{Pass: "prompt", Verb: verb, Status: 200}})
+}
+
+func (s *story) knock(second int, admitted bool) {
+	s.add(second, record.Event{Knock: &record.Knock{Door: record.Node{Location: "corbel"}, Admitted: admitted}})
+}
+
 func (s *story) fault(from, to int, f record.Fault) {
 	f.Firm = span(from, to)
 	s.events = append(s.events, record.Event{Span: f.Firm, Fault: &f})
@@ -36,7 +44,7 @@ func (s *story) fault(from, to int, f record.Fault) {
 
 func sound() *story {
 	s := &story{}
-	s.add(0, record.Event{Plan: &record.Plan{Streams: map[string]string{"s": buffer}, Keepers: map[string]string{rw: "ridgeway", cb: "corbel"}, Passes: []string{"prompt"}, Capacity: 100}})
+	s.add(0, record.Event{Plan: &record.Plan{Streams: map[string]string{"s": buffer}, Keepers: map[string]string{rw: "ridgeway", cb: "corbel"}, Passes: []string{"prompt"}, Capacity: 100, Cores: 4}})
 	s.fault(10, 40, record.Fault{Kind: record.Cut, Location: "corbel"})
 	s.fault(50, 70, record.Fault{Kind: record.Cut, Location: readout})
 	s.put(1, 0, 10, 201)
@@ -45,9 +53,14 @@ func sound() *story {
 	s.put(51, 2, 90, 201)
 	s.put(55, 3, 90, 503)
 	s.add(75, record.Event{End: &record.End{Frames: 5}})
+	s.control(3, "pause")
+	s.control(8, "resume")
+	s.knock(1, true)
+	s.fault(2, 2, record.Fault{Kind: record.Revoke})
+	s.knock(9, false)
 	var results []record.Result
 	for n, second := range []int{2, 12, 72} {
-		results = append(results, record.Result{Key: key(n), Status: "ok", Attempt: fmt.Sprint("attempt", n)})
+		results = append(results, record.Result{Key: key(n), Status: "ok", Attempt: fmt.Sprint("attempt", n), ProgramID: "build", Committed: at(second)})
 		s.add(second, record.Event{Listing: &record.Listing{Keeper: rw, Pass: "prompt", Follower: "f", Results: slices.Clone(results[n:])}})
 	}
 	lost := record.Ranges{{From: 3, To: 4, State: "lost", Reason: "throttled", LostAt: at(55)}, {From: 4, To: 5, State: "lost", Reason: "never_received", LostAt: at(79)}}
@@ -186,6 +199,27 @@ var breaches = []struct {
 		s.offer(11).Status = 503
 	}},
 	{"6-answered", "a running buffer does not answer", func(s *story) { s.offer(11).Status = 0 }},
+	{"6-answered", "a buffer with a sound disk answers 500", func(s *story) { s.offer(11).Status = 500 }},
+	{"6-answered", "a buffer without its disk does not relay", func(s *story) {
+		s.fault(0, 20, record.Fault{Kind: record.FailDisk, Nodes: bufferWiped.Nodes})
+		s.offer(11).Status = 500
+	}},
+	{"6-answered", "a buffer hangs with its disk", func(s *story) {
+		s.fault(10, 20, record.Fault{Kind: record.HangDisk, Nodes: bufferWiped.Nodes})
+		s.offer(11).Status = 0
+	}},
+	{"3-readable", "a dead disk's frames are still listed", func(s *story) {
+		s.fault(30, 50, record.Fault{Kind: record.FailDisk, Nodes: []record.Node{{Role: "store", Location: "ridgeway"}}})
+		s.add(45, record.Event{Read: &record.Read{Key: key(0), Keeper: rw, Local: true, Status: 404}})
+	}},
+	{"4-one-result", "a result comes back with another time", func(s *story) { s.listing(cb, 80).Listing.Results[1].Committed = at(79) }},
+	{"4-one-build", "a pass mixes builds", func(s *story) { s.listing(rw, 12).Listing.Results[0].ProgramID = "other" }},
+	{"4-one-build", "a result names no build", func(s *story) { s.listing(rw, 2).Listing.Results[0].ProgramID = "" }},
+	{"4-paused", "a paused pass commits", func(s *story) { s.control(10, "pause"); s.control(15, "resume") }},
+	{"revoked-key", "a site forgets a revocation", func(s *story) { s.knock(60, true) }},
+	{"revoked-key", "the key never worked", func(s *story) {
+		s.find(func(e record.Event) bool { return e.Knock != nil }).Knock.Admitted = false
+	}},
 	{"tokens", "a probe fails", func(s *story) { s.add(80, record.Event{Probe: &record.Probe{Check: "tokens"}}) }},
 }
 
@@ -203,5 +237,18 @@ func TestEveryCheckCanFail(t *testing.T) {
 		if !tried[check.name] {
 			t.Errorf("nothing shows that %s can fail", check.name)
 		}
+	}
+}
+
+func TestABusyMachineLeavesLatenessUnjudgedAndExcusesNoWrongAnswer(t *testing.T) {
+	s := sound()
+	s.add(95, record.Event{Load: 100})
+	s.add(80, record.Event{Probe: &record.Probe{Check: "recovery", Timed: true}})
+	if report := Merge(map[string]Report{"part": s.judge(t)}); report.Held() || report.Broken() {
+		t.Errorf("lateness on a busy machine must neither hold nor break:\n%s", report)
+	}
+	s.audit(cb, "", 1).Sum = "rotten"
+	if report := Merge(map[string]Report{"part": s.judge(t)}); !report.Broken() {
+		t.Errorf("wrong bytes were excused:\n%s", report)
 	}
 }

@@ -81,7 +81,7 @@ func refusals(h *history, v *Verdict) {
 			}
 			since, out := h.outageAt(put.Span)
 			if !out {
-				v.require(false, put.To, "%s was refused while a site could take it: %s", f.Key, put.Put.Error)
+				v.requireInTime(false, put.To, "%s was refused while a site could take it: %s", f.Key, put.Put.Error)
 				continue
 			}
 			taken := h.takenBy(h.Streams[f.Stream], record.Span{From: since, To: put.To})
@@ -99,7 +99,7 @@ func (h *history) takenBy(buffer string, span record.Span) (bytes int) {
 	return bytes
 }
 
-// answered: a buffer that is running gives each offer one of the documented answers.
+// answered: a buffer that is running gives each offer one of the documented answers. One that has lost its disk relays them.
 func answered(h *history, v *Verdict) {
 	for _, f := range h.frames {
 		for i, put := range f.puts {
@@ -107,8 +107,16 @@ func answered(h *history, v *Verdict) {
 			if i > 0 {
 				documented = append(documented, http.StatusOK, http.StatusConflict, http.StatusGone)
 			}
-			down := put.Put.Status == 0 && h.faulty(put.Widen(restart, 0), strikes(h.Streams[f.Stream]))
-			v.require(down || slices.Contains(documented, put.Put.Status), put.To, "%s got %d: %s", f.Key, put.Put.Status, put.Put.Error)
+			buffer := h.Streams[f.Stream]
+			if h.diskJustSpoilt(put.Span, strikes(buffer)) {
+				documented = append(documented, http.StatusInternalServerError)
+			}
+			down := put.Put.Status == 0 && h.faulty(put.Widen(restart, 0), stops(buffer))
+			require := v.require
+			if undecided(put) {
+				require = v.requireInTime
+			}
+			require(down || slices.Contains(documented, put.Put.Status), put.To, "%s got %d: %s", f.Key, put.Put.Status, put.Put.Error)
 		}
 	}
 }

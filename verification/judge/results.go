@@ -13,8 +13,10 @@ func oneResult(h *history, v *Verdict) {
 	for _, e := range h.listings {
 		for _, r := range e.Listing.Results {
 			first := h.frame(r.Key).results[e.Listing.Pass].Result
-			first.OutputLost = r.OutputLost
-			v.require(r == first, e.To, "%s lists %+v in pass %s, which was %+v", e.Listing.Keeper, r, e.Listing.Pass, first)
+			sameTime := r.Committed.Equal(first.Committed)
+			same := r
+			same.OutputLost, same.Committed = first.OutputLost, first.Committed
+			v.require(same == first && sameTime, e.To, "%s lists %+v in pass %s, which was %+v", e.Listing.Keeper, r, e.Listing.Pass, first)
 		}
 	}
 }
@@ -142,8 +144,43 @@ func commitsGoOn(h *history, v *Verdict) {
 		for _, f := range h.frames {
 			if put, ok := f.first(acknowledged); ok && span.Contains(put.Widen(0, failover)) {
 				r, done := f.results["prompt"]
-				v.require(done && r.seen.Before(span.To), put.To, "%s had no result when %s had been dark for %v", f.Key, cut.Location, span.To.Sub(span.From))
+				v.requireInTime(done && r.seen.Before(span.To), put.To, "%s had no result when %s had been dark for %v", f.Key, cut.Location, span.To.Sub(span.From))
 			}
+		}
+	}
+}
+
+// oneBuild: every result names its program's build, and a pass has only one.
+func oneBuild(h *history, v *Verdict) {
+	builds := map[string]string{}
+	for _, f := range h.frames {
+		for pass, r := range f.results {
+			if builds[pass] == "" {
+				builds[pass] = r.ProgramID
+			}
+			v.require(r.ProgramID != "" && r.ProgramID == builds[pass], r.seen, "%s has the build %q in pass %s, which keeps to %q", f.Key, r.ProgramID, pass, builds[pass])
+		}
+	}
+}
+
+// paused: from the answer to a pause until the next request to resume, a pass commits nothing.
+// A request to resume that got no clear answer may land late, so the pause after it proves nothing.
+func paused(h *history, v *Verdict) {
+	inDoubt := false
+	for i, e := range h.controls {
+		switch ok := e.Control.Status/100 == 2; {
+		case e.Control.Verb == "resume":
+			inDoubt = inDoubt || !ok
+		case ok && inDoubt:
+			inDoubt = false
+		case ok && i+1 < len(h.controls):
+			still := record.Span{From: e.To.Add(clocksAgree), To: h.controls[i+1].From}
+			for _, f := range h.frames {
+				if r, done := f.results[e.Control.Pass]; done && r.seen.After(still.From) && r.seen.Before(still.To) {
+					v.require(r.Committed.Before(still.From), r.seen, "%s was committed at %s in a pass that was paused at %s", f.Key, clock(r.Committed), clock(e.To))
+				}
+			}
+			v.Cases++ // a pause in which nothing was listed has held too
 		}
 	}
 }

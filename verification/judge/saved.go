@@ -101,7 +101,7 @@ func (h *history) until(span record.Span, is func(record.Fault) bool) record.Spa
 // Only a buffer that has lost its disk may answer otherwise, and if it takes other bytes, the catalogs flag that.
 func immutable(h *history, v *Verdict) {
 	for _, f := range h.frames {
-		if len(f.puts) < 2 || f.puts[0].Put.Status == 0 || f.puts[1].Put.Status == 0 {
+		if len(f.puts) < 2 || undecided(f.puts[0]) || undecided(f.puts[1]) {
 			continue
 		}
 		first, second := f.puts[0], f.puts[1]

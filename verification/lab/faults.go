@@ -15,9 +15,14 @@ import (
 // A stage plays faults. Each of its faults returns the function that undoes it.
 type stage struct {
 	*Lab
-	ctx context.Context
-	rng *rand.Rand
-	err error
+	ctx     context.Context
+	rng     *rand.Rand
+	err     error
+	clients Clients
+}
+
+func (l *Lab) stage(ctx context.Context, seed uint64) *stage {
+	return &stage{Lab: l, ctx: ctx, rng: rand.New(rand.NewPCG(seed, 0))}
 }
 
 func (s *stage) try(err error) { s.err = errors.Join(s.err, err) }
@@ -73,7 +78,7 @@ func (s *stage) strike(kind string, nodes []*node, do, undo func(*node) error) f
 }
 
 func (s *stage) killThen(kind string, nodes []*node, then func(volume) error) func() {
-	return s.strike(kind, nodes, func(n *node) error { return errors.Join(n.kill(), then(n.volume)) }, s.start)
+	return s.strike(kind, nodes, func(n *node) error { return errors.Join(n.kill(), onDisks(then)(n)) }, s.start)
 }
 
 func (s *stage) kill(nodes []*node) func()     { return s.strike("kill", nodes, (*node).kill, s.start) }
@@ -97,12 +102,12 @@ func (s *stage) pause(nodes []*node) func() {
 func (s *stage) snapshot(nodes []*node) {
 	resume := s.pause(nodes)
 	s.wait(1) // a write that was under way when the signal came still has to finish
-	s.try(each(nodes, func(n *node) error { return n.volume.snapshot() }))
+	s.try(each(nodes, onDisks(volume.snapshot)))
 	resume()
 }
 
 func (s *stage) fill(nodes []*node) func() {
-	return s.strike(record.Full, nodes, func(n *node) error { return n.volume.fill() }, func(n *node) error { return n.volume.unfill() })
+	return s.strike(record.Full, nodes, onDisks(volume.fill), onDisks(volume.unfill))
 }
 
 func (s *stage) corrupt(nodes []*node) {

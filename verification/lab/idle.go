@@ -1,8 +1,6 @@
 package lab
 
 import (
-	"context"
-	"log/slog"
 	"net/http"
 	"time"
 
@@ -10,15 +8,10 @@ import (
 	"github.com/halcyon-daq/butterfly/verification/record"
 )
 
-// SharePasses begins a pass behind another's backlog. It counts results, so the workers must have nothing else to do.
-func (l *Lab) SharePasses(ctx context.Context) error {
+// sharePasses begins a pass behind another's backlog. It counts results, so the workers must have nothing else to do.
+func sharePasses(s *stage, _, _ string) {
 	const check, rounds = "sharing", 30
-	slog.Info("two later passes share the workers")
-	s := &stage{Lab: l, ctx: ctx}
-	var frames []sample
-	for range rounds {
-		frames = append(frames, s.send(check, 1000, load.SlowMark)...)
-	}
+	frames := s.sendRows(check, rounds, 1000, load.SlowMark)
 	s.awaitResults(check, "prompt", frames)
 	done := func(pass string) int { return len(s.results(s.Client.Keepers()[0], pass)) }
 	s.beginPass(check, "older", "prompt", nil, frames)
@@ -31,7 +24,6 @@ func (l *Lab) SharePasses(ctx context.Context) error {
 	s.require(check, newer >= older/3 && older >= newer/3, "side by side, the older pass got %d results and the newer %d", older, newer)
 	s.requireOK(check, "older", frames)
 	s.requireOK(check, "newer", frames)
-	return s.err
 }
 
 // An offer is a frame, with its buffer's answer and how long that took.
@@ -54,11 +46,9 @@ func (s *stage) offer(size int, query string) <-chan offer {
 	return answer
 }
 
-// FillBuffer tries how long a full buffer keeps a frame before it refuses. No other client may take the room that comes free.
-func (l *Lab) FillBuffer(ctx context.Context) error {
+// fillBuffer tries how long a full buffer keeps a frame before it refuses. No other client may take the room that comes free.
+func fillBuffer(s *stage, _, _ string) {
 	const check, small, large = "full-buffer", 200_000, 3_900_000
-	slog.Info("a full buffer keeps frames waiting")
-	s := &stage{Lab: l, ctx: ctx}
 	var taken []sample
 	isTaken := func(o offer) bool {
 		if o.status == http.StatusCreated {
@@ -99,5 +89,4 @@ func (l *Lab) FillBuffer(ctx context.Context) error {
 	mend()
 	s.awaitSaved(check, taken)
 	s.requireOK(check, "prompt", taken)
-	return s.err
 }

@@ -19,8 +19,8 @@ import (
 	"github.com/halcyon-daq/butterfly/verification/record"
 )
 
-// Capacity is each buffer's: some 20 s of the busier one's frames.
-const Capacity = 24_000_000
+// Each buffer holds some 20 s of the busier one's frames.
+const Capacity, heavyCapacity = 24_000_000, 300_000_000
 
 // Short enough to be waited out. No other act keeps a store from its site for as long as storeGrace.
 const scrubPeriod, storeGrace = 40 * time.Second, 40 * time.Second
@@ -31,17 +31,21 @@ var locations = []string{readout, ridgeway, corbel}
 
 // A Lab is a running cluster.
 type Lab struct {
-	Client *api.Client
-	binary string
-	out    string
-	record *record.Writer
-	nodes  []*node
-	quiet  quietRun
+	Part
+	Client   *api.Client
+	binary   string
+	out      string
+	record   *record.Writer
+	nodes    []*node
+	quiet    quietRun
+	lastRun  int64            // the highest number in use
+	visitors map[string]*node // streams that the load does not know, and their buffers
 }
 
 type node struct {
 	record.Node
 	volume  volume
+	disks   []volume // its volume, and for a store of a heavy part a second
 	process *os.Process
 	exited  chan struct{}
 	doomed  atomic.Bool
@@ -53,11 +57,11 @@ func Isolate(argv ...string) *exec.Cmd {
 	return exec.Command("unshare", append([]string{"--net", "--mount", "--pid", "--mount-proc", "--fork", "--kill-child"}, argv...)...)
 }
 
-// Start lays out a cluster below out, starts it, and waits until it is ready. The lab uses the given run for frames of its own.
-func Start(ctx context.Context, binary, out string, run int64, w *record.Writer) (*Lab, error) {
-	l := &Lab{binary: binary, out: out, record: w, quiet: quietRun{number: run}}
+// Start lays out a cluster below out, starts it, and waits until it is ready. The lab uses runs from the given one on for frames of its own.
+func Start(ctx context.Context, part Part, binary, out string, run int64, w *record.Writer) (*Lab, error) {
+	l := &Lab{Part: part, binary: binary, out: out, record: w, lastRun: run - 1, visitors: map[string]*node{}}
 	l.layOut()
-	if err := errors.Join(buildNetwork(), os.Mkdir(filepath.Join(out, "logs"), 0o755), l.writeClusterFile()); err != nil {
+	if err := errors.Join(buildNetwork(), os.Mkdir(filepath.Join(out, "logs"), 0o755), l.writeClusterFile(), installBuild("first")); err != nil {
 		return nil, err
 	}
 	if err := execute(binary, "init", "--cluster", l.ClusterFile()); err != nil {
@@ -67,7 +71,7 @@ func Start(ctx context.Context, binary, out string, run int64, w *record.Writer)
 	if l.Client, err = api.Open(filepath.Join(out, "secrets/connect.json"), filepath.Join(out, "secrets/tokens/admin")); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(each(l.nodes, func(n *node) error { return n.volume.create() }), each(l.nodes, l.start)); err != nil {
+	if err := errors.Join(each(l.nodes, onDisks(volume.create)), each(l.nodes, l.start)); err != nil {
 		return nil, err
 	}
 	for start := time.Now(); l.unready(ctx) != ""; {
@@ -75,6 +79,9 @@ func Start(ctx context.Context, binary, out string, run int64, w *record.Writer)
 			return nil, fmt.Errorf("the cluster did not start: %s", l.unready(ctx))
 		}
 	}
+	s := l.stage(ctx, 0)
+	s.newRun()
+	s.open("contract", `{"period":"1s"}`)
 	return l, nil
 }
 
@@ -83,16 +90,18 @@ func (l *Lab) layOut() {
 		for i := range count {
 			name := fmt.Sprintf("%s-%s-%d", location, role, i)
 			addr := fmt.Sprintf("%s.2:%d", subnet(location), 7000+len(l.nodes))
-			l.nodes = append(l.nodes, &node{
-				Node:   record.Node{Name: name, Location: location, Role: role, Addr: addr},
-				volume: volume(filepath.Join(scratch, name)),
-			})
+			n := &node{Node: record.Node{Name: name, Location: location, Role: role, Addr: addr}, volume: volume(filepath.Join(scratch, name))}
+			n.disks = []volume{n.volume}
+			if l.Heavy && role == "store" {
+				n.disks = append(n.disks, n.volume+"-second")
+			}
+			l.nodes = append(l.nodes, n)
 		}
 	}
 	add(readout, "buffer", 2)
 	add(readout, "ledger", 3)
 	for _, site := range []string{ridgeway, corbel} {
-		add(site, "store", 4)
+		add(site, "store", l.stores)
 		add(site, "keeper", 2)
 		add(site, "ledger", 3)
 		add(site, "worker", 2)
@@ -108,14 +117,28 @@ func (l *Lab) writeClusterFile() error {
 		return err
 	}
 	var b strings.Builder
-	fmt.Fprintf(&b, "name: verification\nsites: [%s, %s]\nmax_frame: 4MB\nscrub_period: %v\nstore_grace: %v\n", ridgeway, corbel, scrubPeriod, storeGrace)
+	fmt.Fprintf(&b, "name: verification\nsites: [%s, %s]\n%s\n", ridgeway, corbel, l.settings)
+	fmt.Fprintf(&b, "limits: {token:physicist: {requests: %d, bytes: %dB}}\n", physicistRequests, physicistBytes)
 	fmt.Fprintf(&b, "programs:\n  prompt: {command: [%q, program], resident: true}\n  once: {command: [%[1]q, once]}\n", self)
+	fmt.Fprintf(&b, "  versioned: {command: [%q, once], build: [%q]}\n", self, filepath.Join(buildDir, "program"))
 	fmt.Fprintf(&b, "  shared: {command: [%q, program], shared: true}\nnodes:\n", self)
 	for i, n := range l.nodes {
-		fmt.Fprintf(&b, "  - {name: %s, location: %s, role: %s, addr: %q, dir: %s, machine: %[1]s", n.Name, n.Location, n.Role, n.Addr, n.volume.dir())
+		fmt.Fprintf(&b, "  - {name: %s, location: %s, role: %s, addr: %q", n.Name, n.Location, n.Role, n.Addr)
+		if len(n.disks) > 1 {
+			fmt.Fprintf(&b, ", disks: [%s, %s]", n.disks[0].dir(), n.disks[1].dir())
+		} else {
+			fmt.Fprintf(&b, ", dir: %s", n.volume.dir())
+		}
+		fmt.Fprintf(&b, ", machine: %s", n.Name) // a location's nodes share an address
 		switch host := subnet(n.Location) + ".2"; n.Role {
 		case "buffer":
-			fmt.Fprintf(&b, ", capacity: %dMB, streams: [s00%d, s00%d, s00%d]", Capacity/1_000_000, i, i+2, i+4)
+			streams := fmt.Sprintf("s00%d, s00%d, s00%d", i, i+2, i+4)
+			for stream, buffer := range l.visitors {
+				if buffer == n {
+					streams += ", " + stream
+				}
+			}
+			fmt.Fprintf(&b, ", capacity: %dMB, streams: [%s]", l.Capacity()/1_000_000, streams)
 		case "ledger":
 			fmt.Fprintf(&b, `, etcd_peer: "%s:%d", etcd_client: "%s:%d"`, host, 7100+i, host, 7200+i)
 		case "worker":
@@ -183,6 +206,21 @@ func (l *Lab) Stop() error { return each(l.nodes, (*node).kill) }
 
 func (l *Lab) probe(from time.Time, check string, ok bool, format string, args ...any) {
 	l.record.Add(record.Event{Span: record.Since(from), Probe: &record.Probe{Check: check, OK: ok, What: fmt.Sprintf(format, args...)}})
+}
+
+// probeInTime is a probe of how soon something came about.
+func (l *Lab) probeInTime(from time.Time, check string, ok bool, format string, args ...any) {
+	l.record.Add(record.Event{Span: record.Since(from), Probe: &record.Probe{Check: check, OK: ok, Timed: true, What: fmt.Sprintf(format, args...)}})
+}
+
+// onDisks does something to each of a node's disks.
+func onDisks(do func(volume) error) func(*node) error {
+	return func(n *node) (err error) {
+		for _, disk := range n.disks {
+			err = errors.Join(err, do(disk))
+		}
+		return err
+	}
 }
 
 // each does something to all the nodes at once.

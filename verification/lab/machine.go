@@ -23,7 +23,7 @@ func subnet(location string) string { return fmt.Sprintf("10.9.%d", slices.Index
 // buildNetwork makes this namespace a router, with an interface named for each location.
 // Its mounts are shared, so that a volume that is unmounted does not live on in the namespaces of nodes and programs.
 func buildNetwork() error {
-	err := shell(`mount --make-rshared /; mount -t tmpfs -o size=8g tmpfs /run; ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward
+	err := shell(`mount --make-rshared /; mount -t tmpfs -o size=24g tmpfs /run; ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward
 		nft 'add table ip lab; add chain ip lab wan { type filter hook forward priority 0; }'`)
 	for _, location := range locations {
 		err = errors.Join(err, shell(`l=%s net=%s
@@ -52,7 +52,8 @@ type volume string
 func (v volume) dir() string { return filepath.Join(string(v), "node") }
 
 func (v volume) create() error {
-	return shell(`v=%s; mkdir -p $v; truncate -s 1500M $v.img; mkfs.xfs -q $v.img; mount -o loop,discard $v.img $v; mkdir $v/node`, v)
+	return shell(`v=%s; mkdir -p $v; truncate -s 4G $v.img; mkfs.xfs -q $v.img; fallocate --dig-holes $v.img
+		mount -o loop,discard $v.img $v; mkdir $v/node`, v)
 }
 
 // cutPower drops all that was not synced. It proves that on a file of its own, so that a cut that does nothing is an error.
@@ -60,6 +61,17 @@ func (v volume) cutPower() error {
 	return shell(`v=%s; echo unsynced >$v/canary; xfs_io -x -c shutdown $v; umount $v; mount -o loop,discard $v.img $v
 		if grep -qs unsynced $v/canary; then echo an unsynced write survived; exit 1; fi`, v)
 }
+
+// fail makes every call on the filesystem end in an I/O error, until it is remounted.
+func (v volume) fail() error {
+	return shell(`v=%s; xfs_io -x -c shutdown $v; ! touch $v/canary 2>/dev/null`, v)
+}
+
+func (v volume) remount() error { return shell(`v=%s; umount $v; mount -o loop,discard $v.img $v`, v) }
+
+// hang holds up every write until the filesystem is thawed.
+func (v volume) hang() error { return execute("fsfreeze", "--freeze", string(v)) }
+func (v volume) thaw() error { return execute("fsfreeze", "--unfreeze", string(v)) }
 
 func (v volume) wipe() error { return shell(`v=%s; rm -rf $v/node; mkdir $v/node`, v) }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // A quietRun is taken beside the load's, and no other client reads it. An act that must know exactly what becomes
-// of some frames sends them here. There is only one, because a buffer may forget a run's names after two later runs.
+// of some frames sends them here. Most acts share one, because a buffer may forget a run's names after two later runs.
 type quietRun struct {
 	number int64
 	next   int // in every stream
@@ -31,6 +31,56 @@ func (s *stage) quietURL(node, path string) string {
 	return fmt.Sprintf("%s/v1/runs/%d%s", node, s.quiet.number, path)
 }
 
+// newRun turns to a run that nobody has used or opened, and returns a function that turns back.
+func (s *stage) newRun() func() {
+	before := s.quiet
+	s.lastRun++
+	s.quiet = quietRun{number: s.lastRun}
+	return func() { s.quiet = before }
+}
+
+// keeper is the address of a site's first keeper.
+func (s *stage) keeper(site string) string { return s.Client.Sites[site][0] }
+
+// expect makes a request about the run, and requires one of some statuses. A 503 decides nothing, so it asks again.
+func (s *stage) expect(check, keeper, method, path, body string, statuses ...int) {
+	var a api.Answer
+	if s.eventually(check, keeper+" answers "+method+" "+path, func() bool {
+		a = s.Client.Do(s.ctx, method, s.quietURL(keeper, path), []byte(body))
+		return a.Status != 0 && a.Status != http.StatusServiceUnavailable
+	}) {
+		s.require(check, slices.Contains(statuses, a.Status), "%s %s %s: want %v, got %v", method, s.quietURL(keeper, path), body, statuses, a)
+	}
+}
+
+func (s *stage) open(check, body string) {
+	s.expect(check, s.keeper(ridgeway), http.MethodPut, "", body, http.StatusCreated, http.StatusOK)
+}
+
+// end ends the run at its true length.
+func (s *stage) end(check string) {
+	s.expect(check, s.keeper(ridgeway), http.MethodPost, "/end", fmt.Sprintf(`{"frames":%d}`, s.quiet.next), http.StatusOK)
+}
+
+// everywhere requires that something comes about at each keeper.
+func (s *stage) everywhere(check, what string, done func(keeper string) bool) {
+	for _, keeper := range s.Client.Keepers() {
+		if !s.eventually(check, fmt.Sprintf("in run %d at %s, %s", s.quiet.number, keeper, what), func() bool { return done(keeper) }) {
+			return
+		}
+	}
+}
+
+// throughout requires that something stays true at each keeper for a while.
+func (s *stage) throughout(check string, seconds int, what string, holds func(keeper string) bool) {
+	for range seconds {
+		for _, keeper := range s.Client.Keepers() {
+			s.require(check, holds(keeper), "in run %d at %s, %s", s.quiet.number, keeper, what)
+		}
+		s.wait(1)
+	}
+}
+
 func (s *stage) require(check string, ok bool, format string, args ...any) bool {
 	s.probe(time.Now(), check, ok, format, args...)
 	return ok
@@ -43,7 +93,7 @@ func (s *stage) eventually(check, what string, done func() bool) bool {
 	for !ok && s.patient(from) && api.Sleep(s.ctx, 250*time.Millisecond) {
 		ok = done()
 	}
-	s.probe(from, check, ok, "waited %.0f s until %s", time.Since(from).Seconds(), what)
+	s.probeInTime(from, check, ok, "waited %.0f s until %s", time.Since(from).Seconds(), what)
 	return ok
 }
 
@@ -51,17 +101,33 @@ func (s *stage) eventually(check, what string, done func() bool) bool {
 func (s *stage) send(check string, size int, marks ...string) []sample {
 	var frames []sample
 	for i, stream := range s.Client.StreamNames() {
-		f := sample{record.Key{Stream: stream, Frame: s.quiet.next}, make([]byte, size)}
-		_, _ = crand.Read(f.data) // never fails
+		f := newSample(stream, s.quiet.next, size)
 		if len(marks) > 0 {
 			copy(f.data, marks[min(i, len(marks)-1)])
 		}
-		a := s.Client.Do(s.ctx, http.MethodPut, s.quietURL(s.Client.Streams[stream], f.path()), f.data)
-		s.require(check, a.Status == http.StatusCreated, "%s is taken: %v", f.Key, a)
+		s.deliver(check, s.Client.Streams[stream], f)
 		frames = append(frames, f)
 	}
 	s.quiet.next++
 	return frames
+}
+
+func (s *stage) sendRows(check string, rows, size int, marks ...string) (frames []sample) {
+	for range rows {
+		frames = append(frames, s.send(check, size, marks...)...)
+	}
+	return frames
+}
+
+func newSample(stream string, frame, size int) sample {
+	f := sample{record.Key{Stream: stream, Frame: frame}, make([]byte, size)}
+	_, _ = crand.Read(f.data) // never fails
+	return f
+}
+
+func (s *stage) deliver(check, buffer string, f sample) {
+	a := s.Client.Do(s.ctx, http.MethodPut, s.quietURL(buffer, f.path()), f.data)
+	s.require(check, a.Status == http.StatusCreated, "%s of run %d is taken: %v", f.Key, s.quiet.number, a)
 }
 
 func (s *stage) getJSON(keeper, path string, into any) bool {
@@ -85,6 +151,17 @@ func (s *stage) awaitSaved(check string, frames []sample) {
 func (s *stage) servesItself(site string, f sample) bool {
 	a := s.Client.Get(s.ctx, s.quietURL(s.Client.Sites[site][0], f.path()+"?local=true"))
 	return a.OK() && bytes.Equal(a.Body, f.data)
+}
+
+func (s *stage) servesAll(site string, frames []sample) bool {
+	return !slices.ContainsFunc(frames, func(f sample) bool { return !s.servesItself(site, f) })
+}
+
+// awaitAtBothSites requires each site to serve the frames from its own disks.
+func (s *stage) awaitAtBothSites(check string, frames []sample) {
+	for _, site := range []string{ridgeway, corbel} {
+		s.eventually(check, fmt.Sprintf("%s serves run %d's frames itself", site, s.quiet.number), func() bool { return s.servesAll(site, frames) })
+	}
 }
 
 // results is nil if the keeper does not answer.

@@ -3,7 +3,6 @@ package lab
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"regexp"
 	"slices"
 	"time"
@@ -21,7 +20,7 @@ type act struct {
 
 var roles = []string{"buffer", "store", "keeper", "ledger", "worker"}
 
-var acts = []act{
+var nodeActs = []act{
 	{"a node of each role is killed, and then one of each is paused", func(s *stage, a, b string) {
 		s.hold(3, s.kill(s.oneEach(a, roles...)))
 		s.wait(2)
@@ -60,6 +59,9 @@ var acts = []act{
 		s.hold(0, s.wipe(s.all("buffer")))
 		s.hold(25, revive)
 	}},
+}
+
+var linkActs = []act{
 	{"the sites lose each other, and then one can send but not receive", func(s *stage, a, b string) {
 		s.hold(8, s.impair("split", "iifname "+a+" oifname "+b, "iifname "+b+" oifname "+a))
 		s.hold(7, s.impair("one-way", "oifname "+a))
@@ -99,6 +101,9 @@ var acts = []act{
 		revive()
 	}},
 	{"keepers start with all but one of their stores silent, and nobody else who remembers", newKeepers},
+}
+
+var workerActs = []act{
 	{"a store stays away beyond its grace, and a program fails on every worker and then on all but one", func(s *stage, a, _ string) {
 		s.outlastGrace(a, s.breakProgram)
 	}},
@@ -106,7 +111,6 @@ var acts = []act{
 	{"a sound frame's worker is killed, six times running", func(s *stage, _, _ string) { s.hound() }},
 	{"a site's keepers restart under running attempts", func(s *stage, _, _ string) { s.orphanLeases() }},
 	{"a frame crashes a resident program, and a shared one", func(s *stage, _, _ string) { s.crashProgram() }},
-	{"a frame kills every worker that takes it", func(s *stage, _, _ string) { s.sendKiller() }},
 }
 
 // newKeepers tempts a site to withdraw what it called saved. Nothing outside tells which stores keep the records, so each has its turn to be up.
@@ -136,48 +140,78 @@ var rot = act{"bits flip on a site's disks", func(s *stage, a, _ string) {
 // recoveryLimit is no promise of Butterfly's. It ends a run that has stopped making progress.
 const recoveryLimit = 2 * time.Minute
 
-// Break plays the acts whose names match. Between them it waits until every node is ready, and until whole says that
-// the sites have all frames up to the given ones. If that does not come about, it records so and stops.
-func (l *Lab) Break(ctx context.Context, seed uint64, only *regexp.Regexp, whole func(context.Context, func(record.Stream) int) bool) error {
-	s := &stage{Lab: l, ctx: ctx, rng: rand.New(rand.NewPCG(seed, 0))}
+// Clients are the load, as far as the acts need it.
+type Clients interface {
+	// Whole says whether the sites have all frames up to the given ones.
+	Whole(context.Context, func(record.Stream) int) bool
+	// Sweep reads frames that the sites list as present.
+	Sweep(context.Context)
+}
+
+// Break plays those of the part's acts whose names match. Between them it waits until every node is ready and the sites
+// have every frame. If that does not come about, it records so and stops.
+func (l *Lab) Break(ctx context.Context, seed uint64, only *regexp.Regexp, clients Clients) error {
+	s := l.stage(ctx, seed)
+	s.clients = clients
 	var order []act
-	for _, i := range s.rng.Perm(len(acts)) {
-		order = append(order, acts[i])
+	for _, i := range s.rng.Perm(len(l.acts)) {
+		order = append(order, l.acts[i])
 	}
 	s.wait(10)
-	for _, act := range append(order, rot) {
-		a, b := ridgeway, corbel
-		if s.rng.IntN(2) == 0 {
-			a, b = b, a
-		}
-		if !only.MatchString(act.name) {
-			continue
-		}
-		slog.Info(act.name, "a", a, "b", b)
-		act.play(s, a, b)
-		if s.err != nil || !s.recover(act.name, whole) {
+	for _, act := range append(order, l.last...) {
+		if s.perform(act, only) && (s.err != nil || !s.recover(act.name)) {
 			break
 		}
 	}
 	return s.err
 }
 
-func (s *stage) recover(act string, whole func(context.Context, func(record.Stream) int) bool) bool {
-	from := time.Now()
+// Finish plays the acts that need an idle cluster, or that destroy what the audit reads.
+func (l *Lab) Finish(ctx context.Context, seed uint64, only *regexp.Regexp) error {
+	s := l.stage(ctx, seed)
+	for _, act := range l.idle {
+		s.perform(act, only)
+	}
+	return s.err
+}
+
+// perform plays an act, and says whether it was among those chosen.
+func (s *stage) perform(act act, only *regexp.Regexp) bool {
+	a, b := ridgeway, corbel
+	if s.rng.IntN(2) == 0 {
+		a, b = b, a
+	}
+	if !only.MatchString(act.name) {
+		return false
+	}
+	slog.Info(act.name, "part", s.Name, "a", a, "b", b)
+	act.play(s, a, b)
+	return true
+}
+
+func (s *stage) recover(act string) bool {
 	s.wait(2)
-	// The goal is what the best informed keeper knows now, so that it does not recede.
-	goal := map[string]int{}
-	for !whole(s.ctx, func(c record.Stream) int { goal[c.Stream] = max(goal[c.Stream], c.Known); return 0 }) && s.patient(from) {
-		s.wait(1)
+	whole := s.whole()
+	return s.eventually("recovery", "the cluster is ready and whole after: "+act, func() bool { return whole() && s.unready(s.ctx) == "" })
+}
+
+func (s *stage) awaitReady() {
+	s.eventually("recovery", "every node is ready", func() bool { return s.unready(s.ctx) == "" })
+}
+
+func (s *stage) awaitWhole(check, when string) {
+	s.eventually(check, "both sites have every frame, "+when, s.whole())
+}
+
+// whole returns a test of whether both sites have the load's frames.
+// The goal is what the best informed keeper knows at first, so that it does not recede.
+func (s *stage) whole() func() bool {
+	goal, fixed := map[string]int{}, false
+	raise := func(c record.Stream) int { goal[c.Stream] = max(goal[c.Stream], c.Known); return 0 }
+	return func() bool {
+		fixed = fixed || s.clients.Whole(s.ctx, raise)
+		return fixed && s.clients.Whole(s.ctx, func(c record.Stream) int { return goal[c.Stream] })
 	}
-	for ; s.patient(from); s.wait(1) {
-		if s.unready(s.ctx) == "" && whole(s.ctx, func(c record.Stream) int { return goal[c.Stream] }) {
-			s.probe(from, "recovery", true, "whole again %.0f s after: %s", time.Since(from).Seconds(), act)
-			return true
-		}
-	}
-	s.probe(from, "recovery", false, "not whole %v after: %s (%s)", recoveryLimit, act, s.unready(s.ctx))
-	return false
 }
 
 func (s *stage) patient(from time.Time) bool {

@@ -86,7 +86,5 @@ func (s *stage) outlastGrace(site string, meanwhile func([]sample)) {
 	s.require(check, !s.servesItself(site, frames[0]), "%s had its site's only copy of %s", store.Name, frames[0].Key)
 	meanwhile(frames)
 	api.Sleep(s.ctx, time.Until(graceEnds))
-	s.eventually(check, site+" serves every frame itself, without "+store.Name, func() bool {
-		return !slices.ContainsFunc(frames, func(f sample) bool { return !s.servesItself(site, f) })
-	})
+	s.eventually(check, site+" serves every frame itself, without "+store.Name, func() bool { return s.servesAll(site, frames) })
 }

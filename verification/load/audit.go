@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"encoding/json"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -31,6 +32,24 @@ func (l *Load) Whole(ctx context.Context, upTo func(record.Stream) int) bool {
 		}
 	}
 	return true
+}
+
+// Sweep reads a sample of all the frames that each keeper lists as present, from its site's own disks.
+func (l *Load) Sweep(ctx context.Context) {
+	const samples = 25 // of each stream
+	var keepers sync.WaitGroup
+	for _, keeper := range l.Client.Keepers() {
+		keepers.Go(func() {
+			for _, s := range l.catalog(ctx, keeper, false).Streams {
+				for _, n := range rand.Perm(s.Known)[:min(samples, s.Known)] {
+					if s.Has(n) {
+						l.read(ctx, record.Read{Key: record.Key{Stream: s.Stream, Frame: n}, Keeper: keeper, Local: true})
+					}
+				}
+			}
+		})
+	}
+	keepers.Wait()
 }
 
 func (l *Load) processed(ctx context.Context) bool {

@@ -14,10 +14,13 @@ import (
 )
 
 const (
-	period      = 250 * time.Millisecond
-	hottestSize = 130_000   // the median frame of the first stream; the nth has 1/n of it
-	largestSize = 1_500_000 // above 1 MiB, so that each of the disk's three layouts is used
-	poisonMark  = "POISON"
+	period       = 250 * time.Millisecond
+	hottestSize  = 130_000   // the median frame of the first stream; the nth has 1/n of it
+	largestSize  = 1_500_000 // above 1 MiB, so that each of the disk's three layouts is used
+	heavyFactor  = 9         // of a heavy load's sizes over those
+	heavyPeriods = 1200      // five minutes, so that a cluster that is stuck does not use up the machine's memory
+	giantSize    = 50_000_000
+	giantEvery   = 32 // periods, in a heavy load
 )
 
 // detect closes a frame on every stream each period, whatever became of the last, and returns how many it closed.
@@ -36,21 +39,29 @@ func (l *Load) detect(ctx context.Context, stop <-chan struct{}) int {
 		}
 		for i, stream := range l.Client.StreamNames() {
 			rng := rand.New(rand.NewPCG(l.Seed, uint64(i)<<32|uint64(n)))
-			offers.Go(func() { l.emit(ctx, rng, record.Key{Stream: stream, Frame: n}, newFrame(rng, i, n)) })
+			offers.Go(func() { l.emit(ctx, rng, record.Key{Stream: stream, Frame: n}, l.newFrame(rng, i, n)) })
 		}
 	}
 }
 
 // newFrame draws a size from the seed, and bytes that nobody has seen before.
-func newFrame(rng *rand.Rand, stream, n int) []byte {
+func (l *Load) newFrame(rng *rand.Rand, stream, n int) []byte {
 	size := hottestSize / float64(stream+1) * math.Exp(0.8*rng.NormFloat64())
 	if n%80 >= 72 {
 		size *= 2.5 // a burst on every stream at once
 	}
-	data := make([]byte, max(16, min(int(size), largestSize)))
+	size = max(16, min(size, largestSize))
+	heavy := l.Heavy && n < heavyPeriods
+	if heavy {
+		size *= heavyFactor
+	}
+	if heavy && n%giantEvery == 0 && n/giantEvery%len(l.Client.Streams) == stream {
+		size = giantSize
+	}
+	data := make([]byte, int(size))
 	_, _ = crand.Read(data) // never fails
 	if rng.IntN(400) == 0 {
-		copy(data, poisonMark)
+		copy(data, PoisonMark)
 	}
 	return data
 }

@@ -4,10 +4,12 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -17,7 +19,7 @@ import (
 
 const (
 	secondPass      = "second"
-	secondPassAfter = 45 * time.Second
+	secondPassAfter = 20 * time.Second
 )
 
 // A Load is the clients of one run.
@@ -26,6 +28,7 @@ type Load struct {
 	Record   *record.Writer
 	Run      int64
 	Seed     uint64
+	Heavy    bool          // over 20 MB/s with some frames of 50 MB, in place of 2 MB/s
 	Capacity int           // of each buffer, for the judge
 	Settle   time.Duration // the longest wait for the ended run to be whole and processed
 }
@@ -48,7 +51,7 @@ func (l *Load) Play(ctx context.Context, stop <-chan struct{}, settled func()) e
 	begun := make(chan error, 1)
 	go func() {
 		api.Sleep(ctx, secondPassAfter)
-		begun <- l.control(ctx, http.MethodPut, "/passes/"+secondPass, `{"program":"prompt"}`)
+		begun <- l.steerSecondPass(ctx, stop)
 	}()
 	frames := l.detect(ctx, stop)
 	if err := <-begun; err != nil {
@@ -69,8 +72,38 @@ func (l *Load) Play(ctx context.Context, stop <-chan struct{}, settled func()) e
 	return ctx.Err()
 }
 
+// steerSecondPass begins the pass, and then pauses it now and then, whatever faults are in force.
+func (l *Load) steerSecondPass(ctx context.Context, stop <-chan struct{}) error {
+	if err := l.control(ctx, http.MethodPut, "/passes/"+secondPass, `{"program":"prompt"}`); err != nil {
+		return err
+	}
+	keepers, turn := l.Client.Keepers(), 0
+	ask := func(verb string) bool {
+		turn++
+		from := time.Now()
+		a := l.Client.Do(ctx, http.MethodPost, l.url(keepers[turn/3%len(keepers)], "/passes/"+secondPass+"/"+verb), nil)
+		l.Record.Add(record.Event{Span: record.Since(from), Control: &record.Control{Pass: secondPass, Verb: verb, Status: a.Status}})
+		return a.OK()
+	}
+	for last := false; !last; {
+		select {
+		case <-stop:
+			last = true
+		case <-time.After(9 * time.Second):
+			ask("pause")
+			api.Sleep(ctx, 3*time.Second)
+		}
+		for from := time.Now(); !ask("resume"); {
+			if !api.Sleep(ctx, 500*time.Millisecond) || time.Since(from) > l.Settle {
+				return errors.New("the second pass could not be resumed")
+			}
+		}
+	}
+	return nil
+}
+
 func (l *Load) recordPlan() {
-	plan := record.Plan{Run: l.Run, Seed: l.Seed, Streams: l.Client.Streams, Keepers: map[string]string{}, Passes: passes, Capacity: l.Capacity}
+	plan := record.Plan{Run: l.Run, Seed: l.Seed, Streams: l.Client.Streams, Keepers: map[string]string{}, Passes: passes, Capacity: l.Capacity, Cores: runtime.NumCPU()}
 	for site, keepers := range l.Client.Sites {
 		for _, keeper := range keepers {
 			plan.Keepers[keeper] = site

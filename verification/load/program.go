@@ -20,12 +20,14 @@ import (
 
 // A frame that begins with one of these marks makes the program misbehave.
 const (
+	PoisonMark  = "POISON"        // it fails
+	HangMark    = "HANGING FRAME" // it never finishes
 	SlowMark    = "SLOW FRAME"    // it takes seconds, though not so long that it gets a backup
 	CrasherMark = "CRASHER FRAME" // its process exits
 	KillerMark  = "KILLER FRAME"  // it kills its worker, as one that takes all of a machine's memory might
 )
 
-func poisoned(data []byte) bool { return bytes.HasPrefix(data, []byte(poisonMark)) }
+func poisoned(data []byte) bool { return bytes.HasPrefix(data, []byte(PoisonMark)) }
 
 // Program is the workers' program, resident or shared, as in docs/programs.md. Its output says which attempt
 // made it, and from which bytes. It fails on every poisoned frame, and now and then stalls on a sound one.
@@ -94,6 +96,9 @@ func answer(out io.Writer, output record.Output, data []byte) error {
 		time.Sleep(time.Second)
 		os.Exit(1)
 	}
+	if bytes.HasPrefix(data, []byte(HangMark)) {
+		time.Sleep(time.Hour)
+	}
 	time.Sleep(rand.N(120 * time.Millisecond))
 	if rand.IntN(1000) == 0 {
 		time.Sleep(8 * time.Second) // long enough to be given a backup, and so a rival
@@ -110,16 +115,17 @@ func answer(out io.Writer, output record.Output, data []byte) error {
 }
 
 // Once is a program that is started for each frame. It fails on a worker that has no file of its name in the directory that
-// the pass's parameter "mended-on" gives.
+// the pass's parameter "mended-on" gives. Its output quotes the file of that name, which stands for its build.
 func Once(in io.Reader, out io.Writer) error {
 	data, readErr := io.ReadAll(in)
 	frame, frameErr := strconv.Atoi(os.Getenv("BUTTERFLY_FRAME"))
-	_, broken := os.Stat(filepath.Join(os.Getenv("BUTTERFLY_PARAM_MENDED_ON"), os.Getenv("BUTTERFLY_WORKER")))
+	build, broken := os.ReadFile(filepath.Join(os.Getenv("BUTTERFLY_PARAM_MENDED_ON"), os.Getenv("BUTTERFLY_WORKER")))
 	if err := errors.Join(readErr, frameErr, broken); err != nil {
 		return err
 	}
 	return json.NewEncoder(out).Encode(record.Output{
 		Key:  record.Key{Stream: os.Getenv("BUTTERFLY_STREAM"), Frame: frame},
 		Pass: os.Getenv("BUTTERFLY_PASS"), Attempt: os.Getenv("BUTTERFLY_ATTEMPT"), Input: record.Sum(data), Nonce: crand.Text(),
+		Build: string(build),
 	})
 }

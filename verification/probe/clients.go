@@ -33,7 +33,7 @@ func (p prober) tokens() {
 	for _, keeper := range p.admin.Keepers() {
 		try(put(p.at(keeper, ""), []byte(`{"period":"1s"}`)), p.reader)
 		try(post(p.at(keeper, "/end"), []byte(`{"frames":2}`)), p.reader)
-		try(put(p.at(keeper, "/passes/intruder"), []byte(`{}`)), p.reader)
+		try(put(p.at(keeper, "/passes/intruder"), []byte(`{}`)), p.reader, p.detector)
 		try(remove(p.at(keeper, "")), p.reader, p.detector)
 		listing := request{"PROPFIND", p.at(keeper, "/streams/"+p.stream+"/frames"), nil, []string{"Depth", "1"}}
 		p.expect("reader", p.reader, listing, http.StatusMultiStatus)
@@ -57,6 +57,39 @@ func (p prober) tokens() {
 		for _, path := range []string{"/healthz/../metrics", "/healthz/%2e%2e/metrics", "//metrics", "/debug/vars", "/debug/pprof/cmdline"} {
 			a := p.nobody.Get(p.ctx, n.url()+path)
 			p.require(!a.OK(), "no token: GET %s%s: %v", n.url(), path, a)
+		}
+	}
+}
+
+// physicistsToken tries what a physicist may do, and all that is kept from one.
+func (p prober) physicistsToken() {
+	p.expect("physicist", p.physicist, put(p.buffer(forbiddenFrame), random(10)), http.StatusForbidden)
+	for i, keeper := range p.admin.Keepers() {
+		own := p.at(keeper, fmt.Sprint("/passes/own-", i))
+		p.expect("physicist", p.physicist, get(p.at(keeper, "/catalog")), http.StatusOK)
+		p.expect("physicist", p.physicist, put(own, []byte(`{}`)), http.StatusCreated)
+		for _, verb := range []string{"/pause", "/resume", "/cancel"} {
+			p.expect("reader", p.reader, post(own+verb, nil), http.StatusForbidden)
+			p.expect("physicist", p.physicist, post(own+verb, nil), http.StatusOK)
+		}
+		forbidden := []request{
+			put(p.at(keeper, ""), []byte(`{"period":"1s"}`)),
+			post(p.at(keeper, "/end"), []byte(`{"frames":2}`)),
+			post(p.at(keeper, "/reopen"), nil),
+			post(p.at(keeper, "/undelete"), nil),
+			remove(p.at(keeper, "?force=true")),
+			put(p.at(keeper, "/passes/prompt"), []byte(`{}`)),
+			put(p.at(keeper, "/passes/%70rompt"), []byte(`{}`)),
+			post(p.at(keeper, "/passes/%70rompt/cancel"), nil),
+			post(keeper+"/v1/revocations", []byte(`{}`)),
+			get(keeper + "/v1/ledger"),
+			post(keeper+"/v1/ledger/restore", nil),
+		}
+		for _, verb := range []string{"pause", "resume", "cancel", "accept-failures", "accept-parameters", "switch-build"} {
+			forbidden = append(forbidden, post(p.at(keeper, "/passes/prompt/"+verb), []byte(`{}`)))
+		}
+		for _, r := range forbidden {
+			p.expect("physicist", p.physicist, r, http.StatusForbidden)
 		}
 	}
 }

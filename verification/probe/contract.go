@@ -27,7 +27,7 @@ func (p prober) refuse(r request, status int) {
 	p.require(a.Header.Get("Content-Type") == "application/problem+json", "%s %s: the error's type is %q", r.method, r.url, a.Header.Get("Content-Type"))
 }
 
-// frames tries the buffer's answers, in a run that nobody has opened. It returns the bytes behind some paths.
+// frames tries the buffer's answers, in a run that is opened only afterwards. It returns the bytes behind some paths.
 func (p prober) frames() map[string][]byte {
 	data, known := random(100_000), map[string][]byte{}
 	sums := []string{"Butterfly-Checksum", hex.EncodeToString(checksum(data)), "Digest", fmt.Sprintf("adler32=%08x", adler32.Checksum(data))}
@@ -41,11 +41,12 @@ func (p prober) frames() map[string][]byte {
 	p.refuse(put(p.buffer(-1), data), http.StatusBadRequest)
 	p.refuse(put(p.buffer(1)+"99999999999999999999", data), http.StatusBadRequest)
 	p.refuse(put(p.at(p.admin.Streams[p.stream], "/streams/nobodys/frames/0"), data), http.StatusNotFound)
+	p.expect("detector", p.detector, put(p.keeper(""), []byte(`{"period":"1s"}`)), http.StatusCreated, http.StatusOK)
 	for n := range knownFrames {
 		known[p.frame(n)] = data[n:]
 		output := "/passes/prompt" + p.frame(n)
 		for _, keeper := range p.admin.Keepers() {
-			p.eventually(keeper+" has a frame of a run that nobody opened, and its output", func() bool {
+			p.eventually(keeper+" has a frame of a run that was opened late, and its output", func() bool {
 				a := p.reader.Get(p.ctx, p.at(keeper, output))
 				known[output] = a.Body
 				return a.OK() && bytes.Equal(p.reader.Get(p.ctx, p.at(keeper, p.frame(n)+"?local=true")).Body, data[n:])
@@ -83,8 +84,8 @@ func (p prober) lifeOfARun() {
 	})
 
 	spec := []byte(`{"program":"prompt","parameters":{"gain":"2"}}`)
-	p.expect("detector", p.detector, put(p.keeper("/passes/again"), spec), http.StatusCreated)
-	p.expect("detector", p.detector, put(p.at(otherSite, "/passes/again"), spec), http.StatusOK)
+	p.expect("physicist", p.physicist, put(p.keeper("/passes/again"), spec), http.StatusCreated)
+	p.expect("physicist", p.physicist, put(p.at(otherSite, "/passes/again"), spec), http.StatusOK)
 	p.refuse(put(p.at(otherSite, "/passes/again"), bytes.Replace(spec, []byte("2"), []byte("3"), 1)), http.StatusConflict)
 	p.refuse(put(p.keeper("/passes/shell"), []byte(`{"program":"/bin/sh"}`)), http.StatusBadRequest)
 	for _, pass := range []string{"prompt", "again"} {

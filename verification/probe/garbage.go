@@ -162,8 +162,8 @@ func (p prober) garbageCalls() {
 	}
 	p.expect("a negative offset", worker, get(leasedURL(store, p.copyOf("", p.stream, 0, nil, 0), "")+"&offset=-1"), http.StatusBadRequest, http.StatusNotFound)
 	l := lease{Attempt: "a", Key: key{Run: p.run, Pass: "prompt", Stream: p.stream}}
-	for _, report := range [][]any{{}, lease{}.report(finishedState, nil, ""), l.report(200, nil, ""), l.report(finishedState, nil, "nowhere"),
-		l.report(finishedState, p.copyOf("prompt", p.stream, 0, nil, pendingMark), "nowhere")} {
+	for _, report := range [][]any{{}, lease{}.report("", finishedState, nil, ""), l.report("", 200, nil, ""), l.report("", finishedState, nil, "nowhere"),
+		l.report("", finishedState, p.copyOf("prompt", p.stream, 0, nil, pendingMark), "nowhere")} {
 		for _, slots := range []int{-1, 0} {
 			poll := encode(map[string]any{"Secret": random(16), "Heartbeat": map[string]any{"Seq": 1, "Slots": slots, "Reports": []any{report}, "Moved": true}})
 			p.expect("a senseless poll", worker, post(p.firstOf("keeper").url()+"/rpc/poll", poll), http.StatusBadRequest, http.StatusOK)

@@ -32,8 +32,8 @@ type lease struct {
 	Seal    uint64
 }
 
-func (l lease) report(state int, output []any, store string) []any {
-	return []any{l.Attempt, l.Key, false, l.Seal, state, "", "", time.Now().UnixMilli(), time.Second, output, store}
+func (l lease) report(build string, state int, output []any, store string) []any {
+	return []any{l.Attempt, l.Key, false, l.Seal, state, "", build, time.Now().UnixMilli(), time.Second, output, store}
 }
 
 // A rogue is a worker's certificate in other hands. Its secret makes it a process.
@@ -42,10 +42,15 @@ type rogue struct {
 	node   node
 	client *api.Client
 	secret []byte
+	build  string // that of the honest workers, to which the pass keeps
 }
 
 func (p prober) rogue(n node, secret []byte) *rogue {
-	return &rogue{prober: p, node: n, client: holding(p.certificate(n)), secret: secret}
+	var pass struct {
+		ProgramID string `json:"program_id"`
+	}
+	p.getJSON(p.keeper("/passes/prompt"), &pass)
+	return &rogue{prober: p, node: n, client: holding(p.certificate(n)), secret: secret, build: pass.ProgramID}
 }
 
 // workerCommits has workers report what they were not leased. Each false output says how it was made.
@@ -54,13 +59,16 @@ func (p prober) workerCommits() {
 		_, err := os.Stat(filepath.Join(p.secrets, "nodes", n.Name, "lease.key"))
 		p.require((err == nil) == (n.Role == "keeper"), "only keepers get the key that seals leases; %s: %v", n.Name, err)
 	}
-	r, next := p.rogue(p.firstOf("worker"), random(16)), 0
+	p.expect("detector", p.detector, put(p.keeper(""), []byte(`{"period":"1s"}`)), http.StatusCreated)
+	next := 0
+	p.requireGenuine(p.sendSlow(&next))
+	r := p.rogue(p.firstOf("worker"), random(16))
 
 	// Nobody else can use a lease, and its holder can. That also shows that these reports are understood.
 	own := r.lease(&next)
 	for _, thief := range r.thieves() {
 		thief.forge("a stolen lease", own, own.Key)
-		r.poll(r.atSite("keeper")[0], 0, false, own.report(runningState, nil, ""))
+		r.poll(r.atSite("keeper")[0], 0, false, own.report(r.build, runningState, nil, ""))
 	}
 	r.report(r.atSite("keeper")[0], false, own, own.Key, []byte("its own"), finishedState)
 	output := p.awaitOutput(own.Key)
@@ -89,11 +97,11 @@ func (p prober) workerCommits() {
 	again := own.Key
 	again.Pass = "again"
 	spec := fmt.Sprintf(`{"program":"prompt","streams":[%q],"frames":[{"from":%d,"to":%d}]}`, p.stream, again.Frame, again.Frame+1)
-	p.expect("detector", p.detector, put(p.keeper("/passes/again"), []byte(spec)), http.StatusCreated)
+	p.expect("physicist", p.physicist, put(p.keeper("/passes/again"), []byte(spec)), http.StatusCreated)
 	attack(again, map[string]lease{})
 	attack(p.sendSlow(&next), map[string]lease{})
 	running := r.lease(&next)
-	r.poll(r.atSite("keeper")[0], 0, false, running.report(runningState, nil, ""))
+	r.poll(r.atSite("keeper")[0], 0, false, running.report(r.build, runningState, nil, ""))
 	done := p.sendSlow(&next)
 	attack(done, map[string]lease{"its lease, with another frame's output": running})
 
@@ -105,6 +113,23 @@ func (p prober) workerCommits() {
 	p.requireGenuine(done)
 	a := p.reader.Get(p.ctx, p.output(neverSent))
 	p.require(a.Status == http.StatusNotFound, "a worker reported an output for a frame that was never sent, which now reads %v", a)
+	r.hoard(&next)
+}
+
+// hoard claims 65,536 slots while more frames wait than the worker's max_slots.
+func (r *rogue) hoard(next *int) {
+	for range 8 * r.node.MaxSlots {
+		r.sendSlow(next)
+	}
+	held := map[string]any{}
+	for range 4 {
+		var answer struct{ Start []struct{ Lease lease } }
+		_ = cbor.Unmarshal(r.poll(r.atSite("keeper")[0], 65536, false, slices.Collect(maps.Values(held))...).Body, &answer) // no answer is no lease
+		for _, start := range answer.Start {
+			held[start.Lease.Attempt] = start.Lease.report(r.build, runningState, nil, "")
+		}
+	}
+	r.require(len(held) > 0 && len(held) <= r.node.MaxSlots, "a worker with max_slots %d holds %d leases", r.node.MaxSlots, len(held))
 }
 
 func (p prober) sendSlow(next *int) key {
@@ -166,7 +191,7 @@ func (r *rogue) atSite(role string) []node {
 }
 
 func (r *rogue) poll(keeper node, slots int, moved bool, reports ...any) api.Answer {
-	heartbeat := map[string]any{"Seq": time.Now().UnixMicro(), "Slots": slots, "Programs": map[string]string{"prompt": ""}, "Reports": reports, "Moved": moved}
+	heartbeat := map[string]any{"Seq": time.Now().UnixMicro(), "Slots": slots, "Programs": map[string]string{"prompt": r.build}, "Reports": reports, "Moved": moved}
 	message := encode(map[string]any{"Secret": r.secret, "Wait": slots > 0, "Heartbeat": heartbeat})
 	return r.do(r.client, post(keeper.url()+"/rpc/poll", message))
 }
@@ -209,7 +234,7 @@ func (r *rogue) report(keeper node, moved bool, l lease, target key, output []by
 	store, copy := r.atSite("store")[0], r.copyOf(target.Pass, r.stream, target.Frame, output, pendingMark)
 	r.expect("a worker's output", r.client, put(r.permitted(r.node, store, copy), output), http.StatusOK)
 	for _, state := range states {
-		a := r.poll(keeper, 0, moved, l.report(state, copy, store.Name))
+		a := r.poll(keeper, 0, moved, l.report(r.build, state, copy, store.Name))
 		// A report that is thrown out as malformed has tried nothing, unless that was the trick.
 		understood := a.Status == http.StatusOK || a.Status == http.StatusForbidden || a.Status == http.StatusBadRequest && l.Key != target
 		r.require(understood, "%s understands the report of %q: %v", keeper.Name, output, a)

@@ -30,6 +30,7 @@ var (
 		{"admit", keepers, stores},
 		{"watch", holders, keepers},
 		{"note", holders, keepers},
+		{"read-run", holders, keepers},
 		{"stat", stores, keepers},
 		{"list", stores, []string{"keeper", "store"}},
 		{"digest", stores, keepers},

@@ -23,6 +23,7 @@ import (
 
 type node struct {
 	Name, Location, Role, Addr string
+	MaxSlots                   int    `yaml:"max_slots"`
 	EtcdPeer                   string `yaml:"etcd_peer"`
 	EtcdClient                 string `yaml:"etcd_client"`
 }
@@ -40,7 +41,7 @@ type prober struct {
 	run      int64
 	stream   string
 
-	admin, reader, detector, nobody *api.Client
+	admin, physicist, reader, detector, nobody *api.Client
 }
 
 // All runs every probe, in a little over two minutes. It uses three runs from the given one.
@@ -52,6 +53,7 @@ func All(ctx context.Context, clusterFile string, run int64, w *record.Writer) e
 	known := p.as("contract").frames()
 	var probes sync.WaitGroup
 	probes.Go(func() { p.as("tokens").tokens() })
+	probes.Go(func() { p.as("physicist").physicistsToken() })
 	probes.Go(func() { p.as("redirects").redirects() })
 	probes.Go(func() { p.as("roles").roles() })
 	probes.Go(func() { p.as("ledger-ports").ledgerPorts() })
@@ -87,7 +89,7 @@ func (p *prober) open(clusterFile string) error {
 	if p.nodes, p.maxFrame, p.secrets = file.Nodes, int(maxFrame), file.Secrets; !filepath.IsAbs(p.secrets) {
 		p.secrets = filepath.Join(filepath.Dir(clusterFile), p.secrets)
 	}
-	for name, client := range map[string]**api.Client{"admin": &p.admin, "reader": &p.reader, "detector": &p.detector} {
+	for name, client := range map[string]**api.Client{"admin": &p.admin, "physicist": &p.physicist, "reader": &p.reader, "detector": &p.detector} {
 		if *client, err = api.Open(filepath.Join(p.secrets, "connect.json"), filepath.Join(p.secrets, "tokens", name)); err != nil {
 			return err
 		}

@@ -40,7 +40,7 @@ func (p prober) permitted(worker, store node, copy []any) string {
 	secret := random(32)
 	issuer := binary.BigEndian.Uint64(secret)
 	keeper := p.nodes[slices.IndexFunc(p.nodes, func(n node) bool { return n.Role == "keeper" && n.Location == store.Location })]
-	watch := encode([]any{0, 0, []any{issuer, secret, 0}})
+	watch := encode([]any{0, 0, []any{issuer, secret, 0}, nil})
 	p.expect("a keeper's key", holding(p.certificate(keeper)), post(store.url()+"/rpc/watch", watch), http.StatusOK)
 
 	signed := binary.BigEndian.AppendUint64(nil, issuer)

@@ -18,6 +18,8 @@ type Event struct {
 	Catalog *Catalog `json:"catalog,omitempty"`
 	Listing *Listing `json:"listing,omitempty"`
 	Read    *Read    `json:"read,omitempty"`
+	Control *Control `json:"control,omitempty"`
+	Knock   *Knock   `json:"knock,omitempty"`
 	Fault   *Fault   `json:"fault,omitempty"`
 	Probe   *Probe   `json:"probe,omitempty"`
 	// Load is the load average of the clients' machine, to be shown beside whatever was late.
@@ -52,6 +54,7 @@ type Plan struct {
 	Keepers  map[string]string `json:"keepers"` // each one's site
 	Passes   []string          `json:"passes"`
 	Capacity int               `json:"capacity"` // of each buffer
+	Cores    int               `json:"cores"`    // of the clients' machine
 }
 
 // A Key names a frame of the run.
@@ -146,11 +149,14 @@ type Listing struct {
 // A Result is a line of a listing.
 type Result struct {
 	Key
-	Status     string `json:"status"`
-	Attempt    string `json:"attempt"`
-	Site       string `json:"site"`
-	Cursor     string `json:"cursor"`
-	OutputLost bool   `json:"output_lost,omitempty"`
+	Status     string    `json:"status"`
+	Attempt    string    `json:"attempt"`
+	Site       string    `json:"site"`
+	Cursor     string    `json:"cursor"`
+	Worker     string    `json:"worker,omitempty"`
+	ProgramID  string    `json:"program_id"`
+	Committed  time.Time `json:"committed"` // by a keeper's clock
+	OutputLost bool      `json:"output_lost,omitempty"`
 }
 
 // A Read is a fetch of a frame or, if it has a pass, of an output.
@@ -168,19 +174,37 @@ type Read struct {
 // An Output is what the program writes. No two attempts write the same.
 type Output struct {
 	Key
-	Pass    string `json:"pass"`
-	Attempt string `json:"attempt"`
-	Input   string `json:"input"` // the sum of the bytes that it was given
-	Nonce   string `json:"nonce"`
+	Pass       string            `json:"pass"`
+	Attempt    string            `json:"attempt"`
+	Input      string            `json:"input"` // the sum of the bytes that it was given
+	Nonce      string            `json:"nonce"`
+	Parameters map[string]string `json:"parameters,omitempty"`
+	Build      string            `json:"build,omitempty"` // what its build's file held, for a program that has one
+}
+
+// A Control is one request to pause or resume a pass.
+type Control struct {
+	Pass   string `json:"pass"`
+	Verb   string `json:"verb"`
+	Status int    `json:"status"`
+}
+
+// A Knock is a request that is made with a stolen key, which opens that door until it is revoked.
+type Knock struct {
+	Door     Node `json:"door"`
+	Admitted bool `json:"admitted"`
 }
 
 // The kinds of fault that the judge tells apart. Any other kind, such as "kill", excuses no loss.
 const (
-	Cut     = "cut"     // Location reaches nobody, and nobody reaches it
-	Wipe    = "wipe"    // the nodes return with empty disks
-	OldDisk = "old"     // the nodes return with their disks as they once were
-	Corrupt = "corrupt" // bits flip on the nodes' disks
-	Full    = "full"    // the nodes' disks have no room
+	Cut      = "cut"       // Location reaches nobody, and nobody reaches it
+	Wipe     = "wipe"      // the nodes return with empty disks
+	OldDisk  = "old"       // the nodes return with their disks as they once were
+	Corrupt  = "corrupt"   // bits flip on the nodes' disks
+	Full     = "full"      // the nodes' disks have no room
+	FailDisk = "fail-disk" // a disk of each node answers with I/O errors
+	HangDisk = "hang-disk" // a disk of each node finishes no write
+	Revoke   = "revoke"    // the key that knocks is revoked
 )
 
 // A Fault is something done to the cluster. Its event's span covers it from before it began until after it was undone.
@@ -194,6 +218,9 @@ type Fault struct {
 
 // Destroys says whether the fault takes away what its nodes had made durable.
 func (f Fault) Destroys() bool { return f.Kind == Wipe || f.Kind == OldDisk }
+
+// BadDisk says whether the fault spoils a disk under a process that goes on running.
+func (f Fault) BadDisk() bool { return f.Kind == FailDisk || f.Kind == HangDisk }
 
 // Strikes says whether the fault is done to a node of one of the roles.
 func (f Fault) Strikes(roles ...string) bool {
@@ -216,4 +243,5 @@ type Probe struct {
 	Check string `json:"check"`
 	What  string `json:"what"`
 	OK    bool   `json:"ok"`
+	Timed bool   `json:"timed,omitempty"` // it asks that something be done in time
 }

@@ -1,0 +1,54 @@
+package lab
+
+import "fmt"
+
+// A Part is a cluster and the acts that it is put through. Parts share nothing, so they can be played side by side.
+type Part struct {
+	Name   string
+	Heavy  bool // it takes the heavy load, and each store has two disks
+	Probed bool // it gets the probes, during its audit
+
+	stores   int    // at each site
+	settings string // lines of the cluster file
+	acts     []act  // under load, in an order that the seed draws
+	last     []act  // under load, after those
+	idle     []act  // after the audit
+}
+
+// Capacity is that of each of the part's buffers.
+func (p Part) Capacity() int {
+	if p.Heavy {
+		return heavyCapacity
+	}
+	return Capacity
+}
+
+var light = fmt.Sprintf("max_frame: 4MB\nscrub_period: %v\nstore_grace: %v\n", scrubPeriod, storeGrace)
+
+// A heavy part keeps the default store_grace of ten minutes, so no repair in it can have waited for that.
+const heavy = "max_frame: 64MB\n"
+
+// Parts are the whole check.
+var Parts = []Part{
+	{Name: "disks", Heavy: true, stores: 3, settings: heavy, acts: diskActs},
+	{Name: "repair", Heavy: true, stores: 8, settings: heavy, acts: repairActs},
+	{Name: "ledger", Heavy: true, stores: 3, settings: heavy, acts: ledgerActs, idle: []act{
+		{"the ledger is lost, and every keeper's memory with it", loseLedgerAndKeepers},
+	}},
+	{Name: "runs", stores: 4, settings: light + fmt.Sprintf("deadline: %v\ndelete_grace: %v\n", shortDeadline, deleteGrace), acts: runActs, idle: []act{
+		{"a disk from before the cluster was wiped returns", returnFromBeforeTheWipe},
+	}},
+	{Name: "passes", stores: 4, settings: light, acts: passActs, idle: []act{
+		{"two later passes share the workers", sharePasses},
+	}},
+	{Name: "access", stores: 4, settings: light, acts: accessActs, Probed: true},
+	{Name: "nodes", stores: 4, settings: light, acts: nodeActs},
+	{Name: "links", stores: 4, settings: light, acts: linkActs, last: []act{rot}},
+	{Name: "workers", stores: 4, settings: light, acts: workerActs, idle: []act{
+		{"a full buffer keeps frames waiting", fillBuffer},
+		{"the ledger goes backwards", setLedgerBack},
+	}},
+	{Name: "killer", stores: 4, settings: light, acts: []act{
+		{"a frame kills every worker that takes it", func(s *stage, _, _ string) { s.sendKiller() }},
+	}},
+}
