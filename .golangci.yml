@@ -21,7 +21,9 @@ linters:
       rules:
         decisions:
           files:
-            - "**/internal/{frame,custody,gate,catalog,repair,dispatch,health}/*.go"
+            - "**/internal/{frame,gate}/*.go"
+            - "**/internal/buffer/custody/*.go"
+            - "**/internal/keeper/{catalog,repair,dispatch,health}/*.go"
             - "!$test"
           deny:
             - {pkg: net, desc: decisions do no I/O}
@@ -40,7 +42,7 @@ linters:
         product:
           files:
             - "!**/cmd/**"
-            - "!**/internal/drill/**"
+            - "!**/lab/drill/**"
             - "!$test"
           deny:
-            - {pkg: github.com/halcyon-daq/butterfly/internal/drill, desc: nodes must not know that they are in a drill}
+            - {pkg: github.com/halcyon-daq/butterfly/lab/drill, desc: nodes must not know that they are in a drill}

@@ -21,7 +21,7 @@ Floor alone, 2 GB a run, three alternating runs, 32 cores shared with other work
 | 1 MB | 3.97, 3.90, 3.72 | 3.82, 4.10, 3.64 |
 
 Batching wins by about 15% for large frames and makes no difference that we can see for small ones, so the floor batches, though that makes
-Butterfly's ratio worse. We had expected about 4.5 from the costs of the parts measured one by one. (`batchSize = 16` in `internal/bench/floor/conn.go` gives the left column.)
+Butterfly's ratio worse. We had expected about 4.5 from the costs of the parts measured one by one. (`batchSize = 16` in `lab/bench/floor/conn.go` gives the left column.)
 Kernel TLS was not tried: Go's library does not offer it.
 
 The floor's throughput ranged from 1.1 to 2.3 GB/s in those runs, whichever the option. Trust the CPU figures more than the rates, and use a quiet machine for the rates.

@@ -1,6 +1,6 @@
 # A broken program must not take the farm, or the results, with it
 
-All figures are from the simulated workers of `internal/dispatch`, with a deadline of 60 s. Those for the rules that lost came from a one-line change to the final code.
+All figures are from the simulated workers of `internal/keeper/dispatch`, with a deadline of 60 s. Those for the rules that lost came from a one-line change to the final code.
 
 ## Which run goes first
 Prompt passes went oldest run first, and nothing could stop their attempts. An old backlog, or a program that hung, then kept the live run from every slot.

@@ -3,7 +3,7 @@
 **Problem.** A shift crew must see at a glance whether data is safe and processing on time. The page, `butterfly status`, the log and the alerts all
 answer that, and must not disagree. A false alarm is as costly as a missed one: it teaches people to look away.
 
-**One judgement, in Go.** [internal/health](../internal/health) takes a sample a second and returns verdicts, rates and forecasts. The page only draws.
+**One judgement, in Go.** [internal/keeper/health](../internal/keeper/health) takes a sample a second and returns verdicts, rates and forecasts. The page only draws.
 So a two-hour outage is a unit test of a third of a second. A sample of 240 streams costs it 1 ms (`BenchmarkObserve`, on a busy machine);
 what the keeper spends gathering the sample was not measured. The history is in memory and goes with a restart. Prometheus has the lasting one.
 

@@ -1,6 +1,6 @@
 # The drill's rig: a cluster of machines on one machine
 
-A drill is worth only as much as its faults are real. The rig (`internal/drill/rig`) has three jobs: play
+A drill is worth only as much as its faults are real. The rig (`lab/drill/rig`) has three jobs: play
 each fault as written or refuse, stay accurate while a dozen drills share a machine, and leave nothing
 behind. All figures are from one 32-core VM (Linux 6.18) that was doing other work too.
 

@@ -1,7 +1,7 @@
 # Leases, backups and blame
 
 Only the commit keeps a result single. So leases can be cheap: in one keeper's memory, on its monotonic clock, and wrong now and then at the price of an attempt.
-Figures marked *story* come from the virtual-time tests in `internal/dispatch`, with one constant or rule changed at a time. The others come from drills on one overloaded machine.
+Figures marked *story* come from the virtual-time tests in `internal/keeper/dispatch`, with one constant or rule changed at a time. The others come from drills on one overloaded machine.
 
 ## One message, with everything in it
 

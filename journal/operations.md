@@ -9,7 +9,7 @@ a worker learns stores' addresses from its own file. Old frames are not rebalanc
 
 ## What following the procedures found
 
-Draining had never been run before `e2e/operations_test.go`. It worked the first time, as did rebuilding a site, renewing certificates, emptying
+Draining had never been run before `lab/e2e/operations_test.go`. It worked the first time, as did rebuilding a site, renewing certificates, emptying
 the keepers, and saving with no keeper and no ledger. Three things did not:
 
 - **A rebuilt site got only one side of a conflict.** Inventories name frames, not checksums, so repair fetches the copy that is served. The audit

@@ -2,7 +2,7 @@
 
 **Problem.** A program that held only one worker's key read raw frames at the other site, put junk into every store under an invented run, claimed 65,536 slots, and forged 388 of
 a run's 400 results. It still could after the worker had been taken out of the cluster file. Keepers already checked the seal on a reported lease, so the forgeries were of real
-leases: the fault was that it could have any number of them. Stores checked only the role. [rogue_test.go](../e2e/rogue_test.go) showed the reads, the junk, the removed worker, and 16 leases held
+leases: the fault was that it could have any number of them. Stores checked only the role. [rogue_test.go](../lab/e2e/rogue_test.go) showed the reads, the junk, the removed worker, and 16 leases held
 against 2 slots in the file, before anything was changed.
 
 ## How a store learns what a worker may do

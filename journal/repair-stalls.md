@@ -24,4 +24,4 @@ We did not measure other values.
 where a plain sender has 30. Repair was spending a short link on frames that free no room. A crowded buffer already asks every store, so repair now leaves its frames to it.
 The model's buffers had never reported how full they are, as real ones do, and now report it.
 
-Each case has a test that failed before: four in `internal/repair`, and two on real clusters in `e2e/repair_test.go`.
+Each case has a test that failed before: four in `internal/keeper/repair`, and two on real clusters in `lab/e2e/repair_test.go`.

@@ -2,7 +2,7 @@
 
 The simulation runs the decisions but not the I/O around them, and the drill's detector never waits, repeats a frame or speaks HTTP/2.
 The Go client hides more, since it retries. So the shells were read by someone who had not written them, and each suspicion became a
-test over plain HTTPS (`e2e/surface_test.go`).
+test over plain HTTPS (`lab/e2e/surface_test.go`).
 
 | Bug | Shown by | Now |
 |---|---|---|

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/vbauerster/mpb/v8/decor"
 
-	"github.com/halcyon-daq/butterfly/internal/bench"
-	"github.com/halcyon-daq/butterfly/internal/bench/floor"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/lab/bench"
+	"github.com/halcyon-daq/butterfly/lab/bench/floor"
 )
 
 // benchFrames bounds a benchmark of tiny frames, unless --bytes is given.

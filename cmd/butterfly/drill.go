@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/halcyon-daq/butterfly/internal/drill"
-	"github.com/halcyon-daq/butterfly/internal/drill/judge"
-	"github.com/halcyon-daq/butterfly/internal/drill/report"
 	"github.com/halcyon-daq/butterfly/internal/scenario"
+	"github.com/halcyon-daq/butterfly/lab/drill"
+	"github.com/halcyon-daq/butterfly/lab/drill/judge"
+	"github.com/halcyon-daq/butterfly/lab/drill/report"
 )
 
 // exitUnplayable is for a drill that reached no verdict.

@@ -14,11 +14,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/drill/history"
-	"github.com/halcyon-daq/butterfly/internal/drill/rig"
-	"github.com/halcyon-daq/butterfly/internal/drill/witness"
-	"github.com/halcyon-daq/butterfly/internal/drill/workload"
 	"github.com/halcyon-daq/butterfly/internal/scenario"
+	"github.com/halcyon-daq/butterfly/lab/drill/history"
+	"github.com/halcyon-daq/butterfly/lab/drill/rig"
+	"github.com/halcyon-daq/butterfly/lab/drill/witness"
+	"github.com/halcyon-daq/butterfly/lab/drill/workload"
 )
 
 // These commands are a drill's parts, for a cluster that is deployed on many machines.

@@ -19,7 +19,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
-	"github.com/halcyon-daq/butterfly/internal/cluster/local/localtest"
+	"github.com/halcyon-daq/butterfly/lab/localtest"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/custody"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )

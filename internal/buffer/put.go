@@ -12,11 +12,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
 	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/custody"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/catalog"
-	"github.com/halcyon-daq/butterfly/internal/custody"
+	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 )
 
 // While its disk is out of service, a buffer relays: it keeps each frame in memory, and

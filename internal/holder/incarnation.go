@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/repair"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 )
 
 // A bulletin carries what the view, the desk, the book and repair tell each other several

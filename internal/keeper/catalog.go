@@ -12,7 +12,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 )
 
 // A live run changes hundreds of times a second, 900 physicists ask for its catalog,

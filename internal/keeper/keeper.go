@@ -17,17 +17,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/gate"
-	"github.com/halcyon-daq/butterfly/internal/health"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/health"
 	"github.com/halcyon-daq/butterfly/internal/keeper/leasing"
+	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/repair"
-	"github.com/halcyon-daq/butterfly/internal/results"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 

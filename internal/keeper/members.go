@@ -8,7 +8,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/health"
+	"github.com/halcyon-daq/butterfly/internal/keeper/health"
 	"github.com/halcyon-daq/butterfly/internal/ledger"
 )
 

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/health"
-	"github.com/halcyon-daq/butterfly/internal/repair"
+	"github.com/halcyon-daq/butterfly/internal/keeper/health"
+	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 )
 
 // failingAfter is how many repair tasks must fail in a row before that is worth a warning.

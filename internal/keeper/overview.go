@@ -5,7 +5,7 @@ import (
 	"strconv"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/web"
+	"github.com/halcyon-daq/butterfly/internal/keeper/web"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )

@@ -7,8 +7,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/repair"
 )
 
 const (

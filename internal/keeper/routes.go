@@ -6,7 +6,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/web"
+	"github.com/halcyon-daq/butterfly/internal/keeper/web"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 

@@ -12,9 +12,9 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/results"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 

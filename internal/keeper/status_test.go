@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
 // The ledger used to cut it off, and other keepers then saw neither the stalls nor the workers.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 

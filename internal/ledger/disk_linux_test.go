@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/drill/rig/namespace"
-	"github.com/halcyon-daq/butterfly/internal/drill/rig/volume"
+	"github.com/halcyon-daq/butterfly/lab/drill/rig/namespace"
+	"github.com/halcyon-daq/butterfly/lab/drill/rig/volume"
 )
 
 // outOfServiceWithin is how long a bad disk may stop commits, or pass for a good one.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/results"
-	"github.com/halcyon-daq/butterfly/internal/results/resultstest"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/lab/resultstest"
 )
 
 const (

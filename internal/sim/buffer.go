@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/catalog"
+	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/custody"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 )
 
 // A buffer is package buffer's shell around the production custody.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 )
 
 // unfinished says what is not yet as calm should leave it, or returns nil.

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/gate"
-	"github.com/halcyon-daq/butterfly/internal/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
 // As in packages keeper and leasing.

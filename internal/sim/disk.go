@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/catalog"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 )
 
 // A disk is what is durable on one machine. A decided output is checked against

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
 // faultAt is when the three failures begin: the cluster is in its stride by then.

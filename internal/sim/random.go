@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
 // Random is a small cluster, a short run and a schedule of faults, all drawn from a seed.

@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/dispatch"
-	"github.com/halcyon-daq/butterfly/internal/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
 // Sites are the two sites' names.

@@ -3,7 +3,7 @@ package sim
 import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/gate"
-	"github.com/halcyon-daq/butterfly/internal/repair"
+	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 )
 
 // A store is package store's shell, around the production gate and the rules in package repair.

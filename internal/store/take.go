@@ -11,8 +11,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/gate"
 	"github.com/halcyon-daq/butterfly/internal/holder"
+	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/repair"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 

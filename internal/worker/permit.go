@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )

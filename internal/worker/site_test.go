@@ -16,10 +16,10 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/leasing"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/results"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 

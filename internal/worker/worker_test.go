@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )

@@ -7,9 +7,9 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/node"
-	"github.com/halcyon-daq/butterfly/internal/results"
-	"github.com/halcyon-daq/butterfly/internal/results/resultstest"
+	"github.com/halcyon-daq/butterfly/lab/resultstest"
 	"github.com/halcyon-daq/butterfly/lab/sim/lockstep"
 )
 

@@ -37,7 +37,7 @@ var plantedBugs = []struct {
 		File: "internal/keeper/leasing/ledger.go", Old: "d.site.Secure(ctx, *c.Output, d.node.Config.Node(c.Store))", New: "error(nil)",
 	}}},
 	{"a keeper lets a frame have a second result", 4, 0, []lockstep.Edit{{
-		File: "internal/results/sheet.go", Old: "if !s.done.has(result.Key) && s.inTail[result.Key] == nil {", New: "if true {",
+		File: "internal/keeper/results/sheet.go", Old: "if !s.done.has(result.Key) && s.inTail[result.Key] == nil {", New: "if true {",
 	}}},
 	{"a refusal leaves no record", 5, 0, []lockstep.Edit{{
 		File: "internal/buffer/put.go", Old: "catalog.Losses(frame.SetOf(u.key.N), catalog.Throttled, clock.Now())", New: "nil",

@@ -15,7 +15,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
 // Sites are the two sites' names.

@@ -3,8 +3,8 @@ package leasing
 import (
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )

@@ -1,0 +1,65 @@
+package health
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+)
+
+// listen finds the streams of the open, live run that have sent nothing for some periods. It leaves out those
+// whose buffer does not answer: they may well be sending, and the silent buffer is reported for itself.
+func (m *Monitor) listen(now time.Time, s Sample) (silence client.Silence) {
+	live := slices.IndexFunc(s.Status.Runs, func(r client.Run) bool { return r.Live && !r.Opened.IsZero() && !r.Ended })
+	if live < 0 {
+		return silence
+	}
+	heard := 0
+	for _, stream := range s.Streams {
+		if stream.Series.Run != s.Status.Runs[live].Run {
+			continue
+		}
+		memory := m.streams[stream.Series]
+		if stream.Unheard {
+			memory.unheard = now
+			continue
+		}
+		heard++
+		quiet := min(now.Sub(memory.latest()), now.Sub(memory.unheard))
+		if quiet > catalog.QuietAfter(stream.Period) {
+			silence.Run = stream.Series.Run
+			silence.Streams = append(silence.Streams, stream.Series.Stream)
+			silence.Seconds = max(silence.Seconds, quiet.Seconds())
+		}
+	}
+	silence.All = heard > 0 && len(silence.Streams) == heard
+	return silence
+}
+
+// detector says whether frames come when they should, and only then.
+func (f facts) detector(d *draft) {
+	switch s := f.Silence; {
+	case s.All:
+		d.raise(client.Warning, "The detector is silent", "Run %d is open, and no frame has come for up to %s. If it is over, end it: `butterfly run end %[1]d --frames N`", s.Run, span(s.Seconds))
+	case len(s.Streams) > 0:
+		names := strings.Join(s.Streams[:min(len(s.Streams), maxListed)], ", ")
+		if more := len(s.Streams) - maxListed; more > 0 {
+			names += " and " + count(more, "other")
+		}
+		d.raise(client.Warning, "Some streams are silent", "In run %d, no frame has come from %s for up to %s.", s.Run, names, span(s.Seconds))
+	}
+	for _, r := range first(f.status.Runs, func(r client.Run) bool { return !r.Live && !r.Ended && !r.Opened.IsZero() }) {
+		d.say("Run %d has not ended, so its last frames may be missing unnoticed: `butterfly run end %[1]d --frames N`", r.Run)
+	}
+	for _, r := range first(f.status.Runs, func(r client.Run) bool { return !r.Ended && r.Opened.IsZero() && r.Known > 0 }) {
+		d.say("Run %d has frames, but was never opened.", r.Run)
+	}
+	if f.overrunning {
+		d.raise(client.Alarm, "Frames are being sent to a run that has ended", "Either the detector has the wrong run number, or the run was ended by mistake.")
+	}
+	for _, r := range first(f.status.Runs, func(r client.Run) bool { return r.BeyondEnd+r.Rejected > 0 }) {
+		d.say("Since run %d ended it has kept %s beyond its end, and rejected %s: `butterfly gaps %[1]d`", r.Run, count(r.BeyondEnd, "frame"), count(r.Rejected, "frame"))
+	}
+}

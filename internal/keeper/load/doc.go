@@ -1,8 +1,0 @@
-// Package load measures real keepers and a real ledger at sizes that one machine
-// cannot give a whole cluster. Buffers, stores and workers are stand-ins, which speak
-// the real protocol and have no bytes. It has only benchmarks, and each takes minutes:
-//
-//	go test ./internal/keeper/load -timeout 1h -bench Year   # or Tenfold, WholeRun or Share
-//
-// Share alone has a real buffer and real stores. docs/scale.md has the figures.
-package load

@@ -1,0 +1,122 @@
+// Package repair works out what a site must do to have what it should have.
+//
+// There is no queue of requests. The work is always "should have minus has",
+// taken from the catalog, so one rule covers backfill, a wiped or rolled-back
+// store, a corrupt copy, a drained store and the extra copy, and work that fails
+// is simply found again. Nothing here does I/O or reads a clock.
+package repair
+
+import (
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+)
+
+// needs is what one series lacks at this site, by what must be done about it.
+type needs struct {
+	// The site should have a primary copy of each frame that any store has.
+	fetch frame.Set // only the other site has it
+	// A buffer has these, and should be making the site's copy. If that takes too long, they are fetched too.
+	undelivered frame.Set
+	restore     frame.Set // an extra copy or a draining store has it here
+	// A frame that the other site lacks should be on two machines here.
+	double frame.Set
+	// An extra copy, or one on a draining store, is needless once both sites have a primary.
+	drop frame.Set
+	// An output's copies should be kept or deleted once the ledger has named the winner.
+	pending frame.Set
+}
+
+func (n needs) empty() bool {
+	return n.fetch.Empty() && n.undelivered.Empty() && n.restore.Empty() && n.double.Empty() && n.drop.Empty() && n.pending.Empty()
+}
+
+// tally is the copies of one series at one site.
+type tally struct {
+	// These are on stores that are up.
+	up, upTwice frame.Set // any decided copy on one, or two
+	primaryUp   frame.Set // on a store that stays
+	spare       frame.Set // copies that may be dropped
+	pending     frame.Set
+	// These are on stores that are down, and in their grace period.
+	down, primaryDown frame.Set
+}
+
+func (t *tally) add(h catalog.Holder) {
+	var primary frame.Set
+	if !h.Draining {
+		primary = h.Marked[frame.Primary]
+	}
+	good := h.Good()
+	if !h.Up {
+		t.down, t.primaryDown = t.down.Union(good).Union(h.Marked[frame.Pending]), t.primaryDown.Union(primary)
+		return
+	}
+	// Mostly all copies are primary, and one union serves for both.
+	same := t.up.Equal(t.primaryUp) && good.Equal(primary)
+	t.upTwice, t.up = t.upTwice.Union(t.up.Intersect(good)), t.up.Union(good)
+	if same {
+		t.primaryUp = t.up
+	} else {
+		t.primaryUp = t.primaryUp.Union(primary)
+	}
+	t.pending, t.spare = t.pending.Union(h.Marked[frame.Pending]), t.spare.Union(spare(h))
+}
+
+// spare is a store's copies that are not the site's for good.
+func spare(h catalog.Holder) frame.Set {
+	if h.Draining {
+		return h.Good()
+	}
+	return h.Marked[frame.Extra]
+}
+
+// otherSiteUnheard reports whether one of the other site's stores has never answered this keeper.
+func otherSiteUnheard(view *catalog.View) bool {
+	return slices.ContainsFunc(view.Sources(), func(s *catalog.Source) bool {
+		return s.Asked.IsZero() && !s.Gone && s.Role == cluster.Store && s.Location != view.Site()
+	})
+}
+
+func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs {
+	var here, there tally
+	// While a buffer has a frame, making its copies is first of all the buffer's job.
+	var buffered, deliverable frame.Set
+	for _, h := range view.Holders(name) {
+		switch {
+		case h.Gone:
+		case h.Role == cluster.Buffer:
+			if h.Up {
+				buffered = buffered.Union(h.Good())
+			}
+			// A crowded buffer is already asking every store, and chooses which frames cross so as to refuse the fewest.
+			if h.Up && !custody.Crowded(h.Gauges.Used, h.Gauges.Capacity) {
+				deliverable = deliverable.Union(h.Good())
+			}
+		case h.Location == view.Site():
+			here.add(h)
+		default:
+			there.add(h)
+		}
+	}
+
+	// A keeper that starts while the other site is dark has only the record to go
+	// by. Without it, it would make an extra copy of every frame it has.
+	if otherSiteUnheard {
+		there.down = there.down.Union(view.Record(name).Saved)
+	}
+
+	inHand := buffered.Union(here.pending)
+	lacking := here.up.Union(there.up).Minus(here.primaryUp).Minus(here.primaryDown).Minus(inHand)
+	return needs{
+		fetch:       lacking.Minus(here.up),
+		undelivered: deliverable.Minus(here.up).Minus(here.primaryDown),
+		restore:     lacking.Intersect(here.up),
+		double:      here.up.Minus(there.up).Minus(there.down).Minus(there.pending).Minus(here.upTwice).Minus(inHand).Minus(lacking),
+		drop:        here.spare.Intersect(here.primaryUp).Intersect(there.primaryUp),
+		pending:     here.pending,
+	}
+}

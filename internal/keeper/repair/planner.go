@@ -1,0 +1,260 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/gate"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+)
+
+// A Kind is a kind of task. Each has a budget of its own, so that a million
+// frames of backfill hold up neither an extra copy nor a frame that workers wait for.
+type Kind uint8
+
+// The kinds of task.
+const (
+	Fetch    Kind = iota // copy a frame from the other site, or from a buffer
+	Stranded             // the same, and soon: nobody is processing it
+	Restore              // make a primary copy from another in this site
+	Double               // make an extra copy
+	Drop                 // suggest dropping copies
+	Decide               // tell a store which outputs won
+	kinds
+)
+
+// budget is how many tasks of each kind one of a site's live keepers has in flight.
+//
+// Most fetches wait at the gate, which sets their pace, but there must be enough to fill
+// its window. Each has one piece on its way, and so moves about 30 MB a second however idle
+// the link is. Nobody configures the link's capacity, but it is of no use beyond the stores'.
+func budget(stores, keepers int) [kinds]int {
+	const leastFetches, fetchesForAStore = 256, 128
+	fetches := max(leastFetches, fetchesForAStore*stores/keepers)
+	return [kinds]int{Fetch: fetches, Stranded: fetches, Restore: 32, Double: 32, Drop: 16, Decide: 2048}
+}
+
+const (
+	// patience is how long a frame must look alone, or unclaimed, before it is
+	// doubled or called stranded. Word from the other site takes a moment.
+	patience = time.Second
+
+	// deliveryTime is how long a buffer has to bring a frame to the site before the site fetches it. If the
+	// buffer is only waiting for the link, both ask the same store, and the frame still crosses once.
+	deliveryTime = 10 * time.Second
+
+	// restFor keeps a frame out of the plan after a task: a failure then blocks no
+	// other frame, and a success has time to show in the catalog.
+	restFor = time.Second
+
+	// batchSize bounds the frames of a Drop or a Decide.
+	batchSize = 1024
+
+	// decideEvery lets Decides gather, so that a store hears of many streams' winners
+	// in one message and one sync. No reader waits for them.
+	decideEvery = 250 * time.Millisecond
+
+	// roomForExtras is the share of a disk that must be free for repair to put extra
+	// copies there. When a site is destroyed, the other would otherwise double a
+	// year's frames and leave no room for new ones.
+	roomForExtras = 0.1
+)
+
+// A Task is one message to one store.
+type Task struct {
+	Kind   Kind
+	Series frame.Series
+	Frames frame.Set // one frame, but for Drop and Decide
+	To     *cluster.Node
+	// From has the bytes. For a Drop, From and Witness are the primary copies' stores here and there.
+	From, Witness *cluster.Node
+	Mark          frame.Mark // what the copy, or the winning output, is to become
+	Size          int64      // an estimate
+	Insist        bool
+}
+
+// Class is the task's claim on the link.
+func (t Task) Class() gate.Class {
+	switch t.Kind {
+	case Fetch:
+		return gate.Backfill
+	case Stranded:
+		return gate.Stranded
+	default:
+		return gate.Local
+	}
+}
+
+// Processing is what the planner must know of the ledger and the workers.
+type Processing interface {
+	// Committed is the frames of a pass's series that have a result.
+	Committed(outputs frame.Series) frame.Set
+	// Wanted is those of a raw series' frames that this site would process now if it had them.
+	Wanted(raw frame.Series, frames frame.Set) frame.Set
+}
+
+// A Planner turns one site's needs into tasks.
+type Planner struct {
+	view       *catalog.View
+	placement  *cluster.Placement
+	processing Processing
+	siteStores int
+	budget     [kinds]int
+
+	series  map[frame.Series]*work    // only those with something to do
+	stale   map[frame.Series]struct{} // their needs must be worked out again
+	flying  [kinds]int
+	decided time.Time
+	// failedTo and failedFrom are the nodes whose latest task failed, as its target and as its source.
+	failedTo   map[*cluster.Node]backoff
+	failedFrom map[*cluster.Node]time.Time
+}
+
+// A backoff keeps a store from being given copies until a time. The pause grows while the store goes on
+// failing. With a fixed one, a few bad stores would take turns for ever, and no good one would be reached.
+type backoff struct {
+	until time.Time
+	pause time.Duration
+}
+
+// work is the planner's state for one series.
+type work struct {
+	needs
+	underWay                            int // tasks; several may be about the same frames
+	alone, unclaimed, orphaned, overdue lasting
+	flying                              [kinds]frame.Set
+	resting                             [kinds]frame.Set
+	restUntil                           time.Time
+}
+
+// NewPlanner makes a planner for the view's site, whose other keepers have yet to be heard.
+func NewPlanner(view *catalog.View, config *cluster.Config, processing Processing) *Planner {
+	stores := len(config.Select(view.Site(), cluster.Store))
+	return &Planner{
+		view: view, placement: config.Placement(), processing: processing, siteStores: stores, budget: budget(stores, 1),
+		series: map[frame.Series]*work{}, stale: map[frame.Series]struct{}{},
+		failedTo: map[*cluster.Node]backoff{}, failedFrom: map[*cluster.Node]time.Time{},
+	}
+}
+
+// Keepers says how many of the site's keepers are up, this one included.
+func (p *Planner) Keepers(up int) { p.budget = budget(p.siteStores, up) }
+
+// Changed says that the view of a series has changed.
+func (p *Planner) Changed(name frame.Series) { p.stale[name] = struct{}{} }
+
+// Plan returns the tasks to start now, for the series that are this keeper's to
+// look after. Each must be reported to Finished. The planner forgets other series:
+// call Changed when one becomes this keeper's.
+func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Task {
+	deciding := now.Sub(p.decided) >= decideEvery
+	if deciding {
+		p.decided = now
+	}
+	p.refresh(mine)
+	heard := now // every store here that is up has answered a question sent since
+	for _, s := range p.view.Sources() {
+		if s.Up && s.Location == p.view.Site() && s.Asked.Before(heard) {
+			heard = s.Asked
+		}
+	}
+	var due [kinds][]candidate // in no order: tasks sorts them
+	for name, w := range p.series {
+		if !mine(name) {
+			w.needs = needs{}
+		}
+		if w.needs.empty() && w.underWay == 0 {
+			delete(p.series, name)
+			continue
+		}
+		for kind, frames := range p.due(now, heard, name, w, deciding) {
+			if frames = frames.Minus(w.flying[kind]).Minus(w.resting[kind]); !frames.Empty() {
+				due[kind] = append(due[kind], candidate{name, frames})
+			}
+		}
+	}
+
+	var tasks []Task
+	for kind := range kinds {
+		free := p.budget[kind] - p.flying[kind]
+		for _, t := range p.tasks(now, kind, due[kind], free) {
+			w := p.series[t.Series]
+			w.flying[kind] = w.flying[kind].Union(t.Frames)
+			w.underWay++
+			p.flying[kind]++
+			tasks = append(tasks, t)
+		}
+	}
+	return tasks
+}
+
+func (p *Planner) refresh(mine func(frame.Series) bool) {
+	unheard := otherSiteUnheard(p.view)
+	for name := range p.stale {
+		if !mine(name) {
+			continue
+		}
+		if n, w := needsOf(p.view, name, unheard), p.series[name]; w != nil {
+			w.needs = n
+		} else if !n.empty() {
+			p.series[name] = &work{needs: n}
+		}
+	}
+	clear(p.stale)
+}
+
+// due is a series' frames that each kind of task could take up now.
+func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding bool) [kinds]frame.Set {
+	if now.After(w.restUntil) {
+		w.resting, w.restUntil = [kinds]frame.Set{}, now.Add(restFor)
+	}
+	due := [kinds]frame.Set{Double: w.alone.of(now, now, patience, w.double), Drop: w.drop}
+	// An extra copy may be heard of before its primary, and a second primary would stay for ever.
+	due[Restore] = w.orphaned.of(now, heard, patience, w.restore)
+	fetch := w.fetch.Union(w.overdue.of(now, now, deliveryTime, w.undelivered))
+	if name.Raw() {
+		due[Stranded] = w.unclaimed.of(now, now, patience, p.processing.Wanted(name, w.fetch))
+	} else if deciding && !w.pending.Empty() {
+		due[Decide] = w.pending.Intersect(p.processing.Committed(name))
+	}
+	due[Fetch] = fetch.Minus(due[Stranded])
+	return due
+}
+
+// Finished reports the end of a task.
+func (p *Planner) Finished(now time.Time, t Task, failed bool) {
+	w := p.series[t.Series]
+	w.flying[t.Kind] = w.flying[t.Kind].Minus(t.Frames)
+	w.resting[t.Kind] = w.resting[t.Kind].Union(t.Frames)
+	w.underWay--
+	p.flying[t.Kind]--
+	if !failed {
+		delete(p.failedTo, t.To)
+		delete(p.failedFrom, t.From)
+		return
+	}
+	p.failedFrom[t.From] = now
+	// Tasks that were under way together count as one failure. The longest pause leaves time to try every other store.
+	if b := p.failedTo[t.To]; now.After(b.until) {
+		b.pause = min(b.pause+2*restFor, 2*restFor*time.Duration(p.siteStores))
+		b.until = now.Add(b.pause)
+		p.failedTo[t.To] = b
+	}
+}
+
+// lasting picks out the members of a changing set that have stayed in it for a while.
+type lasting struct {
+	young, old frame.Set
+	since      time.Time
+}
+
+// of goes by news that is complete up to the time heard.
+func (l *lasting) of(now, heard time.Time, while time.Duration, current frame.Set) frame.Set {
+	l.young, l.old = l.young.Intersect(current), l.old.Intersect(current)
+	if l.young.Empty() || heard.Sub(l.since) >= while {
+		l.old = l.old.Union(l.young)
+		l.young, l.since = current.Minus(l.old), now
+	}
+	return l.old
+}

@@ -1,0 +1,169 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+)
+
+// A candidate is frames of one series that are due for one kind of task.
+type candidate struct {
+	series frame.Series
+	frames frame.Set
+}
+
+// tasks makes at most limit tasks of one kind, for the oldest frames first.
+func (p *Planner) tasks(now time.Time, kind Kind, due []candidate, limit int) []Task {
+	if limit <= 0 || len(due) == 0 {
+		return nil
+	}
+	var tasks []Task
+	if kind == Drop || kind == Decide {
+		slices.SortStableFunc(due, func(a, b candidate) int {
+			return a.series.At(a.frames[0].From).Compare(b.series.At(b.frames[0].From))
+		})
+		for _, c := range due {
+			if tasks = append(tasks, p.batches(kind, c.series, c.frames.Lowest(batchSize))...); len(tasks) >= limit {
+				return tasks[:limit]
+			}
+		}
+		return tasks
+	}
+
+	var keys []frame.Key
+	for _, c := range due {
+		for n := range c.frames.Lowest(limit/len(due) + 1).All() {
+			keys = append(keys, c.series.At(n))
+		}
+	}
+	slices.SortFunc(keys, frame.Key.Compare)
+	for _, key := range keys {
+		if t, ok := p.copy(now, kind, key); ok {
+			if tasks = append(tasks, t); len(tasks) == limit {
+				break
+			}
+		}
+	}
+	return tasks
+}
+
+// copy chooses where one frame is copied from and to. Both are chosen anew at every try.
+func (p *Planner) copy(now time.Time, kind Kind, key frame.Key) (Task, bool) {
+	name := key.Series()
+	t := Task{Kind: kind, Series: name, Frames: frame.SetOf(key.N), Mark: frame.Primary, Size: p.view.Summary(name).MeanSize}
+	t.From = p.source(key, kind == Restore || kind == Double)
+	if t.From == nil {
+		return t, false
+	}
+	if kind == Restore && !t.From.Draining {
+		t.To = t.From // an extra copy becomes the primary where it lies
+		return t, true
+	}
+	if kind == Double {
+		t.Mark = frame.Extra
+	}
+
+	t.To, t.Insist = p.target(now, t, key)
+	return t, t.To != nil
+}
+
+// source chooses a node that has the frame, at this site or away from it. One whose last task succeeded
+// comes before one that failed, then a primary copy before an extra one, and that before a buffer's.
+func (p *Planner) source(key frame.Key, here bool) (best *cluster.Node) {
+	marks := []frame.Mark{frame.Primary, frame.Extra, frame.Pinned, frame.Unpinned}
+	bestMark := 0
+	for _, h := range p.view.Holders(key.Series()) {
+		if !h.Up || (h.Location == p.view.Site()) != here {
+			continue
+		}
+		mark := slices.IndexFunc(marks, func(m frame.Mark) bool { return h.Marked[m].Has(key.N) })
+		if mark >= 0 && (best == nil || cmp.Or(p.failedFrom[h.Node].Compare(p.failedFrom[best]), mark-bestMark) < 0) {
+			best, bestMark = h.Node, mark
+		}
+	}
+	return best
+}
+
+// target chooses the first of the frame's homes that has room and has not just failed.
+// If there is none, it insists on the one whose backoff ends first.
+func (p *Planner) target(now time.Time, t Task, key frame.Key) (to *cluster.Node, insist bool) {
+	for _, n := range p.placement.Homes(p.view.Site(), key) {
+		s := p.view.Source(n)
+		cramped := float64(s.Gauges.Used) > float64(s.Gauges.Capacity)*(1-roomForExtras)
+		if !s.Up || n == t.From || t.Kind == Double && cramped {
+			continue
+		}
+		full := s.Gauges.Capacity > 0 && s.Gauges.Capacity-s.Gauges.Used < t.Size
+		if !full && now.After(p.failedTo[n].until) {
+			return n, false
+		}
+		if to == nil || p.failedTo[n].until.Before(p.failedTo[to].until) {
+			to = n
+		}
+	}
+	return to, true
+}
+
+// batches makes a Drop or a Decide for each store that has some of the frames.
+func (p *Planner) batches(kind Kind, name frame.Series, frames frame.Set) []Task {
+	var tasks []Task
+	add := func(t Task) {
+		if t.Kind, t.Series = kind, name; !t.Frames.Empty() {
+			tasks = append(tasks, t)
+		}
+	}
+	here, there := p.stores(name, true), p.stores(name, false)
+
+	if kind == Decide {
+		// The home's copy becomes the primary. If a neighbour's did whenever both were
+		// seen at once, the two would hold every other output, and their sets stay ragged for good.
+		homes := p.placement.Homes(p.view.Site(), name.At(frames[0].From))
+		if i := slices.IndexFunc(here, func(h catalog.Holder) bool { return len(homes) > 0 && h.Node == homes[0] }); i > 0 {
+			here[0], here[i] = here[i], here[0]
+		}
+		var primary frame.Set // the frames that have a primary copy here, or are about to
+		for _, h := range here {
+			primary = primary.Union(h.Marked[frame.Primary].Intersect(frames))
+		}
+		for _, h := range here {
+			pending := h.Marked[frame.Pending].Intersect(frames)
+			add(Task{To: h.Node, Frames: pending.Minus(primary), Mark: frame.Primary})
+			add(Task{To: h.Node, Frames: pending.Intersect(primary), Mark: frame.Extra})
+			primary = primary.Union(pending)
+		}
+		return tasks
+	}
+
+	for _, h := range here {
+		left := spare(h).Intersect(frames)
+		for _, near := range here {
+			witnessed := left.Intersect(near.Marked[frame.Primary])
+			if witnessed.Empty() || near.Node == h.Node || near.Draining {
+				continue
+			}
+			for _, far := range there {
+				if both := witnessed.Intersect(left).Intersect(far.Marked[frame.Primary]); !far.Draining {
+					add(Task{To: h.Node, From: near.Node, Witness: far.Node, Frames: both})
+					left = left.Minus(both)
+				}
+			}
+		}
+	}
+	return tasks
+}
+
+// stores is the holders of a series that are up, at this site or at the other.
+func (p *Planner) stores(name frame.Series, here bool) []catalog.Holder {
+	holders := p.view.Holders(name)
+	stores := make([]catalog.Holder, 0, len(holders))
+	for _, h := range holders {
+		if h.Role == cluster.Store && h.Up && (h.Location == p.view.Site()) == here {
+			stores = append(stores, h)
+		}
+	}
+	return stores
+}

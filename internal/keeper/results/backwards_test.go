@@ -1,0 +1,113 @@
+package results_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/lab/resultstest"
+)
+
+func (k *book) refuses(t *testing.T) {
+	t.Helper()
+	eventually(t, "the ledger is refused", func() bool { return errors.Is(k.Problem(), results.ErrBackwards) })
+	if _, err := k.Commit(t.Context(), attempt(999, "any")); err == nil {
+		t.Fatal("a keeper committed in a ledger that it refuses")
+	}
+}
+
+func TestRolledBackLedgerIsRefused(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k, restarted := b.keeper("a"), b.keeper("b")
+	k.fill(t, frame.Span(0, 2))
+	backup := filepath.Join(b.dir, "backup")
+	b.offline(func(dir string) { check(t, os.CopyFS(backup, os.DirFS(dir))) })
+	k.fill(t, frame.Span(2, 5))
+	eventually(t, "both have seen all", func() bool { return restarted.done().Len() == 5 })
+	restarted.stop()
+	k.link.cut.Store(true)
+	b.offline(func(dir string) { check(t, errors.Join(os.RemoveAll(dir), os.Rename(backup, dir))) })
+
+	// A keeper that knows no better takes the revision far past what the others saw, and writes packs of its own.
+	b.archive.Forked.Store(true)
+	b.keeper("ignorant").fill(t, frame.Span(10, 60))
+	k.link.cut.Store(false)
+	k.refuses(t)
+	if !k.done().Equal(frame.Span(0, 5)) {
+		t.Fatalf("the keeper showed results 0-4, and now %v", k.done())
+	}
+	restarted = b.open("b")
+	if restarted.refuses(t); restarted.Loaded() {
+		t.Fatal("a restarted keeper answers from a ledger that lacks what it showed")
+	}
+}
+
+func TestEmptyLedgerIsRefused(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	k.fill(t, frame.Span(0, 2))
+	b.offline(func(dir string) { check(t, os.RemoveAll(dir)) })
+	k.refuses(t)
+	if n := b.keys(""); n > 0 {
+		t.Fatalf("the keeper wrote %d keys in the empty ledger", n)
+	}
+}
+
+// The conditions alone must stop a write, before its keeper has noticed anything.
+func TestWriteFailsInRolledBackLedger(t *testing.T) {
+	w := newWorld(t, 0)
+	backup := w.ledger.Clone()
+	w.offer(w.keepers[0], simSeries(0).At(0))
+	w.rest(2)
+	for _, k := range w.keepers {
+		w.offer(k, simSeries(0).At(1))
+		write := k.Next(w.now.Add(results.SessionTTL))
+		if backup.Write(write.Txn) || new(resultstest.Ledger).Write(write.Txn) || !w.ledger.Write(write.Txn) {
+			t.Fatalf("the write of %s does not tell the true ledger from an old or empty one", k.name)
+		}
+	}
+}
+
+func TestDamagedMemoryDoesNotStopKeeper(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	k.fill(t, frame.SetOf(0))
+	k.stop()
+	file := filepath.Join(b.dir, "a", results.MemoryFile)
+	data, err := os.ReadFile(file)
+	check(t, err)
+	data[len(data)-1] ^= 0x10
+	check(t, os.WriteFile(file, data, 0o600))
+	check(t, os.Mkdir(file+".new", 0o700)) // fails every save, as a full disk would
+	b.keeper("a").fill(t, frame.SetOf(1))
+}
+
+// Keepers that know nothing of a lost history use its packs' numbers again, and the stores keep both.
+func TestPacksOfALostHistoryAreNotRead(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	k.fill(t, frame.Span(0, 30))
+	b.drained()
+	k.stop()
+	b.offline(func(dir string) { check(t, os.RemoveAll(dir)) })
+	b.archive.Forked.Store(true)
+
+	b.keeper("ignorant").fill(t, frame.Span(100, 130))
+	b.drained()
+	listed, _ := b.keeper("new").list(t, "")
+	var want []results.Result
+	for n := range frame.Span(100, 130).All() {
+		want = append(want, attempt(n, "first"))
+	}
+	if !slices.Equal(listed, want) {
+		t.Fatalf("the ledger has results 100-129, and these are listed: %+v", listed)
+	}
+}

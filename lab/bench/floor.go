@@ -1,0 +1,104 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/lab/bench/floor"
+)
+
+// floor sends the round's frames through a relay into two sinks.
+func (r *round) floor(ctx context.Context, dir string) (cost, error) {
+	id, err := floor.NewIdentity()
+	if err != nil {
+		return cost{}, err
+	}
+	// What is not timed: starting the processes, and the checksums to compare theirs with.
+	roles := map[int]string{}
+	var addrs []string
+	for _, role := range []string{"store", "store", "buffer"} {
+		spec := floor.Spec{Identity: id, Dir: dir, Reserve: r.bytes / int64(len(r.sources))}
+		if role == "buffer" {
+			spec.Next = addrs
+		}
+		cmd := exec.CommandContext(ctx, r.Binary, r.FloorArgs...)
+		addr, stop, err := startReceiver(cmd, spec)
+		if err != nil {
+			return cost{}, err
+		}
+		defer stop()
+		roles[cmd.Process.Pid], addrs = role, append(addrs, addr)
+	}
+	conns, want := make([]*floor.Conn, len(r.sources)), make([]frame.Hasher, len(r.sources))
+	for i := range conns {
+		if conns[i], err = floor.Dial(id, addrs[2]); err != nil {
+			return cost{}, err
+		}
+		defer conns[i].Close()
+		want[i] = frame.NewHasher()
+	}
+	err = r.eachFrame(ctx, func(_ context.Context, sender, _ int, data []byte) error {
+		sum := frame.SumOf(data)
+		_, err := want[sender].Write(sum[:])
+		return err
+	})
+	if err != nil {
+		return cost{}, err
+	}
+	return measure(r.bytes, roles, func() error { return r.sendToFloor(ctx, conns, want) })
+}
+
+func (r *round) sendToFloor(ctx context.Context, conns []*floor.Conn, want []frame.Hasher) error {
+	err := r.eachFrame(ctx, func(_ context.Context, sender, _ int, data []byte) error {
+		defer r.Progress()
+		return conns[sender].Send(data)
+	})
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	for i, conn := range conns {
+		group.Go(func() error {
+			sum, err := conn.Finish()
+			if err == nil && sum != want[i].Sum() {
+				return errors.New("other bytes arrived than were sent")
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func startReceiver(cmd *exec.Cmd, spec floor.Spec) (addr string, stop func(), err error) {
+	cmd.Stderr = os.Stderr
+	in, err := cmd.StdinPipe()
+	if err != nil {
+		return "", nil, err
+	}
+	out, err := cmd.StdoutPipe()
+	if err != nil {
+		return "", nil, err
+	}
+	if err := cmd.Start(); err != nil {
+		return "", nil, err
+	}
+	stop = func() {
+		_ = in.Close()
+		_ = cmd.Wait() // a receiver's failure shows on its connections
+	}
+	if err = json.NewEncoder(in).Encode(spec); err == nil {
+		_, err = fmt.Fscanln(out, &addr)
+	}
+	if err != nil {
+		stop()
+		return "", nil, err
+	}
+	return addr, stop, nil
+}

@@ -1,0 +1,32 @@
+package report
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/scenario"
+	"github.com/halcyon-daq/butterfly/lab/drill/judge"
+)
+
+func TestReportsShowOwnWaitLinkUseAndFaults(t *testing.T) {
+	v := &judge.Verdict{OwnWait: judge.Waits{P50: 1, P99: 2, Max: 3.25}, LinkGoodput: 18e6}
+	v.CatchUp.LinkUse = 0.93
+	v.Timeline = judge.Timeline{Scenario: &scenario.Scenario{}, End: 10, Faults: []judge.Mark{{From: 1, To: 2, Label: "hang_disk leader"}}}
+	dir := t.TempDir()
+	if err := Write(dir, v); err != nil {
+		t.Fatal(err)
+	}
+	for file, wanted := range map[string][]string{
+		"report.json": {`"own_wait_s": {`, `"max": 3.25`, `"link_use": 0.93`},
+		"report.html": {"worst 3.25 s", "0.93 of 18 MB/s", "hang_disk leader"},
+	} {
+		text, _ := os.ReadFile(filepath.Join(dir, file))
+		for _, want := range wanted {
+			if !strings.Contains(string(text), want) {
+				t.Errorf("%s lacks %s", file, want)
+			}
+		}
+	}
+}

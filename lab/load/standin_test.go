@@ -1,0 +1,169 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// A standIn is a buffer or a store.
+type standIn struct {
+	*cluster.Node
+	stop func()
+	// stuck is never done with a Take, so that gaps stay as they are.
+	stuck bool
+
+	mu        sync.Mutex
+	boot      uint64
+	inventory *catalog.Inventory
+	news      chan struct{}
+}
+
+func newStandIn(n *cluster.Node) *standIn {
+	return &standIn{Node: n, boot: protocol.NewBoot(), inventory: catalog.NewInventory(), news: make(chan struct{})}
+}
+
+func (s *standIn) change(apply func(*catalog.Inventory)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	apply(s.inventory)
+	close(s.news)
+	s.news = make(chan struct{})
+}
+
+func (s *standIn) hold(name frame.Series, apply func(*frame.Holding)) {
+	s.change(func(inv *catalog.Inventory) {
+		h := inv.Entry(name).Holding
+		apply(&h)
+		inv.Hold(name, h)
+	})
+}
+
+// keep gives frames a mark, unless they have a stronger one.
+func (s *standIn) keep(name frame.Series, frames frame.Set, mark frame.Mark) {
+	s.hold(name, func(h *frame.Holding) {
+		for m := frame.Primary; m < frame.Marks; m++ {
+			switch {
+			case m < mark:
+				frames = frames.Minus(h.Marked[m])
+			case m == mark:
+				h.Marked[m] = h.Marked[m].Union(frames)
+			default:
+				h.Marked[m] = h.Marked[m].Minus(frames)
+			}
+		}
+	})
+}
+
+func (s *standIn) take(ctx context.Context, _ wire.Peer, req protocol.TakeRequest) (protocol.Taken, error) {
+	if s.stuck {
+		<-ctx.Done()
+		return protocol.Taken{}, ctx.Err()
+	}
+	s.keep(req.Key.Series(), frame.SetOf(req.Key.N), req.Mark)
+	return protocol.Taken{Copy: frame.Copy{Key: req.Key, Sum: req.Sum, Size: req.Size}}, nil
+}
+
+// packs are the only bytes that stand-ins have, and all have them.
+var packs sync.Map
+
+type pack struct {
+	*bytes.Reader
+	copy frame.Copy
+}
+
+func (p pack) Copy() frame.Copy { return p.copy }
+func (p pack) Close() error     { return nil }
+
+func openPack(key frame.Key, _ frame.Sum) (protocol.Source, error) {
+	stored, _ := packs.Load(key)
+	data, found := stored.([]byte)
+	if !found {
+		return nil, wire.Errorf(http.StatusNotFound, "no pack %s", key)
+	}
+	return pack{bytes.NewReader(data), frame.Copy{Key: key, Sum: frame.SumOf(data), Size: int64(len(data)), Mark: frame.Primary}}, nil
+}
+
+func (s *standIn) restart(b *testing.B, config *cluster.Config) {
+	s.stop()
+	s.mu.Lock()
+	s.boot = protocol.NewBoot()
+	s.mu.Unlock()
+	s.start(b, config)
+}
+
+func (s *standIn) start(b *testing.B, config *cluster.Config) {
+	n, err := node.New(config, s.Name, slog.New(slog.DiscardHandler))
+	check(b, err)
+	ctx, cancel := context.WithCancel(b.Context())
+	protocol.Watch.Serve(n.Server, s.watch)
+	protocol.Note.Serve(n.Server, func(_ context.Context, _ wire.Peer, records catalog.Records) (protocol.Done, error) {
+		s.change(func(inv *catalog.Inventory) { inv.Merge(records) })
+		return protocol.Done{}, nil
+	})
+	protocol.Stat.Serve(n.Server, func(_ context.Context, _ wire.Peer, req protocol.StatRequest) (protocol.Stated, error) {
+		return protocol.Stated{Copies: []frame.Copy{{Key: req.Key, Mark: frame.Primary}}}, nil
+	})
+	protocol.Digest.Serve(n.Server, func(context.Context, wire.Peer, protocol.Selection) (frame.Sum, error) { return frame.Sum{}, nil })
+	protocol.Take.Serve(n.Server, s.take)
+	protocol.Decide.Serve(n.Server, func(_ context.Context, _ wire.Peer, winners []frame.Copy) (protocol.Done, error) {
+		for _, c := range winners {
+			s.keep(c.Key.Series(), frame.SetOf(c.Key.N), c.Mark)
+		}
+		return protocol.Done{}, nil
+	})
+	protocol.Drop.Serve(n.Server, func(_ context.Context, _ wire.Peer, req protocol.DropRequest) (protocol.Done, error) {
+		s.hold(req.Series, func(h *frame.Holding) { h.Marked[frame.Extra] = h.Marked[frame.Extra].Minus(req.Frames) })
+		return protocol.Done{}, nil
+	})
+	protocol.ServePut(n.Server, []cluster.Role{cluster.Keeper}, func(_ wire.Peer, pack frame.Copy, body io.Reader) error {
+		data, err := io.ReadAll(body)
+		if err == nil {
+			packs.Store(pack.Key, data)
+			s.keep(pack.Key.Series(), frame.SetOf(pack.Key.N), pack.Mark)
+		}
+		return err
+	})
+	protocol.ServeGet(n.Server, []cluster.Role{cluster.Keeper}, openPack)
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		if err := n.Serve(ctx, nil); err != nil {
+			b.Error(err)
+		}
+	})
+	s.stop = func() { cancel(); serving.Wait() }
+	b.Cleanup(s.stop)
+}
+
+func (s *standIn) watch(ctx context.Context, _ wire.Peer, req protocol.WatchRequest) (catalog.Update, error) {
+	s.mu.Lock()
+	if req.Boot != s.boot {
+		req.Version = 0
+	}
+	news, quiet := s.news, req.Version == s.inventory.Version()
+	s.mu.Unlock()
+	if quiet {
+		select {
+		case <-news:
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	update := s.inventory.Since(req.Version)
+	update.Boot = s.boot
+	return update, nil
+}

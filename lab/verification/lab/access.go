@@ -1,0 +1,142 @@
+package lab
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"maps"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/lab/verification/api"
+	"github.com/halcyon-daq/butterfly/lab/verification/record"
+)
+
+var accessActs = []act{
+	{"a worker's stolen key is revoked while its site is dark, and old disks return", revokeWorker},
+	{"a physicist asks for more than the limit", exceedLimits},
+}
+
+// knock tries a stolen key at the doors, over connections that stay open, until the returned function is called.
+// Its requests are malformed, so a door that admits the key answers 400.
+func (s *stage) knock(key tls.Certificate, doors []*node) func() {
+	thief := &api.Client{HTTP: api.Over(&tls.Config{RootCAs: s.Client.Roots, Certificates: []tls.Certificate{key}})}
+	ctx, cancel := context.WithCancel(s.ctx)
+	var thieves sync.WaitGroup
+	for _, door := range doors {
+		method, path := http.MethodPost, "/rpc/poll"
+		if door.Role == "store" {
+			method, path = http.MethodPut, "/bulk/leased"
+		}
+		thieves.Go(func() {
+			for api.Sleep(ctx, 50*time.Millisecond) {
+				from := time.Now()
+				a := thief.Do(ctx, method, door.URL()+path, []byte{0xff}, "Butterfly-Version", "2 thief")
+				admitted := !slices.Contains([]int{0, http.StatusUnauthorized, http.StatusForbidden}, a.Status)
+				s.record.Add(record.Event{Span: record.Since(from), Knock: &record.Knock{Door: door.Node, Admitted: admitted}})
+			}
+		})
+	}
+	return func() {
+		cancel()
+		thieves.Wait()
+	}
+}
+
+func revokeWorker(s *stage, a, b string) {
+	const check = "revocation"
+	worker := s.oneEach(a, "worker")
+	name := worker[0].Name
+	pem := filepath.Join(s.out, "secrets/nodes", name, "node.pem")
+	key, err := tls.LoadX509KeyPair(pem, pem)
+	s.try(err)
+	defer s.knock(key, s.all("keeper", "store"))()
+
+	// With the others down, this worker makes some results.
+	defer s.newRun()()
+	s.open(check, `{"period":"1s"}`)
+	revive := s.kill(slices.DeleteFunc(s.all("worker"), func(n *node) bool { return n == worker[0] }))
+	suspect := s.send(check, 1000)
+	s.requireOK(check, "prompt", suspect)
+	revive()
+	s.snapshot(s.all(a))
+
+	heal := s.cut(a)
+	revoke := func() error { s.requireCommand(check, "revoke", name, "--site", b, "--yes"); return nil }
+	s.play(record.Fault{Kind: record.Revoke}, nil, revoke, func() error { return nil })()
+	s.hold(3, heal)
+	s.wait(7)
+	s.hold(0, s.rollBack(s.all(a)))
+	s.wait(4)
+	s.hold(0, s.cutPower(s.nodes))
+	s.requireOK(check, "prompt", s.sendRows(check, 4, 1000))
+	s.end(check)
+	s.awaitState(check, "prompt", "complete")
+	s.requireRedone(check, name, suspect)
+
+	// A new key works, and the old one stays out.
+	s.requireCommand(check, "init", "--cluster", s.ClusterFile(), "--renew", name)
+	s.hold(0, s.kill(worker))
+	s.awaitReady()
+	s.wait(2)
+}
+
+// requireRedone requires that one command makes a worker's results again, and no others.
+func (s *stage) requireRedone(check, worker string, suspect []sample) {
+	made := 0
+	for r := range maps.Values(s.results(s.keeper(ridgeway), "prompt")) {
+		if r.Worker == worker {
+			made++
+		}
+	}
+	s.require(check, made == len(suspect), "%s made %d results before it was revoked, and has %d", worker, len(suspect), made)
+	s.requireCommand(check, "redo", worker, fmt.Sprint(s.quiet.number))
+	type pass struct{ Name string }
+	var run struct{ Passes []pass }
+	if !s.eventually(check, "the run has a second pass", func() bool { return s.getJSON(s.keeper(ridgeway), "", &run) && len(run.Passes) == 2 }) {
+		return
+	}
+	redo := slices.DeleteFunc(run.Passes, func(p pass) bool { return p.Name == "prompt" })[0].Name
+	s.requireOK(check, redo, suspect)
+	s.awaitState(check, redo, "complete")
+	for key, r := range s.results(s.keeper(corbel), redo) {
+		s.require(check, r.Worker != worker && key.Frame == suspect[0].Frame, "%s was made again by %s", key, r.Worker)
+	}
+}
+
+// What the physicist's token may take from a node in a second, and for how many seconds it may run ahead.
+const physicistRequests, physicistBytes, burst = 20, 1_000_000, 10
+
+func exceedLimits(s *stage, a, _ string) {
+	const check = "reader-limits"
+	token, err := api.ReadToken(filepath.Join(s.out, "secrets/tokens/physicist"))
+	s.try(err)
+	physicist, keeper := s.Client.WithToken(token), s.keeper(a)
+	frames := s.send(check, physicistBytes)
+	s.awaitSaved(check, frames)
+	// flood asks until it is refused. Each answer costs one request, or a second's worth of bytes.
+	flood := func(path string, perSecond int) {
+		url, from, served := s.quietURL(keeper, path), time.Now(), 0
+		answer := physicist.Get(s.ctx, url)
+		for ; answer.OK() && served < 100*burst*perSecond; served++ {
+			answer = physicist.Get(s.ctx, url)
+		}
+		allowed := float64(perSecond)*(burst+time.Since(from).Seconds()) + 1
+		s.require(check, served >= perSecond*burst/2 && float64(served) <= allowed, "%s was served %d times, where the limit allows %.0f", path, served, allowed)
+		wait, err := strconv.Atoi(answer.Header.Get("Retry-After"))
+		s.require(check, answer.Status == http.StatusTooManyRequests && err == nil && answer.Header.Get("Content-Type") == "application/problem+json",
+			"%s is then refused with 429 and Retry-After: %v %v", path, answer, answer.Header)
+		s.require(check, s.Client.Get(s.ctx, url).OK(), "another identity still gets %s", path)
+		s.wait(wait)
+		answer = physicist.Get(s.ctx, url)
+		s.require(check, answer.OK(), "%s is served after the %d s that it was told to wait: %d", path, wait, answer.Status)
+	}
+	flood(frames[0].path(), 1)
+	s.wait(1)
+	flood("/catalog", physicistRequests)
+	s.wait(burst) // the probes use this token too
+}

@@ -1,0 +1,180 @@
+package lab
+
+import (
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/lab/verification/api"
+	"github.com/halcyon-daq/butterfly/lab/verification/load"
+	"github.com/halcyon-daq/butterfly/lab/verification/record"
+)
+
+const deadline = 15 * time.Minute // promise 4
+
+// beginPass begins a pass over the frames, which are the newest.
+func (s *stage) beginPass(check, pass, program string, parameters map[string]string, frames []sample) {
+	spec, _ := json.Marshal(map[string]any{"program": program, "parameters": parameters, "frames": []record.Range{{From: frames[0].Frame, To: s.quiet.next}}})
+	a := s.Client.Do(s.ctx, http.MethodPut, s.quietURL(s.Client.Keepers()[0], "/passes/"+pass), spec)
+	s.require(check, a.Status == http.StatusCreated, "pass %s begins: %v", pass, a)
+}
+
+// breakProgram begins a pass whose program fails everywhere, and then mends it on one worker. No frame is to blame.
+func (s *stage) breakProgram(frames []sample) {
+	const check, pass = "broken-program", "broken"
+	mended := filepath.Join(scratch, "mended")
+	s.try(os.Mkdir(mended, 0o755))
+	s.beginPass(check, pass, "once", map[string]string{"mended-on": mended}, frames)
+	s.wait(20)
+	s.eventually(check, "a keeper says that the pass is stalled", func() bool {
+		return slices.ContainsFunc(s.Client.Keepers(), func(keeper string) bool {
+			var state struct{ Stalled string }
+			return s.getJSON(keeper, "/passes/"+pass, &state) && state.Stalled != ""
+		})
+	})
+	for _, keeper := range s.Client.Keepers() {
+		results := s.results(keeper, pass)
+		s.require(check, results != nil && len(results) == 0, "%s has no result of a program that fails everywhere: %v", keeper, results)
+	}
+	workers := s.all("worker")
+	s.try(os.WriteFile(filepath.Join(mended, workers[s.rng.IntN(len(workers))].Name), nil, 0o644))
+	s.requireOK(check, pass, frames)
+}
+
+// preemptAgainAndAgain lets no worker live long enough to finish some slow frames. That is no fault of theirs.
+func (s *stage) preemptAgainAndAgain() {
+	const check = "preemption"
+	frames := s.send(check, 1000, load.SlowMark)
+	for _, preempt := range []func([]*node) func(){s.preempt, s.kill} {
+		for range 5 {
+			s.wait(3)
+			s.hold(0, preempt(s.all("worker")))
+		}
+	}
+	s.requireOK(check, "prompt", frames)
+}
+
+// attempts gives the worker of each attempt at a frame that any keeper remembers.
+func (s *stage) attempts(f sample) map[string]*node {
+	attempts := map[string]*node{}
+	for _, keeper := range s.Client.Keepers() {
+		var story struct {
+			Passes []struct {
+				Attempts []struct{ Attempt, Worker string }
+			}
+		}
+		s.getJSON(keeper, f.path()+"/story", &story)
+		for _, pass := range story.Passes {
+			for _, a := range pass.Attempts {
+				if i := slices.IndexFunc(s.nodes, func(n *node) bool { return n.Name == a.Worker }); i >= 0 {
+					attempts[a.Attempt] = s.nodes[i]
+				}
+			}
+		}
+	}
+	return attempts
+}
+
+// orphanLeases restarts a site's keepers under running attempts, which only their seals can then vouch for.
+// A lease only saves effort, so any one may lose a race, but not all.
+func (s *stage) orphanLeases() {
+	const check = "lease-takeover"
+	frames := append(s.send(check, 1000, load.SlowMark), s.send(check, 1000, load.SlowMark)...)
+	running := map[string][]string{} // by site
+	site := ridgeway
+	s.eventually(check, "a site runs three of the frames", func() bool {
+		clear(running)
+		for _, f := range frames {
+			for attempt, n := range s.attempts(f) {
+				if running[n.Location] = append(running[n.Location], attempt); len(running[n.Location]) > len(running[site]) {
+					site = n.Location
+				}
+			}
+		}
+		return len(running[site]) >= 3
+	})
+	revive := s.kill(s.at(site, "keeper"))
+	early := s.results(s.Client.Sites[map[string]string{ridgeway: corbel, corbel: ridgeway}[site]][0], "prompt")
+	revive()
+	s.requireOK(check, "prompt", frames)
+	won := 0
+	for key, r := range s.results(s.Client.Keepers()[0], "prompt") {
+		if early[key].Status == "" && slices.Contains(running[site], r.Attempt) {
+			won++
+		}
+	}
+	s.require(check, won > 0, "%d of %d attempts that lost their keeper were committed by another", won, len(running[site]))
+}
+
+// hound kills whichever worker runs a sound frame, one time less than docs/programs.md says that it takes to blame the frame.
+func (s *stage) hound() {
+	const check, deaths = "preemption", 6
+	frames := s.send(check, 1000, load.SlowMark, "")
+	seen := map[string]bool{}
+	for range deaths {
+		var worker []*node
+		if !s.eventually(check, "the frame is tried again", func() bool {
+			for attempt, n := range s.attempts(frames[0]) {
+				if !seen[attempt] {
+					seen[attempt], worker = true, []*node{n}
+				}
+			}
+			return len(worker) > 0
+		}) {
+			break
+		}
+		s.wait(1)
+		s.hold(0, s.kill(worker))
+	}
+	s.requireOK(check, "prompt", frames)
+}
+
+// crashProgram sends a frame that crashes its process, among slow ones. In a shared program they die with it, and only it may fail.
+func (s *stage) crashProgram() {
+	const check = "crashing-program"
+	frames := append(s.send(check, 1000, load.CrasherMark, load.SlowMark), s.send(check, 1000, load.SlowMark)...)
+	s.beginPass(check, "shared", "shared", nil, frames)
+	for _, pass := range []string{"prompt", "shared"} {
+		r := s.awaitResults(check, pass, frames)[frames[0].Key]
+		s.require(check, r.Status == "failed", "a frame that crashes its program is %q in pass %s", r.Status, pass)
+		s.requireOK(check, pass, frames[1:])
+	}
+}
+
+// sendKiller sends a frame that kills its worker, among slow ones that die with it, and restarts workers as a batch system would.
+func (s *stage) sendKiller() {
+	const check = "killer-frame"
+	workers, deaths := s.all("worker"), 0
+	restart := func() error {
+		for _, n := range workers {
+			select {
+			case <-n.exited:
+				deaths++
+				if err := s.start(n); err != nil {
+					return err
+				}
+			default:
+			}
+			n.doomed.Store(true)
+		}
+		return nil
+	}
+	over := s.play(record.Fault{Kind: "killer"}, workers, restart, restart)
+	frames := s.send(check, 1000, load.KillerMark, load.SlowMark)
+	var status string
+	for from := time.Now(); status == "" && time.Since(from) < deadline && api.Sleep(s.ctx, 500*time.Millisecond); {
+		s.try(restart())
+		status = s.results(s.Client.Keepers()[0], "prompt")[frames[0].Key].Status
+	}
+	s.hold(2, over)
+	slog.Info("killer", "status", status, "deaths", deaths)
+	s.require(check, status == "failed" && deaths > 0, "a frame has killed %d workers, and its result is %q", deaths, status)
+	for _, n := range workers {
+		n.doomed.Store(false)
+	}
+	s.requireOK(check, "prompt", frames[1:])
+}

@@ -1,0 +1,134 @@
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halcyon-daq/butterfly/lab/verification/api"
+	"github.com/halcyon-daq/butterfly/lab/verification/record"
+)
+
+// Whole says whether every keeper lists each stream's frames as lost, or as saved and at its site,
+// from the first up to the number that upTo gives for the stream.
+func (l *Load) Whole(ctx context.Context, upTo func(record.Stream) int) bool {
+	for _, keeper := range l.Client.Keepers() {
+		c := l.catalog(ctx, keeper, false)
+		if len(c.Streams) != len(l.Client.Streams) {
+			return false
+		}
+		for _, s := range c.Streams {
+			n := upTo(s)
+			owed := func(r record.Range) bool { return r.From < n && r.Reason != "lost" }
+			if s.SettledPrefix < n || slices.ContainsFunc(s.Missing, owed) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// Sweep reads a sample of all the frames that each keeper lists as present, from its site's own disks.
+func (l *Load) Sweep(ctx context.Context) {
+	const samples = 25 // of each stream
+	var keepers sync.WaitGroup
+	for _, keeper := range l.Client.Keepers() {
+		keepers.Go(func() {
+			for _, s := range l.catalog(ctx, keeper, false).Streams {
+				for _, n := range rand.Perm(s.Known)[:min(samples, s.Known)] {
+					if s.Has(n) {
+						l.read(ctx, record.Read{Key: record.Key{Stream: s.Stream, Frame: n}, Keeper: keeper, Local: true})
+					}
+				}
+			}
+		})
+	}
+	keepers.Wait()
+}
+
+func (l *Load) processed(ctx context.Context) bool {
+	for _, keeper := range l.Client.Keepers() {
+		for _, pass := range passes {
+			var state struct{ Complete bool }
+			if json.Unmarshal(l.Client.Get(ctx, l.url(keeper, "/passes/"+pass)).Body, &state) != nil || !state.Complete {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// awaitSettled takes the sites' word for when to audit, and for nothing else.
+func (l *Load) awaitSettled(ctx context.Context, frames int) {
+	ctx, cancel := context.WithTimeout(ctx, l.Settle)
+	defer cancel()
+	for api.Sleep(ctx, time.Second) {
+		if l.Whole(ctx, func(record.Stream) int { return frames }) && l.processed(ctx) {
+			return
+		}
+	}
+}
+
+// audit reads every frame from each site's own disks, even those said to be lost, and every output.
+// Then it asks every keeper for its catalog and its results.
+func (l *Load) audit(ctx context.Context, frames int) {
+	giveUp := time.Now().Add(min(l.Settle, 2*time.Minute))
+	// insist tries again after a 503 or no answer, since those say nothing. Every try is on record.
+	insist := func(try func() bool) {
+		for !try() && time.Now().Before(giveUp) && api.Sleep(ctx, time.Second) {
+		}
+	}
+	var sites sync.WaitGroup
+	for _, keepers := range l.Client.Sites {
+		sites.Go(func() {
+			var readers errgroup.Group
+			readers.SetLimit(16)
+			for i, r := range l.auditReads(ctx, keepers[0], frames, insist) {
+				r.Keeper, r.Final = keepers[i%len(keepers)], true
+				readers.Go(func() error {
+					insist(func() bool { status := l.read(ctx, r); return status != 0 && status != http.StatusServiceUnavailable })
+					return nil
+				})
+			}
+			_ = readers.Wait() // they return no errors
+		})
+	}
+	sites.Wait()
+	giveUp = time.Now().Add(30 * time.Second)
+	for _, keeper := range l.Client.Keepers() {
+		insist(func() bool { return l.catalog(ctx, keeper, true).Status == http.StatusOK })
+		for _, pass := range passes {
+			insist(func() bool {
+				_, ok := l.list(ctx, record.Listing{Keeper: keeper, Pass: pass, Final: true}, "")
+				return ok
+			})
+		}
+	}
+}
+
+func (l *Load) auditReads(ctx context.Context, keeper string, frames int, insist func(func() bool)) []record.Read {
+	var reads []record.Read
+	for _, stream := range l.Client.StreamNames() {
+		for n := range frames {
+			reads = append(reads, record.Read{Key: record.Key{Stream: stream, Frame: n}, Local: true})
+		}
+	}
+	for _, pass := range passes {
+		insist(func() bool {
+			results, ok := l.list(ctx, record.Listing{Keeper: keeper, Pass: pass}, "")
+			for _, r := range results {
+				if r.Status == "ok" {
+					reads = append(reads, record.Read{Key: r.Key, Pass: pass})
+				}
+			}
+			return ok
+		})
+	}
+	return reads
+}

@@ -1,0 +1,131 @@
+package load
+
+import (
+	"bufio"
+	"bytes"
+	crand "crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/lab/verification/record"
+)
+
+// A frame that begins with one of these marks makes the program misbehave.
+const (
+	PoisonMark  = "POISON"        // it fails
+	HangMark    = "HANGING FRAME" // it never finishes
+	SlowMark    = "SLOW FRAME"    // it takes seconds, though not so long that it gets a backup
+	CrasherMark = "CRASHER FRAME" // its process exits
+	KillerMark  = "KILLER FRAME"  // it kills its worker, as one that takes all of a machine's memory might
+)
+
+func poisoned(data []byte) bool { return bytes.HasPrefix(data, []byte(PoisonMark)) }
+
+// Program is the workers' program, resident or shared, as in docs/programs.md. Its output says which attempt
+// made it, and from which bytes. It fails on every poisoned frame, and now and then stalls on a sound one.
+func Program() error {
+	if os.Getenv("BUTTERFLY_SHARED") == "" {
+		return serve(os.Stdin, os.Stdout)
+	}
+	for {
+		rights := make([]byte, syscall.CmsgSpace(4))
+		n, size, _, _, err := syscall.Recvmsg(3, make([]byte, 1), rights, 0)
+		if errors.Is(err, syscall.EINTR) {
+			continue
+		} else if err != nil || n == 0 {
+			return err
+		}
+		messages, err := syscall.ParseSocketControlMessage(rights[:size])
+		if err != nil {
+			return err
+		}
+		fds, err := syscall.ParseUnixRights(&messages[0])
+		if err != nil {
+			return err
+		}
+		go func() {
+			socket := os.NewFile(uintptr(fds[0]), "frame")
+			defer socket.Close()
+			_ = serve(socket, socket) // the worker may close it at any time
+		}()
+	}
+}
+
+func serve(in io.Reader, out io.Writer) error {
+	frames := bufio.NewReader(in)
+	for {
+		line, err := frames.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		var job struct {
+			record.Output
+			Size int `json:"size"`
+		}
+		if err := errors.Join(err, json.Unmarshal(line, &job)); err != nil {
+			return err
+		}
+		data := make([]byte, job.Size)
+		if _, err := io.ReadFull(frames, data); err != nil {
+			return err
+		}
+		if err := answer(out, job.Output, data); err != nil {
+			return err
+		}
+	}
+}
+
+func answer(out io.Writer, output record.Output, data []byte) error {
+	if poisoned(data) {
+		_, err := fmt.Fprintln(out, `{"error":"poison"}`)
+		return err
+	}
+	if bytes.HasPrefix(data, []byte(KillerMark)) {
+		time.Sleep(200 * time.Millisecond)
+		return syscall.Kill(os.Getppid(), syscall.SIGKILL)
+	}
+	if bytes.HasPrefix(data, []byte(CrasherMark)) {
+		time.Sleep(time.Second)
+		os.Exit(1)
+	}
+	if bytes.HasPrefix(data, []byte(HangMark)) {
+		time.Sleep(time.Hour)
+	}
+	time.Sleep(rand.N(120 * time.Millisecond))
+	if rand.IntN(1000) == 0 {
+		time.Sleep(8 * time.Second) // long enough to be given a backup, and so a rival
+	}
+	if bytes.HasPrefix(data, []byte(SlowMark)) {
+		time.Sleep(4 * time.Second)
+	}
+	output.Input, output.Nonce = record.Sum(data), crand.Text()
+	body, err := json.Marshal(output)
+	if err == nil {
+		_, err = fmt.Fprintf(out, "{\"size\":%d}\n%s", len(body), body)
+	}
+	return err
+}
+
+// Once is a program that is started for each frame. It fails on a worker that has no file of its name in the directory that
+// the pass's parameter "mended-on" gives. Its output quotes the file of that name, which stands for its build.
+func Once(in io.Reader, out io.Writer) error {
+	data, readErr := io.ReadAll(in)
+	frame, frameErr := strconv.Atoi(os.Getenv("BUTTERFLY_FRAME"))
+	build, broken := os.ReadFile(filepath.Join(os.Getenv("BUTTERFLY_PARAM_MENDED_ON"), os.Getenv("BUTTERFLY_WORKER")))
+	if err := errors.Join(readErr, frameErr, broken); err != nil {
+		return err
+	}
+	return json.NewEncoder(out).Encode(record.Output{
+		Key:  record.Key{Stream: os.Getenv("BUTTERFLY_STREAM"), Frame: frame},
+		Pass: os.Getenv("BUTTERFLY_PASS"), Attempt: os.Getenv("BUTTERFLY_ATTEMPT"), Input: record.Sum(data), Nonce: crand.Text(),
+		Build: string(build),
+	})
+}
