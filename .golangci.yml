@@ -41,8 +41,8 @@ linters:
             - {pkg: github.com/halcyon-daq/butterfly/internal/ledger, desc: only keepers reach the ledger}
         product:
           files:
-            - "!**/cmd/**"
-            - "!**/lab/drill/**"
+            - "**/{cmd/butterfly,client,program,examples,internal}/**"
+            - "!**/internal/sim/**"
             - "!$test"
           deny:
-            - {pkg: github.com/halcyon-daq/butterfly/lab/drill, desc: nodes must not know that they are in a drill}
+            - {pkg: github.com/halcyon-daq/butterfly/lab, desc: what a site installs has no code that breaks or measures it}

@@ -14,7 +14,7 @@ import (
 	"strconv"
 )
 
-// senders is how many frames are in flight, as in `butterfly bench`.
+// senders is how many frames are in flight, as in `butterfly-lab bench`.
 const senders = 8
 
 // A job is frames that each get some durable, checksummed copies, over TLS.
@@ -39,7 +39,7 @@ func main() {
 	frameSize := flag.Int("frame-size", 50e6, "the `bytes` of a frame")
 	bytes := flag.Int("bytes", 2e9, "the `bytes` that go through each peer")
 	dir := flag.String("dir", os.TempDir(), "a `directory` on the disk to measure")
-	butterfly := flag.String("butterfly", "", "the `executable` to measure (default: built from this checkout)")
+	butterfly := flag.String("butterfly", "", "the butterfly-lab `executable`, beside the butterfly to measure (default: built from this checkout)")
 	natsConfig := flag.String("nats-server", "", "be a NATS server, with this configuration `file`")
 	flag.Parse()
 	var err error
@@ -91,8 +91,8 @@ func (j job) path(name string) string { return filepath.Join(j.dir, name) }
 
 func benchButterfly(binary string, j job) error {
 	if binary == "" {
-		binary = j.path("butterfly")
-		if err := execute(exec.Command("go", "build", "-C", "../..", "-o", binary, "./cmd/butterfly")); err != nil {
+		binary = j.path("butterfly-lab")
+		if err := execute(exec.Command("go", "build", "-C", "../..", "-o", j.dir, "./cmd/...")); err != nil {
 			return err
 		}
 	}

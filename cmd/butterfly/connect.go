@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -43,7 +44,7 @@ func connected(cmd *cobra.Command, run func(ctx context.Context, s *session, arg
 			in: cmd.InOrStdin(), out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr(),
 		}
 		if err := s.connect(cmp.Or(*path, os.Getenv("BUTTERFLY_CONNECT")), *token); err != nil {
-			return exitError{exitUsage, err}
+			return cli.UsageError(err)
 		}
 		defer s.client.Close()
 		s.client.Patience = *patience
@@ -80,15 +81,15 @@ func (s *session) sites() []string {
 func withExitCode(err error) error {
 	switch status := client.StatusOf(err); {
 	case errors.Is(err, client.ErrUnreachable):
-		return exitError{exitUnreachable, err}
+		return cli.Exit(exitUnreachable, err)
 	case errors.Is(err, client.ErrRefused), status == http.StatusConflict, status == http.StatusRequestEntityTooLarge:
-		return exitError{exitRefused, err}
+		return cli.Exit(exitRefused, err)
 	case status == http.StatusNotFound, status == http.StatusGone:
-		return exitError{exitNotFound, err}
+		return cli.Exit(exitNotFound, err)
 	case status == http.StatusUnauthorized, status == http.StatusForbidden:
-		return exitError{exitDenied, fmt.Errorf("%w; give --token, or set BEARER_TOKEN_FILE", err)}
+		return cli.Exit(exitDenied, fmt.Errorf("%w; give --token, or set BEARER_TOKEN_FILE", err))
 	case status == http.StatusBadRequest:
-		return exitError{exitUsage, err}
+		return cli.UsageError(err)
 	}
 	return err
 }
@@ -98,7 +99,7 @@ func onRun(cmd *cobra.Command, fn func(ctx context.Context, s *session, run uint
 	return connected(cmd, func(ctx context.Context, s *session, args []string) error {
 		run, err := frame.ParseRun(args[0])
 		if err != nil {
-			return exitError{exitUsage, err}
+			return cli.UsageError(err)
 		}
 		return fn(ctx, s, run, args[1:])
 	})
@@ -110,10 +111,10 @@ func parseParameters(pairs []string) (map[string]string, error) {
 	for _, pair := range pairs {
 		name, value, ok := strings.Cut(pair, "=")
 		if !ok || name == "" {
-			return nil, exitError{exitUsage, fmt.Errorf("parameter %q is not NAME=VALUE", pair)}
+			return nil, cli.UsageError(fmt.Errorf("parameter %q is not NAME=VALUE", pair))
 		}
 		if _, twice := parameters[name]; twice {
-			return nil, exitError{exitUsage, fmt.Errorf("parameter %q is given twice", name)}
+			return nil, cli.UsageError(fmt.Errorf("parameter %q is given twice", name))
 		}
 		parameters[name] = value
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
@@ -25,7 +26,7 @@ Its results name it as WORKER/JOB, and so does "butterfly revoke".`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			credential, err := issueJob(path, name, args[0], lifetime)
 			if err != nil {
-				return exitError{exitUsage, err}
+				return cli.UsageError(err)
 			}
 			_, err = cmd.OutOrStdout().Write(credential)
 			return err

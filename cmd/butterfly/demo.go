@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/examples/pedestals"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/demo"
 	"github.com/halcyon-daq/butterfly/program"
 )
@@ -24,7 +25,7 @@ first run's calibration sharpening the second. The analysis is examples/pedestal
 				return err
 			}
 			opt.Out = cmd.OutOrStdout()
-			opt.Terminal = isTerminal(opt.Out) && os.Getenv("TERM") != "dumb"
+			opt.Terminal = cli.IsTerminal(opt.Out) && os.Getenv("TERM") != "dumb"
 			return demo.Run(cmd.Context(), opt)
 		},
 	}

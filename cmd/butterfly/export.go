@@ -11,6 +11,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/audit"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 )
 
 func init() {
@@ -31,7 +32,7 @@ form that Rucio's add_replicas takes.`,
 		}
 		keepers := s.conn.Sites[s.site]
 		if len(keepers) == 0 {
-			return exitError{exitUsage, errors.New("--rucio needs --site: a replica is at one site")}
+			return cli.UsageError(errors.New("--rucio needs --site: a replica is at one site"))
 		}
 		return s.export(ctx, s.client.At(s.site), run, args[0], func(w io.Writer) audit.Writer { return audit.Rucio(w, *scope, keepers[0]) })
 	}))
@@ -49,7 +50,7 @@ func (s *session) export(ctx context.Context, c *client.Client, number uint64, p
 	for _, pass := range run.Passes {
 		total += pass.Done
 	}
-	progress := newBar(s.notes, "exporting", int64(total), counting())
+	progress := cli.NewBar(s.notes, "exporting", int64(total), cli.Counting())
 	frames, results := 0, 0
 	err = writeWhole(path, func(file io.Writer) error {
 		buffered := bufio.NewWriter(file)
@@ -64,7 +65,7 @@ func (s *session) export(ctx context.Context, c *client.Client, number uint64, p
 		})
 		return errors.Join(err, manifest.Close(), buffered.Flush())
 	})
-	progress.close()
+	progress.Close()
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -48,7 +49,7 @@ With --json it prints each site's catalog on a line.`,
 		if err := errors.Join(errs...); err != nil || !found {
 			return err
 		}
-		return exitError{exitUnfinished, fmt.Errorf("run %d has gaps", run)}
+		return cli.Exit(exitUnfinished, fmt.Errorf("run %d has gaps", run))
 	}))
 }
 
@@ -130,7 +131,7 @@ func printGaps(w io.Writer, catalog client.Catalog, gaps []gap) {
 		return
 	}
 	fmt.Fprintf(w, "%d frames are known.\n\n", known)
-	row(w, "STREAM", "STATE", "HERE", "COUNT", "FRAMES")
+	cli.Row(w, "STREAM", "STATE", "HERE", "COUNT", "FRAMES")
 	var advised []string
 	for _, g := range gaps {
 		state, here := g.state, "yes"
@@ -140,7 +141,7 @@ func printGaps(w io.Writer, catalog client.Catalog, gaps []gap) {
 		if g.missing != "" {
 			here = "no: " + g.missing
 		}
-		row(w, g.stream, state, here, g.frames.Len(), g.frames)
+		cli.Row(w, g.stream, state, here, g.frames.Len(), g.frames)
 		if text := advice(g); !slices.Contains(advised, text) {
 			advised = append(advised, text)
 		}

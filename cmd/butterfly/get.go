@@ -12,6 +12,7 @@ import (
 	"github.com/vbauerster/mpb/v8/decor"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -31,10 +32,10 @@ which appears only once its checksum has been checked.`,
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
 		frames, err := frame.ParseSet(args[1])
 		if err != nil {
-			return exitError{exitUsage, err}
+			return cli.UsageError(err)
 		}
 		if *local && s.site == "" || s.json && *dir == "" {
-			return exitError{exitUsage, errors.New("--local needs --site, and --json needs --dir")}
+			return cli.UsageError(errors.New("--local needs --site, and --json needs --dir"))
 		}
 		g := getter{session: s, dir: *dir, local: *local}
 		return g.getAll(ctx, client.Name{Run: run, Pass: *pass, Stream: args[0]}, frames)
@@ -46,7 +47,7 @@ type getter struct {
 	dir   string
 	local bool
 
-	progress bar
+	progress cli.Bar
 	files    []fetched
 }
 
@@ -58,10 +59,10 @@ type fetched struct {
 
 func (g *getter) getAll(ctx context.Context, name client.Name, frames frame.Set) (err error) {
 	notes := g.notes
-	if g.dir == "" && isTerminal(g.out) {
+	if g.dir == "" && cli.IsTerminal(g.out) {
 		notes = io.Discard // a bar would draw over the bytes
 	}
-	g.progress = newBar(notes, "fetching", 0, decor.Current(decor.SizeB1000(0), "% .1f"))
+	g.progress = cli.NewBar(notes, "fetching", 0, decor.Current(decor.SizeB1000(0), "% .1f"))
 	done := int64(0)
 	for name.Frame = range frames.All() {
 		if err = g.get(ctx, name, int64(frames.Len())-done); err != nil {
@@ -70,9 +71,9 @@ func (g *getter) getAll(ctx context.Context, name client.Name, frames frame.Set)
 		}
 		done++
 	}
-	g.progress.close()
+	g.progress.Close()
 	for _, f := range g.files {
-		err = errors.Join(err, g.print(f, func(w io.Writer) { row(w, f.Checksum, f.File) }))
+		err = errors.Join(err, g.print(f, func(w io.Writer) { cli.Row(w, f.Checksum, f.File) }))
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
@@ -24,11 +25,11 @@ Keep authority.pem, which can make any certificate, to yourself.`,
 		Args: cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, names []string) error {
 			if len(names) > 0 && !renew {
-				return exitError{exitUsage, fmt.Errorf("to reissue %s, give --renew", names[0])}
+				return cli.UsageError(fmt.Errorf("to reissue %s, give --renew", names[0]))
 			}
 			config, err := cluster.Load(path)
 			if err != nil {
-				return exitError{exitUsage, err}
+				return cli.UsageError(err)
 			}
 			written, err := auth.Init(config, renew, names...)
 			for _, file := range written {

@@ -11,6 +11,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/ledger"
@@ -45,7 +46,7 @@ func exportLedger(ctx context.Context, s *session, args []string) error {
 		return err
 	}
 	if err := mayReplace(path, export); err != nil {
-		return exitError{exitUsage, err}
+		return cli.UsageError(err)
 	}
 	if err := renameio.WriteFile(path, file, 0o600); err != nil {
 		return err
@@ -57,9 +58,9 @@ func exportLedger(ctx context.Context, s *session, args []string) error {
 	case err != nil:
 		return err
 	case export.Unread > 0:
-		return exitError{exitUnfinished, fmt.Errorf("%d results are left out, because %s could not read their packs", export.Unread, export.Keeper)}
+		return cli.Exit(exitUnfinished, fmt.Errorf("%d results are left out, because %s could not read their packs", export.Unread, export.Keeper))
 	case export.Problem != "":
-		return exitError{exitUnfinished, fmt.Errorf("the file may be out of date, because %s cannot use the ledger: %s", export.Keeper, export.Problem)}
+		return cli.Exit(exitUnfinished, fmt.Errorf("the file may be out of date, because %s cannot use the ledger: %s", export.Keeper, export.Problem))
 	}
 	return nil
 }
@@ -105,7 +106,7 @@ docs/operations.md has the whole procedure.`,
 				_, err = results.ParseExport(file)
 			}
 			if err != nil {
-				return exitError{exitUsage, fmt.Errorf("%s: %w", args[0], err)}
+				return cli.UsageError(fmt.Errorf("%s: %w", args[0], err))
 			}
 		}
 		r, err := s.client.RestoreLedger(ctx, file, *acceptLoss)

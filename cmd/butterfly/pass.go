@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 )
 
 func init() {
@@ -72,18 +73,18 @@ func (s *session) printPass(p client.Pass, err error) error {
 		if note := passNote(p); note != "" {
 			fmt.Fprintln(w, note)
 		}
-		row(w, "program", p.Program)
+		cli.Row(w, "program", p.Program)
 		for _, name := range slices.Sorted(maps.Keys(p.Parameters)) {
-			row(w, "parameter", name+"="+firstLine(p.Parameters[name]))
+			cli.Row(w, "parameter", name+"="+firstLine(p.Parameters[name]))
 		}
 		if p.ProgramID != "" {
-			row(w, "build", p.ProgramID)
+			cli.Row(w, "build", p.ProgramID)
 		}
 		for _, build := range slices.Sorted(maps.Keys(p.Builds)) {
-			row(w, "installed", fmt.Sprintf("%s, on %d slots", build, p.Builds[build]))
+			cli.Row(w, "installed", fmt.Sprintf("%s, on %d slots", build, p.Builds[build]))
 		}
 		if p.AcceptFailures {
-			row(w, "failures", "accepted")
+			cli.Row(w, "failures", "accepted")
 		}
 	})
 }
@@ -107,5 +108,5 @@ func passNote(p client.Pass) string {
 
 // errCancelled is what a command returns that waited for a pass in vain.
 func errCancelled(p client.Pass) error {
-	return exitError{exitUnfinished, fmt.Errorf("pass %s of run %d was cancelled, with %d of %d results", p.Name, p.Run, p.Done, p.Due)}
+	return cli.Exit(exitUnfinished, fmt.Errorf("pass %s of run %d was cancelled, with %d of %d results", p.Name, p.Run, p.Done, p.Due))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -58,7 +59,7 @@ func chosenRuns(ctx context.Context, s *session, names []string) (runs []client.
 	for _, name := range names {
 		number, err := frame.ParseRun(name)
 		if err != nil {
-			return nil, exitError{exitUsage, err}
+			return nil, cli.UsageError(err)
 		}
 		run, err := s.client.Run(ctx, number)
 		if err != nil {
@@ -119,7 +120,7 @@ func (r *redoer) printResult(pass client.Pass, result client.Result) error {
 		client.Result
 	}{pass.Run, pass.Name, result}
 	return r.print(line, func(w io.Writer) {
-		row(w, client.Name{Run: pass.Run, Pass: pass.Name, Stream: result.Stream, Frame: result.Frame}, result.Status, result.Worker)
+		cli.Row(w, client.Name{Run: pass.Run, Pass: pass.Name, Stream: result.Stream, Frame: result.Frame}, result.Status, result.Worker)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -34,7 +35,7 @@ prompt passes leave idle. "butterfly pass" pauses or cancels it.`,
 		if cmd.Flags().Changed("frames") {
 			set, err := frame.ParseSet(*frames)
 			if err != nil {
-				return exitError{exitUsage, err}
+				return cli.UsageError(err)
 			}
 			for _, r := range set {
 				spec.Frames = append(spec.Frames, client.Range(r))
@@ -42,7 +43,7 @@ prompt passes leave idle. "butterfly pass" pauses or cancels it.`,
 		}
 		// An empty list would mean all, and most likely comes from a variable that was not set.
 		if cmd.Flags().Changed("frames") && len(spec.Frames) == 0 || cmd.Flags().Changed("streams") && len(spec.Streams) == 0 {
-			return exitError{exitUsage, errors.New("--frames or --streams is empty; leave it out to process them all")}
+			return cli.UsageError(errors.New("--frames or --streams is empty; leave it out to process them all"))
 		}
 		if err := s.client.BeginPass(ctx, run, args[0], spec); err != nil {
 			return err
@@ -50,7 +51,7 @@ prompt passes leave idle. "butterfly pass" pauses or cancels it.`,
 		// The pass may have been begun before. If this cannot be found out, it has still begun.
 		pass, _ := s.client.Pass(ctx, run, args[0])
 		if pass.State == client.Cancelled {
-			return exitError{exitRefused, fmt.Errorf("pass %s of run %d was cancelled: choose a new name", args[0], run)}
+			return cli.Exit(exitRefused, fmt.Errorf("pass %s of run %d was cancelled: choose a new name", args[0], run))
 		}
 		if note := passNote(pass); note != "" {
 			fmt.Fprintln(s.notes, note)

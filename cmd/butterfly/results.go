@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 )
 
 func init() {
@@ -69,5 +70,5 @@ func outcome(r client.Result) string {
 	case r.OutputLost:
 		return "destroyed; redo it with `butterfly reprocess`"
 	}
-	return size(r.Size)
+	return cli.Size(r.Size)
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 )
 
 func init() {
@@ -40,16 +41,16 @@ On a terminal it asks first if the cluster would lack something that it needs.`,
 	list := cmd.Flags().Bool("list", false, "list what has been revoked")
 	root.AddCommand(connected(cmd, func(ctx context.Context, s *session, args []string) (err error) {
 		if *list != (len(args) == 0) {
-			return exitError{exitUsage, errors.New("give one name to revoke, or --list")}
+			return cli.UsageError(errors.New("give one name to revoke, or --list"))
 		}
 		if *list {
 			return listRevoked(ctx, s)
 		}
 		req := client.RevokeRequest{Name: args[0], DryRun: *dryRun}
 		if req.Keep, err = readKept(*keep); err != nil {
-			return exitError{exitUsage, err}
+			return cli.UsageError(err)
 		}
-		if !*yes && !*dryRun && term.IsTerminal(int(os.Stdin.Fd())) && isTerminal(s.notes) {
+		if !*yes && !*dryRun && term.IsTerminal(int(os.Stdin.Fd())) && cli.IsTerminal(s.notes) {
 			if err := confirmRevoking(ctx, s, req); err != nil {
 				return err
 			}
@@ -137,9 +138,9 @@ func listRevoked(ctx context.Context, s *session) error {
 		return err
 	}
 	return s.print(list, func(w io.Writer) {
-		row(w, "NAME", "REVOKED")
+		cli.Row(w, "NAME", "REVOKED")
 		for _, r := range list {
-			row(w, r.Name, extent(r))
+			cli.Row(w, r.Name, extent(r))
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/node"
 )
@@ -21,10 +22,10 @@ func addRole(role cluster.Role, short string, run func(context.Context, *node.No
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			config, err := cluster.Load(path)
 			if err != nil {
-				return exitError{exitUsage, err}
+				return cli.UsageError(err)
 			}
 			if self := config.Node(name); self == nil || self.Role != role {
-				return exitError{exitUsage, fmt.Errorf("%s has no %s named %q", path, role, name)}
+				return cli.UsageError(fmt.Errorf("%s has no %s named %q", path, role, name))
 			}
 			env := node.System
 			env.JobCredential = credential

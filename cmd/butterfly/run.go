@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 )
 
 func init() {
@@ -139,18 +140,18 @@ func printRuns(w io.Writer, runs []client.Run) {
 		fmt.Fprintln(w, "No runs yet.")
 		return
 	}
-	row(w, "RUN", "STATE", "FRAMES", "SAVED", "HELD", "BUFFERED", "LOST", "OWED", "RESULTS")
+	cli.Row(w, "RUN", "STATE", "FRAMES", "SAVED", "HELD", "BUFFERED", "LOST", "OWED", "RESULTS")
 	for _, r := range runs {
 		var owed, results []string
 		for _, site := range slices.Sorted(maps.Keys(r.Owed)) {
 			if r.Owed[site] > 0 {
-				owed = append(owed, fmt.Sprintf("%s %d (%s)", site, r.Owed[site], size(r.OwedBytes[site])))
+				owed = append(owed, fmt.Sprintf("%s %d (%s)", site, r.Owed[site], cli.Size(r.OwedBytes[site])))
 			}
 		}
 		for _, p := range r.Passes {
 			results = append(results, p.Name+" "+passProgress(p))
 		}
-		row(w, r.Run, runState(r), r.Known, r.Saved, r.Held, r.Buffered, r.Lost, list(owed), list(results))
+		cli.Row(w, r.Run, runState(r), r.Known, r.Saved, r.Held, r.Buffered, r.Lost, list(owed), list(results))
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -46,13 +47,13 @@ interruption run the same command again.`,
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
 		cutAt, err := cluster.ParseSize(*frameSize)
 		if err != nil || cutAt <= 0 {
-			return exitError{exitUsage, fmt.Errorf("--frame-size %q is not a size such as 50MB", *frameSize)}
+			return cli.UsageError(fmt.Errorf("--frame-size %q is not a size such as 50MB", *frameSize))
 		}
 		// A mistyped name is found now, before the frames ahead of it have taken their numbers.
 		files := args[1:]
 		total, err := totalSize(files)
 		if err != nil {
-			return exitError{exitUsage, err}
+			return cli.UsageError(err)
 		}
 		frames := readFiles(files)
 		if len(files) == 0 {
@@ -73,7 +74,7 @@ type sendReport struct {
 
 // send goes on after a refusal, as a detector would, and stops at any other failure.
 func (s *session) send(ctx context.Context, next client.Name, frames iter.Seq2[[]byte, error], total int64, wait time.Duration) error {
-	progress := newBar(s.notes, "sending", total, decor.Current(decor.SizeB1000(0), "% .1f"))
+	progress := cli.NewBar(s.notes, "sending", total, decor.Current(decor.SizeB1000(0), "% .1f"))
 	var mu sync.Mutex
 	var sent, refused frame.Set
 	var bytes int64
@@ -116,7 +117,7 @@ func (s *session) send(ctx context.Context, next client.Name, frames iter.Seq2[[
 		}
 	}
 	err := cmp.Or(group.Wait(), stopped)
-	progress.close()
+	progress.Close()
 	if !sent.Empty() {
 		s.adviseOnRun(ctx, next.Run, sent)
 	} else if err == nil && refused.Empty() {
@@ -127,7 +128,7 @@ func (s *session) send(ctx context.Context, next client.Name, frames iter.Seq2[[
 	}
 	return errors.Join(err, s.print(sendReport{next.Run, next.Stream, sent.String(), refused.String(), bytes}, func(w io.Writer) {
 		if !sent.Empty() {
-			fmt.Fprintf(w, "Frames %s of %s (%s) are durable in its buffer.\n", sent, next.Stream, size(bytes))
+			fmt.Fprintf(w, "Frames %s of %s (%s) are durable in its buffer.\n", sent, next.Stream, cli.Size(bytes))
 		}
 	}))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 )
 
 func init() {
@@ -33,10 +34,10 @@ func printStatus(w io.Writer, status client.Status) {
 	printBuilds(w, status.Builds)
 	fmt.Fprintln(w)
 	printLedger(w, status.LedgerMembers)
-	row(w, "SITE", "WORKERS", "BENCHED", "SLOTS", "BUSY")
+	cli.Row(w, "SITE", "WORKERS", "BENCHED", "SLOTS", "BUSY")
 	for _, site := range slices.Sorted(maps.Keys(status.Workers)) {
 		workers := status.Workers[site]
-		row(w, site, workers.Workers, workers.Benched, workers.Slots, workers.Busy)
+		cli.Row(w, site, workers.Workers, workers.Benched, workers.Slots, workers.Busy)
 	}
 	fmt.Fprintln(w)
 	printRuns(w, status.Runs)
@@ -48,7 +49,7 @@ func printMachines(w io.Writer, nodes []client.NodeStatus) {
 	for _, n := range nodes {
 		byLocation[n.Location] = append(byLocation[n.Location], n)
 	}
-	row(w, "LOCATION", "UP", "USED", "FULLEST")
+	cli.Row(w, "LOCATION", "UP", "USED", "FULLEST")
 	for _, location := range slices.Sorted(maps.Keys(byLocation)) {
 		group := byLocation[location]
 		up, used, fullest := 0, int64(0), group[0]
@@ -61,14 +62,14 @@ func printMachines(w io.Writer, nodes []client.NodeStatus) {
 			}
 			used += n.UsedBytes
 		}
-		row(w, location, fmt.Sprintf("%d of %d %ss", up, len(group), fullest.Role), size(used),
+		cli.Row(w, location, fmt.Sprintf("%d of %d %ss", up, len(group), fullest.Role), cli.Size(used),
 			fmt.Sprintf("%.0f%% (%s)", 100*fill(fullest), fullest.Name))
 	}
 	for _, n := range nodes {
 		switch {
 		case !n.Draining || !n.Up:
 		case n.UsedBytes > 0:
-			fmt.Fprintf(w, "%s is draining, and has %s left.\n", n.Name, size(n.UsedBytes))
+			fmt.Fprintf(w, "%s is draining, and has %s left.\n", n.Name, cli.Size(n.UsedBytes))
 		case len(n.DisksOut) > 0:
 			fmt.Fprintf(w, "%s is drained, except for the disks that are out of service.\n", n.Name)
 		default:

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -36,7 +37,7 @@ PROGRAM is the prompt pass's: it gets a frame on standard input, writes the
 output to standard output, and exits 0. The default is "butterfly checksum".`,
 		RunE: func(cmd *cobra.Command, program []string) error {
 			if len(program) > 0 && cmd.ArgsLenAtDash() != 0 {
-				return exitError{exitUsage, errors.New("put -- before the program")}
+				return cli.UsageError(errors.New("put -- before the program"))
 			}
 			binary, err := os.Executable()
 			if err != nil {
@@ -47,7 +48,7 @@ output to standard output, and exits 0. The default is "butterfly checksum".`,
 			}
 			shape, err := upShape(scenarioPath, program)
 			if err != nil {
-				return exitError{exitUsage, err}
+				return cli.UsageError(err)
 			}
 			c, err := local.Prepare(dir, shape, binary)
 			if err != nil {

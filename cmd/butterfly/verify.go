@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/internal/audit"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 )
 
 func init() {
@@ -30,16 +31,16 @@ differs. In a run that is still going, the newest frames will.`,
 		for _, pass := range run.Passes {
 			total += pass.Done
 		}
-		progress := newBar(s.notes, "verifying", int64(total), counting())
+		progress := cli.NewBar(s.notes, "verifying", int64(total), cli.Counting())
 		verdict, err := audit.Verify(ctx, s.client, run, progress.Increment)
-		progress.close()
+		progress.Close()
 		if err != nil {
 			return err
 		}
 		if err := s.print(verdict, func(w io.Writer) { printVerdict(w, verdict) }); err != nil || len(verdict.Differences) == 0 {
 			return err
 		}
-		return exitError{exitUnfinished, fmt.Errorf("run %d has %d differences", number, len(verdict.Differences))}
+		return cli.Exit(exitUnfinished, fmt.Errorf("run %d has %d differences", number, len(verdict.Differences)))
 	}))
 }
 
@@ -47,7 +48,7 @@ func printVerdict(w io.Writer, v audit.Verdict) {
 	for _, d := range v.Differences {
 		fmt.Fprintf(w, "%s: %s\n  cure: %s\n", d.Name, d.Problem, d.Cure)
 	}
-	fmt.Fprintf(w, "Run %d: %d frames and %d outputs (%s) are identical at both sites.\n", v.Run, v.Frames, v.Outputs, size(v.Bytes))
+	fmt.Fprintf(w, "Run %d: %d frames and %d outputs (%s) are identical at both sites.\n", v.Run, v.Frames, v.Outputs, cli.Size(v.Bytes))
 	if v.Lost > 0 {
 		fmt.Fprintf(w, "%d frames are recorded as lost: butterfly gaps %d\n", v.Lost, v.Run)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 )
 
@@ -34,7 +35,7 @@ cancelled, exit 3.`,
 		}
 		pass, err := s.waitFor(ctx, run, *name)
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) && err != nil {
-			return exitError{exitUnfinished, fmt.Errorf("pass %s is not complete after %s: %s", *name, *timeout, passProgress(pass))}
+			return cli.Exit(exitUnfinished, fmt.Errorf("pass %s is not complete after %s: %s", *name, *timeout, passProgress(pass)))
 		}
 		if err != nil {
 			return err
@@ -48,8 +49,8 @@ cancelled, exit 3.`,
 
 // waitFor returns the last that it heard of the pass, even with an error.
 func (s *session) waitFor(ctx context.Context, run uint64, name string) (last client.Pass, _ error) {
-	progress := newBar(s.notes, "results", 0, counting())
-	defer func() { progress.close() }()
+	progress := cli.NewBar(s.notes, "results", 0, cli.Counting())
+	defer func() { progress.Close() }()
 	for {
 		pass, err := s.client.Pass(ctx, run, name)
 		switch {
@@ -60,9 +61,9 @@ func (s *session) waitFor(ctx context.Context, run uint64, name string) (last cl
 		case pass.State == client.Cancelled:
 			return pass, errCancelled(pass)
 		case passNote(pass) != "" && pass.State != last.State:
-			progress.close()
+			progress.Close()
 			fmt.Fprintln(s.notes, passNote(pass))
-			progress = newBar(s.notes, "results", 0, counting())
+			progress = cli.NewBar(s.notes, "results", 0, cli.Counting())
 		}
 		last = pass
 		progress.SetTotal(int64(pass.Due), false)

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -21,7 +22,7 @@ func init() {
 	root.AddCommand(connected(cmd, func(ctx context.Context, s *session, args []string) error {
 		key, err := frame.ParseKey(args[0], "", args[1], args[2])
 		if err != nil {
-			return exitError{exitUsage, err}
+			return cli.UsageError(err)
 		}
 		story, err := s.client.Story(ctx, client.Name{Run: key.Run, Stream: key.Stream, Frame: key.N})
 		if err != nil {
@@ -38,16 +39,16 @@ func printStory(w io.Writer, story client.Story) {
 	}
 	if len(story.Copies) > 0 {
 		fmt.Fprintln(w)
-		row(w, "NODE", "COPY", "SIZE", "CHECKSUM")
+		cli.Row(w, "NODE", "COPY", "SIZE", "CHECKSUM")
 	}
 	for _, c := range story.Copies {
 		switch {
 		case c.Unreachable:
-			row(w, c.Node, c.Mark, "-", "the node does not answer; this is its last word")
+			cli.Row(w, c.Node, c.Mark, "-", "the node does not answer; this is its last word")
 		case c.Checksum == "": // a buffer, or a store that was slow to give details
-			row(w, c.Node, c.Mark, "-", "-")
+			cli.Row(w, c.Node, c.Mark, "-", "-")
 		default:
-			row(w, c.Node, c.Mark, size(c.Size), c.Checksum)
+			cli.Row(w, c.Node, c.Mark, cli.Size(c.Size), c.Checksum)
 		}
 	}
 	for _, p := range story.Passes {
@@ -58,7 +59,7 @@ func printStory(w io.Writer, story client.Story) {
 			fmt.Fprintf(w, "%s by attempt %s on %s, in %.1fs: %s\n", r.Status, r.Attempt, cmp.Or(r.Worker, r.Site), r.WorkSeconds, outcome(*r))
 		}
 		for _, a := range p.Attempts {
-			row(w, "  attempt "+a.Attempt, a.Worker, a.State, firstLine(a.Error))
+			cli.Row(w, "  attempt "+a.Attempt, a.Worker, a.State, firstLine(a.Error))
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-// Found by `butterfly drill random --seed 85`: a reader was sent to an extra copy just as it was dropped.
+// Found by `butterfly-lab drill random --seed 85`: a reader was sent to an extra copy just as it was dropped.
 func TestAReaderIsSentToTheCopyThatStays(t *testing.T) {
 	staying, draining := &cluster.Node{}, &cluster.Node{Draining: true}
 	primary := found{Copy: frame.Copy{Mark: frame.Primary}, store: staying}

@@ -21,7 +21,7 @@ func Random(seed int64) string {
 	g.disks = pick(ofDisks, 1, 1, 1, 2, 3)
 	g.duration = g.between(40, 60)
 	g.doomed = pick(g, local.Ridgeway, local.Corbel, local.Ridgeway, local.Corbel, cluster.Readout, Leader)
-	fmt.Fprintf(&g.text, "# Made by `butterfly drill random --seed %d`.\nname: random-%[1]d\nseed: %[1]d\n", seed)
+	fmt.Fprintf(&g.text, "# Made by `butterfly-lab drill random --seed %d`.\nname: random-%[1]d\nseed: %[1]d\n", seed)
 	fmt.Fprintf(&g.text, "duration: %ds\ndeadline: 30s\nsettle: 80s\n", g.duration)
 	g.writeShape()
 	for range g.between(1, 2) {

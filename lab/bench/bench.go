@@ -24,8 +24,9 @@ const (
 
 // Options describe a benchmark.
 type Options struct {
-	// Binary is the butterfly executable, and FloorArgs make it call floor.Receive.
-	Binary    string
+	Binary string // the butterfly program that the nodes run
+	// Lab is the butterfly-lab program, and FloorArgs make it call floor.Receive.
+	Lab       string
 	FloorArgs []string
 	// Dir is on the disk to measure. What is written there is removed.
 	Dir       string

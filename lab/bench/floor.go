@@ -28,7 +28,7 @@ func (r *round) floor(ctx context.Context, dir string) (cost, error) {
 		if role == "buffer" {
 			spec.Next = addrs
 		}
-		cmd := exec.CommandContext(ctx, r.Binary, r.FloorArgs...)
+		cmd := exec.CommandContext(ctx, r.Lab, r.FloorArgs...)
 		addr, stop, err := startReceiver(cmd, spec)
 		if err != nil {
 			return cost{}, err

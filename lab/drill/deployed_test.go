@@ -47,7 +47,7 @@ func TestAcceptingAnInstallation(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	dir, binary := t.TempDir(), localtest.Binary(t)
+	dir, binary := t.TempDir(), localtest.Lab(t)
 	file := filepath.Join(dir, "accept.yaml")
 	write(t, file, []byte(acceptance))
 	shape := s.Shape()

@@ -40,6 +40,7 @@ const (
 type Options struct {
 	Dir    string
 	Binary string // the butterfly program that the nodes run
+	Lab    string // the butterfly-lab program, which workers run on frames
 	// KeepData leaves the cluster's files in Dir/cluster.
 	KeepData bool
 	// AuditOneIn, if above 1, samples what is read back.
@@ -67,7 +68,7 @@ func Play(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 	defer func() { err = errors.Join(err, d.tidyDir()) }()
 
 	fmt.Fprintf(d.Progress, "starting the cluster of %s\n", s.Name)
-	command := []string{d.Binary, "drill", "program", d.path("scenario.yaml"), "--log", d.path("attempts.jsonl")}
+	command := []string{d.Lab, "drill", "program", d.path("scenario.yaml"), "--log", d.path("attempts.jsonl")}
 	crashes := &crashes{}
 	goodput, err := d.start(ctx, command, crashes)
 	if d.rig != nil {

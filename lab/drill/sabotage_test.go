@@ -16,6 +16,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill/judge"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig"
+	"github.com/halcyon-daq/butterfly/lab/localtest"
 )
 
 // A patch replaces the one match of a pattern among the files of a package.
@@ -64,7 +65,7 @@ func TestSabotageIsCaught(t *testing.T) {
 				t.Fatal(err)
 			}
 			dir := t.TempDir()
-			err = Play(t.Context(), s, Options{Dir: dir, Binary: build(t, sabotage.patches), Progress: io.Discard})
+			err = Play(t.Context(), s, Options{Dir: dir, Binary: build(t, sabotage.patches), Lab: localtest.Lab(t), Progress: io.Discard})
 			if errors.As(err, new(*rig.Unplayable)) {
 				t.Skip(err)
 			} else if err != nil {

@@ -16,10 +16,10 @@ import (
 )
 
 // alone runs a command that starts a cluster of its own, and must leave nothing behind.
-func alone(t *testing.T, args ...string) outcome {
+func alone(t *testing.T, binary string, args ...string) outcome {
 	inParallel(t)
 	temp := t.TempDir()
-	cmd := exec.Command(localtest.Binary(t), args...)
+	cmd := exec.Command(binary, args...)
 	cmd.Env = append(os.Environ(), "TMPDIR="+temp)
 	o := finish(t, cmd)
 	if o.code != 0 {
@@ -32,7 +32,7 @@ func alone(t *testing.T, args ...string) outcome {
 }
 
 func TestDemo(t *testing.T) {
-	o := alone(t, "demo")
+	o := alone(t, localtest.Binary(t), "demo")
 	if !o.says("/#token=", "Corbel: no answer", "run 1: 128 frames identical", "run 2: 64 frames identical", "run 2, calibrated") {
 		t.Error(o)
 	}
@@ -48,7 +48,7 @@ func TestBench(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("bench needs Linux")
 	}
-	o := alone(t, "bench", "--frame-size", "1MB", "--size-sigma", "1", "--bytes", "100MB", "--json")
+	o := alone(t, localtest.Lab(t), "bench", "--frame-size", "1MB", "--size-sigma", "1", "--bytes", "100MB", "--json")
 	r := decode[bench.Report](t, o.out)[0]
 	if r.Frames != 100 || min(r.GBPerSecond, r.CPUPerGB, r.FloorGBPerSecond, r.FloorCPUPerGB) <= 0 || min(r.PeakRSS["buffer"], r.PeakRSS["store"]) <= 0 {
 		t.Errorf("got %+v", r)

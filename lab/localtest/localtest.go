@@ -4,6 +4,7 @@ package localtest
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -18,7 +19,7 @@ import (
 )
 
 const (
-	mainPackage = "github.com/halcyon-daq/butterfly/cmd/butterfly"
+	commands = "github.com/halcyon-daq/butterfly/cmd/"
 	// startLimit only turns a hang into a failure with a reason.
 	startLimit = 3 * time.Minute
 )
@@ -35,24 +36,36 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-var build = sync.OnceValues(func() (string, error) {
-	binary := filepath.Join(binaryDir, "butterfly")
-	args := []string{"build", "-buildvcs=false", "-o", binary}
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		args = append(args, "-race")
-	}
-	if output, err := exec.Command("go", append(args, mainPackage)...).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building butterfly: %w\n%s", err, output)
-	}
-	return binary, nil
-})
+// builder builds a command once, when it is first wanted, with the race detector if the test has it.
+func builder(name string) func() (string, error) {
+	return sync.OnceValues(func() (string, error) {
+		if binaryDir == "" {
+			return "", errors.New("this package needs func TestMain(m *testing.M) { localtest.Main(m) }")
+		}
+		binary := filepath.Join(binaryDir, name)
+		args := []string{"build", "-buildvcs=false", "-o", binary}
+		if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+			args = append(args, "-race")
+		}
+		if output, err := exec.Command("go", append(args, commands+name)...).CombinedOutput(); err != nil {
+			return "", fmt.Errorf("building %s: %w\n%s", name, err, output)
+		}
+		return binary, nil
+	})
+}
 
-// Binary builds butterfly once, with the race detector if the test has it.
-func Binary(t testing.TB) string {
-	t.Helper()
-	if binaryDir == "" {
-		t.Fatal("this package needs func TestMain(m *testing.M) { localtest.Main(m) }")
-	}
+var buildButterfly, buildLab = builder("butterfly"), builder("butterfly-lab")
+
+// Binary is the path of butterfly.
+func Binary(t testing.TB) string { return built(t, buildButterfly) }
+
+// Lab is the path of butterfly-lab, which has butterfly beside it.
+func Lab(t testing.TB) string {
+	Binary(t)
+	return built(t, buildLab)
+}
+
+func built(t testing.TB, build func() (string, error)) string {
 	binary, err := build()
 	if err != nil {
 		t.Fatal(err)

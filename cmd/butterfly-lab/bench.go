@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/vbauerster/mpb/v8/decor"
 
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/lab/bench"
 	"github.com/halcyon-daq/butterfly/lab/bench/floor"
@@ -40,26 +41,26 @@ It needs Linux and 8 GB of free disk, and removes what it writes.`,
 		each, err1 := cluster.ParseSize(*frameSize)
 		all, err2 := cluster.ParseSize(*total)
 		if err := errors.Join(err1, err2); err != nil {
-			return exitError{exitUsage, err}
+			return cli.UsageError(err)
 		}
 		if each <= 0 || all < each {
-			return exitError{exitUsage, errors.New("--frame-size must be above zero, and no more than --bytes")}
+			return cli.UsageError(errors.New("--frame-size must be above zero, and no more than --bytes"))
 		}
 		opt.FrameSize, opt.Frames = int64(each), int(all/each)
 		if !cmd.Flags().Changed("bytes") {
 			opt.Frames = min(opt.Frames, benchFrames)
 		}
-		if opt.Binary, err = os.Executable(); err != nil {
+		if opt.Lab, opt.Binary, err = binaries(); err != nil {
 			return err
 		}
-		progress := newBar(cmd.ErrOrStderr(), "measuring", 3*int64(opt.Frames), decor.Percentage())
+		progress := cli.NewBar(cmd.ErrOrStderr(), "measuring", 3*int64(opt.Frames), decor.Percentage())
 		opt.Progress = progress.Increment
 		report, err := bench.Run(cmd.Context(), opt)
-		progress.close()
+		progress.Close()
 		if err != nil {
 			return err
 		}
-		return printAs(cmd.OutOrStdout(), *asJSON, report, func(w io.Writer) { printBench(w, report) })
+		return cli.Print(cmd.OutOrStdout(), *asJSON, report, func(w io.Writer) { printBench(w, report) })
 	}
 	cmd.AddCommand(&cobra.Command{
 		Use: "floor", Short: "Be one of the floor's receivers", Hidden: true, Args: cobra.NoArgs,
@@ -69,12 +70,12 @@ It needs Linux and 8 GB of free disk, and removes what it writes.`,
 }
 
 func printBench(w io.Writer, r bench.Report) {
-	fmt.Fprintf(w, "%d frames (%s) reached both sites and were read back unchanged.\n\n", r.Frames, size(r.Bytes))
+	fmt.Fprintf(w, "%d frames (%s) reached both sites and were read back unchanged.\n\n", r.Frames, cli.Size(r.Bytes))
 	figure := func(x float64) string { return fmt.Sprintf("%.2f", x) }
-	row(w, "", "BUTTERFLY", "FLOOR", "RATIO", "PEAK RSS")
-	row(w, "GB/s", figure(r.GBPerSecond), figure(r.FloorGBPerSecond), figure(r.GBPerSecond/r.FloorGBPerSecond), " ")
-	row(w, "CPU s/GB", figure(r.CPUPerGB), figure(r.FloorCPUPerGB), figure(r.CPUPerGB/r.FloorCPUPerGB), " ")
+	cli.Row(w, "", "BUTTERFLY", "FLOOR", "RATIO", "PEAK RSS")
+	cli.Row(w, "GB/s", figure(r.GBPerSecond), figure(r.FloorGBPerSecond), figure(r.GBPerSecond/r.FloorGBPerSecond), " ")
+	cli.Row(w, "CPU s/GB", figure(r.CPUPerGB), figure(r.FloorCPUPerGB), figure(r.CPUPerGB/r.FloorCPUPerGB), " ")
 	for _, role := range slices.Sorted(maps.Keys(r.CPUPerGBByRole)) {
-		row(w, "  "+role, figure(r.CPUPerGBByRole[role]), figure(r.FloorCPUPerGBByRole[role]), "", size(r.PeakRSS[role]))
+		cli.Row(w, "  "+role, figure(r.CPUPerGBByRole[role]), figure(r.FloorCPUPerGBByRole[role]), "", cli.Size(r.PeakRSS[role]))
 	}
 }

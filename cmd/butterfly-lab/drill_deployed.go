@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill/history"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig"
@@ -78,7 +79,7 @@ func witnessCommand(cmd *cobra.Command, name func() string, run func(context.Con
 		start, startErr := parseStart(*startText)
 		share, shareErr := parseShare(*shareText)
 		if err := cmp.Or(scenarioErr, connErr, tokenErr, startErr, shareErr, os.MkdirAll(*dir, 0o755)); err != nil {
-			return exitError{exitUsage, err}
+			return cli.UsageError(err)
 		}
 		conn.Token = cmp.Or(token, conn.Token)
 		path := filepath.Join(*dir, fmt.Sprintf("%s-%d.jsonl.gz", name(), share.Index))
@@ -124,7 +125,7 @@ func drillProgramCommand() *cobra.Command {
 		slot := witness.Slot{Worker: os.Getenv("BUTTERFLY_WORKER"), BlackHole: rig.BlackHoleFile()}
 		s, err := scenario.Load(args[0])
 		if err != nil {
-			return exitError{exitUsage, err}
+			return cli.UsageError(err)
 		}
 		witness.Program{Plan: workload.New(s, *firstRun), Log: *log}.Serve(slot)
 		return nil

@@ -3,12 +3,12 @@ package main
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill"
 	"github.com/halcyon-daq/butterfly/lab/drill/judge"
@@ -35,14 +35,14 @@ Exit codes:
 		RunE: func(cmd *cobra.Command, args []string) error {
 			s, err := scenario.Load(args[0])
 			if err == nil {
-				options.Binary, err = os.Executable()
+				options.Lab, options.Binary, err = binaries()
 			}
 			if err == nil {
 				options.Progress = cmd.ErrOrStderr()
 				err = drill.Play(cmd.Context(), s, options)
 			}
 			if err != nil {
-				return exitError{exitUnplayable, err}
+				return cli.Exit(exitUnplayable, err)
 			}
 			return judgeAndReport(cmd, []string{filepath.Join(options.Dir, drill.HistoryFile)}, judge.Options{}, options.Dir)
 		},
@@ -67,7 +67,7 @@ func judgeAndReport(cmd *cobra.Command, histories []string, options judge.Option
 	}
 	switch {
 	case err != nil:
-		return exitError{exitUnplayable, err}
+		return cli.Exit(exitUnplayable, err)
 	case !verdict.Passed:
 		return fmt.Errorf("%s failed; see %s", verdict.Scenario, filepath.Join(dir, "report.html"))
 	}
@@ -86,7 +86,7 @@ The exit codes are drill's.`,
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if faults != "" {
 				if options.Faults, err = scenario.Load(faults); err != nil {
-					return exitError{exitUnplayable, err}
+					return cli.Exit(exitUnplayable, err)
 				}
 			}
 			histories, err := drill.Histories(args[0])
@@ -94,7 +94,7 @@ The exit codes are drill's.`,
 				err = errors.New(args[0] + " has no history")
 			}
 			if err != nil {
-				return exitError{exitUnplayable, err}
+				return cli.Exit(exitUnplayable, err)
 			}
 			return judgeAndReport(cmd, histories, options, args[0])
 		},
