@@ -2,50 +2,72 @@ package sim
 
 import (
 	"testing"
+	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/lab/sim/lockstep"
 )
 
+var corbelDark = Fault{At: 5 * time.Second, For: 50 * time.Second, Kind: Cut, Location: Sites[1]}
+
 // plantedBugs are edits to the roles' real source. One that no longer fits fails the test, and says so.
+// Random schedules catch them too, but each comes with the faults that show it at once.
 var plantedBugs = []struct {
 	name    string
 	promise int
-	seed    uint64 // where to begin looking: one that has caught it
 	edits   []lockstep.Edit
-}{
-	{"a store acknowledges before it syncs", 1, 0, []lockstep.Edit{{
+	faults  []Fault
+}{{
+	"a store acknowledges before it syncs", 1,
+	[]lockstep.Edit{{
 		File: "internal/store/take.go",
 		Old:  "defer p.writer.Abort()\n\tp.source.Mark = req.Mark\n\treturn commit(p.writer, p.source)",
 		New:  "p.source.Mark = req.Mark\n go commit(p.writer, p.source)\n return p.source, nil",
-	}}},
-	{"a disk does not sync its log", 1, 0, []lockstep.Edit{{
-		File: "internal/disk/log.go", Old: "l.file.Sync()", New: "error(nil)",
-	}}},
-	{"a buffer lets go of a pinned frame that is only held", 2, 0, []lockstep.Edit{{
-		File: "internal/buffer/put.go", Old: "c.Add(time.Now(), copy)", New: "copy.Mark = frame.Unpinned\n c.Add(time.Now(), copy)",
-	}}},
-	{"a buffer believes a store's earlier life", 2, 0, []lockstep.Edit{
+	}},
+	[]Fault{corbelDark, {At: 8 * time.Second, For: 10 * time.Second, Kind: SlowDisk, Role: cluster.Store}},
+}, {
+	"a disk does not sync its log, nor look for what the log has lost", 1,
+	[]lockstep.Edit{
+		{File: "internal/disk/log.go", Old: "l.file.Sync()", New: "error(nil)"},
+		{File: "internal/disk/open.go", Old: "d.salvage(files, past.lastFile)", New: "error(nil)"},
+	},
+	[]Fault{{At: 10 * time.Second, For: time.Second, Kind: PowerLoss, Location: Sites[0]}},
+}, {
+	"a buffer lets go of a pinned frame that is only held", 2,
+	[]lockstep.Edit{{File: "internal/buffer/put.go", Old: "c.Add(time.Now(), copy)", New: "copy.Mark = frame.Unpinned\n c.Add(time.Now(), copy)"}},
+	[]Fault{corbelDark},
+}, {
+	"a buffer believes a store's earlier life", 2,
+	[]lockstep.Edit{
 		{File: "internal/buffer/buffer.go", Old: "o, taken.Boot)", New: "o, min(taken.Boot, 1))"},
 		{File: "internal/buffer/buffer.go", Old: "c.StoreIs(store, boot)", New: "c.StoreIs(store, 1)"},
-	}},
-	{"a catalog ends at its first gap", 3, 0, []lockstep.Edit{{
+	},
+	[]Fault{corbelDark, {At: 20 * time.Second, For: time.Second, Kind: Wipe, Location: Sites[0]}},
+}, {
+	"a catalog ends at its first gap", 3,
+	[]lockstep.Edit{{
 		File: "internal/keeper/catalog.go",
 		Old:  "c.Streams[i] = s.Catalog(names[i].Stream)",
 		New:  "c.Streams[i] = client.StreamCatalog{Stream: names[i].Stream, Known: s.Saved.Prefix()}",
-	}}},
-	{"a keeper commits an output that is on one machine", 4, 0, []lockstep.Edit{{
-		File: "internal/keeper/leasing/ledger.go", Old: "d.site.Secure(ctx, *c.Output, d.node.Config.Node(c.Store))", New: "error(nil)",
-	}}},
-	{"a keeper lets a frame have a second result", 4, 0, []lockstep.Edit{{
-		File: "internal/keeper/results/sheet.go", Old: "if !s.done.has(result.Key) && s.inTail[result.Key] == nil {", New: "if true {",
-	}}},
-	{"a refusal leaves no record", 5, 0, []lockstep.Edit{{
-		File: "internal/buffer/put.go", Old: "catalog.Losses(frame.SetOf(u.key.N), catalog.Throttled, clock.Now())", New: "nil",
-	}}},
-	{"no frame is ever held", 6, 0, []lockstep.Edit{{
-		File: "internal/buffer/buffer.go", Old: "req.From = o.From.Name", New: "return",
-	}}},
-}
+	}},
+	[]Fault{corbelDark},
+}, {
+	"a keeper commits an output that is on one machine", 4,
+	[]lockstep.Edit{{File: "internal/keeper/leasing/ledger.go", Old: "d.site.Secure(ctx, *c.Output, d.node.Config.Node(c.Store))", New: "error(nil)"}},
+	nil,
+}, {
+	"a keeper lets a frame have a second result", 4,
+	[]lockstep.Edit{{File: "internal/results/sheet.go", Old: "if !s.done.has(result.Key) && s.inTail[result.Key] == nil {", New: "if true {"}},
+	[]Fault{{At: 3 * time.Second, For: 40 * time.Second, Kind: Lossy}},
+}, {
+	"a refusal leaves no record", 5,
+	[]lockstep.Edit{{File: "internal/buffer/put.go", Old: "b.recordLoss(u.key, catalog.Throttled)", New: "error(nil)"}},
+	[]Fault{{At: 3 * time.Second, For: time.Minute, Kind: Cut, Location: cluster.Readout}},
+}, {
+	"no frame is ever held", 6,
+	[]lockstep.Edit{{File: "internal/buffer/buffer.go", Old: "req.From = o.From.Name", New: "return"}},
+	[]Fault{corbelDark},
+}}
 
 func TestPlantedBugsAreCaught(t *testing.T) {
 	needs(t, full, "each bug needs a build of its own: use -full")
@@ -54,17 +76,17 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			planted := New(t.TempDir(), bug.edits...)
-			for seed := bug.seed; seed < bug.seed+300; seed++ {
-				setup := Random(seed)
-				setup.RealBytes = false // which saves a second build
+			for seed := range uint64(10) {
+				setup := Halcyon(2.5, 50*time.Second).Part(80)
+				setup.Seed, setup.Buffer, setup.Faults, setup.Poll, setup.Settle = seed, 20*time.Second, bug.faults, 50*time.Millisecond, 3*time.Minute
 				outcome, err := planted.Run(setup)
 				if err != nil {
 					t.Fatal(err)
 				}
-				if v := outcome.Violation; v != nil {
-					if t.Logf("seed %d: %v", seed, v); v.Promise == bug.promise {
-						return
-					}
+				t.Logf("seed %d: %v", seed, outcome.Violation)
+				if v := outcome.Violation; v != nil && v.Promise == bug.promise {
+					play(t, setup) // without the bug, the same setup breaks nothing
+					return
 				}
 			}
 			t.Errorf("no seed broke promise %d", bug.promise)
