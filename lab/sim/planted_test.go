@@ -26,11 +26,8 @@ var plantedBugs = []struct {
 	}},
 	[]Fault{corbelDark, {At: 8 * time.Second, For: 10 * time.Second, Kind: SlowDisk, Role: cluster.Store}},
 }, {
-	"a disk does not sync its log, nor look for what the log has lost", 1,
-	[]lockstep.Edit{
-		{File: "internal/disk/log.go", Old: "l.file.Sync()", New: "error(nil)"},
-		{File: "internal/disk/open.go", Old: "d.salvage(files, past.lastFile)", New: "error(nil)"},
-	},
+	"a disk does not sync a copy's bytes", 1,
+	[]lockstep.Edit{{File: "internal/disk/writer.go", Old: "err = s.sync()", New: "err = nil"}},
 	[]Fault{{At: 10 * time.Second, For: time.Second, Kind: PowerLoss, Location: Sites[0]}},
 }, {
 	"a buffer lets go of a pinned frame that is only held", 2,
@@ -42,7 +39,11 @@ var plantedBugs = []struct {
 		{File: "internal/buffer/buffer.go", Old: "o, taken.Boot)", New: "o, min(taken.Boot, 1))"},
 		{File: "internal/buffer/buffer.go", Old: "c.StoreIs(store, boot)", New: "c.StoreIs(store, 1)"},
 	},
-	[]Fault{corbelDark, {At: 20 * time.Second, For: time.Second, Kind: Wipe, Location: Sites[0]}},
+	[]Fault{
+		corbelDark,
+		{At: 20 * time.Second, For: time.Second, Kind: Wipe, Location: Sites[0]},
+		{At: 20 * time.Second, For: time.Minute, Kind: Kill, Location: Sites[0], Role: cluster.Keeper}, // or repair would hide it
+	},
 }, {
 	"a catalog ends at its first gap", 3,
 	[]lockstep.Edit{{
