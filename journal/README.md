@@ -53,7 +53,8 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [WebDAV](webdav.md) | Sixty lines, not the library | davix and gfal2 could list nothing through the library |
 | [Operations](operations.md) | Edit the cluster file and restart | Following the procedures found three faults |
 | **Checking it** | | |
-| [Simulation](simulation.md) | The real decisions, in shells of the model's own, so that a seed replays | Ten bugs fixed, and 90 TB repaid |
+| [The first simulation](simulation.md) | The real decisions, in imitations of the roles, so that a seed replays. Since replaced | Ten bugs fixed, and 90 TB repaid |
+| [Simulating the real roles](real-roles.md) | Virtual time and a seeded scheduler, by an overlay on Go's runtime | Every seed replays to the byte; nine bugs planted in the roles, nine caught |
 | [Drills](drills.md) | Record first, judge afterwards | Five planted bugs, five caught |
 | [Reading the shells](review.md) | Read what the simulation does not run, and ask with no retries | Six bugs; the drills had met one of them |
 | [The drill's rig](drill-rig.md) | A namespace for each node; the packet mover is a real-time process | 99.9% of the link's cap under load, where a thread gave 9 to 85% |

@@ -26,7 +26,7 @@ The rule did not cover a copy that rots while its store lives: see [simulation.m
 ## What the pins' share buys and costs
 
 Simulated, on the production code: a tenth of Halcyon, streams of 22 to 200 MB a frame, buffers of 90 s, links of 1.5. One seed.
-`go test ./internal/sim -run PinShare -long -v`
+The figures are from the first simulation. `go test ./lab/sim -run PinShare -long -v -timeout 0` plays the same on the real roles.
 
 - *Blips:* in eight minutes a site is dark for 10, 20 and 60 s, a link sags to 40% for 60 s, and a store loses power. 11,520 frames.
 - *Both:* one site is dark until the pins are full. Then the other goes as well, for 60 s or for 100 s.

@@ -1,7 +1,9 @@
-# Simulation: what it found
+# The first simulation: what it found
+
+This is the story of `internal/sim`, which ran the decisions inside imitations of the roles. [A simulation of the real roles](real-roles.md) has replaced it.
 
 The drills play real processes, and a hundred scenarios take a morning. The decisions do no I/O, so they can also be run over a model, at about a tenth of a CPU second a
-schedule. [docs/simulation.md](../docs/simulation.md) says what the model is.
+schedule.
 
 **One choice.** The shells could have been run too, under `testing/synctest` with a fake network. That would test more code, but Go's scheduler would then decide part of each run, and a
 seed would not replay. So the model has shells of its own, and the rules that had been in the real ones (dropping, raising a mark, deciding outputs, placing records) moved out to
@@ -9,7 +11,7 @@ where both call them. The price is that a change to a shell must be made twice. 
 
 ## Bugs
 
-None lost a saved frame or gave a frame two results. Each is kept as a test in `internal/sim`.
+None lost a saved frame or gave a frame two results. Each is kept as a test in `lab/sim`.
 
 | Found by | What happened | Fix |
 |---|---|---|
@@ -66,3 +68,37 @@ Once they asked for too little. With the two witnesses taken out of the rule for
 A checker now looks at each drop, and catches that at seed 346. A mark that could fall also passed 400 schedules, and has only a unit test.
 
 The model was wrong too: its first version swallowed a request sent to a machine without power, and half of all seeds hung.
+
+## The three failures, at true size
+
+*True size* is 240 streams of 50 MB frames, 80 buffers of 90 s, 16 stores and one keeper a site, and 6,000 slots, with 10 s of work a frame. Every row is at true size, with one seed, and was played until
+both sites had every frame and output and no extra copy was left. On a busy machine a simulated second costs 0.12 CPU seconds, or 0.2 to 0.3 during a repayment.
+
+Time steps are coarse. Bytes move every 100 ms, the ledger is read every 250 ms, and each inventory is published once a second. That makes the median added wait 2.1 to 2.4 s in every row.
+For these rows all were published at the same instant, which was [easier on the keepers](review.md#a-second-reading-of-changed-tests). They are out of step again; five rows have been played so, as told below.
+
+**No frame was refused, and no promise broken, in any row.** Catch-up is set against the least that the link allows. *Owed* is the most frames that Corbel lacked; of those, the *saved* were pinned and the rest held.
+
+| Failure | Link | Worst added wait | Debt | Catch-up | Over the ideal | Owed | Saved | Gaps | Commit |
+|---|---|---|---|---|---|---|---|---|---|
+| 40% for 20 min | 1.2 | 4.9 s | 8.2 TB | 1 h 13 m 33 s | 1.14 | 163,003 | 5,005 | 17,534 | 4ed9b96 |
+| | 1.5 | 4.0 s | 6.5 TB | 19 m 54 s | 1.05 | 128,744 | 4,912 | 13,609 | 4ed9b96 |
+| | 2.5 | 3.9 s | 0.7 TB | 43 s | 1.09 | 13,306 | 2,557 | 6,685 | 4ed9b96 |
+| 2 hours dark | 1.2, the run ends at 2 h 10 m | 31.6 s | 90.7 TB | 1 h 52 m 58 s | 1.00 | 1,727,888 | 5,307 | 474 | 15d87c2 |
+| | 1.2, the run ends at 5 h | 31.6 s | 90.7 TB | 4 h 21 m 0 s | 1.01 | 1,727,888 | 5,307 | 476 | 3fd5878 |
+| | 1.5, the run ends at 2 h 10 m | 32.7 s | 90.7 TB | 1 h 36 m 54 s | 1.07 | 1,727,802 | 5,285 | 500 | 15d87c2 |
+| | 2.5 | 33.8 s | 90.7 TB | 1 h 27 m 0 s | 1.02 | 1,727,865 | 5,281 | 449 | 4ed9b96 |
+| 5% preempted in an hour | 1.2 | 22.4 s | | | | 0 | | | 4ed9b96 |
+| | 1.5 | 17.3 s | | | | 0 | | | 4ed9b96 |
+| | 2.5 | 24.4 s | | | | 0 | | | 4ed9b96 |
+
+The debt is frames (86 TB in the dark rows) and their outputs. A frame whose worker or site is lost near the end of its work is done again, which would explain the worst waits. No buffer was ever more than 33% full.
+
+**Two cases were not played to the end.** Unless a row says otherwise, the detector goes on through the whole repayment, which is the harder case. In the dark at links 1.2 and 1.5 the link
+then allows no less than 8 h 34 m and 4 h 25 m. Those two were stopped 2 h 19 m and 1 h 49 m into the repayment, with no promise broken so far. At a tenth of the size, and before backfill came in pieces,
+they had ended at 1.02 and 1.06 of the ideal.
+
+Custody, repair, dispatch and the stores' reports have had small changes since 4ed9b96. Five rows were played again at 9ab0ec8, with no refusal and no broken promise. The sag caught up in 1.05 at 1.5 and 1.10 at 2.5, with worst added waits of 4.7 and 4.6 s.
+Preemption's were 24.4, 20.0 and 26.0 s. The sag at 1.2 and the dark rows were not played again.
+
+A site has [128 fetches in flight for each store](simulation.md#true-size), shared between those of its keepers that are up.
