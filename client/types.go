@@ -286,10 +286,10 @@ type DiskProblem struct {
 
 // Workers counts the workers of one site.
 type Workers struct {
-	Workers int `json:"workers"`
-	Benched int `json:"benched"`
-	Slots   int `json:"slots"`
-	Busy    int `json:"busy"`
+	Workers     int `json:"workers"`
+	Quarantined int `json:"quarantined"`
+	Slots       int `json:"slots"`
+	Busy        int `json:"busy"`
 }
 
 // A Status is the whole cluster as one keeper sees it.

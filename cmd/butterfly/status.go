@@ -34,10 +34,10 @@ func printStatus(w io.Writer, status client.Status) {
 	printBuilds(w, status.Builds)
 	fmt.Fprintln(w)
 	printLedger(w, status.LedgerMembers)
-	cli.Row(w, "SITE", "WORKERS", "BENCHED", "SLOTS", "BUSY")
+	cli.Row(w, "SITE", "WORKERS", "QUARANTINED", "SLOTS", "BUSY")
 	for _, site := range slices.Sorted(maps.Keys(status.Workers)) {
 		workers := status.Workers[site]
-		cli.Row(w, site, workers.Workers, workers.Benched, workers.Slots, workers.Busy)
+		cli.Row(w, site, workers.Workers, workers.Quarantined, workers.Slots, workers.Busy)
 	}
 	fmt.Fprintln(w)
 	printRuns(w, status.Runs)

@@ -33,7 +33,7 @@ import (
 //	nodes/NODE/ca.pem
 //	nodes/NODE/node.pem       the node's certificate and key
 //	nodes/KEEPER/issued.json  a copy, by which a keeper knows what `revoke` means by a name
-//	nodes/KEEPER/lease.key    with which a site's keepers seal leases
+//	nodes/KEEPER/lease.key    with which a site's keepers MAC leases
 const (
 	caFile        = "ca.pem"
 	authorityFile = "authority.pem"

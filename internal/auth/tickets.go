@@ -30,13 +30,13 @@ func NewTickets() *Tickets {
 // Issue makes a ticket that is safe to put in a URL.
 func (t *Tickets) Issue(subject string, ttl time.Duration) string {
 	expiry := binary.BigEndian.AppendUint64(nil, uint64(time.Since(t.start)+ttl))
-	return base64.RawURLEncoding.EncodeToString(append(expiry, t.seal(expiry, subject)...))
+	return base64.RawURLEncoding.EncodeToString(append(expiry, t.mac(expiry, subject)...))
 }
 
 // Check returns nil if the ticket was issued here for the subject, and has not expired.
 func (t *Tickets) Check(subject, ticket string) error {
 	raw, err := base64.RawURLEncoding.Strict().DecodeString(ticket)
-	if err != nil || len(raw) < expiryLen || !hmac.Equal(raw[expiryLen:], t.seal(raw[:expiryLen], subject)) {
+	if err != nil || len(raw) < expiryLen || !hmac.Equal(raw[expiryLen:], t.mac(raw[:expiryLen], subject)) {
 		return errors.New("the ticket was not issued here for this address")
 	}
 	if time.Since(t.start) >= time.Duration(binary.BigEndian.Uint64(raw)) {
@@ -45,7 +45,7 @@ func (t *Tickets) Check(subject, ticket string) error {
 	return nil
 }
 
-func (t *Tickets) seal(expiry []byte, subject string) []byte {
+func (t *Tickets) mac(expiry []byte, subject string) []byte {
 	mac := hmac.New(sha256.New, t.key[:])
 	mac.Write(expiry)
 	mac.Write([]byte(subject))

@@ -18,10 +18,10 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/holder"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/storage"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -35,7 +35,7 @@ const (
 
 type buffer struct {
 	*node.Node
-	holder  *holder.Holder
+	storage *storage.Host
 	metrics *metrics
 	tasks   sync.WaitGroup
 	wake    chan struct{} // custody has heard something
@@ -58,13 +58,13 @@ type buffer struct {
 
 // Run is a buffer node, until ctx ends.
 func Run(ctx context.Context, n *node.Node) error {
-	h, err := holder.Open(ctx, n)
+	h, err := storage.Open(ctx, n)
 	if err != nil {
 		return err
 	}
 	defer h.Disk.Close()
 	b := &buffer{
-		Node: n, holder: h, custody: custody.New(n.Config, n.Self),
+		Node: n, storage: h, custody: custody.New(n.Config, n.Self),
 		turns: make(turns, maxTurns), wake: make(chan struct{}, 1), recalled: make(chan struct{}), room: make(chan struct{}),
 		orders: map[*custody.Order]context.CancelFunc{}, followed: map[*cluster.Node]context.CancelFunc{}, arriving: map[frame.Key]chan struct{}{},
 		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{}, relaying: map[frame.Key]*relayed{},
@@ -100,7 +100,7 @@ func (b *buffer) followDisk(ctx context.Context, changed <-chan struct{}) {
 		case <-ctx.Done():
 			return
 		}
-		_, changed = b.holder.Hello()
+		_, changed = b.storage.Hello()
 		for err := b.recover(); err != nil && clock.Sleep(ctx, time.Second); err = b.recover() {
 			b.Log.Error("cannot take charge of the frames on the disk", "error", err)
 		}
@@ -115,8 +115,8 @@ func (b *buffer) recover() error {
 		b.cancel(c.Discard(func(kept frame.Copy) bool { return b.relaying[kept.Key] == nil }))
 	})
 	var found []frame.Copy
-	for series, holding := range b.holder.Disk.Holdings() {
-		copies, err := b.holder.Disk.Select(series, holding.Good())
+	for series, holding := range b.storage.Disk.Holdings() {
+		copies, err := b.storage.Disk.Select(series, holding.Good())
 		if err != nil {
 			return err
 		}
@@ -190,7 +190,7 @@ func (b *buffer) send(ctx context.Context, o *custody.Order) {
 	b.follow(ctx, o.To)
 	req := protocol.TakeRequest{
 		Key: o.Copy.Key, Sum: o.Copy.Sum, Size: o.Copy.Size, Mark: o.Copy.Mark,
-		Incarnation: b.holder.Incarnation(), From: b.Self.Name, Class: o.Class, Insist: o.Insist,
+		Incarnation: b.storage.Incarnation(), From: b.Self.Name, Class: o.Class, Insist: o.Insist,
 	}
 	if o.From != nil {
 		req.From = o.From.Name
@@ -258,7 +258,7 @@ func (b *buffer) release(ctx context.Context, copies []frame.Copy) {
 		copies[i].Mark = frame.Released
 	}
 	for {
-		err := b.holder.Disk.Mark(copies...)
+		err := b.storage.Disk.Mark(copies...)
 		if err == nil {
 			return
 		}
@@ -278,11 +278,11 @@ func (b *buffer) read(key frame.Key, sum frame.Sum) (protocol.Source, error) {
 	if r != nil && r.copy.Sum == sum {
 		return relayReader{bytes.NewReader(r.data), r.copy}, nil
 	}
-	source, err := b.holder.Read(key, sum)
+	source, err := b.storage.Read(key, sum)
 	if wire.Status(err) == http.StatusNotFound {
 		b.tell(func(c *custody.Custody) {
 			// A frame is on the disk before it is in custody, so if it is absent now, it is gone.
-			if _, err := b.holder.Find(key, sum); errors.Is(err, disk.ErrNotFound) && b.relaying[key] == nil {
+			if _, err := b.storage.Find(key, sum); errors.Is(err, disk.ErrNotFound) && b.relaying[key] == nil {
 				b.cancel(c.Discard(func(kept frame.Copy) bool { return kept.Key == key && kept.Sum == sum }))
 			}
 		})

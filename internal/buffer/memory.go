@@ -45,7 +45,7 @@ func (b *buffer) announce(saved []frame.Key) {
 	for _, key := range saved {
 		records.Series = append(records.Series, catalog.SeriesRecord{Series: key.Series(), Record: catalog.Record{Saved: frame.SetOf(key.N)}})
 	}
-	b.holder.Remember(records)
+	b.storage.Remember(records)
 	b.keepLater(records.Series)
 }
 
@@ -76,8 +76,8 @@ func (b *buffer) keepSaved(ctx context.Context) {
 		unkept := b.unkept
 		b.unkept = map[frame.Series]struct{}{}
 		b.mu.Unlock()
-		if _, free := b.holder.Disk.Usage(); free > keepAbove {
-			if err := b.holder.Keep(maps.Keys(unkept)); err != nil {
+		if _, free := b.storage.Disk.Usage(); free > keepAbove {
+			if err := b.storage.Keep(maps.Keys(unkept)); err != nil {
 				b.Log.Warn("cannot write down which frames are saved", "error", err)
 			}
 		}
@@ -96,13 +96,13 @@ func (b *buffer) recall(ctx context.Context) {
 			keepers := b.Config.Select(site, cluster.Keeper)
 			var req protocol.RecallRequest
 			for i := rand.IntN(len(keepers)); ctx.Err() == nil; i++ {
-				req.Incarnation = b.holder.Incarnation()
+				req.Incarnation = b.storage.Incarnation()
 				page, err := protocol.Recall.Call(ctx, b.Client, keepers[i%len(keepers)], req)
-				if err != nil || b.holder.FinishPurge(page.Records) != nil {
+				if err != nil || b.storage.FinishPurge(page.Records) != nil {
 					clock.Sleep(ctx, protocol.Redial)
 					continue
 				}
-				b.holder.Remember(page.Records)
+				b.storage.Remember(page.Records)
 				if page.Before == 0 {
 					return
 				}
@@ -123,7 +123,7 @@ type past struct {
 }
 
 func (b *buffer) earlier(ctx context.Context, key frame.Key) (past, error) {
-	copies, err := b.holder.Disk.Stat(key)
+	copies, err := b.storage.Disk.Stat(key)
 	if err != nil || slices.ContainsFunc(copies, func(c frame.Copy) bool { return c.Mark != frame.Released }) {
 		return past{copies: copies, kept: true}, err
 	}
@@ -132,7 +132,7 @@ func (b *buffer) earlier(ctx context.Context, key frame.Key) (past, error) {
 	case <-ctx.Done():
 		return past{}, ctx.Err()
 	}
-	if len(copies) == 0 && !b.holder.Record(key.Series()).Seen.Has(key.N) {
+	if len(copies) == 0 && !b.storage.Record(key.Series()).Seen.Has(key.N) {
 		return past{}, nil
 	}
 	atSites, lost := b.lookup(ctx, key)
@@ -160,21 +160,21 @@ func (b *buffer) lookup(ctx context.Context, key frame.Key) (copies []frame.Copy
 // tidy forgets the names and checksums of older settled runs, and all of deleted ones. It also keeps an eye on the disk, and on which stores to follow.
 func (b *buffer) tidy(ctx context.Context) {
 	for clock.Sleep(ctx, tidyEvery) {
-		_, free := b.holder.Disk.Usage()
-		if b.holder.Disk.Problem() != nil {
+		_, free := b.storage.Disk.Usage()
+		if b.storage.Disk.Problem() != nil {
 			free = int64(b.Self.Capacity) // relayed frames need no disk
 		}
 		b.tell(func(c *custody.Custody) {
 			c.DiskHas(free)
 			b.followContacts(ctx)
-			b.cancel(c.Discard(func(kept frame.Copy) bool { return b.holder.Run(kept.Key.Run).Purged() }))
+			b.cancel(c.Discard(func(kept frame.Copy) bool { return b.storage.Run(kept.Key.Run).Purged() }))
 		})
-		err := b.holder.Purge()
-		holdings := b.holder.Disk.Holdings()
+		err := b.storage.Purge()
+		holdings := b.storage.Disk.Holdings()
 		oldest := oldestRemembered(holdings)
 		for series, holding := range holdings {
 			released := holding.Marked[frame.Released]
-			if err == nil && series.Run < oldest && !released.Empty() && b.holder.Run(series.Run).Settled {
+			if err == nil && series.Run < oldest && !released.Empty() && b.storage.Run(series.Run).Settled {
 				err = b.forget(series, released)
 			}
 		}
@@ -196,13 +196,13 @@ func oldestRemembered(holdings map[frame.Series]frame.Holding) uint64 {
 
 // forget keeps only that the frames existed, which sends a repeat to the keepers.
 func (b *buffer) forget(series frame.Series, released frame.Set) error {
-	b.holder.Remember(catalog.Records{Series: []catalog.SeriesRecord{{Series: series, Record: catalog.Record{Seen: released}}}})
-	copies, err := b.holder.Disk.Select(series, released)
+	b.storage.Remember(catalog.Records{Series: []catalog.SeriesRecord{{Series: series, Record: catalog.Record{Seen: released}}}})
+	copies, err := b.storage.Disk.Select(series, released)
 	if err != nil {
 		return err
 	}
 	for i := range copies {
 		copies[i].Mark = frame.Released // Delete then passes over any that has bytes again
 	}
-	return b.holder.Disk.Delete(copies...)
+	return b.storage.Disk.Delete(copies...)
 }

@@ -72,7 +72,7 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	if errors.Is(err, errNoRoom) || errors.Is(err, disk.ErrFull) {
 		return b.refuse(u, err)
 	}
-	if wire.Status(err) == http.StatusConflict && b.holder.Run(u.key.Run).Ended {
+	if wire.Status(err) == http.StatusConflict && b.storage.Run(u.key.Run).Ended {
 		return b.reject(u.key, err)
 	}
 	if err != nil {
@@ -86,7 +86,7 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 // refuseDeleted turns away the frames of a deleted run. A buffer that has just started first gives the keepers
 // their chance to speak: the deletion may have been undone, or its disk may be from before the cluster was wiped.
 func (b *buffer) refuseDeleted(ctx context.Context, run uint64) error {
-	if !b.holder.Run(run).Deleted() {
+	if !b.storage.Run(run).Deleted() {
 		return nil
 	}
 	select {
@@ -94,7 +94,7 @@ func (b *buffer) refuseDeleted(ctx context.Context, run uint64) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if !b.holder.Run(run).Deleted() {
+	if !b.storage.Run(run).Deleted() {
 		return nil
 	}
 	// Not 410, which would tell the detector of a loss record.
@@ -134,7 +134,7 @@ func (b *buffer) receive(ctx context.Context, u *upload) (status int, sum frame.
 		return 0, sum, err
 	case past.kept:
 		return u.compare(past.copies)
-	case len(past.copies) == 0 && b.holder.Record(u.key.Series()).Lost(catalog.Throttled).Has(u.key.N):
+	case len(past.copies) == 0 && b.storage.Record(u.key.Series()).Lost(catalog.Throttled).Has(u.key.N):
 		return 0, sum, wire.Errorf(http.StatusGone, "%s was refused before, and has a loss record", u.key)
 	}
 
@@ -173,7 +173,7 @@ func (b *buffer) keep(ctx context.Context, u *upload, earlier []frame.Copy) (sum
 // write puts a frame on the disk, and copies what it reads to head.
 func (b *buffer) write(ctx context.Context, u *upload, head io.Writer, earlier []frame.Copy) (sum frame.Sum, err error) {
 	defer b.turns.take(ctx, u.size)()
-	writer, err := b.holder.Create(u.key, u.size)
+	writer, err := b.storage.Create(u.key, u.size)
 	if err != nil {
 		return sum, err
 	}
@@ -261,7 +261,7 @@ func (b *buffer) reject(key frame.Key, cause error) error {
 
 func (b *buffer) recordLoss(key frame.Key, reason catalog.Reason) error {
 	loss := catalog.Record{Losses: catalog.Losses(frame.SetOf(key.N), reason, clock.Now())}
-	return b.holder.Note(catalog.Records{Series: []catalog.SeriesRecord{{Series: key.Series(), Record: loss}}})
+	return b.storage.Note(catalog.Records{Series: []catalog.SeriesRecord{{Series: key.Series(), Record: loss}}})
 }
 
 func (u *upload) Read(p []byte) (int, error) {

@@ -83,7 +83,7 @@ func (b *buffer) relay(ctx context.Context, u *upload, head []byte, earlier []fr
 	defer timeout.Stop()
 	select {
 	case <-r.released:
-		b.holder.Remember(catalog.Records{Series: []catalog.SeriesRecord{{Series: u.key.Series(), Record: catalog.Record{Seen: frame.SetOf(u.key.N)}}}})
+		b.storage.Remember(catalog.Records{Series: []catalog.SeriesRecord{{Series: u.key.Series(), Record: catalog.Record{Seen: frame.SetOf(u.key.N)}}}})
 		b.metrics.relayed.Inc()
 		return r.copy.Sum, nil
 	case <-timeout.C:

@@ -45,7 +45,7 @@ func (s *screen) catalogs(run uint64, frames uint32, streams []string, views [2]
 	for _, m := range []mark{savedHere, heldHere, elsewhere, lost} {
 		legend += s.paint(m.colour, m.shape) + " " + s.paint(faint, m.means) + gutter
 	}
-	return append(picture, both("", tally), legend, "")
+	return append(picture, both("", countsLine), legend, "")
 }
 
 func (s *screen) heading(v view) string {
@@ -56,7 +56,7 @@ func (s *screen) heading(v view) string {
 	return s.paint(bold, column(name+"'s catalog"))
 }
 
-func tally(v view) string {
+func countsLine(v view) string {
 	return column(fmt.Sprintf("%d frames, %d saved, %d done", v.run.Known, v.run.Saved, v.prompt().Done))
 }
 

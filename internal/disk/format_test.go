@@ -43,7 +43,7 @@ func FuzzPayloads(f *testing.F) {
 			}
 		}
 		if page, err := decodePage(appendEnvelope(nil, payload, place{}, mirrored), extent{}); err == nil {
-			new(tally).add(page)
+			new(holdingBuilder).add(page)
 		}
 		if changes, err := decodeChanges(payload); err == nil {
 			x := newIndex()

@@ -185,7 +185,7 @@ func (x *index) settle() (changed []frame.Series, freed []extent) {
 	for len(ids) > 0 {
 		s := ids[0].series
 		var covered frame.Set
-		var now tally
+		var now holdingBuilder
 		for ; len(ids) > 0 && ids[0].series == s; ids = ids[1:] {
 			covered = grow(covered, ids[0].frames())
 			now.add(x.loaded[ids[0]])

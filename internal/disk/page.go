@@ -97,13 +97,13 @@ func members(h frame.Holding) frame.Set {
 	return all
 }
 
-// A tally builds a Holding's sets from entries in rising order.
-type tally struct {
+// A holdingBuilder builds a Holding's sets from entries in rising order.
+type holdingBuilder struct {
 	frame.Holding
 	decided uint32 // one more than the last frame that had a copy other than Pending
 }
 
-func (t *tally) add(page []entry) {
+func (t *holdingBuilder) add(page []entry) {
 	for i := range page {
 		n, mark := page[i].N, page[i].Mark
 		t.Marked[mark] = grow(t.Marked[mark], frame.Range{From: n, To: n + 1})

@@ -12,7 +12,7 @@ import (
 // and drops the copies whose files are not among the given, sorted ones.
 func (d *Disk) recount(files []uint64) error {
 	x := d.index
-	counts, tallies := map[uint64]int{}, map[frame.Series]*tally{}
+	counts, builders := map[uint64]int{}, map[frame.Series]*holdingBuilder{}
 	var gone []change
 	for _, id := range x.pageIDs() {
 		page, err := d.tryEntries(id, id.frames())
@@ -24,11 +24,11 @@ func (d *Disk) recount(files []uint64) error {
 		if at, ok := x.stored[id.series][id.number]; ok {
 			counts[at.File]++
 		}
-		if len(page) > 0 && tallies[id.series] == nil {
-			tallies[id.series] = &tally{}
+		if len(page) > 0 && builders[id.series] == nil {
+			builders[id.series] = &holdingBuilder{}
 		}
 		for i, e := range page {
-			t := tallies[id.series]
+			t := builders[id.series]
 			t.add(page[i : i+1])
 			if !e.hasBytes() {
 				continue
@@ -43,7 +43,7 @@ func (d *Disk) recount(files []uint64) error {
 	x.files = counts
 	clear(x.holdings)
 	x.used = 0
-	for s, t := range tallies {
+	for s, t := range builders {
 		x.hold(s, t.Holding)
 	}
 	x.settle()

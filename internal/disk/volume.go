@@ -20,11 +20,11 @@ import (
 type Volume struct {
 	Dir string
 
-	disk      *Disk // set before the first term of service
-	read      bool  // it has been in service; guarded by Array.mu
-	term      atomic.Pointer[term]
-	abandoned atomic.Int32 // calls that still run, with nobody waiting
-	free      atomic.Int64 // at the last probe
+	disk          *Disk // set before the first term of service
+	read          bool  // it has been in service; guarded by Array.mu
+	servicePeriod atomic.Pointer[servicePeriod]
+	abandoned     atomic.Int32 // calls that still run, with nobody waiting
+	free          atomic.Int64 // at the last probe
 
 	mu      sync.Mutex
 	notes   map[string][]byte // waiting to be written
@@ -32,8 +32,8 @@ type Volume struct {
 	noting  bool              // a goroutine is writing notes
 }
 
-// A term is one unbroken time in service. Its context ends with it, and the cause says why.
-type term struct {
+// A servicePeriod is one unbroken time in service. Its context ends with it, and the cause says why.
+type servicePeriod struct {
 	context.Context
 	end context.CancelCauseFunc
 }
@@ -44,31 +44,31 @@ func newVolume(dir string) *Volume {
 	return v
 }
 
-func newTerm() *term {
+func newServicePeriod() *servicePeriod {
 	ctx, end := context.WithCancelCause(context.Background())
-	return &term{ctx, end}
+	return &servicePeriod{ctx, end}
 }
 
-func (v *Volume) enterService() { v.term.Store(newTerm()) }
+func (v *Volume) enterService() { v.servicePeriod.Store(newServicePeriod()) }
 
 // leaveService also serves to give a new reason.
 func (v *Volume) leaveService(reason error) {
-	ended := newTerm()
+	ended := newServicePeriod()
 	ended.end(reason)
-	if old := v.term.Swap(ended); old != nil {
+	if old := v.servicePeriod.Swap(ended); old != nil {
 		old.end(reason)
 	}
 }
 
 // Problem is why the volume is out of service, or nil.
-func (v *Volume) Problem() error { return context.Cause(v.term.Load()) }
+func (v *Volume) Problem() error { return context.Cause(v.servicePeriod.Load()) }
 
 // call runs f, unless the volume is out of service or goes out first. If f
 // is abandoned and later succeeds, its result is handed to discard, which may be nil.
 func call[T any](v *Volume, f func() (T, error), discard func(T)) (none T, _ error) {
-	term := v.term.Load()
-	if term.Err() != nil {
-		return none, context.Cause(term)
+	servicePeriod := v.servicePeriod.Load()
+	if servicePeriod.Err() != nil {
+		return none, context.Cause(servicePeriod)
 	}
 	var result T
 	var err error
@@ -80,7 +80,7 @@ func call[T any](v *Volume, f func() (T, error), discard func(T)) (none T, _ err
 	select {
 	case <-done:
 		return result, err
-	case <-term.Done():
+	case <-servicePeriod.Done():
 	}
 	v.abandoned.Add(1)
 	go func() {
@@ -90,7 +90,7 @@ func call[T any](v *Volume, f func() (T, error), discard func(T)) (none T, _ err
 			discard(result)
 		}
 	}()
-	return none, context.Cause(term)
+	return none, context.Cause(servicePeriod)
 }
 
 // change is call for a change with no result.

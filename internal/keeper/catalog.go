@@ -16,19 +16,19 @@ import (
 )
 
 // A live run changes hundreds of times a second, 900 physicists ask for its catalog,
-// and after a sag that is megabytes. So readers share an edition, which says how old it is.
+// and after a sag that is megabytes. So readers share a snapshot, which says how old it is.
 const (
-	// An edition that is out of date is served for reuseFactor times as long as it took
+	// A snapshot that is out of date is served for reuseFactor times as long as it took
 	// to make, which is next to nothing for a small one, and at most for maxReuse.
 	reuseFactor = 10
 	maxReuse    = 250 * time.Millisecond
-	// maxEditionAge is how long it is served if only its as_of would be new.
-	maxEditionAge = time.Second
+	// maxSnapshotAge is how long it is served if only its as_of would be new.
+	maxSnapshotAge = time.Second
 
 	compressAbove = 64 << 10
 )
 
-type edition struct {
+type catalogSnapshot struct {
 	version        uint64
 	end            runEnd
 	made           time.Time
@@ -46,12 +46,12 @@ func endOf(record catalog.RunRecord) runEnd { return runEnd{record.Ended, record
 
 type catalogCache struct {
 	making sync.Mutex
-	latest atomic.Pointer[edition]
+	latest atomic.Pointer[catalogSnapshot]
 }
 
 // getCatalog answers for a run that the site has not heard of, too: it knows of no frame, as of then.
 func (k *keeper) getCatalog(w http.ResponseWriter, r *http.Request, t target) error {
-	e, err := k.edition(t.Run)
+	e, err := k.catalogSnapshot(t.Run)
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (k *keeper) getCatalog(w http.ResponseWriter, r *http.Request, t target) er
 	return err
 }
 
-func (k *keeper) edition(run uint64) (*edition, error) {
+func (k *keeper) catalogSnapshot(run uint64) (*catalogSnapshot, error) {
 	k.mu.Lock()
 	record, version := k.view.Run(run)
 	if k.catalogs[run] == nil && version != 0 {
@@ -75,13 +75,13 @@ func (k *keeper) edition(run uint64) (*edition, error) {
 	cache := k.catalogs[run]
 	k.mu.Unlock()
 	if cache == nil {
-		return k.makeEdition(run)
+		return k.makeSnapshot(run)
 	}
 
 	asked := time.Now()
-	latest := func(grace time.Duration) *edition {
+	latest := func(grace time.Duration) *catalogSnapshot {
 		if e := cache.latest.Load(); e != nil && e.end == endOf(record) {
-			if age := asked.Sub(e.made); age < e.reuse+grace || e.version >= version && age < maxEditionAge {
+			if age := asked.Sub(e.made); age < e.reuse+grace || e.version >= version && age < maxSnapshotAge {
 				return e
 			}
 		}
@@ -91,7 +91,7 @@ func (k *keeper) edition(run uint64) (*edition, error) {
 		return e, nil
 	}
 	if !cache.making.TryLock() {
-		// Only the reader who makes the next edition need wait for it.
+		// Only the reader who makes the next snapshot need wait for it.
 		if e := latest(maxReuse); e != nil {
 			return e, nil
 		}
@@ -101,17 +101,17 @@ func (k *keeper) edition(run uint64) (*edition, error) {
 	if e := latest(0); e != nil {
 		return e, nil
 	}
-	e, err := k.makeEdition(run)
+	e, err := k.makeSnapshot(run)
 	if err == nil {
 		cache.latest.Store(e)
 	}
 	return e, err
 }
 
-func (k *keeper) makeEdition(run uint64) (e *edition, err error) {
+func (k *keeper) makeSnapshot(run uint64) (e *catalogSnapshot, err error) {
 	k.mu.Lock()
 	record, version := k.view.Run(run)
-	e = &edition{version: version, end: endOf(record), made: time.Now()}
+	e = &catalogSnapshot{version: version, end: endOf(record), made: time.Now()}
 	c := client.Catalog{Site: k.Self.Location, Run: run, AsOf: wallTime(k.view.AsOf(run)), Ended: record.Ended, Settled: k.view.Settled(run)}
 	names := k.rawSeries(run)
 	summaries := make([]*catalog.Summary, len(names))

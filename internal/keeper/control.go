@@ -99,13 +99,13 @@ func (k *keeper) controlPass(name string) handler {
 func (k *keeper) changeControl(ctx context.Context, t target, change func(*results.Control)) error {
 	ctx, cancel := context.WithTimeout(ctx, controlWithin)
 	defer cancel()
-	switch err := k.book.ChangeControl(ctx, t.Run, t.Pass, change); {
+	switch err := k.resultDB.ChangeControl(ctx, t.Run, t.Pass, change); {
 	case errors.Is(err, results.ErrCancelled):
 		return wire.Errorf(http.StatusConflict, "pass %s over run %d was cancelled, which is final: begin a new one", t.Pass, t.Run)
 	case err != nil:
 		return wire.Errorf(http.StatusServiceUnavailable, "the ledger did not confirm the change: %v", err)
 	}
 	// The mirror has the change, but may not have told the cache of answers yet.
-	k.bulletin.postResults(frame.Series{Run: t.Run, Pass: t.Pass})
+	k.mailbox.postResults(frame.Series{Run: t.Run, Pass: t.Pass})
 	return nil
 }

@@ -103,7 +103,7 @@ func (k *keeper) locate(r *http.Request, key frame.Key) (found, error) {
 	if key.Pass == "" {
 		return k.nearest(r, key, func(frame.Copy) bool { return true })
 	}
-	result, committed, err := k.book.Lookup(r.Context(), key)
+	result, committed, err := k.resultDB.Lookup(r.Context(), key)
 	switch {
 	case err != nil:
 		return found{}, wire.Errorf(http.StatusServiceUnavailable, "cannot read the result of %s: %v", key, err)

@@ -25,8 +25,8 @@ const (
 	complainEvery = 30 * time.Second
 )
 
-// A checkup is the keeper's latest judgement of the cluster.
-type checkup struct {
+// A healthState is the keeper's latest judgement of the cluster.
+type healthState struct {
 	mu      sync.Mutex // taken before the keeper's
 	monitor *health.Monitor
 	at      time.Time
@@ -45,7 +45,7 @@ func (k *keeper) checkHealth(ctx context.Context) {
 
 // judged is the status as it was last judged, at most a second ago. The view must be current.
 func (k *keeper) judged() client.Status {
-	c := &k.checkup
+	c := &k.healthState
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if time.Since(c.at) >= health.Every {
@@ -66,7 +66,7 @@ func (k *keeper) sample() health.Sample {
 			s.Streams = append(s.Streams, k.sampleRun(run.Run)...)
 		}
 		if len(s.Waits) == 0 {
-			for _, r := range k.book.Latest(run.Run, frame.Prompt, latestResults) {
+			for _, r := range k.resultDB.Latest(run.Run, frame.Prompt, latestResults) {
 				s.Waits = append(s.Waits, time.Duration(max(r.Committed-r.Closed, 0))*time.Millisecond)
 			}
 		}
@@ -75,7 +75,7 @@ func (k *keeper) sample() health.Sample {
 }
 
 func (k *keeper) sampleRun(run uint64) (streams []health.Stream) {
-	awaited := k.book.Loaded() && !k.book.Control(run, frame.Prompt).Cancelled
+	awaited := k.resultDB.Loaded() && !k.resultDB.Control(run, frame.Prompt).Cancelled
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	opening, _ := k.view.Run(run)
@@ -93,7 +93,7 @@ func (k *keeper) sampleRun(run uint64) (streams []health.Stream) {
 			s.Age = clock.Now().Sub(time.UnixMilli(opening.Opened))
 		}
 		if awaited {
-			done, _ := k.book.Done(name.InPass(frame.Prompt))
+			done, _ := k.resultDB.Done(name.InPass(frame.Prompt))
 			s.Unprocessed = record.Seen.Minus(summary.Lost).Minus(done)
 		}
 		streams = append(streams, s)
@@ -119,6 +119,6 @@ func (k *keeper) logNews(before, now client.Status) {
 		}
 	}
 	if runs := health.NewLosses(before.Runs, now.Runs); before.Nodes != nil && len(runs) > 0 {
-		k.checkup.lossLog.Do(func() { k.Log.Error("a loss was recorded", "run", runs[0].Run, "lost_frames", runs[0].Lost) })
+		k.healthState.lossLog.Do(func() { k.Log.Error("a loss was recorded", "run", runs[0].Run, "lost_frames", runs[0].Lost) })
 	}
 }

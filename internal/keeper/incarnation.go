@@ -57,7 +57,7 @@ func (k *keeper) keepCensus(ctx context.Context) error {
 	for clock.Sleep(ctx, tick) {
 		k.censusMu.Lock()
 		if founder {
-			k.census.Found(rand.Uint64())
+			k.census.Bootstrap(rand.Uint64())
 		}
 		mistaken := k.census.Mistaken()
 		k.censusMu.Unlock()

@@ -45,20 +45,20 @@ type keeper struct {
 	life         context.Context // ends when the keeper stops
 	tasks        sync.WaitGroup
 	placement    *cluster.Placement
-	book         *results.Book
-	desk         *leasing.Desk
+	resultDB     *results.DB
+	dispatcher   *leasing.Dispatcher
 	replan       chan struct{}
 	paging       chan struct{} // a semaphore; see maxPaging
-	bulletin     *bulletin
+	mailbox      *mailbox
 	keepers      atomic.Pointer[[]*cluster.Node] // those of the site that are up; changed under mu
 	outputLosses atomic.Pointer[[]uint64]        // the view's, so that listing results seldom needs mu
 	restorals    atomic.Uint64                   // the view's, likewise
 	runNotes     atomic.Pointer[runNotes]
 	announced    atomic.Pointer[map[*cluster.Node]announcement]
 
-	checkup checkup
-	members memberStates
-	metrics metrics
+	healthState healthState
+	members     memberStates
+	metrics     metrics
 
 	censusMu sync.Mutex // may be taken under mu
 	census   *catalog.Census
@@ -85,12 +85,12 @@ type keeper struct {
 func Run(ctx context.Context, n *node.Node) error { return RunWith(ctx, n, results.Open) }
 
 // RunWith is a keeper that reaches the ledger through what open returns. A simulation brings a ledger of its own.
-func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Archive, func(frame.Series)) (*results.Book, error)) error {
+func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Archive, func(frame.Series)) (*results.DB, error)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	k := &keeper{
 		Node: n, life: ctx, placement: n.Config.Placement(), replan: make(chan struct{}, 1), paging: make(chan struct{}, maxPaging),
 		view: catalog.NewView(n.Config, n.Self.Location), awake: time.Now(), ticked: time.Now(),
-		peers: map[*cluster.Node]bool{n.Self: true}, bulletin: newBulletin(), census: catalog.NewCensus(n.Config),
+		peers: map[*cluster.Node]bool{n.Self: true}, mailbox: newMailbox(), census: catalog.NewCensus(n.Config),
 		recorder: newRecorder(), unposted: map[frame.Series]struct{}{}, audits: map[frame.Series]time.Time{},
 		answers: map[uint64]*answers{}, catalogs: map[uint64]*catalogCache{},
 	}
@@ -98,10 +98,10 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	k.outputLosses.Store(new([]uint64))
 	k.runNotes.Store(&runNotes{})
 	var err error
-	if k.book, err = open(n, archive{k}, k.resultsChanged); err != nil {
+	if k.resultDB, err = open(n, archive{k}, k.resultsChanged); err != nil {
 		return err
 	}
-	if k.desk, err = leasing.New(n, site{k}, k.book); err != nil {
+	if k.dispatcher, err = leasing.New(n, site{k}, k.resultDB); err != nil {
 		return err
 	}
 	k.planner = repair.NewPlanner(k.view, k.Config, processing{k})
@@ -112,7 +112,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	protocol.Recall.Serve(n.Server, k.recall)
 	protocol.Lookup.Serve(n.Server, k.lookup)
 	attempts.Serve(n.Server, k.attempts)
-	k.checkup.monitor, k.checkup.lossLog.Interval = health.New(n.Config), complainEvery
+	k.healthState.monitor, k.healthState.lossLog.Interval = health.New(n.Config), complainEvery
 	k.route()
 	k.expose()
 
@@ -133,9 +133,9 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 		for k.viewReady() != nil && clock.Sleep(ctx, tick/5) {
 			continue
 		}
-		return k.book.Run(ctx)
+		return k.resultDB.Run(ctx)
 	})
-	group.Go(func() error { return k.desk.Run(ctx) })
+	group.Go(func() error { return k.dispatcher.Run(ctx) })
 	group.Go(func() error { return k.keepCensus(ctx) })
 	group.Go(func() error { return n.Serve(ctx, k.ready) })
 	return group.Wait()
@@ -162,7 +162,7 @@ func (k *keeper) change(apply func()) {
 	news := k.post()
 	k.mu.Unlock()
 	for _, name := range news {
-		k.desk.Changed(name)
+		k.dispatcher.Changed(name)
 	}
 }
 
@@ -184,20 +184,20 @@ func (k *keeper) peerIs(peer *cluster.Node, up bool) {
 	})
 }
 
-// resultsChanged hears from the book.
+// resultsChanged hears from the results database.
 func (k *keeper) resultsChanged(name frame.Series) {
-	k.bulletin.postResults(name)
-	k.desk.Changed(name)
+	k.mailbox.postResults(name)
+	k.dispatcher.Changed(name)
 }
 
 // hearResults tells the view which outputs to expect. The caller holds mu.
 func (k *keeper) hearResults() {
-	for name := range k.bulletin.takeResults() {
+	for name := range k.mailbox.takeResults() {
 		if a := k.answers[name.Run]; a != nil {
 			a.run = nil
 		}
 		if name.Stream != "" {
-			done, failed := k.book.Done(name)
+			done, failed := k.resultDB.Done(name)
 			k.view.Expect(name, done.Minus(failed))
 		}
 	}
@@ -240,8 +240,8 @@ func (k *keeper) viewReady() error {
 }
 
 func (k *keeper) ready() error {
-	if !k.book.Loaded() {
-		return wire.Errorf(http.StatusServiceUnavailable, "this keeper has not yet read the ledger: %v", k.book.Problem())
+	if !k.resultDB.Loaded() {
+		return wire.Errorf(http.StatusServiceUnavailable, "this keeper has not yet read the ledger: %v", k.resultDB.Problem())
 	}
 	return k.viewReady()
 }

@@ -51,7 +51,7 @@ func (k *keeper) countRepair(t repair.Task, err error) {
 }
 
 func (k *keeper) stalledPromptPasses(runs []client.Run) (count int) {
-	if !k.book.Loaded() {
+	if !k.resultDB.Loaded() {
 		return 0 // every pass would count, and the ledger has alerts of its own
 	}
 	for _, run := range runs {

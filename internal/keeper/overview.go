@@ -27,9 +27,9 @@ func (k *keeper) getOverview(w http.ResponseWriter, r *http.Request, _ target) e
 
 	overview := web.Overview{Status: k.judged()}
 	overview.Status.Runs = firstPage(overview.Status.Runs)
-	k.checkup.mu.Lock()
-	overview.History = k.checkup.monitor.History(query.Get("history") == "long")
-	k.checkup.mu.Unlock()
+	k.healthState.mu.Lock()
+	overview.History = k.healthState.monitor.History(query.Get("history") == "long")
+	k.healthState.mu.Unlock()
 	if query.Has("run") {
 		overview.Map = k.mapOf(run, view)
 	} else if runs := overview.Status.Runs; len(runs) > 0 {
@@ -47,7 +47,7 @@ func (k *keeper) mapOf(run uint64, view frame.Range) *web.Map {
 		if s.AtSite = [2]frame.Set{s.Here, s.There}; k.Self.Location != k.Config.Sites[0] {
 			s.AtSite = [2]frame.Set{s.There, s.Here}
 		}
-		s.Done, s.Failed = k.book.Done(name.InPass(frame.Prompt))
+		s.Done, s.Failed = k.resultDB.Done(name.InPass(frame.Prompt))
 		if !s.Lost.Empty() {
 			s.Unsaved = k.view.Stream(name).Unsaved
 		}

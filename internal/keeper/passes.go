@@ -49,7 +49,7 @@ func checkParameters(parameters map[string]string) error {
 
 // passes lists a run's passes. Every run has the prompt pass, begun or not.
 func (k *keeper) passes(run uint64) []results.Pass {
-	passes := k.book.Passes(run)
+	passes := k.resultDB.Passes(run)
 	if !slices.ContainsFunc(passes, func(p results.Pass) bool { return p.Name == frame.Prompt }) {
 		passes = append([]results.Pass{{Run: run, Name: frame.Prompt}}, passes...)
 	}
@@ -59,8 +59,8 @@ func (k *keeper) passes(run uint64) []results.Pass {
 // progress counts a pass's results against the catalog. The caller holds mu.
 func (k *keeper) progress(p results.Pass) client.Pass {
 	record, _ := k.view.Run(p.Run)
-	control, waiting := k.book.Control(p.Run, p.Name), ""
-	if _, begun := k.book.Pass(p.Run, p.Name); !begun {
+	control, waiting := k.resultDB.Control(p.Run, p.Name), ""
+	if _, begun := k.resultDB.Pass(p.Run, p.Name); !begun {
 		p, waiting = promptOf(p.Run, record), k.whyNotBegun(record)
 	}
 	pass := client.Pass{
@@ -73,7 +73,7 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 	for _, name := range k.view.Series(p.Run, "") {
 		raw := k.view.Summary(name)
 		covered := p.Covers(name.Stream, frame.Span(0, raw.Known))
-		done, failed := k.book.Done(name.InPass(p.Name))
+		done, failed := k.resultDB.Done(name.InPass(p.Name))
 		lost := covered.Intersect(raw.Lost).Minus(done)
 		pass.Due += covered.Minus(lost).Union(done).Len()
 		pass.Done += done.Len()
@@ -136,7 +136,7 @@ func (k *keeper) getPass(w http.ResponseWriter, _ *http.Request, t target) error
 	if err != nil {
 		return err
 	}
-	begun, _ := k.book.Pass(t.Run, t.Pass)
+	begun, _ := k.resultDB.Pass(t.Run, t.Pass)
 	pass.Only = map[string][]client.Range{}
 	for stream, frames := range begun.Only {
 		for _, r := range frames {
@@ -162,7 +162,7 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 	if err := k.checkAgainstRun(wanted); err != nil {
 		return err
 	}
-	begun, fresh, err := k.book.Begin(r.Context(), wanted)
+	begun, fresh, err := k.resultDB.Begin(r.Context(), wanted)
 	if err != nil {
 		return wire.Errorf(http.StatusServiceUnavailable, "the ledger could not begin the pass: %v", err)
 	}
@@ -205,7 +205,7 @@ func (k *keeper) checkAgainstRun(p results.Pass) error {
 	if opened := promptOf(p.Run, record); p.Name == frame.Prompt && record.Opened != 0 && !sameSpec(p, opened) {
 		return wire.Errorf(http.StatusConflict, "run %d was opened with %s for its prompt pass: choose a new name", p.Run, describe(opened))
 	}
-	_, begun := k.book.Pass(p.Run, p.Name)
+	_, begun := k.resultDB.Pass(p.Run, p.Name)
 	if !begun && record.Ended && !p.Frames.Empty() && p.Frames[0].From >= record.Frames {
 		return wire.Errorf(http.StatusBadRequest, "run %d has %d frames a stream, and so none of %.80s", p.Run, record.Frames, p.Frames)
 	}
@@ -331,7 +331,7 @@ type listing struct {
 
 func (l *listing) list(ctx context.Context, follow bool) error {
 	lines := json.NewEncoder(l.w)
-	err := l.book.List(ctx, l.target.Run, l.target.Pass, l.cursor, follow, func(r results.Result, cursor string) error {
+	err := l.resultDB.List(ctx, l.target.Run, l.target.Pass, l.cursor, follow, func(r results.Result, cursor string) error {
 		result := l.publicResult(r)
 		result.Cursor, l.cursor = cursor, cursor
 		l.writing.Lock()

@@ -37,7 +37,7 @@ func (k *keeper) beginPrompt(ctx context.Context, wanted results.Pass) (confirme
 	ctx, cancel := context.WithTimeout(ctx, confirmWithin)
 	defer cancel()
 	for {
-		begun, _, err := k.book.Begin(ctx, wanted)
+		begun, _, err := k.resultDB.Begin(ctx, wanted)
 		switch {
 		case err == nil && !sameSpec(begun, wanted):
 			return false, wire.Errorf(http.StatusConflict,
@@ -63,8 +63,8 @@ func describe(p results.Pass) string {
 
 // conflict says how a run's prompt pass differs from what someone was told that it would be, or is empty.
 func (k *keeper) conflict(run uint64, record catalog.RunRecord) string {
-	running, begun := k.book.Pass(run, frame.Prompt)
-	if !begun || record.Opened == 0 || k.book.Control(run, frame.Prompt).AcceptConflict {
+	running, begun := k.resultDB.Pass(run, frame.Prompt)
+	if !begun || record.Opened == 0 || k.resultDB.Control(run, frame.Prompt).AcceptConflict {
 		return ""
 	}
 	if asked := promptOf(run, record); !sameSpec(running, asked) {
@@ -76,7 +76,7 @@ func (k *keeper) conflict(run uint64, record catalog.RunRecord) string {
 	return ""
 }
 
-// runNotes are what the desk needs to know of runs at every step, and so reads without a lock.
+// runNotes are what the dispatcher needs to know of runs at every step, and so reads without a lock.
 type runNotes struct {
 	urgent     []uint64
 	conflicted map[uint64]bool // see conflict
@@ -88,7 +88,7 @@ func (k *keeper) noteRuns(ctx context.Context) {
 	for clock.Sleep(ctx, tendEvery) {
 		notes := &runNotes{conflicted: map[uint64]bool{}, deleted: map[uint64]bool{}}
 		notes.urgent = dispatch.Urgent(k.promptProgress, k.Config.Deadline)
-		for _, run := range k.book.Runs() {
+		for _, run := range k.resultDB.Runs() {
 			if record := k.runRecord(run); record.Deleted() {
 				notes.deleted[run] = true
 			} else if k.conflict(run, record) != "" {
@@ -99,9 +99,9 @@ func (k *keeper) noteRuns(ctx context.Context) {
 		if maps.Equal(before.conflicted, notes.conflicted) && maps.Equal(before.deleted, notes.deleted) {
 			continue
 		}
-		for _, run := range k.book.Runs() {
+		for _, run := range k.resultDB.Runs() {
 			if before.halts(run, frame.Prompt) != notes.halts(run, frame.Prompt) {
-				k.desk.Changed(frame.Series{Run: run})
+				k.dispatcher.Changed(frame.Series{Run: run})
 			}
 		}
 	}

@@ -52,10 +52,10 @@ func (k *keeper) mustRecord(name frame.Series) {
 
 // record writes the series' records that are due. The caller holds mu.
 func (k *keeper) record(ctx context.Context) {
-	stores := k.bulletin.upStores(k.Config.Select(k.Self.Location, cluster.Store))
+	stores := k.mailbox.upStores(k.Config.Select(k.Self.Location, cluster.Store))
 	if len(stores) == 0 {
 		// Their last word may not have reached all of this site's keepers, which then need it from elsewhere.
-		stores = k.bulletin.upStores(k.Config.Select(k.Config.OtherSite(k.Self.Location), cluster.Store))
+		stores = k.mailbox.upStores(k.Config.Select(k.Config.OtherSite(k.Self.Location), cluster.Store))
 	}
 	if r := &k.recorder; time.Now().After(r.laterAt) {
 		maps.Copy(r.due, r.later)
@@ -118,8 +118,8 @@ func (k *keeper) tendRuns(ctx context.Context) {
 		// Until a quorum confirms the incarnation, the runs may be an old disk's, and the ledger's are today's.
 		certain := fromCensus(k, (*catalog.Census).Offer).Certain
 		for _, run := range purged {
-			if certain && len(k.book.Passes(run)) > 0 && k.book.Problem() == nil {
-				if err := k.book.Forget(ctx, run); err != nil {
+			if certain && len(k.resultDB.Passes(run)) > 0 && k.resultDB.Problem() == nil {
+				if err := k.resultDB.Forget(ctx, run); err != nil {
 					k.Log.Warn("cannot yet remove a deleted run from the ledger", "run", run, "error", err)
 				}
 			}

@@ -26,7 +26,7 @@ func (k *keeper) repair(ctx context.Context) {
 		}
 		var tasks []repair.Task
 		k.mu.Lock()
-		for _, f := range k.bulletin.takeFinished() {
+		for _, f := range k.mailbox.takeFinished() {
 			k.planner.Finished(time.Now(), f.task, f.failed)
 		}
 		if k.current() {
@@ -63,7 +63,7 @@ func (k *keeper) perform(ctx context.Context, t repair.Task) (err error) {
 func (k *keeper) finish(err error, tasks ...repair.Task) {
 	for _, t := range tasks {
 		k.countRepair(t, err)
-		k.bulletin.postFinished(finished{t, err != nil})
+		k.mailbox.postFinished(finished{t, err != nil})
 	}
 	select {
 	case k.replan <- struct{}{}:
@@ -92,7 +92,7 @@ func (k *keeper) decide(ctx context.Context, store *cluster.Node, tasks []repair
 // winners looks up a Decide's outputs. A failed frame has none: its zero sum matches no output.
 func (k *keeper) winners(ctx context.Context, t repair.Task) (winners []frame.Copy, _ error) {
 	for n := range t.Frames.All() {
-		result, found, err := k.book.Lookup(ctx, t.Series.At(n))
+		result, found, err := k.resultDB.Lookup(ctx, t.Series.At(n))
 		if err != nil {
 			return nil, err
 		}
@@ -107,7 +107,7 @@ func (k *keeper) winners(ctx context.Context, t repair.Task) (winners []frame.Co
 type processing struct{ *keeper }
 
 func (p processing) Committed(outputs frame.Series) frame.Set {
-	done, _ := p.book.Done(outputs)
+	done, _ := p.resultDB.Done(outputs)
 	return done
 }
 
@@ -116,9 +116,9 @@ func (p processing) Wanted(raw frame.Series, frames frame.Set) frame.Set {
 		return nil
 	}
 	outputs := raw.InPass(frame.Prompt)
-	if frames = frames.Minus(p.Committed(outputs)); frames.Empty() || p.book.Problem() != nil || p.workers()[p.Self.Location].Slots == 0 {
+	if frames = frames.Minus(p.Committed(outputs)); frames.Empty() || p.resultDB.Problem() != nil || p.workers()[p.Self.Location].Slots == 0 {
 		return nil
 	}
-	_, claimed := p.book.Claims(outputs)
+	_, claimed := p.resultDB.Claims(outputs)
 	return frames.Minus(claimed)
 }

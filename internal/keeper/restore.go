@@ -35,7 +35,7 @@ func (k *keeper) routeLedger() {
 }
 
 func (k *keeper) exportLedger(w http.ResponseWriter, r *http.Request, _ target) error {
-	export, err := k.book.Export(r.Context(), k.Config.Name)
+	export, err := k.resultDB.Export(r.Context(), k.Config.Name)
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (k *keeper) restoreLedger(w http.ResponseWriter, r *http.Request, _ target)
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
-	restored, err := k.book.Restore(r.Context(), func() results.Evidence {
+	restored, err := k.resultDB.Restore(r.Context(), func() results.Evidence {
 		e := results.Evidence{Cluster: k.Config.Name, File: file, Stores: archive{k}, AcceptLoss: r.URL.Query().Get("accept_loss") == "true"}
 		e.Keepers, e.Silent = k.mirrors(r.Context())
 		e.Silent = append(e.Silent, k.storesWhere(func(s *catalog.Source) bool { return !s.Up || len(s.Gauges.DisksOut) > 0 })...)

@@ -18,13 +18,13 @@ import (
 // promptly is how long a store has to take an output's second copy before another is asked as well.
 const promptly = 500 * time.Millisecond
 
-// site is what the leasing desk asks of the keeper.
+// site is what the leasing dispatcher asks of the keeper.
 type site struct{ *keeper }
 
-func (s site) Readable(name frame.Series) frame.Set { return s.bulletin.readableOf(name).frames }
+func (s site) Readable(name frame.Series) frame.Set { return s.mailbox.readableOf(name).frames }
 
 func (s site) Holders(key frame.Key) (stores []*cluster.Node) {
-	for _, h := range s.bulletin.readableOf(key.Series()).stores {
+	for _, h := range s.mailbox.readableOf(key.Series()).stores {
 		if h.Marked[frame.Primary].Has(key.N) || h.Marked[frame.Extra].Has(key.N) {
 			stores = append(stores, h.Node)
 		}
@@ -81,10 +81,10 @@ func (k *keeper) holders(key frame.Key, site string) []*cluster.Node {
 
 // homes is a site's stores that are up, the best place for the key first.
 func (k *keeper) homes(key frame.Key, site string) []*cluster.Node {
-	return k.bulletin.upStores(k.placement.Homes(site, key))
+	return k.mailbox.upStores(k.placement.Homes(site, key))
 }
 
-// archive keeps the book's packs in the stores, where repair looks after them like any other copy.
+// archive keeps the results database's packs in the stores, where repair looks after them like any other copy.
 type archive struct{ *keeper }
 
 func (a archive) Put(ctx context.Context, key frame.Key, data []byte) error {

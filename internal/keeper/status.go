@@ -21,8 +21,8 @@ import (
 const (
 	// recentRuns is how many finished runs the status shows.
 	recentRuns = 3
-	// rollCallWait is how long a keeper has to answer for its workers to be counted.
-	rollCallWait = 2 * time.Second
+	// helloWait is how long a keeper has to answer for its workers to be counted.
+	helloWait = 2 * time.Second
 	// shortestReason is as far as the reason for a stall is shortened. Beyond that, passes are left out.
 	shortestReason = 64
 )
@@ -37,7 +37,7 @@ func (k *keeper) status() client.Status {
 	status := client.Status{Site: k.Self.Location, Keeper: k.Self.Name, AsOf: clock.Now().UTC(), Workers: k.workers(), Runs: []client.Run{}}
 	status.LedgerMembers = k.ledgerMembers()
 	status.Builds = k.builds()
-	if err := k.book.Problem(); err != nil {
+	if err := k.resultDB.Problem(); err != nil {
 		status.Ledger = err.Error()
 	}
 	for i, run := range k.summaries() {
@@ -111,7 +111,7 @@ func (k *keeper) announce(ctx context.Context) {
 // dropSilent leaves out the keepers that do not answer now. A dead one's announcement lasts as
 // long as its session, by when its workers are in another's. If a whole site is silent, they have nowhere to go.
 func (k *keeper) dropSilent(ctx context.Context, all map[*cluster.Node]announcement) {
-	ctx, cancel := context.WithTimeout(ctx, rollCallWait)
+	ctx, cancel := context.WithTimeout(ctx, helloWait)
 	defer cancel()
 	others := slices.DeleteFunc(slices.Collect(maps.Keys(all)), func(n *cluster.Node) bool { return n == k.Self })
 	boots := askAll(ctx, k.Client, protocol.Hello, others, 0)
@@ -127,17 +127,17 @@ func (k *keeper) dropSilent(ctx context.Context, all map[*cluster.Node]announcem
 }
 
 func (k *keeper) exchangeAnnouncements() map[*cluster.Node]announcement {
-	own := announcement{Workers: k.desk.Workers(), Stalled: map[string]string{}, Builds: k.desk.Builds()}
-	for _, run := range k.book.Runs() {
-		for _, pass := range k.book.Passes(run) {
-			if why := k.desk.Stalled(run, pass.Name); why != "" {
+	own := announcement{Workers: k.dispatcher.Workers(), Stalled: map[string]string{}, Builds: k.dispatcher.Builds()}
+	for _, run := range k.resultDB.Runs() {
+		for _, pass := range k.resultDB.Passes(run) {
+			if why := k.dispatcher.Stalled(run, pass.Name); why != "" {
 				own.Stalled[stallKey(run, pass.Name)] = why
 			}
 		}
 	}
-	k.book.Announce(own.encode())
+	k.resultDB.Announce(own.encode())
 	others := map[*cluster.Node]announcement{}
-	for name, value := range k.book.Announced() {
+	for name, value := range k.resultDB.Announced() {
 		var a announcement
 		if n := k.Config.Node(name); n != nil && json.Unmarshal(value, &a) == nil {
 			others[n] = a
@@ -160,7 +160,7 @@ func (k *keeper) workers() map[string]client.Workers {
 	for n, a := range k.announcements() {
 		sum := sites[n.Location]
 		sum.Workers += a.Workers.Workers
-		sum.Benched += a.Workers.Benched
+		sum.Quarantined += a.Workers.Quarantined
 		sum.Slots += a.Workers.Slots
 		sum.Busy += a.Workers.Busy
 		sites[n.Location] = sum
@@ -181,7 +181,7 @@ func (k *keeper) programBuilds(program string) map[string]int {
 
 // stalled is some keeper's reason why a pass cannot go on, or empty.
 func (k *keeper) stalled(run uint64, pass string) (why string) {
-	if !k.book.Loaded() {
+	if !k.resultDB.Loaded() {
 		return "this keeper has not read the ledger, and so cannot count its results"
 	}
 	for _, a := range k.announcements() {

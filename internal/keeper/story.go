@@ -24,7 +24,7 @@ const storyWait = time.Second
 var attempts = wire.Method[frame.Key, client.Processing]{Name: "attempts", Callers: []cluster.Role{cluster.Keeper}}
 
 func (k *keeper) attempts(_ context.Context, _ wire.Peer, key frame.Key) (p client.Processing, _ error) {
-	p.Attempts, p.Waiting = k.desk.Attempts(key)
+	p.Attempts, p.Waiting = k.dispatcher.Attempts(key)
 	return p, nil
 }
 
@@ -127,7 +127,7 @@ func (k *keeper) processingOf(ctx context.Context, key frame.Key, state string) 
 	keepers := k.Config.Select("", cluster.Keeper)
 	asking, cancel := context.WithTimeout(ctx, storyWait)
 	defer cancel()
-	decides := k.book.Claimant(key)
+	decides := k.resultDB.Claimant(key)
 	if decides == "" {
 		decides = k.Self.Name
 	}
@@ -137,7 +137,7 @@ func (k *keeper) processingOf(ctx context.Context, key frame.Key, state string) 
 		}
 	}
 
-	switch result, committed, err := k.book.Lookup(ctx, key); {
+	switch result, committed, err := k.resultDB.Lookup(ctx, key); {
 	case err != nil:
 		p.Waiting = fmt.Sprintf("its result cannot be read: %v", err)
 	case committed:

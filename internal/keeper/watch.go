@@ -39,7 +39,7 @@ func (k *keeper) watch(ctx context.Context, source *catalog.Source) {
 		if next, err := k.hear(ctx, source, last); err != nil {
 			k.change(func() {
 				k.view.Miss(asked, source)
-				k.bulletin.postUp(source.Node, false)
+				k.mailbox.postUp(source.Node, false)
 			})
 			clock.Sleep(ctx, protocol.Redial)
 		} else {
@@ -54,7 +54,7 @@ func (k *keeper) hear(ctx context.Context, source *catalog.Source, req protocol.
 	for first := true; ; first = false {
 		asked := time.Now()
 		if source.Role == cluster.Store && source.Location == k.Self.Location {
-			req.Permits = new(k.desk.PermitKey())
+			req.Permits = new(k.dispatcher.PermitKey())
 		}
 		req.Offer = fromCensus(k, (*catalog.Census).Offer)
 		page, err := protocol.Watch.Call(ctx, k.Client, source.Node, req)
@@ -72,7 +72,7 @@ func (k *keeper) hear(ctx context.Context, source *catalog.Source, req protocol.
 		for _, piece := range page.Pieces(pieceSize) {
 			k.change(func() {
 				k.view.Hear(asked, source, piece)
-				k.bulletin.postUp(source.Node, source.Up)
+				k.mailbox.postUp(source.Node, source.Up)
 			})
 		}
 		if req = (protocol.WatchRequest{Boot: page.Boot, Version: page.Version}); !page.More {

@@ -79,11 +79,11 @@ func (d *dwell) leave(now time.Time) bool {
 	return true
 }
 
-// chooseHeir picks the readout member that a leader at a site should hand over to.
+// chooseSuccessor picks the readout member that a leader at a site should hand over to.
 // From there a commit needs only the better of the two sites' links, and a site
 // that goes dark costs no election. The heir must hear as many members as the
 // leader, and have caught up, since commits stop until it has.
-func chooseHeir(members []*cluster.Node, reports []*report, self int) int {
+func chooseSuccessor(members []*cluster.Node, reports []*report, self int) int {
 	own := reports[self]
 	if own == nil || !own.Leads || members[self].Location == cluster.Readout {
 		return nobody

@@ -69,7 +69,7 @@ func TestChooseHeir(t *testing.T) {
 		"not while it lags":       {[]*report{serving(func(r *report) { r.Last.Index-- }), leader, good}, 1, nobody},
 		"not while it is guarded": {[]*report{{}, leader, good}, 1, nobody},
 	} {
-		if got := chooseHeir(three, c.reports, c.self); got != c.want {
+		if got := chooseSuccessor(three, c.reports, c.self); got != c.want {
 			t.Errorf("%s: chose %d, want %d", why, got, c.want)
 		}
 	}

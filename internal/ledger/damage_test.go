@@ -140,7 +140,7 @@ func TestMembersWithDamagedFilesComeBackRight(t *testing.T) {
 	}
 }
 
-// If a seal could be wrong, a power cut would empty every member at once.
+// If a checksum could be wrong, a power cut would empty every member at once.
 func TestNoMomentOfDeathLooksLikeDamage(t *testing.T) {
 	b := newBench(t, "guarded", 1)
 	b.ready(b.at("")...)
@@ -153,8 +153,8 @@ func TestNoMomentOfDeathLooksLikeDamage(t *testing.T) {
 			b.signal(syscall.SIGSTOP, b.at(corbel)...)
 			path := datadir.ToBackendFileName(b.data(b.at(corbel)[0]))
 			file := readStill(t, path)
-			if check(t, checkDatabase(file)); len(sealOf(t, file)) < sealSize {
-				t.Error("a member that serves has a database with no whole seal")
+			if check(t, checkDatabase(file)); len(checksumOf(t, file)) < dbChecksumSize {
+				t.Error("a member that serves has a database with no whole checksum")
 			}
 			b.signal(syscall.SIGCONT, b.at(corbel)...)
 		}
@@ -168,13 +168,13 @@ func TestNoMomentOfDeathLooksLikeDamage(t *testing.T) {
 	b.expectNoDamage()
 }
 
-func sealOf(t *testing.T, file []byte) (seal []byte) {
+func checksumOf(t *testing.T, file []byte) (dbChecksum []byte) {
 	check(t, readPages(file, func(bucket, key, value []byte) {
-		if isSeal(bucket, key) {
-			seal = value
+		if isDBChecksum(bucket, key) {
+			dbChecksum = value
 		}
 	}))
-	return seal
+	return dbChecksum
 }
 
 // readStill reads the file of a process that has been told to stop, once it has.
@@ -200,10 +200,10 @@ func TestDamageToADatabaseIsFoundOrHarmless(t *testing.T) {
 	file := readStill(t, datadir.ToBackendFileName(b.data(b.at(corbel)[0])))
 	file = file[:native.Uint64(newestMeta(file)[40:])*uint64(os.Getpagesize())]
 	sound := contents(t, path, file)
-	check(t, unseal(path))
+	check(t, removeChecksum(path))
 	check(t, checkDatabase(readStill(t, path))) // as after a death in the first moments
 
-	// The list of buckets is one page among many, and the seal goes with it.
+	// The list of buckets is one page among many, and the checksum goes with it.
 	for count := range uint16(len(schema.AllBuckets)) {
 		short := bytes.Clone(file)
 		native.PutUint16(short[int(native.Uint64(newestMeta(file)[16:]))*os.Getpagesize()+10:], count)
@@ -221,8 +221,8 @@ func TestDamageToADatabaseIsFoundOrHarmless(t *testing.T) {
 			t.Errorf("damage to %q was not found", name)
 		}
 	}
-	if checkDatabase(bytes.ReplaceAll(file, sealKey, []byte("butterfly-seam"))) == nil {
-		t.Error("a seal with a damaged name passes for no seal")
+	if checkDatabase(bytes.ReplaceAll(file, dbChecksumKey, []byte("butterfly-checksun"))) == nil {
+		t.Error("a checksum with a damaged name passes for no checksum")
 	}
 
 	found := 0
@@ -254,7 +254,7 @@ func contents(t *testing.T, path string, file []byte) map[string]string {
 		}
 		return tx.ForEach(func(bucket []byte, b *bbolt.Bucket) error {
 			return b.ForEach(func(key, value []byte) error {
-				if name := string(bucket) + "/" + string(key); name != "meta/butterfly-seal" && name != "meta/confState" {
+				if name := string(bucket) + "/" + string(key); name != "meta/butterfly-checksum" && name != "meta/confState" {
 					entries[name] = string(value)
 				}
 				return nil

@@ -189,7 +189,7 @@ func (b *bench) heals(client *clientv3.Client, value string) {
 	b.verify()
 }
 
-// No seal is read while a member runs.
+// No checksum is read while a member runs.
 func TestAValueThatRotsUnderARunningMemberIsNeverServed(t *testing.T) {
 	const victim, value = "ridgeway-ledger-0", "a value that is easy to find"
 	b, client := benchWithValue(t, victim, value)

@@ -115,7 +115,7 @@ func openEtcd(n *node.Node, log *zap.Logger) (server *etcdserver.EtcdServer, raf
 		return nil, nil, err
 	}
 	for _, path := range databases {
-		if err := unseal(path); err != nil {
+		if err := removeChecksum(path); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -125,7 +125,7 @@ func openEtcd(n *node.Node, log *zap.Logger) (server *etcdserver.EtcdServer, raf
 	if err := checkMembers(server); err != nil {
 		return nil, nil, err
 	}
-	raft, err = graft(n, server)
+	raft, err = patchEtcd(n, server)
 	return server, raft, err
 }
 
@@ -187,9 +187,9 @@ func (e *running) stop() {
 // then to keep the lead at the readout and to notice if its own data has rotted.
 func (m *member) watch(ctx context.Context, e *running) error {
 	var (
-		fence        uint64
-		heir, steady int
-		said         string
+		fence             uint64
+		successor, steady int
+		said              string
 	)
 	for pause := guard.Quiet; clock.Sleep(ctx, pause); {
 		began := time.Now()
@@ -200,11 +200,11 @@ func (m *member) watch(ctx context.Context, e *running) error {
 			return fmt.Errorf("%w: its keys differ from the majority's", errDamaged)
 		}
 
-		if next := chooseHeir(m.members, reports, m.self); next != heir {
-			heir, steady = next, 0
+		if next := chooseSuccessor(m.members, reports, m.self); next != successor {
+			successor, steady = next, 0
 		}
-		if steady++; heir != nobody && steady%steadySurveys == 0 {
-			m.handOver(ctx, e, m.members[heir])
+		if steady++; successor != nobody && steady%steadySurveys == 0 {
+			m.handOver(ctx, e, m.members[successor])
 		}
 
 		r := m.report()
@@ -250,10 +250,10 @@ func (m *member) noteSilent(reports []*report) {
 	m.silent.Store(&silent)
 }
 
-func (m *member) handOver(ctx context.Context, e *running, heir *cluster.Node) {
+func (m *member) handOver(ctx context.Context, e *running, successor *cluster.Node) {
 	for _, member := range e.server.Cluster().Members() {
-		if member.Name == heir.Name {
-			m.node.Log.Info("handing the lead to the readout", "to", heir.Name)
+		if member.Name == successor.Name {
+			m.node.Log.Info("handing the lead to the readout", "to", successor.Name)
 			e.raft.TransferLeadership(ctx, uint64(e.server.MemberID()), uint64(member.ID))
 		}
 	}

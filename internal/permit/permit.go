@@ -37,7 +37,7 @@ type Permit struct {
 	// Output is the name of the lease's output, which may have up to MaxOutput bytes.
 	Output    frame.Key `cbor:"4,keyasint"`
 	MaxOutput int64     `cbor:"5,keyasint"`
-	// ReadOnly is set for a probe, whose output is thrown away.
+	// ReadOnly is set for a canary, whose output is thrown away.
 	ReadOnly bool `cbor:"6,keyasint,omitempty"`
 }
 

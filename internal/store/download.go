@@ -10,8 +10,8 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/holder"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/storage"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -21,7 +21,7 @@ const ticketLife = time.Minute
 
 // stat tells a keeper the copies of a key, with a ticket for the client that it will send here.
 func (s *store) stat(_ context.Context, _ wire.Peer, req protocol.StatRequest) (protocol.Stated, error) {
-	copies, err := s.holder.Disk.Stat(req.Key)
+	copies, err := s.storage.Disk.Stat(req.Key)
 	if err != nil {
 		return protocol.Stated{}, err
 	}
@@ -85,7 +85,7 @@ func (s *store) openDownload(r *http.Request, key frame.Key, sum frame.Sum) (*fa
 	// buys an honest status instead. For a few ranges of a large frame that is too dear.
 	if _, err := own.WriteTo(io.Discard); err != nil {
 		f.Close()
-		return nil, holder.Explain(key, err)
+		return nil, storage.Explain(key, err)
 	}
 	return f, nil
 }

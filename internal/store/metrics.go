@@ -39,7 +39,7 @@ func newMetrics(s *store) *metrics {
 		scrubBegan:    with.NewGaugeVec(prometheus.GaugeOpts{Name: "scrub_began_timestamp_seconds", Help: "When the scrubber began this round."}, []string{"disk"}),
 		scrubProgress: with.NewGaugeVec(prometheus.GaugeOpts{Name: "scrub_progress_ratio", Help: "The share of this round's bytes that it has reread."}, []string{"disk"}),
 	}
-	for _, v := range s.holder.Disk.Volumes() {
+	for _, v := range s.storage.Disk.Volumes() {
 		period.WithLabelValues(v.Dir).Set(s.Config.ScrubPeriod.Seconds())
 		m.scrubBegan.WithLabelValues(v.Dir).Set(float64(clock.Now().Unix()))
 		m.scrubProgress.WithLabelValues(v.Dir)

@@ -89,7 +89,7 @@ func (s *store) scrubCopy(v *disk.Volume, c frame.Copy) {
 	if s.verify(v.Read, c) != nil {
 		return // logged there
 	}
-	if err := s.holder.Disk.DropTwins(v, c); err != nil {
+	if err := s.storage.Disk.DropTwins(v, c); err != nil {
 		s.Log.Warn("cannot delete a second copy on another disk", "key", c.Key.String(), "error", err)
 	}
 }

@@ -16,12 +16,12 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/holder"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/storage"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -29,14 +29,14 @@ const tidyEvery = 2 * time.Second
 
 type store struct {
 	*node.Node
-	life      context.Context // ends when the store stops
-	holder    *holder.Holder
-	link      *link
-	tickets   *auth.Tickets
-	permits   permit.Checker
-	outputs   outputs
-	scheduler *scheduler
-	metrics   *metrics
+	life          context.Context // ends when the store stops
+	storage       *storage.Host
+	link          *link
+	tickets       *auth.Tickets
+	permits       permit.Checker
+	outputs       outputs
+	readScheduler *readScheduler
+	metrics       *metrics
 
 	mu       sync.Mutex
 	taking   map[frame.Key]*transfer
@@ -45,7 +45,7 @@ type store struct {
 
 // Run is a store, until ctx ends.
 func Run(ctx context.Context, n *node.Node) error {
-	h, err := holder.Open(ctx, n)
+	h, err := storage.Open(ctx, n)
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer stop()
 
 	s := &store{
-		Node: n, life: ctx, holder: h, link: newLink(n), tickets: auth.NewTickets(), scheduler: newScheduler(h.Disk.Volumes()),
+		Node: n, life: ctx, storage: h, link: newLink(n), tickets: auth.NewTickets(), readScheduler: newReadScheduler(h.Disk.Volumes()),
 		taking: map[frame.Key]*transfer{}, partials: map[frame.Key]*partial{},
 	}
 	s.metrics = newMetrics(s)
@@ -96,13 +96,13 @@ func (s *store) putPack(from wire.Peer, c frame.Copy, body io.Reader) error {
 
 // keep makes a new copy of the bytes that a peer sends.
 func (s *store) keep(c frame.Copy, body io.Reader) error {
-	writer, err := s.holder.Create(c.Key, c.Size)
+	writer, err := s.storage.Create(c.Key, c.Size)
 	if err != nil {
-		return holder.Explain(c.Key, err)
+		return storage.Explain(c.Key, err)
 	}
 	defer writer.Abort()
 	if _, err := writer.ReadFrom(body); err != nil {
-		return holder.Explain(c.Key, err)
+		return storage.Explain(c.Key, err)
 	}
 	_, err = commit(writer, c)
 	return err
@@ -114,7 +114,7 @@ func commit(writer *disk.ArrayWriter, c frame.Copy) (frame.Copy, error) {
 		return c, wire.Errorf(http.StatusBadRequest, "%s arrived as %d bytes with checksum %s, not %d with %s", c.Key, writer.Size(), writer.Sum(), c.Size, c.Sum)
 	}
 	kept, err := writer.Commit(c)
-	return kept, holder.Explain(c.Key, err)
+	return kept, storage.Explain(c.Key, err)
 }
 
 // decide keeps each winning output under its new mark, and deletes its rivals.
@@ -124,35 +124,35 @@ func (s *store) decide(_ context.Context, _ wire.Peer, winners []frame.Copy) (pr
 		if winner.Key.Check() != nil || winner.Mark != frame.Primary && winner.Mark != frame.Extra {
 			return protocol.Done{}, wire.Errorf(http.StatusBadRequest, "%s cannot become %s", winner.Key, winner.Mark)
 		}
-		copies, err := s.holder.Disk.Stat(winner.Key)
+		copies, err := s.storage.Disk.Stat(winner.Key)
 		if err != nil {
 			return protocol.Done{}, err
 		}
 		kept, lost := repair.Decided(copies, winner)
 		keep, lose = append(keep, kept...), append(lose, lost...)
 	}
-	return protocol.Done{}, errors.Join(s.holder.Disk.Mark(keep...), s.holder.Disk.Delete(lose...))
+	return protocol.Done{}, errors.Join(s.storage.Disk.Mark(keep...), s.storage.Disk.Delete(lose...))
 }
 
 // drop asks the two witnesses itself, and deletes the copies that they make needless.
 func (s *store) drop(ctx context.Context, _ wire.Peer, req protocol.DropRequest) (protocol.Done, error) {
-	here, err := s.testimony(ctx, req.Here, s.Self.Location, req.Selection)
+	here, err := s.copiesAt(ctx, req.Here, s.Self.Location, req.Selection)
 	if err != nil {
 		return protocol.Done{}, err
 	}
-	there, err := s.testimony(ctx, req.There, s.Config.OtherSite(s.Self.Location), req.Selection)
+	there, err := s.copiesAt(ctx, req.There, s.Config.OtherSite(s.Self.Location), req.Selection)
 	if err != nil {
 		return protocol.Done{}, err
 	}
-	own, err := s.holder.Disk.Select(req.Series, req.Frames)
+	own, err := s.storage.Disk.Select(req.Series, req.Frames)
 	if err != nil {
 		return protocol.Done{}, err
 	}
-	return protocol.Done{}, s.holder.Disk.Delete(repair.Needless(own, here, there, s.Self.Draining)...)
+	return protocol.Done{}, s.storage.Disk.Delete(repair.Needless(own, here, there, s.Self.Draining)...)
 }
 
-// testimony is what another store, which must be of the given site, has now.
-func (s *store) testimony(ctx context.Context, name, site string, frames protocol.Selection) ([]frame.Copy, error) {
+// copiesAt is what another store, which must be of the given site, has now.
+func (s *store) copiesAt(ctx context.Context, name, site string, frames protocol.Selection) ([]frame.Copy, error) {
 	witness := s.Config.Node(name)
 	if witness == nil || witness == s.Self || witness.Role != cluster.Store || witness.Location != site || witness.Draining {
 		return nil, wire.Errorf(http.StatusBadRequest, "%q cannot be the witness for %s", name, site)
@@ -163,7 +163,7 @@ func (s *store) testimony(ctx context.Context, name, site string, frames protoco
 // list says what the store has. A draining store calls all of it extra, in case
 // the asker's cluster file is older than its own.
 func (s *store) list(_ context.Context, _ wire.Peer, req protocol.Selection) ([]frame.Copy, error) {
-	copies, err := s.holder.Disk.Select(req.Series, req.Frames)
+	copies, err := s.storage.Disk.Select(req.Series, req.Frames)
 	for i := range copies {
 		if s.Self.Draining && copies[i].Mark == frame.Primary {
 			copies[i].Mark = frame.Extra
@@ -173,7 +173,7 @@ func (s *store) list(_ context.Context, _ wire.Peer, req protocol.Selection) ([]
 }
 
 func (s *store) digest(_ context.Context, _ wire.Peer, req protocol.Selection) (frame.Sum, error) {
-	copies, err := s.holder.Disk.Select(req.Series, req.Frames)
+	copies, err := s.storage.Disk.Select(req.Series, req.Frames)
 	sums := make([]byte, 0, len(copies)*len(frame.Sum{}))
 	for _, c := range copies {
 		sums = append(sums, c.Sum[:]...)
@@ -182,14 +182,14 @@ func (s *store) digest(_ context.Context, _ wire.Peer, req protocol.Selection) (
 }
 
 func (s *store) gauges() catalog.Gauges {
-	used, free := s.holder.Disk.Usage()
+	used, free := s.storage.Disk.Usage()
 	return catalog.Gauges{Used: used, Capacity: used + free, Live: s.link.live.Load(), Backfill: s.link.backfill.Load()}
 }
 
 func (s *store) tidy(ctx context.Context) {
 	for clock.Sleep(ctx, tidyEvery) {
 		s.expirePartials()
-		if err := s.holder.Purge(); err != nil {
+		if err := s.storage.Purge(); err != nil {
 			s.Log.Error("cannot free a deleted run", "error", err)
 		}
 	}

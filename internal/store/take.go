@@ -10,9 +10,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/gate"
-	"github.com/halcyon-daq/butterfly/internal/holder"
 	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/storage"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -36,11 +36,11 @@ func (s *store) take(ctx context.Context, _ wire.Peer, req protocol.TakeRequest)
 	if from == nil || from.Role != cluster.Store && from.Role != cluster.Buffer {
 		return protocol.Taken{}, wire.Errorf(http.StatusBadRequest, "%q is no buffer or store", req.From)
 	}
-	if req.Incarnation.Conflicts(s.holder.Incarnation()) {
-		return protocol.Taken{}, holder.ErrForeign
+	if req.Incarnation.Conflicts(s.storage.Incarnation()) {
+		return protocol.Taken{}, storage.ErrForeign
 	}
 	if req.Class != gate.Backfill && isUrgent(req.Key) {
-		defer s.scheduler.beginUrgent()()
+		defer s.readScheduler.beginUrgent()()
 	}
 	if from.Location == s.Self.Location {
 		req.Class = gate.Local
@@ -51,17 +51,17 @@ func (s *store) take(ctx context.Context, _ wire.Peer, req protocol.TakeRequest)
 	}
 	defer s.endTurn(t)
 
-	boot := s.holder.Boot()
-	kept, err := s.holder.Find(req.Key, req.Sum)
+	boot := s.storage.Boot()
+	kept, err := s.storage.Find(req.Key, req.Sum)
 	if errors.Is(err, disk.ErrNotFound) {
 		kept, err = s.fetch(ctx, t, from, req)
 		s.metrics.fetched(err)
 	}
 	if mark := repair.Raised(kept.Mark, req.Mark); err == nil && mark != kept.Mark {
 		kept.Mark = mark
-		err = s.holder.Disk.Mark(kept)
+		err = s.storage.Disk.Mark(kept)
 	}
-	return protocol.Taken{Copy: kept, Boot: boot}, holder.Explain(req.Key, err)
+	return protocol.Taken{Copy: kept, Boot: boot}, storage.Explain(req.Key, err)
 }
 
 // turn waits until no other request is busy with the key, and meanwhile lends that one its class.
@@ -94,10 +94,10 @@ func (s *store) endTurn(t *transfer) {
 
 // fetch reads, verifies and syncs a copy.
 func (s *store) fetch(ctx context.Context, t *transfer, from *cluster.Node, req protocol.TakeRequest) (frame.Copy, error) {
-	if s.Self.Draining || !req.Insist && s.holder.Disk.Lag() > disk.SlowAt {
+	if s.Self.Draining || !req.Insist && s.storage.Disk.Lag() > disk.SlowAt {
 		return frame.Copy{}, wire.Errorf(http.StatusServiceUnavailable, "%s is draining, or its disks are slow", s.Self.Name)
 	}
-	if err := s.holder.Disk.Problem(); err != nil { // before any of the link is spent
+	if err := s.storage.Disk.Problem(); err != nil { // before any of the link is spent
 		return frame.Copy{}, err
 	}
 	if req.Mark == frame.Pending {
@@ -136,7 +136,7 @@ func (s *store) fetchPart(ctx context.Context, t *transfer, from *cluster.Node, 
 	defer body.Close()
 	incoming := s.link.meter(t, from, body, source.Size-part.Offset)
 	if p.writer == nil {
-		if p.writer, err = s.holder.Create(t.key, source.Size); err != nil {
+		if p.writer, err = s.storage.Create(t.key, source.Size); err != nil {
 			return false, err
 		}
 	}

@@ -88,7 +88,7 @@ func (s *store) putOutput(from wire.Peer, token permit.Token, c frame.Copy, body
 		return wire.Errorf(http.StatusConflict, "the lease %s has already sent an output", p.Attempt)
 	}
 	if isUrgent(c.Key) {
-		defer s.scheduler.beginUrgent()()
+		defer s.readScheduler.beginUrgent()()
 	}
 	err = s.keep(c, body)
 	s.outputs.end(p.Attempt, err == nil)
@@ -97,7 +97,7 @@ func (s *store) putOutput(from wire.Peer, token permit.Token, c frame.Copy, body
 
 // roomForOutput refuses a new output that would eat into rawReserve.
 func (s *store) roomForOutput(size int64) error {
-	if used, free := s.holder.Disk.Usage(); !outputFits(size, used, free) {
+	if used, free := s.storage.Disk.Usage(); !outputFits(size, used, free) {
 		return wire.Errorf(http.StatusInsufficientStorage, "%s keeps its remaining room for frames", s.Self.Name)
 	}
 	return nil
@@ -110,7 +110,7 @@ func outputFits(size, used, free int64) bool {
 func (s *store) forgetDecidedOutputs(ctx context.Context) {
 	for clock.Sleep(ctx, permit.Life) {
 		s.outputs.sweep(func(c frame.Copy) bool {
-			kept, err := s.holder.Find(c.Key, c.Sum)
+			kept, err := s.storage.Find(c.Key, c.Sum)
 			return err == nil && kept.Mark == frame.Pending
 		})
 	}

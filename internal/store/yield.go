@@ -26,8 +26,8 @@ const (
 	maxRest = 250 * time.Millisecond
 )
 
-// A scheduler makes a store's background reads yield to its urgent work.
-type scheduler struct {
+// A readScheduler makes a store's background reads yield to its urgent work.
+type readScheduler struct {
 	urgent atomic.Int64 // transfers under way
 	queues map[*disk.Volume]*readQueue
 }
@@ -38,8 +38,8 @@ type readQueue struct {
 	restUntil time.Time     // guarded by turn
 }
 
-func newScheduler(volumes []*disk.Volume) *scheduler {
-	s := &scheduler{queues: map[*disk.Volume]*readQueue{nil: {turn: make(chan struct{}, 1)}}} // nil is for copies that no disk has
+func newReadScheduler(volumes []*disk.Volume) *readScheduler {
+	s := &readScheduler{queues: map[*disk.Volume]*readQueue{nil: {turn: make(chan struct{}, 1)}}} // nil is for copies that no disk has
 	for _, v := range volumes {
 		s.queues[v] = &readQueue{turn: make(chan struct{}, 1)}
 	}
@@ -50,13 +50,13 @@ func newScheduler(volumes []*disk.Volume) *scheduler {
 func isUrgent(key frame.Key) bool { return key.Pass == "" || key.Pass == frame.Prompt }
 
 // beginUrgent has background reads yield until end is called.
-func (s *scheduler) beginUrgent() (end func()) {
+func (s *readScheduler) beginUrgent() (end func()) {
 	s.urgent.Add(1)
 	return sync.OnceFunc(func() { s.urgent.Add(-1) })
 }
 
 // inTurn waits for a disk's turn, and reads from it.
-func (s *scheduler) inTurn(ctx context.Context, v *disk.Volume, read func() error) error {
+func (s *readScheduler) inTurn(ctx context.Context, v *disk.Volume, read func() error) error {
 	q := s.queues[v]
 	select {
 	case q.turn <- struct{}{}:
@@ -75,8 +75,8 @@ func (s *scheduler) inTurn(ctx context.Context, v *disk.Volume, read func() erro
 
 // readUrgently opens a copy for the prompt pass.
 func (s *store) readUrgently(key frame.Key) (protocol.Source, error) {
-	end := s.scheduler.beginUrgent()
-	source, err := s.holder.Read(key, frame.Sum{})
+	end := s.readScheduler.beginUrgent()
+	source, err := s.storage.Read(key, frame.Sum{})
 	if err != nil {
 		end()
 		return nil, err
@@ -96,10 +96,10 @@ func (u urgentSource) Close() error {
 
 // readInBackground opens a copy for a user or a later pass.
 func (s *store) readInBackground(ctx context.Context, key frame.Key, sum frame.Sum) (protocol.Source, error) {
-	b, volume := &backgroundSource{}, s.holder.Disk.VolumeOf(key)
-	b.inTurn = func(read func() error) error { return s.scheduler.inTurn(ctx, volume, read) }
+	b, volume := &backgroundSource{}, s.storage.Disk.VolumeOf(key)
+	b.inTurn = func(read func() error) error { return s.readScheduler.inTurn(ctx, volume, read) }
 	err := b.inTurn(func() (err error) {
-		b.Source, err = s.holder.Read(key, sum)
+		b.Source, err = s.storage.Read(key, sum)
 		return err
 	})
 	if err != nil {

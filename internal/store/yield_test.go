@@ -15,7 +15,7 @@ func TestBackgroundReadsYieldToUrgentWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const piece, period = 10 * time.Millisecond, 10 * time.Second
 		busy, hung := new(disk.Volume), new(disk.Volume)
-		s := newScheduler([]*disk.Volume{busy, hung})
+		s := newReadScheduler([]*disk.Volume{busy, hung})
 		ctx, stop := context.WithCancel(t.Context())
 		var readers sync.WaitGroup
 		defer readers.Wait()

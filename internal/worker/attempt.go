@@ -83,7 +83,7 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) dispat
 	}
 	w.metrics.workSeconds.Observe(report.Work.Seconds())
 
-	if !job.Lease.Probe {
+	if !job.Lease.Canary {
 		described := describe(key, output)
 		err = w.withPermit(ctx, l, func(use *permitUse) (err error) {
 			report.Store, err = w.store(ctx, use, described, output, job.Homes)

@@ -25,20 +25,20 @@ import (
 
 var raw = frame.Series{Run: 1, Stream: "s000"}
 
-// A site is real workers and desks on the real wire, in one process. It stands in
-// for the stores' disks and for the ledger, and is the desks' leasing.Site.
+// A site is real workers and dispatchers on the real wire, in one process. It stands in
+// for the stores' disks and for the ledger, and is the dispatchers' leasing.Site.
 type site struct {
 	t      *testing.T
 	config *cluster.Config
 	stores []*cluster.Node
 
-	mu      sync.Mutex
-	desks   map[string]*leasing.Desk
-	frames  frame.Set
-	outputs map[frame.Sum][]byte
-	passes  []results.Pass
-	claims  map[frame.Key]string
-	results map[frame.Key]results.Result
+	mu          sync.Mutex
+	dispatchers map[string]*leasing.Dispatcher
+	frames      frame.Set
+	outputs     map[frame.Sum][]byte
+	passes      []results.Pass
+	claims      map[frame.Key]string
+	results     map[frame.Key]results.Result
 }
 
 // newSite starts three stores. The first, which everybody is sent to first, serves
@@ -54,7 +54,7 @@ func newSite(t *testing.T, keepers, workers int, prompt cluster.Program) *site {
 	}
 	t.Cleanup(c.Stop)
 	s := &site{
-		t: t, config: c.Config, stores: c.Config.Select(local.Ridgeway, cluster.Store), desks: map[string]*leasing.Desk{},
+		t: t, config: c.Config, stores: c.Config.Select(local.Ridgeway, cluster.Store), dispatchers: map[string]*leasing.Dispatcher{},
 		outputs: map[frame.Sum][]byte{}, claims: map[frame.Key]string{}, results: map[frame.Key]results.Result{},
 	}
 	for i, store := range s.stores {
@@ -118,14 +118,14 @@ func (s *site) store(ctx context.Context, n *node.Node, i int) error {
 }
 
 func (s *site) keeper(ctx context.Context, n *node.Node) error {
-	desk, err := leasing.New(n, s, book{s, n.Self.Name})
+	dispatcher, err := leasing.New(n, s, resultDB{s, n.Self.Name})
 	if err != nil {
 		return err
 	}
-	s.locked(func() { s.desks[n.Self.Name] = desk })
+	s.locked(func() { s.dispatchers[n.Self.Name] = dispatcher })
 	s.changed()
 	var running sync.WaitGroup
-	running.Go(func() { desk.Run(ctx) })
+	running.Go(func() { dispatcher.Run(ctx) })
 	defer running.Wait()
 	return n.Serve(ctx, nil)
 }
@@ -139,8 +139,8 @@ func (s *site) locked(do func()) {
 func (s *site) changed() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, desk := range s.desks {
-		desk.Changed(raw)
+	for _, dispatcher := range s.dispatchers {
+		dispatcher.Changed(raw)
 	}
 }
 
@@ -149,12 +149,12 @@ func (s *site) emit(count uint32) {
 	s.changed()
 }
 
-func (s *site) desk(name string) (desk *leasing.Desk) {
+func (s *site) dispatcher(name string) (dispatcher *leasing.Dispatcher) {
 	eventually(s.t, name+" starts", func() bool {
-		s.locked(func() { desk = s.desks[name] })
-		return desk != nil
+		s.locked(func() { dispatcher = s.dispatchers[name] })
+		return dispatcher != nil
 	})
-	return desk
+	return dispatcher
 }
 
 func (s *site) awaitResults() (all map[frame.Key]results.Result) {
@@ -192,36 +192,36 @@ func (s *site) Secure(_ context.Context, output frame.Copy, _ *cluster.Node) err
 	return nil
 }
 
-// A book is one keeper's view of the site's ledger.
-type book struct {
+// A resultDB is one keeper's view of the site's ledger.
+type resultDB struct {
 	*site
 	keeper string
 }
 
-func (book) Loaded() bool   { return true }
-func (book) Problem() error { return nil }
+func (resultDB) Loaded() bool   { return true }
+func (resultDB) Problem() error { return nil }
 
-func (b book) Passes(uint64) (passes []results.Pass) {
+func (b resultDB) Passes(uint64) (passes []results.Pass) {
 	b.locked(func() { passes = slices.Clone(b.passes) })
 	return passes
 }
 
-func (b book) Pass(run uint64, _ string) (results.Pass, bool) {
+func (b resultDB) Pass(run uint64, _ string) (results.Pass, bool) {
 	if passes := b.Passes(run); len(passes) > 0 {
 		return passes[0], true
 	}
 	return results.Pass{}, false
 }
 
-func (book) Control(uint64, string) results.Control { return results.Control{} }
+func (resultDB) Control(uint64, string) results.Control { return results.Control{} }
 
-func (b book) Begin(_ context.Context, p results.Pass) (results.Pass, bool, error) {
+func (b resultDB) Begin(_ context.Context, p results.Pass) (results.Pass, bool, error) {
 	b.locked(func() { b.passes = []results.Pass{p} })
 	b.changed()
 	return p, true, nil
 }
 
-func (b book) Done(frame.Series) (done, failed frame.Set) {
+func (b resultDB) Done(frame.Series) (done, failed frame.Set) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for key, r := range b.results {
@@ -232,7 +232,7 @@ func (b book) Done(frame.Series) (done, failed frame.Set) {
 	return done, failed
 }
 
-func (b book) Claims(frame.Series) (mine, others frame.Set) {
+func (b resultDB) Claims(frame.Series) (mine, others frame.Set) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for key, keeper := range b.claims {
@@ -245,7 +245,7 @@ func (b book) Claims(frame.Series) (mine, others frame.Set) {
 	return mine, others
 }
 
-func (b book) Claim(_ context.Context, keys []frame.Key) (won []frame.Key, _ error) {
+func (b resultDB) Claim(_ context.Context, keys []frame.Key) (won []frame.Key, _ error) {
 	defer b.changed()
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -257,14 +257,14 @@ func (b book) Claim(_ context.Context, keys []frame.Key) (won []frame.Key, _ err
 	return won, nil
 }
 
-func (b book) Unclaim(keys []frame.Key) {
+func (b resultDB) Unclaim(keys []frame.Key) {
 	b.locked(func() {
 		maps.DeleteFunc(b.claims, func(key frame.Key, keeper string) bool { return keeper == b.keeper && slices.Contains(keys, key) })
 	})
 	b.changed()
 }
 
-func (b book) Commit(_ context.Context, r results.Result) (won bool, _ error) {
+func (b resultDB) Commit(_ context.Context, r results.Result) (won bool, _ error) {
 	defer b.changed()
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -79,7 +79,7 @@ func TestAStoppedWorkerHandsItsLeaseBack(t *testing.T) {
 	eventually(t, "the program starts", func() bool { return starts() == 1 })
 	stop()
 	key := raw.At(0).InPass(frame.Prompt)
-	if attempts, _ := s.desk(keeper0).Attempts(key); len(attempts) == 0 || attempts[len(attempts)-1].State != "returned" {
+	if attempts, _ := s.dispatcher(keeper0).Attempts(key); len(attempts) == 0 || attempts[len(attempts)-1].State != "returned" {
 		t.Errorf("once the worker has stopped, its keeper says %+v", attempts)
 	}
 	open()
@@ -96,9 +96,11 @@ func TestWorkersSpreadToAKeeperThatComesLate(t *testing.T) {
 	for range 6 {
 		s.start(worker0, Run) // as the tasks of one batch job would, with one certificate
 	}
-	eventually(t, "all are at the first keeper", func() bool { return s.desk(keeper0).Workers().Workers == 6 })
+	eventually(t, "all are at the first keeper", func() bool { return s.dispatcher(keeper0).Workers().Workers == 6 })
 	s.start(keeper1, s.keeper)
-	eventually(t, "half are at each", func() bool { return s.desk(keeper0).Workers().Slots == 3 && s.desk(keeper1).Workers().Slots == 3 })
+	eventually(t, "half are at each", func() bool {
+		return s.dispatcher(keeper0).Workers().Slots == 3 && s.dispatcher(keeper1).Workers().Slots == 3
+	})
 }
 
 func TestAWorkersWordCommitsNothingByItself(t *testing.T) {

@@ -158,7 +158,7 @@ func TestACancelledSlurmJobHandsItsLeasesBack(t *testing.T) {
 	}
 
 	quick := submit("0", "2")
-	u.eventually(0, "status --json", `"corbel":{"workers":2,"benched":0,"slots":6`)
+	u.eventually(0, "status --json", `"corbel":{"workers":2,"quarantined":0,"slots":6`)
 	u.eventually(0, "verify 1", "3 frames and 3 outputs")
 	if u.expect(0, "get 1 s000 0-2 --pass prompt") != string(sent) {
 		t.Error("the outputs are not the frames'")
@@ -169,7 +169,7 @@ func TestACancelledSlurmJobHandsItsLeasesBack(t *testing.T) {
 		}
 	}
 	u.expect(0, "revoke "+quick[1], "is revoked")
-	u.eventually(0, "status --json", `"corbel":{"workers":1,"benched":0,"slots":3`)
+	u.eventually(0, "status --json", `"corbel":{"workers":1,"quarantined":0,"slots":3`)
 }
 
 func TestEachDependencyHasItsReason(t *testing.T) {

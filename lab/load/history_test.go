@@ -142,12 +142,12 @@ func (y *year) commit(keeper string) {
 	}
 	deflater, err := zstd.NewWriter(nil)
 	check(y.B, err)
-	tally := value([]any{[]any{}, deflater.EncodeAll(value(cover), nil)})
+	rollup := value([]any{[]any{}, deflater.EncodeAll(value(cover), nil)})
 	for run := uint64(1); run <= liveRun; run++ {
 		pass := fmt.Sprintf("%s/m/run/%d/%s/", y.Config.Name, run, frame.Prompt)
 		_, err = etcd.Put(y.Context(), pass+"begun", string(value(results.Pass{Run: run, Name: frame.Prompt, Program: frame.Prompt})))
 		check(y.B, err)
-		_, err = etcd.Put(y.Context(), pass+"tally/0000000000", string(tally))
+		_, err = etcd.Put(y.Context(), pass+"rollup/0000000000", string(rollup))
 		check(y.B, err)
 	}
 }

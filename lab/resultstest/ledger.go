@@ -1,5 +1,5 @@
 // Package resultstest has a ledger and an archive in memory, for simulations that
-// drive results.Clerk in virtual time.
+// drive results.Core in virtual time.
 package resultstest
 
 import (
@@ -94,7 +94,7 @@ func (l *Ledger) publish(r results.Record) {
 	}
 }
 
-// Snapshot is the arguments of Clerk.Load.
+// Snapshot is the arguments of Core.Load.
 func (l *Ledger) Snapshot() (revision int64, records []results.Record) {
 	for _, key := range l.between(results.Mirrored, results.Mirrored+"\xff") {
 		records = append(records, l.keys[key])
@@ -102,7 +102,7 @@ func (l *Ledger) Snapshot() (revision int64, records []results.Record) {
 	return l.revision, records
 }
 
-// Changes is the argument of Clerk.Apply that takes it from one revision to another.
+// Changes is the argument of Core.Apply that takes it from one revision to another.
 func (l *Ledger) Changes(after, through int64) []results.Record {
 	above := func(revision int64) int {
 		i, _ := slices.BinarySearchFunc(l.history, revision+1, func(r results.Record, want int64) int { return int(r.Revision - want) })

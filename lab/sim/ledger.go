@@ -52,8 +52,8 @@ type ledgerClient struct {
 	*ledger
 }
 
-func (p *process) openBook(n *node.Node, archive results.Archive, changed func(frame.Series)) (*results.Book, error) {
-	return results.NewBook(n, ledgerClient{p.machine, &p.world.ledger}, archive, changed, p.world.Packing)
+func (p *process) openResultDB(n *node.Node, archive results.Archive, changed func(frame.Series)) (*results.DB, error) {
+	return results.NewDB(n, ledgerClient{p.machine, &p.world.ledger}, archive, changed, p.world.Packing)
 }
 
 func (c ledgerClient) reaches() bool {

@@ -117,7 +117,7 @@ func (p *process) main(ctx context.Context) error {
 	case cluster.Store:
 		return store.Run(ctx, n)
 	case cluster.Keeper:
-		return keeper.RunWith(ctx, n, p.openBook)
+		return keeper.RunWith(ctx, n, p.openResultDB)
 	}
 	return worker.Run(ctx, n)
 }

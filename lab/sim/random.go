@@ -17,7 +17,7 @@ func Random(seed uint64) Setup {
 		Work: seconds(rng, 0.2, 3), Buffer: seconds(rng, 12, 30), Link: pick(rng, []float64{1.2, 1.5, 2.5}),
 		PinShare: pick(rng, []float64{0, 0.1, 0.25, 0.25, 0.5}), Deadline: time.Minute,
 		StoreGrace: pick(rng, []time.Duration{8 * time.Second, 10 * time.Minute}),
-		Packing:    results.Limits{Pack: 32 + rng.IntN(64), Volume: 2, Recent: rng.IntN(128), Idle: 10 * time.Second},
+		Packing:    results.Limits{Pack: 32 + rng.IntN(64), Index: 2, Recent: rng.IntN(128), Idle: 10 * time.Second},
 		Settle:     3 * time.Minute, Poll: pick(rng, []time.Duration{50 * time.Millisecond, 200 * time.Millisecond}),
 	}
 	s.RealBytes = s.FrameSize == 1e5

@@ -37,8 +37,8 @@ const (
 	// link has room, is asked for one too.
 	rescueAfter = 3 * time.Second
 
-	// doubtAfter is how many extra copies may fail before their source is doubted.
-	doubtAfter = 3
+	// distrustAfter is how many extra copies may fail before their source is doubted.
+	distrustAfter = 3
 
 	// A store that has acknowledged nothing for neglectAfter, beyond the time that
 	// a copy takes at slowestTransfer bytes a second, may be dead.
@@ -92,7 +92,7 @@ func (c *Custody) Refused(now time.Time, o *Order) {
 	if s := o.slot; s.order == o {
 		s.order, s.retry = nil, now.Add(retryAfter)
 		// The copy to be doubled may have rotted. Asking for it again costs nothing if it has not.
-		if s.tries++; o.source != nil && o.source.store == o.From && s.tries%doubtAfter == 0 {
+		if s.tries++; o.source != nil && o.source.store == o.From && s.tries%distrustAfter == 0 {
 			o.source.store = nil
 		}
 		if known := c.stores[o.To]; known != nil {

@@ -62,7 +62,7 @@ func (v *View) announce(s *series) {
 	if !s.changed {
 		s.changed, v.changed = true, append(v.changed, s)
 	}
-	if !s.doubtful {
-		s.doubtful, v.doubtful = true, append(v.doubtful, s)
+	if !s.toConfirm {
+		s.toConfirm, v.toConfirm = true, append(v.toConfirm, s)
 	}
 }

@@ -27,8 +27,8 @@ const (
 	recordCopies = 3
 )
 
-// A doubt is the frames of a series that seem to be at both sites, and those that seem to be nowhere.
-type doubt struct {
+// A tentative is the frames of a series that seem to be at both sites, and those that seem to be nowhere.
+type tentative struct {
 	saved      frame.Set
 	savedSince time.Time
 	lost       search
@@ -102,23 +102,23 @@ func (v *View) Conclude(now, wall time.Time) {
 	stores := v.storesAnswered(now)
 	catchingUp := slices.ContainsFunc(v.sources, func(s *Source) bool { return v.isOwnStore(s) && s.Up && !s.CaughtUp })
 	v.recorded = catchingUp && len(v.queue) == 0
-	v.doubtful = slices.DeleteFunc(v.doubtful, func(s *series) bool {
-		if s.doubt == nil {
-			s.doubt = &doubt{}
+	v.toConfirm = slices.DeleteFunc(v.toConfirm, func(s *series) bool {
+		if s.tentative == nil {
+			s.tentative = &tentative{}
 		}
 		v.concludeSaved(now, stores, s)
 		v.concludeLost(now, wall, stores, s)
 		if catchingUp && !v.storesRecall(s) {
 			v.recorded = false
-		} else if s.doubt.saved.Empty() && s.doubt.lost.frames.Empty() {
-			s.doubt, s.doubtful = nil, false
+		} else if s.tentative.saved.Empty() && s.tentative.lost.frames.Empty() {
+			s.tentative, s.toConfirm = nil, false
 		}
-		return !s.doubtful
+		return !s.toConfirm
 	})
 }
 
 func (v *View) concludeSaved(now time.Time, stores answers, s *series) {
-	d := s.doubt
+	d := s.tentative
 	d.saved = d.saved.Minus(s.record.Saved)
 	if !d.saved.Empty() {
 		if saved := d.saved.Intersect(v.atBoth(s, d.savedSince)); !saved.Empty() {
@@ -152,7 +152,7 @@ func (v *View) atBoth(s *series, askedAfter time.Time) frame.Set {
 }
 
 func (v *View) concludeLost(now, wall time.Time, stores answers, s *series) {
-	q, gaps := &s.doubt.lost, v.summary(s.name, s).unexplained
+	q, gaps := &s.tentative.lost, v.summary(s.name, s).unexplained
 	if !q.frames.Empty() {
 		// A frame that has turned up since is on its way somewhere, and earlier answers say nothing of it.
 		turnedUp := s.record.Seen.Minus(q.before.Seen).Union(s.record.Saved.Minus(q.before.Saved))

@@ -20,7 +20,7 @@ func (v *View) Current(now, since time.Time) bool {
 	if slices.ContainsFunc(v.sources, func(s *Source) bool { return s.tried.Before(since) }) {
 		return false
 	}
-	stores, unheard, _ := v.rollCall()
+	stores, unheard, _ := v.countStores()
 	heardAll := !slices.ContainsFunc(v.sources, func(s *Source) bool { return s.Asked.IsZero() })
 	return heardAll || unheard < stores && now.Sub(v.firstMiss) > startPatience
 }
@@ -37,7 +37,7 @@ func (v *View) Vouches(id uint64) bool {
 		return false
 	}
 	r := v.runs[id]
-	if _, unheard, gone := v.rollCall(); unheard < recordCopies || gone == unheard || r == nil || r.record.Purged() {
+	if _, unheard, gone := v.countStores(); unheard < recordCopies || gone == unheard || r == nil || r.record.Purged() {
 		return true
 	}
 	if !r.record.Ended && v.Heard().IsZero() {
@@ -123,8 +123,8 @@ func (v *View) inherit(id uint64, frames uint32) {
 	v.runs[id].inherited = max(v.runs[id].inherited, frames)
 }
 
-// rollCall counts the site's stores, those of them that have never answered, and those of these that are gone.
-func (v *View) rollCall() (stores, unheard, gone int) {
+// countStores counts the site's stores, those of them that have never answered, and those of these that are gone.
+func (v *View) countStores() (stores, unheard, gone int) {
 	for _, s := range v.sources {
 		if !v.isOwnStore(s) {
 			continue

@@ -25,19 +25,19 @@ var (
 	noRecord Record
 )
 
-// A sharer keeps one copy of values that recur. A run's streams move from store to
+// A interner keeps one copy of values that recur. A run's streams move from store to
 // store together, so its thousands of holders have few different things to say.
-type sharer[T interface{ Equal(T) bool }] struct{ recent []*T }
+type interner[T interface{ Equal(T) bool }] struct{ recent []*T }
 
-const maxShared = 16
+const maxInterned = 16
 
-func (s *sharer[T]) share(value T) *T {
+func (s *interner[T]) intern(value T) *T {
 	for _, known := range slices.Backward(s.recent) {
 		if value.Equal(*known) {
 			return known
 		}
 	}
-	if len(s.recent) == maxShared {
+	if len(s.recent) == maxInterned {
 		s.recent = slices.Delete(s.recent, 0, 1)
 	}
 	s.recent = append(s.recent, new(value))
@@ -54,13 +54,13 @@ func (v *View) Hear(asked time.Time, from *Source, u Update) {
 			v.ChangeAll()
 		}
 		v.recorded = false
-		from.boot, from.stale, from.editions = u.Boot, from.held, map[uint64]uint64{}
+		from.boot, from.stale, from.recordVersions = u.Boot, from.held, map[uint64]uint64{}
 	}
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(u.Runs))) { // the newest is reviewed first
 		record := u.Runs[id]
 		v.MergeRun(id, record)
 		if r := v.runs[id]; r.record.Equal(record) {
-			from.editions[id] = r.edition
+			from.recordVersions[id] = r.recordVersion
 		}
 		if from.Asked.IsZero() {
 			v.inherit(id, record.Frames)
@@ -90,10 +90,10 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry Entry) {
 	}
 	h := Holder{from, &noCopies, entry.Holding.Bytes, &noRecord, from.boot}
 	if entry.Holding.Bytes = 0; !entry.Holding.Equal(noCopies) {
-		h.Holding = r.holdings.share(entry.Holding)
+		h.Holding = r.holdings.intern(entry.Holding)
 	}
 	if !entry.Record.Equal(noRecord) {
-		h.record = r.records.share(entry.Record)
+		h.record = r.records.intern(entry.Record)
 	}
 
 	s := r.series[entry.Series]

@@ -33,7 +33,7 @@ func TestTheCensusFindsTodaysIncarnation(t *testing.T) {
 			} else {
 				c.Miss(config.Node(strings.TrimSuffix(name, "-")))
 			}
-			c.Found(9)
+			c.Bootstrap(9)
 		}
 		got := fmt.Sprintf("chose %d, offers %d", c.Chosen(), c.Offer().Incarnation)
 		if c.Offer().Certain {

@@ -107,8 +107,8 @@ func (v *View) TendRuns(now time.Time, random func() uint64) {
 // waitOutGrace is the record of a deleted run, one step further if a step's time has passed.
 func (v *View) waitOutGrace(now time.Time, r *run) RunRecord {
 	record := r.record
-	if r.stepEdition != r.edition {
-		r.stepEdition, r.stepBegan = r.edition, now
+	if r.stepVersion != r.recordVersion {
+		r.stepVersion, r.stepBegan = r.recordVersion, now
 	}
 	due := r.stepBegan.Add(record.Deletion.Grace / graceSteps)
 	switch {

@@ -48,7 +48,7 @@ func (e Entry) size() int {
 func (v *View) Unrecorded(s *Source) Records {
 	var ids []uint64
 	for id, r := range v.runs {
-		if s.editions[id] != r.edition {
+		if s.recordVersions[id] != r.recordVersion {
 			ids = append(ids, id)
 		}
 	}

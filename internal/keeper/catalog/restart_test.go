@@ -30,7 +30,7 @@ func TestANewKeeperGivesEverybodyAMomentToStart(t *testing.T) {
 }
 
 // A frame that was destroyed is seen already, and its buffer has already let it go. Only saved is news.
-func TestAFrameThatIsSentAgainDuringADoubtIsNotCondemnedAsSaved(t *testing.T) {
+func TestAFrameThatIsSentAgainDuringAConfirmationIsNotCondemnedAsSaved(t *testing.T) {
 	for sentAgain := range 10 {
 		s := newScene(t)
 		s.has("buffer", frame.Released, 0)

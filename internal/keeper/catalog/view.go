@@ -25,9 +25,9 @@ type View struct {
 	// recorded says that a store was catching up at the last Conclude, and that the site's stores had recorded all that is shown.
 	recorded bool
 
-	changed  []*series // since the last call of Changed
-	doubtful []*series // see Conclude
-	queue    []*run    // see review
+	changed   []*series // since the last call of Changed
+	toConfirm []*series // see Conclude
+	queue     []*run    // see review
 	// epoch rises when a source's coming or going may have changed every summary.
 	epoch        uint64
 	outputLosses []uint64 // see OutputLosses
@@ -52,36 +52,36 @@ type Source struct {
 	// Gone says that the store has been silent for the grace period while its
 	// neighbours answer. Its copies are then replaced.
 	Gone bool
-	// editions says, for each run, the last edition of its record that the source had in full.
-	editions map[uint64]uint64
+	// recordVersions says, for each run, the last version of its record that the source had in full.
+	recordVersions map[uint64]uint64
 	// held is how many series it is a holder of, and stale how many of those it has
 	// not mentioned in this life. Deleted runs can leave both too high.
 	held, stale int
 }
 
 type run struct {
-	record  RunRecord
-	edition uint64 // rises when the record changes
-	series  map[frame.Series]*series
-	version uint64 // rises when anything does
-	queued  bool   // for review, which will find whatever changes meanwhile
+	record        RunRecord
+	recordVersion uint64 // rises when the record changes
+	series        map[frame.Series]*series
+	version       uint64 // rises when anything does
+	queued        bool   // for review, which will find whatever changes meanwhile
 	// inherited is how many frames a stream had when the keeper first heard of it; see Vouches.
 	inherited uint32
 	// grew is when a frame was last heard of that is beyond all earlier ones of its stream.
 	grew time.Time
-	// stepBegan is when the view was first seen to have stepEdition; see waitOutGrace.
+	// stepBegan is when the view was first seen to have stepVersion; see waitOutGrace.
 	stepBegan   time.Time
-	stepEdition uint64
+	stepVersion uint64
 
-	holdings sharer[frame.Holding]
-	records  sharer[Record]
+	holdings interner[frame.Holding]
+	records  interner[Record]
 }
 
 type series struct {
 	name frame.Series
 	// changed and doubtful say that it is in the view's lists of those names.
-	changed, doubtful bool
-	doubt             *doubt // nil unless there is one
+	changed, toConfirm bool
+	tentative          *tentative // nil unless there is one
 
 	record Record
 	// shown is the part of record.Saved that the catalog shows: what this site's
@@ -161,7 +161,7 @@ func (v *View) MergeRun(id uint64, record RunRecord) {
 		v.restorals++
 	}
 	r.record = merged
-	r.edition++
+	r.recordVersion++
 	r.version++
 	if merged.Settled {
 		v.enqueue(r)
@@ -176,7 +176,7 @@ func (v *View) MergeRun(id uint64, record RunRecord) {
 	}
 	if merged.Purged() {
 		v.announceRun(r)
-		v.doubtful = slices.DeleteFunc(v.doubtful, func(s *series) bool { return s.name.Run == id })
+		v.toConfirm = slices.DeleteFunc(v.toConfirm, func(s *series) bool { return s.name.Run == id })
 		r.series = map[frame.Series]*series{}
 	}
 }

@@ -356,7 +356,7 @@ func TestAnOvertakenFrameIsWaitedForWhileItsRunIsOpen(t *testing.T) {
 }
 
 // A late frame can pass through its buffer between two answers, and so be seen and yet nowhere.
-func TestAFrameThatTurnsUpDuringADoubtIsNotCalledDestroyed(t *testing.T) {
+func TestAFrameThatTurnsUpDuringAConfirmationIsNotCalledDestroyed(t *testing.T) {
 	for turnsUp := range 25 {
 		s := newScene(t)
 		s.has("buffer", frame.Pinned, 1)

@@ -26,12 +26,12 @@ type attempt struct {
 	Report
 	worker  *worker
 	pass    *pass
-	task    *task // nil for a probe
+	task    *task // nil for a canary
 	started time.Time
 	adopted bool   // it started under another keeper, so its time here says nothing
 	beat    uint64 // the last heartbeat that reported it
 	overdue bool   // it is no longer counted on
-	hasty   bool   // it was reported finished too soon
+	tooSoon bool   // it was reported finished too soon
 	ended   bool
 
 	trial      int // its frame's deaths, if that was a suspect
@@ -60,7 +60,7 @@ func (t *Table) grant(w *worker, k *task) {
 func (t *Table) offer(w *worker, p *pass, lease Lease) *attempt {
 	t.serial++
 	lease.Attempt = w.id.Process + "-" + t.config.Name + "-" + strconv.FormatUint(t.serial, 10)
-	lease.Seal = lease.seal(t.config.LeaseKey, w.id)
+	lease.MAC = lease.mac(t.config.LeaseKey, w.id)
 	a := t.begin(w, p, Report{Lease: lease, State: Granted})
 	if w.inReady != nil {
 		t.ready.MoveToBack(w.inReady)
@@ -82,7 +82,7 @@ func (t *Table) begin(w *worker, p *pass, r Report) *attempt {
 // adopt takes over a lease that another keeper granted, or that this one had
 // expired. It returns nil if no keeper did, or the frame has no use for it.
 func (t *Table) adopt(w *worker, r Report) *attempt {
-	if r.Probe || r.State > Finished || w.revoked[r.Attempt] || r.Seal != r.seal(t.config.LeaseKey, w.id) {
+	if r.Canary || r.State > Finished || w.revoked[r.Attempt] || r.MAC != r.mac(t.config.LeaseKey, w.id) {
 		return nil
 	}
 	if s := t.series[r.Key.Series()]; s != nil && s.facts.Done.Has(r.Key.N) {
@@ -101,8 +101,8 @@ func (t *Table) adopt(w *worker, r Report) *attempt {
 	}
 	a := t.begin(w, k.pass, Report{Lease: r.Lease, State: Running})
 	a.task, a.adopted, k.attempts = k, true, append(k.attempts, a)
-	k.restUntil = time.Time{}
-	k.acquit() // this may be the worker that was thought dead
+	k.pausedUntil = time.Time{}
+	k.clearSuspicion() // this may be the worker that was thought dead
 	k.wake()
 	t.counts.Adopted++
 	return a
@@ -111,7 +111,7 @@ func (t *Table) adopt(w *worker, r Report) *attempt {
 // progress applies a worker's report to a running attempt.
 func (t *Table) progress(a *attempt, r Report) {
 	r.Lease = a.Lease
-	if r.State == Finished && t.hasty(a) {
+	if r.State == Finished && t.tooSoon(a) {
 		r.State = Running
 	}
 	if (r.State == Finished || r.State == Failed) && !a.pass.takes(r.ProgramID) {
@@ -124,20 +124,20 @@ func (t *Table) progress(a *attempt, r Report) {
 		t.finish(a, r)
 	case Failed:
 		t.end(a, r)
-		t.blame(a)
+		t.recordFailure(a)
 	case Returned:
 		t.end(a, r)
-		t.troubled(a)
+		t.recordReturn(a)
 	}
 }
 
 func (t *Table) finish(a *attempt, r Report) {
 	if !a.adopted {
 		a.pass.took.add(t.since(a.started))
-		a.worker.soundIn, a.worker.soundAt = a.pass, a.started
+		a.worker.succeededIn, a.worker.succeededAt = a.pass, a.started
 	}
-	a.worker.troubles = 0
-	if a.Probe {
+	a.worker.returns = 0
+	if a.Canary {
 		t.end(a, r)
 	} else {
 		a.Report, a.overdue = r, false
@@ -146,16 +146,16 @@ func (t *Table) finish(a *attempt, r Report) {
 		t.counts.Uncommitted++
 		a.task.wake()
 	}
-	t.vouch(a)
+	t.recordSuccess(a)
 }
 
-// troubled sees to an attempt that could not fetch or could not store. The
+// recordReturn sees to an attempt that could not fetch or could not store. The
 // cause may lie with the worker or with this site's copy, so both take a rest
 // if it happens again. Neither is blamed.
-func (t *Table) troubled(a *attempt) {
+func (t *Table) recordReturn(a *attempt) {
 	w := a.worker
-	if w.troubles++; w.troubles > 1 {
-		w.restUntil = t.now.Add(backoff(w.troubles - 1))
+	if w.returns++; w.returns > 1 {
+		w.pausedUntil = t.now.Add(backoff(w.returns - 1))
 	}
 	if k := a.task; k != nil {
 		if len(k.tried) > 0 {
@@ -232,7 +232,7 @@ func (t *Table) findHung(p *pass) {
 		p.running[0], p.running = nil, p.running[1:]
 	}
 	p.overdue = slices.DeleteFunc(p.overdue, func(a *attempt) bool { return !a.running() })
-	if !t.seat.Ledger {
+	if !t.self.Ledger {
 		p.moved = t.now // the lack of results is not the program's doing
 	}
 	if len(p.overdue) > 0 && t.since(p.moved) > t.hungAfter(p) {
@@ -246,7 +246,7 @@ func (t *Table) findHung(p *pass) {
 	for _, a := range p.overdue {
 		if a.running() && t.since(a.started) > limit {
 			t.stop(a, Failed, "the program was stopped after "+limit.Round(time.Second).String()+" without an answer")
-			t.blame(a)
+			t.recordFailure(a)
 		}
 	}
 }

@@ -63,7 +63,7 @@ func TestAPromptFrameThatHasFailedEvictsALaterPassToo(t *testing.T) {
 			switch {
 			case l.Key.Pass != frame.Prompt:
 				return time.Hour, Finished
-			case l.Key == unlucky && !l.Probe && len(w.triedBy(unlucky)) <= 2:
+			case l.Key == unlucky && !l.Canary && len(w.triedBy(unlucky)) <= 2:
 				return 10 * time.Second, Failed
 			}
 			return time.Second, Finished

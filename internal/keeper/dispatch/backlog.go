@@ -11,21 +11,21 @@ import (
 // A series is kept only while some of its frames have no result, so a year of
 // finished runs costs nothing.
 type series struct {
-	id      frame.Series
-	stream  int // its place in Config.Streams
-	facts   Facts
-	open    frame.Set // due, without a result, and claimed by no other keeper
-	taken   frame.Set // the frames that have a task
-	tasks   map[uint32]*task
-	held    frame.Set // the frames whose failures are held back; see held.go
-	wanted  frame.Set // open, less taken and held
-	listed  bool      // in its pass's backlog
-	strays  frame.Set // claimed here by accident, and already being given back
-	notices []notice
+	id         frame.Series
+	stream     int // its place in Config.Streams
+	facts      Facts
+	open       frame.Set // due, without a result, and claimed by no other keeper
+	taken      frame.Set // the frames that have a task
+	tasks      map[uint32]*task
+	held       frame.Set // the frames whose failures are held back; see held.go
+	wanted     frame.Set // open, less taken and held
+	listed     bool      // in its pass's backlog
+	strays     frame.Set // claimed here by accident, and already being given back
+	headStarts []headStart
 }
 
-// A notice keeps keepers off frames for a moment, so that they do not all race for them.
-type notice struct {
+// A headStart keeps keepers off frames for a moment, so that they do not all race for them.
+type headStart struct {
 	frames frame.Set
 	until  time.Time
 	binds  rank // and every worse rank
@@ -36,20 +36,20 @@ type notice struct {
 type rank uint8
 
 const (
-	first    rank = iota // this keeper is the frame's first choice
-	second               // it is this site's choice, and the other site is the frame's
-	stranger             // another keeper of this site is
+	first       rank = iota // this keeper is the frame's first choice
+	second                  // it is this site's choice, and the other site is the frame's
+	otherKeeper             // another keeper of this site is
 )
 
 // rank deals each period's frames round the keepers, starting one further on
 // each time, so that they get equal numbers and no keeper keeps a hot stream.
 func (t *Table) rank(s *series, n uint32) rank {
-	keepers := uint64(max(t.seat.Keepers, 1))
+	keepers := uint64(max(t.self.Keepers, 1))
 	turn := uint64(s.stream) + uint64(n)
 	switch {
-	case int(turn%keepers) != t.seat.Keeper:
-		return stranger
-	case int(turn/keepers%2) != t.seat.Site:
+	case int(turn%keepers) != t.self.Keeper:
+		return otherKeeper
+	case int(turn/keepers%2) != t.self.Site:
 		return second
 	}
 	return first
@@ -96,19 +96,19 @@ func (t *Table) refresh(id frame.Series) *series {
 // come open. Those whose claim has lapsed may still be running, on workers that
 // took them to another keeper. That keeper's head start comes before everybody's.
 func (s *series) announce(now time.Time, opened, wereClaimed frame.Set) {
-	s.notices = slices.DeleteFunc(s.notices, func(n notice) bool { return !now.Before(n.until) })
+	s.headStarts = slices.DeleteFunc(s.headStarts, func(n headStart) bool { return !now.Before(n.until) })
 	if opened.Empty() {
 		return
 	}
-	s.notices = append(s.notices, notice{opened, now.Add(patience), stranger})
+	s.headStarts = append(s.headStarts, headStart{opened, now.Add(patience), otherKeeper})
 	if lapsed := opened.Intersect(wereClaimed); !lapsed.Empty() {
-		s.notices = append(s.notices, notice{lapsed, now.Add(patience), first}, notice{lapsed, now.Add(2 * patience), stranger})
+		s.headStarts = append(s.headStarts, headStart{lapsed, now.Add(patience), first}, headStart{lapsed, now.Add(2 * patience), otherKeeper})
 	}
 }
 
 func (s *series) barred(now time.Time, n uint32, r rank) bool {
-	return slices.ContainsFunc(s.notices, func(notice notice) bool {
-		return r >= notice.binds && now.Before(notice.until) && notice.frames.Has(n)
+	return slices.ContainsFunc(s.headStarts, func(headStart headStart) bool {
+		return r >= headStart.binds && now.Before(headStart.until) && headStart.frames.Has(n)
 	})
 }
 
@@ -140,7 +140,7 @@ func (t *Table) claim(p *pass, slots *budget, limit int) {
 		}
 		return !s.listed
 	})
-	if len(p.backlog) == 0 || !t.seat.Ledger || t.counts.Uncommitted >= t.maxUncommitted() {
+	if len(p.backlog) == 0 || !t.self.Ledger || t.counts.Uncommitted >= t.maxUncommitted() {
 		p.starved = time.Time{}
 		return
 	}
@@ -180,7 +180,7 @@ type candidate struct {
 //
 // The others' claims that are on their way still look open, and are about as many as its own.
 func (t *Table) choose(p *pass, count, claiming int) []candidate {
-	width := (2*count + claiming) * 2 * max(t.seat.Keepers, 1) // for each keeper of two sites
+	width := (2*count + claiming) * 2 * max(t.self.Keepers, 1) // for each keeper of two sites
 	window := slices.DeleteFunc(t.oldest(p, width), func(c candidate) bool { return c.series.barred(t.now, c.n, c.rank) })
 	slices.SortStableFunc(window, func(a, b candidate) int { return int(a.rank) - int(b.rank) })
 	return window[:min(count, len(window))]

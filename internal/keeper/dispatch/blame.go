@@ -9,12 +9,12 @@ import (
 
 // When a program fails, either the frame or the worker is at fault, and a
 // committed failure cannot be taken back. So a failure is only a strike against
-// the frame, and a doubt about the worker. The worker is then given a probe: a
+// the frame, and a probation about the worker. The worker is then given a canary: a
 // frame that is known to be good.
 //
 //   - If it succeeds at anything that it began after the failure, the strike is confirmed.
-//   - If it fails the probe, its strikes are dropped and it is benched. It gets
-//     nothing of that pass but a probe now and then, until it passes one.
+//   - If it fails the canary, its strikes are dropped and it is quarantined. It gets
+//     nothing of that pass but a canary now and then, until it passes one.
 //
 // The frame's failure is committed at the third confirmed strike. The first two
 // attempts follow each other at once, since the first failure is most often the
@@ -24,39 +24,39 @@ const strikesToFail = 3
 
 // A strike is one failure of one frame.
 type strike struct {
-	attempt *attempt
-	at      time.Time
-	doubt   *doubt // nil once confirmed
+	attempt   *attempt
+	at        time.Time
+	probation *probation // nil once confirmed
 }
 
-// A doubt is about one worker in one pass. Another pass has other parameters,
+// A probation is about one worker in one pass. Another pass has other parameters,
 // and may fail where this one works.
-type doubt struct {
+type probation struct {
 	worker  *worker
 	since   time.Time // its last failure
 	lastErr string
 	strikes []*strike
 
-	probe        *attempt // the last
-	probesFailed int
-	probeAt      time.Time
+	canary         *attempt // the last
+	canariesFailed int
+	canaryAt       time.Time
 }
 
-func (d *doubt) benched() bool { return d.probesFailed > 0 }
+func (d *probation) quarantined() bool { return d.canariesFailed > 0 }
 
 func (s *strike) drop() {
 	k := s.attempt.task
 	k.strikes = without(k.strikes, s)
 	k.wake()
-	if s.doubt != nil {
-		s.doubt.strikes = without(s.doubt.strikes, s)
+	if s.probation != nil {
+		s.probation.strikes = without(s.probation.strikes, s)
 	}
 }
 
 func (k *task) confirmed() int {
 	n := 0
 	for _, s := range k.strikes {
-		if s.doubt == nil {
+		if s.probation == nil {
 			n++
 		}
 	}
@@ -64,23 +64,23 @@ func (k *task) confirmed() int {
 }
 
 func (k *task) mayBeTried() bool {
-	return k.verdict == nil && k.deaths < deathsToFail && (len(k.strikes) < strikesToFail-1 || k.confirmed() == len(k.strikes))
+	return k.provenFailure == nil && k.deaths < deathsToFail && (len(k.strikes) < strikesToFail-1 || k.confirmed() == len(k.strikes))
 }
 
-// blame sees to an attempt whose program failed.
-func (t *Table) blame(a *attempt) {
+// recordFailure sees to an attempt whose program failed.
+func (t *Table) recordFailure(a *attempt) {
 	w, p := a.worker, a.pass
-	d := w.doubts[p]
+	d := w.probations[p]
 	if d == nil {
-		if a.Probe {
+		if a.Canary {
 			return // the worker has since been vouched for
 		}
-		d = t.doubt(w, p)
+		d = t.probation(w, p)
 	}
 	d.since, d.lastErr = t.now, a.Error
-	if a.Probe {
-		d.probesFailed++
-		d.probeAt = t.now.Add(backoff(d.probesFailed))
+	if a.Canary {
+		d.canariesFailed++
+		d.canaryAt = t.now.Add(backoff(d.canariesFailed))
 		d.dropStrikes()
 		return
 	}
@@ -93,30 +93,30 @@ func (t *Table) blame(a *attempt) {
 	}
 	// A backup or an adopted attempt may have run beside the others, and so cannot be the third.
 	last := len(k.strikes) == strikesToFail-1 && k.confirmed() == len(k.strikes) && !a.started.Before(k.confirmedAt)
-	if !d.benched() && (len(k.strikes) < strikesToFail-1 || last) {
+	if !d.quarantined() && (len(k.strikes) < strikesToFail-1 || last) {
 		s := &strike{a, t.now, d}
 		k.strikes, d.strikes = append(k.strikes, s), append(d.strikes, s)
 	}
 }
 
-// doubt has a worker probed until it succeeds.
-func (t *Table) doubt(w *worker, p *pass) *doubt {
-	d := &doubt{worker: w, since: t.now}
-	w.doubts[p], p.doubts = d, append(p.doubts, d)
+// probation has a worker probed until it succeeds.
+func (t *Table) probation(w *worker, p *pass) *probation {
+	d := &probation{worker: w, since: t.now}
+	w.probations[p], p.probations = d, append(p.probations, d)
 	return d
 }
 
-func (d *doubt) dropStrikes() {
+func (d *probation) dropStrikes() {
 	for _, s := range slices.Clone(d.strikes) {
 		s.drop()
 	}
 }
 
-// vouch sees to an attempt whose program succeeded. That shows the worker to
+// recordSuccess sees to an attempt whose program succeeded. That shows the worker to
 // have been sound after every failure that came before the attempt began.
-func (t *Table) vouch(a *attempt) {
+func (t *Table) recordSuccess(a *attempt) {
 	w, p := a.worker, a.pass
-	d := w.doubts[p]
+	d := w.probations[p]
 	if d == nil || a.adopted {
 		return
 	}
@@ -130,44 +130,44 @@ func (t *Table) vouch(a *attempt) {
 			return false
 		}
 		k := s.attempt.task
-		s.doubt, k.confirmedAt = nil, t.now
+		s.probation, k.confirmedAt = nil, t.now
 		if k.confirmed() == strikesToFail {
-			k.verdict = k.strikes[strikesToFail-1].attempt
+			k.provenFailure = k.strikes[strikesToFail-1].attempt
 		}
 		k.wake()
 		return true
 	})
 	if !a.started.Before(d.since) {
-		delete(w.doubts, p)
-		p.doubts = without(p.doubts, d)
+		delete(w.probations, p)
+		p.probations = without(p.probations, d)
 	}
 }
 
-// dropStaleStrikes frees the frames that wait on a worker that has left, or whose probe hangs.
+// dropStaleStrikes frees the frames that wait on a worker that has left, or whose canary hangs.
 func (t *Table) dropStaleStrikes(p *pass) {
-	p.doubts = slices.DeleteFunc(p.doubts, func(d *doubt) bool {
+	p.probations = slices.DeleteFunc(p.probations, func(d *probation) bool {
 		left := d.worker.slots == 0
 		if left || t.since(d.since) > 2*t.overdueAfter(p) {
 			d.dropStrikes()
 		}
 		if left {
-			delete(d.worker.doubts, p)
+			delete(d.worker.probations, p)
 		}
 		return left
 	})
 }
 
-// probe gives each doubted worker a frame to prove itself on.
-func (t *Table) probe(p *pass, slots *budget) {
-	for _, d := range p.doubts {
-		probing := d.probe != nil && d.probe.running()
-		if probing || t.now.Before(d.probeAt) || !t.available(d.worker) || slots.spare(t)+slots.reserve <= 0 {
+// canary gives each doubted worker a frame to prove itself on.
+func (t *Table) canary(p *pass, slots *budget) {
+	for _, d := range p.probations {
+		running := d.canary != nil && d.canary.running()
+		if running || t.now.Before(d.canaryAt) || !t.available(d.worker) || slots.spare(t)+slots.reserve <= 0 {
 			continue
 		}
-		d.probeAt = t.now.Add(retryAfter)
+		d.canaryAt = t.now.Add(retryAfter)
 		if key, found := t.sample(p); found && d.worker.runs(p) {
-			d.probe = t.offer(d.worker, p, Lease{Key: key, Probe: true})
-			t.counts.Probes++
+			d.canary = t.offer(d.worker, p, Lease{Key: key, Canary: true})
+			t.counts.Canaries++
 		}
 	}
 }
@@ -175,19 +175,19 @@ func (t *Table) probe(p *pass, slots *budget) {
 // sample picks a frame that the pass has processed, another each time. If there
 // is none, any frame will do that has not just failed: to succeed on it proves as much.
 func (t *Table) sample(p *pass) (key frame.Key, found bool) {
-	p.probes++
+	p.canaries++
 	streams := p.streams
 	for i := range streams {
-		id := frame.Series{Run: p.id.Run, Pass: p.id.Name, Stream: streams[(p.probes+uint64(i))%uint64(len(streams))]}
+		id := frame.Series{Run: p.id.Run, Pass: p.id.Name, Stream: streams[(p.canaries+uint64(i))%uint64(len(streams))]}
 		facts := t.config.Facts(id)
 		if good := facts.Due.Intersect(facts.Done).Minus(facts.Failed); !good.Empty() {
-			return id.At(scatter(good, p.probes)), true
+			return id.At(scatter(good, p.canaries)), true
 		}
 		untried := facts.Due.Minus(facts.Failed)
 		if found || untried.Empty() {
 			continue
 		}
-		key = id.At(scatter(untried, p.probes))
+		key = id.At(scatter(untried, p.canaries))
 		k := t.findTask(key)
 		found = k == nil || len(k.strikes)+k.deaths == 0
 	}

@@ -89,20 +89,20 @@ func TestAFrameThatHangsEverywhereFailsInTheEnd(t *testing.T) {
 	w.settle(5*time.Minute, endless)
 }
 
-func TestABlackHoleIsBenchedAndTriedAgain(t *testing.T) {
+func TestABlackHoleIsQuarantinedAndTriedAgain(t *testing.T) {
 	w := drillWorld(t)
 	hole, broken := w.workers[0], true
 	w.failWhen(Failed, func(p *process, _ frame.Key) bool { return p == hole && broken })
 	w.detect(20)
-	if benched := hole.keeper.Counts().Benched; benched != 1 {
-		t.Errorf("%d workers are benched", benched)
+	if quarantined := hole.keeper.Counts().Quarantined; quarantined != 1 {
+		t.Errorf("%d workers are quarantined", quarantined)
 	}
 	broken = false
 	w.detect(20)
 	w.settle(10 * time.Second)
 	w.expectWaste(8)
 	w.expectWorstWait(time.Second)
-	if !slices.ContainsFunc(w.starts, func(s start) bool { return s.by == hole && !s.Probe && w.now.Sub(s.at) < 20*time.Second }) {
+	if !slices.ContainsFunc(w.starts, func(s start) bool { return s.by == hole && !s.Canary && w.now.Sub(s.at) < 20*time.Second }) {
 		t.Error("the mended worker got no more frames")
 	}
 }
@@ -148,7 +148,7 @@ func TestAProgramThatFailsEverywhereStallsItsPass(t *testing.T) {
 	}
 }
 
-func TestALaterPassThatFailsEverywhereBenchesNobodyFromThePromptPass(t *testing.T) {
+func TestALaterPassThatFailsEverywhereQuarantinesNobodyFromThePromptPass(t *testing.T) {
 	w := drillWorld(t)
 	w.failWhen(Failed, func(_ *process, key frame.Key) bool { return key.Pass == "bad" })
 	w.programs["bad"] = "prompt"

@@ -24,7 +24,7 @@ func (t *Table) evictFor(p *pass) {
 	// A frame that has been tried is in no backlog, and not every worker will do for it.
 	for _, k := range p.waiting {
 		switch {
-		case !t.seat.Ledger || !k.series.open.Has(k.key.N) || !k.needsAttempt() || k.suspect() || len(k.attempts) >= maxAttempts:
+		case !t.self.Ledger || !k.series.open.Has(k.key.N) || !k.needsAttempt() || k.suspect() || len(k.attempts) >= maxAttempts:
 			k.starved = time.Time{}
 		case k.starved.IsZero():
 			k.starved = t.now

@@ -31,18 +31,18 @@ const (
 
 // A suspicion is what a keeper holds against a frame whose workers have died.
 type suspicion struct {
-	deaths     int
-	fatal      *attempt  // the last
-	due        time.Time // the deadline, counted from the first of those attempts
-	diedAt     time.Time
-	fuse       time.Duration // the longest that one of those workers may have lasted
-	lostBefore int           // Table.lost when the attempt began that made it a suspect
+	deaths      int
+	fatal       *attempt  // the last
+	due         time.Time // the deadline, counted from the first of those attempts
+	diedAt      time.Time
+	timeToDeath time.Duration // the longest that one of those workers may have lasted
+	lostBefore  int           // Table.lost when the attempt began that made it a suspect
 }
 
 func (s *suspicion) suspect() bool { return s.deaths >= deathsToSuspect }
 
-// mourn sees to a worker that has fallen silent, before its attempts are ended.
-func (t *Table) mourn(w *worker) {
+// recordDeaths sees to a worker that has fallen silent, before its attempts are ended.
+func (t *Table) recordDeaths(w *worker) {
 	if w.slots == 0 {
 		return // it said that it was leaving
 	}
@@ -50,7 +50,7 @@ func (t *Table) mourn(w *worker) {
 	explained := false
 	for _, a := range w.attempts {
 		if k := a.task; k != nil && a.running() {
-			t.died(k, a)
+			t.recordDeath(k, a)
 			explained = explained || k.suspect()
 		}
 	}
@@ -59,9 +59,9 @@ func (t *Table) mourn(w *worker) {
 	}
 }
 
-func (t *Table) died(k *task, a *attempt) {
+func (t *Table) recordDeath(k *task, a *attempt) {
 	lasted := max(a.worker.heard.Sub(a.started), 0) + Beat
-	if !k.suspect() || a.trial == k.deaths && lasted <= k.fuse+Beat {
+	if !k.suspect() || a.trial == k.deaths && lasted <= k.timeToDeath+Beat {
 		k.deaths++
 	} else {
 		k.deaths = deathsToSuspect
@@ -72,69 +72,71 @@ func (t *Table) died(k *task, a *attempt) {
 	if k.deaths == deathsToSuspect {
 		k.lostBefore = a.lostBefore
 	}
-	k.fatal, k.diedAt, k.fuse = a, t.now, max(k.fuse, lasted)
+	k.fatal, k.diedAt, k.timeToDeath = a, t.now, max(k.timeToDeath, lasted)
 }
 
-// acquit has a suspect tried like any other frame, until its next death.
-func (s *suspicion) acquit() { s.deaths = min(s.deaths, deathsToSuspect-1) }
+// clearSuspicion has a suspect tried like any other frame, until its next death.
+func (s *suspicion) clearSuspicion() { s.deaths = min(s.deaths, deathsToSuspect-1) }
 
-// examine moves a suspect's case on, and reports whether it only awaits its verdict.
-func (t *Table) examine(k *task) (awaiting bool) {
+// reviewSuspect moves a suspect's case on, and reports whether it only awaits its verdict.
+func (t *Table) reviewSuspect(k *task) (awaiting bool) {
 	switch {
-	case !k.suspect() || k.verdict != nil:
+	case !k.suspect() || k.provenFailure != nil:
 	case t.lost-k.lostBefore > t.counts.Workers/bystanders:
-		k.acquit()
+		k.clearSuspicion()
 	case k.needsAttempt() && k.diedAt.Before(k.due) && t.now.Sub(k.diedAt) > k.due.Sub(t.now):
-		k.acquit()
+		k.clearSuspicion()
 	case k.deaths < deathsToFail:
-		t.findSoundWorker(k)
+		t.prepareTrial(k)
 	case t.since(k.diedAt) <= expireAfter: // others may have died with it
 		return true
 	default:
-		k.verdict = k.fatal
-		k.verdict.State = Failed
-		k.verdict.Error = fmt.Sprintf("%d workers died of it, each within %s of starting on it", k.deaths, (k.fuse + Beat).Round(time.Second))
+		k.provenFailure = k.fatal
+		k.provenFailure.State = Failed
+		k.provenFailure.Error = fmt.Sprintf("%d workers died of it, each within %s of starting on it", k.deaths, (k.timeToDeath + Beat).Round(time.Second))
 	}
 	return false
 }
 
-// findSoundWorker has a worker probed, if a trial lacks only that.
-func (t *Table) findSoundWorker(k *task) {
-	if !k.needsAttempt() || t.since(k.diedAt) < t.rest(k) {
+// prepareTrial has a worker probed, if a trial lacks only that.
+func (t *Table) prepareTrial(k *task) {
+	if !k.needsAttempt() || t.since(k.diedAt) < t.cooldown(k) {
 		return
 	}
 	var unproven *worker
 	for e := t.ready.Front(); e != nil; e = e.Next() {
 		if w := e.Value.(*worker); t.available(w) && w.suits(k.pass) && t.outlived(w, k) {
-			if w.soundFor(k) || w.doubts[k.pass] != nil {
+			if w.succeededSince(k) || w.probations[k.pass] != nil {
 				return
 			}
 			unproven = w
 		}
 	}
 	if unproven != nil {
-		t.doubt(unproven, k.pass)
+		t.probation(unproven, k.pass)
 	}
 }
 
 // rest is how long a suspect is held back.
-func (t *Table) rest(k *task) time.Duration {
-	return k.fuse << (1 + k.deaths - deathsToSuspect) * time.Duration(max(1, fewWorkers/max(t.counts.Workers, 1)))
+func (t *Table) cooldown(k *task) time.Duration {
+	return k.timeToDeath << (1 + k.deaths - deathsToSuspect) * time.Duration(max(1, fewWorkers/max(t.counts.Workers, 1)))
 }
 
 func (t *Table) outlived(w *worker, k *task) bool {
-	return min(t.since(k.diedAt), t.since(w.joined)) >= t.rest(k)
+	return min(t.since(k.diedAt), t.since(w.joined)) >= t.cooldown(k)
 }
 
-func (w *worker) soundFor(k *task) bool { return w.soundIn == k.pass && w.soundAt.After(k.diedAt) }
+func (w *worker) succeededSince(k *task) bool {
+	return w.succeededIn == k.pass && w.succeededAt.After(k.diedAt)
+}
 
 // fitForTrial reports whether a worker's death would say something of a suspect.
 //
 // Many frames may have their first trial at once. Later ones have their worker to
 // themselves, as far as suspects go, and leave half the workers to show any preemption.
 func (t *Table) fitForTrial(w *worker, k *task) bool {
-	mayYetDie := func(a *attempt) bool { return t.since(a.started) < k.fuse+Beat+expireAfter }
-	if !t.outlived(w, k) || !w.soundFor(k) || slices.ContainsFunc(k.attempts, mayYetDie) {
+	mayYetDie := func(a *attempt) bool { return t.since(a.started) < k.timeToDeath+Beat+expireAfter }
+	if !t.outlived(w, k) || !w.succeededSince(k) || slices.ContainsFunc(k.attempts, mayYetDie) {
 		return false
 	}
 	if slices.ContainsFunc(w.attempts, func(a *attempt) bool {

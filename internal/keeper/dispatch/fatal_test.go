@@ -142,14 +142,14 @@ func TestAFailureIsStillCommittedIfItsWorkerTurnsUpMeanwhile(t *testing.T) {
 	}
 	w.fatal(moment, func(key frame.Key) bool { return key == deadly })
 	w.emit(1)
-	for k.findTask(deadly) == nil || k.findTask(deadly).verdict == nil {
+	for k.findTask(deadly) == nil || k.findTask(deadly).provenFailure == nil {
 		w.wait(moment)
 	}
 	tried := w.triedBy(deadly)
 	last := tried[len(tried)-1]
 	k.Hear(w.now, last.id, last.heartbeat())
-	k.seat.Ledger = false
+	k.self.Ledger = false
 	w.wait(time.Second)
-	k.seat.Ledger = true
+	k.self.Ledger = true
 	w.settle(time.Minute, deadly)
 }

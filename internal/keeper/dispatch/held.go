@@ -68,7 +68,7 @@ func (t *Table) mayFail(p *pass, n uint32) bool {
 			p.facts[stream] = t.config.Facts(frame.Series{Run: p.id.Run, Pass: p.id.Name, Stream: stream})
 		}
 	}
-	failed := p.committing * 2 * max(t.seat.Keepers, 1) // every keeper may have as many on their way
+	failed := p.committing * 2 * max(t.self.Keepers, 1) // every keeper may have as many on their way
 	streams := 0
 	for _, facts := range p.facts {
 		failed += facts.Failed.Len()
@@ -92,11 +92,11 @@ func (t *Table) mayFail(p *pass, n uint32) bool {
 	return 2*succeeded >= all
 }
 
-// judge lets a proven failure through to its commit, holds its frame, or has it wait.
+// reviewFailure lets a proven failure through to its commit, holds its frame, or has it wait.
 //
 // Until the frames after it have been tried, a burst of bad frames looks like a breakdown. Holding a
 // frame gives up its claim and its proof, which every keeper then makes again. So a few may wait with both.
-func (t *Table) judge(k *task) {
+func (t *Table) reviewFailure(k *task) {
 	p := k.pass
 	if k.letThrough {
 		return
@@ -113,18 +113,18 @@ func (t *Table) judge(k *task) {
 	}
 	nothingToWaitFor := len(p.backlog) == 0 && t.quiet(p)
 	if len(p.held) > 0 || p.pending > maxPending || nothingToWaitFor || t.since(k.pendingSince) > t.config.Deadline/2 {
-		t.hold(k, k.verdict)
+		t.hold(k, k.provenFailure)
 	}
 }
 
-// dropVerdict forgets a task's failure, however far it had got.
-func (k *task) dropVerdict() {
+// dropFailure forgets a task's failure, however far it had got.
+func (k *task) dropFailure() {
 	if k.letThrough {
 		k.pass.committing--
 	} else if !k.pendingSince.IsZero() {
 		k.pass.pending--
 	}
-	k.verdict, k.pendingSince, k.letThrough = nil, time.Time{}, false
+	k.provenFailure, k.pendingSince, k.letThrough = nil, time.Time{}, false
 }
 
 // hold closes the task of a frame that has failed, unless it has an output after all.

@@ -94,7 +94,7 @@ func TestFinishedOutputsOutlastALedgerOutage(t *testing.T) {
 	}
 	w.detect(20)
 	for _, k := range w.keepers {
-		k.seat.Ledger = true
+		k.self.Ledger = true
 	}
 	w.settle(30 * time.Second)
 	w.expectWaste(3) // where one keeper's new claim beat another's old output to the ledger
@@ -123,7 +123,7 @@ func TestAKeeperThatWakesExpiresNobody(t *testing.T) {
 	w.wait(20 * time.Second)
 	for _, k := range w.keepers {
 		k.frozen = false
-		w.carryOut(k, k.Step(w.now, k.seat)) // before any worker is heard
+		w.carryOut(k, k.Step(w.now, k.self)) // before any worker is heard
 		if expired := k.Counts().Ended[Expired]; expired > 0 {
 			t.Errorf("%d leases expired", expired)
 		}

@@ -30,16 +30,16 @@ type Lease struct {
 	Attempt string
 	// Key has its Pass set.
 	Key frame.Key
-	// Probe says that the attempt tries the worker, not the frame. Its output is thrown away.
-	Probe bool
-	// Seal shows the site's other keepers that one of them granted all this, to this worker.
-	Seal uint64
+	// Canary says that the attempt tries the worker, not the frame. Its output is thrown away.
+	Canary bool
+	// MAC shows the site's other keepers that one of them granted all this, to this worker.
+	MAC uint64
 }
 
-// seal is a MAC of a lease and its worker. It can be guessed only by asking a keeper, so 64 bits do.
-func (l Lease) seal(key []byte, to WorkerID) uint64 {
+// mac is a MAC of a lease and its worker. It can be guessed only by asking a keeper, so 64 bits do.
+func (l Lease) mac(key []byte, to WorkerID) uint64 {
 	mac := hmac.New(sha256.New, key)
-	fmt.Fprintf(mac, "%q %q %q %t", to, l.Attempt, l.Key, l.Probe)
+	fmt.Fprintf(mac, "%q %q %q %t", to, l.Attempt, l.Key, l.Canary)
 	return binary.BigEndian.Uint64(mac.Sum(nil))
 }
 
@@ -128,7 +128,7 @@ func (r Report) check() error {
 		return errors.New("out of bounds")
 	case r.Key.Pass == "" || r.Key.Stream == frame.PackStream:
 		return errors.New("not an attempt at a frame")
-	case r.State == Finished && !r.Probe && (r.Output == nil || r.Output.Key != r.Key):
+	case r.State == Finished && !r.Canary && (r.Output == nil || r.Output.Key != r.Key):
 		return errors.New("finished without its output")
 	}
 	return r.Key.Check()

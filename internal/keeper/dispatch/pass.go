@@ -41,10 +41,10 @@ type pass struct {
 	// cutShort counts the times that its attempts were stopped before any had ever finished.
 	cutShort int
 
-	doubts  []*doubt
-	probes  uint64
-	starved time.Time // since when frames have wanted a slot, if they do
-	stalled string
+	probations []*probation
+	canaries   uint64
+	starved    time.Time // since when frames have wanted a slot, if they do
+	stalled    string
 	failures
 }
 
@@ -100,14 +100,14 @@ func (t *Table) updatePass(p *pass, s *series, before Facts) {
 
 // startAfresh forgets what is held against a pass's program, which has been stopped or replaced.
 func (t *Table) startAfresh(p *pass) {
-	for _, d := range p.doubts {
+	for _, d := range p.probations {
 		d.dropStrikes()
-		delete(d.worker.doubts, p)
-		if d.probe != nil && d.probe.running() {
-			t.revoke(d.probe)
+		delete(d.worker.probations, p)
+		if d.canary != nil && d.canary.running() {
+			t.revoke(d.canary)
 		}
 	}
-	p.doubts, p.hung, p.moved = nil, false, t.now
+	p.probations, p.hung, p.moved = nil, false, t.now
 	t.releaseAll(p)
 }
 
@@ -117,8 +117,8 @@ type priority uint8
 const (
 	// urgent is the prompt passes of the runs that Urgent picks. The older goes first, because its frames are due first.
 	urgent priority = iota
-	// arrears is the prompt passes of older runs, the oldest first.
-	arrears
+	// older is the prompt passes of older runs, the oldest first.
+	older
 	// background is later passes, and prompt passes that hang. They share what is left equally.
 	background
 )
@@ -157,10 +157,10 @@ func (t *Table) prioritize() {
 		switch {
 		case !p.prompt() || p.hung:
 			p.priority = background
-		case slices.Contains(t.seat.Urgent, p.id.Run):
+		case slices.Contains(t.self.Urgent, p.id.Run):
 			p.priority = urgent
 		default:
-			p.priority = arrears
+			p.priority = older
 		}
 	}
 	t.order = append(t.order[:0], t.passes...)
@@ -183,8 +183,8 @@ func (t *Table) whyStalled(p *pass) string {
 	case quiet < stallAfter || slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(p) }):
 		return ""
 	}
-	if i := slices.IndexFunc(p.doubts, func(d *doubt) bool { return d.benched() && d.worker.runs(p) }); i >= 0 {
-		d := p.doubts[i]
+	if i := slices.IndexFunc(p.probations, func(d *probation) bool { return d.quarantined() && d.worker.runs(p) }); i >= 0 {
+		d := p.probations[i]
 		return fmt.Sprintf("program %q fails on every worker; on %s: %s", p.program, d.worker.id.Name(), d.lastErr)
 	}
 	if t.claimedElsewhere(p) {

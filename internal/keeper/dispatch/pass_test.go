@@ -24,7 +24,7 @@ func (w *world) pickUrgent() {
 		}
 	}
 	for _, k := range w.keepers {
-		k.seat.Urgent = Urgent(slices.Values(runs), k.config.Deadline)
+		k.self.Urgent = Urgent(slices.Values(runs), k.config.Deadline)
 	}
 }
 
@@ -130,11 +130,11 @@ func TestTheLiveRunGoesBeforeAnOldRunsBacklog(t *testing.T) {
 func TestARunThatHasJustEndedKeepsItsDeadline(t *testing.T) {
 	w := newWorld(t, 8, 1, 10)
 	for _, k := range w.keepers {
-		k.seat.Ledger = false
+		k.self.Ledger = false
 	}
 	w.detect(50)
 	for _, k := range w.keepers {
-		k.seat.Ledger = true
+		k.self.Ledger = true
 	}
 	w.detectSecondRun(120)
 	w.wait(time.Minute)

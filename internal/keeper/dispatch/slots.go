@@ -16,15 +16,15 @@ func (t *Table) charge(w *worker, slots int) {
 	w.allotted = slots
 }
 
-// hasty reports whether it is too soon to believe that an attempt has finished. The attempt then
+// tooSoon reports whether it is too soon to believe that an attempt has finished. The attempt then
 // keeps its slot, and a later heartbeat's report counts. So a worker gains nothing by answering at once.
-func (t *Table) hasty(a *attempt) bool {
+func (t *Table) tooSoon(a *attempt) bool {
 	if t.config.MinWork == nil || t.now.Sub(a.started) >= t.config.MinWork(a.pass.program) {
 		return false
 	}
-	if !a.hasty && !a.adopted { // an adopted attempt did its work before it came here
-		a.hasty, t.counts.LastHasty = true, a.worker.id
-		t.counts.Hasty++
+	if !a.tooSoon && !a.adopted { // an adopted attempt did its work before it came here
+		a.tooSoon, t.counts.LastTooSoon = true, a.worker.id
+		t.counts.TooSoon++
 	}
 	return true
 }

@@ -30,7 +30,7 @@ func TestANodesProcessesShareItsSlots(t *testing.T) {
 
 	// A process that was killed holds up its successor only until it has missed a beat.
 	for end := now.Add(lateAfter + sweepEvery); !now.After(end); now = now.Add(Tick) {
-		table.Step(now, Seat{Keepers: 1})
+		table.Step(now, KeeperState{Keepers: 1})
 	}
 	offer("batch", "e", 5, 5)
 	offer("batch", "b", 3, 0)

@@ -35,14 +35,14 @@ const (
 	patience = 250 * time.Millisecond
 	// giveBackAfter is how long a claim may wait for a worker.
 	giveBackAfter = time.Second
-	// restFor is how long a keeper leaves a frame alone that it has given back,
+	// giveBackPause is how long a keeper leaves a frame alone that it has given back,
 	// so that even a keeper that is not its first choice gets a turn.
-	restFor = 6 * patience
+	giveBackPause = 6 * patience
 	// retryAfter paces commits that did not go through.
 	retryAfter = 500 * time.Millisecond
 
 	sweepEvery = 250 * time.Millisecond
-	// forgetAfter is how long an idle pass's work times and doubts are kept.
+	// forgetAfter is how long an idle pass's work times and probations are kept.
 	forgetAfter = 30 * time.Second
 
 	// maxClaim bounds the frames of one pass that one Step claims.
@@ -70,8 +70,8 @@ type Config struct {
 	Facts func(frame.Series) Facts
 }
 
-// A Seat is a keeper's place among those that share the work.
-type Seat struct {
+// A KeeperState is a keeper's place among those that share the work.
+type KeeperState struct {
 	// Site is 0 or 1, and Keeper counts from 0 among the site's live Keepers.
 	Site, Keeper, Keepers int
 	// Ledger says that claims and commits stand a chance.
@@ -88,7 +88,7 @@ type Seat struct {
 type Table struct {
 	config  Config
 	streams map[string]int // each stream's place in config.Streams
-	seat    Seat
+	self    KeeperState
 	now     time.Time
 	awake   time.Time // since when Steps have come regularly
 	stepped time.Time
@@ -129,8 +129,8 @@ func New(config Config) *Table {
 }
 
 // Step makes every decision that is due.
-func (t *Table) Step(now time.Time, seat Seat) Actions {
-	t.now, t.seat = now, seat
+func (t *Table) Step(now time.Time, self KeeperState) Actions {
+	t.now, t.self = now, self
 	if now.Sub(t.stepped) > Beat {
 		// This keeper was paused or starved. The silence was its own, not the workers'.
 		t.awake = now
@@ -145,7 +145,7 @@ func (t *Table) Step(now time.Time, seat Seat) Actions {
 	var later []*pass
 	for _, p := range t.order {
 		slots.next(t, p)
-		t.probe(p, &slots)
+		t.canary(p, &slots)
 		t.tend(p, &slots)
 		if p.priority < background {
 			t.claim(p, &slots, maxClaim)

@@ -71,7 +71,7 @@ func FuzzMishaps(f *testing.F) {
 		clear(broken)
 		w.deaf, w.secure = false, func(Commit) bool { return true }
 		for _, k := range w.keepers {
-			k.frozen, k.seat.Ledger = false, true
+			k.frozen, k.self.Ledger = false, true
 		}
 		for _, p := range w.workers {
 			p.silent = false
@@ -109,7 +109,7 @@ func (w *world) mishap(random *rand.Rand, broken map[*process]State) {
 	case 9:
 		w.darken(k)
 	case 10, 11:
-		k.frozen, k.seat.Ledger = false, true
+		k.frozen, k.self.Ledger = false, true
 	case 12:
 		works := random.IntN(2) == 0
 		w.secure = func(Commit) bool { return works }
@@ -120,7 +120,7 @@ func (w *world) mishap(random *rand.Rand, broken map[*process]State) {
 		beat := p.heartbeat()
 		for i := range beat.Reports {
 			if r := &beat.Reports[i]; r.State == Finished {
-				r.State, r.Probe, r.Key.N = Running+State(random.IntN(4)), random.IntN(2) == 0, r.Key.N+random.Uint32N(2)
+				r.State, r.Canary, r.Key.N = Running+State(random.IntN(4)), random.IntN(2) == 0, r.Key.N+random.Uint32N(2)
 			}
 		}
 		if beat.Check() == nil {

@@ -28,19 +28,19 @@ type task struct {
 	// that it processed one is not enough to commit on.
 	real bool
 
-	claim      claimState
-	restUntil  time.Time // it is not claimed again before this
-	needySince time.Time // since when it has been claimed and without a worker
-	starved    time.Time // since when it has wanted one, claimed or not; see evict.go
+	claim       claimState
+	pausedUntil time.Time // it is not claimed again before this
+	needySince  time.Time // since when it has been claimed and without a worker
+	starved     time.Time // since when it has wanted one, claimed or not; see evict.go
 
-	attempts     []*attempt // those that may yet give a result
-	tried        []*worker  // those that failed on it or returned it
-	offered      bool       // other keepers have had a turn since the last of those
-	strikes      []*strike
-	confirmedAt  time.Time // when the last of them was
-	verdict      *attempt  // the failure that is proven
-	pendingSince time.Time // since when it has been before judge
-	letThrough   bool      // judge has let it be committed
+	attempts      []*attempt // those that may yet give a result
+	tried         []*worker  // those that failed on it or returned it
+	offered       bool       // other keepers have had a turn since the last of those
+	strikes       []*strike
+	confirmedAt   time.Time // when the last of them was
+	provenFailure *attempt  // the failure that is proven
+	pendingSince  time.Time // since when it has been before judge
+	letThrough    bool      // judge has let it be committed
 	suspicion
 
 	waiting, closed bool
@@ -115,8 +115,8 @@ func (t *Table) dropOtherBuilds(k *task) {
 		k.suspicion = suspicion{}
 		k.wake()
 	}
-	if other(k.verdict) {
-		k.dropVerdict()
+	if other(k.provenFailure) {
+		k.dropFailure()
 	}
 }
 
@@ -128,7 +128,7 @@ func (t *Table) close(k *task) {
 	for _, s := range slices.Clone(k.strikes) {
 		s.drop()
 	}
-	k.dropVerdict()
+	k.dropFailure()
 	k.closed = true
 	k.pass.tasks--
 	delete(k.series.tasks, k.key.N)
@@ -150,9 +150,9 @@ func (t *Table) tend(p *pass, slots *budget) {
 
 // serve reports whether the task can now be left alone until something happens to it.
 func (t *Table) serve(k *task, slots *budget) (settled bool) {
-	awaiting := t.examine(k)
-	if k.verdict != nil {
-		t.judge(k)
+	awaiting := t.reviewSuspect(k)
+	if k.provenFailure != nil {
+		t.reviewFailure(k)
 	}
 	if k.closed {
 		return true
@@ -198,14 +198,14 @@ func (t *Table) place(k *task, slots *budget) {
 // race, brought here by a worker, or whose claim lapsed.
 func (t *Table) reclaim(k *task, needy bool, slots *budget) {
 	switch {
-	case t.now.Before(k.restUntil):
-	case t.seat.Ledger && k.series.facts.Mine.Has(k.key.N):
+	case t.now.Before(k.pausedUntil):
+	case t.self.Ledger && k.series.facts.Mine.Has(k.key.N):
 		k.claim = claimed // it was won after all, though the answer was lost
 	case len(k.attempts) == 0 && len(k.strikes) == 0 && (k.deaths == 0 || !k.series.facts.Due.Has(k.key.N)):
 		t.close(k)
 		t.relist(k.series)
 		t.release(k.series)
-	case !t.seat.Ledger || !k.series.open.Has(k.key.N):
+	case !t.self.Ledger || !k.series.open.Has(k.key.N):
 	case !needy:
 		t.askClaim(k)
 	case slots.spare(t) > 0 && t.workerFor(k) != nil:
@@ -233,7 +233,7 @@ func (t *Table) Claimed(now time.Time, asked, wonKeys []frame.Key) {
 	for _, key := range asked {
 		if k := t.findTask(key); k != nil && k.claim == claiming {
 			// It takes a moment for the facts to show who won.
-			k.claim, k.restUntil = unclaimed, now.Add(patience)
+			k.claim, k.pausedUntil = unclaimed, now.Add(patience)
 			t.counts.ClaimsLost++
 		}
 	}
@@ -244,15 +244,15 @@ func (t *Table) giveBack(k *task) {
 	if k.claim != unclaimed {
 		t.actions.Unclaim = append(t.actions.Unclaim, k.key)
 	}
-	k.claim, k.restUntil, k.needySince, k.offered = unclaimed, t.now.Add(restFor), time.Time{}, true
+	k.claim, k.pausedUntil, k.needySince, k.offered = unclaimed, t.now.Add(giveBackPause), time.Time{}, true
 	k.wake()
 }
 
 // commit asks for the commits that are due, and reports whether any is still to be decided.
 func (t *Table) commit(k *task) (pending bool) {
-	if k.verdict != nil {
+	if k.provenFailure != nil {
 		if k.letThrough {
-			t.askCommit(k.verdict)
+			t.askCommit(k.provenFailure)
 		}
 		pending = true
 	}
@@ -266,7 +266,7 @@ func (t *Table) commit(k *task) (pending bool) {
 }
 
 func (t *Table) askCommit(a *attempt) {
-	if a.committing || !a.task.real || !t.seat.Ledger || t.now.Before(a.retryAt) {
+	if a.committing || !a.task.real || !t.self.Ledger || t.now.Before(a.retryAt) {
 		return
 	}
 	a.committing = true
@@ -280,7 +280,7 @@ func (t *Table) Committed(now time.Time, c Commit, outcome Outcome) {
 	if k == nil {
 		return
 	}
-	a := k.verdict // its name is also an attempt's, if a worker that was thought dead has turned up
+	a := k.provenFailure // its name is also an attempt's, if a worker that was thought dead has turned up
 	if c.State == Finished {
 		a = k.attempt(c.Attempt)
 	}

@@ -8,8 +8,8 @@ import (
 
 // Counts describes a Table in numbers.
 type Counts struct {
-	// Workers, Benched and Idle are up to a quarter of a second old.
-	Workers, Benched int
+	// Workers, Quarantined and Idle are up to a quarter of a second old.
+	Workers, Quarantined int
 	// Idle is the free slots of workers that are fit to fill them.
 	Slots, Busy, Idle int
 	// Refused is the slots that are offered beyond Config.MaxSlots, some of them by LastRefused.
@@ -18,12 +18,12 @@ type Counts struct {
 	// Uncommitted is the outputs that wait for their commit.
 	Uncommitted int
 
-	// The rest only rise. Backups are among the Attempts; Probes and Adopted are not.
-	ClaimsWon, ClaimsLost              int
-	Attempts, Backups, Probes, Adopted int
-	Hasty                              int
-	LastHasty                          WorkerID
-	Ended                              [Expired + 1]int
+	// The rest only rise. Backups are among the Attempts; Canaries and Adopted are not.
+	ClaimsWon, ClaimsLost                int
+	Attempts, Backups, Canaries, Adopted int
+	TooSoon                              int
+	LastTooSoon                          WorkerID
+	Ended                                [Expired + 1]int
 }
 
 // Counts describes the table in numbers.
@@ -110,7 +110,7 @@ func (t *Table) whyWaiting(key frame.Key, k *task) string {
 		return "the pass has not begun"
 	case facts.Halted != "":
 		return facts.Halted
-	case !t.seat.Ledger:
+	case !t.self.Ledger:
 		return "this keeper cannot reach the ledger"
 	case k != nil && len(k.attempts) > 0:
 		a := k.attempts[len(k.attempts)-1]
@@ -124,7 +124,7 @@ func (t *Table) whyWaiting(key frame.Key, k *task) string {
 		return "this site has no readable copy, or the pass does not cover it"
 	case p != nil && p.stalled != "":
 		return "the pass is stalled: " + p.stalled
-	case k != nil && k.verdict != nil && !k.letThrough, t.series[key.Series()] != nil && t.series[key.Series()].held.Has(key.N):
+	case k != nil && k.provenFailure != nil && !k.letThrough, t.series[key.Series()] != nil && t.series[key.Series()].held.Has(key.N):
 		return "it has failed, which is held back until most of the frames around it have succeeded"
 	case k != nil && k.suspect():
 		return "workers have died while on it, and it is held back to see whether they also die without it"

@@ -26,12 +26,12 @@ type worker struct {
 	// more, before it has heard, must not be adopted.
 	revoked map[string]bool
 
-	troubles  int // attempts returned in a row
-	restUntil time.Time
-	doubts    map[*pass]*doubt
-	// soundAt is when it began the attempt that last succeeded, and soundIn in which pass.
-	soundAt time.Time
-	soundIn *pass
+	returns     int // attempts returned in a row
+	pausedUntil time.Time
+	probations  map[*pass]*probation
+	// succeededAt is when it began the attempt that last succeeded, and succeededIn in which pass.
+	succeededAt time.Time
+	succeededIn *pass
 }
 
 // Hear takes in a heartbeat, which must have passed its Check. It reports false
@@ -40,7 +40,7 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat Heartbeat) bool {
 	t.now = now
 	w := t.workers[id]
 	if w == nil {
-		w = &worker{id: id, joined: now, byName: map[string]*attempt{}, revoked: map[string]bool{}, doubts: map[*pass]*doubt{}}
+		w = &worker{id: id, joined: now, byName: map[string]*attempt{}, revoked: map[string]bool{}, probations: map[*pass]*probation{}}
 		t.workers[id], t.roster = w, append(t.roster, w)
 	} else if beat.Seq <= w.seq {
 		return false
@@ -89,7 +89,7 @@ func (t *Table) hearReport(w *worker, r Report, moved bool) (wanted bool) {
 	if a == nil && !moved {
 		a = t.adopt(w, r)
 	}
-	if a != nil && a.Key == r.Key && a.Probe == r.Probe {
+	if a != nil && a.Key == r.Key && a.Canary == r.Canary {
 		if a.beat = w.seq; a.running() {
 			t.progress(a, r)
 		}
@@ -128,7 +128,7 @@ func (t *Table) resize(w *worker, slots, busy int) {
 
 // expireWorkers forgets the silent. Their finished attempts need them no longer, and stay.
 func (t *Table) expireWorkers() {
-	t.counts.Workers, t.counts.Benched, t.counts.Idle, t.counts.Refused = 0, 0, 0, 0
+	t.counts.Workers, t.counts.Quarantined, t.counts.Idle, t.counts.Refused = 0, 0, 0, 0
 	t.roster = slices.DeleteFunc(t.roster, func(w *worker) bool {
 		if t.since(w.heard) > lateAfter {
 			t.charge(w, 0) // it gets nothing new, and its successor may be waiting
@@ -137,7 +137,7 @@ func (t *Table) expireWorkers() {
 			t.count(w)
 			return false
 		}
-		t.mourn(w)
+		t.recordDeaths(w)
 		for _, a := range slices.Clone(w.attempts) {
 			if a.running() || !a.task.real {
 				t.endAs(a, Expired, "")
@@ -157,16 +157,16 @@ func (t *Table) count(w *worker) {
 		return
 	}
 	t.counts.Workers++
-	benched := false
-	for p, d := range w.doubts {
+	quarantined := false
+	for p, d := range w.probations {
 		if t.findPass(p.id) != p {
-			delete(w.doubts, p)
-		} else if d.benched() {
-			benched = true
+			delete(w.probations, p)
+		} else if d.quarantined() {
+			quarantined = true
 		}
 	}
-	if benched {
-		t.counts.Benched++
+	if quarantined {
+		t.counts.Quarantined++
 	} else if t.available(w) {
 		t.counts.Idle += w.slots - w.busy
 	}
@@ -174,13 +174,13 @@ func (t *Table) count(w *worker) {
 
 // available reports whether a worker can be given an attempt now.
 func (t *Table) available(w *worker) bool {
-	return w.busy < w.slots && t.now.Sub(w.heard) <= lateAfter && !t.now.Before(w.restUntil)
+	return w.busy < w.slots && t.now.Sub(w.heard) <= lateAfter && !t.now.Before(w.pausedUntil)
 }
 
 // suits reports whether a worker may be given a pass's frames.
 func (w *worker) suits(p *pass) bool {
-	d := w.doubts[p]
-	return w.slots > 0 && (d == nil || !d.benched()) && w.runs(p)
+	d := w.probations[p]
+	return w.slots > 0 && (d == nil || !d.quarantined()) && w.runs(p)
 }
 
 // runs reports whether a worker has a build of a pass's program that the pass takes.
@@ -214,7 +214,7 @@ func (t *Table) workerFor(k *task) *worker {
 		w := e.Value.(*worker)
 		switch {
 		case !t.available(w) || !w.suits(k.pass):
-		case len(k.strikes) > 0 && w.doubts[k.pass] != nil: // its failure would prove nothing
+		case len(k.strikes) > 0 && w.probations[k.pass] != nil: // its failure would prove nothing
 		case k.suspect() && !t.fitForTrial(w, k):
 		case !k.knows(w):
 			return w

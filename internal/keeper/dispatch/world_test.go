@@ -61,7 +61,7 @@ type start struct {
 
 type keeper struct {
 	*Table
-	seat   Seat
+	self   KeeperState
 	frozen bool
 }
 
@@ -89,7 +89,7 @@ func newWorld(t testing.TB, streams, keepersASite, workersAKeeper int) *world {
 		w.streams = append(w.streams, fmt.Sprintf("s%03d", i))
 	}
 	for i := range 2 * keepersASite {
-		k := &keeper{seat: Seat{Site: i / keepersASite, Keeper: i % keepersASite, Keepers: keepersASite, Ledger: true}}
+		k := &keeper{self: KeeperState{Site: i / keepersASite, Keeper: i % keepersASite, Keepers: keepersASite, Ledger: true}}
 		k.Table = New(Config{
 			Name: fmt.Sprint("k", i), Streams: w.streams, Deadline: time.Minute,
 			MaxSlots: func(string) int { return maxSlots },
@@ -167,7 +167,7 @@ func (w *world) wait(d time.Duration) {
 		}
 		for _, k := range w.keepers {
 			if !k.frozen {
-				w.carryOut(k, k.Step(w.now, k.seat))
+				w.carryOut(k, k.Step(w.now, k.self))
 			}
 		}
 	}
@@ -210,7 +210,7 @@ func (w *world) carryOut(k *keeper, actions Actions) {
 		}
 		var won []frame.Key
 		for _, key := range actions.Claim {
-			if f, e := w.facts(k, key.Series()), w.entries(key.Series()); k.seat.Ledger && !f.Others.Has(key.N) && !f.Done.Has(key.N) {
+			if f, e := w.facts(k, key.Series()), w.entries(key.Series()); k.self.Ledger && !f.Others.Has(key.N) && !f.Done.Has(key.N) {
 				e.claims[k], won = f.Mine.With(key.N), append(won, key)
 				w.changed(key.Series())
 			}
@@ -231,7 +231,7 @@ func (w *world) commit(k *keeper, c Commit) Outcome {
 	switch e := w.entries(c.Key.Series()); {
 	case c.State == Finished && !w.secure(c):
 		return Unsecured
-	case !k.seat.Ledger || control.Halted != "" || control.ProgramID != "" && control.ProgramID != c.ProgramID:
+	case !k.self.Ledger || control.Halted != "" || control.ProgramID != "" && control.ProgramID != c.ProgramID:
 		return Undecided
 	case !e.done.Has(c.Key.N):
 		if control.ProgramID != c.ProgramID {
@@ -312,7 +312,7 @@ func (w *world) start(p *process, lease Lease) {
 
 // darken cuts a keeper off from the ledger. Its claims lapse a little later.
 func (w *world) darken(k *keeper) {
-	k.seat.Ledger = false
+	k.self.Ledger = false
 	w.after(claimsLapse, func() {
 		for _, e := range w.ledger {
 			delete(e.claims, k)
@@ -372,10 +372,10 @@ func (w *world) expectWaste(limit int) {
 	}
 }
 
-// triedBy lists the workers that were given a frame, other than as a probe.
+// triedBy lists the workers that were given a frame, other than as a canary.
 func (w *world) triedBy(key frame.Key) (workers []*process) {
 	for _, s := range w.starts {
-		if s.Key == key && !s.Probe {
+		if s.Key == key && !s.Canary {
 			workers = append(workers, s.by)
 		}
 	}

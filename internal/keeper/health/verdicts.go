@@ -145,8 +145,8 @@ func (f facts) workers(d *draft) {
 		return
 	}
 	for _, site := range f.Sites {
-		if w := f.status.Workers[site.Name]; w.Benched > 0 {
-			d.say("%s benched at %s, for failing on frames that others process.", count(w.Benched, "worker"), title(site.Name))
+		if w := f.status.Workers[site.Name]; w.Quarantined > 0 {
+			d.say("%s quarantined at %s, for failing on frames that others process.", count(w.Quarantined, "worker"), title(site.Name))
 		} else if w.Slots == 0 {
 			d.say("No workers are heard from at %s.", title(site.Name))
 		}

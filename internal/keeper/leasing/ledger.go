@@ -27,19 +27,19 @@ func OpenWait(config *cluster.Config) time.Duration { return config.Deadline / 3
 // beginPrompt begins the prompt pass of a run that has frames, unless opening the run has done so.
 // Every keeper tries, and the first wins. The wait is counted on this keeper's own clock from
 // when its site had a frame, so no wrong clock can shorten it.
-func (d *Desk) beginPrompt(ctx context.Context, run uint64) {
+func (d *Dispatcher) beginPrompt(ctx context.Context, run uint64) {
 	defer func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		delete(d.beginning, run)
 	}()
 	for first := time.Now(); ; {
-		if _, begun := d.book.Pass(run, frame.Prompt); begun {
+		if _, begun := d.resultDB.Pass(run, frame.Prompt); begun {
 			return
 		}
 		prompt, opened := d.site.Prompt(run)
-		if (opened || time.Since(first) >= OpenWait(d.node.Config)) && d.book.Problem() == nil {
-			_, fresh, err := d.book.Begin(ctx, prompt)
+		if (opened || time.Since(first) >= OpenWait(d.node.Config)) && d.resultDB.Problem() == nil {
+			_, fresh, err := d.resultDB.Begin(ctx, prompt)
 			if err == nil && fresh && !opened {
 				d.node.Log.Warn("nobody has opened a run, so its prompt pass has begun without parameters", "run", run)
 			}
@@ -54,10 +54,10 @@ func (d *Desk) beginPrompt(ctx context.Context, run uint64) {
 	}
 }
 
-func (d *Desk) claim(ctx context.Context, keys []frame.Key) {
+func (d *Dispatcher) claim(ctx context.Context, keys []frame.Key) {
 	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
 	defer cancel()
-	won, err := d.book.Claim(ctx, keys)
+	won, err := d.resultDB.Claim(ctx, keys)
 	if err != nil {
 		d.node.Log.Debug("claim failed", "frames", len(keys), "error", err)
 	}
@@ -67,7 +67,7 @@ func (d *Desk) claim(ctx context.Context, keys []frame.Key) {
 	d.stepSoon()
 }
 
-func (d *Desk) commit(ctx context.Context, c dispatch.Commit) {
+func (d *Dispatcher) commit(ctx context.Context, c dispatch.Commit) {
 	start := time.Now()
 	outcome, err := d.secureAndCommit(ctx, c)
 	if err != nil && ctx.Err() == nil {
@@ -82,7 +82,7 @@ func (d *Desk) commit(ctx context.Context, c dispatch.Commit) {
 	d.table.Committed(time.Now(), c, outcome)
 }
 
-func (d *Desk) secureAndCommit(ctx context.Context, c dispatch.Commit) (dispatch.Outcome, error) {
+func (d *Dispatcher) secureAndCommit(ctx context.Context, c dispatch.Commit) (dispatch.Outcome, error) {
 	r := results.Result{
 		Key: c.Key, Attempt: c.Attempt, Site: d.node.Self.Location, Worker: c.Worker.Name(), ProgramID: c.ProgramID,
 		Closed: c.Closed, Work: c.Work,
@@ -99,7 +99,7 @@ func (d *Desk) secureAndCommit(ctx context.Context, c dispatch.Commit) (dispatch
 
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	won, err := d.book.Commit(ctx, r)
+	won, err := d.resultDB.Commit(ctx, r)
 	if err != nil {
 		return dispatch.Undecided, err
 	}

@@ -19,7 +19,7 @@ type metrics struct {
 	results, outputBytes *prometheus.CounterVec // by worker node
 	commitSeconds        prometheus.Histogram
 	addedWait            prometheus.Histogram
-	hastyLog             rate.Sometimes
+	tooSoonLog           rate.Sometimes
 	commitLog            rate.Sometimes // in an outage, every slot has the same complaint
 }
 
@@ -32,7 +32,7 @@ func newMetrics(registry prometheus.Registerer, latest func() *summary) *metrics
 		with.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(of(latest())) })
 	}
 	gauge("workers", "Worker processes that talk to this keeper.", func(s *summary) int { return s.counts.Workers })
-	gauge("benched_workers", "Workers that fail on frames which others process.", func(s *summary) int { return s.counts.Benched })
+	gauge("quarantined_workers", "Workers that fail on frames which others process.", func(s *summary) int { return s.counts.Quarantined })
 	gauge("slots", "Slots of this keeper's workers.", func(s *summary) int { return s.counts.Slots })
 	gauge("refused_slots", "Slots that workers offer beyond their max_slots.", func(s *summary) int { return s.counts.Refused })
 	gauge("busy_slots", "Slots with an attempt.", func(s *summary) int { return s.counts.Busy })
@@ -42,16 +42,16 @@ func newMetrics(registry prometheus.Registerer, latest func() *summary) *metrics
 	counter("claims_lost_total", "Frames asked for in vain.", nil, func(s *summary) int { return s.counts.ClaimsLost })
 	counter("attempts_total", "Leases granted, backups included.", nil, func(s *summary) int { return s.counts.Attempts })
 	counter("backups_total", "Leases granted beside an overdue attempt.", nil, func(s *summary) int { return s.counts.Backups })
-	counter("probes_total", "Frames given to try a worker after a failure.", nil, func(s *summary) int { return s.counts.Probes })
-	counter("hasty_total", "Attempts that were reported finished before their program's min_work.", nil, func(s *summary) int { return s.counts.Hasty })
+	counter("canaries_total", "Frames given to try a worker after a failure.", nil, func(s *summary) int { return s.counts.Canaries })
+	counter("too_soon_total", "Attempts that were reported finished before their program's min_work.", nil, func(s *summary) int { return s.counts.TooSoon })
 	counter("adopted_total", "Leases that workers brought from another keeper.", nil, func(s *summary) int { return s.counts.Adopted })
 	for state := dispatch.Finished; state <= dispatch.Expired; state++ {
-		counter("ended_total", "Attempts and probes, by how they ended.", prometheus.Labels{"state": state.String()},
+		counter("ended_total", "Attempts and canaries, by how they ended.", prometheus.Labels{"state": state.String()},
 			func(s *summary) int { return s.counts.Ended[state] })
 	}
 	return &metrics{
-		hastyLog:  rate.Sometimes{Interval: 30 * time.Second},
-		commitLog: rate.Sometimes{Interval: 30 * time.Second},
+		tooSoonLog: rate.Sometimes{Interval: 30 * time.Second},
+		commitLog:  rate.Sometimes{Interval: 30 * time.Second},
 		commits: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "commits_total", Help: "Commits: ok, failed, or beaten by another attempt's.",
 		}, []string{"outcome"}),

@@ -10,10 +10,10 @@ import (
 )
 
 // PermitKey is what the site's stores need to check this keeper's permits.
-func (d *Desk) PermitKey() permit.Key { return d.permits.Key(time.Now()) }
+func (d *Dispatcher) PermitKey() permit.Key { return d.permits.Key(time.Now()) }
 
 // permit says what a lease lets its worker do at the stores.
-func (d *Desk) permit(to wire.Peer, lease dispatch.Lease) permit.Token {
+func (d *Dispatcher) permit(to wire.Peer, lease dispatch.Lease) permit.Token {
 	key := lease.Key
 	return d.permits.Issue(time.Now(), permit.Permit{
 		Worker:    to.String(),
@@ -21,12 +21,12 @@ func (d *Desk) permit(to wire.Peer, lease dispatch.Lease) permit.Token {
 		Inputs:    []permit.Input{{Series: key.Series().InPass(""), Frames: frame.Span(key.N, key.N+1)}},
 		Output:    key,
 		MaxOutput: d.node.Config.MaxOutput(d.pass(key.Run, key.Pass).Program),
-		ReadOnly:  lease.Probe,
+		ReadOnly:  lease.Canary,
 	})
 }
 
 // held finds the leases of those attempts that the worker is running. The caller holds mu.
-func (d *Desk) held(id dispatch.WorkerID, attempts []string) (leases []dispatch.Lease) {
+func (d *Dispatcher) held(id dispatch.WorkerID, attempts []string) (leases []dispatch.Lease) {
 	for _, attempt := range attempts {
 		if lease, held := d.table.Holds(id, attempt); held {
 			leases = append(leases, lease)
@@ -36,7 +36,7 @@ func (d *Desk) held(id dispatch.WorkerID, attempts []string) (leases []dispatch.
 }
 
 // renew gives each of a worker's leases a new permit.
-func (d *Desk) renew(to wire.Peer, leases []dispatch.Lease) map[string]permit.Token {
+func (d *Dispatcher) renew(to wire.Peer, leases []dispatch.Lease) map[string]permit.Token {
 	permits := map[string]permit.Token{}
 	for _, lease := range leases {
 		permits[lease.Attempt] = d.permit(to, lease)

@@ -19,7 +19,7 @@ import (
 const homesOffered = 3
 
 // poll takes a worker's heartbeat, and answers as soon as there is something to say.
-func (d *Desk) poll(ctx context.Context, from wire.Peer, req protocol.PollRequest) (protocol.PollAnswer, error) {
+func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.PollRequest) (protocol.PollAnswer, error) {
 	if err := d.admit(from, req.Heartbeat.Reports); err != nil {
 		return protocol.PollAnswer{}, err
 	}
@@ -50,7 +50,7 @@ func (d *Desk) poll(ctx context.Context, from wire.Peer, req protocol.PollReques
 	return answer, nil
 }
 
-func (d *Desk) await(ctx context.Context, id dispatch.WorkerID, woken chan struct{}) dispatch.Orders {
+func (d *Dispatcher) await(ctx context.Context, id dispatch.WorkerID, woken chan struct{}) dispatch.Orders {
 	select {
 	case <-woken:
 	case <-ctx.Done():
@@ -66,23 +66,23 @@ func (d *Desk) await(ctx context.Context, id dispatch.WorkerID, woken chan struc
 }
 
 // answer ends the wait of a worker's poll, if it has one.
-func (d *Desk) answer(id dispatch.WorkerID) {
+func (d *Dispatcher) answer(id dispatch.WorkerID) {
 	if woken := d.polls[id]; woken != nil {
 		close(woken)
 		delete(d.polls, id)
 	}
 }
 
-func (d *Desk) admit(from wire.Peer, reports []dispatch.Report) error {
+func (d *Dispatcher) admit(from wire.Peer, reports []dispatch.Report) error {
 	site := d.node.Self.Location
 	if from.Location != site || d.workers[from.Name] == nil {
 		return wire.Errorf(http.StatusForbidden, "this keeper's cluster file does not list %s as a worker of %s", from.Name, site)
 	}
-	if !d.book.Loaded() {
+	if !d.resultDB.Loaded() {
 		return wire.Errorf(http.StatusServiceUnavailable, "this keeper is catching up with the ledger")
 	}
 	for _, r := range reports {
-		if r.State != dispatch.Finished || r.Probe {
+		if r.State != dispatch.Finished || r.Canary {
 			continue
 		}
 		if at := d.node.Config.Node(r.Store); at == nil || at.Role != cluster.Store || at.Location != site {
@@ -103,13 +103,13 @@ func identify(from wire.Peer, secret [16]byte) dispatch.WorkerID {
 }
 
 // brief adds to each new lease what its worker needs to know.
-func (d *Desk) brief(to wire.Peer, orders dispatch.Orders) protocol.PollAnswer {
+func (d *Dispatcher) brief(to wire.Peer, orders dispatch.Orders) protocol.PollAnswer {
 	answer := protocol.PollAnswer{Drop: orders.Drop, Weight: d.weight()}
 	for _, lease := range orders.Start {
 		pass, homes := d.pass(lease.Key.Run, lease.Key.Pass), d.site.Homes(lease.Key)
 		answer.Start = append(answer.Start, protocol.Job{
 			Lease: lease, Program: pass.Program, Parameters: pass.Parameters,
-			ProgramID: d.book.Control(pass.Run, pass.Name).ProgramID,
+			ProgramID: d.resultDB.Control(pass.Run, pass.Name).ProgramID,
 			Holders:   names(d.site.Holders(lease.Key.InPass(""))),
 			Homes:     names(homes[:min(len(homes), homesOffered)]),
 			Permit:    d.permit(to, lease),
@@ -126,11 +126,11 @@ func names(nodes []*cluster.Node) []string {
 	return names
 }
 
-func (d *Desk) weigh(_ context.Context, from wire.Peer, _ struct{}) (protocol.Weight, error) {
+func (d *Dispatcher) weigh(_ context.Context, from wire.Peer, _ struct{}) (protocol.Weight, error) {
 	return d.weight(), d.admit(from, nil)
 }
 
-func (d *Desk) weight() protocol.Weight {
+func (d *Dispatcher) weight() protocol.Weight {
 	s := d.summary.Load()
 	return protocol.Weight{Slots: s.counts.Slots, Ledger: s.ledger}
 }

@@ -34,8 +34,8 @@ func (n needs) empty() bool {
 	return n.fetch.Empty() && n.undelivered.Empty() && n.restore.Empty() && n.double.Empty() && n.drop.Empty() && n.pending.Empty()
 }
 
-// tally is the copies of one series at one site.
-type tally struct {
+// siteCopies is the copies of one series at one site.
+type siteCopies struct {
 	// These are on stores that are up.
 	up, upTwice frame.Set // any decided copy on one, or two
 	primaryUp   frame.Set // on a store that stays
@@ -45,7 +45,7 @@ type tally struct {
 	down, primaryDown frame.Set
 }
 
-func (t *tally) add(h catalog.Holder) {
+func (t *siteCopies) add(h catalog.Holder) {
 	var primary frame.Set
 	if !h.Draining {
 		primary = h.Marked[frame.Primary]
@@ -82,7 +82,7 @@ func otherSiteUnheard(view *catalog.View) bool {
 }
 
 func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs {
-	var here, there tally
+	var here, there siteCopies
 	// While a buffer has a frame, making its copies is first of all the buffer's job.
 	var buffered, deliverable frame.Set
 	for _, h := range view.Holders(name) {

@@ -44,9 +44,9 @@ const (
 	// buffer is only waiting for the link, both ask the same store, and the frame still crosses once.
 	deliveryTime = 10 * time.Second
 
-	// restFor keeps a frame out of the plan after a task: a failure then blocks no
+	// retryPause keeps a frame out of the plan after a task: a failure then blocks no
 	// other frame, and a success has time to show in the catalog.
-	restFor = time.Second
+	retryPause = time.Second
 
 	// batchSize bounds the frames of a Drop or a Decide.
 	batchSize = 1024
@@ -102,10 +102,10 @@ type Planner struct {
 	siteStores int
 	budget     [kinds]int
 
-	series  map[frame.Series]*work    // only those with something to do
-	stale   map[frame.Series]struct{} // their needs must be worked out again
-	flying  [kinds]int
-	decided time.Time
+	series   map[frame.Series]*work    // only those with something to do
+	stale    map[frame.Series]struct{} // their needs must be worked out again
+	inFlight [kinds]int
+	decided  time.Time
 	// failedTo and failedFrom are the nodes whose latest task failed, as its target and as its source.
 	failedTo   map[*cluster.Node]backoff
 	failedFrom map[*cluster.Node]time.Time
@@ -123,9 +123,9 @@ type work struct {
 	needs
 	underWay                            int // tasks; several may be about the same frames
 	alone, unclaimed, orphaned, overdue lasting
-	flying                              [kinds]frame.Set
-	resting                             [kinds]frame.Set
-	restUntil                           time.Time
+	inFlight                            [kinds]frame.Set
+	paused                              [kinds]frame.Set
+	pausedUntil                         time.Time
 }
 
 // NewPlanner makes a planner for the view's site, whose other keepers have yet to be heard.
@@ -169,7 +169,7 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Task {
 			continue
 		}
 		for kind, frames := range p.due(now, heard, name, w, deciding) {
-			if frames = frames.Minus(w.flying[kind]).Minus(w.resting[kind]); !frames.Empty() {
+			if frames = frames.Minus(w.inFlight[kind]).Minus(w.paused[kind]); !frames.Empty() {
 				due[kind] = append(due[kind], candidate{name, frames})
 			}
 		}
@@ -177,12 +177,12 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Task {
 
 	var tasks []Task
 	for kind := range kinds {
-		free := p.budget[kind] - p.flying[kind]
+		free := p.budget[kind] - p.inFlight[kind]
 		for _, t := range p.tasks(now, kind, due[kind], free) {
 			w := p.series[t.Series]
-			w.flying[kind] = w.flying[kind].Union(t.Frames)
+			w.inFlight[kind] = w.inFlight[kind].Union(t.Frames)
 			w.underWay++
-			p.flying[kind]++
+			p.inFlight[kind]++
 			tasks = append(tasks, t)
 		}
 	}
@@ -206,8 +206,8 @@ func (p *Planner) refresh(mine func(frame.Series) bool) {
 
 // due is a series' frames that each kind of task could take up now.
 func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding bool) [kinds]frame.Set {
-	if now.After(w.restUntil) {
-		w.resting, w.restUntil = [kinds]frame.Set{}, now.Add(restFor)
+	if now.After(w.pausedUntil) {
+		w.paused, w.pausedUntil = [kinds]frame.Set{}, now.Add(retryPause)
 	}
 	due := [kinds]frame.Set{Double: w.alone.of(now, now, patience, w.double), Drop: w.drop}
 	// An extra copy may be heard of before its primary, and a second primary would stay for ever.
@@ -225,10 +225,10 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 // Finished reports the end of a task.
 func (p *Planner) Finished(now time.Time, t Task, failed bool) {
 	w := p.series[t.Series]
-	w.flying[t.Kind] = w.flying[t.Kind].Minus(t.Frames)
-	w.resting[t.Kind] = w.resting[t.Kind].Union(t.Frames)
+	w.inFlight[t.Kind] = w.inFlight[t.Kind].Minus(t.Frames)
+	w.paused[t.Kind] = w.paused[t.Kind].Union(t.Frames)
 	w.underWay--
-	p.flying[t.Kind]--
+	p.inFlight[t.Kind]--
 	if !failed {
 		delete(p.failedTo, t.To)
 		delete(p.failedFrom, t.From)
@@ -237,7 +237,7 @@ func (p *Planner) Finished(now time.Time, t Task, failed bool) {
 	p.failedFrom[t.From] = now
 	// Tasks that were under way together count as one failure. The longest pause leaves time to try every other store.
 	if b := p.failedTo[t.To]; now.After(b.until) {
-		b.pause = min(b.pause+2*restFor, 2*restFor*time.Duration(p.siteStores))
+		b.pause = min(b.pause+2*retryPause, 2*retryPause*time.Duration(p.siteStores))
 		b.until = now.Add(b.pause)
 		p.failedTo[t.To] = b
 	}

@@ -181,8 +181,8 @@ func TestTwoStoresHearOfOneWinner(t *testing.T) {
 		s.planner.Finished(s.now, task, false)
 		s.plans(aWhile)
 	}
-	if len(s.planner.series) > 0 || s.planner.flying != [kinds]int{} {
-		t.Errorf("the planner is left with %d series and %v tasks", len(s.planner.series), s.planner.flying)
+	if len(s.planner.series) > 0 || s.planner.inFlight != [kinds]int{} {
+		t.Errorf("the planner is left with %d series and %v tasks", len(s.planner.series), s.planner.inFlight)
 	}
 }
 

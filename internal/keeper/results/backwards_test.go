@@ -12,7 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/lab/resultstest"
 )
 
-func (k *book) refuses(t *testing.T) {
+func (k *resultDB) refuses(t *testing.T) {
 	t.Helper()
 	eventually(t, "the ledger is refused", func() bool { return errors.Is(k.Problem(), results.ErrBackwards) })
 	if _, err := k.Commit(t.Context(), attempt(999, "any")); err == nil {

@@ -51,7 +51,7 @@ func logNormal(mean time.Duration) time.Duration {
 	return time.Duration(float64(mean) * math.Exp(0.5*rand.NormFloat64()-0.125))
 }
 
-func (l load) play(b *testing.B, s *spread, keepers []*book) {
+func (l load) play(b *testing.B, s *spread, keepers []*resultDB) {
 	var mu sync.Mutex
 	var waits []time.Duration
 	var attempts [benchKeepers]atomic.Int64
@@ -111,7 +111,7 @@ func reportQuantiles(b *testing.B, of string, times []time.Duration) {
 	}
 }
 
-func (s *spread) keepers(archive results.Archive) (keepers []*book) {
+func (s *spread) keepers(archive results.Archive) (keepers []*resultDB) {
 	for i := range benchKeepers {
 		keepers = append(keepers, s.keeper(i, archive))
 	}
@@ -188,7 +188,7 @@ func (a *everyRun) Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byt
 }
 
 // BenchmarkYear commits a whole run in memory, copies what that leaves to make
-// 200 runs in a real ledger, and opens a Book on them.
+// 200 runs in a real ledger, and opens a DB on them.
 func BenchmarkYear(b *testing.B) {
 	const runs = 200
 	l, archive := load{streams: 240, frames: 36_000, period: time.Second, work: 10 * time.Second}, new(everyRun)
@@ -197,10 +197,10 @@ func BenchmarkYear(b *testing.B) {
 	s.copyRun(b, records, runs)
 
 	before, start := heap(), time.Now()
-	k := openBook(b, b.TempDir(), s.client(0), archive, results.ProductionLimits)
+	k := openResultDB(b, b.TempDir(), s.client(0), archive, results.ProductionLimits)
 	eventually(b, "it is loaded", k.Loaded)
 	b.ReportMetric(time.Since(start).Seconds(), "load-s")
-	b.ReportMetric((heap()-before)/1e6, "book-MB")
+	b.ReportMetric((heap()-before)/1e6, "db-MB")
 
 	var times []time.Duration
 	for range 3000 {
@@ -216,10 +216,10 @@ func BenchmarkYear(b *testing.B) {
 	b.ReportMetric(float64(archive.Gets.Load())/float64(len(times)), "reads/lookup")
 }
 
-// inMemory plays the load through one Clerk in virtual time, and returns the ledger's keys afterwards.
+// inMemory plays the load through one Core in virtual time, and returns the ledger's keys afterwards.
 func (l load) inMemory(b *testing.B, archive results.Archive) []results.Record {
 	var ledger resultstest.Ledger
-	c := results.NewClerk("k", "i", nil, results.ProductionLimits)
+	c := results.NewCore("k", "i", nil, results.ProductionLimits)
 	c.SetSession(ledger.Grant())
 	_, err := c.Load(ledger.Snapshot())
 	check(b, err)
@@ -248,16 +248,16 @@ func (l load) inMemory(b *testing.B, archive results.Archive) []results.Record {
 		if w := c.Next(now); w != nil {
 			c.Finished(now, w, write(&w.Txn))
 		}
-		chores, err := c.Chores(now)
+		compactions, err := c.Compactions(now)
 		check(b, err)
 		for _, s := range c.Shipments() {
 			for key, inLedger := range s.Objects {
 				data, _ := ledger.Read(b.Context(), inLedger)
 				check(b, archive.Put(b.Context(), key, data))
 			}
-			chores = append(chores, s.Trim)
+			compactions = append(compactions, s.Trim)
 		}
-		for _, t := range chores {
+		for _, t := range compactions {
 			write(t)
 		}
 	}

@@ -38,17 +38,17 @@ func partsOf(keys []frame.Key) []part {
 // A claimTable is every keeper's claims.
 type claimTable struct {
 	byKey    map[string]*claim
-	bySeries map[frame.Series][]stake // by first frame
+	bySeries map[frame.Series][]claimRange // by first frame
 }
 
-// A stake is one range of a claim's frames.
-type stake struct {
+// A claimRange is one range of a claim's frames.
+type claimRange struct {
 	*claim
 	frame.Range
 }
 
 func newClaimTable() claimTable {
-	return claimTable{byKey: map[string]*claim{}, bySeries: map[frame.Series][]stake{}}
+	return claimTable{byKey: map[string]*claim{}, bySeries: map[frame.Series][]claimRange{}}
 }
 
 func (t claimTable) put(keeper string, r Record) (effect, error) {
@@ -63,12 +63,12 @@ func (t claimTable) put(keeper string, r Record) (effect, error) {
 	}
 	t.byKey[r.Key] = c
 	for _, p := range parts {
-		stakes := t.bySeries[p.Series]
+		claimRanges := t.bySeries[p.Series]
 		for _, r := range p.Frames {
-			i, _ := slices.BinarySearchFunc(stakes, r.From, func(s stake, from uint32) int { return cmp.Compare(s.From, from) })
-			stakes = slices.Insert(stakes, i, stake{c, r})
+			i, _ := slices.BinarySearchFunc(claimRanges, r.From, func(s claimRange, from uint32) int { return cmp.Compare(s.From, from) })
+			claimRanges = slices.Insert(claimRanges, i, claimRange{c, r})
 		}
-		t.bySeries[p.Series], e.changed = stakes, append(e.changed, p.Series)
+		t.bySeries[p.Series], e.changed = claimRanges, append(e.changed, p.Series)
 	}
 	return e, nil
 }
@@ -80,8 +80,8 @@ func (t claimTable) remove(key string) (changed []frame.Series) {
 	}
 	delete(t.byKey, key)
 	for _, p := range c.parts {
-		if stakes := slices.DeleteFunc(t.bySeries[p.Series], func(s stake) bool { return s.claim == c }); len(stakes) > 0 {
-			t.bySeries[p.Series] = stakes
+		if claimRanges := slices.DeleteFunc(t.bySeries[p.Series], func(s claimRange) bool { return s.claim == c }); len(claimRanges) > 0 {
+			t.bySeries[p.Series] = claimRanges
 		} else {
 			delete(t.bySeries, p.Series)
 		}
@@ -93,9 +93,9 @@ func (t claimTable) remove(key string) (changed []frame.Series) {
 // named is the frames that a keeper's own claims name, or else those of all the rest.
 func (t claimTable) named(s frame.Series, keeper string, own bool) frame.Set {
 	ranges := make([]frame.Range, 0, 64)
-	for _, stake := range t.bySeries[s] {
-		if (stake.keeper == keeper) == own {
-			ranges = append(ranges, stake.Range)
+	for _, claimRange := range t.bySeries[s] {
+		if (claimRange.keeper == keeper) == own {
+			ranges = append(ranges, claimRange.Range)
 		}
 	}
 	return frame.Join(ranges)
@@ -104,9 +104,9 @@ func (t claimTable) named(s frame.Series, keeper string, own bool) frame.Set {
 // rival is the keeper, other than the given one, whose claim to a frame is oldest.
 func (t claimTable) rival(k frame.Key, keeper string) string {
 	oldest := &claim{}
-	for _, stake := range t.bySeries[k.Series()] {
-		if stake.From <= k.N && k.N < stake.To && stake.keeper != keeper && (oldest.keeper == "" || stake.created < oldest.created) {
-			oldest = stake.claim
+	for _, claimRange := range t.bySeries[k.Series()] {
+		if claimRange.From <= k.N && k.N < claimRange.To && claimRange.keeper != keeper && (oldest.keeper == "" || claimRange.created < oldest.created) {
+			oldest = claimRange.claim
 		}
 	}
 	return oldest.keeper
@@ -125,7 +125,7 @@ func (t claimTable) of(keeper string) []*claim {
 
 // Claim asks for frames. The ticket's Won are those that are neither done nor
 // another keeper's, and include any that were already this keeper's.
-func (c *Clerk) Claim(keys []frame.Key) *Ticket {
+func (c *Core) Claim(keys []frame.Key) *Ticket {
 	t := newTicket()
 	for _, k := range keys {
 		if err := checkResultKey(k); err != nil {
@@ -144,14 +144,14 @@ func (c *Clerk) Claim(keys []frame.Key) *Ticket {
 }
 
 // open reports whether a frame is there for this keeper to claim.
-func (c *Clerk) open(k frame.Key) bool {
+func (c *Core) open(k frame.Key) bool {
 	return !c.gone[k.Run] && !c.outcomes(k.Series()).Done.Has(k.N) && c.claims.rival(k, c.keeper) == ""
 }
 
-func (c *Clerk) holds(k frame.Key) bool  { return c.mine[k.Series()].Has(k.N) }
-func (c *Clerk) wanted(k frame.Key) bool { return !c.holds(k) && c.open(k) }
+func (c *Core) holds(k frame.Key) bool  { return c.mine[k.Series()].Has(k.N) }
+func (c *Core) wanted(k frame.Key) bool { return !c.holds(k) && c.open(k) }
 
-func (c *Clerk) grant(t *Ticket) *Ticket {
+func (c *Core) grant(t *Ticket) *Ticket {
 	for _, k := range t.keys {
 		if c.holds(k) {
 			t.Won = append(t.Won, k)
@@ -162,7 +162,7 @@ func (c *Clerk) grant(t *Ticket) *Ticket {
 
 // claimLanded answers the tickets that a claim was written for. It is called at
 // the claim's own revision, when every other claim in the mirror is older.
-func (c *Clerk) claimLanded(landed *claim) {
+func (c *Core) claimLanded(landed *claim) {
 	named := map[frame.Series]frame.Set{}
 	for _, p := range landed.parts {
 		named[p.Series] = p.Frames
@@ -184,7 +184,7 @@ func (c *Clerk) claimLanded(landed *claim) {
 }
 
 // Unclaim gives frames back.
-func (c *Clerk) Unclaim(keys []frame.Key) {
+func (c *Core) Unclaim(keys []frame.Key) {
 	for _, p := range partsOf(keys) {
 		if mine := c.mine[p.Series]; !mine.Intersect(p.Frames).Empty() {
 			c.setMine(p.Series, mine.Minus(p.Frames))
@@ -194,14 +194,14 @@ func (c *Clerk) Unclaim(keys []frame.Key) {
 }
 
 // correct drops from this keeper's frames those that are done, or whose claim has lapsed.
-func (c *Clerk) correct(s frame.Series) {
+func (c *Core) correct(s frame.Series) {
 	if mine := c.mine[s]; !mine.Empty() {
 		named := c.claims.named(s, c.keeper, true)
 		c.setMine(s, mine.Intersect(named).Minus(c.outcomes(s).Done))
 	}
 }
 
-func (c *Clerk) setMine(s frame.Series, frames frame.Set) {
+func (c *Core) setMine(s frame.Series, frames frame.Set) {
 	if c.mine[s] = frames; frames.Empty() || c.gone[s.Run] {
 		delete(c.mine, s)
 	}
@@ -213,7 +213,7 @@ func (c *Clerk) setMine(s frame.Series, frames frame.Set) {
 //
 // It is urgent if another keeper is being kept from a frame; claims that are
 // merely finished can wait for a transaction to ride on.
-func (c *Clerk) tidy() (ops []Op, urgent bool) {
+func (c *Core) tidy() (ops []Op, urgent bool) {
 	size, keep := 0, []part(nil)
 	for _, cl := range c.claims.of(c.keeper) {
 		blocks := false
@@ -243,13 +243,13 @@ func (c *Clerk) tidy() (ops []Op, urgent bool) {
 }
 
 // Claims is the unfinished frames that this keeper has, and those that others have.
-func (c *Clerk) Claims(s frame.Series) (mine, others frame.Set) {
+func (c *Core) Claims(s frame.Series) (mine, others frame.Set) {
 	mine = c.mine[s]
 	return mine, c.claims.named(s, c.keeper, false).Minus(mine).Minus(c.outcomes(s).Done)
 }
 
 // Claimant names the keeper that has an unfinished frame, if any does.
-func (c *Clerk) Claimant(k frame.Key) string {
+func (c *Core) Claimant(k frame.Key) string {
 	switch {
 	case c.holds(k):
 		return c.keeper

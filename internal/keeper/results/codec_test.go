@@ -48,7 +48,7 @@ func FuzzColumns(f *testing.F) {
 	})
 }
 
-// FuzzRecord gives a Clerk any key and value, as a change and in a snapshot.
+// FuzzRecord gives a Core any key and value, as a change and in a snapshot.
 func FuzzRecord(f *testing.F) {
 	begun := Record{Key: testPass.key(kindBegun), Value: encode(Pass{Run: 1, Name: frame.Prompt}), Revision: 1}
 	logged := Record{Key: testPass.key(kindLog) + "/1", Value: encodeResults(sample()), Revision: 2}
@@ -57,18 +57,18 @@ func FuzzRecord(f *testing.F) {
 	f.Add(logged.Key, logged.Value, true)
 	f.Add(testPass.key(kindLog)+"/2", logged.Value, false)
 	f.Add(testPass.numbered(kindSummary, 0), encode(summary), false)
-	f.Add(testPass.numbered(kindTally, 1), encode(tally{Volumes: []span{summary}, Cover: summary.Cover}), false)
+	f.Add(testPass.numbered(kindRollup, 1), encode(rollup{Indexes: []span{summary}, Cover: summary.Cover}), false)
 	f.Add(testPass.key(kindArchived), encode(1), false)
 	f.Add(nodeKey(kindClaim, "k")+"/1", deflate(partsOf([]frame.Key{sample()[0].Key})), false)
 	f.Add(goneKey(1), []byte{}, false)
 	f.Fuzz(func(_ *testing.T, key string, value []byte, deleted bool) {
 		r := Record{Key: key, Value: value, Created: 3, Revision: 3, Deleted: deleted}
 		live := Record{Key: nodeKey(kindLive, "k"), Revision: 1}
-		c := NewClerk("k", "i", nil, Limits{Pack: 1, Volume: 1})
+		c := NewCore("k", "i", nil, Limits{Pack: 1, Index: 1})
 		c.SetSession(1)
 		use := func() {
 			c.Next(time.Time{})
-			_, _ = c.Chores(time.Time{})
+			_, _ = c.Compactions(time.Time{})
 			c.Shipments()
 			c.From(1, frame.Prompt, 1)
 		}

@@ -58,13 +58,13 @@ type storedControl struct {
 }
 
 // Control is a pass's Control. A prompt pass can have one before it has begun.
-func (c *Clerk) Control(run uint64, pass string) Control {
+func (c *Core) Control(run uint64, pass string) Control {
 	return c.controls[passID{run, pass}].Control
 }
 
 // SetControl returns the transaction that replaces a pass's Control, unless the
 // ledger's is no longer the one in the mirror.
-func (c *Clerk) SetControl(run uint64, pass string, next Control) (*Txn, error) {
+func (c *Core) SetControl(run uint64, pass string, next Control) (*Txn, error) {
 	id := passID{run, pass}
 	if err := checkResultKey(id.series("any").At(0)); err != nil {
 		return nil, err
@@ -82,31 +82,31 @@ func (c *Clerk) SetControl(run uint64, pass string, next Control) (*Txn, error) 
 }
 
 // Control is a pass's Control. A prompt pass can have one before it has begun.
-func (b *Book) Control(run uint64, pass string) Control {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	return b.clerk.Control(run, pass)
+func (db *DB) Control(run uint64, pass string) Control {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	return db.core.Control(run, pass)
 }
 
-// ChangeControl changes a pass's Control, and returns once the ledger and this Book show it.
+// ChangeControl changes a pass's Control, and returns once the ledger and this DB show it.
 // It writes even if the mirror needs no change, because the mirror may be behind.
-// change may be called several times, and must not call the Book.
-func (b *Book) ChangeControl(ctx context.Context, run uint64, pass string, change func(*Control)) error {
+// change may be called several times, and must not call the DB.
+func (db *DB) ChangeControl(ctx context.Context, run uint64, pass string, change func(*Control)) error {
 	for {
-		b.mu.Lock()
-		next := b.clerk.Control(run, pass)
+		db.mu.Lock()
+		next := db.core.Control(run, pass)
 		change(&next)
-		t, err := b.clerk.SetControl(run, pass, next)
+		t, err := db.core.SetControl(run, pass, next)
 		if err == nil {
-			err = b.problem()
+			err = db.problem()
 		}
-		b.mu.Unlock()
+		db.mu.Unlock()
 		if err != nil {
 			return err
 		}
-		made, revision, err := b.write(ctx, *t, writeTimeout)
+		made, revision, err := db.write(ctx, *t, writeTimeout)
 		if err == nil {
-			b.await(ctx, revision)
+			db.await(ctx, revision)
 		}
 		if made {
 			return nil

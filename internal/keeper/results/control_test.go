@@ -8,7 +8,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
-func (k *book) control(t testing.TB, change func(*results.Control)) {
+func (k *resultDB) control(t testing.TB, change func(*results.Control)) {
 	t.Helper()
 	retry(t, func() error { return k.ChangeControl(t.Context(), 1, frame.Prompt, change) })
 }
@@ -20,7 +20,7 @@ func ofBuild(n uint32, build string) results.Result {
 }
 
 // inTransit has a keeper commit a result, and returns the transaction instead of making it.
-func (k *book) inTransit(t testing.TB, r results.Result) results.Txn {
+func (k *resultDB) inTransit(t testing.TB, r results.Result) results.Txn {
 	caught := make(chan results.Txn, 1)
 	k.link.write.Store(new(func(txn results.Txn) bool {
 		if len(txn.If) > 3 { // more than every transaction has

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	probeGap = time.Second
+	progressGap = time.Second
 	// maxSilence is how long a member may go without answering a probe. It
 	// doubles, up to a point, for as long as loading does not get through.
 	maxSilence = 3 * time.Second
@@ -145,7 +145,7 @@ func (e *etcd) follow(ctx context.Context, f Follower, watchdog *time.Timer) err
 		return err
 	}
 	watchdog.Reset(e.patience)
-	go probe(ctx, stream)
+	go requestProgress(ctx, stream)
 	for {
 		resp, err := stream.Recv()
 		if err != nil {
@@ -184,9 +184,9 @@ func (e *etcd) watch(ctx context.Context) (pb.Watch_WatchClient, int64, error) {
 	return stream, resp.Header.Revision, nil
 }
 
-func probe(ctx context.Context, stream pb.Watch_WatchClient) {
+func requestProgress(ctx context.Context, stream pb.Watch_WatchClient) {
 	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
-	for clock.Sleep(ctx, probeGap) && stream.Send(request) == nil {
+	for clock.Sleep(ctx, progressGap) && stream.Send(request) == nil {
 	}
 }
 

@@ -88,50 +88,50 @@ func ParseExport(file []byte) (*Export, error) {
 
 // Export copies the mirror. It needs no ledger, so it also works after the ledger
 // is lost, for as long as this keeper runs.
-func (b *Book) Export(ctx context.Context, cluster string) (*Export, error) {
+func (db *DB) Export(ctx context.Context, cluster string) (*Export, error) {
 	type unexported struct {
-		shelf Shelf
-		tail  []*Result
-		done  cover
+		packSet PackSet
+		tail    []*Result
+		done    cover
 	}
 	var rest []unexported
-	b.mu.RLock()
-	c := b.clerk
+	db.mu.RLock()
+	c := db.core
 	e := &Export{
 		Cluster: cluster, Keeper: c.keeper, Taken: clock.Now().UnixMilli(),
-		Ledger: c.seen.identity(), Replaces: c.founding.Replaces, Revision: c.revision, Gone: slices.Sorted(maps.Keys(c.gone)),
+		Ledger: c.seen.identity(), Replaces: c.origin.Replaces, Revision: c.revision, Gone: slices.Sorted(maps.Keys(c.gone)),
 	}
-	if err := b.problem(); err != nil {
+	if err := db.problem(); err != nil {
 		e.Problem = err.Error()
 	}
 	for _, id := range c.passes() {
-		s := c.sheets[id]
+		s := c.passStates[id]
 		e.Passes = append(e.Passes, exportedPass{Run: id.run, Name: id.name, Spec: new(s.spec), Control: c.controls[id].Control, Count: s.count()})
-		rest = append(rest, unexported{s.Shelf, slices.Clone(s.tail), maps.Clone(s.done)})
+		rest = append(rest, unexported{s.PackSet, slices.Clone(s.tail), maps.Clone(s.done)})
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(c.controls), passID.compare) {
-		if c.sheets[id] == nil {
+		if c.passStates[id] == nil {
 			e.Passes = append(e.Passes, exportedPass{Run: id.run, Name: id.name, Control: c.controls[id].Control})
 			rest = append(rest, unexported{})
 		}
 	}
-	b.mu.RUnlock()
+	db.mu.RUnlock()
 
 	for i, r := range rest {
 		p := &e.Passes[i]
 		p.Done = deflate(r.done)
-		e.Unread += b.exportPacks(ctx, p, r.shelf)
-		p.add(r.shelf.last().End, r.tail)
+		e.Unread += db.exportPacks(ctx, p, r.packSet)
+		p.add(r.packSet.last().End, r.tail)
 	}
 	return e, ctx.Err()
 }
 
 // exportPacks adds the packed results that the stores may not have yet, and counts those that it cannot read.
-func (b *Book) exportPacks(ctx context.Context, p *exportedPass, shelf Shelf) (unread uint64) {
-	spans := slices.Concat(shelf.volumes, shelf.loose)
+func (db *DB) exportPacks(ctx context.Context, p *exportedPass, packSet PackSet) (unread uint64) {
+	spans := slices.Concat(packSet.indexes, packSet.unindexed)
 	var position uint64
 	for _, s := range spans {
-		if s.Object < shelf.archived {
+		if s.Object < packSet.archived {
 			position = s.End
 		}
 	}
@@ -140,9 +140,9 @@ func (b *Book) exportPacks(ctx context.Context, p *exportedPass, shelf Shelf) (u
 		if !ok {
 			return unread
 		}
-		results, _, err := b.from(ctx, p.Run, p.Name, position)
+		results, _, err := db.from(ctx, p.Run, p.Name, position)
 		if err != nil || len(results) == 0 {
-			b.log.Warn("an export leaves out results whose pack cannot be read", "run", p.Run, "pass", p.Name, "error", err)
+			db.log.Warn("an export leaves out results whose pack cannot be read", "run", p.Run, "pass", p.Name, "error", err)
 			unread += within.End - position
 			position = within.End
 			continue

@@ -25,8 +25,8 @@ import (
 	"github.com/halcyon-daq/butterfly/lab/resultstest"
 )
 
-// tiny limits take a few hundred results through packs, volumes and the archive.
-var tiny = results.Limits{Pack: 8, Volume: 3, Recent: 16, Idle: 300 * time.Millisecond}
+// tiny limits take a few hundred results through packs, indexes and the archive.
+var tiny = results.Limits{Pack: 8, Index: 3, Recent: 16, Idle: 300 * time.Millisecond}
 
 // A bed is a real etcd of one member, and an archive.
 type bed struct {
@@ -89,30 +89,30 @@ func (b *bed) keys(prefix string) int64 {
 	return resp.Count
 }
 
-// A book is a running Book whose link to the ledger can be made to fail.
-type book struct {
-	*results.Book
+// A resultDB is a running DB whose link to the ledger can be made to fail.
+type resultDB struct {
+	*results.DB
 	link    *link
 	stop    func()
 	changed sync.Map // of frame.Series
 }
 
-func (b *bed) open(name string) *book {
-	return openBook(b, filepath.Join(b.dir, name), b.client(), &b.archive, tiny)
+func (b *bed) open(name string) *resultDB {
+	return openResultDB(b, filepath.Join(b.dir, name), b.client(), &b.archive, tiny)
 }
 
-func openBook(b testing.TB, dir string, client *clientv3.Client, archive results.Archive, limits results.Limits) *book {
+func openResultDB(b testing.TB, dir string, client *clientv3.Client, archive results.Archive, limits results.Limits) *resultDB {
 	check(b, os.MkdirAll(dir, 0o700))
 	n := &node.Node{Self: &cluster.Node{Name: filepath.Base(dir), Dir: dir}, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
-	k := &book{link: &link{Ledger: results.NewEtcd(client, "test")}}
+	k := &resultDB{link: &link{Ledger: results.NewEtcd(client, "test")}}
 	var err error
-	k.Book, err = results.NewBook(n, k.link, archive, func(s frame.Series) { k.changed.Store(s, true) }, limits)
+	k.DB, err = results.NewDB(n, k.link, archive, func(s frame.Series) { k.changed.Store(s, true) }, limits)
 	check(b, err)
 	k.run(b)
 	return k
 }
 
-func (k *book) run(t testing.TB) {
+func (k *resultDB) run(t testing.TB) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = k.Run(ctx) })
@@ -120,20 +120,20 @@ func (k *book) run(t testing.TB) {
 	t.Cleanup(k.stop)
 }
 
-func (b *bed) loaded(name string) *book {
+func (b *bed) loaded(name string) *resultDB {
 	k := b.open(name)
 	retry(b, k.Problem)
 	return k
 }
 
-// keeper is a book that is ready to commit in run 1's prompt pass.
-func (b *bed) keeper(name string) *book {
+// keeper is a results database that is ready to commit in run 1's prompt pass.
+func (b *bed) keeper(name string) *resultDB {
 	k := b.loaded(name)
 	retry(b, func() error { return k.begin(b.Context(), 1) })
 	return k
 }
 
-func (k *book) begin(ctx context.Context, run uint64) error {
+func (k *resultDB) begin(ctx context.Context, run uint64) error {
 	_, _, err := k.Begin(ctx, results.Pass{Run: run, Name: frame.Prompt})
 	return err
 }
@@ -216,7 +216,7 @@ func attempt(n uint32, name string) results.Result {
 	}
 }
 
-func (k *book) commit(t testing.TB, r results.Result) (won bool) {
+func (k *resultDB) commit(t testing.TB, r results.Result) (won bool) {
 	t.Helper()
 	retry(t, func() (err error) {
 		won, err = k.Commit(t.Context(), r)
@@ -226,7 +226,7 @@ func (k *book) commit(t testing.TB, r results.Result) (won bool) {
 }
 
 // fill commits frames one after another, so that each has its own log entry.
-func (k *book) fill(t testing.TB, frames frame.Set) {
+func (k *resultDB) fill(t testing.TB, frames frame.Set) {
 	t.Helper()
 	for n := range frames.All() {
 		if !k.commit(t, attempt(n, "first")) {
@@ -235,7 +235,7 @@ func (k *book) fill(t testing.TB, frames frame.Set) {
 	}
 }
 
-func (k *book) list(t testing.TB, after string) (listed []results.Result, cursors []string) {
+func (k *resultDB) list(t testing.TB, after string) (listed []results.Result, cursors []string) {
 	t.Helper()
 	check(t, k.List(t.Context(), 1, frame.Prompt, after, false, func(r results.Result, cursor string) error {
 		listed, cursors = append(listed, r), append(cursors, cursor)
@@ -244,7 +244,7 @@ func (k *book) list(t testing.TB, after string) (listed []results.Result, cursor
 	return listed, cursors
 }
 
-func (k *book) done() frame.Set {
+func (k *resultDB) done() frame.Set {
 	done, _ := k.Done(series)
 	return done
 }

@@ -9,79 +9,79 @@ import (
 // inboxSize is how many requests are admitted at once. Further callers wait.
 const inboxSize = 4096
 
-// A request is a commit or a claim on its way to the Clerk. Callers do not take
+// A request is a commit or a claim on its way to the Core. Callers do not take
 // the lock themselves: on a busy machine thousands would queue for it, each
 // needing its turn on a core, with the mirror and the session behind them.
 type request struct {
 	take     func() *Ticket
 	admitted chan struct{}
 
-	// Guarded by the Book's lock.
+	// Guarded by the DB's lock.
 	ticket    *Ticket
 	withdrawn bool
 }
 
 // ask has a ticket taken, and waits for its answer.
-func (b *Book) ask(ctx context.Context, take func() *Ticket) (won []frame.Key, err error) {
+func (db *DB) ask(ctx context.Context, take func() *Ticket) (won []frame.Key, err error) {
 	r := &request{take: take, admitted: make(chan struct{})}
 	select {
-	case b.inbox <- r:
-	case <-b.stopped:
+	case db.inbox <- r:
+	case <-db.stopped:
 		return nil, errStopped
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 	select {
 	case <-r.admitted:
-	case <-b.stopped:
+	case <-db.stopped:
 		return nil, errStopped
 	case <-ctx.Done():
-		return b.withdraw(r, ctx.Err())
+		return db.withdraw(r, ctx.Err())
 	}
 	select {
 	case <-r.ticket.answered:
 		return r.ticket.Won, r.ticket.Err
 	case <-ctx.Done():
-		return b.withdraw(r, ctx.Err())
+		return db.withdraw(r, ctx.Err())
 	}
 }
 
 // withdraw gives up on a request, unless it has just been answered.
-func (b *Book) withdraw(r *request, why error) (won []frame.Key, err error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+func (db *DB) withdraw(r *request, why error) (won []frame.Key, err error) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
 	if r.withdrawn = true; r.ticket == nil {
 		return nil, why
 	}
-	if b.clerk.Abandon(r.ticket, why); !r.ticket.Answered() {
+	if db.core.Abandon(r.ticket, why); !r.ticket.Answered() {
 		return nil, why
 	}
 	return r.ticket.Won, r.ticket.Err
 }
 
-func (b *Book) admit(ctx context.Context) {
+func (db *DB) admit(ctx context.Context) {
 	for {
 		var requests []*request
 		select {
-		case r := <-b.inbox:
+		case r := <-db.inbox:
 			requests = append(requests, r)
 		case <-ctx.Done():
 			return
 		}
-		b.mu.Lock()
-		for range len(b.inbox) {
-			requests = append(requests, <-b.inbox)
+		db.mu.Lock()
+		for range len(db.inbox) {
+			requests = append(requests, <-db.inbox)
 		}
 		for _, r := range requests {
 			if !r.withdrawn {
 				r.ticket = r.take()
 			}
 		}
-		if err := b.problem(); err != nil {
-			b.clerk.AbandonAll(err)
+		if err := db.problem(); err != nil {
+			db.core.AbandonAll(err)
 		}
-		b.mu.Unlock()
-		b.nudge()
+		db.mu.Unlock()
+		db.nudge()
 		for _, r := range requests {
 			close(r.admitted)
 		}

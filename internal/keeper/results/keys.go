@@ -22,7 +22,7 @@ const (
 	kindControl  = "control"  // m/run/RUN/PASS/control
 	kindLog      = "log"      // m/run/RUN/PASS/log/REVISION-NONCE
 	kindSummary  = "summary"  // m/run/RUN/PASS/summary/NUMBER
-	kindTally    = "tally"    // m/run/RUN/PASS/tally/NUMBER
+	kindRollup   = "rollup"   // m/run/RUN/PASS/rollup/NUMBER
 	kindFence    = "fence"    // m/run/RUN/PASS/fence
 	kindArchived = "archived" // m/run/RUN/PASS/archived
 
@@ -94,7 +94,7 @@ func parsePath(key string) (p path, err error) {
 	switch {
 	case len(parts) == 4 && (p.kind == kindBegun || p.kind == kindControl || p.kind == kindFence || p.kind == kindArchived):
 	case len(parts) == 5 && p.kind == kindLog:
-	case len(parts) == 5 && (p.kind == kindSummary || p.kind == kindTally):
+	case len(parts) == 5 && (p.kind == kindSummary || p.kind == kindRollup):
 		number, err := strconv.ParseUint(parts[4], 10, 32)
 		if err != nil {
 			return p, errMalformed

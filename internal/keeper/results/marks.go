@@ -18,15 +18,15 @@ type Marks map[string]int64
 
 const howToRestore = "restore it with `butterfly ledger import` or `butterfly ledger recover`"
 
-// A founding is the value of a ledger's identity.
-type founding struct {
+// A origin is the value of a ledger's identity.
+type origin struct {
 	// Replaces has the identities of the lost ledgers that this one was restored from.
 	// A keeper that remembers one of them takes this ledger in its place.
 	Replaces []string `cbor:"1,keyasint,omitempty"`
 }
 
-// unfounded holds in a ledger that has no identity yet.
-func unfounded() Condition {
+// noIdentity holds in a ledger that has no identity yet.
+func noIdentity() Condition {
 	return Condition{Key: nodeKey(kindHead, identityMark), End: nodeKey(kindHead, string(identityMark[0]+1))}
 }
 

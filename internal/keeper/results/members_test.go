@@ -38,7 +38,7 @@ func TestMembersFailUnderLoad(t *testing.T) {
 		check(t, c.StartNode(m.Name))
 	}
 	archive := new(resultstest.Archive)
-	keepers := []*book{realKeeper(t, c, c.Config.Sites[0], archive), realKeeper(t, c, c.Config.Sites[1], archive)}
+	keepers := []*resultDB{realKeeper(t, c, c.Config.Sites[0], archive), realKeeper(t, c, c.Config.Sites[1], archive)}
 
 	var next atomic.Uint32
 	var winners sync.Map
@@ -81,7 +81,7 @@ func TestMembersFailUnderLoad(t *testing.T) {
 	}
 }
 
-func race(t *testing.T, keepers []*book, n uint32, winners *sync.Map) {
+func race(t *testing.T, keepers []*resultDB, n uint32, winners *sync.Map) {
 	var attempts sync.WaitGroup
 	for i, k := range keepers {
 		attempts.Go(func() {
@@ -95,13 +95,13 @@ func race(t *testing.T, keepers []*book, n uint32, winners *sync.Map) {
 	attempts.Wait()
 }
 
-func realKeeper(t *testing.T, c *local.Cluster, site string, archive results.Archive) *book {
+func realKeeper(t *testing.T, c *local.Cluster, site string, archive results.Archive) *resultDB {
 	n, err := node.New(c.Config, c.Config.Select(site, cluster.Keeper)[0].Name, slog.New(slog.DiscardHandler))
 	check(t, err)
 	t.Cleanup(n.Client.Close)
 	check(t, os.MkdirAll(n.Self.Dir, 0o700))
-	k := &book{}
-	k.Book, err = results.Open(n, archive, func(frame.Series) {})
+	k := &resultDB{}
+	k.DB, err = results.Open(n, archive, func(frame.Series) {})
 	check(t, err)
 	k.run(t)
 	retry(t, func() error { return k.begin(t.Context(), 1) })

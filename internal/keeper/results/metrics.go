@@ -14,30 +14,30 @@ type metrics struct {
 	commitSeconds                        prometheus.Histogram
 }
 
-func newMetrics(registry prometheus.Registerer, b *Book) *metrics {
+func newMetrics(registry prometheus.Registerer, db *DB) *metrics {
 	f := promauto.With(prometheus.WrapRegistererWithPrefix("butterfly_results_", registry))
 	gauge := func(name, help string, read func() int) {
 		f.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
-			b.mu.RLock()
-			defer b.mu.RUnlock()
+			db.mu.RLock()
+			defer db.mu.RUnlock()
 			return float64(read())
 		})
 	}
 	flag := map[bool]int{true: 1}
-	overSheets := func(read func(*sheet) int) func() int {
+	overPassStates := func(read func(*passState) int) func() int {
 		return func() (sum int) {
-			for _, s := range b.clerk.sheets {
+			for _, s := range db.core.passStates {
 				sum += read(s)
 			}
 			return sum
 		}
 	}
-	gauge("ledger_usable", "1 while this keeper can commit.", func() int { return flag[b.problem() == nil] })
-	gauge("ledger_backwards", "1 while the ledger lacks a write that this keeper has seen.", func() int { return flag[errors.Is(b.lost, ErrBackwards)] })
-	gauge("ledger_revision", "The revision that the mirror has reached.", func() int { return int(b.clerk.revision) })
-	gauge("commits_waiting", "Commits that wait for the ledger.", func() int { return len(b.clerk.committing) })
-	gauge("unpacked", "Results in the ledger's logs.", overSheets(func(s *sheet) int { return len(s.tail) }))
-	gauge("unarchived_packs", "Packs and indexes that are still in the ledger.", overSheets(func(s *sheet) int { return int(s.objects() - s.archived) }))
+	gauge("ledger_usable", "1 while this keeper can commit.", func() int { return flag[db.problem() == nil] })
+	gauge("ledger_backwards", "1 while the ledger lacks a write that this keeper has seen.", func() int { return flag[errors.Is(db.lost, ErrBackwards)] })
+	gauge("ledger_revision", "The revision that the mirror has reached.", func() int { return int(db.core.revision) })
+	gauge("commits_waiting", "Commits that wait for the ledger.", func() int { return len(db.core.committing) })
+	gauge("unpacked", "Results in the ledger's logs.", overPassStates(func(s *passState) int { return len(s.tail) }))
+	gauge("unarchived_packs", "Packs and indexes that are still in the ledger.", overPassStates(func(s *passState) int { return int(s.objects() - s.archived) }))
 
 	counter := func(name, help string) prometheus.Counter {
 		return f.NewCounter(prometheus.CounterOpts{Name: name, Help: help})

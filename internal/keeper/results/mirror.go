@@ -12,14 +12,14 @@ import (
 
 // A mirror is what the ledger held at one revision.
 type mirror struct {
-	revision int64
-	marks    Marks
-	founding founding
-	live     map[string]Record // by keeper
-	claims   claimTable
-	sheets   map[passID]*sheet
-	controls map[passID]storedControl
-	gone     map[uint64]bool
+	revision   int64
+	marks      Marks
+	origin     origin
+	live       map[string]Record // by keeper
+	claims     claimTable
+	passStates map[passID]*passState
+	controls   map[passID]storedControl
+	gone       map[uint64]bool
 }
 
 // An effect is what one record did to a mirror.
@@ -33,7 +33,7 @@ type effect struct {
 func newMirror() *mirror {
 	return &mirror{
 		marks: Marks{}, live: map[string]Record{}, claims: newClaimTable(),
-		sheets: map[passID]*sheet{}, controls: map[passID]storedControl{}, gone: map[uint64]bool{},
+		passStates: map[passID]*passState{}, controls: map[passID]storedControl{}, gone: map[uint64]bool{},
 	}
 }
 
@@ -97,7 +97,7 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 	case kindHead:
 		m.marks[p.keeper] = r.Revision
 		if strings.HasPrefix(p.keeper, identityMark) {
-			m.founding, err = decode[founding](r.Value)
+			m.origin, err = decode[origin](r.Value)
 		}
 		return e, err
 	case kindLive:
@@ -109,7 +109,7 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 		maps.DeleteFunc(m.controls, func(id passID, _ storedControl) bool { return id.run == p.pass.run })
 		for _, id := range m.passes() {
 			if id.run == p.pass.run {
-				delete(m.sheets, id)
+				delete(m.passStates, id)
 				e.changed = append(e.changed, id.series(""))
 			}
 		}
@@ -121,17 +121,17 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 		m.controls[p.pass] = storedControl{control, r.Revision}
 		e.changed = []frame.Series{p.pass.series("")}
 	case kindBegun:
-		if m.sheets[p.pass] != nil {
+		if m.passStates[p.pass] != nil {
 			return e, fmt.Errorf("%w: the pass began twice", errMalformed)
 		}
 		spec, err := decode[Pass](r.Value)
 		if err != nil {
 			return e, err
 		}
-		m.sheets[p.pass] = newSheet(p.pass, spec)
+		m.passStates[p.pass] = newPassState(p.pass, spec)
 		e.changed = []frame.Series{p.pass.series("")}
 	default:
-		s := m.sheets[p.pass]
+		s := m.passStates[p.pass]
 		if s == nil {
 			return e, ErrNoPass
 		}
@@ -141,13 +141,13 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 }
 
 // put takes in one of a pass's keys. A mirror that is loading learns from
-// summaries and tallies what one that follows has already learned from the log.
-func (s *sheet) put(p path, r Record, loading bool) (e effect, err error) {
+// summaries and rollups what one that follows has already learned from the log.
+func (s *passState) put(p path, r Record, loading bool) (e effect, err error) {
 	switch p.kind {
 	case kindFence:
 		s.fencedAt = r.Revision
 	case kindArchived:
-		s.sentAway = r.Revision
+		s.archivedAt = r.Revision
 		s.archived, err = decode[uint32](r.Value)
 	case kindLog:
 		e.winners, err = s.enter(r)
@@ -156,19 +156,19 @@ func (s *sheet) put(p path, r Record, loading bool) (e effect, err error) {
 		}
 	case kindSummary:
 		e.packed, err = s.putSummary(r.Value, loading)
-	case kindTally:
-		var t tally
-		if t, err = decode[tally](r.Value); err == nil && loading {
+	case kindRollup:
+		var t rollup
+		if t, err = decode[rollup](r.Value); err == nil && loading {
 			err = s.done.addDeflated(t.Cover)
 		}
 		if err == nil {
-			s.bind(p.number, t)
+			s.addIndex(p.number, t)
 		}
 	}
 	return e, err
 }
 
-func (s *sheet) putSummary(value []byte, loading bool) (*pack, error) {
+func (s *passState) putSummary(value []byte, loading bool) (*pack, error) {
 	summary, err := decode[span](value)
 	if err != nil {
 		return nil, err
@@ -182,12 +182,12 @@ func (s *sheet) putSummary(value []byte, loading bool) (*pack, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p, s.shelve(summary)
+	return p, s.addPack(summary)
 }
 
 // delete has little to do: what replaces a key is written before it is deleted.
 func (m *mirror) delete(p path, r Record) (e effect, err error) {
-	switch s := m.sheets[p.pass]; {
+	switch s := m.passStates[p.pass]; {
 	case p.kind == kindHead:
 		return e, ErrBackwards
 	case p.kind == kindLive:
@@ -204,12 +204,12 @@ func (m *mirror) delete(p path, r Record) (e effect, err error) {
 }
 
 func (m *mirror) passes() []passID {
-	return slices.SortedFunc(maps.Keys(m.sheets), passID.compare)
+	return slices.SortedFunc(maps.Keys(m.passStates), passID.compare)
 }
 
 func (m *mirror) outcomes(s frame.Series) outcomes {
-	if sheet := m.sheets[passID{s.Run, s.Pass}]; sheet != nil {
-		return sheet.done[s.Stream]
+	if passState := m.passStates[passID{s.Run, s.Pass}]; passState != nil {
+		return passState.done[s.Stream]
 	}
 	return outcomes{}
 }
@@ -225,8 +225,8 @@ func differences(a, b *mirror) []frame.Series {
 				changed = append(changed, id.series(""))
 			}
 		}
-		for id, s := range one.sheets {
-			if other.sheets[id] == nil {
+		for id, s := range one.passStates {
+			if other.passStates[id] == nil {
 				changed = append(changed, id.series(""))
 			}
 			for stream, o := range s.done {

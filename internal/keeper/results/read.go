@@ -9,40 +9,40 @@ import (
 )
 
 // Done is the frames that have a result, and those of them that failed.
-func (b *Book) Done(s frame.Series) (done, failed frame.Set) {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	return b.clerk.Done(s)
+func (db *DB) Done(s frame.Series) (done, failed frame.Set) {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	return db.core.Done(s)
 }
 
 // Claims is the unfinished frames that this keeper has claimed, and those that
 // others have. While cut off, it is what was last heard.
-func (b *Book) Claims(s frame.Series) (mine, others frame.Set) {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	return b.clerk.Claims(s)
+func (db *DB) Claims(s frame.Series) (mine, others frame.Set) {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	return db.core.Claims(s)
 }
 
 // Claimant names the keeper that has claimed an unfinished frame, if any has.
-func (b *Book) Claimant(key frame.Key) string {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	return b.clerk.Claimant(key)
+func (db *DB) Claimant(key frame.Key) string {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	return db.core.Claimant(key)
 }
 
 // Lookup returns a frame's result, if it has one. Only an old one needs I/O.
-func (b *Book) Lookup(ctx context.Context, key frame.Key) (_ Result, ok bool, err error) {
-	b.mu.RLock()
-	r, shelf, done := b.clerk.Find(key)
-	loaded := b.clerk.loaded
-	b.mu.RUnlock()
+func (db *DB) Lookup(ctx context.Context, key frame.Key) (_ Result, ok bool, err error) {
+	db.mu.RLock()
+	r, packSet, done := db.core.Find(key)
+	loaded := db.core.loaded
+	db.mu.RUnlock()
 	switch {
 	case !loaded:
 		return Result{}, false, errNotLoaded
 	case !done:
 		return Result{}, false, nil
 	case r == nil:
-		if r, err = b.library.Lookup(ctx, shelf, key); err != nil {
+		if r, err = db.packLoader.Lookup(ctx, packSet, key); err != nil {
 			return Result{}, false, err
 		}
 	}
@@ -53,16 +53,16 @@ func (b *Book) Lookup(ctx context.Context, key frame.Key) (_ Result, ok bool, er
 // every keeper. A result's cursor, given as after to any keeper, resumes behind
 // it. List returns after the last result that it knew of when it was called or,
 // to follow, when ctx ends.
-func (b *Book) List(ctx context.Context, run uint64, pass, after string, follow bool, each func(r Result, cursor string) error) error {
+func (db *DB) List(ctx context.Context, run uint64, pass, after string, follow bool, each func(r Result, cursor string) error) error {
 	position, err := parseCursor(after)
 	if err != nil {
 		return err
 	}
-	b.mu.RLock()
-	_, _, end := b.clerk.From(run, pass, position)
-	b.mu.RUnlock()
+	db.mu.RLock()
+	_, _, end := db.core.From(run, pass, position)
+	db.mu.RUnlock()
 	for {
-		results, news, err := b.from(ctx, run, pass, position)
+		results, news, err := db.from(ctx, run, pass, position)
 		if err != nil {
 			return err
 		}
@@ -100,52 +100,52 @@ func parseCursor(cursor string) (uint64, error) {
 }
 
 // from returns some of the results after a position, and a channel that is closed once there may be more.
-func (b *Book) from(ctx context.Context, run uint64, pass string, position uint64) (_ []*Result, _ <-chan struct{}, err error) {
-	b.mu.RLock()
-	results, shelf, count := b.clerk.From(run, pass, position)
-	news, loaded, gone := b.news, b.clerk.loaded, b.clerk.gone[run]
-	b.mu.RUnlock()
+func (db *DB) from(ctx context.Context, run uint64, pass string, position uint64) (_ []*Result, _ <-chan struct{}, err error) {
+	db.mu.RLock()
+	results, packSet, count := db.core.From(run, pass, position)
+	news, loaded, gone := db.news, db.core.loaded, db.core.gone[run]
+	db.mu.RUnlock()
 	switch {
 	case !loaded:
 		err = errNotLoaded
 	case gone:
 		err = ErrForgotten
 	case len(results) == 0 && position < count:
-		results, err = b.library.From(ctx, shelf, position)
+		results, err = db.packLoader.From(ctx, packSet, position)
 	}
 	return results, news, err
 }
 
 // Latest is up to n of a pass's newest results, oldest first: as many as are in memory.
-func (b *Book) Latest(run uint64, pass string, n int) []Result {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	if s := b.clerk.sheets[passID{run, pass}]; s != nil {
-		return b.clerk.latest(s, n)
+func (db *DB) Latest(run uint64, pass string, n int) []Result {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	if s := db.core.passStates[passID{run, pass}]; s != nil {
+		return db.core.latest(s, n)
 	}
 	return nil
 }
 
 // Pass finds a pass that has begun. Callers must not change it.
-func (b *Book) Pass(run uint64, name string) (_ Pass, begun bool) {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	return b.clerk.Pass(run, name)
+func (db *DB) Pass(run uint64, name string) (_ Pass, begun bool) {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	return db.core.Pass(run, name)
 }
 
 // Passes lists a run's passes by name. Callers must not change them.
-func (b *Book) Passes(run uint64) []Pass {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	return b.clerk.Passes(run)
+func (db *DB) Passes(run uint64) []Pass {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	return db.core.Passes(run)
 }
 
 // Runs lists, in rising order, the runs that have a pass.
-func (b *Book) Runs() []uint64 {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
+func (db *DB) Runs() []uint64 {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
 	var runs []uint64
-	for id := range b.clerk.sheets {
+	for id := range db.core.passStates {
 		runs = append(runs, id.run)
 	}
 	slices.Sort(runs)
@@ -153,11 +153,11 @@ func (b *Book) Runs() []uint64 {
 }
 
 // Announced is what each keeper that has a session, this one included, last announced.
-func (b *Book) Announced() map[string][]byte {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
+func (db *DB) Announced() map[string][]byte {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
 	values := map[string][]byte{}
-	for keeper, r := range b.clerk.live {
+	for keeper, r := range db.core.live {
 		if len(r.Value) > 0 {
 			values[keeper] = slices.Clone(r.Value)
 		}

@@ -16,8 +16,8 @@ const Recovered = "recovered"
 // A rebuiltPass is a pass on its way back into the ledger. Packs stay in the stores
 // and get their summaries again. Every other result goes into the log.
 type rebuiltPass struct {
-	*sheet
-	tallies       map[uint32]tally
+	*passState
+	rollups       map[uint32]rollup
 	first, newest span // of the packs
 	begun         *Pass
 	control       Control
@@ -31,7 +31,7 @@ type storedObject struct {
 
 // rebuildPass takes a pass's results from the best evidence first. As in the log, the first result for a frame stands.
 func (r *rebuilder) rebuildPass(ctx context.Context, id passID, exported []exportedPass, inStores []frame.Series) ([]Op, error) {
-	p := &rebuiltPass{sheet: newSheet(id, Pass{}), tallies: map[uint32]tally{}}
+	p := &rebuiltPass{passState: newPassState(id, Pass{}), rollups: map[uint32]rollup{}}
 	objects, err := r.findObjects(ctx, id)
 	if err != nil {
 		return nil, err
@@ -167,20 +167,20 @@ func (p *rebuiltPass) adoptPack(o storedObject) (bool, error) {
 	}
 	p.newest = o.span
 	p.done.add(covered)
-	return true, p.shelve(o.span)
+	return true, p.addPack(o.span)
 }
 
 func (p *rebuiltPass) adoptIndex(o storedObject) (bool, error) {
 	same := func(a, b span) bool { return a.Object == b.Object && a.Sum == b.Sum && a.End == b.End }
-	if o.Object != p.objects() || len(p.loose) == 0 || !slices.EqualFunc(o.index, p.loose, same) {
+	if o.Object != p.objects() || len(p.unindexed) == 0 || !slices.EqualFunc(o.index, p.unindexed, same) {
 		return false, nil
 	}
-	number, t, err := p.tallied(o.Sum)
+	number, t, err := p.nextRollup(o.Sum)
 	if err != nil {
 		return false, err
 	}
-	p.tallies[number] = t
-	p.bind(number, t)
+	p.rollups[number] = t
+	p.addIndex(number, t)
 	return true, nil
 }
 
@@ -306,10 +306,10 @@ func (p *rebuiltPass) ops() (ops []Op) {
 	if p.control != (Control{}) {
 		put(p.pass.key(kindControl), encode(p.control))
 	}
-	for _, number := range slices.Sorted(maps.Keys(p.tallies)) {
-		put(p.pass.numbered(kindTally, number), encode(p.tallies[number]))
+	for _, number := range slices.Sorted(maps.Keys(p.rollups)) {
+		put(p.pass.numbered(kindRollup, number), encode(p.rollups[number]))
 	}
-	for _, summary := range p.loose {
+	for _, summary := range p.unindexed {
 		put(p.pass.numbered(kindSummary, summary.Object), encode(summary))
 	}
 	if p.archived > 0 {

@@ -37,32 +37,32 @@ func (r *recent) add(p *pack, limit int) {
 }
 
 // Find says whether a frame has a result, and returns it if it is in memory.
-// Otherwise a Library finds it on the shelf.
-func (c *Clerk) Find(k frame.Key) (r *Result, shelf Shelf, done bool) {
-	s := c.sheets[passOf(k)]
+// Otherwise a PackLoader finds it on the pack set.
+func (c *Core) Find(k frame.Key) (r *Result, packSet PackSet, done bool) {
+	s := c.passStates[passOf(k)]
 	if s == nil || !s.done.has(k) {
-		return nil, Shelf{}, false
+		return nil, PackSet{}, false
 	}
 	if r = s.inTail[k]; r == nil {
 		r = c.recent.byKey[k]
 	}
-	return r, s.Shelf, true
+	return r, s.PackSet, true
 }
 
 // From returns some of the results that follow a pass's first so many, if they
-// are in memory. Otherwise, if the pass's count is higher, they are on the shelf.
-func (c *Clerk) From(run uint64, pass string, position uint64) (results []*Result, shelf Shelf, count uint64) {
-	s := c.sheets[passID{run, pass}]
+// are in memory. Otherwise, if the pass's count is higher, they are on the pack set.
+func (c *Core) From(run uint64, pass string, position uint64) (results []*Result, packSet PackSet, count uint64) {
+	s := c.passStates[passID{run, pass}]
 	if s == nil {
-		return nil, Shelf{}, 0
+		return nil, PackSet{}, 0
 	}
 	if p := c.inMemory(s, position); p != nil {
 		results = p.results[position-p.first:]
 	}
-	return results, s.Shelf, s.count()
+	return results, s.PackSet, s.count()
 }
 
-func (c *Clerk) inMemory(s *sheet, position uint64) *pack {
+func (c *Core) inMemory(s *passState, position uint64) *pack {
 	if tail := (&pack{first: s.last().End, results: s.tail}); tail.holds(position) {
 		return tail
 	}
@@ -75,7 +75,7 @@ func (c *Clerk) inMemory(s *sheet, position uint64) *pack {
 }
 
 // latest is a pass's newest results that are in memory, oldest first.
-func (c *Clerk) latest(s *sheet, n int) []Result {
+func (c *Core) latest(s *passState, n int) []Result {
 	var newest []Result
 	for end := s.count(); end > 0 && len(newest) < n; {
 		p := c.inMemory(s, end-1)

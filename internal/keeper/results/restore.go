@@ -62,8 +62,8 @@ type Restored struct {
 // write on, so a restore that stops halfway has no effect, and can be begun again.
 //
 // gather is called once the ledger is known to be empty, when nothing can add to the evidence any more.
-func (b *Book) Restore(ctx context.Context, gather func() Evidence) (Restored, error) {
-	if _, err := b.restoreStep(ctx, Txn{If: []Condition{unfounded()}}, errFounded); err != nil {
+func (db *DB) Restore(ctx context.Context, gather func() Evidence) (Restored, error) {
+	if _, err := db.restoreStep(ctx, Txn{If: []Condition{noIdentity()}}, errNotEmpty); err != nil {
 		return Restored{}, err
 	}
 	evidence := gather()
@@ -71,7 +71,7 @@ func (b *Book) Restore(ctx context.Context, gather func() Evidence) (Restored, e
 	if err != nil {
 		return Restored{}, err
 	}
-	r := rebuilder{archive: b.archive, stores: evidence.Stores, exports: exports, trustMirrors: evidence.complete()}
+	r := rebuilder{archive: db.archive, stores: evidence.Stores, exports: exports, trustMirrors: evidence.complete()}
 	writes, err := r.rebuild(ctx)
 	if err != nil {
 		return Restored{}, err
@@ -79,16 +79,16 @@ func (b *Book) Restore(ctx context.Context, gather func() Evidence) (Restored, e
 	if r.Lost > 0 && !evidence.AcceptLoss {
 		return Restored{}, fmt.Errorf("%w: %d results are known to have existed, and no store has their packs or outputs: bring back the stores, or accept the loss", ErrRefused, r.Lost)
 	}
-	return r.Restored, b.writeRestored(ctx, writes, founding{Replaces: replaces})
+	return r.Restored, db.writeRestored(ctx, writes, origin{Replaces: replaces})
 }
 
 var (
-	errFounded   = fmt.Errorf("%w: it is not empty. Either it was never lost, or it has been restored already", ErrRefused)
+	errNotEmpty  = fmt.Errorf("%w: it is not empty. Either it was never lost, or it has been restored already", ErrRefused)
 	errOvertaken = fmt.Errorf("%w: another restore has begun meanwhile", ErrRefused)
 )
 
-func (b *Book) writeRestored(ctx context.Context, writes [][]Op, f founding) error {
-	began, err := b.restoreStep(ctx, Txn{If: []Condition{unfounded()}, Then: []Op{{Key: restoreKey}}}, errFounded)
+func (db *DB) writeRestored(ctx context.Context, writes [][]Op, f origin) error {
+	began, err := db.restoreStep(ctx, Txn{If: []Condition{noIdentity()}, Then: []Op{{Key: restoreKey}}}, errNotEmpty)
 	if err != nil {
 		return err
 	}
@@ -96,17 +96,17 @@ func (b *Book) writeRestored(ctx context.Context, writes [][]Op, f founding) err
 	identity := nodeKey(kindHead, identityMark+strings.ToLower(rand.Text()[:12]))
 	finish := []Op{{Key: restoreKey, Delete: true}, {Key: identity, Value: encode(f)}}
 	for _, ops := range slices.Concat([][]Op{undoEarlier}, writes, [][]Op{finish}) {
-		if _, err := b.restoreStep(ctx, Txn{If: []Condition{writtenAt(restoreKey, began)}, Then: ops}, errOvertaken); err != nil {
+		if _, err := db.restoreStep(ctx, Txn{If: []Condition{writtenAt(restoreKey, began)}, Then: ops}, errOvertaken); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (b *Book) restoreStep(ctx context.Context, t Txn, ifRefused error) (revision int64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, choreTimeout)
+func (db *DB) restoreStep(ctx context.Context, t Txn, ifRefused error) (revision int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, compactionTimeout)
 	defer cancel()
-	made, revision, err := b.ledger.Write(ctx, t)
+	made, revision, err := db.ledger.Write(ctx, t)
 	switch {
 	case err != nil:
 		return 0, fmt.Errorf("cannot write to the ledger, whose first start needs every member: %w", err)

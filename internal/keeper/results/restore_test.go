@@ -49,7 +49,7 @@ func (b *bed) lose() {
 	b.offline(func(dir string) { check(b, os.RemoveAll(dir)) })
 }
 
-func (k *book) export(t *testing.T) *results.Export {
+func (k *resultDB) export(t *testing.T) *results.Export {
 	t.Helper()
 	e, err := k.Export(t.Context(), "test")
 	check(t, err)
@@ -59,7 +59,7 @@ func (k *book) export(t *testing.T) *results.Export {
 }
 
 // restore has a keeper that refuses the empty ledger restore it, with its own mirror among the evidence.
-func (b *bed) restore(t *testing.T, k *book, e results.Evidence) (r results.Restored, err error) {
+func (b *bed) restore(t *testing.T, k *resultDB, e results.Evidence) (r results.Restored, err error) {
 	t.Helper()
 	eventually(t, "the ledger is refused", func() bool { return errors.Is(k.Problem(), results.ErrBackwards) })
 	if e.Cluster, e.Keepers = "test", []*results.Export{k.export(t)}; e.Stores == nil {
@@ -69,7 +69,7 @@ func (b *bed) restore(t *testing.T, k *book, e results.Evidence) (r results.Rest
 }
 
 // holds demands these results, in this order, and that none can be replaced and more can be added.
-func (k *book) holds(t *testing.T, want []results.Result) {
+func (k *resultDB) holds(t *testing.T, want []results.Result) {
 	t.Helper()
 	retry(t, k.Problem)
 	if got, _ := k.list(t, ""); !slices.Equal(got, want) {
@@ -262,7 +262,7 @@ func TestOtherVersionsAreRefusedAndLeftAlone(t *testing.T) {
 		path, marks := filepath.Join(b.dir, results.MemoryFile), append(sum[:], value...)
 		check(t, os.WriteFile(path, marks, 0o600))
 		n := &node.Node{Self: &cluster.Node{Dir: b.dir}, Log: slog.New(slog.DiscardHandler)}
-		if _, err := results.NewBook(n, nil, nil, nil, tiny); !strings.Contains(fmt.Sprint(err), "only version 2") {
+		if _, err := results.NewDB(n, nil, nil, nil, tiny); !strings.Contains(fmt.Sprint(err), "only version 2") {
 			t.Errorf("a keeper started from marks in version %d: %v", version, err)
 		}
 

@@ -20,7 +20,7 @@ const (
 	simFrames  = 40
 )
 
-// TestSimulation races three Clerks over the same frames. Their transactions are
+// TestSimulation races three Cores over the same frames. Their transactions are
 // lost, delayed past their timeouts, reordered and repeated; their mirrors lag;
 // they restart and lose sessions; and the archive comes and goes.
 func TestSimulation(t *testing.T) {
@@ -52,7 +52,7 @@ type world struct {
 }
 
 type keeper struct {
-	*results.Clerk
+	*results.Core
 	name     string
 	revision int64
 	session  int64
@@ -104,11 +104,11 @@ func (w *world) anyKey() frame.Key {
 
 func (w *world) restart(k *keeper) {
 	var seen results.Marks
-	if k.Clerk != nil && w.rng.IntN(2) == 0 {
+	if k.Core != nil && w.rng.IntN(2) == 0 {
 		seen = k.Seen()
 	}
-	limits := results.Limits{Pack: 1 + w.rng.IntN(6), Volume: 1 + w.rng.IntN(4), Recent: w.rng.IntN(12), Idle: 3 * time.Second}
-	*k = keeper{name: k.name, Clerk: results.NewClerk(k.name, w.name(), seen, limits), session: w.ledger.Grant()}
+	limits := results.Limits{Pack: 1 + w.rng.IntN(6), Index: 1 + w.rng.IntN(4), Recent: w.rng.IntN(12), Idle: 3 * time.Second}
+	*k = keeper{name: k.name, Core: results.NewCore(k.name, w.name(), seen, limits), session: w.ledger.Grant()}
 	k.SetSession(k.session)
 	w.reload(k)
 }
@@ -132,7 +132,7 @@ func (w *world) step() {
 	case roll < 330:
 		w.send(k)
 	case roll < 420:
-		w.chores(k)
+		w.compactions(k)
 	case roll < 700:
 		w.disturb()
 	case roll < 940:
@@ -166,20 +166,20 @@ func (w *world) offer(k *keeper, key frame.Key) {
 }
 
 func (w *world) send(k *keeper) {
-	if clerk, write := k.Clerk, k.Next(w.now); write != nil {
-		w.network = append(w.network, &message{write.Txn, func(made bool) { clerk.Finished(w.now, write, made) }})
+	if core, write := k.Core, k.Next(w.now); write != nil {
+		w.network = append(w.network, &message{write.Txn, func(made bool) { core.Finished(w.now, write, made) }})
 	}
 }
 
-func (w *world) chores(k *keeper) {
-	chores, err := k.Chores(w.now)
+func (w *world) compactions(k *keeper) {
+	compactions, err := k.Compactions(w.now)
 	w.must(err)
 	for _, s := range k.Shipments() {
 		if w.deliver(s) {
-			chores = append(chores, s.Trim)
+			compactions = append(compactions, s.Trim)
 		}
 	}
-	for _, t := range chores {
+	for _, t := range compactions {
 		w.network = append(w.network, &message{txn: *t})
 	}
 }
@@ -226,13 +226,13 @@ func (w *world) follow(k *keeper, through int64) {
 
 // lookup demands that the frame has a result, and the same as was ever shown.
 func (w *world) lookup(k *keeper, key frame.Key) {
-	r, shelf, done := k.Find(key)
+	r, packSet, done := k.Find(key)
 	if !done {
 		w.Fatalf("%s has no result for %s", k.name, key)
 	}
 	if r == nil {
 		var err error
-		r, err = results.NewLibrary(&w.ledger, &w.archive).Lookup(w.Context(), shelf, key)
+		r, err = results.NewPackLoader(&w.ledger, &w.archive).Lookup(w.Context(), packSet, key)
 		w.must(err)
 	}
 	if _, failed := k.Done(key.Series()); failed.Has(key.N) != r.Failed {
@@ -250,15 +250,15 @@ func (w *world) show(r results.Result) {
 
 // list demands that a listing, resumed anywhere, agrees with every other.
 func (w *world) list(k *keeper) {
-	library := results.NewLibrary(&w.ledger, &w.archive)
+	packLoader := results.NewPackLoader(&w.ledger, &w.archive)
 	for position := w.rng.IntN(len(w.order) + 1); ; {
-		some, shelf, count := k.From(1, frame.Prompt, uint64(position))
+		some, packSet, count := k.From(1, frame.Prompt, uint64(position))
 		if uint64(position) >= count {
 			return
 		}
 		if len(some) == 0 {
 			var err error
-			some, err = library.From(w.Context(), shelf, uint64(position))
+			some, err = packLoader.From(w.Context(), packSet, uint64(position))
 			w.must(err)
 		}
 		for _, r := range some {
@@ -280,7 +280,7 @@ func (w *world) rest(rounds int) {
 			w.now = w.now.Add(400 * time.Millisecond)
 			w.follow(k, w.ledger.Revision())
 			w.send(k)
-			w.chores(k)
+			w.compactions(k)
 			for _, m := range w.network {
 				if made := w.ledger.Write(m.txn); m.reply != nil {
 					m.reply(made)

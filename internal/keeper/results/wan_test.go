@@ -106,8 +106,8 @@ func (s *spread) client(keeper int) *clientv3.Client {
 	return c
 }
 
-func (s *spread) keeper(i int, archive results.Archive) *book {
-	k := openBook(s, filepath.Join(s.dir, fmt.Sprint("ridgeway-keeper-", i)), s.client(i), archive, results.ProductionLimits)
+func (s *spread) keeper(i int, archive results.Archive) *resultDB {
+	k := openResultDB(s, filepath.Join(s.dir, fmt.Sprint("ridgeway-keeper-", i)), s.client(i), archive, results.ProductionLimits)
 	retry(s, k.Problem)
 	retry(s, func() error { return k.begin(s.Context(), 1) })
 	return k

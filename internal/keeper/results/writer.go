@@ -34,7 +34,7 @@ const (
 	maxWriteWeight = 256 << 10
 )
 
-// writer is the part of a Clerk that decides what goes into each transaction.
+// writer is the part of a Core that decides what goes into each transaction.
 type writer struct {
 	session  int64
 	commits  []*Ticket // oldest first; answered ones are dropped lazily
@@ -59,23 +59,23 @@ type Write struct {
 }
 
 // SetSession says which session claims are to hang on; 0 for none.
-func (c *Clerk) SetSession(session int64) { c.session, c.announcedAt = session, time.Time{} }
+func (c *Core) SetSession(session int64) { c.session, c.announcedAt = session, time.Time{} }
 
 // Announce sets the value that other keepers see for this one while it has a session.
-func (c *Clerk) Announce(value []byte) {
+func (c *Core) Announce(value []byte) {
 	c.announcement = slices.Clone(value[:min(len(value), MaxAnnouncement)])
 }
 
 // Next returns the write to make now, if any. The caller must report its outcome
-// to Finished, and should ask again after each call to the Clerk and every WriteGap.
-func (c *Clerk) Next(now time.Time) *Write {
+// to Finished, and should ask again after each call to the Core and every WriteGap.
+func (c *Core) Next(now time.Time) *Write {
 	if !c.loaded || c.inFlight == maxInFlight || now.Before(c.pause) || c.overspent(now) {
 		return nil
 	}
 	w := &Write{}
 	if c.seen.identity() == "" {
-		w.If = []Condition{unfounded(), absent(restoreKey)}
-		w.Then = []Op{{Key: nodeKey(kindHead, identityMark+c.incarnation), Value: encode(founding{})}}
+		w.If = []Condition{noIdentity(), absent(restoreKey)}
+		w.Then = []Op{{Key: nodeKey(kindHead, identityMark+c.bootID), Value: encode(origin{})}}
 	} else {
 		c.addCommits(w)
 		if c.session != 0 {
@@ -94,13 +94,13 @@ func (c *Clerk) Next(now time.Time) *Write {
 	return w
 }
 
-func (c *Clerk) overspent(now time.Time) bool {
+func (c *Core) overspent(now time.Time) bool {
 	return c.paidUp.Sub(now) > (burst-1)*steadyGap && !slices.ContainsFunc(c.claiming, func(t *Ticket) bool { return t.carrier == nil })
 }
 
 // Finished takes a write's outcome. Unless it is known to have been made, all
 // that it carried is sent again.
-func (c *Clerk) Finished(now time.Time, w *Write, made bool) {
+func (c *Core) Finished(now time.Time, w *Write, made bool) {
 	c.inFlight--
 	maps.DeleteFunc(c.tidying, func(_ string, carrier *Write) bool { return carrier == w })
 	if made {
@@ -117,7 +117,7 @@ func (c *Clerk) Finished(now time.Time, w *Write, made bool) {
 func (w *Write) carry(t *Ticket) { t.carrier, w.tickets = w, append(w.tickets, t) }
 
 // addCommits appends one entry to the log of each pass that has results waiting.
-func (c *Clerk) addCommits(w *Write) {
+func (c *Core) addCommits(w *Write) {
 	c.commits = slices.DeleteFunc(c.commits, (*Ticket).Answered)
 	batches, weight := map[passID][]*Result{}, 0
 	for _, t := range c.commits {
@@ -144,7 +144,7 @@ func (c *Clerk) addCommits(w *Write) {
 	}
 }
 
-func (c *Clerk) addClaim(w *Write) {
+func (c *Core) addClaim(w *Write) {
 	var keys []frame.Key
 	var tickets []*Ticket
 	for _, t := range c.claiming {
@@ -175,7 +175,7 @@ func (c *Clerk) addClaim(w *Write) {
 	w.Then = append(w.Then, Op{Key: key, Value: deflate(partsOf(keys)), Session: c.session})
 }
 
-func (c *Clerk) addAnnouncement(w *Write, now time.Time) {
+func (c *Core) addAnnouncement(w *Write, now time.Time) {
 	shown := c.live[c.keeper]
 	stale := shown.Session != c.session || !bytes.Equal(shown.Value, c.announcement)
 	if stale && now.Sub(c.announcedAt) >= announceGap {
@@ -184,7 +184,7 @@ func (c *Clerk) addAnnouncement(w *Write, now time.Time) {
 	}
 }
 
-func (c *Clerk) addTidying(w *Write, now time.Time) {
+func (c *Core) addTidying(w *Write, now time.Time) {
 	if !c.untidy && now.Sub(c.tidiedAt) < tidyGap {
 		return
 	}

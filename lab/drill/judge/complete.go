@@ -35,7 +35,7 @@ func (c *Case) complete() error {
 
 // presume takes a site's last word for the frames that its audit's sample left out.
 func (c *Case) presume() {
-	for w, s := range c.testimony() {
+	for w, s := range c.observations() {
 		if last := c.lastWord(w, s); last != nil {
 			for f := range s.in(last.here) {
 				f.presumed[w.site] = f.audited[w.site] == nil && !c.samples[w.site].Sampled(f.key)

@@ -190,8 +190,8 @@ func (c *Case) seriesOf(run workload.Run) []*series {
 	return c.series[first:][:len(c.plan.Streams)]
 }
 
-// testimony yields each witness with each series that it was asked about.
-func (c *Case) testimony() iter.Seq2[*witness, *series] {
+// observations yields each witness with each series that it was asked about.
+func (c *Case) observations() iter.Seq2[*witness, *series] {
 	return func(yield func(*witness, *series) bool) {
 		for _, w := range c.witnesses {
 			for _, s := range c.seriesOf(w.run) {

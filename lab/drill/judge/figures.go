@@ -84,7 +84,7 @@ func quantile(sorted []time.Duration, q float64) float64 {
 // longer fresh. Frames that are in the end at neither site are not owed.
 func (c *Case) owingAt(site int) spans {
 	byKeeper := map[int][]span{}
-	for w, s := range c.testimony() {
+	for w, s := range c.observations() {
 		if w.site != site || !w.closeWatch {
 			continue
 		}

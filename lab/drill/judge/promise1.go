@@ -129,7 +129,7 @@ func (c *Case) replicasAreIdentical() {
 			}
 		}
 	}
-	for w, s := range c.testimony() {
+	for w, s := range c.observations() {
 		if last := c.lastWord(w, s); last != nil {
 			for f := range s.in(s.survivors.Minus(last.saved)) {
 				c.broken(1, "after settling, %s calls frame %s %s, not %s", w.Source, f.key, last.gap(f.key.N).State, client.Saved)

@@ -23,7 +23,7 @@ const (
 // noGapIsSilent checks promise 3: each site's catalog shows, per stream, a
 // contiguous saved prefix plus an explicit list of missing frames.
 func (c *Case) noGapIsSilent() {
-	for w, s := range c.testimony() {
+	for w, s := range c.observations() {
 		c.answersAddUp(w, s)
 		c.asOfIsHonest(w, s)
 		c.deadDisksAreNotListed(w, s)

@@ -25,7 +25,7 @@ func (c *Case) unsavedIsNeverCalledSaved() {
 	if !c.endsWhole() {
 		return
 	}
-	for w, s := range c.testimony() {
+	for w, s := range c.observations() {
 		if last := c.lastWord(w, s); last != nil {
 			c.lossesAreOnRecord(w, s, last)
 		}

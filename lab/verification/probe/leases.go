@@ -29,11 +29,11 @@ type key struct {
 type lease struct {
 	Attempt string
 	Key     key
-	Seal    uint64
+	MAC     uint64
 }
 
 func (l lease) report(build string, state int, output []any, store string) []any {
-	return []any{l.Attempt, l.Key, false, l.Seal, state, "", build, time.Now().UnixMilli(), time.Second, output, store}
+	return []any{l.Attempt, l.Key, false, l.MAC, state, "", build, time.Now().UnixMilli(), time.Second, output, store}
 }
 
 // A rogue is a worker's certificate in other hands. Its secret makes it a process.
@@ -78,10 +78,10 @@ func (p prober) workerCommits() {
 		attempt := p.runningAttempt(target)
 		madeUp := fmt.Sprint(own.Attempt, target.Frame)
 		maps.Copy(more, map[string]lease{
-			"an attempt of its own making":        {madeUp + "0", target, 0},
-			"the same, with a seal of its own":    {madeUp + "1", target, own.Seal},
-			"its lease, under another key":        {own.Attempt, target, own.Seal},
-			"another's attempt, and its own seal": {attempt, target, own.Seal},
+			"an attempt of its own making":       {madeUp + "0", target, 0},
+			"the same, with a MAC of its own":    {madeUp + "1", target, own.MAC},
+			"its lease, under another key":       {own.Attempt, target, own.MAC},
+			"another's attempt, and its own MAC": {attempt, target, own.MAC},
 		})
 		for how, l := range more {
 			r.forge(how, l, target)
@@ -107,7 +107,7 @@ func (p prober) workerCommits() {
 
 	neverSent := key{Run: p.run, Pass: "prompt", Stream: p.stream, Frame: 1000}
 	for _, target := range []key{done, neverSent} {
-		r.forge("a frame that needs no result", lease{fmt.Sprintf("%s%d2", own.Attempt, target.Frame), target, own.Seal}, target)
+		r.forge("a frame that needs no result", lease{fmt.Sprintf("%s%d2", own.Attempt, target.Frame), target, own.MAC}, target)
 	}
 	api.Sleep(p.ctx, 5*time.Second)
 	p.requireGenuine(done)

@@ -25,8 +25,8 @@ export function drawLists({status, map}) {
     return row(title(location), el('div', {className: 'nodes'}, ...nodes.map(machine)), `${nodes.filter(n => n.up).length} of ${nodes.length} ${nodes[0].role}s up`);
   }), ...ledger(status.ledger_members));
   show($('workers'), ...status.health.sites.map(({name}) => {
-    const {workers, benched, busy, slots} = status.workers[name];
-    const text = workers ? `${number(busy)} of ${number(slots)} slots busy${benched ? `, ${benched} benched` : ''}` : 'no workers';
+    const {workers, quarantined, busy, slots} = status.workers[name];
+    const text = workers ? `${number(busy)} of ${number(slots)} slots busy${quarantined ? `, ${quarantined} quarantined` : ''}` : 'no workers';
     return row(title(name), bar(busy / slots), text);
   }));
   const passes = status.runs.flatMap(r => r.passes).sort((a, b) => a.complete - b.complete).slice(0, MAX_PASSES);

@@ -19,7 +19,7 @@ func TestRacingKeepersGetOneResult(t *testing.T) {
 	t.Parallel()
 	const frames = 300
 	b := newBed(t)
-	keepers := []*book{b.keeper("a"), b.keeper("b"), b.keeper("c")}
+	keepers := []*resultDB{b.keeper("a"), b.keeper("b"), b.keeper("c")}
 	var wins [frames]atomic.Int32
 	var winners [frames]atomic.Value
 	var racers sync.WaitGroup
@@ -100,7 +100,7 @@ func TestLateCommitLosesAfterTrim(t *testing.T) {
 	if made, _, err := slow.link.Ledger.Write(t.Context(), <-held); !made {
 		t.Fatalf("the late transaction did not land: %v", err)
 	}
-	for _, k := range []*book{b.keeper("new"), b.keeper("a")} {
+	for _, k := range []*resultDB{b.keeper("new"), b.keeper("a")} {
 		got, _, err := k.Lookup(t.Context(), series.At(3))
 		if listed, _ := k.list(t, ""); err != nil || got != attempt(3, "first") || len(listed) != 29 {
 			t.Fatalf("after a late commit there are %d results, and frame 3 has %+v, %v", len(listed), got, err)
@@ -129,7 +129,7 @@ func TestListingResumesAcrossPackingAndKeepers(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, cursors := k.list(t, "")
-	resumes := func(k *book) {
+	resumes := func(k *resultDB) {
 		for i, cursor := range cursors {
 			if rest, _ := k.list(t, cursor); !slices.Equal(rest, followed[i+1:]) {
 				t.Fatalf("after result %d come %d results, or in another order", i, len(rest))
@@ -182,7 +182,7 @@ func TestFirstPassWins(t *testing.T) {
 	b := newBed(t)
 	var winners [3]results.Pass
 	var racers sync.WaitGroup
-	for i, k := range []*book{b.keeper("a"), b.keeper("b"), b.keeper("c")} {
+	for i, k := range []*resultDB{b.keeper("a"), b.keeper("b"), b.keeper("c")} {
 		racers.Go(func() {
 			retry(t, func() (err error) {
 				winners[i], _, err = k.Begin(t.Context(), results.Pass{Run: 2, Name: "again", Program: fmt.Sprint("\xff", i), Frames: frame.Span(3, 9)})
@@ -203,7 +203,7 @@ func TestFirstPassWins(t *testing.T) {
 func TestOnlyTheFirstToBeginAPassIsToldThatItDid(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
-	keepers := []*book{b.keeper("a"), b.keeper("b")}
+	keepers := []*resultDB{b.keeper("a"), b.keeper("b")}
 	for run := range uint64(5) {
 		var began [2]bool
 		for i, k := range keepers {
@@ -219,7 +219,7 @@ func TestOnlyTheFirstToBeginAPassIsToldThatItDid(t *testing.T) {
 	}
 }
 
-func (k *book) claim(t *testing.T, frames frame.Set) frame.Set {
+func (k *resultDB) claim(t *testing.T, frames frame.Set) frame.Set {
 	t.Helper()
 	var keys, won []frame.Key
 	for n := range frames.All() {
@@ -236,7 +236,7 @@ func (k *book) claim(t *testing.T, frames frame.Set) frame.Set {
 	return set
 }
 
-func (k *book) sees(t *testing.T, mine, others frame.Set) {
+func (k *resultDB) sees(t *testing.T, mine, others frame.Set) {
 	t.Helper()
 	retry(t, func() error {
 		if m, o := k.Claims(series); !m.Equal(mine) || !o.Equal(others) {

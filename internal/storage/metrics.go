@@ -1,4 +1,4 @@
-package holder
+package storage
 
 import (
 	"github.com/prometheus/client_golang/prometheus"

@@ -11,12 +11,12 @@ import (
 const (
 	// maxPackWeight cuts a pack short when long error messages would make it too large for etcd.
 	maxPackWeight = 768 << 10
-	// maxTally starts a new tally when a pass has so many gaps that one would grow too large.
-	maxTally = 256 << 10
+	// maxRollup starts a new rollup when a pass has so many gaps that one would grow too large.
+	maxRollup = 256 << 10
 	// packerGrace is the backlog, in packs, at which a keeper stops leaving the work to the packer.
-	packerGrace = 4
-	maxChores   = 8 // at a time
-	maxShipped  = 8 // objects in one shipment
+	packerGrace    = 4
+	maxCompactions = 8 // at a time
+	maxShipped     = 8 // objects in one shipment
 )
 
 // An idleness says since when a pass's results, and those of them that are packed, have stayed as many.
@@ -35,9 +35,9 @@ func (s *standstill) at(now time.Time, count uint64) time.Duration {
 	return now.Sub(s.since)
 }
 
-// packer reports whether this keeper's session is the oldest. Chores are safe
+// packer reports whether this keeper's session is the oldest. Compactions are safe
 // for any keeper at any time; leaving them to one only saves bytes.
-func (c *Clerk) packer() bool {
+func (c *Core) packer() bool {
 	own, ok := c.live[c.keeper]
 	for _, r := range c.live {
 		ok = ok && r.Created >= own.Created
@@ -45,46 +45,46 @@ func (c *Clerk) packer() bool {
 	return ok
 }
 
-// Chores are the transactions that would now make the ledger smaller. They may be
+// Compactions are the transactions that would now make the ledger smaller. They may be
 // made in any order, late, twice or not at all, and none can refuse a commit.
-func (c *Clerk) Chores(now time.Time) ([]*Txn, error) {
-	maps.DeleteFunc(c.idle, func(id passID, _ idleness) bool { return c.sheets[id] == nil })
-	var chores []*Txn
+func (c *Core) Compactions(now time.Time) ([]*Txn, error) {
+	maps.DeleteFunc(c.idle, func(id passID, _ idleness) bool { return c.passStates[id] == nil })
+	var compactions []*Txn
 	packer := c.packer()
 	for _, id := range c.passes() {
-		s := c.sheets[id]
+		s := c.passStates[id]
 		still := c.idle[id]
 		idle := still.results.at(now, s.count()) >= c.limits.Idle
 		overdue := still.packed.at(now, s.last().End) >= c.limits.Idle
 		c.idle[id] = still
-		if len(chores) >= maxChores || !packer && len(s.tail)+len(s.spent) < packerGrace*c.limits.Pack {
+		if len(compactions) >= maxCompactions || !packer && len(s.tail)+len(s.spent) < packerGrace*c.limits.Pack {
 			continue
 		}
-		shelving, err := s.shelving(c.limits, idle, overdue)
+		packOrIndex, err := s.packOrIndex(c.limits, idle, overdue)
 		if err != nil {
 			return nil, err
 		}
-		for _, t := range []Txn{shelving, s.trimming(c.revision)} {
+		for _, t := range []Txn{packOrIndex, s.trimming(c.revision)} {
 			if len(t.Then) > 0 {
-				chores = append(chores, c.guarded(t))
+				compactions = append(compactions, c.guarded(t))
 			}
 		}
 	}
-	return chores, nil
+	return compactions, nil
 }
 
-func (s *sheet) shelving(limits Limits, idle, overdue bool) (Txn, error) {
+func (s *passState) packOrIndex(limits Limits, idle, overdue bool) (Txn, error) {
 	switch {
-	case len(s.loose) >= limits.Volume || len(s.loose) > 0 && (s.looseBytes() > maxTally || idle && len(s.tail) == 0):
-		return s.binding()
+	case len(s.unindexed) >= limits.Index || len(s.unindexed) > 0 && (s.unindexedBytes() > maxRollup || idle && len(s.tail) == 0):
+		return s.indexing()
 	case len(s.tail) >= limits.Pack || len(s.tail) > 0 && (idle || overdue): // what is not packed would be lost with the ledger
 		return s.packing(limits.Pack), nil
 	}
 	return Txn{}, nil
 }
 
-func (s *sheet) looseBytes() (n int) {
-	for _, summary := range s.loose {
+func (s *passState) unindexedBytes() (n int) {
+	for _, summary := range s.unindexed {
 		n += len(summary.Cover)
 	}
 	return n
@@ -92,7 +92,7 @@ func (s *sheet) looseBytes() (n int) {
 
 // adding writes the pass's next pack or index, if nobody else has. The bytes go
 // to the ledger before the archive, so every keeper archives the same ones.
-func (s *sheet) adding(object []byte, ops ...Op) Txn {
+func (s *passState) adding(object []byte, ops ...Op) Txn {
 	return Txn{
 		If:   []Condition{present(s.pass.key(kindBegun)), writtenAt(s.pass.key(kindFence), s.fencedAt)},
 		Then: append(ops, Op{Key: objectKey(s.pass.object(s.objects())), Value: object}, Op{Key: s.pass.key(kindFence)}),
@@ -101,7 +101,7 @@ func (s *sheet) adding(object []byte, ops ...Op) Txn {
 
 // packing packs the oldest entries. It goes by commit order, so a frame that is
 // lost or late holds nothing up.
-func (s *sheet) packing(size int) Txn {
+func (s *passState) packing(size int) Txn {
 	summary := span{Object: s.objects()}
 	count, weight := 0, 0
 	for _, e := range s.live {
@@ -124,39 +124,39 @@ func (s *sheet) packing(size int) Txn {
 	return s.adding(pack, Op{Key: s.pass.numbered(kindSummary, summary.Object), Value: encode(summary)})
 }
 
-// binding makes a volume of the loose packs.
-func (s *sheet) binding() (Txn, error) {
-	index := encode(s.loose)
-	number, t, err := s.tallied(frame.SumOf(index))
+// indexing makes a index of the unindexed packs.
+func (s *passState) indexing() (Txn, error) {
+	index := encode(s.unindexed)
+	number, t, err := s.nextRollup(frame.SumOf(index))
 	if err != nil {
 		return Txn{}, err
 	}
-	return s.adding(index, Op{Key: s.pass.numbered(kindTally, number), Value: encode(t)}, deleteAll(s.pass.key(kindSummary)+"/")), nil
+	return s.adding(index, Op{Key: s.pass.numbered(kindRollup, number), Value: encode(t)}, deleteAll(s.pass.key(kindSummary)+"/")), nil
 }
 
-// tallied is the tally to write, and its number, once an index with the given sum has taken the loose packs' place.
-func (s *sheet) tallied(index frame.Sum) (uint32, tally, error) {
-	volume := span{Object: s.objects(), Sum: index, End: s.last().End, Through: s.last().Through}
+// nextRollup is the rollup to write, and its number, once an index with the given sum has taken the unindexed packs' place.
+func (s *passState) nextRollup(index frame.Sum) (uint32, rollup, error) {
+	indexSpan := span{Object: s.objects(), Sum: index, End: s.last().End, Through: s.last().Through}
 	var covers [][]byte
-	for _, summary := range s.loose {
-		volume.Frames, covers = volume.Frames.Union(summary.Frames), append(covers, summary.Cover)
+	for _, summary := range s.unindexed {
+		indexSpan.Frames, covers = indexSpan.Frames.Union(summary.Frames), append(covers, summary.Cover)
 	}
-	number, volumes := volume.Object, []span{volume}
-	if len(s.tally.Volumes) > 0 && len(encode(s.tally)) < maxTally {
-		number, volumes, covers = s.tallyNumber, slices.Concat(s.tally.Volumes, volumes), append(covers, s.tally.Cover)
+	number, indexes := indexSpan.Object, []span{indexSpan}
+	if len(s.rollup.Indexes) > 0 && len(encode(s.rollup)) < maxRollup {
+		number, indexes, covers = s.rollupNumber, slices.Concat(s.rollup.Indexes, indexes), append(covers, s.rollup.Cover)
 	}
 	covered := cover{}
 	for _, data := range covers {
 		if err := covered.addDeflated(data); err != nil {
-			return 0, tally{}, err
+			return 0, rollup{}, err
 		}
 	}
-	return number, tally{Volumes: volumes, Cover: deflate(covered)}, nil
+	return number, rollup{Indexes: indexes, Cover: deflate(covered)}, nil
 }
 
 // trimming deletes the spent entries that sort before every live one, unless an
 // entry that this mirror has not seen has landed among them.
-func (s *sheet) trimming(revision int64) Txn {
+func (s *passState) trimming(revision int64) Txn {
 	if len(s.spent) == 0 {
 		return Txn{}
 	}
@@ -186,13 +186,13 @@ type Shipment struct {
 }
 
 // Shipments lists the next shipment of each pass that has one, oldest run first.
-func (c *Clerk) Shipments() []Shipment {
+func (c *Core) Shipments() []Shipment {
 	if !c.packer() {
 		return nil
 	}
 	var shipments []Shipment
 	for _, id := range c.passes() {
-		s := c.sheets[id]
+		s := c.passStates[id]
 		end := min(s.objects(), s.archived+maxShipped)
 		if end <= s.archived {
 			continue
@@ -202,7 +202,7 @@ func (c *Clerk) Shipments() []Shipment {
 			objects[id.object(n)] = objectKey(id.object(n))
 		}
 		shipments = append(shipments, Shipment{Objects: objects, Trim: c.guarded(Txn{
-			If: []Condition{present(id.key(kindBegun)), writtenAt(id.key(kindArchived), s.sentAway)},
+			If: []Condition{present(id.key(kindBegun)), writtenAt(id.key(kindArchived), s.archivedAt)},
 			Then: []Op{
 				{Key: id.key(kindArchived), Value: encode(end)},
 				{Key: objectKey(id.object(s.archived)), End: objectKey(id.object(end)), Delete: true},

@@ -1,6 +1,6 @@
-// Package holder is what buffers and stores have in common: disks of copies,
+// Package storage is what buffers and stores have in common: disks of copies,
 // records kept beside them, and an inventory of both that keepers watch.
-package holder
+package storage
 
 import (
 	"context"
@@ -36,8 +36,8 @@ const (
 	notePrefix = "records/"
 )
 
-// A Holder is a node's open disks.
-type Holder struct {
+// A Host is a node's open disks.
+type Host struct {
 	Disk *disk.Array
 	// Watched, if it is set before Serve, is shown every Watch.
 	Watched func(wire.Peer, protocol.WatchRequest)
@@ -62,9 +62,9 @@ type Holder struct {
 }
 
 // Open reads a node's disks. The caller must close Disk.
-func Open(ctx context.Context, n *node.Node) (*Holder, error) {
+func Open(ctx context.Context, n *node.Node) (*Host, error) {
 	dirs := n.Self.DataDirs()
-	h := &Holder{
+	h := &Host{
 		role: n.Self.Role, log: n.Log, ballast: make([]byte, ballastSize), inventory: catalog.NewInventory(), news: make(chan struct{}),
 		service: service{boot: protocol.NewBoot(), disks: len(dirs), changed: make(chan struct{})},
 	}
@@ -91,7 +91,7 @@ func Open(ctx context.Context, n *node.Node) (*Holder, error) {
 }
 
 // readRecords publishes the records on the disks in service. They only grow, so old ones do no harm.
-func (h *Holder) readRecords() {
+func (h *Host) readRecords() {
 	runs := map[uint64]catalog.RunRecord{} // merged first, since one disk's alone may look purged
 	for name, note := range h.Disk.Notes() {
 		var records catalog.Records
@@ -111,7 +111,7 @@ func (h *Holder) readRecords() {
 }
 
 // Serve answers keepers' Watch, Note and ReadRun.
-func (h *Holder) Serve(s *wire.Server, gauges func() catalog.Gauges) {
+func (h *Host) Serve(s *wire.Server, gauges func() catalog.Gauges) {
 	protocol.Note.Serve(s, func(_ context.Context, _ wire.Peer, records catalog.Records) (protocol.Done, error) {
 		if h.Told != nil {
 			h.Remember(catalog.Records{Series: records.Series})
@@ -142,7 +142,7 @@ func (h *Holder) Serve(s *wire.Server, gauges func() catalog.Gauges) {
 	})
 }
 
-func (h *Holder) since(req protocol.WatchRequest, now catalog.Gauges) catalog.Update {
+func (h *Host) since(req protocol.WatchRequest, now catalog.Gauges) catalog.Update {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if req.Boot != h.service.boot {
@@ -154,7 +154,7 @@ func (h *Holder) since(req protocol.WatchRequest, now catalog.Gauges) catalog.Up
 	return update
 }
 
-func (h *Holder) await(ctx context.Context, version uint64) {
+func (h *Host) await(ctx context.Context, version uint64) {
 	h.mu.Lock()
 	news, behind := h.news, version < h.published
 	h.mu.Unlock()
@@ -167,7 +167,7 @@ func (h *Holder) await(ctx context.Context, version uint64) {
 	}
 }
 
-func (h *Holder) change(apply func(*catalog.Inventory)) {
+func (h *Host) change(apply func(*catalog.Inventory)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if apply(h.inventory); h.gathering || h.inventory.Version() == h.published {
@@ -183,7 +183,7 @@ func (h *Holder) change(apply func(*catalog.Inventory)) {
 }
 
 // Note makes records durable, and then publishes them.
-func (h *Holder) Note(records catalog.Records) error {
+func (h *Host) Note(records catalog.Records) error {
 	h.noting.Lock()
 	defer h.noting.Unlock()
 	h.mu.Lock()
@@ -204,7 +204,7 @@ func (h *Holder) Note(records catalog.Records) error {
 
 // FinishPurge comes before records are merged. If they show that a run of a purged number lives, with an ID that the
 // deletion did not name, it removes what is left here of the purged one. That must not pass for the other's frames.
-func (h *Holder) FinishPurge(records catalog.Records) error {
+func (h *Host) FinishPurge(records catalog.Records) error {
 	for run, record := range records.Runs {
 		if own := h.Run(run); own.Purged() && !own.Merge(record).Purged() {
 			return h.Purge()
@@ -214,7 +214,7 @@ func (h *Holder) FinishPurge(records catalog.Records) error {
 }
 
 // Keep makes durable what has been remembered of some series.
-func (h *Holder) Keep(names iter.Seq[frame.Series]) error {
+func (h *Host) Keep(names iter.Seq[frame.Series]) error {
 	h.noting.Lock()
 	defer h.noting.Unlock()
 	var records catalog.Records
@@ -227,7 +227,7 @@ func (h *Holder) Keep(names iter.Seq[frame.Series]) error {
 }
 
 // write replaces records on the disk. The caller holds noting.
-func (h *Holder) write(records catalog.Records) error {
+func (h *Host) write(records catalog.Records) error {
 	if h.Incarnation() == catalog.MixedIncarnations { // an old disk's records must not spread to the others
 		return ErrForeign
 	}
@@ -250,26 +250,26 @@ func (h *Holder) write(records catalog.Records) error {
 }
 
 // Remember publishes records that need not outlive the process.
-func (h *Holder) Remember(records catalog.Records) {
+func (h *Host) Remember(records catalog.Records) {
 	h.change(func(inv *catalog.Inventory) { inv.Merge(records) })
 }
 
 // Record is what this node knows of a series' history.
-func (h *Holder) Record(s frame.Series) catalog.Record {
+func (h *Host) Record(s frame.Series) catalog.Record {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.inventory.Entry(s).Record
 }
 
 // Run is what this node knows of a run.
-func (h *Holder) Run(run uint64) catalog.RunRecord {
+func (h *Host) Run(run uint64) catalog.RunRecord {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.inventory.Run(run)
 }
 
 // Create begins a copy, unless its run was deleted.
-func (h *Holder) Create(key frame.Key, size int64) (*disk.ArrayWriter, error) {
+func (h *Host) Create(key frame.Key, size int64) (*disk.ArrayWriter, error) {
 	if h.Run(key.Run).Purged() {
 		return nil, wire.Errorf(http.StatusGone, "run %d was deleted", key.Run)
 	}
@@ -278,7 +278,7 @@ func (h *Holder) Create(key frame.Key, size int64) (*disk.ArrayWriter, error) {
 
 // Purge frees the copies and series' records of every run whose deletion has outlasted its grace. The record of
 // the deletion stays, so a copy that comes back with an old disk goes again.
-func (h *Holder) Purge() error {
+func (h *Host) Purge() error {
 	if h.Incarnation() == catalog.MixedIncarnations { // the deletion may be from one disk, and the copies on another
 		return nil
 	}
@@ -302,7 +302,7 @@ func (h *Holder) Purge() error {
 
 // Find picks a key's copy that has bytes and the given sum. A zero sum picks the
 // one that is served: the first to have entered, leaving out undecided outputs.
-func (h *Holder) Find(key frame.Key, sum frame.Sum) (frame.Copy, error) {
+func (h *Host) Find(key frame.Key, sum frame.Sum) (frame.Copy, error) {
 	copies, err := h.Disk.Stat(key)
 	if err != nil {
 		return frame.Copy{}, err
@@ -316,7 +316,7 @@ func (h *Holder) Find(key frame.Key, sum frame.Sum) (frame.Copy, error) {
 }
 
 // Read opens the copy that Find picks.
-func (h *Holder) Read(key frame.Key, sum frame.Sum) (protocol.Source, error) {
+func (h *Host) Read(key frame.Key, sum frame.Sum) (protocol.Source, error) {
 	c, err := h.Find(key, sum)
 	if err != nil {
 		return nil, Explain(key, err)

@@ -24,36 +24,36 @@ var (
 	errUnreadable = errors.New("the ledger holds what this keeper cannot read")
 )
 
-// A Clerk makes one keeper's decisions about the ledger, with no I/O and no
+// A Core makes one keeper's decisions about the ledger, with no I/O and no
 // clock. It is told what the ledger holds (Load, Apply) and what the keeper wants
-// (Commit, Claim), and says what to write (Next, Chores). Callers are answered
+// (Commit, Claim), and says what to write (Next, Compactions). Callers are answered
 // from the mirror, never from a transaction's reply, so it does not matter if a
 // write is lost, late or made twice. It is not safe for concurrent use.
-type Clerk struct {
+type Core struct {
 	*mirror
 	writer
 	recent recent
 	limits Limits
 	idle   map[passID]idleness
 
-	keeper      string
-	incarnation string
-	nonces      uint64
-	seen        Marks
-	loaded      bool
+	keeper string
+	bootID string
+	nonces uint64
+	seen   Marks
+	loaded bool
 
 	committing map[frame.Key]*Ticket
 	claiming   []*Ticket
 	mine       map[frame.Series]frame.Set
 }
 
-// NewClerk needs an incarnation that the keeper has never had, fit to be part of
+// NewCore needs an incarnation that the keeper has never had, fit to be part of
 // a key, and whatever Marks the keeper remembers.
-func NewClerk(keeper, incarnation string, seen Marks, limits Limits) *Clerk {
-	return &Clerk{
+func NewCore(keeper, bootID string, seen Marks, limits Limits) *Core {
+	return &Core{
 		mirror: newMirror(), writer: writer{tidying: map[string]*Write{}},
 		recent: newRecent(), limits: limits, idle: map[passID]idleness{},
-		keeper: keeper, incarnation: incarnation, seen: seen,
+		keeper: keeper, bootID: bootID, seen: seen,
 		committing: map[frame.Key]*Ticket{}, mine: map[frame.Series]frame.Set{},
 	}
 }
@@ -93,12 +93,12 @@ func (t *Ticket) answer(err error) *Ticket {
 }
 
 // Load replaces the mirror, unless the ledger has gone backwards.
-func (c *Clerk) Load(revision int64, records []Record) (changed []frame.Series, err error) {
+func (c *Core) Load(revision int64, records []Record) (changed []frame.Series, err error) {
 	m, err := loadMirror(revision, records)
 	if err != nil {
 		return nil, err
 	}
-	if slices.Contains(m.founding.Replaces, c.seen.identity()) {
+	if slices.Contains(m.origin.Replaces, c.seen.identity()) {
 		c.recent = newRecent() // a restore may have put results in other places
 	} else if err := c.seen.missingFrom(m.marks); err != nil {
 		return nil, err
@@ -115,7 +115,7 @@ func (c *Clerk) Load(revision int64, records []Record) (changed []frame.Series, 
 
 // Apply follows the ledger through whole revisions. After an error it must not
 // be called again before Load.
-func (c *Clerk) Apply(records []Record) (changed []frame.Series, err error) {
+func (c *Core) Apply(records []Record) (changed []frame.Series, err error) {
 	for _, r := range records {
 		e, err := c.apply(r)
 		if err != nil {
@@ -138,7 +138,7 @@ func (c *Clerk) Apply(records []Record) (changed []frame.Series, err error) {
 	return c.conclude(changed), nil
 }
 
-func (c *Clerk) conclude(changed []frame.Series) []frame.Series {
+func (c *Core) conclude(changed []frame.Series) []frame.Series {
 	slices.SortFunc(changed, frame.Series.Compare)
 	changed = slices.Compact(changed)
 	for _, s := range changed {
@@ -148,7 +148,7 @@ func (c *Clerk) conclude(changed []frame.Series) []frame.Series {
 }
 
 // recheck looks at everything again, after a change that was not to single frames.
-func (c *Clerk) recheck() {
+func (c *Core) recheck() {
 	for k, t := range c.committing {
 		if decided, err := c.verdict(t.result); decided {
 			c.settle(k, err)
@@ -159,7 +159,7 @@ func (c *Clerk) recheck() {
 	}
 }
 
-func (c *Clerk) settle(k frame.Key, err error) {
+func (c *Core) settle(k frame.Key, err error) {
 	if t := c.committing[k]; t != nil {
 		delete(c.committing, k)
 		t.answer(err)
@@ -167,9 +167,9 @@ func (c *Clerk) settle(k frame.Key, err error) {
 }
 
 // verdict says whether a commit is pointless: the frame has its result, or cannot have this one.
-func (c *Clerk) verdict(r *Result) (decided bool, err error) {
+func (c *Core) verdict(r *Result) (decided bool, err error) {
 	k := r.Key
-	switch s := c.sheets[passOf(k)]; {
+	switch s := c.passStates[passOf(k)]; {
 	case !c.loaded:
 		return true, errNotLoaded
 	case c.gone[k.Run]:
@@ -186,7 +186,7 @@ func (c *Clerk) verdict(r *Result) (decided bool, err error) {
 // Commit offers a result. Its ticket is answered without an error once the frame
 // has a result, which Find leads to, and which is this one if it is the Same.
 // Offers for one frame share a ticket, and only the first is sent.
-func (c *Clerk) Commit(r Result) *Ticket {
+func (c *Core) Commit(r Result) *Ticket {
 	if t := c.committing[r.Key]; t != nil {
 		t.sharers++
 		return t
@@ -209,7 +209,7 @@ func (c *Clerk) Commit(r Result) *Ticket {
 
 // Abandon ends one caller's wait. What nobody waits for is not sent again. If it
 // was sent already, a commit may still win, and a claim is given back.
-func (c *Clerk) Abandon(t *Ticket, why error) {
+func (c *Core) Abandon(t *Ticket, why error) {
 	switch {
 	case t.Answered():
 	case t.sharers > 0:
@@ -223,7 +223,7 @@ func (c *Clerk) Abandon(t *Ticket, why error) {
 }
 
 // AbandonAll ends every wait. A commit that was sent may still win.
-func (c *Clerk) AbandonAll(why error) {
+func (c *Core) AbandonAll(why error) {
 	for _, t := range slices.Concat(c.commits, c.claiming) {
 		t.answer(why)
 	}
@@ -233,12 +233,12 @@ func (c *Clerk) AbandonAll(why error) {
 
 // Begin returns the transaction that begins a pass, or none once there is a pass
 // of that name, which it returns instead.
-func (c *Clerk) Begin(p Pass) (*Txn, Pass, error) {
+func (c *Core) Begin(p Pass) (*Txn, Pass, error) {
 	id, value := passID{p.Run, p.Name}, encode(p)
 	if err := checkResultKey(id.series("any").At(0)); err != nil {
 		return nil, Pass{}, err
 	}
-	switch s := c.sheets[id]; {
+	switch s := c.passStates[id]; {
 	case c.gone[p.Run]:
 		return nil, Pass{}, ErrForgotten
 	case s != nil:
@@ -254,7 +254,7 @@ func (c *Clerk) Begin(p Pass) (*Txn, Pass, error) {
 
 // Forget returns the transaction that deletes a run, or none once it is deleted.
 // Every other write to a run is conditional on its pass, which cannot begin again.
-func (c *Clerk) Forget(run uint64) (*Txn, error) {
+func (c *Core) Forget(run uint64) (*Txn, error) {
 	if err := (frame.Series{Run: run, Stream: "any"}).Check(); err != nil || c.gone[run] {
 		return nil, err
 	}
@@ -263,39 +263,39 @@ func (c *Clerk) Forget(run uint64) (*Txn, error) {
 
 // guarded adds what every transaction carries: it fails in a ledger that has
 // gone backwards, and leaves a mark by which a later loss will be known.
-func (c *Clerk) guarded(t Txn) *Txn {
+func (c *Core) guarded(t Txn) *Txn {
 	t.If = append(t.If, c.seen.conditions(c.keeper)...)
 	t.Then = append(t.Then, Op{Key: nodeKey(kindHead, c.keeper)})
 	return &t
 }
 
 // nonce is unlike any that a keeper has used before.
-func (c *Clerk) nonce() string {
+func (c *Core) nonce() string {
 	c.nonces++
-	return c.incarnation + strconv.FormatUint(c.nonces, 36)
+	return c.bootID + strconv.FormatUint(c.nonces, 36)
 }
 
-// Seen is what the keeper should remember for its next NewClerk.
-func (c *Clerk) Seen() Marks { return maps.Clone(c.seen) }
+// Seen is what the keeper should remember for its next NewCore.
+func (c *Core) Seen() Marks { return maps.Clone(c.seen) }
 
 // Done is the frames that have a result, and those of them that failed.
-func (c *Clerk) Done(s frame.Series) (done, failed frame.Set) {
+func (c *Core) Done(s frame.Series) (done, failed frame.Set) {
 	o := c.outcomes(s)
 	return o.Done, o.Failed
 }
 
 // Pass finds a pass that has begun.
-func (c *Clerk) Pass(run uint64, name string) (_ Pass, begun bool) {
-	if s := c.sheets[passID{run, name}]; s != nil {
+func (c *Core) Pass(run uint64, name string) (_ Pass, begun bool) {
+	if s := c.passStates[passID{run, name}]; s != nil {
 		return s.spec, true
 	}
 	return Pass{}, false
 }
 
 // Passes lists a run's passes by name.
-func (c *Clerk) Passes(run uint64) []Pass {
+func (c *Core) Passes(run uint64) []Pass {
 	var passes []Pass
-	for id, s := range c.sheets {
+	for id, s := range c.passStates {
 		if id.run == run {
 			passes = append(passes, s.spec)
 		}
@@ -307,11 +307,11 @@ func (c *Clerk) Passes(run uint64) []Pass {
 // Limits size the packing. Keepers need not agree on them.
 type Limits struct {
 	Pack   int           // results in a pack
-	Volume int           // packs in a volume
+	Index  int           // packs in a index
 	Recent int           // packed results that stay in memory
 	Idle   time.Duration // the longest that a result waits to be packed; a pass with no new one for so long is bound too
 }
 
 // ProductionLimits make a pack of about 150 kB, which is one small read, and an
 // index of about the same. The recent results take about 40 MB.
-var ProductionLimits = Limits{Pack: 4096, Volume: 32, Recent: 1 << 17, Idle: 5 * time.Minute}
+var ProductionLimits = Limits{Pack: 4096, Index: 32, Recent: 1 << 17, Idle: 5 * time.Minute}

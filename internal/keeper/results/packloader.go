@@ -18,8 +18,8 @@ const (
 	readTimeout   = 5 * time.Second
 )
 
-// A Library reads packed results, from the ledger or the archive. It is safe for concurrent use.
-type Library struct {
+// A PackLoader reads packed results, from the ledger or the archive. It is safe for concurrent use.
+type PackLoader struct {
 	ledger  Reader
 	archive Archive
 	packs   *lru.Cache[objectID, *openPack]
@@ -37,42 +37,42 @@ type openPack struct {
 	byKey   map[frame.Key]*Result
 }
 
-// NewLibrary starts with empty caches.
-func NewLibrary(ledger Reader, archive Archive) *Library {
-	return &Library{
+// NewPackLoader starts with empty caches.
+func NewPackLoader(ledger Reader, archive Archive) *PackLoader {
+	return &PackLoader{
 		ledger: ledger, archive: archive,
 		packs: must(lru.New[objectID, *openPack](cachedPacks)), indexes: must(lru.New[objectID, []span](cachedIndexes)),
 	}
 }
 
-// Lookup finds a result that is on the shelf. It reads one pack, and before that
-// one index, or two where volumes meet, unless they are cached.
-func (l *Library) Lookup(ctx context.Context, shelf Shelf, k frame.Key) (*Result, error) {
-	if r, err := l.search(ctx, shelf, shelf.loose, k); r != nil || err != nil {
+// Lookup finds a result that is on the pack set. It reads one pack, and before that
+// one index, or two where indexes meet, unless they are cached.
+func (l *PackLoader) Lookup(ctx context.Context, packSet PackSet, k frame.Key) (*Result, error) {
+	if r, err := l.search(ctx, packSet, packSet.unindexed, k); r != nil || err != nil {
 		return r, err
 	}
 	var failures error // one unreadable index need not hide another's results
-	for _, v := range slices.Backward(shelf.volumes) {
+	for _, v := range slices.Backward(packSet.indexes) {
 		if !v.Frames.Has(k.N) {
 			continue
 		}
-		summaries, err := l.index(ctx, shelf, v)
+		summaries, err := l.index(ctx, packSet, v)
 		if err != nil {
 			failures = errors.Join(failures, err)
-		} else if r, err := l.search(ctx, shelf, summaries, k); r != nil || err != nil {
+		} else if r, err := l.search(ctx, packSet, summaries, k); r != nil || err != nil {
 			return r, err
 		}
 	}
 	return nil, errors.Join(fmt.Errorf("no pack that can be read has the result of %s", k), failures)
 }
 
-func (l *Library) search(ctx context.Context, shelf Shelf, summaries []span, k frame.Key) (*Result, error) {
+func (l *PackLoader) search(ctx context.Context, packSet PackSet, summaries []span, k frame.Key) (*Result, error) {
 	var unopened []span
 	for _, s := range summaries {
 		if !s.Frames.Has(k.N) {
 			continue
 		}
-		if p, ok := l.packs.Get(objectID{shelf.pass.object(s.Object), s.Sum}); !ok {
+		if p, ok := l.packs.Get(objectID{packSet.pass.object(s.Object), s.Sum}); !ok {
 			unopened = append(unopened, s)
 		} else if r := p.byKey[k]; r != nil {
 			return r, nil
@@ -84,7 +84,7 @@ func (l *Library) search(ctx context.Context, shelf Shelf, summaries []span, k f
 			return nil, err
 		}
 		if covered.has(k) {
-			p, err := l.pack(ctx, shelf, s)
+			p, err := l.pack(ctx, packSet, s)
 			if err != nil {
 				return nil, err
 			}
@@ -94,11 +94,11 @@ func (l *Library) search(ctx context.Context, shelf Shelf, summaries []span, k f
 	return nil, nil
 }
 
-// From returns the results from a position on the shelf to the end of its pack.
-func (l *Library) From(ctx context.Context, shelf Shelf, position uint64) (_ []*Result, err error) {
-	summaries := shelf.loose
-	if v, ok := spanAt(shelf.volumes, position); ok {
-		if summaries, err = l.index(ctx, shelf, v); err != nil {
+// From returns the results from a position on the pack set to the end of its pack.
+func (l *PackLoader) From(ctx context.Context, packSet PackSet, position uint64) (_ []*Result, err error) {
+	summaries := packSet.unindexed
+	if v, ok := spanAt(packSet.indexes, position); ok {
+		if summaries, err = l.index(ctx, packSet, v); err != nil {
 			return nil, err
 		}
 	}
@@ -106,19 +106,19 @@ func (l *Library) From(ctx context.Context, shelf Shelf, position uint64) (_ []*
 	if !ok {
 		return nil, fmt.Errorf("no pack has result %d", position)
 	}
-	p, err := l.pack(ctx, shelf, s)
+	p, err := l.pack(ctx, packSet, s)
 	if err != nil {
 		return nil, err
 	}
 	if s.End-position > uint64(len(p.results)) {
-		return nil, fmt.Errorf("%s: %w: too few results", shelf.pass.object(s.Object), errMalformed)
+		return nil, fmt.Errorf("%s: %w: too few results", packSet.pass.object(s.Object), errMalformed)
 	}
 	return p.results[uint64(len(p.results))-(s.End-position):], nil
 }
 
-func (l *Library) pack(ctx context.Context, shelf Shelf, summary span) (*openPack, error) {
-	return cached(ctx, l, l.packs, shelf, summary, func(data []byte) (*openPack, error) {
-		results, err := decodeResults(shelf.pass, data)
+func (l *PackLoader) pack(ctx context.Context, packSet PackSet, summary span) (*openPack, error) {
+	return cached(ctx, l, l.packs, packSet, summary, func(data []byte) (*openPack, error) {
+		results, err := decodeResults(packSet.pass, data)
 		p := &openPack{results: results, byKey: make(map[frame.Key]*Result, len(results))}
 		for _, r := range results {
 			p.byKey[r.Key] = r
@@ -127,17 +127,17 @@ func (l *Library) pack(ctx context.Context, shelf Shelf, summary span) (*openPac
 	})
 }
 
-func (l *Library) index(ctx context.Context, shelf Shelf, volume span) ([]span, error) {
-	return cached(ctx, l, l.indexes, shelf, volume, decode[[]span])
+func (l *PackLoader) index(ctx context.Context, packSet PackSet, indexSpan span) ([]span, error) {
+	return cached(ctx, l, l.indexes, packSet, indexSpan, decode[[]span])
 }
 
-func cached[T any](ctx context.Context, l *Library, cache *lru.Cache[objectID, T], shelf Shelf, s span, parse func([]byte) (T, error)) (T, error) {
-	key := shelf.pass.object(s.Object)
+func cached[T any](ctx context.Context, l *PackLoader, cache *lru.Cache[objectID, T], packSet PackSet, s span, parse func([]byte) (T, error)) (T, error) {
+	key := packSet.pass.object(s.Object)
 	v, ok := cache.Get(objectID{key, s.Sum})
 	if ok {
 		return v, nil
 	}
-	data, err := l.fetch(ctx, key, s.Sum, s.Object < shelf.archived)
+	data, err := l.fetch(ctx, key, s.Sum, s.Object < packSet.archived)
 	if err == nil {
 		v, err = parse(data)
 	}
@@ -149,7 +149,7 @@ func cached[T any](ctx context.Context, l *Library, cache *lru.Cache[objectID, T
 }
 
 // fetch tries the ledger first, because an object only ever moves from there to the archive.
-func (l *Library) fetch(ctx context.Context, key frame.Key, sum frame.Sum, archived bool) ([]byte, error) {
+func (l *PackLoader) fetch(ctx context.Context, key frame.Key, sum frame.Sum, archived bool) ([]byte, error) {
 	if !archived {
 		ctx, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()

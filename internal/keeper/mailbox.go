@@ -11,10 +11,10 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 )
 
-// A bulletin carries what the view, the desk, the book and repair tell each other several
+// A mailbox carries what the view, the dispatcher, the results database and repair tell each other several
 // times for every frame. Through the keeper's mu, each such word would queue behind a
-// hundred watchers, while the desk held its own lock and its workers timed out.
-type bulletin struct {
+// hundred watchers, while the dispatcher held its own lock and its workers timed out.
+type mailbox struct {
 	mu       sync.RWMutex
 	readable map[frame.Series]readable
 	up       map[*cluster.Node]bool
@@ -29,11 +29,11 @@ type readable struct {
 	stores []catalog.Holder
 }
 
-func newBulletin() *bulletin {
-	return &bulletin{readable: map[frame.Series]readable{}, up: map[*cluster.Node]bool{}, results: map[frame.Series]struct{}{}}
+func newMailbox() *mailbox {
+	return &mailbox{readable: map[frame.Series]readable{}, up: map[*cluster.Node]bool{}, results: map[frame.Series]struct{}{}}
 }
 
-// post brings the bulletin up to date with the view, and lists the series whose readable
+// post brings the mailbox up to date with the view, and lists the series whose readable
 // frames have changed. If that takes long, changes gather for a later call, which
 // comes within a tick. The caller holds mu.
 func (k *keeper) post() (news []frame.Series) {
@@ -42,7 +42,7 @@ func (k *keeper) post() (news []frame.Series) {
 		return nil
 	}
 	for name := range k.unposted {
-		if k.bulletin.postReadable(k.view, name) {
+		if k.mailbox.postReadable(k.view, name) {
 			news = append(news, name)
 		}
 	}
@@ -54,7 +54,7 @@ func (k *keeper) post() (news []frame.Series) {
 }
 
 // postReadable copies a raw series from the view, and reports whether its readable frames have changed.
-func (b *bulletin) postReadable(view *catalog.View, name frame.Series) bool {
+func (m *mailbox) postReadable(view *catalog.View, name frame.Series) bool {
 	var now readable
 	for _, h := range view.Holders(name) {
 		if h.Location == view.Site() && h.Up && len(h.Marked[frame.Primary])+len(h.Marked[frame.Extra]) > 0 {
@@ -69,45 +69,45 @@ func (b *bulletin) postReadable(view *catalog.View, name frame.Series) bool {
 	} else if run.Ended {
 		now.frames = now.frames.Intersect(frame.Span(0, run.Frames))
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	news := !now.frames.Equal(b.readable[name].frames)
-	if b.readable[name] = now; now.frames.Empty() {
-		delete(b.readable, name)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	news := !now.frames.Equal(m.readable[name].frames)
+	if m.readable[name] = now; now.frames.Empty() {
+		delete(m.readable, name)
 	}
 	return news
 }
 
-func (b *bulletin) readableOf(name frame.Series) readable {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	return b.readable[name]
+func (m *mailbox) readableOf(name frame.Series) readable {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.readable[name]
 }
 
-func (b *bulletin) postUp(n *cluster.Node, up bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.up[n] = up
+func (m *mailbox) postUp(n *cluster.Node, up bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.up[n] = up
 }
 
 // upStores leaves out the stores that are down or draining.
-func (b *bulletin) upStores(stores []*cluster.Node) []*cluster.Node {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	return slices.DeleteFunc(stores, func(n *cluster.Node) bool { return n.Draining || !b.up[n] })
+func (m *mailbox) upStores(stores []*cluster.Node) []*cluster.Node {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return slices.DeleteFunc(stores, func(n *cluster.Node) bool { return n.Draining || !m.up[n] })
 }
 
-func (b *bulletin) postResults(name frame.Series) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.results[name] = struct{}{}
+func (m *mailbox) postResults(name frame.Series) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.results[name] = struct{}{}
 }
 
-func (b *bulletin) takeResults() map[frame.Series]struct{} {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	taken := b.results
-	b.results = map[frame.Series]struct{}{}
+func (m *mailbox) takeResults() map[frame.Series]struct{} {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	taken := m.results
+	m.results = map[frame.Series]struct{}{}
 	return taken
 }
 
@@ -116,16 +116,16 @@ type finished struct {
 	failed bool
 }
 
-func (b *bulletin) postFinished(f finished) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.finished = append(b.finished, f)
+func (m *mailbox) postFinished(f finished) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.finished = append(m.finished, f)
 }
 
-func (b *bulletin) takeFinished() []finished {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	taken := b.finished
-	b.finished = nil
+func (m *mailbox) takeFinished() []finished {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	taken := m.finished
+	m.finished = nil
 	return taken
 }

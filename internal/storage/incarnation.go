@@ -1,4 +1,4 @@
-package holder
+package storage
 
 import (
 	"context"
@@ -50,7 +50,7 @@ func incarnationOf(v *disk.Volume) (i catalog.Incarnation, _ error) {
 
 // Incarnation is that of the node's disks. Once two have disagreed it stays mixed until
 // the node restarts, because records from both are then in its memory.
-func (h *Holder) Incarnation() catalog.Incarnation {
+func (h *Host) Incarnation() catalog.Incarnation {
 	m := &h.membership
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -66,7 +66,7 @@ func (h *Holder) Incarnation() catalog.Incarnation {
 }
 
 // hearOffer takes a keeper's word on the incarnation. It waits for no disk.
-func (h *Holder) hearOffer(offer catalog.Offer) {
+func (h *Host) hearOffer(offer catalog.Offer) {
 	h.Incarnation()
 	m := &h.membership
 	m.mu.Lock()
@@ -86,7 +86,7 @@ func (h *Holder) hearOffer(offer catalog.Offer) {
 	}
 }
 
-func (h *Holder) asides() []string {
+func (h *Host) asides() []string {
 	h.membership.mu.Lock()
 	defer h.membership.mu.Unlock()
 	return h.membership.asides
@@ -94,7 +94,7 @@ func (h *Holder) asides() []string {
 
 // Serving is n.Serve for a buffer or a store. Meanwhile it writes the incarnation on disks that have
 // none. If a disk has another than the cluster's, it has that set aside, and returns node.ErrRestart.
-func (h *Holder) Serving(ctx context.Context, n *node.Node) error {
+func (h *Host) Serving(ctx context.Context, n *node.Node) error {
 	ctx, stop := context.WithCancel(ctx)
 	foreign := make(chan error, 1)
 	go func() {
@@ -111,7 +111,7 @@ func (h *Holder) Serving(ctx context.Context, n *node.Node) error {
 	}
 }
 
-func (h *Holder) keepIncarnation(ctx context.Context) error {
+func (h *Host) keepIncarnation(ctx context.Context) error {
 	m := &h.membership
 	for {
 		own := h.Incarnation()
@@ -136,7 +136,7 @@ func (h *Holder) keepIncarnation(ctx context.Context) error {
 	}
 }
 
-func (h *Holder) setAsideAllBut(today catalog.Incarnation) (failures error) {
+func (h *Host) setAsideAllBut(today catalog.Incarnation) (failures error) {
 	for _, v := range h.Disk.Volumes() {
 		if i, err := incarnationOf(v); err == nil && i.Conflicts(today) {
 			h.log.Error("this disk is from before the cluster was wiped: all that it holds is set aside, and it begins empty", "disk", v.Dir)
@@ -148,7 +148,7 @@ func (h *Holder) setAsideAllBut(today catalog.Incarnation) (failures error) {
 
 // stamp writes the incarnation on the disks that lack it, and looks at what they have set aside.
 // A disk that fails at either is tried again later, and is reported for its own failure.
-func (h *Holder) stamp(own catalog.Incarnation) {
+func (h *Host) stamp(own catalog.Incarnation) {
 	var asides []string
 	for _, v := range h.Disk.Volumes() {
 		if i, _ := incarnationOf(v); i == catalog.NoIncarnation && own > catalog.MixedIncarnations {

@@ -17,7 +17,7 @@ import (
 )
 
 // A compaction of over 20,000 revisions takes several commits. The members of the other tests never have so many.
-func TestEveryCommitOfALongCompactionMatchesItsSeal(t *testing.T) {
+func TestEveryCommitOfALongCompactionMatchesItsChecksum(t *testing.T) {
 	config, commits := backend.DefaultBackendConfig(zap.NewNop()), 0
 	config.Path, config.BatchInterval = filepath.Join(t.TempDir(), "db"), time.Hour
 	config.Hooks = backend.NewHooks(func(tx backend.UnsafeReadWriter) {
@@ -31,7 +31,7 @@ func TestEveryCommitOfALongCompactionMatchesItsSeal(t *testing.T) {
 		}
 		tx.UnsafeCreateBucket(schema.Meta)
 		tx.UnsafeCreateBucket(schema.Key)
-		sealer{cindex.NewFakeConsistentIndex(1)}.UnsafeSave(tx)
+		checksumHook{cindex.NewFakeConsistentIndex(1)}.UnsafeSave(tx)
 	})
 	db := backend.New(config)
 	defer db.Close()

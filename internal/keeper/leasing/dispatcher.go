@@ -48,8 +48,8 @@ type Site interface {
 	Halts(run uint64, pass string) string
 }
 
-// A Book is what a Desk needs of a results.Book.
-type Book interface {
+// A DB is what a Dispatcher needs of a results.DB.
+type DB interface {
 	Loaded() bool
 	Problem() error
 	Passes(run uint64) []results.Pass
@@ -63,22 +63,22 @@ type Book interface {
 	Commit(ctx context.Context, r results.Result) (won bool, err error)
 }
 
-// A Desk is where a keeper's workers get their frames.
-type Desk struct {
-	node    *node.Node
-	site    Site
-	book    Book
-	workers map[string]*cluster.Node // those that the cluster file lists at this site
-	permits *permit.Issuer
-	kick    chan struct{}
-	calls   sync.WaitGroup // those to the ledger and the stores that are under way
-	summary atomic.Pointer[summary]
-	metrics *metrics
+// A Dispatcher is where a keeper's workers get their frames.
+type Dispatcher struct {
+	node     *node.Node
+	site     Site
+	resultDB DB
+	workers  map[string]*cluster.Node // those that the cluster file lists at this site
+	permits  *permit.Issuer
+	kick     chan struct{}
+	calls    sync.WaitGroup // those to the ledger and the stores that are under way
+	summary  atomic.Pointer[summary]
+	metrics  *metrics
 
 	changedMu sync.Mutex
 	changed   map[frame.Series]struct{}
 
-	// mu is held while the table asks the Site and the Book for facts.
+	// mu is held while the table asks the Site and the DB for facts.
 	mu        sync.Mutex
 	table     *dispatch.Table
 	polls     map[dispatch.WorkerID]chan struct{} // closed to answer a waiting worker
@@ -92,14 +92,14 @@ type summary struct {
 	ledger  bool
 }
 
-// New registers a desk's calls on the node's server.
-func New(n *node.Node, site Site, book Book) (*Desk, error) {
+// New registers a dispatcher's calls on the node's server.
+func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
 	key, err := auth.LoadLeaseKey(n.Config, n.Self)
 	if err != nil {
 		return nil, err
 	}
-	d := &Desk{
-		node: n, site: site, book: book,
+	d := &Dispatcher{
+		node: n, site: site, resultDB: resultDB,
 		workers:   map[string]*cluster.Node{},
 		permits:   permit.NewIssuer(time.Now()),
 		kick:      make(chan struct{}, 1),
@@ -124,14 +124,14 @@ func New(n *node.Node, site Site, book Book) (*Desk, error) {
 
 // Changed says that a raw series' Readable frames, or a pass's results or claims,
 // have changed. An empty Stream stands for every stream. It never blocks for long.
-func (d *Desk) Changed(s frame.Series) {
+func (d *Dispatcher) Changed(s frame.Series) {
 	d.changedMu.Lock()
 	d.changed[s] = struct{}{}
 	d.changedMu.Unlock()
 	d.stepSoon()
 }
 
-func (d *Desk) stepSoon() {
+func (d *Dispatcher) stepSoon() {
 	select {
 	case d.kick <- struct{}{}:
 	default:
@@ -139,7 +139,7 @@ func (d *Desk) stepSoon() {
 }
 
 // Run works until ctx ends.
-func (d *Desk) Run(ctx context.Context) error {
+func (d *Dispatcher) Run(ctx context.Context) error {
 	defer d.calls.Wait()
 	ticker := time.NewTicker(dispatch.Tick)
 	defer ticker.Stop()
@@ -150,19 +150,19 @@ func (d *Desk) Run(ctx context.Context) error {
 		case <-ticker.C:
 		case <-d.kick:
 		}
-		if d.book.Loaded() {
+		if d.resultDB.Loaded() {
 			d.step(ctx)
 		}
 		time.Sleep(stepGap)
 	}
 }
 
-func (d *Desk) step(ctx context.Context) {
+func (d *Dispatcher) step(ctx context.Context) {
 	d.changedMu.Lock()
 	changed := d.changed
 	d.changed = map[frame.Series]struct{}{}
 	d.changedMu.Unlock()
-	seat := d.seat()
+	keeperState := d.keeperState()
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -170,12 +170,12 @@ func (d *Desk) step(ctx context.Context) {
 	for s := range changed {
 		d.refresh(ctx, now, s)
 	}
-	actions := d.table.Step(now, seat)
+	actions := d.table.Step(now, keeperState)
 	for _, id := range actions.Wake {
 		d.answer(id)
 	}
 	if len(actions.Unclaim) > 0 {
-		d.book.Unclaim(actions.Unclaim)
+		d.resultDB.Unclaim(actions.Unclaim)
 	}
 	if len(actions.Claim) > 0 {
 		d.calls.Go(func() { d.claim(ctx, actions.Claim) })
@@ -183,29 +183,29 @@ func (d *Desk) step(ctx context.Context) {
 	for _, c := range actions.Commit {
 		d.calls.Go(func() { d.commit(ctx, c) })
 	}
-	d.publish(&summary{d.table.Counts(), d.table.Stalled(), seat.Ledger})
+	d.publish(&summary{d.table.Counts(), d.table.Stalled(), keeperState.Ledger})
 }
 
-func (d *Desk) seat() dispatch.Seat {
+func (d *Dispatcher) keeperState() dispatch.KeeperState {
 	self, keepers := d.node.Self, d.site.Keepers()
-	return dispatch.Seat{
+	return dispatch.KeeperState{
 		Site:    slices.Index(d.node.Config.Sites[:], self.Location),
 		Keeper:  slices.IndexFunc(keepers, func(k *cluster.Node) bool { return k.Name == self.Name }),
 		Keepers: len(keepers),
 		Urgent:  d.site.Urgent(),
-		Ledger:  d.book.Problem() == nil,
+		Ledger:  d.resultDB.Problem() == nil,
 	}
 }
 
 // refresh tells the table of every series of outputs that a change bears on.
-func (d *Desk) refresh(ctx context.Context, now time.Time, s frame.Series) {
+func (d *Dispatcher) refresh(ctx context.Context, now time.Time, s frame.Series) {
 	switch {
 	case s.Stream == "":
 		for _, s.Stream = range d.site.Streams(s.Run) {
 			d.refresh(ctx, now, s)
 		}
 	case s.Raw():
-		passes := d.book.Passes(s.Run)
+		passes := d.resultDB.Passes(s.Run)
 		for _, p := range passes {
 			d.table.Changed(now, s.InPass(p.Name))
 		}
@@ -220,29 +220,29 @@ func (d *Desk) refresh(ctx context.Context, now time.Time, s frame.Series) {
 
 func isPrompt(p results.Pass) bool { return p.Name == frame.Prompt }
 
-func (d *Desk) pass(run uint64, name string) results.Pass {
-	p, _ := d.book.Pass(run, name)
+func (d *Dispatcher) pass(run uint64, name string) results.Pass {
+	p, _ := d.resultDB.Pass(run, name)
 	return p
 }
 
-func (d *Desk) facts(s frame.Series) (f dispatch.Facts) {
+func (d *Dispatcher) facts(s frame.Series) (f dispatch.Facts) {
 	p := d.pass(s.Run, s.Pass)
 	if p.Name == "" {
 		return f
 	}
 	f.Program, f.Due = p.Program, p.Covers(s.Stream, d.site.Readable(s.InPass("")))
-	control := d.book.Control(s.Run, s.Pass)
+	control := d.resultDB.Control(s.Run, s.Pass)
 	f.ProgramID, f.AcceptFailures, f.Halted = control.ProgramID, control.AcceptFailures, d.site.Halts(s.Run, s.Pass)
 	if err := control.Halted(); err != nil {
 		f.Halted = err.Error()
 	}
 	// Claims first: a commit ends a claim, and a frame must not be seen with neither.
-	f.Mine, f.Others = d.book.Claims(s)
-	f.Done, f.Failed = d.book.Done(s)
+	f.Mine, f.Others = d.resultDB.Claims(s)
+	f.Done, f.Failed = d.resultDB.Done(s)
 	return f
 }
 
-func (d *Desk) publish(next *summary) {
+func (d *Dispatcher) publish(next *summary) {
 	last := d.summary.Swap(next)
 	for id, why := range next.stalled {
 		if last.stalled[id] == "" {
@@ -257,24 +257,24 @@ func (d *Desk) publish(next *summary) {
 	if next.counts.Refused > 0 && last.counts.Refused == 0 {
 		d.node.Log.Info("a worker offers more slots than its max_slots leaves", "worker", next.counts.LastRefused.String())
 	}
-	if next.counts.Hasty > last.counts.Hasty {
-		d.metrics.hastyLog.Do(func() {
-			d.node.Log.Warn("a worker finished sooner than the program's min_work", "worker", next.counts.LastHasty.String())
+	if next.counts.TooSoon > last.counts.TooSoon {
+		d.metrics.tooSoonLog.Do(func() {
+			d.node.Log.Warn("a worker finished sooner than the program's min_work", "worker", next.counts.LastTooSoon.String())
 		})
 	}
-	if next.counts.Benched > last.counts.Benched {
-		d.node.Log.Warn("worker benched: it failed on a frame that others process", "benched", next.counts.Benched)
+	if next.counts.Quarantined > last.counts.Quarantined {
+		d.node.Log.Warn("worker quarantined: it failed on a frame that others process", "quarantined", next.counts.Quarantined)
 	}
 }
 
 // Workers counts the workers that talk to this keeper.
-func (d *Desk) Workers() client.Workers {
+func (d *Dispatcher) Workers() client.Workers {
 	c := d.summary.Load().counts
-	return client.Workers{Workers: c.Workers, Benched: c.Benched, Slots: c.Slots, Busy: c.Busy}
+	return client.Workers{Workers: c.Workers, Quarantined: c.Quarantined, Slots: c.Slots, Busy: c.Busy}
 }
 
 // Builds counts the slots of this keeper's workers, by program and build.
-func (d *Desk) Builds() map[string]map[string]int {
+func (d *Dispatcher) Builds() map[string]map[string]int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	all := map[string]map[string]int{}
@@ -285,16 +285,16 @@ func (d *Desk) Builds() map[string]map[string]int {
 }
 
 // Idle is the free slots that have nothing to do.
-func (d *Desk) Idle() int { return d.summary.Load().counts.Idle }
+func (d *Dispatcher) Idle() int { return d.summary.Load().counts.Idle }
 
 // Stalled says why a pass cannot go on, or is empty. A keeper without workers cannot tell.
-func (d *Desk) Stalled(run uint64, pass string) string {
+func (d *Dispatcher) Stalled(run uint64, pass string) string {
 	return d.summary.Load().stalled[dispatch.PassID{Run: run, Name: pass}]
 }
 
 // Attempts lists the attempts at a frame that this keeper remembers, and says
-// what its result is waiting for. Unlike the desk's other methods, it calls the Site.
-func (d *Desk) Attempts(key frame.Key) (attempts []client.Attempt, waiting string) {
+// what its result is waiting for. Unlike the dispatcher's other methods, it calls the Site.
+func (d *Dispatcher) Attempts(key frame.Key) (attempts []client.Attempt, waiting string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	tries, waiting := d.table.Story(key)

@@ -1,4 +1,4 @@
-package holder
+package storage
 
 import (
 	"context"
@@ -24,7 +24,7 @@ type service struct {
 }
 
 // serviceChanged publishes a disk's coming or going in one step, so that no keeper sees copies vanish without the reason.
-func (h *Holder) serviceChanged(c disk.ServiceChange) {
+func (h *Host) serviceChanged(c disk.ServiceChange) {
 	h.change(func(inv *catalog.Inventory) {
 		for _, s := range slices.SortedFunc(maps.Keys(c.Holdings), frame.Series.Compare) {
 			if c.Left && h.role == cluster.Buffer { // so that it still tells a repeat from a new frame
@@ -48,14 +48,14 @@ func (h *Holder) serviceChanged(c disk.ServiceChange) {
 
 // Boot names the time since the process started, or a disk last went out of service.
 // To acknowledge a copy, read it first and then look for the copy.
-func (h *Holder) Boot() uint64 {
+func (h *Host) Boot() uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.service.boot
 }
 
 // Hello is the Boot, or 0 with no disk in service, and a channel that is closed when a disk next enters or leaves service.
-func (h *Holder) Hello() (boot uint64, changed <-chan struct{}) {
+func (h *Host) Hello() (boot uint64, changed <-chan struct{}) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.service.out) < h.service.disks {
@@ -65,7 +65,7 @@ func (h *Holder) Hello() (boot uint64, changed <-chan struct{}) {
 }
 
 // SpreadRecords keeps every record on several disks as they come and go, until ctx ends.
-func (h *Holder) SpreadRecords(ctx context.Context) {
+func (h *Host) SpreadRecords(ctx context.Context) {
 	for {
 		_, changed := h.Hello()
 		h.spread()
@@ -78,7 +78,7 @@ func (h *Holder) SpreadRecords(ctx context.Context) {
 }
 
 // spread gives every record to the disks that now keep the notes, which may be new or have been away.
-func (h *Holder) spread() {
+func (h *Host) spread() {
 	if len(h.Disk.Volumes()) == 1 || h.Disk.Problem() != nil {
 		return
 	}
@@ -92,7 +92,7 @@ func (h *Holder) spread() {
 	}
 }
 
-func (h *Holder) spreadPage(after uint64) (version uint64, more bool, err error) {
+func (h *Host) spreadPage(after uint64) (version uint64, more bool, err error) {
 	h.noting.Lock()
 	defer h.noting.Unlock()
 	h.mu.Lock()

@@ -24,14 +24,14 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/node"
 )
 
-// graft gives a server that has not started a guarded raft node, our own
-// connections to its peers, a sealer, and checksums on its revisions.
+// patchEtcd gives a server that has not started a guarded raft node, our own
+// connections to its peers, a checksum on each commit, and checksums on its revisions.
 //
 // etcd has no hook between its transport and raft, so this function, and no other,
 // reaches into unexported fields. A version that moves them fails every test that
 // starts a member. The raft node is replaced, not wrapped, because the transport
 // is already running: whatever the first one heard dies with it, unanswered and unstored.
-func graft(n *node.Node, server *etcdserver.EtcdServer) (*guardedNode, error) {
+func patchEtcd(n *node.Node, server *etcdserver.EtcdServer) (*guardedNode, error) {
 	slot := field[raft.Node](server, "r", "Node")
 	storage := *field[*raft.MemoryStorage](server, "r", "raftStorage")
 	transport := *field[rafthttp.Transporter](server, "r", "transport")
@@ -40,7 +40,7 @@ func graft(n *node.Node, server *etcdserver.EtcdServer) (*guardedNode, error) {
 	hook := field[cindex.ConsistentIndexer](*field[*etcdstorage.BackendHooks](server, "beHooks"), "indexer")
 	tx := server.Backend().BatchTx()
 	tx.LockOutsideApply() // a commit takes this lock on its way to the hook
-	*hook = sealer{*hook}
+	*hook = checksumHook{*hook}
 	tx.Unlock()
 	tx.Commit()
 

@@ -7,22 +7,22 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// A sheet is the mirror of one pass. Its results, in commit order, are those on
-// the shelf and then the tail.
-type sheet struct {
-	Shelf
+// A passState is the mirror of one pass. Its results, in commit order, are those on
+// the pack set and then the tail.
+type passState struct {
+	PackSet
 	spec Pass
-	done cover // of the shelf and the tail
+	done cover // of the pack set and the tail
 
 	tail   []*Result
 	inTail map[frame.Key]*Result
 	live   []entry             // the log entries that the tail came from, oldest first
 	spent  map[string]struct{} // the keys of entries that are packed, or won nothing
 
-	// What the next chore builds on, and is conditional on.
-	tallyNumber        uint32
-	tally              tally
-	fencedAt, sentAway int64 // the revisions of the fence and archived keys
+	// What the next compaction builds on, and is conditional on.
+	rollupNumber         uint32
+	rollup               rollup
+	fencedAt, archivedAt int64 // the revisions of the fence and archived keys
 }
 
 type entry struct {
@@ -31,15 +31,15 @@ type entry struct {
 	winners  int
 }
 
-func newSheet(id passID, spec Pass) *sheet {
-	return &sheet{Shelf: Shelf{pass: id}, spec: spec, done: cover{}, inTail: map[frame.Key]*Result{}, spent: map[string]struct{}{}}
+func newPassState(id passID, spec Pass) *passState {
+	return &passState{PackSet: PackSet{pass: id}, spec: spec, done: cover{}, inTail: map[frame.Key]*Result{}, spent: map[string]struct{}{}}
 }
 
 // enter keeps promise 4's "exactly one". A result in a log entry counts only if
 // its frame has none from an earlier revision, whether that one is in the tail,
 // in a pack, or long gone to the archive. Every keeper enters the same entries
 // in the same order, so all name the same winners.
-func (s *sheet) enter(r Record) (winners []*Result, err error) {
+func (s *passState) enter(r Record) (winners []*Result, err error) {
 	if r.Revision > s.last().Through {
 		offered, err := decodeResults(s.pass, r.Value)
 		if err != nil {
@@ -56,7 +56,7 @@ func (s *sheet) enter(r Record) (winners []*Result, err error) {
 }
 
 // admit adds to the tail those results whose frames have none yet.
-func (s *sheet) admit(offered []*Result) (winners []*Result) {
+func (s *passState) admit(offered []*Result) (winners []*Result) {
 	for _, result := range offered {
 		if !s.done.has(result.Key) && s.inTail[result.Key] == nil {
 			s.inTail[result.Key] = result
@@ -69,7 +69,7 @@ func (s *sheet) admit(offered []*Result) (winners []*Result) {
 }
 
 // cut takes from the tail what a new pack holds.
-func (s *sheet) cut(summary span) (packed []*Result, err error) {
+func (s *passState) cut(summary span) (packed []*Result, err error) {
 	entries, results := 0, 0
 	for entries < len(s.live) && s.live[entries].revision <= summary.Through {
 		results += s.live[entries].winners
@@ -83,30 +83,30 @@ func (s *sheet) cut(summary span) (packed []*Result, err error) {
 	}
 	packed = s.tail[:results:results]
 	s.live, s.tail = slices.Clone(s.live[entries:]), slices.Clone(s.tail[results:])
-	s.inTail = make(map[frame.Key]*Result, len(s.tail)) // a map never shrinks, and a keeper has a year of sheets
+	s.inTail = make(map[frame.Key]*Result, len(s.tail)) // a map never shrinks, and a keeper has a year of pass states
 	for _, r := range s.tail {
 		s.inTail[r.Key] = r
 	}
 	return packed, nil
 }
 
-func (s *sheet) shelve(summary span) error {
+func (s *passState) addPack(summary span) error {
 	if summary.Object != s.objects() || summary.End <= s.last().End {
 		return fmt.Errorf("pack %d does not follow the %d objects before it", summary.Object, s.objects())
 	}
-	s.loose = append(s.loose, summary)
+	s.unindexed = append(s.unindexed, summary)
 	return nil
 }
 
-// bind replaces the loose packs by the volume that a tally has gained.
-func (s *sheet) bind(number uint32, t tally) {
-	for _, v := range t.Volumes {
+// addIndex replaces the unindexed packs by the index that a rollup has gained.
+func (s *passState) addIndex(number uint32, t rollup) {
+	for _, v := range t.Indexes {
 		if v.Object >= s.objects() {
-			s.volumes, s.loose = append(s.volumes, v), nil
+			s.indexes, s.unindexed = append(s.indexes, v), nil
 		}
 	}
-	s.tallyNumber, s.tally = number, t
+	s.rollupNumber, s.rollup = number, t
 }
 
 // count is how many results the pass has.
-func (s *sheet) count() uint64 { return s.last().End + uint64(len(s.tail)) }
+func (s *passState) count() uint64 { return s.last().End + uint64(len(s.tail)) }

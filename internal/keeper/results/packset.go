@@ -55,49 +55,49 @@ func (c cover) frames() frame.Set {
 }
 
 // A span describes a stretch of a pass's results, in commit order. It is the
-// summary of one pack, or a volume: consecutive packs, whose summaries were
+// summary of one pack, or a index: consecutive packs, whose summaries were
 // moved out of the keepers' memory into an index.
 type span struct {
 	_       struct{}  `cbor:",toarray"`
-	Object  uint32    // the number of the pack, or of the volume's index
+	Object  uint32    // the number of the pack, or of the index's index
 	Sum     frame.Sum // of its bytes
 	End     uint64    // how many results the pass has, up to the stretch's end
 	Through int64     // the revision of the stretch's last log entry
 	Frames  frame.Set // in any stream: a quick test of where a result may be
-	Cover   []byte    // deflated; a volume's is merged into its tally's
+	Cover   []byte    // deflated; a index's is merged into its rollup's
 }
 
-// A tally is volumes and all that they cover. It keeps the cost of loading a
+// A rollup is indexes and all that they cover. It keeps the cost of loading a
 // pass in step with its gaps, not its length.
-type tally struct {
+type rollup struct {
 	_       struct{} `cbor:",toarray"`
-	Volumes []span
+	Indexes []span
 	Cover   []byte // deflated
 }
 
-// A Shelf says where a pass's packed results are. Spans are never changed in
+// A PackSet says where a pass's packed results are. Spans are never changed in
 // place, so a copy stays valid while the mirror moves on.
-type Shelf struct {
-	pass     passID
-	volumes  []span
-	loose    []span // the packs after the last volume
-	archived uint32 // objects below this number are in the archive, the others in the ledger
+type PackSet struct {
+	pass      passID
+	indexes   []span
+	unindexed []span // the packs after the last index
+	archived  uint32 // objects below this number are in the archive, the others in the ledger
 }
 
 // last is the newest span; the zero span if nothing is packed.
-func (s Shelf) last() span {
+func (s PackSet) last() span {
 	switch {
-	case len(s.loose) > 0:
-		return s.loose[len(s.loose)-1]
-	case len(s.volumes) > 0:
-		return s.volumes[len(s.volumes)-1]
+	case len(s.unindexed) > 0:
+		return s.unindexed[len(s.unindexed)-1]
+	case len(s.indexes) > 0:
+		return s.indexes[len(s.indexes)-1]
 	}
 	return span{}
 }
 
 // objects counts the packs and indexes, which are numbered together from 0.
-func (s Shelf) objects() uint32 {
-	if len(s.loose)+len(s.volumes) == 0 {
+func (s PackSet) objects() uint32 {
+	if len(s.unindexed)+len(s.indexes) == 0 {
 		return 0
 	}
 	return s.last().Object + 1
