@@ -58,7 +58,7 @@ var plantedBugs = []struct {
 	nil,
 }, {
 	"a keeper lets a frame have a second result", 4,
-	[]lockstep.Edit{{File: "internal/keeper/results/sheet.go", Old: "if !s.done.has(result.Key) && s.inTail[result.Key] == nil {", New: "if true {"}},
+	[]lockstep.Edit{{File: "internal/keeper/results/pass.go", Old: "if !s.done.has(result.Key) && s.inTail[result.Key] == nil {", New: "if true {"}},
 	[]Fault{{At: 3 * time.Second, For: 40 * time.Second, Kind: Lossy}},
 }, {
 	"a refusal leaves no record", 5,
