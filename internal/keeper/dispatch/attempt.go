@@ -34,7 +34,7 @@ type attempt struct {
 	tooSoon bool   // it was reported finished too soon
 	ended   bool
 
-	trial      int // its frame's deaths, if that was a suspect
+	trial      int // for a trial, its frame's deaths when it began; otherwise 0. See fatal.go
 	lostBefore int // Table.lost when it began
 
 	committing bool
@@ -44,10 +44,13 @@ type attempt struct {
 
 func (a *attempt) running() bool { return !a.ended && a.State <= Running }
 
+func (a *attempt) stopped() bool { return !a.running() }
+
 // grant leases a frame to a worker that has a free slot.
 func (t *Table) grant(w *worker, k *task) {
 	a := t.offer(w, k.pass, Lease{Key: k.key})
-	a.task, k.attempts, k.starved = k, append(k.attempts, a), time.Time{}
+	a.task, k.attempts = k, append(k.attempts, a)
+	k.starved = time.Time{}
 	if k.suspect() {
 		t.beginTrial(a)
 	}
@@ -57,6 +60,7 @@ func (t *Table) grant(w *worker, k *task) {
 	}
 }
 
+// offer names and signs a lease, begins its attempt, and has the worker woken to hear of it.
 func (t *Table) offer(w *worker, p *pass, lease Lease) *attempt {
 	t.serial++
 	lease.Attempt = w.id.Process + "-" + t.config.Name + "-" + strconv.FormatUint(t.serial, 10)
@@ -69,6 +73,7 @@ func (t *Table) offer(w *worker, p *pass, lease Lease) *attempt {
 	return a
 }
 
+// begin records a new attempt, which takes up one of its worker's slots.
 func (t *Table) begin(w *worker, p *pass, r Report) *attempt {
 	r.ProgramID = w.programs[p.program] // until the worker says which build it ran
 	a := &attempt{Report: r, worker: w, pass: p, started: t.now, lostBefore: t.lost}
@@ -95,7 +100,7 @@ func (t *Table) adopt(w *worker, r Report) *attempt {
 	}
 	k := t.task(s, r.Key.N)
 	if a := k.attempt(r.Attempt); a != nil {
-		// It outlived its worker's silence, because it was finished.
+		// The attempt was kept when its worker fell silent, because it had finished. Give it back to the worker.
 		a.worker, w.attempts, w.byName[a.Attempt] = w, append(w.attempts, a), a
 		return a
 	}
@@ -131,6 +136,7 @@ func (t *Table) progress(a *attempt, r Report) {
 	}
 }
 
+// finish records that an attempt has succeeded. It frees its slot, but stays with its task until the commit.
 func (t *Table) finish(a *attempt, r Report) {
 	if !a.adopted {
 		a.pass.took.add(t.since(a.started))
@@ -149,12 +155,12 @@ func (t *Table) finish(a *attempt, r Report) {
 	t.recordSuccess(a)
 }
 
-// recordReturn sees to an attempt that could not fetch or could not store. The
-// cause may lie with the worker or with this site's copy, so both take a rest
-// if it happens again. Neither is blamed.
+// recordReturn handles an attempt that could not fetch its frame or store its output. The cause may lie with the
+// worker or with this site's copy, so neither gets a strike. Whichever of them does it again is paused.
 func (t *Table) recordReturn(a *attempt) {
 	w := a.worker
-	if w.returns++; w.returns > 1 {
+	w.returns++
+	if w.returns > 1 {
 		w.pausedUntil = t.now.Add(backoff(w.returns - 1))
 	}
 	if k := a.task; k != nil {
@@ -165,12 +171,13 @@ func (t *Table) recordReturn(a *attempt) {
 	}
 }
 
+// vacate frees an attempt's slot.
 func (t *Table) vacate(a *attempt) {
 	a.pass.slots--
 	t.resize(a.worker, a.worker.slots, a.worker.busy-1)
 }
 
-// end takes an attempt off the books. The worker hears of it in its next Orders.
+// end removes an attempt from its worker and its task. The worker hears of it in its next Orders.
 func (t *Table) end(a *attempt, last Report) {
 	w := a.worker
 	if a.State == Finished {
@@ -219,7 +226,8 @@ func (t *Table) overdueAfter(p *pass) time.Duration {
 	return max(least, overdueFactor*p.took.longest())
 }
 
-// findHung looks only at the attempts that have run longest.
+// findHung marks the attempts that are overdue, notes whether the whole pass hangs, and stops attempts that have run
+// far too long. It looks only at the oldest attempts, so its cost does not grow with the number of slots.
 func (t *Table) findHung(p *pass) {
 	limit := t.overdueAfter(p)
 	for len(p.running) > 0 && (!p.running[0].running() || t.since(p.running[0].started) > limit) {
@@ -231,7 +239,7 @@ func (t *Table) findHung(p *pass) {
 		}
 		p.running[0], p.running = nil, p.running[1:]
 	}
-	p.overdue = slices.DeleteFunc(p.overdue, func(a *attempt) bool { return !a.running() })
+	p.overdue = slices.DeleteFunc(p.overdue, (*attempt).stopped)
 	if !t.self.Ledger {
 		p.moved = t.now // the lack of results is not the program's doing
 	}

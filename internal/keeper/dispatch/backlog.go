@@ -8,8 +8,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// A series is kept only while some of its frames have no result, so a year of
-// finished runs costs nothing.
+// A series is the state of one stream in one pass. It is kept only while some of its frames
+// have no result, so a year of finished runs costs nothing.
 type series struct {
 	id         frame.Series
 	stream     int // its place in Config.Streams
@@ -24,11 +24,11 @@ type series struct {
 	headStarts []headStart
 }
 
-// A headStart keeps keepers off frames for a moment, so that they do not all race for them.
+// A headStart keeps some keepers from claiming some frames for a moment, so that they do not all race for them.
 type headStart struct {
 	frames frame.Set
 	until  time.Time
-	binds  rank // and every worse rank
+	binds  rank // keepers of this rank, and of every worse one, must wait
 }
 
 // A rank says how a frame stands to this keeper. Every keeper works out the
@@ -38,7 +38,7 @@ type rank uint8
 const (
 	first       rank = iota // this keeper is the frame's first choice
 	second                  // it is this site's choice, and the other site is the frame's
-	otherKeeper             // another keeper of this site is
+	otherKeeper             // another keeper is this site's choice
 )
 
 // rank deals each period's frames round the keepers, starting one further on
@@ -61,6 +61,7 @@ func (t *Table) Changed(now time.Time, id frame.Series) {
 	t.release(t.refresh(id))
 }
 
+// refresh reads a series' facts again, and applies them to its backlog, its pass and its tasks.
 func (t *Table) refresh(id frame.Series) *series {
 	s := t.series[id]
 	if s == nil {
@@ -106,6 +107,7 @@ func (s *series) announce(now time.Time, opened, wereClaimed frame.Set) {
 	}
 }
 
+// barred reports whether a keeper of the given rank must still leave a frame to others.
 func (s *series) barred(now time.Time, n uint32, r rank) bool {
 	return slices.ContainsFunc(s.headStarts, func(headStart headStart) bool {
 		return r >= headStart.binds && now.Before(headStart.until) && headStart.frames.Has(n)
@@ -135,7 +137,8 @@ func (t *Table) release(s *series) {
 // claim takes up as many of a pass's frames as there are free slots for, up to a limit.
 func (t *Table) claim(p *pass, slots *budget, limit int) {
 	p.backlog = slices.DeleteFunc(p.backlog, func(s *series) bool {
-		if s.listed = !s.wanted.Empty(); !s.listed {
+		s.listed = !s.wanted.Empty()
+		if !s.listed {
 			t.release(s)
 		}
 		return !s.listed
@@ -213,9 +216,12 @@ type cursor struct {
 	n      uint32
 }
 
+// advance moves to the next member, and reports whether there is one.
 func (c *cursor) advance() bool {
-	if c.n++; c.n == c.rest[0].To {
-		if c.rest = c.rest[1:]; c.rest.Empty() {
+	c.n++
+	if c.n == c.rest[0].To {
+		c.rest = c.rest[1:]
+		if c.rest.Empty() {
 			return false
 		}
 		c.n = c.rest[0].From

@@ -7,12 +7,13 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// When a program fails, either the frame or the worker is at fault, and a
-// committed failure cannot be taken back. So a failure is only a strike against
-// the frame, and a probation about the worker. The worker is then given a canary: a
-// frame that is known to be good.
+// This file decides whose fault it is when a program fails: the frame's or the worker's.
 //
-//   - If it succeeds at anything that it began after the failure, the strike is confirmed.
+// A committed failure cannot be taken back. So at first a failure is only a strike against
+// the frame, and puts the worker on probation. The worker is then given a canary: a
+// frame that is known to be good, and whose output is thrown away.
+//
+//   - If the worker succeeds at anything that it began after the failure, the strike is confirmed.
 //   - If it fails the canary, its strikes are dropped and it is quarantined. It gets
 //     nothing of that pass but a canary now and then, until it passes one.
 //
@@ -26,24 +27,28 @@ const strikesToFail = 3
 type strike struct {
 	attempt   *attempt
 	at        time.Time
-	probation *probation // nil once confirmed
+	probation *probation // its worker's; nil once the strike is confirmed
 }
 
-// A probation is about one worker in one pass. Another pass has other parameters,
-// and may fail where this one works.
+// A probation is the state of a worker that has failed in a pass, until it next succeeds there.
+// It holds for that pass alone, since another has other parameters and may work where this one fails.
 type probation struct {
 	worker  *worker
 	since   time.Time // its last failure
 	lastErr string
 	strikes []*strike
 
-	canary         *attempt // the last
+	canary         *attempt // the last that it was given
 	canariesFailed int
-	canaryAt       time.Time
+	canaryAt       time.Time // it gets no canary before this
 }
 
 func (d *probation) quarantined() bool { return d.canariesFailed > 0 }
 
+// hasCanary reports whether the worker is processing a canary now.
+func (d *probation) hasCanary() bool { return d.canary != nil && d.canary.running() }
+
+// drop withdraws a strike from its frame.
 func (s *strike) drop() {
 	k := s.attempt.task
 	k.strikes = without(k.strikes, s)
@@ -53,6 +58,7 @@ func (s *strike) drop() {
 	}
 }
 
+// confirmed counts the frame's confirmed strikes.
 func (k *task) confirmed() int {
 	n := 0
 	for _, s := range k.strikes {
@@ -63,19 +69,21 @@ func (k *task) confirmed() int {
 	return n
 }
 
+// mayBeTried reports whether the frame may have another attempt. After two strikes it waits until both are confirmed.
 func (k *task) mayBeTried() bool {
 	return k.provenFailure == nil && k.deaths < deathsToFail && (len(k.strikes) < strikesToFail-1 || k.confirmed() == len(k.strikes))
 }
 
-// recordFailure sees to an attempt whose program failed.
+// recordFailure puts the worker of a failed attempt on probation, and gives its frame a strike.
+// A failed canary quarantines the worker instead.
 func (t *Table) recordFailure(a *attempt) {
 	w, p := a.worker, a.pass
 	d := w.probations[p]
 	if d == nil {
 		if a.Canary {
-			return // the worker has since been vouched for
+			return // the worker has since succeeded at another frame
 		}
-		d = t.probation(w, p)
+		d = t.beginProbation(w, p)
 	}
 	d.since, d.lastErr = t.now, a.Error
 	if a.Canary {
@@ -92,15 +100,15 @@ func (t *Table) recordFailure(a *attempt) {
 		return
 	}
 	// A backup or an adopted attempt may have run beside the others, and so cannot be the third.
-	last := len(k.strikes) == strikesToFail-1 && k.confirmed() == len(k.strikes) && !a.started.Before(k.confirmedAt)
-	if !d.quarantined() && (len(k.strikes) < strikesToFail-1 || last) {
-		s := &strike{a, t.now, d}
+	mayBeThird := len(k.strikes) == strikesToFail-1 && k.confirmed() == len(k.strikes) && !a.started.Before(k.confirmedAt)
+	if !d.quarantined() && (len(k.strikes) < strikesToFail-1 || mayBeThird) {
+		s := &strike{attempt: a, at: t.now, probation: d}
 		k.strikes, d.strikes = append(k.strikes, s), append(d.strikes, s)
 	}
 }
 
-// probation has a worker probed until it succeeds.
-func (t *Table) probation(w *worker, p *pass) *probation {
+// beginProbation has canaries sent to a worker until it succeeds in the pass.
+func (t *Table) beginProbation(w *worker, p *pass) *probation {
 	d := &probation{worker: w, since: t.now}
 	w.probations[p], p.probations = d, append(p.probations, d)
 	return d
@@ -112,8 +120,8 @@ func (d *probation) dropStrikes() {
 	}
 }
 
-// recordSuccess sees to an attempt whose program succeeded. That shows the worker to
-// have been sound after every failure that came before the attempt began.
+// recordSuccess confirms the strikes that a worker gave before a successful attempt began, since it
+// was evidently working afterwards. If the attempt began after its last failure, its probation ends.
 func (t *Table) recordSuccess(a *attempt) {
 	w, p := a.worker, a.pass
 	d := w.probations[p]
@@ -157,11 +165,10 @@ func (t *Table) dropStaleStrikes(p *pass) {
 	})
 }
 
-// canary gives each doubted worker a frame to prove itself on.
-func (t *Table) canary(p *pass, slots *budget) {
+// sendCanaries gives each worker on probation a canary, when one is due.
+func (t *Table) sendCanaries(p *pass, slots *budget) {
 	for _, d := range p.probations {
-		running := d.canary != nil && d.canary.running()
-		if running || t.now.Before(d.canaryAt) || !t.available(d.worker) || slots.spare(t)+slots.reserve <= 0 {
+		if d.hasCanary() || t.now.Before(d.canaryAt) || !t.available(d.worker) || slots.spare(t)+slots.reserve <= 0 {
 			continue
 		}
 		d.canaryAt = t.now.Add(retryAfter)
@@ -172,8 +179,8 @@ func (t *Table) canary(p *pass, slots *budget) {
 	}
 }
 
-// sample picks a frame that the pass has processed, another each time. If there
-// is none, any frame will do that has not just failed: to succeed on it proves as much.
+// sample picks a canary: a frame that the pass has processed, another each time. If there is none,
+// any frame will do that has not just failed, since to succeed on it proves as much.
 func (t *Table) sample(p *pass) (key frame.Key, found bool) {
 	p.canaries++
 	streams := p.streams

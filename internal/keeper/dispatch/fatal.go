@@ -6,65 +6,75 @@ import (
 	"time"
 )
 
-// A frame may bring down its whole worker, which then tells nobody. To a keeper that is
-// just what preemption looks like, so no number of deaths proves anything. What tells the
-// two apart is that preemption does not wait for the frame.
+// This file finds the frames that kill their workers, for example by using up all the memory.
 //
-// So after its third death a frame is a suspect, and is held back for a rest. Its next attempt is
-// a trial, on a worker that has lived through all of that rest and has processed another frame
-// meanwhile. A death counts only if it then comes as soon as the earlier ones did. The rest
-// doubles each time, so that no rhythm of preemption fits them all, and the fourth such death
-// in a row is the frame's failure. If other workers are lost meanwhile, the frame is
-// tried again at once, and the count begins anew.
+// A worker that dies tells nobody why, and preemption looks just the same, so no number of deaths
+// proves anything. The difference is that preemption does not wait for the frame. So the keeper
+// makes the frame wait, and sees whether the deaths wait with it:
 //
-// A suspect may be sound, and is still due. So other keepers may have it during a rest,
-// and a rest is broken off when it has taken half of what was left of the deadline.
+//  1. When three workers have died while on it, a frame becomes a suspect.
+//  2. A suspect is held back for a cooldown.
+//  3. Its next attempt is a trial. That runs on a worker that has lived through the whole
+//     cooldown, and has processed some other frame meanwhile.
+//  4. If that worker dies as quickly as the earlier ones did, the death counts, and step 2
+//     follows with twice the cooldown. No regular rhythm of preemption can fit all the trials.
+//  5. The fourth such death in a row proves the frame's failure.
+//
+// A suspect may be a good frame, which is still due. So other keepers may take it during a cooldown.
+// And the suspicion is dropped if other workers are dying too, or if the deadline draws near.
 const (
 	deathsToSuspect = 3
 	deathsToFail    = deathsToSuspect + 4
 
-	// One worker in bystanders may be lost during a frame's trials, or a large keeper would never finish any.
+	// One worker in bystanders may die of other causes during a frame's trials.
+	// If none might, a keeper with many workers would never finish the trials.
 	bystanders = 50
-	// With fewer than fewWorkers, preemption may show nowhere else, so rests are longer.
+	// With fewer than fewWorkers, preemption may show on no other worker, so cooldowns are longer.
 	fewWorkers = 4
 )
 
-// A suspicion is what a keeper holds against a frame whose workers have died.
+// A suspicion is the evidence that a frame kills its workers.
 type suspicion struct {
-	deaths      int
-	fatal       *attempt  // the last
-	due         time.Time // the deadline, counted from the first of those attempts
-	diedAt      time.Time
-	timeToDeath time.Duration // the longest that one of those workers may have lasted
-	lostBefore  int           // Table.lost when the attempt began that made it a suspect
+	deaths      int           // those that count
+	fatal       *attempt      // the attempt whose worker died last
+	diedAt      time.Time     // when that was noticed
+	due         time.Time     // the frame's deadline, counted from the first attempt whose worker died
+	timeToDeath time.Duration // the longest that any of those workers may have lived after starting on the frame
+	lostBefore  int           // Table.lost at the start of the attempt that made the frame a suspect
 }
 
 func (s *suspicion) suspect() bool { return s.deaths >= deathsToSuspect }
 
-// recordDeaths sees to a worker that has fallen silent, before its attempts are ended.
+// clearSuspicion has a suspect treated like any other frame, until one more worker dies while on it.
+func (s *suspicion) clearSuspicion() { s.deaths = min(s.deaths, deathsToSuspect-1) }
+
+// recordDeaths counts a silent worker's death against each frame that it was processing.
+// It must be called before the worker's attempts are ended.
 func (t *Table) recordDeaths(w *worker) {
 	if w.slots == 0 {
 		return // it said that it was leaving
 	}
-	// Deaths that have a suspect do not count as preemption, or two fatal frames would clear each other for ever.
 	explained := false
 	for _, a := range w.attempts {
-		if k := a.task; k != nil && a.running() {
-			t.recordDeath(k, a)
-			explained = explained || k.suspect()
+		if a.task != nil && a.running() {
+			t.recordDeath(a.task, a)
+			explained = explained || a.task.suspect()
 		}
 	}
+	// A death that a suspect explains is no sign of preemption. Otherwise two fatal frames would clear each other for ever.
 	if !explained {
 		t.lost++
 	}
 }
 
+// recordDeath counts the death of an attempt's worker against its frame.
 func (t *Table) recordDeath(k *task, a *attempt) {
-	lasted := max(a.worker.heard.Sub(a.started), 0) + Beat
-	if !k.suspect() || a.trial == k.deaths && lasted <= k.timeToDeath+Beat {
+	lived := max(a.worker.heard.Sub(a.started), 0) + Beat // at most: it died before its next heartbeat
+	trialConfirms := a.trial == k.deaths && lived <= k.timeToDeath+Beat
+	if !k.suspect() || trialConfirms {
 		k.deaths++
 	} else {
-		k.deaths = deathsToSuspect
+		k.deaths = deathsToSuspect // the trials begin again
 	}
 	if k.fatal == nil {
 		k.due = a.started.Add(t.config.Deadline)
@@ -72,24 +82,25 @@ func (t *Table) recordDeath(k *task, a *attempt) {
 	if k.deaths == deathsToSuspect {
 		k.lostBefore = a.lostBefore
 	}
-	k.fatal, k.diedAt, k.timeToDeath = a, t.now, max(k.timeToDeath, lasted)
+	k.fatal, k.diedAt = a, t.now
+	k.timeToDeath = max(k.timeToDeath, lived)
 }
 
-// clearSuspicion has a suspect tried like any other frame, until its next death.
-func (s *suspicion) clearSuspicion() { s.deaths = min(s.deaths, deathsToSuspect-1) }
-
-// reviewSuspect moves a suspect's case on, and reports whether it only awaits its verdict.
-func (t *Table) reviewSuspect(k *task) (awaiting bool) {
+// reviewSuspect takes the next step for a suspect: it drops the suspicion, prepares a trial, or
+// proves the failure. It reports whether the trials are over and only a short wait is left.
+func (t *Table) reviewSuspect(k *task) (waiting bool) {
+	othersAreDying := t.lost-k.lostBefore > t.counts.Workers/bystanders
+	// The cooldown has used up half of the time that was left when it began.
+	deadlineIsNear := k.diedAt.Before(k.due) && t.now.Sub(k.diedAt) > k.due.Sub(t.now)
 	switch {
 	case !k.suspect() || k.provenFailure != nil:
-	case t.lost-k.lostBefore > t.counts.Workers/bystanders:
-		k.clearSuspicion()
-	case k.needsAttempt() && k.diedAt.Before(k.due) && t.now.Sub(k.diedAt) > k.due.Sub(t.now):
+		// There is nothing to review.
+	case othersAreDying, deadlineIsNear && k.needsAttempt():
 		k.clearSuspicion()
 	case k.deaths < deathsToFail:
 		t.prepareTrial(k)
-	case t.since(k.diedAt) <= expireAfter: // others may have died with it
-		return true
+	case t.since(k.diedAt) <= expireAfter:
+		return true // workers that died at the same moment may not have been noticed yet
 	default:
 		k.provenFailure = k.fatal
 		k.provenFailure.State = Failed
@@ -98,59 +109,66 @@ func (t *Table) reviewSuspect(k *task) (awaiting bool) {
 	return false
 }
 
-// prepareTrial has a worker probed, if a trial lacks only that.
+// prepareTrial has a canary sent to a worker, if a suspect's trial lacks only a worker that has processed another frame.
 func (t *Table) prepareTrial(k *task) {
 	if !k.needsAttempt() || t.since(k.diedAt) < t.cooldown(k) {
 		return
 	}
 	var unproven *worker
 	for e := t.ready.Front(); e != nil; e = e.Next() {
-		if w := e.Value.(*worker); t.available(w) && w.suits(k.pass) && t.outlived(w, k) {
-			if w.succeededSince(k) || w.probations[k.pass] != nil {
-				return
-			}
-			unproven = w
+		w := e.Value.(*worker)
+		if !t.available(w) || !w.suits(k.pass) || !t.livedThroughCooldown(w, k) {
+			continue
 		}
+		if w.succeededSinceDeath(k) || w.probations[k.pass] != nil {
+			return // it is ready for the trial, or is already due a canary
+		}
+		unproven = w
 	}
 	if unproven != nil {
-		t.probation(unproven, k.pass)
+		t.beginProbation(unproven, k.pass)
 	}
 }
 
-// rest is how long a suspect is held back.
+// cooldown is how long a suspect is held back: twice its timeToDeath at first, and twice as long after each trial.
 func (t *Table) cooldown(k *task) time.Duration {
-	return k.timeToDeath << (1 + k.deaths - deathsToSuspect) * time.Duration(max(1, fewWorkers/max(t.counts.Workers, 1)))
+	trials := k.deaths - deathsToSuspect
+	caution := max(1, fewWorkers/max(t.counts.Workers, 1))
+	return (k.timeToDeath << (1 + trials)) * time.Duration(caution)
 }
 
-func (t *Table) outlived(w *worker, k *task) bool {
+// livedThroughCooldown reports whether a suspect's cooldown is over, and the worker has been alive for as long.
+func (t *Table) livedThroughCooldown(w *worker, k *task) bool {
 	return min(t.since(k.diedAt), t.since(w.joined)) >= t.cooldown(k)
 }
 
-func (w *worker) succeededSince(k *task) bool {
+// succeededSinceDeath reports whether the worker has processed a frame of the suspect's pass since the last death.
+func (w *worker) succeededSinceDeath(k *task) bool {
 	return w.succeededIn == k.pass && w.succeededAt.After(k.diedAt)
 }
 
-// fitForTrial reports whether a worker's death would say something of a suspect.
+// fitForTrial reports whether a suspect may have its next trial on a worker now, so that a death would be evidence.
 //
-// Many frames may have their first trial at once. Later ones have their worker to
-// themselves, as far as suspects go, and leave half the workers to show any preemption.
+// Many suspects may have their first trial at once, even on one worker. A later trial shares its worker with no
+// other trial, so that a death points to one frame. Later trials also leave half of the workers free to show any preemption.
 func (t *Table) fitForTrial(w *worker, k *task) bool {
 	mayYetDie := func(a *attempt) bool { return t.since(a.started) < k.timeToDeath+Beat+expireAfter }
-	if !t.outlived(w, k) || !w.succeededSince(k) || slices.ContainsFunc(k.attempts, mayYetDie) {
+	if !t.livedThroughCooldown(w, k) || !w.succeededSinceDeath(k) || slices.ContainsFunc(k.attempts, mayYetDie) {
 		return false
 	}
-	if slices.ContainsFunc(w.attempts, func(a *attempt) bool {
-		return a.running() && a.trial > 0 && max(a.trial, k.deaths) > deathsToSuspect
-	}) {
+	first := k.deaths == deathsToSuspect
+	clashes := func(a *attempt) bool { return a.running() && a.trial > 0 && (!first || a.trial > deathsToSuspect) }
+	if slices.ContainsFunc(w.attempts, clashes) {
 		return false
 	}
-	t.trials = slices.DeleteFunc(t.trials, func(a *attempt) bool { return !a.running() })
-	return k.deaths == deathsToSuspect || len(t.trials) < max(t.counts.Workers/2, 1)
+	t.laterTrials = slices.DeleteFunc(t.laterTrials, (*attempt).stopped)
+	return first || len(t.laterTrials) < max(t.counts.Workers/2, 1)
 }
 
-// beginTrial notes that an attempt is a suspect's.
+// beginTrial notes that an attempt at a suspect has begun.
 func (t *Table) beginTrial(a *attempt) {
-	if a.trial = a.task.deaths; a.trial > deathsToSuspect {
-		t.trials = append(t.trials, a)
+	a.trial = a.task.deaths
+	if a.trial > deathsToSuspect {
+		t.laterTrials = append(t.laterTrials, a)
 	}
 }

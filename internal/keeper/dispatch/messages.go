@@ -30,13 +30,13 @@ type Lease struct {
 	Attempt string
 	// Key has its Pass set.
 	Key frame.Key
-	// Canary says that the attempt tries the worker, not the frame. Its output is thrown away.
+	// Canary says that the attempt tests the worker, not the frame. Its output is thrown away.
 	Canary bool
 	// MAC shows the site's other keepers that one of them granted all this, to this worker.
 	MAC uint64
 }
 
-// mac is a MAC of a lease and its worker. It can be guessed only by asking a keeper, so 64 bits do.
+// mac authenticates a lease together with its worker. A guess can be tested only by asking a keeper, so 64 bits are enough.
 func (l Lease) mac(key []byte, to WorkerID) uint64 {
 	mac := hmac.New(sha256.New, key)
 	fmt.Fprintf(mac, "%q %q %q %t", to, l.Attempt, l.Key, l.Canary)

@@ -50,12 +50,14 @@ type pass struct {
 
 func (p *pass) prompt() bool { return p.id.Name == frame.Prompt }
 
+// busy reports whether the pass has frames without a result that this keeper might process.
 func (p *pass) busy() bool { return p.tasks > 0 || len(p.backlog) > 0 || len(p.held) > 0 }
 
 // takes reports whether the pass would take a result from a build of its program.
 func (p *pass) takes(build string) bool { return p.build == "" || p.build == build }
 
-// restrained reports whether a pass that must yield has its one fresh attempt, which would show that it works again.
+// restrained reports whether a hung pass must start no more attempts. It may have just one that
+// is not overdue, which is enough to show when the program works again.
 func (p *pass) restrained() bool { return p.yields && p.slots > len(p.overdue) }
 
 func comparePass(p *pass, id PassID) int {
@@ -103,7 +105,7 @@ func (t *Table) startAfresh(p *pass) {
 	for _, d := range p.probations {
 		d.dropStrikes()
 		delete(d.worker.probations, p)
-		if d.canary != nil && d.canary.running() {
+		if d.hasCanary() {
 			t.revoke(d.canary)
 		}
 	}

@@ -1,14 +1,21 @@
-// Package dispatch decides, for one keeper, which frames to claim, which worker
-// is to try each, and what to commit. It does no I/O and reads no clock.
+// Package dispatch decides how one keeper gets frames processed: which frames to claim,
+// which worker is to try each, and what to commit. It does no I/O and reads no clock.
+// Package leasing tells a Table what happens, and carries out the Actions that it returns.
 //
-// Nothing here keeps a result single: the ledger's commit does that alone.
-// Claims and leases only save effort, so every mistake that a Table can make
-// about time or about another node costs an attempt, never an answer. The one
-// judgement that is final is a committed failure; see blame.go, fatal.go and held.go.
+// A frame goes through these stages:
 //
-// A backlog is only ever held as sets (backlog.go). A frame becomes a task when
-// a slot is free for it (task.go), and the task gets attempts (attempt.go) on
-// the workers that talk to this keeper (worker.go). Passes take turns by priority (pass.go).
+//  1. It waits in its pass's backlog, as a member of a set of numbers (backlog.go).
+//     Passes take turns by priority (pass.go).
+//  2. When a slot is free for it, it becomes a task, and is claimed in the ledger (task.go).
+//  3. It is leased to one of the workers that talk to this keeper (worker.go). Each
+//     lease is an attempt, and one that is overdue gets a backup (attempt.go).
+//  4. The output of a finished attempt is committed.
+//
+// Nothing here makes a result unique: the commit in the ledger does that alone. Claims
+// and leases only save effort, so a mistake about time or about another node costs an
+// attempt, never a wrong result. The one decision that cannot be undone is to commit a
+// frame's failure. blame.go proves that a program fails on a frame, fatal.go that a frame
+// kills its workers, and held.go holds failures back while most frames fail.
 package dispatch
 
 import (
@@ -47,8 +54,7 @@ const (
 
 	// maxClaim bounds the frames of one pass that one Step claims.
 	maxClaim = 256
-	// headroom is the share of slots, one in ten, that other passes leave free
-	// for the next frames of the most urgent.
+	// One slot in headroom is left free by other passes, for the next frames of the most urgent pass.
 	headroom = 10
 )
 
@@ -56,7 +62,7 @@ const (
 type Config struct {
 	// Name must differ between keepers, and between starts of one. It ends up in attempts' names.
 	Name string
-	// LeaseKey seals leases. A site's keepers share it, and no worker has it.
+	// LeaseKey is the key of each lease's MAC. A site's keepers share it, and no worker has it.
 	LeaseKey []byte
 	// MaxSlots bounds the slots of all the processes of one worker node.
 	MaxSlots func(node string) int
@@ -70,13 +76,13 @@ type Config struct {
 	Facts func(frame.Series) Facts
 }
 
-// A KeeperState is a keeper's place among those that share the work.
+// A KeeperState is what a Table must know of its own keeper at each Step.
 type KeeperState struct {
 	// Site is 0 or 1, and Keeper counts from 0 among the site's live Keepers.
 	Site, Keeper, Keepers int
-	// Ledger says that claims and commits stand a chance.
+	// Ledger says that the keeper can reach the ledger, so that claims and commits may succeed.
 	Ledger bool
-	// Urgent is what the function of that name has lately picked.
+	// Urgent is the runs whose prompt passes go first; see the function Urgent.
 	Urgent []uint64
 }
 
@@ -105,8 +111,8 @@ type Table struct {
 	// allotted is the slots that each worker node's processes use up; see slots.go.
 	allotted map[string]int
 
-	lost   int        // workers that died, other than of a suspect; see fatal.go
-	trials []*attempt // of suspects, beyond their first; some have ended
+	lost        int        // workers that died, other than of a suspect; see fatal.go
+	laterTrials []*attempt // suspects' trials after their first; some have ended
 
 	counts  Counts
 	history history
@@ -145,7 +151,7 @@ func (t *Table) Step(now time.Time, self KeeperState) Actions {
 	var later []*pass
 	for _, p := range t.order {
 		slots.next(t, p)
-		t.canary(p, &slots)
+		t.sendCanaries(p, &slots)
 		t.tend(p, &slots)
 		if p.priority < background {
 			t.claim(p, &slots, maxClaim)
@@ -167,7 +173,8 @@ func (t *Table) share(later []*pass, slots *budget) {
 	})
 	for _, p := range later {
 		slots.resume(p.claiming)
-		if t.claim(p, slots, min(max(slots.spare(t)/len(later), 1), maxClaim)); slots.own > p.claiming {
+		t.claim(p, slots, min(max(slots.spare(t)/len(later), 1), maxClaim))
+		if slots.own > p.claiming {
 			p.claimed = t.now
 			return
 		}
@@ -200,9 +207,10 @@ type budget struct {
 	// of the passes seen to before, and this one's.
 	earlier, own int
 	first        *pass // the one with the highest priority
-	reserve      int
+	reserve      int   // the headroom that this pass must leave free
 }
 
+// next moves the budget on to the next pass, in order of priority.
 func (b *budget) next(t *Table, p *pass) {
 	b.earlier, b.own, b.reserve = b.earlier+b.own, 0, 0
 	if b.first == nil {
@@ -213,7 +221,7 @@ func (b *budget) next(t *Table, p *pass) {
 	}
 }
 
-// resume turns back to a pass that has had its next, and had so many slots waiting.
+// resume moves the budget back to a pass that had its turn earlier in this Step, and then had own slots waiting for claims.
 func (b *budget) resume(own int) { b.earlier, b.own = b.earlier+b.own-own, own }
 
 // spare is how many free slots the pass may still take, if their workers suit it.

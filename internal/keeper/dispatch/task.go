@@ -24,9 +24,9 @@ type task struct {
 	key    frame.Key
 	series *series
 	pass   *pass
-	// real says that this site has been seen to hold the frame. A worker's word
+	// exists says that this site has been seen to hold the frame. A worker's word
 	// that it processed one is not enough to commit on.
-	real bool
+	exists bool
 
 	claim       claimState
 	pausedUntil time.Time // it is not claimed again before this
@@ -39,8 +39,8 @@ type task struct {
 	strikes       []*strike
 	confirmedAt   time.Time // when the last of them was
 	provenFailure *attempt  // the failure that is proven
-	pendingSince  time.Time // since when it has been before judge
-	letThrough    bool      // judge has let it be committed
+	pendingSince  time.Time // since when reviewFailure has had it waiting
+	letThrough    bool      // reviewFailure has allowed it to be committed
 	suspicion
 
 	waiting, closed bool
@@ -51,7 +51,7 @@ func (t *Table) task(s *series, n uint32) *task {
 	k := s.tasks[n]
 	if k == nil {
 		p := t.pass(s)
-		k = &task{key: s.id.At(n), series: s, pass: p, real: s.facts.Due.Has(n)}
+		k = &task{key: s.id.At(n), series: s, pass: p, exists: s.facts.Due.Has(n)}
 		s.tasks[n], s.taken = k, s.taken.With(n)
 		p.tasks++
 		t.relist(s)
@@ -84,7 +84,7 @@ func (k *task) wake() {
 // review applies new facts to a task.
 func (t *Table) review(k *task) {
 	facts, n := &k.series.facts, k.key.N
-	k.real = k.real || facts.Due.Has(n)
+	k.exists = k.exists || facts.Due.Has(n)
 	switch {
 	case !facts.active() || facts.Done.Has(n):
 		t.close(k)
@@ -148,16 +148,17 @@ func (t *Table) tend(p *pass, slots *budget) {
 	}
 }
 
-// serve reports whether the task can now be left alone until something happens to it.
+// serve takes a task's next step: it asks for a claim, a worker or a commit. It reports
+// whether the task can now be left alone until something happens to it.
 func (t *Table) serve(k *task, slots *budget) (settled bool) {
-	awaiting := t.reviewSuspect(k)
+	failureIsNear := t.reviewSuspect(k)
 	if k.provenFailure != nil {
 		t.reviewFailure(k)
 	}
 	if k.closed {
 		return true
 	}
-	committing := t.commit(k) || awaiting
+	committing := t.commit(k) || failureIsNear
 	needy := k.needsAttempt()
 	switch {
 	case k.claim == claiming:
@@ -176,6 +177,7 @@ func (t *Table) serve(k *task, slots *budget) (settled bool) {
 	return !committing
 }
 
+// needsAttempt reports whether the frame may be tried, and has no attempt that is still counted on.
 func (k *task) needsAttempt() bool {
 	promising := slices.ContainsFunc(k.attempts, func(a *attempt) bool { return !a.overdue })
 	return !promising && k.mayBeTried()
@@ -240,6 +242,7 @@ func (t *Table) Claimed(now time.Time, asked, wonKeys []frame.Key) {
 	t.counts.ClaimsWon += len(wonKeys)
 }
 
+// giveBack gives up a task's claim, and leaves the frame to other keepers for a while.
 func (t *Table) giveBack(k *task) {
 	if k.claim != unclaimed {
 		t.actions.Unclaim = append(t.actions.Unclaim, k.key)
@@ -266,7 +269,7 @@ func (t *Table) commit(k *task) (pending bool) {
 }
 
 func (t *Table) askCommit(a *attempt) {
-	if a.committing || !a.task.real || !t.self.Ledger || t.now.Before(a.retryAt) {
+	if a.committing || !a.task.exists || !t.self.Ledger || t.now.Before(a.retryAt) {
 		return
 	}
 	a.committing = true
@@ -292,11 +295,14 @@ func (t *Table) Committed(now time.Time, c Commit, outcome Outcome) {
 	a.committing, a.retryAt = outcome == Decided, now.Add(retryAfter)
 	if outcome != Unsecured {
 		a.unsecured, a.overdue = 0, false
-	} else if a.unsecured++; a.unsecured >= maxUnsecured {
+		return
+	}
+	a.unsecured++
+	if a.unsecured >= maxUnsecured {
 		// Its store may be gone for good. Keep trying, but count on it no longer.
 		a.overdue, a.retryAt = true, now.Add(backoff(a.unsecured-maxUnsecured+1))
 		if len(k.attempts) >= maxAttempts && k.needsAttempt() && t.since(a.started) > t.config.Deadline/4 {
-			// So may the others' be, and no other keeper has taken the frame. Make room for one more.
+			// The other attempts' stores may be gone too, and no other keeper has taken the frame. Make room for one more.
 			t.stop(a, Returned, "its output could not be copied to a second machine")
 		}
 	}

@@ -51,7 +51,7 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat Heartbeat) bool {
 
 	var unwanted []string
 	for _, r := range beat.Reports {
-		// A farewell may name leases that this keeper never had, and the worker may come back with them.
+		// A worker that is moving away may name leases that this keeper never had, and the worker may come back with them.
 		if !t.hearReport(w, r, beat.Moved) && (!beat.Moved || w.revoked[r.Attempt]) {
 			unwanted = append(unwanted, r.Attempt)
 		}
@@ -84,13 +84,15 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat Heartbeat) bool {
 	return true
 }
 
+// hearReport applies one report of a heartbeat, and reports whether the worker should keep that attempt.
 func (t *Table) hearReport(w *worker, r Report, moved bool) (wanted bool) {
 	a := w.byName[r.Attempt]
 	if a == nil && !moved {
 		a = t.adopt(w, r)
 	}
 	if a != nil && a.Key == r.Key && a.Canary == r.Canary {
-		if a.beat = w.seq; a.running() {
+		a.beat = w.seq
+		if a.running() {
 			t.progress(a, r)
 		}
 	}
@@ -126,7 +128,8 @@ func (t *Table) resize(w *worker, slots, busy int) {
 	}
 }
 
-// expireWorkers forgets the silent. Their finished attempts need them no longer, and stay.
+// expireWorkers forgets the workers that have fallen silent, and counts the rest.
+// A silent worker's finished attempts stay, since their outputs are already in a store.
 func (t *Table) expireWorkers() {
 	t.counts.Workers, t.counts.Quarantined, t.counts.Idle, t.counts.Refused = 0, 0, 0, 0
 	t.roster = slices.DeleteFunc(t.roster, func(w *worker) bool {
@@ -139,7 +142,7 @@ func (t *Table) expireWorkers() {
 		}
 		t.recordDeaths(w)
 		for _, a := range slices.Clone(w.attempts) {
-			if a.running() || !a.task.real {
+			if a.running() || !a.task.exists {
 				t.endAs(a, Expired, "")
 			}
 		}
@@ -149,6 +152,7 @@ func (t *Table) expireWorkers() {
 	})
 }
 
+// count adds a worker to the table's Counts.
 func (t *Table) count(w *worker) {
 	if w.refused > 0 {
 		t.counts.Refused, t.counts.LastRefused = t.counts.Refused+w.refused, w.id

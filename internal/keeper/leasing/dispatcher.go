@@ -1,6 +1,10 @@
-// Package leasing is the half of a keeper that gets frames processed. It carries
-// out what a dispatch.Table decides: it answers workers, claims frames in the
-// ledger, and commits their results.
+// Package leasing is the part of a keeper that gets frames processed. Package dispatch makes
+// the decisions, and a Dispatcher does the I/O for them.
+//
+// The Dispatcher tells its dispatch.Table which frames the stores have, what the ledger
+// holds, and what workers report. Every few milliseconds it asks the table what to do. It
+// then answers workers' polls with leases (poll.go) and permits (permits.go), claims frames
+// in the ledger, has each output copied to a second machine, and commits it (ledger.go).
 package leasing
 
 import (
@@ -63,7 +67,7 @@ type DB interface {
 	Commit(ctx context.Context, r results.Result) (won bool, err error)
 }
 
-// A Dispatcher is where a keeper's workers get their frames.
+// A Dispatcher leases frames to one keeper's workers, and commits their results.
 type Dispatcher struct {
 	node     *node.Node
 	site     Site
@@ -157,6 +161,7 @@ func (d *Dispatcher) Run(ctx context.Context) error {
 	}
 }
 
+// step gives the table all that has changed, and starts the I/O that it asks for.
 func (d *Dispatcher) step(ctx context.Context) {
 	d.changedMu.Lock()
 	changed := d.changed
@@ -225,6 +230,7 @@ func (d *Dispatcher) pass(run uint64, name string) results.Pass {
 	return p
 }
 
+// facts gathers what the stores and the ledger say of a series of outputs.
 func (d *Dispatcher) facts(s frame.Series) (f dispatch.Facts) {
 	p := d.pass(s.Run, s.Pass)
 	if p.Name == "" {
@@ -242,6 +248,7 @@ func (d *Dispatcher) facts(s frame.Series) (f dispatch.Facts) {
 	return f
 }
 
+// publish replaces the summary, and logs how it differs from the last.
 func (d *Dispatcher) publish(next *summary) {
 	last := d.summary.Swap(next)
 	for id, why := range next.stalled {

@@ -82,6 +82,7 @@ func (d *Dispatcher) commit(ctx context.Context, c dispatch.Commit) {
 	d.table.Committed(time.Now(), c, outcome)
 }
 
+// secureAndCommit has an attempt's output copied to a second machine, and then commits its result.
 func (d *Dispatcher) secureAndCommit(ctx context.Context, c dispatch.Commit) (dispatch.Outcome, error) {
 	r := results.Result{
 		Key: c.Key, Attempt: c.Attempt, Site: d.node.Self.Location, Worker: c.Worker.Name(), ProgramID: c.ProgramID,

@@ -50,6 +50,7 @@ func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.Poll
 	return answer, nil
 }
 
+// await holds a poll until its worker has new orders, for a Beat at most.
 func (d *Dispatcher) await(ctx context.Context, id dispatch.WorkerID, woken chan struct{}) dispatch.Orders {
 	select {
 	case <-woken:
@@ -73,6 +74,7 @@ func (d *Dispatcher) answer(id dispatch.WorkerID) {
 	}
 }
 
+// admit refuses a caller that is not one of the site's workers, and reports that no honest worker would send.
 func (d *Dispatcher) admit(from wire.Peer, reports []dispatch.Report) error {
 	site := d.node.Self.Location
 	if from.Location != site || d.workers[from.Name] == nil {
