@@ -44,7 +44,7 @@ var (
 	run      = flag.Int64("run", 1, "a run `number` that was never used; later ones are used too")
 	only     = flag.String("only", "", "play only the acts that match this `pattern`; the probes are named probes")
 	parts    = flag.String("parts", "", "play only the parts that match this `pattern`")
-	atOnce   = flag.Int("at-once", max(1, runtime.NumCPU()/3), "how many parts are played side by side")
+	atOnce   = flag.Int("at-once", max(1, runtime.NumCPU()/2), "how many parts are played side by side")
 	settle   = flag.Duration("settle", 15*time.Minute, "the longest wait for the ended run to be whole and processed")
 	connect  = flag.String("connect", "", "the connection `file`")
 	token    = flag.String("token", "", "a `file` with a token that may read, write and control")
@@ -202,12 +202,15 @@ func judgeRecord() error {
 	for _, path := range paths {
 		dir := filepath.Dir(path)
 		events, failure := record.Load(dir)
+		var report judge.Report
 		if failure == nil {
-			reports[filepath.Base(dir)], failure = judge.Judge(events)
+			report, failure = judge.Judge(events)
 		}
 		if failure != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", dir, failure))
+			continue
 		}
+		reports[filepath.Base(dir)] = report
 	}
 	report := judge.Merge(reports)
 	fmt.Printf("%sThe record is in %s\n", report, *out)

@@ -18,16 +18,20 @@ import (
 
 var accessActs = []act{
 	{"a worker's stolen key is revoked while its site is dark, and old disks return", revokeWorker},
+	{"the reader's token is revoked and replaced", replaceToken},
 	{"a physicist asks for more than the limit", exceedLimits},
 }
 
-// knock tries a stolen key at the doors, over connections that stay open, until the returned function is called.
+// steal tries a node's key at every keeper and store, over connections that stay open, until the returned function is called.
 // Its requests are malformed, so a door that admits the key answers 400.
-func (s *stage) knock(key tls.Certificate, doors []*node) func() {
+func (s *stage) steal(name string) func() {
+	pem := filepath.Join(s.out, "secrets/nodes", name, "node.pem")
+	key, err := tls.LoadX509KeyPair(pem, pem)
+	s.try(err)
 	thief := &api.Client{HTTP: api.Over(&tls.Config{RootCAs: s.Client.Roots, Certificates: []tls.Certificate{key}})}
 	ctx, cancel := context.WithCancel(s.ctx)
 	var thieves sync.WaitGroup
-	for _, door := range doors {
+	for _, door := range s.all("keeper", "store") {
 		method, path := http.MethodPost, "/rpc/poll"
 		if door.Role == "store" {
 			method, path = http.MethodPut, "/bulk/leased"
@@ -51,10 +55,7 @@ func revokeWorker(s *stage, a, b string) {
 	const check = "revocation"
 	worker := s.oneEach(a, "worker")
 	name := worker[0].Name
-	pem := filepath.Join(s.out, "secrets/nodes", name, "node.pem")
-	key, err := tls.LoadX509KeyPair(pem, pem)
-	s.try(err)
-	defer s.knock(key, s.all("keeper", "store"))()
+	defer s.steal(name)()
 
 	// With the others down, this worker makes some results.
 	defer s.newRun()()
@@ -66,8 +67,7 @@ func revokeWorker(s *stage, a, b string) {
 	s.snapshot(s.all(a))
 
 	heal := s.cut(a)
-	revoke := func() error { s.requireCommand(check, "revoke", name, "--site", b, "--yes"); return nil }
-	s.play(record.Fault{Kind: record.Revoke}, nil, revoke, func() error { return nil })()
+	s.revoke(name, b)
 	s.hold(3, heal)
 	s.wait(7)
 	s.hold(0, s.rollBack(s.all(a)))
@@ -77,10 +77,20 @@ func revokeWorker(s *stage, a, b string) {
 	s.end(check)
 	s.awaitState(check, "prompt", "complete")
 	s.requireRedone(check, name, suspect)
+	s.renew(worker[0])
+}
 
-	// A new key works, and the old one stays out.
-	s.requireCommand(check, "init", "--cluster", s.ClusterFile(), "--renew", name)
-	s.hold(0, s.kill(worker))
+// revoke revokes the stolen key. The judge expects one such revocation in a record.
+func (s *stage) revoke(name, site string) {
+	from := time.Now()
+	s.requireCommand("revocation", "revoke", name, "--site", site, "--yes")
+	s.record.Add(record.Event{Span: record.Since(from), Fault: &record.Fault{Kind: record.Revoke}})
+}
+
+// renew gives a revoked node a new key, which must work while the old one stays out.
+func (s *stage) renew(n *node) {
+	s.requireCommand("revocation", "init", "--cluster", s.ClusterFile(), "--renew", n.Name)
+	s.hold(0, s.kill([]*node{n}))
 	s.awaitReady()
 	s.wait(2)
 }
@@ -106,6 +116,28 @@ func (s *stage) requireRedone(check, worker string, suspect []sample) {
 	for key, r := range s.results(s.keeper(corbel), redo) {
 		s.require(check, r.Worker != worker && key.Frame == suspect[0].Frame, "%s was made again by %s", key, r.Worker)
 	}
+}
+
+func replaceToken(s *stage, a, _ string) {
+	const check = "revocation"
+	reader := func() *api.Client {
+		token, err := api.ReadToken(filepath.Join(s.out, "secrets/tokens/reader"))
+		s.try(err)
+		return s.Client.WithToken(token)
+	}
+	require := func(c *api.Client, status int) {
+		for _, n := range s.nodes {
+			answer := c.Get(s.ctx, n.URL()+"/metrics")
+			s.require(check, answer.Status == status, "%s answers a reader's token with %d: %v", n.Name, status, answer)
+		}
+	}
+	leaked := reader()
+	require(leaked, http.StatusOK)
+	s.requireCommand(check, "revoke", "token:reader", "--site", a, "--yes")
+	s.requireCommand(check, "init", "--cluster", s.ClusterFile(), "--renew", "token:reader")
+	s.wait(5)
+	require(leaked, http.StatusUnauthorized)
+	require(reader(), http.StatusOK)
 }
 
 // What the physicist's token may take from a node in a second, and for how many seconds it may run ahead.

@@ -30,6 +30,19 @@ var diskActs = []act{
 			return v.wipe()
 		}))
 	}},
+	{"a site is dark until frames are only held, and then a store's disks fail at the other", func(s *stage, a, b string) {
+		heal := s.cut(a)
+		s.wait(20)
+		restart := s.failDisks(s.oneEach(b, "store"), 2)
+		heal()
+		s.wait(diskFound)
+		s.carryOn()
+		restart()
+	}},
+}
+
+// relayActs leave buffers without their disks, so that they must relay their frames.
+var relayActs = []act{
 	{"all the disks of a store hang, and a buffer's, and a ledger member's in each location", func(s *stage, a, b string) {
 		thaw := s.hangDisks(slices.Concat(s.oneEach(a, "buffer", "store", "ledger"), s.oneEach(b, "ledger"), s.oneEach(readout, "ledger")), 2)
 		s.wait(diskFound)
@@ -38,15 +51,6 @@ var diskActs = []act{
 	}},
 	{"both buffers' disks fail, and those of the readout's ledger members, and all those of a store", func(s *stage, a, _ string) {
 		restart := s.failDisks(append(s.all(readout), s.oneEach(a, "store")...), 2)
-		s.wait(diskFound)
-		s.carryOn()
-		restart()
-	}},
-	{"a site is dark until frames are only held, and then a store's disks fail at the other", func(s *stage, a, b string) {
-		heal := s.cut(a)
-		s.wait(20)
-		restart := s.failDisks(s.oneEach(b, "store"), 2)
-		heal()
 		s.wait(diskFound)
 		s.carryOn()
 		restart()

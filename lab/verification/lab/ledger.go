@@ -75,15 +75,18 @@ func includes(results, earlier map[record.Key]record.Result) bool {
 	return !slices.ContainsFunc(slices.Collect(maps.Keys(earlier)), func(k record.Key) bool { return results[k] != earlier[k] })
 }
 
-// loseLedgerAndKeepers leaves only an export and the stores. A result that is in the export must come back as it was.
-// A later one may lose its attempt's name (docs/results.md), but never its output.
-func loseLedgerAndKeepers(s *stage, _, _ string) {
+// loseLedgerAndKeepers leaves only the stores, and perhaps an export. A result that is in the export must come back as it was.
+// Any other may lose its attempt's name (docs/results.md), but never its output.
+func (s *stage) loseLedgerAndKeepers(backedUp bool) {
 	const check = "ledger-restore"
 	defer s.newRun()()
 	s.open(check, `{"period":"1s"}`)
 	frames := s.send(check, 1000, load.PoisonMark, "")
 	exported := s.awaitResults(check, "prompt", frames)
-	backup := s.export()
+	restore := []string{"ledger", "import", s.export()}
+	if !backedUp {
+		restore, exported = []string{"ledger", "recover"}, nil
+	}
 	frames = append(frames[1:], s.sendRows(check, 5, 1000)...)
 	s.awaitResults(check, "prompt", frames)
 	outputs := s.outputs(s.keeper(ridgeway), "prompt", frames)
@@ -91,7 +94,7 @@ func loseLedgerAndKeepers(s *stage, _, _ string) {
 	s.hold(0, s.wipe(s.all("ledger", "keeper")))
 	later := s.send(check, 1000)
 	s.wait(10)
-	s.requireCommand(check, "ledger", "import", backup)
+	s.requireCommand(check, restore...)
 	s.requireOK(check, "prompt", later)
 	s.awaitResults(check, "prompt", frames)
 	for _, keeper := range s.Client.Keepers() {

@@ -31,9 +31,11 @@ const heavy = "max_frame: 64MB\n"
 // Parts are the whole check.
 var Parts = []Part{
 	{Name: "disks", Heavy: true, stores: 3, settings: heavy, acts: diskActs},
+	{Name: "relay", Heavy: true, stores: 3, settings: heavy, acts: relayActs},
 	{Name: "repair", Heavy: true, stores: 8, settings: heavy, acts: repairActs},
 	{Name: "ledger", Heavy: true, stores: 3, settings: heavy, acts: ledgerActs, idle: []act{
-		{"the ledger is lost, and every keeper's memory with it", loseLedgerAndKeepers},
+		{"the ledger is lost with every keeper's memory, and is imported", func(s *stage, _, _ string) { s.loseLedgerAndKeepers(true) }},
+		{"the ledger is lost with every keeper's memory, and is recovered", func(s *stage, _, _ string) { s.loseLedgerAndKeepers(false) }},
 	}},
 	{Name: "runs", stores: 4, settings: light + fmt.Sprintf("deadline: %v\ndelete_grace: %v\n", shortDeadline, deleteGrace), acts: runActs, idle: []act{
 		{"a disk from before the cluster was wiped returns", returnFromBeforeTheWipe},
@@ -42,8 +44,9 @@ var Parts = []Part{
 		{"two later passes share the workers", sharePasses},
 	}},
 	{Name: "access", stores: 4, settings: light, acts: accessActs, Probed: true},
+	{Name: "overlaps", stores: 4, settings: light, acts: overlapActs, last: []act{rot}},
 	{Name: "nodes", stores: 4, settings: light, acts: nodeActs},
-	{Name: "links", stores: 4, settings: light, acts: linkActs, last: []act{rot}},
+	{Name: "links", stores: 4, settings: light, acts: linkActs},
 	{Name: "workers", stores: 4, settings: light, acts: workerActs, idle: []act{
 		{"a full buffer keeps frames waiting", fillBuffer},
 		{"the ledger goes backwards", setLedgerBack},
