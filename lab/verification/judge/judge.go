@@ -174,6 +174,7 @@ func (r Report) String() string {
 func (h *history) figures() []string {
 	fates, bytes, load := map[string]int{}, 0, 0.0
 	var waits []time.Duration
+	lastClose := h.began
 	for _, f := range h.frames {
 		fates[h.finalState(f)]++
 		if f.wasHeld {
@@ -181,6 +182,9 @@ func (h *history) figures() []string {
 		}
 		if len(f.puts) > 0 {
 			bytes += f.puts[0].Put.Size
+		}
+		if len(f.puts) > 0 && !h.sentLate(f) {
+			lastClose = f.puts[0].From
 		}
 		if r, ok := f.results["prompt"]; ok && len(f.puts) > 0 {
 			waits = append(waits, r.seen.Sub(f.puts[0].From).Round(10*time.Millisecond))
@@ -190,7 +194,7 @@ func (h *history) figures() []string {
 		load = max(load, e.Load)
 	}
 	figures := []string{fmt.Sprintf("%d frames, %d MB at %.1f MB/s, %d faults, load average up to %.0f",
-		len(h.frames), bytes/1e6, float64(bytes)/1e6/h.end.From.Sub(h.began).Seconds(), len(h.faults), load)}
+		len(h.frames), bytes/1e6, float64(bytes)/1e6/lastClose.Sub(h.began).Seconds(), len(h.faults), load)}
 	for _, fate := range slices.Sorted(maps.Keys(fates)) {
 		figures = append(figures, fmt.Sprintf("  %5d %s", fates[fate], fate))
 	}
