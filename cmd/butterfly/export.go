@@ -56,7 +56,8 @@ func (s *session) export(ctx context.Context, c *client.Client, number uint64, p
 		buffered := bufio.NewWriter(file)
 		manifest := format(buffered)
 		err := audit.Manifest(ctx, c, run, func(row audit.Row) error {
-			if progress.Increment(); row.Pass == "" {
+			progress.Increment()
+			if row.Pass == "" {
 				frames++
 			} else {
 				results++

@@ -140,10 +140,7 @@ func (b *buffer) tell(event func(*custody.Custody)) {
 		b.offerRoom()
 	}
 	b.mu.Unlock()
-	select {
-	case b.wake <- struct{}{}:
-	default:
-	}
+	clock.Wake(b.wake)
 }
 
 // offerRoom wakes the uploads that wait for room. The caller holds mu.
@@ -201,7 +198,8 @@ func (b *buffer) send(ctx context.Context, o *custody.Order) {
 		defer cancel()
 		taken, err := protocol.Take.Call(ctx, b.Client, o.To, req)
 		b.tell(func(c *custody.Custody) {
-			if delete(b.orders, o); err != nil {
+			delete(b.orders, o)
+			if err != nil {
 				c.Refused(time.Now(), o)
 			} else {
 				c.Taken(time.Now(), o, taken.Boot)

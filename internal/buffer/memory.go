@@ -56,10 +56,7 @@ func (b *buffer) keepLater(records []catalog.SeriesRecord) {
 		b.unkept[r.Series] = struct{}{}
 	}
 	b.mu.Unlock()
-	select {
-	case b.saved <- struct{}{}:
-	default:
-	}
+	clock.Wake(b.saved)
 }
 
 // keepSaved writes down what is saved. One site may show it before the other has heard, and if that site

@@ -1,5 +1,7 @@
-// Package clock is a node's only source of wall-clock time. The wall clock
-// labels things for people and decides nothing; drills prove that by skewing it.
+// Package clock is a node's only source of wall-clock time, and has two helpers for loops that wait.
+//
+// The wall clock labels things for people and decides nothing, so no two nodes need agree
+// on it. Drills prove that by skewing it: Now adds an offset, which it reads from a file.
 package clock
 
 import (
@@ -46,6 +48,14 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
+}
+
+// Wake wakes the loop that waits on a channel with room for one, unless a wake-up is already waiting there. It never blocks.
+func Wake(loop chan<- struct{}) {
+	select {
+	case loop <- struct{}{}:
+	default:
+	}
 }
 
 func readOffset(path string) {

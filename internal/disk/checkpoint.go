@@ -46,9 +46,7 @@ type seriesSnapshot struct {
 func (x *index) snapshot(lastFile uint64, open accounts) snapshot {
 	s := snapshot{Version: formatVersion, LastFile: lastFile, Damaged: x.damaged, Files: maps.Clone(x.files), Notes: x.notes, Open: open, Missing: x.missing}
 	for _, at := range x.retired {
-		if s.Files[at.File]--; s.Files[at.File] <= 0 {
-			delete(s.Files, at.File)
-		}
+		decrement(s.Files, at.File)
 	}
 	for _, series := range slices.SortedFunc(maps.Keys(x.stored), frame.Series.Compare) {
 		s.Series = append(s.Series, seriesSnapshot{Series: series, Holding: x.holdings[series], Pages: x.stored[series]})

@@ -103,7 +103,8 @@ func (d *Disk) apply(c change) entry {
 func (d *Disk) admit(requests []*request) (batch []*request, payload []byte) {
 	unready := d.prepareLog()
 	for _, r := range requests {
-		if r.refused = unready; r.refused == nil {
+		r.refused = unready
+		if r.refused == nil {
 			r.refused = d.log.makeRoom(envelopeSize(len(payload)+len(r.encoded), mirrored), r.spare())
 		}
 		if r.refused == nil {

@@ -131,7 +131,8 @@ func (x *index) apply(c change) entry {
 
 func (x *index) setNotes(notes map[string][]byte) {
 	for name, value := range notes {
-		if x.notes[name] = value; value == nil {
+		x.notes[name] = value
+		if value == nil {
 			delete(x.notes, name)
 		}
 	}
@@ -173,8 +174,14 @@ func (x *index) remove(id pageID, i int) {
 
 func (x *index) free(at extent) {
 	x.freed = append(x.freed, at)
-	if x.files[at.File]--; x.files[at.File] <= 0 {
-		delete(x.files, at.File)
+	decrement(x.files, at.File)
+}
+
+// decrement lowers a count, and removes it once it is zero.
+func decrement[K comparable](counts map[K]int, key K) {
+	counts[key]--
+	if counts[key] <= 0 {
+		delete(counts, key)
 	}
 }
 
@@ -216,7 +223,8 @@ func (x *index) splice(s frame.Series, covered frame.Set, now frame.Holding) {
 	if empty {
 		h = frame.Holding{}
 	}
-	if x.hold(s, h); empty {
+	x.hold(s, h)
+	if empty {
 		delete(x.holdings, s)
 	}
 }
@@ -242,7 +250,8 @@ func (x *index) store(places map[pageID]extent) {
 			pages[id.number] = at
 			x.files[at.File]++
 		}
-		if x.stored[id.series] = pages; len(pages) == 0 {
+		x.stored[id.series] = pages
+		if len(pages) == 0 {
 			delete(x.stored, id.series)
 		}
 	}

@@ -93,7 +93,8 @@ func (d *Disk) load(id pageID) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.index.loaded[id] = page; err != nil {
+	d.index.loaded[id] = page
+	if err != nil {
 		d.index.lose(id)
 	}
 	return nil

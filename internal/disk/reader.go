@@ -62,7 +62,8 @@ func (d *Disk) holdCopy(key frame.Key, sum frame.Sum) (entry, error) {
 		if held.File != 0 {
 			d.space.letGo(held)
 		}
-		if held = e.At; e.hasBytes() {
+		held = e.At
+		if e.hasBytes() {
 			d.space.hold(held)
 		}
 		d.mu.Unlock()

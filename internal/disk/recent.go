@@ -82,7 +82,8 @@ func (all recents) drop(records ...extent) {
 // expire ages every copy by some ticks.
 func (all recents) expire(ticks int) {
 	for at, r := range all {
-		if r.age += ticks; r.age >= recentTicks {
+		r.age += ticks
+		if r.age >= recentTicks {
 			all.drop(at)
 		}
 	}

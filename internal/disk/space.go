@@ -74,13 +74,11 @@ func (s *space) abandon(records ...extent) {
 	s.discard(records...)
 }
 
+// hold keeps an extent from being reclaimed while it is in use.
 func (s *space) hold(at extent) { s.held[at]++ }
 
-func (s *space) letGo(at extent) {
-	if s.held[at]--; s.held[at] == 0 {
-		delete(s.held, at)
-	}
-}
+// letGo ends one hold.
+func (s *space) letGo(at extent) { decrement(s.held, at) }
 
 func (s *space) discard(dead ...extent) {
 	for _, at := range dead {
@@ -153,7 +151,8 @@ func (s *space) takeHoles(id uint64) (holes frame.Set) {
 			holes = append(holes, frame.Range{From: uint32(from), To: uint32(to)})
 		}
 	}
-	if s.scraps[id] = dead.Minus(holes); s.scraps[id].Empty() {
+	s.scraps[id] = dead.Minus(holes)
+	if s.scraps[id].Empty() {
 		delete(s.scraps, id)
 	}
 	return holes

@@ -20,7 +20,7 @@ import (
 type Volume struct {
 	Dir string
 
-	disk          *Disk // set before the first term of service
+	disk          *Disk // set before it first enters service
 	read          bool  // it has been in service; guarded by Array.mu
 	servicePeriod atomic.Pointer[servicePeriod]
 	abandoned     atomic.Int32 // calls that still run, with nobody waiting
@@ -66,9 +66,9 @@ func (v *Volume) Problem() error { return context.Cause(v.servicePeriod.Load()) 
 // call runs f, unless the volume is out of service or goes out first. If f
 // is abandoned and later succeeds, its result is handed to discard, which may be nil.
 func call[T any](v *Volume, f func() (T, error), discard func(T)) (none T, _ error) {
-	servicePeriod := v.servicePeriod.Load()
-	if servicePeriod.Err() != nil {
-		return none, context.Cause(servicePeriod)
+	period := v.servicePeriod.Load()
+	if period.Err() != nil {
+		return none, context.Cause(period)
 	}
 	var result T
 	var err error
@@ -80,7 +80,7 @@ func call[T any](v *Volume, f func() (T, error), discard func(T)) (none T, _ err
 	select {
 	case <-done:
 		return result, err
-	case <-servicePeriod.Done():
+	case <-period.Done():
 	}
 	v.abandoned.Add(1)
 	go func() {
@@ -90,7 +90,7 @@ func call[T any](v *Volume, f func() (T, error), discard func(T)) (none T, _ err
 			discard(result)
 		}
 	}()
-	return none, context.Cause(servicePeriod)
+	return none, context.Cause(period)
 }
 
 // change is call for a change with no result.

@@ -209,7 +209,8 @@ func (k *keeper) conclude(ctx context.Context) {
 	for took := time.Duration(0); clock.Sleep(ctx, min(max(tick, 4*took), 5*tick)); {
 		k.change(func() {
 			began := time.Now()
-			if k.hearResults(); k.current() {
+			k.hearResults()
+			if k.current() {
 				k.view.Conclude(time.Now(), clock.Now())
 				k.record(ctx)
 			}

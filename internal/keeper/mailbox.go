@@ -72,7 +72,8 @@ func (m *mailbox) postReadable(view *catalog.View, name frame.Series) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	news := !now.frames.Equal(m.readable[name].frames)
-	if m.readable[name] = now; now.frames.Empty() {
+	m.readable[name] = now
+	if now.frames.Empty() {
 		delete(m.readable, name)
 	}
 	return news

@@ -44,7 +44,8 @@ func (k *keeper) mapOf(run uint64, view frame.Range) *web.Map {
 	record, _ := k.view.Run(run)
 	for _, name := range k.rawSeries(run) {
 		s := web.Stream{Name: name.Stream, Summary: k.view.Summary(name)}
-		if s.AtSite = [2]frame.Set{s.Here, s.There}; k.Self.Location != k.Config.Sites[0] {
+		s.AtSite = [2]frame.Set{s.Here, s.There}
+		if k.Self.Location != k.Config.Sites[0] {
 			s.AtSite = [2]frame.Set{s.There, s.Here}
 		}
 		s.Done, s.Failed = k.resultDB.Done(name.InPass(frame.Prompt))

@@ -40,7 +40,8 @@ func checkParameters(parameters map[string]string) error {
 		if err := frame.CheckName(name); err != nil {
 			return wire.Errorf(http.StatusBadRequest, "parameter: %w", err)
 		}
-		if size += len(name) + len(value); size > maxParameters || strings.ContainsRune(value, 0) {
+		size += len(name) + len(value)
+		if size > maxParameters || strings.ContainsRune(value, 0) {
 			return wire.Errorf(http.StatusBadRequest, "parameters must be text, and at most %d bytes in all", maxParameters)
 		}
 	}
@@ -213,10 +214,7 @@ func (k *keeper) checkAgainstRun(p results.Pass) error {
 }
 
 func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error) {
-	p := results.Pass{Run: t.Run, Name: t.Pass, Program: spec.Program, Parameters: spec.Parameters}
-	if p.Program == "" {
-		p.Program = frame.Prompt
-	}
+	p := results.Pass{Run: t.Run, Name: t.Pass, Program: cmp.Or(spec.Program, frame.Prompt), Parameters: spec.Parameters}
 	if t.Pass == frame.Prompt && len(spec.Streams)+len(spec.Frames)+len(spec.Only) > 0 {
 		return p, wire.Errorf(http.StatusBadRequest, "the prompt pass covers the whole run: give a pass over a part of it another name")
 	}
@@ -311,7 +309,8 @@ func (k *keeper) listResults(w http.ResponseWriter, r *http.Request, t target) e
 	})
 	err := l.list(ctx, true)
 	stop()
-	if tending.Wait(); !l.over {
+	tending.Wait()
+	if !l.over {
 		return errors.Join(err, r.Context().Err()) // an orderly end would say that the pass is over
 	}
 	return l.list(r.Context(), false)

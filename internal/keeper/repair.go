@@ -65,10 +65,7 @@ func (k *keeper) finish(err error, tasks ...repair.Task) {
 		k.countRepair(t, err)
 		k.mailbox.postFinished(finished{t, err != nil})
 	}
-	select {
-	case k.replan <- struct{}{}:
-	default:
-	}
+	clock.Wake(k.replan)
 }
 
 // decide tells a store the winners of several tasks, in as few messages as their size allows.

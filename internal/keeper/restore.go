@@ -177,6 +177,5 @@ func (a archive) Copies(ctx context.Context, name frame.Series, except frame.Set
 
 // Prompt is a run's prompt pass, by the run's record.
 func (a archive) Prompt(run uint64) results.Pass {
-	record := a.runRecord(run)
-	return promptOf(run, record)
+	return promptOf(run, a.runRecord(run))
 }

@@ -26,7 +26,8 @@ func (k *keeper) answersFor(run uint64) *answers {
 	_, version := k.view.Run(run)
 	a := k.answers[run]
 	if a == nil || a.version != version {
-		if a = (&answers{version: version}); version != 0 {
+		a = &answers{version: version}
+		if version != 0 {
 			k.answers[run] = a
 		}
 	}

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -33,10 +34,7 @@ func (k *keeper) getStory(w http.ResponseWriter, r *http.Request, key target) er
 	if _, err := k.summary(key.Run); err != nil {
 		return err
 	}
-	k.mu.Lock()
-	series := k.rawSeries(key.Run)
-	k.mu.Unlock()
-	if !slices.Contains(series, key.Series()) {
+	if !slices.Contains(k.streamsOf(key.Run), key.Stream) {
 		return wire.Errorf(http.StatusNotFound, "run %d has no stream %s", key.Run, key.Stream)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), storyWait)
@@ -127,12 +125,10 @@ func (k *keeper) processingOf(ctx context.Context, key frame.Key, state string) 
 	keepers := k.Config.Select("", cluster.Keeper)
 	asking, cancel := context.WithTimeout(ctx, storyWait)
 	defer cancel()
-	decides := k.resultDB.Claimant(key)
-	if decides == "" {
-		decides = k.Self.Name
-	}
+	decides := cmp.Or(k.resultDB.Claimant(key), k.Self.Name)
 	for i, told := range askAll(asking, k.Client, attempts, keepers, key) {
-		if p.Attempts = append(p.Attempts, told.Attempts...); keepers[i].Name == decides {
+		p.Attempts = append(p.Attempts, told.Attempts...)
+		if keepers[i].Name == decides {
 			p.Waiting = told.Waiting
 		}
 	}

@@ -75,19 +75,10 @@ func (k *keeper) exists(r *http.Request, t target) error {
 			return err
 		}
 	}
-	if t.Stream != "" && !slices.Contains(k.streams(t.Run), t.Stream) {
+	if t.Stream != "" && !slices.Contains(k.streamsOf(t.Run), t.Stream) {
 		return wire.Errorf(http.StatusNotFound, "run %d has no stream %s", t.Run, t.Stream)
 	}
 	return nil
-}
-
-func (k *keeper) streams(run uint64) (streams []string) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	for _, name := range k.rawSeries(run) {
-		streams = append(streams, name.Stream)
-	}
-	return streams
 }
 
 func (k *keeper) statFile(w http.ResponseWriter, r *http.Request, key target) error {
@@ -132,7 +123,7 @@ func (k *keeper) passEntries(_ context.Context, t target) (entries []entry, _ er
 }
 
 func (k *keeper) streamEntries(_ context.Context, t target) ([]entry, error) {
-	return collections(k.streams(t.Run)), nil
+	return collections(k.streamsOf(t.Run)), nil
 }
 
 func (k *keeper) copyEntries(ctx context.Context, t target) (entries []entry, err error) {

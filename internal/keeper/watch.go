@@ -75,7 +75,8 @@ func (k *keeper) hear(ctx context.Context, source *catalog.Source, req protocol.
 				k.mailbox.postUp(source.Node, source.Up)
 			})
 		}
-		if req = (protocol.WatchRequest{Boot: page.Boot, Version: page.Version}); !page.More {
+		req = protocol.WatchRequest{Boot: page.Boot, Version: page.Version}
+		if !page.More {
 			return req, nil
 		}
 	}

@@ -41,7 +41,8 @@ func (s checksumHook) UnsafeSave(tx backend.UnsafeReadWriter) {
 	for _, b := range schema.AllBuckets {
 		if b.ID() != schema.Key.ID() {
 			_ = tx.UnsafeForEach(b, func(key, value []byte) error { // only the visitor can fail
-				if small += entrySum(b.Name(), key, value); isDBChecksum(b.Name(), key) {
+				small += entrySum(b.Name(), key, value)
+				if isDBChecksum(b.Name(), key) {
 					old = value
 				}
 				return nil

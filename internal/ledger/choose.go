@@ -117,7 +117,8 @@ func outvoted(reports []*report, self int) bool {
 		if r == nil || r.Digest.From != own.Digest.From || r.Digest.To != own.Digest.To || r.Digest == own.Digest {
 			continue
 		}
-		if votes[r.Digest.Sum]++; votes[r.Digest.Sum] > len(reports)/2 {
+		votes[r.Digest.Sum]++
+		if votes[r.Digest.Sum] > len(reports)/2 {
 			return true
 		}
 	}

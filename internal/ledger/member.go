@@ -62,16 +62,13 @@ func (m *member) run(ctx context.Context) error {
 		return err
 	}
 	defer closePorts()
-	go func() {
-		if err := m.watch(ctx, e); err != nil {
-			fatal <- err
-		}
-	}()
-	go func() {
-		if err := m.watchDisk(ctx, e); err != nil {
-			fatal <- err
-		}
-	}()
+	for _, watch := range []func(context.Context, *running) error{m.watch, m.watchDisk} {
+		go func() {
+			if err := watch(ctx, e); err != nil {
+				fatal <- err
+			}
+		}()
+	}
 	select {
 	case err := <-fatal:
 		e.raft.Node.Stop() // or a leader that cannot write would go on sending heartbeats
@@ -203,7 +200,8 @@ func (m *member) watch(ctx context.Context, e *running) error {
 		if next := chooseSuccessor(m.members, reports, m.self); next != successor {
 			successor, steady = next, 0
 		}
-		if steady++; successor != nobody && steady%steadySurveys == 0 {
+		steady++
+		if successor != nobody && steady%steadySurveys == 0 {
 			m.handOver(ctx, e, m.members[successor])
 		}
 

@@ -38,7 +38,8 @@ func Hedge[T any](ctx context.Context, stores []*cluster.Node, patience time.Dur
 		}
 		select {
 		case last = <-outcomes:
-			if ended++; last.err == nil {
+			ended++
+			if last.err == nil {
 				return last.value, nil
 			}
 		case <-impatient:

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/node"
@@ -79,10 +80,7 @@ func (h *Host) hearOffer(offer catalog.Offer) {
 		m.certain = offer.Incarnation
 	}
 	if m.own != own || m.certain != certain {
-		select {
-		case m.news <- struct{}{}:
-		default:
-		}
+		clock.Wake(m.news)
 	}
 }
 

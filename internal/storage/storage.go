@@ -170,7 +170,8 @@ func (h *Host) await(ctx context.Context, version uint64) {
 func (h *Host) change(apply func(*catalog.Inventory)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if apply(h.inventory); h.gathering || h.inventory.Version() == h.published {
+	apply(h.inventory)
+	if h.gathering || h.inventory.Version() == h.published {
 		return
 	}
 	h.gathering = true

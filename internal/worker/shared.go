@@ -117,7 +117,8 @@ func (h *host) feed(ctx context.Context, f program.Frame, maxOutput int64) ([]by
 	defer context.AfterFunc(ctx, func() { line.Close() })()
 	go func() { // any failure here shows as a missing answer
 		_, _, err := h.control.WriteMsgUnix([]byte{0}, syscall.UnixRights(int(theirs.Fd())), nil)
-		if theirs.Close(); err == nil {
+		theirs.Close()
+		if err == nil {
 			_ = writeFrame(line, f)
 		}
 	}()

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -135,9 +136,4 @@ func (w *worker) occupySlot(ctx context.Context, l *lease, job protocol.Job) {
 }
 
 // announce has the next heartbeat sent at once.
-func (w *worker) announce() {
-	select {
-	case w.news <- struct{}{}:
-	default:
-	}
-}
+func (w *worker) announce() { clock.Wake(w.news) }

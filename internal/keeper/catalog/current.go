@@ -129,8 +129,10 @@ func (v *View) countStores() (stores, unheard, gone int) {
 		if !v.isOwnStore(s) {
 			continue
 		}
-		if stores++; s.Asked.IsZero() {
-			if unheard++; s.Gone {
+		stores++
+		if s.Asked.IsZero() {
+			unheard++
+			if s.Gone {
 				gone++
 			}
 		}

@@ -89,7 +89,8 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry Entry) {
 		return
 	}
 	h := Holder{from, &noCopies, entry.Holding.Bytes, &noRecord, from.boot}
-	if entry.Holding.Bytes = 0; !entry.Holding.Equal(noCopies) {
+	entry.Holding.Bytes = 0
+	if !entry.Holding.Equal(noCopies) {
 		h.Holding = r.holdings.intern(entry.Holding)
 	}
 	if !entry.Record.Equal(noRecord) {
@@ -106,7 +107,8 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry Entry) {
 		from.held++
 	} else {
 		old := s.holders[i]
-		if s.holders[i] = h; old.said != h.said {
+		s.holders[i] = h
+		if old.said != h.said {
 			from.stale--
 		}
 		if old.Bytes == h.Bytes && old.Holding.Equal(*h.Holding) && old.record.Equal(*h.record) {

@@ -124,7 +124,8 @@ func (inv *Inventory) News(records Records) Records {
 	news.Series = slices.Grow(news.Series, len(records.Series))
 	for _, s := range records.Series {
 		old := inv.Entry(s.Series).Record
-		if s.Record = old.Merge(s.Record); !s.Record.Equal(old) && !inv.Run(s.Series.Run).Purged() {
+		s.Record = old.Merge(s.Record)
+		if !s.Record.Equal(old) && !inv.Run(s.Series.Run).Purged() {
 			news.Series = append(news.Series, s)
 		}
 	}
@@ -194,7 +195,8 @@ func (inv *Inventory) Since(version uint64) Update {
 		// So runs' records come first, as far as they fit, and again in their turn.
 		ahead := PageBytes
 		for _, run := range slices.Sorted(maps.Keys(inv.runs)) {
-			if ahead -= inv.Run(run).size(); ahead > 0 {
+			ahead -= inv.Run(run).size()
+			if ahead > 0 {
 				u.Runs[run] = inv.Run(run)
 			}
 		}

@@ -128,7 +128,8 @@ func Total(runs []client.Run) Totals {
 			t.owedBytes[site] += r.OwedBytes[site]
 		}
 		for _, p := range r.Passes {
-			if t.OutputsLost += p.OutputsLost; p.Name == frame.Prompt {
+			t.OutputsLost += p.OutputsLost
+			if p.Name == frame.Prompt {
 				t.Results, t.Failed = t.Results+p.Done, t.Failed+p.Failed
 			}
 		}
@@ -259,7 +260,8 @@ func (m *Monitor) buffers(h *client.Health) {
 		capacity, free := float64(max(n.CapacityBytes, 1)), float64(n.CapacityBytes-n.UsedBytes)
 		b := client.BufferHealth{Name: n.Name, Fill: float64(n.UsedBytes) / capacity, Pinned: float64(n.PinnedBytes) / capacity}
 		intake := window.rate(i, func(n client.NodeStatus) int64 { return n.LiveBytes })
-		if h.IntakeRate += intake; intake > 0 {
+		h.IntakeRate += intake
+		if intake > 0 {
 			b.HeadroomSeconds = free / intake
 		}
 		growth := window.slope(func(r reading) int64 { return r.nodes[i].UsedBytes })

@@ -18,6 +18,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
@@ -135,12 +136,7 @@ func (d *Dispatcher) Changed(s frame.Series) {
 	d.stepSoon()
 }
 
-func (d *Dispatcher) stepSoon() {
-	select {
-	case d.kick <- struct{}{}:
-	default:
-	}
-}
+func (d *Dispatcher) stepSoon() { clock.Wake(d.kick) }
 
 // Run works until ctx ends.
 func (d *Dispatcher) Run(ctx context.Context) error {

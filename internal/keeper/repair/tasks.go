@@ -27,7 +27,8 @@ func (p *Planner) tasks(now time.Time, kind Kind, due []candidate, limit int) []
 			return a.series.At(a.frames[0].From).Compare(b.series.At(b.frames[0].From))
 		})
 		for _, c := range due {
-			if tasks = append(tasks, p.batches(kind, c.series, c.frames.Lowest(batchSize))...); len(tasks) >= limit {
+			tasks = append(tasks, p.batches(kind, c.series, c.frames.Lowest(batchSize))...)
+			if len(tasks) >= limit {
 				return tasks[:limit]
 			}
 		}
@@ -43,7 +44,8 @@ func (p *Planner) tasks(now time.Time, kind Kind, due []candidate, limit int) []
 	slices.SortFunc(keys, frame.Key.Compare)
 	for _, key := range keys {
 		if t, ok := p.copy(now, kind, key); ok {
-			if tasks = append(tasks, t); len(tasks) == limit {
+			tasks = append(tasks, t)
+			if len(tasks) == limit {
 				break
 			}
 		}
@@ -112,7 +114,8 @@ func (p *Planner) target(now time.Time, t Task, key frame.Key) (to *cluster.Node
 func (p *Planner) batches(kind Kind, name frame.Series, frames frame.Set) []Task {
 	var tasks []Task
 	add := func(t Task) {
-		if t.Kind, t.Series = kind, name; !t.Frames.Empty() {
+		t.Kind, t.Series = kind, name
+		if !t.Frames.Empty() {
 			tasks = append(tasks, t)
 		}
 	}

@@ -69,7 +69,8 @@ func NewMap(run uint64, record catalog.RunRecord, streams []Stream, view frame.R
 	for _, s := range streams {
 		m.Known = max(m.Known, s.Known)
 	}
-	if m.From, m.To = view.From, view.To; m.From >= m.To {
+	m.From, m.To = view.From, view.To
+	if m.From >= m.To {
 		m.From, m.To = 0, max(m.Known, 1)
 	}
 	for _, s := range streams {
