@@ -1,5 +1,8 @@
-// Package audit accounts for a whole run through the public interface alone: it
-// rereads the run at both sites, or writes its manifest.
+// Package audit accounts for a whole run, for `butterfly verify` and `butterfly export`.
+//
+// Verify reads every frame and output again at both sites, and compares the bytes with the catalogs
+// and the results. Manifest lists a run's frames and results with their checksums, for Parquet or Rucio.
+// Both use the public interface alone, so they see just what a physicist would.
 package audit
 
 import (

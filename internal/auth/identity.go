@@ -1,5 +1,12 @@
-// Package auth says who is who: nodes by their certificates, clients by their
-// bearer tokens, and redirected clients by short-lived tickets.
+// Package auth says who a caller is, and what it may do.
+//
+// A node has a certificate from the cluster's own authority, which names it and its role
+// (identity.go). A client has a bearer token with scopes: either a static one that the cluster has
+// signed, or one from an OpenID Connect issuer (tokens.go). A client that a keeper redirects to a
+// store gets a short-lived ticket for that one key (tickets.go). Certificates and static tokens can be
+// revoked; this package enforces the list, and package revocation spreads it.
+//
+// secrets.go makes all of these for `butterfly init`. docs/security.md says what each protects against.
 package auth
 
 import (

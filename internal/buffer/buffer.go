@@ -1,5 +1,13 @@
-// Package buffer is the readout node. It makes the detector's frames durable, has
-// both sites take them, and lets them go when package custody says that it may.
+// Package buffer is the role that takes frames from the detector. It keeps each frame on its
+// own disk until enough other copies exist, and answers the detector without waiting for a site.
+//
+// A PUT finds room for the frame, checksums it, syncs it and answers (put.go). The frame is then
+// in custody: package custody decides which stores are to fetch it, when it counts as saved, and
+// when its bytes may be freed. The loop in buffer.go carries those decisions out.
+//
+// A buffer remembers the names and checksums of frames that it has freed, so that it can tell a
+// repeat from a conflict (memory.go). When it is full, it refuses frames and records each loss.
+// While its disk is out of service, it relays frames from memory (relay.go).
 package buffer
 
 import (

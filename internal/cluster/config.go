@@ -1,4 +1,8 @@
-// Package cluster describes a deployment: the one file that every node reads.
+// Package cluster reads the cluster file, which describes a deployment and which every node has.
+//
+// Load parses the file, fills in defaults, and checks it, so that a mistake is reported with its line
+// before any node starts. A Placement says which stores are the homes of a key. It depends on the file
+// alone, so all nodes agree on it without asking each other. docs/cluster-file.md lists every setting.
 package cluster
 
 import (

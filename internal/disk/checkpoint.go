@@ -42,7 +42,7 @@ type seriesSnapshot struct {
 	Pages   map[uint32]extent
 }
 
-// snapshot needs every page to be stored.
+// snapshot describes the index, all of whose pages must have been stored.
 func (x *index) snapshot(lastFile uint64, open accounts) snapshot {
 	s := snapshot{Version: formatVersion, LastFile: lastFile, Damaged: x.damaged, Files: maps.Clone(x.files), Notes: x.notes, Open: open, Missing: x.missing}
 	for _, at := range x.retired {
@@ -154,6 +154,7 @@ func (d *Disk) writePages() (map[pageID]extent, *segment, error) {
 	return places, s, nil
 }
 
+// replaceLog writes a new log that begins with a snapshot, and renames it over the old one.
 func (d *Disk) replaceLog(snapshot []byte) error {
 	_ = d.fs.Remove(newLogName) // left by a crash
 	f, err := d.fs.Create(newLogName, false)

@@ -46,6 +46,7 @@ func (d *Disk) commit(changes ...change) error {
 	return err
 }
 
+// submit is commit, and also returns the entry that a put has left in the index.
 func (d *Disk) submit(changes []change) (kept entry, err error) {
 	var encoded bytes.Buffer
 	for i := range changes {
@@ -60,6 +61,7 @@ func (d *Disk) submit(changes []change) (kept entry, err error) {
 	return r.kept, r.refused
 }
 
+// commitBatch appends some requests to the log with one sync, applies them to the index, and tells the owner.
 func (d *Disk) commitBatch(requests []*request) error {
 	batch, payload := d.admit(requests)
 	var err error
@@ -70,9 +72,9 @@ func (d *Disk) commitBatch(requests []*request) error {
 	d.mu.Lock()
 	switch {
 	case err != nil:
-		d.doubt(batch)
+		d.holdInDoubt(batch)
 	case len(batch) > 0:
-		d.endDoubt()
+		d.releaseInDoubt()
 		for _, r := range batch {
 			for _, c := range r.changes {
 				r.kept = d.apply(c)
@@ -119,8 +121,9 @@ func (d *Disk) admit(requests []*request) (batch []*request, payload []byte) {
 	return batch, payload
 }
 
-// doubt keeps the records of a failed batch: a crash now could leave it in the log.
-func (d *Disk) doubt(batch []*request) {
+// holdInDoubt keeps the records of a batch whose append failed from being reclaimed. The append may
+// have reached the disk all the same, so after a crash the log might name them.
+func (d *Disk) holdInDoubt(batch []*request) {
 	for _, r := range batch {
 		for _, at := range r.records() {
 			d.space.hold(at)
@@ -130,8 +133,8 @@ func (d *Disk) doubt(batch []*request) {
 	}
 }
 
-// endDoubt is for when another batch has durably taken the failed ones' place.
-func (d *Disk) endDoubt() {
+// releaseInDoubt lets those records go, once another batch has durably overwritten the failed ones.
+func (d *Disk) releaseInDoubt() {
 	for _, at := range d.inDoubt {
 		d.space.letGo(at)
 	}

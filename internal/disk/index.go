@@ -229,6 +229,7 @@ func (x *index) splice(s frame.Series, covered frame.Set, now frame.Holding) {
 	}
 }
 
+// hold replaces the holding of a series.
 func (x *index) hold(s frame.Series, h frame.Holding) {
 	x.used += h.Bytes - x.holdings[s].Bytes
 	x.holdings[s] = h
@@ -258,7 +259,7 @@ func (x *index) store(places map[pageID]extent) {
 	x.loaded = map[pageID][]entry{}
 }
 
-// freeRetired is for when a new snapshot has replaced the one that named them.
+// freeRetired frees the old places of rewritten pages, once a new snapshot has replaced the one that named them.
 func (x *index) freeRetired() {
 	for _, at := range x.retired {
 		x.free(at)

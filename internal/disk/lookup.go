@@ -84,7 +84,7 @@ func (d *Disk) load(id pageID) error {
 		return nil
 	}
 	page, err := d.readPage(at)
-	err = d.blame(err)
+	err = d.explainReadError(err)
 	if err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
 	}

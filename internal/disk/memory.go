@@ -77,7 +77,7 @@ func freeChunks() int {
 	return len(chunks.free)
 }
 
-// giveBack does nothing with a nil window.
+// giveBack returns a window to its pool. It does nothing with a nil window.
 func (w window) giveBack() {
 	switch w.room() {
 	case blockSize:

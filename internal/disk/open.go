@@ -46,7 +46,7 @@ func open(fs filesystem, opt Options, limits limits) (*Disk, error) {
 	return d, nil
 }
 
-// recover has the Disk to itself, and so needs no turn of commits.
+// recover reads the log, mends the index, and marks unused data files as garbage. It has the Disk to itself, and so needs no turn of commits.
 func (d *Disk) recover() error {
 	if err := checkFormat(d.fs); err != nil {
 		return err
@@ -145,6 +145,7 @@ func (d *Disk) replay(expected bool) (past replayed, err error) {
 	return past, d.log.append(last)
 }
 
+// restore takes the index from the snapshot at the start of the log.
 func (d *Disk) restore(payload []byte) (lastFile uint64, err error) {
 	x, s, err := decodeSnapshot(payload)
 	if err != nil {
@@ -156,6 +157,7 @@ func (d *Disk) restore(payload []byte) (lastFile uint64, err error) {
 	return s.LastFile, nil
 }
 
+// redo applies one batch of the log, and adds its puts to the given ones.
 func (d *Disk) redo(batch []byte, puts []change) ([]change, error) {
 	changes, err := decodeChanges(batch)
 	if err == nil {

@@ -116,7 +116,7 @@ func use[T any](w *ArrayWriter, f func() (T, error)) (none T, _ error) {
 		defer w.mu.Unlock()
 		result, err := f()
 		if w.writer.err != nil { // or else the source failed
-			err = w.volume.disk.examine(err)
+			err = w.volume.disk.explainChangeError(err)
 		}
 		return result, err
 	}, nil)

@@ -62,8 +62,8 @@ func (d *Disk) failure() error {
 	return nil
 }
 
-// blame decides whose fault a read's error is. Stored bytes count as corrupt only on a disk that works.
-func (d *Disk) blame(err error) error {
+// explainReadError decides whose fault a read's error is. Stored bytes count as corrupt only on a disk that works.
+func (d *Disk) explainReadError(err error) error {
 	if !errors.Is(err, ErrCorrupt) {
 		return err
 	}
@@ -73,8 +73,8 @@ func (d *Disk) blame(err error) error {
 	return err
 }
 
-// examine explains a change's error by the disk's failure, if it has failed.
-func (d *Disk) examine(err error) error {
+// explainChangeError explains a change's error by the disk's failure, if it has failed.
+func (d *Disk) explainChangeError(err error) error {
 	if err == nil || shortage(err) {
 		return err
 	}

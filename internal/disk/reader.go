@@ -175,7 +175,7 @@ func (r *Reader) next() ([]byte, error) {
 }
 
 func (r *Reader) fail(err error) error {
-	err = r.disk.blame(err)
+	err = r.disk.explainReadError(err)
 	r.err = fmt.Errorf("reading %s: %w", r.copy.Key, err)
 	if errors.Is(err, ErrCorrupt) {
 		r.disk.setAside(r.copy.Key.Series(), r.entry, err)

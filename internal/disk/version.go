@@ -21,8 +21,7 @@ func formatError(version int) error {
 // CheckFormat refuses a directory of another format, as Open does. It only reads.
 func CheckFormat(dir string) error { return checkFormat(osFS(dir)) }
 
-// checkFormat goes by
-// the first intact header: in the log, or failing that in a data file.
+// checkFormat refuses another format. It goes by the first intact header: in the log, or failing that in a data file.
 func checkFormat(fs filesystem) error {
 	version, err := formatOf(fs, logName, 0)
 	if version == 0 && err == nil {

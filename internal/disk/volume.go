@@ -51,7 +51,7 @@ func newServicePeriod() *servicePeriod {
 
 func (v *Volume) enterService() { v.servicePeriod.Store(newServicePeriod()) }
 
-// leaveService also serves to give a new reason.
+// leaveService takes the volume out of service, and abandons the calls in progress. If it is out already, only the reason changes.
 func (v *Volume) leaveService(reason error) {
 	ended := newServicePeriod()
 	ended.end(reason)
@@ -95,7 +95,7 @@ func call[T any](v *Volume, f func() (T, error), discard func(T)) (none T, _ err
 
 // change is call for a change with no result.
 func (v *Volume) change(f func(*Disk) error) error {
-	_, err := call(v, func() (struct{}, error) { return struct{}{}, v.disk.examine(f(v.disk)) }, nil)
+	_, err := call(v, func() (struct{}, error) { return struct{}{}, v.disk.explainChangeError(f(v.disk)) }, nil)
 	return err
 }
 

@@ -1,5 +1,9 @@
-// Package frame holds the words that every role shares: the names of frames
-// and outputs, sets of them, their checksums, and what a disk says of a copy.
+// Package frame has the types that every role shares.
+//
+// A Key names one frame, or one pass's output for it, and a Series is all the keys of one stream in
+// one run and pass. A Set is frame numbers, kept as ranges, so that its cost grows with its gaps and
+// not with its size. A Copy describes the bytes under a key, with their checksums, and a Holding is
+// all that one machine has of a series.
 package frame
 
 import (

@@ -15,8 +15,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 )
 
-// A live run changes hundreds of times a second, 900 physicists ask for its catalog,
-// and after a sag that is megabytes. So readers share a snapshot, which says how old it is.
+// A live run changes hundreds of times a second, hundreds of physicists ask for its catalog, and after
+// a link has been slow that is megabytes. So readers share a snapshot, which says how old it is.
 const (
 	// A snapshot that is out of date is served for reuseFactor times as long as it took
 	// to make, which is next to nothing for a small one, and at most for maxReuse.
@@ -28,6 +28,7 @@ const (
 	compressAbove = 64 << 10
 )
 
+// A catalogSnapshot is one run's catalog at one moment, encoded and ready to send.
 type catalogSnapshot struct {
 	version        uint64
 	end            runEnd
@@ -66,6 +67,7 @@ func (k *keeper) getCatalog(w http.ResponseWriter, r *http.Request, t target) er
 	return err
 }
 
+// catalogSnapshot returns the cached snapshot of a run's catalog if it is recent enough, and otherwise makes the next.
 func (k *keeper) catalogSnapshot(run uint64) (*catalogSnapshot, error) {
 	k.mu.Lock()
 	record, version := k.view.Run(run)

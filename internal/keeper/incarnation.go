@@ -50,13 +50,13 @@ func (k *keeper) missInCensus(source *cluster.Node) {
 	k.census.Miss(source)
 }
 
-// keepCensus founds a new cluster's incarnation, if this is the first keeper in the
-// cluster file. It ends the keeper's life if that went by an old incarnation.
+// keepCensus draws the incarnation of a new cluster, if this is the first keeper in the cluster
+// file. It has the keeper restarted if the incarnation that it went by turns out to be an old one.
 func (k *keeper) keepCensus(ctx context.Context) error {
-	founder := k.Config.Select("", cluster.Keeper)[0] == k.Self
+	first := k.Config.Select("", cluster.Keeper)[0] == k.Self
 	for clock.Sleep(ctx, tick) {
 		k.censusMu.Lock()
-		if founder {
+		if first {
 			k.census.Bootstrap(rand.Uint64())
 		}
 		mistaken := k.census.Mistaken()

@@ -1,10 +1,15 @@
-// Package keeper is a site's front door. It watches every buffer and store,
-// answers the public interface, has the site repaired, guards its link, and
-// through package leasing has its frames processed.
+// Package keeper is the role that runs a site. It answers the public interface, keeps the catalog,
+// has missing copies repaired, and has frames processed. It never touches a frame's bytes.
 //
-// A site's keepers are equals. They share out the streams to save effort, but
-// all that they do may be done twice, and all that they know is heard again
-// from the stores and the ledger.
+// A keeper watches the inventory of every buffer and store (watch.go), and joins what it hears in a
+// catalog.View. All else follows from that view. Frames are declared saved or lost, and stores are
+// told to record it (record.go). Package repair plans the copies that the site lacks (repair.go).
+// Package leasing gives frames to workers, and package results commits what they make. Package
+// health sums it all up for people. routes.go lists the requests that clients can make.
+//
+// A site's keepers are equals. They share out the streams to save effort, but all that they do is
+// safe to do twice. A keeper needs no disk: after a restart it hears everything again from the
+// stores and the ledger, and answers nobody until it has.
 package keeper
 
 import (
@@ -172,6 +177,7 @@ func (k *keeper) mine(name frame.Series) bool {
 	return keepers[k.placement.Index(name.Stream)%len(keepers)] == k.Self
 }
 
+// peerIs notes whether another of the site's keepers is up, and shares the streams out again if that has changed.
 func (k *keeper) peerIs(peer *cluster.Node, up bool) {
 	k.change(func() {
 		if k.peers[peer] != up {
@@ -184,7 +190,7 @@ func (k *keeper) peerIs(peer *cluster.Node, up bool) {
 	})
 }
 
-// resultsChanged hears from the results database.
+// resultsChanged is called by the results database when a series' results or claims have changed.
 func (k *keeper) resultsChanged(name frame.Series) {
 	k.mailbox.postResults(name)
 	k.dispatcher.Changed(name)
@@ -231,6 +237,7 @@ func (k *keeper) current() bool {
 
 var errCatchingUp = wire.Errorf(http.StatusServiceUnavailable, "this keeper is catching up: ask again, or ask another")
 
+// viewReady says why the keeper cannot yet answer from its view of the stores, or is nil.
 func (k *keeper) viewReady() error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -240,6 +247,7 @@ func (k *keeper) viewReady() error {
 	return nil
 }
 
+// ready is viewReady for answers that also need the results in the ledger.
 func (k *keeper) ready() error {
 	if !k.resultDB.Loaded() {
 		return wire.Errorf(http.StatusServiceUnavailable, "this keeper has not yet read the ledger: %v", k.resultDB.Problem())

@@ -11,9 +11,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 )
 
-// A mailbox carries what the view, the dispatcher, the results database and repair tell each other several
-// times for every frame. Through the keeper's mu, each such word would queue behind a
-// hundred watchers, while the dispatcher held its own lock and its workers timed out.
+// A mailbox passes news between the view, the dispatcher, the results database and repair. It has a lock
+// of its own because they exchange news several times for every frame. Under the keeper's mu each exchange
+// would queue behind a hundred watchers, while the dispatcher held its own lock and its workers timed out.
 type mailbox struct {
 	mu       sync.RWMutex
 	readable map[frame.Series]readable

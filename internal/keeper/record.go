@@ -54,7 +54,7 @@ func (k *keeper) mustRecord(name frame.Series) {
 func (k *keeper) record(ctx context.Context) {
 	stores := k.mailbox.upStores(k.Config.Select(k.Self.Location, cluster.Store))
 	if len(stores) == 0 {
-		// Their last word may not have reached all of this site's keepers, which then need it from elsewhere.
+		// What this site's stores last said may not have reached all of its keepers, so the other site's stores keep the records.
 		stores = k.mailbox.upStores(k.Config.Select(k.Config.OtherSite(k.Self.Location), cluster.Store))
 	}
 	if r := &k.recorder; time.Now().After(r.laterAt) {

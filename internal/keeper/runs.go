@@ -15,7 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-// answers are a run's answers, kept until the view of it changes: 900 physicists ask the same thing.
+// answers caches what clients are told of a run until the view of it changes, since hundreds of them ask the same.
 type answers struct {
 	version uint64
 	run     *client.Run

@@ -90,7 +90,7 @@ func entrySum(bucket, key, value []byte) uint64 {
 func checkDatabase(file []byte) error {
 	var dbChecksum []byte
 	var small, revisions uint64
-	var placed, stranger bool
+	var hasPlace, unknownKey bool // it has its place in the log; its meta bucket has a key that etcd does not write
 	err := readPages(file, func(bucket, key, value []byte) {
 		switch {
 		case bytes.Equal(bucket, schema.Key.Name()):
@@ -100,14 +100,14 @@ func checkDatabase(file []byte) error {
 			dbChecksum = value
 		case slices.ContainsFunc(schema.AllBuckets, func(b backend.Bucket) bool { return bytes.Equal(b.Name(), bucket) }):
 			small += entrySum(bucket, key, value)
-			placed = placed || isMeta(bucket, key, schema.MetaConsistentIndexKeyName)
-			stranger = stranger || bytes.Equal(bucket, schema.Meta.Name()) && !slices.Contains(metaKeys, string(key))
+			hasPlace = hasPlace || isMeta(bucket, key, schema.MetaConsistentIndexKeyName)
+			unknownKey = unknownKey || bytes.Equal(bucket, schema.Meta.Name()) && !slices.Contains(metaKeys, string(key))
 		}
 	})
 	switch {
 	case err != nil:
 		return err
-	case dbChecksum == nil && (stranger || small+revisions != 0 && !placed): // or it died at birth, with nothing to lose
+	case dbChecksum == nil && (unknownKey || small+revisions != 0 && !hasPlace): // otherwise it crashed before its first commit, and has nothing to lose
 		return errors.New("its checksum is damaged, or gone with its place in the log")
 	case dbChecksum != nil && (len(dbChecksum) < dbChecksumSize || native.Uint64(dbChecksum) != small || native.Uint64(dbChecksum[8:]) != revisions):
 		return errors.New("it does not match its checksum")

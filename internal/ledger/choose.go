@@ -81,7 +81,7 @@ func (d *dwell) leave(now time.Time) bool {
 
 // chooseSuccessor picks the readout member that a leader at a site should hand over to.
 // From there a commit needs only the better of the two sites' links, and a site
-// that goes dark costs no election. The heir must hear as many members as the
+// that goes dark costs no election. The successor must hear as many members as the
 // leader, and have caught up, since commits stop until it has.
 func chooseSuccessor(members []*cluster.Node, reports []*report, self int) int {
 	own := reports[self]

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	probeEvery   = 250 * time.Millisecond
-	probeTimeout = 750 * time.Millisecond // then the whole survey is a second chance
+	askEvery   = 250 * time.Millisecond
+	askTimeout = 750 * time.Millisecond // after that, all the members are surveyed
 )
 
 // Dial returns a keeper's client of the ledger, without waiting for a connection.
@@ -99,7 +99,7 @@ func (r *router) run(ctx context.Context) {
 			}
 			r.route(chooseMember(r.members, reports, r.node.Self.Location, start), reports)
 		}
-		if !clock.Sleep(ctx, probeEvery) {
+		if !clock.Sleep(ctx, askEvery) {
 			return
 		}
 	}
@@ -112,7 +112,7 @@ func (r *router) settled(ctx context.Context) bool {
 	if r.member == nobody || !r.local(r.members[r.member]) {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	report, err := ask(ctx, r.node.Client, r.members[r.member], question{})
 	return err == nil && report.Serving && report.Term == r.term

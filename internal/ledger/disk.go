@@ -78,8 +78,8 @@ func probeDisk(dir string) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// setAside turns damage into amnesia, which the guard cures. The data moves to a
-// name that was never used, and only an operator deletes it: it may be all that is left of the ledger.
+// setAside moves damaged data away, so that the member starts empty and the guard has it catch up. The data
+// gets a name that was never used, and only an operator deletes it: it may be all that is left of the ledger.
 func setAside(dir string) (aside string, err error) {
 	aside = dir + ".damaged"
 	for n := 2; ; n++ {

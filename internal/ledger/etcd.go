@@ -81,7 +81,7 @@ func etcdConfig(n *node.Node, log *zap.Logger) config.ServerConfig {
 		BackendBatchInterval:    time.Second, // it is the WAL that makes a write durable
 		AutoCompactionMode:      v3compactor.ModePeriodic,
 		AutoCompactionRetention: compactEvery,
-		CompactionBatchLimit:    20_000, // each batch is a commit, which is sealed from the start
+		CompactionBatchLimit:    20_000, // each batch is a commit, whose checksum is then worked out anew
 		SnapshotCount:           2000,   // entries are whole batches of results, and these many stay in the WAL
 		SnapshotCatchUpEntries:  catchUpEntries,
 		MaxSnapFiles:            2,

@@ -1,6 +1,13 @@
-// Package ledger is the one place where the sites agree: etcd, with members in
-// all three locations. Run is a member, and Dial is how a keeper reaches them.
-// Package guard makes it safe for a member to come back with an empty or old disk.
+// Package ledger is the role through which the two sites agree on results. It is etcd, with members
+// in all three locations, so that any two locations make a majority.
+//
+// Run is one member. It checks its files before etcd opens them (damage.go), and changes etcd in
+// three ways (patch.go). Package guard makes it safe for a member to come back with an empty or old
+// disk. Checksums find damage to the database (checksum.go, rot.go). Connections between members
+// notice a cut quickly (peers.go). Members survey one another, and keep the leader at the readout.
+//
+// Dial is how a keeper reaches the members. It keeps one connection, to the best of them.
+// docs/ledger.md has the reasoning.
 package ledger
 
 import (

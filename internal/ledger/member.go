@@ -25,7 +25,7 @@ const (
 	eagerSurveyEvery = 100 * time.Millisecond // until the member is current
 	surveyEvery      = time.Second
 	idleSurveyEvery  = 5 * time.Second // while the lead is where it belongs
-	// steadySurveys is how many in a row must name the same heir, so that a readout
+	// steadySurveys is how many in a row must name the same successor, so that a readout
 	// that comes and goes does not take the lead with it each time.
 	steadySurveys = 2
 )
@@ -132,12 +132,12 @@ func checkMembers(server *etcdserver.EtcdServer) error {
 	stored, listed := server.Cluster().Members(), server.Cfg.InitialPeerURLsMap
 	for _, member := range stored {
 		if !slices.Equal(member.PeerURLs, listed[member.Name].StringSlice()) {
-			return fmt.Errorf("the ledger was founded with %s at %v: its members and their etcd_peer cannot change", member.Name, member.PeerURLs)
+			return fmt.Errorf("the ledger was created with %s at %v: its members and their etcd_peer cannot change", member.Name, member.PeerURLs)
 		}
 	}
 	// A member that crashed in its first moments has yet to store the list.
 	if len(stored) != len(listed) && server.Cluster().Version() != nil {
-		return fmt.Errorf("the ledger was founded with %d members, and cannot have %d: docs/operations.md says how to grow it", len(stored), len(listed))
+		return fmt.Errorf("the ledger was created with %d members, and cannot have %d: docs/operations.md says how to grow it", len(stored), len(listed))
 	}
 	return nil
 }

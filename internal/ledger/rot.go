@@ -11,7 +11,7 @@ import (
 	"go.uber.org/zap"
 )
 
-// The checksum is checked only at a start, but a running member reads its revisions from the disk whenever
+// The database's checksum is checked only at a start, but a running member reads its revisions from the disk whenever
 // it answers, or judges a transaction's conditions. So each revision ends in a checksum of its own.
 // To etcd that is a protobuf field that it does not know: number 15, of 64 bits.
 const (

@@ -1,5 +1,8 @@
-// Package node is what every role starts from: its place in the cluster, its
-// data directory, its identity, a log, metrics, and both ends of the wire.
+// Package node is the start-up that every role shares.
+//
+// Run locks the node's data directory, checks that it belongs to this node, loads the node's
+// certificate, and sets up a log, metrics, a client and a server. It hands all of that to the role as a
+// Node. A role reaches peers and data disks only through its Node, so the simulation can replace both.
 package node
 
 import (

@@ -1,5 +1,10 @@
-// Package storage is what buffers and stores have in common: disks of copies,
-// records kept beside them, and an inventory of both that keepers watch.
+// Package storage is what buffers and stores have in common: disks with copies on them, records
+// that are kept beside the copies, and an inventory of both.
+//
+// Package disk keeps the bytes. A Host adds all that keepers need to know of them. It publishes
+// every change in its inventory, which keepers watch, and makes durable the records that keepers
+// send (storage.go). It tells them when a disk leaves service (service.go), and sets aside a
+// disk that is from an earlier incarnation of the cluster (incarnation.go).
 package storage
 
 import (
@@ -36,7 +41,7 @@ const (
 	notePrefix = "records/"
 )
 
-// A Host is a node's open disks.
+// A Host is the open disks of one buffer or store, with the inventory of what they hold.
 type Host struct {
 	Disk *disk.Array
 	// Watched, if it is set before Serve, is shown every Watch.
@@ -142,6 +147,7 @@ func (h *Host) Serve(s *wire.Server, gauges func() catalog.Gauges) {
 	})
 }
 
+// since is the next page of the inventory for a keeper. One that last heard another boot begins again from the start.
 func (h *Host) since(req protocol.WatchRequest, now catalog.Gauges) catalog.Update {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -154,6 +160,7 @@ func (h *Host) since(req protocol.WatchRequest, now catalog.Gauges) catalog.Upda
 	return update
 }
 
+// await returns once there is news for a keeper that has heard a version, or after a Heartbeat without any.
 func (h *Host) await(ctx context.Context, version uint64) {
 	h.mu.Lock()
 	news, behind := h.news, version < h.published
@@ -167,6 +174,7 @@ func (h *Host) await(ctx context.Context, version uint64) {
 	}
 }
 
+// change applies a change to the inventory. Watchers are woken a moment later, so that they hear of many changes at once.
 func (h *Host) change(apply func(*catalog.Inventory)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

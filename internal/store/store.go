@@ -1,6 +1,13 @@
-// Package store is one storage machine of a site. It verifies, fsyncs, and only
-// then acknowledges. It decides almost nothing: buffers and keepers tell it what
-// to take. The exception is dropping a copy, for which it trusts nobody's say.
+// Package store is the role that keeps a site's copies of frames and outputs. One store is one
+// machine, with all of its disks.
+//
+// A store decides almost nothing. A buffer or a keeper tells it to take a copy from some node. It
+// fetches the bytes, verifies their checksum, syncs them, and only then acknowledges. The one
+// order that it does not take on trust is to drop a copy: it first asks a store at each site itself.
+//
+// It also serves clients that a keeper has redirected to it (download.go), serves workers that have
+// a lease (workers.go), makes reads that can wait yield to data taking (yield.go), and rereads
+// every copy from time to time to find those that have rotted (scrub.go).
 package store
 
 import (

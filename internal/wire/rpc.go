@@ -1,10 +1,11 @@
-// Package wire carries all traffic, on one TLS port a node:
+// Package wire carries all traffic between nodes, and from clients. Each node has one TLS port:
 //
 //	/rpc/...   calls between nodes: CBOR over one HTTP/2 connection a peer
 //	/bulk/...  frame bytes between nodes: HTTP/1.1 on a pool of connections
 //	the rest   the public interface, with bearer tokens
 //
-// Nothing here times out on total time, only on a lack of progress.
+// A call between nodes is declared once, as a Method, which also names the roles that may make it.
+// Nothing here limits the total time of a request: it fails only when it stops making progress.
 package wire
 
 import (

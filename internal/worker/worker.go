@@ -1,8 +1,11 @@
-// Package worker is the role that runs the physicists' programs on leased frames.
+// Package worker is the role that runs the physicists' programs on frames.
 //
-// A worker decides nothing about frames. It tells one keeper of its site all
-// that it holds, over and over, and does what the answers say. It connects
-// outward only, keeps nothing on disk, and may vanish at any moment.
+// A worker decides nothing about frames. It keeps telling one keeper of its site all the leases that it
+// holds, and starts or stops attempts as the answers say (keeper.go). An attempt reads its frame from a
+// store, runs the program, and writes the output to a store (attempt.go). A program is started for
+// each frame (process.go), kept running for one slot (resident.go), or shared by all slots (shared.go).
+//
+// A worker only connects outward, keeps nothing on disk, and may vanish at any moment.
 package worker
 
 import (

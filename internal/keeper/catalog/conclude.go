@@ -10,7 +10,7 @@ import (
 
 // Inventories are heard at different moments, so together they can show what was never so: a frame at both
 // sites when one had already lost it, or at neither while it moved. One rule guards both conclusions.
-// What the view shows is only a doubt, until the machines say it again in answer to questions sent afterwards.
+// What the view shows is only tentative, until the machines say it again in answer to questions sent afterwards.
 // Silence never counts as an answer, however long it lasts.
 
 const (
@@ -27,7 +27,7 @@ const (
 	recordCopies = 3
 )
 
-// A tentative is the frames of a series that seem to be at both sites, and those that seem to be nowhere.
+// tentative is what has still to be confirmed of a series: the frames that seem to be at both sites, and those that seem to be nowhere.
 type tentative struct {
 	saved      frame.Set
 	savedSince time.Time
@@ -94,7 +94,7 @@ func earlier(a, b time.Time) time.Time {
 	return a
 }
 
-// Conclude turns doubts that the answers bear out into records: frames that are at both
+// Conclude makes records of the tentative conclusions that later answers have confirmed: frames that are at both
 // sites become saved, and frames that are nowhere become lost. It measures time by
 // now, and only stamps loss records with the wall clock.
 func (v *View) Conclude(now, wall time.Time) {
@@ -117,6 +117,7 @@ func (v *View) Conclude(now, wall time.Time) {
 	})
 }
 
+// concludeSaved records as saved the frames that stores of both sites have listed a second time.
 func (v *View) concludeSaved(now time.Time, stores answers, s *series) {
 	d := s.tentative
 	d.saved = d.saved.Minus(s.record.Saved)
@@ -126,7 +127,7 @@ func (v *View) concludeSaved(now time.Time, stores answers, s *series) {
 			d.saved = d.saved.Minus(saved)
 		}
 	}
-	// What is still in doubt when every store has answered again was not so.
+	// What is still unconfirmed when every store has answered again was not so.
 	if d.saved.Empty() || stores.up.After(d.savedSince) {
 		d.saved, d.savedSince = v.atBoth(s, time.Time{}).Minus(s.record.Saved), now
 	}
@@ -151,6 +152,7 @@ func (v *View) atBoth(s *series, askedAfter time.Time) frame.Set {
 	return here.Intersect(there)
 }
 
+// concludeLost moves the search for a series' missing frames on. Once that has finished without finding them, it records their loss.
 func (v *View) concludeLost(now, wall time.Time, stores answers, s *series) {
 	q, gaps := &s.tentative.lost, v.summary(s.name, s).unexplained
 	if !q.frames.Empty() {

@@ -125,7 +125,7 @@ func (c *Census) quorum(of ...Incarnation) bool {
 
 // Bootstrap begins a new incarnation, named by the random number, if the cluster is new. It is if a quorum
 // has none, nobody is known to have one, and both sites have answered: a site that is silent may have the
-// only copy of all that the others have lost. Only one keeper may call it, so that only one is founded.
+// only copy of all that the others have lost. Only one keeper may call it, so that only one incarnation is begun.
 func (c *Census) Bootstrap(random uint64) {
 	sites := map[string]bool{}
 	for n, i := range c.said {

@@ -79,9 +79,9 @@ type run struct {
 
 type series struct {
 	name frame.Series
-	// changed and doubtful say that it is in the view's lists of those names.
+	// changed and toConfirm say that it is in the view's lists of those names.
 	changed, toConfirm bool
-	tentative          *tentative // nil unless there is one
+	tentative          *tentative // nil while there is nothing to confirm
 
 	record Record
 	// shown is the part of record.Saved that the catalog shows: what this site's

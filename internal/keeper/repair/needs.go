@@ -1,9 +1,12 @@
-// Package repair works out what a site must do to have what it should have.
+// Package repair plans the copies that a site must make or may drop. It does no I/O and reads no clock.
 //
-// There is no queue of requests. The work is always "should have minus has",
-// taken from the catalog, so one rule covers backfill, a wiped or rolled-back
-// store, a corrupt copy, a drained store and the extra copy, and work that fails
-// is simply found again. Nothing here does I/O or reads a clock.
+// There is no queue of requests. The work is always what the site should have, minus what the
+// catalog says that it has (needs.go). So one rule covers backfill, a wiped or rolled-back store,
+// a corrupt copy, a drained store and the extra copy, and work that fails is simply found again.
+//
+// A Planner turns those needs into tasks, within a budget for each kind (planner.go), and chooses
+// each task's source and target (tasks.go). rules.go has the checks that a store makes for itself
+// before it changes or deletes a copy.
 package repair
 
 import (

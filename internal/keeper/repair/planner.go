@@ -112,7 +112,7 @@ type Planner struct {
 }
 
 // A backoff keeps a store from being given copies until a time. The pause grows while the store goes on
-// failing. With a fixed one, a few bad stores would take turns for ever, and no good one would be reached.
+// failing. With a fixed pause, a few bad stores would take turns for ever, and no good one would be reached.
 type backoff struct {
 	until time.Time
 	pause time.Duration
@@ -249,7 +249,8 @@ type lasting struct {
 	since      time.Time
 }
 
-// of goes by news that is complete up to the time heard.
+// of is given the set's current members, and returns those that have been in it for at least the given while.
+// Time counts only up to heard, the moment up to which news of the set is complete.
 func (l *lasting) of(now, heard time.Time, while time.Duration, current frame.Set) frame.Set {
 	l.young, l.old = l.young.Intersect(current), l.old.Intersect(current)
 	if l.young.Empty() || heard.Sub(l.since) >= while {

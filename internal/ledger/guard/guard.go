@@ -2,8 +2,8 @@
 // the promises that it made before.
 //
 // Raft assumes that a disk never forgets. Ours may come back empty or old, and
-// a member cannot tell old from current, so every start is taken for amnesia.
-// The member stays deaf until it has learned two bounds from the others:
+// a member cannot tell old from current, so every start is treated as a loss of memory.
+// The member ignores raft's messages until it has learned two bounds from the others:
 //
 //   - its horizon: no vote or acknowledgement that it gave in an earlier life
 //     counts in a later term than this;
