@@ -1,6 +1,6 @@
-// Package scenario reads the files that describe a drill: a cluster, its load,
-// its network, and a schedule of faults.
-// scenarios/README.md is the format's reference.
+// Package scenario reads the files that describe a drill: a cluster, its load, its network, and a
+// schedule of faults. It checks a file and fills in its defaults, and can also draw a scenario at random
+// from a seed. `butterfly up` uses the same files to size a cluster. scenarios/README.md describes the format.
 package scenario
 
 import (

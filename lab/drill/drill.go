@@ -1,5 +1,10 @@
-// Package drill plays a scenario on one machine: the rig runs and breaks the
-// cluster, the witnesses use it and record a history, and the judge reads that.
+// Package drill plays a scenario on real processes, and records what clients see. It is `butterfly-lab drill`.
+//
+// Recording and judging are kept apart, so that an old record can be judged again by a better checker.
+// Package rig starts the cluster and makes the scenario's faults. Package witness plays the clients: the
+// detector, the processing program and readers at each site. All that they send and get is written
+// to a file, in the format of package history. Afterwards package judge checks that file against
+// the promises, and package report shows the verdict. docs/drills.md says how to run one.
 package drill
 
 import (

@@ -1,4 +1,8 @@
-// Package localtest gives tests the real binary, and clusters of real processes.
+// Package localtest gives tests the real butterfly program, and clusters of real processes.
+//
+// Binary builds the program once for all of a package's tests, which must use Main as their TestMain.
+// Start runs a cluster on loopback for one test. When the test ends, it stops the cluster, and
+// fails the test if a node's log shows a crash or a data race.
 package localtest
 
 import (

@@ -1,4 +1,7 @@
-// Package memfs is a filesystem in memory, which the tests of package disk and the simulation can break at any step.
+// Package memfs is a filesystem in memory, for the tests of package disk and for the simulation.
+//
+// It promises no more than POSIX does: a power cut may lose whatever was not synced. Its owner
+// is asked before each step, and so can make any one of them fail.
 package memfs
 
 import (

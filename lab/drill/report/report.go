@@ -1,4 +1,5 @@
-// Package report shows a drill's verdict: to programs, in a terminal and in a browser.
+// Package report shows the judge's verdict on a drill: as JSON for programs, as text for a terminal,
+// and as a web page with charts of the drill's course. It decides nothing itself.
 package report
 
 import (
