@@ -52,6 +52,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [The dashboard](dashboard.md) | One judgement, in Go; the page only draws | The map of a whole run is 21 kB |
 | [WebDAV](webdav.md) | Sixty lines, not the library | davix and gfal2 could list nothing through the library |
 | [Operations](operations.md) | Edit the cluster file and restart | Following the procedures found three faults |
+| [Words](words.md) | The field's words replace our metaphors. It has the key to the older entries | Argued, not measured |
 | **Checking it** | | |
 | [The first simulation](simulation.md) | The real decisions, in imitations of the roles, so that a seed replays. Since replaced | Ten bugs fixed, and 90 TB repaid |
 | [Simulating the real roles](real-roles.md) | Virtual time and a seeded scheduler, by an overlay on Go's runtime | Every seed replays to the byte; nine bugs planted in the roles, nine caught |
