@@ -23,7 +23,7 @@ linters:
           files:
             - "**/internal/{frame,gate}/*.go"
             - "**/internal/buffer/custody/*.go"
-            - "**/internal/keeper/{catalog,repair,dispatch,health}/*.go"
+            - "**/internal/keeper/{catalog,repair,dispatch,results,health}/*.go"
             - "!$test"
           deny:
             - {pkg: net, desc: decisions do no I/O}
@@ -31,6 +31,8 @@ linters:
             - {pkg: go.etcd.io, desc: decisions do no I/O}
             - {pkg: github.com/halcyon-daq/butterfly/internal/wire, desc: decisions do no I/O}
             - {pkg: github.com/halcyon-daq/butterfly/internal/disk, desc: decisions do no I/O}
+            - {pkg: github.com/halcyon-daq/butterfly/internal/node, desc: decisions do no I/O}
+            - {pkg: github.com/halcyon-daq/butterfly/internal/ledger, desc: decisions do no I/O}
             - {pkg: github.com/halcyon-daq/butterfly/internal/clock, desc: decisions are told the time}
         custody:
           files:
@@ -42,7 +44,6 @@ linters:
         product:
           files:
             - "**/{cmd/butterfly,client,program,examples,internal}/**"
-            - "!**/internal/sim/**"
             - "!$test"
           deny:
             - {pkg: github.com/halcyon-daq/butterfly/lab, desc: what a site installs has no code that breaks or measures it}

@@ -30,6 +30,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/health"
 	"github.com/halcyon-daq/butterfly/internal/keeper/leasing"
 	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -50,7 +51,7 @@ type keeper struct {
 	life         context.Context // ends when the keeper stops
 	tasks        sync.WaitGroup
 	placement    *cluster.Placement
-	resultDB     *results.DB
+	resultDB     *resultdb.DB
 	dispatcher   *leasing.Dispatcher
 	replan       chan struct{}
 	paging       chan struct{} // a semaphore; see maxPaging
@@ -87,10 +88,10 @@ type keeper struct {
 }
 
 // Run is a keeper, until ctx ends.
-func Run(ctx context.Context, n *node.Node) error { return RunWith(ctx, n, results.Open) }
+func Run(ctx context.Context, n *node.Node) error { return RunWith(ctx, n, resultdb.Open) }
 
 // RunWith is a keeper that reaches the ledger through what open returns. A simulation brings a ledger of its own.
-func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Archive, func(frame.Series)) (*results.DB, error)) error {
+func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Archive, func(frame.Series)) (*resultdb.DB, error)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	k := &keeper{
 		Node: n, life: ctx, placement: n.Config.Placement(), replan: make(chan struct{}, 1), paging: make(chan struct{}, maxPaging),

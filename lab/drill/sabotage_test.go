@@ -42,7 +42,7 @@ var sabotages = []struct {
 		{"internal/keeper/results", `!s\.done\.has\(result\.Key\) && s\.inTail\[result\.Key\] == nil`, "true"},
 		// Without claims both sites do every frame, so that there are rivals to commit.
 		{"internal/keeper/results", `func \(\w+ \*?\w+\) rival\(.*\{`, `$0 return "";`},
-		{"internal/keeper/results", `func \(b \*DB\) Claims\((\w+) frame\.Series\) \(mine, others frame\.Set\) \{`, "$0 defer func() { others = nil }();"},
+		{"internal/keeper/resultdb", `func \(db \*DB\) Claims\((\w+) frame\.Series\) \(mine, others frame\.Set\) \{`, "$0 defer func() { others = nil }();"},
 	}, 4, "has two results"},
 	{"a hidden gap", "gaps", []patch{
 		{"internal/keeper/catalog", `all := frame\.Span\(0, s\.Known\)`, "s = &Summary{Known: s.Known, Saved: s.Saved.Union(s.Lost), Here: s.Here.Union(s.Lost)}; $0"},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/lab/resultstest"
@@ -52,8 +53,8 @@ type ledgerClient struct {
 	*ledger
 }
 
-func (p *process) openResultDB(n *node.Node, archive results.Archive, changed func(frame.Series)) (*results.DB, error) {
-	return results.NewDB(n, ledgerClient{p.machine, &p.world.ledger}, archive, changed, p.world.Packing)
+func (p *process) openResultDB(n *node.Node, archive results.Archive, changed func(frame.Series)) (*resultdb.DB, error) {
+	return resultdb.New(n, ledgerClient{p.machine, &p.world.ledger}, archive, changed, p.world.Packing)
 }
 
 func (c ledgerClient) reaches() bool {

@@ -53,7 +53,7 @@ type Site interface {
 	Halts(run uint64, pass string) string
 }
 
-// A DB is what a Dispatcher needs of a results.DB.
+// A DB is what a Dispatcher needs of a resultdb.DB.
 type DB interface {
 	Loaded() bool
 	Problem() error

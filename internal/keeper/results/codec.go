@@ -22,7 +22,8 @@ const (
 
 var (
 	errMalformed = errors.New("malformed")
-	errVersion   = errors.New("unknown format")
+	// ErrVersion is returned for a value that another version wrote.
+	ErrVersion = errors.New("unknown format")
 
 	encoding = must(cbor.CoreDetEncOptions().EncMode())
 	// A program's last words need not be UTF-8, and a value that one keeper can
@@ -44,10 +45,10 @@ func encode(v any) []byte { return append([]byte{format}, must(encoding.Marshal(
 
 func decode[T any](data []byte) (v T, err error) {
 	if len(data) == 0 {
-		return v, fmt.Errorf("%w: it has no version, and this build reads only version %d", errVersion, format)
+		return v, fmt.Errorf("%w: it has no version, and this build reads only version %d", ErrVersion, format)
 	}
 	if data[0] != format {
-		return v, fmt.Errorf("%w: it is in version %d, and this build reads only version %d", errVersion, data[0], format)
+		return v, fmt.Errorf("%w: it is in version %d, and this build reads only version %d", ErrVersion, data[0], format)
 	}
 	return v, decoding.Unmarshal(data[1:], &v)
 }

@@ -1,10 +1,7 @@
 package results
 
 import (
-	"context"
 	"errors"
-
-	"github.com/halcyon-daq/butterfly/internal/clock"
 )
 
 var (
@@ -79,40 +76,4 @@ func (c *Core) SetControl(run uint64, pass string, next Control) (*Txn, error) {
 		If:   []Condition{writtenAt(id.key(kindControl), c.controls[id].revision), absent(goneKey(run))},
 		Then: []Op{{Key: id.key(kindControl), Value: encode(next)}},
 	}), nil
-}
-
-// Control is a pass's Control. A prompt pass can have one before it has begun.
-func (db *DB) Control(run uint64, pass string) Control {
-	db.mu.RLock()
-	defer db.mu.RUnlock()
-	return db.core.Control(run, pass)
-}
-
-// ChangeControl changes a pass's Control, and returns once the ledger and this DB show it.
-// It writes even if the mirror needs no change, because the mirror may be behind.
-// change may be called several times, and must not call the DB.
-func (db *DB) ChangeControl(ctx context.Context, run uint64, pass string, change func(*Control)) error {
-	for {
-		db.mu.Lock()
-		next := db.core.Control(run, pass)
-		change(&next)
-		t, err := db.core.SetControl(run, pass, next)
-		if err == nil {
-			err = db.problem()
-		}
-		db.mu.Unlock()
-		if err != nil {
-			return err
-		}
-		made, revision, err := db.write(ctx, *t, writeTimeout)
-		if err == nil {
-			db.await(ctx, revision)
-		}
-		if made {
-			return nil
-		}
-		if !clock.Sleep(ctx, WriteGap) {
-			return ctx.Err()
-		}
-	}
 }

@@ -19,9 +19,11 @@ const (
 )
 
 var (
-	errBusy       = errors.New("too much is waiting for the ledger")
-	errNotLoaded  = errors.New("the ledger has not been read yet")
-	errUnreadable = errors.New("the ledger holds what this keeper cannot read")
+	errBusy = errors.New("too much is waiting for the ledger")
+	// ErrNotLoaded is returned until the ledger has been read.
+	ErrNotLoaded = errors.New("the ledger has not been read yet")
+	// ErrUnreadable is returned for a key that this build does not understand.
+	ErrUnreadable = errors.New("the ledger holds what this keeper cannot read")
 )
 
 // A Core makes one keeper's decisions about the ledger, with no I/O and no
@@ -73,6 +75,9 @@ type Ticket struct {
 }
 
 func newTicket() *Ticket { return &Ticket{answered: make(chan struct{})} }
+
+// Done is closed once the wait is over.
+func (t *Ticket) Done() <-chan struct{} { return t.answered }
 
 // Answered reports whether the wait is over.
 func (t *Ticket) Answered() bool {
@@ -171,7 +176,7 @@ func (c *Core) verdict(r *Result) (decided bool, err error) {
 	k := r.Key
 	switch s := c.passStates[passOf(k)]; {
 	case !c.loaded:
-		return true, errNotLoaded
+		return true, ErrNotLoaded
 	case c.gone[k.Run]:
 		return true, ErrForgotten
 	case s == nil:
@@ -277,6 +282,47 @@ func (c *Core) nonce() string {
 
 // Seen is what the keeper should remember for its next NewCore.
 func (c *Core) Seen() Marks { return maps.Clone(c.seen) }
+
+// Loaded reports whether the ledger has been read.
+func (c *Core) Loaded() bool { return c.loaded }
+
+// Revision is how far the mirror has come.
+func (c *Core) Revision() int64 { return c.revision }
+
+// Forgotten reports whether a run was deleted.
+func (c *Core) Forgotten(run uint64) bool { return c.gone[run] }
+
+// Waiting counts the tickets that are not answered yet.
+func (c *Core) Waiting() (commits, claims int) { return len(c.committing), len(c.claiming) }
+
+// InLedger counts the results that are not packed yet, and the packs and indexes that are not in the archive yet.
+func (c *Core) InLedger() (unpacked, unarchived int) {
+	for _, s := range c.passStates {
+		unpacked += len(s.tail)
+		unarchived += int(s.objects() - s.archived)
+	}
+	return unpacked, unarchived
+}
+
+// Runs lists, in rising order, the runs that have a pass.
+func (c *Core) Runs() (runs []uint64) {
+	for id := range c.passStates {
+		runs = append(runs, id.run)
+	}
+	slices.Sort(runs)
+	return slices.Compact(runs)
+}
+
+// Announced is what each keeper that has a session last announced.
+func (c *Core) Announced() map[string][]byte {
+	values := map[string][]byte{}
+	for keeper, r := range c.live {
+		if len(r.Value) > 0 {
+			values[keeper] = slices.Clone(r.Value)
+		}
+	}
+	return values
+}
 
 // Done is the frames that have a result, and those of them that failed.
 func (c *Core) Done(s frame.Series) (done, failed frame.Set) {

@@ -2,13 +2,11 @@ package results
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -45,6 +43,11 @@ type exportedPass struct {
 	Done   []byte          `cbor:"4,keyasint"`
 	Count  uint64          `cbor:"5,keyasint"`
 	Tables []exportedTable `cbor:"6,keyasint"`
+
+	// What AddResults works from.
+	packs PackSet
+	tail  []*Result
+	done  cover
 }
 
 type exportedTable struct {
@@ -86,52 +89,43 @@ func ParseExport(file []byte) (*Export, error) {
 	return &e, err
 }
 
-// Export copies the mirror. It needs no ledger, so it also works after the ledger
-// is lost, for as long as this keeper runs.
-func (db *DB) Export(ctx context.Context, cluster string) (*Export, error) {
-	type unexported struct {
-		packSet PackSet
-		tail    []*Result
-		done    cover
-	}
-	var rest []unexported
-	db.mu.RLock()
-	c := db.core
-	e := &Export{
-		Cluster: cluster, Keeper: c.keeper, Taken: clock.Now().UnixMilli(),
-		Ledger: c.seen.identity(), Replaces: c.origin.Replaces, Revision: c.revision, Gone: slices.Sorted(maps.Keys(c.gone)),
-	}
-	if err := db.problem(); err != nil {
-		e.Problem = err.Error()
-	}
+// Export begins a copy of the mirror, and is quick. AddResults finishes it.
+func (c *Core) Export() *Export {
+	e := &Export{Keeper: c.keeper, Ledger: c.seen.identity(), Replaces: c.origin.Replaces, Revision: c.revision, Gone: slices.Sorted(maps.Keys(c.gone))}
 	for _, id := range c.passes() {
 		s := c.passStates[id]
-		e.Passes = append(e.Passes, exportedPass{Run: id.run, Name: id.name, Spec: new(s.spec), Control: c.controls[id].Control, Count: s.count()})
-		rest = append(rest, unexported{s.PackSet, slices.Clone(s.tail), maps.Clone(s.done)})
+		e.Passes = append(e.Passes, exportedPass{
+			Run: id.run, Name: id.name, Spec: new(s.spec), Control: c.controls[id].Control, Count: s.count(),
+			packs: s.PackSet, tail: slices.Clone(s.tail), done: maps.Clone(s.done),
+		})
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(c.controls), passID.compare) {
 		if c.passStates[id] == nil {
 			e.Passes = append(e.Passes, exportedPass{Run: id.run, Name: id.name, Control: c.controls[id].Control})
-			rest = append(rest, unexported{})
 		}
 	}
-	db.mu.RUnlock()
-
-	for i, r := range rest {
-		p := &e.Passes[i]
-		p.Done = deflate(r.done)
-		e.Unread += db.exportPacks(ctx, p, r.packSet)
-		p.add(r.packSet.last().End, r.tail)
-	}
-	return e, ctx.Err()
+	return e
 }
 
-// exportPacks adds the packed results that the stores may not have yet, and counts those that it cannot read.
-func (db *DB) exportPacks(ctx context.Context, p *exportedPass, packSet PackSet) (unread uint64) {
-	spans := slices.Concat(packSet.indexes, packSet.unindexed)
+// A PackReader returns some of the results that follow a pass's first so many, or none if their pack cannot be read.
+type PackReader func(run uint64, pass string, position uint64) []*Result
+
+// AddResults finishes an export that a Core began. It does not use the Core.
+func (e *Export) AddResults(read PackReader) {
+	for i := range e.Passes {
+		p := &e.Passes[i]
+		p.Done = deflate(p.done)
+		e.Unread += p.addPacks(read)
+		p.add(p.packs.last().End, p.tail)
+	}
+}
+
+// addPacks adds the packed results that the stores may not have yet, and counts those that it cannot read.
+func (p *exportedPass) addPacks(read PackReader) (unread uint64) {
+	spans := slices.Concat(p.packs.indexes, p.packs.unindexed)
 	var position uint64
 	for _, s := range spans {
-		if s.Object < packSet.archived {
+		if s.Object < p.packs.archived {
 			position = s.End
 		}
 	}
@@ -140,9 +134,8 @@ func (db *DB) exportPacks(ctx context.Context, p *exportedPass, packSet PackSet)
 		if !ok {
 			return unread
 		}
-		results, _, err := db.from(ctx, p.Run, p.Name, position)
-		if err != nil || len(results) == 0 {
-			db.log.Warn("an export leaves out results whose pack cannot be read", "run", p.Run, "pass", p.Name, "error", err)
+		results := read(p.Run, p.Name, position)
+		if len(results) == 0 {
 			unread += within.End - position
 			position = within.End
 			continue

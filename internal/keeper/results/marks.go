@@ -1,10 +1,13 @@
 package results
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // Marks are a keeper's proof of how far the ledger has come: the revision of
@@ -29,8 +32,6 @@ type origin struct {
 func noIdentity() Condition {
 	return Condition{Key: nodeKey(kindHead, identityMark), End: nodeKey(kindHead, string(identityMark[0]+1))}
 }
-
-func isIdentity(r Record) bool { return strings.HasPrefix(r.Key, nodeKey(kindHead, identityMark)) }
 
 // missingFrom names a write that was once seen and that the ledger no longer has.
 func (seen Marks) missingFrom(now Marks) error {
@@ -74,4 +75,40 @@ func (seen Marks) conditions(keeper string) []Condition {
 		}
 	}
 	return conditions
+}
+
+// Bytes is the marks as a file: their checksum, and then the marks, as a value with
+// its version. That layout never changes, so damage cannot pass for another version.
+func (seen Marks) Bytes() []byte {
+	value := encode(seen)
+	sum := frame.SumOf(value)
+	return append(sum[:], value...)
+}
+
+// ParseMarks reads what Bytes wrote.
+func ParseMarks(file []byte) (Marks, error) {
+	const sumBytes = len(frame.Sum{})
+	if len(file) < sumBytes || frame.Sum(file) != frame.SumOf(file[sumBytes:]) {
+		return nil, errors.New("it fails its checksum")
+	}
+	return decode[Marks](file[sumBytes:])
+}
+
+// IsEmpty reports whether a ledger with these keys has been neither begun nor marked for a restore.
+func IsEmpty(records []Record) bool {
+	return !slices.ContainsFunc(records, func(r Record) bool {
+		return r.Key == restoreKey || strings.HasPrefix(r.Key, nodeKey(kindHead, identityMark))
+	})
+}
+
+// MayBootstrap says why a keeper that has seen these marks must not begin a new ledger in an empty one.
+func (seen Marks) MayBootstrap(archive Archive) error {
+	if err := seen.missingFrom(Marks{}); err != nil {
+		return err
+	}
+	used, err := archive.Used()
+	if used {
+		return fmt.Errorf("%w: it is empty, and the stores hold results; %s", ErrBackwards, howToRestore)
+	}
+	return err
 }

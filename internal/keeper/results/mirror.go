@@ -89,7 +89,7 @@ func unreadable(r Record, err error) error {
 	if r.Key == restoreKey {
 		return errRestoring
 	}
-	return fmt.Errorf("%w: key %.200q at revision %d: %w", errUnreadable, r.Key, r.Revision, err)
+	return fmt.Errorf("%w: key %.200q at revision %d: %w", ErrUnreadable, r.Key, r.Revision, err)
 }
 
 func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {

@@ -74,8 +74,12 @@ func (c *Core) inMemory(s *passState, position uint64) *pack {
 	return nil
 }
 
-// latest is a pass's newest results that are in memory, oldest first.
-func (c *Core) latest(s *passState, n int) []Result {
+// Latest is up to n of a pass's newest results that are in memory, oldest first.
+func (c *Core) Latest(run uint64, pass string, n int) []Result {
+	s := c.passStates[passID{run, pass}]
+	if s == nil {
+		return nil
+	}
 	var newest []Result
 	for end := s.count(); end > 0 && len(newest) < n; {
 		p := c.inMemory(s, end-1)

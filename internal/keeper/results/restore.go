@@ -3,7 +3,6 @@ package results
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -57,63 +56,45 @@ type Restored struct {
 	Paused, Cancelled []string
 }
 
-// Restore fills an empty ledger with all that the evidence proves, and then gives it
-// an identity that names the ledgers it replaces. Keepers use it only from that last
-// write on, so a restore that stops halfway has no effect, and can be begun again.
-//
-// gather is called once the ledger is known to be empty, when nothing can add to the evidence any more.
-func (db *DB) Restore(ctx context.Context, gather func() Evidence) (Restored, error) {
-	if _, err := db.restoreStep(ctx, Txn{If: []Condition{noIdentity()}}, errNotEmpty); err != nil {
-		return Restored{}, err
-	}
-	evidence := gather()
+// A RestorePlan is what a restore will write.
+type RestorePlan struct {
+	Restored
+	writes   [][]Op
+	replaces []string
+}
+
+// PlanRestore works out the ledger that the evidence proves. It changes nothing.
+func PlanRestore(ctx context.Context, evidence Evidence, archive Archive) (*RestorePlan, error) {
 	exports, replaces, err := evidence.exports()
 	if err != nil {
-		return Restored{}, err
+		return nil, err
 	}
-	r := rebuilder{archive: db.archive, stores: evidence.Stores, exports: exports, trustMirrors: evidence.complete()}
+	r := rebuilder{archive: archive, stores: evidence.Stores, exports: exports, trustMirrors: evidence.complete()}
 	writes, err := r.rebuild(ctx)
 	if err != nil {
-		return Restored{}, err
+		return nil, err
 	}
 	if r.Lost > 0 && !evidence.AcceptLoss {
-		return Restored{}, fmt.Errorf("%w: %d results are known to have existed, and no store has their packs or outputs: bring back the stores, or accept the loss", ErrRefused, r.Lost)
+		return nil, fmt.Errorf("%w: %d results are known to have existed, and no store has their packs or outputs: bring back the stores, or accept the loss", ErrRefused, r.Lost)
 	}
-	return r.Restored, db.writeRestored(ctx, writes, origin{Replaces: replaces})
+	return &RestorePlan{r.Restored, writes, replaces}, nil
 }
 
-var (
-	errNotEmpty  = fmt.Errorf("%w: it is not empty. Either it was never lost, or it has been restored already", ErrRefused)
-	errOvertaken = fmt.Errorf("%w: another restore has begun meanwhile", ErrRefused)
-)
+// CheckEmpty changes nothing, and is refused by a ledger that has an identity.
+func CheckEmpty() Txn { return Txn{If: []Condition{noIdentity()}} }
 
-func (db *DB) writeRestored(ctx context.Context, writes [][]Op, f origin) error {
-	began, err := db.restoreStep(ctx, Txn{If: []Condition{noIdentity()}, Then: []Op{{Key: restoreKey}}}, errNotEmpty)
-	if err != nil {
-		return err
-	}
+// BeginRestore marks an empty ledger as being restored.
+func BeginRestore() Txn { return Txn{If: CheckEmpty().If, Then: []Op{{Key: restoreKey}}} }
+
+// Txns follow the BeginRestore that was made at the given revision, and are refused once
+// there has been another. The last gives the ledger its identity, which is the nonce.
+func (p *RestorePlan) Txns(began int64, nonce string) (txns []Txn) {
 	undoEarlier := []Op{deleteAll(Mirrored + "run/"), deleteAll(nodeKey(kindGone, ""))}
-	identity := nodeKey(kindHead, identityMark+strings.ToLower(rand.Text()[:12]))
-	finish := []Op{{Key: restoreKey, Delete: true}, {Key: identity, Value: encode(f)}}
-	for _, ops := range slices.Concat([][]Op{undoEarlier}, writes, [][]Op{finish}) {
-		if _, err := db.restoreStep(ctx, Txn{If: []Condition{writtenAt(restoreKey, began)}, Then: ops}, errOvertaken); err != nil {
-			return err
-		}
+	finish := []Op{{Key: restoreKey, Delete: true}, {Key: nodeKey(kindHead, identityMark+nonce), Value: encode(origin{Replaces: p.replaces})}}
+	for _, ops := range slices.Concat([][]Op{undoEarlier}, p.writes, [][]Op{finish}) {
+		txns = append(txns, Txn{If: []Condition{writtenAt(restoreKey, began)}, Then: ops})
 	}
-	return nil
-}
-
-func (db *DB) restoreStep(ctx context.Context, t Txn, ifRefused error) (revision int64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, compactionTimeout)
-	defer cancel()
-	made, revision, err := db.ledger.Write(ctx, t)
-	switch {
-	case err != nil:
-		return 0, fmt.Errorf("cannot write to the ledger, whose first start needs every member: %w", err)
-	case !made:
-		return 0, ifRefused
-	}
-	return revision, nil
+	return txns
 }
 
 // complete reports whether every keeper has given all that it ever showed.

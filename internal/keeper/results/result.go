@@ -1,5 +1,6 @@
-// Package results keeps promise 4's "exactly one": it commits results to the
-// ledger, and mirrors the ledger so that a keeper answers reads by itself.
+// Package results keeps promise 4's "exactly one". Its Core mirrors the ledger, names
+// each frame's winner, and decides what to write next. It opens nothing and reads no clock:
+// package resultdb does that, and lends it a Reader and an Archive to fetch old packs with.
 // docs/results.md has the keys, the transactions and the format of a pack.
 package results
 

@@ -355,3 +355,35 @@ func (w *world) judge() {
 		}
 	}
 }
+
+// The conditions alone must stop a write, before its keeper has noticed anything.
+func TestWriteFailsInRolledBackLedger(t *testing.T) {
+	w := newWorld(t, 0)
+	backup := w.ledger.Clone()
+	w.offer(w.keepers[0], simSeries(0).At(0))
+	w.rest(2)
+	for _, k := range w.keepers {
+		w.offer(k, simSeries(0).At(1))
+		write := k.Next(w.now.Add(results.SessionTTL))
+		if backup.Write(write.Txn) || new(resultstest.Ledger).Write(write.Txn) || !w.ledger.Write(write.Txn) {
+			t.Fatalf("the write of %s does not tell the true ledger from an old or empty one", k.name)
+		}
+	}
+}
+
+func TestAbandonedCommitIsNotSentAgain(t *testing.T) {
+	w := newWorld(t, 0)
+	k, later := w.keepers[0], w.now.Add(time.Minute)
+	ticket := k.Commit(attempt(0, "a"))
+	k.Commit(attempt(0, "a"))
+	k.Abandon(ticket, context.Canceled)
+	write := k.Next(later)
+	if write == nil {
+		t.Fatal("a commit was dropped while a caller still waited")
+	}
+	k.Abandon(ticket, context.Canceled)
+	k.Finished(later, write, false)
+	if write := k.Next(later.Add(time.Minute)); write != nil {
+		t.Fatalf("sent again: %+v", write.Then)
+	}
+}

@@ -23,7 +23,7 @@ const (
 	steadyGap = 200 * time.Millisecond
 	burst     = 5
 
-	retryGap      = 200 * time.Millisecond // after a write that failed
+	RetryGap      = 200 * time.Millisecond // after a write that failed
 	announceGap   = time.Second
 	tidyGap       = time.Second // between searches for claims that are finished
 	maxInFlight   = 16          // a round trip of 800 ms at the full pace
@@ -111,7 +111,7 @@ func (c *Core) Finished(now time.Time, w *Write, made bool) {
 			t.carrier = nil
 		}
 	}
-	c.untidy, c.pause = true, now.Add(retryGap)
+	c.untidy, c.pause = true, now.Add(RetryGap)
 }
 
 func (w *Write) carry(t *Ticket) { t.carrier, w.tickets = w, append(w.tickets, t) }

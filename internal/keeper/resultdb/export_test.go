@@ -1,4 +1,4 @@
-package results
+package resultdb
 
 var (
 	NewEtcd = newEtcd

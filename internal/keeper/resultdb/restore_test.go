@@ -1,4 +1,4 @@
-package results_test
+package resultdb_test
 
 import (
 	"bytes"
@@ -16,6 +16,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/lab/resultstest"
@@ -259,10 +260,10 @@ func TestOtherVersionsAreRefusedAndLeftAlone(t *testing.T) {
 		b := newBed(t)
 		value := []byte{version, 0xa0}
 		sum := frame.SumOf(value)
-		path, marks := filepath.Join(b.dir, results.MemoryFile), append(sum[:], value...)
+		path, marks := filepath.Join(b.dir, resultdb.MemoryFile), append(sum[:], value...)
 		check(t, os.WriteFile(path, marks, 0o600))
 		n := &node.Node{Self: &cluster.Node{Dir: b.dir}, Log: slog.New(slog.DiscardHandler)}
-		if _, err := results.NewDB(n, nil, nil, nil, tiny); !strings.Contains(fmt.Sprint(err), "only version 2") {
+		if _, err := resultdb.New(n, nil, nil, nil, tiny); !strings.Contains(fmt.Sprint(err), "only version 2") {
 			t.Errorf("a keeper started from marks in version %d: %v", version, err)
 		}
 
@@ -282,7 +283,7 @@ func TestAHungDiskHoldsUpNoKeeper(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
 	check(t, os.Mkdir(filepath.Join(b.dir, "a"), 0o700))
-	check(t, syscall.Mkfifo(filepath.Join(b.dir, "a", results.MemoryFile+".new"), 0o600))
+	check(t, syscall.Mkfifo(filepath.Join(b.dir, "a", resultdb.MemoryFile+".new"), 0o600))
 	k := b.keeper("a")
 	k.fill(t, frame.Span(0, 30))
 	stopped := make(chan struct{})

@@ -1,4 +1,4 @@
-package results_test
+package resultdb_test
 
 import (
 	"errors"
@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/lab/resultstest"
 )
 
 func (k *resultDB) refuses(t *testing.T) {
@@ -59,28 +59,13 @@ func TestEmptyLedgerIsRefused(t *testing.T) {
 	}
 }
 
-// The conditions alone must stop a write, before its keeper has noticed anything.
-func TestWriteFailsInRolledBackLedger(t *testing.T) {
-	w := newWorld(t, 0)
-	backup := w.ledger.Clone()
-	w.offer(w.keepers[0], simSeries(0).At(0))
-	w.rest(2)
-	for _, k := range w.keepers {
-		w.offer(k, simSeries(0).At(1))
-		write := k.Next(w.now.Add(results.SessionTTL))
-		if backup.Write(write.Txn) || new(resultstest.Ledger).Write(write.Txn) || !w.ledger.Write(write.Txn) {
-			t.Fatalf("the write of %s does not tell the true ledger from an old or empty one", k.name)
-		}
-	}
-}
-
 func TestDamagedMemoryDoesNotStopKeeper(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
 	k := b.keeper("a")
 	k.fill(t, frame.SetOf(0))
 	k.stop()
-	file := filepath.Join(b.dir, "a", results.MemoryFile)
+	file := filepath.Join(b.dir, "a", resultdb.MemoryFile)
 	data, err := os.ReadFile(file)
 	check(t, err)
 	data[len(data)-1] ^= 0x10

@@ -1,4 +1,4 @@
-package results
+package resultdb
 
 import (
 	"context"
@@ -8,12 +8,14 @@ import (
 	"strings"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
 const (
@@ -37,7 +39,7 @@ func newEtcd(client *clientv3.Client, cluster string) *etcd {
 	return &etcd{client: client, prefix: cluster + "/", patience: maxSilence}
 }
 
-func (e *etcd) Write(ctx context.Context, t Txn) (bool, int64, error) {
+func (e *etcd) Write(ctx context.Context, t results.Txn) (bool, int64, error) {
 	var compares []clientv3.Cmp
 	for _, c := range t.If {
 		compares = append(compares, e.compares(c)...)
@@ -60,7 +62,7 @@ func (e *etcd) Write(ctx context.Context, t Txn) (bool, int64, error) {
 	return resp.Succeeded, resp.Header.Revision, nil
 }
 
-func (e *etcd) compares(c Condition) (compares []clientv3.Cmp) {
+func (e *etcd) compares(c results.Condition) (compares []clientv3.Cmp) {
 	add := func(relation string, revision int64) {
 		compare := clientv3.Compare(clientv3.ModRevision(e.prefix+c.Key), relation, revision)
 		if c.End != "" {
@@ -86,7 +88,7 @@ func (e *etcd) Read(ctx context.Context, key string) ([]byte, error) {
 }
 
 func (e *etcd) Grant(ctx context.Context) (int64, error) {
-	resp, err := e.client.Grant(clientv3.WithRequireLeader(ctx), int64(SessionTTL/time.Second))
+	resp, err := e.client.Grant(clientv3.WithRequireLeader(ctx), int64(results.SessionTTL/time.Second))
 	if err != nil {
 		return 0, err
 	}
@@ -105,28 +107,28 @@ func (e *etcd) Revoke(ctx context.Context, session int64) error {
 
 func lapsed(err error) error {
 	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
-		return ErrLapsed
+		return results.ErrLapsed
 	}
 	return err
 }
 
 // Follow uses a bare gRPC stream, because etcd's client resumes a broken watch
 // unasked, on whatever ledger then answers.
-func (e *etcd) Follow(ctx context.Context, f Follower) error {
+func (e *etcd) Follow(ctx context.Context, f results.Follower) error {
 	ctx, cancel := context.WithCancelCause(clientv3.WithRequireLeader(ctx))
 	defer cancel(nil)
 	watchdog := time.AfterFunc(e.patience, func() { cancel(errSilent) })
 	defer watchdog.Stop()
 
 	err := e.follow(ctx, f, watchdog)
-	if cause := context.Cause(ctx); errors.Is(cause, errSilent) && !errors.Is(err, ErrBackwards) {
+	if cause := context.Cause(ctx); errors.Is(cause, errSilent) && !errors.Is(err, results.ErrBackwards) {
 		e.patience = min(2*e.patience, 4*maxSilence)
 		return cause
 	}
 	return err
 }
 
-func (e *etcd) follow(ctx context.Context, f Follower, watchdog *time.Timer) error {
+func (e *etcd) follow(ctx context.Context, f results.Follower, watchdog *time.Timer) error {
 	// The watch comes first, so that it begins no later than the snapshot. If the
 	// ledger is swapped between the two, the watch breaks.
 	stream, watched, err := e.watch(ctx)
@@ -172,7 +174,7 @@ func (e *etcd) watch(ctx context.Context) (pb.Watch_WatchClient, int64, error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	create := &pb.WatchCreateRequest{Key: []byte(e.prefix + Mirrored), RangeEnd: []byte(e.prefix + endOf(Mirrored))}
+	create := &pb.WatchCreateRequest{Key: []byte(e.prefix + results.Mirrored), RangeEnd: []byte(e.prefix + clientv3.GetPrefixRangeEnd(results.Mirrored))}
 	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}) // Recv has the reason
 	resp, err := stream.Recv()
 	if err != nil {
@@ -191,10 +193,10 @@ func requestProgress(ctx context.Context, stream pb.Watch_WatchClient) {
 }
 
 // snapshot reads through a majority, so it has every write that anybody has seen.
-func (e *etcd) snapshot(ctx context.Context, progress func()) (revision int64, records []Record, err error) {
-	for from := e.prefix + Mirrored; ; {
+func (e *etcd) snapshot(ctx context.Context, progress func()) (revision int64, records []results.Record, err error) {
+	for from := e.prefix + results.Mirrored; ; {
 		progress()
-		resp, err := e.client.Get(ctx, from, clientv3.WithRange(e.prefix+endOf(Mirrored)), clientv3.WithLimit(pageKeys), clientv3.WithRev(revision))
+		resp, err := e.client.Get(ctx, from, clientv3.WithRange(e.prefix+clientv3.GetPrefixRangeEnd(results.Mirrored)), clientv3.WithLimit(pageKeys), clientv3.WithRev(revision))
 		if err != nil {
 			return 0, nil, err
 		}
@@ -210,8 +212,8 @@ func (e *etcd) snapshot(ctx context.Context, progress func()) (revision int64, r
 	}
 }
 
-func (e *etcd) changes(events []*mvccpb.Event, after int64) []Record {
-	records := make([]Record, 0, len(events))
+func (e *etcd) changes(events []*mvccpb.Event, after int64) []results.Record {
+	records := make([]results.Record, 0, len(events))
 	for _, event := range events {
 		if event.Kv.ModRevision > after {
 			r := e.record(event.Kv)
@@ -222,8 +224,8 @@ func (e *etcd) changes(events []*mvccpb.Event, after int64) []Record {
 	return records
 }
 
-func (e *etcd) record(kv *mvccpb.KeyValue) Record {
-	return Record{
+func (e *etcd) record(kv *mvccpb.KeyValue) results.Record {
+	return results.Record{
 		Key: strings.TrimPrefix(string(kv.Key), e.prefix), Value: kv.Value,
 		Created: kv.CreateRevision, Revision: kv.ModRevision, Session: kv.Lease,
 	}

@@ -1,4 +1,4 @@
-package results_test
+package resultdb_test
 
 import (
 	"context"
@@ -319,21 +319,4 @@ func TestMirrorSurvivesRestartAndCompaction(t *testing.T) {
 		_, told := away.changed.Load(series)
 		return told && away.done().Equal(frame.Span(0, 20))
 	})
-}
-
-func TestAbandonedCommitIsNotSentAgain(t *testing.T) {
-	w := newWorld(t, 0)
-	k, later := w.keepers[0], w.now.Add(time.Minute)
-	ticket := k.Commit(attempt(0, "a"))
-	k.Commit(attempt(0, "a"))
-	k.Abandon(ticket, context.Canceled)
-	write := k.Next(later)
-	if write == nil {
-		t.Fatal("a commit was dropped while a caller still waited")
-	}
-	k.Abandon(ticket, context.Canceled)
-	k.Finished(later, write, false)
-	if write := k.Next(later.Add(time.Minute)); write != nil {
-		t.Fatalf("sent again: %+v", write.Then)
-	}
 }

@@ -1,4 +1,7 @@
-package results
+// Package resultdb is a keeper's database of results. It follows the ledger, makes
+// the writes that a results.Core asks for, and answers reads from the Core's mirror.
+// The decisions are in package results; here are the goroutines, the clock, etcd and one file.
+package resultdb
 
 import (
 	"context"
@@ -12,6 +15,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/ledger"
 	"github.com/halcyon-daq/butterfly/internal/node"
 )
@@ -22,10 +26,10 @@ var errStopped = errors.New("the keeper is stopping")
 // Core with the I/O around it. It is safe for concurrent use, and answers reads
 // also while it is cut off.
 type DB struct {
-	ledger     Ledger
+	ledger     results.Ledger
 	hangUp     func() error
-	archive    Archive
-	packLoader *PackLoader
+	archive    results.Archive
+	packLoader *results.PackLoader
 	changed    func(frame.Series)
 	log        *slog.Logger
 	metrics    *metrics
@@ -35,7 +39,7 @@ type DB struct {
 	stopped    chan struct{}
 
 	mu        sync.RWMutex
-	core      *Core
+	core      *results.Core
 	news      chan struct{} // closed and replaced whenever the mirror changes
 	written   int64         // the newest revision that this keeper is known to have made
 	lost      error         // why the mirror is not following the ledger
@@ -47,12 +51,12 @@ type DB struct {
 // Open prepares a DB, which does nothing until it is Run. changed is called,
 // with no lock held, when a series' results or claims change, and with an empty
 // Stream when a pass begins, its Control changes, or it is forgotten.
-func Open(n *node.Node, archive Archive, changed func(frame.Series)) (*DB, error) {
+func Open(n *node.Node, archive results.Archive, changed func(frame.Series)) (*DB, error) {
 	client, err := ledger.Dial(n)
 	if err != nil {
 		return nil, err
 	}
-	db, err := NewDB(n, newEtcd(client, n.Config.Name), archive, changed, ProductionLimits)
+	db, err := New(n, newEtcd(client, n.Config.Name), archive, changed, results.ProductionLimits)
 	if err != nil {
 		return nil, errors.Join(err, client.Close())
 	}
@@ -60,33 +64,35 @@ func Open(n *node.Node, archive Archive, changed func(frame.Series)) (*DB, error
 	return db, nil
 }
 
-// NewDB is Open with any Ledger.
-func NewDB(n *node.Node, l Ledger, archive Archive, changed func(frame.Series), limits Limits) (*DB, error) {
+// New is Open with any Ledger.
+func New(n *node.Node, l results.Ledger, archive results.Archive, changed func(frame.Series), limits results.Limits) (*DB, error) {
 	db := &DB{
-		ledger: l, hangUp: func() error { return nil }, archive: archive, packLoader: NewPackLoader(l, archive), changed: changed,
+		ledger: l, hangUp: func() error { return nil }, archive: archive, packLoader: results.NewPackLoader(l, archive), changed: changed,
 		log: n.Log, memory: memory{dir: n.Self.Dir}, wake: make(chan struct{}, 1), news: make(chan struct{}),
 		inbox: make(chan *request, inboxSize), stopped: make(chan struct{}),
-		lost: errNotLoaded, unrenewed: errors.New("none has been granted yet"),
+		lost: results.ErrNotLoaded, unrenewed: errors.New("none has been granted yet"),
 	}
 	seen, err := db.memory.recall()
-	if errors.Is(err, errVersion) {
+	if errors.Is(err, results.ErrVersion) {
 		return nil, err
 	}
 	if err != nil {
 		db.log.Warn("cannot recall how far the ledger had come, and will take it as it is", "error", err)
 	}
-	bootID := strings.ToLower(rand.Text()[:12]) // 60 bits
-	db.core = NewCore(n.Self.Name, bootID, seen, limits)
+	db.core = results.NewCore(n.Self.Name, nonce(), seen, limits)
 	db.metrics = newMetrics(n.Metrics, db)
 	return db, nil
 }
+
+// nonce is 60 random bits, fit to be part of a key.
+func nonce() string { return strings.ToLower(rand.Text()[:12]) }
 
 // Loaded reports whether the DB may answer reads: it has all that was in the
 // ledger when it started, and so all that this keeper has ever shown.
 func (db *DB) Loaded() bool {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
-	return db.core.loaded
+	return db.core.Loaded()
 }
 
 // Problem is nil while commits can be made. An election does not count.
@@ -100,7 +106,7 @@ func (db *DB) problem() error {
 	if err := db.mirrorProblem(); err != nil {
 		return err
 	}
-	if time.Since(db.reachedAt) > SessionTTL {
+	if time.Since(db.reachedAt) > results.SessionTTL {
 		return fmt.Errorf("no session in the ledger: %w", db.unrenewed)
 	}
 	return nil
@@ -109,9 +115,9 @@ func (db *DB) problem() error {
 // mirrorProblem says why the mirror cannot be expected to show a write.
 func (db *DB) mirrorProblem() error {
 	switch {
-	case errors.Is(db.lost, ErrBackwards), errors.Is(db.lost, errUnreadable), errors.Is(db.lost, errStopped):
+	case errors.Is(db.lost, results.ErrBackwards), errors.Is(db.lost, results.ErrUnreadable), errors.Is(db.lost, errStopped):
 		return db.lost
-	case db.lost != nil && time.Since(db.lostAt) > SessionTTL:
+	case db.lost != nil && time.Since(db.lostAt) > results.SessionTTL:
 		return fmt.Errorf("cannot follow the ledger: %w", db.lost)
 	}
 	return nil
@@ -120,18 +126,18 @@ func (db *DB) mirrorProblem() error {
 // Commit returns once the frame has a result, which Done and Lookup then show,
 // and reports whether it is this one. After an error it may still become so;
 // repeating the call finds out.
-func (db *DB) Commit(ctx context.Context, r Result) (won bool, err error) {
+func (db *DB) Commit(ctx context.Context, r results.Result) (won bool, err error) {
 	start := time.Now()
 	if r.Committed == 0 {
 		r.Committed = clock.Now().UnixMilli()
 	}
 	defer func() { db.metrics.committed(won, err, time.Since(start)) }()
-	if _, err := db.ask(ctx, func() *Ticket { return db.core.Commit(r) }); err != nil {
+	if _, err := db.ask(ctx, func() *results.Ticket { return db.core.Commit(r) }); err != nil {
 		return false, err
 	}
 	winner, ok, err := db.Lookup(ctx, r.Key)
 	if err == nil && !ok {
-		err = ErrForgotten
+		err = results.ErrForgotten
 	}
 	return err == nil && winner.Same(r), err
 }
@@ -140,7 +146,7 @@ func (db *DB) Commit(ctx context.Context, r Result) (won bool, err error) {
 // done nor another's. A claim ends with the frame's result, with Unclaim, or with
 // the keeper's session. Claims only save effort; Commit needs none.
 func (db *DB) Claim(ctx context.Context, keys []frame.Key) (won []frame.Key, err error) {
-	if won, err = db.ask(ctx, func() *Ticket { return db.core.Claim(keys) }); err == nil {
+	if won, err = db.ask(ctx, func() *results.Ticket { return db.core.Claim(keys) }); err == nil {
 		db.metrics.claimed(len(won), len(keys))
 	}
 	return won, err
@@ -172,8 +178,8 @@ func (db *DB) Announce(value []byte) {
 
 // Begin begins a pass, unless the run has one of that name, and returns the one that it has.
 // fresh says whether this call began it, or may have, if the ledger's answer was lost.
-func (db *DB) Begin(ctx context.Context, p Pass) (winner Pass, fresh bool, err error) {
-	fresh, err = db.writeUntilDone(ctx, func() (t *Txn, err error) {
+func (db *DB) Begin(ctx context.Context, p results.Pass) (winner results.Pass, fresh bool, err error) {
+	fresh, err = db.writeUntilDone(ctx, func() (t *results.Txn, err error) {
 		t, winner, err = db.core.Begin(p)
 		return t, err
 	})
@@ -183,12 +189,12 @@ func (db *DB) Begin(ctx context.Context, p Pass) (winner Pass, fresh bool, err e
 // Forget deletes a run's passes and results for good: no pass can begin in it
 // again, and commits fail. Its packs in the archive go with the run's other copies.
 func (db *DB) Forget(ctx context.Context, run uint64) error {
-	_, err := db.writeUntilDone(ctx, func() (*Txn, error) { return db.core.Forget(run) })
+	_, err := db.writeUntilDone(ctx, func() (*results.Txn, error) { return db.core.Forget(run) })
 	return err
 }
 
 // writeUntilDone makes the transaction that plan asks for until the mirror shows that none is needed.
-func (db *DB) writeUntilDone(ctx context.Context, plan func() (*Txn, error)) (mayHaveMade bool, _ error) {
+func (db *DB) writeUntilDone(ctx context.Context, plan func() (*results.Txn, error)) (mayHaveMade bool, _ error) {
 	for {
 		db.mu.Lock()
 		t, err := plan()
@@ -202,8 +208,37 @@ func (db *DB) writeUntilDone(ctx context.Context, plan func() (*Txn, error)) (ma
 		made, revision, err := db.write(ctx, *t, writeTimeout)
 		if mayHaveMade = mayHaveMade || made || err != nil; err == nil {
 			db.await(ctx, revision)
-		} else if !clock.Sleep(ctx, retryGap) {
+		} else if !clock.Sleep(ctx, results.RetryGap) {
 			return mayHaveMade, ctx.Err()
+		}
+	}
+}
+
+// ChangeControl changes a pass's Control, and returns once the ledger and this DB show it.
+// It writes even if the mirror needs no change, because the mirror may be behind.
+// change may be called several times, and must not call the DB.
+func (db *DB) ChangeControl(ctx context.Context, run uint64, pass string, change func(*results.Control)) error {
+	for {
+		db.mu.Lock()
+		next := db.core.Control(run, pass)
+		change(&next)
+		t, err := db.core.SetControl(run, pass, next)
+		if err == nil {
+			err = db.problem()
+		}
+		db.mu.Unlock()
+		if err != nil {
+			return err
+		}
+		made, revision, err := db.write(ctx, *t, writeTimeout)
+		if err == nil {
+			db.await(ctx, revision)
+		}
+		if made {
+			return nil
+		}
+		if !clock.Sleep(ctx, results.WriteGap) {
+			return ctx.Err()
 		}
 	}
 }

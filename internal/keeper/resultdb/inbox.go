@@ -1,9 +1,10 @@
-package results
+package resultdb
 
 import (
 	"context"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
 // inboxSize is how many requests are admitted at once. Further callers wait.
@@ -13,16 +14,16 @@ const inboxSize = 4096
 // the lock themselves: on a busy machine thousands would queue for it, each
 // needing its turn on a core, with the mirror and the session behind them.
 type request struct {
-	take     func() *Ticket
+	take     func() *results.Ticket
 	admitted chan struct{}
 
 	// Guarded by the DB's lock.
-	ticket    *Ticket
+	ticket    *results.Ticket
 	withdrawn bool
 }
 
 // ask has a ticket taken, and waits for its answer.
-func (db *DB) ask(ctx context.Context, take func() *Ticket) (won []frame.Key, err error) {
+func (db *DB) ask(ctx context.Context, take func() *results.Ticket) (won []frame.Key, err error) {
 	r := &request{take: take, admitted: make(chan struct{})}
 	select {
 	case db.inbox <- r:
@@ -39,7 +40,7 @@ func (db *DB) ask(ctx context.Context, take func() *Ticket) (won []frame.Key, er
 		return db.withdraw(r, ctx.Err())
 	}
 	select {
-	case <-r.ticket.answered:
+	case <-r.ticket.Done():
 		return r.ticket.Won, r.ticket.Err
 	case <-ctx.Done():
 		return db.withdraw(r, ctx.Err())

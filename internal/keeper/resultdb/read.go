@@ -1,11 +1,11 @@
-package results
+package resultdb
 
 import (
 	"context"
-	"slices"
 	"strconv"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
 // Done is the frames that have a result, and those of them that failed.
@@ -31,19 +31,19 @@ func (db *DB) Claimant(key frame.Key) string {
 }
 
 // Lookup returns a frame's result, if it has one. Only an old one needs I/O.
-func (db *DB) Lookup(ctx context.Context, key frame.Key) (_ Result, ok bool, err error) {
+func (db *DB) Lookup(ctx context.Context, key frame.Key) (_ results.Result, ok bool, err error) {
 	db.mu.RLock()
 	r, packSet, done := db.core.Find(key)
-	loaded := db.core.loaded
+	loaded := db.core.Loaded()
 	db.mu.RUnlock()
 	switch {
 	case !loaded:
-		return Result{}, false, errNotLoaded
+		return results.Result{}, false, results.ErrNotLoaded
 	case !done:
-		return Result{}, false, nil
+		return results.Result{}, false, nil
 	case r == nil:
 		if r, err = db.packLoader.Lookup(ctx, packSet, key); err != nil {
-			return Result{}, false, err
+			return results.Result{}, false, err
 		}
 	}
 	return *r, true, nil
@@ -53,7 +53,7 @@ func (db *DB) Lookup(ctx context.Context, key frame.Key) (_ Result, ok bool, err
 // every keeper. A result's cursor, given as after to any keeper, resumes behind
 // it. List returns after the last result that it knew of when it was called or,
 // to follow, when ctx ends.
-func (db *DB) List(ctx context.Context, run uint64, pass, after string, follow bool, each func(r Result, cursor string) error) error {
+func (db *DB) List(ctx context.Context, run uint64, pass, after string, follow bool, each func(r results.Result, cursor string) error) error {
 	position, err := parseCursor(after)
 	if err != nil {
 		return err
@@ -62,11 +62,11 @@ func (db *DB) List(ctx context.Context, run uint64, pass, after string, follow b
 	_, _, end := db.core.From(run, pass, position)
 	db.mu.RUnlock()
 	for {
-		results, news, err := db.from(ctx, run, pass, position)
+		page, news, err := db.from(ctx, run, pass, position)
 		if err != nil {
 			return err
 		}
-		for _, r := range results {
+		for _, r := range page {
 			position++
 			if err := each(*r, strconv.FormatUint(position, 10)); err != nil {
 				return err
@@ -75,7 +75,7 @@ func (db *DB) List(ctx context.Context, run uint64, pass, after string, follow b
 		if !follow && position >= end {
 			return nil
 		}
-		if len(results) == 0 {
+		if len(page) == 0 {
 			select {
 			case <-news:
 			case <-ctx.Done():
@@ -94,47 +94,44 @@ func parseCursor(cursor string) (uint64, error) {
 	}
 	position, err := strconv.ParseUint(cursor, 10, 64)
 	if err != nil {
-		return 0, ErrCursor
+		return 0, results.ErrCursor
 	}
 	return position, nil
 }
 
 // from returns some of the results after a position, and a channel that is closed once there may be more.
-func (db *DB) from(ctx context.Context, run uint64, pass string, position uint64) (_ []*Result, _ <-chan struct{}, err error) {
+func (db *DB) from(ctx context.Context, run uint64, pass string, position uint64) (_ []*results.Result, _ <-chan struct{}, err error) {
 	db.mu.RLock()
-	results, packSet, count := db.core.From(run, pass, position)
-	news, loaded, gone := db.news, db.core.loaded, db.core.gone[run]
+	page, packSet, count := db.core.From(run, pass, position)
+	news, loaded, gone := db.news, db.core.Loaded(), db.core.Forgotten(run)
 	db.mu.RUnlock()
 	switch {
 	case !loaded:
-		err = errNotLoaded
+		err = results.ErrNotLoaded
 	case gone:
-		err = ErrForgotten
-	case len(results) == 0 && position < count:
-		results, err = db.packLoader.From(ctx, packSet, position)
+		err = results.ErrForgotten
+	case len(page) == 0 && position < count:
+		page, err = db.packLoader.From(ctx, packSet, position)
 	}
-	return results, news, err
+	return page, news, err
 }
 
 // Latest is up to n of a pass's newest results, oldest first: as many as are in memory.
-func (db *DB) Latest(run uint64, pass string, n int) []Result {
+func (db *DB) Latest(run uint64, pass string, n int) []results.Result {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
-	if s := db.core.passStates[passID{run, pass}]; s != nil {
-		return db.core.latest(s, n)
-	}
-	return nil
+	return db.core.Latest(run, pass, n)
 }
 
 // Pass finds a pass that has begun. Callers must not change it.
-func (db *DB) Pass(run uint64, name string) (_ Pass, begun bool) {
+func (db *DB) Pass(run uint64, name string) (_ results.Pass, begun bool) {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
 	return db.core.Pass(run, name)
 }
 
 // Passes lists a run's passes by name. Callers must not change them.
-func (db *DB) Passes(run uint64) []Pass {
+func (db *DB) Passes(run uint64) []results.Pass {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
 	return db.core.Passes(run)
@@ -144,23 +141,19 @@ func (db *DB) Passes(run uint64) []Pass {
 func (db *DB) Runs() []uint64 {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
-	var runs []uint64
-	for id := range db.core.passStates {
-		runs = append(runs, id.run)
-	}
-	slices.Sort(runs)
-	return slices.Compact(runs)
+	return db.core.Runs()
 }
 
 // Announced is what each keeper that has a session, this one included, last announced.
 func (db *DB) Announced() map[string][]byte {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
-	values := map[string][]byte{}
-	for keeper, r := range db.core.live {
-		if len(r.Value) > 0 {
-			values[keeper] = slices.Clone(r.Value)
-		}
-	}
-	return values
+	return db.core.Announced()
+}
+
+// Control is a pass's Control. A prompt pass can have one before it has begun.
+func (db *DB) Control(run uint64, pass string) results.Control {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	return db.core.Control(run, pass)
 }

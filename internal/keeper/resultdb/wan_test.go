@@ -1,4 +1,4 @@
-package results_test
+package resultdb_test
 
 import (
 	"fmt"

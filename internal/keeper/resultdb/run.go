@@ -1,10 +1,9 @@
-package results
+package resultdb
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
 const (
@@ -56,19 +56,19 @@ func (db *DB) Run(ctx context.Context) error {
 func (db *DB) follow(ctx context.Context) {
 	for ctx.Err() == nil {
 		err := db.ledger.Follow(ctx, follower{db})
-		refused := errors.Is(err, ErrBackwards) || errors.Is(err, errUnreadable)
+		refused := errors.Is(err, results.ErrBackwards) || errors.Is(err, results.ErrUnreadable)
 		db.mu.Lock()
 		previous := db.lost
 		if previous == nil {
 			db.lostAt = time.Now()
 		}
-		if refused || !errors.Is(previous, ErrBackwards) { // silence does not clear the ledger's name
+		if refused || !errors.Is(previous, results.ErrBackwards) { // silence does not clear the ledger's name
 			db.lost = err
 		}
 		db.mu.Unlock()
-		pause := retryGap
+		pause := results.RetryGap
 		if refused {
-			pause = SessionTTL
+			pause = results.SessionTTL
 			db.log.Error("refusing the ledger; see docs/operations.md", "error", err)
 		} else if previous == nil && ctx.Err() == nil {
 			db.log.Warn("lost sight of the ledger", "error", err)
@@ -79,9 +79,9 @@ func (db *DB) follow(ctx context.Context) {
 
 type follower struct{ *DB }
 
-func (f follower) Load(revision int64, records []Record) error {
-	if !slices.ContainsFunc(records, func(r Record) bool { return isIdentity(r) || r.Key == restoreKey }) {
-		if err := f.mayBootstrap(); err != nil {
+func (f follower) Load(revision int64, records []results.Record) error {
+	if results.IsEmpty(records) {
+		if err := f.seen().MayBootstrap(f.archive); err != nil {
 			return err
 		}
 	}
@@ -96,29 +96,14 @@ func (f follower) Load(revision int64, records []Record) error {
 	})
 }
 
-// mayBootstrap says why this keeper must not begin a new ledger in an empty one.
-func (db *DB) mayBootstrap() error {
-	db.mu.RLock()
-	err := db.core.seen.missingFrom(Marks{})
-	db.mu.RUnlock()
-	if err != nil {
-		return err
-	}
-	used, err := db.archive.Used()
-	if used {
-		return fmt.Errorf("%w: it is empty, and the stores hold results; %s", ErrBackwards, howToRestore)
-	}
-	return err
-}
-
-func (f follower) Apply(records []Record) error {
+func (f follower) Apply(records []results.Record) error {
 	return f.update(func() ([]frame.Series, error) { return f.core.Apply(records) })
 }
 
 func (f follower) Behind() bool {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	return f.core.revision < f.written
+	return f.core.Revision() < f.written
 }
 
 func (db *DB) update(change func() ([]frame.Series, error)) error {
@@ -139,7 +124,7 @@ func (db *DB) await(ctx context.Context, revision int64) {
 	defer cancel()
 	for ctx.Err() == nil {
 		db.mu.RLock()
-		reached, news := db.core.revision >= revision, db.news
+		reached, news := db.core.Revision() >= revision, db.news
 		db.mu.RUnlock()
 		if reached {
 			return
@@ -159,7 +144,7 @@ func (db *DB) keepSession(ctx context.Context) {
 		db.mu.RLock()
 		err := db.mirrorProblem()
 		db.mu.RUnlock()
-		if pause = retryGap; err != nil {
+		if pause = results.RetryGap; err != nil {
 			continue
 		}
 		before, start := session, time.Now()
@@ -171,7 +156,7 @@ func (db *DB) keepSession(ctx context.Context) {
 		if err == nil {
 			db.reachedAt, db.unrenewed, pause = time.Now(), errSilent, renewGap-time.Since(start)
 		} else {
-			db.unrenewed, pause = err, retryGap
+			db.unrenewed, pause = err, results.RetryGap
 		}
 		db.mu.Unlock()
 	}
@@ -183,10 +168,10 @@ func (db *DB) keepSession(ctx context.Context) {
 }
 
 func (db *DB) renew(ctx context.Context, session int64) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, SessionTTL-renewGap)
+	ctx, cancel := context.WithTimeout(ctx, results.SessionTTL-renewGap)
 	defer cancel()
 	if session != 0 {
-		if err := db.ledger.Renew(ctx, session); !errors.Is(err, ErrLapsed) {
+		if err := db.ledger.Renew(ctx, session); !errors.Is(err, results.ErrLapsed) {
 			return session, err
 		}
 		db.log.Warn("the ledger session lapsed, and this keeper's claims with it")
@@ -200,11 +185,11 @@ func (db *DB) send(ctx context.Context) {
 	var writes sync.WaitGroup
 	defer writes.Wait()
 	for ctx.Err() == nil {
-		var w *Write
+		var w *results.Write
 		wait := compactionGap
 		db.mu.Lock()
-		if len(db.core.committing)+len(db.core.claiming) > 0 {
-			wait = WriteGap
+		if commits, claims := db.core.Waiting(); commits+claims > 0 {
+			wait = results.WriteGap
 		}
 		if err := db.problem(); err != nil {
 			db.core.AbandonAll(err)
@@ -226,11 +211,11 @@ func (db *DB) send(ctx context.Context) {
 			defer db.mu.Unlock()
 			db.core.Finished(time.Now(), w, made)
 		})
-		clock.Sleep(ctx, WriteGap)
+		clock.Sleep(ctx, results.WriteGap)
 	}
 }
 
-func (db *DB) write(ctx context.Context, t Txn, timeout time.Duration) (made bool, revision int64, err error) {
+func (db *DB) write(ctx context.Context, t results.Txn, timeout time.Duration) (made bool, revision int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	made, revision, err = db.ledger.Write(ctx, t)
@@ -247,7 +232,7 @@ func (db *DB) write(ctx context.Context, t Txn, timeout time.Duration) (made boo
 
 // compact makes a transaction, and waits until the mirror shows what came of it,
 // so that it is not planned again.
-func (db *DB) compact(ctx context.Context, t *Txn) (made bool) {
+func (db *DB) compact(ctx context.Context, t *results.Txn) (made bool) {
 	made, revision, err := db.write(ctx, *t, compactionTimeout)
 	if err == nil {
 		db.await(ctx, revision)
@@ -257,7 +242,7 @@ func (db *DB) compact(ctx context.Context, t *Txn) (made bool) {
 
 func (db *DB) runCompactions(ctx context.Context) {
 	for pause := compactionGap; clock.Sleep(ctx, pause); {
-		var compactions []*Txn
+		var compactions []*results.Txn
 		var err error
 		db.mu.Lock()
 		if db.lost == nil {
@@ -283,7 +268,7 @@ func (db *DB) runCompactions(ctx context.Context) {
 func (db *DB) ship(ctx context.Context) {
 	failing := false
 	for pause := shipGap; clock.Sleep(ctx, pause); {
-		var shipments []Shipment
+		var shipments []results.Shipment
 		db.mu.RLock()
 		if db.lost == nil {
 			shipments = db.core.Shipments()
@@ -302,7 +287,7 @@ func (db *DB) ship(ctx context.Context) {
 	}
 }
 
-func (db *DB) deliver(ctx context.Context, s Shipment) error {
+func (db *DB) deliver(ctx context.Context, s results.Shipment) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	var puts errgroup.Group
@@ -331,11 +316,14 @@ func (db *DB) remember(ctx context.Context) {
 
 // save may fail, or hang, without harm to anything but the next start's vigilance.
 func (db *DB) save() {
-	db.mu.RLock()
-	seen := db.core.Seen()
-	db.mu.RUnlock()
-	if err := db.memory.save(seen); err != nil {
+	if err := db.memory.save(db.seen()); err != nil {
 		db.metrics.unsaved.Inc()
 		db.log.Debug("cannot note how far the ledger has come", "error", err)
 	}
+}
+
+func (db *DB) seen() results.Marks {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	return db.core.Seen()
 }

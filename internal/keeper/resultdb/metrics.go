@@ -1,4 +1,4 @@
-package results
+package resultdb
 
 import (
 	"errors"
@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
 type metrics struct {
@@ -24,20 +26,12 @@ func newMetrics(registry prometheus.Registerer, db *DB) *metrics {
 		})
 	}
 	flag := map[bool]int{true: 1}
-	overPassStates := func(read func(*passState) int) func() int {
-		return func() (sum int) {
-			for _, s := range db.core.passStates {
-				sum += read(s)
-			}
-			return sum
-		}
-	}
 	gauge("ledger_usable", "1 while this keeper can commit.", func() int { return flag[db.problem() == nil] })
-	gauge("ledger_backwards", "1 while the ledger lacks a write that this keeper has seen.", func() int { return flag[errors.Is(db.lost, ErrBackwards)] })
-	gauge("ledger_revision", "The revision that the mirror has reached.", func() int { return int(db.core.revision) })
-	gauge("commits_waiting", "Commits that wait for the ledger.", func() int { return len(db.core.committing) })
-	gauge("unpacked", "Results in the ledger's logs.", overPassStates(func(s *passState) int { return len(s.tail) }))
-	gauge("unarchived_packs", "Packs and indexes that are still in the ledger.", overPassStates(func(s *passState) int { return int(s.objects() - s.archived) }))
+	gauge("ledger_backwards", "1 while the ledger lacks a write that this keeper has seen.", func() int { return flag[errors.Is(db.lost, results.ErrBackwards)] })
+	gauge("ledger_revision", "The revision that the mirror has reached.", func() int { return int(db.core.Revision()) })
+	gauge("commits_waiting", "Commits that wait for the ledger.", func() int { n, _ := db.core.Waiting(); return n })
+	gauge("unpacked", "Results in the ledger's logs.", func() int { n, _ := db.core.InLedger(); return n })
+	gauge("unarchived_packs", "Packs and indexes that are still in the ledger.", func() int { _, n := db.core.InLedger(); return n })
 
 	counter := func(name, help string) prometheus.Counter {
 		return f.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -81,7 +75,7 @@ func (m *metrics) claimed(won, asked int) {
 	m.claims.WithLabelValues("lost").Add(float64(asked - won))
 }
 
-func (m *metrics) wrote(t Txn, made bool, err error) {
+func (m *metrics) wrote(t results.Txn, made bool, err error) {
 	m.writes.WithLabelValues(outcome(made, err, "made", "refused")).Inc()
 	for _, op := range t.Then {
 		m.writeBytes.Add(float64(len(op.Key) + len(op.Value)))

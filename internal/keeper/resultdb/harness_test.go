@@ -1,4 +1,4 @@
-package results_test
+package resultdb_test
 
 import (
 	"context"
@@ -20,6 +20,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/lab/resultstest"
@@ -91,7 +92,7 @@ func (b *bed) keys(prefix string) int64 {
 
 // A resultDB is a running DB whose link to the ledger can be made to fail.
 type resultDB struct {
-	*results.DB
+	*resultdb.DB
 	link    *link
 	stop    func()
 	changed sync.Map // of frame.Series
@@ -104,9 +105,9 @@ func (b *bed) open(name string) *resultDB {
 func openResultDB(b testing.TB, dir string, client *clientv3.Client, archive results.Archive, limits results.Limits) *resultDB {
 	check(b, os.MkdirAll(dir, 0o700))
 	n := &node.Node{Self: &cluster.Node{Name: filepath.Base(dir), Dir: dir}, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
-	k := &resultDB{link: &link{Ledger: results.NewEtcd(client, "test")}}
+	k := &resultDB{link: &link{Ledger: resultdb.NewEtcd(client, "test")}}
 	var err error
-	k.DB, err = results.NewDB(n, k.link, archive, func(s frame.Series) { k.changed.Store(s, true) }, limits)
+	k.DB, err = resultdb.New(n, k.link, archive, func(s frame.Series) { k.changed.Store(s, true) }, limits)
 	check(b, err)
 	k.run(b)
 	return k

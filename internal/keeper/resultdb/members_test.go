@@ -1,4 +1,4 @@
-package results_test
+package resultdb_test
 
 import (
 	"context"
@@ -15,6 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/lab/localtest"
@@ -101,7 +102,7 @@ func realKeeper(t *testing.T, c *local.Cluster, site string, archive results.Arc
 	t.Cleanup(n.Client.Close)
 	check(t, os.MkdirAll(n.Self.Dir, 0o700))
 	k := &resultDB{}
-	k.DB, err = results.Open(n, archive, func(frame.Series) {})
+	k.DB, err = resultdb.Open(n, archive, func(frame.Series) {})
 	check(t, err)
 	k.run(t)
 	retry(t, func() error { return k.begin(t.Context(), 1) })

@@ -1,4 +1,4 @@
-package results
+package resultdb
 
 import (
 	"errors"
@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/namespace"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/volume"
 )
@@ -29,8 +30,8 @@ func TestMarksSurviveAPowerCut(t *testing.T) {
 	must(err)
 	defer disk.Close()
 
-	m, last := memory{dir: mounts.Path(at)}, Marks{"keeper": 2}
-	if err := errors.Join(m.save(Marks{"keeper": 1}), m.save(last), disk.CutPower()); err != nil {
+	m, last := memory{dir: mounts.Path(at)}, results.Marks{"keeper": 2}
+	if err := errors.Join(m.save(results.Marks{"keeper": 1}), m.save(last), disk.CutPower()); err != nil {
 		t.Fatal(err)
 	}
 	if got, err := m.recall(); err != nil || !maps.Equal(got, last) {
