@@ -21,8 +21,8 @@ linters:
       rules:
         decisions:
           files:
-            - "**/internal/{frame,gate}/*.go"
-            - "**/internal/buffer/custody/*.go"
+            - "**/internal/{frame,gate,inventory,work}/*.go"
+            - "**/internal/{buffer/custody,store/retention}/*.go"
             - "**/internal/keeper/{catalog,repair,dispatch,results,health}/*.go"
             - "!$test"
           deny:
@@ -36,11 +36,12 @@ linters:
             - {pkg: github.com/halcyon-daq/butterfly/internal/clock, desc: decisions are told the time}
         custody:
           files:
-            - "**/internal/{buffer,store,disk,worker}/*.go"
+            - "**/internal/{buffer,store,storage,disk,worker,protocol}/**"
             - "!$test"
           deny:
             - {pkg: go.etcd.io, desc: saving a frame never waits for the ledger; only keepers reach it}
             - {pkg: github.com/halcyon-daq/butterfly/internal/ledger, desc: only keepers reach the ledger}
+            - {pkg: github.com/halcyon-daq/butterfly/internal/keeper, desc: what roles share has a package of its own}
         product:
           files:
             - "**/{cmd/butterfly,client,program,examples,internal}/**"

@@ -26,7 +26,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/storage"
@@ -296,11 +296,11 @@ func (b *buffer) read(key frame.Key, sum frame.Sum) (protocol.Source, error) {
 	return source, err
 }
 
-func (b *buffer) gauges() catalog.Gauges {
+func (b *buffer) gauges() inventory.Gauges {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	used, pinned := b.custody.Usage()
-	return catalog.Gauges{
+	return inventory.Gauges{
 		Used: used, Capacity: int64(b.Self.Capacity), Pinned: pinned, Live: b.taken,
 		Arriving: slices.Collect(maps.Keys(b.arriving)),
 	}

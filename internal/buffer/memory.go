@@ -13,7 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -41,16 +41,16 @@ func (b *buffer) announce(saved []frame.Key) {
 	if len(saved) == 0 {
 		return
 	}
-	var records catalog.Records
+	var records inventory.Records
 	for _, key := range saved {
-		records.Series = append(records.Series, catalog.SeriesRecord{Series: key.Series(), Record: catalog.Record{Saved: frame.SetOf(key.N)}})
+		records.Series = append(records.Series, inventory.SeriesRecord{Series: key.Series(), Record: inventory.Record{Saved: frame.SetOf(key.N)}})
 	}
 	b.storage.Remember(records)
 	b.keepLater(records.Series)
 }
 
 // keepLater has keepSaved write down records that so far are only in memory.
-func (b *buffer) keepLater(records []catalog.SeriesRecord) {
+func (b *buffer) keepLater(records []inventory.SeriesRecord) {
 	b.mu.Lock()
 	for _, r := range records {
 		b.unkept[r.Series] = struct{}{}
@@ -193,7 +193,7 @@ func oldestRemembered(holdings map[frame.Series]frame.Holding) uint64 {
 
 // forget keeps only that the frames existed, which sends a repeat to the keepers.
 func (b *buffer) forget(series frame.Series, released frame.Set) error {
-	b.storage.Remember(catalog.Records{Series: []catalog.SeriesRecord{{Series: series, Record: catalog.Record{Seen: released}}}})
+	b.storage.Remember(inventory.Records{Series: []inventory.SeriesRecord{{Series: series, Record: inventory.Record{Seen: released}}}})
 	copies, err := b.storage.Disk.Select(series, released)
 	if err != nil {
 		return err

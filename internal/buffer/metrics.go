@@ -9,7 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 // complainEvery spaces out log lines about what happens to frame after frame.
@@ -24,12 +24,12 @@ type metrics struct {
 
 func newMetrics(b *buffer) *metrics {
 	with := promauto.With(prometheus.WrapRegistererWithPrefix("butterfly_buffer_", b.Metrics))
-	gauge := func(name, help string, of func(catalog.Gauges) int64) {
+	gauge := func(name, help string, of func(inventory.Gauges) int64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(of(b.gauges())) })
 	}
-	gauge("capacity_bytes", "How many bytes of frames the buffer may hold.", func(g catalog.Gauges) int64 { return g.Capacity })
-	gauge("used_bytes", "The frames that it holds, or has made room for.", func(g catalog.Gauges) int64 { return g.Used })
-	gauge("pinned_bytes", "Those that it keeps until both sites have them.", func(g catalog.Gauges) int64 { return g.Pinned })
+	gauge("capacity_bytes", "How many bytes of frames the buffer may hold.", func(g inventory.Gauges) int64 { return g.Capacity })
+	gauge("used_bytes", "The frames that it holds, or has made room for.", func(g inventory.Gauges) int64 { return g.Used })
+	gauge("pinned_bytes", "Those that it keeps until both sites have them.", func(g inventory.Gauges) int64 { return g.Pinned })
 	with.NewCounterFunc(prometheus.CounterOpts{Name: "taken_bytes_total", Help: "Bytes taken from the detector."},
 		func() float64 { return float64(b.gauges().Live) })
 	frames := with.NewCounterVec(prometheus.CounterOpts{

@@ -16,7 +16,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -134,7 +134,7 @@ func (b *buffer) receive(ctx context.Context, u *upload) (status int, sum frame.
 		return 0, sum, err
 	case past.kept:
 		return u.compare(past.copies)
-	case len(past.copies) == 0 && b.storage.Record(u.key.Series()).Lost(catalog.Throttled).Has(u.key.N):
+	case len(past.copies) == 0 && b.storage.Record(u.key.Series()).Lost(inventory.Throttled).Has(u.key.N):
 		return 0, sum, wire.Errorf(http.StatusGone, "%s was refused before, and has a loss record", u.key)
 	}
 
@@ -243,7 +243,7 @@ func (b *buffer) refuse(u *upload, cause error) error {
 	if _, err := io.Copy(io.Discard, u); err != nil {
 		return u.judge(err, frame.Sum{}, nil) // it was never a whole frame, and may be sent again
 	}
-	if err := b.recordLoss(u.key, catalog.Throttled); err != nil {
+	if err := b.recordLoss(u.key, inventory.Throttled); err != nil {
 		return fmt.Errorf("%w, and the loss record could not be written: %w", cause, err)
 	}
 	b.metrics.refused(u.key, cause)
@@ -253,15 +253,15 @@ func (b *buffer) refuse(u *upload, cause error) error {
 // reject answers other bytes under a name that an ended run has used. They are likely to be a new
 // run's under an old number, so the catalog must show that they were turned away.
 func (b *buffer) reject(key frame.Key, cause error) error {
-	if err := b.recordLoss(key, catalog.Rejected); err != nil {
+	if err := b.recordLoss(key, inventory.Rejected); err != nil {
 		b.Log.Error("cannot record that a frame was rejected", "frame", key.String(), "error", err)
 	}
 	return wire.Errorf(http.StatusConflict, "run %d has ended, so send new frames under a new number: %w", key.Run, cause)
 }
 
-func (b *buffer) recordLoss(key frame.Key, reason catalog.Reason) error {
-	loss := catalog.Record{Losses: catalog.Losses(frame.SetOf(key.N), reason, clock.Now())}
-	return b.storage.Note(catalog.Records{Series: []catalog.SeriesRecord{{Series: key.Series(), Record: loss}}})
+func (b *buffer) recordLoss(key frame.Key, reason inventory.Reason) error {
+	loss := inventory.Record{Losses: inventory.Losses(frame.SetOf(key.N), reason, clock.Now())}
+	return b.storage.Note(inventory.Records{Series: []inventory.SeriesRecord{{Series: key.Series(), Record: loss}}})
 }
 
 func (u *upload) Read(p []byte) (int, error) {

@@ -11,7 +11,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 // While its disk is out of service, a buffer relays: it keeps each frame in memory, and
@@ -83,7 +83,7 @@ func (b *buffer) relay(ctx context.Context, u *upload, head []byte, earlier []fr
 	defer timeout.Stop()
 	select {
 	case <-r.released:
-		b.storage.Remember(catalog.Records{Series: []catalog.SeriesRecord{{Series: u.key.Series(), Record: catalog.Record{Seen: frame.SetOf(u.key.N)}}}})
+		b.storage.Remember(inventory.Records{Series: []inventory.SeriesRecord{{Series: u.key.Series(), Record: inventory.Record{Seen: frame.SetOf(u.key.N)}}}})
 		b.metrics.relayed.Inc()
 		return r.copy.Sum, nil
 	case <-timeout.C:

@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 )
 
@@ -43,7 +44,7 @@ type runEnd struct {
 	frames uint32
 }
 
-func endOf(record catalog.RunRecord) runEnd { return runEnd{record.Ended, record.Frames} }
+func endOf(record inventory.RunRecord) runEnd { return runEnd{record.Ended, record.Frames} }
 
 type catalogCache struct {
 	making sync.Mutex

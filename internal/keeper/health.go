@@ -14,6 +14,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/health"
 )
@@ -85,7 +86,7 @@ func (k *keeper) sampleRun(run uint64) (streams []health.Stream) {
 		s := health.Stream{
 			Series: name, Known: summary.Known, Period: opening.Period,
 			Unsaved:   frame.Span(0, summary.Known).Minus(summary.Saved).Minus(summary.Lost),
-			Throttled: record.Lost(catalog.Throttled).Len(),
+			Throttled: record.Lost(inventory.Throttled).Len(),
 		}
 		s.Unheard = slices.ContainsFunc(silentBuffers, func(b *catalog.Source) bool { return slices.Contains(b.Streams, name.Stream) })
 		s.Exposed = s.Unsaved.Minus(summary.Held).Minus(summary.Here.Intersect(summary.There))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/node"
 )
@@ -16,7 +17,7 @@ var errForeign = errors.New("it has a disk from before the cluster was wiped")
 
 // checkIncarnation refuses what a source says if its disks are of another incarnation of the
 // cluster. While it is not known which is today's, it waits for the other sources to be asked.
-func (k *keeper) checkIncarnation(ctx context.Context, source *cluster.Node, said catalog.Incarnation) error {
+func (k *keeper) checkIncarnation(ctx context.Context, source *cluster.Node, said inventory.Incarnation) error {
 	for {
 		k.censusMu.Lock()
 		k.census.Hear(source, said)
@@ -25,7 +26,7 @@ func (k *keeper) checkIncarnation(ctx context.Context, source *cluster.Node, sai
 		switch {
 		case foreign:
 			return errForeign
-		case said == chosen || said == catalog.NoIncarnation:
+		case said == chosen || said == inventory.NoIncarnation:
 			return nil
 		case !clock.Sleep(ctx, tick/5):
 			return ctx.Err()

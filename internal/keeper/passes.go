@@ -17,7 +17,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/leasing"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -101,7 +101,7 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 	return pass
 }
 
-func (k *keeper) whyNotBegun(record catalog.RunRecord) string {
+func (k *keeper) whyNotBegun(record inventory.RunRecord) string {
 	if record.Opened != 0 {
 		return "the ledger has not confirmed its program and parameters"
 	}

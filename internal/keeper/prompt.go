@@ -13,7 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -27,7 +27,7 @@ import (
 const confirmWithin = 3 * time.Second
 
 // promptOf is the prompt pass that a run's record asks for. That of a run that nobody has opened is bare.
-func promptOf(run uint64, record catalog.RunRecord) results.Pass {
+func promptOf(run uint64, record inventory.RunRecord) results.Pass {
 	return results.Pass{Run: run, Name: frame.Prompt, Program: cmp.Or(record.Program, frame.Prompt), Parameters: record.Parameters}
 }
 
@@ -62,7 +62,7 @@ func describe(p results.Pass) string {
 }
 
 // conflict says how a run's prompt pass differs from what someone was told that it would be, or is empty.
-func (k *keeper) conflict(run uint64, record catalog.RunRecord) string {
+func (k *keeper) conflict(run uint64, record inventory.RunRecord) string {
 	running, begun := k.resultDB.Pass(run, frame.Prompt)
 	if !begun || record.Opened == 0 || k.resultDB.Control(run, frame.Prompt).AcceptConflict {
 		return ""

@@ -11,6 +11,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -61,12 +62,12 @@ func (k *keeper) record(ctx context.Context) {
 		maps.Copy(r.due, r.later)
 		r.later, r.laterAt = map[frame.Series]struct{}{}, time.Now().Add(recordOutputsEvery)
 	}
-	batches, sizes := map[*cluster.Node][]catalog.SeriesRecord{}, map[*cluster.Node]int{}
+	batches, sizes := map[*cluster.Node][]inventory.SeriesRecord{}, map[*cluster.Node]int{}
 	for name := range k.recorder.due {
 		lacking := k.view.Lacking(name, stores)
 		for _, store := range lacking {
-			if !k.recorder.writing[store] && len(batches[store]) < recordBatch && sizes[store] < catalog.PageBytes {
-				record := catalog.SeriesRecord{Series: name, Record: k.view.Record(name)}
+			if !k.recorder.writing[store] && len(batches[store]) < recordBatch && sizes[store] < inventory.PageBytes {
+				record := inventory.SeriesRecord{Series: name, Record: k.view.Record(name)}
 				batches[store] = append(batches[store], record)
 				sizes[store] += record.Size()
 			}
@@ -76,12 +77,12 @@ func (k *keeper) record(ctx context.Context) {
 		}
 	}
 	for store, batch := range batches {
-		k.note(ctx, store, catalog.Records{Series: batch})
+		k.note(ctx, store, inventory.Records{Series: batch})
 	}
 }
 
 // note sends records in the background. The caller holds mu.
-func (k *keeper) note(ctx context.Context, to *cluster.Node, records catalog.Records) {
+func (k *keeper) note(ctx context.Context, to *cluster.Node, records inventory.Records) {
 	k.recorder.writing[to] = true
 	k.tasks.Go(func() {
 		if _, err := protocol.Note.Call(ctx, k.Client, to, records); err != nil {
@@ -130,8 +131,8 @@ func (k *keeper) tendRuns(ctx context.Context) {
 // recordRun makes a run's record durable: in two locations if they can be reached,
 // and in any case on one machine. It needs no ledger, so a run can begin in an outage.
 // It returns the number of locations.
-func (k *keeper) recordRun(ctx context.Context, run uint64, record catalog.RunRecord) (int, error) {
-	records := catalog.Records{Runs: map[uint64]catalog.RunRecord{run: record}}
+func (k *keeper) recordRun(ctx context.Context, run uint64, record inventory.RunRecord) (int, error) {
+	records := inventory.Records{Runs: map[uint64]inventory.RunRecord{run: record}}
 	sources := slices.DeleteFunc(slices.Clone(k.view.Sources()), func(s *catalog.Source) bool { return k.foreign(s.Node) })
 	locations := k.inTwoLocations(ctx, sources, func(n *cluster.Node) error {
 		_, err := protocol.Note.Call(k.life, k.Client, n, records)
@@ -154,7 +155,7 @@ func (k *keeper) refreshed(answer handler) handler {
 		req := protocol.RunRequest{Run: t.Run, Incarnation: fromCensus(k, (*catalog.Census).Chosen)}
 		k.inTwoLocations(r.Context(), sources, func(n *cluster.Node) error {
 			record, err := protocol.ReadRun.Call(r.Context(), k.Client, n, req)
-			if !record.Equal(catalog.RunRecord{}) {
+			if !record.Equal(inventory.RunRecord{}) {
 				k.change(func() { k.view.MergeRun(t.Run, record) })
 			}
 			return err

@@ -11,7 +11,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -34,7 +34,7 @@ func (k *keeper) answersFor(run uint64) *answers {
 	return a
 }
 
-func (k *keeper) runRecord(run uint64) catalog.RunRecord {
+func (k *keeper) runRecord(run uint64) inventory.RunRecord {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	record, _ := k.view.Run(run)
@@ -42,7 +42,7 @@ func (k *keeper) runRecord(run uint64) catalog.RunRecord {
 }
 
 // begunRecord is runRecord for a request that may be the first news of its run.
-func (k *keeper) begunRecord(run uint64) catalog.RunRecord {
+func (k *keeper) begunRecord(run uint64) inventory.RunRecord {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.view.Begun(run, rand.Uint64())
@@ -107,7 +107,7 @@ func (k *keeper) openRun(w http.ResponseWriter, r *http.Request, t target) error
 	return k.changeRun(w, r, t.Run, record, status)
 }
 
-func (k *keeper) changeRun(w http.ResponseWriter, r *http.Request, id uint64, record catalog.RunRecord, status int) error {
+func (k *keeper) changeRun(w http.ResponseWriter, r *http.Request, id uint64, record inventory.RunRecord, status int) error {
 	if _, err := k.recordRun(r.Context(), id, record); err != nil {
 		return err
 	}
@@ -177,7 +177,7 @@ func (k *keeper) getRuns(w http.ResponseWriter, r *http.Request, _ target) error
 
 // firstPage is as many runs as fit one answer, and at least one if there are any.
 func firstPage(runs []client.Run) []client.Run {
-	room := catalog.PageBytes
+	room := inventory.PageBytes
 	for i, run := range runs {
 		if room <= 0 {
 			return runs[:i]

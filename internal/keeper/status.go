@@ -12,10 +12,10 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 const (
@@ -79,7 +79,7 @@ type announcement struct {
 // encode shortens the announcement until the ledger takes it, since one that is cut off cannot be read.
 func (a announcement) encode() []byte {
 	a.Stalled = maps.Clone(a.Stalled)
-	for keep := dispatch.MaxError; ; keep /= 2 {
+	for keep := work.MaxError; ; keep /= 2 {
 		value, _ := json.Marshal(a) // it is strings and numbers
 		if len(value) <= results.MaxAnnouncement {
 			return value

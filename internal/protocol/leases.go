@@ -4,9 +4,9 @@ import (
 	"errors"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 var workers = []cluster.Role{cluster.Worker}
@@ -26,7 +26,7 @@ type PollRequest struct {
 	Secret [16]byte
 	// Wait lets the keeper hold the answer until it has orders, for up to dispatch.Beat.
 	Wait      bool
-	Heartbeat dispatch.Heartbeat
+	Heartbeat work.Heartbeat
 	// Renew names the reported attempts that need a new permit.
 	Renew []string `cbor:",omitempty"`
 }
@@ -42,7 +42,7 @@ func (r PollRequest) Check() error {
 	return r.Heartbeat.Check()
 }
 
-// A PollAnswer is dispatch.Orders, with all that the worker needs to carry them out.
+// A PollAnswer is work.Orders, with all that the worker needs to carry them out.
 type PollAnswer struct {
 	Start  []Job
 	Drop   []string
@@ -53,7 +53,7 @@ type PollAnswer struct {
 
 // A Job is a lease, what to run, and where the bytes are to come from and go to.
 type Job struct {
-	Lease dispatch.Lease
+	Lease work.Lease
 	// Program is a name in the worker's own configuration, never a command line.
 	Program string
 	// ProgramID, if set, is the only build of it that will do.

@@ -26,7 +26,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/gate"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -35,9 +35,9 @@ import (
 var (
 	Take    = method[TakeRequest, Taken]("take", cluster.Buffer, cluster.Keeper)
 	Admit   = method[gate.Report, gate.Grant]("admit", cluster.Store)
-	Watch   = method[WatchRequest, catalog.Update]("watch", cluster.Keeper)
-	Note    = method[catalog.Records, Done]("note", cluster.Keeper)
-	ReadRun = method[RunRequest, catalog.RunRecord]("read-run", cluster.Keeper)
+	Watch   = method[WatchRequest, inventory.Update]("watch", cluster.Keeper)
+	Note    = method[inventory.Records, Done]("note", cluster.Keeper)
+	ReadRun = method[RunRequest, inventory.RunRecord]("read-run", cluster.Keeper)
 	Stat    = method[StatRequest, Stated]("stat", cluster.Keeper)
 	List    = method[Selection, []frame.Copy]("list", cluster.Keeper, cluster.Store)
 	Digest  = method[Selection, frame.Sum]("digest", cluster.Keeper)
@@ -67,7 +67,7 @@ type TakeRequest struct {
 	// Insist asks a store whose disk is slow to try all the same: no other would.
 	Insist bool
 	// Incarnation is a buffer's. Keepers need not say theirs, since they ask only stores that share it.
-	Incarnation catalog.Incarnation
+	Incarnation inventory.Incarnation
 }
 
 // Check refuses a request for a copy that a store cannot have.
@@ -95,25 +95,25 @@ type WatchRequest struct {
 	Boot, Version uint64
 	// Permits goes only to the stores of the keeper's own site.
 	Permits *permit.Key
-	Offer   catalog.Offer
+	Offer   inventory.Offer
 }
 
 // A RunRequest asks for one run's record, if the node is of the same incarnation.
 type RunRequest struct {
-	Run         uint64              `cbor:"1,keyasint"`
-	Incarnation catalog.Incarnation `cbor:"2,keyasint,omitempty"`
+	Run         uint64                `cbor:"1,keyasint"`
+	Incarnation inventory.Incarnation `cbor:"2,keyasint,omitempty"`
 }
 
 // A RecallRequest asks for a page of the history of the caller's streams.
 type RecallRequest struct {
 	// Before is 0 for the first page, and otherwise what the last page said.
-	Before      uint64              `cbor:"1,keyasint,omitempty"`
-	Incarnation catalog.Incarnation `cbor:"2,keyasint,omitempty"`
+	Before      uint64                `cbor:"1,keyasint,omitempty"`
+	Incarnation inventory.Incarnation `cbor:"2,keyasint,omitempty"`
 }
 
 // Recalled answers a RecallRequest.
 type Recalled struct {
-	Records catalog.Records `cbor:"1,keyasint"`
+	Records inventory.Records `cbor:"1,keyasint"`
 	// Before is 0 on the last page. Otherwise the runs with lower numbers are still to come.
 	Before uint64 `cbor:"2,keyasint,omitempty"`
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/disk"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -32,48 +32,48 @@ type membership struct {
 	news chan struct{} // own or certain has changed
 
 	mu      sync.Mutex
-	own     catalog.Incarnation
-	certain catalog.Incarnation // the cluster's, by a keeper that is sure
+	own     inventory.Incarnation
+	certain inventory.Incarnation // the cluster's, by a keeper that is sure
 	asides  []string
 }
 
 // incarnationOf reads a disk's note, from memory. A disk that is out of service has none.
-func incarnationOf(v *disk.Volume) (i catalog.Incarnation, _ error) {
+func incarnationOf(v *disk.Volume) (i inventory.Incarnation, _ error) {
 	note := v.Note(incarnationNote)
 	if note == nil {
-		return catalog.NoIncarnation, nil
+		return inventory.NoIncarnation, nil
 	}
 	if _, err := fmt.Sscanf(string(note), incarnationFormat, &i); err != nil {
-		return catalog.MixedIncarnations, fmt.Errorf("%s: this program cannot read the note %.60q; nothing was changed. Use the build that wrote it", v.Dir, note)
+		return inventory.MixedIncarnations, fmt.Errorf("%s: this program cannot read the note %.60q; nothing was changed. Use the build that wrote it", v.Dir, note)
 	}
 	return i, nil
 }
 
 // Incarnation is that of the node's disks. Once two have disagreed it stays mixed until
 // the node restarts, because records from both are then in its memory.
-func (h *Host) Incarnation() catalog.Incarnation {
+func (h *Host) Incarnation() inventory.Incarnation {
 	m := &h.membership
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, v := range h.Disk.Volumes() {
 		switch i, _ := incarnationOf(v); {
-		case m.own == catalog.NoIncarnation:
+		case m.own == inventory.NoIncarnation:
 			m.own = i
 		case m.own.Conflicts(i):
-			m.own = catalog.MixedIncarnations
+			m.own = inventory.MixedIncarnations
 		}
 	}
 	return m.own
 }
 
 // hearOffer takes a keeper's word on the incarnation. It waits for no disk.
-func (h *Host) hearOffer(offer catalog.Offer) {
+func (h *Host) hearOffer(offer inventory.Offer) {
 	h.Incarnation()
 	m := &h.membership
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	own, certain := m.own, m.certain
-	if m.own == catalog.NoIncarnation {
+	if m.own == inventory.NoIncarnation {
 		m.own = offer.Incarnation
 	}
 	if offer.Certain {
@@ -134,7 +134,7 @@ func (h *Host) keepIncarnation(ctx context.Context) error {
 	}
 }
 
-func (h *Host) setAsideAllBut(today catalog.Incarnation) (failures error) {
+func (h *Host) setAsideAllBut(today inventory.Incarnation) (failures error) {
 	for _, v := range h.Disk.Volumes() {
 		if i, err := incarnationOf(v); err == nil && i.Conflicts(today) {
 			h.log.Error("this disk is from before the cluster was wiped: all that it holds is set aside, and it begins empty", "disk", v.Dir)
@@ -146,10 +146,10 @@ func (h *Host) setAsideAllBut(today catalog.Incarnation) (failures error) {
 
 // stamp writes the incarnation on the disks that lack it, and looks at what they have set aside.
 // A disk that fails at either is tried again later, and is reported for its own failure.
-func (h *Host) stamp(own catalog.Incarnation) {
+func (h *Host) stamp(own inventory.Incarnation) {
 	var asides []string
 	for _, v := range h.Disk.Volumes() {
-		if i, _ := incarnationOf(v); i == catalog.NoIncarnation && own > catalog.MixedIncarnations {
+		if i, _ := incarnationOf(v); i == inventory.NoIncarnation && own > inventory.MixedIncarnations {
 			_ = v.PutNotes(map[string][]byte{incarnationNote: fmt.Appendf(nil, incarnationFormat, own)})
 		}
 		paths, _ := v.Asides()

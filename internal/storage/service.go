@@ -8,7 +8,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
@@ -18,19 +18,19 @@ type service struct {
 	// what this node has acknowledged, as they do when it restarts.
 	boot    uint64
 	disks   int
-	out     []catalog.DiskProblem
+	out     []inventory.DiskProblem
 	unread  bool
 	changed chan struct{} // closed at the next change
 }
 
 // serviceChanged publishes a disk's coming or going in one step, so that no keeper sees copies vanish without the reason.
 func (h *Host) serviceChanged(c disk.ServiceChange) {
-	h.change(func(inv *catalog.Inventory) {
+	h.change(func(inv *inventory.Inventory) {
 		for _, s := range slices.SortedFunc(maps.Keys(c.Holdings), frame.Series.Compare) {
 			if c.Left && h.role == cluster.Buffer { // so that it still tells a repeat from a new frame
 				had := inv.Entry(s).Holding
-				seen := catalog.Record{Seen: had.Good().Union(had.Marked[frame.Released])}
-				inv.Merge(catalog.Records{Series: []catalog.SeriesRecord{{Series: s, Record: seen}}})
+				seen := inventory.Record{Seen: had.Good().Union(had.Marked[frame.Released])}
+				inv.Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: s, Record: seen}}})
 			}
 			inv.Hold(s, c.Holdings[s])
 		}
@@ -39,7 +39,7 @@ func (h *Host) serviceChanged(c disk.ServiceChange) {
 		}
 		h.service.out, h.service.unread = nil, c.Unread
 		for _, dir := range slices.Sorted(maps.Keys(c.Problems)) {
-			h.service.out = append(h.service.out, catalog.DiskProblem{Dir: dir, Problem: c.Problems[dir].Error()})
+			h.service.out = append(h.service.out, inventory.DiskProblem{Dir: dir, Problem: c.Problems[dir].Error()})
 		}
 		close(h.service.changed)
 		h.service.changed = make(chan struct{})
@@ -98,10 +98,10 @@ func (h *Host) spreadPage(after uint64) (version uint64, more bool, err error) {
 	h.mu.Lock()
 	page := h.inventory.Since(after)
 	h.mu.Unlock()
-	records := catalog.Records{Runs: page.Runs}
+	records := inventory.Records{Runs: page.Runs}
 	for _, e := range page.Entries {
-		if !e.Record.Equal(catalog.Record{}) {
-			records.Series = append(records.Series, catalog.SeriesRecord{Series: e.Series, Record: e.Record})
+		if !e.Record.Equal(inventory.Record{}) {
+			records.Series = append(records.Series, inventory.SeriesRecord{Series: e.Series, Record: e.Record})
 		}
 	}
 	return page.Version, page.More, h.write(records)

@@ -23,6 +23,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -48,7 +49,7 @@ type Host struct {
 	Watched func(wire.Peer, protocol.WatchRequest)
 	// Told, if set before Serve, takes over making the series' records that keepers send durable.
 	// A buffer puts that off, because on a full disk its room for notes is for loss records.
-	Told func([]catalog.SeriesRecord)
+	Told func([]inventory.SeriesRecord)
 
 	role    cluster.Role
 	log     *slog.Logger
@@ -59,7 +60,7 @@ type Host struct {
 	noting sync.Mutex // held from reading the records to publishing them, across the sync
 
 	mu        sync.Mutex
-	inventory *catalog.Inventory
+	inventory *inventory.Inventory
 	published uint64        // the version that watchers have been woken for
 	news      chan struct{} // closed when published rises
 	gathering bool
@@ -70,14 +71,14 @@ type Host struct {
 func Open(ctx context.Context, n *node.Node) (*Host, error) {
 	dirs := n.Self.DataDirs()
 	h := &Host{
-		role: n.Self.Role, log: n.Log, ballast: make([]byte, ballastSize), inventory: catalog.NewInventory(), news: make(chan struct{}),
+		role: n.Self.Role, log: n.Log, ballast: make([]byte, ballastSize), inventory: inventory.New(), news: make(chan struct{}),
 		service: service{boot: protocol.NewBoot(), disks: len(dirs), changed: make(chan struct{})},
 	}
 	h.membership.news = make(chan struct{}, 1)
 	var err error
 	h.Disk, err = disk.OpenArray(ctx, dirs, disk.ArrayOptions{
 		Options: disk.Options{Log: n.Log, ReadSoon: n.Self.Role == cluster.Buffer, Changed: func(s frame.Series, holding frame.Holding) {
-			h.change(func(inv *catalog.Inventory) { inv.Hold(s, holding) })
+			h.change(func(inv *inventory.Inventory) { inv.Hold(s, holding) })
 		}},
 		Open: n.Env.OpenDisk, Claim: n.ClaimDisk, ServiceChanged: h.serviceChanged,
 	})
@@ -97,9 +98,9 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 
 // readRecords publishes the records on the disks in service. They only grow, so old ones do no harm.
 func (h *Host) readRecords() {
-	runs := map[uint64]catalog.RunRecord{} // merged first, since one disk's alone may look purged
+	runs := map[uint64]inventory.RunRecord{} // merged first, since one disk's alone may look purged
 	for name, note := range h.Disk.Notes() {
-		var records catalog.Records
+		var records inventory.Records
 		if !strings.HasPrefix(name, notePrefix) {
 			continue
 		}
@@ -110,22 +111,22 @@ func (h *Host) readRecords() {
 		for run, record := range records.Runs {
 			runs[run] = runs[run].Merge(record)
 		}
-		h.Remember(catalog.Records{Series: records.Series})
+		h.Remember(inventory.Records{Series: records.Series})
 	}
-	h.Remember(catalog.Records{Runs: runs})
+	h.Remember(inventory.Records{Runs: runs})
 }
 
 // Serve answers keepers' Watch, Note and ReadRun.
-func (h *Host) Serve(s *wire.Server, gauges func() catalog.Gauges) {
-	protocol.Note.Serve(s, func(_ context.Context, _ wire.Peer, records catalog.Records) (protocol.Done, error) {
+func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
+	protocol.Note.Serve(s, func(_ context.Context, _ wire.Peer, records inventory.Records) (protocol.Done, error) {
 		if h.Told != nil {
-			h.Remember(catalog.Records{Series: records.Series})
+			h.Remember(inventory.Records{Series: records.Series})
 			h.Told(records.Series)
 			records.Series = nil
 		}
 		return protocol.Done{}, h.Note(records)
 	})
-	protocol.Watch.Serve(s, func(ctx context.Context, from wire.Peer, req protocol.WatchRequest) (catalog.Update, error) {
+	protocol.Watch.Serve(s, func(ctx context.Context, from wire.Peer, req protocol.WatchRequest) (inventory.Update, error) {
 		if h.Watched != nil {
 			h.Watched(from, req)
 		}
@@ -138,17 +139,17 @@ func (h *Host) Serve(s *wire.Server, gauges func() catalog.Gauges) {
 		update.Incarnation, update.Gauges.Asides = h.Incarnation(), h.asides()
 		return update, nil
 	})
-	protocol.ReadRun.Serve(s, func(_ context.Context, _ wire.Peer, req protocol.RunRequest) (catalog.RunRecord, error) {
+	protocol.ReadRun.Serve(s, func(_ context.Context, _ wire.Peer, req protocol.RunRequest) (inventory.RunRecord, error) {
 		record := h.Run(req.Run)
-		if own := h.Incarnation(); own != catalog.NoIncarnation && own != req.Incarnation {
-			return catalog.RunRecord{}, ErrForeign
+		if own := h.Incarnation(); own != inventory.NoIncarnation && own != req.Incarnation {
+			return inventory.RunRecord{}, ErrForeign
 		}
 		return record, nil
 	})
 }
 
 // since is the next page of the inventory for a keeper. One that last heard another boot begins again from the start.
-func (h *Host) since(req protocol.WatchRequest, now catalog.Gauges) catalog.Update {
+func (h *Host) since(req protocol.WatchRequest, now inventory.Gauges) inventory.Update {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if req.Boot != h.service.boot {
@@ -175,7 +176,7 @@ func (h *Host) await(ctx context.Context, version uint64) {
 }
 
 // change applies a change to the inventory. Watchers are woken a moment later, so that they hear of many changes at once.
-func (h *Host) change(apply func(*catalog.Inventory)) {
+func (h *Host) change(apply func(*inventory.Inventory)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	apply(h.inventory)
@@ -192,7 +193,7 @@ func (h *Host) change(apply func(*catalog.Inventory)) {
 }
 
 // Note makes records durable, and then publishes them.
-func (h *Host) Note(records catalog.Records) error {
+func (h *Host) Note(records inventory.Records) error {
 	h.noting.Lock()
 	defer h.noting.Unlock()
 	h.mu.Lock()
@@ -213,7 +214,7 @@ func (h *Host) Note(records catalog.Records) error {
 
 // FinishPurge comes before records are merged. If they show that a run of a purged number lives, with an ID that the
 // deletion did not name, it removes what is left here of the purged one. That must not pass for the other's frames.
-func (h *Host) FinishPurge(records catalog.Records) error {
+func (h *Host) FinishPurge(records inventory.Records) error {
 	for run, record := range records.Runs {
 		if own := h.Run(run); own.Purged() && !own.Merge(record).Purged() {
 			return h.Purge()
@@ -226,31 +227,31 @@ func (h *Host) FinishPurge(records catalog.Records) error {
 func (h *Host) Keep(names iter.Seq[frame.Series]) error {
 	h.noting.Lock()
 	defer h.noting.Unlock()
-	var records catalog.Records
+	var records inventory.Records
 	for name := range names {
-		if record := h.Record(name); !record.Equal(catalog.Record{}) { // its run may have been deleted
-			records.Series = append(records.Series, catalog.SeriesRecord{Series: name, Record: record})
+		if record := h.Record(name); !record.Equal(inventory.Record{}) { // its run may have been deleted
+			records.Series = append(records.Series, inventory.SeriesRecord{Series: name, Record: record})
 		}
 	}
 	return h.write(records)
 }
 
 // write replaces records on the disk. The caller holds noting.
-func (h *Host) write(records catalog.Records) error {
-	if h.Incarnation() == catalog.MixedIncarnations { // an old disk's records must not spread to the others
+func (h *Host) write(records inventory.Records) error {
+	if h.Incarnation() == inventory.MixedIncarnations { // an old disk's records must not spread to the others
 		return ErrForeign
 	}
 	notes := map[string][]byte{}
 	var failed error
-	put := func(name string, one catalog.Records) {
+	put := func(name string, one inventory.Records) {
 		note, err := cbor.Marshal(one)
 		notes[notePrefix+name], failed = note, errors.Join(failed, err)
 	}
 	for run, record := range records.Runs {
-		put(fmt.Sprint("runs/", run), catalog.Records{Runs: map[uint64]catalog.RunRecord{run: record}})
+		put(fmt.Sprint("runs/", run), inventory.Records{Runs: map[uint64]inventory.RunRecord{run: record}})
 	}
 	for _, s := range records.Series {
-		put(s.Series.String(), catalog.Records{Series: []catalog.SeriesRecord{s}})
+		put(s.Series.String(), inventory.Records{Series: []inventory.SeriesRecord{s}})
 	}
 	if failed != nil {
 		return failed
@@ -259,19 +260,19 @@ func (h *Host) write(records catalog.Records) error {
 }
 
 // Remember publishes records that need not outlive the process.
-func (h *Host) Remember(records catalog.Records) {
-	h.change(func(inv *catalog.Inventory) { inv.Merge(records) })
+func (h *Host) Remember(records inventory.Records) {
+	h.change(func(inv *inventory.Inventory) { inv.Merge(records) })
 }
 
 // Record is what this node knows of a series' history.
-func (h *Host) Record(s frame.Series) catalog.Record {
+func (h *Host) Record(s frame.Series) inventory.Record {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.inventory.Entry(s).Record
 }
 
 // Run is what this node knows of a run.
-func (h *Host) Run(run uint64) catalog.RunRecord {
+func (h *Host) Run(run uint64) inventory.RunRecord {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.inventory.Run(run)
@@ -288,7 +289,7 @@ func (h *Host) Create(key frame.Key, size int64) (*disk.ArrayWriter, error) {
 // Purge frees the copies and series' records of every run whose deletion has outlasted its grace. The record of
 // the deletion stays, so a copy that comes back with an old disk goes again.
 func (h *Host) Purge() error {
-	if h.Incarnation() == catalog.MixedIncarnations { // the deletion may be from one disk, and the copies on another
+	if h.Incarnation() == inventory.MixedIncarnations { // the deletion may be from one disk, and the copies on another
 		return nil
 	}
 	deleted := map[uint64]bool{}

@@ -23,12 +23,12 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
-	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/storage"
+	"github.com/halcyon-daq/butterfly/internal/store/retention"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -135,7 +135,7 @@ func (s *store) decide(_ context.Context, _ wire.Peer, winners []frame.Copy) (pr
 		if err != nil {
 			return protocol.Done{}, err
 		}
-		kept, lost := repair.Decided(copies, winner)
+		kept, lost := retention.Decided(copies, winner)
 		keep, lose = append(keep, kept...), append(lose, lost...)
 	}
 	return protocol.Done{}, errors.Join(s.storage.Disk.Mark(keep...), s.storage.Disk.Delete(lose...))
@@ -155,7 +155,7 @@ func (s *store) drop(ctx context.Context, _ wire.Peer, req protocol.DropRequest)
 	if err != nil {
 		return protocol.Done{}, err
 	}
-	return protocol.Done{}, s.storage.Disk.Delete(repair.Needless(own, here, there, s.Self.Draining)...)
+	return protocol.Done{}, s.storage.Disk.Delete(retention.Needless(own, here, there, s.Self.Draining)...)
 }
 
 // copiesAt is what another store, which must be of the given site, has now.
@@ -188,9 +188,9 @@ func (s *store) digest(_ context.Context, _ wire.Peer, req protocol.Selection) (
 	return frame.SumOf(sums), err
 }
 
-func (s *store) gauges() catalog.Gauges {
+func (s *store) gauges() inventory.Gauges {
 	used, free := s.storage.Disk.Usage()
-	return catalog.Gauges{Used: used, Capacity: used + free, Live: s.link.live.Load(), Backfill: s.link.backfill.Load()}
+	return inventory.Gauges{Used: used, Capacity: used + free, Live: s.link.live.Load(), Backfill: s.link.backfill.Load()}
 }
 
 func (s *store) tidy(ctx context.Context) {

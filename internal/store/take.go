@@ -10,9 +10,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/gate"
-	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/storage"
+	"github.com/halcyon-daq/butterfly/internal/store/retention"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -57,7 +57,7 @@ func (s *store) take(ctx context.Context, _ wire.Peer, req protocol.TakeRequest)
 		kept, err = s.fetch(ctx, t, from, req)
 		s.metrics.fetched(err)
 	}
-	if mark := repair.Raised(kept.Mark, req.Mark); err == nil && mark != kept.Mark {
+	if mark := retention.Raised(kept.Mark, req.Mark); err == nil && mark != kept.Mark {
 		kept.Mark = mark
 		err = s.storage.Disk.Mark(kept)
 	}

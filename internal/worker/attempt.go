@@ -13,9 +13,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -52,10 +52,10 @@ func (w *worker) turn(ctx context.Context) (end func()) {
 
 // attempt fetches a frame, runs the program on it, and stores the output. Only
 // the program's own failure is reported as Failed.
-func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) dispatch.Report {
+func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.Report {
 	key := job.Lease.Key
-	report := dispatch.Report{Lease: job.Lease}
-	ended := func(state dispatch.State, err error) dispatch.Report {
+	report := work.Report{Lease: job.Lease}
+	ended := func(state work.State, err error) work.Report {
 		report.State, report.Error = state, clip(err.Error())
 		return report
 	}
@@ -67,7 +67,7 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) dispat
 		return err
 	})
 	if err != nil {
-		return ended(dispatch.Returned, fmt.Errorf("fetching the frame: %w", err))
+		return ended(work.Returned, fmt.Errorf("fetching the frame: %w", err))
 	}
 
 	start := time.Now()
@@ -77,9 +77,9 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) dispat
 	})
 	report.ProgramID, report.Closed, report.Work = build, raw.Closed, time.Since(start)
 	if errors.Is(err, errSurroundings) {
-		return ended(dispatch.Returned, err)
+		return ended(work.Returned, err)
 	} else if err != nil {
-		return ended(dispatch.Failed, err)
+		return ended(work.Failed, err)
 	}
 	w.metrics.workSeconds.Observe(report.Work.Seconds())
 
@@ -90,17 +90,17 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) dispat
 			return err
 		})
 		if err != nil {
-			return ended(dispatch.Returned, fmt.Errorf("storing the output: %w", err))
+			return ended(work.Returned, fmt.Errorf("storing the output: %w", err))
 		}
 		report.Output = &described
 	}
-	report.State = dispatch.Finished
+	report.State = work.Finished
 	return report
 }
 
 // clip makes any text fit a Report.
 func clip(text string) string {
-	return strings.ToValidUTF8(text[:min(len(text), dispatch.MaxError)], "")
+	return strings.ToValidUTF8(text[:min(len(text), work.MaxError)], "")
 }
 
 // fetch reads the whole frame before the program sees any of it. So the program

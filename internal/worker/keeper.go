@@ -13,6 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 const (
@@ -145,7 +146,7 @@ func (w *worker) exchange(ctx context.Context, keeper *cluster.Node, wait bool) 
 }
 
 // tell sends a last heartbeat.
-func (w *worker) tell(ctx context.Context, keeper *cluster.Node, beat dispatch.Heartbeat) error {
+func (w *worker) tell(ctx context.Context, keeper *cluster.Node, beat work.Heartbeat) error {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	_, err := protocol.Poll.Call(ctx, w.node.Client, keeper, protocol.PollRequest{Secret: w.secret, Heartbeat: beat})
@@ -156,7 +157,7 @@ func (w *worker) tell(ctx context.Context, keeper *cluster.Node, beat dispatch.H
 func (w *worker) leave(ctx context.Context, last *cluster.Node, keepers []*cluster.Node) {
 	beat := w.heartbeat()
 	beat.Slots = 0
-	beat.Reports = slices.DeleteFunc(beat.Reports, func(r dispatch.Report) bool { return r.State != dispatch.Finished })
+	beat.Reports = slices.DeleteFunc(beat.Reports, func(r work.Report) bool { return r.State != work.Finished })
 	if last == nil || w.tell(ctx, last, beat) == nil || len(beat.Reports) == 0 {
 		return
 	}

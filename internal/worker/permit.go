@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // A heldPermit is a lease's permit for the stores. worker.mu guards it.
@@ -52,7 +52,7 @@ func (w *worker) permit(ctx context.Context, l *lease, maxAge time.Duration) (pe
 }
 
 // awaitingPermits names those of the reported attempts that wait for a new permit.
-func (w *worker) awaitingPermits(reports []dispatch.Report) (attempts []string) {
+func (w *worker) awaitingPermits(reports []work.Report) (attempts []string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, r := range reports {

@@ -5,14 +5,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 func TestOnlyLongWorkAsksForANewPermit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &lease{report: dispatch.Report{Lease: dispatch.Lease{Attempt: "a"}}}
+		l := &lease{report: work.Report{Lease: work.Lease{Attempt: "a"}}}
 		w := &worker{news: make(chan struct{}, 1), leases: map[string]*lease{"a": l}}
 		l.permit.receive("first")
 		used := make(chan permit.Token, 1)
@@ -27,7 +27,7 @@ func TestOnlyLongWorkAsksForANewPermit(t *testing.T) {
 		time.Sleep(time.Hour)
 		go transfer()
 		<-w.news
-		if asked := w.awaitingPermits([]dispatch.Report{l.report}); len(asked) != 1 {
+		if asked := w.awaitingPermits([]work.Report{l.report}); len(asked) != 1 {
 			t.Fatalf("it asks for the permits of %q", asked)
 		}
 		w.obey(t.Context(), protocol.PollAnswer{Permits: map[string]permit.Token{"a": "second"}})

@@ -16,7 +16,7 @@ import (
 )
 
 // stderrKept is how much of a program's last words explain its failure. With
-// the exit status they fit dispatch.MaxError.
+// the exit status they fit work.MaxError.
 const stderrKept = 400
 
 // errSurroundings marks a failure that says nothing about the frame or the program.

@@ -18,9 +18,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 type worker struct {
@@ -41,7 +41,7 @@ type worker struct {
 }
 
 type lease struct {
-	report dispatch.Report
+	report work.Report
 	cancel context.CancelFunc
 	permit heldPermit
 }
@@ -76,11 +76,11 @@ func (w *worker) ready() error {
 }
 
 // heartbeat says all that the worker holds.
-func (w *worker) heartbeat() dispatch.Heartbeat {
+func (w *worker) heartbeat() work.Heartbeat {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.seq++
-	beat := dispatch.Heartbeat{Seq: w.seq, Slots: cap(w.slots), Programs: w.programs.offered()}
+	beat := work.Heartbeat{Seq: w.seq, Slots: cap(w.slots), Programs: w.programs.offered()}
 	for _, l := range w.leases {
 		beat.Reports = append(beat.Reports, l.report)
 	}
@@ -107,7 +107,7 @@ func (w *worker) obey(ctx context.Context, answer protocol.PollAnswer) {
 			continue
 		}
 		ctx, cancel := context.WithCancel(ctx)
-		l := &lease{report: dispatch.Report{Lease: job.Lease, State: dispatch.Running}, cancel: cancel}
+		l := &lease{report: work.Report{Lease: job.Lease, State: work.Running}, cancel: cancel}
 		l.permit.receive(job.Permit)
 		w.leases[job.Lease.Attempt] = l
 		w.attempts.Go(func() { w.occupySlot(ctx, l, job) })
@@ -123,7 +123,7 @@ func (w *worker) occupySlot(ctx context.Context, l *lease, job protocol.Job) {
 	}
 	report := w.attempt(ctx, l, job)
 	<-w.slots
-	if ctx.Err() != nil && report.State != dispatch.Finished {
+	if ctx.Err() != nil && report.State != work.Finished {
 		w.metrics.attempts.WithLabelValues("stopped").Inc()
 		return
 	}

@@ -11,9 +11,9 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 const (
@@ -109,13 +109,13 @@ func TestAWorkersWordCommitsNothingByItself(t *testing.T) {
 	s.start(keeper0, s.keeper)
 	s.emit(1)
 	var seq uint64
-	poll := func(name string, secret byte, reports ...dispatch.Report) (protocol.PollAnswer, error) {
+	poll := func(name string, secret byte, reports ...work.Report) (protocol.PollAnswer, error) {
 		seq++
 		return protocol.Poll.Call(t.Context(), s.node(name).Client, s.config.Node(keeper0), protocol.PollRequest{
-			Secret: [16]byte{secret}, Heartbeat: dispatch.Heartbeat{Seq: seq, Slots: 1, Programs: map[string]string{frame.Prompt: ""}, Reports: reports},
+			Secret: [16]byte{secret}, Heartbeat: work.Heartbeat{Seq: seq, Slots: 1, Programs: map[string]string{frame.Prompt: ""}, Reports: reports},
 		})
 	}
-	var lease dispatch.Lease
+	var lease work.Lease
 	eventually(t, "a lease is granted", func() bool {
 		answer, _ := poll(worker0, 1)
 		for _, job := range answer.Start {
@@ -123,9 +123,9 @@ func TestAWorkersWordCommitsNothingByItself(t *testing.T) {
 		}
 		return lease.Attempt != ""
 	})
-	finished := func(output, store string) dispatch.Report {
+	finished := func(output, store string) work.Report {
 		described := describe(lease.Key, []byte(output))
-		return dispatch.Report{Lease: lease, State: dispatch.Finished, Output: &described, Store: store}
+		return work.Report{Lease: lease, State: work.Finished, Output: &described, Store: store}
 	}
 	s.locked(func() { s.outputs[frame.SumOf([]byte("stored"))] = []byte("stored") })
 

@@ -15,10 +15,10 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 const rogueName = "ridgeway-worker-0"
@@ -37,8 +37,8 @@ func (u user) rogue(process byte) *rogue {
 	return &rogue{Node: n, t: u.t, request: protocol.PollRequest{Secret: [16]byte{process}}}
 }
 
-func (r *rogue) poll(slots int, reports ...dispatch.Report) (protocol.PollAnswer, error) {
-	r.request.Heartbeat = dispatch.Heartbeat{Seq: r.request.Heartbeat.Seq + 1, Slots: slots, Programs: map[string]string{client.Prompt: "forged"}, Reports: reports}
+func (r *rogue) poll(slots int, reports ...work.Report) (protocol.PollAnswer, error) {
+	r.request.Heartbeat = work.Heartbeat{Seq: r.request.Heartbeat.Seq + 1, Slots: slots, Programs: map[string]string{client.Prompt: "forged"}, Reports: reports}
 	return protocol.Poll.Call(r.t.Context(), r.Client, r.Config.Node("ridgeway-keeper-0"), r.request)
 }
 
@@ -92,13 +92,13 @@ func TestProcessesThatShareACertificateShareItsSlots(t *testing.T) {
 	u.each("", cluster.Worker, u.Kill)
 	u.expect(0, "run start 1")
 	u.send(1, "s000", 0, 20)
-	rogues, held := []*rogue{u.rogue(1), u.rogue(2), u.rogue(3)}, map[*rogue][]dispatch.Report{}
+	rogues, held := []*rogue{u.rogue(1), u.rogue(2), u.rogue(3)}, map[*rogue][]work.Report{}
 	leases, rounds := 0, 0
 	until(t, func() error {
 		for _, r := range rogues {
 			answer, _ := r.poll(65536, held[r]...)
 			for _, job := range answer.Start {
-				held[r] = append(held[r], dispatch.Report{Lease: job.Lease, State: dispatch.Running})
+				held[r] = append(held[r], work.Report{Lease: job.Lease, State: work.Running})
 				leases++
 			}
 		}
@@ -134,7 +134,7 @@ func TestALeaseAllowsItsInputAndOneOutput(t *testing.T) {
 	})
 	key, other := job.Lease.Key, job.Lease.Key
 	other.N = 1 - key.N
-	running := dispatch.Report{Lease: job.Lease, State: dispatch.Running}
+	running := work.Report{Lease: job.Lease, State: work.Running}
 	must(r.poll(1, running))
 	get := func(at *cluster.Node, key frame.Key) error {
 		_, body, err := protocol.GetInput(t.Context(), r.Client, at, job.Permit, key)
@@ -173,7 +173,7 @@ func TestALeaseAllowsItsInputAndOneOutput(t *testing.T) {
 	}
 	job.Permit = must(r.poll(1, running)).Permits[job.Lease.Attempt]
 	must(0, get(store, key.InPass("")))
-	finished := dispatch.Report{Lease: job.Lease, State: dispatch.Finished, Output: new(outputOf(key, output)), Store: store.Name}
+	finished := work.Report{Lease: job.Lease, State: work.Finished, Output: new(outputOf(key, output)), Store: store.Name}
 	must(r.poll(0, finished))
 	u.outsider().serves(key.String(), output)
 	if answer := must(r.poll(0, running)); len(answer.Permits) > 0 {
@@ -211,13 +211,13 @@ func TestAWorkerGainsNothingByAnsweringAtOnce(t *testing.T) {
 	u.expect(0, "run start 1")
 	u.send(1, "s000", 0, 100)
 	r, forged, began := u.rogue(1), []byte("forged"), time.Now()
-	var reports []dispatch.Report
+	var reports []work.Report
 	until(t, func() error {
 		answer, _ := r.poll(65536, reports...)
 		for _, job := range answer.Start {
 			output := outputOf(job.Lease.Key, forged)
 			must(0, protocol.PutOutput(t.Context(), r.Client, u.Config.Node(job.Homes[0]), job.Permit, output, bytes.NewReader(forged)))
-			reports = append(reports, dispatch.Report{Lease: job.Lease, State: dispatch.Finished, Output: &output, Store: job.Homes[0]})
+			reports = append(reports, work.Report{Lease: job.Lease, State: work.Finished, Output: &output, Store: job.Homes[0]})
 		}
 		if len(reports) < 8 {
 			return fmt.Errorf("%d leases", len(reports))

@@ -13,7 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
@@ -339,11 +339,11 @@ func TestAThousandRunsWithLargeParameters(t *testing.T) {
 }
 
 // runsRecordedAt is the run records in a buffer's or a store's inventory. It asks as a keeper would.
-func (s *shift) runsRecordedAt(n *cluster.Node) map[uint64]catalog.RunRecord {
+func (s *shift) runsRecordedAt(n *cluster.Node) map[uint64]inventory.RunRecord {
 	keeper := must(node.New(s.Config, s.Config.Select("", cluster.Keeper)[0].Name, slog.Default()))
 	defer keeper.Client.Close()
-	runs := map[uint64]catalog.RunRecord{}
-	for page := (catalog.Update{More: true}); page.More; {
+	runs := map[uint64]inventory.RunRecord{}
+	for page := (inventory.Update{More: true}); page.More; {
 		page = must(protocol.Watch.Call(s.t.Context(), keeper.Client, n, protocol.WatchRequest{Boot: page.Boot, Version: page.Version}))
 		maps.Copy(runs, page.Runs)
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/ledger"
 	"github.com/halcyon-daq/butterfly/internal/node"
@@ -42,13 +42,13 @@ func (y *year) preload() {
 	gaps := sagGaps()
 	y.layouts = map[layout]map[*cluster.Node]frame.Set{}
 	for run := uint64(1); run <= liveRun; run++ {
-		record := catalog.RunRecord{Opened: int64(run), Period: time.Second, Parameters: map[string]string{"calibration": fmt.Sprint(run - 1)}}
+		record := inventory.RunRecord{Opened: int64(run), Period: time.Second, Parameters: map[string]string{"calibration": fmt.Sprint(run - 1)}}
 		if run != liveRun {
 			record.Ended, record.Settled, record.Frames, record.Streams = true, true, runFrames, y.Config.Streams()
 		}
 		for _, s := range y.standIns {
 			s.stuck = true
-			s.inventory.Merge(catalog.Records{Runs: map[uint64]catalog.RunRecord{run: record}})
+			s.inventory.Merge(inventory.Records{Runs: map[uint64]inventory.RunRecord{run: record}})
 		}
 		for _, stream := range y.Config.Streams() {
 			raw, all := frame.Series{Run: run, Stream: stream}, frame.Span(0, runFrames)
@@ -77,9 +77,9 @@ func (y *year) add(name frame.Series, atRidgeway, atCorbel frame.Set) {
 			keep = append(keep, stores[(int(name.Run)+i)%len(stores)])
 		}
 	}
-	records := catalog.Records{Series: []catalog.SeriesRecord{{Series: name, Record: catalog.Record{Seen: atCorbel, Saved: atRidgeway}}}}
+	records := inventory.Records{Series: []inventory.SeriesRecord{{Series: name, Record: inventory.Record{Seen: atCorbel, Saved: atRidgeway}}}}
 	for _, n := range keep {
-		y.standIns[n].change(func(inv *catalog.Inventory) { inv.Merge(records) })
+		y.standIns[n].change(func(inv *inventory.Inventory) { inv.Merge(records) })
 	}
 }
 

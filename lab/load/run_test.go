@@ -21,10 +21,11 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // A run is run 1 being taken and processed on a stage.
@@ -47,7 +48,7 @@ type run struct {
 // begin starts the cluster, with so many workers under each worker's name, and then the detector.
 func (r *run) begin(workersPerNode int) {
 	for _, s := range r.standIns {
-		s.inventory.Merge(catalog.Records{Runs: map[uint64]catalog.RunRecord{1: {Opened: 1, Period: r.period}}})
+		s.inventory.Merge(inventory.Records{Runs: map[uint64]inventory.RunRecord{1: {Opened: 1, Period: r.period}}})
 	}
 	r.start(cluster.Ledger, cluster.Keeper)
 	r.Cleanup(r.background.Wait)
@@ -79,7 +80,7 @@ func (r *run) detect() {
 		end = min(max(uint32(time.Since(r.began)/r.period), n)+1, (n/sameHome+1)*sameHome, r.frames)
 		for _, stream := range streams {
 			name, due := frame.Series{Run: 1, Stream: stream}, frame.Span(n, end)
-			homes, record := r.placement.Homes(local.Ridgeway, name.At(n)), catalog.Record{Seen: due}
+			homes, record := r.placement.Homes(local.Ridgeway, name.At(n)), inventory.Record{Seen: due}
 			r.standIns[homes[0]].keep(name, due, frame.Primary)
 			if r.corbelAway.Load() {
 				r.standIns[homes[1]].keep(name, due, frame.Extra)
@@ -87,8 +88,8 @@ func (r *run) detect() {
 				record.Saved = due
 				r.standIns[r.placement.Homes(local.Corbel, name.At(n))[0]].keep(name, due, frame.Primary)
 			}
-			r.bufferOf(stream).change(func(inv *catalog.Inventory) {
-				inv.Merge(catalog.Records{Series: []catalog.SeriesRecord{{Series: name, Record: record}}})
+			r.bufferOf(stream).change(func(inv *inventory.Inventory) {
+				inv.Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: name, Record: record}}})
 			})
 		}
 	}
@@ -136,14 +137,14 @@ func (r *run) workTime(key frame.Key) time.Duration {
 }
 
 type lease struct {
-	dispatch.Report
+	work.Report
 	ends time.Time
 }
 
 // worker polls as the real one does: it lets the keeper hold the answer until it has news.
 func (r *run) worker(ctx context.Context, n *node.Node, turn int) {
 	keepers := r.Config.Select(n.Self.Location, cluster.Keeper)
-	req := protocol.PollRequest{Heartbeat: dispatch.Heartbeat{Slots: n.Self.Slots, Programs: map[string]string{frame.Prompt: ""}}}
+	req := protocol.PollRequest{Heartbeat: work.Heartbeat{Slots: n.Self.Slots, Programs: map[string]string{frame.Prompt: ""}}}
 	_, _ = rand.Read(req.Secret[:]) // it cannot fail
 	leases := map[string]*lease{}
 	for clock.Sleep(ctx, 20*time.Millisecond) {
@@ -167,9 +168,9 @@ func (r *run) worker(ctx context.Context, n *node.Node, turn int) {
 		for _, job := range answer.Start {
 			if leases[job.Lease.Attempt] == nil && len(job.Homes) > 0 {
 				r.attempts.Add(1)
-				work := r.workTime(job.Lease.Key)
-				report := dispatch.Report{Lease: job.Lease, State: dispatch.Running, Closed: r.closes(job.Lease.Key.N).UnixMilli(), Work: work, Store: job.Homes[0]}
-				leases[job.Lease.Attempt] = &lease{report, time.Now().Add(work)}
+				takes := r.workTime(job.Lease.Key)
+				report := work.Report{Lease: job.Lease, State: work.Running, Closed: r.closes(job.Lease.Key.N).UnixMilli(), Work: takes, Store: job.Homes[0]}
+				leases[job.Lease.Attempt] = &lease{report, time.Now().Add(takes)}
 			}
 		}
 	}
@@ -180,11 +181,11 @@ func (r *run) advance(leases map[string]*lease) (news bool, next time.Duration) 
 	next = time.Hour
 	for _, l := range leases {
 		switch left := time.Until(l.ends); {
-		case l.State != dispatch.Running:
+		case l.State != work.Running:
 		case left > 0:
 			next = min(next, left)
 		default:
-			news, l.State = true, dispatch.Finished
+			news, l.State = true, work.Finished
 			l.Output = &frame.Copy{Key: l.Key, Sum: frame.SumOf([]byte(l.Attempt)), Size: 2e6 + random.Int64N(1e6), Mark: frame.Pending}
 			r.standIns[r.Config.Node(l.Store)].keep(l.Key.Series(), frame.SetOf(l.Key.N), frame.Pending)
 		}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -27,15 +27,15 @@ type standIn struct {
 
 	mu        sync.Mutex
 	boot      uint64
-	inventory *catalog.Inventory
+	inventory *inventory.Inventory
 	news      chan struct{}
 }
 
 func newStandIn(n *cluster.Node) *standIn {
-	return &standIn{Node: n, boot: protocol.NewBoot(), inventory: catalog.NewInventory(), news: make(chan struct{})}
+	return &standIn{Node: n, boot: protocol.NewBoot(), inventory: inventory.New(), news: make(chan struct{})}
 }
 
-func (s *standIn) change(apply func(*catalog.Inventory)) {
+func (s *standIn) change(apply func(*inventory.Inventory)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	apply(s.inventory)
@@ -44,7 +44,7 @@ func (s *standIn) change(apply func(*catalog.Inventory)) {
 }
 
 func (s *standIn) hold(name frame.Series, apply func(*frame.Holding)) {
-	s.change(func(inv *catalog.Inventory) {
+	s.change(func(inv *inventory.Inventory) {
 		h := inv.Entry(name).Holding
 		apply(&h)
 		inv.Hold(name, h)
@@ -109,8 +109,8 @@ func (s *standIn) start(b *testing.B, config *cluster.Config) {
 	check(b, err)
 	ctx, cancel := context.WithCancel(b.Context())
 	protocol.Watch.Serve(n.Server, s.watch)
-	protocol.Note.Serve(n.Server, func(_ context.Context, _ wire.Peer, records catalog.Records) (protocol.Done, error) {
-		s.change(func(inv *catalog.Inventory) { inv.Merge(records) })
+	protocol.Note.Serve(n.Server, func(_ context.Context, _ wire.Peer, records inventory.Records) (protocol.Done, error) {
+		s.change(func(inv *inventory.Inventory) { inv.Merge(records) })
 		return protocol.Done{}, nil
 	})
 	protocol.Stat.Serve(n.Server, func(_ context.Context, _ wire.Peer, req protocol.StatRequest) (protocol.Stated, error) {
@@ -147,7 +147,7 @@ func (s *standIn) start(b *testing.B, config *cluster.Config) {
 	b.Cleanup(s.stop)
 }
 
-func (s *standIn) watch(ctx context.Context, _ wire.Peer, req protocol.WatchRequest) (catalog.Update, error) {
+func (s *standIn) watch(ctx context.Context, _ wire.Peer, req protocol.WatchRequest) (inventory.Update, error) {
 	s.mu.Lock()
 	if req.Boot != s.boot {
 		req.Version = 0

@@ -13,7 +13,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/lab/memfs"
 )
 
@@ -173,19 +173,19 @@ func (v *volume) rot() {
 }
 
 // records is what is durable beside the copies, as the machine's latest process left it.
-func (d disks) records() *catalog.Inventory {
-	inventory := catalog.NewInventory()
+func (d disks) records() *inventory.Inventory {
+	inv := inventory.New()
 	for _, v := range d {
 		if v.opened == nil {
 			continue
 		}
 		for name, note := range v.opened.Notes() {
-			var records catalog.Records
+			var records inventory.Records
 			if strings.HasPrefix(name, "records/") {
 				must(cbor.Unmarshal(note, &records))
-				inventory.Merge(records)
+				inv.Merge(records)
 			}
 		}
 	}
-	return inventory
+	return inv
 }

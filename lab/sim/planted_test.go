@@ -62,7 +62,7 @@ var plantedBugs = []struct {
 	[]Fault{{At: 3 * time.Second, For: 40 * time.Second, Kind: Lossy}},
 }, {
 	"a refusal leaves no record", 5,
-	[]lockstep.Edit{{File: "internal/buffer/put.go", Old: "b.recordLoss(u.key, catalog.Throttled)", New: "error(nil)"}},
+	[]lockstep.Edit{{File: "internal/buffer/put.go", Old: "b.recordLoss(u.key, inventory.Throttled)", New: "error(nil)"}},
 	[]Fault{{At: 3 * time.Second, For: time.Minute, Kind: Cut, Location: cluster.Readout}},
 }, {
 	"no frame is ever held", 6,

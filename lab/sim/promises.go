@@ -8,7 +8,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 // These checks hold at every moment, under faults. Those in calm.go hold once they are over.
@@ -19,7 +19,7 @@ func (w *world) checkCatalog(k *process, s *stream, entry client.StreamCatalog, 
 		known:     entry.Known,
 		saved:     frame.Span(0, entry.Known).Minus(framesIn(entry.Unsaved, nil)),
 		lost:      framesIn(entry.Unsaved, func(g client.Gap) bool { return g.State == client.Lost }),
-		throttled: framesIn(entry.Unsaved, func(g client.Gap) bool { return g.Reason == string(catalog.Throttled) }),
+		throttled: framesIn(entry.Unsaved, func(g client.Gap) bool { return g.Reason == string(inventory.Throttled) }),
 		missing:   framesIn(entry.Missing, nil),
 		done:      k.shown[s.index].done,
 	}
@@ -249,7 +249,7 @@ func (w *world) refused(s *stream, key frame.Key) {
 	if w.figures.Refused++; w.figures.Refused == 1 {
 		w.figures.FirstRefusal = w.now()
 	}
-	if !buffer.disks.records().Entry(key.Series()).Record.Lost(catalog.Throttled).Has(key.N) {
+	if !buffer.disks.records().Entry(key.Series()).Record.Lost(inventory.Throttled).Has(key.N) {
 		w.broken(5, "%s is refused without a loss record", key)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 // Inventories are heard at different moments, so together they can show what was never so: a frame at both
@@ -39,7 +40,7 @@ type tentative struct {
 type search struct {
 	frames frame.Set
 	began  time.Time
-	before Record // what was known when it began
+	before inventory.Record // what was known when it began
 	// lacked is for how long all of them have been answering, up to the time heard.
 	lacked time.Duration
 	heard  time.Time
@@ -123,7 +124,7 @@ func (v *View) concludeSaved(now time.Time, stores answers, s *series) {
 	d.saved = d.saved.Minus(s.record.Saved)
 	if !d.saved.Empty() {
 		if saved := d.saved.Intersect(v.atBoth(s, d.savedSince)); !saved.Empty() {
-			v.merge(s.name, Record{Saved: saved})
+			v.merge(s.name, inventory.Record{Saved: saved})
 			d.saved = d.saved.Minus(saved)
 		}
 	}
@@ -185,18 +186,18 @@ func (v *View) concludeLost(now, wall time.Time, stores answers, s *series) {
 	// A frame that existed may be on a store that is gone, so it waits for all of
 	// them. One that nobody ever saw should not keep a run open for a dead machine.
 	at := wall.Add(lastWord.Sub(now))
-	losses := Losses(unseen, NeverReceived, at)
+	losses := inventory.Losses(unseen, inventory.NeverReceived, at)
 	if heard.all.After(q.began) {
 		gone := q.frames.Minus(unseen)
-		losses = slices.Concat(losses, Losses(gone.Minus(s.record.Saved), Destroyed, at), Losses(gone.Intersect(s.record.Saved), destroyedSaved, at))
+		losses = slices.Concat(losses, inventory.Losses(gone.Minus(s.record.Saved), inventory.Destroyed, at), inventory.Losses(gone.Intersect(s.record.Saved), inventory.DestroyedSaved, at))
 	}
 	if len(losses) > 0 {
-		v.merge(s.name, Record{Losses: losses})
+		v.merge(s.name, inventory.Record{Losses: losses})
 	}
 	*q = newSearch(now, v.Summary(s.name).unexplained, s.record)
 }
 
-func newSearch(now time.Time, frames frame.Set, known Record) search {
+func newSearch(now time.Time, frames frame.Set, known inventory.Record) search {
 	return search{frames: frames, began: now, before: known, heard: now}
 }
 
@@ -236,9 +237,9 @@ func (v *View) Lacking(name frame.Series, stores []*cluster.Node) (lacking []*cl
 	return lacking
 }
 
-func (s *series) recordAt(source *Source) Record {
+func (s *series) recordAt(source *Source) inventory.Record {
 	if at := s.holder(source); at >= 0 {
 		return *s.holders[at].record
 	}
-	return Record{}
+	return inventory.Record{}
 }

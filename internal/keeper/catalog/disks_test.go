@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 // A large site nearly always has a dead disk. It must hold up only the frames that it may have.
@@ -14,17 +15,17 @@ func TestOnlyFramesThatADeadDiskMayHaveEscapeALossRecord(t *testing.T) {
 	s.hear()
 	s.wipe("c0")
 	s.wipe("r0")
-	s.gauges = map[string]Gauges{"r0": {Disks: 2, DisksOut: []DiskProblem{{Dir: "a"}}, Unread: true}}
+	s.gauges = map[string]inventory.Gauges{"r0": {Disks: 2, DisksOut: []inventory.DiskProblem{{Dir: "a"}}, Unread: true}}
 	s.after(30, "known 2, 0-1 unknown")
 
 	s.nodes["r0"].Hold(stream, frame.Holding{Offline: frame.SetOf(0)})
-	s.gauges["r0"] = Gauges{Disks: 2, DisksOut: []DiskProblem{{Dir: "a"}}}
+	s.gauges["r0"] = inventory.Gauges{Disks: 2, DisksOut: []inventory.DiskProblem{{Dir: "a"}}}
 	s.after(30, "known 2, 0 unknown, 1 lost destroyed")
 }
 
 func TestAStoreWithNoDiskGetsNoGrace(t *testing.T) {
 	s := newScene(t)
-	s.gauges = map[string]Gauges{"r0": {Disks: 1, DisksOut: []DiskProblem{{Dir: "a"}}}}
+	s.gauges = map[string]inventory.Gauges{"r0": {Disks: 1, DisksOut: []inventory.DiskProblem{{Dir: "a"}}}}
 	s.hear()
 	if r0 := s.Sources()[0]; r0.Up || !r0.Gone {
 		t.Errorf("it is up: %v, and gone: %v", r0.Up, r0.Gone)

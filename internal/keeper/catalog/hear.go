@@ -8,6 +8,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 // A Holder is what one source last said of one series. A year has 1.4 million.
@@ -15,14 +16,14 @@ type Holder struct {
 	*Source
 	*frame.Holding       // shared with other holders
 	Bytes          int64 // the holding's own is zero, since no two series agree on it
-	record         *Record
+	record         *inventory.Record
 	said           uint64 // the boot in which the source said it
 }
 
 // Most holders have either copies or a record, and share these for the other.
 var (
 	noCopies frame.Holding
-	noRecord Record
+	noRecord inventory.Record
 )
 
 // A interner keeps one copy of values that recur. A run's streams move from store to
@@ -48,7 +49,7 @@ func (s *interner[T]) intern(value T) *T {
 // Under a new boot, the pages must add up to the whole inventory. Only with the
 // last has the source answered, and only then is it taken to lack what it had in
 // an earlier life: half an inventory must not look like a damaged disk.
-func (v *View) Hear(asked time.Time, from *Source, u Update) {
+func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 	if u.Boot != from.boot {
 		if from.boot != 0 {
 			v.ChangeAll()
@@ -83,7 +84,7 @@ func (v *View) Hear(asked time.Time, from *Source, u Update) {
 	v.informed = v.informed || v.heardEnough()
 }
 
-func (v *View) hearEntry(asked time.Time, from *Source, entry Entry) {
+func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {
 	r := v.run(entry.Series.Run)
 	if r.record.Purged() {
 		return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 // QuietAfter is how long a stream with the given period may go without a frame before it counts
@@ -28,8 +29,8 @@ func (v *View) NewestFirst(now time.Time) []uint64 {
 	ids := slices.DeleteFunc(v.Runs(), func(id uint64) bool { return v.runs[id].record.Deleted() })
 	slices.SortFunc(ids, func(a, b uint64) int {
 		x, y := &v.runs[a].record, &v.runs[b].record
-		return -cmp.Or(compareBools(v.Receiving(a, now), v.Receiving(b, now)),
-			compareBools(x.Opened != 0 || x.Ended, y.Opened != 0 || y.Ended), cmp.Compare(x.Sequence, y.Sequence), cmp.Compare(a, b))
+		return -cmp.Or(inventory.CompareBools(v.Receiving(a, now), v.Receiving(b, now)),
+			inventory.CompareBools(x.Opened != 0 || x.Ended, y.Opened != 0 || y.Ended), cmp.Compare(x.Sequence, y.Sequence), cmp.Compare(a, b))
 	})
 	return ids
 }
@@ -45,7 +46,7 @@ func (v *View) Live(now time.Time) (id uint64, ok bool) {
 
 // Begun is a run's record with an identity, a place among the runs, and its streams. If it has
 // none yet, they are the given random number, the last place, and the cluster's streams of today.
-func (v *View) Begun(id, random uint64) RunRecord {
+func (v *View) Begun(id, random uint64) inventory.RunRecord {
 	record, _ := v.Run(id)
 	if len(record.IDs) > 0 {
 		return record
@@ -105,19 +106,19 @@ func (v *View) TendRuns(now time.Time, random func() uint64) {
 }
 
 // waitOutGrace is the record of a deleted run, one step further if a step's time has passed.
-func (v *View) waitOutGrace(now time.Time, r *run) RunRecord {
+func (v *View) waitOutGrace(now time.Time, r *run) inventory.RunRecord {
 	record := r.record
 	if r.stepVersion != r.recordVersion {
 		r.stepVersion, r.stepBegan = r.recordVersion, now
 	}
-	due := r.stepBegan.Add(record.Deletion.Grace / graceSteps)
+	due := r.stepBegan.Add(record.Deletion.Step())
 	switch {
 	case now.Before(due):
 	case record.Deletion.GraceLeft() > 0:
 		record.Deletion.Steps++
 	case v.locationsHeard(due) >= 2:
 		// An undoing is recorded in two of the three locations, so one of these would have told of it.
-		record.PurgedIDs = union(record.PurgedIDs, record.Deletion.IDs)
+		record = record.WithPurge()
 	}
 	return record
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 // Its own stores may be empty, and those who remember may be starting too.
@@ -11,7 +12,7 @@ func TestANewKeeperGivesEverybodyAMomentToStart(t *testing.T) {
 	for _, late := range [][]string{{"c0", "c1"}, {"buffer"}} {
 		s := newScene(t)
 		started := s.now
-		s.nodes[late[0]].Merge(Records{Series: []SeriesRecord{{Series: stream, Record: Record{Saved: frame.SetOf(0)}}}})
+		s.nodes[late[0]].Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: stream, Record: inventory.Record{Saved: frame.SetOf(0)}}}})
 		for _, name := range late {
 			s.boots[name] = 0
 		}
@@ -38,9 +39,9 @@ func TestAFrameThatIsSentAgainDuringAConfirmationIsNotCondemnedAsSaved(t *testin
 			s.hear()
 		}
 		s.hear("r0", "r1", "c0", "c1")
-		s.nodes["buffer"].Merge(Records{Series: []SeriesRecord{{Series: stream, Record: Record{Saved: frame.SetOf(0)}}}})
+		s.nodes["buffer"].Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: stream, Record: inventory.Record{Saved: frame.SetOf(0)}}}})
 		s.hear("buffer")
-		if lost := s.Record(stream).Lost(destroyedSaved); !lost.Empty() {
+		if lost := s.Record(stream).Lost(inventory.DestroyedSaved); !lost.Empty() {
 			t.Fatalf("after %d s, frame %s was called destroyed before the stores were asked again", sentAgain, lost)
 		}
 	}
@@ -51,7 +52,7 @@ func TestASiteWhoseStoresRestartedVouchesForNothingUntilItHearsAnotherLocation(t
 	for _, returning := range [][]string{{"c0", "c1"}, {"buffer"}} {
 		s := newScene(t)
 		s.boots["buffer"], s.boots["c0"], s.boots["c1"] = 0, 0, 0
-		s.nodes[returning[0]].Merge(Records{Series: []SeriesRecord{{Series: stream, Record: Record{Saved: frame.SetOf(0)}}}})
+		s.nodes[returning[0]].Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: stream, Record: inventory.Record{Saved: frame.SetOf(0)}}}})
 		if s.after(3600, "known 0"); s.Vouches(1) {
 			t.Fatal("it would say that a saved frame never existed")
 		}
@@ -86,7 +87,7 @@ func TestNoLossRestsOnAnOldAnswerOfTheBuffer(t *testing.T) {
 func TestStoresHaveCaughtUpOnlyOnceTheyHaveRecordedWhatIsShown(t *testing.T) {
 	s := newScene(t)
 	r0 := s.Sources()[0]
-	s.nodes["buffer"].Merge(Records{Series: []SeriesRecord{{Series: stream, Record: Record{Saved: frame.SetOf(0)}}}})
+	s.nodes["buffer"].Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: stream, Record: inventory.Record{Saved: frame.SetOf(0)}}}})
 	if s.hear(); !s.Unrecorded(r0).Empty() {
 		t.Fatal("it would be told so before any store has the record")
 	}

@@ -12,17 +12,18 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 // Two sites change a run's record in any way while they are apart, and now and then hear of each other.
 func TestRunRecordsMergeAlikeInAnyOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var sites [2]RunRecord
-		var all []RunRecord
+		var sites [2]inventory.RunRecord
+		var all []inventory.RunRecord
 		for range rapid.IntRange(1, 12).Draw(t, "steps") {
 			site, n := rapid.IntRange(0, 1).Draw(t, "site"), rapid.Uint32Range(1, 3).Draw(t, "n")
 			r := sites[site]
-			next := []RunRecord{
+			next := []inventory.RunRecord{
 				{IDs: []uint64{uint64(n)}, Opened: int64(n), Period: time.Duration(site + 1), Streams: []string{fmt.Sprint("s", site)}},
 				r.WithEnd(n), r.WithoutEnd(), r.WithDeletion(time.Unix(int64(n), 0), time.Duration(site)), r.WithoutDeletion(),
 				{PurgedIDs: r.Deletion.IDs}, sites[1-site],
@@ -30,7 +31,7 @@ func TestRunRecordsMergeAlikeInAnyOrder(t *testing.T) {
 			sites[site] = r.Merge(rapid.SampledFrom(next).Draw(t, "change"))
 			all = append(all, sites[site])
 		}
-		var merged RunRecord
+		var merged inventory.RunRecord
 		for _, r := range rapid.Permutation(all).Draw(t, "order") {
 			merged = merged.Merge(r)
 		}
@@ -41,7 +42,7 @@ func TestRunRecordsMergeAlikeInAnyOrder(t *testing.T) {
 }
 
 func TestACorrectionOutranksTheEndThatItCorrects(t *testing.T) {
-	typo := RunRecord{}.WithEnd(30)
+	typo := inventory.RunRecord{}.WithEnd(30)
 	typo.Settled = true
 	if r := typo.Merge(typo.WithEnd(3)).Merge(typo); r.Frames != 3 || r.Settled {
 		t.Errorf("corrected, the record is %+v", r)
@@ -49,15 +50,15 @@ func TestACorrectionOutranksTheEndThatItCorrects(t *testing.T) {
 	if r := typo.WithoutEnd().Merge(typo); r.Ended {
 		t.Errorf("reopened, the record is %+v", r)
 	}
-	if r := typo.Merge(RunRecord{}.WithEnd(3)); r.Frames != 30 {
+	if r := typo.Merge(inventory.RunRecord{}.WithEnd(3)); r.Frames != 30 {
 		t.Errorf("of two ends given apart the longer should stand, but the record is %+v", r)
 	}
 }
 
 func TestADeletionNamesThatVeryRun(t *testing.T) {
-	old := RunRecord{IDs: []uint64{1}}.WithDeletion(time.Unix(1, 0), 0)
+	old := inventory.RunRecord{IDs: []uint64{1}}.WithDeletion(time.Unix(1, 0), 0)
 	old.PurgedIDs = old.IDs
-	both := old.Merge(RunRecord{IDs: []uint64{2}})
+	both := old.Merge(inventory.RunRecord{IDs: []uint64{2}})
 	if !old.Purged() || both.Deleted() {
 		t.Errorf("only the first should be deleted: %+v, %+v", old, both)
 	}
@@ -83,7 +84,7 @@ func (s *runScene) pass(while, tick time.Duration) {
 		s.now = s.now.Add(tick)
 		for _, source := range s.Sources() {
 			if !slices.Contains(s.away, source.Location) {
-				s.Hear(s.now, source, Update{Boot: 1})
+				s.Hear(s.now, source, inventory.Update{Boot: 1})
 			}
 		}
 	}
@@ -91,13 +92,13 @@ func (s *runScene) pass(while, tick time.Duration) {
 
 // sees has a store tell of a stream's first frames.
 func (s *runScene) sees(run uint64, frames uint32) {
-	entry := Entry{Series: frame.Series{Run: run, Stream: "s"}}
+	entry := inventory.Entry{Series: frame.Series{Run: run, Stream: "s"}}
 	entry.Holding.Marked[frame.Primary] = frame.Span(0, frames)
-	s.Hear(s.now, s.Sources()[0], Update{Boot: 1, Entries: []Entry{entry}})
+	s.Hear(s.now, s.Sources()[0], inventory.Update{Boot: 1, Entries: []inventory.Entry{entry}})
 	s.pass(time.Second, time.Second)
 }
 
-func (s *runScene) record(run uint64) RunRecord {
+func (s *runScene) record(run uint64) inventory.RunRecord {
 	record, _ := s.Run(run)
 	return record
 }
@@ -128,9 +129,9 @@ func TestNoWallClockShortensTheGrace(t *testing.T) {
 
 func TestAViewAsksAgainForARunThatOnlyLookedPurged(t *testing.T) {
 	s := newRunScene(t)
-	s.MergeRun(1, RunRecord{IDs: []uint64{1}, PurgedIDs: []uint64{1}})
+	s.MergeRun(1, inventory.RunRecord{IDs: []uint64{1}, PurgedIDs: []uint64{1}})
 	s.sees(1, 3)
-	s.MergeRun(1, RunRecord{IDs: []uint64{2}})
+	s.MergeRun(1, inventory.RunRecord{IDs: []uint64{2}})
 	if s.Restorals() != 1 {
 		t.Error("what was passed over is not asked for again")
 	}
@@ -170,7 +171,7 @@ func TestAStrayFrameDoesNotMakeItsRunTheLiveOne(t *testing.T) {
 func TestTheEndDecidesWhatIsLostAndWhatIsBeyondIt(t *testing.T) {
 	s := newRunScene(t)
 	s.sees(1, 3)
-	s.merge(stream, Record{Losses: Losses(frame.Span(3, 30), NeverReceived, s.now)})
+	s.merge(stream, inventory.Record{Losses: inventory.Losses(frame.Span(3, 30), inventory.NeverReceived, s.now)})
 	for _, step := range []struct {
 		end  uint32 // 0 reopens the run
 		want string
@@ -187,20 +188,20 @@ func TestTheEndDecidesWhatIsLostAndWhatIsBeyondIt(t *testing.T) {
 
 func TestEveryListOfRunsComesInPages(t *testing.T) {
 	const runs = 1100
-	large := RunRecord{Opened: 1, Parameters: map[string]string{"calibration": strings.Repeat("x", 65_000)}}
-	inventory, view := NewInventory(), newRunScene(t)
+	large := inventory.RunRecord{Opened: 1, Parameters: map[string]string{"calibration": strings.Repeat("x", 65_000)}}
+	inv, view := inventory.New(), newRunScene(t)
 	for run := range uint64(runs) {
-		inventory.Merge(Records{Runs: map[uint64]RunRecord{run: large}})
+		inv.Merge(inventory.Records{Runs: map[uint64]inventory.RunRecord{run: large}})
 	}
 	bounded := func(what string, page any) {
 		t.Helper()
-		if message, err := cbor.Marshal(page); err != nil || len(message) > 3*PageBytes {
+		if message, err := cbor.Marshal(page); err != nil || len(message) > 3*inventory.PageBytes {
 			t.Fatalf("a page of %s has %d bytes: %v", what, len(message), err)
 		}
 	}
 
-	for u := (Update{More: true}); u.More; {
-		u = inventory.Since(u.Version)
+	for u := (inventory.Update{More: true}); u.More; {
+		u = inv.Since(u.Version)
 		u.Boot = 1
 		bounded("an inventory", u)
 		view.Hear(view.now, view.Sources()[0], u)
@@ -208,12 +209,12 @@ func TestEveryListOfRunsComesInPages(t *testing.T) {
 	empty, noted := view.Sources()[1], 0
 	for page := view.Unrecorded(empty).Runs; len(page) > 0; page = view.Unrecorded(empty).Runs {
 		bounded("unrecorded runs", page)
-		view.Hear(view.now, empty, Update{Boot: 1, Runs: page})
+		view.Hear(view.now, empty, inventory.Update{Boot: 1, Runs: page})
 		noted += len(page)
 	}
 	recalled := 0
 	for before := uint64(0); recalled == 0 || before != 0; {
-		var page Records
+		var page inventory.Records
 		page, before = view.History([]string{"s"}, before)
 		bounded("history", page)
 		recalled += len(page.Runs)

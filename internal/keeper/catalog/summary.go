@@ -8,6 +8,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 // A Summary is the state of every frame of one series, as this site sees it.
@@ -28,8 +29,8 @@ type Summary struct {
 	// MeanSize is that of the copies that exist.
 	MeanSize int64
 
-	losses      map[Reason]frame.Set // the parts of Lost, if there are any
-	records     []Loss
+	losses      map[inventory.Reason]frame.Set // the parts of Lost, if there are any
+	records     []inventory.Loss
 	unexplained frame.Set // should exist, is nowhere, and has no loss record
 }
 
@@ -44,7 +45,7 @@ func (v *View) summary(name frame.Series, s *series) *Summary {
 }
 
 func (v *View) summarise(name frame.Series, s *series) *Summary {
-	sum := &Summary{records: s.record.Losses, Rejected: s.record.Lost(Rejected)}
+	sum := &Summary{records: s.record.Losses, Rejected: s.record.Lost(inventory.Rejected)}
 	var exists, twice frame.Set
 	var bytes, copies int64
 	for _, h := range s.holders {
@@ -84,16 +85,16 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 
 	// A verified copy supersedes a loss record, so no frame is both lost and saved. So does
 	// a corrected end: a frame that should never have existed is not lost.
-	throttled := s.record.Lost(Throttled).Minus(seen)
+	throttled := s.record.Lost(inventory.Throttled).Minus(seen)
 	if len(s.record.Losses) > 0 {
-		sum.losses = map[Reason]frame.Set{
-			Throttled:      throttled,
-			NeverReceived:  s.record.Lost(NeverReceived).Minus(seen).Minus(throttled).Intersect(should),
-			Destroyed:      s.record.Lost(Destroyed).Minus(exists).Minus(s.record.Saved),
-			destroyedSaved: s.record.Lost(destroyedSaved).Minus(exists),
+		sum.losses = map[inventory.Reason]frame.Set{
+			inventory.Throttled:      throttled,
+			inventory.NeverReceived:  s.record.Lost(inventory.NeverReceived).Minus(seen).Minus(throttled).Intersect(should),
+			inventory.Destroyed:      s.record.Lost(inventory.Destroyed).Minus(exists).Minus(s.record.Saved),
+			inventory.DestroyedSaved: s.record.Lost(inventory.DestroyedSaved).Minus(exists),
 		}
 	}
-	sum.Lost = throttled.Union(sum.losses[NeverReceived]).Union(sum.losses[Destroyed]).Union(sum.losses[destroyedSaved])
+	sum.Lost = throttled.Union(sum.losses[inventory.NeverReceived]).Union(sum.losses[inventory.Destroyed]).Union(sum.losses[inventory.DestroyedSaved])
 	sum.Saved = s.shown.Minus(sum.Lost)
 	if unsaved := sum.Here.Minus(sum.Saved).Minus(sum.InBuffer); !unsaved.Empty() {
 		// Backfill has landed these, and their extra copies may go before "saved" is recorded.
@@ -141,8 +142,8 @@ func (s *Summary) Catalog(name string) client.StreamCatalog {
 	unsaved := gaps{rest: all.Minus(s.Saved)}
 	for _, l := range s.records {
 		lost := frame.Span(l.From, l.To).Intersect(s.losses[l.Reason])
-		if l.Reason == destroyedSaved {
-			l.Reason = Destroyed
+		if l.Reason == inventory.DestroyedSaved {
+			l.Reason = inventory.Destroyed
 		}
 		unsaved.explain(lost, client.Gap{State: client.Lost, Reason: string(l.Reason), LostAt: time.UnixMilli(l.At).UTC()})
 	}

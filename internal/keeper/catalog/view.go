@@ -1,3 +1,8 @@
+// Package catalog is what a site knows of every frame: who has a copy, which
+// frames are saved, and which are lost.
+//
+// A keeper's View joins the inventories that buffers and stores publish, and draws
+// conclusions from them. Nothing here does I/O or reads a clock.
 package catalog
 
 import (
@@ -7,6 +12,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 // A View is one keeper's picture of every buffer and store, at both sites. It
@@ -38,7 +44,7 @@ type View struct {
 type Source struct {
 	*cluster.Node
 	Up     bool
-	Gauges Gauges
+	Gauges inventory.Gauges
 	// Asked is when the question was sent that the node last answered. What it
 	// said was true at that time or later. It is zero if the node never answered.
 	Asked time.Time
@@ -60,7 +66,7 @@ type Source struct {
 }
 
 type run struct {
-	record        RunRecord
+	record        inventory.RunRecord
 	recordVersion uint64 // rises when the record changes
 	series        map[frame.Series]*series
 	version       uint64 // rises when anything does
@@ -74,7 +80,7 @@ type run struct {
 	stepVersion uint64
 
 	holdings interner[frame.Holding]
-	records  interner[Record]
+	records  interner[inventory.Record]
 }
 
 type series struct {
@@ -83,7 +89,7 @@ type series struct {
 	changed, toConfirm bool
 	tentative          *tentative // nil while there is nothing to confirm
 
-	record Record
+	record inventory.Record
 	// shown is the part of record.Saved that the catalog shows: what this site's
 	// stores have made durable. Then no restart withdraws it, and all the site's
 	// keepers learn it at the same moment.
@@ -151,7 +157,7 @@ func (v *View) setState(s *Source, up, gone bool) {
 }
 
 // MergeRun adds to what is known of a run.
-func (v *View) MergeRun(id uint64, record RunRecord) {
+func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 	r := v.run(id)
 	merged := r.record.Merge(record)
 	if merged.Equal(r.record) {
@@ -188,11 +194,11 @@ func (v *View) Restorals() uint64 { return v.restorals }
 // Expect says that these outputs are committed, and so should exist.
 func (v *View) Expect(name frame.Series, outputs frame.Set) {
 	if !outputs.Minus(v.series(name).record.Seen).Empty() {
-		v.merge(name, Record{Seen: outputs})
+		v.merge(name, inventory.Record{Seen: outputs})
 	}
 }
 
-func (v *View) merge(name frame.Series, record Record) {
+func (v *View) merge(name frame.Series, record inventory.Record) {
 	if s := v.touch(name); s != nil {
 		s.record = s.record.Merge(record)
 		v.noteLosses(name, s)
@@ -213,11 +219,11 @@ func (v *View) Runs() []uint64 { return slices.Sorted(maps.Keys(v.runs)) }
 
 // Run is a run's record, and a version that changes whenever its catalog may have.
 // The version is 0 for a run that the site has not heard of.
-func (v *View) Run(id uint64) (record RunRecord, version uint64) {
+func (v *View) Run(id uint64) (record inventory.RunRecord, version uint64) {
 	if r := v.runs[id]; r != nil {
 		return r.record, r.version + v.epoch
 	}
-	return RunRecord{}, 0
+	return inventory.RunRecord{}, 0
 }
 
 // Series lists a run's series in one pass, in order; "" gives the raw streams.
@@ -247,7 +253,7 @@ func (v *View) Processed(id uint64) []frame.Series {
 func (v *View) Holders(name frame.Series) []Holder { return v.series(name).holders }
 
 // Record is all that is known of a series' history.
-func (v *View) Record(name frame.Series) Record { return v.series(name).record }
+func (v *View) Record(name frame.Series) inventory.Record { return v.series(name).record }
 
 func (v *View) run(id uint64) *run {
 	r := v.runs[id]

@@ -10,6 +10,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 var stream = frame.Series{Run: 1, Stream: "s"}
@@ -19,9 +20,9 @@ type scene struct {
 	*testing.T
 	*View
 	now    time.Time
-	nodes  map[string]*Inventory
+	nodes  map[string]*inventory.Inventory
 	boots  map[string]uint64 // 0 while a node is down
-	gauges map[string]Gauges
+	gauges map[string]inventory.Gauges
 }
 
 func newScene(t *testing.T, moreStores ...string) *scene {
@@ -33,9 +34,9 @@ func newScene(t *testing.T, moreStores ...string) *scene {
 	for _, name := range moreStores {
 		config.Nodes = append(config.Nodes, &cluster.Node{Name: name, Location: "ridgeway", Role: cluster.Store})
 	}
-	s := &scene{T: t, View: NewView(config, "ridgeway"), now: time.Unix(1000, 0), nodes: map[string]*Inventory{}, boots: map[string]uint64{}}
+	s := &scene{T: t, View: NewView(config, "ridgeway"), now: time.Unix(1000, 0), nodes: map[string]*inventory.Inventory{}, boots: map[string]uint64{}}
 	for _, n := range config.Nodes {
-		s.nodes[n.Name], s.boots[n.Name] = NewInventory(), 1
+		s.nodes[n.Name], s.boots[n.Name] = inventory.New(), 1
 	}
 	return s
 }
@@ -46,7 +47,7 @@ func (s *scene) has(node string, mark frame.Mark, numbers ...uint32) {
 	s.nodes[node].Hold(stream, h)
 }
 
-func (s *scene) wipe(node string) { s.nodes[node], s.boots[node] = NewInventory(), s.boots[node]+1 }
+func (s *scene) wipe(node string) { s.nodes[node], s.boots[node] = inventory.New(), s.boots[node]+1 }
 
 // hear asks the named nodes, or all, and lets the view draw its conclusions and record them.
 func (s *scene) hear(nodes ...string) {
@@ -64,7 +65,7 @@ func (s *scene) hear(nodes ...string) {
 		}
 	}
 	s.Conclude(s.now, s.now)
-	s.nodes["r1"].Merge(Records{Series: []SeriesRecord{{Series: stream, Record: s.Record(stream)}}})
+	s.nodes["r1"].Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: stream, Record: s.Record(stream)}}})
 }
 
 func (s *scene) after(seconds int, want string) {
@@ -112,7 +113,7 @@ func TestAStaleInventoryDoesNotSaveAFrame(t *testing.T) {
 func TestAGapIsLostOnlyOnceAllHaveAnswered(t *testing.T) {
 	s := newScene(t)
 	s.has("buffer", frame.Pinned, 1)
-	s.MergeRun(1, RunRecord{Ended: true, Frames: 3, Streams: []string{"s"}})
+	s.MergeRun(1, inventory.RunRecord{Ended: true, Frames: 3, Streams: []string{"s"}})
 	s.boots["c0"], s.boots["c1"] = 0, 0
 	s.after(300, "known 3, 0 unknown, 1 buffered, 2 unknown")
 	s.boots["c0"], s.boots["c1"] = 1, 1
@@ -125,23 +126,6 @@ func TestAGapIsLostOnlyOnceAllHaveAnswered(t *testing.T) {
 	s.has("r0", frame.Primary, 0, 1)
 	s.has("c0", frame.Primary, 0, 1)
 	s.after(3, "known 3, 2 lost never_received")
-}
-
-func TestAnInventoryComesWholeInPages(t *testing.T) {
-	inv := NewInventory()
-	for run := range uint64(2*pageSize + 1) {
-		inv.Hold(frame.Series{Run: run, Stream: "s"}, frame.Holding{Bytes: 1})
-	}
-	u := inv.Since(0)
-	inv.Hold(frame.Series{Stream: "s"}, frame.Holding{Bytes: 2}) // changes between two pages
-	entries := u.Entries
-	for u.More {
-		u = inv.Since(u.Version)
-		entries = append(entries, u.Entries...)
-	}
-	if last := entries[len(entries)-1]; len(entries) != 2*pageSize+2 || last.Holding.Bytes != 2 {
-		t.Fatalf("got %d entries, the last %+v", len(entries), last)
-	}
 }
 
 func TestARestartedStoreLacksNothingUntilItsLastPage(t *testing.T) {
@@ -181,10 +165,10 @@ func TestARestartedStoreLacksNothingUntilItsLastPage(t *testing.T) {
 }
 
 func TestRecordsMergeInAnyOrder(t *testing.T) {
-	record := rapid.Custom(func(t *rapid.T) Record {
+	record := rapid.Custom(func(t *rapid.T) inventory.Record {
 		set := func() frame.Set { return frame.SetOf(rapid.SliceOf(rapid.Uint32Range(0, 20)).Draw(t, "frames")...) }
-		reason := rapid.SampledFrom([]Reason{Throttled, Destroyed}).Draw(t, "reason")
-		return Record{Seen: set(), Saved: set(), Losses: Losses(set(), reason, time.UnixMilli(rapid.Int64Range(1, 3).Draw(t, "at")))}
+		reason := rapid.SampledFrom([]inventory.Reason{inventory.Throttled, inventory.Destroyed}).Draw(t, "reason")
+		return inventory.Record{Seen: set(), Saved: set(), Losses: inventory.Losses(set(), reason, time.UnixMilli(rapid.Int64Range(1, 3).Draw(t, "at")))}
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		a, b, c := record.Draw(t, "a"), record.Draw(t, "b"), record.Draw(t, "c")
@@ -214,7 +198,7 @@ func TestAKeeperThatLacksItsSitesRecordsVouchesOnlyForWhatIsSettled(t *testing.T
 		s := newScene(t, "r2", "r3")
 		s.boots["r0"], s.boots["r2"], s.boots["r3"] = 0, 0, 0
 		s.has("buffer", frame.Released, 0, 1)
-		s.nodes["c0"].Merge(Records{Series: []SeriesRecord{{Series: stream, Record: Record{Saved: otherSiteRecalls}}}})
+		s.nodes["c0"].Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: stream, Record: inventory.Record{Saved: otherSiteRecalls}}}})
 		s.hear()
 		return s
 	}
@@ -233,7 +217,7 @@ func TestAKeeperThatLacksItsSitesRecordsVouchesOnlyForWhatIsSettled(t *testing.T
 	}
 
 	s = start(nil)
-	s.nodes["r2"].Merge(Records{Series: []SeriesRecord{{Series: stream, Record: Record{Saved: frame.SetOf(0)}}}})
+	s.nodes["r2"].Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: stream, Record: inventory.Record{Saved: frame.SetOf(0)}}}})
 	s.boots["r2"] = 1
 	if s.after(1, "known 2, 1 unknown"); !s.Vouches(1) {
 		t.Error("a store with the record is back, and it says nothing")
@@ -251,7 +235,7 @@ func TestACatalogThatMayHaveForgottenIsNotCalledFresh(t *testing.T) {
 
 	// Frame 1 was never sent, and frame 3 is new. Neither can have been shown as saved.
 	s.has("buffer", frame.Released, 0, 2, 3)
-	s.nodes["buffer"].Merge(Records{Series: []SeriesRecord{{Series: stream, Record: Record{Saved: frame.SetOf(0, 2)}}}})
+	s.nodes["buffer"].Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: stream, Record: inventory.Record{Saved: frame.SetOf(0, 2)}}}})
 	if s.after(2, "known 4, 1 unknown, 3 unknown"); !s.AsOf(1).Equal(s.now) {
 		t.Errorf("as of %s", s.AsOf(1))
 	}
@@ -263,7 +247,7 @@ func TestSettledRunsAreReviewedBitByBitAndNeverStale(t *testing.T) {
 	var h frame.Holding
 	h.Marked[frame.Primary] = frame.Span(0, 5)
 	for run := range uint64(runs) {
-		s.nodes["r0"].Merge(Records{Runs: map[uint64]RunRecord{run: {Ended: true, Settled: run != 0}}})
+		s.nodes["r0"].Merge(inventory.Records{Runs: map[uint64]inventory.RunRecord{run: {Ended: true, Settled: run != 0}}})
 		s.nodes["r0"].Hold(frame.Series{Run: run, Stream: "old"}, h)
 	}
 	here := func(want int) {
@@ -305,7 +289,7 @@ func TestARestartAtTheOtherSiteShowsNothingThatThisOneHasNotRecorded(t *testing.
 	s.has("buffer", frame.Pinned, 0)
 	s.has("c0", frame.Primary, 0)
 	s.hear()
-	s.nodes["c0"].Merge(Records{Series: []SeriesRecord{{Series: stream, Record: Record{Saved: frame.SetOf(0)}}}})
+	s.nodes["c0"].Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: stream, Record: inventory.Record{Saved: frame.SetOf(0)}}}})
 	s.boots["c0"]++
 	s.hear("c0")
 	s.after(0, "known 1, 0 buffered")
@@ -319,7 +303,7 @@ func TestARunWithALostOutputIsListed(t *testing.T) {
 	for range 10 {
 		concluded.hear()
 	}
-	heard.nodes["r0"].Merge(Records{Series: []SeriesRecord{{Series: outputs, Record: concluded.Record(outputs)}}})
+	heard.nodes["r0"].Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: outputs, Record: concluded.Record(outputs)}}})
 	heard.hear()
 	for _, s := range []*scene{concluded, heard} {
 		if got := fmt.Sprint(s.Summary(outputs).Lost, s.OutputLosses()); got != "0 [1]" {
@@ -368,7 +352,7 @@ func TestAFrameThatTurnsUpDuringAConfirmationIsNotCalledDestroyed(t *testing.T) 
 		s.hear("r0", "r1", "c0", "c1")
 		s.nodes["buffer"].Hold(stream, h)
 		s.hear("buffer")
-		if lost := s.Record(stream).Lost(Destroyed); !lost.Empty() {
+		if lost := s.Record(stream).Lost(inventory.Destroyed); !lost.Empty() {
 			t.Fatalf("after %d s, frame %s was called destroyed before the stores were asked again", turnsUp, lost)
 		}
 	}
@@ -384,7 +368,7 @@ func TestABufferThatWakesGetsTimeToReadItsFrames(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t)
 			s.has("buffer", frame.Pinned, 0)
-			s.MergeRun(stream.Run, RunRecord{Ended: true, Frames: 2, Streams: []string{"s"}})
+			s.MergeRun(stream.Run, inventory.RunRecord{Ended: true, Frames: 2, Streams: []string{"s"}})
 			s.after(1, waiting)
 			sleep(s)
 			s.after(5, waiting)

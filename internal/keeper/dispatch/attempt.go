@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 
 // An attempt is a lease and what has become of it.
 type attempt struct {
-	Report
+	work.Report
 	worker  *worker
 	pass    *pass
 	task    *task // nil for a canary
@@ -42,13 +44,13 @@ type attempt struct {
 	unsecured  int
 }
 
-func (a *attempt) running() bool { return !a.ended && a.State <= Running }
+func (a *attempt) running() bool { return !a.ended && a.State <= work.Running }
 
 func (a *attempt) stopped() bool { return !a.running() }
 
 // grant leases a frame to a worker that has a free slot.
 func (t *Table) grant(w *worker, k *task) {
-	a := t.offer(w, k.pass, Lease{Key: k.key})
+	a := t.offer(w, k.pass, work.Lease{Key: k.key})
 	a.task, k.attempts = k, append(k.attempts, a)
 	k.starved = time.Time{}
 	if k.suspect() {
@@ -61,11 +63,11 @@ func (t *Table) grant(w *worker, k *task) {
 }
 
 // offer names and signs a lease, begins its attempt, and has the worker woken to hear of it.
-func (t *Table) offer(w *worker, p *pass, lease Lease) *attempt {
+func (t *Table) offer(w *worker, p *pass, lease work.Lease) *attempt {
 	t.serial++
 	lease.Attempt = w.id.Process + "-" + t.config.Name + "-" + strconv.FormatUint(t.serial, 10)
-	lease.MAC = lease.mac(t.config.LeaseKey, w.id)
-	a := t.begin(w, p, Report{Lease: lease, State: Granted})
+	lease.MAC = macOf(lease, t.config.LeaseKey, w.id)
+	a := t.begin(w, p, work.Report{Lease: lease, State: work.Granted})
 	if w.inReady != nil {
 		t.ready.MoveToBack(w.inReady)
 	}
@@ -74,7 +76,7 @@ func (t *Table) offer(w *worker, p *pass, lease Lease) *attempt {
 }
 
 // begin records a new attempt, which takes up one of its worker's slots.
-func (t *Table) begin(w *worker, p *pass, r Report) *attempt {
+func (t *Table) begin(w *worker, p *pass, r work.Report) *attempt {
 	r.ProgramID = w.programs[p.program] // until the worker says which build it ran
 	a := &attempt{Report: r, worker: w, pass: p, started: t.now, lostBefore: t.lost}
 	w.attempts, w.byName[a.Attempt] = append(w.attempts, a), a
@@ -86,8 +88,8 @@ func (t *Table) begin(w *worker, p *pass, r Report) *attempt {
 
 // adopt takes over a lease that another keeper granted, or that this one had
 // expired. It returns nil if no keeper did, or the frame has no use for it.
-func (t *Table) adopt(w *worker, r Report) *attempt {
-	if r.Canary || r.State > Finished || w.revoked[r.Attempt] || r.MAC != r.mac(t.config.LeaseKey, w.id) {
+func (t *Table) adopt(w *worker, r work.Report) *attempt {
+	if r.Canary || r.State > work.Finished || w.revoked[r.Attempt] || r.MAC != macOf(r.Lease, t.config.LeaseKey, w.id) {
 		return nil
 	}
 	if s := t.series[r.Key.Series()]; s != nil && s.facts.Done.Has(r.Key.N) {
@@ -104,7 +106,7 @@ func (t *Table) adopt(w *worker, r Report) *attempt {
 		a.worker, w.attempts, w.byName[a.Attempt] = w, append(w.attempts, a), a
 		return a
 	}
-	a := t.begin(w, k.pass, Report{Lease: r.Lease, State: Running})
+	a := t.begin(w, k.pass, work.Report{Lease: r.Lease, State: work.Running})
 	a.task, a.adopted, k.attempts = k, true, append(k.attempts, a)
 	k.pausedUntil = time.Time{}
 	k.clearSuspicion() // this may be the worker that was thought dead
@@ -114,30 +116,30 @@ func (t *Table) adopt(w *worker, r Report) *attempt {
 }
 
 // progress applies a worker's report to a running attempt.
-func (t *Table) progress(a *attempt, r Report) {
+func (t *Table) progress(a *attempt, r work.Report) {
 	r.Lease = a.Lease
-	if r.State == Finished && t.tooSoon(a) {
-		r.State = Running
+	if r.State == work.Finished && t.tooSoon(a) {
+		r.State = work.Running
 	}
-	if (r.State == Finished || r.State == Failed) && !a.pass.takes(r.ProgramID) {
-		r = Report{Lease: a.Lease, State: Returned, Error: "the pass keeps to another build than " + r.ProgramID}
+	if (r.State == work.Finished || r.State == work.Failed) && !a.pass.takes(r.ProgramID) {
+		r = work.Report{Lease: a.Lease, State: work.Returned, Error: "the pass keeps to another build than " + r.ProgramID}
 	}
 	switch r.State {
-	case Running:
-		a.State = Running
-	case Finished:
+	case work.Running:
+		a.State = work.Running
+	case work.Finished:
 		t.finish(a, r)
-	case Failed:
+	case work.Failed:
 		t.end(a, r)
 		t.recordFailure(a)
-	case Returned:
+	case work.Returned:
 		t.end(a, r)
 		t.recordReturn(a)
 	}
 }
 
 // finish records that an attempt has succeeded. It frees its slot, but stays with its task until the commit.
-func (t *Table) finish(a *attempt, r Report) {
+func (t *Table) finish(a *attempt, r work.Report) {
 	if !a.adopted {
 		a.pass.took.add(t.since(a.started))
 		a.worker.succeededIn, a.worker.succeededAt = a.pass, a.started
@@ -178,9 +180,9 @@ func (t *Table) vacate(a *attempt) {
 }
 
 // end removes an attempt from its worker and its task. The worker hears of it in its next Orders.
-func (t *Table) end(a *attempt, last Report) {
+func (t *Table) end(a *attempt, last work.Report) {
 	w := a.worker
-	if a.State == Finished {
+	if a.State == work.Finished {
 		t.counts.Uncommitted--
 	} else {
 		t.vacate(a)
@@ -197,21 +199,21 @@ func (t *Table) end(a *attempt, last Report) {
 }
 
 // endAs ends an attempt without its worker's word.
-func (t *Table) endAs(a *attempt, state State, why string) {
-	t.end(a, Report{Lease: a.Lease, State: state, Error: why, ProgramID: a.ProgramID})
+func (t *Table) endAs(a *attempt, state work.State, why string) {
+	t.end(a, work.Report{Lease: a.Lease, State: state, Error: why, ProgramID: a.ProgramID})
 }
 
 // revoke ends an attempt whose frame no longer needs it.
 func (t *Table) revoke(a *attempt) {
-	if a.State == Finished {
+	if a.State == work.Finished {
 		t.end(a, a.Report)
 		return
 	}
-	t.stop(a, Returned, "no longer needed")
+	t.stop(a, work.Returned, "no longer needed")
 }
 
 // stop ends an attempt, and has its worker kill or forget it.
-func (t *Table) stop(a *attempt, state State, why string) {
+func (t *Table) stop(a *attempt, state work.State, why string) {
 	t.endAs(a, state, why)
 	a.worker.revoked[a.Attempt] = true
 	t.actions.Wake = append(t.actions.Wake, a.worker.id)
@@ -253,7 +255,7 @@ func (t *Table) findHung(p *pass) {
 	limit = max(t.config.Deadline, hungFactor*p.took.longest())
 	for _, a := range p.overdue {
 		if a.running() && t.since(a.started) > limit {
-			t.stop(a, Failed, "the program was stopped after "+limit.Round(time.Second).String()+" without an answer")
+			t.stop(a, work.Failed, "the program was stopped after "+limit.Round(time.Second).String()+" without an answer")
 			t.recordFailure(a)
 		}
 	}
@@ -272,7 +274,7 @@ func (t *Table) cutShort(p *pass) {
 	}
 	p.cutShort++
 	for _, a := range p.overdue {
-		t.stop(a, Returned, "the program has finished no frame in "+limit.String())
+		t.stop(a, work.Returned, "the program has finished no frame in "+limit.String())
 	}
 	p.overdue = nil
 }

@@ -6,17 +6,18 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 func TestAHungAttemptGetsABackupAndIsStopped(t *testing.T) {
 	for _, workers := range []int{1, 5} { // alone at its keeper, or not
 		w := newWorld(t, 2, 1, workers)
 		hung := prompt("s000", 30)
-		w.program = func(_ *process, l Lease) (time.Duration, State) {
+		w.program = func(_ *process, l work.Lease) (time.Duration, work.State) {
 			if l.Key == hung && len(w.triedBy(hung)) == 1 {
-				return forever, Finished
+				return forever, work.Finished
 			}
-			return 100 * time.Millisecond, Finished
+			return 100 * time.Millisecond, work.Finished
 		}
 		w.detect(40)
 		w.settle(20 * time.Second)
@@ -59,14 +60,14 @@ func TestAPromptFrameThatHasFailedEvictsALaterPassToo(t *testing.T) {
 			w.hire(w.keepers[0], 1)
 		}
 		unlucky := prompt("s000", 1)
-		w.program = func(_ *process, l Lease) (time.Duration, State) {
+		w.program = func(_ *process, l work.Lease) (time.Duration, work.State) {
 			switch {
 			case l.Key.Pass != frame.Prompt:
-				return time.Hour, Finished
+				return time.Hour, work.Finished
 			case l.Key == unlucky && !l.Canary && len(w.triedBy(unlucky)) <= 2:
-				return 10 * time.Second, Failed
+				return 10 * time.Second, work.Failed
 			}
-			return time.Second, Finished
+			return time.Second, work.Finished
 		}
 		w.detect(1)
 		w.wait(5 * time.Second)
@@ -76,7 +77,7 @@ func TestAPromptFrameThatHasFailedEvictsALaterPassToo(t *testing.T) {
 		w.readable["s000"] = frame.Span(0, 2)
 		w.changedAll(frame.Prompt)
 		w.wait(time.Minute)
-		if r, done := w.results[unlucky]; !done || r.State != Finished {
+		if r, done := w.results[unlucky]; !done || r.State != work.Finished {
 			_, waiting := w.keepers[0].Story(unlucky)
 			t.Errorf("with %d workers, after %d attempts: %s", workers, len(w.triedBy(unlucky)), waiting)
 		}

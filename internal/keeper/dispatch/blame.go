@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // This file decides whose fault it is when a program fails: the frame's or the worker's.
@@ -173,7 +174,7 @@ func (t *Table) sendCanaries(p *pass, slots *budget) {
 		}
 		d.canaryAt = t.now.Add(retryAfter)
 		if key, found := t.sample(p); found && d.worker.runs(p) {
-			d.canary = t.offer(d.worker, p, Lease{Key: key, Canary: true})
+			d.canary = t.offer(d.worker, p, work.Lease{Key: key, Canary: true})
 			t.counts.Canaries++
 		}
 	}

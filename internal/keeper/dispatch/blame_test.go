@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // failWhen makes the program end at once in the given state, whenever bad says so.
-func (w *world) failWhen(state State, bad func(*process, frame.Key) bool) {
+func (w *world) failWhen(state work.State, bad func(*process, frame.Key) bool) {
 	healthy := w.program
-	w.program = func(p *process, l Lease) (time.Duration, State) {
+	w.program = func(p *process, l work.Lease) (time.Duration, work.State) {
 		if bad(p, l.Key) {
 			return moment, state
 		}
@@ -22,7 +23,7 @@ func (w *world) failWhen(state State, bad func(*process, frame.Key) bool) {
 }
 
 func (w *world) poison(keys ...frame.Key) {
-	w.failWhen(Failed, func(_ *process, key frame.Key) bool { return slices.Contains(keys, key) })
+	w.failWhen(work.Failed, func(_ *process, key frame.Key) bool { return slices.Contains(keys, key) })
 }
 
 func TestAPoisonFrameAtTheEndOfARunFailsOnThreeWorkers(t *testing.T) {
@@ -60,7 +61,7 @@ func TestAFrameThatFailsOnOneKeepersOnlyWorkerGoesElsewhere(t *testing.T) {
 	w.program = logNormal(200*time.Millisecond, 0)
 	small := w.hire(w.keepers[0], 1)
 	w.hire(w.keepers[5], 1)
-	w.failWhen(Failed, func(p *process, key frame.Key) bool { return p == small && key.N%3 == 0 })
+	w.failWhen(work.Failed, func(p *process, key frame.Key) bool { return p == small && key.N%3 == 0 })
 	w.detect(20)
 	w.settle(20 * time.Second)
 }
@@ -79,11 +80,11 @@ func TestARunThatBeginsWithManyPoisonFramesGetsPastThem(t *testing.T) {
 func TestAFrameThatHangsEverywhereFailsInTheEnd(t *testing.T) {
 	w := newWorld(t, 1, 1, 4)
 	endless := prompt("s000", 5)
-	w.program = func(_ *process, l Lease) (time.Duration, State) {
+	w.program = func(_ *process, l work.Lease) (time.Duration, work.State) {
 		if l.Key == endless {
-			return forever, Finished
+			return forever, work.Finished
 		}
-		return time.Second, Finished
+		return time.Second, work.Finished
 	}
 	w.detect(10)
 	w.settle(5*time.Minute, endless)
@@ -92,7 +93,7 @@ func TestAFrameThatHangsEverywhereFailsInTheEnd(t *testing.T) {
 func TestABlackHoleIsQuarantinedAndTriedAgain(t *testing.T) {
 	w := drillWorld(t)
 	hole, broken := w.workers[0], true
-	w.failWhen(Failed, func(p *process, _ frame.Key) bool { return p == hole && broken })
+	w.failWhen(work.Failed, func(p *process, _ frame.Key) bool { return p == hole && broken })
 	w.detect(20)
 	if quarantined := hole.keeper.Counts().Quarantined; quarantined != 1 {
 		t.Errorf("%d workers are quarantined", quarantined)
@@ -112,7 +113,7 @@ func TestAMomentInWhichEveryWorkerFailsCommitsNoFailure(t *testing.T) {
 		w := newWorld(t, 1, 1, 5)
 		w.detect(3)
 		ends := w.now.Add(ledgerTrip + outage)
-		w.failWhen(Failed, func(*process, frame.Key) bool { return w.now.Before(ends) })
+		w.failWhen(work.Failed, func(*process, frame.Key) bool { return w.now.Before(ends) })
 		w.detect(5)
 		w.settle(20 * time.Second)
 	}
@@ -123,7 +124,7 @@ func TestAFrameThatFailsEverywhereForAMomentDoesNotFail(t *testing.T) {
 	w := newWorld(t, 1, 1, 5)
 	w.detect(3)
 	ends := w.now.Add(time.Second)
-	w.failWhen(Failed, func(_ *process, key frame.Key) bool { return key.N == 3 && w.now.Before(ends) })
+	w.failWhen(work.Failed, func(_ *process, key frame.Key) bool { return key.N == 3 && w.now.Before(ends) })
 	w.detect(1)
 	w.settle(10 * time.Second)
 }
@@ -131,7 +132,7 @@ func TestAFrameThatFailsEverywhereForAMomentDoesNotFail(t *testing.T) {
 func TestAProgramThatFailsEverywhereStallsItsPass(t *testing.T) {
 	w := drillWorld(t)
 	broken := true
-	w.failWhen(Failed, func(*process, frame.Key) bool { return broken })
+	w.failWhen(work.Failed, func(*process, frame.Key) bool { return broken })
 	w.detect(60)
 	if len(w.results) > 0 || len(w.starts) > 12*len(w.workers) {
 		t.Fatalf("%d results of %d attempts", len(w.results), len(w.starts))
@@ -150,7 +151,7 @@ func TestAProgramThatFailsEverywhereStallsItsPass(t *testing.T) {
 
 func TestALaterPassThatFailsEverywhereQuarantinesNobodyFromThePromptPass(t *testing.T) {
 	w := drillWorld(t)
-	w.failWhen(Failed, func(_ *process, key frame.Key) bool { return key.Pass == "bad" })
+	w.failWhen(work.Failed, func(_ *process, key frame.Key) bool { return key.Pass == "bad" })
 	w.programs["bad"] = "prompt"
 	w.detect(30)
 	delete(w.programs, "bad")
@@ -164,7 +165,7 @@ func TestALaterPassThatFailsEverywhereQuarantinesNobodyFromThePromptPass(t *test
 func TestFailuresOfTheSurroundingsNeverCountAgainstAFrame(t *testing.T) {
 	w := drillWorld(t)
 	unreadable, mended := prompt("s000", 2), false
-	w.failWhen(Returned, func(_ *process, key frame.Key) bool { return key == unreadable && !mended })
+	w.failWhen(work.Returned, func(_ *process, key frame.Key) bool { return key == unreadable && !mended })
 	w.detect(60)
 	if _, done := w.results[unreadable]; done {
 		t.Fatal("a frame that could not be fetched has a result")

@@ -3,6 +3,8 @@ package dispatch
 import (
 	"slices"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // evictFor stops the youngest attempts of passes with a lower priority, once a prompt pass
@@ -47,7 +49,7 @@ func (t *Table) evict(p *pass, count int, willDo func(*worker) bool) {
 				return
 			}
 			if a.running() && willDo(a.worker) {
-				t.stop(a, Returned, "a more urgent pass needed the slot")
+				t.stop(a, work.Returned, "a more urgent pass needed the slot")
 				if a.task != nil {
 					t.giveBack(a.task)
 				}

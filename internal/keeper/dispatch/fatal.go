@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // This file finds the frames that kill their workers, for example by using up all the memory.
@@ -103,7 +105,7 @@ func (t *Table) reviewSuspect(k *task) (waiting bool) {
 		return true // workers that died at the same moment may not have been noticed yet
 	default:
 		k.provenFailure = k.fatal
-		k.provenFailure.State = Failed
+		k.provenFailure.State = work.Failed
 		k.provenFailure.Error = fmt.Sprintf("%d workers died of it, each within %s of starting on it", k.deaths, (k.timeToDeath + Beat).Round(time.Second))
 	}
 	return false

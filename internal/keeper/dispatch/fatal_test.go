@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // kill ends a worker without a word. Its batch system starts another a little later.
@@ -24,13 +25,13 @@ func (w *world) kill(p *process) {
 // fatal makes frames kill their worker, a while after they start.
 func (w *world) fatal(after time.Duration, is func(frame.Key) bool) (killed *int) {
 	healthy, killed := w.program, new(int)
-	w.program = func(p *process, l Lease) (time.Duration, State) {
+	w.program = func(p *process, l work.Lease) (time.Duration, work.State) {
 		if !is(l.Key) {
 			return healthy(p, l)
 		}
 		*killed++
 		w.after(after, func() { w.kill(p) })
-		return forever, Finished
+		return forever, work.Finished
 	}
 	return killed
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // A program may work on the frames that it has done and fail on all the new ones, because the
@@ -129,7 +130,7 @@ func (k *task) dropFailure() {
 
 // hold closes the task of a frame that has failed, unless it has an output after all.
 func (t *Table) hold(k *task, failure *attempt) {
-	if slices.ContainsFunc(k.attempts, func(a *attempt) bool { return a.State == Finished }) {
+	if slices.ContainsFunc(k.attempts, func(a *attempt) bool { return a.State == work.Finished }) {
 		return
 	}
 	p, s := k.pass, k.series

@@ -9,16 +9,17 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // logNormal gives each frame a work time of its own, the same on every attempt.
-func logNormal(mean time.Duration, sigma float64) func(*process, Lease) (time.Duration, State) {
+func logNormal(mean time.Duration, sigma float64) func(*process, work.Lease) (time.Duration, work.State) {
 	random, drawn := rand.New(rand.NewPCG(1, 2)), map[frame.Key]time.Duration{}
-	return func(_ *process, l Lease) (time.Duration, State) {
+	return func(_ *process, l work.Lease) (time.Duration, work.State) {
 		if drawn[l.Key] == 0 {
 			drawn[l.Key] = time.Duration(float64(mean) * math.Exp(sigma*random.NormFloat64()-sigma*sigma/2))
 		}
-		return drawn[l.Key], Finished
+		return drawn[l.Key], work.Finished
 	}
 }
 
@@ -124,7 +125,7 @@ func TestAKeeperThatWakesExpiresNobody(t *testing.T) {
 	for _, k := range w.keepers {
 		k.frozen = false
 		w.carryOut(k, k.Step(w.now, k.self)) // before any worker is heard
-		if expired := k.Counts().Ended[Expired]; expired > 0 {
+		if expired := k.Counts().Ended[work.Expired]; expired > 0 {
 			t.Errorf("%d leases expired", expired)
 		}
 	}
@@ -261,7 +262,7 @@ func TestALaterPassUsesWhatThePromptPassLeaves(t *testing.T) {
 func TestABrokenPassIsFoundOutBehindAnotherPassesBacklog(t *testing.T) {
 	for _, workers := range []int{1, 4} {
 		w := newWorld(t, 4, 1, workers)
-		w.failWhen(Failed, func(_ *process, key frame.Key) bool { return key.Pass == "bad" })
+		w.failWhen(work.Failed, func(_ *process, key frame.Key) bool { return key.Pass == "bad" })
 		w.programs = map[string]string{"again": "prompt"}
 		w.emit(1000)
 		w.wait(10 * time.Second)
@@ -278,8 +279,8 @@ func TestABrokenPassIsFoundOutBehindAnotherPassesBacklog(t *testing.T) {
 
 func TestLaterPassesShareTheSlotsHoweverLongTheirFramesTake(t *testing.T) {
 	w := newWorld(t, 4, 1, 6)
-	work := map[string]time.Duration{"a": 20 * time.Second, "b": 2 * time.Second, "c": 5 * time.Second}
-	w.program = func(_ *process, l Lease) (time.Duration, State) { return work[l.Key.Pass], Finished }
+	takes := map[string]time.Duration{"a": 20 * time.Second, "b": 2 * time.Second, "c": 5 * time.Second}
+	w.program = func(_ *process, l work.Lease) (time.Duration, work.State) { return takes[l.Key.Pass], work.Finished }
 	w.programs = map[string]string{"a": "prompt"}
 	w.emit(1000)
 	w.wait(time.Second)
@@ -288,9 +289,9 @@ func TestLaterPassesShareTheSlotsHoweverLongTheirFramesTake(t *testing.T) {
 	w.wait(5 * time.Minute)
 	used := map[string]time.Duration{}
 	for key := range w.results {
-		used[key.Pass] += work[key.Pass]
+		used[key.Pass] += takes[key.Pass]
 	}
-	for pass := range work {
+	for pass := range takes {
 		if share := used[pass].Minutes() / 5 / float64(len(w.workers)); share < 0.25 {
 			t.Errorf("pass %s had %.2f of the slots", pass, share)
 		}
@@ -299,11 +300,11 @@ func TestLaterPassesShareTheSlotsHoweverLongTheirFramesTake(t *testing.T) {
 
 func TestThePromptPassEvictsALaterPassWithLongFrames(t *testing.T) {
 	w := newWorld(t, 4, 1, 2)
-	w.program = func(_ *process, l Lease) (time.Duration, State) {
+	w.program = func(_ *process, l work.Lease) (time.Duration, work.State) {
 		if l.Key.Pass != frame.Prompt {
-			return 10 * time.Minute, Finished
+			return 10 * time.Minute, work.Finished
 		}
-		return time.Second, Finished
+		return time.Second, work.Finished
 	}
 	w.detect(1)
 	w.programs["slow"] = "prompt"
@@ -338,9 +339,9 @@ func TestAWorkerCannotSpeakForAnother(t *testing.T) {
 	s := w.starts[0]
 	thief := w.hire(s.by.keeper, 1)
 	thief.id.Node = s.by.id.Node // the same certificate
-	thief.held[s.Attempt] = &Report{Lease: s.Lease, State: Finished, Output: &frame.Copy{Key: s.Key}}
-	future := Lease{Attempt: thief.id.Process + "-k0-1", Key: prompt("s000", 99)}
-	thief.held[future.Attempt] = &Report{Lease: future, State: Finished, Output: &frame.Copy{Key: future.Key}}
+	thief.held[s.Attempt] = &work.Report{Lease: s.Lease, State: work.Finished, Output: &frame.Copy{Key: s.Key}}
+	future := work.Lease{Attempt: thief.id.Process + "-k0-1", Key: prompt("s000", 99)}
+	thief.held[future.Attempt] = &work.Report{Lease: future, State: work.Finished, Output: &frame.Copy{Key: future.Key}}
 	w.settle(5 * time.Second)
 	if len(w.results) != 1 || w.results[s.Key].Worker != s.by.id {
 		t.Errorf("results: %+v", w.results)
@@ -348,9 +349,9 @@ func TestAWorkerCannotSpeakForAnother(t *testing.T) {
 }
 
 func TestAWorkerCannotReportWhatItWasNeverLeased(t *testing.T) {
-	for name, forge := range map[string]func(own *Lease, other frame.Key){
-		"a lease that it made up":      func(l *Lease, other frame.Key) { *l = Lease{Attempt: l.Attempt + "0", Key: other} },
-		"its lease, for another frame": func(l *Lease, other frame.Key) { l.Key = other },
+	for name, forge := range map[string]func(own *work.Lease, other frame.Key){
+		"a lease that it made up":      func(l *work.Lease, other frame.Key) { *l = work.Lease{Attempt: l.Attempt + "0", Key: other} },
+		"its lease, for another frame": func(l *work.Lease, other frame.Key) { l.Key = other },
 	} {
 		w := newWorld(t, 2, 2, 0)
 		w.program = logNormal(10*time.Second, 0)
@@ -361,7 +362,7 @@ func TestAWorkerCannotReportWhatItWasNeverLeased(t *testing.T) {
 		lease, honest := w.starts[0].Lease, w.starts[1]
 		forge(&lease, honest.Key)
 		rogue.keeper, rogue.slots = w.keepers[1], 0
-		rogue.held = map[string]*Report{lease.Attempt: {Lease: lease, State: Finished, Output: &frame.Copy{Key: lease.Key}}}
+		rogue.held = map[string]*work.Report{lease.Attempt: {Lease: lease, State: work.Finished, Output: &frame.Copy{Key: lease.Key}}}
 		w.settle(time.Minute)
 		if r := w.results[honest.Key]; r.Worker != honest.by.id {
 			t.Errorf("%s won with %s", r.Worker, name)
@@ -371,7 +372,7 @@ func TestAWorkerCannotReportWhatItWasNeverLeased(t *testing.T) {
 
 func TestAnOvertakenHeartbeatIsIgnored(t *testing.T) {
 	w := newWorld(t, 1, 1, 1)
-	old := []Heartbeat{w.workers[0].heartbeat(), w.workers[1].heartbeat()}
+	old := []work.Heartbeat{w.workers[0].heartbeat(), w.workers[1].heartbeat()}
 	w.detect(1)
 	for i, p := range w.workers {
 		if p.keeper.Hear(w.now, p.id, old[i]) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 var firstRun = PassID{1, frame.Prompt}
@@ -74,7 +75,7 @@ func (w *world) expectStalled(id PassID, reason string) {
 
 func (w *world) failed() (count int) {
 	for _, r := range w.results {
-		if r.State == Failed {
+		if r.State == work.Failed {
 			count++
 		}
 	}
@@ -89,9 +90,9 @@ func (w *world) install(build string, workers ...*process) {
 
 func (w *world) hangWhen(hangs func(*process, frame.Key) bool) {
 	healthy := w.program
-	w.program = func(p *process, l Lease) (time.Duration, State) {
+	w.program = func(p *process, l work.Lease) (time.Duration, work.State) {
 		if hangs(p, l.Key) {
-			return forever, Finished
+			return forever, work.Finished
 		}
 		return healthy(p, l)
 	}
@@ -246,7 +247,7 @@ func TestFailuresAreHeldBackWhenMostNewFramesFail(t *testing.T) {
 		for _, spared := range []uint32{0, 5} { // none, or one in five
 			t.Run(fmt.Sprint(name, "/", spared), func(t *testing.T) {
 				w, broken := drillWorld(t), true
-				w.failWhen(Failed, func(_ *process, key frame.Key) bool {
+				w.failWhen(work.Failed, func(_ *process, key frame.Key) bool {
 					return broken && key.N >= 10 && (spared == 0 || key.N%spared != 0)
 				})
 				w.detect(60)
@@ -276,7 +277,7 @@ func TestFailuresOfAMinorityOfFramesNeedNobody(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := drillWorld(t)
-			w.failWhen(Failed, func(_ *process, key frame.Key) bool { return bad(key) })
+			w.failWhen(work.Failed, func(_ *process, key frame.Key) bool { return bad(key) })
 			w.detect(30)
 			var failing []frame.Key
 			for raw := range w.closed {

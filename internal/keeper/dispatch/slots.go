@@ -1,5 +1,7 @@
 package dispatch
 
+import "github.com/halcyon-daq/butterfly/internal/work"
+
 // Any number of processes may run under one worker node's name, and each says
 // for itself how many slots it has. The cluster file bounds their sum. First come
 // is first served, and a process that finds none left asks again with each heartbeat.
@@ -30,11 +32,11 @@ func (t *Table) tooSoon(a *attempt) bool {
 }
 
 // Holds returns the lease of an attempt, if the worker is running it.
-func (t *Table) Holds(id WorkerID, attempt string) (Lease, bool) {
+func (t *Table) Holds(id WorkerID, attempt string) (work.Lease, bool) {
 	if w := t.workers[id]; w != nil {
 		if a := w.byName[attempt]; a != nil && a.running() {
 			return a.Lease, true
 		}
 	}
-	return Lease{}, false
+	return work.Lease{}, false
 }

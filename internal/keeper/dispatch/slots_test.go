@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 func TestANodesProcessesShareItsSlots(t *testing.T) {
@@ -14,7 +15,7 @@ func TestANodesProcessesShareItsSlots(t *testing.T) {
 		t.Helper()
 		seq++
 		id := WorkerID{Node: node, Process: process}
-		table.Hear(now, id, Heartbeat{Seq: seq, Slots: slots})
+		table.Hear(now, id, work.Heartbeat{Seq: seq, Slots: slots})
 		if got := table.workers[id].slots; got != want {
 			t.Errorf("%s offered %d slots and has %d, not %d", id, slots, got, want)
 		}
@@ -22,7 +23,7 @@ func TestANodesProcessesShareItsSlots(t *testing.T) {
 	offer("batch", "a", 3, 3)
 	offer("batch", "b", 3, 2)
 	offer("batch", "c", 3, 0)
-	offer("other", "d", maxSlots, 5)
+	offer("other", "d", work.MaxSlots, 5)
 
 	offer("batch", "a", 0, 0) // it leaves
 	offer("batch", "b", 3, 3)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // audit recounts what a table keeps running totals of.
@@ -27,7 +28,7 @@ func (w *world) audit(t *Table) {
 	for _, s := range t.series {
 		for _, k := range s.tasks {
 			for _, a := range k.attempts {
-				if a.State == Finished {
+				if a.State == work.Finished {
 					uncommitted++
 				}
 			}
@@ -51,8 +52,8 @@ func FuzzMishaps(f *testing.F) {
 			w.hire(w.keepers[random.IntN(4)], 1+random.IntN(4))
 		}
 		w.program = logNormal(500*time.Millisecond, 0.8)
-		broken := map[*process]State{}
-		for _, state := range []State{Failed, Returned} {
+		broken := map[*process]work.State{}
+		for _, state := range []work.State{work.Failed, work.Returned} {
 			w.failWhen(state, func(p *process, _ frame.Key) bool { return broken[p] == state })
 		}
 		poison := prompt("s001", random.Uint32N(30))
@@ -86,13 +87,13 @@ func FuzzMishaps(f *testing.F) {
 	})
 }
 
-func (w *world) mishap(random *rand.Rand, broken map[*process]State) {
+func (w *world) mishap(random *rand.Rand, broken map[*process]work.State) {
 	p, k := w.workers[random.IntN(len(w.workers))], w.keepers[random.IntN(len(w.keepers))]
 	switch random.IntN(20) {
 	case 0, 1:
 		p.silent = !p.silent
 	case 2:
-		broken[p] = []State{Failed, Returned}[random.IntN(2)]
+		broken[p] = []work.State{work.Failed, work.Returned}[random.IntN(2)]
 	case 3, 4:
 		delete(broken, p)
 	case 5:
@@ -119,8 +120,8 @@ func (w *world) mishap(random *rand.Rand, broken map[*process]State) {
 		// A heartbeat that passes its Check, and means nothing.
 		beat := p.heartbeat()
 		for i := range beat.Reports {
-			if r := &beat.Reports[i]; r.State == Finished {
-				r.State, r.Canary, r.Key.N = Running+State(random.IntN(4)), random.IntN(2) == 0, r.Key.N+random.Uint32N(2)
+			if r := &beat.Reports[i]; r.State == work.Finished {
+				r.State, r.Canary, r.Key.N = work.Running+work.State(random.IntN(4)), random.IntN(2) == 0, r.Key.N+random.Uint32N(2)
 			}
 		}
 		if beat.Check() == nil {

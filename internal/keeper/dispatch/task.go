@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // maxAttempts bounds a frame's attempts at one time: the first, and backups.
@@ -260,7 +261,7 @@ func (t *Table) commit(k *task) (pending bool) {
 		pending = true
 	}
 	for _, a := range k.attempts {
-		if a.State == Finished {
+		if a.State == work.Finished {
 			t.askCommit(a)
 			pending = true
 		}
@@ -284,7 +285,7 @@ func (t *Table) Committed(now time.Time, c Commit, outcome Outcome) {
 		return
 	}
 	a := k.provenFailure // its name is also an attempt's, if a worker that was thought dead has turned up
-	if c.State == Finished {
+	if c.State == work.Finished {
 		a = k.attempt(c.Attempt)
 	}
 	if a == nil || a.Attempt != c.Attempt {
@@ -303,7 +304,7 @@ func (t *Table) Committed(now time.Time, c Commit, outcome Outcome) {
 		a.overdue, a.retryAt = true, now.Add(backoff(a.unsecured-maxUnsecured+1))
 		if len(k.attempts) >= maxAttempts && k.needsAttempt() && t.since(a.started) > t.config.Deadline/4 {
 			// The other attempts' stores may be gone too, and no other keeper has taken the frame. Make room for one more.
-			t.stop(a, Returned, "its output could not be copied to a second machine")
+			t.stop(a, work.Returned, "its output could not be copied to a second machine")
 		}
 	}
 }

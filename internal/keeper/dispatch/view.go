@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // Counts describes a Table in numbers.
@@ -23,7 +24,7 @@ type Counts struct {
 	Attempts, Backups, Canaries, Adopted int
 	TooSoon                              int
 	LastTooSoon                          WorkerID
-	Ended                                [Expired + 1]int
+	Ended                                [work.Expired + 1]int
 }
 
 // Counts describes the table in numbers.
@@ -59,7 +60,7 @@ func (t *Table) Builds(program string) map[string]int {
 type Try struct {
 	Attempt string
 	Worker  WorkerID
-	State   State
+	State   work.State
 	Error   string
 }
 
@@ -114,7 +115,7 @@ func (t *Table) whyWaiting(key frame.Key, k *task) string {
 		return "this keeper cannot reach the ledger"
 	case k != nil && len(k.attempts) > 0:
 		a := k.attempts[len(k.attempts)-1]
-		if a.State == Finished {
+		if a.State == work.Finished {
 			return "its output, at " + a.Store + ", is being copied and committed"
 		}
 		return "it is being processed by " + a.worker.id.Name()

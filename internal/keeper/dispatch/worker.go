@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // A worker is one process, with any number of slots.
@@ -36,7 +38,7 @@ type worker struct {
 
 // Hear takes in a heartbeat, which must have passed its Check. It reports false
 // for one that was overtaken by a later one.
-func (t *Table) Hear(now time.Time, id WorkerID, beat Heartbeat) bool {
+func (t *Table) Hear(now time.Time, id WorkerID, beat work.Heartbeat) bool {
 	t.now = now
 	w := t.workers[id]
 	if w == nil {
@@ -61,19 +63,19 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat Heartbeat) bool {
 		case !a.running():
 		case reported && beat.Moved:
 			// The worker's new keeper is waiting to claim it.
-			t.endAs(a, Returned, "the worker moved to another keeper")
+			t.endAs(a, work.Returned, "the worker moved to another keeper")
 			if a.task != nil {
 				t.giveBack(a.task)
 			}
 		case a.ProgramID != w.programs[a.pass.program]:
 			// Its output would be thrown away, and it may be the hang that the new build mends.
-			t.stop(a, Returned, "the program was changed on the worker")
+			t.stop(a, work.Returned, "the program was changed on the worker")
 			unwanted = append(unwanted, a.Attempt)
-		case !reported && a.State == Running:
-			t.endAs(a, Returned, "the worker handed it back")
+		case !reported && a.State == work.Running:
+			t.endAs(a, work.Returned, "the worker handed it back")
 		case !reported && w.busy > w.slots:
 			// It is leaving, or has filled the slot at another keeper since the grant.
-			t.endAs(a, Returned, "the worker had no slot for it")
+			t.endAs(a, work.Returned, "the worker had no slot for it")
 		}
 	}
 	t.charge(w, max(w.slots, w.busy))
@@ -85,7 +87,7 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat Heartbeat) bool {
 }
 
 // hearReport applies one report of a heartbeat, and reports whether the worker should keep that attempt.
-func (t *Table) hearReport(w *worker, r Report, moved bool) (wanted bool) {
+func (t *Table) hearReport(w *worker, r work.Report, moved bool) (wanted bool) {
 	a := w.byName[r.Attempt]
 	if a == nil && !moved {
 		a = t.adopt(w, r)
@@ -101,13 +103,13 @@ func (t *Table) hearReport(w *worker, r Report, moved bool) (wanted bool) {
 
 // Orders is what a worker should change about its last heartbeat. Urgent says
 // that it should not wait for the next.
-func (t *Table) Orders(id WorkerID) (orders Orders, urgent bool) {
+func (t *Table) Orders(id WorkerID) (orders work.Orders, urgent bool) {
 	w := t.workers[id]
 	if w == nil {
-		return Orders{}, true
+		return work.Orders{}, true
 	}
 	for _, a := range w.attempts {
-		if a.State == Granted {
+		if a.State == work.Granted {
 			orders.Start = append(orders.Start, a.Lease)
 		}
 	}
@@ -143,7 +145,7 @@ func (t *Table) expireWorkers() {
 		t.recordDeaths(w)
 		for _, a := range slices.Clone(w.attempts) {
 			if a.running() || !a.task.exists {
-				t.endAs(a, Expired, "")
+				t.endAs(a, work.Expired, "")
 			}
 		}
 		t.resize(w, 0, w.busy)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 const (
@@ -37,7 +38,7 @@ type world struct {
 	results   map[frame.Key]result
 
 	// program says how long an attempt takes and how it ends.
-	program func(*process, Lease) (time.Duration, State)
+	program func(*process, work.Lease) (time.Duration, work.State)
 	secure  func(Commit) bool
 	deaf    bool // claims are made, but their answers are lost
 	starts  []start
@@ -54,7 +55,7 @@ type result struct {
 }
 
 type start struct {
-	Lease
+	work.Lease
 	by *process
 	at time.Time
 }
@@ -73,7 +74,7 @@ type process struct {
 	seq      uint64
 	spoke    time.Time
 	silent   bool
-	held     map[string]*Report
+	held     map[string]*work.Report
 }
 
 // newWorld has two sites. Each keeper has the given number of one-slot workers.
@@ -82,7 +83,7 @@ func newWorld(t testing.TB, streams, keepersASite, workersAKeeper int) *world {
 		TB: t, now: time.Unix(1e9, 0), agenda: map[time.Time][]func(){},
 		programs: map[string]string{frame.Prompt: "prompt"}, controls: map[PassID]Facts{}, closed: map[frame.Key]time.Time{},
 		readable: map[string]frame.Set{}, ledger: map[frame.Series]*entries{}, results: map[frame.Key]result{},
-		program: func(*process, Lease) (time.Duration, State) { return 2 * time.Second, Finished },
+		program: func(*process, work.Lease) (time.Duration, work.State) { return 2 * time.Second, work.Finished },
 		secure:  func(Commit) bool { return true },
 	}
 	for i := range streams {
@@ -92,7 +93,7 @@ func newWorld(t testing.TB, streams, keepersASite, workersAKeeper int) *world {
 		k := &keeper{self: KeeperState{Site: i / keepersASite, Keeper: i % keepersASite, Keepers: keepersASite, Ledger: true}}
 		k.Table = New(Config{
 			Name: fmt.Sprint("k", i), Streams: w.streams, Deadline: time.Minute,
-			MaxSlots: func(string) int { return maxSlots },
+			MaxSlots: func(string) int { return work.MaxSlots },
 			Facts:    func(s frame.Series) Facts { return w.facts(k, s) },
 		})
 		w.keepers = append(w.keepers, k)
@@ -107,7 +108,7 @@ func newWorld(t testing.TB, streams, keepersASite, workersAKeeper int) *world {
 func (w *world) hire(k *keeper, slots int) *process {
 	name := fmt.Sprint("w", w.hired)
 	w.hired++
-	p := &process{id: WorkerID{Node: name, Process: name}, keeper: k, slots: slots, programs: map[string]string{"prompt": "v1"}, held: map[string]*Report{}}
+	p := &process{id: WorkerID{Node: name, Process: name}, keeper: k, slots: slots, programs: map[string]string{"prompt": "v1"}, held: map[string]*work.Report{}}
 	w.workers = append(w.workers, p)
 	return p
 }
@@ -229,7 +230,7 @@ func (w *world) commit(k *keeper, c Commit) Outcome {
 	id := PassID{c.Key.Run, c.Key.Pass}
 	control := w.controls[id]
 	switch e := w.entries(c.Key.Series()); {
-	case c.State == Finished && !w.secure(c):
+	case c.State == work.Finished && !w.secure(c):
 		return Unsecured
 	case !k.self.Ledger || control.Halted != "" || control.ProgramID != "" && control.ProgramID != c.ProgramID:
 		return Undecided
@@ -238,7 +239,7 @@ func (w *world) commit(k *keeper, c Commit) Outcome {
 			defer w.control(id, func(f *Facts) { f.ProgramID = c.ProgramID })
 		}
 		w.results[c.Key], e.done = result{c, w.now}, e.done.With(c.Key.N)
-		if c.State == Failed {
+		if c.State == work.Failed {
 			e.failed = e.failed.With(c.Key.N)
 		}
 		for holder, claims := range e.claims {
@@ -258,9 +259,9 @@ func (w *world) control(id PassID, change func(*Facts)) {
 	}
 }
 
-func (p *process) heartbeat() Heartbeat {
+func (p *process) heartbeat() work.Heartbeat {
 	p.seq++
-	beat := Heartbeat{Seq: p.seq, Slots: p.slots, Programs: p.programs}
+	beat := work.Heartbeat{Seq: p.seq, Slots: p.slots, Programs: p.programs}
 	for _, name := range slices.Sorted(maps.Keys(p.held)) {
 		beat.Reports = append(beat.Reports, *p.held[name])
 	}
@@ -286,12 +287,12 @@ func (w *world) poll(p *process) {
 	}
 }
 
-func (w *world) start(p *process, lease Lease) {
-	r := &Report{Lease: lease, State: Running}
+func (w *world) start(p *process, lease work.Lease) {
+	r := &work.Report{Lease: lease, State: work.Running}
 	p.held[lease.Attempt], w.starts = r, append(w.starts, start{lease, p, w.now})
 	running := 0
 	for _, r := range p.held {
-		if r.State == Running {
+		if r.State == work.Running {
 			running++
 		}
 	}
@@ -299,11 +300,11 @@ func (w *world) start(p *process, lease Lease) {
 		w.Fatalf("%s was given %d attempts for %d slots", p.id, running, p.slots)
 	}
 	build := p.programs[w.programs[lease.Key.Pass]]
-	work, state := w.program(p, lease)
-	w.after(work, func() {
+	takes, state := w.program(p, lease)
+	w.after(takes, func() {
 		r.ProgramID = build
-		r.State, r.Work, r.Output = state, work, &frame.Copy{Key: lease.Key}
-		if state != Finished {
+		r.State, r.Work, r.Output = state, takes, &frame.Copy{Key: lease.Key}
+		if state != work.Finished {
 			r.Error = "it broke"
 		}
 		w.poll(p)
@@ -335,7 +336,7 @@ func (w *world) settle(d time.Duration, failed ...frame.Key) {
 			if r, ok := w.results[key]; !ok {
 				_, waiting := w.keepers[0].Story(key)
 				w.Fatalf("%s has no result: %s", key, waiting)
-			} else if (r.State == Failed) != slices.Contains(failed, key) {
+			} else if (r.State == work.Failed) != slices.Contains(failed, key) {
 				w.Fatalf("%s was committed as %s", key, r.State)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 const (
@@ -88,7 +89,7 @@ func (d *Dispatcher) secureAndCommit(ctx context.Context, c dispatch.Commit) (di
 		Key: c.Key, Attempt: c.Attempt, Site: d.node.Self.Location, Worker: c.Worker.Name(), ProgramID: c.ProgramID,
 		Closed: c.Closed, Work: c.Work,
 	}
-	if c.State == dispatch.Failed {
+	if c.State == work.Failed {
 		r.Failed, r.Error = true, c.Error
 	} else {
 		// The worker's word is not enough: a second store must read the output and find this checksum.

@@ -10,8 +10,8 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 type metrics struct {
@@ -45,7 +45,7 @@ func newMetrics(registry prometheus.Registerer, latest func() *summary) *metrics
 	counter("canaries_total", "Frames given to try a worker after a failure.", nil, func(s *summary) int { return s.counts.Canaries })
 	counter("too_soon_total", "Attempts that were reported finished before their program's min_work.", nil, func(s *summary) int { return s.counts.TooSoon })
 	counter("adopted_total", "Leases that workers brought from another keeper.", nil, func(s *summary) int { return s.counts.Adopted })
-	for state := dispatch.Finished; state <= dispatch.Expired; state++ {
+	for state := work.Finished; state <= work.Expired; state++ {
 		counter("ended_total", "Attempts and canaries, by how they ended.", prometheus.Labels{"state": state.String()},
 			func(s *summary) int { return s.counts.Ended[state] })
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // homesOffered bounds the stores named for an output. A worker that needs more has the cluster file.
@@ -51,7 +52,7 @@ func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.Poll
 }
 
 // await holds a poll until its worker has new orders, for a Beat at most.
-func (d *Dispatcher) await(ctx context.Context, id dispatch.WorkerID, woken chan struct{}) dispatch.Orders {
+func (d *Dispatcher) await(ctx context.Context, id dispatch.WorkerID, woken chan struct{}) work.Orders {
 	select {
 	case <-woken:
 	case <-ctx.Done():
@@ -75,7 +76,7 @@ func (d *Dispatcher) answer(id dispatch.WorkerID) {
 }
 
 // admit refuses a caller that is not one of the site's workers, and reports that no honest worker would send.
-func (d *Dispatcher) admit(from wire.Peer, reports []dispatch.Report) error {
+func (d *Dispatcher) admit(from wire.Peer, reports []work.Report) error {
 	site := d.node.Self.Location
 	if from.Location != site || d.workers[from.Name] == nil {
 		return wire.Errorf(http.StatusForbidden, "this keeper's cluster file does not list %s as a worker of %s", from.Name, site)
@@ -84,7 +85,7 @@ func (d *Dispatcher) admit(from wire.Peer, reports []dispatch.Report) error {
 		return wire.Errorf(http.StatusServiceUnavailable, "this keeper is catching up with the ledger")
 	}
 	for _, r := range reports {
-		if r.State != dispatch.Finished || r.Canary {
+		if r.State != work.Finished || r.Canary {
 			continue
 		}
 		if at := d.node.Config.Node(r.Store); at == nil || at.Role != cluster.Store || at.Location != site {
@@ -105,7 +106,7 @@ func identify(from wire.Peer, secret [16]byte) dispatch.WorkerID {
 }
 
 // brief adds to each new lease what its worker needs to know.
-func (d *Dispatcher) brief(to wire.Peer, orders dispatch.Orders) protocol.PollAnswer {
+func (d *Dispatcher) brief(to wire.Peer, orders work.Orders) protocol.PollAnswer {
 	answer := protocol.PollAnswer{Drop: orders.Drop, Weight: d.weight()}
 	for _, lease := range orders.Start {
 		pass, homes := d.pass(lease.Key.Run, lease.Key.Pass), d.site.Homes(lease.Key)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 )
 
@@ -39,7 +40,7 @@ func newStory(t *testing.T, moreStores ...string) *story {
 	s := &story{T: t, config: config, view: catalog.NewView(config, "ridgeway"), now: time.Unix(1000, 0)}
 	s.planner = NewPlanner(s.view, config, s)
 	for _, source := range s.view.Sources() {
-		s.view.Hear(s.now, source, catalog.Update{Boot: 1})
+		s.view.Hear(s.now, source, inventory.Update{Boot: 1})
 	}
 	return s
 }
@@ -52,9 +53,9 @@ func (s *story) source(node string) *catalog.Source { return s.view.Source(s.con
 
 // has replaces all that a node has of a series.
 func (s *story) has(node string, series frame.Series, mark frame.Mark, numbers ...uint32) {
-	entry := catalog.Entry{Series: series}
+	entry := inventory.Entry{Series: series}
 	entry.Holding.Marked[mark] = frame.SetOf(numbers...)
-	s.view.Hear(s.now, s.source(node), catalog.Update{Boot: 1, Entries: []catalog.Entry{entry}})
+	s.view.Hear(s.now, s.source(node), inventory.Update{Boot: 1, Entries: []inventory.Entry{entry}})
 }
 
 // plans lets time pass, and expects these tasks and no others to begin meanwhile.
@@ -63,7 +64,7 @@ func (s *story) plans(d time.Duration, want ...string) (tasks []Task) {
 	for end := s.now.Add(d); s.now.Before(end); s.now = s.now.Add(100 * time.Millisecond) {
 		for _, source := range s.view.Sources() {
 			if source.Up && source.Name != s.late {
-				s.view.Hear(s.now, source, catalog.Update{Boot: 1})
+				s.view.Hear(s.now, source, inventory.Update{Boot: 1})
 			}
 		}
 		for _, name := range s.view.Changed() {
@@ -243,11 +244,11 @@ func TestRepairGetsPastASourceThatFails(t *testing.T) {
 
 func TestAFullStoreIsNotAsked(t *testing.T) {
 	s := newStory(t)
-	entry := catalog.Entry{Series: raw, Holding: frame.Holding{Bytes: 50}}
+	entry := inventory.Entry{Series: raw, Holding: frame.Holding{Bytes: 50}}
 	entry.Holding.Marked[frame.Primary] = frame.SetOf(0)
-	s.view.Hear(s.now, s.source("c0"), catalog.Update{Boot: 1, Entries: []catalog.Entry{entry}})
-	s.view.Hear(s.now, s.source("r0"), catalog.Update{Boot: 1, Gauges: catalog.Gauges{Used: 990, Capacity: 1000}})
-	s.view.Hear(s.now, s.source("r1"), catalog.Update{Boot: 1, Gauges: catalog.Gauges{Used: 0, Capacity: 1000}})
+	s.view.Hear(s.now, s.source("c0"), inventory.Update{Boot: 1, Entries: []inventory.Entry{entry}})
+	s.view.Hear(s.now, s.source("r0"), inventory.Update{Boot: 1, Gauges: inventory.Gauges{Used: 990, Capacity: 1000}})
+	s.view.Hear(s.now, s.source("r1"), inventory.Update{Boot: 1, Gauges: inventory.Gauges{Used: 0, Capacity: 1000}})
 	if task := s.repairs(func(Task) bool { return false }); task.To.Name != "r1" {
 		t.Errorf("it asked %s", task.To.Name)
 	}

@@ -374,8 +374,9 @@ func TestWriteFailsInRolledBackLedger(t *testing.T) {
 func TestAbandonedCommitIsNotSentAgain(t *testing.T) {
 	w := newWorld(t, 0)
 	k, later := w.keepers[0], w.now.Add(time.Minute)
-	ticket := k.Commit(attempt(0, "a"))
-	k.Commit(attempt(0, "a"))
+	result := results.Result{Key: simSeries(0).At(0), Attempt: "a"}
+	ticket := k.Commit(result)
+	k.Commit(result)
 	k.Abandon(ticket, context.Canceled)
 	write := k.Next(later)
 	if write == nil {

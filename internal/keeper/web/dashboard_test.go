@@ -16,6 +16,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/lab/localtest"
 )
@@ -120,7 +121,7 @@ func TestOneLostFrameInMillionsIsSeenAndClicked(t *testing.T) {
 				Site: "here", AsOf: time.Now(), Nodes: []client.NodeStatus{}, Runs: []client.Run{}, Workers: map[string]client.Workers{"here": {}, "there": {}},
 				Health: client.Health{Verdicts: []client.Verdict{}, Buffers: []client.BufferHealth{}, Sites: []client.SiteHealth{{Name: "here"}, {Name: "there"}}},
 			}
-			json.NewEncoder(w).Encode(map[string]any{"status": status, "history": []int{}, "map": NewMap(1, catalog.RunRecord{}, fullScale(137, 23_456), frame.Range{})})
+			json.NewEncoder(w).Encode(map[string]any{"status": status, "history": []int{}, "map": NewMap(1, inventory.RunRecord{}, fullScale(137, 23_456), frame.Range{})})
 		})
 		mux.HandleFunc("/v1/runs/1/streams/s137/frames/23456/story", func(w http.ResponseWriter, _ *http.Request) {
 			json.NewEncoder(w).Encode(client.Story{State: client.Lost, Why: markup, Copies: []client.Copy{}, Passes: []client.Processing{}})

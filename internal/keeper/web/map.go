@@ -7,6 +7,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 )
 
@@ -64,7 +65,7 @@ type Stream struct {
 }
 
 // NewMap draws a run's frames in a range. An empty range is the whole run.
-func NewMap(run uint64, record catalog.RunRecord, streams []Stream, view frame.Range) *Map {
+func NewMap(run uint64, record inventory.RunRecord, streams []Stream, view frame.Range) *Map {
 	m := &Map{Run: run, OpenedMs: record.Opened, PeriodMs: record.Period.Seconds() * 1000, Rows: []Row{}, Losses: losses(streams)}
 	for _, s := range streams {
 		m.Known = max(m.Known, s.Known)

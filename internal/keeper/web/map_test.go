@@ -8,7 +8,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 func TestLayersAreSmallAndHideNoFrame(t *testing.T) {
@@ -52,7 +52,7 @@ func BenchmarkMap(b *testing.B) {
 			}
 			var text []byte
 			for b.Loop() {
-				text, _ = json.Marshal(NewMap(1, catalog.RunRecord{}, streams, frame.Range{}))
+				text, _ = json.Marshal(NewMap(1, inventory.RunRecord{}, streams, frame.Range{}))
 			}
 			b.ReportMetric(float64(len(text)), "bytes")
 		})

@@ -5,41 +5,17 @@ import (
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
-
-// An Incarnation is a random number that names one life of a cluster, from empty disks until they are all
-// wiped. Every disk of a buffer or store has it. A run's number is used once in an incarnation, and freely
-// again in the next, so nothing from one may be mixed into another.
-type Incarnation uint64
-
-const (
-	// NoIncarnation is that of disks that have not been given one yet. They belong to whichever cluster they are in.
-	NoIncarnation Incarnation = 0
-	// MixedIncarnations is that of a machine whose disks disagree.
-	MixedIncarnations Incarnation = 1
-)
-
-// Conflicts reports whether the two are known to differ.
-func (i Incarnation) Conflicts(o Incarnation) bool {
-	return i != NoIncarnation && o != NoIncarnation && (i != o || i == MixedIncarnations)
-}
-
-// An Offer is what a keeper tells buffers and stores of the incarnation.
-type Offer struct {
-	// Incarnation, if set, is for disks that have none to take.
-	Incarnation Incarnation `cbor:"1,keyasint,omitempty"`
-	// Certain says that a quorum has it, so that a disk with another is to be set aside.
-	Certain bool `cbor:"2,keyasint,omitempty"`
-}
 
 // A Census works out the cluster's incarnation from what its buffers and stores say. A keeper has
 // no disk to remember it on, and the first machine that it hears may be the one with an old disk.
 type Census struct {
 	sources []*cluster.Node
 	tried   map[*cluster.Node]bool
-	said    map[*cluster.Node]Incarnation // the last word of each that has ever answered
-	chosen  Incarnation
-	offer   Offer
+	said    map[*cluster.Node]inventory.Incarnation // the last word of each that has ever answered
+	chosen  inventory.Incarnation
+	offer   inventory.Offer
 	mistook bool
 }
 
@@ -48,12 +24,12 @@ func NewCensus(config *cluster.Config) *Census {
 	return &Census{
 		sources: slices.Concat(config.Select("", cluster.Store), config.Select("", cluster.Buffer)),
 		tried:   map[*cluster.Node]bool{},
-		said:    map[*cluster.Node]Incarnation{},
+		said:    map[*cluster.Node]inventory.Incarnation{},
 	}
 }
 
 // Hear notes a machine's incarnation.
-func (c *Census) Hear(n *cluster.Node, i Incarnation) {
+func (c *Census) Hear(n *cluster.Node, i inventory.Incarnation) {
 	if old, known := c.said[n]; !known || old != i {
 		c.tried[n], c.said[n] = true, i
 		c.count()
@@ -72,34 +48,34 @@ func (c *Census) Miss(n *cluster.Node) {
 // one that most have, so that a keeper that is cut off can answer. It never chooses a second time.
 func (c *Census) count() {
 	votes := c.votes()
-	all := slices.SortedFunc(maps.Keys(votes), func(a, b Incarnation) int { return votes[b] - votes[a] })
-	best := NoIncarnation
-	if i := slices.IndexFunc(all, func(i Incarnation) bool { return c.quorum(i) }); i >= 0 {
+	all := slices.SortedFunc(maps.Keys(votes), func(a, b inventory.Incarnation) int { return votes[b] - votes[a] })
+	best := inventory.NoIncarnation
+	if i := slices.IndexFunc(all, func(i inventory.Incarnation) bool { return c.quorum(i) }); i >= 0 {
 		best = all[i]
 	} else if c.allTried() && (len(all) == 1 || len(all) > 1 && votes[all[0]] > votes[all[1]]) && !c.offer.Certain {
 		best = all[0]
 	}
-	if c.chosen == NoIncarnation {
+	if c.chosen == inventory.NoIncarnation {
 		c.chosen = best
 	}
-	c.mistook = best != NoIncarnation && best != c.chosen
+	c.mistook = best != inventory.NoIncarnation && best != c.chosen
 
 	unrivalled := c.allTried() && (len(all) == 0 || len(all) == 1 && all[0] == c.chosen)
 	switch {
-	case c.chosen == NoIncarnation:
+	case c.chosen == inventory.NoIncarnation:
 	case c.quorum(c.chosen) || c.offer.Certain && !c.mistook:
-		c.offer = Offer{c.chosen, true}
-	case unrivalled && c.quorum(c.chosen, NoIncarnation):
-		c.offer = Offer{c.chosen, false}
+		c.offer = inventory.Offer{Incarnation: c.chosen, Certain: true}
+	case unrivalled && c.quorum(c.chosen, inventory.NoIncarnation):
+		c.offer = inventory.Offer{Incarnation: c.chosen}
 	default:
-		c.offer = Offer{}
+		c.offer = inventory.Offer{}
 	}
 }
 
-func (c *Census) votes() map[Incarnation]int {
-	votes := map[Incarnation]int{}
+func (c *Census) votes() map[inventory.Incarnation]int {
+	votes := map[inventory.Incarnation]int{}
 	for _, i := range c.said {
-		if i != NoIncarnation && i != MixedIncarnations {
+		if i != inventory.NoIncarnation && i != inventory.MixedIncarnations {
 			votes[i]++
 		}
 	}
@@ -110,7 +86,7 @@ func (c *Census) allTried() bool { return len(c.tried) == len(c.sources) }
 
 // quorum reports whether, in two of the three locations, most machines have one of the given
 // incarnations. It goes by locations since the buffers alone may outnumber all the stores.
-func (c *Census) quorum(of ...Incarnation) bool {
+func (c *Census) quorum(of ...inventory.Incarnation) bool {
 	lead := map[string]int{}
 	for _, n := range c.sources {
 		if i, known := c.said[n]; known && slices.Contains(of, i) {
@@ -129,29 +105,29 @@ func (c *Census) quorum(of ...Incarnation) bool {
 func (c *Census) Bootstrap(random uint64) {
 	sites := map[string]bool{}
 	for n, i := range c.said {
-		if i != NoIncarnation {
+		if i != inventory.NoIncarnation {
 			return
 		}
 		if n.Role == cluster.Store {
 			sites[n.Location] = true
 		}
 	}
-	if c.chosen == NoIncarnation && c.allTried() && len(sites) == 2 && c.quorum(NoIncarnation) {
-		c.chosen = max(Incarnation(random), MixedIncarnations+1)
+	if c.chosen == inventory.NoIncarnation && c.allTried() && len(sites) == 2 && c.quorum(inventory.NoIncarnation) {
+		c.chosen = max(inventory.Incarnation(random), inventory.MixedIncarnations+1)
 		c.count()
 	}
 }
 
 // Chosen is the incarnation that this keeper goes by, if it has one yet.
-func (c *Census) Chosen() Incarnation { return c.chosen }
+func (c *Census) Chosen() inventory.Incarnation { return c.chosen }
 
 // Offer is what to tell buffers and stores.
-func (c *Census) Offer() Offer { return c.offer }
+func (c *Census) Offer() inventory.Offer { return c.offer }
 
 // Mistaken reports that the chosen incarnation has turned out to be an old one. The keeper must then forget all that it has heard.
 func (c *Census) Mistaken() bool { return c.mistook }
 
 // Foreign reports whether a machine, when last heard, had a disk of another incarnation.
 func (c *Census) Foreign(n *cluster.Node) bool {
-	return c.said[n] == MixedIncarnations || c.said[n].Conflicts(c.chosen)
+	return c.said[n] == inventory.MixedIncarnations || c.said[n].Conflicts(c.chosen)
 }

@@ -1,11 +1,4 @@
-// Package catalog is what a site knows of every frame: who has a copy, which
-// frames are saved, and which are lost.
-//
-// It is built from two things that buffers and stores publish in their
-// Inventory. A frame.Holding says what a machine has now, and can shrink. A
-// Record says what has been true, only grows, and is merged wherever two meet.
-// A keeper's View joins them. Nothing here does I/O or reads a clock.
-package catalog
+package inventory
 
 import (
 	"cmp"
@@ -28,9 +21,9 @@ const (
 	// because the run's number was used again. Those bytes were lost. The frame itself is not.
 	Rejected Reason = "rejected"
 
-	// destroyedSaved is Destroyed for a frame that was already saved, and is shown as that. Records have
+	// DestroyedSaved is Destroyed for a frame that was already saved, and is shown as that. Records have
 	// no order, so this is what tells it from a frame that was destroyed, sent again, and then saved.
-	destroyedSaved Reason = "destroyed_saved"
+	DestroyedSaved Reason = "destroyed_saved"
 )
 
 // A Loss is a loss record.

@@ -1,4 +1,4 @@
-package catalog
+package inventory
 
 import (
 	"cmp"
@@ -81,7 +81,7 @@ func compareOpenings(a, b RunRecord) int {
 }
 
 func compareEnds(a, b RunRecord) int {
-	return cmp.Or(cmp.Compare(a.Corrections, b.Corrections), compareBools(a.Ended, b.Ended), cmp.Compare(a.Frames, b.Frames), compareBools(a.Settled, b.Settled))
+	return cmp.Or(cmp.Compare(a.Corrections, b.Corrections), CompareBools(a.Ended, b.Ended), cmp.Compare(a.Frames, b.Frames), CompareBools(a.Settled, b.Settled))
 }
 
 // WithEnd is the record of the run ended with the given length, in place of any earlier end.
@@ -123,13 +123,16 @@ type Deletion struct {
 const graceSteps = 16
 
 func (d Deletion) compare(o Deletion) int {
-	return cmp.Or(cmp.Compare(d.Revision, o.Revision), compareBools(d.At == 0, o.At == 0), cmp.Compare(d.At, o.At),
+	return cmp.Or(cmp.Compare(d.Revision, o.Revision), CompareBools(d.At == 0, o.At == 0), cmp.Compare(d.At, o.At),
 		slices.Compare(d.IDs, o.IDs), cmp.Compare(d.Grace, o.Grace), cmp.Compare(d.Steps, o.Steps))
 }
 
+// Step is how long one step of the grace takes.
+func (d Deletion) Step() time.Duration { return d.Grace / graceSteps }
+
 // GraceLeft is for about how long the deletion can still be undone.
 func (d Deletion) GraceLeft() time.Duration {
-	return d.Grace / graceSteps * time.Duration(graceSteps-min(d.Steps, graceSteps))
+	return d.Step() * time.Duration(graceSteps-min(d.Steps, graceSteps))
 }
 
 // WithDeletion is the record of the run deleted, with the given grace from now on.
@@ -141,6 +144,12 @@ func (r RunRecord) WithDeletion(at time.Time, grace time.Duration) RunRecord {
 // WithoutDeletion is the record with its deletion undone.
 func (r RunRecord) WithoutDeletion() RunRecord {
 	r.Deletion = Deletion{Revision: r.Deletion.Revision + 1}
+	return r
+}
+
+// WithPurge is the record with its deletion made final.
+func (r RunRecord) WithPurge() RunRecord {
+	r.PurgedIDs = union(r.PurgedIDs, r.Deletion.IDs)
 	return r
 }
 
@@ -166,8 +175,8 @@ func union[T cmp.Ordered](a, b []T) []T {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
-// compareBools puts false before true.
-func compareBools(a, b bool) int {
+// CompareBools puts false before true.
+func CompareBools(a, b bool) int {
 	switch {
 	case a == b:
 		return 0

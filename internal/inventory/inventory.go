@@ -1,4 +1,9 @@
-package catalog
+// Package inventory is what buffers and stores tell keepers, and keep for them.
+//
+// Each machine publishes two things about a series. A frame.Holding says what it has now,
+// and can shrink. A Record says what has been true, only grows, and is merged wherever
+// two meet. A RunRecord does the same for a run. Nothing here does I/O or reads a clock.
+package inventory
 
 import (
 	"cmp"
@@ -80,8 +85,8 @@ type change struct {
 	run     *RunRecord // if set, this is run entry.Series.Run's record and no series
 }
 
-// NewInventory makes an empty inventory.
-func NewInventory() *Inventory {
+// New makes an empty inventory.
+func New() *Inventory {
 	return &Inventory{series: map[frame.Series]*list.Element{}, runs: map[uint64]*list.Element{}}
 }
 
@@ -195,7 +200,7 @@ func (inv *Inventory) Since(version uint64) Update {
 		// So runs' records come first, as far as they fit, and again in their turn.
 		ahead := PageBytes
 		for _, run := range slices.Sorted(maps.Keys(inv.runs)) {
-			ahead -= inv.Run(run).size()
+			ahead -= inv.Run(run).Size()
 			if ahead > 0 {
 				u.Runs[run] = inv.Run(run)
 			}
@@ -210,7 +215,7 @@ func (inv *Inventory) Since(version uint64) Update {
 		}
 		if c.run != nil {
 			u.Runs[c.entry.Series.Run] = *c.run
-			room -= c.run.size()
+			room -= c.run.Size()
 		} else {
 			u.Entries = append(u.Entries, c.entry)
 			room -= c.entry.size()

@@ -1,9 +1,8 @@
-package repair
+// Package retention has the rules by which a store changes or deletes a copy that it has.
+// They rest on the store's own disk and on fresh word, never on a keeper's view.
+package retention
 
 import "github.com/halcyon-daq/butterfly/internal/frame"
-
-// These are the rules by which a store changes or deletes a copy that it has.
-// They rest on the store's own disk and on fresh word, never on a keeper's view.
 
 // Raised is the mark of a copy that is asked for again. It only rises, from
 // pending, to extra, to primary, so a late request cannot make a primary droppable.

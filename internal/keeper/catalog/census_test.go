@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 // Each story is what a keeper hears, in order: NODE=N is an answer with incarnation N, and NODE- is no answer.
@@ -29,7 +31,7 @@ func TestTheCensusFindsTodaysIncarnation(t *testing.T) {
 		c := NewCensus(config)
 		for event := range strings.FieldsSeq(story.hears) {
 			if name, said, answered := strings.Cut(event, "="); answered {
-				c.Hear(config.Node(name), Incarnation(said[0]-'0'))
+				c.Hear(config.Node(name), inventory.Incarnation(said[0]-'0'))
 			} else {
 				c.Miss(config.Node(strings.TrimSuffix(name, "-")))
 			}

@@ -1,0 +1,39 @@
+package inventory
+
+// PageBytes is the size at which a list that grows with the cluster's history is cut, and the rest
+// left for the next message. The item that reaches it is still included, so that every page has one.
+const PageBytes = 4 << 20
+
+// Sizes are upper bounds of what CBOR takes, so that nothing is encoded twice.
+const (
+	numberBytes = 9   // a number, or the head of a string or a list
+	rangeBytes  = 11  // two frame numbers
+	lossBytes   = 48  // a range, a reason and a time
+	fixedBytes  = 160 // the keys, heads and numbers that every record has
+)
+
+// Size bounds the bytes that the record takes in a message.
+func (r RunRecord) Size() int {
+	size := fixedBytes + len(r.Program) + numberBytes*(len(r.IDs)+len(r.PurgedIDs)+len(r.Deletion.IDs))
+	for _, stream := range r.Streams {
+		size += numberBytes + len(stream)
+	}
+	for name, value := range r.Parameters {
+		size += 2*numberBytes + len(name) + len(value)
+	}
+	return size
+}
+
+// Size bounds the bytes that the record takes in a message.
+func (s SeriesRecord) Size() int {
+	names := len(s.Series.Pass) + len(s.Series.Stream)
+	return fixedBytes + names + rangeBytes*(len(s.Record.Seen)+len(s.Record.Saved)) + lossBytes*len(s.Record.Losses)
+}
+
+func (e Entry) size() int {
+	ranges := len(e.Holding.Doubled)
+	for _, set := range e.Holding.Marked {
+		ranges += len(set)
+	}
+	return SeriesRecord{Series: e.Series, Record: e.Record}.Size() + rangeBytes*ranges
+}
