@@ -12,15 +12,12 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // While its disk is out of service, a buffer relays: it keeps each frame in memory, and
 // answers the detector only once custody lets the frame go. The frame is then
 // durable on two stores, which is more than the buffer's disk would have given.
-
-// relayFor is how long the sites have to take a relayed frame. It covers the
-// wait for the second site, an extra copy, and a dead store or two on the way.
-const relayFor = 10 * time.Second
 
 var errNotRelayed = errors.New("the buffer's disk is out of service, and the sites did not confirm the frame; send it again")
 
@@ -79,7 +76,7 @@ func (b *buffer) relay(ctx context.Context, u *upload, head []byte, earlier []fr
 		u.reserved = 0 // the room is the frame's now
 	})
 
-	timeout := time.NewTimer(relayFor)
+	timeout := time.NewTimer(timing.Relay)
 	defer timeout.Stop()
 	select {
 	case <-r.released:

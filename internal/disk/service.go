@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
@@ -20,10 +21,8 @@ const (
 	watchTick  = 250 * time.Millisecond
 	probeTicks = 4
 
-	// A disk hangs if it finishes no write or sync in hungTicks while a probe waits. The longest single
-	// write is a chunk, so a disk that manages 150 kB a second, a thousandth of its speed, is only slow.
-	hungTicks = 28
-	hungAfter = hungTicks * watchTick
+	// A disk hangs if it finishes no write or sync in hungTicks while a probe waits.
+	hungTicks = int(timing.DiskHang / watchTick)
 )
 
 // ArrayOptions are an Array's links to its owner. Options.Changed is told of the array as a whole.
@@ -83,7 +82,7 @@ func (a *Array) awaitOpening(ctx context.Context, opened <-chan error) error {
 				return err
 			}
 			if err == nil && enough == nil {
-				enough = time.After(hungAfter)
+				enough = time.After(timing.DiskHang)
 			}
 		case <-enough:
 			return nil
@@ -151,7 +150,7 @@ func (a *Array) watch(ctx context.Context, v *Volume) {
 			}
 		case <-ticker.C:
 			if dog.tick(probed != nil, v.disk.lag.progress.Load()) {
-				a.setService(v, fmt.Errorf("%w: it hangs, and has finished no write in %s", ErrOutOfService, hungAfter))
+				a.setService(v, fmt.Errorf("%w: it hangs, and has finished no write in %s", ErrOutOfService, timing.DiskHang))
 			}
 			if probed == nil && dog.ticks%probeTicks == 0 {
 				probed = make(chan struct{})

@@ -10,11 +10,12 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // controlWithin bounds the wait for the ledger. A client that is refused can still try the other site.
-const controlWithin = results.SessionTTL
+const controlWithin = timing.LedgerSession
 
 // An action is something that a person does to a pass. Given the pass as it
 // stands, it returns the change to make, or nil if there is nothing to do.

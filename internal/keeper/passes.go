@@ -18,8 +18,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
-	"github.com/halcyon-daq/butterfly/internal/keeper/leasing"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -106,7 +106,7 @@ func (k *keeper) whyNotBegun(record inventory.RunRecord) string {
 		return "the ledger has not confirmed its program and parameters"
 	}
 	return fmt.Sprintf("nobody has opened the run, so it will begin without parameters %s after the first frame, "+
-		"unless `butterfly run start` or `butterfly reprocess RUN prompt` begins it sooner", leasing.OpenWait(k.Config))
+		"unless `butterfly run start` or `butterfly reprocess RUN prompt` begins it sooner", timing.OpenWait(k.Config.Deadline))
 }
 
 // withWorkers adds to a pass's progress what keepers have announced of their workers.

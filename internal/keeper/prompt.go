@@ -16,15 +16,13 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // A prompt pass's program and parameters are written in two places. The ledger has those that it
 // runs with, and decides every race. The run's record has those that were asked for, because a
 // run can be opened while the ledger is out of reach. If the two come to differ, the pass stalls.
-
-// confirmWithin is how long opening a run waits for the ledger. It outlasts an election.
-const confirmWithin = 3 * time.Second
 
 // promptOf is the prompt pass that a run's record asks for. That of a run that nobody has opened is bare.
 func promptOf(run uint64, record inventory.RunRecord) results.Pass {
@@ -34,7 +32,7 @@ func promptOf(run uint64, record inventory.RunRecord) results.Pass {
 // beginPrompt begins the prompt pass of a run that is being opened. If the ledger
 // does not answer, the pass begins later, from the run's record.
 func (k *keeper) beginPrompt(ctx context.Context, wanted results.Pass) (confirmed bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, confirmWithin)
+	ctx, cancel := context.WithTimeout(ctx, timing.OpenConfirm)
 	defer cancel()
 	for {
 		begun, _, err := k.resultDB.Begin(ctx, wanted)

@@ -16,13 +16,13 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
 	tick = 150 * time.Millisecond
-	// electionTicks outlasts a lost packet and its resending on a congested link.
-	// It also makes the shortest lease 3 s.
-	electionTicks = 10
+	// electionTicks also makes the shortest lease 3 s.
+	electionTicks = int(timing.Election / tick)
 	// leaderSilence is when a member tells its clients that they had better look elsewhere.
 	leaderSilence = time.Second
 

@@ -22,6 +22,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/revocation"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -80,6 +81,10 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 		defer lock.Close()
 	}
 	n.Log.Info("starting", "role", n.Self.Role, "location", n.Self.Location, "addr", n.Self.Addr, "pid", os.Getpid())
+	// A duration that is too short costs false alarms and needless work. A node that refused to start would cost frames.
+	for _, problem := range timing.Check(config.Deadline, config.StoreGrace) {
+		n.Log.Warn("a duration is too short", "problem", problem)
+	}
 	revocations.CatchUp(ctx, env.Network)
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)

@@ -24,7 +24,7 @@ type PollRequest struct {
 	// Secret is drawn when the worker starts. Processes that share a certificate
 	// are told apart by it, and so cannot speak for each other.
 	Secret [16]byte
-	// Wait lets the keeper hold the answer until it has orders, for up to dispatch.Beat.
+	// Wait lets the keeper hold the answer until it has orders, for up to timing.WorkerBeat.
 	Wait      bool
 	Heartbeat work.Heartbeat
 	// Renew names the reported attempts that need a new permit.

@@ -24,9 +24,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -169,7 +169,7 @@ func (h *Host) await(ctx context.Context, version uint64) {
 	if !behind {
 		select {
 		case <-news:
-		case <-time.After(catalog.Heartbeat):
+		case <-time.After(timing.Heartbeat):
 		case <-ctx.Done():
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire/batch"
 )
 
@@ -18,10 +19,6 @@ const (
 	dialTimeout      = 2 * time.Second
 	handshakeTimeout = 3 * time.Second
 
-	// A quiet peer is pinged, so that a call may be long and yet fail fast. Any
-	// byte counts as the answer, since the ping's own may be queued behind a large message.
-	pingAfter    = time.Second
-	silenceLimit = 4 * time.Second
 	// HTTP/2 acknowledges only whole frames, so on a slow link large ones look like silence.
 	maxHTTP2Frame = 16 << 10
 
@@ -111,8 +108,8 @@ func (c *Client) transport() *http.Transport {
 		MaxIdleConnsPerHost: maxIdleConns,
 		IdleConnTimeout:     idleTimeout,
 		HTTP2: &http.HTTP2Config{
-			SendPingTimeout:           pingAfter,
-			PingTimeout:               idleTimeout, // silenceLimit decides
+			SendPingTimeout:           timing.Ping,
+			PingTimeout:               idleTimeout, // timing.PeerSilence decides
 			MaxReadFrameSize:          maxHTTP2Frame,
 			MaxReceiveBufferPerStream: streamWindow,
 		},
@@ -138,11 +135,11 @@ func (p *peer) handshake(ctx context.Context, raw net.Conn, protocols ...string)
 	return conn, nil
 }
 
-// An impatientConn fails when its peer is silent for silenceLimit.
+// An impatientConn fails when its peer is silent for timing.PeerSilence.
 type impatientConn struct{ net.Conn }
 
 func (c impatientConn) Read(p []byte) (int, error) {
-	if err := c.SetReadDeadline(time.Now().Add(silenceLimit)); err != nil {
+	if err := c.SetReadDeadline(time.Now().Add(timing.PeerSilence)); err != nil {
 		return 0, err
 	}
 	return c.Conn.Read(p)

@@ -15,6 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 type note struct {
@@ -143,7 +144,7 @@ func TestALongCallIsNotADeadPeer(t *testing.T) {
 	t.Parallel()
 	p := newPair(t)
 	echo.Serve(p.server, func(_ context.Context, _ Peer, n note) (note, error) {
-		time.Sleep(2 * silenceLimit)
+		time.Sleep(2 * timing.PeerSilence)
 		return n, nil
 	})
 	p.serve()
@@ -156,7 +157,7 @@ func TestALargeMessageOnASlowLinkIsNotADeadPeer(t *testing.T) {
 	t.Parallel()
 	p := echoPair(t)
 	p.link.slow.Store(true)
-	size := slowRate * int(2*silenceLimit/time.Second)
+	size := slowRate * int(2*timing.PeerSilence/time.Second)
 	if _, err := echo.Call(t.Context(), p.client, p.store, note{Text: strings.Repeat("x", size)}); err != nil {
 		t.Error(err)
 	}

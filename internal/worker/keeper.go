@@ -11,16 +11,12 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 const (
-	// answerWithin is how long a keeper may take beyond the time that it may hold a poll.
-	// Its claims lapse about five seconds after it falls silent, and its workers
-	// should have brought their leases to another keeper by then.
-	answerWithin = 2 * time.Second
 	// retryEvery paces a worker that finds no keeper.
 	retryEvery = 250 * time.Millisecond
 	// compareEvery is the mean time between a worker's looks at another keeper.
@@ -120,7 +116,7 @@ func (w *worker) poll(ctx context.Context, keeper *cluster.Node) error {
 }
 
 func (w *worker) exchange(ctx context.Context, keeper *cluster.Node, wait bool) (protocol.PollAnswer, error) {
-	ctx, cancel := context.WithTimeout(ctx, dispatch.Beat+answerWithin)
+	ctx, cancel := context.WithTimeout(ctx, timing.WorkerBeat+timing.KeeperAnswer)
 	interrupted := make(chan bool, 1)
 	go func() {
 		news := w.news
@@ -147,7 +143,7 @@ func (w *worker) exchange(ctx context.Context, keeper *cluster.Node, wait bool) 
 
 // tell sends a last heartbeat.
 func (w *worker) tell(ctx context.Context, keeper *cluster.Node, beat work.Heartbeat) error {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	ctx, cancel := context.WithTimeout(ctx, timing.KeeperAnswer)
 	defer cancel()
 	_, err := protocol.Poll.Call(ctx, w.node.Client, keeper, protocol.PollRequest{Secret: w.secret, Heartbeat: beat})
 	return err
@@ -161,7 +157,7 @@ func (w *worker) leave(ctx context.Context, last *cluster.Node, keepers []*clust
 	if last == nil || w.tell(ctx, last, beat) == nil || len(beat.Reports) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	ctx, cancel := context.WithTimeout(ctx, timing.KeeperAnswer)
 	defer cancel()
 	for _, keeper := range keepers {
 		if keeper != last && w.tell(ctx, keeper, beat) == nil {

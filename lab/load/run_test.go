@@ -22,9 +22,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
-	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
@@ -148,7 +148,7 @@ func (r *run) worker(ctx context.Context, n *node.Node, turn int) {
 	_, _ = rand.Read(req.Secret[:]) // it cannot fail
 	leases := map[string]*lease{}
 	for clock.Sleep(ctx, 20*time.Millisecond) {
-		const patience = dispatch.Beat + 2*time.Second
+		const patience = timing.WorkerBeat + 2*time.Second
 		news, next := r.advance(leases)
 		req.Wait, req.Heartbeat.Seq, req.Heartbeat.Reports = !news, req.Heartbeat.Seq+1, nil
 		for l := range maps.Values(leases) {

@@ -10,6 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/lab/resultstest"
 	"github.com/halcyon-daq/butterfly/lab/sim/lockstep"
 )
@@ -35,7 +36,7 @@ func (l *ledger) announce() {
 
 func (w *world) expireSessions() {
 	for id, renewed := range w.ledger.sessions {
-		if w.ledger.outages == 0 && w.now()-renewed > results.SessionTTL {
+		if w.ledger.outages == 0 && w.now()-renewed > timing.LedgerSession {
 			w.ledger.expire(id)
 		}
 	}

@@ -11,17 +11,10 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
-	// lateAfter is the age by which, on healthy links, both sites have a frame. A late
-	// frame gets an extra copy at the site that has it, and gives way to younger
-	// ones on the other's link: a queue of late frames would make every frame late.
-	lateAfter = 2 * time.Second
-
-	// shedAfter is how long an unpinned frame waits for its second site. After that
-	// the buffer lets it go as held, and backfill takes over.
-	shedAfter = 4 * time.Second
 
 	// A full buffer is draining if it has let a frame go within drainingFor. Frames cross a few at a
 	// time and so leave in lumps, and a new one may wait for the next lump for roomWait.
@@ -253,9 +246,9 @@ func (c *Custody) mayRelease(e *entry) bool {
 
 // shouldRelease keeps a held frame a little longer, while its second site may yet take it live.
 func (c *Custody) shouldRelease(now time.Time, e *entry) bool {
-	wait := shedAfter
+	wait := timing.SecondSite
 	if !c.links[0].up || !c.links[1].up {
-		wait = lateAfter
+		wait = timing.FrameLate
 	}
 	return c.at(e, 0) && c.at(e, 1) || c.crowded() || e.delay(now) > wait
 }

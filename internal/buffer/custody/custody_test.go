@@ -9,6 +9,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/gate"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // A story is one buffer of 100 bytes, with pins for 25, and two stores at each site.
@@ -112,7 +113,7 @@ func TestOncePinsRunOutFramesAreHeldAndNeverCalledSaved(t *testing.T) {
 	s.expect("0", "")
 	s.lands(1, "ridgeway", frame.Extra)
 	s.expect("0", "")
-	s.wait(lateAfter + time.Millisecond) // not shedAfter: there is no second site to wait for
+	s.wait(timing.FrameLate + time.Millisecond) // not timing.SecondSite: there is no second site to wait for
 	s.expect("0", "1")
 
 	if s.frame(2, 1) == frame.Pinned {
@@ -190,7 +191,7 @@ func TestALargeFrameIsGivenTimeToCrossBeforeItGetsAnExtraCopy(t *testing.T) {
 	s.capacity = 100 * size
 	s.frame(0, size)
 	s.lands(0, "ridgeway", frame.Primary)
-	s.wait(lateAfter + 2*time.Second)
+	s.wait(timing.FrameLate + 2*time.Second)
 	if slices.ContainsFunc(s.open, func(o *Order) bool { return o.Copy.Mark == frame.Extra }) {
 		t.Fatal("an extra copy was ordered while the second could still be on its way")
 	}
@@ -249,7 +250,7 @@ func TestABufferThatIsBehindHasSecondCopiesFetchedFromTheOtherSite(t *testing.T)
 	}
 
 	s.lands(fit, "ridgeway", frame.Primary)
-	s.wait(lateAfter + time.Millisecond) // a change of class must not change the source
+	s.wait(timing.FrameLate + time.Millisecond) // a change of class must not change the source
 	relayed := s.order(fit, "corbel", frame.Primary)
 	if relayed.From == nil || relayed.From.Location != "ridgeway" {
 		t.Fatalf("the second copy comes from %v", relayed.From)

@@ -7,6 +7,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/gate"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
@@ -176,12 +177,12 @@ func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 				c.stores[o.To].avoid = now.Add(retryAfter)
 				c.cancel(&e.extra[site], actions)
 			}
-			if !c.held(e, site) && (c.crowded() || !c.links[1-site].up || e.delay(now) > lateAfter) {
+			if !c.held(e, site) && (c.crowded() || !c.links[1-site].up || e.delay(now) > timing.FrameLate) {
 				c.send(now, e, site, &e.extra[site], gate.Local, actions)
 			}
 		case first && (site == e.first || c.needsRescue(now, e, site)):
 			c.send(now, e, site, &e.primary[site], c.firstClass(now, e), actions)
-		case now.Sub(e.since) > lateAfter:
+		case now.Sub(e.since) > timing.FrameLate:
 			if o := e.primary[site].order; o != nil && o.Class == gate.Live {
 				c.hasRoom[site] = false
 			}

@@ -7,6 +7,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // Inventories are heard at different moments, so together they can show what was never so: a frame at both
@@ -15,13 +16,6 @@ import (
 // Silence never counts as an answer, however long it lasts.
 
 const (
-	// No answer can say that a frame is not about to arrive, so the machines must go on lacking it for a while.
-	// That is sendingTime for a frame that nobody has seen, while its run is open: after four lost packets
-	// in a row, TCP's next try comes at 15 s. For any other it is landingTime.
-	sendingTime, landingTime = 20 * time.Second, 5 * time.Second
-
-	// Heartbeat is how long a buffer or a store keeps a question before it answers that it has no news.
-	Heartbeat = time.Second
 
 	// recordCopies is how many of a site's stores keep a series' record. A run's
 	// own record is small and seldom changes, so every buffer and store keeps it.
@@ -175,9 +169,9 @@ func (v *View) concludeLost(now, wall time.Time, stores answers, s *series) {
 			*q = newSearch(now, q.frames, s.record)
 		}
 	}
-	unseen, wait := q.frames.Minus(s.record.Seen), landingTime
+	unseen, wait := q.frames.Minus(s.record.Seen), timing.Loss
 	if run, _ := v.Run(s.name.Run); !run.Ended && !unseen.Empty() {
-		wait = sendingTime
+		wait = timing.UnseenLoss
 	}
 	if !q.finished(now, heard.present, lastWord, wait) {
 		return
@@ -206,7 +200,7 @@ func newSearch(now time.Time, frames frame.Set, known inventory.Record) search {
 func (q *search) finished(now, heard, lastWord time.Time, wait time.Duration) bool {
 	if heard.After(q.heard) {
 		// A longer step is a break in the answers. A buffer that was paused may not yet have read the frames that waited for it.
-		q.lacked += min(heard.Sub(q.heard), Heartbeat)
+		q.lacked += min(heard.Sub(q.heard), timing.Heartbeat)
 		q.heard = heard
 	}
 	switch {

@@ -6,11 +6,8 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
-
-// startPatience is how long a new keeper waits to hear from every source. Its own
-// stores may be empty or old, and whoever remembers more may be starting too.
-const startPatience = 5 * time.Second
 
 // Current reports whether the view has caught up since the keeper started, or woke,
 // at the given time. Every source must have been asked. And one of the site's stores
@@ -22,7 +19,7 @@ func (v *View) Current(now, since time.Time) bool {
 	}
 	stores, unheard, _ := v.countStores()
 	heardAll := !slices.ContainsFunc(v.sources, func(s *Source) bool { return s.Asked.IsZero() })
-	return heardAll || unheard < stores && now.Sub(v.firstMiss) > startPatience
+	return heardAll || unheard < stores && now.Sub(v.firstMiss) > timing.KeeperStart
 }
 
 // Vouches reports whether a current view's catalog of a run withdraws nothing that

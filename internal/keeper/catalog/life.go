@@ -7,13 +7,14 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // QuietAfter is how long a stream with the given period may go without a frame before it counts
 // as silent. One or two may be skipped or late. The period is zero for a run that nobody opened.
 func QuietAfter(period time.Duration) time.Duration {
-	const least, longestPeriod = 10 * time.Second, 24 * time.Hour
-	return max(least, 3*min(period, longestPeriod))
+	const longestPeriod = 24 * time.Hour
+	return max(timing.StreamSilence, 3*min(period, longestPeriod))
 }
 
 // Receiving reports whether a run has not ended, and new frames of it have lately been heard of.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
@@ -71,8 +72,8 @@ func (t *Table) recordDeaths(w *worker) {
 
 // recordDeath counts the death of an attempt's worker against its frame.
 func (t *Table) recordDeath(k *task, a *attempt) {
-	lived := max(a.worker.heard.Sub(a.started), 0) + Beat // at most: it died before its next heartbeat
-	trialConfirms := a.trial == k.deaths && lived <= k.timeToDeath+Beat
+	lived := max(a.worker.heard.Sub(a.started), 0) + timing.WorkerBeat // at most: it died before its next heartbeat
+	trialConfirms := a.trial == k.deaths && lived <= k.timeToDeath+timing.WorkerBeat
 	if !k.suspect() || trialConfirms {
 		k.deaths++
 	} else {
@@ -101,12 +102,12 @@ func (t *Table) reviewSuspect(k *task) (waiting bool) {
 		k.clearSuspicion()
 	case k.deaths < deathsToFail:
 		t.prepareTrial(k)
-	case t.since(k.diedAt) <= expireAfter:
+	case t.since(k.diedAt) <= timing.LeaseExpiry:
 		return true // workers that died at the same moment may not have been noticed yet
 	default:
 		k.provenFailure = k.fatal
 		k.provenFailure.State = work.Failed
-		k.provenFailure.Error = fmt.Sprintf("%d workers died of it, each within %s of starting on it", k.deaths, (k.timeToDeath + Beat).Round(time.Second))
+		k.provenFailure.Error = fmt.Sprintf("%d workers died of it, each within %s of starting on it", k.deaths, (k.timeToDeath + timing.WorkerBeat).Round(time.Second))
 	}
 	return false
 }
@@ -154,7 +155,7 @@ func (w *worker) succeededSinceDeath(k *task) bool {
 // Many suspects may have their first trial at once, even on one worker. A later trial shares its worker with no
 // other trial, so that a death points to one frame. Later trials also leave half of the workers free to show any preemption.
 func (t *Table) fitForTrial(w *worker, k *task) bool {
-	mayYetDie := func(a *attempt) bool { return t.since(a.started) < k.timeToDeath+Beat+expireAfter }
+	mayYetDie := func(a *attempt) bool { return t.since(a.started) < k.timeToDeath+timing.WorkerBeat+timing.LeaseExpiry }
 	if !t.livedThroughCooldown(w, k) || !w.succeededSinceDeath(k) || slices.ContainsFunc(k.attempts, mayYetDie) {
 		return false
 	}

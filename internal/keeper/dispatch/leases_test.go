@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
@@ -185,7 +186,7 @@ func TestAWorkerReturnsToItsRestartedKeeper(t *testing.T) {
 		farewell := p.heartbeat()
 		farewell.Slots, farewell.Moved = 0, true
 		move[0].Hear(w.now, p.id, farewell)
-		w.wait(Beat)
+		w.wait(timing.WorkerBeat)
 	}
 	w.settle(20 * time.Second)
 	w.expectWaste(0)
@@ -197,9 +198,9 @@ func TestAFinishedLeaseIsCommittedByAKeeperThatLacksTheClaim(t *testing.T) {
 	w.detect(1)
 	w.hire(w.keepers[0], 1)
 	p.silent = true
-	w.wait(3 * Beat / 2)
+	w.wait(3 * timing.WorkerBeat / 2)
 	p.keeper, p.silent = w.keepers[1], false
-	w.settle(Beat)
+	w.settle(timing.WorkerBeat)
 	w.expectWaste(0)
 }
 

@@ -25,17 +25,15 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
-	// Beat is the longest that a worker goes without a heartbeat.
-	Beat = time.Second
 	// Tick is the longest that a Table should go without a Step.
 	Tick = 50 * time.Millisecond
 
-	// A worker that has missed one beat gets nothing new. After two it loses its leases.
-	lateAfter   = Beat * 3 / 2
-	expireAfter = 3 * Beat
+	// A worker that has missed one beat gets nothing new.
+	lateAfter = timing.WorkerBeat * 3 / 2
 
 	// patience is a first-choice keeper's head start: long enough for its claim
 	// to cross the ledger (two round trips of 50 ms) and reach the other keepers.
@@ -137,7 +135,7 @@ func New(config Config) *Table {
 // Step makes every decision that is due.
 func (t *Table) Step(now time.Time, self KeeperState) Actions {
 	t.now, t.self = now, self
-	if now.Sub(t.stepped) > Beat {
+	if now.Sub(t.stepped) > timing.WorkerBeat {
 		// This keeper was paused or starved. The silence was its own, not the workers'.
 		t.awake = now
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
@@ -138,7 +139,7 @@ func (t *Table) expireWorkers() {
 		if t.since(w.heard) > lateAfter {
 			t.charge(w, 0) // it gets nothing new, and its successor may be waiting
 		}
-		if t.since(w.heard) <= expireAfter {
+		if t.since(w.heard) <= timing.LeaseExpiry {
 			t.count(w)
 			return false
 		}

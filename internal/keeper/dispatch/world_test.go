@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
@@ -162,7 +163,7 @@ func (w *world) wait(d time.Duration) {
 		}
 		delete(w.agenda, w.now)
 		for _, p := range w.workers {
-			if w.now.Sub(p.spoke) >= Beat {
+			if w.now.Sub(p.spoke) >= timing.WorkerBeat {
 				w.poll(p)
 			}
 		}

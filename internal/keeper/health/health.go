@@ -12,15 +12,12 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
 	// Every is how often the Monitor expects a Sample.
 	Every = time.Second
-
-	// grace is how long a frame may be on its way before that is news. A buffer
-	// gives up on a frame's second site after four seconds.
-	grace = 10 * time.Second
 
 	// Rates span several frame periods, because frames arrive in bursts. A debt is
 	// repaid over minutes or hours, so its forecast can afford to be steadier.
@@ -87,7 +84,7 @@ type memory struct {
 // frame looks so for a moment on its way from held to saved, if its extra copy is
 // dropped before this keeper has heard of the other site's.
 func (m *memory) stillExposed(now frame.Set) frame.Set {
-	const samples = int(grace/Every) + 1
+	const samples = int(timing.UnsavedAlarm/Every) + 1
 	if m.exposed = appendBounded(m.exposed, now, samples); len(m.exposed) < samples {
 		return nil
 	}
@@ -234,9 +231,9 @@ func (m *Monitor) site(name string) client.SiteHealth {
 			site.BackfillRate += m.last(rateWindow).rate(i, func(n client.NodeStatus) int64 { return n.BackfillBytes })
 		}
 	}
-	window := m.last(grace)
+	window := m.last(timing.UnsavedAlarm)
 	justClosed := window.rise(func(r reading) int64 { return int64(r.total.Known) })
-	site.Behind = int64(site.DebtFrames) > justClosed && window[0].total.owed[name] > 0 && now.at.Sub(m.readings[0].at) >= grace
+	site.Behind = int64(site.DebtFrames) > justClosed && window[0].total.owed[name] > 0 && now.at.Sub(m.readings[0].at) >= timing.UnsavedAlarm
 
 	// How the debt grew while the site was away says nothing of how it shrinks now.
 	back := m.last(debtWindow).since(func(r reading) bool { return r.silent(name) })

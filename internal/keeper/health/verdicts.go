@@ -8,6 +8,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // nearlyFull is the fill at which a store gets no more extra copies from repair.
@@ -56,7 +57,7 @@ func (f facts) data() client.Verdict {
 			d.raise(client.Warning, "Some frames are unaccounted for", "Nothing shows %s to be safe. The oldest closed %s ago.", count(f.total.Unknown+f.total.Buffered, "frame"), age)
 		}
 	}
-	if f.total.Held > 0 && f.OldestUnsavedSeconds > grace.Seconds() {
+	if f.total.Held > 0 && f.OldestUnsavedSeconds > timing.UnsavedAlarm.Seconds() {
 		d.raise(client.Warning, "Frames are at one site only", "%s held, the oldest for %s. They would survive a machine's loss, but not that site's.",
 			count(f.total.Held, "frame"), span(f.OldestUnsavedSeconds))
 	}
@@ -219,7 +220,7 @@ func (f facts) sites() client.Verdict {
 	}) {
 		d.raise(client.Warning, "A store is nearly full", "%s has only %s free.", n.Name, size(n.CapacityBytes-n.UsedBytes))
 	}
-	for _, m := range first(f.status.LedgerMembers, func(m client.LedgerMember) bool { return m.OutSeconds > grace.Seconds() }) {
+	for _, m := range first(f.status.LedgerMembers, func(m client.LedgerMember) bool { return m.OutSeconds > timing.UnsavedAlarm.Seconds() }) {
 		d.raise(client.Warning, "A ledger member is out of service", "%s %s, and has not served for %s.", m.Name, m.Problem, span(m.OutSeconds))
 	}
 	for _, b := range first(f.status.Builds, func(b client.Build) bool { return !b.Understood }) {

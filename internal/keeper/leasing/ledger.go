@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
@@ -20,10 +20,6 @@ const (
 	// when its commit is sent. The next try secures it again.
 	commitTimeout = 10 * time.Second
 )
-
-// OpenWait is how long a run's frames wait for someone to open it, which fixes the prompt
-// pass's program and parameters. Nobody may: a buffer takes frames of any run.
-func OpenWait(config *cluster.Config) time.Duration { return config.Deadline / 3 }
 
 // beginPrompt begins the prompt pass of a run that has frames, unless opening the run has done so.
 // Every keeper tries, and the first wins. The wait is counted on this keeper's own clock from
@@ -39,7 +35,7 @@ func (d *Dispatcher) beginPrompt(ctx context.Context, run uint64) {
 			return
 		}
 		prompt, opened := d.site.Prompt(run)
-		if (opened || time.Since(first) >= OpenWait(d.node.Config)) && d.resultDB.Problem() == nil {
+		if (opened || time.Since(first) >= timing.OpenWait(d.node.Config.Deadline)) && d.resultDB.Problem() == nil {
 			_, fresh, err := d.resultDB.Begin(ctx, prompt)
 			if err == nil && fresh && !opened {
 				d.node.Log.Warn("nobody has opened a run, so its prompt pass has begun without parameters", "run", run)

@@ -12,6 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
@@ -56,7 +57,7 @@ func (d *Dispatcher) await(ctx context.Context, id dispatch.WorkerID, woken chan
 	select {
 	case <-woken:
 	case <-ctx.Done():
-	case <-time.After(dispatch.Beat):
+	case <-time.After(timing.WorkerBeat):
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -18,6 +18,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/ledger"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 var errStopped = errors.New("the keeper is stopping")
@@ -106,7 +107,7 @@ func (db *DB) problem() error {
 	if err := db.mirrorProblem(); err != nil {
 		return err
 	}
-	if time.Since(db.reachedAt) > results.SessionTTL {
+	if time.Since(db.reachedAt) > timing.LedgerSession {
 		return fmt.Errorf("no session in the ledger: %w", db.unrenewed)
 	}
 	return nil
@@ -117,7 +118,7 @@ func (db *DB) mirrorProblem() error {
 	switch {
 	case errors.Is(db.lost, results.ErrBackwards), errors.Is(db.lost, results.ErrUnreadable), errors.Is(db.lost, errStopped):
 		return db.lost
-	case db.lost != nil && time.Since(db.lostAt) > results.SessionTTL:
+	case db.lost != nil && time.Since(db.lostAt) > timing.LedgerSession:
 		return fmt.Errorf("cannot follow the ledger: %w", db.lost)
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
@@ -88,7 +89,7 @@ func (e *etcd) Read(ctx context.Context, key string) ([]byte, error) {
 }
 
 func (e *etcd) Grant(ctx context.Context) (int64, error) {
-	resp, err := e.client.Grant(clientv3.WithRequireLeader(ctx), int64(results.SessionTTL/time.Second))
+	resp, err := e.client.Grant(clientv3.WithRequireLeader(ctx), int64(timing.LedgerSession/time.Second))
 	if err != nil {
 		return 0, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
@@ -68,7 +69,7 @@ func (db *DB) follow(ctx context.Context) {
 		db.mu.Unlock()
 		pause := results.RetryGap
 		if refused {
-			pause = results.SessionTTL
+			pause = timing.LedgerSession
 			db.log.Error("refusing the ledger; see docs/operations.md", "error", err)
 		} else if previous == nil && ctx.Err() == nil {
 			db.log.Warn("lost sight of the ledger", "error", err)
@@ -168,7 +169,7 @@ func (db *DB) keepSession(ctx context.Context) {
 }
 
 func (db *DB) renew(ctx context.Context, session int64) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, results.SessionTTL-renewGap)
+	ctx, cancel := context.WithTimeout(ctx, timing.LedgerSession-renewGap)
 	defer cancel()
 	if session != 0 {
 		if err := db.ledger.Renew(ctx, session); !errors.Is(err, results.ErrLapsed) {

@@ -21,7 +21,7 @@ type Ledger interface {
 	Reader
 
 	// Grant opens a session. Its keys are deleted when it is revoked, or goes
-	// SessionTTL without renewal.
+	// timing.LedgerSession without renewal.
 	Grant(ctx context.Context) (session int64, err error)
 	Renew(ctx context.Context, session int64) error
 	Revoke(ctx context.Context, session int64) error

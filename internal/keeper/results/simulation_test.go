@@ -12,6 +12,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/lab/resultstest"
 )
 
@@ -364,7 +365,7 @@ func TestWriteFailsInRolledBackLedger(t *testing.T) {
 	w.rest(2)
 	for _, k := range w.keepers {
 		w.offer(k, simSeries(0).At(1))
-		write := k.Next(w.now.Add(results.SessionTTL))
+		write := k.Next(w.now.Add(timing.LedgerSession))
 		if backup.Write(write.Txn) || new(resultstest.Ledger).Write(write.Txn) || !w.ledger.Write(write.Txn) {
 			t.Fatalf("the write of %s does not tell the true ledger from an old or empty one", k.name)
 		}

@@ -7,11 +7,10 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
-	// SessionTTL is how long a keeper's claims outlive its last sign of life.
-	SessionTTL = 5 * time.Second
 	// WriteGap is the least time between a keeper's writes. A lone commit goes at
 	// once. Under load, this is what makes batches: most of what a transaction
 	// costs the links is raft's messages, however little it carries.
@@ -189,7 +188,7 @@ func (c *Core) addTidying(w *Write, now time.Time) {
 		return
 	}
 	ops, urgent := c.tidy()
-	overdue := now.Sub(c.tidiedAt) >= SessionTTL
+	overdue := now.Sub(c.tidiedAt) >= timing.LedgerSession
 	if c.untidy = false; len(ops) > 0 && len(w.Then) == 0 && !urgent && !overdue {
 		return
 	}

@@ -1,0 +1,94 @@
+// Package timing lists the durations that decide what users are told: when a node is down, a
+// frame lost, a lease over or a stream silent. Durations that only pace work stay beside that work.
+//
+// None of them makes a frame saved or a result unique. Only answers from disks and from the ledger do.
+package timing
+
+import (
+	"fmt"
+	"time"
+)
+
+// Nodes and disks.
+const (
+	// Ping is how long a connection may be quiet before the peer is pinged, so that a call may be long and yet fail fast.
+	Ping = time.Second
+	// PeerSilence is how long a peer may send no byte at all. Its calls then fail, and it is shown as down.
+	// Any byte counts, since the answer to a ping may be queued behind a large message.
+	PeerSilence = 4 * time.Second
+	// DiskHang is how long a disk may finish no write before it is out of service. The longest single
+	// write is a megabyte, so a disk that manages a thousandth of its speed is only slow.
+	DiskHang = 7 * time.Second
+)
+
+// A frame in its buffer.
+const (
+	// FrameLate is the age by which, on healthy links, both sites have a frame. A late frame gets an
+	// extra copy at the site that has it, and gives way to younger ones on the other's link.
+	FrameLate = 2 * time.Second
+	// SecondSite is how long an unpinned frame waits for its second site. The buffer then lets it go as held.
+	SecondSite = 4 * time.Second
+	// Relay is how long the sites have to take a frame from a buffer without a disk. The detector then gets an error.
+	Relay = 10 * time.Second
+	// UnsavedAlarm is how long a frame may be on its way before the status says so.
+	UnsavedAlarm = 10 * time.Second
+)
+
+// The catalog.
+const (
+	// Heartbeat is how long a buffer or a store keeps a keeper's question before it answers that it has no news.
+	Heartbeat = time.Second
+	// KeeperStart is how long a new keeper waits to hear from every buffer and store. Its own
+	// stores may be empty or old, and whoever remembers more may be starting too.
+	KeeperStart = 5 * time.Second
+	// No answer can say that a frame is not about to arrive, so the machines must go on lacking it for a while
+	// before it gets a loss record. That is UnseenLoss for a frame that nobody has seen, while its run is open:
+	// after four lost packets in a row, TCP's next try comes at 15 s. For any other it is Loss.
+	UnseenLoss, Loss = 20 * time.Second, 5 * time.Second
+	// StreamSilence is the least time without a frame after which a stream is shown as silent.
+	StreamSilence = 10 * time.Second
+)
+
+// Leases and results.
+const (
+	// WorkerBeat is the longest that a worker goes without a heartbeat.
+	WorkerBeat = time.Second
+	// LeaseExpiry is how long a worker may be silent before its frames go to others.
+	LeaseExpiry = 3 * time.Second
+	// KeeperAnswer is how long a worker gives its keeper beyond a WorkerBeat, before it turns to another.
+	KeeperAnswer = 2 * time.Second
+	// Election is how long a ledger member goes without a leader before it stands, at the least. It outlasts
+	// a lost packet and its resending on a congested link. Each member draws its own, below twice this.
+	Election = 1500 * time.Millisecond
+	// LedgerSession is how long a keeper's claims outlive its last word to the ledger. It then reports the ledger as out of reach.
+	LedgerSession = 5 * time.Second
+	// OpenConfirm is how long the opening of a run waits for the ledger. It is then answered 202.
+	OpenConfirm = 3 * time.Second
+)
+
+// OpenWait is how long a run's frames wait for someone to open it, which fixes the prompt
+// pass's program and parameters. Nobody may: a buffer takes frames of any run.
+func OpenWait(deadline time.Duration) time.Duration { return deadline / 3 }
+
+// Check says what goes wrong with the durations above and those of a cluster file, if anything does.
+func Check(deadline, storeGrace time.Duration) (problems []string) {
+	need := func(name string, has, least time.Duration, otherwise string) {
+		if has < least {
+			problems = append(problems, fmt.Sprintf("%s is %s, and with less than %s %s", name, has, least, otherwise))
+		}
+	}
+	need("PeerSilence", PeerSilence, 2*Ping, "one late ping makes a peer down")
+	need("SecondSite", SecondSite, FrameLate, "a frame is let go before it is late")
+	need("Relay", Relay, SecondSite+PeerSilence, "one dead store fails a relayed frame")
+	need("UnsavedAlarm", UnsavedAlarm, SecondSite+Heartbeat, "a frame on its way to being held raises an alarm")
+	need("KeeperStart", KeeperStart, PeerSilence, "a new keeper gives up on a machine that may yet answer")
+	need("Loss", Loss, 2*Heartbeat, "a frame is lost on one answer from each machine")
+	need("UnseenLoss", UnseenLoss, Loss, "a frame that is still being sent is lost sooner than any other")
+	need("LeaseExpiry", LeaseExpiry, 3*WorkerBeat, "one lost heartbeat ends a worker's leases")
+	need("LedgerSession", LedgerSession, WorkerBeat+KeeperAnswer, "a dead keeper's claims lapse before its workers have moved")
+	need("LedgerSession", LedgerSession, 2*Election, "an election ends every keeper's claims")
+	need("OpenConfirm", OpenConfirm, 2*Election, "an election leaves a run's opening unconfirmed")
+	need("deadline", deadline, (LedgerSession+LeaseExpiry)*3/2, "a dead keeper and a dead worker make an unopened run's results late")
+	need("store_grace", storeGrace, PeerSilence, "the copies of a store that only restarts are made anew")
+	return problems
+}
