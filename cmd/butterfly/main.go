@@ -1,5 +1,7 @@
-// Butterfly takes a detector's frames to two sites, and gives each one result.
-// Each subcommand has a file of its own, which adds it to root.
+// Butterfly takes a detector's frames to two sites, and gives each one result. It is the one program that a site installs.
+//
+// Each node runs it in one of five roles (role.go). The other subcommands are for operators and physicists, and
+// reach the cluster through package client (connect.go). Each is in the file of its name, which adds it to root.
 package main
 
 import (

@@ -6,10 +6,20 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halcyon-daq/butterfly/internal/buffer"
 	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/keeper"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/store"
 )
+
+// The ledger and the worker have flags or subcommands of their own, and so have their own files.
+func init() {
+	addRole(cluster.Buffer, "Run a readout node, which takes frames from the detector", buffer.Run)
+	addRole(cluster.Store, "Run a storage machine of a site", store.Run)
+	addRole(cluster.Keeper, "Run a site's public interface, catalog, repair and leases", keeper.Run)
+}
 
 // addRole adds the command that runs a node of one role.
 func addRole(role cluster.Role, short string, run func(context.Context, *node.Node) error) *cobra.Command {

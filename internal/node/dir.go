@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/halcyon-daq/butterfly/internal/statefile"
 	"github.com/halcyon-daq/butterfly/internal/version"
 )
 
@@ -76,23 +76,13 @@ func (n *Node) checkOwner(dir *os.File) error {
 	}
 	err = renameio.WriteFile(path, []byte(self.String()), 0o644, renameio.WithTempDir(dir.Name()))
 	if err == nil {
-		err = errors.Join(dir.Sync(), syncDir(filepath.Dir(dir.Name())))
+		err = errors.Join(dir.Sync(), statefile.SyncDir(filepath.Dir(dir.Name())))
 	}
 	if errors.Is(err, syscall.ENOSPC) {
 		n.Log.Warn("no room for the owner file", "path", path)
 		return nil
 	}
 	return err
-}
-
-// syncDir makes a new data directory's own name durable.
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
 }
 
 type owner struct {
@@ -104,18 +94,13 @@ const ownerLines = "format %d\ncluster %s\nnode %s\n"
 
 // String is the owner file's content.
 func (o owner) String() string {
-	return withChecksum(fmt.Sprintf(ownerLines, o.format, o.cluster, o.node))
-}
-
-// withChecksum adds the last line, which tells damage from another node's name or another format.
-func withChecksum(text string) string {
-	return fmt.Sprintf("%scrc32 %08x\n", text, crc32.ChecksumIEEE([]byte(text)))
+	return statefile.WithChecksum(fmt.Sprintf(ownerLines, o.format, o.cluster, o.node))
 }
 
 // parseOwner reads an owner file, unless it is damaged. Of another format it reads only the number.
 func parseOwner(text string) (o owner, intact bool) {
 	end := strings.LastIndex(text, "crc32 ")
-	if end < 0 || withChecksum(text[:end]) != text {
+	if end < 0 || statefile.WithChecksum(text[:end]) != text {
 		return owner{}, false
 	}
 	o.format = 1 // the first format had no such line

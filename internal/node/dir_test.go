@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/statefile"
 )
 
 func claim(dir, clusterName, name string) (*os.File, error) {
@@ -69,11 +70,11 @@ func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 		"format 3\nsomething quite new\n": "it is in format 3",
 	} {
 		path := filepath.Join(t.TempDir(), ownerFile)
-		if err := os.WriteFile(path, []byte(withChecksum(lines)), 0o644); err != nil {
+		if err := os.WriteFile(path, []byte(statefile.WithChecksum(lines)), 0o644); err != nil {
 			t.Fatal(err)
 		}
 		expect(t, filepath.Dir(path), "c", "a", refusal)
-		if text, _ := os.ReadFile(path); string(text) != withChecksum(lines) {
+		if text, _ := os.ReadFile(path); string(text) != statefile.WithChecksum(lines) {
 			t.Errorf("the owner file became %q", text)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"log/slog"
@@ -18,6 +17,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/statefile"
 )
 
 const (
@@ -107,9 +107,7 @@ type content struct {
 	Revoked auth.Serials `json:"revoked"`
 }
 
-func withChecksum(line string) string {
-	return fmt.Sprintf("%s\ncrc32 %08x\n", line, crc32.ChecksumIEEE([]byte(line)))
-}
+func withChecksum(line string) string { return statefile.WithChecksum(line + "\n") }
 
 // load passes over a file that is damaged, since other nodes have the same list.
 func (f *file) load(log *slog.Logger) (auth.Serials, error) {
@@ -146,12 +144,7 @@ func (f *file) save(revoked auth.Serials) error {
 	if err != nil {
 		return err
 	}
-	dir, err := os.Open(f.dir)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	if err := dir.Sync(); err != nil {
+	if err := statefile.SyncDir(f.dir); err != nil {
 		return err
 	}
 	f.saved = revoked

@@ -1,6 +1,10 @@
-// Package resultdb is a keeper's database of results. It follows the ledger, makes
-// the writes that a results.Core asks for, and answers reads from the Core's mirror.
-// The decisions are in package results; here are the goroutines, the clock, etcd and one file.
+// Package resultdb is a keeper's database of results. Package results makes the decisions, and
+// a DB does the I/O for them.
+//
+// A few loops (run.go) follow the ledger into the results.Core's mirror, keep the keeper's session
+// alive, make the writes that the Core asks for, and move packs to the stores. A commit or a claim waits
+// until the mirror shows its outcome (inbox.go). Reads are answered from the mirror, so they go on while
+// the ledger is out of reach (read.go). One small file remembers how far the ledger had come (memory.go).
 package resultdb
 
 import (
@@ -153,20 +157,13 @@ func (db *DB) Claim(ctx context.Context, keys []frame.Key) (won []frame.Key, err
 	return won, err
 }
 
-func (db *DB) nudge() {
-	select {
-	case db.wake <- struct{}{}:
-	default:
-	}
-}
-
 // Unclaim gives frames back. They stop being this keeper's at once, and others
 // hear of it with the next write.
 func (db *DB) Unclaim(keys []frame.Key) {
 	db.mu.Lock()
 	db.core.Unclaim(keys)
 	db.mu.Unlock()
-	db.nudge()
+	clock.Wake(db.wake)
 }
 
 // Announce shows other keepers a small value for as long as this one has a
@@ -207,7 +204,8 @@ func (db *DB) writeUntilDone(ctx context.Context, plan func() (*results.Txn, err
 			return mayHaveMade, err
 		}
 		made, revision, err := db.write(ctx, *t, writeTimeout)
-		if mayHaveMade = mayHaveMade || made || err != nil; err == nil {
+		mayHaveMade = mayHaveMade || made || err != nil
+		if err == nil {
 			db.await(ctx, revision)
 		} else if !clock.Sleep(ctx, results.RetryGap) {
 			return mayHaveMade, ctx.Err()

@@ -21,7 +21,7 @@ import (
 
 const (
 	progressGap = time.Second
-	// maxSilence is how long a member may go without answering a probe. It
+	// maxSilence is how long a member may go without answering a request for its progress. It
 	// doubles, up to a point, for as long as loading does not get through.
 	maxSilence = 3 * time.Second
 	pageKeys   = 2048

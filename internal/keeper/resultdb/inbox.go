@@ -3,6 +3,7 @@ package resultdb
 import (
 	"context"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
@@ -51,15 +52,18 @@ func (db *DB) ask(ctx context.Context, take func() *results.Ticket) (won []frame
 func (db *DB) withdraw(r *request, why error) (won []frame.Key, err error) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	if r.withdrawn = true; r.ticket == nil {
+	r.withdrawn = true
+	if r.ticket == nil {
 		return nil, why
 	}
-	if db.core.Abandon(r.ticket, why); !r.ticket.Answered() {
+	db.core.Abandon(r.ticket, why)
+	if !r.ticket.Answered() {
 		return nil, why
 	}
 	return r.ticket.Won, r.ticket.Err
 }
 
+// admit hands waiting requests to the Core, many under one lock, until ctx ends.
 func (db *DB) admit(ctx context.Context) {
 	for {
 		var requests []*request
@@ -82,7 +86,7 @@ func (db *DB) admit(ctx context.Context) {
 			db.core.AbandonAll(err)
 		}
 		db.mu.Unlock()
-		db.nudge()
+		clock.Wake(db.wake)
 		for _, r := range requests {
 			close(r.admitted)
 		}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/statefile"
 )
 
 const memoryFile = "ledger-seen"
@@ -53,11 +54,7 @@ func (m *memory) save(seen results.Marks) error {
 	if err := os.Rename(f.Name(), name); err != nil {
 		return err
 	}
-	dir, err := os.Open(m.dir)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+	if err := statefile.SyncDir(m.dir); err != nil {
 		return err
 	}
 	m.saved = seen

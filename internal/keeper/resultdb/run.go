@@ -107,6 +107,7 @@ func (f follower) Behind() bool {
 	return f.core.Revision() < f.written
 }
 
+// update changes the mirror, and tells those who wait for news of it.
 func (db *DB) update(change func() ([]frame.Series, error)) error {
 	db.mu.Lock()
 	changed, err := change()
@@ -145,7 +146,8 @@ func (db *DB) keepSession(ctx context.Context) {
 		db.mu.RLock()
 		err := db.mirrorProblem()
 		db.mu.RUnlock()
-		if pause = results.RetryGap; err != nil {
+		pause = results.RetryGap
+		if err != nil {
 			continue
 		}
 		before, start := session, time.Now()
@@ -168,6 +170,7 @@ func (db *DB) keepSession(ctx context.Context) {
 	}
 }
 
+// renew renews a session, or gets a new one if there is none or it has lapsed.
 func (db *DB) renew(ctx context.Context, session int64) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.LedgerSession-renewGap)
 	defer cancel()
@@ -241,6 +244,7 @@ func (db *DB) compact(ctx context.Context, t *results.Txn) (made bool) {
 	return made
 }
 
+// runCompactions makes the Core's compactions until ctx ends. It does not pause while they succeed.
 func (db *DB) runCompactions(ctx context.Context) {
 	for pause := compactionGap; clock.Sleep(ctx, pause); {
 		var compactions []*results.Txn
@@ -250,7 +254,8 @@ func (db *DB) runCompactions(ctx context.Context) {
 			compactions, err = db.core.Compactions(time.Now())
 		}
 		db.mu.Unlock()
-		if pause = compactionGap; err != nil {
+		pause = compactionGap
+		if err != nil {
 			db.log.Error("cannot pack results", "error", err)
 			pause = time.Minute
 		}
@@ -259,7 +264,8 @@ func (db *DB) runCompactions(ctx context.Context) {
 		for _, t := range compactions {
 			round.Go(func() { progress.CompareAndSwap(false, db.compact(ctx, t)) })
 		}
-		if round.Wait(); progress.Load() {
+		round.Wait()
+		if progress.Load() {
 			pause = 0
 		}
 	}
@@ -288,6 +294,7 @@ func (db *DB) ship(ctx context.Context) {
 	}
 }
 
+// deliver copies a shipment's objects from the ledger to the archive.
 func (db *DB) deliver(ctx context.Context, s results.Shipment) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
@@ -307,6 +314,7 @@ func (db *DB) deliver(ctx context.Context, s results.Shipment) error {
 	return puts.Wait()
 }
 
+// remember saves the Core's Marks every second, and once more when the DB has stopped.
 func (db *DB) remember(ctx context.Context) {
 	for clock.Sleep(ctx, rememberGap) {
 		db.save()
@@ -315,7 +323,7 @@ func (db *DB) remember(ctx context.Context) {
 	db.save()
 }
 
-// save may fail, or hang, without harm to anything but the next start's vigilance.
+// save writes the Marks to disk. If it fails or hangs, the next start only has older Marks to check the ledger against.
 func (db *DB) save() {
 	if err := db.memory.save(db.seen()); err != nil {
 		db.metrics.unsaved.Inc()

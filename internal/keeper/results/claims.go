@@ -151,6 +151,7 @@ func (c *Core) open(k frame.Key) bool {
 func (c *Core) holds(k frame.Key) bool  { return c.mine[k.Series()].Has(k.N) }
 func (c *Core) wanted(k frame.Key) bool { return !c.holds(k) && c.open(k) }
 
+// grant answers a claim's ticket with those of its frames that this keeper now has.
 func (c *Core) grant(t *Ticket) *Ticket {
 	for _, k := range t.keys {
 		if c.holds(k) {
@@ -202,7 +203,8 @@ func (c *Core) correct(s frame.Series) {
 }
 
 func (c *Core) setMine(s frame.Series, frames frame.Set) {
-	if c.mine[s] = frames; frames.Empty() || c.gone[s.Run] {
+	c.mine[s] = frames
+	if frames.Empty() || c.gone[s.Run] {
 		delete(c.mine, s)
 	}
 }
@@ -235,7 +237,8 @@ func (c *Core) tidy() (ops []Op, urgent bool) {
 			ops = append(ops, Op{Key: cl.key, Value: deflate(keep), Session: c.session})
 			size += len(ops[len(ops)-1].Value)
 		}
-		if urgent = urgent || blocks; len(ops) == maxTidied || size > maxWriteWeight {
+		urgent = urgent || blocks
+		if len(ops) == maxTidied || size > maxWriteWeight {
 			return ops, true
 		}
 	}

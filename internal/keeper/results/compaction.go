@@ -22,6 +22,7 @@ const (
 // An idleness says since when a pass's results, and those of them that are packed, have stayed as many.
 type idleness struct{ results, packed standstill }
 
+// A standstill is since when a count has stayed the same.
 type standstill struct {
 	count uint64
 	since time.Time
@@ -73,6 +74,7 @@ func (c *Core) Compactions(now time.Time) ([]*Txn, error) {
 	return compactions, nil
 }
 
+// packOrIndex is the transaction that makes the pass's next index or pack, or an empty one if neither is due.
 func (s *passState) packOrIndex(limits Limits, idle, overdue bool) (Txn, error) {
 	switch {
 	case len(s.unindexed) >= limits.Index || len(s.unindexed) > 0 && (s.unindexedBytes() > maxRollup || idle && len(s.tail) == 0):
@@ -90,7 +92,7 @@ func (s *passState) unindexedBytes() (n int) {
 	return n
 }
 
-// adding writes the pass's next pack or index, if nobody else has. The bytes go
+// adding is the transaction that writes the pass's next pack or index, unless another keeper has. The bytes go
 // to the ledger before the archive, so every keeper archives the same ones.
 func (s *passState) adding(object []byte, ops ...Op) Txn {
 	return Txn{
@@ -99,7 +101,7 @@ func (s *passState) adding(object []byte, ops ...Op) Txn {
 	}
 }
 
-// packing packs the oldest entries. It goes by commit order, so a frame that is
+// packing is the transaction that packs the oldest log entries. It goes by commit order, so a frame that is
 // lost or late holds nothing up.
 func (s *passState) packing(size int) Txn {
 	summary := span{Object: s.objects()}
@@ -124,7 +126,7 @@ func (s *passState) packing(size int) Txn {
 	return s.adding(pack, Op{Key: s.pass.numbered(kindSummary, summary.Object), Value: encode(summary)})
 }
 
-// indexing makes a index of the unindexed packs.
+// indexing is the transaction that moves the summaries of the unindexed packs into an index.
 func (s *passState) indexing() (Txn, error) {
 	index := encode(s.unindexed)
 	number, t, err := s.nextRollup(frame.SumOf(index))
@@ -154,8 +156,8 @@ func (s *passState) nextRollup(index frame.Sum) (uint32, rollup, error) {
 	return number, rollup{Indexes: indexes, Cover: deflate(covered)}, nil
 }
 
-// trimming deletes the spent entries that sort before every live one, unless an
-// entry that this mirror has not seen has landed among them.
+// trimming is the transaction that deletes the spent log entries that sort before every live one.
+// It fails if an entry that this mirror has not seen has landed among them.
 func (s *passState) trimming(revision int64) Txn {
 	if len(s.spent) == 0 {
 		return Txn{}

@@ -143,6 +143,7 @@ func (c *Core) Apply(records []Record) (changed []frame.Series, err error) {
 	return c.conclude(changed), nil
 }
 
+// conclude ends a Load or an Apply. It lists each changed series once, and brings this keeper's claims on them up to date.
 func (c *Core) conclude(changed []frame.Series) []frame.Series {
 	slices.SortFunc(changed, frame.Series.Compare)
 	changed = slices.Compact(changed)
@@ -164,6 +165,7 @@ func (c *Core) recheck() {
 	}
 }
 
+// settle answers the commit that waits for a frame, if there is one.
 func (c *Core) settle(k frame.Key, err error) {
 	if t := c.committing[k]; t != nil {
 		delete(c.committing, k)
@@ -353,9 +355,9 @@ func (c *Core) Passes(run uint64) []Pass {
 // Limits size the packing. Keepers need not agree on them.
 type Limits struct {
 	Pack   int           // results in a pack
-	Index  int           // packs in a index
+	Index  int           // packs in an index
 	Recent int           // packed results that stay in memory
-	Idle   time.Duration // the longest that a result waits to be packed; a pass with no new one for so long is bound too
+	Idle   time.Duration // the longest that a result waits to be packed; a pass with no new one for so long is indexed to its end
 }
 
 // ProductionLimits make a pack of about 150 kB, which is one small read, and an

@@ -21,7 +21,7 @@ type Marks map[string]int64
 
 const howToRestore = "restore it with `butterfly ledger import` or `butterfly ledger recover`"
 
-// A origin is the value of a ledger's identity.
+// An origin is the value of a ledger's identity key. It says where the ledger came from.
 type origin struct {
 	// Replaces has the identities of the lost ledgers that this one was restored from.
 	// A keeper that remembers one of them takes this ledger in its place.

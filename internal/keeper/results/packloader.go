@@ -45,7 +45,7 @@ func NewPackLoader(ledger Reader, archive Archive) *PackLoader {
 	}
 }
 
-// Lookup finds a result that is on the pack set. It reads one pack, and before that
+// Lookup finds a result that is in the PackSet. It reads one pack, and before that
 // one index, or two where indexes meet, unless they are cached.
 func (l *PackLoader) Lookup(ctx context.Context, packSet PackSet, k frame.Key) (*Result, error) {
 	if r, err := l.search(ctx, packSet, packSet.unindexed, k); r != nil || err != nil {
@@ -94,7 +94,7 @@ func (l *PackLoader) search(ctx context.Context, packSet PackSet, summaries []sp
 	return nil, nil
 }
 
-// From returns the results from a position on the pack set to the end of its pack.
+// From returns the results from a position in the PackSet to the end of its pack.
 func (l *PackLoader) From(ctx context.Context, packSet PackSet, position uint64) (_ []*Result, err error) {
 	summaries := packSet.unindexed
 	if v, ok := spanAt(packSet.indexes, position); ok {

@@ -54,21 +54,20 @@ func (c cover) frames() frame.Set {
 	return all
 }
 
-// A span describes a stretch of a pass's results, in commit order. It is the
-// summary of one pack, or a index: consecutive packs, whose summaries were
-// moved out of the keepers' memory into an index.
+// A span describes consecutive results of a pass, in commit order. It is either the summary of one
+// pack, or describes an index: an object that holds the summaries of many packs, so that keepers need not.
 type span struct {
 	_       struct{}  `cbor:",toarray"`
-	Object  uint32    // the number of the pack, or of the index's index
+	Object  uint32    // the number of the pack, or of the index
 	Sum     frame.Sum // of its bytes
-	End     uint64    // how many results the pass has, up to the stretch's end
-	Through int64     // the revision of the stretch's last log entry
+	End     uint64    // how many results the pass has, up to the span's end
+	Through int64     // the revision of the span's last log entry
 	Frames  frame.Set // in any stream: a quick test of where a result may be
-	Cover   []byte    // deflated; a index's is merged into its rollup's
+	Cover   []byte    // deflated; an index's is merged into its rollup's
 }
 
-// A rollup is indexes and all that they cover. It keeps the cost of loading a
-// pass in step with its gaps, not its length.
+// A rollup lists some indexes, with all the frames that they cover. It keeps the cost of
+// loading a pass in step with its gaps, not its length.
 type rollup struct {
 	_       struct{} `cbor:",toarray"`
 	Indexes []span
@@ -80,7 +79,7 @@ type rollup struct {
 type PackSet struct {
 	pass      passID
 	indexes   []span
-	unindexed []span // the packs after the last index
+	unindexed []span // the summaries of the packs after the last index
 	archived  uint32 // objects below this number are in the archive, the others in the ledger
 }
 

@@ -7,12 +7,12 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// A passState is the mirror of one pass. Its results, in commit order, are those on
-// the pack set and then the tail.
+// A passState is the mirror of one pass. Its results, in commit order, are those
+// in packs and then the tail: those that are still only in the log.
 type passState struct {
 	PackSet
 	spec Pass
-	done cover // of the pack set and the tail
+	done cover // of the PackSet and the tail
 
 	tail   []*Result
 	inTail map[frame.Key]*Result
@@ -83,13 +83,14 @@ func (s *passState) cut(summary span) (packed []*Result, err error) {
 	}
 	packed = s.tail[:results:results]
 	s.live, s.tail = slices.Clone(s.live[entries:]), slices.Clone(s.tail[results:])
-	s.inTail = make(map[frame.Key]*Result, len(s.tail)) // a map never shrinks, and a keeper has a year of pass states
+	s.inTail = make(map[frame.Key]*Result, len(s.tail)) // a map never shrinks, and a keeper has a year of passes
 	for _, r := range s.tail {
 		s.inTail[r.Key] = r
 	}
 	return packed, nil
 }
 
+// addPack adds the summary of the next pack.
 func (s *passState) addPack(summary span) error {
 	if summary.Object != s.objects() || summary.End <= s.last().End {
 		return fmt.Errorf("pack %d does not follow the %d objects before it", summary.Object, s.objects())
@@ -98,7 +99,7 @@ func (s *passState) addPack(summary span) error {
 	return nil
 }
 
-// addIndex replaces the unindexed packs by the index that a rollup has gained.
+// addIndex replaces the summaries of the unindexed packs by the index that a rollup has gained.
 func (s *passState) addIndex(number uint32, t rollup) {
 	for _, v := range t.Indexes {
 		if v.Object >= s.objects() {

@@ -128,7 +128,7 @@ func (r *rebuilder) readPack(ctx context.Context, id passID, pack span) (results
 	return results, t.Pass, err
 }
 
-// adopt shelves the objects from number 0 on, for as long as each follows from those
+// adopt takes back the objects from number 0 on, for as long as each follows from those
 // before it. It returns the packs that are left: those beyond a gap, or of a ledger that was given up.
 func (p *rebuiltPass) adopt(objects map[uint32][]storedObject) (strays []span, _ error) {
 	for _, number := range slices.Sorted(maps.Keys(objects)) {
@@ -226,7 +226,8 @@ func winnerAmong(copies []frame.Copy, orUndecided bool) (winner frame.Copy, ok b
 	}
 	machines, candidates := map[frame.Sum]int{}, 0
 	for _, c := range copies {
-		if machines[c.Sum]++; machines[c.Sum] == 2 {
+		machines[c.Sum]++
+		if machines[c.Sum] == 2 {
 			winner = c
 			candidates++
 		}

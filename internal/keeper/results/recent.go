@@ -1,6 +1,7 @@
 package results
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -37,20 +38,17 @@ func (r *recent) add(p *pack, limit int) {
 }
 
 // Find says whether a frame has a result, and returns it if it is in memory.
-// Otherwise a PackLoader finds it on the pack set.
+// Otherwise a PackLoader finds it in the PackSet.
 func (c *Core) Find(k frame.Key) (r *Result, packSet PackSet, done bool) {
 	s := c.passStates[passOf(k)]
 	if s == nil || !s.done.has(k) {
 		return nil, PackSet{}, false
 	}
-	if r = s.inTail[k]; r == nil {
-		r = c.recent.byKey[k]
-	}
-	return r, s.PackSet, true
+	return cmp.Or(s.inTail[k], c.recent.byKey[k]), s.PackSet, true
 }
 
 // From returns some of the results that follow a pass's first so many, if they
-// are in memory. Otherwise, if the pass's count is higher, they are on the pack set.
+// are in memory. Otherwise, if the pass's count is higher, they are in the PackSet.
 func (c *Core) From(run uint64, pass string, position uint64) (results []*Result, packSet PackSet, count uint64) {
 	s := c.passStates[passID{run, pass}]
 	if s == nil {

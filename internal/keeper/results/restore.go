@@ -19,7 +19,7 @@ var (
 	errRestoring = fmt.Errorf("%w: a restore has begun and not finished; if none is running, begin it again", ErrBackwards)
 )
 
-// restoreKey exists while the ledger is being restored. No keeper reads or founds a ledger that has it.
+// restoreKey exists while the ledger is being restored. No keeper reads or bootstraps a ledger that has it.
 const restoreKey = Mirrored + "restoring"
 
 // Stores is what a restore learns from the stores, besides the bytes of packs.

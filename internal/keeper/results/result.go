@@ -1,7 +1,15 @@
-// Package results keeps promise 4's "exactly one". Its Core mirrors the ledger, names
-// each frame's winner, and decides what to write next. It opens nothing and reads no clock:
-// package resultdb does that, and lends it a Reader and an Archive to fetch old packs with.
-// docs/results.md has the keys, the transactions and the format of a pack.
+// Package results decides which result of each frame is the one that counts. It opens nothing and
+// reads no clock: package resultdb does that, and lends it a Reader and an Archive to fetch old packs with.
+//
+// To commit results, a keeper appends them to their pass's log in the ledger (writer.go). A frame's
+// result is the first that the log names for it, and any later one is ignored (pass.go). Every keeper
+// follows the ledger into a mirror in its memory (mirror.go), and applies that rule to the same entries
+// in the same order, so all name the same winners. That keeps promise 4's "exactly one".
+//
+// The log would grow for ever, so it is compacted: its results become packs, and the packs move to
+// the stores (compaction.go, packset.go). The ledger also holds keepers' claims on frames (claims.go).
+// A keeper refuses a ledger that lacks a write it has seen (marks.go), and a lost ledger can be rebuilt
+// (restore.go). docs/results.md has the keys, the transactions and the format of a pack.
 package results
 
 import (

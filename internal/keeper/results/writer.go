@@ -93,6 +93,7 @@ func (c *Core) Next(now time.Time) *Write {
 	return w
 }
 
+// overspent reports whether the keeper has used up its burst of writes, and no claim is waiting to be sent.
 func (c *Core) overspent(now time.Time) bool {
 	return c.paidUp.Sub(now) > (burst-1)*steadyGap && !slices.ContainsFunc(c.claiming, func(t *Ticket) bool { return t.carrier == nil })
 }
@@ -143,6 +144,7 @@ func (c *Core) addCommits(w *Write) {
 	}
 }
 
+// addClaim adds one claim, for all the frames that waiting tickets still want.
 func (c *Core) addClaim(w *Write) {
 	var keys []frame.Key
 	var tickets []*Ticket
@@ -174,6 +176,7 @@ func (c *Core) addClaim(w *Write) {
 	w.Then = append(w.Then, Op{Key: key, Value: deflate(partsOf(keys)), Session: c.session})
 }
 
+// addAnnouncement adds this keeper's announcement, if the ledger shows another.
 func (c *Core) addAnnouncement(w *Write, now time.Time) {
 	shown := c.live[c.keeper]
 	stale := shown.Session != c.session || !bytes.Equal(shown.Value, c.announcement)
@@ -183,13 +186,16 @@ func (c *Core) addAnnouncement(w *Write, now time.Time) {
 	}
 }
 
+// addTidying adds the changes to this keeper's claims that tidy finds. Unless they are urgent
+// or overdue, they wait for a write that is being made anyway.
 func (c *Core) addTidying(w *Write, now time.Time) {
 	if !c.untidy && now.Sub(c.tidiedAt) < tidyGap {
 		return
 	}
 	ops, urgent := c.tidy()
 	overdue := now.Sub(c.tidiedAt) >= timing.LedgerSession
-	if c.untidy = false; len(ops) > 0 && len(w.Then) == 0 && !urgent && !overdue {
+	if len(ops) > 0 && len(w.Then) == 0 && !urgent && !overdue {
+		c.untidy = false
 		return
 	}
 	c.untidy, c.tidiedAt = urgent && len(ops) == maxTidied, now
