@@ -73,6 +73,7 @@ func revokeWorker(s *stage, a, b string) {
 	s.hold(0, s.rollBack(s.all(a)))
 	s.wait(4)
 	s.hold(0, s.cutPower(s.nodes))
+	s.awaitBuffers()
 	s.requireOK(check, "prompt", s.sendRows(check, 4, 1000))
 	s.end(check)
 	s.awaitState(check, "prompt", "complete")

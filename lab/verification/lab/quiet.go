@@ -112,6 +112,13 @@ func (s *stage) send(check string, size int, marks ...string) []sample {
 	return frames
 }
 
+// awaitBuffers waits for buffers that have just been started, since send offers each frame only once.
+func (s *stage) awaitBuffers() {
+	for _, n := range s.all("buffer") {
+		s.eventually("recovery", n.Name+" listens", func() bool { return s.Client.Get(s.ctx, n.URL()+"/healthz").OK() })
+	}
+}
+
 func (s *stage) sendRows(check string, rows, size int, marks ...string) (frames []sample) {
 	for range rows {
 		frames = append(frames, s.send(check, size, marks...)...)

@@ -62,7 +62,7 @@ func moveStream(s *stage, a, _ string) {
 	s.open(check, `{"period":"1s"}`)
 	var frames []sample
 	send := func(buffer *node) {
-		s.eventually(check, buffer.Name+" listens", func() bool { return s.Client.Get(s.ctx, buffer.URL()+"/healthz").OK() })
+		s.awaitBuffers()
 		for range 3 {
 			frames = append(frames, newSample(stream, len(frames), 2_000_000))
 			s.deliver(check, buffer.URL(), frames[len(frames)-1])

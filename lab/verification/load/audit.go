@@ -88,7 +88,7 @@ func (l *Load) audit(ctx context.Context, frames int) {
 	for _, keepers := range l.Client.Sites {
 		sites.Go(func() {
 			var readers errgroup.Group
-			readers.SetLimit(16)
+			readers.SetLimit(48)
 			for i, r := range l.auditReads(ctx, keepers[0], frames, insist) {
 				r.Keeper, r.Final = keepers[i%len(keepers)], true
 				readers.Go(func() error {
