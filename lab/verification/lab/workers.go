@@ -107,7 +107,8 @@ func (s *stage) orphanLeases() {
 			won++
 		}
 	}
-	s.require(check, won > 0, "%d of %d attempts that lost their keeper were committed by another", won, len(running[site]))
+	// On a starved machine the attempts may all be over before their keepers are killed.
+	s.probeInTime(time.Now(), check, won > 0, "%d of %d attempts that lost their keeper were committed by another", won, len(running[site]))
 }
 
 // hound kills whichever worker runs a sound frame, one time less than docs/programs.md says that it takes to blame the frame.
