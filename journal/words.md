@@ -33,6 +33,7 @@ etcd's raft, Pebble, restic and flesnet, which use their fields' words. Nothing 
 | benched | quarantined | A worker that has failed a canary |
 | hasty | too soon | An attempt that finished in less than `min_work` |
 | mourn, acquit, fuse, rest | recordDeaths, clearSuspicion, timeToDeath, cooldown | In the search for frames that kill workers |
+| host (of a program), surroundings | shared process, environment | In a worker |
 | term (of a disk) | service period | A term is now always raft's |
 
 Three metrics changed with them: `butterfly_dispatch_benched_workers`, `_probes_total` and `_hasty_total` are now `_quarantined_workers`, `_canaries_total` and `_too_soon_total`.

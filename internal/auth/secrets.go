@@ -33,7 +33,7 @@ import (
 //	nodes/NODE/ca.pem
 //	nodes/NODE/node.pem       the node's certificate and key
 //	nodes/KEEPER/issued.json  a copy, by which a keeper knows what `revoke` means by a name
-//	nodes/KEEPER/lease.key    with which a site's keepers MAC leases
+//	nodes/KEEPER/lease.key    the key of leases' MACs, which a site's keepers share
 const (
 	caFile        = "ca.pem"
 	authorityFile = "authority.pem"
@@ -79,12 +79,12 @@ func Init(c *cluster.Config, renew bool, names ...string) (written []string, err
 		return s.written, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(staticScopes)) {
-		if err := s.equipToken(name, renew && slices.Contains(names, TokenPrefix+name)); err != nil {
+		if err := s.issueToken(name, renew && slices.Contains(names, TokenPrefix+name)); err != nil {
 			return s.written, fmt.Errorf("token %s: %w", name, err)
 		}
 	}
 	for _, n := range c.Nodes {
-		if err := s.equip(n, renew && (len(names) == 0 || slices.Contains(names, n.Name))); err != nil {
+		if err := s.issueNodeSecrets(n, renew && (len(names) == 0 || slices.Contains(names, n.Name))); err != nil {
 			return s.written, fmt.Errorf("node %s: %w", n.Name, err)
 		}
 	}
@@ -211,7 +211,8 @@ func (s *secrets) writeIssued() error {
 // keep notes a credential that need not be issued again.
 func (s *secrets) keep(c Credential) { s.issued[c.Name] = max(s.issued[c.Name], c.Serial) }
 
-func (s *secrets) equipToken(name string, renew bool) error {
+// issueToken writes a static token, unless the one that is there is sound and is not to be renewed.
+func (s *secrets) issueToken(name string, renew bool) error {
 	old, err := os.ReadFile(tokenPath(s.config, name))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -228,7 +229,8 @@ func (s *secrets) equipToken(name string, renew bool) error {
 	return s.write(tokenPath(s.config, name), []byte(token+"\n"), 0o600)
 }
 
-func (s *secrets) equip(n *cluster.Node, renew bool) error {
+// issueNodeSecrets writes the files that one node needs. It keeps a certificate that still fits, unless that is to be renewed.
+func (s *secrets) issueNodeSecrets(n *cluster.Node, renew bool) error {
 	dir := nodeDir(s.config, n.Name)
 	if err := s.write(filepath.Join(dir, caFile), s.ca, 0o644); err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// Tickets are short-lived permits for one subject, such as one frame's path.
+// Tickets grant short-lived access to one subject, such as one frame's path.
 // Only the process that issued a ticket can check it, so there is no key to
 // share and no clock to agree on. A restart voids them all.
 type Tickets struct {

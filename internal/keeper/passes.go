@@ -18,6 +18,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -66,10 +67,7 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 	}
 	pass := client.Pass{
 		Run: p.Run, Name: p.Name, ProgramID: control.ProgramID, AcceptFailures: control.AcceptFailures,
-		PassSpec: client.PassSpec{Program: p.Program, Parameters: p.Parameters, Streams: p.Streams},
-	}
-	for _, r := range p.Frames {
-		pass.Frames = append(pass.Frames, client.Range(r))
+		PassSpec: client.PassSpec{Program: p.Program, Parameters: p.Parameters, Streams: p.Streams, Frames: catalog.Ranges(p.Frames)},
 	}
 	for _, name := range k.view.Series(p.Run, "") {
 		raw := k.view.Summary(name)
@@ -140,9 +138,7 @@ func (k *keeper) getPass(w http.ResponseWriter, _ *http.Request, t target) error
 	begun, _ := k.resultDB.Pass(t.Run, t.Pass)
 	pass.Only = map[string][]client.Range{}
 	for stream, frames := range begun.Only {
-		for _, r := range frames {
-			pass.Only[stream] = append(pass.Only[stream], client.Range(r))
-		}
+		pass.Only[stream] = catalog.Ranges(frames)
 	}
 	return wire.WriteJSON(w, http.StatusOK, pass)
 }

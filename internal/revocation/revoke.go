@@ -79,7 +79,7 @@ func (s *Service) choose(ctx context.Context, req client.RevokeRequest) (target 
 		return target, warning, nil
 	}
 
-	if warning, err = s.weigh(req.Name); err != nil {
+	if warning, err = s.checkImpact(req.Name); err != nil {
 		return target, "", err
 	}
 	if target.Serial = s.newest(ctx, req.Name); target.Serial == 0 {
@@ -89,9 +89,9 @@ func (s *Service) choose(ctx context.Context, req client.RevokeRequest) (target 
 	return target, warning, nil
 }
 
-// weigh says what the cluster will lack while a name has no credential that works.
+// checkImpact says what the cluster will lack while a name has no credential that works.
 // It refuses what would leave nobody to revoke with, or stop every stream at once.
-func (s *Service) weigh(name string) (warning string, err error) {
+func (s *Service) checkImpact(name string) (warning string, err error) {
 	const replaceFirst = "Issue a new one with `butterfly init --renew %s`, put it to use, and then revoke with --keep FILE"
 	switch name {
 	case auth.TokenPrefix + auth.AdminToken:

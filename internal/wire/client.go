@@ -145,6 +145,7 @@ func (c impatientConn) Read(p []byte) (int, error) {
 	return c.Conn.Read(p)
 }
 
+// callConn returns the one connection for calls to the peer, and dials it if need be.
 func (p *peer) callConn(ctx context.Context) (*http.ClientConn, error) {
 	p.mu.Lock()
 	if p.dial == nil || p.dial.spent() {
@@ -192,7 +193,8 @@ func (d *dial) close() {
 	if d == nil {
 		return
 	}
-	if <-d.done; d.err == nil {
+	<-d.done
+	if d.err == nil {
 		d.conn.Close()
 	}
 }

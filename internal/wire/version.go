@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"strconv"
 	"strings"
@@ -70,11 +71,7 @@ func (p *peerVersions) check(peer string, message http.Header) error {
 
 // forgetDeparted keeps batch jobs, which come and go, from filling the map. The caller holds mu.
 func (p *peerVersions) forgetDeparted() {
-	for name, v := range p.byName {
-		if time.Since(v.heard) > forgetBuildAfter {
-			delete(p.byName, name)
-		}
-	}
+	maps.DeleteFunc(p.byName, func(_ string, v PeerVersion) bool { return time.Since(v.heard) > forgetBuildAfter })
 }
 
 // checkAnswer closes an answer that is not to be read, and says why.

@@ -26,6 +26,7 @@ type watchdog struct {
 	idle    int    // looks since it changed
 }
 
+// watch starts a watchdog, which calls abort once the transfer has waited on its peer for patience with no progress.
 func watch(patience time.Duration, abort func()) *watchdog {
 	w := &watchdog{every: patience / looks, abort: abort}
 	w.mu.Lock()
@@ -60,6 +61,7 @@ func (w *watchdog) stop() {
 	}
 }
 
+// look checks for progress since the last look, and aborts the transfer if there has been none for too many.
 func (w *watchdog) look() {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -36,6 +36,7 @@ const (
 	turnLasts    = 500 * time.Millisecond
 )
 
+// turn waits until a transfer may begin. The caller calls end when it is over.
 func (w *worker) turn(ctx context.Context) (end func()) {
 	select {
 	case w.transfers <- struct{}{}:
@@ -76,7 +77,7 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 		Parameters: job.Parameters, Size: raw.Size, Data: data,
 	})
 	report.ProgramID, report.Closed, report.Work = build, raw.Closed, time.Since(start)
-	if errors.Is(err, errSurroundings) {
+	if errors.Is(err, errEnvironment) {
 		return ended(work.Returned, err)
 	} else if err != nil {
 		return ended(work.Failed, err)

@@ -64,7 +64,7 @@ func (in *installation) look() (*build, error) {
 		in.last.CompareAndSwap(nil, &build{id: "simulated"})
 		return in.last.Load(), nil
 	}
-	stamps, arguments, err := survey(in.spec)
+	stamps, arguments, err := stampFiles(in.spec)
 	if err != nil {
 		return nil, err
 	}
@@ -79,15 +79,15 @@ func (in *installation) look() (*build, error) {
 	if err != nil {
 		return nil, err
 	}
-	if after, _, _ := survey(in.spec); !slices.Equal(after, stamps) {
+	if after, _, _ := stampFiles(in.spec); !slices.Equal(after, stamps) {
 		return nil, errChanging
 	}
 	in.last.Store(&build{id, stamps})
 	return in.last.Load(), nil
 }
 
-// survey finds the files of a program's build, and the arguments that belong to it.
-func survey(spec cluster.Program) (stamps []stamp, arguments []string, err error) {
+// stampFiles finds the files of a program's build, and the arguments that belong to it.
+func stampFiles(spec cluster.Program) (stamps []stamp, arguments []string, err error) {
 	command := spec.Command[0]
 	if strings.ContainsRune(command, '/') {
 		command = within(spec.Dir, command)

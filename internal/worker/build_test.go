@@ -56,7 +56,7 @@ func TestAnOutputIsDroppedIfTheProgramChangedWhileItRan(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "reco.sh")
 	write(t, path, "cp $0 $0.old; echo >>$0; cat $0.old >$0; exit\n", 0o600)
 	_, _, err := allowing(t, cluster.Program{Command: []string{"sh", path}}).runBuild(t.Context(), "p", "", frameOf(""))
-	if !errors.Is(err, errSurroundings) {
+	if !errors.Is(err, errEnvironment) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -68,7 +68,7 @@ func TestAResidentProcessIsNotTakenForTheBuildThatReplacedIt(t *testing.T) {
 	p := allowing(t, cluster.Program{Command: []string{"sh", path}, Resident: true})
 	old, oldID, _ := p.runBuild(t.Context(), "p", "", frameOf(""))
 	version("2")
-	if _, _, err := p.runBuild(t.Context(), "p", oldID, frameOf("")); !errors.Is(err, errSurroundings) {
+	if _, _, err := p.runBuild(t.Context(), "p", oldID, frameOf("")); !errors.Is(err, errEnvironment) {
 		t.Errorf("a pass that keeps to the old build: %v", err)
 	}
 	output, id, err := p.runBuild(t.Context(), "p", "", frameOf(""))
@@ -82,14 +82,14 @@ func TestASharedProcessIsReplacedWithItsBuild(t *testing.T) {
 	spec.Shared, spec.Build = true, []string{filepath.Join(t.TempDir(), "libreco.so")}
 	write(t, spec.Build[0], "1", 0o600)
 	p := allowing(t, spec)
-	hostAfter := func(text string) *host {
+	processAfter := func(text string) *sharedProcess {
 		write(t, spec.Build[0], text, 0o600)
 		if _, _, err := p.runBuild(t.Context(), "p", "", frameOf("")); err != nil {
 			t.Fatal(err)
 		}
-		return p.hosts["p"]
+		return p.shared["p"]
 	}
-	if old, fresh := hostAfter("1"), hostAfter("2"); old == fresh || old.alive() {
+	if old, fresh := processAfter("1"), processAfter("2"); old == fresh || old.alive() {
 		t.Error("the old process lives on")
 	}
 }

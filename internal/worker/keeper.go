@@ -115,6 +115,7 @@ func (w *worker) poll(ctx context.Context, keeper *cluster.Node) error {
 	return nil
 }
 
+// exchange sends a heartbeat and returns the answer. If the keeper may hold it, news breaks it off with errNews.
 func (w *worker) exchange(ctx context.Context, keeper *cluster.Node, wait bool) (protocol.PollAnswer, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.WorkerBeat+timing.KeeperAnswer)
 	interrupted := make(chan bool, 1)

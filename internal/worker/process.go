@@ -19,8 +19,8 @@ import (
 // the exit status they fit work.MaxError.
 const stderrKept = 400
 
-// errSurroundings marks a failure that says nothing about the frame or the program.
-var errSurroundings = errors.New("not the program's fault")
+// errEnvironment marks a failure that says nothing about the frame or the program.
+var errEnvironment = errors.New("not the program's fault")
 
 // A process is a program and whatever it starts, in a process group of their own.
 type process struct {
@@ -43,6 +43,7 @@ func (p *programs) command(spec cluster.Program, env ...string) *exec.Cmd {
 	return cmd
 }
 
+// start starts a process, with pipes to its standard input and output.
 func start(cmd *exec.Cmd, extra ...*os.File) (*process, error) {
 	p := &process{cmd: cmd, exited: make(chan struct{})}
 	p.cmd.Stderr, p.cmd.ExtraFiles = &p.stderr, extra
@@ -51,7 +52,7 @@ func start(cmd *exec.Cmd, extra ...*os.File) (*process, error) {
 	// Our own pipe, because Wait would close the package's before it is read to its end.
 	stdout, theirs, err := os.Pipe()
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errSurroundings, err)
+		return nil, fmt.Errorf("%w: %w", errEnvironment, err)
 	}
 	defer theirs.Close()
 	p.stdout, p.cmd.Stdout = stdout, theirs
@@ -62,7 +63,7 @@ func start(cmd *exec.Cmd, extra ...*os.File) (*process, error) {
 		stdout.Close()
 		for _, shortage := range []error{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE} {
 			if errors.Is(err, shortage) {
-				return nil, fmt.Errorf("%w: %w", errSurroundings, err)
+				return nil, fmt.Errorf("%w: %w", errEnvironment, err)
 			}
 		}
 		return nil, err
@@ -102,16 +103,16 @@ func (p *process) wait() error {
 	switch {
 	case state.Success():
 		return nil
-	case toldToGo(state.Sys().(syscall.WaitStatus)):
-		return fmt.Errorf("%w: %s", errSurroundings, state)
+	case preempted(state.Sys().(syscall.WaitStatus)):
+		return fmt.Errorf("%w: %s", errEnvironment, state)
 	}
 	return p.explain(errors.New(state.String()))
 }
 
-// toldToGo recognises preemption. A batch system signals every process of a job,
+// preempted recognises preemption. A batch system signals every process of a job,
 // and the program may die before the worker hears. SIGKILL is not among these:
 // it is also how a frame dies that needs too much memory.
-func toldToGo(status syscall.WaitStatus) bool {
+func preempted(status syscall.WaitStatus) bool {
 	const byShell = 128 // a shell whose child died of a signal exits with this plus its number
 	signal := syscall.Signal(status.ExitStatus() - byShell)
 	if status.Signaled() {
@@ -120,6 +121,7 @@ func toldToGo(status syscall.WaitStatus) bool {
 	return signal == syscall.SIGTERM || signal == syscall.SIGINT || signal == syscall.SIGHUP
 }
 
+// explain adds to an error the last that the process wrote to standard error.
 func (p *process) explain(err error) error {
 	if words := p.stderr.String(); words != "" {
 		return fmt.Errorf("%w: %s", err, words)

@@ -40,9 +40,9 @@ type programs struct {
 	// installed is in every heartbeat, which must not wait under mu for a program to start.
 	installed atomic.Pointer[map[string]string]
 
-	mu    sync.Mutex
-	idle  map[string][]*resident // by program; the last used last
-	hosts map[string]*host       // by program
+	mu     sync.Mutex
+	idle   map[string][]*resident    // by program; the last used last
+	shared map[string]*sharedProcess // by program
 }
 
 func newPrograms(n *node.Node) *programs {
@@ -53,7 +53,7 @@ func newPrograms(n *node.Node) *programs {
 		log:       n.Log,
 		standIn:   n.Env.RunProgram,
 		idle:      map[string][]*resident{},
-		hosts:     map[string]*host{},
+		shared:    map[string]*sharedProcess{},
 	}
 	if p.standIn == nil {
 		p.sandbox = newSandbox(n)
@@ -99,6 +99,7 @@ func (p *programs) look() {
 	p.installed.Store(&installed)
 }
 
+// maintain keeps checking which builds are installed, and stops idle processes, until ctx ends.
 func (p *programs) maintain(ctx context.Context) {
 	for clock.Sleep(ctx, lookEvery) {
 		p.look()
@@ -114,9 +115,9 @@ func (p *programs) retire(after time.Duration) {
 	defer stopping.Wait()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for name, h := range p.hosts {
+	for name, h := range p.shared {
 		if h.frames == 0 && time.Since(h.answered) >= after {
-			delete(p.hosts, name)
+			delete(p.shared, name)
 			stopping.Go(h.dismiss)
 		}
 	}
@@ -144,20 +145,20 @@ func (p *programs) runBuild(ctx context.Context, name, wanted string, f program.
 		p.look() // so that the next heartbeat stops the keeper from asking again
 	}
 	if err != nil {
-		return nil, "", fmt.Errorf("%w: program %q: %w", errSurroundings, name, err)
+		return nil, "", fmt.Errorf("%w: program %q: %w", errEnvironment, name, err)
 	}
 	if wanted != "" && wanted != before.id {
-		return nil, "", fmt.Errorf("%w: this worker has build %s, and the pass keeps to %s", errSurroundings, before.id, wanted)
+		return nil, "", fmt.Errorf("%w: this worker has build %s, and the pass keeps to %s", errEnvironment, before.id, wanted)
 	}
 	output, err = p.run(ctx, name, f)
 	if after, _ := in.look(); after != before {
-		return nil, "", fmt.Errorf("%w: the program's files changed while it ran", errSurroundings)
+		return nil, "", fmt.Errorf("%w: the program's files changed while it ran", errEnvironment)
 	}
 	return output, before.id, err
 }
 
 func notAllowed(name string) error {
-	return fmt.Errorf("%w: program %.80q is not in this worker's configuration", errSurroundings, name)
+	return fmt.Errorf("%w: program %.80q is not in this worker's configuration", errEnvironment, name)
 }
 
 // run gives a frame to a program, and returns its output.
@@ -234,7 +235,7 @@ func (p *programs) runOnce(ctx context.Context, spec cluster.Program, f program.
 		return nil, failure
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: reading the output: %w", errSurroundings, err)
+		return nil, fmt.Errorf("%w: reading the output: %w", errEnvironment, err)
 	}
 	return output, nil
 }

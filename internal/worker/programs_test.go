@@ -119,7 +119,7 @@ func TestScripts(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			output, err := allowing(t, script(c.script)).run(t.Context(), "p", frameOf(c.input))
-			if string(output) != c.output || (err == nil) != (c.failure == "") || errors.Is(err, errSurroundings) != c.surroundings {
+			if string(output) != c.output || (err == nil) != (c.failure == "") || errors.Is(err, errEnvironment) != c.surroundings {
 				t.Fatalf("got %.80q, %v", output, err)
 			}
 			if err != nil && !strings.Contains(clip(err.Error()), c.failure) {

@@ -17,12 +17,12 @@ import (
 	"github.com/halcyon-daq/butterfly/program"
 )
 
-// errHostDied does not say which of the host's frames was the cause.
-var errHostDied = errors.New("the shared program died")
+// errSharedDied does not say which of the shared process's frames was the cause.
+var errSharedDied = errors.New("the shared program died")
 
-// A host is one process of a shared program. It is handed a socket for each frame,
+// A sharedProcess is one process of a shared program. It is handed a socket for each frame,
 // and so works on many at once. docs/programs.md has the protocol.
-type host struct {
+type sharedProcess struct {
 	*process
 	control *net.UnixConn
 
@@ -31,34 +31,35 @@ type host struct {
 	answered time.Time // when it last answered, or started
 }
 
-// runShared gives a frame to the program's host. If that dies, the frame is tried in a
+// runShared gives a frame to the program's shared process. If that dies, the frame is tried in a
 // process of its own, since a failure counts against a frame and must not be its neighbour's.
 func (p *programs) runShared(ctx context.Context, name string, spec cluster.Program, f program.Frame) ([]byte, error) {
-	h, err := p.enterHost(name, spec)
+	h, err := p.joinShared(name, spec)
 	if err != nil {
 		return nil, err
 	}
 	began := time.Now()
 	output, err := h.feed(ctx, f, p.maxOutput(name))
-	if last := p.leaveHost(name, h, began, ctx.Err() == nil); last {
+	if last := p.leaveShared(name, h, began, ctx.Err() == nil); last {
 		h.stop() // outside the lock: a stuck process may be slow to die
 	}
-	if !errors.Is(err, errHostDied) || errors.Is(err, errSurroundings) {
+	if !errors.Is(err, errSharedDied) || errors.Is(err, errEnvironment) {
 		return output, err
 	}
-	if h, err = p.startHost(spec); err != nil {
+	if h, err = p.startShared(spec); err != nil {
 		return nil, err
 	}
 	defer h.stop()
 	return h.feed(ctx, f, p.maxOutput(name))
 }
 
-func (p *programs) enterHost(name string, spec cluster.Program) (*host, error) {
+// joinShared counts a frame in at the program's shared process, which it starts if there is none of the current build.
+func (p *programs) joinShared(name string, spec cluster.Program) (*sharedProcess, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	h, current := p.hosts[name], p.allowed[name].last.Load()
+	h, current := p.shared[name], p.allowed[name].last.Load()
 	if h == nil || !h.alive() || h.build != current {
-		fresh, err := p.startHost(spec)
+		fresh, err := p.startShared(spec)
 		if err != nil {
 			return nil, err
 		}
@@ -66,27 +67,27 @@ func (p *programs) enterHost(name string, spec cluster.Program) (*host, error) {
 		if h != nil && h.frames == 0 {
 			h.stop()
 		}
-		h, p.hosts[name] = fresh, fresh
+		h, p.shared[name] = fresh, fresh
 	}
 	h.frames++
 	return h, nil
 }
 
-// leaveHost ends a frame's stay. One frame cannot be killed, only hung up on. A host that
+// leaveShared notes that a frame is done with a shared process. One frame cannot be killed, only hung up on. A shared process that
 // answered nothing during that frame may be stuck, so it gets no more, and goes with its last.
-func (p *programs) leaveHost(name string, h *host, began time.Time, ended bool) (last bool) {
+func (p *programs) leaveShared(name string, h *sharedProcess, began time.Time, ended bool) (last bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if ended {
 		h.answered = time.Now()
-	} else if p.hosts[name] == h && h.answered.Before(began) {
-		delete(p.hosts, name)
+	} else if p.shared[name] == h && h.answered.Before(began) {
+		delete(p.shared, name)
 	}
 	h.frames--
-	return h.frames == 0 && p.hosts[name] != h
+	return h.frames == 0 && p.shared[name] != h
 }
 
-func (p *programs) startHost(spec cluster.Program) (*host, error) {
+func (p *programs) startShared(spec cluster.Program) (*sharedProcess, error) {
 	ours, theirs, err := socketPair()
 	if err != nil {
 		return nil, err
@@ -95,7 +96,7 @@ func (p *programs) startHost(spec cluster.Program) (*host, error) {
 	defer theirs.Close()
 	control, err := net.FileConn(ours)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errSurroundings, err)
+		return nil, fmt.Errorf("%w: %w", errEnvironment, err)
 	}
 	proc, err := start(p.command(spec, "BUTTERFLY_SHARED=1"), theirs)
 	if err != nil {
@@ -105,10 +106,10 @@ func (p *programs) startHost(spec cluster.Program) (*host, error) {
 	go io.Copy(&proc.stderr, proc.stdout) //nolint:errcheck // it carries no answers, and must not fill
 	stop := proc.stop
 	proc.stop = sync.OnceFunc(func() { control.Close(); stop() })
-	return &host{process: proc, control: control.(*net.UnixConn), answered: time.Now()}, nil
+	return &sharedProcess{process: proc, control: control.(*net.UnixConn), answered: time.Now()}, nil
 }
 
-func (h *host) feed(ctx context.Context, f program.Frame, maxOutput int64) ([]byte, error) {
+func (h *sharedProcess) feed(ctx context.Context, f program.Frame, maxOutput int64) ([]byte, error) {
 	line, theirs, err := socketPair()
 	if err != nil {
 		return nil, err
@@ -128,13 +129,13 @@ func (h *host) feed(ctx context.Context, f program.Frame, maxOutput int64) ([]by
 		return output, err
 	}
 	if h.exitsSoon() {
-		return nil, fmt.Errorf("%w: %w", errHostDied, cmp.Or(h.wait(), err))
+		return nil, fmt.Errorf("%w: %w", errSharedDied, cmp.Or(h.wait(), err))
 	}
 	return nil, h.explain(err)
 }
 
-// dismiss tells an idle host that there are no more frames.
-func (h *host) dismiss() {
+// dismiss tells an idle shared process that there are no more frames.
+func (h *sharedProcess) dismiss() {
 	h.control.Close()
 	h.exitsSoon()
 	h.stop()
@@ -146,7 +147,7 @@ func socketPair() (ours, theirs *os.File, err error) {
 	defer syscall.ForkLock.RUnlock()
 	fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", errSurroundings, err)
+		return nil, nil, fmt.Errorf("%w: %w", errEnvironment, err)
 	}
 	syscall.CloseOnExec(fds[0])
 	syscall.CloseOnExec(fds[1])

@@ -87,7 +87,7 @@ func TestASharedProgramIsReplacedOnlyIfItMayBeStuck(t *testing.T) {
 		t.Error("a program that answers was replaced")
 	}
 
-	stuck := p.hosts["p"]
+	stuck := p.shared["p"]
 	syscall.Kill(stuck.cmd.Process.Pid, syscall.SIGSTOP)
 	ctx, cancel = context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
@@ -103,8 +103,8 @@ func TestASharedProgramThatIsSlowToDieHoldsUpNothingElse(t *testing.T) {
 	finish := hold(ctx, t, p)
 	dying, dead := make(chan struct{}), make(chan struct{})
 	p.mu.Lock()
-	stop := p.hosts["p"].stop
-	p.hosts["p"].stop = func() { close(dying); <-dead; stop() }
+	stop := p.shared["p"].stop
+	p.shared["p"].stop = func() { close(dying); <-dead; stop() }
 	p.mu.Unlock()
 	cancel()
 	<-dying

@@ -44,8 +44,11 @@ func (v *View) summary(name frame.Series, s *series) *Summary {
 	return s.summary
 }
 
+// summarise works out a Summary from what the holders have now, and from the series' record.
 func (v *View) summarise(name frame.Series, s *series) *Summary {
 	sum := &Summary{records: s.record.Losses, Rejected: s.record.Lost(inventory.Rejected)}
+	// First, where the copies are. exists is the frames with a copy anywhere, even one that
+	// cannot be read now. twice is those that two stores of one site have.
 	var exists, twice frame.Set
 	var bytes, copies int64
 	for _, h := range s.holders {
@@ -70,6 +73,7 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	exists = sum.Here.Union(sum.There).Union(sum.InBuffer).Union(exists)
 	sum.MeanSize = bytes / max(copies, 1)
 
+	// Then, which frames should exist.
 	seen := s.record.Seen
 	should := seen
 	offered := s.record.Offered()
@@ -83,7 +87,7 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 		should = should.Union(frame.Span(0, sum.Known))
 	}
 
-	// A verified copy supersedes a loss record, so no frame is both lost and saved. So does
+	// Last, their states. A verified copy supersedes a loss record, so no frame is both lost and saved. So does
 	// a corrected end: a frame that should never have existed is not lost.
 	throttled := s.record.Lost(inventory.Throttled).Minus(seen)
 	if len(s.record.Losses) > 0 {
@@ -157,21 +161,20 @@ func (s *Summary) Catalog(name string) client.StreamCatalog {
 	missing.explain(s.InBuffer, client.Gap{Reason: "in_buffer"})
 	missing.explain(all, client.Gap{Reason: client.Unknown})
 
-	stream := client.StreamCatalog{
+	return client.StreamCatalog{
 		Stream: name, Known: s.Known,
 		SavedPrefix: min(s.Saved.Prefix(), s.Known), SettledPrefix: min(s.Saved.Union(s.Lost).Prefix(), s.Known),
 		Unsaved: unsaved.sorted(), Missing: missing.sorted(),
+		Conflicts: Ranges(s.Doubled), BeyondEnd: Ranges(s.BeyondEnd), Rejected: Ranges(s.Rejected),
 	}
-	for _, r := range s.Doubled {
-		stream.Conflicts = append(stream.Conflicts, client.Range(r))
+}
+
+// Ranges is a set of frames as the public sees it.
+func Ranges(frames frame.Set) (ranges []client.Range) {
+	for _, r := range frames {
+		ranges = append(ranges, client.Range(r))
 	}
-	for _, r := range s.BeyondEnd {
-		stream.BeyondEnd = append(stream.BeyondEnd, client.Range(r))
-	}
-	for _, r := range s.Rejected {
-		stream.Rejected = append(stream.Rejected, client.Range(r))
-	}
-	return stream
+	return ranges
 }
 
 // gaps gives each frame of a set the first explanation that fits it.

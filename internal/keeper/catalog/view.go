@@ -1,8 +1,11 @@
-// Package catalog is what a site knows of every frame: who has a copy, which
-// frames are saved, and which are lost.
+// Package catalog is what a site knows of every frame: who has a copy, which frames are saved,
+// and which are lost. It does no I/O and reads no clock.
 //
-// A keeper's View joins the inventories that buffers and stores publish, and draws
-// conclusions from them. Nothing here does I/O or reads a clock.
+// A keeper's View joins the inventories that buffers and stores publish (hear.go). From them it works
+// out the state of each frame (summary.go). It concludes that a frame is saved or lost only once the
+// machines have confirmed it in answer to later questions (conclude.go). After a restart it says
+// when it has heard enough to answer clients (current.go). life.go takes a run from its first frame to its
+// deletion, and census.go finds out which incarnation of the cluster is today's.
 package catalog
 
 import (

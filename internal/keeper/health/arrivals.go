@@ -28,7 +28,7 @@ func (a *arrivals) note(now time.Time, known uint32) {
 		return
 	}
 	if a.marks = append(a.marks, mark{known, now}); len(a.marks) > maxMarks {
-		i := a.leastMissed(now)
+		i := a.leastUseful(now)
 		a.marks = slices.Delete(a.marks, i, i+1)
 	}
 }
@@ -36,9 +36,9 @@ func (a *arrivals) note(now time.Time, known uint32) {
 // latest is when the stream last grew, or else was first noted.
 func (a *arrivals) latest() time.Time { return a.marks[len(a.marks)-1].at }
 
-// leastMissed is the mark whose neighbours are closest together for their age.
+// leastUseful is the mark whose neighbours are closest together for their age.
 // Forgetting it keeps the error of every age a small share of that age.
-func (a *arrivals) leastMissed(now time.Time) (best int) {
+func (a *arrivals) leastUseful(now time.Time) (best int) {
 	least := 2.0
 	for i := 1; i < len(a.marks)-1; i++ {
 		before, after := a.marks[i-1].at, a.marks[i+1].at

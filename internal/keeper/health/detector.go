@@ -9,9 +9,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 )
 
-// listen finds the streams of the open, live run that have sent nothing for some periods. It leaves out those
+// findSilentStreams finds the streams of the open, live run that have sent nothing for some periods. It leaves out those
 // whose buffer does not answer: they may well be sending, and the silent buffer is reported for itself.
-func (m *Monitor) listen(now time.Time, s Sample) (silence client.Silence) {
+func (m *Monitor) findSilentStreams(now time.Time, s Sample) (silence client.Silence) {
 	live := slices.IndexFunc(s.Status.Runs, func(r client.Run) bool { return r.Live && !r.Opened.IsZero() && !r.Ended })
 	if live < 0 {
 		return silence

@@ -1,7 +1,9 @@
-// Package health judges a cluster from what one keeper sees: is data safe, is
-// processing on time, and if not, why and for how long. The dashboard, `butterfly
-// status`, the keeper's log and its metrics all repeat this one judgement.
+// Package health judges a cluster from what one keeper sees: whether data is safe, whether processing
+// is on time, and if not, why and for how long. The dashboard, `butterfly status`, the keeper's log
+// and its metrics all repeat this one judgement.
 //
+// The keeper gives a Monitor a Sample every second. From the recent ones the Monitor works out ages,
+// rates and forecasts, and then one verdict for each topic, in sentences (verdicts.go).
 // It does no I/O and reads no clock. Nothing that it concludes steers the cluster.
 package health
 
@@ -61,7 +63,7 @@ type Monitor struct {
 	history  history
 
 	lastLoss, lastRefusal, lastOverrun time.Time
-	spells                             map[string]spell // by topic
+	streaks                            map[string]streak // by topic
 }
 
 // A reading is the part of a Sample that trends are drawn from.
@@ -94,8 +96,8 @@ func (m *memory) stillExposed(now frame.Set) frame.Set {
 	return now
 }
 
-// A spell is how long a topic has had one headline.
-type spell struct {
+// A streak is how long a topic has had one headline.
+type streak struct {
 	headline string
 	since    time.Time
 }
@@ -148,7 +150,7 @@ func NewLosses(before, now []client.Run) []client.Run {
 
 // New makes a Monitor that has seen nothing.
 func New(config *cluster.Config) *Monitor {
-	return &Monitor{config: config, spells: map[string]spell{}}
+	return &Monitor{config: config, streaks: map[string]streak{}}
 }
 
 // Observe takes in a sample, and judges it in the light of the earlier ones.
@@ -156,7 +158,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 	m.read(now, s)
 	h := client.Health{DeadlineSeconds: m.config.Deadline.Seconds()}
 	m.age(now, s.Streams, &h)
-	h.Silence = m.listen(now, s)
+	h.Silence = m.findSilentStreams(now, s)
 	for _, site := range m.config.Sites {
 		h.Sites = append(h.Sites, m.site(site))
 	}
@@ -173,10 +175,10 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 		overrunning: now.Sub(m.lastOverrun) < lossAlarm,
 	}
 	for _, v := range []client.Verdict{f.data(), f.processing(), f.readout(), f.sites()} {
-		if m.spells[v.Topic].headline != v.Headline {
-			m.spells[v.Topic] = spell{v.Headline, now}
+		if m.streaks[v.Topic].headline != v.Headline {
+			m.streaks[v.Topic] = streak{v.Headline, now}
 		}
-		v.Seconds = now.Sub(m.spells[v.Topic].since).Seconds()
+		v.Seconds = now.Sub(m.streaks[v.Topic].since).Seconds()
 		h.Verdicts = append(h.Verdicts, v)
 	}
 	m.history.add(now, pointOf(s.Status.AsOf, h))

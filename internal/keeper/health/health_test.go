@@ -136,7 +136,7 @@ func TestASiteIsDarkForTwoHours(t *testing.T) {
 	w.pass(7200 - pins)
 	w.troubles("warning: Frames are at one site only", "warning: Corbel does not answer")
 	w.says("Corbel is owed 7,201 frames (7.2 GB), and the debt is not shrinking")
-	near(t, "the spell", w.health.Verdicts[3].Seconds, 7199, 0)
+	near(t, "the streak", w.health.Verdicts[3].Seconds, 7199, 0)
 	near(t, "the oldest held frame's age", w.health.OldestUnsavedSeconds, 7200-pins, 0.01)
 
 	w.corbelPace = 3
