@@ -57,9 +57,10 @@ func (w *world) checkKeepersAgree() {
 // checkAcknowledged is promise 2 as the detector is told that a frame is durable:
 // it has been on the buffer's disk or, if it was relayed, on two stores.
 func (w *world) checkAcknowledged(s *stream, key frame.Key) {
-	if at := w.copies(key, 0); !s.buffered.Has(key.N) && at[0]+at[1] < 2 && !s.doomed.Has(key.N) {
+	if at := w.copies(key, 0); !s.promised.Has(key.N) && at[0]+at[1] < 2 && !s.doomed.Has(key.N) {
 		w.broken(2, "%s is acknowledged before it is durable", key)
 	}
+	s.promised = s.promised.With(key.N)
 }
 
 // checkSaved is promise 1: a frame counts as saved only when it is durable in two locations.
@@ -131,7 +132,8 @@ func (w *world) wasHeld(key frame.Key) bool {
 }
 
 // checkDamage is promise 2 as disks fail. The loss of a location may take what is not
-// saved, and that of a buffer what no site has yet. The loss of one store takes nothing.
+// saved, and that of a buffer what no site has yet. The loss of one store takes nothing that
+// was promised: a frame that is still being relayed may be on that store alone, and the detector has had no answer.
 func (w *world) checkDamage(hit []*machine) {
 	oneStore := len(hit) == 1 && hit[0].Role == cluster.Store
 	for _, s := range w.streams {
@@ -143,7 +145,7 @@ func (w *world) checkDamage(hit []*machine) {
 		}
 		for n := range s.taken.Minus(s.doomed).All() {
 			if key := s.raw().At(n); !w.exists(key) {
-				if s.doomed = s.doomed.With(n); s.saved.Has(n) || oneStore {
+				if s.doomed = s.doomed.With(n); s.saved.Has(n) || oneStore && s.promised.Has(n) {
 					w.broken(2, "%s is lost with %s (saved: %t)", key, hit[0].Name, s.saved.Has(n))
 				}
 			}

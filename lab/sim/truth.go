@@ -18,11 +18,12 @@ const noticeWithin = 5500 * time.Millisecond
 
 // A history is what has truly become of one stream's frames, and what has been said of them.
 type history struct {
-	taken, refused   frame.Set    // have been durable somewhere, and were turned down
-	buffered, pinned frame.Set    // have been on the buffer's disk, and with a pin
-	reached          [2]frame.Set // those that have been durable at each site
-	takenAt          []taking
-	writers          []*machine // all that have ever had a copy of a frame or an output
+	taken, refused frame.Set    // have been durable somewhere, and were turned down
+	promised       frame.Set    // have been on the buffer's disk, or were relayed and acknowledged
+	pinned         frame.Set    // were written with a pin
+	reached        [2]frame.Set // those that have been durable at each site
+	takenAt        []taking
+	writers        []*machine // all that have ever had a copy of a frame or an output
 	// late says when frames were taken, if so long after they closed that a loss record may have come first.
 	late map[uint32]time.Duration
 	// doomed and doomedOutputs lost every copy to a fault that no promise covers them against.
@@ -142,7 +143,7 @@ func (w *world) written(m *machine, c frame.Copy) {
 	if last := len(s.takenAt) - 1; last < 0 || n > s.takenAt[last].n {
 		s.takenAt = append(s.takenAt, taking{w.now(), n})
 	}
-	if s.buffered = s.buffered.With(n); c.Mark == frame.Pinned {
+	if s.promised = s.promised.With(n); c.Mark == frame.Pinned {
 		s.pinned = s.pinned.With(n)
 	}
 }
