@@ -107,7 +107,12 @@ func (m Method[Req, Resp]) Serve(s *Server, fn func(ctx context.Context, from Pe
 		if err := readRequest(r, from, &req); err != nil {
 			return err
 		}
+		ended := func(error) {}
+		if s.Observe != nil {
+			ended = s.Observe(req)
+		}
 		resp, err := fn(r.Context(), from, req)
+		ended(err)
 		if err != nil {
 			return err
 		}

@@ -29,6 +29,9 @@ const (
 
 // A Server is a node's handlers. Register them all before Serve.
 type Server struct {
+	// Observe, if set, is shown each call as it arrives, and then how it ended. The simulation's checkers use it.
+	Observe func(req any) (ended func(error))
+
 	identity   *auth.Identity
 	tokens     *auth.Tokens
 	log        *slog.Logger

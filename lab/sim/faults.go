@@ -132,7 +132,9 @@ func (w *world) apply(f Fault, hit []*machine, by int) {
 const preemptNotice = 5 * time.Second
 
 func (m *machine) apply(f Fault, by int) {
-	m.hampered = m.world.now()
+	if f.Kind != Isolate {
+		m.hampered = m.world.now()
+	}
 	switch f.Kind {
 	case Preempt:
 		if by > 0 && m.running() {

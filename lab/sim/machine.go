@@ -13,6 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/store"
 	"github.com/halcyon-daq/butterfly/internal/worker"
 	"github.com/halcyon-daq/butterfly/lab/sim/lockstep"
@@ -40,6 +41,7 @@ type machine struct {
 	down, dark, paused, isolated, full, slow int
 	failed, hung                             map[int]int // by disk
 
+	drops map[*protocol.DropRequest]time.Duration // see noteDrop
 	// hampered is when its process was last not running, or its disk full or slow.
 	hampered time.Duration
 	// heard is when every keeper could last hear a store, and gone when one last had not for the grace period.
@@ -111,6 +113,7 @@ func (p *process) main(ctx context.Context) error {
 		logs = slog.NewTextHandler(p, nil)
 	}
 	n := value(node.NewIn(env, p.world.config, p.Name, slog.New(logs)))
+	n.Server.Observe = p.noteDrop
 	switch p.Role {
 	case cluster.Buffer:
 		return buffer.Run(ctx, n)

@@ -9,6 +9,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
 // These checks hold at every moment, under faults. Those in calm.go hold once they are over.
@@ -83,27 +84,46 @@ func (w *world) checkSaved(k *process, s *stream, said shown) {
 	s.saved = s.saved.Union(said.saved)
 }
 
-// knownSince is the time after which a machine that lets a copy go cannot be expected to know of damage elsewhere.
-func (w *world) knownSince(m *machine) time.Duration {
-	since := w.now() - noticeWithin
-	if m.hampered > since || w.damage.silent {
-		return 0
-	}
-	return since
-}
-
 // checkRelease is promise 2 as a buffer lets go: both sites have the frame, or it is
 // unpinned and on two machines of one. The buffer is excused a loss that it cannot yet have noticed.
 func (w *world) checkRelease(buffer *machine, key frame.Key) {
-	at := w.copies(key, w.knownSince(buffer))
+	since := w.now() - noticeWithin
+	if buffer.hampered > since || w.damage.silent {
+		since = 0
+	}
+	at := w.copies(key, since)
 	if pinned := w.byName[key.Stream].pinned.Has(key.N); min(at[0], at[1]) == 0 && (pinned || max(at[0], at[1]) < 2) {
 		w.broken(2, "%s lets go of %s (pinned: %t), with %d and %d copies at the sites", buffer.Name, key, pinned, at[0], at[1])
 	}
 }
 
-// checkDrop is promise 2 as a store drops an extra copy: both sites have one, or had when it could last have asked.
+// noteDrop keeps the time at which a store was asked to drop copies, until it has. If
+// a disk is given up, or the store dies, the deletion may still reach the disk.
+func (m *machine) noteDrop(req any) (ended func(error)) {
+	drop, ok := req.(protocol.DropRequest)
+	if !ok {
+		return func(error) {}
+	}
+	m.drops[&drop] = m.world.now()
+	return func(err error) {
+		if err == nil || !m.unwell() {
+			delete(m.drops, &drop)
+		}
+	}
+}
+
+// checkDrop is promise 2 as a store drops an extra copy: both sites had one when it was asked to.
 func (w *world) checkDrop(store *machine, key frame.Key) {
-	if at := w.copies(key, w.knownSince(store)); min(at[0], at[1]) == 0 {
+	asked := w.now()
+	for drop, at := range store.drops {
+		if drop.Series == key.Series() && drop.Frames.Has(key.N) {
+			asked = min(asked, at)
+		}
+	}
+	if w.damage.silent {
+		asked = 0
+	}
+	if at := w.copies(key, asked); min(at[0], at[1]) == 0 {
 		w.broken(2, "%s drops %s, leaving %d and %d copies at the sites", store.Name, key, at[0], at[1])
 	}
 }

@@ -34,7 +34,7 @@ func TestBadDisks(t *testing.T) {
 // sender in the same schedules. See journal/full-buffers.md.
 func TestFullBuffersOnShortLinks(t *testing.T) {
 	t.Parallel()
-	played, _ := playSeeds(t, fullBuffers, 150)
+	played, _ := playSeeds(t, fullBuffers, 450)
 	var ours, plain Refusals
 	for _, o := range played {
 		ours = Refusals{ours.All + o.Ours.All, ours.Late + o.Ours.Late}

@@ -17,6 +17,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
 // scrubPeriod is short, so that stores find rot, and copies that they have twice, within the time to settle.
@@ -94,7 +95,7 @@ func (w *world) makeMachines() {
 	w.byAddr = map[string]*machine{}
 	add := func(location int, role cluster.Role, count int) (added []*machine) {
 		for i := range count {
-			m := &machine{world: w, location: location, index: i, failed: map[int]int{}, hung: map[int]int{}}
+			m := &machine{world: w, location: location, index: i, failed: map[int]int{}, hung: map[int]int{}, drops: map[*protocol.DropRequest]time.Duration{}}
 			m.Node = &cluster.Node{Name: fmt.Sprintf("%s-%s-%d", locationName(location), role, i), Location: locationName(location), Role: role}
 			if role == cluster.Worker {
 				m.Node.Slots = w.Slots
