@@ -21,6 +21,15 @@ The first simulation's journal had turned the second way down, on paper, because
 - **Maps hash a pointer by a name drawn from the seed**, not by its address. A context keeps its children in such a map, so this decides the order in which they are cancelled.
 - **Goroutines and timers belong to a process**, which can be stopped. That gives a true SIGSTOP and SIGKILL. Without it, a "paused" keeper's timers would go on, and the code that notices a pause would never run.
 
+Each edit was taken out in turn, and schedules were played twice on a busy machine:
+
+| Without | |
+|---|---|
+| The turn, though on one thread and with all chance seeded | 7 of 7 pairs differed. Short schedules with no fault had misled us, with 1 of 6 |
+| The hash of pointers | 3 of 7 differed; none of the 6 short ones |
+| Time passing during a wait for a mutex | All 6 deadlocked |
+| Nothing | None of 24 differed |
+
 The price is a dependence on lines of Go's source. An edit whose text is gone stops the build with its name.
 
 ## Where to cut
@@ -34,6 +43,32 @@ The price is a dependence on lines of Go's source. An edit whose text is gone st
 
 Real ones would need gigabytes for each schedule. So a byte stands for a KiB: the network counts a frame's filler 1,024 times, and the overlay sets `frame.KiB` to 1, which shrinks the roles' few limits on bytes.
 That is why encryption is off. A TLS record of 16 KiB would stand for 16 MiB and arrive in one lump, and the network could not tell filler from a header.
+
+## What it costs
+
+All on a machine that others were loading heavily.
+
+| Played | Virtual time | CPU | Memory | Worst added wait | Catch-up, and the least that the link allows |
+|---|---|---|---|---|---|
+| One random schedule, on average | 66 s | 3 s | 0.2 GB | | |
+| A sag of 30 s, a tenth of the streams | 3 m 26 s | 73 s | 1.6 GB | 4.1 s | 46 s, 30 s |
+| The same at the whole size: 240 streams of 50 MB frames, 314 nodes | 3 m 29 s | 17 m 31 s | 6.6 GB | 5.4 s | 43 s, 29 s |
+| Two hours dark, three streams, a link of 2.5 | 2 h 55 m | 16 m 38 s | 2.8 GB | 19.2 s | 54 m 25 s, 54 m 9 s |
+
+So the whole size costs 5 CPU seconds a simulated one, forty times what the first simulation did, and two hours of darkness at that size are out of reach. That is the real loss.
+The profile is flat: no function has more than 6%. The other rows of `-long` have not been played.
+
+## What it found
+
+- **A copy stayed on two disks of one store for good** (`bad-disks-1.json`; 3 of the first 40 schedules). While a disk hung, its copy was written again on another. The store shows the two as one, so no keeper asked for a drop. After a long absence that could be a whole disk's worth. The scrubber now deletes the twin of a copy that it has just verified.
+- **On slow connections Butterfly loses to the plain sender**, and this is open. In 36 schedules of a full buffer, with connections of 80 MB/s, it refuses 408 frames, 2 of them late, to the plain sender's 431 and 3. With 25 to 80 MB/s it refuses 472 and 12, to 434 and 3. We put that down to a frame's using only one connection. `-connection 0` plays it.
+- **A new cluster commits nothing until every store has answered once.** That is by design, but a story that cut a site off from the start found it as a wait of 106 s.
+
+Our own mistakes:
+
+- The first model of a lossy network drew a delay for every 10 ms of a transfer. TCP keeps order, so every connection was held up all the time, and seeds 20 and 21 broke promise 6. The old model had held up a quarter of the calls, and no transfer. Now a connection's messages are held for a quarter of the time.
+- The checker took a frame that a diskless buffer was still relaying for one that had been promised.
+- Two planted bugs went uncaught, because the system mended them. With its log unsynced, a disk rebuilds its index from the data files. With a buffer that believes a store's earlier life, repair fetches the frames first. So the first now skips the sync of the bytes, and the second's keepers are killed.
 
 ## What became of the old tests
 
@@ -49,7 +84,7 @@ That is why encryption is off. A TLS record of 16 KiB would stand for 16 MiB and
 | The four stories, `TestAHotBufferGetsItsShareAfterAnOutage`, `TestPinShare` | The same. In the story of the rotten copy, the cut begins at one second, still before the first frame: a new cluster now begins its ledger only once every store has answered |
 
 The checkers are the old ones, but they read a keeper's public answers where they read its memory. Three could not be carried over to the letter.
-A false `destroyed_saved` record is looked for on the stores' disks, once a second. A store that drops an extra copy is excused damage of the last 5.5 s, where the model knew the instant at which it had asked.
+A false `destroyed_saved` record is looked for on the stores' disks, once a second. A release is seen when it is durable, not when it is decided, so a buffer whose disk is slow, full or hung gets the same excuse as one that has just woken.
 And whether a keeper may have given a store up is worked out from the faults. New are that an acknowledged frame is durable, that a restart loses no durable copy, that every copy has the bytes that were sent, that no listing repeats a result, and that no node exits.
 
 We meant to use the drill's scenarios and judge, so as to have one checker for each promise, and did not. The judge sees only what clients see. It cannot tell that a frame was called saved a moment too early, unless a fault then destroys it, and that is most of what the old checkers demanded.
