@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -47,7 +48,11 @@ func (c *Case) disables(f *fault) []history.Node {
 }
 
 // hadCauseToStop reports whether a process that ended by itself had no disk left to work with.
+// It must have stopped on purpose, with exit status 1: a dead disk excuses no panic and no signal.
 func (c *Case) hadCauseToStop(crash *history.Crash) bool {
+	if !strings.HasPrefix(crash.Error, "exit status 1;") {
+		return false
+	}
 	for i := range c.faults {
 		f := &c.faults[i]
 		during := f.maybe

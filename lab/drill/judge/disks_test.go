@@ -21,9 +21,11 @@ func spot(at moment, status int) func(*world) {
 }
 
 // stopsItself ends one of Corbel's stores, by the name that a declared fault has for it.
-func stopsItself(at moment) func(*world) {
+func stopsItself(at moment) func(*world) { return ends(at, "exit status 1") }
+
+func ends(at moment, how string) func(*world) {
 	return func(w *world) {
-		w.extra = append(w.extra, history.Event{Crash: &history.Crash{Node: "corbel-store-0", At: epoch.Add(at)}})
+		w.extra = append(w.extra, history.Event{Crash: &history.Crash{Node: "corbel-store-0", At: epoch.Add(at), Error: how + "; see its log"}})
 	}
 }
 
@@ -52,6 +54,8 @@ var diskStories = []story{
 	{"a site with no disk lists everything", failCorbel, then(), 3, "no disk of its site had worked"},
 
 	{"a store with no disk stops", failStore, stopsItself(12 * sec), 0, ""},
+	{"a store with no disk panics", failStore, ends(12*sec, "exit status 2"), Expectation, "ended by itself"},
+	{"a store with no disk runs out of memory", hangStore, ends(12*sec, "signal: killed"), Expectation, "ended by itself"},
 	{"a store stops before its disk fails", failStore, stopsItself(9 * sec), Expectation, "ended by itself"},
 	{"a store stops after its repair", failStore, stopsItself(36 * sec), Expectation, "ended by itself"},
 	{"a store ends once its writes return", hangStore, stopsItself(36 * sec), 0, ""},

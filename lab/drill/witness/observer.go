@@ -210,7 +210,7 @@ func (o *Observer) spotCheck(ctx context.Context) {
 			}
 			if !here.Empty() {
 				read := o.readBack(ctx, keeper, series.InPass(pass).At(pick(here)), where, askTimeout)
-				if ctx.Err() != nil {
+				if ctx.Err() != nil && read.Status == 0 {
 					return // the drill itself broke the read off
 				}
 				read.Spot = true
