@@ -38,10 +38,10 @@ func Random(seed int64) string {
 	earlier := len(g.events)
 	g.Rand = ofDisks.Rand
 	for range g.between(0, min(g.disks, 2)) {
-		g.add(g.ofDisk)
+		g.addExcusingNothing(g.ofDisk())
 	}
 	g.writeEvents(earlier) // last, since a fault's place in the file decides whom it draws
-	g.writeExpectations()
+	g.text.WriteString(g.expectations())
 	return g.text.String()
 }
 
@@ -118,6 +118,21 @@ func (g *generator) add(draw func() event) {
 	}
 }
 
+// addExcusingNothing looks for a time at which an event changes none of the expectations. It shortens the event as it goes.
+func (g *generator) addExcusingNothing(e event) {
+	count, expected := len(g.events), g.expectations()
+	for range 100 {
+		g.add(func() event { return e })
+		if len(g.events) > count && g.expectations() == expected {
+			return
+		}
+		g.events = g.events[:count]
+		if e.length != forGood && g.IntN(4) == 0 {
+			e.length = max(e.length-1, 4)
+		}
+	}
+}
+
 // forGood is the length of a fault that stays.
 const forGood = 1000
 
@@ -188,6 +203,9 @@ func (g *generator) ofMachine() event {
 // ofDisk is a disk that fails or hangs, or any fault of one disk among a store's several.
 func (g *generator) ofDisk() event {
 	site, _ := g.site()
+	if g.disks > 1 && (g.doomed == local.Ridgeway || g.doomed == local.Corbel) {
+		site = pick(g, site, g.doomed) // only there can a disk be lost
+	}
 	do := "do: " + pick(g, "fail_disk", "hang_disk")
 	e := event{length: g.between(4, 22), where: site, blocks: true}
 	oneDisk := fmt.Sprintf(", target: %s/store, count: 1, disks: 1", site)
@@ -206,6 +224,7 @@ func (g *generator) ofDisk() event {
 		e.text, e.length, e.blocks = "do: fail_disk"+oneDisk, forGood, false
 	default:
 		e.text = pick(g, do, do, do, "do: fill_disk", "do: slow_disk, to: 100kB/s") + oneDisk
+		e.blocks = false // the store has other disks
 	}
 	return e
 }
@@ -248,29 +267,30 @@ func (g *generator) writeEvents(first int) {
 	}
 }
 
-func (g *generator) writeExpectations() {
+func (g *generator) expectations() string {
 	// A node that restarts counts as absent for a moment more, until others have vouched for it.
 	const margin = 5
-	slices.SortStableFunc(g.events, byTime)
+	events := slices.SortedStableFunc(slices.Values(g.events), byTime)
 	var excused []string
 	excuse := func(from, to int) { excused = append(excused, fmt.Sprintf("[%ds, %ds]", from, to)) }
 	costs := false
-	for i, e := range g.events {
+	for i, e := range events {
 		if costs = costs || e.costs; e.halts {
 			excuse(e.at, e.end()+margin)
 		}
-		for _, earlier := range g.events[:i] {
+		for _, earlier := range events[:i] {
 			if end := min(e.end(), earlier.end()) + margin; e.blocks && earlier.blocks && e.at < end {
 				excuse(e.at, end)
 				costs = true
 			}
 		}
 	}
-	g.text.WriteString("expect:\n  attempts_at_most: 2\n")
+	text := "expect:\n  attempts_at_most: 2\n"
 	if !costs {
-		g.text.WriteString("  throttled: false\n  unsaved_at_most: 0%\n")
+		text += "  throttled: false\n  unsaved_at_most: 0%\n"
 	}
 	if len(excused) > 0 {
-		fmt.Fprintf(&g.text, "  excused: [%s]\n", strings.Join(excused, ", "))
+		text += fmt.Sprintf("  excused: [%s]\n", strings.Join(excused, ", "))
 	}
+	return text
 }
