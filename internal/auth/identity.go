@@ -86,7 +86,8 @@ type Identity struct {
 	Revocations *Revocations
 
 	config    *cluster.Config
-	name, dir string // the node's; empty for a job
+	name, dir string        // the node's; empty for a job
+	self      *cluster.Node // nil for a job
 	authority *x509.Certificate
 	roots     *x509.CertPool
 
@@ -113,7 +114,7 @@ func LoadIdentity(c *cluster.Config, self *cluster.Node) (*Identity, error) {
 		return nil, fmt.Errorf("%w (run `butterfly init`, and copy %s to this machine)", err, dir)
 	}
 	id := newIdentity(c, authorities[0])
-	id.name, id.dir = self.Name, dir
+	id.self, id.name, id.dir = self, self.Name, dir
 	cert, err := id.certificate()
 	if err != nil {
 		return nil, err
@@ -150,8 +151,8 @@ func (id *Identity) Leaf() *x509.Certificate {
 	return cert.Leaf
 }
 
-// certificate rereads the file if it has changed. A file that is missing or
-// half copied does not displace a certificate that works.
+// certificate rereads the file if it has changed. A file that is missing, half
+// copied, another node's or another authority's does not displace a certificate that works.
 func (id *Identity) certificate() (*tls.Certificate, error) {
 	id.mu.Lock()
 	defer id.mu.Unlock()
@@ -162,7 +163,8 @@ func (id *Identity) certificate() (*tls.Certificate, error) {
 	file, err := os.Stat(path)
 	if err == nil && (id.cert == nil || !os.SameFile(file, id.file) || !file.ModTime().Equal(id.file.ModTime())) {
 		var cert tls.Certificate
-		if cert, err = tls.LoadX509KeyPair(path, path); err == nil {
+		cert, err = tls.LoadX509KeyPair(path, path)
+		if err == nil && (id.cert == nil || id.isRenewal(cert.Leaf)) {
 			id.cert, id.file = &cert, file
 		}
 	}
@@ -170,6 +172,11 @@ func (id *Identity) certificate() (*tls.Certificate, error) {
 		return nil, fmt.Errorf("reading the certificate %s: %w", path, err)
 	}
 	return id.cert, nil
+}
+
+// isRenewal reports whether a certificate can take the place of the one in use.
+func (id *Identity) isRenewal(cert *x509.Certificate) bool {
+	return checkFit(cert, id.config, id.self, id.roots) == nil
 }
 
 // Revoked fails while this node knows that its own certificate is revoked.

@@ -72,7 +72,7 @@ func Init(c *cluster.Config, renew bool, names ...string) (written []string, err
 		}
 	}
 	s := &secrets{config: c, now: time.Now()}
-	if err := s.loadAuthority(); err != nil {
+	if err := s.loadAuthority(renew); err != nil {
 		return s.written, err
 	}
 	if s.issued, err = readIssued(filepath.Join(c.Secrets, issuedFile)); err != nil {
@@ -123,9 +123,12 @@ type secrets struct {
 	written   []string
 }
 
-func (s *secrets) loadAuthority() error {
+func (s *secrets) loadAuthority(mustExist bool) error {
 	path := filepath.Join(s.config.Secrets, authorityFile)
 	pair, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) && mustExist {
+		return fmt.Errorf("%s is missing, so there is nothing to renew: check `secrets` in the cluster file, and run this where that file is kept", path)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		pair, err = s.newAuthority(path)
 	}

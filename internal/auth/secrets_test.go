@@ -148,6 +148,28 @@ func TestRenewalIsPickedUpAndDamageIsNot(t *testing.T) {
 	}
 }
 
+func TestAWrongCertificateDoesNotDisplaceTheRightOne(t *testing.T) {
+	c, other := newConfig(t), newConfig(t)
+	id := must(LoadIdentity(c, c.Nodes[0]))
+	right := id.Leaf()
+	_, path, _ := id.Files()
+	for whose, dir := range map[string]string{"another node's": nodeDir(c, c.Nodes[1].Name), "another authority's": nodeDir(other, c.Nodes[0].Name)} {
+		must(0, os.Remove(path))
+		must(0, os.Link(filepath.Join(dir, pairFile), path))
+		if !id.Leaf().Equal(right) {
+			t.Errorf("the node took up %s certificate", whose)
+		}
+	}
+}
+
+func TestRenewingNeverMakesAnAuthority(t *testing.T) {
+	c := newConfig(t)
+	c.Secrets = filepath.Join(t.TempDir(), "mistyped")
+	if written, err := Init(c, true); err == nil || len(written) > 0 {
+		t.Errorf("it wrote %v, and gave %v", written, err)
+	}
+}
+
 func TestStaticTokens(t *testing.T) {
 	c := newConfig(t)
 	tokens := tokensOf(c)
