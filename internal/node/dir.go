@@ -57,15 +57,20 @@ func lock(dir *os.File) error {
 
 func (n *Node) checkOwner(dir *os.File) error {
 	path := filepath.Join(dir.Name(), ownerFile)
-	self := owner{format: dirFormat, cluster: n.Config.Name, node: n.Self.Name}
+	self := owner{format: dirFormat, cluster: n.Config.Name, node: n.Self.Name, location: n.Self.Location}
 	text, err := os.ReadFile(path)
 	if found, ok := parseOwner(string(text)); ok {
 		if found.format != dirFormat {
 			return fmt.Errorf("it is in format %d, and build %s reads only format %d; nothing in it was changed. Use the build that wrote it, or give this node another directory",
 				found.format, version.Build(), dirFormat)
 		}
-		if found != self {
+		if found.cluster != self.cluster || found.node != self.node {
 			return fmt.Errorf("it belongs to node %s of cluster %s, not to %s of %s", found.node, found.cluster, self.node, self.cluster)
+		}
+		// A store that is listed at the wrong site would make two copies at one site pass for a saved frame.
+		if found.location != self.location {
+			return fmt.Errorf("it was written at %s, and the cluster file puts %s at %s; if the machine really has moved, delete %s",
+				found.location, self.node, self.location, path)
 		}
 		return nil
 	}
@@ -86,15 +91,15 @@ func (n *Node) checkOwner(dir *os.File) error {
 }
 
 type owner struct {
-	format        int
-	cluster, node string
+	format                  int
+	cluster, node, location string
 }
 
-const ownerLines = "format %d\ncluster %s\nnode %s\n"
+const ownerLines = "format %d\ncluster %s\nnode %s\nlocation %s\n"
 
 // String is the owner file's content.
 func (o owner) String() string {
-	return statefile.WithChecksum(fmt.Sprintf(ownerLines, o.format, o.cluster, o.node))
+	return statefile.WithChecksum(fmt.Sprintf(ownerLines, o.format, o.cluster, o.node, o.location))
 }
 
 // parseOwner reads an owner file, unless it is damaged. Of another format it reads only the number.
@@ -104,6 +109,6 @@ func parseOwner(text string) (o owner, intact bool) {
 		return owner{}, false
 	}
 	o.format = 1 // the first format had no such line
-	_, err := fmt.Sscanf(text, ownerLines, &o.format, &o.cluster, &o.node)
+	_, err := fmt.Sscanf(text, ownerLines, &o.format, &o.cluster, &o.node, &o.location)
 	return o, err == nil || o.format != dirFormat
 }

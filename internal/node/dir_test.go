@@ -12,7 +12,7 @@ import (
 )
 
 func claim(dir, clusterName, name string) (*os.File, error) {
-	n := &Node{Config: &cluster.Config{Name: clusterName}, Self: &cluster.Node{Name: name, Dir: dir}, Log: slog.New(slog.DiscardHandler)}
+	n := &Node{Config: &cluster.Config{Name: clusterName}, Self: &cluster.Node{Name: name, Location: "ridgeway", Dir: dir}, Log: slog.New(slog.DiscardHandler)}
 	return n.claimDir(n.Self.Dir)
 }
 
@@ -50,9 +50,24 @@ func TestADirectoryHasOneOwner(t *testing.T) {
 	expect(t, dir, "c", "b", "")
 }
 
+// A store's copies would count as the other site's, and frames that one site has twice would be called saved.
+func TestAStoreDoesNotChangeSiteByATypo(t *testing.T) {
+	self := &cluster.Node{Name: "a", Role: cluster.Store, Location: "ridgeway", Dir: t.TempDir()}
+	n := &Node{Config: &cluster.Config{Name: "c"}, Self: self, Log: slog.New(slog.DiscardHandler)}
+	lock, err := n.claimDir(self.Dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	lock.Close()
+	self.Location = "corbel"
+	if _, err := n.claimDir(self.Dir); err == nil || !strings.Contains(err.Error(), "written at ridgeway") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestADamagedOwnerFileIsMended(t *testing.T) {
 	dir := t.TempDir()
-	good := owner{dirFormat, "c", "a"}.String()
+	good := owner{dirFormat, "c", "a", "ridgeway"}.String()
 	for i := range good {
 		damaged := []byte(good)
 		damaged[i] ^= 1 << (i % 8)
@@ -81,7 +96,7 @@ func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 }
 
 func FuzzParseOwner(f *testing.F) {
-	f.Add(owner{dirFormat, "c", "a"}.String())
+	f.Add(owner{dirFormat, "c", "a", "ridgeway"}.String())
 	f.Fuzz(func(t *testing.T, text string) {
 		if o, ok := parseOwner(text); ok && o.format == dirFormat && (o.cluster == "" || o.node == "") {
 			t.Errorf("%q names nobody", text)
