@@ -29,6 +29,7 @@ type Array struct {
 
 	mu       sync.Mutex // held while the owner is told of a change, to keep changes in order
 	holdings map[frame.Series]frame.Holding
+	overlaps map[frame.Series]*overlap
 }
 
 // Volumes lists the disks, in service or not.
@@ -60,15 +61,18 @@ func (a *Array) Holdings() map[frame.Series]frame.Holding {
 
 // refresh works out a series' holding anew, and gives it as the owner is to hear it. The caller holds mu.
 func (a *Array) refresh(s frame.Series) (all frame.Holding) {
-	var offline frame.Set
+	var offline, twice frame.Set
 	for _, v := range a.volumes {
 		if v.Problem() == nil {
-			all = combine(all, v.disk.holding(s))
+			h := v.disk.holding(s)
+			twice = twice.Union(all.Good().Intersect(h.Good()))
+			all = combine(all, h)
 		} else if v.read {
 			h := v.disk.holding(s)
 			offline = offline.Union(h.Good()).Union(h.Marked[frame.Pending])
 		}
 	}
+	all.Doubled = all.Doubled.Union(a.differing(s, twice))
 	if all.Equal(frame.Holding{}) {
 		delete(a.holdings, s)
 	} else {

@@ -286,3 +286,26 @@ func TestDiskThatVanishesIsNotBegunAgain(t *testing.T) {
 		t.Errorf("its problem is %v, and the directory has %v", a.Problem(), names)
 	}
 }
+
+func TestDifferentBytesOnTwoDisksAreFlagged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, "a", "b")
+		for i, drive := range []*drive{m.drives["a"], m.drives["b"]} {
+			drive.free.Store(0)
+			time.Sleep(2 * time.Second)
+			must(t, m.put(newCopy(raw.At(0), 7, 100, frame.Primary)))
+			must(t, m.put(newCopy(raw.At(1), uint32(i), 100, frame.Primary)))
+			drive.free.Store(1 << 40)
+		}
+		for _, when := range []string{"at once", "after a restart"} {
+			synctest.Wait()
+			m.mu.Lock()
+			if doubled := m.told[raw].Doubled; !doubled.Equal(frame.SetOf(1)) || m.on(0).Len() != 2 || m.on(1).Len() != 2 {
+				t.Errorf("%s, %v is flagged, and the disks have %v and %v", when, doubled, m.on(0), m.on(1))
+			}
+			m.mu.Unlock()
+			m.Close()
+			must(t, m.start())
+		}
+	})
+}

@@ -56,6 +56,7 @@ func OpenArray(ctx context.Context, dirs []string, opt ArrayOptions) (*Array, er
 	opt.corrupt = &atomic.Int64{}
 	life, stop := context.WithCancel(context.Background())
 	a := &Array{options: opt, stop: stop, closed: map[*Volume]chan struct{}{}, holdings: map[frame.Series]frame.Holding{}}
+	a.overlaps = map[frame.Series]*overlap{}
 	for _, dir := range dirs {
 		v := newVolume(dir)
 		a.volumes = append(a.volumes, v)
