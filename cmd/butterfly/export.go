@@ -2,10 +2,12 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -39,6 +41,9 @@ form that Rucio's add_replicas takes.`,
 }
 
 func (s *session) export(ctx context.Context, c *client.Client, number uint64, path string, format func(io.Writer) audit.Writer) error {
+	if err := checkReplaceable(path); err != nil {
+		return err
+	}
 	run, err := c.Run(ctx, number)
 	if err != nil {
 		return err
@@ -73,4 +78,24 @@ func (s *session) export(ctx context.Context, c *client.Client, number uint64, p
 	return s.print(map[string]any{"file": path, "frames": frames, "results": results}, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote %s, from %d frames and %d results.\n", path, frames, results)
 	})
+}
+
+// checkReplaceable lets a manifest take the place of nothing but an empty file or another manifest.
+func checkReplaceable(path string) error {
+	file, err := os.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	head, err := io.ReadAll(io.LimitReader(file, 16))
+	if err != nil {
+		return err
+	}
+	if len(head) == 0 || bytes.HasPrefix(head, []byte("PAR1")) || bytes.HasPrefix(head, []byte(`{"adler32":`)) {
+		return nil
+	}
+	return fmt.Errorf("%s is not a manifest, and is left as it is: choose another name", path)
 }

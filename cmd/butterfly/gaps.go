@@ -125,7 +125,11 @@ func printGaps(w io.Writer, catalog client.Catalog, gaps []gap) {
 	for _, stream := range catalog.Streams {
 		known += int(stream.Known)
 	}
-	fmt.Fprintf(w, "Run %d at %s, as of %s: ", catalog.Run, catalog.Site, catalog.AsOf.Local().Format(time.TimeOnly))
+	asOf := "as of " + catalog.AsOf.Local().Format(time.TimeOnly)
+	if catalog.AsOf.Unix() == 0 {
+		asOf = "which has not heard from every machine"
+	}
+	fmt.Fprintf(w, "Run %d at %s, %s: ", catalog.Run, catalog.Site, asOf)
 	if len(gaps) == 0 {
 		fmt.Fprintf(w, "all %d frames are saved and here.\n", known)
 		return

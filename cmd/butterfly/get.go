@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 	"github.com/vbauerster/mpb/v8/decor"
 
@@ -108,17 +109,18 @@ func (g *getter) get(ctx context.Context, name client.Name, left int64) (err err
 	return nil
 }
 
-// writeWhole makes a file that appears under its name only if `write` succeeds.
+// writeWhole makes a file that appears under its name only once `write` has succeeded and the bytes are synced.
 func writeWhole(path string, write func(io.Writer) error) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
 		return err
 	}
-	partial, err := os.Create(path + ".partial")
+	partial, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666))
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(write(partial), partial.Close()); err != nil {
-		return errors.Join(err, os.Remove(partial.Name()))
+	defer partial.Cleanup() //nolint:errcheck // there is nothing left to remove after a success
+	if err := write(partial); err != nil {
+		return err
 	}
-	return os.Rename(partial.Name(), path)
+	return partial.CloseAtomicallyReplace()
 }
