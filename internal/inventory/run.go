@@ -19,6 +19,8 @@ type RunRecord struct {
 	Sequence uint64 `cbor:"10,keyasint,omitempty"`
 	// Streams are those that the cluster had when the run began, in order.
 	Streams []string `cbor:"6,keyasint,omitempty"`
+	// Layouts are digests of which buffer took which stream when the run began: one for each ID, unless they agree.
+	Layouts []uint64 `cbor:"13,keyasint,omitempty"`
 
 	// The opening. Of two, the earlier stands.
 	Opened     int64             `cbor:"1,keyasint,omitempty"`
@@ -46,6 +48,7 @@ type RunRecord struct {
 func (r RunRecord) Merge(o RunRecord) RunRecord {
 	r.IDs = union(r.IDs, o.IDs)
 	r.Streams = union(r.Streams, o.Streams)
+	r.Layouts = union(r.Layouts, o.Layouts)
 	r.PurgedIDs = union(r.PurgedIDs, o.PurgedIDs)
 	r.Sequence = max(r.Sequence, o.Sequence)
 	differ := r.Program != o.Program || !maps.Equal(r.Parameters, o.Parameters)
@@ -65,7 +68,7 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 // Equal reports whether two records say the same.
 func (r RunRecord) Equal(o RunRecord) bool {
 	return slices.Equal(r.IDs, o.IDs) && slices.Equal(r.Streams, o.Streams) && slices.Equal(r.PurgedIDs, o.PurgedIDs) &&
-		r.Sequence == o.Sequence && r.Disputed == o.Disputed &&
+		slices.Equal(r.Layouts, o.Layouts) && r.Sequence == o.Sequence && r.Disputed == o.Disputed &&
 		compareOpenings(r, o) == 0 && compareEnds(r, o) == 0 && r.Deletion.compare(o.Deletion) == 0
 }
 

@@ -14,7 +14,7 @@ const (
 
 // Size bounds the bytes that the record takes in a message.
 func (r RunRecord) Size() int {
-	size := fixedBytes + len(r.Program) + numberBytes*(len(r.IDs)+len(r.PurgedIDs)+len(r.Deletion.IDs))
+	size := fixedBytes + len(r.Program) + numberBytes*(len(r.IDs)+len(r.Layouts)+len(r.PurgedIDs)+len(r.Deletion.IDs))
 	for _, stream := range r.Streams {
 		size += numberBytes + len(stream)
 	}
@@ -31,7 +31,7 @@ func (s SeriesRecord) Size() int {
 }
 
 func (e Entry) size() int {
-	ranges := len(e.Holding.Doubled)
+	ranges := len(e.Holding.Doubled) + len(e.Holding.Offline)
 	for _, set := range e.Holding.Marked {
 		ranges += len(set)
 	}

@@ -39,12 +39,15 @@ func (k *keeper) deleteRun(w http.ResponseWriter, r *http.Request, t target) err
 // frames is refused even then, since buffers turn away the frames of a deleted run.
 func (k *keeper) checkDeletion(run client.Run, force bool) error {
 	k.mu.Lock()
-	receiving := k.view.Receiving(run.Run, time.Now())
+	receiving, quiet := k.view.Receiving(run.Run, time.Now()), k.view.Quiet(run.Run, time.Now(), k.awake)
 	k.mu.Unlock()
 	incomplete := slices.IndexFunc(run.Passes, func(p client.Pass) bool { return !p.Over() })
 	switch {
 	case receiving:
 		return wire.Errorf(http.StatusConflict, "run %d is open, and is receiving frames", run.Run)
+	case force && !run.Ended && !quiet:
+		return wire.Errorf(http.StatusServiceUnavailable, "run %d is open, and may be receiving frames: this keeper has not heard every buffer for long enough to tell. "+
+			"If the run is over, end it first", run.Run)
 	case force:
 		return nil
 	case !run.Settled:

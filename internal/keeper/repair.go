@@ -86,15 +86,17 @@ func (k *keeper) decide(ctx context.Context, store *cluster.Node, tasks []repair
 	}
 }
 
-// winners looks up a Decide's outputs. A failed frame has none: its zero sum matches no output.
+// winners looks up a Decide's outputs. A failed frame has none, and nor has one
+// that a cancelled pass did not get to: their zero sums match no output.
 func (k *keeper) winners(ctx context.Context, t repair.Task) (winners []frame.Copy, _ error) {
+	cancelled := k.resultDB.Control(t.Series.Run, t.Series.Pass).Cancelled // read first, so that no result can follow
 	for n := range t.Frames.All() {
 		result, found, err := k.resultDB.Lookup(ctx, t.Series.At(n))
 		if err != nil {
 			return nil, err
 		}
-		if found {
-			winners = append(winners, frame.Copy{Key: result.Key, Sum: result.Sum, Mark: t.Mark})
+		if found || cancelled {
+			winners = append(winners, frame.Copy{Key: t.Series.At(n), Sum: result.Sum, Mark: t.Mark})
 		}
 	}
 	return winners, nil
@@ -103,7 +105,10 @@ func (k *keeper) winners(ctx context.Context, t repair.Task) (winners []frame.Co
 // processing is what the planner asks of the ledger and the workers.
 type processing struct{ *keeper }
 
-func (p processing) Committed(outputs frame.Series) frame.Set {
+func (p processing) Final(outputs frame.Series) frame.Set {
+	if p.resultDB.Control(outputs.Run, outputs.Pass).Cancelled {
+		return frame.Span(0, frame.MaxN+1)
+	}
 	done, _ := p.resultDB.Done(outputs)
 	return done
 }
@@ -113,7 +118,7 @@ func (p processing) Wanted(raw frame.Series, frames frame.Set) frame.Set {
 		return nil
 	}
 	outputs := raw.InPass(frame.Prompt)
-	if frames = frames.Minus(p.Committed(outputs)); frames.Empty() || p.resultDB.Problem() != nil || p.workers()[p.Self.Location].Slots == 0 {
+	if frames = frames.Minus(p.Final(outputs)); frames.Empty() || p.resultDB.Problem() != nil || p.workers()[p.Self.Location].Slots == 0 {
 		return nil
 	}
 	_, claimed := p.resultDB.Claims(outputs)

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
@@ -120,11 +121,7 @@ func TestDisksFromBeforeAWipeAreSetAside(t *testing.T) {
 func TestAnOldDeletionSparesTodaysRun(t *testing.T) {
 	w := newWipedCluster(t, leanShape())
 	store := w.Config.Node("corbel-store-0")
-	for _, n := range w.Config.Nodes {
-		if n != store { // keepers are never ready, since a new ledger waits for every store
-			must(0, w.StartNode(n.Name))
-		}
-	}
+	w.startAllBut(store)
 	w.eventually(0, "run list --site ridgeway", "No runs yet")
 	today := w.take(1, 2)
 	w.eventually(0, "run list --site ridgeway", "1 open 4 4")
@@ -135,6 +132,35 @@ func TestAnOldDeletionSparesTodaysRun(t *testing.T) {
 		w.eventually(0, "run list --site "+site, "2 settled")
 		if got := w.eventually(0, "get 1 s000 0-1 --local --site "+site); got != string(today) {
 			t.Errorf("%s does not serve today's run", site)
+		}
+	}
+}
+
+// The old run 2 had settled. That must not keep the sites from finding out that today's has other bytes.
+func TestAnOldSitesFramesDoNotPassForTodays(t *testing.T) {
+	w := newWipedCluster(t, leanShape())
+	store := w.Config.Node("corbel-store-0")
+	w.startAllBut(store)
+	w.eventually(0, "run list --site ridgeway", "No runs yet")
+	w.take(2, 2)
+	w.eventually(0, "run list --site ridgeway", "2 open 4 4")
+
+	// A buffer that still had the frames would bring them to Corbel by itself.
+	buffer := w.Config.Node("readout-buffer-0")
+	w.eventually(0, "get 2 s000 0-1 --local --site ridgeway")
+	w.destroy(buffer)
+	w.start(buffer)
+	time.Sleep(5 * time.Second) // for the comparisons that today's own frames have set off
+	w.putBack(store, store.Dir)
+	w.start(store)
+	w.atBothSites(exitUnfinished, "gaps 2", "s000 conflict yes 2 0-1")
+}
+
+// startAllBut waits for no node. Keepers are never ready, since a new ledger waits for every store.
+func (w wipedCluster) startAllBut(store *cluster.Node) {
+	for _, n := range w.Config.Nodes {
+		if n != store {
+			must(0, w.StartNode(n.Name))
 		}
 	}
 }

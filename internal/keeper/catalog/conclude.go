@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"hash/fnv"
+	"maps"
 	"slices"
 	"time"
 
@@ -160,10 +162,13 @@ func (v *View) concludeLost(now, wall time.Time, stores answers, s *series) {
 		return
 	}
 
-	// Outputs have no buffer, and nor has a stream that was taken out of the cluster file.
 	heard, lastWord := stores, stores.present
-	if buffer := v.buffers[s.name.Stream]; buffer != nil && s.name.Raw() {
-		lastWord = buffer.answered()
+	buffers := v.buffersOf(s.name)
+	if len(buffers) > 0 {
+		lastWord = buffers[0].answered()
+	}
+	for _, buffer := range buffers {
+		lastWord = earlier(lastWord, buffer.answered())
 		heard.present, heard.all = earlier(heard.present, lastWord), earlier(heard.all, buffer.answeredForAllDisks())
 		if slices.ContainsFunc(buffer.Gauges.Arriving, func(key frame.Key) bool { return key.Series() == s.name && q.frames.Has(key.N) }) {
 			*q = newSearch(now, q.frames, s.record)
@@ -189,6 +194,29 @@ func (v *View) concludeLost(now, wall time.Time, stores answers, s *series) {
 		v.merge(s.name, inventory.Record{Losses: losses})
 	}
 	*q = newSearch(now, v.Summary(s.name).unexplained, s.record)
+}
+
+// buffersOf lists the buffers that may have frames of a series. Outputs have none. If
+// streams have moved since the run began, it may be any buffer that is still in the cluster file.
+func (v *View) buffersOf(name frame.Series) []*Source {
+	run, _ := v.Run(name.Run)
+	moved := slices.ContainsFunc(run.Layouts, func(layout uint64) bool { return layout != v.layout })
+	switch own := v.buffers[name.Stream]; {
+	case name.Raw() && moved:
+		return slices.DeleteFunc(slices.Clone(v.sources), func(s *Source) bool { return s.Role != cluster.Buffer })
+	case name.Raw() && own != nil:
+		return []*Source{own}
+	}
+	return nil
+}
+
+// layoutOf is a digest of which buffer takes which stream.
+func layoutOf(buffers map[string]*Source) uint64 {
+	digest := fnv.New64a()
+	for _, stream := range slices.Sorted(maps.Keys(buffers)) {
+		digest.Write([]byte(stream + "=" + buffers[stream].Name + ","))
+	}
+	return digest.Sum64()
 }
 
 func newSearch(now time.Time, frames frame.Set, known inventory.Record) search {

@@ -23,6 +23,17 @@ func (v *View) Receiving(id uint64, now time.Time) bool {
 	return r != nil && !r.record.Ended && !r.grew.IsZero() && now.Sub(r.grew) < QuietAfter(r.record.Period)
 }
 
+// Quiet reports whether every buffer has lately said that a run has had no new frame for some time.
+// The keeper has been listening since the given time. A run that is not Receiving may only be out of its hearing.
+func (v *View) Quiet(id uint64, now, since time.Time) bool {
+	r := v.runs[id]
+	if r == nil {
+		return false
+	}
+	heard, while := v.Heard(), QuietAfter(r.record.Period)
+	return now.Sub(heard) < while && heard.Sub(since) >= while && heard.Sub(r.grew) >= while
+}
+
 // NewestFirst lists the runs that are not deleted: those that are receiving frames, then the
 // others by when they began. A run that nobody opened or ended may be one stray frame, and comes
 // last of either kind.
@@ -54,6 +65,7 @@ func (v *View) Begun(id, random uint64) inventory.RunRecord {
 	}
 	record.IDs = []uint64{random}
 	record.Sequence = v.NextSequence()
+	record.Layouts = []uint64{v.layout}
 	if len(record.Streams) == 0 {
 		record.Streams = slices.Sorted(slices.Values(v.config.Streams()))
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
@@ -104,4 +105,21 @@ func TestStoresHaveCaughtUpOnlyOnceTheyHaveRecordedWhatIsShown(t *testing.T) {
 	if s.hear(); s.Vouches(1) {
 		t.Error("a store's restart does not undo its catching up")
 	}
+}
+
+// The stream's old buffer acknowledged frame 0, and has been down since before this keeper started.
+func TestNoLossOfAMovedStreamRestsOnItsNewBufferAlone(t *testing.T) {
+	s := newScene(t)
+	s.MergeRun(1, s.Begun(1, 7).WithEnd(2))
+	record, _ := s.View.Run(1)
+	s.has("buffer", frame.Pinned, 0)
+
+	s.config.Node("buffer").Streams = nil
+	s.config.Nodes = append(s.config.Nodes, &cluster.Node{Name: "new", Location: cluster.Readout, Role: cluster.Buffer, Streams: []string{"s"}})
+	s.View, s.nodes["new"], s.boots["new"], s.boots["buffer"] = NewView(s.config, "ridgeway"), inventory.New(), 1, 0
+	s.MergeRun(1, record)
+	s.after(60, "known 2, 0-1 unknown")
+
+	s.boots["buffer"] = 1
+	s.after(60, "known 2, 0 buffered, 1 lost never_received")
 }

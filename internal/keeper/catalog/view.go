@@ -26,6 +26,7 @@ type View struct {
 	sources []*Source
 	byNode  map[*cluster.Node]*Source
 	buffers map[string]*Source // by stream
+	layout  uint64             // a digest of buffers
 	runs    map[uint64]*run
 	// firstMiss is when a source first failed to answer.
 	firstMiss time.Time
@@ -115,6 +116,7 @@ func NewView(config *cluster.Config, site string) *View {
 			v.buffers[stream] = source
 		}
 	}
+	v.layout = layoutOf(v.buffers)
 	return v
 }
 

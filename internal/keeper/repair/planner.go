@@ -88,8 +88,8 @@ func (t Task) Class() gate.Class {
 
 // Processing is what the planner must know of the ledger and the workers.
 type Processing interface {
-	// Committed is the frames of a pass's series that have a result.
-	Committed(outputs frame.Series) frame.Set
+	// Final is the frames of a pass's series that have a result, or will never get one because the pass was cancelled.
+	Final(outputs frame.Series) frame.Set
 	// Wanted is those of a raw series' frames that this site would process now if it had them.
 	Wanted(raw frame.Series, frames frame.Set) frame.Set
 }
@@ -216,7 +216,7 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 	if name.Raw() {
 		due[Stranded] = w.unclaimed.of(now, now, patience, p.processing.Wanted(name, w.fetch))
 	} else if deciding && !w.pending.Empty() {
-		due[Decide] = w.pending.Intersect(p.processing.Committed(name))
+		due[Decide] = w.pending.Intersect(p.processing.Final(name))
 	}
 	due[Fetch] = fetch.Minus(due[Stranded])
 	return due

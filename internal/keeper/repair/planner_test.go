@@ -45,7 +45,7 @@ func newStory(t *testing.T, moreStores ...string) *story {
 	return s
 }
 
-func (s *story) Committed(frame.Series) frame.Set { return s.committed }
+func (s *story) Final(frame.Series) frame.Set { return s.committed }
 
 func (s *story) Wanted(_ frame.Series, frames frame.Set) frame.Set { return frames.Intersect(s.wanted) }
 
