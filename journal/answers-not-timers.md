@@ -26,7 +26,7 @@ The price is that an outage puts off a loss record by the part of the wait that 
 `TestNoLossRestsOnAnOldAnswerOfTheBuffer` failed before (a buffer that fell silent after 21 s) and passes now. Seed 11723 passes, with its checker unchanged.
 
 **What remains.** A frame that is twenty seconds late, and arrives while the buffer's last answer is on its way, reads `lost` until the next answer. No design can avoid that without refusing the frame.
-A keeper does not wait for a buffer that no longer has the stream, if it has never heard that buffer.
+At first a keeper did not wait for a buffer that no longer had the stream. [That gave false losses](operators-mistakes.md), and now it does.
 
 ## When a restarted site may answer
 

@@ -38,7 +38,7 @@ histories confirmed it. Now a fault excuses nothing that had already vanished fr
 
 ## Random scenarios
 Disks and their faults are drawn from a second random source, and written last. Of seeds 1 to 1,000, all keep their cluster, load and earlier faults, 324 are unchanged to the letter, and 498
-fail or hang a disk. An added fault can widen a seed's `excused` spans, and 12 seeds no longer expect that nothing is refused.
+fail or hang a disk. An added fault could at first loosen a seed's expectations. [A review](review.md#the-second-version) found that in 481 seeds, and now none does, so only 364 fail or hang a disk.
 
 ## The first plays
 With stores that probe their disks, and the observer mended, bad-disks.yaml passed: 3,000 frames saved, none refused, and a worst added wait of 7.5 s. So did the eight random scenarios that we played, picked for their

@@ -130,6 +130,7 @@ func TestRecoveringWithoutAnExport(t *testing.T) {
 		t.Fatalf("restored %+v", restored)
 	}
 	u.eventually(0, "wait 2")
+	u.expect(0, "redo corbel-worker-0 1 --list", fmt.Sprint(restored.FromOutputs, " results were restored with the ledger"))
 	if packed := restored.FromPacks; !slices.Equal(list(client.Prompt)[:packed], prompt[:packed]) {
 		t.Error("the packed results are not as they were")
 	}
