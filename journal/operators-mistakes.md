@@ -19,7 +19,8 @@ Each of these has a test, which we saw fail before the fix.
 | A wipe that left out one site, whose run 2 had settled | The old frames passed for copies of today's run 2, and `gaps` showed no conflict | The sites compare checksums for any run that has several IDs | `TestAnOldSitesFramesDoNotPassForTodays` |
 | `export 1 cluster.yaml` | It overwrote the file. Nor was a manifest synced, though the next step is to delete the run | It replaces only a manifest, and syncs | `TestExportReplacesOnlyAManifest` |
 
-Two smaller ones: `gaps` printed a catalog of unknown age as "as of 00:00:00", and `redo` said nothing of the results that a restore had left without a worker's name.
+Three smaller ones: `gaps` printed a catalog of unknown age as "as of 00:00:00", and `redo` said nothing of the results that a restore had left without a worker's name.
+And once a mistyped pass had stalled, status no longer said that the prompt pass was paused. `TestPausingResumingAndCancelling` failed on that, when the machine was slow.
 
 **The moved stream** had three cures, of which we built the last. Waiting for every buffer in every run would let one dead buffer hold up all loss records.
 Recording each stream's buffer would double a run's record. A digest of the layout takes eight bytes, and costs the longer wait only in runs that a move has touched.

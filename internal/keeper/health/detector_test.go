@@ -85,3 +85,10 @@ func TestFramesAfterTheEndAreAnAlarmWhileTheyCome(t *testing.T) {
 	d.sends(61)
 	d.troubles()
 }
+
+func TestAStalledPassDoesNotHideAPausedPromptPass(t *testing.T) {
+	d := newDetector(t, time.Second)
+	d.run.Passes = []client.Pass{{Name: frame.Prompt, State: client.Paused}, {Name: "typo", State: client.Stalled, Stalled: "no worker has it"}}
+	d.sends(3, 0, 1)
+	d.troubles("warning: A prompt pass is paused")
+}

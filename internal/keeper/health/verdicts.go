@@ -116,12 +116,12 @@ func (f facts) processing() client.Verdict {
 	} else {
 		f.workers(d) // keepers learn of each other's through the ledger
 	}
+	for _, r := range first(f.status.Runs, func(r client.Run) bool { return slices.ContainsFunc(r.Passes, pausedPrompt) }) {
+		d.raise(client.Warning, "A prompt pass is paused", "The prompt pass of run %d is paused, so its frames get no results until `butterfly pass resume %[1]d prompt`.", r.Run)
+	}
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return slices.ContainsFunc(r.Passes, stalled) }) {
 		p := r.Passes[slices.IndexFunc(r.Passes, stalled)]
 		d.raise(client.Warning, "A pass is stalled", "Pass %s of run %d is stalled: %s.", p.Name, r.Run, clause(p.Stalled))
-	}
-	for _, r := range first(f.status.Runs, func(r client.Run) bool { return slices.ContainsFunc(r.Passes, pausedPrompt) }) {
-		d.raise(client.Warning, "A prompt pass is paused", "Its frames get no results until `butterfly pass resume %d prompt`.", r.Run)
 	}
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return r.Opened.IsZero() && slices.ContainsFunc(r.Passes, waiting) }) {
 		d.raise(client.Warning, "A run has not been opened", "Run %d has frames, but its prompt pass waits for parameters: `butterfly pass show %[1]d prompt`", r.Run)
