@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/wire/batch"
 )
 
@@ -67,12 +68,8 @@ func (b *backoff) wait(ctx context.Context, patience time.Duration, err error) e
 		return fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
 	b.pause = min(max(2*b.pause, 50*time.Millisecond), time.Second)
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(b.pause):
-		return nil
-	}
+	clock.Sleep(ctx, b.pause)
+	return context.Cause(ctx)
 }
 
 // ask calls try with one keeper after another, and round again, until one has the last word.
@@ -164,9 +161,7 @@ func (c *Client) do(ctx context.Context, r request) (*http.Response, error) {
 		}
 		// Up to half as long again, so that those who share a token do not all come back at once.
 		pause := max(limited.RetryAfter, time.Second)
-		select {
-		case <-time.After(pause + rand.N(pause/2)):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, pause+rand.N(pause/2)) {
 			return nil, context.Cause(ctx)
 		}
 	}

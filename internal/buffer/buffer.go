@@ -102,12 +102,7 @@ func Run(ctx context.Context, n *node.Node) error {
 
 // followDisk recovers anew whenever the disk leaves or enters service.
 func (b *buffer) followDisk(ctx context.Context, changed <-chan struct{}) {
-	for {
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return
-		}
+	for clock.Await(ctx, changed) {
 		_, changed = b.storage.Hello()
 		for err := b.recover(); err != nil && clock.Sleep(ctx, time.Second); err = b.recover() {
 			b.Log.Error("cannot take charge of the frames on the disk", "error", err)

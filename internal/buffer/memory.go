@@ -63,9 +63,7 @@ func (b *buffer) keepLater(records []inventory.SeriesRecord) {
 // is then emptied as the buffer restarts, nobody else knows. Nothing waits for this, and it leaves the disk to frames.
 func (b *buffer) keepSaved(ctx context.Context) {
 	for took := time.Duration(0); clock.Sleep(ctx, min(max(keepGap, 4*took), tidyEvery)); {
-		select {
-		case <-b.saved:
-		case <-ctx.Done():
+		if !clock.Await(ctx, b.saved) {
 			return
 		}
 		began := time.Now()
@@ -124,9 +122,7 @@ func (b *buffer) earlier(ctx context.Context, key frame.Key) (past, error) {
 	if err != nil || slices.ContainsFunc(copies, func(c frame.Copy) bool { return c.Mark != frame.Released }) {
 		return past{copies: copies, kept: true}, err
 	}
-	select {
-	case <-b.recalled:
-	case <-ctx.Done():
+	if !clock.Await(ctx, b.recalled) {
 		return past{}, ctx.Err()
 	}
 	if len(copies) == 0 && !b.storage.Record(key.Series()).Seen.Has(key.N) {

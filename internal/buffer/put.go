@@ -89,9 +89,7 @@ func (b *buffer) refuseDeleted(ctx context.Context, run uint64) error {
 	if !b.storage.Run(run).Deleted() {
 		return nil
 	}
-	select {
-	case <-b.recalled:
-	case <-ctx.Done():
+	if !clock.Await(ctx, b.recalled) {
 		return ctx.Err()
 	}
 	if !b.storage.Run(run).Deleted() {
@@ -118,9 +116,7 @@ func (b *buffer) enter(ctx context.Context, key frame.Key) (leave func(), err er
 			}, nil
 		}
 		b.mu.Unlock()
-		select {
-		case <-other:
-		case <-ctx.Done():
+		if !clock.Await(ctx, other) {
 			return nil, ctx.Err()
 		}
 	}

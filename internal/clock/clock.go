@@ -42,12 +42,36 @@ func Now() time.Time {
 }
 
 // Sleep waits for d on the monotonic clock, or until ctx ends. It reports whether ctx is still live.
-func Sleep(ctx context.Context, d time.Duration) bool {
+func Sleep(ctx context.Context, d time.Duration) bool { return SleepUntil(ctx, nil, d) }
+
+// SleepUntil is Sleep, cut short by a signal.
+func SleepUntil(ctx context.Context, signal <-chan struct{}, d time.Duration) bool {
 	select {
+	case <-signal:
 	case <-time.After(d):
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
+}
+
+// Await waits for a signal, however long it takes. It reports false if ctx ended first.
+func Await(ctx context.Context, signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Signalled takes a signal that has come, and never waits for one. A closed channel is always signalled.
+func Signalled(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
 }
 
 // Wake wakes the loop that waits on a channel with room for one, unless a wake-up is already waiting there. It never blocks.

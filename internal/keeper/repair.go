@@ -20,10 +20,7 @@ const (
 // repair carries out the planner's tasks.
 func (k *keeper) repair(ctx context.Context) {
 	for clock.Sleep(ctx, planGap) {
-		select {
-		case <-k.replan:
-		case <-time.After(planEvery):
-		}
+		clock.SleepUntil(ctx, k.replan, planEvery)
 		var tasks []repair.Task
 		k.mu.Lock()
 		for _, f := range k.mailbox.takeFinished() {

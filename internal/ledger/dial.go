@@ -150,10 +150,7 @@ func (r *router) dial(ctx context.Context, _ string) (net.Conn, error) {
 	chosen, release := context.WithCancel(context.Background())
 	go func() {
 		defer release()
-		select {
-		case <-changed:
-		case <-chosen.Done():
-		}
+		clock.Await(chosen, changed)
 	}()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

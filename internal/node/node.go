@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/revocation"
 	"github.com/halcyon-daq/butterfly/internal/timing"
@@ -92,10 +93,8 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 	if env.JobCredential != "" {
 		// A node may yet be given a new certificate. A job cannot be, and would only pester its keepers.
 		go func() {
-			select {
-			case <-revocations.Refused():
+			if clock.Await(ctx, revocations.Refused()) {
 				stop(errJobRefused)
-			case <-ctx.Done():
 			}
 		}()
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/statefile"
 )
 
@@ -65,7 +66,7 @@ func (s *Service) keepSaved(ctx context.Context, f *file) {
 		if err := f.save(known); err != nil {
 			s.log.Warn("cannot save the revocations; after a restart this node must learn them from others", "error", err)
 		}
-		await(ctx, changed)
+		clock.SleepUntil(ctx, changed, hold)
 	}
 }
 

@@ -185,16 +185,7 @@ func (s *Service) Run(ctx context.Context) {
 		if err := s.identity.Revoked(); err != nil {
 			s.log.Error("this node is shut out", "error", err)
 		}
-		await(ctx, changed)
-	}
-}
-
-// await returns once the list has changed, hold has passed, or ctx has ended.
-func await(ctx context.Context, changed <-chan struct{}) {
-	select {
-	case <-changed:
-	case <-time.After(hold):
-	case <-ctx.Done():
+		clock.SleepUntil(ctx, changed, hold)
 	}
 }
 
@@ -205,10 +196,7 @@ func (s *Service) follow(ctx context.Context, n *cluster.Node) {
 		call, hangUp := context.WithCancel(ctx)
 		go func() {
 			defer hangUp()
-			select {
-			case <-changed:
-			case <-call.Done():
-			}
+			clock.Await(call, changed)
 		}()
 		reply, err := exchange.Call(call, s.client, n, request{Known: known, Wait: true})
 		s.identity.Revocations.Add(reply.Known)
@@ -246,7 +234,7 @@ func (s *Service) answer(ctx context.Context, from wire.Peer, req request) (repl
 	known, changed := s.identity.Revocations.List()
 	switch {
 	case req.Wait && req.Known.Covers(known):
-		await(ctx, changed)
+		clock.SleepUntil(ctx, changed, hold)
 		err = ctx.Err() // or a node that is stopping would be called again and again
 	case req.Wait || from.Role != cluster.Keeper:
 	case req.About != "":

@@ -125,10 +125,7 @@ func (h *Host) keepIncarnation(ctx context.Context) error {
 		} else {
 			h.stamp(own)
 		}
-		select {
-		case <-m.news:
-		case <-time.After(stampEvery):
-		case <-ctx.Done():
+		if !clock.SleepUntil(ctx, m.news, stampEvery) {
 			return nil
 		}
 	}

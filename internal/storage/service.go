@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -69,9 +70,7 @@ func (h *Host) SpreadRecords(ctx context.Context) {
 	for {
 		_, changed := h.Hello()
 		h.spread()
-		select {
-		case <-changed:
-		case <-ctx.Done():
+		if !clock.Await(ctx, changed) {
 			return
 		}
 	}

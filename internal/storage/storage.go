@@ -20,6 +20,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -167,11 +168,7 @@ func (h *Host) await(ctx context.Context, version uint64) {
 	news, behind := h.news, version < h.published
 	h.mu.Unlock()
 	if !behind {
-		select {
-		case <-news:
-		case <-time.After(timing.Heartbeat):
-		case <-ctx.Done():
-		}
+		clock.SleepUntil(ctx, news, timing.Heartbeat)
 	}
 }
 

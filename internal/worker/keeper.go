@@ -98,10 +98,8 @@ func (w *worker) failOver(ctx context.Context, failed *cluster.Node, err error, 
 func (w *worker) poll(ctx context.Context, keeper *cluster.Node) error {
 	known := w.keeper.Load()
 	wait := known != nil && known.node == keeper
-	select {
-	case <-w.news:
+	if clock.Signalled(w.news) {
 		wait = false
-	default:
 	}
 	answer, err := w.exchange(ctx, keeper, wait)
 	if errors.Is(err, errNews) {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 	"github.com/halcyon-daq/butterfly/internal/work"
@@ -41,9 +42,7 @@ func (w *worker) permit(ctx context.Context, l *lease, maxAge time.Duration) (pe
 	w.mu.Unlock()
 
 	w.announce()
-	select {
-	case <-renewed:
-	case <-ctx.Done():
+	if !clock.Await(ctx, renewed) {
 		return "", ctx.Err()
 	}
 	w.mu.Lock()

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
@@ -87,14 +88,7 @@ func start(cmd *exec.Cmd, extra ...*os.File) (*process, error) {
 	return p, nil
 }
 
-func (p *process) alive() bool {
-	select {
-	case <-p.exited:
-		return false
-	default:
-		return true
-	}
-}
+func (p *process) alive() bool { return !clock.Signalled(p.exited) }
 
 // wait returns nil if the process exits with status 0.
 func (p *process) wait() error {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/program"
 )
@@ -107,9 +108,6 @@ func (r *resident) dismiss() {
 }
 
 func (p *process) exitsSoon() bool {
-	select {
-	case <-p.exited:
-	case <-time.After(exitWithin):
-	}
+	clock.SleepUntil(context.Background(), p.exited, exitWithin)
 	return !p.alive()
 }

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
@@ -21,14 +22,7 @@ type process struct {
 	done     chan struct{}
 }
 
-func (p *process) ended() bool {
-	select {
-	case <-p.done:
-		return true
-	default:
-		return false
-	}
-}
+func (p *process) ended() bool { return clock.Signalled(p.done) }
 
 func (c *Cluster) latest(name string) *process {
 	c.mu.Lock()

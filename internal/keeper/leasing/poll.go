@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -54,11 +55,7 @@ func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.Poll
 
 // await holds a poll until its worker has new orders, for a Beat at most.
 func (d *Dispatcher) await(ctx context.Context, id dispatch.WorkerID, woken chan struct{}) work.Orders {
-	select {
-	case <-woken:
-	case <-ctx.Done():
-	case <-time.After(timing.WorkerBeat):
-	}
+	clock.SleepUntil(ctx, woken, timing.WorkerBeat)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.polls[id] == woken {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strconv"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
@@ -76,10 +77,7 @@ func (db *DB) List(ctx context.Context, run uint64, pass, after string, follow b
 			return nil
 		}
 		if len(page) == 0 {
-			select {
-			case <-news:
-			case <-ctx.Done():
-			}
+			clock.Await(ctx, news)
 		}
 		if err := ctx.Err(); err != nil {
 			return err

@@ -131,10 +131,7 @@ func (db *DB) await(ctx context.Context, revision int64) {
 		if reached {
 			return
 		}
-		select {
-		case <-news:
-		case <-ctx.Done():
-		}
+		clock.Await(ctx, news)
 	}
 }
 
@@ -202,11 +199,7 @@ func (db *DB) send(ctx context.Context) {
 		}
 		db.mu.Unlock()
 		if w == nil {
-			select {
-			case <-db.wake:
-			case <-time.After(wait):
-			case <-ctx.Done():
-			}
+			clock.SleepUntil(ctx, db.wake, wait)
 			continue
 		}
 		writes.Go(func() {
