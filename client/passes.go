@@ -25,58 +25,52 @@ func passPath(run uint64, pass string) (string, error) {
 // BeginPass processes a run again. Beginning the same pass twice is a success;
 // beginning another under the same name is a 409.
 func (c *Client) BeginPass(ctx context.Context, run uint64, pass string, spec PassSpec) error {
-	path, err := passPath(run, pass)
-	if err != nil {
-		return err
-	}
-	return c.call(ctx, http.MethodPut, path, spec, nil)
+	_, err := c.callPass(ctx, http.MethodPut, run, pass, "", spec)
+	return err
 }
 
 // Pass says how far a pass has got.
 func (c *Client) Pass(ctx context.Context, run uint64, pass string) (Pass, error) {
-	path, err := passPath(run, pass)
-	if err != nil {
-		return Pass{}, err
-	}
-	return get[Pass](ctx, c, path)
+	return c.callPass(ctx, http.MethodGet, run, pass, "", nil)
 }
 
 // PausePass stops a pass's attempts. Once it has returned, the pass gets no result until ResumePass.
 func (c *Client) PausePass(ctx context.Context, run uint64, pass string) (Pass, error) {
-	return c.control(ctx, run, pass, "pause", nil)
+	return c.callPass(ctx, http.MethodPost, run, pass, "/pause", nil)
 }
 
 // ResumePass lets a paused pass go on. For a cancelled one it is a 409.
 func (c *Client) ResumePass(ctx context.Context, run uint64, pass string) (Pass, error) {
-	return c.control(ctx, run, pass, "resume", nil)
+	return c.callPass(ctx, http.MethodPost, run, pass, "/resume", nil)
 }
 
 // CancelPass stops a pass for good, unless it is complete. Its results stay.
 func (c *Client) CancelPass(ctx context.Context, run uint64, pass string) (Pass, error) {
-	return c.control(ctx, run, pass, "cancel", nil)
+	return c.callPass(ctx, http.MethodPost, run, pass, "/cancel", nil)
 }
 
 // AcceptFailures has a pass's failures committed even if most of its frames fail.
 func (c *Client) AcceptFailures(ctx context.Context, run uint64, pass string) (Pass, error) {
-	return c.control(ctx, run, pass, "accept-failures", nil)
+	return c.callPass(ctx, http.MethodPost, run, pass, "/accept-failures", nil)
 }
 
 // AcceptParameters lets a prompt pass with a Conflict go on as it began.
 func (c *Client) AcceptParameters(ctx context.Context, run uint64, pass string) (Pass, error) {
-	return c.control(ctx, run, pass, "accept-parameters", nil)
+	return c.callPass(ctx, http.MethodPost, run, pass, "/accept-parameters", nil)
 }
 
 // SwitchBuild has the rest of a pass processed by another of its Builds.
 func (c *Client) SwitchBuild(ctx context.Context, run uint64, pass, programID string) (Pass, error) {
-	return c.control(ctx, run, pass, "switch-build", BuildSwitch{programID})
+	return c.callPass(ctx, http.MethodPost, run, pass, "/switch-build", BuildSwitch{programID})
 }
 
-func (c *Client) control(ctx context.Context, run uint64, pass, action string, body any) (after Pass, _ error) {
+// callPass sends a request to a pass's address, or to an action below it. Each is answered with the pass.
+func (c *Client) callPass(ctx context.Context, method string, run uint64, pass, action string, body any) (after Pass, _ error) {
 	path, err := passPath(run, pass)
 	if err != nil {
 		return after, err
 	}
-	err = c.call(ctx, http.MethodPost, path+"/"+action, body, &after)
+	err = c.call(ctx, method, path+action, body, &after)
 	return after, err
 }
 

@@ -10,10 +10,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cli"
 )
 
-// Exit codes. Scripts rely on them; root's help lists them.
+// Exit codes, beyond those of package cli. Scripts rely on them; root's help lists them.
 const (
-	exitFailure     = cli.ExitFailure
-	exitUsage       = cli.ExitUsage
 	exitUnfinished  = 3
 	exitNotFound    = 4
 	exitDenied      = 5

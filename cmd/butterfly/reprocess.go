@@ -11,6 +11,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 )
 
 func init() {
@@ -37,9 +38,7 @@ prompt passes leave idle. "butterfly pass" pauses or cancels it.`,
 			if err != nil {
 				return cli.UsageError(err)
 			}
-			for _, r := range set {
-				spec.Frames = append(spec.Frames, client.Range(r))
-			}
+			spec.Frames = catalog.Ranges(set)
 		}
 		// An empty list would mean all, and most likely comes from a variable that was not set.
 		if cmd.Flags().Changed("frames") && len(spec.Frames) == 0 || cmd.Flags().Changed("streams") && len(spec.Streams) == 0 {

@@ -39,7 +39,7 @@ func addRole(role cluster.Role, short string, run func(context.Context, *node.No
 			}
 			env := node.System
 			env.JobCredential = credential
-			return node.RunIn(cmd.Context(), env, config, name, run)
+			return node.Run(cmd.Context(), env, config, name, run)
 		},
 	}
 	cmd.Flags().StringVar(&path, "cluster", "", "the cluster `FILE`")

@@ -21,7 +21,9 @@ func init() {
 		Use: "run", Short: "Start, end, list and delete runs", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(runStartCommand(), runEndCommand(), runReopenCommand(), runListCommand(), runDeleteCommand(), runUndeleteCommand())
+	cmd.AddCommand(runStartCommand(), runEndCommand(), runListCommand(), runDeleteCommand(),
+		runChangeCommand("reopen", "Withdraw the end of a run that was ended by mistake", "open", (*client.Client).ReopenRun),
+		runChangeCommand("undelete", "Bring back a deleted run and its results, while its grace lasts", "kept", (*client.Client).UndeleteRun))
 	root.AddCommand(cmd)
 }
 
@@ -72,16 +74,6 @@ To correct a wrong length, end the run again. Losses beyond the new end are with
 	})
 }
 
-func runReopenCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "reopen RUN", Short: "Withdraw the end of a run that was ended by mistake", Args: cobra.ExactArgs(1)}
-	return onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
-		if err := s.client.ReopenRun(ctx, run); err != nil {
-			return err
-		}
-		return s.printRunState(run, "open")
-	})
-}
-
 func runDeleteCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "delete RUN",
@@ -110,13 +102,14 @@ Its number cannot be used again.`,
 	})
 }
 
-func runUndeleteCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "undelete RUN", Short: "Bring back a deleted run and its results, while its grace lasts", Args: cobra.ExactArgs(1)}
+// runChangeCommand makes a change that needs nothing but the run's number, and leaves the run in the given state.
+func runChangeCommand(name, short, state string, change func(*client.Client, context.Context, uint64) error) *cobra.Command {
+	cmd := &cobra.Command{Use: name + " RUN", Short: short, Args: cobra.ExactArgs(1)}
 	return onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
-		if err := s.client.UndeleteRun(ctx, run); err != nil {
+		if err := change(s.client, ctx, run); err != nil {
 			return err
 		}
-		return s.printRunState(run, "kept")
+		return s.printRunState(run, state)
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/lab/localtest"
@@ -145,8 +146,8 @@ func TestUp(t *testing.T) {
 	eventually(t, "the buffer", func() error { return u.request("GET", u.Streams["s000"]+"/readyz", "", 200, "") })
 	u.send(1)
 	u.awaitOutput(1)
-	expectExit(t, exitFailure, "in use by another process", u.Nodes[0].Argv[1:]...)
-	expectExit(t, exitFailure, "in use by another process", "up", "--dir", filepath.Join(home, "c"))
+	expectExit(t, cli.ExitFailure, "in use by another process", u.Nodes[0].Argv[1:]...)
+	expectExit(t, cli.ExitFailure, "in use by another process", "up", "--dir", filepath.Join(home, "c"))
 
 	t.Log("SIGTERM stops everything cleanly")
 	inheritPorts(t, u.Nodes[0])
@@ -198,10 +199,10 @@ func TestWrongCommandLines(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectExit(t, 0, "node.pem", "init", "--cluster", c.ConfigPath(), "--renew")
-	expectExit(t, exitUsage, "unknown command", "dance")
-	expectExit(t, exitUsage, "required flag", "init")
-	expectExit(t, exitUsage, "line 2: sties: unknown key", "init", "--cluster", bad)
-	expectExit(t, exitUsage, `no keeper named "corbel-store-0"`, "keeper", "--cluster", c.ConfigPath(), "--node", "corbel-store-0")
-	expectExit(t, exitUsage, "not found", "up", "--dir", t.TempDir(), "--", "no-such-program")
-	expectExit(t, exitUsage, "bad.yaml", "up", "--dir", t.TempDir(), "--scenario", bad)
+	expectExit(t, cli.ExitUsage, "unknown command", "dance")
+	expectExit(t, cli.ExitUsage, "required flag", "init")
+	expectExit(t, cli.ExitUsage, "line 2: sties: unknown key", "init", "--cluster", bad)
+	expectExit(t, cli.ExitUsage, `no keeper named "corbel-store-0"`, "keeper", "--cluster", c.ConfigPath(), "--node", "corbel-store-0")
+	expectExit(t, cli.ExitUsage, "not found", "up", "--dir", t.TempDir(), "--", "no-such-program")
+	expectExit(t, cli.ExitUsage, "bad.yaml", "up", "--dir", t.TempDir(), "--scenario", bad)
 }

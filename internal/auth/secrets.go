@@ -20,7 +20,9 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/statefile"
 )
 
 // The secrets directory. A machine needs only its own nodes' subdirectories.
@@ -93,10 +95,7 @@ func Init(c *cluster.Config, renew bool, names ...string) (written []string, err
 	}
 	conn := Connection(c)
 	conn.CA = caFile // beside it, wherever the two are copied
-	text, err := json.MarshalIndent(conn, "", "  ")
-	if err == nil {
-		err = s.write(filepath.Join(c.Secrets, connectFile), append(text, '\n'), 0o644)
-	}
+	err = s.write(filepath.Join(c.Secrets, connectFile), statefile.JSON(conn), 0o644)
 	return s.written, err
 }
 
@@ -195,16 +194,12 @@ func readIssued(path string) (Serials, error) {
 }
 
 func (s *secrets) writeIssued() error {
-	text, err := json.MarshalIndent(issuedList{issuedVersion, s.issued}, "", "  ")
-	if err != nil {
-		return err
-	}
 	dirs := []string{s.config.Secrets}
 	for _, keeper := range s.config.Select("", cluster.Keeper) {
 		dirs = append(dirs, nodeDir(s.config, keeper.Name))
 	}
 	for _, dir := range dirs {
-		if err := s.write(filepath.Join(dir, issuedFile), append(text, '\n'), 0o644); err != nil {
+		if err := s.write(filepath.Join(dir, issuedFile), statefile.JSON(issuedList{issuedVersion, s.issued}), 0o644); err != nil {
 			return err
 		}
 	}
@@ -260,14 +255,8 @@ func (s *secrets) issueNodeSecrets(n *cluster.Node, renew bool) error {
 
 // writeLeaseKey derives a site's key from the authority's, so a keeper that is added later gets the same.
 func (s *secrets) writeLeaseKey(dir, site string) error {
-	secret, err := x509.MarshalPKCS8PrivateKey(s.authority.PrivateKey)
-	if err != nil {
-		return err
-	}
-	key, err := hkdf.Key(sha256.New, secret, nil, "leases of "+site, sha256.Size)
-	if err != nil {
-		return err
-	}
+	secret := assert.Must(x509.MarshalPKCS8PrivateKey(s.authority.PrivateKey))
+	key := assert.Must(hkdf.Key(sha256.New, secret, nil, "leases of "+site, sha256.Size))
 	return s.write(filepath.Join(dir, leaseKeyFile), key, 0o600)
 }
 

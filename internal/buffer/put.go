@@ -86,10 +86,7 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 // refuseDeleted turns away the frames of a deleted run. A buffer that has just started first gives the keepers
 // their chance to speak: the deletion may have been undone, or its disk may be from before the cluster was wiped.
 func (b *buffer) refuseDeleted(ctx context.Context, run uint64) error {
-	if !b.storage.Run(run).Deleted() {
-		return nil
-	}
-	if !clock.Await(ctx, b.recalled) {
+	if b.storage.Run(run).Deleted() && !clock.Await(ctx, b.recalled) {
 		return ctx.Err()
 	}
 	if !b.storage.Run(run).Deleted() {

@@ -164,7 +164,7 @@ func (a *Array) changeEach(copies []frame.Copy, change func(*Disk, ...frame.Copy
 	return a.onEach(func(v *Volume) error {
 		own := slices.DeleteFunc(slices.Clone(copies), func(c frame.Copy) bool {
 			h := v.holding(c.Key.Series())
-			return c.Mark >= frame.Marks || !holds(h, c.Key.N) || !applies(h, c)
+			return c.Mark >= frame.Marks || !h.Has(c.Key.N) || !applies(h, c)
 		})
 		if len(own) == 0 {
 			return nil

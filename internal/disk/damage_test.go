@@ -30,7 +30,7 @@ func stocked(t *testing.T, sizes ...int64) (*memfs.FS, *Disk, model) {
 
 func recordOf(t *testing.T, d *Disk, key frame.Key) (frame.Copy, extent) {
 	t.Helper()
-	entries, err := d.lookup(key)
+	entries, err := d.entries(pageOf(key), frame.Range{From: key.N, To: key.N + 1})
 	must(t, err)
 	return entries[0].copy(key.Series()), entries[0].At
 }

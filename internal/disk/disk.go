@@ -90,16 +90,6 @@ type Disk struct {
 	stop, stopped chan struct{}
 }
 
-// Stat lists every copy under a key, by Copy.Compare.
-func (d *Disk) Stat(key frame.Key) ([]frame.Copy, error) {
-	entries, err := d.lookup(key)
-	var copies []frame.Copy
-	for _, e := range entries {
-		copies = append(copies, e.copy(key.Series()))
-	}
-	return copies, err
-}
-
 // Select lists the copies of some frames of a series, in order.
 func (d *Disk) Select(s frame.Series, frames frame.Set) ([]frame.Copy, error) {
 	var copies []frame.Copy
@@ -138,19 +128,14 @@ func (d *Disk) Mark(copies ...frame.Copy) error { return d.commitEach(opMark, co
 func (d *Disk) Delete(copies ...frame.Copy) error { return d.commitEach(opDelete, copies) }
 
 func (d *Disk) commitEach(op operation, copies []frame.Copy) error {
-	for some := range slices.Chunk(copies, maxChanges) {
-		changes := make([]change, len(some))
-		for i, c := range some {
-			changes[i] = change{Op: op, Series: c.Key.Series(), Entry: entry{N: c.Key.N, Sum: c.Sum, Mark: c.Mark}}
-			if err := changes[i].check(); err != nil {
-				return fmt.Errorf("%s: %w", c.Key, err)
-			}
-		}
-		if err := d.commit(changes...); err != nil {
-			return err
+	changes := make([]change, len(copies))
+	for i, c := range copies {
+		changes[i] = change{Op: op, Series: c.Key.Series(), Entry: entry{N: c.Key.N, Sum: c.Sum, Mark: c.Mark}}
+		if err := changes[i].check(); err != nil {
+			return fmt.Errorf("%s: %w", c.Key, err)
 		}
 	}
-	return nil
+	return d.commitAll(changes)
 }
 
 // DeleteRun removes every copy of a run, also those set aside. It works in steps,
@@ -163,7 +148,7 @@ func (d *Disk) DeleteRun(run uint64) error {
 	var pages []pageID
 	for _, s := range slices.SortedFunc(maps.Keys(holdings), frame.Series.Compare) {
 		if s.Run == run {
-			pages = append(pages, pagesOf(s, members(holdings[s]))...)
+			pages = append(pages, pagesOf(s, holdings[s].All())...)
 		}
 	}
 	if len(pages) == 0 {
@@ -208,14 +193,6 @@ func cloneNotes(notes map[string][]byte) map[string][]byte {
 		out[name] = slices.Clone(value)
 	}
 	return out
-}
-
-// Usage is the bytes of all copies, and the bytes that the filesystem has free.
-func (d *Disk) Usage() (used, free int64) {
-	free = d.fs.Free()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.index.used, free
 }
 
 // Lag is how slow the disk is now: the age of the oldest write or sync in

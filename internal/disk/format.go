@@ -12,6 +12,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -119,13 +120,7 @@ var decoder, _ = cbor.DecOptions{
 	UTF8:             cbor.UTF8DecodeInvalid,
 }.DecMode()
 
-func encode(v any) []byte {
-	data, err := cbor.Marshal(v)
-	if err != nil {
-		panic(fmt.Sprintf("disk: encoding %T: %v", v, err))
-	}
-	return data
-}
+func encode(v any) []byte { return assert.Must(cbor.Marshal(v)) }
 
 // An extent is a range of a data file. The zero extent is no range.
 type extent struct {

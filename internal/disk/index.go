@@ -76,14 +76,6 @@ func newIndex() *index {
 	}
 }
 
-// has answers from the holdings alone, so that asking for what is absent costs no read.
-func (x *index) has(key frame.Key) bool { return holds(x.holdings[key.Series()], key.N) }
-
-// holds reports whether a frame has a copy with any mark.
-func holds(h frame.Holding, n uint32) bool {
-	return slices.ContainsFunc(h.Marked[:], func(s frame.Set) bool { return s.Has(n) })
-}
-
 // unloaded gives the place of a page that must be read before it can be used.
 func (x *index) unloaded(id pageID) (extent, bool) {
 	if _, ok := x.loaded[id]; ok {
@@ -194,7 +186,7 @@ func (x *index) settle() (changed []frame.Series, freed []extent) {
 		var covered frame.Set
 		var now holdingBuilder
 		for ; len(ids) > 0 && ids[0].series == s; ids = ids[1:] {
-			covered = grow(covered, ids[0].frames())
+			covered = frame.Extend(covered, ids[0].frames())
 			now.add(x.loaded[ids[0]])
 		}
 		x.splice(s, covered, now.Holding)

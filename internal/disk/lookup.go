@@ -10,20 +10,12 @@ import (
 // streams at once, in 5 MB.
 const cachedPages = 1024
 
-// lookup gives the entries under a key.
-func (d *Disk) lookup(key frame.Key) ([]entry, error) {
-	d.mu.Lock()
-	has := d.index.has(key)
-	d.mu.Unlock()
-	if !has {
-		return nil, nil
-	}
-	return d.entries(pageOf(key), frame.Range{From: key.N, To: key.N + 1})
-}
-
 // find gives the entry of a copy, or the zero entry.
 func (d *Disk) find(key frame.Key, sum frame.Sum) (entry, error) {
-	entries, err := d.lookup(key)
+	if !d.holding(key.Series()).Has(key.N) {
+		return entry{}, nil
+	}
+	entries, err := d.entries(pageOf(key), frame.Range{From: key.N, To: key.N + 1})
 	for _, e := range entries {
 		if e.Sum == sum {
 			return e, nil

@@ -187,7 +187,7 @@ func observe(d *Disk) (model, error) {
 	m, holdings := newModel(), d.Holdings()
 	m.notes = d.Notes()
 	for s, h := range holdings {
-		copies, err := d.Select(s, members(h))
+		copies, err := d.Select(s, h.All())
 		if err != nil {
 			return m, err
 		}
@@ -237,7 +237,7 @@ func TestDiskAgreesWithModel(t *testing.T) {
 		fs, m := memfs.New(), newModel()
 		told := map[frame.Series]frame.Holding{}
 		opt := Options{Changed: func(s frame.Series, h frame.Holding) {
-			if told[s] = h; members(h).Empty() {
+			if told[s] = h; h.All().Empty() {
 				delete(told, s)
 			}
 		}}

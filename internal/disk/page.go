@@ -88,15 +88,6 @@ func within(page []entry, frames frame.Range) []entry {
 	return slices.Clone(page[:sort.Search(len(page), func(i int) bool { return page[i].N >= frames.To })])
 }
 
-// members is the frames that have a copy with any mark.
-func members(h frame.Holding) frame.Set {
-	var all frame.Set
-	for _, set := range h.Marked {
-		all = all.Union(set)
-	}
-	return all
-}
-
 // A holdingBuilder builds a Holding's sets from entries in rising order.
 type holdingBuilder struct {
 	frame.Holding
@@ -106,22 +97,13 @@ type holdingBuilder struct {
 func (t *holdingBuilder) add(page []entry) {
 	for i := range page {
 		n, mark := page[i].N, page[i].Mark
-		t.Marked[mark] = grow(t.Marked[mark], frame.Range{From: n, To: n + 1})
+		t.Marked[mark] = frame.Extend(t.Marked[mark], frame.Range{From: n, To: n + 1})
 		if mark == frame.Pending {
 			continue
 		}
 		if t.decided == n+1 {
-			t.Doubled = grow(t.Doubled, frame.Range{From: n, To: n + 1})
+			t.Doubled = frame.Extend(t.Doubled, frame.Range{From: n, To: n + 1})
 		}
 		t.decided = n + 1
 	}
-}
-
-// grow adds a range at the end of a set that nobody else has yet.
-func grow(s frame.Set, r frame.Range) frame.Set {
-	if last := len(s) - 1; last >= 0 && r.From <= s[last].To {
-		s[last].To = max(s[last].To, r.To)
-		return s
-	}
-	return append(s, r)
 }

@@ -142,7 +142,7 @@ func (s *space) takeHoles(id uint64) (holes frame.Set) {
 		if s.held[at] > 0 {
 			s.discard(at)
 		} else if at.Length > 0 && at.end() <= math.MaxUint32 { // a longer file has one copy, and dies whole
-			dead = grow(dead, frame.Range{From: uint32(at.Offset), To: uint32(at.end())})
+			dead = frame.Extend(dead, frame.Range{From: uint32(at.Offset), To: uint32(at.end())})
 		}
 	}
 	dead = dead.Union(s.scraps[id])

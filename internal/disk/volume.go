@@ -107,7 +107,7 @@ func (v *Volume) holding(s frame.Series) frame.Holding {
 	return v.disk.holding(s)
 }
 
-func (v *Volume) has(key frame.Key) bool { return holds(v.holding(key.Series()), key.N) }
+func (v *Volume) has(key frame.Key) bool { return v.holding(key.Series()).Has(key.N) }
 
 // Holdings is what the volume has of each series of which it has anything.
 func (v *Volume) Holdings() map[frame.Series]frame.Holding {

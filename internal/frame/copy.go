@@ -94,6 +94,19 @@ func (h Holding) Good() Set {
 	return h.Marked[Primary].Union(h.Marked[Extra]).Union(h.Marked[Pinned]).Union(h.Marked[Unpinned])
 }
 
+// All is the frames that have a copy with any mark.
+func (h Holding) All() (all Set) {
+	for _, marked := range h.Marked {
+		all = all.Union(marked)
+	}
+	return all
+}
+
+// Has reports whether a frame is in All.
+func (h Holding) Has(n uint32) bool {
+	return slices.ContainsFunc(h.Marked[:], func(s Set) bool { return s.Has(n) })
+}
+
 // Equal reports whether two holdings say the same.
 func (h Holding) Equal(o Holding) bool {
 	return h.Bytes == o.Bytes && h.Doubled.Equal(o.Doubled) && h.Offline.Equal(o.Offline) && slices.EqualFunc(h.Marked[:], o.Marked[:], Set.Equal)
@@ -101,3 +114,10 @@ func (h Holding) Equal(o Holding) bool {
 
 // FormatAdler writes an adler32 as grid tools do: always eight hexadecimal digits.
 func FormatAdler(sum uint32) string { return fmt.Sprintf("%08x", sum) }
+
+// Describe is the copy that has the given bytes. Its Closed and Mark are the caller's to set.
+func Describe(key Key, data []byte) Copy {
+	adler := NewAdler()
+	adler.Write(data)
+	return Copy{Key: key, Sum: SumOf(data), Adler: adler.Sum32(), Size: int64(len(data))}
+}

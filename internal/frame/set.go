@@ -36,7 +36,7 @@ func SetOf(numbers ...uint32) Set {
 	}
 	var s Set
 	for _, n := range numbers {
-		s = extend(s, Range{n, n + 1})
+		s = Extend(s, Range{n, n + 1})
 	}
 	return s
 }
@@ -45,13 +45,13 @@ func SetOf(numbers ...uint32) Set {
 func Join(ranges []Range) Set {
 	s := make(Set, 0, 64)
 	for _, r := range ranges {
-		s = extend(s, r)
+		s = Extend(s, r)
 	}
 	return trim(s)
 }
 
-// extend appends a range that starts no earlier than the last one in s.
-func extend(s Set, r Range) Set {
+// Extend appends a range that starts no earlier than the last one in s. It changes s, which nobody else may have yet.
+func Extend(s Set, r Range) Set {
 	if last := len(s) - 1; last >= 0 && r.From <= s[last].To {
 		s[last].To = max(s[last].To, r.To)
 		return s
@@ -137,7 +137,7 @@ func (s Set) union(o Set) Set {
 		if len(a) == 0 || len(b) > 0 && b[0].From < a[0].From {
 			a, b = b, a
 		}
-		out, a = extend(out, a[0]), a[1:]
+		out, a = Extend(out, a[0]), a[1:]
 	}
 	return either(out, s, o)
 }

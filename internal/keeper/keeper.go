@@ -103,6 +103,8 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	k.keepers.Store(&[]*cluster.Node{n.Self})
 	k.outputLosses.Store(new([]uint64))
 	k.runNotes.Store(&runNotes{})
+	k.members.states = map[*cluster.Node]memberState{}
+	k.announced.Store(new(map[*cluster.Node]announcement))
 	var err error
 	if k.resultDB, err = open(n, archive{k}, k.resultsChanged); err != nil {
 		return err

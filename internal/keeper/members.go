@@ -26,9 +26,7 @@ type memberState struct {
 
 // watchMembers asks every member of the ledger how it is, until ctx ends.
 func (k *keeper) watchMembers(ctx context.Context) {
-	k.members.mu.Lock()
-	k.members.states = map[*cluster.Node]memberState{}
-	k.members.mu.Unlock()
+
 	for _, member := range k.Config.Select("", cluster.Ledger) {
 		k.tasks.Go(func() { k.watchMember(ctx, member) })
 	}

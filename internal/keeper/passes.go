@@ -69,6 +69,7 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 		Run: p.Run, Name: p.Name, ProgramID: control.ProgramID, AcceptFailures: control.AcceptFailures,
 		PassSpec: client.PassSpec{Program: p.Program, Parameters: p.Parameters, Streams: p.Streams, Frames: catalog.Ranges(p.Frames)},
 	}
+
 	for _, name := range k.view.Series(p.Run, "") {
 		raw := k.view.Summary(name)
 		covered := p.Covers(name.Stream, frame.Span(0, raw.Known))

@@ -199,10 +199,6 @@ func (k *keeper) inTwoLocations(ctx context.Context, sources []*catalog.Source, 
 
 // recall tells a buffer a page of the history of its streams.
 func (k *keeper) recall(ctx context.Context, from wire.Peer, req protocol.RecallRequest) (protocol.Recalled, error) {
-	buffer := k.Config.Node(from.Name)
-	if buffer == nil {
-		return protocol.Recalled{}, wire.Errorf(http.StatusNotFound, "%s is not in this keeper's cluster file", from.Name)
-	}
 	if err := await(ctx, k.viewReady); err != nil {
 		return protocol.Recalled{}, err
 	}
@@ -212,6 +208,6 @@ func (k *keeper) recall(ctx context.Context, from wire.Peer, req protocol.Recall
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	var page protocol.Recalled
-	page.Records, page.Before = k.view.History(buffer.Streams, req.Before)
+	page.Records, page.Before = k.view.History(k.Config.Node(from.Name).Streams, req.Before)
 	return page, nil
 }

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -73,7 +72,7 @@ func (k *keeper) restoreLedger(w http.ResponseWriter, r *http.Request, _ target)
 		return wire.Errorf(http.StatusServiceUnavailable, "the ledger's restore did not finish: %v", err)
 	}
 	k.Log.Warn("restored the ledger", "found", restored, "client", r.RemoteAddr)
-	return wire.WriteJSON(w, http.StatusOK, client.Restored(restored))
+	return wire.WriteJSON(w, http.StatusOK, restored)
 }
 
 // mirrors fetches an export from every keeper, this one included, and names those that give none.

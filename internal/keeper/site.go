@@ -72,7 +72,7 @@ func (k *keeper) holders(key frame.Key, site string) []*cluster.Node {
 	defer k.mu.Unlock()
 	var stores []*cluster.Node
 	for _, h := range k.view.Holders(key.Series()) {
-		if h.Location == site && h.Up && slices.ContainsFunc(h.Marked[:], func(s frame.Set) bool { return s.Has(key.N) }) {
+		if h.Location == site && h.Up && h.Has(key.N) {
 			stores = append(stores, h.Node)
 		}
 	}
@@ -92,9 +92,8 @@ func (a archive) Put(ctx context.Context, key frame.Key, data []byte) error {
 	if len(far) == 0 {
 		return protocol.ErrNoStore
 	}
-	adler := frame.NewAdler()
-	adler.Write(data)
-	pack := frame.Copy{Key: key, Sum: frame.SumOf(data), Adler: adler.Sum32(), Size: int64(len(data)), Mark: frame.Primary}
+	pack := frame.Describe(key, data)
+	pack.Mark = frame.Primary
 	at, err := protocol.Hedge(ctx, a.homes(key, a.Self.Location), promptly, func(ctx context.Context, store *cluster.Node) (*cluster.Node, error) {
 		return store, protocol.Put(ctx, a.Client, store, pack, bytes.NewReader(data))
 	})

@@ -147,17 +147,10 @@ func (k *keeper) exchangeAnnouncements() map[*cluster.Node]announcement {
 	return others
 }
 
-func (k *keeper) announcements() map[*cluster.Node]announcement {
-	if all := k.announced.Load(); all != nil {
-		return *all
-	}
-	return nil
-}
-
 // workers counts each site's workers.
 func (k *keeper) workers() map[string]client.Workers {
 	sites := map[string]client.Workers{k.Config.Sites[0]: {}, k.Config.Sites[1]: {}}
-	for n, a := range k.announcements() {
+	for n, a := range *k.announced.Load() {
 		sum := sites[n.Location]
 		sum.Workers += a.Workers.Workers
 		sum.Quarantined += a.Workers.Quarantined
@@ -171,7 +164,7 @@ func (k *keeper) workers() map[string]client.Workers {
 // programBuilds counts all workers' slots by their build of a program.
 func (k *keeper) programBuilds(program string) map[string]int {
 	builds := map[string]int{}
-	for _, a := range k.announcements() {
+	for _, a := range *k.announced.Load() {
 		for build, slots := range a.Builds[program] {
 			builds[build] += slots
 		}
@@ -184,7 +177,7 @@ func (k *keeper) stalled(run uint64, pass string) (why string) {
 	if !k.resultDB.Loaded() {
 		return "this keeper has not read the ledger, and so cannot count its results"
 	}
-	for _, a := range k.announcements() {
+	for _, a := range *k.announced.Load() {
 		why = max(why, a.Stalled[stallKey(run, pass)])
 	}
 	return why

@@ -31,11 +31,8 @@ func (k *keeper) attempts(_ context.Context, _ wire.Peer, key frame.Key) (p clie
 
 // getStory tells all that this site can find out about one frame.
 func (k *keeper) getStory(w http.ResponseWriter, r *http.Request, key target) error {
-	if _, err := k.summary(key.Run); err != nil {
+	if err := k.exists(r, key); err != nil {
 		return err
-	}
-	if !slices.Contains(k.streamsOf(key.Run), key.Stream) {
-		return wire.Errorf(http.StatusNotFound, "run %d has no stream %s", key.Run, key.Stream)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), storyWait)
 	defer cancel()

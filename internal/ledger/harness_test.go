@@ -41,7 +41,7 @@ func TestMain(m *testing.M) {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	config, err := cluster.Load(os.Args[3]) // ledger --cluster FILE --node NAME
 	if err == nil {
-		err = node.Run(ctx, config, os.Args[5], role)
+		err = node.Run(ctx, node.System, config, os.Args[5], role)
 	}
 	stop()
 	if err != nil {
@@ -129,7 +129,7 @@ func check(t *testing.T, err error) {
 
 func (b *bench) node(name string) *node.Node {
 	config := *b.Config
-	n, err := node.New(&config, name, slog.New(slog.DiscardHandler))
+	n, err := node.New(node.System, &config, name, slog.New(slog.DiscardHandler))
 	check(b.t, err)
 	b.t.Cleanup(n.Client.Close)
 	return n

@@ -49,12 +49,7 @@ var errJobRefused = errors.New("the keepers refuse this job's credential: it was
 
 // Run plays a role as the named node until ctx ends, with its data directory
 // locked. It logs JSON to standard error.
-func Run(ctx context.Context, config *cluster.Config, name string, role func(context.Context, *Node) error) error {
-	return RunIn(ctx, System, config, name, role)
-}
-
-// RunIn is Run in a given environment.
-func RunIn(ctx context.Context, env Env, config *cluster.Config, name string, role func(context.Context, *Node) error) error {
+func Run(ctx context.Context, env Env, config *cluster.Config, name string, role func(context.Context, *Node) error) error {
 	log := slog.New(slog.NewJSONHandler(os.Stderr, nil))
 	for {
 		err := runOnce(ctx, env, config, name, log, role)
@@ -66,7 +61,7 @@ func RunIn(ctx context.Context, env Env, config *cluster.Config, name string, ro
 }
 
 func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, log *slog.Logger, role func(context.Context, *Node) error) error {
-	n, err := NewIn(env, config, name, log)
+	n, err := New(env, config, name, log)
 	if err != nil {
 		return err
 	}
@@ -109,12 +104,7 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 }
 
 // New loads a node's secrets. It touches neither its port nor its directory.
-func New(config *cluster.Config, name string, log *slog.Logger) (*Node, error) {
-	return NewIn(System, config, name, log)
-}
-
-// NewIn is New in another environment than the operating system's.
-func NewIn(env Env, config *cluster.Config, name string, log *slog.Logger) (*Node, error) {
+func New(env Env, config *cluster.Config, name string, log *slog.Logger) (*Node, error) {
 	self := config.Node(name)
 	if self == nil {
 		return nil, fmt.Errorf("the cluster has no node named %q", name)

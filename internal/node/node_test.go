@@ -24,7 +24,7 @@ func TestWhatEveryNodeServes(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	done := make(chan error)
 	go func() {
-		done <- Run(ctx, c.Config, self.Name, func(ctx context.Context, n *Node) error {
+		done <- Run(ctx, System, c.Config, self.Name, func(ctx context.Context, n *Node) error {
 			return errors.Join(n.Serve(ctx, func() error { return errors.New("catching up") }), ctx.Err())
 		})
 	}()

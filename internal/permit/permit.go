@@ -21,6 +21,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -101,10 +102,7 @@ func (i *Issuer) Key(now time.Time) Key {
 
 // Issue dates and signs a permit.
 func (i *Issuer) Issue(now time.Time, p Permit) Token {
-	body, err := cbor.Marshal(p)
-	if err != nil {
-		panic(err) // a Permit is numbers and strings
-	}
+	body := assert.Must(cbor.Marshal(p))
 	signed := binary.BigEndian.AppendUint64(nil, i.key.Issuer)
 	signed = binary.BigEndian.AppendUint64(signed, uint64(now.Sub(i.started)))
 	signed = append(signed, body...)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/permit"
@@ -181,11 +182,7 @@ func parseQuery(query url.Values) (frame.Copy, Part, error) {
 }
 
 func encodeCopy(c frame.Copy) string {
-	raw, err := cbor.Marshal(c)
-	if err != nil {
-		panic(err) // a Copy is numbers and strings
-	}
-	return base64.RawURLEncoding.EncodeToString(raw)
+	return base64.RawURLEncoding.EncodeToString(assert.Must(cbor.Marshal(c)))
 }
 
 func decodeCopy(text string) (c frame.Copy, err error) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/statefile"
@@ -137,11 +138,8 @@ func (f *file) save(revoked auth.Serials) error {
 	if f.saved.Covers(revoked) {
 		return nil
 	}
-	line, err := json.Marshal(content{fileVersion, revoked})
-	if err != nil {
-		return err
-	}
-	err = renameio.WriteFile(filepath.Join(f.dir, fileName), []byte(withChecksum(string(line))), 0o644, renameio.WithTempDir(f.dir))
+	line := assert.Must(json.Marshal(content{fileVersion, revoked}))
+	err := renameio.WriteFile(filepath.Join(f.dir, fileName), []byte(withChecksum(string(line))), 0o644, renameio.WithTempDir(f.dir))
 	if err != nil {
 		return err
 	}

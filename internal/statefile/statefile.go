@@ -1,12 +1,15 @@
-// Package statefile has what the small files in a node's data directory share: a
-// checksum that a person can read past, and a way to make a new name durable.
+// Package statefile has what a cluster's small files share: JSON and a checksum
+// that a person can read past, and a way to make a new name durable.
 package statefile
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"os"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
 )
 
 // WithChecksum adds to some lines a last one with their CRC-32, so that damage cannot pass for other contents.
@@ -22,3 +25,6 @@ func SyncDir(path string) error {
 	}
 	return errors.Join(dir.Sync(), dir.Close())
 }
+
+// JSON is a value of numbers and strings, as a file that people can read.
+func JSON(v any) []byte { return append(assert.Must(json.MarshalIndent(v, "", "  ")), '\n') }

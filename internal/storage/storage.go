@@ -20,6 +20,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
@@ -239,10 +240,8 @@ func (h *Host) write(records inventory.Records) error {
 		return ErrForeign
 	}
 	notes := map[string][]byte{}
-	var failed error
 	put := func(name string, one inventory.Records) {
-		note, err := cbor.Marshal(one)
-		notes[notePrefix+name], failed = note, errors.Join(failed, err)
+		notes[notePrefix+name] = assert.Must(cbor.Marshal(one))
 	}
 	for run, record := range records.Runs {
 		put(fmt.Sprint("runs/", run), inventory.Records{Runs: map[uint64]inventory.RunRecord{run: record}})
@@ -250,9 +249,7 @@ func (h *Host) write(records inventory.Records) error {
 	for _, s := range records.Series {
 		put(s.Series.String(), inventory.Records{Series: []inventory.SeriesRecord{s}})
 	}
-	if failed != nil {
-		return failed
-	}
+
 	return h.Disk.PutNotes(notes)
 }
 

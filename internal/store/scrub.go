@@ -11,6 +11,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -95,10 +96,7 @@ func (s *store) scrubCopy(v *disk.Volume, c frame.Copy) {
 }
 
 func (s *store) notePlace(v *disk.Volume, key frame.Key) {
-	note, err := cbor.Marshal(key)
-	if err == nil {
-		err = v.PutNotes(map[string][]byte{scrubNote: note})
-	}
+	err := v.PutNotes(map[string][]byte{scrubNote: assert.Must(cbor.Marshal(key))})
 	if err != nil && v.Problem() == nil {
 		s.Log.Warn("cannot note the scrubber's place", "error", err)
 	}

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/iotest"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
 )
 
 // bulkPair serves GET /bulk/N with N bytes, and answers a PUT with its length.
@@ -18,7 +20,7 @@ func bulkPair(t *testing.T) *pair {
 	t.Parallel()
 	p := newPair(t)
 	p.server.Bulk("GET /bulk/{n}", keepers, func(w http.ResponseWriter, r *http.Request, _ Peer) error {
-		_, err := w.Write(make([]byte, must(strconv.Atoi(r.PathValue("n")))))
+		_, err := w.Write(make([]byte, assert.Must(strconv.Atoi(r.PathValue("n")))))
 		if r.URL.Query().Has("corrupt") {
 			return errors.New("a bad block")
 		}
@@ -36,7 +38,7 @@ func bulkPair(t *testing.T) *pair {
 }
 
 func (p *pair) get(path string) io.ReadCloser {
-	return must(p.client.Bulk(p.t.Context(), p.store, "GET", path, nil, 0)).Body
+	return assert.Must(p.client.Bulk(p.t.Context(), p.store, "GET", path, nil, 0)).Body
 }
 
 func drain(body io.ReadCloser) (int64, error) {
@@ -50,7 +52,7 @@ func (p *pair) put(body io.Reader, size int64) (int64, error) {
 		return 0, err
 	}
 	defer resp.Body.Close()
-	return strconv.ParseInt(strings.TrimSpace(string(must(io.ReadAll(resp.Body)))), 10, 64)
+	return strconv.ParseInt(strings.TrimSpace(string(assert.Must(io.ReadAll(resp.Body)))), 10, 64)
 }
 
 func TestBulkReusesItsConnection(t *testing.T) {
@@ -105,7 +107,7 @@ func TestADownloadStalls(t *testing.T) {
 
 func TestAnUploadStalls(t *testing.T) {
 	p := bulkPair(t)
-	must(drain(p.get("/bulk/1")))
+	assert.Must(drain(p.get("/bulk/1")))
 	p.link.cut()
 	if _, err := p.put(bytes.NewReader(make([]byte, 32<<20)), 32<<20); !errors.Is(err, ErrStalled) || Status(err) != 0 {
 		t.Error(err)
@@ -119,7 +121,7 @@ func TestOneStallClearsADeadPool(t *testing.T) {
 		bodies = append(bodies, p.get("/bulk/100000"))
 	}
 	for _, body := range bodies {
-		must(drain(body))
+		assert.Must(drain(body))
 	}
 	p.link.cut()
 	if _, err := p.put(nil, 0); !errors.Is(err, ErrStalled) {

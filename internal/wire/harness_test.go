@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
@@ -33,16 +34,16 @@ func newPair(t *testing.T) *pair {
 		{Name: "keeper", Location: "ridgeway", Role: cluster.Keeper},
 		{Name: "worker", Location: "corbel", Role: cluster.Worker},
 	}}}
-	must(auth.Init(p.config, false))
+	assert.Must(auth.Init(p.config, false))
 	p.store = p.config.Node("store")
 	identity := p.identity("store")
-	p.server = NewServer(p.config, identity, must(auth.NewTokens(identity)), slog.New(slog.DiscardHandler))
+	p.server = NewServer(p.config, identity, assert.Must(auth.NewTokens(identity)), slog.New(slog.DiscardHandler))
 	p.client = p.clientOf("keeper")
 	return p
 }
 
 func (p *pair) identity(name string) *auth.Identity {
-	return must(auth.LoadIdentity(p.config, p.config.Node(name)))
+	return assert.Must(auth.LoadIdentity(p.config, p.config.Node(name)))
 }
 
 func (p *pair) clientOf(name string) *Client {
@@ -52,22 +53,22 @@ func (p *pair) clientOf(name string) *Client {
 }
 
 func (p *pair) serve() {
-	listener := must(Listen(p.t.Context(), "127.0.0.1:0"))
+	listener := assert.Must(Listen(p.t.Context(), "127.0.0.1:0"))
 	done := make(chan error)
 	go func() { done <- p.server.Serve(p.t.Context(), listener) }()
-	p.t.Cleanup(func() { must(0, <-done) })
+	p.t.Cleanup(func() { assert.Must(0, <-done) })
 	p.link = newLink(p.t, listener.Addr().String())
 	p.store.Addr = p.link.addr
 }
 
 // public makes a request as a client with no certificate.
 func (p *pair) public(method, path, token string) *http.Response {
-	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: must(auth.LoadCA(auth.CAPath(p.config)))}, DisableKeepAlives: true}
-	req := must(http.NewRequest(method, "https://"+p.store.Addr+path, nil))
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: assert.Must(auth.LoadCA(auth.CAPath(p.config)))}, DisableKeepAlives: true}
+	req := assert.Must(http.NewRequest(method, "https://"+p.store.Addr+path, nil))
 	if token != "" {
 		req.Header.Set("Authorization", "Bearer "+token)
 	}
-	resp := must(transport.RoundTrip(req))
+	resp := assert.Must(transport.RoundTrip(req))
 	p.t.Cleanup(func() { resp.Body.Close() })
 	return resp
 }
@@ -83,7 +84,7 @@ type link struct {
 const slowRate = 32 << 10 // bytes a second
 
 func newLink(t *testing.T, to string) *link {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := assert.Must(net.Listen("tcp", "127.0.0.1:0"))
 	context.AfterFunc(t.Context(), func() { listener.Close() })
 	l := &link{addr: listener.Addr().String()}
 	go func() {

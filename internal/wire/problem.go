@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
 )
 
 const (
@@ -46,7 +48,7 @@ type problem struct {
 
 func writeProblem(w http.ResponseWriter, err error) {
 	status := cmp.Or(Status(err), http.StatusInternalServerError)
-	text := append(must(json.Marshal(problem{http.StatusText(status), status, err.Error()})), '\n')
+	text := append(assert.Must(json.Marshal(problem{http.StatusText(status), status, err.Error()})), '\n')
 	h := w.Header()
 	h.Set("Content-Length", strconv.Itoa(len(text)))
 	h.Set("Content-Type", "application/problem+json")

@@ -17,6 +17,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
@@ -31,24 +32,17 @@ const (
 )
 
 var (
-	encoding       = must(cbor.EncOptions{Time: cbor.TimeRFC3339NanoUTC}.EncMode())
+	encoding       = assert.Must(cbor.EncOptions{Time: cbor.TimeRFC3339NanoUTC}.EncMode())
 	decoding       = decoder(maxElements)
 	workerDecoding = decoder(maxWorkerElements)
 )
 
 func decoder(maxElements int) cbor.DecMode {
-	return must(cbor.DecOptions{
+	return assert.Must(cbor.DecOptions{
 		MaxArrayElements: maxElements,
 		MaxMapPairs:      maxElements,
 		UTF8:             cbor.UTF8DecodeInvalid, // a program's last words may be any bytes
 	}.DecMode())
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
 
 // A Peer is the node that made a request, as its certificate describes it.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -59,7 +60,7 @@ func TestCall(t *testing.T) {
 	if err != nil || got.Text != sent.Text || !got.At.Equal(sent.At) || len(got.Numbers) != len(sent.Numbers) {
 		t.Errorf("got %q at %v with %d numbers, %v", got.Text, got.At, len(got.Numbers), err)
 	}
-	if got := must(echo.Call(t.Context(), p.client, p.store, note{Text: "who"})); got.Text != "keeper ridgeway keeper" {
+	if got := assert.Must(echo.Call(t.Context(), p.client, p.store, note{Text: "who"})); got.Text != "keeper ridgeway keeper" {
 		t.Errorf("the caller was %q", got.Text)
 	}
 	for text, status := range map[string]int{"conflict": 409, "broken": 500, "bad": 400} {
@@ -74,14 +75,14 @@ func TestCallersAreChecked(t *testing.T) {
 	if _, err := echo.Call(t.Context(), p.clientOf("worker"), p.store, note{}); Status(err) != http.StatusForbidden {
 		t.Errorf("a certificate in the wrong role: %v", err)
 	}
-	if resp := p.public("POST", "/rpc/echo", must(auth.ReadToken(p.config, auth.AdminToken))); resp.StatusCode != http.StatusUnauthorized {
+	if resp := p.public("POST", "/rpc/echo", assert.Must(auth.ReadToken(p.config, auth.AdminToken))); resp.StatusCode != http.StatusUnauthorized {
 		t.Errorf("a token in place of a certificate: %s", resp.Status)
 	}
 
 	// A stranger who trusts our authority, with a keeper's certificate from another.
 	stranger := &http.Transport{TLSClientConfig: newPair(t).identity("keeper").ClientTLS(p.store)}
-	stranger.TLSClientConfig.RootCAs = must(auth.LoadCA(auth.CAPath(p.config)))
-	if resp, err := stranger.RoundTrip(must(http.NewRequest("POST", "https://"+p.store.Addr+"/rpc/echo", nil))); err == nil {
+	stranger.TLSClientConfig.RootCAs = assert.Must(auth.LoadCA(auth.CAPath(p.config)))
+	if resp, err := stranger.RoundTrip(assert.Must(http.NewRequest("POST", "https://"+p.store.Addr+"/rpc/echo", nil))); err == nil {
 		t.Errorf("another cluster's certificate got as far as %s", resp.Status)
 	}
 }
@@ -132,7 +133,7 @@ func TestManyLongCallsShareOneConnection(t *testing.T) {
 	})
 	p.serve()
 	for range calls {
-		callers.Go(func() { must(echo.Call(t.Context(), p.client, p.store, note{})) })
+		callers.Go(func() { assert.Must(echo.Call(t.Context(), p.client, p.store, note{})) })
 	}
 	callers.Wait()
 	if n := p.link.accepted.Load(); n != 1 {
@@ -166,7 +167,7 @@ func TestALargeMessageOnASlowLinkIsNotADeadPeer(t *testing.T) {
 func TestASilentPeerFailsACallAndIsFoundAgain(t *testing.T) {
 	t.Parallel()
 	p := echoPair(t)
-	must(echo.Call(t.Context(), p.client, p.store, note{}))
+	assert.Must(echo.Call(t.Context(), p.client, p.store, note{}))
 	p.link.dead.Store(math.MaxInt64)
 	for _, step := range []string{"on the old connection", "in the handshake"} {
 		if _, err := echo.Call(t.Context(), p.client, p.store, note{}); err == nil || Status(err) != 0 {
@@ -180,7 +181,7 @@ func TestASilentPeerFailsACallAndIsFoundAgain(t *testing.T) {
 }
 
 func FuzzRequest(f *testing.F) {
-	f.Add(must(encoding.Marshal(note{Text: "x", Numbers: []uint32{1}, Held: map[string]frame.Holding{"a": {}}, Copies: []frame.Copy{{}}})))
+	f.Add(assert.Must(encoding.Marshal(note{Text: "x", Numbers: []uint32{1}, Held: map[string]frame.Holding{"a": {}}, Copies: []frame.Copy{{}}})))
 	f.Add([]byte{0x9b, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var n note

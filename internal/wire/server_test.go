@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 )
 
@@ -21,7 +22,7 @@ func TestPublicErrorsAreProblems(t *testing.T) {
 		return Errorf(http.StatusGone, "refused before")
 	})
 	p.serve()
-	reader, detector := must(auth.ReadToken(p.config, auth.ReaderToken)), must(auth.ReadToken(p.config, auth.DetectorToken))
+	reader, detector := assert.Must(auth.ReadToken(p.config, auth.ReaderToken)), assert.Must(auth.ReadToken(p.config, auth.DetectorToken))
 	for _, c := range []struct {
 		method, path, token string
 		status              int
@@ -53,13 +54,13 @@ func TestARefusalReachesAClientThatSendsEverythingFirst(t *testing.T) {
 		return Errorf(http.StatusServiceUnavailable, "no room")
 	})
 	p.serve()
-	conn := must(tls.Dial("tcp", p.store.Addr, &tls.Config{InsecureSkipVerify: true}))
+	conn := assert.Must(tls.Dial("tcp", p.store.Addr, &tls.Config{InsecureSkipVerify: true}))
 	defer conn.Close()
-	req := must(http.NewRequest("PUT", "https://store/frame", bytes.NewReader(make([]byte, 16<<20))))
+	req := assert.Must(http.NewRequest("PUT", "https://store/frame", bytes.NewReader(make([]byte, 16<<20))))
 	if err := req.Write(conn); err != nil {
 		t.Fatal(err)
 	}
-	if resp := must(http.ReadResponse(bufio.NewReader(conn), req)); resp.StatusCode != http.StatusServiceUnavailable {
+	if resp := assert.Must(http.ReadResponse(bufio.NewReader(conn), req)); resp.StatusCode != http.StatusServiceUnavailable {
 		t.Error(resp.Status)
 	}
 }
@@ -93,7 +94,7 @@ func TestTheServerGivesUpOnAStalledClient(t *testing.T) {
 		source, sink := io.Pipe()
 		defer sink.Close()
 		go transport.RoundTrip(p.nodeRequest("PUT", "/bulk/up", source))
-		defer must(transport.RoundTrip(p.nodeRequest("GET", "/bulk/down", nil))).Body.Close()
+		defer assert.Must(transport.RoundTrip(p.nodeRequest("GET", "/bulk/down", nil))).Body.Close()
 	}
 	for range 2 * len(transports) {
 		if <-freed == nil {
@@ -104,9 +105,9 @@ func TestTheServerGivesUpOnAStalledClient(t *testing.T) {
 
 func TestListenWhereTheAddressIsNotThisMachines(t *testing.T) {
 	for _, addr := range []string{"192.0.2.1:0", "store.example:0"} {
-		must(Listen(t.Context(), addr)).Close()
+		assert.Must(Listen(t.Context(), addr)).Close()
 	}
-	l := must(Listen(t.Context(), "127.0.0.1:0"))
+	l := assert.Must(Listen(t.Context(), "127.0.0.1:0"))
 	defer l.Close()
 	if !strings.HasPrefix(l.Addr().String(), "127.0.0.1:") {
 		t.Errorf("a loopback node listens on %v", l.Addr())

@@ -11,14 +11,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/wire/batch"
 )
 
 func socketPair(t *testing.T) (dialled, accepted *net.TCPConn) {
-	listener := must(Listen(t.Context(), "127.0.0.1:0"))
+	listener := assert.Must(Listen(t.Context(), "127.0.0.1:0"))
 	defer listener.Close()
-	dialled = must(TCP{}.DialContext(t.Context(), "tcp", listener.Addr().String())).(*net.TCPConn)
-	accepted = must(listener.Accept()).(*net.TCPConn)
+	dialled = assert.Must(TCP{}.DialContext(t.Context(), "tcp", listener.Addr().String())).(*net.TCPConn)
+	accepted = assert.Must(listener.Accept()).(*net.TCPConn)
 	t.Cleanup(func() { dialled.Close(); accepted.Close() })
 	return dialled, accepted
 }
@@ -29,8 +30,8 @@ func TestBothEndsUseBBR(t *testing.T) {
 	}
 	dialled, accepted := socketPair(t)
 	for _, conn := range []*net.TCPConn{dialled, accepted} {
-		must(0, must(conn.SyscallConn()).Control(func(fd uintptr) {
-			if name := must(unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)); name != "bbr" {
+		assert.Must(0, assert.Must(conn.SyscallConn()).Control(func(fd uintptr) {
+			if name := assert.Must(unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)); name != "bbr" {
 				t.Errorf("%v uses %s", conn.LocalAddr(), name)
 			}
 		}))
@@ -46,7 +47,7 @@ func TestBytesInTheKernelCountAsProgress(t *testing.T) {
 	dog.follow(tls.Client(dialled, nil))
 	dog.add(1)
 	for start := time.Now(); time.Since(start) < clientPatience*3/2; time.Sleep(50 * time.Millisecond) {
-		must(dialled.Write([]byte{0}))
+		assert.Must(dialled.Write([]byte{0}))
 	}
 	if aborted.Load() {
 		t.Error("a socket that was draining was taken for stalled")
@@ -55,8 +56,8 @@ func TestBytesInTheKernelCountAsProgress(t *testing.T) {
 
 func TestTheKernelIsAskedThroughEveryLayer(t *testing.T) {
 	dialled, accepted := socketPair(t)
-	must(accepted.Write([]byte{0}))
-	must(dialled.Read([]byte{0}))
+	assert.Must(accepted.Write([]byte{0}))
+	assert.Must(dialled.Read([]byte{0}))
 	if bytesMoved(tls.Client(&batch.Conn{Conn: dialled}, nil)) == 0 {
 		t.Error("no progress shows")
 	}

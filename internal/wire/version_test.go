@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/version"
 )
 
@@ -14,7 +15,7 @@ var unknownVersions = []string{"", fmt.Sprint(version.NewestProtocol+1, " v9"), 
 
 // nodeRequest is a request as another node would begin it.
 func (p *pair) nodeRequest(method, path string, body io.Reader) *http.Request {
-	req := must(http.NewRequest(method, "https://"+p.store.Addr+path, body))
+	req := assert.Must(http.NewRequest(method, "https://"+p.store.Addr+path, body))
 	req.Header[versionHeader] = ownVersion
 	return req
 }
@@ -29,7 +30,7 @@ func TestARequestOfAnUnknownVersionReachesNoHandler(t *testing.T) {
 	for _, unknown := range unknownVersions {
 		req := p.nodeRequest("GET", "/bulk/any", http.NoBody)
 		req.Header.Set(versionHeader, unknown)
-		err := readProblem(must(p.client.peer(p.store).bulk.RoundTrip(req)))
+		err := readProblem(assert.Must(p.client.peer(p.store).bulk.RoundTrip(req)))
 		if Status(err) != http.StatusUpgradeRequired || !strings.Contains(err.Error(), "speaks protocol") {
 			t.Errorf("version %q: %v", unknown, err)
 		}
@@ -43,7 +44,7 @@ func TestAnAnswerOfAnUnknownVersionIsNotRead(t *testing.T) {
 	p := newPair(t)
 	p.server.Bulk("/{kind}/{i}", keepers, func(w http.ResponseWriter, r *http.Request, _ Peer) error {
 		w.Header().Set(versionHeader, unknownVersions[r.PathValue("i")[0]-'0'])
-		_, err := w.Write(must(encoding.Marshal(1)))
+		_, err := w.Write(assert.Must(encoding.Marshal(1)))
 		return err
 	})
 	p.serve()

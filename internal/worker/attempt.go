@@ -85,7 +85,8 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 	w.metrics.workSeconds.Observe(report.Work.Seconds())
 
 	if !job.Lease.Canary {
-		described := describe(key, output)
+		described := frame.Describe(key, output)
+		described.Closed, described.Mark = clock.Now().UnixMilli(), frame.Pending
 		err = w.withPermit(ctx, l, func(use *permitUse) (err error) {
 			report.Store, err = w.store(ctx, use, described, output, job.Homes)
 			return err
@@ -149,15 +150,6 @@ func (w *worker) stores(names []string) []*cluster.Node {
 		}
 	}
 	return stores
-}
-
-func describe(key frame.Key, output []byte) frame.Copy {
-	adler := frame.NewAdler()
-	adler.Write(output)
-	return frame.Copy{
-		Key: key, Sum: frame.SumOf(output), Adler: adler.Sum32(), Size: int64(len(output)),
-		Closed: clock.Now().UnixMilli(), Mark: frame.Pending,
-	}
 }
 
 // store puts an output at one store, and names it. The homes were chosen before

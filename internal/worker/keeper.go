@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -38,9 +37,6 @@ var errNews = errors.New("the worker has news")
 func (w *worker) talk(ctx context.Context) error {
 	self, config := w.node.Self, w.node.Config
 	keepers := config.Select(self.Location, cluster.Keeper)
-	if len(keepers) == 0 {
-		return fmt.Errorf("%s has no keeper", self.Location)
-	}
 	var background sync.WaitGroup
 	defer background.Wait()
 	better := make(chan *cluster.Node, 1)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
 )
 
 // stderrKept is how much of a program's last words explain its failure. With
@@ -37,7 +38,7 @@ type process struct {
 // command prepares a program's process, with some more variables in its environment.
 func (p *programs) command(spec cluster.Program, env ...string) *exec.Cmd {
 	cmd := exec.Command(spec.Command[0], spec.Command[1:]...)
-	cmd.Dir, cmd.Env, cmd.SysProcAttr = spec.Dir, slices.Concat(p.env, env), ownGroup()
+	cmd.Dir, cmd.Env, cmd.SysProcAttr = spec.Dir, slices.Concat(p.env, env), sandbox.OwnGroup()
 	if !spec.Unconfined {
 		p.sandbox.Confine(cmd)
 	}

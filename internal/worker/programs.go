@@ -138,7 +138,7 @@ func (p *programs) retire(after time.Duration) {
 func (p *programs) runBuild(ctx context.Context, name, wanted string, f program.Frame) (output []byte, id string, err error) {
 	in := p.allowed[name]
 	if in == nil {
-		return nil, "", notAllowed(name)
+		return nil, "", fmt.Errorf("%w: program %.80q is not in this worker's configuration", errEnvironment, name)
 	}
 	before, err := in.look()
 	if err != nil || before.id != p.offered()[name] {
@@ -157,16 +157,10 @@ func (p *programs) runBuild(ctx context.Context, name, wanted string, f program.
 	return output, before.id, err
 }
 
-func notAllowed(name string) error {
-	return fmt.Errorf("%w: program %.80q is not in this worker's configuration", errEnvironment, name)
-}
-
 // run gives a frame to a program, and returns its output.
 func (p *programs) run(ctx context.Context, name string, f program.Frame) ([]byte, error) {
 	in := p.allowed[name]
-	if in == nil {
-		return nil, notAllowed(name)
-	}
+
 	spec, current := in.spec, in.last.Load()
 	if f.Parameters == nil {
 		f.Parameters = map[string]string{} // so that programs see {}, not null

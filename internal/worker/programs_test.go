@@ -134,7 +134,7 @@ func TestOnlyInstalledProgramsOfTheConfigurationRun(t *testing.T) {
 	if !slices.Equal(slices.Collect(maps.Keys(p.offered())), []string{"p"}) {
 		t.Errorf("offered %v", p.offered())
 	}
-	if _, err := p.run(t.Context(), "sh", frameOf("")); err == nil {
+	if _, _, err := p.runBuild(t.Context(), "sh", "", frameOf("")); err == nil {
 		t.Error("a keeper's word was run as a command")
 	}
 }

@@ -64,7 +64,7 @@ func newSite(t *testing.T, keepers, workers int, prompt cluster.Program) *site {
 }
 
 func (s *site) node(name string) *node.Node {
-	n, err := node.New(s.config, name, slog.New(slog.NewTextHandler(s.t.Output(), nil)))
+	n, err := node.New(node.System, s.config, name, slog.New(slog.NewTextHandler(s.t.Output(), nil)))
 	if err != nil {
 		s.t.Fatal(err)
 	}

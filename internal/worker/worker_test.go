@@ -124,7 +124,8 @@ func TestAWorkersWordCommitsNothingByItself(t *testing.T) {
 		return lease.Attempt != ""
 	})
 	finished := func(output, store string) work.Report {
-		described := describe(lease.Key, []byte(output))
+		described := frame.Describe(lease.Key, []byte(output))
+		described.Mark = frame.Pending
 		return work.Report{Lease: lease, State: work.Finished, Output: &described, Store: store}
 	}
 	s.locked(func() { s.outputs[frame.SumOf([]byte("stored"))] = []byte("stored") })

@@ -313,7 +313,7 @@ func TestDoingWithoutKeepers(t *testing.T) {
 // It asks the stores themselves, as a keeper would.
 func (s *shift) awaitAtBothSites(run uint64, stream string, first uint32, data []byte) {
 	s.t.Helper()
-	keeper := must(node.New(s.Config, s.Config.Select("", cluster.Keeper)[0].Name, slog.Default()))
+	keeper := must(node.New(node.System, s.Config, s.Config.Select("", cluster.Keeper)[0].Name, slog.Default()))
 	defer keeper.Client.Close()
 	key := frame.Key{Run: run, Stream: stream, N: first}
 	for part := range slices.Chunk(data, frameSize) {

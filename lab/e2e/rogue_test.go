@@ -32,7 +32,7 @@ type rogue struct {
 
 // rogue gives a process for each number.
 func (u user) rogue(process byte) *rogue {
-	n := must(node.New(u.Config, rogueName, slog.New(slog.DiscardHandler)))
+	n := must(node.New(node.System, u.Config, rogueName, slog.New(slog.DiscardHandler)))
 	u.t.Cleanup(n.Client.Close)
 	return &rogue{Node: n, t: u.t, request: protocol.PollRequest{Secret: [16]byte{process}}}
 }

@@ -340,7 +340,7 @@ func TestAThousandRunsWithLargeParameters(t *testing.T) {
 
 // runsRecordedAt is the run records in a buffer's or a store's inventory. It asks as a keeper would.
 func (s *shift) runsRecordedAt(n *cluster.Node) map[uint64]inventory.RunRecord {
-	keeper := must(node.New(s.Config, s.Config.Select("", cluster.Keeper)[0].Name, slog.Default()))
+	keeper := must(node.New(node.System, s.Config, s.Config.Select("", cluster.Keeper)[0].Name, slog.Default()))
 	defer keeper.Client.Close()
 	runs := map[uint64]inventory.RunRecord{}
 	for page := (inventory.Update{More: true}); page.More; {

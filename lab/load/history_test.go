@@ -125,7 +125,7 @@ func (y *year) detect() {
 // commit tells the ledger that every frame has its prompt result, in the format
 // of docs/results.md. There are no packs: package results measures their lookup.
 func (y *year) commit(keeper string) {
-	n, err := node.New(y.Config, keeper, slog.New(slog.DiscardHandler))
+	n, err := node.New(node.System, y.Config, keeper, slog.New(slog.DiscardHandler))
 	check(y.B, err)
 	defer n.Client.Close()
 	etcd, err := ledger.Dial(n)

@@ -53,7 +53,7 @@ func (r *run) begin(workersPerNode int) {
 	r.start(cluster.Ledger, cluster.Keeper)
 	r.Cleanup(r.background.Wait)
 	for _, self := range r.Config.Select("", cluster.Worker) {
-		n, err := node.New(r.Config, self.Name, slog.New(slog.DiscardHandler))
+		n, err := node.New(node.System, r.Config, self.Name, slog.New(slog.DiscardHandler))
 		check(r.B, err)
 		for range workersPerNode {
 			ctx, cancel := context.WithCancel(r.Context())

@@ -105,7 +105,7 @@ func (s *standIn) restart(b *testing.B, config *cluster.Config) {
 }
 
 func (s *standIn) start(b *testing.B, config *cluster.Config) {
-	n, err := node.New(config, s.Name, slog.New(slog.DiscardHandler))
+	n, err := node.New(node.System, config, s.Name, slog.New(slog.DiscardHandler))
 	check(b, err)
 	ctx, cancel := context.WithCancel(b.Context())
 	protocol.Watch.Serve(n.Server, s.watch)

@@ -134,7 +134,7 @@ func (v *volume) changed(s frame.Series, now frame.Holding, atStart bool) {
 	for n := range touched.All() {
 		key := s.At(n)
 		old := v.copies[key]
-		v.copies[key] = slices.DeleteFunc(value(v.opened.Stat(key)), func(c frame.Copy) bool { return c.Mark == frame.Released })
+		v.copies[key] = slices.DeleteFunc(value(v.opened.Select(key.Series(), frame.SetOf(key.N))), func(c frame.Copy) bool { return c.Mark == frame.Released })
 		for _, c := range v.copies[key] {
 			if !slices.Contains(old, c) {
 				w.written(v.machine, c)

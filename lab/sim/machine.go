@@ -112,7 +112,7 @@ func (p *process) main(ctx context.Context) error {
 	if p.world.Trace {
 		logs = slog.NewTextHandler(p, nil)
 	}
-	n := value(node.NewIn(env, p.world.config, p.Name, slog.New(logs)))
+	n := value(node.New(env, p.world.config, p.Name, slog.New(logs)))
 	n.Server.Observe = p.noteDrop
 	switch p.Role {
 	case cluster.Buffer:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
 )
 
 // stopGrace is how long a node has after SIGTERM. Killing it then loses nothing.
@@ -55,7 +56,7 @@ func (c *Cluster) StartNode(name string) error {
 	defer log.Close()
 	argv := c.Argv(n)
 	p := &process{cmd: exec.Command(argv[0], argv[1:]...), done: make(chan struct{})}
-	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = log, log, nodeAttributes()
+	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = log, log, sandbox.OwnGroup()
 	if c.Wrap != nil {
 		c.Wrap(n, p.cmd)
 	}

@@ -3,7 +3,6 @@ package local
 import (
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +16,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/statefile"
 )
 
 const (
@@ -41,11 +41,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 
 // WriteInfo brings cluster.json up to date, as after StartNode.
 func (c *Cluster) WriteInfo() error {
-	text, err := json.MarshalIndent(c.Info(), "", "  ")
-	if err != nil {
-		return err
-	}
-	return renameio.WriteFile(c.InfoPath(), append(text, '\n'), 0o600, renameio.WithTempDir(c.dir))
+	return renameio.WriteFile(c.InfoPath(), statefile.JSON(c.Info()), 0o600, renameio.WithTempDir(c.dir))
 }
 
 // WaitReady waits until the named nodes, or else all of them, say that they are

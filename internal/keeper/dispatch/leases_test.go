@@ -48,7 +48,7 @@ func TestSteadyRunWastesNothingAndLeavesNothingBehind(t *testing.T) {
 
 	w.wait(2 * forgetAfter)
 	for _, k := range w.keepers {
-		if c := k.Counts(); len(k.series)+len(k.passes)+c.Busy+c.Uncommitted > 0 || c.Idle != 10 {
+		if c := k.Counts(); len(k.series)+len(k.passes)+c.Busy+c.Uncommitted > 0 || c.Slots != 10 {
 			t.Errorf("%d series and %d passes are left, and %+v", len(k.series), len(k.passes), c)
 		}
 	}

@@ -3,16 +3,16 @@ package dispatch
 import (
 	"fmt"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // Counts describes a Table in numbers.
 type Counts struct {
-	// Workers, Quarantined and Idle are up to a quarter of a second old.
+	// Workers and Quarantined are up to a quarter of a second old.
 	Workers, Quarantined int
-	// Idle is the free slots of workers that are fit to fill them.
-	Slots, Busy, Idle int
+	Slots, Busy          int
 	// Refused is the slots that are offered beyond Config.MaxSlots, some of them by LastRefused.
 	Refused     int
 	LastRefused WorkerID
@@ -28,11 +28,7 @@ type Counts struct {
 }
 
 // Counts describes the table in numbers.
-func (t *Table) Counts() Counts {
-	c := t.counts
-	c.Idle = min(c.Idle, c.Slots-c.Busy)
-	return c
-}
+func (t *Table) Counts() Counts { return t.counts }
 
 // Stalled says, for each pass that cannot go on, why not.
 func (t *Table) Stalled() map[PassID]string {
@@ -56,15 +52,10 @@ func (t *Table) Builds(program string) map[string]int {
 	return builds
 }
 
-// A Try is an attempt, for people to read.
-type Try struct {
-	Attempt string
-	Worker  WorkerID
-	State   work.State
-	Error   string
+// public is the attempt as people are shown it.
+func (a *attempt) public() client.Attempt {
+	return client.Attempt{Attempt: a.Attempt, Worker: a.worker.id.Name(), State: a.State.String(), Error: a.Error}
 }
-
-func (a *attempt) try() Try { return Try{a.Attempt, a.worker.id, a.State, a.Error} }
 
 // historyKept bounds the ended attempts that a keeper can still tell of.
 const historyKept = 1 << 14
@@ -72,22 +63,22 @@ const historyKept = 1 << 14
 // history is a ring of the attempts that ended last.
 type history struct {
 	keys  []frame.Key
-	tries []Try
+	tries []client.Attempt
 	count int
 }
 
 func (h *history) add(a *attempt) {
 	if i := h.count % historyKept; i < len(h.keys) {
-		h.keys[i], h.tries[i] = a.Key, a.try()
+		h.keys[i], h.tries[i] = a.Key, a.public()
 	} else {
-		h.keys, h.tries = append(h.keys, a.Key), append(h.tries, a.try())
+		h.keys, h.tries = append(h.keys, a.Key), append(h.tries, a.public())
 	}
 	h.count++
 }
 
 // Story lists the attempts at a frame that this keeper remembers, oldest first,
 // and says what the frame is waiting for, unless it has its result.
-func (t *Table) Story(key frame.Key) (tries []Try, waiting string) {
+func (t *Table) Story(key frame.Key) (tries []client.Attempt, waiting string) {
 	for i := t.history.count - len(t.history.keys); i < t.history.count; i++ {
 		if t.history.keys[i%historyKept] == key {
 			tries = append(tries, t.history.tries[i%historyKept])
@@ -96,7 +87,7 @@ func (t *Table) Story(key frame.Key) (tries []Try, waiting string) {
 	k := t.findTask(key)
 	if k != nil {
 		for _, a := range k.attempts {
-			tries = append(tries, a.try())
+			tries = append(tries, a.public())
 		}
 	}
 	return tries, t.whyWaiting(key, k)

@@ -134,7 +134,7 @@ func (t *Table) resize(w *worker, slots, busy int) {
 // expireWorkers forgets the workers that have fallen silent, and counts the rest.
 // A silent worker's finished attempts stay, since their outputs are already in a store.
 func (t *Table) expireWorkers() {
-	t.counts.Workers, t.counts.Quarantined, t.counts.Idle, t.counts.Refused = 0, 0, 0, 0
+	t.counts.Workers, t.counts.Quarantined, t.counts.Refused = 0, 0, 0
 	t.roster = slices.DeleteFunc(t.roster, func(w *worker) bool {
 		if t.since(w.heard) > lateAfter {
 			t.charge(w, 0) // it gets nothing new, and its successor may be waiting
@@ -174,8 +174,6 @@ func (t *Table) count(w *worker) {
 	}
 	if quarantined {
 		t.counts.Quarantined++
-	} else if t.available(w) {
-		t.counts.Idle += w.slots - w.busy
 	}
 }
 

@@ -287,9 +287,6 @@ func (d *Dispatcher) Builds() map[string]map[string]int {
 	return all
 }
 
-// Idle is the free slots that have nothing to do.
-func (d *Dispatcher) Idle() int { return d.summary.Load().counts.Idle }
-
 // Stalled says why a pass cannot go on, or is empty. A keeper without workers cannot tell.
 func (d *Dispatcher) Stalled(run uint64, pass string) string {
 	return d.summary.Load().stalled[dispatch.PassID{Run: run, Name: pass}]
@@ -300,9 +297,5 @@ func (d *Dispatcher) Stalled(run uint64, pass string) string {
 func (d *Dispatcher) Attempts(key frame.Key) (attempts []client.Attempt, waiting string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	tries, waiting := d.table.Story(key)
-	for _, t := range tries {
-		attempts = append(attempts, client.Attempt{Attempt: t.Attempt, Worker: t.Worker.Name(), State: t.State.String(), Error: t.Error})
-	}
-	return attempts, waiting
+	return d.table.Story(key)
 }

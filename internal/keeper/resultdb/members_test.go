@@ -97,7 +97,7 @@ func race(t *testing.T, keepers []*resultDB, n uint32, winners *sync.Map) {
 }
 
 func realKeeper(t *testing.T, c *local.Cluster, site string, archive results.Archive) *resultDB {
-	n, err := node.New(c.Config, c.Config.Select(site, cluster.Keeper)[0].Name, slog.New(slog.DiscardHandler))
+	n, err := node.New(node.System, c.Config, c.Config.Select(site, cluster.Keeper)[0].Name, slog.New(slog.DiscardHandler))
 	check(t, err)
 	t.Cleanup(n.Client.Close)
 	check(t, os.MkdirAll(n.Self.Dir, 0o700))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
@@ -38,21 +39,21 @@ func (db *DB) Export(ctx context.Context, cluster string) (*results.Export, erro
 // write on, so a restore that stops halfway has no effect, and can be begun again.
 //
 // gather is called once the ledger is known to be empty, when nothing can add to the evidence any more.
-func (db *DB) Restore(ctx context.Context, gather func() results.Evidence) (results.Restored, error) {
+func (db *DB) Restore(ctx context.Context, gather func() results.Evidence) (client.Restored, error) {
 	if _, err := db.restoreStep(ctx, results.CheckEmpty(), errNotEmpty); err != nil {
-		return results.Restored{}, err
+		return client.Restored{}, err
 	}
 	plan, err := results.PlanRestore(ctx, gather(), db.archive)
 	if err != nil {
-		return results.Restored{}, err
+		return client.Restored{}, err
 	}
 	began, err := db.restoreStep(ctx, results.BeginRestore(), errNotEmpty)
 	if err != nil {
-		return results.Restored{}, err
+		return client.Restored{}, err
 	}
 	for _, t := range plan.Txns(began, nonce()) {
 		if _, err := db.restoreStep(ctx, t, errOvertaken); err != nil {
-			return results.Restored{}, err
+			return client.Restored{}, err
 		}
 	}
 	return plan.Restored, nil

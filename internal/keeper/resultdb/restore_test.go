@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
@@ -60,7 +61,7 @@ func (k *resultDB) export(t *testing.T) *results.Export {
 }
 
 // restore has a keeper that refuses the empty ledger restore it, with its own mirror among the evidence.
-func (b *bed) restore(t *testing.T, k *resultDB, e results.Evidence) (r results.Restored, err error) {
+func (b *bed) restore(t *testing.T, k *resultDB, e results.Evidence) (r client.Restored, err error) {
 	t.Helper()
 	eventually(t, "the ledger is refused", func() bool { return errors.Is(k.Problem(), results.ErrBackwards) })
 	if e.Cluster, e.Keepers = "test", []*results.Export{k.export(t)}; e.Stores == nil {

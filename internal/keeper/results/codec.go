@@ -9,6 +9,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -25,23 +26,15 @@ var (
 	// ErrVersion is returned for a value that another version wrote.
 	ErrVersion = errors.New("unknown format")
 
-	encoding = must(cbor.CoreDetEncOptions().EncMode())
+	encoding = assert.Must(cbor.CoreDetEncOptions().EncMode())
 	// A program's last words need not be UTF-8, and a value that one keeper can
 	// write and none can read would stop them all.
-	decoding = must(cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: 1 << 20, MaxMapPairs: 1 << 20}.DecMode())
-	deflater = must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20)))
-	inflater = must(zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxInflated)))
+	decoding = assert.Must(cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: 1 << 20, MaxMapPairs: 1 << 20}.DecMode())
+	deflater = assert.Must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20)))
+	inflater = assert.Must(zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxInflated)))
 )
 
-// must is for errors that only a bug in this package can cause.
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
-func encode(v any) []byte { return append([]byte{format}, must(encoding.Marshal(v))...) }
+func encode(v any) []byte { return append([]byte{format}, assert.Must(encoding.Marshal(v))...) }
 
 func decode[T any](data []byte) (v T, err error) {
 	if len(data) == 0 {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -30,8 +31,8 @@ func TestResultsSurviveEncoding(t *testing.T) {
 
 // FuzzColumns goes behind the compression, whose checksum would stop nearly every input.
 func FuzzColumns(f *testing.F) {
-	seed := must(decode[table](encodeResults(sample())))
-	f.Add(seed.Checksums, must(inflater.DecodeAll(seed.Columns, nil)))
+	seed := assert.Must(decode[table](encodeResults(sample())))
+	f.Add(seed.Checksums, assert.Must(inflater.DecodeAll(seed.Columns, nil)))
 	f.Fuzz(func(t *testing.T, checksums, columns []byte) {
 		results, err := decodeResults(testPass, encode(table{Checksums: checksums, Columns: deflater.EncodeAll(columns, nil)}))
 		if err != nil {
@@ -72,7 +73,7 @@ func FuzzRecord(f *testing.F) {
 			c.Shipments()
 			c.From(1, frame.Prompt, 1)
 		}
-		must(c.Load(2, []Record{live, begun, logged}))
+		assert.Must(c.Load(2, []Record{live, begun, logged}))
 		_, _ = c.Apply([]Record{r})
 		use()
 		_, _ = c.Load(3, []Record{live, begun, logged, r})

@@ -9,6 +9,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -41,7 +42,7 @@ type openPack struct {
 func NewPackLoader(ledger Reader, archive Archive) *PackLoader {
 	return &PackLoader{
 		ledger: ledger, archive: archive,
-		packs: must(lru.New[objectID, *openPack](cachedPacks)), indexes: must(lru.New[objectID, []span](cachedIndexes)),
+		packs: assert.Must(lru.New[objectID, *openPack](cachedPacks)), indexes: assert.Must(lru.New[objectID, []span](cachedIndexes)),
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -45,20 +46,9 @@ type Evidence struct {
 	AcceptLoss bool
 }
 
-// Restored counts what a restore took back, by where it was found.
-type Restored struct {
-	Passes                              int
-	FromPacks, FromExports, FromOutputs uint64
-	// Lost results are known to have existed, and nothing is left of them. Their frames are processed again.
-	Lost uint64
-	// Paused names the passes, as RUN/PASS, of which nothing recorded whether they were running.
-	// Cancelled names those of which nothing recorded even the program.
-	Paused, Cancelled []string
-}
-
 // A RestorePlan is what a restore will write.
 type RestorePlan struct {
-	Restored
+	client.Restored
 	writes   [][]Op
 	replaces []string
 }
@@ -135,7 +125,7 @@ func (e Evidence) exports() (exports []*Export, identities []string, _ error) {
 
 // A rebuilder works out the keys of a restored ledger.
 type rebuilder struct {
-	Restored
+	client.Restored
 	archive Archive
 	stores  Stores
 	exports []*Export // the newest first

@@ -98,3 +98,9 @@ func sameIDs(own int, mapFile string) (ids []syscall.SysProcIDMap) {
 	}
 	return ids
 }
+
+// OwnGroup starts a child in a process group of its own, which a terminal's Ctrl-C does not
+// reach and which can be killed as a whole. The kernel kills the child if its parent is killed.
+func OwnGroup() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}

@@ -5,6 +5,7 @@ package sandbox
 import (
 	"errors"
 	"os/exec"
+	"syscall"
 )
 
 // New returns a sandbox of the kind None, and says why.
@@ -14,3 +15,6 @@ func New(...string) (*Sandbox, error) {
 
 // Confine does nothing here.
 func (s *Sandbox) Confine(*exec.Cmd) {}
+
+// OwnGroup starts a child in a process group of its own. Here it cannot be made to die with its parent.
+func OwnGroup() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }

@@ -55,7 +55,7 @@ func playNode(clusterFile, name string) error {
 	if err != nil {
 		return err
 	}
-	return node.Run(context.Background(), config, name, func(ctx context.Context, n *node.Node) error {
+	return node.Run(context.Background(), node.System, config, name, func(ctx context.Context, n *node.Node) error {
 		if n.Self.Role == cluster.Worker {
 			notice := make(chan os.Signal, 1)
 			signal.Notify(notice, syscall.SIGTERM, spin)

@@ -1,0 +1,13 @@
+// Package assert stops a node whose own code has gone wrong, before it can break a promise.
+//
+// An assertion is about what this program alone controls. It is never about a request, a peer's
+// answer, a file or a clock: those get errors, because nothing from outside may stop a node.
+package assert
+
+// Must is for an error that only a bug can cause, such as a failure to encode numbers and strings.
+func Must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
