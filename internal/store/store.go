@@ -15,9 +15,11 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -138,6 +140,7 @@ func (s *store) decide(_ context.Context, _ wire.Peer, winners []frame.Copy) (pr
 		kept, lost := retention.Decided(copies, winner)
 		keep, lose = append(keep, kept...), append(lose, lost...)
 	}
+	assert.That(all(lose, frame.Pending), "a commit deletes only pending outputs", lose)
 	return protocol.Done{}, errors.Join(s.storage.Disk.Mark(keep...), s.storage.Disk.Delete(lose...))
 }
 
@@ -155,7 +158,14 @@ func (s *store) drop(ctx context.Context, _ wire.Peer, req protocol.DropRequest)
 	if err != nil {
 		return protocol.Done{}, err
 	}
-	return protocol.Done{}, s.storage.Disk.Delete(retention.Needless(own, here, there, s.Self.Draining)...)
+	needless := retention.Needless(own, here, there, s.Self.Draining)
+	assert.That(s.Self.Draining || all(needless, frame.Extra), "a store drops only extra copies", req.Series)
+	return protocol.Done{}, s.storage.Disk.Delete(needless...)
+}
+
+// all reports whether every copy has the mark.
+func all(copies []frame.Copy, mark frame.Mark) bool {
+	return !slices.ContainsFunc(copies, func(c frame.Copy) bool { return c.Mark != mark })
 }
 
 // copiesAt is what another store, which must be of the given site, has now.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/timing"
@@ -205,6 +206,7 @@ func (c *Custody) Step(now time.Time) Actions {
 			actions.Saved = append(actions.Saved, e.Key)
 		}
 		if c.mayRelease(e) && c.shouldRelease(now, e) {
+			c.assertSafeWithoutBuffer(e)
 			c.forget(e, &actions)
 			actions.Release, c.released = append(actions.Release, e.Copy), now
 			return true
@@ -242,6 +244,18 @@ func (c *Custody) saved(e *entry) bool {
 // that it was said to be.
 func (c *Custody) mayRelease(e *entry) bool {
 	return c.at(e, 0) && c.at(e, 1) || e.Mark != frame.Pinned && (c.held(e, 0) || c.held(e, 1))
+}
+
+// assertSafeWithoutBuffer checks mayRelease's verdict in other terms, since a release cannot be undone.
+func (c *Custody) assertSafeWithoutBuffer(e *entry) {
+	machines, sites := map[*cluster.Node]bool{}, map[string]bool{}
+	for _, s := range []*slot{&e.primary[0], &e.primary[1], &e.extra[0], &e.extra[1]} {
+		if c.has(s) {
+			machines[s.store], sites[s.store.Location] = true, true
+		}
+	}
+	assert.That(len(machines) >= 2, "a buffer lets go only of a frame that two stores have", &e.Key)
+	assert.That(!e.saved || len(sites) == 2, "a saved frame stays in two locations", &e.Key)
 }
 
 // shouldRelease keeps a held frame a little longer, while its second site may yet take it live.

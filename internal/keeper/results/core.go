@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -168,6 +169,7 @@ func (c *Core) recheck() {
 // settle answers the commit that waits for a frame, if there is one.
 func (c *Core) settle(k frame.Key, err error) {
 	if t := c.committing[k]; t != nil {
+		assert.That(err != nil || c.outcomes(k.Series()).Done.Has(k.N), "a commit succeeds only once the ledger has a result", k)
 		delete(c.committing, k)
 		t.answer(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -65,6 +66,7 @@ func (s *passState) admit(offered []*Result) (winners []*Result) {
 	}
 	s.done.add(coverOf(winners))
 	s.tail = append(s.tail, winners...)
+	assert.That(len(s.tail) == len(s.inTail), "a frame has one result in a pass", &s.pass)
 	return winners
 }
 
