@@ -53,6 +53,9 @@ var sabotages = []struct {
 	}, 4, "cannot serve the output"},
 }
 
+// The judge is on trial here, so a node must not notice its own bug first.
+var noAssertions = patch{"internal/assert", `if !holds \{`, "if false {"}
+
 func TestSabotageIsCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it builds five binaries and plays five drills")
@@ -88,7 +91,7 @@ func TestSabotageIsCaught(t *testing.T) {
 
 func build(t *testing.T, patches []patch) string {
 	dir, overlay := t.TempDir(), map[string]string{}
-	for _, p := range patches {
+	for _, p := range append(patches, noAssertions) {
 		p.apply(t, dir, overlay)
 	}
 	description, _ := json.Marshal(map[string]any{"Replace": overlay})

@@ -70,13 +70,16 @@ var plantedBugs = []struct {
 	[]Fault{corbelDark},
 }}
 
+// The checkers are on trial here, so a node must not notice its own bug first.
+var noAssertions = lockstep.Edit{File: "internal/assert/assert.go", Old: "if !holds {", New: "if false {"}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	needs(t, full, "each bug needs a build of its own: use -full")
 	t.Parallel()
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			planted := New(t.TempDir(), bug.edits...)
+			planted := New(t.TempDir(), append(bug.edits, noAssertions)...)
 			for seed := range uint64(10) {
 				setup := Halcyon(2.5, 50*time.Second).Part(80)
 				setup.Seed, setup.Buffer, setup.Faults, setup.Poll, setup.Settle = seed, 20*time.Second, bug.faults, 50*time.Millisecond, 3*time.Minute
