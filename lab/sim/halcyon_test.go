@@ -41,6 +41,21 @@ func TestHalcyon(t *testing.T) {
 	}
 }
 
+// A limit on bytes that is not written in frame.KiB would be a thousand times too large in most simulations.
+func TestHeavyBytesBehaveLikeRealOnes(t *testing.T) {
+	needs(t, full, "gigabytes to copy: use -full")
+	t.Parallel()
+	setup := Halcyon(2.5, 20*time.Second).Part(80)
+	setup.Streams, setup.Connection, setup.Settle = 1, 50e6, 3*time.Minute
+	setup.Faults = []Fault{{At: time.Second, For: 45 * time.Second, Kind: Cut, Location: Sites[1]}}
+	setup.Buffer = 10 * time.Second // so that most frames come back as backfill
+	heavy := measure(t, setup)
+	setup.RealBytes = true
+	if real := measure(t, setup); (heavy.CatchUp - real.CatchUp).Abs() > real.CatchUp/4 {
+		t.Errorf("catching up takes %s with real bytes, and %s with heavy ones", real.CatchUp, heavy.CatchUp)
+	}
+}
+
 func measure(t *testing.T, setup Setup) Figures {
 	t.Helper()
 	f := play(t, setup).Figures

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/json"
 	"flag"
 	"os"
@@ -74,7 +75,9 @@ func TestOldBugs(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
 			var setup Setup
-			must(json.Unmarshal(value(os.ReadFile(path)), &setup))
+			file := json.NewDecoder(bytes.NewReader(value(os.ReadFile(path))))
+			file.DisallowUnknownFields() // or renaming a field would quietly change the schedule
+			must(file.Decode(&setup))
 			play(t, setup)
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"syscall"
 
 	"github.com/halcyon-daq/butterfly/lab/sim/lockstep"
 )
@@ -47,7 +48,7 @@ func New(dir string, edits ...lockstep.Edit) *Simulator {
 }
 
 // Run plays a setup until all is in order after its last fault, or a promise is broken.
-// An error means that the program could not be built, or that a role panicked.
+// An error means that the program could not be built, or that a role panicked, deadlocked or spun.
 func (s *Simulator) Run(setup Setup) (outcome Outcome, err error) {
 	binary, err := s.players[setup.RealBytes]()
 	if err != nil {
@@ -87,5 +88,8 @@ func Play() {
 	if err := json.NewDecoder(os.Stdin).Decode(&setup); err != nil {
 		log.Fatal(err)
 	}
+	// A role that spins would stop virtual time. The limit is on CPU time, so a busy machine does not reach it sooner.
+	limit := 600 + uint64(setup.Streams)*uint64(setup.Frames)
+	must(syscall.Setrlimit(syscall.RLIMIT_CPU, &syscall.Rlimit{Cur: limit, Max: limit}))
 	lockstep.Run(setup.Seed, func() { simulate(setup) })
 }
