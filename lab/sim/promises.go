@@ -92,7 +92,10 @@ func (w *world) checkRelease(buffer *machine, key frame.Key) {
 		since = 0
 	}
 	at := w.copies(key, since)
-	if pinned := w.byName[key.Stream].pinned.Has(key.N); min(at[0], at[1]) == 0 && (pinned || max(at[0], at[1]) < 2) {
+	s := w.byName[key.Stream]
+	pinned := s.pinnedNow.Has(key.N)
+	s.pinnedNow = s.pinnedNow.Without(key.N)
+	if min(at[0], at[1]) == 0 && (pinned || max(at[0], at[1]) < 2) {
 		w.broken(2, "%s lets go of %s (pinned: %t), with %d and %d copies at the sites", buffer.Name, key, pinned, at[0], at[1])
 	}
 }

@@ -21,6 +21,7 @@ type history struct {
 	taken, refused frame.Set    // have been durable somewhere, and were turned down
 	promised       frame.Set    // have been on the buffer's disk, or were relayed and acknowledged
 	pinned         frame.Set    // were written with a pin
+	pinnedNow      frame.Set    // and have not been released since; one that is sent again may get no pin
 	reached        [2]frame.Set // those that have been durable at each site
 	takenAt        []taking
 	writers        []*machine // all that have ever had a copy of a frame or an output
@@ -144,7 +145,7 @@ func (w *world) written(m *machine, c frame.Copy) {
 		s.takenAt = append(s.takenAt, taking{w.now(), n})
 	}
 	if s.promised = s.promised.With(n); c.Mark == frame.Pinned {
-		s.pinned = s.pinned.With(n)
+		s.pinned, s.pinnedNow = s.pinned.With(n), s.pinnedNow.With(n)
 	}
 }
 
