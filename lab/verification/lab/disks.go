@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -13,7 +14,9 @@ const diskFound = 10
 
 var diskActs = []act{
 	{"a store's disk fails while one hangs at the other site, and the first is replaced", func(s *stage, a, b string) {
-		failed := s.oneEach(a, "store")
+		failed := []*node{slices.MaxFunc(s.at(a, "store"), func(x, y *node) int { return cmp.Compare(x.volume.dataBytes(), y.volume.dataBytes()) })}
+		size := failed[0].volume.dataBytes()
+		s.require("bad-disks", size > 10_000_000, "the disk that is about to fail has frames: %d bytes", size)
 		restart := s.failDisks(failed, 1)
 		thaw := s.hangDisks(s.oneEach(b, "store"), 1)
 		s.wait(diskFound)

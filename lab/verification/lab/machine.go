@@ -58,8 +58,8 @@ func (v volume) create() error {
 
 // cutPower drops all that was not synced. It proves that on a file of its own, so that a cut that does nothing is an error.
 func (v volume) cutPower() error {
-	return shell(`v=%s; echo unsynced >$v/canary; xfs_io -x -c shutdown $v; umount $v; mount -o loop,discard $v.img $v
-		if grep -qs unsynced $v/canary; then echo an unsynced write survived; exit 1; fi`, v)
+	return errors.Join(shell(`v=%s; echo unsynced >$v/canary; xfs_io -x -c shutdown $v`, v), v.remount(),
+		shell(`if grep -qs unsynced %s/canary; then echo an unsynced write survived; exit 1; fi`, v))
 }
 
 // fail makes every call on the filesystem end in an I/O error, until it is remounted.
@@ -67,7 +67,23 @@ func (v volume) fail() error {
 	return shell(`v=%s; xfs_io -x -c shutdown $v; ! touch $v/canary 2>/dev/null`, v)
 }
 
-func (v volume) remount() error { return shell(`v=%s; umount $v; mount -o loop,discard $v.img $v`, v) }
+// remount waits until the filesystem has gone from every namespace. Mounted sooner, it would still be the one that was shut down.
+func (v volume) remount() error {
+	return shell(`v=%s; loop=/sys/block/$(basename $(findmnt -no SOURCE $v))/loop; umount $v
+		for i in $(seq 300); do grep -qsx $v.img $loop/backing_file || break; sleep 0.1; done
+		mount -o loop,discard $v.img $v; ls $v >/dev/null`, v)
+}
+
+// dataBytes is the room that the data files take.
+func (v volume) dataBytes() (total int64) {
+	paths, _ := filepath.Glob(filepath.Join(v.dir(), "data", "*")) // the pattern is sound
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			total += info.Size()
+		}
+	}
+	return total
+}
 
 // hang holds up every write until the filesystem is thawed.
 func (v volume) hang() error { return execute("fsfreeze", "--freeze", string(v)) }
