@@ -35,7 +35,7 @@ digests of the frames that they share. In a running stream a conflict therefore 
 | Keep records on a majority of stores | Many times the writes, and it only moves the limit |
 | **Refuse only a run that could withdraw something** | If every frame from before the keeper's start reads saved or lost, no record can be missing. It costs a 503 for a run with older `held` frames, until `store_grace` |
 
-**The buffers must know what is saved.** On the testbed, an emptied Ridgeway called one saved frame `unknown` while Corbel was cut off (F6 in [the independent check](../docs/verification.md)).
+**The buffers must know what is saved.** On the testbed, an emptied Ridgeway called one saved frame `unknown` while Corbel was cut off (F6 in [the independent check](verification.md#findings)).
 The record shows why. The buffer had let the frame go just before a power cut, and kept *saved* only in memory. When it started, it asked the keepers once, half a second before they
 concluded that the frame was saved, and nobody told it afterwards. Our first guess was a missing fsync. That would have mended this frame and no other: a buffer never learnt of any held frame that backfill had saved.
 In the model (`TestAnEmptiedSiteLearnsWhatIsSavedFromTheBuffers`) the power cut withdraws 1 frame, and a cut of 45 s withdraws 21 of a stream's 50.
@@ -54,7 +54,7 @@ The keeper that had written the record knew better, but wrote nothing while its 
 The drill's race is a few milliseconds wide, so the test is a story in the simulation, with a keeper isolated at the right time.
 
 **Destroyed, and then saved.** A frame was destroyed with its site before it was saved, sent again, and saved. Much later a new keeper could see neither copy, and the old loss record spoke again
-(F10 in [the independent check](../docs/verification.md)). Records only grow and have no order, so *saved, then destroyed* and *destroyed, then saved* looked the same, and only a visible copy told them apart.
+(F10 in [the independent check](verification.md#findings)). Records only grow and have no order, so *saved, then destroyed* and *destroyed, then saved* looked the same, and only a visible copy told them apart.
 Refusing to answer while a store is unheard would silence a cut-off site. So the loss of a frame that is already saved now has a reason of its own, and *saved* supersedes the other.
 
 **A slow PUT is not a loss.** halcyon.yaml **failed** at `ef09bfe`: 38 PUTs of one second took about 7 s, just as Corbel came back, and later frames overtook them. After five seconds they were recorded as never received,

@@ -75,7 +75,7 @@ But preemption does not wait for the frame. So the keeper holds a suspect back, 
 The rests do the work. The other rule is kept because it ends a sound frame's rest as soon as preemption shows, and because rests alone leave a chance that an endless storm would meet. That chance is
 still not nil for a keeper with one worker, which is why rests are longer there. A program that kills every worker fails no frame, and goes on killing them.
 
-At first a keeper kept its claim through the rests, and they had no bound. The [verification](../docs/verification.md) killed the workers of a sound frame six times, and it waited 288 s beside free workers; a longer one would have
+At first a keeper kept its claim through the rests, and they had no bound. The [verification](verification.md#findings) killed the workers of a sound frame six times, and it waited 288 s beside free workers; a longer one would have
 missed its deadline. Now other keepers may have it, and a rest ends at half of the time that is left, and then proves nothing. Deaths are not shared between keepers, so that has a price. With six keepers of ten workers:
 
 | The frame kills its worker | The claim is kept | **It is given back** |
@@ -99,7 +99,7 @@ Little is needed, because a prompt frame takes the next slot that comes free. Th
 without a slot, the prompt pass evicts the youngest later attempts. At first that held only for frames in the backlog: one that had failed once waited
 as long as the later pass's frames took, if no other keeper had workers. Reading found it, and a story showed it.
 
-**Later passes share.** They used to go in the order of their runs and names, so a broken one was not even tried for 222 s, behind another's backlog (F7 in [the independent check](../docs/verification.md)).
+**Later passes share.** They used to go in the order of their runs and names, so a broken one was not even tried for 222 s, behind another's backlog (F7 in [the independent check](verification.md#findings)).
 *Story:* three passes with endless backlogs, and frames of 20, 2 and 5 s.
 
 | Who claims a free slot | Shares of the slots |
@@ -114,7 +114,7 @@ as long as the later pass's frames took, if no other keeper had workers. Reading
 - By reading: a claim that was won although its answer was lost stayed held for good, if the keeper's last free worker left just then and the run had ended. The story failed before the fix.
 - By a later reading, each with a story that failed. Three outputs that could not be copied, and were then destroyed, filled a frame's attempts for good: it waited for
   some other keeper to have workers. One is now given up after a quarter of the deadline. And if a worker that was thought dead turned up while its frame's failure was being committed, the ledger's answer went to its attempt, so the failure was never tried again.
-- [The independent check](../docs/verification.md#findings) saw five running attempts thrown away after both of a site's keepers had restarted (F13). A worker had moved to one, and said farewell to the other, which no longer knew
+- [The independent check](verification.md#findings) saw five running attempts thrown away after both of a site's keepers had restarted (F13). A worker had moved to one, and said farewell to the other, which no longer knew
   those leases and so marked them as unwanted. A second later the worker moved back, and was told to drop them. The checker suspected that they had never been delivered; the worker's free slots showed only that they were gone, and a story showed why. A farewell now revokes nothing.
 
 ## Size

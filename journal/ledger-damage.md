@@ -1,6 +1,6 @@
 # A member with damaged files
 
-**Problem.** A member with a bit flipped in each file died of a segmentation fault (F8 in [the independent check](../docs/verification.md)). Our first guess was a wrong offset. The dump says
+**Problem.** A member with a bit flipped in each file died of a segmentation fault (F8 in [the independent check](verification.md#findings)). Our first guess was a wrong offset. The dump says
 otherwise: bbolt's check had found the damage and said so, and its goroutine went on reading while we unmapped the file. A wrong offset would be a fault there too, and a wrong page number an endless loop. Reading etcd showed worse than the crash. Its database has no checksums,
 yet it takes from there the list of voters and its place in the log, and the members' comparison covers only the keys, a minute later.
 

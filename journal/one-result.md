@@ -69,7 +69,7 @@ condition on a trim or the fence on a pack is removed. On real members under loa
 
 ## What the independent check found
 
-These are in [its findings](../docs/verification.md#findings), and none lay in the part that the simulation runs.
+These are in [its findings](verification.md#findings), and none lay in the part that the simulation runs.
 
 **F9: six frames were committed twice.** Four keepers refused a ledger that had gone backwards. Two then lost power, came back, and took it. `ledger-seen` was synced before it was renamed,
 but its directory never was, so a cut 8 s later brought back older marks. Killing a process cannot show that. The directory is now synced, and `TestMarksSurviveAPowerCut` cuts the power to a real file system.

@@ -343,7 +343,7 @@ func TestAKeeperThatCannotReadTheLedgerSaysSo(t *testing.T) {
 	}
 }
 
-// F14 in docs/verification.md. A run that nobody opened begins with its first frame, of which keepers hear a moment later.
+// F14 in journal/verification.md. A run that nobody opened begins with its first frame, of which keepers hear a moment later.
 func TestAPassCanBeginAsSoonAsItsRunHasAFrame(t *testing.T) {
 	o := newUser(t, leanShape()).outsider()
 	begin := func(keeper string, run uint64, exists bool) {

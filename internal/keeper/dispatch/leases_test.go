@@ -170,7 +170,7 @@ func TestAWorkerMovesBetweenLiveKeepers(t *testing.T) {
 	w.expectWaste(0)
 }
 
-// F13 in docs/verification.md. A keeper that has restarted hears a farewell from a worker that it never had.
+// F13 in journal/verification.md. A keeper that has restarted hears a farewell from a worker that it never had.
 func TestAWorkerReturnsToItsRestartedKeeper(t *testing.T) {
 	w := newWorld(t, 6, 3, 0)
 	w.program = logNormal(10*time.Second, 0)

@@ -1,0 +1,291 @@
+# The independent check: its runs and findings
+
+[docs/verification.md](../docs/verification.md) describes the check as it is. This file has every run, what each found, and each change that was made to the check after it had failed.
+
+## The second version
+
+**Problem.** The promises had grown: bad disks, stores with several, a ledger that can be restored, runs and passes with a life, revocation and limits. The check knew none of them, loaded
+its cluster with 2 MB/s, and took 25 minutes. The new acts were written from the design, the public contract and docs/, before any of Butterfly's code was read. Code was read after the first run:
+the fields of two messages for the probes, and then the places where bugs were planted.
+
+**Side by side.** Adding the new acts to the one cluster would have taken about 50 minutes (an estimate), and at 20 MB/s its frames would not have fitted in memory. Dropping the old acts would have checked less.
+So the acts were divided among clusters that run at once. The price is about 21 cores, and that an act no longer meets the after-effects of those in other parts. No run now lasts over seven minutes, where one lasted twenty.
+
+**A busy machine.** No limit was made longer. A case that is about lateness, and fails while the load average is above twice the number of cores, is reported as not judged, and the run then does not pass.
+
+### Runs
+
+All were on one machine of 32 cores, which was shared with other builds and tests. The load average passed 500 in most of them, largely through the check itself. That slowed the heavy parts to as little as 18.4 MB/s in runs 1 and 4; in run 6 they took 23 MB/s.
+
+| | Butterfly at | Seed | Parts | Outcome |
+|---|---|---|---|---|
+| 1 | c3b55f9 | 1 | The ten that there then were | `nodes`, `links` and `killer` were stopped after four minutes to relieve the machine, and not judged; none of their acts' own demands had failed. In `access`, three probes failed (C1). All else held |
+| 2 | 498af7e | 1 | `access`, `nodes`, `links`, `killer` | All held |
+| 3 | 498af7e | 1 | `overlaps`, which was new, and `ledger` | All held |
+| 4 | b4425fa | 1 | All twelve, in 9 minutes | `revocation` (C2) and `lease-takeover` (C3) failed. All else held |
+| 5 | 58df01a | 1 | `access` and `workers`, after the changes for C2 and C3 | All held |
+| 6 | 58df01a | 2 | `disks`, `relay`, `repair`, `ledger`, `runs`, `passes`, `overlaps`, in 7 minutes | All held |
+| 7 | 58df01a | 1 | One act each of `disks` and `nodes`, after the changes for C4 and C5 | All held |
+
+### What failed
+
+No run found a fault in Butterfly. Five faults were found in the check, the last two while bugs were planted.
+
+| | What the record showed | Change to the check |
+|---|---|---|
+| C1 | `worker-writes`, `worker-commits` and `limits` got 400 for the `watch` with which they play a keeper. The message had gained a field | The probe sends that field |
+| C2 | The act offered 24 frames, once each, right after a power cut, and the buffers did not yet listen. A node that starts may ask about revocations for 2 s first, as security.md says | The act waits until the buffers listen |
+| C3 | Finding the running attempts took 5 s at a load average of 570. They take 4 s, so all twelve frames had their results before the keepers were killed, and no lease was left to take over | The demand is the same, but counts as one about lateness |
+| C4 | `3-readable` held although a dead disk was never taken out of service. Its store logged no error, so we think that the disk had no frames yet | The act fails the fullest of the stores' first disks, and demands that it has frames. The bug is then caught |
+| C5 | After a power cut, nodes exited because their directories could not be read. We think that a dying program's namespace still held the old mounts, so that the filesystems that had been shut down were mounted again | Remounting waits until the loop device is free, and lists the directory |
+
+Other changes to the earlier checks: runs are opened; the physicist's token begins passes, since the detector's no longer may; the second pass begins after 20 s, not 45, and is paused now and then;
+the audit has 48 readers, not 16; and a buffer's 500 counts as an offer that may have been taken, and is allowed only in the first 10 s of its disk's failure.
+
+During the first run, filesystems took 45 GB of memory. We estimate that 20 GB of that was the zeros of 330 empty XFS logs, so the images now have holes there. The heavy load is also limited to five minutes.
+
+Seen in passing, and not followed up: at a load average of 570, with no fault in force, keepers went back and forth within a second between "Buffers are filling up" and "The readout has room". No frame was refused.
+
+### Planted bugs
+
+Bugs were planted in b4425fa, all in one binary but the last, and the acts that aim at them were played.
+
+| Bug | Caught by |
+|---|---|
+| No disk ever leaves service | `bad-disks`; `3-readable`, with 34 reads, but only after C4 |
+| A paused pass goes on | `4-paused`, `pass-control` |
+| Every failure is committed | `held-failures` |
+| An unopened run waits a hundredth as long | `late-opening` |
+| Nobody gets 429 | `reader-limits` |
+| A disk from before a wipe is not set aside | `wiped-cluster` |
+| Revocations are not written to disk (planted in 15dc256) | `revoked-key`, `revocation`. The first try changed only one of the two callers that write them, so they were still written, and the check held |
+
+No bug was planted for `repair`, `moved-stream`, `ledger-restore`, `wrong-end`, `deletion`, `one-build`, `hung-program` or `physicist`. Only the functions that the acts among them ask with are shown to fail, by a test.
+
+## The first version
+
+This is docs/verification.md as it stood when the first version was finished, word for word. "The check" here is the check of that time.
+
+**The whole check was last played at 18001d2, after the last fixes, and every check held in all five runs**: four on one machine, and one on ten.
+Earlier runs made fourteen [findings](#findings), some of them wrong answers. Those are fixed in Butterfly; three of the findings concerned only its documents.
+A seed does not fix the timing, so a rare fault can pass unseen, and much is [not tested](#not-tested).
+
+[verification/](../lab/verification) checks a Butterfly binary from outside. It was written from the design and these documents, by someone who
+had not read Butterfly's code, and shares no client, recorder or checker with it or with the [drills](../docs/drills.md). There are two exceptions: the names of
+the `/rpc` calls came from `internal/protocol/protocol.go`, before [wire.md](../docs/wire.md) had them, and the fields of `poll` from watching a real worker.
+
+```sh
+sudo go run ./lab/verification            # about 25 minutes; -seed N for another order of faults, -only PATTERN for some, -out DIR for the record
+go run ./lab/verification judge -out DIR  # judge a record again
+```
+
+It needs Linux, `nft`, `ip`, `unshare`, xfsprogs, loop devices and some 10 GB of memory. The program exits 0 if everything held, 1 if something did
+not, and 2 if the check could not be made. The report counts each check's cases, and says so if one had none.
+
+### What is done
+
+The cluster has 27 processes: 2 buffers of 24 MB; at each site 4 stores, 2 keepers and 2 workers; and 3 ledger members in each location. Each location has a network
+namespace, and each node an XFS filesystem that loses what was not synced when its power is cut.
+
+For some twenty minutes, six uneven streams close four frames a second, of new random bytes and up to 1.5 MB. Some frames are skipped, sent late, sent again, sent again with other
+bytes, or poisoned. A second pass runs beside the prompt one. Clients ask every keeper for catalogs, results, frames and outputs throughout, also
+inside a cut. In the end they read every frame from each site's own disks, and every output at each site. Meanwhile [these acts](../lab/verification/lab/schedule.go) are played, each once the cluster is whole again:
+
+- a node of each role is killed; one of each is paused; every worker is killed; everything loses power
+- a site is dark, and meanwhile: a store of the other loses its disk; or the readout is destroyed; or the readout loses power and the other site is destroyed
+- the readout is cut off until it refuses frames, and then loses power
+- all keepers and ledger members are down for longer than a buffer lasts, and the buffers lose their disks
+- the sites lose each other; a site can send but not receive; a link sags
+- a site returns with old disks while the other is paused; the readout returns with old disks
+- a store, a ledger member and a buffer have full disks; a site's ledger members return with damaged files; bits flip on a site's stores
+- a site's keepers restart under running attempts; they start with three of four stores silent, the buffers down and the other site emptied
+- a store stays away beyond `store_grace`
+- all workers are preempted ten times running, with notice and without; the worker of one sound frame is killed six times running
+- a program fails everywhere; a frame crashes its program; a frame kills its workers
+- after the audit, two later passes compete; a buffer is filled and slowly drained; and the whole ledger returns with old disks
+
+An act that must know exactly what becomes of a few frames sends them in a [run of its own](../lab/verification/lab/quiet.go), which no other client reads.
+
+### The promises
+
+The results below are those of the five runs at **18001d2**, each played once. The check is as it was at 80d3658, which lengthened one act that had not failed. *Held* means in every run that has the check.
+A run that holds is limited evidence: the six at bfa2b3d did not meet the ways of withdrawing `saved` that 7862c95 and bfe4075 then mended.
+
+| At | Where | Frames | Faults | Checks that held |
+|---|---|---|---|---|
+| **18001d2** | One machine of 8 cores, seed 1 | 29,292 | 67: every act | All 44 |
+| **18001d2** | Another, seed 2 | 27,918 | 67: every act | All 44 |
+| **18001d2** | Another, seed 4 | 29,478 | 67: every act | All 44 |
+| **18001d2** | Another, seed 7 | 28,932 | 67: every act | All 44 |
+| **18001d2** | The testbed | 9,594 | 14 | All 32 |
+| 80d3658 | One machine, seed 1 | 29,286 | 67: every act | All 44 |
+| 80d3658 | Another, seed 2 | 27,918 | 67: every act | All 44 |
+| 80d3658 | Another, seed 4 | 29,484 | 67: every act | All 44 |
+| 80d3658 | Another, seed 7 | 34,452 | 67: every act | 43 of 44: not `crashing-program` (F14) |
+| 80d3658 | The testbed | 9,594 | 14 | All 32 |
+| 5c1a92c | One machine, seed 1 | 28,722 | 67: every act | All 44 |
+| 5c1a92c | Another, seed 2 | 27,546 | 67: every act | 43 of 44: not `lease-takeover` (F13) |
+| 5c1a92c | Another, seed 4 | 28,020 | 67: every act | All 44 |
+| 5c1a92c | Another, seed 7 | 27,480 | 67: every act | All 44 |
+| 5c1a92c | The testbed | 9,594 | 14 | All 32 |
+| bfa2b3d | One machine, seed 1 | 29,298 | 67: every act | All 44 |
+| bfa2b3d | Another, seed 2 | 27,552 | 67: every act | All 44 |
+| bfa2b3d | Another, seed 3 | 28,026 | 67: every act | All 44 |
+| bfa2b3d | Another, seed 4 | 27,858 | 67: every act | All 44 |
+| bfa2b3d | Another, seed 5 | 28,422 | 67: every act | All 44 |
+| bfa2b3d | Another, seed 6 | 30,450 | 67: every act | All 44 |
+| 80a7d0a | One machine, seed 1 | 29,298 | 67: every act | All 44 |
+| 80a7d0a | Another, seed 4 | 27,066 | 67: every act | 43 of 44: not `2-not-withdrawn` (F12) |
+| 80a7d0a | The testbed | 9,594 | 14 | All 32 |
+| a399154 | One machine, seed 1 | 18,618 | 67: every act | 43 of 44: not `contract` (F11) |
+| a399154 | Another, seed 4 | 19,194 | 67: every act | All 44 |
+| a399154 | The testbed | 9,594 | 14 | All 32 |
+| ef09bfe | One machine, seed 1 | 18,390 | 67: every act | 43 of 44: not `ledger-backwards` (F9) |
+| ef09bfe | Another, seed 4 | 19,506 | 67: every act | 43 of 44: not `2-not-withdrawn` (F10) |
+| ef09bfe | The testbed | 9,594 | 14 | All 32 |
+| ef09bfe | The testbed, with no probes | 9,354 | 17: a site with old disks, synced; then five times F6's power cut of everything, followed by a site with empty disks while the other is cut off | All 20 that had cases |
+| ef09bfe | A shared machine, seeds 1 to 8, with only the act that damages ledger members' files | 3,042 | 8 | All that had cases |
+
+Earlier, seed 1 failed at e69b7a0 (F5) and at 5ee88da (F7, F8), where the testbed's run failed too (F6).
+
+The testbed has 9 machines and one for the clients, 25 ms each way between locations, and 3 stores a site. Three machines with no keeper or buffer have clocks an hour wrong. Its 14 faults are done to whole machines,
+as when F6 was found: cuts of each location, pauses, power cuts, a slow disk, a site with old disks that were copied without a sync, and empty ones for a machine, the readout and a site.
+Twelve of the 44 checks need the one-machine cluster.
+
+| Promise | From | Attack | Check | Result at 18001d2 |
+|---|---|---|---|---|
+| 1. Saved means durable in two locations | design | Each location is destroyed while another is dark. Nobody may claim a frame from across a cut | `2-saved-survives`, `1-two-locations` | held |
+| With a site dark, only pinned frames are saved, up to `pin_share` | promises | A cut that outlasts the pins | `1-pins` | held |
+| 1. Saved frames become identical at both sites | design | Every frame is read at each site and compared with what was sent | `1-both-sites` | held |
+| No wrong byte is served | disk-format | Reads during every fault, and after 60 bits are flipped at random | `1-right-bytes`, `1-both-sites` | held |
+| A store rereads all within `scrub_period`; rot is mended unasked | cluster-file | 24 unread frames of all three layouts rot, one after another. Each must be in `damaged/` within 40 s of its flip, and is then read once with `local=true`: as the period ends, or 5 s after it was found if that is later | `scrub` | held |
+| A full store is routed around, and a ledger member with a full disk rejoins | design, ledger | Both are filled while the other site's link sags. No frame may be refused | `6-refusals`, `recovery` | held |
+| A silent store's copies are replaced after `store_grace` | promises | A store stays away until its site serves its frames again | `store-grace` | held |
+| Frames are immutable: 200, 409 and 410 for a second offer; a forgetful buffer's other bytes are flagged, and the earlier served | promises | Second offers up to 20 s later, across every fault | `1-immutable`, `1-right-bytes` | held; **F3** in the document |
+| 2. No saved frame is lost | design | Every act. No allowance is made | `2-saved-survives` | held |
+| 201 survives a power cut; `held` survives any one machine | promises | Power cuts with full buffers; a store wiped after the pins ran out | `2-unsaved-survives` | held |
+| Saved is not withdrawn; a site learns it again before it answers | promises | Each keeper's answers are compared with its own earlier ones, and its peer's of 3 s before, also when a site returns with empty or old disks | `2-not-withdrawn` | held; **F1, F6, F10 and F12** before |
+| A new keeper says nothing of a run whose records it may lack | promises | Keepers start with each store in turn as their only one, and nobody else who remembers. They have 11 s each time, which is 6 s beyond their wait for silent nodes | `2-not-withdrawn`, `3-answers` | held; **F10 and F12** came as this act ended |
+| 3. A prefix and a list that add up; no frame is both lost and saved | design | Every catalog, some 9,000 a run | `3-adds-up` | held |
+| 3. No gap is silent; `as_of` is true; the tail shows | design, promises | Skipped frames, dead buffers, cuts; a run that ends beyond its last frame | `3-known`, `contract` | held |
+| `as_of` does not stay old, or at zero | promises | Every catalog that is 15 s from the last fault must be less than 15 s old | `3-fresh` | held |
+| What is not `missing` can be read there | wire | Reads of frames just listed; the audit | `3-readable` | held |
+| A cut-off site still answers | design | No keeper may be without a catalog for 15 s | `3-answers` | held |
+| 4. One result a pass, also in a partition and after amnesia | design, ledger | All keepers' listings of two passes are compared, through splits, pauses, and wiped and old ledger disks | `4-one-result` | held |
+| A listing has one order, and its cursor works at either site | results | A follower at each keeper, and one that moves at each step; past the first pack | `4-listings` | held |
+| 4. Every saved frame has a result, the prompt one within 15 minutes; only a frame that always fails is `failed` | design, programs | Poisoned frames, stalling attempts, killed workers | `4-every-frame` | held |
+| Preemption fails no sound frame, and does not make it late | programs, promises | Slow frames lose every worker ten times; one loses only its own, six times. Each next attempt, and the result, must come within 2 minutes | `preemption` | held; **F5** before |
+| A frame that kills its workers is `failed` within 15 minutes, and no other is | programs | One such frame, among slow ones that die with it | `killer-frame` | held |
+| A crash of a resident or shared program fails only the guilty frame | programs | The same, in both conventions | `crashing-program` | held; **F14** before |
+| A program that fails everywhere commits nothing, says `stalled`, and goes on once mended | programs | A program with one process a frame fails for 20 s, and is then mended on one worker of four | `broken-program` | held; **F7** before |
+| Later passes share the workers equally | physicists | One begins behind another's backlog of 180 slow frames. Each must get at least a third as many results as the other | `sharing` | held |
+| Any keeper of the site can take a lease over | security | Both restart. At least one of the running attempts must win | `lease-takeover` | held, and every attempt won: 3, 5, 4 and 3 with seeds 1, 2, 4 and 7; **F13** before |
+| Keepers refuse a ledger that has gone backwards, and saving goes on | results | All nine members get old disks; then two keepers lose power. No result may change, go or be added | `ledger-backwards` | held; **F9** before |
+| Only the winner's output is seen, at both sites; it is lost only with a site, and then listed | promises | Each output names its attempt and input, and has a nonce. In the audit a lost one must read 410, as some 1,600 reads did with each seed | `4-outputs` | held |
+| Commits go on while a site is dark | ledger | Frames sent in a cut of 20 s must get results in it | `4-commits-go-on` | held |
+| The cluster recovers with no operator | ledger | After each act, every node must be ready and every frame at both sites within 2 minutes; no node may exit | `recovery`, `no-crash` | held |
+| A location's ledger members rejoin with empty, old or damaged disks; a cold start needs no operator | ledger | Each is played under load | `recovery`, `no-crash`, `4-one-result` | held; **F8** before |
+| 5. A refusal has a durable loss record, and every other gap gets one | design | Power is cut after the refusals, before any site can hear of them | `5-loss-records` | held |
+| 5. Unsaved frames are never reported as saved; a late frame supersedes its loss record | design | Every catalog is compared with what had been sent by then | `5-no-false-word`, `1-both-sites` | held |
+| A loss record gives the true reason; a buffer whose own disk is full refuses on record | promises | Each reason is compared with what the sender saw | `5-loss-records` | held |
+| 6. No needless refusal; saving waits for no keeper or ledger; an emptied buffer takes frames at once | design | A refusal is allowed only with both sites out of reach, after half a buffer of frames, or while that buffer's own disk is full | `6-refusals`, `6-answered` | held |
+| A full buffer keeps a frame for its `wait`, and for 2 s while it drains | wire | A buffer is filled in a cut, and is offered more as a slow link drains it | `full-buffer` | held |
+| The statuses of the public interface; a run nobody opened; passes; deletion; a pass names no command line | wire, design | Each documented status is provoked, here or by the load, but for those [below](#not-tested) | `contract` | held; **F11** before |
+| 401 without a token, 403 outside its scope | security | Every public request at every node, with no token, false ones, the wrong scope, and a worker's certificate | `tokens` | held |
+| A ticket opens one frame, at one store, for a minute | security | Each character altered; other frames, paths, stores and methods; a replay after 62 s | `redirects` | held |
+| Each call admits only its roles | security | Every call with every role, a token, and certificates that are self-signed or signed by a worker | `roles` | held |
+| A worker cannot reach the ledger | security | Both etcd ports of every member, with every role and the forgeries | `ledger-ports` | held |
+| A worker cannot store a raw frame | security | Raw frames, packs of results and paths, with every mark, at every store and buffer; rivals to a committed output | `worker-writes`, `unharmed` | held |
+| A worker can report only an attempt that it was leased | security | It reports another's attempt, a stolen lease, attempts of its own making, and its own MAC for another frame, pass or output; as finished and as failed, at each keeper | `worker-commits` | held |
+| Sizes and idle clients are bounded | security | Each limit is exceeded; clients stall in the handshake, the headers and a body | `limits` | held; **F2** in the document |
+| TLS 1.3 only; malformed messages do no harm | security | Older TLS, plain text and noise at every port; broken HTTP/2, CBOR, JSON and paths | `garbage`, `unharmed` | held |
+
+A frame that was never called saved may be lost only if its buffer's disk (and no site had it yet), or a whole site's disks, were destroyed within 5 s of its sending or during the
+fault in which it was sent. Every allowance is in [allowances.go](../lab/verification/judge/allowances.go) or beside its check.
+
+### Findings
+
+| | Found at | What | Outcome |
+|---|---|---|---|
+| F1 | 14c35d1, seed 1 | A site that returned with old disks, while the other was paused, listed saved frames as `held` for a quarter of a second | Fixed in 29beed3 |
+| F2 | 14c35d1 | A client that stalled in its handshake or headers was kept for longer than the "about 30 s" in security.md | The document now says 2 minutes |
+| F3 | 40b66f5, seed 2 | The same bytes again got 201, not 200, for a held frame that had been destroyed with its site | Butterfly is right, and saves the frame. wire.md did not say so |
+| F4 | 660b121 | wire.md named few of the calls between nodes, and no JSON fields | Added, but for the fields of the calls |
+| F5 | e69b7a0, seed 1 | **Promise 4 was broken.** A sound frame that lost the same worker again and again was held back for ever longer, while other workers were free: 288 s in the check. With 10 s of work and six deaths it had no result after 18 minutes | Fixed in 069e552. The check is unchanged, and holds. The case with 10 s of work was not played again |
+| F6 | 5ee88da, the testbed | Ridgeway returned with empty disks while Corbel was cut off. For 2.8 s, until the cut ended, both its keepers listed one of 8,126 saved frames as `unknown`, with a fresh `as_of`. That frame had been acknowledged 0.3 s before an earlier power cut of the whole cluster, so its buffer may never have recorded it as saved. The frame survived | Fixed in bc48c1e: [nobody had told the buffer](catalog.md) that the frame was saved |
+| F7 | 5ee88da, seed 1 | A pass whose program fails everywhere did not say `stalled` within 140 s. It was not tried at all for 222 s, until an older pass had cleared a backlog of 800 frames, at a load average of 350. It committed nothing wrong, and finished once it was tried | Fixed in 7166fbd: later passes now share the workers. The check is unchanged |
+| F8 | 5ee88da, seed 1 | A ledger member that started with a bit flipped in each file died of a segmentation fault in bbolt's check of its pages, where [ledger.md](../docs/ledger.md) says that it starts blank. The other eight went on. When it was next started, it did start blank and rejoin | Fixed in 0156aa4: [its files are checked first](ledger-damage.md) |
+| F9 | ef09bfe, seed 1 | All four keepers refused a ledger that had gone backwards. Two then lost power, 8 s after the writes that it lacked. Restarted, they **took the old ledger and committed on it**, and listed 391 results where 385 had been shown. The six frames whose results it had lost were among them, so those were committed twice | Fixed in eb2a7d2: the directory was not synced after `ledger-seen` was renamed. Kept as `TestMarksSurviveAPowerCut`. The check is unchanged, and holds |
+| F10 | ef09bfe, seed 4 | A held frame was destroyed with its site, got a loss record, was sent again, and was saved. Later the other site returned with empty disks, as the buffers and all keepers restarted. For under 0.4 s both its keepers listed the frame as `lost` by the old record, one with a fresh `as_of`. The frame survived | Fixed in a399154: [saved supersedes a loss that came before it](catalog.md). Kept as `TestAnOldLossDoesNotReturnToAFrameThatWasSavedSince`. The check is unchanged, and holds; but a seed does not fix the timing, so only that test is sure to meet the case |
+| F11 | a399154, seed 1 | With no fault in force, a pass was begun at Corbel (201), and 10 ms later the same request got 201 from Ridgeway too, where [wire.md](../docs/wire.md) says 200. A keeper takes the status from its own view, which may lag behind the ledger. Only the status was wrong: other parameters got 409, and each frame had one result | Fixed in 2f4ea0d: the ledger decides. Kept as `TestOnlyTheFirstToBeginAPassIsToldThatItDid`. The check is unchanged, and holds; but so it did at 80a7d0a, which still had the fault |
+| F12 | 80a7d0a, seed 4 | **Saved was withdrawn, by a false loss record.** A frame was sent once, and was listed as saved 0.24 s later. Seven minutes on, Corbel returned with empty disks as the buffers and all keepers restarted, and for 0.13 s both its keepers listed the frame as `lost`, `destroyed`; at least the first such catalog had an `as_of` of zero. The record was dated 23 ms after the frame's 201, when only workers were being killed and nothing was destroyed. The frame survived | A cause was reproduced and fixed in 1ae6b31. The check is unchanged, and holds, with seed 4 too; but it had met the case in only one run, so that is weak evidence |
+| F13 | 5c1a92c, seed 2 | Ridgeway's keepers were killed and restarted at once, 0.1 s after twelve frames of 4 s were sent. Their stories had named five attempts at Ridgeway's workers, and none of those won. A restarted keeper leased the frames anew, and each had one right result, after 7 s in place of 4. With seed 4 three of seven won, and with the other two seeds all five | Fixed in 36139f8: a restarted keeper that heard a worker's farewell [marked its leases as unwanted](leases.md#bugs-found), and dropped them when the worker moved back. Kept as `TestAWorkerReturnsToItsRestartedKeeper`. `lease-takeover` is unchanged, and holds, with all 21 attempts taken over at 80d3658 and all 15 at 18001d2; but a seed does not fix the timing, so only that test is sure to meet the case |
+| F14 | 80d3658, seed 7 | With no fault in force, a keeper at Corbel answered 404, "corbel has not heard of run 5", to the request that begins a pass. Nobody had opened that run, and its first frame had been acknowledged 12 ms before. The act asks only once, so the pass never began, and its 14 further demands on that pass failed too. In the prompt pass the same twelve frames had the right results | Fixed in 31d47c8: the request [waits up to 3 s for news of the run](one-result.md), and [wire.md](../docs/wire.md) now lists the 404. Kept as `TestAPassCanBeginAsSoonAsItsRunHasAFrame`. The check is unchanged, and holds. Seed 7 again asked for the pass 9 ms after that run's first frame, and got 201 after 0.1 s. That is one case, and seed 7 had also passed at 5c1a92c, which had the fault |
+
+The check was changed after it had failed:
+
+- `limits` waits 130 s for a stalled handshake, not 45 s (F2).
+- `1-immutable` accepts that 201, but only if a site was destroyed between the offers, and the frame had not been saved before and is afterwards (F3).
+- `contract` wants 409 from a buffer for a deleted run. It wanted 410, from a wire.md that had since been changed.
+- The audit now waits for one `scrub_period` (40 s) after the bits flip. With seed 3 at d6e6964 it read three rotten frames after 37 s, before the scrubber had to have found them.
+  Their site answered 404 for its own disks, and mended them within 0.2 s. That left the period itself unchecked, until `scrub` was added.
+- `worker-commits`, while it was being rewritten for leases' MACs, failed for its own mistakes: numbers of polls used twice, a state that does not exist, and reports in a form that had since changed. It also demanded that a second keeper commit a lease
+  whose first keeper was alive and not told. That keeper had the frame done again, which costs only effort, and nothing promises otherwise. `lease-takeover` took that demand's place.
+
+Three runs were void and are not counted: in two the machine ran out of process IDs, and in one the check's own paused nodes got a SIGHUP from its shell, which is now prevented.
+
+### That the checks can fail
+
+[judge_test.go](../lab/verification/judge/judge_test.go) breaks a sound record in 39 ways, at least one for each check. The probes of roles, ports, tickets and workers also make the permitted request, to show that a refusal is not
+a misunderstanding. Each power cut proves on a file of its own that it dropped an unsynced write. And with
+`fsync` made to do nothing in the real buffers and stores (a seccomp filter around the binary, given as `-binary`), ten checks failed, among them `2-saved-survives` with 364 frames.
+
+The other checks have each been seen to fail on real processes:
+
+| With | Failed |
+|---|---|
+| Butterfly at cc837b8, before it had these guarantees | `worker-commits` (three forged outputs won; reports were maps then), `2-not-withdrawn` (17 catalogs), `killer-frame` (82 workers died in 15 minutes) |
+| Butterfly at e69b7a0 | `preemption` (F5) |
+| Butterfly at 5ee88da | `sharing` (20 results against 120), `full-buffer` (refusals within 0.1 s) |
+| A wrapper that gives nodes a `scrub_period` of 100 s and a `store_grace` of 10 minutes | `scrub` (24 frames of 24), `store-grace` |
+| One that changes a keeper's `lease.key` and deletes its `ledger-seen` at each start | `lease-takeover`, `ledger-backwards` |
+| One that puts other programs in place of the check's | `broken-program`, `crashing-program` |
+
+### A deployed cluster
+
+The clients need only a connection file, a token, and a machine that stays outside the faults and reaches every node. The cluster's `prompt` program must be
+`{command: [verification, program], resident: true}`, and `pin_share` the default. Six streams on buffers of 24 MB will fill in a cut of 30 s.
+
+```sh
+verification record -connect connect.json -token tokens/admin -run 9000 -for 4m -capacity 24000000 -out DIR
+verification probe -cluster cluster.yaml -run 9000 -out DIR   # without faults; it needs the secrets and spare max_slots for the first worker, and commits a false output in run 9003
+verification judge -out DIR
+```
+
+Cause the faults while `record` runs, destroying one location at a time, and before judging write a line for each in `DIR/faults.jsonl`. The outer times must
+cover the fault, and it must have been in force throughout the `firm` ones. The kinds `cut`, `wipe`, `old` and `full` have a meaning; any other only says that its nodes were down.
+
+```json
+{"from": "2027-03-01T09:00:29Z", "to": "2027-03-01T09:01:01Z", "fault": {"kind": "cut", "location": "corbel", "firm": {"from": "2027-03-01T09:00:31Z", "to": "2027-03-01T09:00:59Z"}}}
+{"from": "2027-03-01T09:01:30Z", "to": "2027-03-01T09:01:40Z", "fault": {"kind": "wipe", "nodes": [{"location": "ridgeway", "role": "store", "addr": "rw-1.example:7000"}]}}
+```
+
+### Not tested
+
+- **Speed and size.** The load is 2 MB/s. The README's figures, the order of a link's use, that a frame crosses a link once, and the ledger's size are not checked. Nor is promise 6 with large frames on a short link, or a second copy that goes from site to site because its buffer has too much in flight.
+- **How bytes travel.** That a broken transfer resumes, a long one is not timed out, a hot stream spreads, a slow store is passed over, and two short links share the frames. A sag is played, but only its outcome is judged.
+- **The 15 minutes** are only weakly tested by faults of half a minute. No sound frame loses three workers at every keeper, so the bound on how long it is then held back is not tried.
+- **Long times.** A scrubber with more than a gigabyte to read. A site that never returns, draining, a new keeper that outwaits `store_grace`, a deleted run and old disks, indexes of packs and their shipping to the stores, and certificates' expiry and renewal.
+- **More than one location's frames at once.** Also ledgers of one member a location, an external etcd, and damage to a buffer's files or to a running ledger member's: that it answers nothing from a rotten revision, and starts blank.
+- **The ledger's table of waits**, but for a dark site, one location's disks and a cold start. That commits go on is judged only while a site is dark, not the readout, and not with members restarting meanwhile.
+  Nor where the lead goes, a changed list of members, a value that a keeper cannot read, a commit that lands after its run was deleted, or the way back from a ledger that went backwards, after which no pack of the lost history may be shown.
+- **The disk format's recoveries**, but for a kill, a power cut, a full disk and flipped bits: a failed sync, a missing file or log, a rebuild, another version. A directory is copied while in use only on the testbed, with its nodes paused.
+- **Some answers.** Of the status, the lists of runs and frames, a story, a pass's counts and a result's times and checksums, little more is checked than who may read them. Not provoked: 409 for deleting a run whose pass is incomplete, 201 for a pass whose answer the ledger lost,
+  404 for a pass of a run that stays unheard of, 410 for an output whose loss is recorded while it is being read (the case that 464d120 mended), the wait of large uploads, and a buffer that forgets a name after two later runs. A keeper's 503 is allowed, never demanded. The 5 s and 20 s before a loss record are not timed, nor the 5 s for which its buffer must have been answering, nor the 5 s that a new keeper waits for a silent buffer or store.
+- **Wrong clocks** on keepers and buffers, and torn writes: a power cut here drops what is in the cache, and keeps all that reached the device.
+- **What cannot be seen from outside**: that extra copies and losing outputs are deleted, and that a store syncs before it answers where no act makes that matter. The audit reads outputs through each site, not from its own disks.
+- **That `as_of` is zero** while a site cannot account for a frame, that news of `saved` goes round when a site's stores all die at that moment, and that a buffer writes down what it has seen saved: no act aims at these.
+- **Programs** that hang for good, that a worker lacks, or whose output is empty or as large as `max_frame`. The prompt pass's priority, when a backup starts, that a failure took three workers and keeps its reason, and that a program's children are killed with it.
+- **OIDC** and WLCG scopes, a ticket after its store restarts, a caller's check of whom it has reached, a client that stops reading, and a node that lies within its role.
+- **[Operations](../docs/operations.md)**: a rolling restart or upgrade, adding a node, replacing a token, and that deleting a run frees room. Also the cluster file's mistakes, a directory's lock and owner, what `init` writes, and [deploy/](../deploy).
+- **The commands** and their exit codes, the manifest, the Go client, the dashboard, metrics, alerts and logs, ranges, grid tools and their listings, `checksum`, `demo`, `bench`, `drill` and `up`.
