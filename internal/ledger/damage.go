@@ -88,11 +88,7 @@ func appliedIn(database []byte) (index uint64) {
 // checkLog decodes the log as etcd will. It does nothing but read, so an error that
 // is not the operating system's comes from the bytes. A torn last record is no error.
 func checkLog(dir string, applied uint64) (err error) {
-	defer func() {
-		if p := recover(); p != nil { // how etcd meets a record that it cannot decode
-			err = fmt.Errorf("%v", p)
-		}
-	}()
+	defer recoverAs(&err) // how etcd meets a record that it cannot decode
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
 	if err != nil {
 		return err
@@ -120,4 +116,11 @@ func checkLog(dir string, applied uint64) (err error) {
 		return fmt.Errorf("it ends at entry %d, and says that %d is committed", last, state.GetCommit())
 	}
 	return nil
+}
+
+// recoverAs, when deferred, turns a panic into an error.
+func recoverAs(err *error) {
+	if p := recover(); p != nil {
+		*err = fmt.Errorf("%v", p)
+	}
 }

@@ -102,11 +102,7 @@ func (m *member) open(fatal chan error) (*running, error) {
 
 // openEtcd reads the member's data into a guarded server that has not started.
 func openEtcd(n *node.Node, log *zap.Logger) (server *etcdserver.EtcdServer, raft *guardedNode, err error) {
-	defer func() {
-		if p := recover(); p != nil {
-			err = fmt.Errorf("etcd panicked: %v", p)
-		}
-	}()
+	defer recoverAs(&err) // etcd panics at much that it finds wrong with its data
 	databases, err := checkData(dataDir(n.Self))
 	if err != nil {
 		return nil, nil, err

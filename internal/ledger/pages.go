@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"hash/fnv"
 	"slices"
 )
@@ -33,11 +32,7 @@ type pages struct {
 
 // readPages visits every entry of a bbolt file whose buckets are not nested, or says why it cannot.
 func readPages(file []byte, visit func(bucket, key, value []byte)) (err error) {
-	defer func() {
-		if p := recover(); p != nil { // Go's own checks of bounds do most of the work
-			err = fmt.Errorf("%v", p)
-		}
-	}()
+	defer recoverAs(&err) // Go's own checks of bounds do most of the work
 	file = slices.Clip(file)
 	meta := newestMeta(file)
 	size, count := uint64(native.Uint32(meta[8:])), native.Uint64(meta[40:])

@@ -101,10 +101,13 @@ func readAnswer(from *bufio.Reader, maxOutput int64) ([]byte, error) {
 }
 
 // dismiss tells an idle process that there are no more frames.
-func (r *resident) dismiss() {
-	r.stdin.Close()
-	r.exitsSoon()
-	r.stop()
+func (r *resident) dismiss() { r.dismissBy(r.stdin) }
+
+// dismissBy closes the program's source of frames, and kills it if it does not then exit by itself.
+func (p *process) dismissBy(frames io.Closer) {
+	frames.Close()
+	p.exitsSoon()
+	p.stop()
 }
 
 func (p *process) exitsSoon() bool {

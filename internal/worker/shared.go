@@ -135,11 +135,7 @@ func (h *sharedProcess) feed(ctx context.Context, f program.Frame, maxOutput int
 }
 
 // dismiss tells an idle shared process that there are no more frames.
-func (h *sharedProcess) dismiss() {
-	h.control.Close()
-	h.exitsSoon()
-	h.stop()
-}
+func (h *sharedProcess) dismiss() { h.dismissBy(h.control) }
 
 // socketPair makes a connection whose one end is for a program.
 func socketPair() (ours, theirs *os.File, err error) {

@@ -94,11 +94,7 @@ func nonce() string { return strings.ToLower(rand.Text()[:12]) }
 
 // Loaded reports whether the DB may answer reads: it has all that was in the
 // ledger when it started, and so all that this keeper has ever shown.
-func (db *DB) Loaded() bool {
-	db.mu.RLock()
-	defer db.mu.RUnlock()
-	return db.core.Loaded()
-}
+func (db *DB) Loaded() bool { return read(db, (*results.Core).Loaded) }
 
 // Problem is nil while commits can be made. An election does not count.
 func (db *DB) Problem() error {

@@ -26,9 +26,7 @@ func (db *DB) Claims(s frame.Series) (mine, others frame.Set) {
 
 // Claimant names the keeper that has claimed an unfinished frame, if any has.
 func (db *DB) Claimant(key frame.Key) string {
-	db.mu.RLock()
-	defer db.mu.RUnlock()
-	return db.core.Claimant(key)
+	return read(db, func(c *results.Core) string { return c.Claimant(key) })
 }
 
 // Lookup returns a frame's result, if it has one. Only an old one needs I/O.
@@ -116,9 +114,7 @@ func (db *DB) from(ctx context.Context, run uint64, pass string, position uint64
 
 // Latest is up to n of a pass's newest results, oldest first: as many as are in memory.
 func (db *DB) Latest(run uint64, pass string, n int) []results.Result {
-	db.mu.RLock()
-	defer db.mu.RUnlock()
-	return db.core.Latest(run, pass, n)
+	return read(db, func(c *results.Core) []results.Result { return c.Latest(run, pass, n) })
 }
 
 // Pass finds a pass that has begun. Callers must not change it.
@@ -130,28 +126,23 @@ func (db *DB) Pass(run uint64, name string) (_ results.Pass, begun bool) {
 
 // Passes lists a run's passes by name. Callers must not change them.
 func (db *DB) Passes(run uint64) []results.Pass {
-	db.mu.RLock()
-	defer db.mu.RUnlock()
-	return db.core.Passes(run)
+	return read(db, func(c *results.Core) []results.Pass { return c.Passes(run) })
 }
 
 // Runs lists, in rising order, the runs that have a pass.
-func (db *DB) Runs() []uint64 {
-	db.mu.RLock()
-	defer db.mu.RUnlock()
-	return db.core.Runs()
-}
+func (db *DB) Runs() []uint64 { return read(db, (*results.Core).Runs) }
 
 // Announced is what each keeper that has a session, this one included, last announced.
-func (db *DB) Announced() map[string][]byte {
-	db.mu.RLock()
-	defer db.mu.RUnlock()
-	return db.core.Announced()
-}
+func (db *DB) Announced() map[string][]byte { return read(db, (*results.Core).Announced) }
 
 // Control is a pass's Control. A prompt pass can have one before it has begun.
 func (db *DB) Control(run uint64, pass string) results.Control {
+	return read(db, func(c *results.Core) results.Control { return c.Control(run, pass) })
+}
+
+// read asks the Core one question, under the lock.
+func read[T any](db *DB, ask func(*results.Core) T) T {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
-	return db.core.Control(run, pass)
+	return ask(db.core)
 }

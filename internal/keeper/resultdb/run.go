@@ -324,8 +324,4 @@ func (db *DB) save() {
 	}
 }
 
-func (db *DB) seen() results.Marks {
-	db.mu.RLock()
-	defer db.mu.RUnlock()
-	return db.core.Seen()
-}
+func (db *DB) seen() results.Marks { return read(db, (*results.Core).Seen) }

@@ -4,6 +4,7 @@
 package web
 
 import (
+	"cmp"
 	"embed"
 	"net/http"
 	"path"
@@ -36,10 +37,7 @@ func Serve(s *wire.Server) {
 }
 
 func serveFile(w http.ResponseWriter, r *http.Request) error {
-	name := r.PathValue("file")
-	if name == "" {
-		name = "index.html"
-	}
+	name := cmp.Or(r.PathValue("file"), "index.html")
 	w.Header().Set("Content-Security-Policy", policy)
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-cache")
