@@ -36,3 +36,10 @@ func TestAStoreWithNoDiskGetsNoGrace(t *testing.T) {
 		t.Errorf("with its disk back, it is up: %v, and gone: %v", r0.Up, r0.Gone)
 	}
 }
+
+// A buffer's disk may go out of service after a frame is acknowledged, and before any keeper has heard of it.
+func TestAFrameThatIsFirstHeardOfOnADeadDiskIsKnown(t *testing.T) {
+	s := newScene(t)
+	s.nodes["buffer"].Hold(stream, frame.Holding{Offline: frame.Span(0, 2)})
+	s.after(30, "known 2, 0-1 unknown")
+}

@@ -120,6 +120,9 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {
 	length := s.record.Offered().End()
 	s.record = s.record.Merge(*h.record)
 	s.record.Seen = s.record.Seen.Union(h.Good()).Union(h.Marked[frame.Released])
+	if entry.Series.Raw() { // an offline output may be a pending one
+		s.record.Seen = s.record.Seen.Union(h.Offline)
+	}
 	v.noteLosses(entry.Series, s)
 	if entry.Series.Raw() && !from.Asked.IsZero() && s.record.Offered().End() > length && asked.After(r.grew) {
 		r.grew = asked
