@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -90,6 +91,12 @@ func (b *buffer) relay(ctx context.Context, u *upload, head []byte, earlier []fr
 		delete(b.relaying, u.key)
 		b.cancel(c.Discard(func(kept frame.Copy) bool { return kept == r.copy }))
 	})
+	// The disk may be back by now. The detector may never send the frame again.
+	u.body = bytes.NewReader(r.data)
+	u.adler.Reset()
+	if sum, err := b.write(ctx, u, io.Discard, earlier); err == nil {
+		return sum, nil
+	}
 	return r.copy.Sum, fmt.Errorf("%s: %w", u.key, errNotRelayed) // no refusal, since a store may have it
 }
 
