@@ -130,7 +130,9 @@ func (w *world) written(m *machine, c frame.Copy) {
 	if c.Sum != s.sums[c.Key] {
 		w.broken(1, "%s keeps other bytes than %s", m.Name, c.Key)
 	}
-	s.doomed = s.doomed.Without(n)
+	if s.doomed.Has(n) { // it was sent again, or a transfer under way has outlived every durable copy
+		s.doomed, s.late[n] = s.doomed.Without(n), w.now()
+	}
 	if m.location == readout || !s.taken.Has(n) { // a buffer without a disk relays frames from its memory
 		w.figures.takenBytes += w.size(c.Key)
 		if s.taken = s.taken.With(n); w.now() > closeOf(n)+lossPatience {
