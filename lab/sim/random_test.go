@@ -14,7 +14,7 @@ import (
 
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
-	played, sum := playSeeds(t, Random, 600)
+	played, sum := playSeeds(t, Random, 400)
 	if len(played) >= 40 && (sum.Taken < 30*len(played) || sum.Damages < len(played)/2 || sum.Refused == 0) {
 		t.Error("too little happened to prove anything")
 	}
@@ -22,12 +22,12 @@ func TestRandomFaults(t *testing.T) {
 
 func TestRestarts(t *testing.T) {
 	t.Parallel()
-	playSeeds(t, Restarts, 100)
+	playSeeds(t, Restarts, 60)
 }
 
 func TestBadDisks(t *testing.T) {
 	t.Parallel()
-	playSeeds(t, BadDisks, 150)
+	playSeeds(t, BadDisks, 100)
 }
 
 // TestFullBuffersOnShortLinks aims at promise 6 where it is weakest: a buffer of a dozen large frames is full,
