@@ -60,7 +60,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Drills](drills.md) | Record first, judge afterwards | Five planted bugs, five caught |
 | [The independent check](verification.md) | Twelve clusters side by side, judged from what clients saw | Fourteen findings in the first version; five in the check itself in the second |
 | [Reading the shells](review.md) | Read what the simulation does not run, and ask with no retries | Six bugs; the drills had met one of them |
-| [Operators' mistakes](operators-mistakes.md) | Make each slip on a real cluster | Eight did harm, and each has a test |
+| [Operators' mistakes](operators-mistakes.md) | Make each slip on a real cluster | Nine did harm, and each has a test |
 | [The drill's rig](drill-rig.md) | A namespace for each node; the packet mover is a real-time process | 99.9% of the link's cap under load, where a thread gave 9 to 85% |
 | [Disks that die in a drill](drill-bad-disks.md) | A frozen filesystem, held by a guard process; listed frames are read back | The old store was caught by 11 reads in 10 s |
 | [Honest measures of links](drill-honest-measures.md) | The WAN lowers TCP's receive window; link use counts each byte once | Slow connections use 0.71 of the link, where plain TCP uses 0.99 |

@@ -17,6 +17,7 @@ Each of these has a test, which we saw fail before the fix.
 | `run delete --force` on an open run, at a keeper that could not hear the readout | The run was deleted, so buffers would have refused its frames | 503, until the keeper has heard the buffers or the run is ended | `TestAnOpenRunIsNotDeletedByASiteThatCannotHearTheReadout` |
 | Draining a store after stopping a pass | "2.0 kB left", and it stayed so: outputs that would never get a result | A cancelled pass's undecided outputs are deleted | `TestACancelledPassLeavesNothingOnADrainingStore` |
 | A wipe that left out one site, whose run 2 had settled | The old frames passed for copies of today's run 2, and `gaps` showed no conflict | The sites compare checksums for any run that has several IDs | `TestAnOldSitesFramesDoNotPassForTodays` |
+| A wipe that left out the ledger | The old run 2's results were listed as those of today's run 2 | The ledger records the cluster's incarnation, and keepers refuse another | `TestALedgerThatMissedTheWipeIsRefused` |
 | `export 1 cluster.yaml` | It overwrote the file. Nor was a manifest synced, though the next step is to delete the run | It replaces only a manifest, and syncs | `TestExportReplacesOnlyAManifest` |
 
 Three smaller ones: `gaps` printed a catalog of unknown age as "as of 00:00:00", and `redo` said nothing of the results that a restore had left without a worker's name.
@@ -45,7 +46,7 @@ Recording each stream's buffer would double a run's record. A digest of the layo
 - **A new store that is listed at the wrong site** cannot be told from a right one. Nor does a buffer or store with a single `dir` notice that its disk did not mount.
 - **A whole site that missed a wipe** still brings back its runs' ends, and its frames are the ones served. The conflicts are now listed, and all bytes are kept.
 - **A paused pass** holds up a drain until it is resumed or cancelled.
-- **A new cluster commits nothing until every store has answered once.** That costs time only, and status names the store. The silent store may have all that is left of an older ledger's results.
+- **A new cluster commits nothing until every store has answered once**, and the first keeper in the file has run. That costs time only, and status names the store. The silent store may have all that is left of an older ledger's results.
 - **A pack that is lost at both sites** has its number used again after a restore. Packs are read by checksum, so no reader gets the wrong one. But repair goes by number, and could
   copy the old pack in place of the new. From reading, that takes a lost ledger, a pack lost at both sites, and then a lost store at each site in turn.
 - **A buffer whose disk has failed relays frames, but exits if it is restarted** before the disk is replaced.

@@ -76,7 +76,7 @@ Each of these had been changed by its author after it failed. A second reader he
 ## The second version
 
 An independent review read every change to an existing test, checker, judge and generator since 58c55f6. It found three that were looser than before, and made them strict again.
-It found a fourth in the new simulation. What it found in the product is in [operators' mistakes](operators-mistakes.md), but for one thing:
+It found a fourth in the new simulation, whose author mended it. What it found in the product is in [operators' mistakes](operators-mistakes.md), but for one thing:
 a store did not flag different bytes under one name on two of its disks. Now it does (`TestDifferentBytesOnTwoDisksAreFlagged`, which failed before).
 
 | Change | Verdict |
@@ -84,8 +84,10 @@ a store did not flag different bytes under one name on two of its disks. Now it 
 | Random scenarios gained disk faults | **Looser.** Of seeds 1 to 1,000, 481 had other expectations, and 12 had lost `throttled: false`. A disk fault is now placed only where it changes none, and a fault of one disk among several excuses nothing. All 1,000 keep their earlier faults and expectations, and 364 fail or hang a disk. The price is that a store's only disk never fails while the other site is cut off, unless that time was already excused |
 | A process may end while its disks are dead | **Looser.** That excused a panic or a kill for lack of memory too. Only exit status 1 is excused now. Two new stories failed before |
 | A spot check that the drill broke off is not recorded | **Slightly looser.** It also dropped a read that had been answered in that instant. Only one with no answer is dropped now |
-| The simulation's check of a dropped extra copy | **Looser.** It sees the real store from outside, and so excuses damage of the last 5.5 s, where it had excused only damage after the store was asked |
-| The simulation's other checkers and stories | As strict, line by line, and the eleven seeds that found bugs are kept. CI plays fewer: 600 random schedules for 2,000, 100 restarts for 300, 150 full buffers for 450, and Halcyon at a tenth of its streams |
+| The simulation's check of a dropped extra copy | **Looser.** It excused damage of the last 5.5 s, where it had excused only damage after the store was asked. It now times the request again, and is as strict |
+| In the simulation, one store's loss may take a relayed frame that was never acknowledged | Sound: nothing is promised before the answer. A frame that was acknowledged, or was on the buffer's disk, is held to the rule as before |
+| The simulation's other checkers and stories | As strict, line by line, and the eleven seeds that found bugs are kept. CI plays fewer: 600 random schedules for 2,000, 100 restarts for 300, and Halcyon at a tenth of its streams |
+| In the simulation, a pin ends with the release of its frame | Sound: the frame had reached both sites, and a repeat is a new copy with a mark of its own |
 | The story of a rotten first copy cuts its site off at 1 s, not at 0 | Sound. The first frame closes later, and the real ledger has always needed every member for its first start |
 | What `fail_disk`, `hang_disk` and `slow_cpu` excuse | They bear only on the new faults. A buffer with a dead disk may refuse any frame, so only the end-to-end tests hold it to relaying |
 | One store struck twice, or a second one struck late, excuses no loss | Stricter |
@@ -96,3 +98,6 @@ a store did not flag different bytes under one name on two of its disks. Now it 
 | A store's copy is read and compared, where it was verified in place | Stricter |
 | Deleting a token's file no longer withdraws it | The behaviour has changed. `TestATokenIsReplacedWithNoRestart` tests its replacement |
 | The demo's link may be wider than 80 columns; an alert's test uses the keepers' view of a member | Sound |
+
+The reviewer changed three checks, which want a second reader: the judge's and the generator's above, and `TestDisksFromBeforeAWipeAreSetAside`. That test's keeper now refuses today's ledger while it goes by
+an old disk, so the test waits for it to say so, and no longer for it to be ready. Random scenarios 29, 41 and 48 were played once each with the stricter expectations, and passed.

@@ -22,7 +22,7 @@ identities" may be one run or two, and nothing in the records says which.
 **Who decides.** A keeper has no disk, and after a power cut the first store that it hears may be the old one. So it takes a census (`catalog.Census`): most machines in two of the three locations decide.
 The count is by location because 80 buffers outnumber all the stores, and a readout that had lost its disks must not outvote both sites. Without a quorum, a keeper goes by the most that it hears, so
 that a cut-off site still answers. It then sets nothing aside and removes nothing from the ledger, and restarts itself if it proves wrong.
-Only the first keeper in the cluster file founds an incarnation. Two founders could split a new cluster, and the losing half would set aside its first frames. Nothing waits for the founding.
+Only the first keeper in the cluster file founds an incarnation. Two founders could split a new cluster, and the losing half would set aside its first frames. Only the ledger waits for the founding.
 
 **What it cannot tell.** One site with old disks and two locations with empty ones is either a careless wipe, or a disaster that left that site with the only copy. We take it for the disaster, and found
 nothing until both sites have answered. The old runs then come back, and an old end or old frames can still mix with a new run of that number. Only the deletion is stopped, by the IDs.

@@ -11,6 +11,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -126,6 +127,15 @@ func (a archive) Used() (bool, error) {
 		return false, fmt.Errorf("it is empty, and is begun only once every store has said that it holds no results; silent stores: %v", silent)
 	}
 	return false, nil
+}
+
+// Incarnation is the one that the keeper goes by.
+func (a archive) Incarnation() (uint64, error) {
+	chosen := fromCensus(a.keeper, (*catalog.Census).Chosen)
+	if chosen == inventory.NoIncarnation {
+		return 0, errors.New("no store or buffer has told this keeper the cluster's incarnation; a new cluster gets one from the first keeper in the cluster file")
+	}
+	return uint64(chosen), nil
 }
 
 // Series lists the outputs and packs that stores hold, of runs that are not purged.

@@ -164,3 +164,25 @@ func (w wipedCluster) startAllBut(store *cluster.Node) {
 		}
 	}
 }
+
+// The old ledger says that today's frames have their results.
+func TestALedgerThatMissedTheWipeIsRefused(t *testing.T) {
+	w := newWipedCluster(t, leanShape())
+	ledger := w.Config.Select("", cluster.Ledger)
+	for _, n := range ledger {
+		w.putBack(n, n.Dir)
+	}
+	w.startAllBut(nil)
+	w.eventually(0, "run list --site ridgeway", "No runs yet")
+	today := w.take(2, 2)
+	w.atBothSites(0, "status", "from before the cluster was wiped")
+	if o := w.pipe(nil, "results 2 --json --patience 1s"); o.out != "" {
+		t.Errorf("today's run has the results %s", o)
+	}
+
+	w.destroy(ledger...)
+	w.start(ledger...)
+	if w.eventually(0, "get 2 s000 0-1 --pass prompt") != string(today) {
+		t.Error("the outputs are not today's")
+	}
+}

@@ -164,6 +164,6 @@ func (s *standIn) watch(ctx context.Context, _ wire.Peer, req protocol.WatchRequ
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	update := s.inventory.Since(req.Version)
-	update.Boot = s.boot
+	update.Boot, update.Incarnation = s.boot, inventory.MixedIncarnations+1
 	return update, nil
 }

@@ -41,6 +41,9 @@ func (a *Archive) Put(_ context.Context, key frame.Key, data []byte) error {
 // Used reports whether any object was put, unless a test has chosen to fork the ledger.
 func (a *Archive) Used() (bool, error) { return len(a.Copies()) > 0 && !a.Forked.Load(), nil }
 
+// Incarnation is that of a cluster that is never wiped.
+func (a *Archive) Incarnation() (uint64, error) { return 7, nil }
+
 // Copies lists the objects.
 func (a *Archive) Copies() (copies []frame.Copy) {
 	for n := range a.objects.Range {

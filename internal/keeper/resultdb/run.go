@@ -86,7 +86,12 @@ func (f follower) Load(revision int64, records []results.Record) error {
 			return err
 		}
 	}
+	incarnation, err := f.archive.Incarnation()
+	if err != nil {
+		return err
+	}
 	return f.update(func() ([]frame.Series, error) {
+		f.core.Incarnation = incarnation
 		changed, err := f.core.Load(revision, records)
 		if err == nil {
 			f.lost, f.written = nil, 0

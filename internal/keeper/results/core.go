@@ -33,6 +33,9 @@ var (
 // from the mirror, never from a transaction's reply, so it does not matter if a
 // write is lost, late or made twice. It is not safe for concurrent use.
 type Core struct {
+	// Incarnation is the cluster's. Set it before Load.
+	Incarnation uint64
+
 	*mirror
 	writer
 	recent recent
@@ -50,7 +53,7 @@ type Core struct {
 	mine       map[frame.Series]frame.Set
 }
 
-// NewCore needs an incarnation that the keeper has never had, fit to be part of
+// NewCore needs a boot ID that the keeper has never had, fit to be part of
 // a key, and whatever Marks the keeper remembers.
 func NewCore(keeper, bootID string, seen Marks, limits Limits) *Core {
 	return &Core{
@@ -103,6 +106,9 @@ func (c *Core) Load(revision int64, records []Record) (changed []frame.Series, e
 	m, err := loadMirror(revision, records)
 	if err != nil {
 		return nil, err
+	}
+	if m.marks.identity() != "" && m.origin.Incarnation != c.Incarnation {
+		return nil, errOtherIncarnation
 	}
 	if slices.Contains(m.origin.Replaces, c.seen.identity()) {
 		c.recent = newRecent() // a restore may have put results in other places

@@ -26,7 +26,11 @@ type origin struct {
 	// Replaces has the identities of the lost ledgers that this one was restored from.
 	// A keeper that remembers one of them takes this ledger in its place.
 	Replaces []string `cbor:"1,keyasint,omitempty"`
+	// Incarnation is the cluster's. After a wipe, run numbers are used again, and this ledger's results are not theirs.
+	Incarnation uint64 `cbor:"2,keyasint,omitempty"`
 }
+
+var errOtherIncarnation = fmt.Errorf("%w: it or the stores' disks are from before the cluster was wiped; see docs/operations.md", ErrBackwards)
 
 // noIdentity holds in a ledger that has no identity yet.
 func noIdentity() Condition {

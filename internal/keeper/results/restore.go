@@ -49,12 +49,16 @@ type Evidence struct {
 // A RestorePlan is what a restore will write.
 type RestorePlan struct {
 	client.Restored
-	writes   [][]Op
-	replaces []string
+	writes [][]Op
+	origin origin
 }
 
 // PlanRestore works out the ledger that the evidence proves. It changes nothing.
 func PlanRestore(ctx context.Context, evidence Evidence, archive Archive) (*RestorePlan, error) {
+	incarnation, err := archive.Incarnation()
+	if err != nil {
+		return nil, err
+	}
 	exports, replaces, err := evidence.exports()
 	if err != nil {
 		return nil, err
@@ -67,7 +71,7 @@ func PlanRestore(ctx context.Context, evidence Evidence, archive Archive) (*Rest
 	if r.Lost > 0 && !evidence.AcceptLoss {
 		return nil, fmt.Errorf("%w: %d results are known to have existed, and no store has their packs or outputs: bring back the stores, or accept the loss", ErrRefused, r.Lost)
 	}
-	return &RestorePlan{r.Restored, writes, replaces}, nil
+	return &RestorePlan{r.Restored, writes, origin{replaces, incarnation}}, nil
 }
 
 // CheckEmpty changes nothing, and is refused by a ledger that has an identity.
@@ -80,7 +84,7 @@ func BeginRestore() Txn { return Txn{If: CheckEmpty().If, Then: []Op{{Key: resto
 // there has been another. The last gives the ledger its identity, which is the nonce.
 func (p *RestorePlan) Txns(began int64, nonce string) (txns []Txn) {
 	undoEarlier := []Op{deleteAll(Mirrored + "run/"), deleteAll(nodeKey(kindGone, ""))}
-	finish := []Op{{Key: restoreKey, Delete: true}, {Key: nodeKey(kindHead, identityMark+nonce), Value: encode(origin{Replaces: p.replaces})}}
+	finish := []Op{{Key: restoreKey, Delete: true}, {Key: nodeKey(kindHead, identityMark+nonce), Value: encode(p.origin)}}
 	for _, ops := range slices.Concat([][]Op{undoEarlier}, p.writes, [][]Op{finish}) {
 		txns = append(txns, Txn{If: []Condition{writtenAt(restoreKey, began)}, Then: ops})
 	}

@@ -116,4 +116,6 @@ type Archive interface {
 	// Used reports whether the stores hold any pack or output, which proves that there
 	// has been a ledger. It says no only once every store has answered.
 	Used() (bool, error)
+	// Incarnation is that of the cluster to which the stores belong, once the keeper knows it.
+	Incarnation() (uint64, error)
 }

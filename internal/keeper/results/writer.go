@@ -74,7 +74,7 @@ func (c *Core) Next(now time.Time) *Write {
 	w := &Write{}
 	if c.seen.identity() == "" {
 		w.If = []Condition{noIdentity(), absent(restoreKey)}
-		w.Then = []Op{{Key: nodeKey(kindHead, identityMark+c.bootID), Value: encode(origin{})}}
+		w.Then = []Op{{Key: nodeKey(kindHead, identityMark+c.bootID), Value: encode(origin{Incarnation: c.Incarnation})}}
 	} else {
 		c.addCommits(w)
 		if c.session != 0 {
