@@ -215,6 +215,7 @@ func TestAnEmptiedSiteLearnsWhatIsSavedFromABufferThatHasRestarted(t *testing.T)
 		return n
 	}
 	key, data := frame.Key{Run: 1, Stream: "s000"}, noise(frameSize)
+	o.expect(0, "run start 1")
 	o.offer(key, "", data, http.StatusCreated)
 	o.serves(key.InPass(frame.Prompt).String()+"?local=true", data)
 	until(t, func() error {
