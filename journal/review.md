@@ -86,8 +86,9 @@ a store did not flag different bytes under one name on two of its disks. Now it 
 | A spot check that the drill broke off is not recorded | **Slightly looser.** It also dropped a read that had been answered in that instant. Only one with no answer is dropped now |
 | The simulation's check of a dropped extra copy | **Looser.** It excused damage of the last 5.5 s, where it had excused only damage after the store was asked. It now times the request again, and is as strict |
 | In the simulation, one store's loss may take a relayed frame that was never acknowledged | Sound: nothing is promised before the answer. A frame that was acknowledged, or was on the buffer's disk, is held to the rule as before |
-| The simulation's other checkers and stories | As strict, line by line, and the eleven seeds that found bugs are kept. CI plays fewer: 600 random schedules for 2,000, 100 restarts for 300, and Halcyon at a tenth of its streams |
+| The simulation's other checkers and stories | As strict, line by line, and the eleven seeds that found bugs are kept. CI plays fewer: 400 random schedules for 2,000, 60 restarts for 300, and Halcyon at a tenth of its streams |
 | In the simulation, a pin ends with the release of its frame | Sound: the frame had reached both sites, and a repeat is a new copy with a mark of its own |
+| In the simulation, a destroyed frame that turns up at a store may read `lost` for a second more | Stricter than the first simulation, which allowed any time |
 | The story of a rotten first copy cuts its site off at 1 s, not at 0 | Sound. The first frame closes later, and the real ledger has always needed every member for its first start |
 | What `fail_disk`, `hang_disk` and `slow_cpu` excuse | They bear only on the new faults. A buffer with a dead disk may refuse any frame, so only the end-to-end tests hold it to relaying |
 | One store struck twice, or a second one struck late, excuses no loss | Stricter |
