@@ -8,7 +8,7 @@ and [most bugs](review.md) had been there. Every change to a role had to be made
 | Option | |
 |---|---|
 | Roles as state machines that take events and return actions | Reasoned about, not built. It replays by construction, and would be about as cheap as the first simulation, a tenth of a CPU second a schedule. But it means rewriting every role without goroutines, and the code that carries out the actions (HTTP, timeouts, the disk) would again be outside the simulation |
-| **The roles as they are, in virtual time, over a network and a filesystem in memory** | Built. The product gained `node.Env`, with three fields, and a way to hand a keeper its ledger. A schedule costs 2 to 3 CPU seconds, some twenty-five times as much |
+| **The roles as they are, in virtual time, over a network and a filesystem in memory** | Built. The product gained `node.Env`, a way to hand a keeper its ledger, and a way to watch calls. A schedule costs about 3 CPU seconds, some thirty times as much |
 
 The first simulation's journal had turned the second way down, on paper, because Go's scheduler would decide part of each run. That is true of `testing/synctest` alone.
 
@@ -44,6 +44,8 @@ The price is a dependence on lines of Go's source. An edit whose text is gone st
 Real ones would need gigabytes for each schedule. So a byte stands for a KiB: the network counts a frame's filler 1,024 times, and the overlay sets `frame.KiB` to 1, which shrinks the roles' few limits on bytes.
 That is why encryption is off. A TLS record of 16 KiB would stand for 16 MiB and arrive in one lump, and the network could not tell filler from a header.
 
+`TestHeavyBytesBehaveLikeRealOnes` plays one outage both ways. Both caught up in 12 s, and the worst waits were 1.9 and 2.0 s. Real bytes took 20 s of CPU, and heavy ones 1.1.
+
 ## What it costs
 
 All on a machine that others were loading heavily.
@@ -61,25 +63,40 @@ The profile is flat: no function has more than 6%. The other rows of `-long` hav
 ## What it found
 
 - **A copy stayed on two disks of one store for good** (`bad-disks-1.json`; 3 of the first 40 schedules). While a disk hung, its copy was written again on another. The store shows the two as one, so no keeper asked for a drop. After a long absence that could be a whole disk's worth. The scrubber now deletes the twin of a copy that it has just verified.
-- **On slow connections Butterfly loses to the plain sender**, and this is open. In 36 schedules of a full buffer, with connections of 80 MB/s, it refuses 408 frames, 2 of them late, to the plain sender's 431 and 3. With 25 to 80 MB/s it refuses 472 and 12, to 434 and 3. We put that down to a frame's using only one connection. `-connection 0` plays it.
+- **A catalog left out frames on a buffer's hung disk** (`BadDisks` seeds 213 and 281, 2 of 250). If the disk went out of service before any keeper had heard of its newest frames, `known` stood still while `as_of` moved on. Frames on such a disk now count as seen.
+- **A relayed frame was given up though the disk was back** (`bad-disks-213.json`, once the last bug was mended). It came in the last second of a hang, waited ten seconds behind the backlog, and got a 500. Now it goes to the disk first.
 - **A new cluster commits nothing until every store has answered once.** That is by design, but a story that cut a site off from the start found it as a wait of 106 s.
+
+**Open: behind a full buffer, the real roles refuse more frames late than the plain sender.** The imitation had flattered them. `TestFullBuffersOnShortLinks` fails, and we left its limits as they are.
+
+| 450 schedules, connections of 80 MB/s | Refused | Late | The plain sender's |
+|---|---|---|---|
+| The imitation | 4,036 | 23 | 4,805 and 31 |
+| The real roles | 4,742 | 55 | 4,793 and 25 |
+| The real roles, 36 schedules | 408 | 2 | 431 and 3 |
+| The same 36, connections of 25 to 80 MB/s (`-connection 0`) | 472 | 12 | 434 and 3 |
+
+Seed 103 also breaks the rule of eight frames. We did not trace the cause. The imitation's transfers began with no request and no handshake, and a frame uses only one connection.
+The saved schedules 1259 and 4220 are at the same edge. Each broke the rule of eight seconds once, by 2.4 s and 0.5 s, when a renamed field had shifted their timing; ten other timings of each passed. Schedule 739 broke its rule once on slower connections.
 
 Our own mistakes:
 
 - The first model of a lossy network drew a delay for every 10 ms of a transfer. TCP keeps order, so every connection was held up all the time, and seeds 20 and 21 broke promise 6. The old model had held up a quarter of the calls, and no transfer. Now a connection's messages are held for a quarter of the time.
 - The checker took a frame that a diskless buffer was still relaying for one that had been promised.
+- It held a frame that was sent again to the pin that it had had the first time (`Restarts` seeds 205, 233, 311 and 418).
+- It gave a keeper no time to hear that a destroyed frame had turned up. A transfer from the buffer's open file had landed 40 s after the frame's release (full buffers, seed 418).
 - Two planted bugs went uncaught, because the system mended them. With its log unsynced, a disk rebuilds its index from the data files. With a buffer that believes a store's earlier life, repair fetches the frames first. So the first now skips the sync of the bytes, and the second's keepers are killed.
 
 ## What became of the old tests
 
 | Test | Now |
 |---|---|
-| `TestRandomFaults` | The same generator, so a seed has the same cluster and faults. Connections carry 25 to 80 MB/s, where all had 80. Fewer seeds in CI |
-| `TestRestarts` | The same. Frames that are sent twice now all reach the buffer, where the model passed on only destroyed ones. Fewer seeds in CI |
+| `TestRandomFaults` | The same generator, so a seed has the same cluster and faults. Connections carry 25 to 80 MB/s, where all had 80. CI plays 400 seeds, where it played 2,000 |
+| `TestRestarts` | The same. Frames that are sent twice now all reach the buffer, where the model passed on only destroyed ones. CI plays 60 seeds, where it played 300 |
 | `TestOldBugs` | Its nine schedules, and 613 and 739 of the full buffers, are files in `testdata`. Their timing differs on the real roles, so we do not know that each would find its bug again |
 | `TestASeedDecidesEverything` | Compares a hash of every message's time and bytes |
 | `TestPlantedBugsAreCaught` | Edits the real source. Six of the seven bugs are the same. A result shown without the ledger became a second result let into the mirror. Two are new |
-| `TestFullBuffersOnShortLinks` | The same, with the same plain sender, on connections of 80 MB/s as before |
+| `TestFullBuffersOnShortLinks` | The same, with the same plain sender, on connections of 80 MB/s as before. It now fails: see above |
 | `TestHalcyon` | **Smaller.** The same limits and the same frames, but CI plays a tenth of the streams where it played all, and the five minutes of darkness on an eightieth where it had a tenth. The whole size needs `-long`, and the long failures have an eightieth |
 | The four stories, `TestAHotBufferGetsItsShareAfterAnOutage`, `TestPinShare` | The same. In the story of the rotten copy, the cut begins at one second, still before the first frame: a new cluster now begins its ledger only once every store has answered |
 
