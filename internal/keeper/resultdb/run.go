@@ -20,7 +20,8 @@ const (
 	// writeTimeout is a little over an election. A write that went to a dead
 	// leader gets no answer, and sending one twice does no harm.
 	writeTimeout      = 2 * time.Second
-	compactionTimeout = 15 * time.Second // a pack may have a congested link to cross
+	gatherGap         = 5 * time.Millisecond // after each write, so that requests that come together share the next
+	compactionTimeout = 15 * time.Second     // a pack may have a congested link to cross
 	compactionGap     = 250 * time.Millisecond
 	renewGap          = time.Second
 	shipGap           = time.Second
@@ -213,7 +214,7 @@ func (db *DB) send(ctx context.Context) {
 			defer db.mu.Unlock()
 			db.core.Finished(time.Now(), w, made)
 		})
-		clock.Sleep(ctx, results.WriteGap)
+		clock.Sleep(ctx, gatherGap)
 	}
 }
 

@@ -11,16 +11,16 @@ import (
 )
 
 const (
-	// WriteGap is the least time between a keeper's writes. A lone commit goes at
-	// once. Under load, this is what makes batches: most of what a transaction
-	// costs the links is raft's messages, however little it carries.
+	// WriteGap is the least time between the writes of a keeper that has used up its burst.
+	// Until then each write goes at once. Under load, this is what makes batches: most of
+	// what a transaction costs the links is raft's messages, however little it carries.
 	WriteGap = 50 * time.Millisecond
 	// MaxAnnouncement bounds what a keeper announces.
 	MaxAnnouncement = 4 << 10
 	// steadyGap is the pace of a keeper that has used up a burst. A claim does
 	// not wait for it, because a worker stands idle meanwhile.
-	steadyGap = 200 * time.Millisecond
-	burst     = 5
+	steadyGap = 100 * time.Millisecond
+	burst     = 10
 
 	RetryGap      = 200 * time.Millisecond // after a write that failed
 	announceGap   = time.Second
@@ -39,6 +39,7 @@ type writer struct {
 	commits  []*Ticket // oldest first; answered ones are dropped lazily
 	inFlight int
 	pause    time.Time // no write before this
+	wroteAt  time.Time
 	paidUp   time.Time // when the writes so far would have been made, at the steady pace
 
 	untidy   bool // a claim may be keeping another keeper from a frame
@@ -68,7 +69,7 @@ func (c *Core) Announce(value []byte) {
 // Next returns the write to make now, if any. The caller must report its outcome
 // to Finished, and should ask again after each call to the Core and every WriteGap.
 func (c *Core) Next(now time.Time) *Write {
-	if !c.loaded || c.inFlight == maxInFlight || now.Before(c.pause) || c.overspent(now) {
+	if !c.loaded || c.inFlight == maxInFlight || now.Before(c.pause) || c.paced(now) {
 		return nil
 	}
 	w := &Write{}
@@ -88,14 +89,18 @@ func (c *Core) Next(now time.Time) *Write {
 	}
 	w.Txn = *c.guarded(w.Txn)
 	c.inFlight++
-	c.pause = now.Add(WriteGap)
+	c.wroteAt = now
 	c.paidUp = now.Add(min(max(c.paidUp.Sub(now), 0)+steadyGap, burst*steadyGap))
 	return w
 }
 
-// overspent reports whether the keeper has used up its burst of writes, and no claim is waiting to be sent.
-func (c *Core) overspent(now time.Time) bool {
-	return c.paidUp.Sub(now) > (burst-1)*steadyGap && !slices.ContainsFunc(c.claiming, func(t *Ticket) bool { return t.carrier == nil })
+// paced reports whether the keeper has written so often that its next write must wait, and gather a batch.
+func (c *Core) paced(now time.Time) bool {
+	if burstLeft := c.paidUp.Sub(now) <= (burst-1)*steadyGap; burstLeft {
+		return false
+	}
+	claimWaits := slices.ContainsFunc(c.claiming, func(t *Ticket) bool { return t.carrier == nil })
+	return !claimWaits || now.Sub(c.wroteAt) < WriteGap
 }
 
 // Finished takes a write's outcome. Unless it is known to have been made, all
