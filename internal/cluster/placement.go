@@ -42,6 +42,9 @@ func (c *Config) Placement() *Placement {
 // the cluster file does not list gets 0.
 func (p *Placement) Index(stream string) int { return p.streams[stream] }
 
+// FirstSite is the site, 0 or 1, that gets a stream's frames first while both links do well.
+func (p *Placement) FirstSite(stream string) int { return p.Index(stream) % 2 }
+
 // Homes lists a site's stores, the best place for the key first.
 func (p *Placement) Homes(site string, key frame.Key) []*Node {
 	turn := int((key.Run + uint64(key.N/placementSpan)) % placementWidth)

@@ -27,6 +27,7 @@ type mailbox struct {
 type readable struct {
 	frames frame.Set
 	stores []catalog.Holder
+	coming frame.Set // the next frame, while it is in transit and this site is to have its first copy
 }
 
 func newMailbox() *mailbox {
@@ -42,7 +43,8 @@ func (k *keeper) post() (news []frame.Series) {
 		return nil
 	}
 	for name := range k.unposted {
-		if k.mailbox.postReadable(k.view, name) {
+		getsFirstCopies := k.Config.Sites[k.placement.FirstSite(name.Stream)] == k.Self.Location
+		if k.mailbox.postReadable(k.view, name, getsFirstCopies) {
 			news = append(news, name)
 		}
 	}
@@ -53,10 +55,11 @@ func (k *keeper) post() (news []frame.Series) {
 	return news
 }
 
-// postReadable copies a raw series from the view, and reports whether its readable frames have changed.
-func (m *mailbox) postReadable(view *catalog.View, name frame.Series) bool {
+// postReadable copies a raw series from the view, and reports whether its readable or coming frames have changed.
+func (m *mailbox) postReadable(view *catalog.View, name frame.Series, getsFirstCopies bool) bool {
 	var now readable
-	for _, h := range view.Holders(name) {
+	holders := view.Holders(name)
+	for _, h := range holders {
 		if h.Location == view.Site() && h.Up && len(h.Marked[frame.Primary])+len(h.Marked[frame.Extra]) > 0 {
 			now.stores, now.frames = append(now.stores, h), now.frames.Union(h.Marked[frame.Primary])
 		}
@@ -68,15 +71,31 @@ func (m *mailbox) postReadable(view *catalog.View, name frame.Series) bool {
 		now.frames = nil
 	} else if run.Ended {
 		now.frames = now.frames.Intersect(frame.Span(0, run.Frames))
+	} else if next := now.frames.End(); getsFirstCopies && next > 0 && onlyBuffered(holders, next) {
+		now.coming = frame.Span(next, next+1)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	news := !now.frames.Equal(m.readable[name].frames)
+	news := !now.frames.Equal(m.readable[name].frames) || !now.coming.Equal(m.readable[name].coming)
 	m.readable[name] = now
 	if now.frames.Empty() {
 		delete(m.readable, name)
 	}
 	return news
+}
+
+// onlyBuffered reports whether a buffer has a frame that no store has yet.
+func onlyBuffered(holders []catalog.Holder, n uint32) (buffered bool) {
+	for _, h := range holders {
+		if !h.Up || !slices.ContainsFunc(h.Marked[:], func(s frame.Set) bool { return s.Has(n) }) {
+			continue
+		}
+		if h.Role == cluster.Store {
+			return false
+		}
+		buffered = true
+	}
+	return buffered
 }
 
 func (m *mailbox) readableOf(name frame.Series) readable {

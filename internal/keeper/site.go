@@ -23,6 +23,8 @@ type site struct{ *keeper }
 
 func (s site) Readable(name frame.Series) frame.Set { return s.mailbox.readableOf(name).frames }
 
+func (s site) Coming(name frame.Series) frame.Set { return s.mailbox.readableOf(name).coming }
+
 func (s site) Holders(key frame.Key) (stores []*cluster.Node) {
 	for _, h := range s.mailbox.readableOf(key.Series()).stores {
 		if h.Marked[frame.Primary].Has(key.N) || h.Marked[frame.Extra].Has(key.N) {

@@ -171,6 +171,8 @@ func (s *site) Readable(frame.Series) (set frame.Set) {
 	return set
 }
 
+func (s *site) Coming(frame.Series) frame.Set { return nil }
+
 func (s *site) Holders(frame.Key) []*cluster.Node { return s.stores }
 func (s *site) Homes(frame.Key) []*cluster.Node   { return s.stores[:2] }
 func (s *site) Streams(uint64) []string           { return s.config.Streams() }

@@ -94,7 +94,7 @@ func New(config *cluster.Config, self *cluster.Node) *Custody {
 		stores: map[*cluster.Node]*store{}, firstSite: map[string]int{},
 	}
 	for _, stream := range self.Streams {
-		c.firstSite[stream] = c.placement.Index(stream) % 2
+		c.firstSite[stream] = c.placement.FirstSite(stream)
 	}
 	return c
 }

@@ -14,7 +14,7 @@ type series struct {
 	id         frame.Series
 	stream     int // its place in Config.Streams
 	facts      Facts
-	open       frame.Set // due, without a result, and claimed by no other keeper
+	open       frame.Set // due or coming, without a result, and claimed by no other keeper
 	taken      frame.Set // the frames that have a task
 	tasks      map[uint32]*task
 	held       frame.Set // the frames whose failures are held back; see held.go
@@ -71,7 +71,7 @@ func (t *Table) refresh(id frame.Series) *series {
 	before := s.facts
 	s.facts = t.config.Facts(id)
 
-	open := s.facts.Due.Minus(s.facts.Done).Minus(s.facts.Others)
+	open := s.facts.Due.Union(s.facts.Coming).Minus(s.facts.Done).Minus(s.facts.Others)
 	if !s.facts.active() {
 		open = nil
 	}

@@ -52,6 +52,8 @@ type Facts struct {
 	AcceptFailures bool
 	// Due is the frames that the pass covers and that this site can read now.
 	Due frame.Set
+	// Coming is the frames that the pass covers, and that this site expects to have before the other does.
+	Coming frame.Set
 	// Done is the frames with a result, of which the Failed are a part.
 	Done, Failed frame.Set
 	// Mine and Others are the frames claimed by this keeper and by any other.

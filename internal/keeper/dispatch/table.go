@@ -7,6 +7,7 @@
 //  1. It waits in its pass's backlog, as a member of a set of numbers (backlog.go).
 //     Passes take turns by priority (pass.go).
 //  2. When a slot is free for it, it becomes a task, and is claimed in the ledger (task.go).
+//     A live frame is claimed while it is still in transit, so that it need not wait for the ledger.
 //  3. It is leased to one of the workers that talk to this keeper (worker.go). Each
 //     lease is an attempt, and one that is overdue gets a backup (attempt.go).
 //  4. The output of a finished attempt is committed.
@@ -40,6 +41,8 @@ const (
 	patience = 250 * time.Millisecond
 	// giveBackAfter is how long a claim may wait for a worker.
 	giveBackAfter = time.Second
+	// maxTransit is how long a claim may wait for its frame to reach this site.
+	maxTransit = 2 * time.Second
 	// giveBackPause is how long a keeper leaves a frame alone that it has given back,
 	// so that even a keeper that is not its first choice gets a turn.
 	giveBackPause = 6 * patience

@@ -22,9 +22,10 @@ const (
 
 // A task is a frame that this keeper is seeing to, in one pass.
 type task struct {
-	key    frame.Key
-	series *series
-	pass   *pass
+	key     frame.Key
+	series  *series
+	pass    *pass
+	created time.Time
 	// exists says that this site has been seen to hold the frame. A worker's word
 	// that it processed one is not enough to commit on.
 	exists bool
@@ -52,7 +53,7 @@ func (t *Table) task(s *series, n uint32) *task {
 	k := s.tasks[n]
 	if k == nil {
 		p := t.pass(s)
-		k = &task{key: s.id.At(n), series: s, pass: p, exists: s.facts.Due.Has(n)}
+		k = &task{key: s.id.At(n), series: s, pass: p, created: t.now, exists: s.facts.Due.Has(n)}
 		s.tasks[n], s.taken = k, s.taken.With(n)
 		p.tasks++
 		t.relist(s)
@@ -170,6 +171,9 @@ func (t *Table) serve(k *task, slots *budget) (settled bool) {
 	case k.claim == unclaimed:
 		t.reclaim(k, needy, slots)
 		return false
+	case needy && !k.exists:
+		t.awaitFrame(k, slots)
+		return false
 	case needy:
 		t.place(k, slots)
 		return false
@@ -182,6 +186,16 @@ func (t *Table) serve(k *task, slots *budget) (settled bool) {
 func (k *task) needsAttempt() bool {
 	promising := slices.ContainsFunc(k.attempts, func(a *attempt) bool { return !a.overdue })
 	return !promising && k.mayBeTried()
+}
+
+// awaitFrame keeps a slot free for a frame that was claimed in transit. It lets
+// other keepers have one that has reached the other site first, or that is too slow to come.
+func (t *Table) awaitFrame(k *task, slots *budget) {
+	if k.series.facts.Coming.Has(k.key.N) && t.since(k.created) < maxTransit {
+		slots.own++
+	} else {
+		t.giveBack(k)
+	}
 }
 
 // place finds a worker for a claimed task, or else lets other keepers have it.

@@ -112,6 +112,8 @@ func (t *Table) whyWaiting(key frame.Key, k *task) string {
 		return "it is being processed by " + a.worker.id.Name()
 	case facts.Others.Has(key.N):
 		return "another keeper has claimed it"
+	case facts.Coming.Has(key.N):
+		return "it is on its way from its buffer"
 	case !facts.Due.Has(key.N):
 		return "this site has no readable copy, or the pass does not cover it"
 	case p != nil && p.stalled != "":

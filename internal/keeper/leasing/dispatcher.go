@@ -35,6 +35,8 @@ const stepGap = 5 * time.Millisecond
 type Site interface {
 	// Readable is the raw frames that a live store of this site has now.
 	Readable(s frame.Series) frame.Set
+	// Coming is the raw frames in transit that this site expects to have before the other does.
+	Coming(s frame.Series) frame.Set
 	// Holders is the live stores of this site that have a raw frame.
 	Holders(key frame.Key) []*cluster.Node
 	// Homes is the live stores of this site that would take an output, the best first.
@@ -127,7 +129,7 @@ func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
 	return d, nil
 }
 
-// Changed says that a raw series' Readable frames, or a pass's results or claims,
+// Changed says that a raw series' Readable or Coming frames, or a pass's results or claims,
 // have changed. An empty Stream stands for every stream. It never blocks for long.
 func (d *Dispatcher) Changed(s frame.Series) {
 	d.changedMu.Lock()
@@ -231,6 +233,9 @@ func (d *Dispatcher) facts(s frame.Series) (f dispatch.Facts) {
 	p := d.pass(s.Run, s.Pass)
 	if p.Name == "" {
 		return f
+	}
+	if isPrompt(p) { // before Due: a frame that arrives meanwhile must not be seen as neither
+		f.Coming = d.site.Coming(s.InPass(""))
 	}
 	f.Program, f.Due = p.Program, p.Covers(s.Stream, d.site.Readable(s.InPass("")))
 	control := d.resultDB.Control(s.Run, s.Pass)
