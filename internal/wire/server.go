@@ -142,10 +142,12 @@ var protocols = []string{"http/1.1", "h2"}
 
 // Serve answers requests until ctx ends, which also ends their contexts.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
+	var open connections
 	server := &http.Server{
 		Handler:           http.HandlerFunc(s.route),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		ConnContext:       open.begin,
+		ConnState:         open.change,
 		ReadHeaderTimeout: headerTimeout,
 		MaxHeaderBytes:    maxHeader,
 		IdleTimeout:       2 * idleTimeout, // clients leave first, so none writes into a closing connection

@@ -12,11 +12,12 @@ import (
 
 // A worker is one process, with any number of slots.
 type worker struct {
-	id       WorkerID
-	seq      uint64
-	joined   time.Time
-	heard    time.Time
-	programs map[string]string // see Heartbeat
+	id         WorkerID
+	seq        uint64
+	joined     time.Time
+	heard      time.Time
+	connection Connection        // the one on which it was last heard, if known
+	programs   map[string]string // see Heartbeat
 
 	slots, busy int
 	allotted    int           // its share of Table.allotted
@@ -87,6 +88,18 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat work.Heartbeat) bool {
 	return true
 }
 
+// A Connection is what a worker's heartbeats come on.
+type Connection interface {
+	// Closed must answer from memory.
+	Closed() bool
+}
+
+// Connected says on which connection a heartbeat came that Hear has just taken.
+// If that closes and no heartbeat comes on another, the worker is expired without waiting.
+func (t *Table) Connected(id WorkerID, c Connection) { t.workers[id].connection = c }
+
+func (w *worker) disconnected() bool { return w.connection != nil && w.connection.Closed() }
+
 // hearReport applies one report of a heartbeat, and reports whether the worker should keep that attempt.
 func (t *Table) hearReport(w *worker, r work.Report, moved bool) (wanted bool) {
 	a := w.byName[r.Attempt]
@@ -131,15 +144,15 @@ func (t *Table) resize(w *worker, slots, busy int) {
 	}
 }
 
-// expireWorkers forgets the workers that have fallen silent, and counts the rest.
+// expireWorkers forgets the workers that have disconnected or fallen silent, and counts the rest.
 // A silent worker's finished attempts stay, since their outputs are already in a store.
 func (t *Table) expireWorkers() {
 	t.counts.Workers, t.counts.Quarantined, t.counts.Refused = 0, 0, 0
 	t.roster = slices.DeleteFunc(t.roster, func(w *worker) bool {
-		if t.since(w.heard) > lateAfter {
+		if t.since(w.heard) > lateAfter || w.disconnected() {
 			t.charge(w, 0) // it gets nothing new, and its successor may be waiting
 		}
-		if t.since(w.heard) <= timing.LeaseExpiry {
+		if t.since(w.heard) <= timing.LeaseExpiry && !w.disconnected() {
 			t.count(w)
 			return false
 		}
@@ -179,7 +192,7 @@ func (t *Table) count(w *worker) {
 
 // available reports whether a worker can be given an attempt now.
 func (t *Table) available(w *worker) bool {
-	return w.busy < w.slots && t.now.Sub(w.heard) <= lateAfter && !t.now.Before(w.pausedUntil)
+	return w.busy < w.slots && t.now.Sub(w.heard) <= lateAfter && !w.disconnected() && !t.now.Before(w.pausedUntil)
 }
 
 // suits reports whether a worker may be given a pass's frames.

@@ -31,6 +31,9 @@ func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.Poll
 
 	d.mu.Lock()
 	current := d.table.Hear(time.Now(), id, req.Heartbeat)
+	if current {
+		d.table.Connected(id, wire.ConnectionOf(ctx))
+	}
 	orders, urgent := d.table.Orders(id)
 	renewed := d.held(id, req.Renew)
 	wait := current && req.Wait && !urgent && len(renewed) == 0

@@ -1,0 +1,42 @@
+package wire
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+)
+
+// A Connection is the one on which a request came. A request's context also ends when
+// the caller merely gives up on it, so only this can tell that the caller has gone.
+type Connection struct{ closed atomic.Bool }
+
+// Closed reports whether either end has closed the connection, as the kernel does when a process dies.
+func (c *Connection) Closed() bool { return c.closed.Load() }
+
+type connectionKey struct{}
+
+// ConnectionOf finds the Connection in the context that a Server gave to a handler.
+func ConnectionOf(ctx context.Context) *Connection {
+	return ctx.Value(connectionKey{}).(*Connection)
+}
+
+// connections is those that a server has open.
+type connections struct{ byConn sync.Map }
+
+func (s *connections) begin(ctx context.Context, conn net.Conn) context.Context {
+	c := new(Connection)
+	s.byConn.Store(conn, c)
+	ctx = context.WithValue(ctx, connKey{}, conn)
+	return context.WithValue(ctx, connectionKey{}, c)
+}
+
+func (s *connections) change(conn net.Conn, state http.ConnState) {
+	if state != http.StateClosed && state != http.StateHijacked {
+		return
+	}
+	if c, open := s.byConn.LoadAndDelete(conn); open {
+		c.(*Connection).closed.Store(true)
+	}
+}
