@@ -62,6 +62,10 @@ const (
 	Election = 1500 * time.Millisecond
 	// LedgerSession is how long a keeper's claims outlive its last word to the ledger. It then reports the ledger as out of reach.
 	LedgerSession = 5 * time.Second
+	// KeeperBeat is the longest that a keeper goes without a write to the ledger, while any frame is claimed.
+	KeeperBeat = 400 * time.Millisecond
+	// SiteSilence is how long all of a site's keepers may go without one, at the least, before the other site takes their frames over.
+	SiteSilence = 1500 * time.Millisecond
 	// OpenConfirm is how long the opening of a run waits for the ledger. It is then answered 202.
 	OpenConfirm = 3 * time.Second
 )
@@ -87,6 +91,7 @@ func Check(deadline, storeGrace time.Duration) (problems []string) {
 	need("LeaseExpiry", LeaseExpiry, 3*WorkerBeat, "one lost heartbeat ends a worker's leases")
 	need("LedgerSession", LedgerSession, WorkerBeat+KeeperAnswer, "a dead keeper's claims lapse before its workers have moved")
 	need("LedgerSession", LedgerSession, 2*Election, "an election ends every keeper's claims")
+	need("SiteSilence", SiteSilence, 3*KeeperBeat, "a packet that is lost twice has the frames of a site done again")
 	need("OpenConfirm", OpenConfirm, 2*Election, "an election leaves a run's opening unconfirmed")
 	need("deadline", deadline, (LedgerSession+LeaseExpiry)*3/2, "a dead keeper and a dead worker make an unopened run's results late")
 	need("store_grace", storeGrace, PeerSilence, "the copies of a store that only restarts are made anew")

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/ledger"
@@ -85,12 +86,22 @@ func New(n *node.Node, l results.Ledger, archive results.Archive, changed func(f
 		db.log.Warn("cannot recall how far the ledger had come, and will take it as it is", "error", err)
 	}
 	db.core = results.NewCore(n.Self.Name, nonce(), seen, limits)
+	db.core.SetOtherSite(otherSitesKeepers(n))
 	db.metrics = newMetrics(n.Metrics, db)
 	return db, nil
 }
 
 // nonce is 60 random bits, fit to be part of a key.
 func nonce() string { return strings.ToLower(rand.Text()[:12]) }
+
+func otherSitesKeepers(n *node.Node) (names []string) {
+	for _, keeper := range n.Config.Select("", cluster.Keeper) {
+		if keeper.Location != n.Self.Location {
+			names = append(names, keeper.Name)
+		}
+	}
+	return names
+}
 
 // Loaded reports whether the DB may answer reads: it has all that was in the
 // ledger when it started, and so all that this keeper has ever shown.

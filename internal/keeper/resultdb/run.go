@@ -195,7 +195,7 @@ func (db *DB) send(ctx context.Context) {
 		var w *results.Write
 		wait := compactionGap
 		db.mu.Lock()
-		if commits, claims := db.core.Waiting(); commits+claims > 0 {
+		if commits, claims := db.core.Waiting(); commits+claims > 0 || db.core.Beating() {
 			wait = results.WriteGap
 		}
 		if err := db.problem(); err != nil {

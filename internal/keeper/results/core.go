@@ -38,6 +38,7 @@ type Core struct {
 
 	*mirror
 	writer
+	other  otherSite
 	recent recent
 	limits Limits
 	idle   map[passID]idleness

@@ -69,6 +69,7 @@ func (c *Core) Announce(value []byte) {
 // Next returns the write to make now, if any. The caller must report its outcome
 // to Finished, and should ask again after each call to the Core and every WriteGap.
 func (c *Core) Next(now time.Time) *Write {
+	c.listen(now)
 	if !c.loaded || c.inFlight == maxInFlight || now.Before(c.pause) || c.paced(now) {
 		return nil
 	}
@@ -82,9 +83,10 @@ func (c *Core) Next(now time.Time) *Write {
 			c.addClaim(w)
 			c.addAnnouncement(w, now)
 			c.addTidying(w, now)
+			c.addTakeover(w)
 		}
 	}
-	if len(w.Then) == 0 {
+	if len(w.Then) == 0 && !c.beatDue(now) {
 		return nil
 	}
 	w.Txn = *c.guarded(w.Txn)
