@@ -18,6 +18,9 @@ import (
 // promptly is how long a store has to take an output's second copy before another is asked as well.
 const promptly = 500 * time.Millisecond
 
+// farCopyTimeout is how long a keeper asks the other site to take an output before it leaves that to repair.
+const farCopyTimeout = 2 * time.Second
+
 // site is what the leasing dispatcher asks of the keeper.
 type site struct{ *keeper }
 
@@ -49,22 +52,28 @@ func (s site) Urgent() []uint64 { return s.runNotes.Load().urgent }
 
 func (s site) Halts(run uint64, pass string) string { return s.runNotes.Load().halts(run, pass) }
 
-// Secure has a second store take an output: one of the other site's if it is
-// prompt, and otherwise a neighbour. Taking it also proves that the first has it.
+// Secure has a neighbour take an output, which also proves that the first store has it.
+// A store of the other site is asked at the same moment, and is waited for only if no neighbour is prompt.
 func (s site) Secure(ctx context.Context, output frame.Copy, at *cluster.Node) error {
 	far := s.homes(output.Key, s.Config.OtherSite(s.Self.Location))
 	near := slices.DeleteFunc(s.Homes(output.Key), func(n *cluster.Node) bool { return n == at })
-	first := min(1, len(far))
-	candidates := slices.Concat(far[:first], near, far[first:])
 
-	take := protocol.TakeRequest{Key: output.Key, Sum: output.Sum, Size: output.Size, From: at.Name, Mark: frame.Pending, Class: gate.Output}
-	_, err := protocol.Hedge(ctx, candidates, promptly, func(ctx context.Context, store *cluster.Node) (protocol.Done, error) {
-		taken, err := protocol.Take.Call(ctx, s.Client, store, take)
+	request := protocol.TakeRequest{Key: output.Key, Sum: output.Sum, Size: output.Size, From: at.Name, Mark: frame.Pending, Class: gate.Output}
+	take := func(ctx context.Context, store *cluster.Node) (protocol.Done, error) {
+		taken, err := protocol.Take.Call(ctx, s.Client, store, request)
 		if err == nil && (taken.Copy.Sum != output.Sum || taken.Copy.Size != output.Size || taken.Copy.Adler != output.Adler) {
 			err = fmt.Errorf("%s is not as its worker described it", output.Key)
 		}
 		return protocol.Done{}, err
-	})
+	}
+	if len(far) > 0 && len(near) > 0 {
+		s.tasks.Go(func() {
+			ctx, cancel := context.WithTimeout(s.life, farCopyTimeout)
+			defer cancel()
+			_, _ = take(ctx, far[0]) // if it fails, repair makes the copy
+		})
+	}
+	_, err := protocol.Hedge(ctx, slices.Concat(near, far), promptly, take)
 	return err
 }
 
