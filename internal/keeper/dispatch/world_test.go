@@ -65,6 +65,8 @@ type keeper struct {
 	*Table
 	self   KeeperState
 	frozen bool
+	// coming is the frames of every stream that its site expects, and lacking those that only the other has.
+	coming, lacking frame.Set
 }
 
 type process struct {
@@ -126,7 +128,7 @@ func (w *world) facts(k *keeper, s frame.Series) Facts {
 	f := w.controls[PassID{s.Run, s.Pass}]
 	f.Program, f.Done, f.Failed, f.Mine = w.programs[s.Pass], e.done, e.failed, e.claims[k]
 	if f.Program != "" && s.Run == 1 {
-		f.Due = w.readable[s.Stream]
+		f.Due, f.Coming = w.readable[s.Stream].Minus(k.lacking), k.coming
 	} else if f.Program != "" {
 		f.Due = w.secondRun
 	}
