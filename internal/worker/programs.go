@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -73,7 +74,23 @@ func newSandbox(n *node.Node) *sandbox.Sandbox {
 	if err != nil {
 		n.Log.Warn("programs do not get the best kind of sandbox; docs/security.md says what that means", "sandbox", s.Kind, "error", err)
 	}
+	s.KeepUnmountable(localDataDirs(n.Config))
 	return s
+}
+
+// localDataDirs is the data directories that the cluster file names and that this machine has.
+func localDataDirs(config *cluster.Config) (dirs []string) {
+	for _, n := range config.Nodes {
+		if n.Role == cluster.Worker {
+			continue
+		}
+		for _, dir := range n.DataDirs() {
+			if _, err := os.Stat(dir); err == nil && !slices.Contains(dirs, dir) {
+				dirs = append(dirs, dir)
+			}
+		}
+	}
+	return dirs
 }
 
 // offered has the ID of each program's build, for those that this machine can run.

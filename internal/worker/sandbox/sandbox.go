@@ -29,6 +29,7 @@ const (
 type Sandbox struct {
 	Kind   Kind
 	hidden []string
+	data   []string // see KeepUnmountable
 }
 
 // credentials are the environment variables that hold a credential for Butterfly, or say where one is.

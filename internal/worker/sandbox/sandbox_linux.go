@@ -27,16 +27,24 @@ func newOf(kinds []Kind, secrets []string) (_ *Sandbox, err error) {
 	_ = unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC) // Linux before 5.11 cannot
 	for _, kind := range kinds {
 		s := &Sandbox{Kind: kind, hidden: slices.DeleteFunc(secrets, func(path string) bool { return path == "" })}
-		trial := &exec.Cmd{} // with no program, the launcher stops once it has shut itself in
-		s.Confine(trial)
-		complaint, failure := trial.CombinedOutput()
+		failure := s.try()
 		if failure == nil {
 			return s, err
 		}
-		err = errors.Join(err, fmt.Errorf("%s: %w %s", kind, failure, complaint))
+		err = errors.Join(err, failure)
 	}
 	// Both kinds keep a program out of the worker's memory. So does this, unless the program runs as root.
 	return &Sandbox{Kind: None}, errors.Join(err, unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0))
+}
+
+// try says why the sandbox does not work on this machine, or is nil.
+func (s *Sandbox) try() error {
+	trial := &exec.Cmd{} // with no program, the launcher stops once it has shut itself in
+	s.Confine(trial)
+	if complaint, err := trial.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w %s", s.Kind, err, complaint)
+	}
+	return nil
 }
 
 // credentialPaths follows WLCG token discovery.
@@ -49,14 +57,26 @@ func credentialPaths() []string {
 	return paths
 }
 
+// KeepUnmountable names the data directories of other nodes, whose disks an operator must be able to unmount.
+// While a namespace would keep one of them mounted, programs get Landlock instead, if this machine has it.
+func (s *Sandbox) KeepUnmountable(dirs []string) {
+	if s.Kind == Namespaces && len(dirs) > 0 && (&Sandbox{Kind: Landlock, hidden: s.hidden}).try() == nil {
+		s.data = dirs
+	}
+}
+
 // Confine changes a command, which has not been started, to run inside the sandbox.
 func (s *Sandbox) Confine(cmd *exec.Cmd) {
 	if s.Kind == None {
 		return
 	}
-	cmd.Args = slices.Concat([]string{launcherName, string(s.Kind)}, existing(s.hidden), []string{"--", cmd.Path}, cmd.Args)
+	kind := s.Kind
+	if kind == Namespaces && s.wouldPinData() {
+		kind = Landlock
+	}
+	cmd.Args = slices.Concat([]string{launcherName, string(kind)}, existing(s.hidden), []string{"--", cmd.Path}, cmd.Args)
 	cmd.Path = "/proc/self/exe"
-	if s.Kind != Namespaces {
+	if kind != Namespaces {
 		return
 	}
 	if cmd.SysProcAttr == nil {

@@ -13,6 +13,9 @@ func New(...string) (*Sandbox, error) {
 	return &Sandbox{Kind: None}, errors.New("only Linux can hide files from a program")
 }
 
+// KeepUnmountable does nothing here.
+func (s *Sandbox) KeepUnmountable([]string) {}
+
 // Confine does nothing here.
 func (s *Sandbox) Confine(*exec.Cmd) {}
 
