@@ -39,10 +39,10 @@ const (
 	// patience is a first-choice keeper's head start: long enough for its claim
 	// to cross the ledger (two round trips of 50 ms) and reach the other keepers.
 	patience = 250 * time.Millisecond
-	// giveBackAfter is how long a claim may wait for a worker.
+	// giveBackAfter is how long a claim may wait for a worker, or for a frame that the other site has.
 	giveBackAfter = time.Second
-	// maxTransit is how long a claim may wait for its frame to reach this site.
-	maxTransit = 2 * time.Second
+	// maxTransit is how long a claim may wait for its frame while no site is known to have it.
+	maxTransit = 3 * time.Second
 	// giveBackPause is how long a keeper leaves a frame alone that it has given back,
 	// so that even a keeper that is not its first choice gets a turn.
 	giveBackPause = 6 * patience

@@ -188,10 +188,14 @@ func (k *task) needsAttempt() bool {
 	return !promising && k.mayBeTried()
 }
 
-// awaitFrame keeps a slot free for a frame that was claimed in transit. It lets
-// other keepers have one that has reached the other site first, or that is too slow to come.
+// awaitFrame keeps a slot free for a frame that was claimed in transit, or lets other keepers have one that
+// is too slow to come. If the other site gets it first, this site's copy is mostly nearer than a new claim would be.
 func (t *Table) awaitFrame(k *task, slots *budget) {
-	if k.series.facts.Coming.Has(k.key.N) && t.since(k.created) < maxTransit {
+	limit := giveBackAfter
+	if k.series.facts.Coming.Has(k.key.N) {
+		limit = maxTransit
+	}
+	if t.since(k.created) < limit {
 		slots.own++
 	} else {
 		t.giveBack(k)

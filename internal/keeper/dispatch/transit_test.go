@@ -36,7 +36,7 @@ func TestAFrameThatGoesToTheOtherSiteIsGivenBack(t *testing.T) {
 		coming frame.Set
 		within time.Duration
 	}{
-		"the keeper hears of it": {nil, 0},
+		"the keeper hears of it": {nil, giveBackAfter},
 		"it hears nothing":       {frame.SetOf(0), maxTransit},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -47,5 +47,19 @@ func TestAFrameThatGoesToTheOtherSiteIsGivenBack(t *testing.T) {
 			w.expectWorstWait(c.within + 2*patience + 4*ledgerTrip)
 			w.expectWaste(0)
 		})
+	}
+}
+
+func TestAClaimWaitsForASecondCopyThatIsCloseBehind(t *testing.T) {
+	w := inTransit(t)
+	first := w.keepers[0]
+	first.coming, first.lacking = nil, frame.SetOf(0)
+	w.emit(1)
+	w.wait(ledgerTrip)
+	first.lacking = nil
+	w.changedAll(frame.Prompt)
+	w.wait(moment)
+	if len(w.starts) != 1 {
+		t.Error("the frame waits for a new claim")
 	}
 }

@@ -97,7 +97,11 @@ func newWorld(t testing.TB, streams, keepersASite, workersAKeeper int) *world {
 		k.Table = New(Config{
 			Name: fmt.Sprint("k", i), Streams: w.streams, Deadline: time.Minute,
 			MaxSlots: func(string) int { return work.MaxSlots },
-			Facts:    func(s frame.Series) Facts { return w.facts(k, s) },
+			Facts: func(s frame.Series) Facts {
+				f := w.facts(k, s)
+				f.Due, f.Coming = f.Due.Minus(k.lacking), k.coming
+				return f
+			},
 		})
 		w.keepers = append(w.keepers, k)
 		for range workersAKeeper {
@@ -128,7 +132,7 @@ func (w *world) facts(k *keeper, s frame.Series) Facts {
 	f := w.controls[PassID{s.Run, s.Pass}]
 	f.Program, f.Done, f.Failed, f.Mine = w.programs[s.Pass], e.done, e.failed, e.claims[k]
 	if f.Program != "" && s.Run == 1 {
-		f.Due, f.Coming = w.readable[s.Stream].Minus(k.lacking), k.coming
+		f.Due = w.readable[s.Stream]
 	} else if f.Program != "" {
 		f.Due = w.secondRun
 	}
