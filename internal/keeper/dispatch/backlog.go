@@ -22,7 +22,6 @@ type series struct {
 	listed     bool      // in its pass's backlog
 	strays     frame.Set // claimed here by accident, and already being given back
 	headStarts []headStart
-	sightings  []sighting
 }
 
 // A headStart keeps some keepers from claiming some frames for a moment, so that they do not all race for them.
@@ -78,9 +77,6 @@ func (t *Table) refresh(id frame.Series) *series {
 	}
 	s.announce(t.now, open.Minus(s.open), before.Others)
 	s.open = open
-	if far := s.facts.Far.Minus(before.Far); !far.Empty() {
-		s.sightings = append(s.sightings, sighting{far, t.now})
-	}
 	if p := t.findPass(PassID{id.Run, id.Pass}); p != nil {
 		t.updatePass(p, s, before)
 	}

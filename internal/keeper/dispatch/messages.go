@@ -58,8 +58,6 @@ type Facts struct {
 	Done, Failed frame.Set
 	// Mine and Others are the frames claimed by this keeper and by any other.
 	Mine, Others frame.Set
-	// Far is those of Others that the other site has claimed. Only the stories supply it so far.
-	Far frame.Set
 }
 
 func (f Facts) active() bool { return f.Program != "" && f.Halted == "" }

@@ -190,7 +190,6 @@ func (t *Table) since(then time.Time) time.Duration {
 // sweep does what only the passing of time calls for.
 func (t *Table) sweep() {
 	t.expireWorkers()
-	t.shadow()
 	for _, p := range t.passes {
 		t.findHung(p)
 		t.dropStaleStrikes(p)

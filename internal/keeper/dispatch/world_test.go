@@ -39,11 +39,10 @@ type world struct {
 	results   map[frame.Key]result
 
 	// program says how long an attempt takes and how it ends.
-	program   func(*process, work.Lease) (time.Duration, work.State)
-	secure    func(Commit) bool
-	shadowing bool
-	deaf      bool // claims are made, but their answers are lost
-	starts    []start
+	program func(*process, work.Lease) (time.Duration, work.State)
+	secure  func(Commit) bool
+	deaf    bool // claims are made, but their answers are lost
+	starts  []start
 }
 
 type entries struct {
@@ -140,9 +139,6 @@ func (w *world) facts(k *keeper, s frame.Series) Facts {
 	for other, claims := range e.claims {
 		if other != k {
 			f.Others = f.Others.Union(claims)
-		}
-		if k != nil && w.shadowing && other.self.Site != k.self.Site {
-			f.Far = f.Far.Union(claims)
 		}
 	}
 	return f
