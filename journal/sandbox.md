@@ -30,3 +30,8 @@ but forbids the program namespaces of its own.
 
 **A side effect**, found by reading. A mount namespace holds a copy of every mount. Where mounts are private, a filesystem that is unmounted outside lives on until the program ends. The drill and the verification
 cut a disk's power by unmounting and mounting it, so they now make their mounts shared, as systemd does on a real machine.
+Somebody else's test, or an operator in a container, would not. So before each start the worker now reads its mounts, and uses Landlock while a node's data is on a private one
+(`TestAProgramDoesNotKeepADataDiskMounted`, which fails without that). Dropping those mounts from the namespace was only reasoned about: a user namespace locks the mounts that it inherits, so it takes root.
+
+**The start's cost stands.** We moved the launcher to a package with fewer imports, which Go then initialised before `path/filepath` and most of what waits for it, some 4 ms sooner.
+`BenchmarkStart` could not tell the difference on a machine with a load of 130 (16.3 ms before, 16.9 after), so that was not kept.
