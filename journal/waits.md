@@ -25,6 +25,7 @@ We chose the one that gets the stream's first copies, and guessed that it would 
 So giving the claim back whenever the other site was quicker made the tail worse, since a new claim takes over half a second and this site's copy was nearer than that.
 The commit "dispatch: keep a claim for a second after the other site gets its frame" replaced that rule: a claim is now kept until it is 1 s old, or 3 s while no site has the frame.
 We did not keep it longer because a sagging site would hold frames up. That is a guess, and it has a price: in the whole steady.yaml, three frames of 1,440 started after 1.7 to 1.9 s, which fits a claim given back.
+Keeping it for 1.5 s did not help: one play of that had a worst wait of 2.31 s, against 2.06.
 
 Reasoned about and not built: starting the program before the claim is answered. Both sites would often start one frame, and steady.yaml allows 1% of waste.
 
