@@ -108,10 +108,7 @@ func (m *machine) start() {
 
 func (p *process) main(ctx context.Context) error {
 	env := node.Env{Network: p, OpenDisk: p.openDisk, RunProgram: p.world.process}
-	logs := slog.DiscardHandler
-	if p.world.Trace {
-		logs = slog.NewTextHandler(p, nil)
-	}
+	logs := slog.NewTextHandler(p, nil) // even if nobody reads them, so that a replay with logs runs the same code
 	n := value(node.New(env, p.world.config, p.Name, slog.New(logs)))
 	n.Server.Observe = p.noteDrop
 	switch p.Role {
