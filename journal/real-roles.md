@@ -77,11 +77,14 @@ The profile is flat: no function has more than 6%. The other rows of `-long` hav
 | The same 36, connections of 25 to 80 MB/s (`-connection 0`) | 472 | 12 | 434 and 3 |
 
 Seed 103 also breaks the rule of eight frames. We did not trace the cause. The imitation's transfers began with no request and no handshake, and a frame uses only one connection.
-The saved schedules 1259 and 4220 are at the same edge, and fail or pass as changes to the roles shift their timing. 1259 has broken the rule of eight seconds in two versions of the code, by 2.4 s, and **fails at present**; 4220 once, by 0.5 s.
+The saved schedules 1259 and 4220 are at the same edge, and fail or pass as changes to the roles shift their timing. 1259 has broken the rule of eight seconds in two versions of the code, by 2.4 s; 4220 once, by 0.5 s.
 Ten other timings of each passed. In 1259 the only site is wiped, and the link then carries pinned frames, which free no room, for ten seconds. Schedule 739 broke its rule once, on slower connections.
 
-**Open: catching up after a short outage is slow.** After 30 s of darkness on a link of 2.5, which allows 21.5 s, it took 33 s in one version of the code and 38 s in the next. The limit is 36.9 s, so `TestHalcyon/dark` **fails at present**.
+**Open: catching up after a short outage is slow.** After 30 s of darkness on a link of 2.5, which allows 21.5 s, it took 33 s in one version of the code and 38 s in the next. The limit is 36.9 s, so `TestHalcyon/dark` failed in the second.
 Its connections carry 25 to 80 MB/s, where the imitation's all had 80.
+
+With the three bugs mended, CI's 560 schedules of the three random kinds passed. Of 1,600 fresh ones (`RandomFaults` and `BadDisks`, 800 each from seed 1000), one failed:
+`RandomFaults` 1248 refuses a frame 9.5 s after a site is back, while the network is lossy. It replays on the code that it was found in, and passed after the next few changes to the roles, which had nothing to do with it.
 
 Our own mistakes:
 
