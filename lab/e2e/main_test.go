@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -57,8 +58,8 @@ func leanShape() local.Shape {
 	return shape
 }
 
-// turns bounds the clusters that run at once: each is some twenty processes.
-var turns = make(chan struct{}, 3)
+// turns bounds the clusters that run at once. Each is some twenty processes, which mostly wait: under a core on average, and several at its start.
+var turns = make(chan struct{}, max(3, runtime.NumCPU()/5))
 
 // inParallel is t.Parallel, for a test that starts a cluster.
 func inParallel(t *testing.T) {
