@@ -51,3 +51,9 @@ New packages cost the product 129 lines, the durations 61 and the assertions 34.
 **Our wrong guess** was that 8,000 lines written in a hurry would have many hundreds to spare. A search for repeated runs of tokens found four pairs in the product, and a search by
 types for what is never used found a counter and a few methods. Reading nearly all of it found only small things: one `select` in twenty places, two `must`s, two types for one thing.
 We deleted three checks that repeated others. We did not try deleting rules one at a time to see which tests notice, so there may be some that nothing needs.
+
+## The time that tests take
+
+`scripts/test quick` took 56 s, and eight minutes of CPU, on 32 cores that were busy with other work.
+`lab/e2e` had grown from 36 tests to 90. With the race detector and three clusters at once, 56 of them took over fourteen minutes, so the whole would have passed its limit of twenty.
+They used two cores. With six at once, 35 tests took 259 s. We did not time the whole of CI.
