@@ -95,7 +95,7 @@ func Run(ctx context.Context, n *node.Node) error {
 
 	h.Told = b.keepLater
 	h.Serve(n.Server, b.gauges)
-	protocol.ServeGet(n.Server, []cluster.Role{cluster.Store}, b.read)
+	protocol.ServePieces(n.Server, b.read)
 	n.Server.Public("PUT /v1/runs/{run}/streams/{stream}/frames/{frame}", auth.Write, b.put)
 	return h.Serving(ctx, n)
 }
@@ -190,7 +190,7 @@ func (b *buffer) send(ctx context.Context, o *custody.Order) {
 	b.follow(ctx, o.To)
 	req := protocol.TakeRequest{
 		Key: o.Copy.Key, Sum: o.Copy.Sum, Size: o.Copy.Size, Mark: o.Copy.Mark,
-		Incarnation: b.storage.Incarnation(), From: b.Self.Name, Class: o.Class, Insist: o.Insist,
+		Incarnation: b.storage.Incarnation(), From: b.Self.Name, Rank: o.Rank(), Insist: o.Insist,
 	}
 	if o.From != nil {
 		req.From = o.From.Name
@@ -270,16 +270,18 @@ func (b *buffer) release(ctx context.Context, copies []frame.Copy) {
 	}
 }
 
-// read opens a frame for a store. If the bytes have rotted there is nothing left
+// read opens a piece of a frame for a store. If the bytes have rotted there is nothing left
 // to have custody of: keepers repair from a site's copy, or record the loss.
-func (b *buffer) read(key frame.Key, sum frame.Sum) (protocol.Source, error) {
+func (b *buffer) read(p protocol.Piece) (protocol.PieceSource, error) {
+	key, sum := p.Key, p.Sum
 	b.mu.Lock()
 	r := b.relaying[key]
 	b.mu.Unlock()
 	if r != nil && r.copy.Sum == sum {
-		return relayReader{bytes.NewReader(r.data), r.copy}, nil
+		rest := r.data[min(p.Offset, r.copy.Size):]
+		return relayReader{bytes.NewReader(rest[:min(p.Length, int64(len(rest)))]), r.copy}, nil
 	}
-	source, err := b.storage.Read(key, sum)
+	source, err := b.storage.ReadPiece(p)
 	if wire.Status(err) == http.StatusNotFound {
 		b.tell(func(c *custody.Custody) {
 			// A frame is on the disk before it is in custody, so if it is absent now, it is gone.

@@ -131,12 +131,23 @@ func (a *Array) VolumeOf(key frame.Key) *Volume {
 
 // Read opens a copy, on the first disk that can give it.
 func (a *Array) Read(key frame.Key, sum frame.Sum) (*Reader, error) {
+	return a.read(key, func(v *Volume) (*Reader, error) { return v.Read(key, sum) })
+}
+
+// ReadRange is Disk.ReadRange, on the first disk that can give the copy.
+func (a *Array) ReadRange(key frame.Key, sum frame.Sum, offset, length int64) (*Reader, error) {
+	return a.read(key, func(v *Volume) (*Reader, error) {
+		return v.openReader(func() (*Reader, error) { return v.disk.ReadRange(key, sum, offset, length) })
+	})
+}
+
+func (a *Array) read(key frame.Key, open func(*Volume) (*Reader, error)) (*Reader, error) {
 	failure := fmt.Errorf("reading %s: %w", key, ErrNotFound)
 	for _, v := range a.volumes {
 		if !v.has(key) {
 			continue
 		}
-		r, err := v.Read(key, sum)
+		r, err := open(v)
 		if err == nil {
 			return r, nil
 		}

@@ -253,3 +253,22 @@ func TestSelectGivesEveryCopyOfTheFrames(t *testing.T) {
 		t.Errorf("got %v, %v", got, err)
 	}
 }
+
+func TestARangeHasExactlyItsBytes(t *testing.T) {
+	_, d, _ := stocked(t, 0, 1000, 5*blockSize+1, 2*chunkSize+blockSize+3)
+	for n := range uint32(4) {
+		c, _ := recordOf(t, d, raw.At(n))
+		for _, offset := range []int64{0, 1, blockSize, c.Size / 2, c.Size, c.Size + blockSize} {
+			for _, length := range []int64{1, blockSize, blockSize + 1, chunkSize} {
+				r, err := d.ReadRange(c.Key, c.Sum, offset, length)
+				must(t, err)
+				var got bytes.Buffer
+				_, err = r.WriteTo(&got)
+				must(t, errors.Join(err, r.Close()))
+				if want := content(c)[min(offset, c.Size):min(offset+length, c.Size)]; !bytes.Equal(got.Bytes(), want) {
+					t.Errorf("%d bytes from %d of %d: got %d, or the wrong ones", length, offset, c.Size, got.Len())
+				}
+			}
+		}
+	}
+}

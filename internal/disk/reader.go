@@ -27,25 +27,45 @@ type Reader struct {
 	verified []byte // in the window
 	start    int64  // of verified, in the copy
 	offset   int64
+	end      int64 // of what is to be read
 	err      error
 }
 
 // Read opens a copy. Here or later, a copy that proves corrupt gives ErrCorrupt
 // and has by then left the Holding, so that repair replaces it.
 func (d *Disk) Read(key frame.Key, sum frame.Sum) (*Reader, error) {
-	e, err := d.holdCopy(key, sum)
-	if err != nil {
-		return nil, fmt.Errorf("reading %s: %w", key, err)
-	}
-	r := &Reader{disk: d, copy: e.copy(key.Series()), entry: e}
-	d.mu.Lock()
-	r.recent = d.recents.use(e.At)
-	d.mu.Unlock()
-	if r.recent == nil {
+	r, err := d.newReader(key, sum)
+	if err == nil && r.recent == nil {
 		if err := r.open(); err != nil {
 			return nil, errors.Join(r.fail(err), r.Close())
 		}
 	}
+	return r, err
+}
+
+// ReadRange is Read for at most length bytes from an offset. It reads only the blocks that they are in, and the first of them at once.
+func (d *Disk) ReadRange(key frame.Key, sum frame.Sum, offset, length int64) (*Reader, error) {
+	r, err := d.newReader(key, sum)
+	if err != nil {
+		return nil, err
+	}
+	r.offset = min(offset, r.end)
+	r.end = min(r.end, r.offset+length)
+	if _, err := r.next(); err != nil && !errors.Is(err, io.EOF) {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+func (d *Disk) newReader(key frame.Key, sum frame.Sum) (*Reader, error) {
+	e, err := d.holdCopy(key, sum)
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", key, err)
+	}
+	r := &Reader{disk: d, copy: e.copy(key.Series()), entry: e, end: e.Size}
+	d.mu.Lock()
+	r.recent = d.recents.use(e.At)
+	d.mu.Unlock()
 	return r, nil
 }
 
@@ -76,14 +96,14 @@ func (d *Disk) holdCopy(key frame.Key, sum frame.Sum) (entry, error) {
 	}
 }
 
-// open verifies a copy that fits the window, and gets the block checksums of any other.
+// open verifies a copy that is wanted whole and fits the window, and gets the block checksums of any other.
 func (r *Reader) open() (err error) {
 	r.window = takeWindow(r.copy.Size)
 	if r.file, err = r.disk.fs.Open(dataName(r.entry.At.File), direct(r.copy.Size)); err != nil {
 		return unreadable(err)
 	}
-	if r.copy.Size <= int64(r.window.room()) {
-		if r.verified, err = r.fetch(0); err == nil && frame.SumOf(r.verified) != r.copy.Sum {
+	if whole := r.offset == 0 && r.end == r.copy.Size; r.copy.Size <= blockSize || whole && r.copy.Size <= int64(r.window.room()) {
+		if r.verified, err = r.fetch(0, r.copy.Size); err == nil && frame.SumOf(r.verified) != r.copy.Sum {
 			return fmt.Errorf("%w: wrong checksum", ErrCorrupt)
 		}
 		return err
@@ -114,7 +134,7 @@ func readBlockSums(f file, e entry) (blockSums, error) {
 func (r *Reader) recomputeBlockSums() error {
 	hash := frame.NewHasher()
 	for offset := int64(0); offset < r.copy.Size; offset += int64(r.window.room()) {
-		data, err := r.fetch(offset)
+		data, err := r.fetch(offset, r.copy.Size)
 		if err != nil {
 			return err
 		}
@@ -127,9 +147,10 @@ func (r *Reader) recomputeBlockSums() error {
 	return nil
 }
 
-// fetch fills the window from a block's start, unverified.
-func (r *Reader) fetch(offset int64) ([]byte, error) {
-	size := min(r.copy.Size-offset, int64(r.window.room()))
+// fetch fills the window from a block's start, at most to the end of the block that end is in. The bytes are unverified.
+func (r *Reader) fetch(offset, end int64) ([]byte, error) {
+	end = min((end+blockSize-1)/blockSize*blockSize, r.copy.Size)
+	size := min(end-offset, int64(r.window.room()))
 	length := size
 	if direct(r.copy.Size) {
 		length = alignUp(size)
@@ -145,10 +166,10 @@ func (r *Reader) next() ([]byte, error) {
 	if r.err != nil {
 		return nil, r.err
 	}
-	if r.offset >= r.copy.Size {
+	if r.offset >= r.end {
 		return nil, io.EOF
 	}
-	if data := r.recent.from(r.offset, r.copy.Size); data != nil {
+	if data := r.recent.from(r.offset, r.end); data != nil {
 		return data, nil
 	}
 	if r.file == nil {
@@ -162,7 +183,7 @@ func (r *Reader) next() ([]byte, error) {
 			r.window = takeWindow(r.copy.Size)
 		}
 		start := r.offset - r.offset%blockSize
-		data, err := r.fetch(start)
+		data, err := r.fetch(start, r.end)
 		if err == nil && !r.blocks.match(data, start) {
 			err = fmt.Errorf("%w: wrong checksum within %d bytes from %d", ErrCorrupt, len(data), start)
 		}
@@ -171,7 +192,7 @@ func (r *Reader) next() ([]byte, error) {
 		}
 		r.verified, r.start = data, start
 	}
-	return r.verified[r.offset-r.start:], nil
+	return r.verified[r.offset-r.start : min(r.end-r.start, int64(len(r.verified)))], nil
 }
 
 func (r *Reader) fail(err error) error {
@@ -199,7 +220,7 @@ func (r *Reader) Read(p []byte) (int, error) {
 func (r *Reader) WriteTo(w io.Writer) (total int64, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for err == nil && r.offset < r.copy.Size {
+	for err == nil && r.offset < r.end {
 		var data []byte
 		if data, err = r.next(); err == nil {
 			var n int

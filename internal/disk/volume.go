@@ -153,7 +153,11 @@ func (v *Volume) Select(s frame.Series, frames frame.Set) ([]frame.Copy, error) 
 
 // Read opens a copy, as Disk.Read does. Only the opening gives up on a hung disk.
 func (v *Volume) Read(key frame.Key, sum frame.Sum) (*Reader, error) {
-	return call(v, func() (*Reader, error) { return v.disk.Read(key, sum) }, func(r *Reader) { _ = r.Close() })
+	return v.openReader(func() (*Reader, error) { return v.disk.Read(key, sum) })
+}
+
+func (v *Volume) openReader(open func() (*Reader, error)) (*Reader, error) {
+	return call(v, open, func(r *Reader) { _ = r.Close() })
 }
 
 // Notes is every note on the volume.

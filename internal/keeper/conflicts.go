@@ -8,8 +8,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/gate"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
@@ -86,7 +86,7 @@ func (k *keeper) compare(ctx context.Context, frames protocol.Selection, ours, o
 		return err
 	}
 	for _, c := range copies {
-		take := protocol.TakeRequest{Key: c.Key, Sum: c.Sum, Size: c.Size, From: other.Name, Mark: frame.Primary, Class: gate.Backfill}
+		take := protocol.TakeRequest{Key: c.Key, Sum: c.Sum, Size: c.Size, From: other.Name, Mark: frame.Primary, Rank: link.Backfill}
 		if _, err := protocol.Take.Call(ctx, k.Client, ours, take); err != nil {
 			return err
 		}

@@ -25,7 +25,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/gate"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/health"
 	"github.com/halcyon-daq/butterfly/internal/keeper/leasing"
@@ -69,8 +68,7 @@ type keeper struct {
 	censusMu sync.Mutex // may be taken under mu
 	census   *catalog.Census
 
-	gateMu sync.Mutex
-	gate   gate.Gate
+	credit credit
 
 	mu      sync.Mutex
 	view    *catalog.View
@@ -116,7 +114,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 
 	boot := protocol.NewBoot()
 	protocol.ServeHello(ctx, n.Server, func() (uint64, <-chan struct{}) { return boot, nil })
-	protocol.Admit.Serve(n.Server, k.admit)
+	protocol.Credit.Serve(n.Server, k.giveCredit)
 	protocol.Recall.Serve(n.Server, k.recall)
 	protocol.Lookup.Serve(n.Server, k.lookup)
 	attempts.Serve(n.Server, k.attempts)
@@ -265,10 +263,4 @@ func await(ctx context.Context, ready func() error) error {
 			return err
 		}
 	}
-}
-
-func (k *keeper) admit(_ context.Context, from wire.Peer, report gate.Report) (gate.Grant, error) {
-	k.gateMu.Lock()
-	defer k.gateMu.Unlock()
-	return k.gate.Admit(time.Now(), from.Name, report), nil
 }

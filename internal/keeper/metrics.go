@@ -25,10 +25,10 @@ func (k *keeper) expose() {
 	registry := prometheus.WrapRegistererWithPrefix("butterfly_keeper_", k.Metrics)
 	registry.MustRegister(judgement{k})
 	with := promauto.With(registry)
-	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "gate_window_bytes", Help: "What the gate lets be on its way over the site's link."}, func() float64 {
-		k.gateMu.Lock()
-		defer k.gateMu.Unlock()
-		return float64(k.gate.Window())
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "link_window_bytes", Help: "How much may be on its way over the site's link."}, func() float64 {
+		k.credit.mu.Lock()
+		defer k.credit.mu.Unlock()
+		return float64(k.credit.allocator.Window())
 	})
 	tasks := with.NewCounterVec(prometheus.CounterOpts{Name: "repair_tasks_total", Help: "Copies, drops and decisions asked of stores."}, []string{"outcome"})
 	k.metrics.repaired, k.metrics.unrepaired = tasks.WithLabelValues("done"), tasks.WithLabelValues("failed")

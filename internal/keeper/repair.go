@@ -52,7 +52,7 @@ func (k *keeper) perform(ctx context.Context, t repair.Task) (err error) {
 		return err
 	}
 	_, err = protocol.Take.Call(ctx, k.Client, t.To, protocol.TakeRequest{
-		Key: t.Series.At(t.Frames[0].From), Size: t.Size, From: t.From.Name, Mark: t.Mark, Class: t.Class(), Insist: t.Insist,
+		Key: t.Series.At(t.Frames[0].From), Size: t.Size, From: t.From.Name, Mark: t.Mark, Rank: t.Rank(), Insist: t.Insist,
 	})
 	return err
 }

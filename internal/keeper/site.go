@@ -10,8 +10,8 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/gate"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
@@ -58,7 +58,7 @@ func (s site) Secure(ctx context.Context, output frame.Copy, at *cluster.Node) e
 	far := s.homes(output.Key, s.Config.OtherSite(s.Self.Location))
 	near := slices.DeleteFunc(s.Homes(output.Key), func(n *cluster.Node) bool { return n == at })
 
-	request := protocol.TakeRequest{Key: output.Key, Sum: output.Sum, Size: output.Size, From: at.Name, Mark: frame.Pending, Class: gate.Output}
+	request := protocol.TakeRequest{Key: output.Key, Sum: output.Sum, Size: output.Size, From: at.Name, Mark: frame.Pending, Rank: link.Output}
 	take := func(ctx context.Context, store *cluster.Node) (protocol.Done, error) {
 		taken, err := protocol.Take.Call(ctx, s.Client, store, request)
 		if err == nil && (taken.Copy.Sum != output.Sum || taken.Copy.Size != output.Size || taken.Copy.Adler != output.Adler) {
@@ -111,7 +111,7 @@ func (a archive) Put(ctx context.Context, key frame.Key, data []byte) error {
 	if err != nil {
 		return err
 	}
-	take := protocol.TakeRequest{Key: key, Sum: pack.Sum, Size: pack.Size, From: at.Name, Mark: frame.Primary, Class: gate.Output}
+	take := protocol.TakeRequest{Key: key, Sum: pack.Sum, Size: pack.Size, From: at.Name, Mark: frame.Primary, Rank: link.Output}
 	_, err = protocol.Hedge(ctx, far, promptly, func(ctx context.Context, store *cluster.Node) (protocol.Taken, error) {
 		return protocol.Take.Call(ctx, a.Client, store, take)
 	})

@@ -4,7 +4,7 @@
 //	buffer keeper  store          Take     fetch a copy from a node, verify it, make it durable
 //	store keeper   buffer store   Get      the bytes of a copy
 //	keeper         store          Put      the bytes of packed results
-//	store          keeper         Admit    which waiting transfers may use the link
+//	store          keeper         Credit   how many bytes may I have on the link
 //	keeper         buffer store   Watch    what has changed in your inventory
 //	keeper         buffer store   Note     merge these records into yours
 //	keeper         buffer store   ReadRun  your record of one run, which I am about to change
@@ -25,8 +25,8 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/gate"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -34,7 +34,7 @@ import (
 // The messages, and the roles that may send each.
 var (
 	Take    = method[TakeRequest, Taken]("take", cluster.Buffer, cluster.Keeper)
-	Admit   = method[gate.Report, gate.Grant]("admit", cluster.Store)
+	Credit  = method[link.Report, link.Grant]("credit", cluster.Store)
 	Watch   = method[WatchRequest, inventory.Update]("watch", cluster.Keeper)
 	Note    = method[inventory.Records, Done]("note", cluster.Keeper)
 	ReadRun = method[RunRequest, inventory.RunRecord]("read-run", cluster.Keeper)
@@ -57,13 +57,13 @@ type Done struct{}
 
 // A TakeRequest asks a store to have a copy. Asking twice does no harm.
 type TakeRequest struct {
-	_     struct{} `cbor:",toarray"`
-	Key   frame.Key
-	Sum   frame.Sum // zero for whichever bytes From serves
-	Size  int64     // for the gate; an estimate will do
-	From  string    // the node that has the bytes
-	Mark  frame.Mark
-	Class gate.Class
+	_    struct{} `cbor:",toarray"`
+	Key  frame.Key
+	Sum  frame.Sum // zero for whichever bytes From serves
+	Size int64     // an estimate will do
+	From string    // the node that has the bytes
+	Mark frame.Mark
+	Rank link.Rank
 	// Insist asks a store whose disk is slow to try all the same: no other would.
 	Insist bool
 	// Incarnation is a buffer's. Keepers need not say theirs, since they ask only stores that share it.
@@ -75,8 +75,8 @@ func (r TakeRequest) Check() error {
 	if r.Mark != frame.Primary && r.Mark != frame.Extra && (r.Mark != frame.Pending || r.Key.Pass == "") {
 		return errors.New("a store's copy is primary, extra or a pending output")
 	}
-	if r.Class > gate.Backfill {
-		return errors.New("no such class")
+	if r.Rank > link.Backfill {
+		return errors.New("no such rank")
 	}
 	return r.Key.Check()
 }

@@ -332,6 +332,19 @@ func (h *Host) Read(key frame.Key, sum frame.Sum) (protocol.Source, error) {
 	return reader, nil
 }
 
+// ReadPiece opens a piece of the copy that Find picks.
+func (h *Host) ReadPiece(p protocol.Piece) (protocol.PieceSource, error) {
+	c, err := h.Find(p.Key, p.Sum)
+	if err != nil {
+		return nil, Explain(p.Key, err)
+	}
+	reader, err := h.Disk.ReadRange(p.Key, c.Sum, p.Offset, p.Length)
+	if err != nil {
+		return nil, Explain(p.Key, err)
+	}
+	return reader, nil
+}
+
 // Explain gives a disk's error the status that tells a peer what to do about it.
 func Explain(key frame.Key, err error) error {
 	switch {

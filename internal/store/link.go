@@ -3,8 +3,9 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
-	"slices"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,241 +13,256 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/gate"
+	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-const (
-	// maxReported bounds the waiting transfers in a report.
-	maxReported = 256
-	// stuckAfter is how long a transfer may go without a byte and still count as
-	// using the link. One whose source has died must not hold up the others.
-	stuckAfter = 500 * time.Millisecond
-	// maxStuck is how many are let off so. On a jammed link all look stuck, and
-	// admitting more for each of them would keep it jammed.
-	maxStuck = 32
-	// A keeper that does not answer within gateWait is left alone for passOverFor.
-	gateWait, passOverFor = 250 * time.Millisecond, 2 * time.Second
-)
+// A keeper that does not give credit within creditWait is left alone for passOverFor.
+const creditWait, passOverFor = 250 * time.Millisecond, 2 * time.Second
 
-// A transfer is one copy on its way to this store.
-type transfer struct {
-	key  frame.Key
-	done chan struct{}
-
-	// Guarded by link.mu.
-	class     gate.Class
-	remaining int64 // of the whole copy
-	// The rest describe the part that is waiting, or on its way.
-	admitted chan struct{}
-	started  bool
-	piece    int64 // what is left of it, or 0 if it is all that remains of the copy
-	progress time.Time
-}
-
-func newTransfer(key frame.Key, class gate.Class, size int64) *transfer {
-	return &transfer{key: key, class: class, remaining: size, done: make(chan struct{})}
-}
-
-// A link is this store's share of its site's link.
+// A receiver is this store's end of its site's link. It sends the requests that its link.Queue decides on.
 //
-// The gate is that of the site's first keeper that answers. With none, the store
-// runs a gate of its own: the order then holds on each machine, and copies keep coming.
-type link struct {
+// Its credit comes from the first of the site's keepers that answers. With none, the store
+// gives itself credit: the order then holds on each machine, and copies keep coming.
+type receiver struct {
 	*node.Node
-	wake           chan struct{}
-	live, backfill atomic.Int64
+	life           context.Context
+	wake           chan struct{} // there is something to report
+	live, backfill atomic.Int64  // the bytes that have arrived
 
-	own      gate.Gate
+	own      link.Allocator
 	keepers  []*cluster.Node
 	passOver map[*cluster.Node]time.Time
 
-	mu        sync.Mutex
-	transfers map[*transfer]struct{}
-	arrived   int64
-	grant     gate.Grant // the latest
-	// roundTrip is the least ever. A later one may include a queue, and a window
-	// made from that would keep the queue there. If the path does lengthen, the gate stretches.
-	roundTrip time.Duration
+	mu    sync.Mutex
+	queue link.Queue[*incoming]
 }
 
-func newLink(n *node.Node) *link {
-	return &link{
-		Node: n, wake: make(chan struct{}, 1), transfers: map[*transfer]struct{}{},
+// An incoming copy is one that is crossing the link. Its pieces arrive in any order, and are read in theirs.
+type incoming struct {
+	key     frame.Key
+	changed chan struct{}
+
+	// The rest is guarded by receiver.mu.
+	transfer *link.Transfer[*incoming]
+	source   frame.Copy // only its Sum is set until a piece has arrived, and that may be zero
+	arrived  map[int64][]byte
+	err      error // what has ended it
+}
+
+func newReceiver(life context.Context, n *node.Node) *receiver {
+	return &receiver{
+		Node: n, life: life, wake: make(chan struct{}, 1),
 		keepers: n.Config.Select(n.Self.Location, cluster.Keeper), passOver: map[*cluster.Node]time.Time{},
 	}
 }
 
-// enter waits until a transfer may fetch a part, and returns its length: 0 for all that remains.
-func (l *link) enter(ctx context.Context, t *transfer) (int64, error) {
-	admitted := make(chan struct{})
-	l.mu.Lock()
-	t.admitted, t.started = admitted, false
-	if t.class != gate.Local {
-		l.transfers[t] = struct{}{}
-	}
-	if !t.class.Gated() {
-		l.start(t)
-	}
-	l.mu.Unlock()
+func signal(c chan struct{}) {
 	select {
-	case l.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
-	select {
-	case <-admitted:
-		return t.piece, nil
-	case <-ctx.Done():
-		return 0, ctx.Err()
+}
+
+// change changes the queue, and sends the requests that it then allows.
+func (r *receiver) change(apply func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	apply()
+	for {
+		request := r.queue.Next(time.Now())
+		if request == nil {
+			return
+		}
+		pieces := make([]protocol.Piece, len(request.Pieces))
+		for i, p := range request.Pieces {
+			in := p.Transfer.Owner
+			pieces[i] = protocol.Piece{Key: in.key, Sum: in.source.Sum, Offset: p.Offset, Length: p.Length}
+		}
+		go r.send(request, pieces)
 	}
 }
 
-// start admits a transfer that is waiting. The caller holds mu.
-func (l *link) start(t *transfer) {
-	if t.admitted != nil && !t.started {
-		t.started, t.piece, t.progress = true, l.pieceOf(t), time.Now()
-		close(t.admitted)
+// begin queues a copy from an offset on. The caller must end it.
+func (r *receiver) begin(from *cluster.Node, rank link.Rank, wanted frame.Copy, offset int64) *incoming {
+	in := &incoming{key: wanted.Key, changed: make(chan struct{}, 1), source: frame.Copy{Sum: wanted.Sum}, arrived: map[int64][]byte{}}
+	r.change(func() { in.transfer = r.queue.Add(time.Now(), in, from, rank, wanted.Key, offset, wanted.Size) })
+	signal(r.wake)
+	return in
+}
+
+// raise gives a copy a better rank.
+func (r *receiver) raise(in *incoming, rank link.Rank) {
+	r.change(func() { r.queue.Raise(in.transfer, rank) })
+}
+
+// end gives up what is left of a copy.
+func (r *receiver) end(in *incoming) {
+	r.change(func() {
+		r.fail(in, context.Canceled)
+		for _, data := range in.arrived {
+			r.discard(data)
+		}
+		clear(in.arrived)
+	})
+}
+
+// fail asks for no more of a copy. The caller holds mu.
+func (r *receiver) fail(in *incoming, err error) {
+	if in.err == nil {
+		in.err = err
+		r.queue.Remove(in.transfer)
+		signal(in.changed)
 	}
 }
 
-func (l *link) pieceOf(t *transfer) int64 {
-	if t.class.InPieces() {
-		return l.grant.Piece
+// read waits for a copy's piece at an offset, and lends it to use. Once the link
+// has been spent on a copy, it goes on even if ctx ends because its asker has left.
+func (r *receiver) read(ctx context.Context, in *incoming, offset int64, use func(frame.Copy, []byte) error) error {
+	for left := ctx.Done(); ; {
+		r.mu.Lock()
+		if left == nil && !in.transfer.Begun() {
+			r.fail(in, ctx.Err())
+		}
+		data, arrived := in.arrived[offset]
+		delete(in.arrived, offset)
+		source, err := in.source, in.err
+		r.mu.Unlock()
+		if arrived {
+			defer r.change(func() { r.discard(data) })
+			return use(source, data)
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case <-in.changed:
+		case <-left:
+			left = nil
+		case <-r.life.Done():
+			return r.life.Err()
+		}
 	}
-	return 0
 }
 
-func (l *link) request(t *transfer) gate.Request {
-	bytes, piece := t.remaining, t.piece
-	if !t.started {
-		piece = l.pieceOf(t)
+// send makes one request, and hands out its pieces as they arrive.
+func (r *receiver) send(request *link.Request[*incoming], asked []protocol.Piece) {
+	done := 0
+	answer, err := protocol.GetPieces(r.life, r.Client, request.From, asked)
+	if err == nil {
+		for err == nil && done < len(asked) {
+			if err = r.receive(answer, request, done); err == nil {
+				done++
+			}
+		}
+		answer.Close()
 	}
-	if piece > 0 {
-		bytes = min(bytes, piece)
-	}
-	return gate.Request{Class: t.class, Key: t.key, Weight: l.grant.Weight(bytes)}
+	r.change(func() {
+		for _, p := range request.Pieces[done:] {
+			if errors.Is(err, wire.ErrStalled) || !p.Retry() {
+				r.fail(p.Transfer.Owner, err)
+			}
+		}
+		r.queue.Ended(request)
+	})
 }
 
-// raise gives a transfer a better class.
-func (l *link) raise(t *transfer, class gate.Class) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if class != gate.Local && class < t.class {
-		t.class = class
+// receive reads one piece of an answer. An error ends the answer.
+func (r *receiver) receive(answer *protocol.Pieces, request *link.Request[*incoming], i int) error {
+	source, length, refusal := answer.Next()
+	if refusal != nil && !errors.Is(refusal, protocol.ErrPieceRefused) {
+		return refusal
 	}
-	if !class.Gated() {
-		l.start(t)
+	if i == 0 {
+		r.change(func() { r.queue.Answered(request, answer.Crossing) })
+	}
+	data := pieceMemory(length)
+	if _, err := io.ReadFull(answer, data); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	piece := request.Pieces[i]
+	in := piece.Transfer.Owner
+	r.queue.Arrived(time.Now(), request, i, length)
+	r.count(in.transfer.Rank(), length)
+	switch {
+	case refusal != nil:
+		r.fail(in, refusal)
+	case in.source.Sum != frame.Sum{} && in.source.Sum != source.Sum:
+		r.fail(in, fmt.Errorf("its pieces are of two copies, with the checksums %s and %s", in.source.Sum, source.Sum))
+	}
+	if in.err != nil {
+		r.discard(data)
+		return nil
+	}
+	in.source, in.arrived[piece.Offset] = source, data
+	in.transfer.Resize(source.Size)
+	signal(in.changed)
+	return nil
+}
+
+func (r *receiver) count(rank link.Rank, bytes int64) {
+	if rank == link.Backfill || rank == link.Stranded {
+		r.backfill.Add(bytes)
+	} else {
+		r.live.Add(bytes)
 	}
 }
 
-func (l *link) leave(t *transfer) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	delete(l.transfers, t)
+// spareMemory has a pool for each power of two.
+var spareMemory [bits.UintSize]sync.Pool
+
+func sizeClass(length int) int { return bits.Len(uint(max(length, 1) - 1)) }
+
+func pieceMemory(length int64) []byte {
+	class := sizeClass(int(length))
+	if spare, ok := spareMemory[class].Get().(*[]byte); ok {
+		return (*spare)[:length]
+	}
+	return make([]byte, length, 1<<class)
 }
 
-func (l *link) run(ctx context.Context) {
-	for ctx.Err() == nil {
-		report, waiting, idle := l.report()
+// discard gives back a piece's memory. The caller holds mu.
+func (r *receiver) discard(data []byte) {
+	r.queue.Release(int64(len(data)))
+	spareMemory[sizeClass(cap(data))].Put(&data)
+}
+
+// run reports to the allocator while there is anything to report.
+func (r *receiver) run() {
+	for r.life.Err() == nil {
+		r.mu.Lock()
+		idle, report := r.queue.Idle(), r.queue.Report(time.Now())
+		r.mu.Unlock()
 		if idle {
 			select {
-			case <-l.wake:
-			case <-ctx.Done():
+			case <-r.wake:
+			case <-r.life.Done():
 			}
 			continue
 		}
-		grant := l.ask(ctx, report)
-		l.mu.Lock()
-		l.grant = grant
-		for _, t := range waiting[:min(max(grant.Count, 0), len(waiting))] {
-			l.start(t)
-		}
-		l.mu.Unlock()
-		clock.Sleep(ctx, gate.ReportEvery)
+		grant := r.ask(report)
+		r.change(func() { r.queue.Grant(time.Now(), grant) })
+		clock.Sleep(r.life, link.ReportEvery)
 	}
 }
 
-func (l *link) report() (report gate.Report, waiting []*transfer, idle bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	report.Arrived, report.RoundTrip, l.arrived = l.arrived, l.roundTrip, 0
-	stuck := 0
-	for t := range l.transfers {
-		if t.class.InPieces() {
-			report.Pieces++
-		}
-		switch {
-		case !t.started:
-			waiting = append(waiting, t)
-		case time.Since(t.progress) >= stuckAfter && stuck < maxStuck:
-			stuck++
-		default:
-			report.Moving += l.request(t).Weight
-		}
-	}
-	slices.SortFunc(waiting, func(a, b *transfer) int { return l.request(a).Compare(l.request(b)) })
-	waiting = waiting[:min(len(waiting), maxReported)]
-	for _, t := range waiting {
-		report.Waiting = append(report.Waiting, l.request(t))
-	}
-	return report, waiting, report.Arrived == 0 && len(l.transfers) == 0
-}
-
-func (l *link) ask(ctx context.Context, report gate.Report) gate.Grant {
-	for _, keeper := range l.keepers {
-		if time.Now().Before(l.passOver[keeper]) {
+func (r *receiver) ask(report link.Report) link.Grant {
+	for _, keeper := range r.keepers {
+		if time.Now().Before(r.passOver[keeper]) {
 			continue
 		}
-		call, cancel := context.WithTimeout(ctx, gateWait)
-		grant, err := protocol.Admit.Call(call, l.Client, keeper, report)
-		if cancel(); err == nil {
+		call, cancel := context.WithTimeout(r.life, creditWait)
+		grant, err := protocol.Credit.Call(call, r.Client, keeper, report)
+		cancel()
+		if err == nil {
 			return grant
 		}
-		l.passOver[keeper] = time.Now().Add(passOverFor)
+		r.passOver[keeper] = time.Now().Add(passOverFor)
 	}
-	return l.own.Admit(time.Now(), l.Self.Name, report)
-}
-
-// A meter counts a transfer's bytes as they arrive.
-type meter struct {
-	link     *link
-	transfer *transfer
-	body     io.Reader
-	broke    bool // the body failed
-}
-
-// meter is called when a part's answer begins, with how much of the copy is yet to arrive.
-func (l *link) meter(t *transfer, from *cluster.Node, body io.Reader, remaining int64) *meter {
-	took := min(l.Client.RoundTrip(from), stuckAfter)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	t.remaining = remaining
-	if t.class != gate.Local && (l.roundTrip == 0 || took < l.roundTrip) {
-		l.roundTrip = took
-	}
-	return &meter{link: l, transfer: t, body: body}
-}
-
-func (m *meter) Read(p []byte) (int, error) {
-	n, err := m.body.Read(p)
-	m.broke = err != nil && !errors.Is(err, io.EOF)
-
-	l, t := m.link, m.transfer
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	switch t.class {
-	case gate.Local:
-		return n, err
-	case gate.Backfill, gate.Stranded:
-		l.backfill.Add(int64(n))
-	default:
-		l.live.Add(int64(n))
-	}
-	l.arrived += int64(n)
-	t.remaining, t.progress = t.remaining-int64(n), time.Now()
-	if t.piece > 0 {
-		t.piece = max(t.piece-int64(n), 1)
-	}
-	return n, err
+	report.Window = 0 // that was the whole site's
+	return r.own.Allocate(time.Now(), r.Self.Name, report)
 }

@@ -21,12 +21,12 @@ type metrics struct {
 
 func newMetrics(s *store) *metrics {
 	with := promauto.With(prometheus.WrapRegistererWithPrefix("butterfly_store_", s.Metrics))
-	for class, bytes := range map[string]*atomic.Int64{"live": &s.link.live, "backfill": &s.link.backfill} {
+	for class, bytes := range map[string]*atomic.Int64{"live": &s.receiver.live, "backfill": &s.receiver.backfill} {
 		with.NewCounterFunc(prometheus.CounterOpts{
 			Name: "link_bytes_total", Help: "Bytes that have arrived over the site's link.", ConstLabels: prometheus.Labels{"class": class},
 		}, func() float64 { return float64(bytes.Load()) })
 	}
-	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "transfers", Help: "Copies on their way here, or waiting at the gate."}, func() float64 {
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "transfers", Help: "Copies on their way here, or waiting for the link."}, func() float64 {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		return float64(len(s.taking))

@@ -40,7 +40,7 @@ type store struct {
 	*node.Node
 	life          context.Context // ends when the store stops
 	storage       *storage.Host
-	link          *link
+	receiver      *receiver
 	tickets       *auth.Tickets
 	permits       permit.Checker
 	outputs       outputs
@@ -48,7 +48,7 @@ type store struct {
 	metrics       *metrics
 
 	mu       sync.Mutex
-	taking   map[frame.Key]*transfer
+	taking   map[frame.Key]*turn
 	partials map[frame.Key]*partial
 }
 
@@ -65,11 +65,11 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer stop()
 
 	s := &store{
-		Node: n, life: ctx, storage: h, link: newLink(n), tickets: auth.NewTickets(), readScheduler: newReadScheduler(h.Disk.Volumes()),
-		taking: map[frame.Key]*transfer{}, partials: map[frame.Key]*partial{},
+		Node: n, life: ctx, storage: h, receiver: newReceiver(ctx, n), tickets: auth.NewTickets(), readScheduler: newReadScheduler(h.Disk.Volumes()),
+		taking: map[frame.Key]*turn{}, partials: map[frame.Key]*partial{},
 	}
 	s.metrics = newMetrics(s)
-	tasks.Go(func() { s.link.run(ctx) })
+	tasks.Go(s.receiver.run)
 	for _, v := range h.Disk.Volumes() {
 		go s.scrub(ctx, v) // not waited for, since it may be reading from a hung disk
 	}
@@ -81,6 +81,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	h.Serve(n.Server, s.gauges)
 	protocol.ServeHello(ctx, n.Server, h.Hello)
 	protocol.ServeGet(n.Server, []cluster.Role{cluster.Store, cluster.Keeper}, h.Read)
+	protocol.ServePieces(n.Server, h.ReadPiece)
 	protocol.ServePut(n.Server, []cluster.Role{cluster.Keeper}, s.putPack)
 	protocol.ServeGetInput(n.Server, s.readInput)
 	protocol.ServePutOutput(n.Server, s.putOutput)
@@ -200,7 +201,7 @@ func (s *store) digest(_ context.Context, _ wire.Peer, req protocol.Selection) (
 
 func (s *store) gauges() inventory.Gauges {
 	used, free := s.storage.Disk.Usage()
-	return inventory.Gauges{Used: used, Capacity: used + free, Live: s.link.live.Load(), Backfill: s.link.backfill.Load()}
+	return inventory.Gauges{Used: used, Capacity: used + free, Live: s.receiver.live.Load(), Backfill: s.receiver.backfill.Load()}
 }
 
 func (s *store) tidy(ctx context.Context) {

@@ -1,15 +1,18 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/gate"
+	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/storage"
 	"github.com/halcyon-daq/butterfly/internal/store/retention"
@@ -27,6 +30,16 @@ type partial struct {
 	writer *disk.ArrayWriter
 	source frame.Copy
 	broke  time.Time
+	// diskErr is this store's own failure, after which the copy cannot be resumed.
+	diskErr error
+}
+
+// size is how many of the copy's bytes have been written.
+func (p *partial) size() int64 {
+	if p.writer == nil {
+		return 0
+	}
+	return p.writer.Size()
 }
 
 // take makes sure that the store has a copy. Requests for one key take turns, so
@@ -39,17 +52,14 @@ func (s *store) take(ctx context.Context, _ wire.Peer, req protocol.TakeRequest)
 	if req.Incarnation.Conflicts(s.storage.Incarnation()) {
 		return protocol.Taken{}, storage.ErrForeign
 	}
-	if req.Class != gate.Backfill && isUrgent(req.Key) {
+	if req.Rank != link.Backfill && isUrgent(req.Key) {
 		defer s.readScheduler.beginUrgent()()
 	}
-	if from.Location == s.Self.Location {
-		req.Class = gate.Local
-	}
-	t, err := s.turn(ctx, req)
+	t, err := s.awaitTurn(ctx, req)
 	if err != nil {
 		return protocol.Taken{}, err
 	}
-	defer s.endTurn(t)
+	defer s.endTurn(req.Key, t)
 
 	boot := s.storage.Boot()
 	kept, err := s.storage.Find(req.Key, req.Sum)
@@ -64,19 +74,30 @@ func (s *store) take(ctx context.Context, _ wire.Peer, req protocol.TakeRequest)
 	return protocol.Taken{Copy: kept, Boot: boot}, storage.Explain(req.Key, err)
 }
 
-// turn waits until no other request is busy with the key, and meanwhile lends that one its class.
-func (s *store) turn(ctx context.Context, req protocol.TakeRequest) (*transfer, error) {
+// A turn is the right to fetch a key.
+type turn struct {
+	done chan struct{}
+	// The rest is guarded by store.mu.
+	rank     link.Rank // the best of all who have asked
+	incoming *incoming // nil unless the copy is crossing the link
+}
+
+// awaitTurn waits until no other request is busy with the key, and meanwhile lends that one its rank.
+func (s *store) awaitTurn(ctx context.Context, req protocol.TakeRequest) (*turn, error) {
 	for {
 		s.mu.Lock()
 		other := s.taking[req.Key]
 		if other == nil {
-			t := newTransfer(req.Key, req.Class, req.Size)
+			t := &turn{rank: req.Rank, done: make(chan struct{})}
 			s.taking[req.Key] = t
 			s.mu.Unlock()
 			return t, nil
 		}
+		other.rank = min(other.rank, req.Rank)
+		if other.incoming != nil {
+			s.receiver.raise(other.incoming, other.rank)
+		}
 		s.mu.Unlock()
-		s.link.raise(other, req.Class)
 		select {
 		case <-other.done:
 		case <-ctx.Done():
@@ -85,15 +106,15 @@ func (s *store) turn(ctx context.Context, req protocol.TakeRequest) (*transfer, 
 	}
 }
 
-func (s *store) endTurn(t *transfer) {
+func (s *store) endTurn(key frame.Key, t *turn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.taking, t.key)
+	delete(s.taking, key)
 	close(t.done)
 }
 
 // fetch reads, verifies and syncs a copy.
-func (s *store) fetch(ctx context.Context, t *transfer, from *cluster.Node, req protocol.TakeRequest) (frame.Copy, error) {
+func (s *store) fetch(ctx context.Context, t *turn, from *cluster.Node, req protocol.TakeRequest) (frame.Copy, error) {
 	if s.Self.Draining || !req.Insist && s.storage.Disk.Lag() > disk.SlowAt {
 		return frame.Copy{}, wire.Errorf(http.StatusServiceUnavailable, "%s is draining, or its disks are slow", s.Self.Name)
 	}
@@ -106,43 +127,78 @@ func (s *store) fetch(ctx context.Context, t *transfer, from *cluster.Node, req 
 		}
 	}
 	p := s.resume(req.Key, req.Sum)
-	for p.writer == nil || p.writer.Size() < p.source.Size {
-		if resumable, err := s.fetchPart(ctx, t, from, p); err != nil {
-			s.park(req.Key, p, resumable)
-			return frame.Copy{}, err
+	var err error
+	if from.Location == s.Self.Location {
+		err = s.fetchNearby(from, req.Key, p)
+	} else {
+		err = s.fetchOverLink(ctx, t, from, req, p)
+	}
+	if err != nil {
+		s.park(req.Key, p)
+		if p.diskErr != nil {
+			return frame.Copy{}, p.diskErr
 		}
+		return frame.Copy{}, wire.Errorf(http.StatusBadGateway, "%s from %s: %v", req.Key, from.Name, err)
 	}
 	defer p.writer.Abort()
 	p.source.Mark = req.Mark
 	return commit(p.writer, p.source)
 }
 
-// fetchPart waits for the gate, and adds as much to a copy as it admits. After
-// an error the copy is resumable, unless the fault was this store's own.
-func (s *store) fetchPart(ctx context.Context, t *transfer, from *cluster.Node, p *partial) (resumable bool, err error) {
-	defer s.link.leave(t)
-	var part protocol.Part
-	if part.Length, err = s.link.enter(ctx, t); err != nil {
-		return true, err
-	}
-	if p.writer != nil {
-		part.Offset = p.writer.Size()
-	}
-	// From here on the link is being spent, so the part is finished even if the asker has left.
-	source, body, err := protocol.Get(s.life, s.Client, from, t.key, p.source.Sum, part)
+// fetchNearby reads the rest of a copy from a store of this site, in one request.
+func (s *store) fetchNearby(from *cluster.Node, key frame.Key, p *partial) error {
+	source, body, err := protocol.Get(s.life, s.Client, from, key, p.source.Sum, protocol.Part{Offset: p.size()})
 	if err != nil {
-		return true, wire.Errorf(http.StatusBadGateway, "%s from %s: %v", t.key, from.Name, err)
+		return err
 	}
 	defer body.Close()
-	incoming := s.link.meter(t, from, body, source.Size-part.Offset)
-	if p.writer == nil {
-		if p.writer, err = s.storage.Create(t.key, source.Size); err != nil {
-			return false, err
+	return s.extend(p, source, body)
+}
+
+// fetchOverLink reads the rest of a copy from another location, in pieces.
+func (s *store) fetchOverLink(ctx context.Context, t *turn, from *cluster.Node, req protocol.TakeRequest, p *partial) error {
+	s.mu.Lock()
+	in := s.receiver.begin(from, t.rank, frame.Copy{Key: req.Key, Sum: p.source.Sum, Size: cmp.Or(p.source.Size, req.Size)}, p.size())
+	t.incoming = in
+	s.mu.Unlock()
+	defer s.receiver.end(in)
+	for p.writer == nil || p.size() < p.source.Size {
+		err := s.receiver.read(ctx, in, p.size(), func(source frame.Copy, piece []byte) error {
+			return s.extend(p, source, bytes.NewReader(piece))
+		})
+		if err != nil {
+			return err
 		}
 	}
-	p.source = source
-	_, err = p.writer.ReadFrom(incoming)
-	return incoming.broke, err
+	return nil
+}
+
+// extend adds bytes to a partial copy.
+func (s *store) extend(p *partial, source frame.Copy, more io.Reader) error {
+	if p.writer == nil {
+		p.source = source
+		if p.writer, p.diskErr = s.storage.Create(source.Key, source.Size); p.diskErr != nil {
+			return p.diskErr
+		}
+	}
+	body := &watchedReader{Reader: more}
+	_, err := p.writer.ReadFrom(body)
+	if !body.broke {
+		p.diskErr = err
+	}
+	return err
+}
+
+// A watchedReader tells a sender's failure from the disk's.
+type watchedReader struct {
+	io.Reader
+	broke bool
+}
+
+func (r *watchedReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	r.broke = err != nil && !errors.Is(err, io.EOF)
+	return n, err
 }
 
 // resume takes up a partial copy of the wanted bytes, or begins an empty one.
@@ -161,12 +217,13 @@ func (s *store) resume(key frame.Key, sum frame.Sum) *partial {
 }
 
 // park keeps a partial copy if it is resumable and there is room, and otherwise discards it.
-func (s *store) park(key frame.Key, p *partial, resumable bool) {
+func (s *store) park(key frame.Key, p *partial) {
 	if p.writer == nil {
 		return
 	}
 	s.mu.Lock()
-	if resumable = resumable && len(s.partials) < maxPartials; resumable {
+	resumable := p.diskErr == nil && len(s.partials) < maxPartials
+	if resumable {
 		p.broke, s.partials[key] = time.Now(), p
 	}
 	s.mu.Unlock()

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"sync"
@@ -14,8 +15,9 @@ import (
 )
 
 const (
-	// TCP repeats its SYN after one second and then backs off. Giving up here
-	// keeps a caller that retries from sleeping through the end of a cut.
+	// TCP repeats its SYN after one second and then backs off. Trying afresh more
+	// often keeps a node from sleeping through the end of a cut.
+	dialStagger      = 300 * time.Millisecond
 	dialTimeout      = 2 * time.Second
 	handshakeTimeout = 3 * time.Second
 
@@ -116,13 +118,36 @@ func (c *Client) transport() *http.Transport {
 	}
 }
 
-// A timedDialer gives up after dialTimeout.
+// A timedDialer begins another try every dialStagger, takes the first that connects, and gives up after dialTimeout.
 type timedDialer struct{ Network }
 
 func (d timedDialer) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	return d.Network.DialContext(ctx, network, addr)
+	type outcome struct {
+		conn net.Conn
+		err  error
+	}
+	first := make(chan outcome)
+	for {
+		go func() {
+			conn, err := d.Network.DialContext(ctx, network, addr)
+			select {
+			case first <- outcome{conn, err}:
+			case <-ctx.Done():
+				if err == nil {
+					conn.Close()
+				}
+			}
+		}()
+		select {
+		case o := <-first:
+			return o.conn, o.err
+		case <-ctx.Done():
+			return nil, fmt.Errorf("connecting to %s: %w", addr, ctx.Err())
+		case <-time.After(dialStagger):
+		}
+	}
 }
 
 func (p *peer) handshake(ctx context.Context, raw net.Conn, protocols ...string) (net.Conn, error) {

@@ -19,10 +19,10 @@ const (
 
 	// A full buffer is draining if it has let a frame go within drainingFor. Frames cross a few at a
 	// time and so leave in lumps, and a new one may wait for the next lump for roomWait.
-	drainingFor, roomWait = 5 * time.Second, 2 * time.Second
+	drainingFor, roomWait = 5 * time.Second, 4 * time.Second
 
 	// modestSpeed is what one connection across a busy link manages, in bytes a second.
-	modestSpeed = 25_000_000
+	modestSpeed = 24 * frame.MiB
 )
 
 // Custody is the state of one buffer.
@@ -41,7 +41,7 @@ type Custody struct {
 
 	frames []*entry // in order of arrival
 	stores map[*cluster.Node]*store
-	links  [2]link
+	links  [2]route
 	// hasRoom is whether a site took the last live copy in time, so that its link carries more than first copies.
 	// One that has just come back is taken to have room, since a full buffer has no live copy to try it with.
 	hasRoom [2]bool

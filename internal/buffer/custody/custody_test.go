@@ -8,7 +8,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/gate"
+	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
@@ -162,12 +162,12 @@ func TestARefusedCopyGoesToAnotherStore(t *testing.T) {
 func TestAStreamLeavesASiteWhoseLinkLags(t *testing.T) {
 	s := newStory(t)
 	s.frame(0, 1)
-	if s.order(0, "ridgeway", frame.Primary).Class != gate.First {
+	if s.order(0, "ridgeway", frame.Primary).Rank() != link.First {
 		t.Fatal("the stream did not begin at Ridgeway")
 	}
 	s.wait(2 * lagMargin)
 	s.frame(1, 1)
-	if s.order(1, "corbel", frame.Primary).Class != gate.First {
+	if s.order(1, "corbel", frame.Primary).Rank() != link.First {
 		t.Fatal("first copies still go to the site that lags")
 	}
 }
@@ -223,7 +223,7 @@ func TestASlowFirstCopyIsRescuedOnlyByALinkWithRoom(t *testing.T) {
 	s.frame(0, 1)
 	rescued := func() bool {
 		return slices.ContainsFunc(s.open, func(o *Order) bool {
-			return o.Copy.Key.N == 0 && o.To.Location == "corbel" && o.Class == gate.First
+			return o.Copy.Key.N == 0 && o.To.Location == "corbel" && o.Rank() == link.First
 		})
 	}
 	s.wait(rescueAfter + time.Millisecond)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/gate"
+	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
@@ -17,16 +17,14 @@ const (
 
 	// firstShare bounds the bytes of first copies in flight to one site, as a
 	// share of the buffer. The rest stay free to go to whichever site is quicker.
-	firstShare = 8
+	firstShare = 4
 
 	// maxDirect is the bytes in flight to one site, two seconds of a buffer's true rate, from which
 	// second copies come from the other site instead. A buffer whose own link is short would
-	// otherwise open ever more transfers, each slower, until they filled both gates' windows.
+	// otherwise open ever more transfers, each slower, until they filled both sites' windows.
 	maxDirect = 300_000_000
 
-	// overdueAfter is the age from which a first copy waits at the gate, as all of a
-	// crowded buffer's do. After an outage every buffer has a backlog. Sent all at once,
-	// these would share the link by connection, and the hottest buffer would go on refusing.
+	// overdueAfter is the age from which a frame counts as part of a backlog.
 	overdueAfter = 5 * time.Second
 
 	// lagMargin is how much later one site's first copies must be than the
@@ -43,7 +41,7 @@ const (
 
 	// A store that has acknowledged nothing for neglectAfter, beyond the time that
 	// a copy takes at slowestTransfer bytes a second, may be dead.
-	neglectAfter, slowestTransfer = 750 * time.Millisecond, 10_000_000
+	neglectAfter, slowestTransfer = 750 * time.Millisecond, 10 * frame.MiB
 
 	// withheldFor is how long a backlog is assumed after a first copy last had to wait its turn.
 	withheldFor = time.Second
@@ -58,21 +56,38 @@ type Order struct {
 	To   *cluster.Node
 	// From is the store to copy from, or nil for the buffer itself.
 	From   *cluster.Node
-	Class  gate.Class
 	Insist bool
 
+	kind   kind
 	slot   *slot
 	source *slot // the copy at From
 	sent   time.Time
 }
 
-// A link is how the way to one site is doing.
-type link struct {
+// A kind is why a copy is ordered.
+type kind uint8
+
+const (
+	firstCopy kind = iota
+	secondCopy
+	// lateCopy is a second copy of a frame that was already late. They are counted apart, so that a backlog cannot keep new frames from being ordered.
+	lateCopy
+	extraCopy
+	kinds
+)
+
+// Rank is the order's claim on the link.
+func (o *Order) Rank() link.Rank {
+	return [kinds]link.Rank{firstCopy: link.First, secondCopy: link.Live, lateCopy: link.Late, extraCopy: link.Live}[o.kind]
+}
+
+// A route is how the way to one site is doing.
+type route struct {
 	up         bool
 	lag        time.Duration // the age of the oldest first copy in flight
 	firstBytes int64
-	direct     int64                  // the bytes in flight from the buffer itself
-	orders     [gate.Backfill + 1]int // in flight, by class
+	direct     int64      // the bytes in flight from the buffer itself
+	orders     [kinds]int // in flight
 }
 
 // Taken records that an order's copy is durable, in the given life of its store.
@@ -82,7 +97,7 @@ func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 		if known := c.stores[o.To]; known != nil {
 			known.took = now
 		}
-		if o.Class == gate.Live {
+		if o.kind == secondCopy && now.Sub(o.sent) <= timing.FrameLate {
 			c.hasRoom[c.siteOf(o.To)] = true
 		}
 	}
@@ -106,7 +121,7 @@ func (c *Custody) siteOf(n *cluster.Node) int { return slices.Index(c.sites[:], 
 
 // survey works out how each link is doing.
 func (c *Custody) survey(now time.Time) {
-	c.links = [2]link{}
+	c.links = [2]route{}
 	for n, s := range c.stores {
 		if s.boot != 0 {
 			c.links[c.siteOf(n)].up = true
@@ -119,7 +134,10 @@ func (c *Custody) survey(now time.Time) {
 		for site := range c.sites {
 			if o := e.primary[site].order; c.neglected(now, o) {
 				c.stores[o.To].avoid = now.Add(retryAfter)
-				c.links[site].orders[o.Class]++
+				c.links[site].orders[o.kind]++
+				if o.kind == firstCopy { // it may be the whole link that is slow
+					c.links[site].lag = max(c.links[site].lag, now.Sub(o.sent))
+				}
 			} else {
 				c.links[site].count(now, o)
 			}
@@ -132,22 +150,22 @@ func (c *Custody) survey(now time.Time) {
 // seconds to be sure, which a crowded buffer does not have. So it asks another store for the
 // extra copy, and for the next first copies: this one may be half across the link.
 func (c *Custody) neglected(now time.Time, o *Order) bool {
-	if o == nil || o.Class != gate.Overdue && o.Class != gate.Local || !c.crowded() || c.stores[o.To] == nil {
+	if o == nil || o.kind != firstCopy && o.kind != extraCopy || !c.crowded() || c.stores[o.To] == nil {
 		return false
 	}
 	patience := neglectAfter + time.Duration(o.Copy.Size)*time.Second/slowestTransfer
 	return now.Sub(o.sent) > patience && now.Sub(c.stores[o.To].took) > patience
 }
 
-func (l *link) count(now time.Time, o *Order) {
+func (l *route) count(now time.Time, o *Order) {
 	if o == nil {
 		return
 	}
-	l.orders[o.Class]++
+	l.orders[o.kind]++
 	if o.From == nil {
 		l.direct += o.Copy.Size
 	}
-	if o.Class == gate.First || o.Class == gate.Overdue {
+	if o.kind == firstCopy {
 		l.firstBytes += o.Copy.Size
 		l.lag = max(l.lag, now.Sub(o.sent))
 	}
@@ -163,7 +181,7 @@ func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 		c.withheld = now
 		return
 	}
-	// The gate cannot see the first copies that wait here, and would admit this frame before them.
+	// The sites cannot see the first copies that wait here, and would fetch this frame before them.
 	if !first && !at[0] && !at[1] && now.Sub(c.withheld) < withheldFor {
 		c.cancel(&e.primary[0], actions)
 		c.cancel(&e.primary[1], actions)
@@ -178,26 +196,19 @@ func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 				c.cancel(&e.extra[site], actions)
 			}
 			if !c.held(e, site) && (c.crowded() || !c.links[1-site].up || e.delay(now) > timing.FrameLate) {
-				c.send(now, e, site, &e.extra[site], gate.Local, actions)
+				c.send(now, e, site, &e.extra[site], extraCopy, actions)
 			}
 		case first && (site == e.first || c.needsRescue(now, e, site)):
-			c.send(now, e, site, &e.primary[site], c.firstClass(now, e), actions)
+			c.send(now, e, site, &e.primary[site], firstCopy, actions)
 		case now.Sub(e.since) > timing.FrameLate:
-			if o := e.primary[site].order; o != nil && o.Class == gate.Live {
+			if o := e.primary[site].order; o != nil && o.kind == secondCopy && now.Sub(o.sent) > timing.FrameLate {
 				c.hasRoom[site] = false
 			}
-			c.send(now, e, site, &e.primary[site], gate.Late, actions)
+			c.send(now, e, site, &e.primary[site], lateCopy, actions)
 		default:
-			c.send(now, e, site, &e.primary[site], gate.Live, actions)
+			c.send(now, e, site, &e.primary[site], secondCopy, actions)
 		}
 	}
-}
-
-func (c *Custody) firstClass(now time.Time, e *entry) gate.Class {
-	if c.crowded() || now.Sub(e.since) > overdueAfter {
-		return gate.Overdue
-	}
-	return gate.First
 }
 
 // chooseFirst picks the site that is to have a frame first, and reports whether
@@ -215,7 +226,7 @@ func (c *Custody) chooseFirst(now time.Time, e *entry) bool {
 		site = 1 - site
 	}
 	for _, e.first = range []int{site, 1 - site} {
-		if l := c.links[e.first]; (l.up || c.crowded()) && l.firstBytes <= c.capacity/firstShare && l.orders[c.firstClass(now, e)] < maxOrders {
+		if l := c.links[e.first]; (l.up || c.crowded()) && l.firstBytes <= c.capacity/firstShare && l.orders[firstCopy] < maxOrders {
 			if to, _ := c.pick(now, e, e.first, &e.primary[e.first]); to != nil {
 				return true
 			}
@@ -232,16 +243,16 @@ func (c *Custody) needsRescue(now time.Time, e *entry, site int) bool {
 	return slow != nil && now.Sub(slow.sent) > rescueAfter && c.hasRoom[site] && c.links[site].lag < lagMargin
 }
 
-// send orders a slot's copy, or orders it again in another class. A first copy stays one.
-func (c *Custody) send(now time.Time, e *entry, site int, s *slot, class gate.Class, actions *Actions) {
-	if s.order != nil && (s.order.Class == class || s.order.Class == gate.First) || now.Before(s.retry) || c.links[site].orders[class] >= maxOrders {
+// send orders a slot's copy, or orders it again if its rank has changed.
+func (c *Custody) send(now time.Time, e *entry, site int, s *slot, why kind, actions *Actions) {
+	if s.order != nil && (s.order.kind == firstCopy) == (why == firstCopy) || now.Before(s.retry) || c.links[site].orders[why] >= maxOrders {
 		return
 	}
 	if s.order == nil && !c.links[site].up && !c.crowded() {
 		return
 	}
-	o := &Order{Copy: e.Copy, Class: class, slot: s, sent: now}
-	if class == gate.Live || class == gate.Late {
+	o := &Order{Copy: e.Copy, kind: why, slot: s, sent: now}
+	if why == secondCopy || why == lateCopy {
 		var ok bool
 		if o.From, ok = c.secondSource(e, site); !ok {
 			return

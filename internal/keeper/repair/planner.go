@@ -5,8 +5,8 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/gate"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/link"
 )
 
 // A Kind is a kind of task. Each has a budget of its own, so that a million
@@ -17,6 +17,7 @@ type Kind uint8
 const (
 	Fetch    Kind = iota // copy a frame from the other site, or from a buffer
 	Stranded             // the same, and soon: nobody is processing it
+	Recent               // the same, and soon: it has only just missed its live copy
 	Restore              // make a primary copy from another in this site
 	Double               // make an extra copy
 	Drop                 // suggest dropping copies
@@ -26,13 +27,12 @@ const (
 
 // budget is how many tasks of each kind one of a site's live keepers has in flight.
 //
-// Most fetches wait at the gate, which sets their pace, but there must be enough to fill
-// its window. Each has one piece on its way, and so moves about 30 MB a second however idle
-// the link is. Nobody configures the link's capacity, but it is of no use beyond the stores'.
+// Most fetches wait for credit, which sets their pace, but there must be enough to fill
+// the link's window with small frames. Nobody configures the link's capacity, but it is of no use beyond the stores'.
 func budget(stores, keepers int) [kinds]int {
 	const leastFetches, fetchesForAStore = 256, 128
 	fetches := max(leastFetches, fetchesForAStore*stores/keepers)
-	return [kinds]int{Fetch: fetches, Stranded: fetches, Restore: 32, Double: 32, Drop: 16, Decide: 2048}
+	return [kinds]int{Fetch: fetches, Stranded: fetches, Recent: fetches, Restore: 32, Double: 32, Drop: 16, Decide: 2048}
 }
 
 const (
@@ -43,6 +43,10 @@ const (
 	// deliveryTime is how long a buffer has to bring a frame to the site before the site fetches it. If the
 	// buffer is only waiting for the link, both ask the same store, and the frame still crosses once.
 	deliveryTime = 10 * time.Second
+
+	// recentFrames is how many of a stream's newest frames are fetched ahead of older debt. A buffer lets
+	// go of a frame whose second copy is a few seconds late, and it should not then wait for hours of backfill.
+	recentFrames = 8
 
 	// retryPause keeps a frame out of the plan after a task: a failure then blocks no
 	// other frame, and a success has time to show in the catalog.
@@ -74,15 +78,15 @@ type Task struct {
 	Insist        bool
 }
 
-// Class is the task's claim on the link.
-func (t Task) Class() gate.Class {
+// Rank is the task's claim on the link.
+func (t Task) Rank() link.Rank {
 	switch t.Kind {
-	case Fetch:
-		return gate.Backfill
 	case Stranded:
-		return gate.Stranded
+		return link.Stranded
+	case Recent:
+		return link.Late
 	default:
-		return gate.Local
+		return link.Backfill
 	}
 }
 
@@ -215,10 +219,14 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 	fetch := w.fetch.Union(w.overdue.of(now, now, deliveryTime, w.undelivered))
 	if name.Raw() {
 		due[Stranded] = w.unclaimed.of(now, now, patience, p.processing.Wanted(name, w.fetch))
+		if run, _ := p.view.Run(name.Run); !run.Ended && !w.fetch.Empty() {
+			known := p.view.Summary(name).Known
+			due[Recent] = w.fetch.Intersect(frame.Span(known-min(known, recentFrames), known)).Minus(due[Stranded])
+		}
 	} else if deciding && !w.pending.Empty() {
 		due[Decide] = w.pending.Intersect(p.processing.Final(name))
 	}
-	due[Fetch] = fetch.Minus(due[Stranded])
+	due[Fetch] = fetch.Minus(due[Stranded]).Minus(due[Recent]).Minus(w.inFlight[Recent])
 	return due
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/link"
 )
 
 var (
@@ -74,7 +75,7 @@ func (s *story) plans(d time.Duration, want ...string) (tasks []Task) {
 	}
 	var got []string
 	for _, t := range tasks {
-		text := fmt.Sprint([kinds]string{"fetch", "stranded", "restore", "double", "drop", "decide"}[t.Kind], " ", t.Frames, " at ", t.To.Name)
+		text := fmt.Sprint([kinds]string{"fetch", "stranded", "fetch", "restore", "double", "drop", "decide"}[t.Kind], " ", t.Frames, " at ", t.To.Name)
 		if t.Kind != Drop {
 			text += " as " + t.Mark.String()
 		}
@@ -118,6 +119,7 @@ func TestAFrameIsFetchedOnceItsBufferHasLetItGo(t *testing.T) {
 func TestAKeeperTakesOverTheFetchesOfOneThatIsDown(t *testing.T) {
 	s := newStory(t, "r2", "r3")
 	s.has("c0", raw, frame.Primary, slices.Collect(frame.Span(0, 2000).All())...)
+	s.view.MergeRun(raw.Run, inventory.RunRecord{Ended: true, Frames: 2000}) // so that none of them is recent
 	s.planner.Changed(raw)
 	s.planner.Keepers(2)
 	mine := func(frame.Series) bool { return true }
@@ -251,5 +253,20 @@ func TestAFullStoreIsNotAsked(t *testing.T) {
 	s.view.Hear(s.now, s.source("r1"), inventory.Update{Boot: 1, Gauges: inventory.Gauges{Used: 0, Capacity: 1000}})
 	if task := s.repairs(func(Task) bool { return false }); task.To.Name != "r1" {
 		t.Errorf("it asked %s", task.To.Name)
+	}
+}
+
+func TestTheNewestFramesOfAnOpenRunGoAheadOfOlderDebt(t *testing.T) {
+	s := newStory(t)
+	s.has("c0", raw, frame.Primary, slices.Collect(frame.Span(0, 2000).All())...)
+	s.planner.Changed(raw)
+	var ahead frame.Set
+	for _, task := range s.planner.Plan(s.now, func(frame.Series) bool { return true }) {
+		if task.Rank() < link.Backfill {
+			ahead = ahead.Union(task.Frames)
+		}
+	}
+	if !ahead.Equal(frame.Span(2000-recentFrames, 2000)) {
+		t.Errorf("frames %s go ahead", ahead)
 	}
 }

@@ -27,7 +27,7 @@ var (
 	keepers = []string{"keeper"}
 	calls   = []call{
 		{"take", stores, []string{"buffer", "keeper"}},
-		{"admit", keepers, stores},
+		{"credit", keepers, stores},
 		{"watch", holders, keepers},
 		{"note", holders, keepers},
 		{"read-run", holders, keepers},
@@ -130,6 +130,10 @@ func (p prober) roles() {
 		}
 	}
 	for _, n := range p.with(holders...) {
+		p.expect("an admin's token", p.admin, post(n.url()+"/bulk/pieces", nil), http.StatusUnauthorized)
+		p.expect("a worker", p.asRole("worker"), post(n.url()+"/bulk/pieces", nil), http.StatusForbidden)
+	}
+	for _, n := range p.with("store") {
 		p.expect("an admin's token", p.admin, get(copyURL(n, p.copyOf("", p.stream, 0, nil, 0))), http.StatusUnauthorized)
 	}
 }

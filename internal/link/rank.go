@@ -1,0 +1,69 @@
+// Package link decides which bytes cross a site's link next.
+//
+// Many machines share the link, no router ranks their packets, and nobody configures
+// its capacity. So the ranking is done before the bytes are asked for. The link is treated
+// as one queue of pieces, in one order, of which a window's worth is on its way at a time.
+//
+//   - Each store has a Queue of the copies that it is fetching. The Queue cuts them into pieces,
+//     and asks for the best ones while the store has credit. Each request has a connection to
+//     itself, so a large frame uses many connections, and small frames share a request.
+//   - One of the site's keepers has the Allocator. Stores report what they want, and it divides
+//     the window among them as credit, in the same order. Credit is in bytes and stands until the
+//     next report, so a store asks for a new piece as soon as one has arrived.
+//   - The window is as large as keeps a short queue in front of the link. The link is then never
+//     idle, and a piece of a better rank never waits for more than one window.
+//
+// Nothing here does I/O or reads a clock.
+package link
+
+import (
+	"cmp"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A Rank is a copy's claim on the link. Lower goes first.
+type Rank uint8
+
+// The ranks, in their order of use.
+const (
+	Output   Rank = iota // an output whose result is waiting for it
+	First                // a frame that no site has yet
+	Stranded             // a frame that nobody has processed, for a site with free workers
+	Live                 // a new frame that the other site has, or is getting
+	Late                 // the same, once it has waited so long that a queue of such would make every frame late
+	Backfill             // anything owed from earlier
+)
+
+// A Place is a copy's position in the link's one order.
+type Place struct {
+	_     struct{} `cbor:",toarray"`
+	Rank  Rank
+	Begun bool
+	Run   uint64
+	Frame uint32
+	Size  int64
+}
+
+func placeOf(rank Rank, key frame.Key, size int64) Place {
+	return Place{Rank: rank, Run: key.Run, Frame: key.N, Size: size}
+}
+
+// Compare puts older frames first within a rank, and then smaller ones, which shortens the mean wait.
+//
+// Late copies are the exception. The newest goes first, since its buffer still has it for a moment.
+// One that has begun is finished first, or each new one would leave another half across.
+func (p Place) Compare(o Place) int {
+	age := cmp.Or(cmp.Compare(p.Run, o.Run), cmp.Compare(p.Frame, o.Frame))
+	switch {
+	case p.Rank != o.Rank:
+		return cmp.Compare(p.Rank, o.Rank)
+	case p.Rank != Late:
+		return cmp.Or(age, cmp.Compare(p.Size, o.Size))
+	case p.Begun == o.Begun:
+		return cmp.Or(-age, cmp.Compare(p.Size, o.Size))
+	case p.Begun:
+		return -1
+	}
+	return 1
+}

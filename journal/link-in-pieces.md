@@ -1,0 +1,51 @@
+# The link as one queue of pieces
+
+**The problem.** With frames of the true 50 MB, a returning site's debt hardly shrank while the detector ran. In slow-connections.yaml, which is that size in miniature, the gate used 0.71 of the link,
+and live frames waited 128 s at p99. The gate fetched each frame over one connection, and guessed the bytes in flight from weights. Twenty slow connections and a full link looked the same to it,
+so it had gathered trials, stretches and eight classes.
+
+**The design** is in [docs/links.md](../docs/links.md). Stores ask for pieces, so what is in flight is known in real bytes. A keeper hands out a window as standing credit. The window follows the link's queue.
+
+Unless it says otherwise, each figure below is one play of a shortened scenario on a testbed machine of eight slow cores. They chose between options, and are not results.
+
+## How large the window should be
+
+| Option | Short slow-connections: link use, live p99 while catching up | |
+|---|---|---|
+| Three round trips of the best recent rate, as BBR and the gate do | 0.92, 8.8 s | Built. It is as good while every source is quick, but one slow machine then holds the whole window for good |
+| **Follow the queue's delay, as LEDBAT does** | 0.93, 8.5 s | Chosen. The same draft; the later fixes below took its p99 to 2.6 s |
+
+| The queue's target, in a short corbel-sag | Window | Live p50; p99 while catching up | Link use |
+|---|---|---|---|
+| 20 ms | 2.5 MB | 0.64 s; 6.0 s | 0.96 |
+| **10 ms** | 1.7 MB | 0.52 s; 2.0 s | 0.95 |
+| 20 ms, with 12 pieces to a window and not 48 | 3.5 MB | 0.60 s; 4.3 s | 0.95 |
+| 20 ms, with CUBIC | 2.3 MB | 0.63 s; 4.2 s | 0.96 |
+
+A larger window bought no link, and cost the live frames. CUBIC was no better than BBR with small frames, and worse with 50 MB ones (live p50 2.0 s against 1.2).
+
+## What went wrong on the way
+
+1. **Wrong guess: live and late copies can be one rank, newest first.** It needs no timer. But the frames that close just after a site returns are then overtaken by every later one, and waited 8 to 17 s. Live copies now go oldest first, and become late after two seconds.
+2. **A frame that its buffer let go joined the end of the debt.** That was the first version's 75 s. Repair now fetches a stream's newest eight frames ahead of older ones.
+3. **One broken connection failed the whole copy.** With dozens of connections to a frame, the simulation's lossy network failed nearly every one, and buffers refused frames. A broken piece is now asked for again.
+4. **Wrong guess: finish whatever has begun.** A store spends leftover credit on its next copy, which then outranked older frames at other stores. The order became round-robin, and the fullest buffer waited longest. Now only late copies are finished first.
+5. **A slow source looks like a full link**, if it is the only one being asked. In the package's model, first copies from a machine of 10 MB/s held a link of 200 MB/s to 0.05. A ping to the other site now shows that the link has room.
+6. **A link that queues each connection apart shows no delay at all.** The simulation's links are such, and so is a router with fair queueing. The window grew to its ceiling, every request became overdue, and the link went a fifth idle.
+   A lower ceiling mends that, but then a slow source is never overdue. So *overdue* is now relative to the quickest recent request, and one probe a beat makes sure that there is one.
+   We also tried giving the simulation's links a shared queue. It did not help, and the simulation is unchanged.
+7. **A limit of requests for each source, raised and lowered as TCP does its window, collapsed** whenever many became overdue together, or one did while few were under way. Three variants failed. A source now gets no request while most of its requests are overdue, and there is no limit to learn.
+8. **Keeping leftover credit from worse ranks** made live frames quicker in the model, but cost 3 to 8% of the link. It was not kept.
+
+`TestFullBuffersOnShortLinks`, 32 schedules, tells the story in refused frames, and late ones among them. The plain sender has about 350 and 4.
+
+| | Refused | Late |
+|---|---|---|
+| After 3 and 4, with an eighth of a buffer in flight | 357 | 29 |
+| A quarter in flight | 342 | 20 |
+| That, and moving a slow first copy to the other site in place of rescuing it (not kept) | 358 | 35 |
+| A quarter in flight, and 6 and 7 | 313 | 5 |
+
+## What it costs
+
+The new code is larger than the gate and the store's side of it: about 1,200 lines against 600. We had expected it to be smaller. It has fewer special cases, but it also does what the gate left to one TCP connection: striping, reordering and batching.
