@@ -175,7 +175,9 @@ func TestAPromptPassCanBePausedBeforeItBeginsAndBegunAfterItsRunHasEnded(t *test
 }
 
 func TestPausingResumingAndCancelling(t *testing.T) {
-	p := newProgrammer(t, "sleep 0.3; cat")
+	// A pass's later frames wait for a file of its name, so that it cannot complete before it is stopped.
+	gates := t.TempDir()
+	p := newProgrammer(t, `while [ "$BUTTERFLY_FRAME" -ge 15 ] && [ ! -e "`+gates+`/$BUTTERFLY_PASS" ]; do sleep 0.1; done; sleep 0.3; cat`)
 	p.expect(0, "run start 1")
 	p.send(1, "s000", 0, 30)
 	p.send(1, "s001", 0, 30)
@@ -187,6 +189,7 @@ func TestPausingResumingAndCancelling(t *testing.T) {
 	stays := func(line, name, state string) {
 		t.Helper()
 		before := decode[client.Pass](t, p.expect(0, line+" --json"))[0]
+		must(0, os.WriteFile(filepath.Join(gates, name), nil, 0o600))
 		time.Sleep(2 * time.Second)
 		if after := p.pass("--site corbel 1 " + name); before.State != state || after.State != state || after.Done != before.Done || after.Done == after.Due {
 			t.Fatalf("%s gave %+v, and later %+v", line, before, after)
