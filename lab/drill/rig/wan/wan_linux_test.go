@@ -150,6 +150,8 @@ func TestOneConnectionCarriesOneWindowARoundTrip(t *testing.T) {
 	w := start(t, s)
 	conns, err := w.Flood(t.Context(), readout, corbel, 1, func(conn net.Conn) {
 		_ = conn.(*net.TCPConn).SetReadBuffer(4 << 20) // asking for more must not help
+		// A fixed buffer stops the kernel from raising its own limit on the window, which may be below the path's.
+		control(conn.(*net.TCPConn), func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, 4<<20) })
 		_, _ = io.Copy(io.Discard, conn)
 	})
 	check(t, err)
