@@ -99,6 +99,10 @@ func (f facts) disks(d *draft) {
 // processing is promise 4.
 func (f facts) processing() client.Verdict {
 	d := begin("processing", "Processing is on time")
+	// A pause comes first, since it is the cause of the backlog that follows it.
+	for _, r := range first(f.status.Runs, func(r client.Run) bool { return slices.ContainsFunc(r.Passes, pausedPrompt) }) {
+		d.raise(client.Warning, "A prompt pass is paused", "The prompt pass of run %d is paused, so its frames get no results until `butterfly pass resume %[1]d prompt`.", r.Run)
+	}
 	backlog := fmt.Sprintf("%s without a result, the oldest for %s of the %s allowed.",
 		count(f.Unprocessed, "frame"), span(f.OldestUnprocessedSeconds), span(f.DeadlineSeconds))
 	switch {
@@ -115,9 +119,6 @@ func (f facts) processing() client.Verdict {
 		d.raise(client.Warning, "Results cannot be committed here", "This keeper cannot use the ledger: %s.", clause(f.status.Ledger))
 	} else {
 		f.workers(d) // keepers learn of each other's through the ledger
-	}
-	for _, r := range first(f.status.Runs, func(r client.Run) bool { return slices.ContainsFunc(r.Passes, pausedPrompt) }) {
-		d.raise(client.Warning, "A prompt pass is paused", "The prompt pass of run %d is paused, so its frames get no results until `butterfly pass resume %[1]d prompt`.", r.Run)
 	}
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return slices.ContainsFunc(r.Passes, stalled) }) {
 		p := r.Passes[slices.IndexFunc(r.Passes, stalled)]
