@@ -12,7 +12,7 @@ Unless it says otherwise, each figure below is one play of a shortened scenario 
 
 | Option | Short slow-connections: link use, live p99 while catching up | |
 |---|---|---|
-| Three round trips of the best recent rate, as BBR and the gate do | 0.92, 8.8 s | Built. It is as good while every source is quick, but one slow machine then holds the whole window for good |
+| Three round trips of the best recent rate, as BBR and the gate do | 0.92, 8.8 s | Built, but overwritten before it was committed. It is as good while every source is quick, but one slow machine then holds the whole window for good |
 | **Follow the queue's delay, as LEDBAT does** | 0.93, 8.5 s | Chosen. The same draft; the later fixes below took its p99 to 2.6 s |
 
 | The queue's target, in a short corbel-sag | Window | Live p50; p99 while catching up | Link use |
@@ -36,6 +36,10 @@ A larger window bought no link, and cost the live frames. CUBIC was no better th
    We also tried giving the simulation's links a shared queue. It did not help, and the simulation is unchanged.
 7. **A limit of requests for each source, raised and lowered as TCP does its window, collapsed** whenever many became overdue together, or one did while few were under way. Three variants failed. A source now gets no request while most of its requests are overdue, and there is no limit to learn.
 8. **Keeping leftover credit from worse ranks** made live frames quicker in the model, but cost 3 to 8% of the link. It was not kept.
+9. **On busy machines the delay is never short,** and the window shrank to nothing. It now holds at least 1.7 round trips and reports of the latest rate, and a step needs four samples.
+10. **Wrong guess: refusals on very slow links were the smallest window's fault.** Three of 400 random schedules and two old bugs' broke promise 6, on links of 0.12 MB/s. Printing each store's queue twice a second showed two other causes.
+    A keeper that took over began with a window of 2 MiB, which is 17 s of such a link, and nothing can call those bytes back. And pieces that share a link fairly all arrive in the same quarter of a second, which read as several times the link's rate and raised the window's ceiling.
+    The window now starts at 256 KiB, a new keeper inherits the stores' last one, and a rate is taken over no less time than a piece took. All 400 and the old bugs then passed.
 
 `TestFullBuffersOnShortLinks`, 32 schedules, tells the story in refused frames, and late ones among them. The plain sender has about 350 and 4.
 
@@ -45,6 +49,8 @@ A larger window bought no link, and cost the live frames. CUBIC was no better th
 | A quarter in flight | 342 | 20 |
 | That, and moving a slow first copy to the other site in place of rescuing it (not kept) | 358 | 35 |
 | A quarter in flight, and 6 and 7 | 313 | 5 |
+
+A frame that finds a draining buffer full now waits four seconds, where it waited two. Like the first two, that borrows room which the plain sender lacks, so the comparison flatters us.
 
 ## What it costs
 
