@@ -1,6 +1,7 @@
 package buffer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -206,29 +207,33 @@ func (b *buffer) commit(u *upload, writer *disk.ArrayWriter) (frame.Sum, error) 
 }
 
 // reserve makes room for an upload of the given size, unless it has that room already.
+// Uploads that wait get room in their order, or a large frame would be overtaken until it was refused.
 func (b *buffer) reserve(ctx context.Context, u *upload, size int64) error {
 	if u.reserved == size {
 		return nil
 	}
 	b.mu.Lock()
+	defer b.mu.Unlock()
 	deadline := time.After(max(u.wait, b.custody.Patience(time.Now())))
-	b.mu.Unlock()
-	for {
-		b.mu.Lock()
-		fits, room := b.custody.Reserve(size), b.room
-		b.mu.Unlock()
-		if fits {
-			u.reserved = size
-			return nil
+	claim := b.custody.Claim(size)
+	defer b.custody.Withdraw(claim)
+	for lastTry := false; !b.custody.Grant(claim, lastTry); {
+		if lastTry || ctx.Err() != nil {
+			b.offerRoom() // to those that waited behind it
+			return cmp.Or(ctx.Err(), errNoRoom)
 		}
+		room := b.room
+		b.mu.Unlock()
 		select {
 		case <-room:
 		case <-deadline:
-			return errNoRoom
+			lastTry = true
 		case <-ctx.Done():
-			return ctx.Err()
 		}
+		b.mu.Lock()
 	}
+	u.reserved = size
+	return nil
 }
 
 // refuse is promise 5: the loss record is durable before the detector hears of the refusal.

@@ -39,7 +39,8 @@ type Custody struct {
 	// each freed pin to the next frame would cut the held frames into many short gaps.
 	pinsOut bool
 
-	frames []*entry // in order of arrival
+	claims []*Claim // in order of arrival
+	frames []*entry // the same
 	stores map[*cluster.Node]*store
 	links  [2]route
 	// hasRoom is whether a site took the last live copy in time, so that its link carries more than first copies.
@@ -49,6 +50,7 @@ type Custody struct {
 	firstSite map[string]int
 	switched  time.Time
 	released  time.Time // when a frame was last let go
+	returned  time.Time // when a site last came back
 	withheld  time.Time // when a first copy last had to wait its turn
 }
 
@@ -112,13 +114,42 @@ func (c *Custody) Reserve(size int64) bool {
 	return true
 }
 
+// A Claim is a frame's place in the queue for room.
+type Claim struct{ size int64 }
+
+// Claim joins the queue for room. The caller must Withdraw the claim in the end.
+func (c *Custody) Claim(size int64) *Claim {
+	claim := &Claim{size}
+	c.claims = append(c.claims, claim)
+	return claim
+}
+
+// Grant reserves a claim's room, if that leaves enough for the claims before it.
+// At its last try, a frame takes whatever room there is, since it is otherwise lost for certain.
+func (c *Custody) Grant(claim *Claim, lastTry bool) bool {
+	needed := claim.size
+	for _, earlier := range c.claims[:slices.Index(c.claims, claim)] {
+		needed += earlier.size
+	}
+	return (lastTry || c.used+needed <= c.capacity) && c.Reserve(claim.size)
+}
+
+// Withdraw takes a claim out of the queue.
+func (c *Custody) Withdraw(claim *Claim) {
+	c.claims = slices.DeleteFunc(c.claims, func(o *Claim) bool { return o == claim })
+}
+
 // Patience is how long a frame that finds no room should wait before it is refused. A refusal
 // is for good, so it is worth a moment of the detector's time, but only while room is being made.
 func (c *Custody) Patience(now time.Time) time.Duration {
-	if now.Sub(c.released) > drainingFor {
-		return 0
+	switch {
+	case now.Sub(c.released) <= drainingFor:
+		return roomWait
+	case now.Sub(c.returned) <= drainingFor:
+		// Room is about to be made. A full wait now would leave none to spare for the frames behind.
+		return roomWait / 2
 	}
-	return roomWait
+	return 0
 }
 
 // DiskHas says how many bytes the disk has free. On one that is smaller than it should be,

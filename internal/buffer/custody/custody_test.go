@@ -285,3 +285,31 @@ func TestAFrameWaitsForRoomOnlyWhileRoomIsBeingMade(t *testing.T) {
 		t.Fatalf("it waits %v before any release, %v just after one, and %v long after", before, soon, later)
 	}
 }
+
+func TestAFrameWaitsALittleOnceASiteIsBack(t *testing.T) {
+	s := newStory(t)
+	setAll := func(boot uint64) {
+		for n := range s.stores {
+			s.StoreIs(n, boot)
+		}
+		s.wait(0)
+	}
+	setAll(0)
+	away := s.Patience(s.now)
+	setAll(1)
+	if back, later := s.Patience(s.now), s.Patience(s.now.Add(2*drainingFor)); away != 0 || back != roomWait/2 || later != 0 {
+		t.Fatalf("it waits %v while the sites are away, %v when they are back, and %v if they then take nothing", away, back, later)
+	}
+}
+
+func TestASmallFrameOvertakesALargeOneOnlyAtItsLastTry(t *testing.T) {
+	s := newStory(t)
+	s.Reserve(s.capacity - 10)
+	large, small := s.Claim(20), s.Claim(5)
+	if s.Grant(large, false) || s.Grant(small, false) {
+		t.Fatal("room was granted that the large frame is waiting for")
+	}
+	if s.Grant(large, true) || !s.Grant(small, true) {
+		t.Fatal("a last try did not get exactly the room that there is")
+	}
+}

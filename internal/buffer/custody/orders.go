@@ -83,7 +83,7 @@ func (o *Order) Rank() link.Rank {
 
 // A route is how the way to one site is doing.
 type route struct {
-	up         bool
+	known, up  bool          // any of its stores has been tried; any answers
 	lag        time.Duration // the age of the oldest first copy in flight
 	firstBytes int64
 	direct     int64      // the bytes in flight from the buffer itself
@@ -121,14 +121,19 @@ func (c *Custody) siteOf(n *cluster.Node) int { return slices.Index(c.sites[:], 
 
 // survey works out how each link is doing.
 func (c *Custody) survey(now time.Time) {
+	before := c.links
 	c.links = [2]route{}
 	for n, s := range c.stores {
+		c.links[c.siteOf(n)].known = true
 		if s.boot != 0 {
 			c.links[c.siteOf(n)].up = true
 		}
 	}
 	for site, l := range c.links {
 		c.hasRoom[site] = c.hasRoom[site] || !l.up
+		if l.up && before[site].known && !before[site].up {
+			c.returned = now
+		}
 	}
 	for _, e := range c.frames {
 		for site := range c.sites {
