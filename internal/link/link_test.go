@@ -265,3 +265,44 @@ func TestABrokenPieceIsAskedForAgainUntilItsSourceSeemsGone(t *testing.T) {
 		}
 	}
 }
+
+func TestABrokenPieceIsAskedForAgainThoughMemoryIsFull(t *testing.T) {
+	var q Queue[int]
+	now := time.Now()
+	q.Add(now, 0, &cluster.Node{}, First, frame.Key{}, 0, 2*maxHeld)
+	q.Grant(now, Grant{Credit: 2 * MaxPiece, Window: stripes * MaxPiece})
+	head := q.Next(now)
+	for r := q.Next(now); r != nil; r = q.Next(now) {
+		q.Arrived(now, r, 0, r.Pieces[0].Length)
+		q.Ended(r)
+	}
+	head.Pieces[0].Retry()
+	q.Ended(head)
+	q.Grant(now, Grant{Window: stripes * MaxPiece})
+	if again := q.Next(now); q.held < maxHeld || again == nil || again.Pieces[0].Offset != 0 || q.Next(now) != nil {
+		t.Fatalf("with %d bytes held, it asked for %+v; want the first piece and no other", q.held, again)
+	}
+}
+
+func TestTheWindowGoesToTheBestRankOfAnyStoreThatStillReports(t *testing.T) {
+	var a Allocator
+	now := time.Now()
+	credit := func(store string, rank Rank) int64 {
+		return a.Allocate(now, store, Report{Wants: []Want{{Place: Place{Rank: rank}, Bytes: 100 * megabyte}}}).Credit
+	}
+	credit("a", Backfill)
+	credit("b", First)
+	if backfill, first := credit("a", Backfill), credit("b", First); first == 0 || backfill != 0 {
+		t.Fatalf("a first copy has a credit of %d, and backfill at another store %d", first, backfill)
+	}
+	if now = now.Add(2 * reportLife); credit("a", Backfill) == 0 {
+		t.Fatal("a silent store kept its share")
+	}
+}
+
+func TestANewKeeperStartsFromTheStoresLastWindow(t *testing.T) {
+	var a Allocator
+	if g := a.Allocate(time.Now(), "a", Report{Window: 40 * megabyte}); g.Window != 40*megabyte {
+		t.Fatalf("the window is %d", g.Window)
+	}
+}

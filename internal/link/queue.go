@@ -220,8 +220,11 @@ func (q *Queue[T]) Next(now time.Time) *Request[T] {
 func (q *Queue[T]) choose(now time.Time) int {
 	best := slices.IndexFunc(q.transfers, func(t *Transfer[T]) bool { return t.unasked() > 0 && q.sources[t.from].room() > 0 })
 	switch {
-	case best < 0 || q.held >= maxHeld:
+	case best < 0:
 		return -1
+	case q.held >= maxHeld:
+		// Pieces are written in their order, so only a broken one can free the memory of those behind it.
+		return slices.IndexFunc(q.transfers, func(t *Transfer[T]) bool { return len(t.again) > 0 && q.sources[t.from].room() > 0 })
 	case q.inFlight < q.grant.Credit:
 		return best
 	case q.inFlight == 0 && q.transfers[best].place.Rank <= First && now.Sub(q.granted) > 2*ReportEvery:
