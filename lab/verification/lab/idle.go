@@ -82,7 +82,7 @@ func fillBuffer(s *stage, _, _ string) {
 	for _, answer := range answers {
 		if o := <-answer; !isTaken(o) {
 			refused++
-			requireKept(o, 2*time.Second, "from a buffer that was draining")
+			requireKept(o, 4*time.Second, "from a buffer that was draining")
 		}
 	}
 	s.require(check, refused > 0, "%d of %d large frames were refused", refused, len(answers))

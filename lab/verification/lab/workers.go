@@ -85,11 +85,13 @@ func (s *stage) orphanLeases() {
 	const check = "lease-takeover"
 	frames := append(s.send(check, 1000, load.SlowMark), s.send(check, 1000, load.SlowMark)...)
 	running := map[string][]string{} // by site
+	attempted := map[string]record.Key{} // by attempt
 	site := ridgeway
 	s.eventually(check, "a site runs three of the frames", func() bool {
 		clear(running)
 		for _, f := range frames {
 			for attempt, n := range s.attempts(f) {
+				attempted[attempt] = f.Key
 				if running[n.Location] = append(running[n.Location], attempt); len(running[n.Location]) > len(running[site]) {
 					site = n.Location
 				}
@@ -101,11 +103,21 @@ func (s *stage) orphanLeases() {
 	early := s.results(s.Client.Sites[map[string]string{ridgeway: corbel, corbel: ridgeway}[site]][0], "prompt")
 	revive()
 	s.requireOK(check, "prompt", frames)
-	won := 0
+	won, orphaned := 0, 0
 	for key, r := range s.results(s.Client.Keepers()[0], "prompt") {
-		if early[key].Status == "" && slices.Contains(running[site], r.Attempt) {
+		if early[key].Status != "" {
+			continue
+		}
+		if slices.Contains(running[site], r.Attempt) {
 			won++
 		}
+		if slices.ContainsFunc(running[site], func(attempt string) bool { return attempted[attempt] == key }) {
+			orphaned++
+		}
+	}
+	if orphaned > 0 {
+		s.require(check, won > 0, "%d of %d attempts that lost their keeper were committed by another", won, orphaned)
+		return
 	}
 	// On a starved machine the attempts may all be over before their keepers are killed.
 	s.probeInTime(time.Now(), check, won > 0, "%d of %d attempts that lost their keeper were committed by another", won, len(running[site]))
