@@ -53,7 +53,6 @@ func TestFullBuffersOnShortLinks(t *testing.T) {
 	}
 }
 
-// A frame uses only one connection, so on slower ones the roles still lose to the plain sender: see docs/simulation.md.
 var connection = flag.Float64("connection", 80e6, "one connection's bytes a second in TestFullBuffersOnShortLinks; 0 draws each from 25 to 80 MB/s")
 
 func fullBuffers(seed uint64) Setup {

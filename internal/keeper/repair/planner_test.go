@@ -75,7 +75,7 @@ func (s *story) plans(d time.Duration, want ...string) (tasks []Task) {
 	}
 	var got []string
 	for _, t := range tasks {
-		text := fmt.Sprint([kinds]string{"fetch", "stranded", "fetch", "restore", "double", "drop", "decide"}[t.Kind], " ", t.Frames, " at ", t.To.Name)
+		text := fmt.Sprint([kinds]string{"fetch", "stranded", "fetch recent", "restore", "double", "drop", "decide"}[t.Kind], " ", t.Frames, " at ", t.To.Name)
 		if t.Kind != Drop {
 			text += " as " + t.Mark.String()
 		}
@@ -105,10 +105,10 @@ func TestAFrameIsFetchedOnceItsBufferHasLetItGo(t *testing.T) {
 	s.has("c0", raw, frame.Primary, 0)
 	s.plans(aWhile)
 	s.has("buffer", raw, frame.Released, 0)
-	fetch := s.plans(aWhile, "fetch 0 at r0 as primary")[0]
+	fetch := s.plans(aWhile, "fetch recent 0 at r0 as primary")[0]
 
 	s.planner.Finished(s.now, fetch, true)
-	fetch = s.plans(aWhile, "fetch 0 at r1 as primary")[0]
+	fetch = s.plans(aWhile, "fetch recent 0 at r1 as primary")[0]
 	s.planner.Finished(s.now, fetch, false)
 	s.has("r1", raw, frame.Primary, 0)
 	if s.plans(aWhile); len(s.planner.series) > 0 {
@@ -134,7 +134,7 @@ func TestAFrameThatNobodyProcessesOvertakesBackfill(t *testing.T) {
 	s := newStory(t)
 	s.wanted = frame.SetOf(1)
 	s.has("c0", raw, frame.Primary, 0, 1)
-	s.plans(aWhile, "fetch 0 at r0 as primary", "fetch 1 at r0 as primary", "stranded 1 at r0 as primary")
+	s.plans(aWhile, "fetch recent 0 at r0 as primary", "fetch recent 1 at r0 as primary", "stranded 1 at r0 as primary")
 }
 
 func TestAnExtraCopyLastsUntilTheOtherSiteAnswersWithItsOwn(t *testing.T) {
@@ -159,7 +159,7 @@ func TestASilentStoreIsReplacedOnlyAfterItsGrace(t *testing.T) {
 	s.view.Miss(s.now, s.source("r0"))
 	s.plans(s.config.StoreGrace + time.Second)
 	s.view.Miss(s.now, s.source("r0"))
-	s.plans(aWhile, "fetch 0 at r1 as primary")
+	s.plans(aWhile, "fetch recent 0 at r1 as primary")
 }
 
 func TestAnExtraCopyTakesTheWipedPrimarysPlace(t *testing.T) {
