@@ -84,7 +84,7 @@ func (s *stage) attempts(f sample) map[string]*node {
 func (s *stage) orphanLeases() {
 	const check = "lease-takeover"
 	frames := append(s.send(check, 1000, load.SlowMark), s.send(check, 1000, load.SlowMark)...)
-	running := map[string][]string{} // by site
+	running := map[string][]string{}     // by site
 	attempted := map[string]record.Key{} // by attempt
 	site := ridgeway
 	s.eventually(check, "a site runs three of the frames", func() bool {
