@@ -58,7 +58,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Words](words.md) | The field's words replace our metaphors. It has the key to the older entries | Argued, not measured |
 | **Checking it** | | |
 | [The first simulation](simulation.md) | The real decisions, in imitations of the roles, so that a seed replays. Since replaced | Ten bugs fixed, and 90 TB repaid |
-| [Simulating the real roles](real-roles.md) | Virtual time and a seeded scheduler, by an overlay on Go's runtime | Every seed replays to the byte; three bugs fixed, and two shortfalls of the links open |
+| [Simulating the real roles](real-roles.md) | Virtual time and a seeded scheduler, by an overlay on Go's runtime | Every seed replays to the byte; three bugs fixed, and two shortfalls of the gate found |
 | [Drills](drills.md) | Record first, judge afterwards | Five planted bugs, five caught |
 | [The independent check](verification.md) | Twelve clusters side by side, judged from what clients saw | Fourteen findings in the first version; five in the check itself in the second |
 | [Reading the shells](review.md) | Read what the simulation does not run, and ask with no retries | Six bugs; the drills had met one of them |

@@ -40,6 +40,7 @@ A larger window bought no link, and cost the live frames. CUBIC was no better th
 10. **Wrong guess: refusals on very slow links were the smallest window's fault.** Three of 400 random schedules and two old bugs' broke promise 6, on links of 0.12 MB/s. Printing each store's queue twice a second showed two other causes.
     A keeper that took over began with a window of 2 MiB, which is 17 s of such a link, and nothing can call those bytes back. And pieces that share a link fairly all arrive in the same quarter of a second, which read as several times the link's rate and raised the window's ceiling.
     The window now starts at 256 KiB, a new keeper inherits the stores' last one, and a rate is taken over no less time than a piece took. All 400 and the old bugs then passed.
+11. **An independent review found a hang that no test had met.** A store whose memory for pieces was full asked for nothing, not even the broken piece that all the others were waiting behind.
 
 `TestFullBuffersOnShortLinks`, 32 schedules, tells the story in refused frames, and late ones among them. The plain sender has about 350 and 4.
 
@@ -50,7 +51,23 @@ A larger window bought no link, and cost the live frames. CUBIC was no better th
 | That, and moving a slow first copy to the other site in place of rescuing it (not kept) | 358 | 35 |
 | A quarter in flight, and 6 and 7 | 313 | 5 |
 
-A frame that finds a draining buffer full now waits four seconds, where it waited two. Like the first two, that borrows room which the plain sender lacks, so the comparison flatters us.
+Those 32 schedules misled us. Over more, with a wait for room of four seconds in place of two:
+
+| | Schedules | Refused, and late | The plain sender's |
+|---|---|---|---|
+| The gate, waiting two seconds | 450 | 4,742 and 55 | 4,793 and 25 |
+| After 10 | 315 | 3,303 and 12 | 3,304 and 18 |
+| Room is given in the order of arrival, and a frame waits two seconds once a site is back | 450 | 4,168 and 14 | 4,834 and 26 |
+
+**The comparison flatters us.** The plain sender does not wait at all, so waiting borrows room that it lacks. With a wait of two seconds it once refused 4,521 and 7 late ([full buffers](full-buffers.md)).
+We have not given it four, and expect that it would then refuse fewer late than we do. The longer wait does save frames, but it is one more timer, and that shortfall is still open.
+
+## What is left
+
+- When all of a copy's connections break at once, that counts as many breaks, and the copy fails. It is then ordered again and resumed.
+- Overdue requests are bounded for each source, and not for the site.
+- The package's model demands a link use of 0.95, where the gate's demanded 0.98 and a bound on the queue. The store's side has no unit test; the simulation and the drills cover it.
+- A frame is not forwarded while it is arriving, and orders are not batched.
 
 ## What it costs
 

@@ -67,6 +67,8 @@ The profile is flat: no function has more than 6%. The other rows of `-long` hav
 - **A relayed frame was given up though the disk was back** (`bad-disks-213.json`, once the last bug was mended). It came in the last second of a hang, waited ten seconds behind the backlog, and got a 500. Now it goes to the disk first.
 - **A new cluster commits nothing until every store has answered once.** That is by design, but a story that cut a site off from the start found it as a wait of 106 s.
 
+The two shortfalls below were measured with the gate. Their tests pass, unchanged, with [the link that replaced it](link-in-pieces.md), which also says what remains of the first.
+
 **Open: behind a full buffer, the real roles refuse more frames late than the plain sender.** The imitation had flattered them. `TestFullBuffersOnShortLinks` fails, and we left its limits as they are.
 
 | 450 schedules, connections of 80 MB/s | Refused | Late | The plain sender's |
