@@ -62,6 +62,18 @@ Those 32 schedules misled us. Over more, with a wait for room of four seconds in
 **The comparison flatters us.** The plain sender does not wait at all, so waiting borrows room that it lacks. With a wait of two seconds it once refused 4,521 and 7 late ([full buffers](full-buffers.md)).
 We have not given it four, and expect that it would then refuse fewer late than we do. The longer wait does save frames, but it is one more timer, and that shortfall is still open.
 
+## Results
+
+| One run each | The gate: link use, live p99 while catching up | Pieces |
+|---|---|---|
+| slow-connections | 0.71, 128 s | 0.96, 2.0 s |
+| corbel-sag | | 0.99, 1.3 s |
+| site-dark | | 0.67, 1.4 s. Its catch-up took 1.10 of what the link allows, which does not fit that link use; we have not found why |
+| big-frames | about 0.7, 75 s | 0.57, 63 s on a quiet machine; 0.61 to 0.69 and 38 to 48 s in earlier drafts on a busy one |
+
+**big-frames.yaml, for which all this was done, passes but is hardly better.** Its debt still waits for the detector to stop. Only afterwards did we run `TestMachineCarriesScenario` on it at full length:
+plain TCP got 0.72 to 0.75 of the emulated links, and live frames with their outputs need about 0.7. So that machine's rig cannot show a catch-up, and Butterfly got less than plain TCP even so. Mend the rig first, or use separate machines.
+
 ## What is left
 
 - When all of a copy's connections break at once, that counts as many breaks, and the copy fails. It is then ordered again and resumed.
@@ -72,3 +84,15 @@ We have not given it four, and expect that it would then refuse fewer late than 
 ## What it costs
 
 The new code is larger than the gate and the store's side of it: about 1,200 lines against 600. We had expected it to be smaller. It has fewer special cases, but it also does what the gate left to one TCP connection: striping, reordering and batching.
+
+It also costs CPU, which we measured too late to mend. These are three alternating runs of the benchmark on an idle machine, 5 GB each, with every frame read back.
+
+| CPU s/GB (and the median over the floor) | 50 MB frames | 1 MB frames |
+|---|---|---|
+| `58c55f6`, with the gate | 7.66, 6.75, 7.03 (1.15) | 9.50, 9.40, 9.74 (1.53) |
+| `4a9b1e3`, with pieces and all else that came between | 10.94, 10.56, 10.74 (1.77) | 12.54, 13.98, 13.75 (1.99) |
+| The baseline `9644c20`, on another machine | 9.44, 9.16, 9.06 (1.48) | 14.41, 13.38, 13.21 (2.05) |
+| `4a9b1e3` beside it | 11.78, 10.23, 10.60 (1.76) | 14.06, 13.15, 13.50 (2.01) |
+
+With 50 MB frames the buffer rose from 3.0 to 4.8 s/GB and the stores from 2.8 to 4.4, and a store's memory from 55 MiB to about 490. We did not bisect.
+A profile shows no one hot spot, but `memmove` is a fifth of the buffer and nearly a third of the store. A piece is copied into memory and again into the disk's writer; our guess is that it has left the cache by then.
