@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/lab/verification/api"
@@ -79,6 +80,17 @@ func (s *stage) attempts(f sample) map[string]*node {
 	return attempts
 }
 
+// attemptsAtOnce gives each frame's attempts. On a busy machine, asking about one frame after another takes longer than they run.
+func (s *stage) attemptsAtOnce(frames []sample) []map[string]*node {
+	attempts := make([]map[string]*node, len(frames))
+	var asking sync.WaitGroup
+	for i, f := range frames {
+		asking.Go(func() { attempts[i] = s.attempts(f) })
+	}
+	asking.Wait()
+	return attempts
+}
+
 // orphanLeases restarts a site's keepers under running attempts, which only their seals can then vouch for.
 // A lease only saves effort, so any one may lose a race, but not all.
 func (s *stage) orphanLeases() {
@@ -89,9 +101,9 @@ func (s *stage) orphanLeases() {
 	site := ridgeway
 	s.eventually(check, "a site runs three of the frames", func() bool {
 		clear(running)
-		for _, f := range frames {
-			for attempt, n := range s.attempts(f) {
-				attempted[attempt] = f.Key
+		for i, attempts := range s.attemptsAtOnce(frames) {
+			for attempt, n := range attempts {
+				attempted[attempt] = frames[i].Key
 				if running[n.Location] = append(running[n.Location], attempt); len(running[n.Location]) > len(running[site]) {
 					site = n.Location
 				}
