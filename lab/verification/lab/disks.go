@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/lab/verification/record"
 )
@@ -39,7 +40,7 @@ var diskActs = []act{
 		restart := s.failDisks(s.oneEach(b, "store"), 2)
 		heal()
 		s.wait(diskFound)
-		s.carryOn()
+		s.carryOn(noneStranded)
 		restart()
 	}},
 }
@@ -49,22 +50,26 @@ var relayActs = []act{
 	{"all the disks of a store hang, and a buffer's, and a ledger member's in each location", func(s *stage, a, b string) {
 		thaw := s.hangDisks(slices.Concat(s.oneEach(a, "buffer", "store", "ledger"), s.oneEach(b, "ledger"), s.oneEach(readout, "ledger")), 2)
 		s.wait(diskFound)
-		s.carryOn()
+		s.carryOn(noneStranded)
 		thaw()
 	}},
 	{"both buffers' disks fail, and those of the readout's ledger members, and all those of a store", func(s *stage, a, _ string) {
 		restart := s.failDisks(append(s.all(readout), s.oneEach(a, "store")...), 2)
+		failed := time.Now()
 		s.wait(diskFound)
-		s.carryOn()
+		s.carryOn(failed)
 		restart()
+		s.awaitWhole("bad-disks", "with the disks back")
 	}},
 }
 
 // carryOn requires that bad disks hold nothing up: their copies are replaced, and new frames are saved and processed.
-func (s *stage) carryOn() {
+// If a buffer's and a store's disks failed together, at strandedAt, an earlier frame may be on those alone.
+// docs/disks.md has it unknown until they return, and the caller must demand it then.
+func (s *stage) carryOn(strandedAt time.Time) {
 	const check = "bad-disks"
 	s.clients.Sweep(s.ctx)
-	s.awaitWhole(check, "with disks out of service")
+	s.eventually(check, "both sites have every frame that is not stranded, with disks out of service", s.whole(strandedAt))
 	frames := s.send(check, 3_000_000)
 	s.awaitSaved(check, frames)
 	s.awaitAtBothSites(check, frames)

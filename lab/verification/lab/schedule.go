@@ -142,8 +142,8 @@ const recoveryLimit = 2 * time.Minute
 
 // Clients are the load, as far as the acts need it.
 type Clients interface {
-	// Whole says whether the sites have all frames up to the given ones.
-	Whole(context.Context, func(record.Stream) int) bool
+	// Whole says whether the sites have all frames up to the given ones, but for unknown ones that were sent before strandedAt.
+	Whole(ctx context.Context, upTo func(record.Stream) int, strandedAt time.Time) bool
 	// Sweep reads frames that the sites list as present.
 	Sweep(context.Context)
 }
@@ -191,7 +191,7 @@ func (s *stage) perform(act act, only *regexp.Regexp) bool {
 
 func (s *stage) recover(act string) bool {
 	s.wait(2)
-	whole := s.whole()
+	whole := s.whole(noneStranded)
 	return s.eventually("recovery", "the cluster is ready and whole after: "+act, func() bool { return whole() && s.unready(s.ctx) == "" })
 }
 
@@ -200,17 +200,20 @@ func (s *stage) awaitReady() {
 }
 
 func (s *stage) awaitWhole(check, when string) {
-	s.eventually(check, "both sites have every frame, "+when, s.whole())
+	s.eventually(check, "both sites have every frame, "+when, s.whole(noneStranded))
 }
 
-// whole returns a test of whether both sites have the load's frames.
+// noneStranded is a time before which no frame was sent.
+var noneStranded time.Time
+
+// whole returns a test of whether both sites have the load's frames, but for unknown ones that were sent before strandedAt.
 // The goal is what the best informed keeper knows at first, so that it does not recede.
-func (s *stage) whole() func() bool {
+func (s *stage) whole(strandedAt time.Time) func() bool {
 	goal, fixed := map[string]int{}, false
 	raise := func(c record.Stream) int { goal[c.Stream] = max(goal[c.Stream], c.Known); return 0 }
 	return func() bool {
-		fixed = fixed || s.clients.Whole(s.ctx, raise)
-		return fixed && s.clients.Whole(s.ctx, func(c record.Stream) int { return goal[c.Stream] })
+		fixed = fixed || s.clients.Whole(s.ctx, raise, strandedAt)
+		return fixed && s.clients.Whole(s.ctx, func(c record.Stream) int { return goal[c.Stream] }, strandedAt)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,18 +16,36 @@ import (
 
 // Whole says whether every keeper lists each stream's frames as lost, or as saved and at its site,
 // from the first up to the number that upTo gives for the stream.
-func (l *Load) Whole(ctx context.Context, upTo func(record.Stream) int) bool {
+// It excuses a frame that is listed as unknown and was sent before strandedAt. The zero time excuses none.
+func (l *Load) Whole(ctx context.Context, upTo func(record.Stream) int, strandedAt time.Time) bool {
 	for _, keeper := range l.Client.Keepers() {
 		c := l.catalog(ctx, keeper, false)
 		if len(c.Streams) != len(l.Client.Streams) {
 			return false
 		}
 		for _, s := range c.Streams {
-			n := upTo(s)
-			owed := func(r record.Range) bool { return r.From < n && r.Reason != "lost" }
-			if s.SettledPrefix < n || slices.ContainsFunc(s.Missing, owed) {
+			if !l.wholeStream(s, upTo(s), strandedAt) {
 				return false
 			}
+		}
+	}
+	return true
+}
+
+func (l *Load) wholeStream(s record.Stream, frames int, strandedAt time.Time) bool {
+	stranded := func(n int) bool {
+		sent, ok := l.firstSent.Load(record.Key{Stream: s.Stream, Frame: n})
+		return ok && sent.(time.Time).Before(strandedAt) && s.State(n) == "unknown"
+	}
+	if s.SettledPrefix < frames && !stranded(s.SettledPrefix) {
+		return false
+	}
+	for n := range frames {
+		state := s.State(n)
+		r, missing := s.Missing.Find(n)
+		owed := state != "saved" && state != "lost" || missing && r.Reason != "lost"
+		if owed && !stranded(n) {
+			return false
 		}
 	}
 	return true
@@ -69,7 +86,7 @@ func (l *Load) awaitSettled(ctx context.Context, frames int) {
 	ctx, cancel := context.WithTimeout(ctx, l.Settle)
 	defer cancel()
 	for api.Sleep(ctx, time.Second) {
-		if l.Whole(ctx, func(record.Stream) int { return frames }) && l.processed(ctx) {
+		if l.Whole(ctx, func(record.Stream) int { return frames }, time.Time{}) && l.processed(ctx) {
 			return
 		}
 	}

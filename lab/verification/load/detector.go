@@ -91,6 +91,7 @@ func (l *Load) emit(ctx context.Context, rng *rand.Rand, key record.Key, data []
 func (l *Load) put(ctx context.Context, key record.Key, data []byte) int {
 	put := record.Put{Key: key, Sum: record.Sum(data), Size: len(data), Poison: poisoned(data)}
 	from := time.Now()
+	l.firstSent.LoadOrStore(key, from)
 	a := l.Client.Do(ctx, http.MethodPut, l.url(l.Client.Streams[key.Stream], framePath(key)), data)
 	if put.Status = a.Status; !a.OK() {
 		put.Error = a.String()

@@ -31,6 +31,8 @@ type Load struct {
 	Heavy    bool          // over 20 MB/s with some frames of 50 MB, in place of 2 MB/s
 	Capacity int           // of each buffer, for the judge
 	Settle   time.Duration // the longest wait for the ended run to be whole and processed
+
+	firstSent sync.Map // of each record.Key, the time.Time at which its first offer began
 }
 
 var passes = []string{"prompt", secondPass}
