@@ -26,10 +26,13 @@ All were on one machine of 32 cores, which was shared with other builds and test
 | 5 | 58df01a | 1 | `access` and `workers`, after the changes for C2 and C3 | All held |
 | 6 | 58df01a | 2 | `disks`, `relay`, `repair`, `ledger`, `runs`, `passes`, `overlaps`, in 7 minutes | All held |
 | 7 | 58df01a | 1 | One act each of `disks` and `nodes`, after the changes for C4 and C5 | All held |
+| 8 | faa8652 | 1 | All twelve: 85,314 frames, 28.7 GB and 128 faults, at a load average of up to 625 | 60 of 62 held, and the exit code was 2. `bad-disks` (C6) and `lease-takeover` (C7) each had one case that was too busy to judge |
+| 9 | a7599fb | 1 | `relay` and `workers`, after the changes for C6 and C7 | `workers` held, with 6,714 frames and 23 faults at a load average of up to 105, and 5 of 5 attempts were taken over. `relay` could not be judged, and the exit code was 2: the machine's disk was full for a moment, which ended that part's record 20 s into its first act |
+| 10 | a7599fb | 1 | `relay` again, unchanged: 3,504 frames, 3.4 GB and 3 faults, at a load average of up to 145 | All held |
 
 ### What failed
 
-No run found a fault in Butterfly. Five faults were found in the check, the last two while bugs were planted.
+No run found a fault in Butterfly. Seven faults were found in the check, C4 and C5 while bugs were planted.
 
 | | What the record showed | Change to the check |
 |---|---|---|
@@ -38,6 +41,8 @@ No run found a fault in Butterfly. Five faults were found in the check, the last
 | C3 | Finding the running attempts took 5 s at a load average of 570. They take 4 s, so all twelve frames had their results before the keepers were killed, and no lease was left to take over | The demand is the same, but counts as one about lateness |
 | C4 | `3-readable` held although a dead disk was never taken out of service. Its store logged no error, so we think that the disk had no frames yet | The act fails the fullest of the stores' first disks, and demands that it has frames. The bug is then caught |
 | C5 | After a power cut, nodes exited because their directories could not be read. We think that a dying program's namespace still held the old mounts, so that the filesystems that had been shut down were mounted again | Remounting waits until the loop device is free, and lists the directory |
+| C6 | `bad-disks` waited 120 s for every frame while both buffers' disks and a store's were failed. One frame, s000/1039, was sent 0.1 s before they began to fail and got 201. It was `held` and then `unknown`, as [disks.md](../docs/disks.md) says of a frame that is on failed disks alone. It came back within a second of the restart, and both sites served it in the audit | That act alone excuses a frame that is listed as `unknown` and was sent before the fault was in force, and demands it after the restart. No frame was stranded so in run 10, so only a test of the check has met the excuse |
+| C7 | C3 came again: finding the running attempts took 6 s at a load average of 607, so no lease was left to take over | The act asks about its twelve frames at once. The frames and the demand are the same. In run 9 the asking took 0.04 s, but it has not been tried at a load like that of run 8 |
 
 Other changes to the earlier checks: runs are opened; the physicist's token begins passes, since the detector's no longer may; the second pass begins after 20 s, not 45, and is paused now and then;
 the audit has 48 readers, not 16; and a buffer's 500 counts as an offer that may have been taken, and is allowed only in the first 10 s of its disk's failure.
@@ -45,6 +50,7 @@ the audit has 48 readers, not 16; and a buffer's 500 counts as an offer that may
 During the first run, filesystems took 45 GB of memory. We estimate that 20 GB of that was the zeros of 330 empty XFS logs, so the images now have holes there. The heavy load is also limited to five minutes.
 
 Seen in passing, and not followed up: at a load average of 570, with no fault in force, keepers went back and forth within a second between "Buffers are filling up" and "The readout has room". No frame was refused.
+In `relay`, in runs 8 and 10, some frames that were never sent stayed `unknown` for up to 40 s before they got their loss records. That was not followed up either.
 
 ### Planted bugs
 
