@@ -94,5 +94,5 @@ It also costs CPU, which we measured too late to mend. These are three alternati
 | The baseline `9644c20`, on another machine | 9.44, 9.16, 9.06 (1.48) | 14.41, 13.38, 13.21 (2.05) |
 | `4a9b1e3` beside it | 11.78, 10.23, 10.60 (1.76) | 14.06, 13.15, 13.50 (2.01) |
 
-With 50 MB frames the buffer rose from 3.0 to 4.8 s/GB and the stores from 2.8 to 4.4, and a store's memory from 55 MiB to about 490. We did not bisect.
+With 50 MB frames the buffer rose from 3.0 to 4.8 s/GB and the stores from 2.8 to 4.4, and a store's memory from 55 MiB to about 490. The commit just before the link, `6159776`, costs 7.10, 7.51 and 7.31 beside 7.59, 7.26 and 7.14 for `58c55f6` (3 GB of 50 MB frames), so the link is the cause.
 A profile shows no one hot spot, but `memmove` is a fifth of the buffer and nearly a third of the store. A piece is copied into memory and again into the disk's writer; our guess is that it has left the cache by then.
