@@ -72,10 +72,10 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 
 	for _, name := range k.view.Series(p.Run, "") {
 		raw := k.view.Summary(name)
-		covered := p.Covers(name.Stream, frame.Span(0, raw.Known))
+		selected := p.Select(name.Stream, frame.Span(0, raw.Known))
 		done, failed := k.resultDB.Done(name.InPass(p.Name))
-		lost := covered.Intersect(raw.Lost).Minus(done)
-		pass.Due += covered.Minus(lost).Union(done).Len()
+		lost := selected.Intersect(raw.Lost).Minus(done)
+		pass.Due += selected.Minus(lost).Union(done).Len()
 		pass.Done += done.Len()
 		pass.Failed += failed.Len()
 		pass.Lost += lost.Len()
@@ -299,14 +299,14 @@ func (k *keeper) listResults(w http.ResponseWriter, r *http.Request, t target) e
 	}
 
 	ctx, stop := context.WithCancel(r.Context())
-	var tending sync.WaitGroup
-	tending.Go(func() {
+	var flushing sync.WaitGroup
+	flushing.Go(func() {
 		defer stop()
-		l.tend(ctx)
+		l.flushUntilOver(ctx)
 	})
 	err := l.list(ctx, true)
 	stop()
-	tending.Wait()
+	flushing.Wait()
 	if !l.over {
 		return errors.Join(err, r.Context().Err()) // an orderly end would say that the pass is over
 	}
@@ -344,8 +344,8 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 	return nil
 }
 
-// tend flushes a followed listing until its pass is over or its reader has gone.
-func (l *listing) tend(ctx context.Context) {
+// flushUntilOver flushes a followed listing until its pass is over or its reader has gone.
+func (l *listing) flushUntilOver(ctx context.Context) {
 	var checked time.Time
 	for ok := true; ok && !l.over; ok = clock.Sleep(ctx, flushEvery) {
 		due := time.Since(checked) > keepAlive

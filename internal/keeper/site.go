@@ -52,9 +52,9 @@ func (s site) Urgent() []uint64 { return s.runNotes.Load().urgent }
 
 func (s site) Halts(run uint64, pass string) string { return s.runNotes.Load().halts(run, pass) }
 
-// Secure has a neighbour take an output, which also proves that the first store has it.
+// CopyOutput has a neighbour take an output, which also proves that the first store has it.
 // A store of the other site is asked at the same moment, and is waited for only if no neighbour is prompt.
-func (s site) Secure(ctx context.Context, output frame.Copy, at *cluster.Node) error {
+func (s site) CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Node) error {
 	far := s.homes(output.Key, s.Config.OtherSite(s.Self.Location))
 	near := slices.DeleteFunc(s.Homes(output.Key), func(n *cluster.Node) bool { return n == at })
 

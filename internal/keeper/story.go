@@ -39,7 +39,7 @@ func (k *keeper) getStory(w http.ResponseWriter, r *http.Request, key target) er
 	story := client.Story{Run: key.Run, Stream: key.Stream, Frame: key.N, Copies: k.copies(ctx, key), Passes: []client.Processing{}}
 	story.State, story.Why = k.state(key)
 	for _, pass := range k.passes(key.Run) {
-		if !pass.Covers(key.Stream, frame.SetOf(key.N)).Empty() {
+		if !pass.Select(key.Stream, frame.SetOf(key.N)).Empty() {
 			story.Passes = append(story.Passes, k.processingOf(r.Context(), key.InPass(pass.Name), story.State))
 		}
 	}

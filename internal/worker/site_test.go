@@ -185,7 +185,7 @@ func (s *site) Prompt(run uint64) (results.Pass, bool) {
 func (s *site) Urgent() []uint64            { return nil }
 func (s *site) Halts(uint64, string) string { return "" }
 
-func (s *site) Secure(_ context.Context, output frame.Copy, _ *cluster.Node) error {
+func (s *site) CopyOutput(_ context.Context, output frame.Copy, _ *cluster.Node) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.outputs[output.Sum] == nil {

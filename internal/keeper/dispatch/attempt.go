@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxUnsecured is how often an output may fail to reach a second machine before it gets a backup.
-	maxUnsecured = 3
+	// maxCopyFailures is how often an output may fail to reach a second machine before it gets a backup.
+	maxCopyFailures = 3
 
 	// An attempt is overdue when it has taken twice the longest of the last 256.
 	// Whatever the spread of work times, fewer than one in 256 outlast even the
@@ -39,9 +39,9 @@ type attempt struct {
 	trial      int // for a trial, its frame's deaths when it began; otherwise 0. See fatal.go
 	lostBefore int // Table.lost when it began
 
-	committing bool
-	retryAt    time.Time
-	unsecured  int
+	committing   bool
+	retryAt      time.Time
+	copyFailures int
 }
 
 func (a *attempt) running() bool { return !a.ended && a.State <= work.Running }

@@ -28,9 +28,9 @@ func TestAHungAttemptGetsABackupAndIsStopped(t *testing.T) {
 	}
 }
 
-func TestAnOutputThatCannotBeSecuredIsMadeAgain(t *testing.T) {
+func TestAnOutputThatCannotBeCopiedIsMadeAgain(t *testing.T) {
 	w := newWorld(t, 1, 1, 2)
-	w.secure = func(c Commit) bool { return c.Attempt != w.starts[0].Attempt }
+	w.copies = func(c Commit) bool { return c.Attempt != w.starts[0].Attempt }
 	w.emit(1)
 	w.settle(10 * time.Second)
 	w.expectWaste(1)
@@ -41,12 +41,12 @@ func TestAFrameWhoseOutputsAreAllDestroyedIsMadeAgain(t *testing.T) {
 	w := newWorld(t, 1, 1, 0)
 	w.keepers[0].config.Deadline = 15 * time.Minute
 	w.hire(w.keepers[0], 4)
-	w.secure = func(Commit) bool { return false }
+	w.copies = func(Commit) bool { return false }
 	w.emit(1)
 	w.wait(5 * time.Minute)
 	w.expectWaste(2 * maxAttempts)
 	destroyed := slices.Clone(w.starts)
-	w.secure = func(c Commit) bool {
+	w.copies = func(c Commit) bool {
 		return !slices.ContainsFunc(destroyed, func(s start) bool { return s.Attempt == c.Attempt })
 	}
 	w.settle(5 * time.Minute)

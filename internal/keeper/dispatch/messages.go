@@ -50,9 +50,9 @@ type Facts struct {
 	Halted string
 	// AcceptFailures says that failures are committed however many frames fail.
 	AcceptFailures bool
-	// Due is the frames that the pass covers and that this site can read now.
+	// Due is the frames that the pass selects and that this site can read now.
 	Due frame.Set
-	// Coming is the frames that the pass covers, and that this site expects to have before the other does.
+	// Coming is the frames that the pass selects, and that this site expects to have before the other does.
 	Coming frame.Set
 	// Done is the frames with a result, of which the Failed are a part.
 	Done, Failed frame.Set
@@ -75,8 +75,8 @@ type Outcome uint8
 const (
 	// Decided: the frame has a result, this one or another.
 	Decided Outcome = iota
-	// Unsecured: the output could not be copied to a second machine. It may be gone.
-	Unsecured
+	// NotCopied: the output could not be copied to a second machine. It may be gone.
+	NotCopied
 	// Undecided: the ledger did not answer.
 	Undecided
 )

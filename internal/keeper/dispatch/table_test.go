@@ -70,7 +70,7 @@ func FuzzMishaps(f *testing.F) {
 			}
 		}
 		clear(broken)
-		w.deaf, w.secure = false, func(Commit) bool { return true }
+		w.deaf, w.copies = false, func(Commit) bool { return true }
 		for _, k := range w.keepers {
 			k.frozen, k.self.Ledger = false, true
 		}
@@ -113,7 +113,7 @@ func (w *world) mishap(random *rand.Rand, broken map[*process]work.State) {
 		k.frozen, k.self.Ledger = false, true
 	case 12:
 		works := random.IntN(2) == 0
-		w.secure = func(Commit) bool { return works }
+		w.copies = func(Commit) bool { return works }
 	case 13:
 		w.deaf = !w.deaf
 	case 14:

@@ -312,14 +312,14 @@ func (t *Table) Committed(now time.Time, c Commit, outcome Outcome) {
 	// Even a decided task stays until the facts show its result. Until then they
 	// would offer the frame again.
 	a.committing, a.retryAt = outcome == Decided, now.Add(retryAfter)
-	if outcome != Unsecured {
-		a.unsecured, a.overdue = 0, false
+	if outcome != NotCopied {
+		a.copyFailures, a.overdue = 0, false
 		return
 	}
-	a.unsecured++
-	if a.unsecured >= maxUnsecured {
+	a.copyFailures++
+	if a.copyFailures >= maxCopyFailures {
 		// Its store may be gone for good. Keep trying, but count on it no longer.
-		a.overdue, a.retryAt = true, now.Add(backoff(a.unsecured-maxUnsecured+1))
+		a.overdue, a.retryAt = true, now.Add(backoff(a.copyFailures-maxCopyFailures+1))
 		if len(k.attempts) >= maxAttempts && k.needsAttempt() && t.since(a.started) > t.config.Deadline/4 {
 			// The other attempts' stores may be gone too, and no other keeper has taken the frame. Make room for one more.
 			t.stop(a, work.Returned, "its output could not be copied to a second machine")

@@ -115,7 +115,7 @@ func (t *Table) whyWaiting(key frame.Key, k *task) string {
 	case facts.Coming.Has(key.N):
 		return "it is on its way from its buffer"
 	case !facts.Due.Has(key.N):
-		return "this site has no readable copy, or the pass does not cover it"
+		return "this site has no readable copy, or the pass does not select it"
 	case p != nil && p.stalled != "":
 		return "the pass is stalled: " + p.stalled
 	case k != nil && k.provenFailure != nil && !k.letThrough, t.series[key.Series()] != nil && t.series[key.Series()].held.Has(key.N):

@@ -40,7 +40,7 @@ type world struct {
 
 	// program says how long an attempt takes and how it ends.
 	program func(*process, work.Lease) (time.Duration, work.State)
-	secure  func(Commit) bool
+	copies  func(Commit) bool
 	deaf    bool // claims are made, but their answers are lost
 	starts  []start
 }
@@ -87,7 +87,7 @@ func newWorld(t testing.TB, streams, keepersASite, workersAKeeper int) *world {
 		programs: map[string]string{frame.Prompt: "prompt"}, controls: map[PassID]Facts{}, closed: map[frame.Key]time.Time{},
 		readable: map[string]frame.Set{}, ledger: map[frame.Series]*entries{}, results: map[frame.Key]result{},
 		program: func(*process, work.Lease) (time.Duration, work.State) { return 2 * time.Second, work.Finished },
-		secure:  func(Commit) bool { return true },
+		copies:  func(Commit) bool { return true },
 	}
 	for i := range streams {
 		w.streams = append(w.streams, fmt.Sprintf("s%03d", i))
@@ -237,8 +237,8 @@ func (w *world) commit(k *keeper, c Commit) Outcome {
 	id := PassID{c.Key.Run, c.Key.Pass}
 	control := w.controls[id]
 	switch e := w.entries(c.Key.Series()); {
-	case c.State == work.Finished && !w.secure(c):
-		return Unsecured
+	case c.State == work.Finished && !w.copies(c):
+		return NotCopied
 	case !k.self.Ledger || control.Halted != "" || control.ProgramID != "" && control.ProgramID != c.ProgramID:
 		return Undecided
 	case !e.done.Has(c.Key.N):

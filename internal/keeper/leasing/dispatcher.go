@@ -31,7 +31,7 @@ import (
 // stepGap is the least time between Steps. Under load it gathers events into batches.
 const stepGap = 5 * time.Millisecond
 
-// A Site is what the keeper knows of its stores. All but Secure answer from memory.
+// A Site is what the keeper knows of its stores. All but CopyOutput answer from memory.
 type Site interface {
 	// Readable is the raw frames that a live store of this site has now.
 	Readable(s frame.Series) frame.Set
@@ -41,8 +41,8 @@ type Site interface {
 	Holders(key frame.Key) []*cluster.Node
 	// Homes is the live stores of this site that would take an output, the best first.
 	Homes(key frame.Key) []*cluster.Node
-	// Secure returns nil once a second machine has exactly this output.
-	Secure(ctx context.Context, output frame.Copy, at *cluster.Node) error
+	// CopyOutput returns nil once a second machine has exactly this output.
+	CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Node) error
 	// Keepers is this site's live keepers, this one included, in the file's order.
 	Keepers() []*cluster.Node
 	// Streams is a run's streams, which may not be those of today's cluster file.
@@ -237,7 +237,7 @@ func (d *Dispatcher) facts(s frame.Series) (f dispatch.Facts) {
 	if isPrompt(p) { // before Due: a frame that arrives meanwhile must not be seen as neither
 		f.Coming = d.site.Coming(s.InPass(""))
 	}
-	f.Program, f.Due = p.Program, p.Covers(s.Stream, d.site.Readable(s.InPass("")))
+	f.Program, f.Due = p.Program, p.Select(s.Stream, d.site.Readable(s.InPass("")))
 	control := d.resultDB.Control(s.Run, s.Pass)
 	f.ProgramID, f.AcceptFailures, f.Halted = control.ProgramID, control.AcceptFailures, d.site.Halts(s.Run, s.Pass)
 	if err := control.Halted(); err != nil {

@@ -17,7 +17,7 @@ const (
 	// claimTimeout outlasts an election. Slots stand empty for a claim until it is answered.
 	claimTimeout = 5 * time.Second
 	// commitTimeout bounds how long ago an output was last seen on two machines
-	// when its commit is sent. The next try secures it again.
+	// when its commit is sent. The next try checks that again.
 	commitTimeout = 10 * time.Second
 )
 
@@ -66,7 +66,7 @@ func (d *Dispatcher) claim(ctx context.Context, keys []frame.Key) {
 
 func (d *Dispatcher) commit(ctx context.Context, c dispatch.Commit) {
 	start := time.Now()
-	outcome, err := d.secureAndCommit(ctx, c)
+	outcome, err := d.copyAndCommit(ctx, c)
 	if err != nil && ctx.Err() == nil {
 		d.metrics.commitLog.Do(func() {
 			d.node.Log.Warn("result not committed yet", "frame", c.Key.String(), "attempt", c.Attempt, "error", err)
@@ -79,8 +79,8 @@ func (d *Dispatcher) commit(ctx context.Context, c dispatch.Commit) {
 	d.table.Committed(time.Now(), c, outcome)
 }
 
-// secureAndCommit has an attempt's output copied to a second machine, and then commits its result.
-func (d *Dispatcher) secureAndCommit(ctx context.Context, c dispatch.Commit) (dispatch.Outcome, error) {
+// copyAndCommit has an attempt's output copied to a second machine, and then commits its result.
+func (d *Dispatcher) copyAndCommit(ctx context.Context, c dispatch.Commit) (dispatch.Outcome, error) {
 	r := results.Result{
 		Key: c.Key, Attempt: c.Attempt, Site: d.node.Self.Location, Worker: c.Worker.Name(), ProgramID: c.ProgramID,
 		Closed: c.Closed, Work: c.Work,
@@ -89,8 +89,8 @@ func (d *Dispatcher) secureAndCommit(ctx context.Context, c dispatch.Commit) (di
 		r.Failed, r.Error = true, c.Error
 	} else {
 		// The worker's word is not enough: a second store must read the output and find this checksum.
-		if err := d.site.Secure(ctx, *c.Output, d.node.Config.Node(c.Store)); err != nil {
-			return dispatch.Unsecured, err
+		if err := d.site.CopyOutput(ctx, *c.Output, d.node.Config.Node(c.Store)); err != nil {
+			return dispatch.NotCopied, err
 		}
 		r.Sum, r.Adler, r.Size = c.Output.Sum, c.Output.Adler, c.Output.Size
 	}

@@ -92,8 +92,8 @@ type Pass struct {
 	Only       map[string]frame.Set // if not empty, no frames but these, by stream
 }
 
-// Covers is those of a stream's frames that the pass is to process.
-func (p Pass) Covers(stream string, of frame.Set) frame.Set {
+// Select returns those of a stream's frames that the pass is to process.
+func (p Pass) Select(stream string, of frame.Set) frame.Set {
 	if len(p.Only) > 0 {
 		of = of.Intersect(p.Only[stream])
 	}
