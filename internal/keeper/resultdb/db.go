@@ -144,7 +144,7 @@ func (db *DB) Commit(ctx context.Context, r results.Result) (won bool, err error
 		r.Committed = clock.Now().UnixMilli()
 	}
 	defer func() { db.metrics.committed(won, err, time.Since(start)) }()
-	if _, err := db.ask(ctx, func() *results.Ticket { return db.core.Commit(r) }); err != nil {
+	if _, err := db.ask(ctx, func() *results.Proposal { return db.core.Commit(r) }); err != nil {
 		return false, err
 	}
 	winner, ok, err := db.Lookup(ctx, r.Key)
@@ -158,7 +158,7 @@ func (db *DB) Commit(ctx context.Context, r results.Result) (won bool, err error
 // done nor another's. A claim ends with the frame's result, with Unclaim, or with
 // the keeper's session. Claims only save effort; Commit needs none.
 func (db *DB) Claim(ctx context.Context, keys []frame.Key) (won []frame.Key, err error) {
-	if won, err = db.ask(ctx, func() *results.Ticket { return db.core.Claim(keys) }); err == nil {
+	if won, err = db.ask(ctx, func() *results.Proposal { return db.core.Claim(keys) }); err == nil {
 		db.metrics.claimed(len(won), len(keys))
 	}
 	return won, err

@@ -15,16 +15,16 @@ const inboxSize = 4096
 // the lock themselves: on a busy machine thousands would queue for it, each
 // needing its turn on a core, with the mirror and the session behind them.
 type request struct {
-	take     func() *results.Ticket
+	take     func() *results.Proposal
 	admitted chan struct{}
 
 	// Guarded by the DB's lock.
-	ticket    *results.Ticket
+	proposal  *results.Proposal
 	withdrawn bool
 }
 
-// ask has a ticket taken, and waits for its answer.
-func (db *DB) ask(ctx context.Context, take func() *results.Ticket) (won []frame.Key, err error) {
+// ask has a proposal made, and waits for its answer.
+func (db *DB) ask(ctx context.Context, take func() *results.Proposal) (won []frame.Key, err error) {
 	r := &request{take: take, admitted: make(chan struct{})}
 	select {
 	case db.inbox <- r:
@@ -41,8 +41,8 @@ func (db *DB) ask(ctx context.Context, take func() *results.Ticket) (won []frame
 		return db.withdraw(r, ctx.Err())
 	}
 	select {
-	case <-r.ticket.Done():
-		return r.ticket.Won, r.ticket.Err
+	case <-r.proposal.Done():
+		return r.proposal.Won, r.proposal.Err
 	case <-ctx.Done():
 		return db.withdraw(r, ctx.Err())
 	}
@@ -53,14 +53,14 @@ func (db *DB) withdraw(r *request, why error) (won []frame.Key, err error) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	r.withdrawn = true
-	if r.ticket == nil {
+	if r.proposal == nil {
 		return nil, why
 	}
-	db.core.Abandon(r.ticket, why)
-	if !r.ticket.Answered() {
+	db.core.Abandon(r.proposal, why)
+	if !r.proposal.Answered() {
 		return nil, why
 	}
-	return r.ticket.Won, r.ticket.Err
+	return r.proposal.Won, r.proposal.Err
 }
 
 // admit hands waiting requests to the Core, many under one lock, until ctx ends.
@@ -79,7 +79,7 @@ func (db *DB) admit(ctx context.Context) {
 		}
 		for _, r := range requests {
 			if !r.withdrawn {
-				r.ticket = r.take()
+				r.proposal = r.take()
 			}
 		}
 		if err := db.problem(); err != nil {

@@ -123,10 +123,10 @@ func (t claimTable) of(keeper string) []*claim {
 	return claims
 }
 
-// Claim asks for frames. The ticket's Won are those that are neither done nor
+// Claim asks for frames. The proposal's Won are those that are neither done nor
 // another keeper's, and include any that were already this keeper's.
-func (c *Core) Claim(keys []frame.Key) *Ticket {
-	t := newTicket()
+func (c *Core) Claim(keys []frame.Key) *Proposal {
+	t := newProposal()
 	for _, k := range keys {
 		if err := checkResultKey(k); err != nil {
 			return t.answer(err)
@@ -134,7 +134,7 @@ func (c *Core) Claim(keys []frame.Key) *Ticket {
 	}
 	t.keys = slices.Clone(keys)
 	switch {
-	case len(keys) > maxClaim || len(c.claiming) >= maxTickets:
+	case len(keys) > maxClaim || len(c.claiming) >= maxProposals:
 		return t.answer(errBusy)
 	case !slices.ContainsFunc(keys, c.wanted):
 		return c.grant(t)
@@ -151,8 +151,8 @@ func (c *Core) open(k frame.Key) bool {
 func (c *Core) holds(k frame.Key) bool  { return c.mine[k.Series()].Has(k.N) }
 func (c *Core) wanted(k frame.Key) bool { return !c.holds(k) && c.open(k) }
 
-// grant answers a claim's ticket with those of its frames that this keeper now has.
-func (c *Core) grant(t *Ticket) *Ticket {
+// grant answers a claim's proposal with those of its frames that this keeper now has.
+func (c *Core) grant(t *Proposal) *Proposal {
 	for _, k := range t.keys {
 		if c.holds(k) {
 			t.Won = append(t.Won, k)
@@ -161,7 +161,7 @@ func (c *Core) grant(t *Ticket) *Ticket {
 	return t.answer(nil)
 }
 
-// claimLanded answers the tickets that a claim was written for. It is called at
+// claimLanded answers the proposals that a claim was written for. It is called at
 // the claim's own revision, when every other claim in the mirror is older.
 func (c *Core) claimLanded(landed *claim) {
 	named := map[frame.Series]frame.Set{}
@@ -178,7 +178,7 @@ func (c *Core) claimLanded(landed *claim) {
 		}
 		c.grant(t)
 	}
-	c.claiming = slices.DeleteFunc(c.claiming, (*Ticket).Answered)
+	c.claiming = slices.DeleteFunc(c.claiming, (*Proposal).Answered)
 	for _, p := range landed.parts {
 		c.untidy = c.untidy || !p.Frames.Minus(c.mine[p.Series]).Empty()
 	}

@@ -53,12 +53,12 @@ func FuzzColumns(f *testing.F) {
 func FuzzRecord(f *testing.F) {
 	begun := Record{Key: testPass.key(kindBegun), Value: encode(Pass{Run: 1, Name: frame.Prompt}), Revision: 1}
 	logged := Record{Key: testPass.key(kindLog) + "/1", Value: encodeResults(sample()), Revision: 2}
-	summary := span{End: 2, Through: 2, Frames: frame.SetOf(0), Cover: deflate(coverOf(sample()))}
+	summary := section{End: 2, Through: 2, Frames: frame.SetOf(0), Done: deflate(doneSetOf(sample()))}
 	f.Add(begun.Key, begun.Value, false)
 	f.Add(logged.Key, logged.Value, true)
 	f.Add(testPass.key(kindLog)+"/2", logged.Value, false)
 	f.Add(testPass.numbered(kindSummary, 0), encode(summary), false)
-	f.Add(testPass.numbered(kindRollup, 1), encode(rollup{Indexes: []span{summary}, Cover: summary.Cover}), false)
+	f.Add(testPass.numbered(kindRollup, 1), encode(rollup{Indexes: []section{summary}, Done: summary.Done}), false)
 	f.Add(testPass.key(kindArchived), encode(1), false)
 	f.Add(nodeKey(kindClaim, "k")+"/1", deflate(partsOf([]frame.Key{sample()[0].Key})), false)
 	f.Add(goneKey(1), []byte{}, false)

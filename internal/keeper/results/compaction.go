@@ -87,7 +87,7 @@ func (s *passState) packOrIndex(limits Limits, idle, overdue bool) (Txn, error) 
 
 func (s *passState) unindexedBytes() (n int) {
 	for _, summary := range s.unindexed {
-		n += len(summary.Cover)
+		n += len(summary.Done)
 	}
 	return n
 }
@@ -104,7 +104,7 @@ func (s *passState) adding(object []byte, ops ...Op) Txn {
 // packing is the transaction that packs the oldest log entries. It goes by commit order, so a frame that is
 // lost or late holds nothing up.
 func (s *passState) packing(size int) Txn {
-	summary := span{Object: s.objects()}
+	summary := section{Object: s.objects()}
 	count, weight := 0, 0
 	for _, e := range s.live {
 		if count >= size || weight > maxPackWeight {
@@ -115,8 +115,8 @@ func (s *passState) packing(size int) Txn {
 		}
 		count, summary.Through = count+e.winners, e.revision
 	}
-	covered := coverOf(s.tail[:count])
-	summary.End, summary.Frames, summary.Cover = s.last().End+uint64(count), covered.frames(), deflate(covered)
+	done := doneSetOf(s.tail[:count])
+	summary.End, summary.Frames, summary.Done = s.last().End+uint64(count), done.frames(), deflate(done)
 	t := tableOf(s.tail[:count])
 	if summary.Object == 0 {
 		t.Pass = &s.spec
@@ -138,22 +138,22 @@ func (s *passState) indexing() (Txn, error) {
 
 // nextRollup is the rollup to write, and its number, once an index with the given sum has taken the unindexed packs' place.
 func (s *passState) nextRollup(index frame.Sum) (uint32, rollup, error) {
-	indexSpan := span{Object: s.objects(), Sum: index, End: s.last().End, Through: s.last().Through}
-	var covers [][]byte
+	indexSection := section{Object: s.objects(), Sum: index, End: s.last().End, Through: s.last().Through}
+	var doneSets [][]byte
 	for _, summary := range s.unindexed {
-		indexSpan.Frames, covers = indexSpan.Frames.Union(summary.Frames), append(covers, summary.Cover)
+		indexSection.Frames, doneSets = indexSection.Frames.Union(summary.Frames), append(doneSets, summary.Done)
 	}
-	number, indexes := indexSpan.Object, []span{indexSpan}
+	number, indexes := indexSection.Object, []section{indexSection}
 	if len(s.rollup.Indexes) > 0 && len(encode(s.rollup)) < maxRollup {
-		number, indexes, covers = s.rollupNumber, slices.Concat(s.rollup.Indexes, indexes), append(covers, s.rollup.Cover)
+		number, indexes, doneSets = s.rollupNumber, slices.Concat(s.rollup.Indexes, indexes), append(doneSets, s.rollup.Done)
 	}
-	covered := cover{}
-	for _, data := range covers {
-		if err := covered.addDeflated(data); err != nil {
+	done := doneSet{}
+	for _, data := range doneSets {
+		if err := done.addDeflated(data); err != nil {
 			return 0, rollup{}, err
 		}
 	}
-	return number, rollup{Indexes: indexes, Cover: deflate(covered)}, nil
+	return number, rollup{Indexes: indexes, Done: deflate(done)}, nil
 }
 
 // trimming is the transaction that deletes the spent log entries that sort before every live one.

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	maxTickets = 1 << 17 // waiting commits, and waiting claims: two for each of 60,000 workers
-	maxClaim   = 1 << 16 // frames in one call
-	maxPass    = 256 << 10
+	maxProposals = 1 << 17 // waiting commits, and waiting claims: two for each of 60,000 workers
+	maxClaim     = 1 << 16 // frames in one call
+	maxPass      = 256 << 10
 )
 
 var (
@@ -49,8 +49,8 @@ type Core struct {
 	seen   Marks
 	loaded bool
 
-	committing map[frame.Key]*Ticket
-	claiming   []*Ticket
+	committing map[frame.Key]*Proposal
+	claiming   []*Proposal
 	mine       map[frame.Series]frame.Set
 }
 
@@ -61,13 +61,13 @@ func NewCore(keeper, bootID string, seen Marks, limits Limits) *Core {
 		mirror: newMirror(), writer: writer{tidying: map[string]*Write{}},
 		recent: newRecent(), limits: limits, idle: map[passID]idleness{},
 		keeper: keeper, bootID: bootID, seen: seen,
-		committing: map[frame.Key]*Ticket{}, mine: map[frame.Series]frame.Set{},
+		committing: map[frame.Key]*Proposal{}, mine: map[frame.Series]frame.Set{},
 	}
 }
 
-// A Ticket is a commit or a claim that waits for the ledger.
-type Ticket struct {
-	// Err and Won are set once the ticket is answered.
+// A Proposal is a commit or a claim that waits for the ledger.
+type Proposal struct {
+	// Err and Won are set once the proposal is answered.
 	Err error
 	Won []frame.Key
 
@@ -79,13 +79,13 @@ type Ticket struct {
 	claimKeys []string // every claim that was written for it
 }
 
-func newTicket() *Ticket { return &Ticket{answered: make(chan struct{})} }
+func newProposal() *Proposal { return &Proposal{answered: make(chan struct{})} }
 
 // Done is closed once the wait is over.
-func (t *Ticket) Done() <-chan struct{} { return t.answered }
+func (t *Proposal) Done() <-chan struct{} { return t.answered }
 
 // Answered reports whether the wait is over.
-func (t *Ticket) Answered() bool {
+func (t *Proposal) Answered() bool {
 	select {
 	case <-t.answered:
 		return true
@@ -94,7 +94,7 @@ func (t *Ticket) Answered() bool {
 	}
 }
 
-func (t *Ticket) answer(err error) *Ticket {
+func (t *Proposal) answer(err error) *Proposal {
 	if !t.Answered() {
 		t.Err = err
 		close(t.answered)
@@ -199,22 +199,22 @@ func (c *Core) verdict(r *Result) (decided bool, err error) {
 	return err != nil, err
 }
 
-// Commit offers a result. Its ticket is answered without an error once the frame
+// Commit offers a result. Its proposal is answered without an error once the frame
 // has a result, which Find leads to, and which is this one if it is the Same.
-// Offers for one frame share a ticket, and only the first is sent.
-func (c *Core) Commit(r Result) *Ticket {
+// Offers for one frame share a proposal, and only the first is sent.
+func (c *Core) Commit(r Result) *Proposal {
 	if t := c.committing[r.Key]; t != nil {
 		t.sharers++
 		return t
 	}
-	t := newTicket()
+	t := newProposal()
 	if err := r.check(); err != nil {
 		return t.answer(err)
 	}
 	if decided, err := c.verdict(&r); decided {
 		return t.answer(err)
 	}
-	if len(c.commits) >= maxTickets {
+	if len(c.commits) >= maxProposals {
 		return t.answer(errBusy)
 	}
 	r.Error = r.Error[:min(len(r.Error), maxText)]
@@ -225,7 +225,7 @@ func (c *Core) Commit(r Result) *Ticket {
 
 // Abandon ends one caller's wait. What nobody waits for is not sent again. If it
 // was sent already, a commit may still win, and a claim is given back.
-func (c *Core) Abandon(t *Ticket, why error) {
+func (c *Core) Abandon(t *Proposal, why error) {
 	switch {
 	case t.Answered():
 	case t.sharers > 0:
@@ -234,7 +234,7 @@ func (c *Core) Abandon(t *Ticket, why error) {
 		c.settle(t.result.Key, why)
 	default:
 		t.answer(why)
-		c.claiming = slices.DeleteFunc(c.claiming, (*Ticket).Answered)
+		c.claiming = slices.DeleteFunc(c.claiming, (*Proposal).Answered)
 	}
 }
 
@@ -303,7 +303,7 @@ func (c *Core) Revision() int64 { return c.revision }
 // Forgotten reports whether a run was deleted.
 func (c *Core) Forgotten(run uint64) bool { return c.gone[run] }
 
-// Waiting counts the tickets that are not answered yet.
+// Waiting counts the proposals that are not answered yet.
 func (c *Core) Waiting() (commits, claims int) { return len(c.committing), len(c.claiming) }
 
 // InLedger counts the results that are not packed yet, and the packs and indexes that are not in the archive yet.

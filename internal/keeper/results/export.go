@@ -39,7 +39,7 @@ type exportedPass struct {
 	// Spec is nil for a prompt pass that has a Control and has not begun.
 	Spec    *Pass   `cbor:"3,keyasint"`
 	Control Control `cbor:"7,keyasint"`
-	// Done is the deflated cover of all Count results. It shows whether the stores still have the rest.
+	// Done is the deflated doneSet of all Count results. It shows whether the stores still have the rest.
 	Done   []byte          `cbor:"4,keyasint"`
 	Count  uint64          `cbor:"5,keyasint"`
 	Tables []exportedTable `cbor:"6,keyasint"`
@@ -47,7 +47,7 @@ type exportedPass struct {
 	// What AddResults works from.
 	packs PackSet
 	tail  []*Result
-	done  cover
+	done  doneSet
 }
 
 type exportedTable struct {
@@ -122,15 +122,15 @@ func (e *Export) AddResults(read PackReader) {
 
 // addPacks adds the packed results that the stores may not have yet, and counts those that it cannot read.
 func (p *exportedPass) addPacks(read PackReader) (unread uint64) {
-	spans := slices.Concat(p.packs.indexes, p.packs.unindexed)
+	sections := slices.Concat(p.packs.indexes, p.packs.unindexed)
 	var position uint64
-	for _, s := range spans {
+	for _, s := range sections {
 		if s.Object < p.packs.archived {
 			position = s.End
 		}
 	}
 	for {
-		within, ok := spanAt(spans, position)
+		within, ok := sectionAt(sections, position)
 		if !ok {
 			return unread
 		}

@@ -159,7 +159,7 @@ func (s *passState) put(p path, r Record, loading bool) (e effect, err error) {
 	case kindRollup:
 		var t rollup
 		if t, err = decode[rollup](r.Value); err == nil && loading {
-			err = s.done.addDeflated(t.Cover)
+			err = s.done.addDeflated(t.Done)
 		}
 		if err == nil {
 			s.addIndex(p.number, t)
@@ -169,13 +169,13 @@ func (s *passState) put(p path, r Record, loading bool) (e effect, err error) {
 }
 
 func (s *passState) putSummary(value []byte, loading bool) (*pack, error) {
-	summary, err := decode[span](value)
+	summary, err := decode[section](value)
 	if err != nil {
 		return nil, err
 	}
 	p := &pack{pass: s.pass, first: s.last().End}
 	if loading {
-		err = s.done.addDeflated(summary.Cover)
+		err = s.done.addDeflated(summary.Done)
 	} else {
 		p.results, err = s.cut(summary)
 	}

@@ -24,7 +24,7 @@ type PackLoader struct {
 	ledger  Reader
 	archive Archive
 	packs   *lru.Cache[objectID, *openPack]
-	indexes *lru.Cache[objectID, []span]
+	indexes *lru.Cache[objectID, []section]
 }
 
 // An objectID has the sum too, because a restored ledger may use a number again.
@@ -42,7 +42,7 @@ type openPack struct {
 func NewPackLoader(ledger Reader, archive Archive) *PackLoader {
 	return &PackLoader{
 		ledger: ledger, archive: archive,
-		packs: assert.Must(lru.New[objectID, *openPack](cachedPacks)), indexes: assert.Must(lru.New[objectID, []span](cachedIndexes)),
+		packs: assert.Must(lru.New[objectID, *openPack](cachedPacks)), indexes: assert.Must(lru.New[objectID, []section](cachedIndexes)),
 	}
 }
 
@@ -67,8 +67,8 @@ func (l *PackLoader) Lookup(ctx context.Context, packSet PackSet, k frame.Key) (
 	return nil, errors.Join(fmt.Errorf("no pack that can be read has the result of %s", k), failures)
 }
 
-func (l *PackLoader) search(ctx context.Context, packSet PackSet, summaries []span, k frame.Key) (*Result, error) {
-	var unopened []span
+func (l *PackLoader) search(ctx context.Context, packSet PackSet, summaries []section, k frame.Key) (*Result, error) {
+	var unopened []section
 	for _, s := range summaries {
 		if !s.Frames.Has(k.N) {
 			continue
@@ -80,11 +80,11 @@ func (l *PackLoader) search(ctx context.Context, packSet PackSet, summaries []sp
 		}
 	}
 	for _, s := range unopened {
-		covered, err := inflate[cover](s.Cover)
+		done, err := inflate[doneSet](s.Done)
 		if err != nil {
 			return nil, err
 		}
-		if covered.has(k) {
+		if done.has(k) {
 			p, err := l.pack(ctx, packSet, s)
 			if err != nil {
 				return nil, err
@@ -98,12 +98,12 @@ func (l *PackLoader) search(ctx context.Context, packSet PackSet, summaries []sp
 // From returns the results from a position in the PackSet to the end of its pack.
 func (l *PackLoader) From(ctx context.Context, packSet PackSet, position uint64) (_ []*Result, err error) {
 	summaries := packSet.unindexed
-	if v, ok := spanAt(packSet.indexes, position); ok {
+	if v, ok := sectionAt(packSet.indexes, position); ok {
 		if summaries, err = l.index(ctx, packSet, v); err != nil {
 			return nil, err
 		}
 	}
-	s, ok := spanAt(summaries, position)
+	s, ok := sectionAt(summaries, position)
 	if !ok {
 		return nil, fmt.Errorf("no pack has result %d", position)
 	}
@@ -117,7 +117,7 @@ func (l *PackLoader) From(ctx context.Context, packSet PackSet, position uint64)
 	return p.results[uint64(len(p.results))-(s.End-position):], nil
 }
 
-func (l *PackLoader) pack(ctx context.Context, packSet PackSet, summary span) (*openPack, error) {
+func (l *PackLoader) pack(ctx context.Context, packSet PackSet, summary section) (*openPack, error) {
 	return cached(ctx, l, l.packs, packSet, summary, func(data []byte) (*openPack, error) {
 		results, err := decodeResults(packSet.pass, data)
 		p := &openPack{results: results, byKey: make(map[frame.Key]*Result, len(results))}
@@ -128,11 +128,11 @@ func (l *PackLoader) pack(ctx context.Context, packSet PackSet, summary span) (*
 	})
 }
 
-func (l *PackLoader) index(ctx context.Context, packSet PackSet, indexSpan span) ([]span, error) {
-	return cached(ctx, l, l.indexes, packSet, indexSpan, decode[[]span])
+func (l *PackLoader) index(ctx context.Context, packSet PackSet, indexSection section) ([]section, error) {
+	return cached(ctx, l, l.indexes, packSet, indexSection, decode[[]section])
 }
 
-func cached[T any](ctx context.Context, l *PackLoader, cache *lru.Cache[objectID, T], packSet PackSet, s span, parse func([]byte) (T, error)) (T, error) {
+func cached[T any](ctx context.Context, l *PackLoader, cache *lru.Cache[objectID, T], packSet PackSet, s section, parse func([]byte) (T, error)) (T, error) {
 	key := packSet.pass.object(s.Object)
 	v, ok := cache.Get(objectID{key, s.Sum})
 	if ok {

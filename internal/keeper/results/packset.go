@@ -6,15 +6,15 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// A cover is which frames some results are for, stream by stream.
-type cover map[string]outcomes
+// A doneSet is which frames some results are for, stream by stream.
+type doneSet map[string]outcomes
 
 type outcomes struct {
 	_            struct{} `cbor:",toarray"`
 	Done, Failed frame.Set
 }
 
-func coverOf(results []*Result) cover {
+func doneSetOf(results []*Result) doneSet {
 	done, failed := map[string][]uint32{}, map[string][]uint32{}
 	for _, r := range results {
 		done[r.Key.Stream] = append(done[r.Key.Stream], r.Key.N)
@@ -22,31 +22,31 @@ func coverOf(results []*Result) cover {
 			failed[r.Key.Stream] = append(failed[r.Key.Stream], r.Key.N)
 		}
 	}
-	c := make(cover, len(done))
+	c := make(doneSet, len(done))
 	for stream, numbers := range done {
 		c[stream] = outcomes{Done: frame.SetOf(numbers...), Failed: frame.SetOf(failed[stream]...)}
 	}
 	return c
 }
 
-func (c cover) add(more cover) {
+func (c doneSet) add(more doneSet) {
 	for stream, o := range more {
 		c[stream] = outcomes{Done: c[stream].Done.Union(o.Done), Failed: c[stream].Failed.Union(o.Failed)}
 	}
 }
 
-func (c cover) addDeflated(data []byte) error {
-	more, err := inflate[cover](data)
+func (c doneSet) addDeflated(data []byte) error {
+	more, err := inflate[doneSet](data)
 	if err == nil {
 		c.add(more)
 	}
 	return err
 }
 
-func (c cover) has(k frame.Key) bool { return c[k.Stream].Done.Has(k.N) }
+func (c doneSet) has(k frame.Key) bool { return c[k.Stream].Done.Has(k.N) }
 
 // frames is the numbers that any stream has.
-func (c cover) frames() frame.Set {
+func (c doneSet) frames() frame.Set {
 	var all frame.Set
 	for _, o := range c {
 		all = all.Union(o.Done)
@@ -54,44 +54,44 @@ func (c cover) frames() frame.Set {
 	return all
 }
 
-// A span describes consecutive results of a pass, in commit order. It is either the summary of one
+// A section describes consecutive results of a pass, in commit order. It is either the summary of one
 // pack, or describes an index: an object that holds the summaries of many packs, so that keepers need not.
-type span struct {
+type section struct {
 	_       struct{}  `cbor:",toarray"`
 	Object  uint32    // the number of the pack, or of the index
 	Sum     frame.Sum // of its bytes
-	End     uint64    // how many results the pass has, up to the span's end
-	Through int64     // the revision of the span's last log entry
+	End     uint64    // how many results the pass has, up to the section's end
+	Through int64     // the revision of the section's last log entry
 	Frames  frame.Set // in any stream: a quick test of where a result may be
-	Cover   []byte    // deflated; an index's is merged into its rollup's
+	Done    []byte    // deflated; an index's is merged into its rollup's
 }
 
-// A rollup lists some indexes, with all the frames that they cover. It keeps the cost of
+// A rollup lists some indexes, with all the frames that they have results for. It keeps the cost of
 // loading a pass in step with its gaps, not its length.
 type rollup struct {
 	_       struct{} `cbor:",toarray"`
-	Indexes []span
-	Cover   []byte // deflated
+	Indexes []section
+	Done    []byte // deflated
 }
 
-// A PackSet says where a pass's packed results are. Spans are never changed in
+// A PackSet says where a pass's packed results are. Sections are never changed in
 // place, so a copy stays valid while the mirror moves on.
 type PackSet struct {
 	pass      passID
-	indexes   []span
-	unindexed []span // the summaries of the packs after the last index
-	archived  uint32 // objects below this number are in the archive, the others in the ledger
+	indexes   []section
+	unindexed []section // the summaries of the packs after the last index
+	archived  uint32    // objects below this number are in the archive, the others in the ledger
 }
 
-// last is the newest span; the zero span if nothing is packed.
-func (s PackSet) last() span {
+// last is the newest section; the zero section if nothing is packed.
+func (s PackSet) last() section {
 	switch {
 	case len(s.unindexed) > 0:
 		return s.unindexed[len(s.unindexed)-1]
 	case len(s.indexes) > 0:
 		return s.indexes[len(s.indexes)-1]
 	}
-	return span{}
+	return section{}
 }
 
 // objects counts the packs and indexes, which are numbered together from 0.
@@ -102,11 +102,11 @@ func (s PackSet) objects() uint32 {
 	return s.last().Object + 1
 }
 
-// spanAt finds the span with the result that has so many before it.
-func spanAt(spans []span, position uint64) (span, bool) {
-	i := sort.Search(len(spans), func(i int) bool { return spans[i].End > position })
-	if i == len(spans) {
-		return span{}, false
+// sectionAt finds the section with the result that has so many before it.
+func sectionAt(sections []section, position uint64) (section, bool) {
+	i := sort.Search(len(sections), func(i int) bool { return sections[i].End > position })
+	if i == len(sections) {
+		return section{}, false
 	}
-	return spans[i], true
+	return sections[i], true
 }

@@ -13,7 +13,7 @@ import (
 type passState struct {
 	PackSet
 	spec Pass
-	done cover // of the PackSet and the tail
+	done doneSet // of the PackSet and the tail
 
 	tail   []*Result
 	inTail map[frame.Key]*Result
@@ -33,7 +33,7 @@ type entry struct {
 }
 
 func newPassState(id passID, spec Pass) *passState {
-	return &passState{PackSet: PackSet{pass: id}, spec: spec, done: cover{}, inTail: map[frame.Key]*Result{}, spent: map[string]struct{}{}}
+	return &passState{PackSet: PackSet{pass: id}, spec: spec, done: doneSet{}, inTail: map[frame.Key]*Result{}, spent: map[string]struct{}{}}
 }
 
 // enter keeps promise 4's "exactly one". A result in a log entry counts only if
@@ -64,14 +64,14 @@ func (s *passState) admit(offered []*Result) (winners []*Result) {
 			winners = append(winners, result)
 		}
 	}
-	s.done.add(coverOf(winners))
+	s.done.add(doneSetOf(winners))
 	s.tail = append(s.tail, winners...)
 	assert.That(len(s.tail) == len(s.inTail), "a frame has one result in a pass", &s.pass)
 	return winners
 }
 
 // cut takes from the tail what a new pack holds.
-func (s *passState) cut(summary span) (packed []*Result, err error) {
+func (s *passState) cut(summary section) (packed []*Result, err error) {
 	entries, results := 0, 0
 	for entries < len(s.live) && s.live[entries].revision <= summary.Through {
 		results += s.live[entries].winners
@@ -93,7 +93,7 @@ func (s *passState) cut(summary span) (packed []*Result, err error) {
 }
 
 // addPack adds the summary of the next pack.
-func (s *passState) addPack(summary span) error {
+func (s *passState) addPack(summary section) error {
 	if summary.Object != s.objects() || summary.End <= s.last().End {
 		return fmt.Errorf("pack %d does not follow the %d objects before it", summary.Object, s.objects())
 	}

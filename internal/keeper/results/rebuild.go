@@ -18,15 +18,15 @@ const Recovered = "recovered"
 type rebuiltPass struct {
 	*passState
 	rollups       map[uint32]rollup
-	first, newest span // of the packs
+	first, newest section // of the packs
 	begun         *Pass
 	control       Control
 }
 
 // A storedObject is a pack or an index that the stores have.
 type storedObject struct {
-	span         // without End and Through, which depend on what comes before
-	index []span // nil for a pack
+	section           // without End and Through, which depend on what comes before
+	index   []section // nil for a pack
 }
 
 // rebuildPass takes a pass's results from the best evidence first. As in the log, the first result for a frame stands.
@@ -85,11 +85,11 @@ func (r *rebuilder) findObjects(ctx context.Context, id passID) (map[uint32][]st
 	})
 	copies = slices.CompactFunc(copies, func(a, b frame.Copy) bool { return a.Key == b.Key && a.Sum == b.Sum })
 
-	objects, described := map[uint32][]storedObject{}, map[frame.Sum]span{}
+	objects, described := map[uint32][]storedObject{}, map[frame.Sum]section{}
 	for _, c := range copies {
-		o := storedObject{span: span{Object: c.Key.N, Sum: c.Sum}}
+		o := storedObject{section: section{Object: c.Key.N, Sum: c.Sum}}
 		if summary, ok := described[c.Sum]; ok {
-			o.Frames, o.Cover = summary.Frames, summary.Cover
+			o.Frames, o.Done = summary.Frames, summary.Done
 		} else if err := r.describe(ctx, id, &o); err != nil {
 			return nil, fmt.Errorf("reading %s: %w", c.Key, err)
 		}
@@ -106,16 +106,16 @@ func (r *rebuilder) describe(ctx context.Context, id passID, o *storedObject) er
 	if err != nil {
 		return err
 	}
-	if o.index, err = decode[[]span](data); err == nil { // an index is an array, and a pack a map
+	if o.index, err = decode[[]section](data); err == nil { // an index is an array, and a pack a map
 		return nil
 	}
 	results, err := decodeResults(id, data)
-	covered := coverOf(results)
-	o.index, o.Frames, o.Cover = nil, covered.frames(), deflate(covered)
+	done := doneSetOf(results)
+	o.index, o.Frames, o.Done = nil, done.frames(), deflate(done)
 	return err
 }
 
-func (r *rebuilder) readPack(ctx context.Context, id passID, pack span) (results []*Result, begun *Pass, err error) {
+func (r *rebuilder) readPack(ctx context.Context, id passID, pack section) (results []*Result, begun *Pass, err error) {
 	data, err := r.archive.Get(ctx, id.object(pack.Object), pack.Sum)
 	if err != nil {
 		return nil, nil, fmt.Errorf("reading %s: %w", id.object(pack.Object), err)
@@ -130,7 +130,7 @@ func (r *rebuilder) readPack(ctx context.Context, id passID, pack span) (results
 
 // adopt takes back the objects from number 0 on, for as long as each follows from those
 // before it. It returns the packs that are left: those beyond a gap, or of a ledger that was given up.
-func (p *rebuiltPass) adopt(objects map[uint32][]storedObject) (strays []span, _ error) {
+func (p *rebuiltPass) adopt(objects map[uint32][]storedObject) (strays []section, _ error) {
 	for _, number := range slices.Sorted(maps.Keys(objects)) {
 		for _, o := range objects[number] {
 			adopt := p.adoptPack
@@ -142,7 +142,7 @@ func (p *rebuiltPass) adopt(objects map[uint32][]storedObject) (strays []span, _
 				return nil, err
 			}
 			if !adopted && o.index == nil {
-				strays = append(strays, o.span)
+				strays = append(strays, o.section)
 			}
 		}
 	}
@@ -151,27 +151,27 @@ func (p *rebuiltPass) adopt(objects map[uint32][]storedObject) (strays []span, _
 }
 
 func (p *rebuiltPass) adoptPack(o storedObject) (bool, error) {
-	covered, err := inflate[cover](o.Cover)
-	if err != nil || o.Object != p.objects() || len(covered) == 0 {
+	done, err := inflate[doneSet](o.Done)
+	if err != nil || o.Object != p.objects() || len(done) == 0 {
 		return false, err
 	}
 	o.End = p.last().End
-	for stream, outcomes := range covered {
+	for stream, outcomes := range done {
 		if !outcomes.Done.Intersect(p.done[stream].Done).Empty() {
 			return false, nil
 		}
 		o.End += uint64(outcomes.Done.Len())
 	}
 	if o.Object == 0 {
-		p.first = o.span
+		p.first = o.section
 	}
-	p.newest = o.span
-	p.done.add(covered)
-	return true, p.addPack(o.span)
+	p.newest = o.section
+	p.done.add(done)
+	return true, p.addPack(o.section)
 }
 
 func (p *rebuiltPass) adoptIndex(o storedObject) (bool, error) {
-	same := func(a, b span) bool { return a.Object == b.Object && a.Sum == b.Sum && a.End == b.End }
+	same := func(a, b section) bool { return a.Object == b.Object && a.Sum == b.Sum && a.End == b.End }
 	if o.Object != p.objects() || len(p.unindexed) == 0 || !slices.EqualFunc(o.index, p.unindexed, same) {
 		return false, nil
 	}
@@ -242,7 +242,7 @@ func recovered(k frame.Key) *Result {
 // addUnaccounted sees to the frames that an export lists as done, and that still have
 // no result. That a frame failed is all its result, but for the words. Any other is lost.
 func (r *rebuilder) addUnaccounted(p *rebuiltPass, exported []exportedPass) error {
-	known := cover{}
+	known := doneSet{}
 	for _, e := range exported {
 		if err := known.addDeflated(e.Done); err != nil {
 			return err

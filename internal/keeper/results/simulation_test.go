@@ -58,11 +58,11 @@ type keeper struct {
 	revision int64
 	session  int64
 	offers   []offer
-	claims   []*results.Ticket
+	claims   []*results.Proposal
 }
 
 type offer struct {
-	*results.Ticket
+	*results.Proposal
 	result results.Result
 }
 
@@ -325,7 +325,7 @@ func (w *world) judgeClaims() {
 			if mine, others := k.Claims(simSeries(s)); !mine.Union(others).Equal(all) {
 				w.Fatalf("keepers have %v, but %s has %v and believes that others have %v", all, k.name, mine, others)
 			}
-			if slices.ContainsFunc(k.claims, func(t *results.Ticket) bool { return !t.Answered() }) {
+			if slices.ContainsFunc(k.claims, func(t *results.Proposal) bool { return !t.Answered() }) {
 				w.Fatalf("a claim of %s was never answered", k.name)
 			}
 		}
@@ -376,14 +376,14 @@ func TestAbandonedCommitIsNotSentAgain(t *testing.T) {
 	w := newWorld(t, 0)
 	k, later := w.keepers[0], w.now.Add(time.Minute)
 	result := results.Result{Key: simSeries(0).At(0), Attempt: "a"}
-	ticket := k.Commit(result)
+	proposal := k.Commit(result)
 	k.Commit(result)
-	k.Abandon(ticket, context.Canceled)
+	k.Abandon(proposal, context.Canceled)
 	write := k.Next(later)
 	if write == nil {
 		t.Fatal("a commit was dropped while a caller still waited")
 	}
-	k.Abandon(ticket, context.Canceled)
+	k.Abandon(proposal, context.Canceled)
 	k.Finished(later, write, false)
 	if write := k.Next(later.Add(time.Minute)); write != nil {
 		t.Fatalf("sent again: %+v", write.Then)

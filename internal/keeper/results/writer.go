@@ -36,7 +36,7 @@ const (
 // writer is the part of a Core that decides what goes into each transaction.
 type writer struct {
 	session  int64
-	commits  []*Ticket // oldest first; answered ones are dropped lazily
+	commits  []*Proposal // oldest first; answered ones are dropped lazily
 	inFlight int
 	pause    time.Time // no write before this
 	wroteAt  time.Time
@@ -55,7 +55,7 @@ type writer struct {
 // make each other try again only when a pass's Control changes.
 type Write struct {
 	Txn
-	tickets []*Ticket
+	proposals []*Proposal
 }
 
 // SetSession says which session claims are to hang on; 0 for none.
@@ -101,7 +101,7 @@ func (c *Core) paced(now time.Time) bool {
 	if burstLeft := c.paidUp.Sub(now) <= (burst-1)*steadyGap; burstLeft {
 		return false
 	}
-	claimWaits := slices.ContainsFunc(c.claiming, func(t *Ticket) bool { return t.carrier == nil })
+	claimWaits := slices.ContainsFunc(c.claiming, func(t *Proposal) bool { return t.carrier == nil })
 	return !claimWaits || now.Sub(c.wroteAt) < WriteGap
 }
 
@@ -113,7 +113,7 @@ func (c *Core) Finished(now time.Time, w *Write, made bool) {
 	if made {
 		return
 	}
-	for _, t := range w.tickets {
+	for _, t := range w.proposals {
 		if t.carrier == w {
 			t.carrier = nil
 		}
@@ -121,11 +121,11 @@ func (c *Core) Finished(now time.Time, w *Write, made bool) {
 	c.untidy, c.pause = true, now.Add(RetryGap)
 }
 
-func (w *Write) carry(t *Ticket) { t.carrier, w.tickets = w, append(w.tickets, t) }
+func (w *Write) carry(t *Proposal) { t.carrier, w.proposals = w, append(w.proposals, t) }
 
 // addCommits appends one entry to the log of each pass that has results waiting.
 func (c *Core) addCommits(w *Write) {
-	c.commits = slices.DeleteFunc(c.commits, (*Ticket).Answered)
+	c.commits = slices.DeleteFunc(c.commits, (*Proposal).Answered)
 	batches, weight := map[passID][]*Result{}, 0
 	for _, t := range c.commits {
 		if len(batches) == maxPassesSent || weight > maxWriteWeight {
@@ -151,10 +151,10 @@ func (c *Core) addCommits(w *Write) {
 	}
 }
 
-// addClaim adds one claim, for all the frames that waiting tickets still want.
+// addClaim adds one claim, for all the frames that waiting proposals still want.
 func (c *Core) addClaim(w *Write) {
 	var keys []frame.Key
-	var tickets []*Ticket
+	var proposals []*Proposal
 	for _, t := range c.claiming {
 		if t.carrier != nil || len(keys) > 0 && len(keys)+len(t.keys) > maxClaim {
 			continue
@@ -168,15 +168,15 @@ func (c *Core) addClaim(w *Write) {
 		if len(keys) == before {
 			c.grant(t)
 		} else {
-			tickets = append(tickets, t)
+			proposals = append(proposals, t)
 		}
 	}
-	c.claiming = slices.DeleteFunc(c.claiming, (*Ticket).Answered)
+	c.claiming = slices.DeleteFunc(c.claiming, (*Proposal).Answered)
 	if len(keys) == 0 {
 		return
 	}
 	key := nodeKey(kindClaim, c.keeper) + "/" + c.nonce()
-	for _, t := range tickets {
+	for _, t := range proposals {
 		t.claimKeys = append(t.claimKeys, key)
 		w.carry(t)
 	}
