@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill"
 	"github.com/halcyon-daq/butterfly/lab/drill/judge"
@@ -75,7 +77,7 @@ func judgeAndReport(cmd *cobra.Command, histories []string, options judge.Option
 }
 
 func drillJudgeCommand() *cobra.Command {
-	var faults string
+	var faults, goodput string
 	var options judge.Options
 	cmd := &cobra.Command{
 		Use:   "judge DIR",
@@ -89,6 +91,13 @@ The exit codes are drill's.`,
 					return cli.Exit(exitUnplayable, err)
 				}
 			}
+			if goodput != "" {
+				size, err := cluster.ParseSize(strings.TrimSuffix(goodput, "/s"))
+				if err != nil {
+					return cli.UsageError(err)
+				}
+				options.Goodput = float64(size)
+			}
 			histories, err := drill.Histories(args[0])
 			if err == nil && len(histories) == 0 {
 				err = errors.New(args[0] + " has no history")
@@ -100,6 +109,7 @@ The exit codes are drill's.`,
 		},
 	}
 	cmd.Flags().StringVar(&faults, "faults", "", "a scenario `FILE` with the outside faults as they really happened, and what to expect of them")
+	cmd.Flags().StringVar(&goodput, "goodput", "", "the `RATE` that plain TCP gets through a site's link, such as 1789MB/s; link use is a share of it")
 	cmd.Flags().DurationVar(&options.Slack, "slack", 3*time.Second, "how far from its declared times an outside fault may have been")
 	return cmd
 }

@@ -18,9 +18,10 @@ type Kind string
 
 // The faults of links, of processes, of disks, of workers and of the detector.
 const (
-	Sag   Kind = "sag"
-	Lossy Kind = "lossy"
-	Cut   Kind = "cut"
+	Sag     Kind = "sag"
+	Lossy   Kind = "lossy"
+	Cut     Kind = "cut"
+	Reroute Kind = "reroute"
 
 	Kill      Kind = "kill"
 	Pause     Kind = "pause"
@@ -93,6 +94,7 @@ type Fault struct {
 	Disks   int     // of each machine; 0 for all
 
 	To     float64       // sag, lossy: a share. slow_disk: bytes a second. slow_cpu: cores
+	Delay  time.Duration // reroute's `to`, one way
 	From   []Target      // cut: the other side; everyone else if empty
 	OneWay bool          // cut
 	Age    time.Duration // rollback
@@ -205,6 +207,9 @@ func (s *Scenario) readFault(m mapping) Fault {
 	case Sag, Lossy:
 		aims("a location", location)
 		f.To = m.required("to").share(0)
+	case Reroute:
+		aims("a location", location)
+		f.Delay = m.required("to").duration(0, 0)
 	case Cut:
 		f.From = s.readTargets(m.optional("from"))
 		f.OneWay = m.optional("one_way").boolean()

@@ -20,6 +20,8 @@ type Options struct {
 	Faults *scenario.Scenario
 	// Slack is how much earlier or later than declared such a fault may have begun and ended.
 	Slack time.Duration
+	// Goodput is what plain TCP gets through a site's link, in bytes a second. Without it there is no link use.
+	Goodput float64
 }
 
 // A Case is a history, arranged for the checkers. Add every event, then call Judge once.

@@ -46,6 +46,8 @@ func (c *Case) arrangeFaults() error {
 			c.faults = append(c.faults, c.playedFault(f, c.played[played]))
 		}
 	}
+	// Another route is an ordinary thing for a network. It excuses nothing, and no catch-up begins with it.
+	c.faults = slices.DeleteFunc(c.faults, func(f fault) bool { return f.Do == scenario.Reroute })
 	for i, f := range c.faults {
 		if f.Do == scenario.Corrupt { // it lasts until the scrubber has been round
 			c.faults[i].maybe.to = f.maybe.from + c.scenario.Settle

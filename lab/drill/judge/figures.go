@@ -48,7 +48,7 @@ func (c *Case) measure() {
 		v.CPUSeconds[role] = round(cpu)
 	}
 	v.CPUSecondsPerGB = round(sum(slices.Sorted(maps.Values(v.CPUSeconds))) / (max(emitted, 1) / 1e9))
-	v.LinkGoodput = math.Round(c.cost.Goodput)
+	v.LinkGoodput = math.Round(c.goodput())
 	if v.PeakRSSBytes = c.cost.PeakRSS; v.PeakRSSBytes == nil {
 		v.PeakRSSBytes = map[string]int64{}
 		c.note("WAN bytes, CPU and memory are measured only where the drill runs the cluster itself")

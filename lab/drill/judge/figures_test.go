@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"bytes"
 	"math"
 	"strings"
 	"testing"
@@ -82,8 +83,11 @@ func TestLinkUse(t *testing.T) {
 		"outputs come too": {cutRidgeway, owes(ridgeway, 10, 23, 30*sec), 8e6, 38, 3.6, 6.3},
 		// Until 40 s only the 16 live frames come.
 		"the detector stops first": {cutCorbel, owes(corbel, 10, 23, 50*sec), 8e6, 32, 0, 16.3},
-		// Ridgeway takes until 36 s for 13 owed and 12 live frames, and 13 and 11 outputs.
-		"the lower of two": {cutCorbel, then(owes(corbel, 10, 23, 30*sec), owes(ridgeway, 10, 23, 36*sec)), 8e6, 50, 4.8, 12.3},
+		// Corbel as above. Ridgeway takes until 36 s for 13 owed and 12 live frames, and 13 and 11 outputs.
+		"two sites owe": {cutCorbel, then(owes(corbel, 10, 23, 30*sec), owes(ridgeway, 10, 23, 36*sec)), 8e6, 38 + 50, 4.8, 6.3 + 12.3},
+		// A later change of route does not move the start of the catch-up.
+		"rerouted meanwhile": {cutCorbel + "- {at: 20s, for: 6s, do: reroute, target: corbel, to: 100ms}",
+			owes(corbel, 10, 23, 30*sec), 8e6, 38, 0, 6.3},
 		// The 10 frames from before the wipe come again.
 		"after a wipe": {"faults: [{at: 10.7s, for: 13s, do: wipe, target: corbel}]", owes(corbel, 10, 23, 30*sec), 8e6, 58, 0, 6.3},
 		"after a kill": {"faults: [{at: 10.7s, for: 13s, do: kill, target: corbel}]", owes(corbel, 10, 23, 30*sec), 8e6, 38, 0, 6.3},
@@ -92,12 +96,23 @@ func TestLinkUse(t *testing.T) {
 	} {
 		w := newWorld(t, test.faults)
 		w.plan.Scenario.Source = strings.Replace(w.plan.Scenario.Source, "output: 0%", "output: 10%", 1)
-		w.play(nil)
+		w.play(nil, nil)
 		test.play(w)
 		w.extra = append(w.extra, history.Event{Cost: &history.Cost{Goodput: test.goodput}})
 		got, possible := w.verdict(t).CatchUp, 8*test.seconds
 		if math.Abs(got.LinkUse-(test.frames+test.outputs)/possible) > 0.001 || math.Abs(got.LinkUseByFrames-test.frames/possible) > 0.001 {
 			t.Errorf("%s: got %+v, want %v and %v of %v MB", name, got, test.frames, test.outputs, possible)
 		}
+	}
+
+	// A deployed cluster's history has neither the faults as played nor a goodput.
+	w := newWorld(t, cutCorbel)
+	owes(corbel, 10, 23, 30*sec)(w)
+	c := newCase(Options{Slack: 3 * sec, Goodput: 8e6})
+	if err := history.Decode(bytes.NewReader(w.text(t)), c.Add); err != nil {
+		t.Fatal(err)
+	}
+	if v, err := c.Judge(); err != nil || math.Abs(v.CatchUp.LinkUseByFrames-38/(8*6.3)) > 0.001 {
+		t.Errorf("with a given goodput: %+v, %v", v, err)
 	}
 }

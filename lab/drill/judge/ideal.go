@@ -131,7 +131,7 @@ func (c *Case) idealArrivals() []moment {
 // idealCatchUp is the first moment from t on at which a sender that fills a
 // site's link with each frame and output once, oldest first, owes it nothing.
 func (c *Case) idealCatchUp(site int, t moment) moment {
-	name, goodput := c.siteName(site), c.cost.Goodput
+	name, goodput := c.siteName(site), c.goodput()
 	if goodput == 0 {
 		goodput = c.capacity(c.scenario.WAN.Link)
 	}

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -9,22 +10,26 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/scenario"
 )
 
-// measureLinkUse finds how much of its link's goodput brought something new to
-// a site that was catching up, from a moment on and while the detector ran.
+// measureLinkUse finds how much of a link's goodput brought something new to the sites
+// that were catching up, from a moment on and while the detector ran. Each site
+// counts for as long as it owed, so a moment's debt at a healthy site decides nothing.
 func (c *Case) measureLinkUse(from moment) {
-	use, measured := &c.verdict.CatchUp, false
+	var frames, outputs, possible float64
 	for site := range c.owing {
-		during := span{from, min(c.owing[site].after(from), c.scenario.Duration)}
-		if c.cost.Goodput == 0 || during.to <= during.from {
-			continue
-		}
-		frames, outputs := c.brought(site, during)
-		possible := c.cost.Goodput * (during.to - during.from).Seconds()
-		if share := round((frames + outputs) / possible); !measured || share < use.LinkUse {
-			use.LinkUse, use.LinkUseByFrames, measured = share, round(frames/possible), true
+		if during := (span{from, min(c.owing[site].after(from), c.scenario.Duration)}); during.from < during.to {
+			ofFrames, ofOutputs := c.brought(site, during)
+			frames, outputs = frames+ofFrames, outputs+ofOutputs
+			possible += c.goodput() * (during.to - during.from).Seconds()
 		}
 	}
+	if possible > 0 {
+		use := &c.verdict.CatchUp
+		use.LinkUse, use.LinkUseByFrames = round((frames+outputs)/possible), round(frames/possible)
+	}
 }
+
+// goodput is what plain TCP gets through a site's link, in bytes a second, or 0 if that is not known.
+func (c *Case) goodput() float64 { return cmp.Or(c.options.Goodput, c.cost.Goodput) }
 
 // brought is the bytes that reached a site from elsewhere during a span, each counted once.
 //

@@ -40,7 +40,7 @@ func (r *Rig) Apply(ctx context.Context, f scenario.Fault) (Effect, error) {
 }
 
 func (r *Rig) apply(ctx context.Context, f scenario.Fault) (Effect, error) {
-	if f.Is(scenario.Sag, scenario.Lossy) {
+	if f.Is(scenario.Sag, scenario.Lossy, scenario.Reroute) {
 		return r.degrade(f)
 	}
 	candidates, err := r.candidates(ctx, f.Targets)
@@ -128,16 +128,19 @@ func (r *Rig) Begin() {
 	}
 }
 
-// degrade plays a sag or a lossy link.
+// degrade plays a sag, a lossy link or another route.
 func (r *Rig) degrade(f scenario.Fault) (effect Effect, err error) {
-	to := map[int]float64{}
+	impairment := wan.Impairment{Sag: map[int]float64{}, Loss: map[int]float64{}, Delay: map[int]time.Duration{}}
 	for _, t := range scenario.Draw(f, f.Targets) {
-		to[r.location(t.Location)] = f.To
+		switch location := r.location(t.Location); f.Do {
+		case scenario.Sag:
+			impairment.Sag[location] = f.To
+		case scenario.Lossy:
+			impairment.Loss[location] = f.To
+		case scenario.Reroute:
+			impairment.Delay[location] = f.Delay
+		}
 		effect.Hit = append(effect.Hit, t.Location)
-	}
-	impairment := wan.Impairment{Sag: to}
-	if f.Do == scenario.Lossy {
-		impairment = wan.Impairment{Loss: to}
 	}
 	effect.Undo, err = r.wan.Impair(impairment)
 	return effect, err

@@ -42,7 +42,9 @@ type Impairment struct {
 	Sag map[int]float64
 	// Loss makes these locations' links lose a share of their packets.
 	Loss map[int]float64
-	Cut  Cut
+	// Delay replaces the one-way delay between these locations and the others.
+	Delay map[int]time.Duration
+	Cut   Cut
 }
 
 // A Cut makes the packets vanish that pass between two sets of hosts.
@@ -112,6 +114,12 @@ func (q *queue) pop() *packet {
 	return p
 }
 
+// A route is the way from one location to another.
+type route struct {
+	delay   time.Duration
+	delayed []*packet // none overtakes another, even when the route becomes shorter
+}
+
 // A model decides what becomes of each packet, and when. Each packet offered
 // comes back exactly once, through deliver or discard.
 type model struct {
@@ -123,7 +131,7 @@ type model struct {
 	impairments []*Impairment
 	in, out     []queue   // by location
 	loss        []float64 // by location
-	delayed     []*packet // all wait equally long, so they are in order of due
+	routes      []route   // by pair of locations
 }
 
 func newModel(s Settings, deliver, discard func(*packet)) *model {
@@ -133,9 +141,12 @@ func newModel(s Settings, deliver, discard func(*packet)) *model {
 		m.out = append(m.out, queue{capacity: link.Out, limit: int(link.Out * s.Queue.Seconds())})
 	}
 	m.loss = make([]float64, len(s.Links))
+	m.routes = make([]route, len(s.Links)*len(s.Links))
 	m.impair(nil)
 	return m
 }
+
+func (m *model) route(from, to int) *route { return &m.routes[from*len(m.in)+to] }
 
 // impair replaces the impairments. Where they overlap, the worst counts.
 func (m *model) impair(impairments []*Impairment) {
@@ -154,7 +165,26 @@ func (m *model) impair(impairments []*Impairment) {
 			share, loss = 1, 1
 		}
 		m.in[location].share, m.out[location].share, m.loss[location] = share, share, loss
+		for to := range m.settings.Links {
+			m.route(location, to).delay = m.delay(location, to)
+		}
 	}
+}
+
+// delay is the longest that an impairment gives either end, or else the usual one.
+func (m *model) delay(from, to int) time.Duration {
+	var given []time.Duration
+	for _, i := range m.impairments {
+		for location, delay := range i.Delay {
+			if location == from || location == to {
+				given = append(given, delay)
+			}
+		}
+	}
+	if len(given) == 0 {
+		return m.settings.Delay
+	}
+	return slices.Max(given)
 }
 
 func (m *model) isCut(p *packet) bool {
@@ -179,15 +209,17 @@ func (m *model) advance(now time.Duration) {
 	for q := m.first(); q != nil && q.packets[0].due <= now; q = m.first() {
 		p := q.pop()
 		if q == &m.in[p.to] {
-			p.due += m.settings.Delay
-			m.delayed = append(m.delayed, p)
+			r := m.route(p.from, p.to)
+			p.due += r.delay
+			r.delayed = append(r.delayed, p)
 		} else if m.random.Float64() < max(m.loss[p.from], m.loss[p.to]) || !m.in[p.to].push(p.due, p) {
 			m.discard(p)
 		}
 	}
-	for len(m.delayed) > 0 && m.delayed[0].due <= now {
-		m.deliver(m.delayed[0])
-		m.delayed = m.delayed[1:]
+	for i := range m.routes {
+		for r := &m.routes[i]; len(r.delayed) > 0 && r.delayed[0].due <= now; r.delayed = r.delayed[1:] {
+			m.deliver(r.delayed[0])
+		}
 	}
 }
 
@@ -204,14 +236,15 @@ func (m *model) first() *queue {
 	return first
 }
 
-// next is the earliest time at which a packet may have to be delivered. What
-// happens in the queues before then can be played afterwards.
-func (m *model) next() (due time.Duration, ok bool) {
-	if len(m.delayed) > 0 {
-		return m.delayed[0].due, true
+// next is the earliest time at which a packet may have to be delivered on a route.
+// What happens in the queues before then can be played afterwards.
+func (m *model) next(from, to int) (due time.Duration, ok bool) {
+	r := m.route(from, to)
+	if len(r.delayed) > 0 {
+		return r.delayed[0].due, true
 	}
-	if q := m.first(); q != nil {
-		return q.packets[0].due + m.settings.Delay, true
+	if q := m.first(); q != nil && from != to {
+		return q.packets[0].due + r.delay, true
 	}
 	return 0, false
 }

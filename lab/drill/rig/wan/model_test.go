@@ -124,6 +124,17 @@ func TestSagKeepsTheQueuesBytesAndTheWorstCounts(t *testing.T) {
 	near(t, "packets over a link with nothing left", float64(dead.arrived), 0, 0)
 }
 
+func TestRerouteReplacesTheDelayOfOneLocationBothWays(t *testing.T) {
+	for _, delay := range []time.Duration{100 * time.Millisecond, 5 * time.Millisecond} {
+		in, out := &flow{from: readout, to: corbel, perSecond: 10}, &flow{from: corbel, to: readout, perSecond: 10}
+		other := &flow{from: readout, to: ridgeway, perSecond: 10}
+		play(t, settings(), []*Impairment{{Delay: map[int]time.Duration{corbel: delay}}}, in, out, other)
+		if want := delay + time.Millisecond; in.longest != want || out.longest != want || other.longest != 26*time.Millisecond {
+			t.Errorf("rerouted to %v: in %+v, out %+v, elsewhere %+v", delay, in, out, other)
+		}
+	}
+}
+
 func TestLossIsDrawnOnceEachWay(t *testing.T) {
 	s := settings()
 	s.Loss, s.Links = 0.01, make([]Link, 3)

@@ -44,7 +44,7 @@ func serve(input io.Reader, output io.Writer) error {
 		return err
 	}
 	m := newMover(s, syscall.Stderr+1)
-	go m.run()
+	m.run()
 	for {
 		var o order
 		if err := orders.Decode(&o); err != nil {
@@ -67,8 +67,8 @@ type moverProcess struct {
 func startMover(s Settings, tuns []*os.File) (*moverProcess, error) {
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{moverName}, ExtraFiles: tuns, Stderr: os.Stderr,
-		Env:         []string{"GOMAXPROCS=2"},           // one to move packets, one to take orders
-		SysProcAttr: &syscall.SysProcAttr{Setsid: true}, // out of reach of a terminal's Ctrl-C
+		Env:         []string{fmt.Sprint("GOMAXPROCS=", len(tuns)+1)}, // one for each lane, and one to take orders
+		SysProcAttr: &syscall.SysProcAttr{Setsid: true},               // out of reach of a terminal's Ctrl-C
 	}
 	input, err1 := cmd.StdinPipe()
 	output, err2 := cmd.StdoutPipe()

@@ -14,10 +14,9 @@ import (
 )
 
 const (
-	tunName = "wan"
 	// tunQueue is how many packets wait in a TUN device for a mover that is late.
 	tunQueue = 1 << 14
-	// detourTable is the routing table that sends everything to the TUN device.
+	// detourTable is the routing table that sends a location's own traffic to the mover.
 	detourTable = 100
 )
 
@@ -34,31 +33,36 @@ func hostAddr(location, n int) netip.Addr {
 	return netip.AddrFrom4([4]byte{10, byte(location + 1), byte((n + 1) >> 8), byte(n + 1)})
 }
 
-func locationOf(addr netip.Addr) int { return int(addr.As4()[1]) - 1 }
+func subnet(location int) *net.IPNet {
+	return &net.IPNet{IP: net.IPv4(10, byte(location+1), 0, 0), Mask: net.CIDRMask(16, 32)}
+}
+
+func tunName(location int) string { return fmt.Sprint("wan", location) }
 
 // A router is a location's own namespace. It forwards between the location's
-// hosts inside the kernel, and sends all else to its TUN device.
+// hosts inside the kernel, and sends all else to the TUN device for its
+// destination. The device for its own location takes detours, and brings all that arrives.
 type router struct {
 	net   *namespace.Net
-	tun   *os.File
+	tuns  []*os.File // by location
 	hosts []*Host
 	// detoured is whether traffic between its hosts passes through the mover too.
 	detoured bool
 }
 
-func newRouter(mtu int) (*router, error) {
+func newRouter(s Settings, location int) (*router, error) {
 	ns, err := namespace.NewNet()
 	if err != nil {
 		return nil, err
 	}
 	r := &router{net: ns}
-	if err := ns.Do(func() error { return r.configure(mtu) }); err != nil {
+	if err := ns.Do(func() error { return r.configure(s, location) }); err != nil {
 		return nil, errors.Join(err, r.close())
 	}
 	return r, nil
 }
 
-func (r *router) configure(mtu int) (err error) {
+func (r *router) configure(s Settings, own int) error {
 	for _, setting := range [][2]string{
 		{"ip_forward", "1"},
 		{"conf/all/rp_filter", "0"}, {"conf/default/rp_filter", "0"},
@@ -68,16 +72,35 @@ func (r *router) configure(mtu int) (err error) {
 			return err
 		}
 	}
-	if r.tun, err = openTUN(); err != nil {
-		return fmt.Errorf("making a TUN device (needs /dev/net/tun and CAP_NET_ADMIN): %w", err)
+	for location := range s.Links {
+		if err := r.addTUN(location, s.MTU); err != nil {
+			return err
+		}
 	}
-	link, err := netlink.LinkByName(tunName)
+	link, err := netlink.LinkByName(tunName(own))
 	if err != nil {
 		return err
 	}
 	// What comes back from a detour must not take it again.
 	returning := netlink.NewRule()
-	returning.Priority, returning.IifName, returning.Table = 1, tunName, unix.RT_TABLE_MAIN
+	returning.Priority, returning.IifName, returning.Table = 1, tunName(own), unix.RT_TABLE_MAIN
+	return errors.Join(
+		netlink.RouteAdd(&netlink.Route{LinkIndex: link.Attrs().Index, Dst: subnet(own), Table: detourTable}),
+		netlink.RuleAdd(returning),
+	)
+}
+
+// addTUN makes the device that takes the packets for a location.
+func (r *router) addTUN(location, mtu int) error {
+	tun, err := openTUN(tunName(location))
+	if err != nil {
+		return fmt.Errorf("making a TUN device (needs /dev/net/tun and CAP_NET_ADMIN): %w", err)
+	}
+	r.tuns = append(r.tuns, tun)
+	link, err := netlink.LinkByName(tunName(location))
+	if err != nil {
+		return err
+	}
 	return errors.Join(
 		netlink.LinkSetMTU(link, mtu),
 		netlink.LinkSetTxQLen(link, tunQueue),
@@ -85,14 +108,12 @@ func (r *router) configure(mtu int) (err error) {
 		netlink.QdiscReplace(&netlink.GenericQdisc{QdiscType: "noqueue",
 			QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT}}),
 		netlink.LinkSetUp(link),
-		netlink.RouteAdd(&netlink.Route{LinkIndex: link.Attrs().Index, Dst: everywhere}),
-		netlink.RouteAdd(&netlink.Route{LinkIndex: link.Attrs().Index, Dst: everywhere, Table: detourTable}),
-		netlink.RuleAdd(returning),
+		netlink.RouteAdd(&netlink.Route{LinkIndex: link.Attrs().Index, Dst: subnet(location)}),
 	)
 }
 
-func openTUN() (*os.File, error) {
-	request, err := unix.NewIfreq(tunName)
+func openTUN(name string) (*os.File, error) {
+	request, err := unix.NewIfreq(name)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +124,7 @@ func openTUN() (*os.File, error) {
 	}
 	// The file is made first, while it blocks, so that Go's poller does not
 	// take it up and wake this process for every packet.
-	tun := os.NewFile(uintptr(fd), tunName)
+	tun := os.NewFile(uintptr(fd), name)
 	return tun, errors.Join(unix.IoctlIfreq(fd, unix.TUNSETIFF, request), unix.SetNonblock(fd, true))
 }
 
@@ -178,8 +199,8 @@ func (r *router) splitBy(i *Impairment) bool {
 
 func (r *router) close() error {
 	err := r.net.Close()
-	if r.tun != nil {
-		err = errors.Join(err, r.tun.Close())
+	for _, tun := range r.tuns {
+		err = errors.Join(err, tun.Close())
 	}
 	for _, h := range r.hosts {
 		err = errors.Join(err, h.Close())

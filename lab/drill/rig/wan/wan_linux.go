@@ -32,12 +32,12 @@ type Host struct {
 func New(s Settings) (*WAN, error) {
 	w := &WAN{settings: s}
 	var tuns []*os.File
-	for range s.Links {
-		r, err := newRouter(s.MTU)
+	for location := range s.Links {
+		r, err := newRouter(s, location)
 		if err != nil {
 			return nil, errors.Join(err, w.Close())
 		}
-		w.routers, tuns = append(w.routers, r), append(tuns, r.tun)
+		w.routers, tuns = append(w.routers, r), append(tuns, r.tuns...)
 	}
 	var err error
 	if w.mover, err = startMover(s, tuns); err == nil {

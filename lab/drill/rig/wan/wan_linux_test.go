@@ -118,6 +118,16 @@ func TestCutInsideALocationIsSilentAndHeals(t *testing.T) {
 	}
 }
 
+func TestRerouteDelaysRealPackets(t *testing.T) {
+	w := start(t, settings())
+	a, b := newPeer(t, w, readout), newPeer(t, w, corbel)
+	_, err := w.Impair(Impairment{Delay: map[int]time.Duration{corbel: 200 * time.Millisecond}})
+	check(t, err)
+	if took, ok := a.reaches(t, b, time.Minute); !ok || took < 200*time.Millisecond {
+		t.Errorf("arrived %v after %s", ok, took)
+	}
+}
+
 func TestHostsKnowTheMTU(t *testing.T) {
 	p := newPeer(t, start(t, settings()), corbel)
 	check(t, p.host.Do(func() error {
@@ -188,6 +198,7 @@ func BenchmarkAgainstSettings(b *testing.B) {
 	for name, s := range map[string]Settings{
 		"18MBps-mtu9000":     {MTU: 9000, Links: []Link{{}, {}, {18e6, 18e6}}},
 		"100MBps-mtu9000":    {MTU: 9000, Links: []Link{{}, {}, {100e6, 100e6}}},
+		"225MBps-mtu9000":    {MTU: 9000, Links: []Link{{}, {}, {225e6, 225e6}}},
 		"36MBps-window100kB": {MTU: 9000, Window: 100_000, Links: []Link{{}, {}, {36e6, 36e6}}},
 		"18MBps-mtu1500":     {MTU: 1500, Links: []Link{{}, {}, {18e6, 18e6}}},
 		"100MBps-mtu1500":    {MTU: 1500, Links: []Link{{}, {}, {100e6, 100e6}}},
