@@ -120,7 +120,11 @@ func (w *world) offer(s *stream, key frame.Key, data []byte) {
 	if w.Rival {
 		w.rival.put(s.buffer, w.size(key))
 	}
-	status, err := p.ask(http.MethodPut, key.String(), data, nil)
+	path := key.String()
+	if w.Wait > 0 {
+		path += "?wait=" + w.Wait.String()
+	}
+	status, err := p.ask(http.MethodPut, path, data, nil)
 	switch {
 	case status == http.StatusCreated || status == http.StatusOK:
 		w.checkAcknowledged(s, key)

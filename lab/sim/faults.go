@@ -26,6 +26,7 @@ const (
 	Preempt   Kind = "preempt"   // a worker gets SIGTERM
 	Cut       Kind = "cut"       // a location, from Other or from both
 	Sag       Kind = "sag"       // a site's link, To a share of itself
+	Reroute   Kind = "reroute"   // a site's messages take Delay each way
 	Lossy     Kind = "lossy"     // messages are held up and connections broken, everywhere
 	NoLedger  Kind = "no-ledger"
 )
@@ -50,6 +51,7 @@ type Fault struct {
 	Other string
 	To    float64
 	Age   time.Duration
+	Delay time.Duration
 }
 
 func (f Fault) String() string {
@@ -61,6 +63,8 @@ func (f Fault) String() string {
 		text += fmt.Sprint(" disk ", f.Disk)
 	case Sag:
 		text += fmt.Sprintf(" to %.2f", f.To)
+	case Reroute:
+		text += " to " + f.Delay.String()
 	case Rollback:
 		text += " by " + f.Age.String()
 	}
@@ -117,6 +121,8 @@ func (w *world) apply(f Fault, hit []*machine, by int) {
 		} else {
 			w.sags[here] = append(w.sags[here], f.To)
 		}
+	case Reroute:
+		w.longer[here] += time.Duration(by) * (f.Delay - wanDelay)
 	case Lossy:
 		w.lossy += by
 	case NoLedger:

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -35,6 +34,7 @@ type Figures struct {
 	Debt           int64
 	CatchUp, Ideal time.Duration
 	WANPerByte     float64
+	Links          LinkFigures
 
 	// Ours and Plain compare refusals, with Setup.Rival.
 	Ours, Plain Refusals
@@ -60,7 +60,7 @@ func (w *world) measure() {
 	f.PeakOwed, f.PeakHeld, f.PeakGaps = max(f.PeakOwed, owed), max(f.PeakHeld, held), max(f.PeakGaps, gaps)
 	f.HeldSeconds += held
 
-	switch healed := w.healed(); {
+	switch healed, _ := w.healed(); {
 	case healed == 0 || w.now() < healed || f.CatchUp != 0:
 	case w.now() < healed+period:
 		f.Debt = max(w.debt(0), w.debt(1))
@@ -70,14 +70,14 @@ func (w *world) measure() {
 	}
 }
 
-// healed is when the last sag or cut ends.
-func (w *world) healed() (at time.Duration) {
+// healed is when the last sag or cut ends, and where it was.
+func (w *world) healed() (at time.Duration, location string) {
 	for _, f := range w.Faults {
-		if f.Kind == Sag || f.Kind == Cut {
-			at = max(at, f.At+f.For)
+		if (f.Kind == Sag || f.Kind == Cut) && f.At+f.For > at {
+			at, location = f.At+f.For, f.Location
 		}
 	}
-	return at
+	return at, location
 }
 
 // debt is the bytes of frames and outputs that a site lacks.
@@ -111,9 +111,7 @@ func (w *world) sumUp() Figures {
 		f.Taken, f.Pinned = f.Taken+s.taken.Len(), f.Pinned+s.pinned.Len()
 	}
 	f.WANPerByte = float64(f.wanBytes) / float64(max(f.takenBytes, 1))
-	if slices.Sort(w.waits); len(w.waits) > 0 {
-		last := len(w.waits) - 1
-		f.MedianWait, f.P99Wait, f.WorstWait = w.waits[last/2], w.waits[last*99/100], w.waits[last]
-	}
+	f.MedianWait, f.P99Wait, f.WorstWait = percentile(w.waits, 50), percentile(w.waits, 99), percentile(w.waits, 100)
+	w.sumUpLinks(&f)
 	return f
 }

@@ -28,8 +28,11 @@ type network struct {
 	byAddr map[string]*machine
 	cut    [3][3]int // between two locations
 	sags   [2][]float64
-	lossy  int     // messages are held up, and connections broken
-	busy   []*conn // wait for a link, for their peer to read, or for a fault to end
+	longer [3]time.Duration // what a reroute adds to each location's delay
+	// lossOut and lossIn are the share of packets that each location's link drops now, with Setup.Drops.
+	lossOut, lossIn [3]float64
+	lossy           int     // messages are held up, and connections broken
+	busy            []*conn // wait for a link, for their peer to read, or for a fault to end
 }
 
 func (w *world) connected(a, b *machine) bool {
@@ -53,7 +56,7 @@ func delay(from, to *machine) time.Duration {
 	case from.location == to.location:
 		return lanDelay
 	}
-	return wanDelay
+	return wanDelay + from.world.longer[from.location] + from.world.longer[to.location]
 }
 
 // trouble holds a connection's messages up a quarter of the time, and now and then breaks it, while the network is
@@ -135,7 +138,8 @@ func (c *conn) transmit() (left bool) {
 // carry has a segment arrive, after those before it.
 func (c *conn) carry(s segment, took time.Duration) {
 	w := c.world
-	leaves := w.now()
+	leaves := max(w.now(), c.mendedAt)
+	leaves += c.lose(s)
 	if s.weight == 0 {
 		until, reset := c.trouble()
 		leaves = max(leaves, until)
@@ -193,22 +197,35 @@ func (w *world) moveBytes() {
 	var out, in [3][]*flow
 	for _, c := range w.busy {
 		if c.location != c.peer.location && c.open() {
-			f := &flow{c, min(c.queued-c.credit, int64(c.maxRate*linkStep.Seconds()))}
+			f := &flow{c, min(c.queued-c.credit, int64(c.rate()*linkStep.Seconds()))}
 			flows, out[c.location], in[c.peer.location] = append(flows, f), append(out[c.location], f), append(in[c.peer.location], f)
 		}
 	}
-	for _, direction := range [][3][]*flow{out, in} {
-		for site := range Sites {
-			share(direction[site], int64(w.capacity(site)*linkStep.Seconds()))
-		}
+	for site := range Sites {
+		w.lossOut[site] = w.fit(site, out[site])
+	}
+	for site := range Sites {
+		w.lossIn[site] = w.fit(site, in[site])
+		w.figures.Links.noteSending(in[site])
 	}
 	for _, f := range flows {
 		f.credit += max(f.share, 0)
+		f.pace.carried(w.now(), max(f.share, 0))
 	}
 	w.busy = slices.DeleteFunc(w.busy, func(c *conn) bool {
 		c.busy = c.transmit()
 		return !c.busy
 	})
+}
+
+// fit cuts flows down to what one direction of a site's link carries, and returns the share of packets that it drops.
+func (w *world) fit(site int, flows []*flow) (loss float64) {
+	room := int64(w.capacity(site) * linkStep.Seconds())
+	if w.Drops {
+		return police(flows, room)
+	}
+	share(flows, room)
+	return 0
 }
 
 // share cuts the flows' shares down to fit. What one cannot use goes to the others.

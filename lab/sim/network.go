@@ -35,6 +35,7 @@ type conn struct {
 	alarm    *time.Timer // wakes those who wait when a deadline has come
 	alarmAt  time.Time
 	maxRate  float64 // between locations, in bytes a second
+	pace     pace
 	progress uint64
 
 	unsent    []segment
@@ -44,6 +45,7 @@ type conn struct {
 	resend    time.Duration // when it next tries, if it could not get through
 	arrives   time.Duration // when the last of what is on its way does
 	onWay     []segment
+	mendedAt  time.Duration // when a lost packet is sent again; see lose
 	spellEnds time.Duration // see trouble
 	batches   []int         // how many of onWay arrive together
 
@@ -83,6 +85,9 @@ func (p *process) DialContext(ctx context.Context, _, addr string) (net.Conn, er
 func (m *machine) accept(from *machine, owner *process) (net.Conn, error) {
 	if m.life == nil || m.life.listener == nil {
 		return nil, syscall.ECONNREFUSED
+	}
+	if from.location != m.location {
+		m.world.figures.Links.Opened++
 	}
 	rate := m.world.Connection
 	if rate == 0 {

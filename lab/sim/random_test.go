@@ -35,7 +35,12 @@ func TestBadDisks(t *testing.T) {
 // sender in the same schedules. See journal/full-buffers.md.
 func TestFullBuffersOnShortLinks(t *testing.T) {
 	t.Parallel()
-	played, _ := playSeeds(t, fullBuffers, 450)
+	contest(t, fullBuffers, 450)
+}
+
+// contest compares Butterfly's refusals with the plain sender's, over many schedules.
+func contest(t *testing.T, draw func(seed uint64) Setup, count uint64) {
+	played, _ := playSeeds(t, draw, count)
 	var ours, plain Refusals
 	for _, o := range played {
 		ours = Refusals{ours.All + o.Ours.All, ours.Late + o.Ours.Late}

@@ -35,8 +35,35 @@ type plainBuffer struct {
 	*machine
 	sizes   []int64
 	used    int64
+	waiting []*plainFrame    // for room, in their order
 	cutOff  [2]time.Duration // when it last could not use each site
 	canSend bool
+}
+
+type plainFrame struct{ size int64 }
+
+// admit takes waiting frames in their order, for as long as they fit.
+func (b *plainBuffer) admit() {
+	for len(b.waiting) > 0 && b.take(b.waiting[0].size) {
+		b.waiting = b.waiting[1:]
+	}
+}
+
+func (b *plainBuffer) take(size int64) (fits bool) {
+	if fits = b.used+size <= b.room(); fits {
+		b.sizes, b.used = append(b.sizes, size), b.used+size
+	}
+	return fits
+}
+
+// giveUp refuses a frame that is still waiting, unless it fits now.
+func (b *plainBuffer) giveUp(f *plainFrame) {
+	if i := slices.Index(b.waiting, f); i >= 0 {
+		if b.waiting = slices.Delete(b.waiting, i, i+1); !b.take(f.size) {
+			b.world.figures.Plain.count(b.machine)
+		}
+		b.admit()
+	}
 }
 
 func (b *plainBuffer) room() int64 { return int64(b.Capacity) * b.world.weight() }
@@ -53,10 +80,12 @@ func (r *rival) put(buffer *machine, size int64) {
 	if buffer.full > 0 {
 		return
 	}
-	if b := r.buffers[buffer.index]; b.used+size > b.room() {
-		buffer.world.figures.Plain.count(buffer)
+	b, f := r.buffers[buffer.index], &plainFrame{size}
+	b.waiting = append(b.waiting, f)
+	if b.admit(); b.world.Wait == 0 {
+		b.giveUp(f)
 	} else {
-		b.sizes, b.used = append(b.sizes, size), b.used+size
+		time.AfterFunc(b.world.Wait, func() { b.giveUp(f) })
 	}
 }
 
@@ -105,6 +134,9 @@ func (r *rival) send(w *world, bytes float64) {
 			return
 		}
 		bytes, b.sizes, r.sending = r.sent-float64(size), b.sizes[1:], nil
-		time.AfterFunc(plainRelease, func() { b.used -= size })
+		time.AfterFunc(plainRelease, func() {
+			b.used -= size
+			b.admit()
+		})
 	}
 }

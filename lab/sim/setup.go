@@ -43,6 +43,8 @@ type Setup struct {
 	Buffer    time.Duration // how much of its own streams a buffer holds
 	// Strays is the share of frames that the detector sends late, and Repeats that which it sends twice.
 	Strays, Repeats float64
+	// Wait, if set, is how long the detector lets a frame wait for room, in Butterfly's buffer and in the plain sender's.
+	Wait time.Duration
 	// RealBytes has frames take as many bytes in memory as FrameSize says. Otherwise a byte stands for a KiB.
 	RealBytes bool
 
@@ -50,6 +52,9 @@ type Setup struct {
 	// Connection is the most that one connection carries between locations, in bytes a
 	// second. If it is 0, each connection gets from 25 to 80 MB/s.
 	Connection float64
+	// Learning has a connection slow until it has been kept busy. With Drops, a full
+	// link drops packets and shows no delay, where it would otherwise share itself fairly. See tcp.go.
+	Learning, Drops bool
 	// Lag is the longest that a message from a buffer or a store may be held up on its way to a keeper.
 	Lag time.Duration
 

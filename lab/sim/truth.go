@@ -23,6 +23,7 @@ type history struct {
 	pinned         frame.Set    // were written with a pin
 	pinnedNow      frame.Set    // and have not been released since; one that is sent again may get no pin
 	reached        [2]frame.Set // those that have been durable at each site
+	outputReached  [2]frame.Set // and those whose output has
 	takenAt        []taking
 	writers        []*machine // all that have ever had a copy of a frame or an output
 	// late says when frames were taken, if so long after they closed that a loss record may have come first.
@@ -120,6 +121,9 @@ func (w *world) written(m *machine, c frame.Copy) {
 	s, n := w.byName[c.Key.Stream], c.Key.N
 	if !slices.Contains(s.writers, m) {
 		s.writers = append(s.writers, m)
+	}
+	if m.location != readout {
+		w.noteArrival(m.location, c.Key)
 	}
 	if c.Key.Pass != "" {
 		if c.Mark != frame.Pending {

@@ -45,6 +45,7 @@ type world struct {
 	damage      damage
 	calmAt      time.Duration // when the last fault ends
 	figures     Figures
+	arrivals    []arrival
 	waits       []time.Duration
 	fingerprint xxh3.Hasher
 }
