@@ -47,8 +47,8 @@ groups:
           runbook: docs/runbook.md#debtnotshrinking
       - alert: RepairFailing
         expr: |
-          rate(butterfly_keeper_repair_tasks_total{outcome="failed"}[5m])
-          > ignoring (outcome) rate(butterfly_keeper_repair_tasks_total{outcome="done"}[5m])
+          rate(butterfly_keeper_repair_requests_total{outcome="failed"}[5m])
+          > ignoring (outcome) rate(butterfly_keeper_repair_requests_total{outcome="done"}[5m])
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -174,8 +174,8 @@ tests:
       - {series: 'butterfly_disk_lag_seconds{node="s"}', values: '0 9 0x7 4x20'}
       - {series: 'butterfly_disk_free_bytes{node="s"}', values: '50x9 5x20'}
       - {series: 'butterfly_disk_used_bytes{node="s"}', values: '50x9 95x20'}
-      - {series: 'butterfly_keeper_repair_tasks_total{node="r", outcome="done"}', values: '0+100x9 900x20'}
-      - {series: 'butterfly_keeper_repair_tasks_total{node="r", outcome="failed"}', values: '0+10x30'}
+      - {series: 'butterfly_keeper_repair_requests_total{node="r", outcome="done"}', values: '0+100x9 900x20'}
+      - {series: 'butterfly_keeper_repair_requests_total{node="r", outcome="failed"}', values: '0+10x30'}
       - {series: 'up{node="b", job="butterfly", role="buffer", location="readout"}', values: '1x9 0x20'}
     promql_expr_test:
       - expr: *firing

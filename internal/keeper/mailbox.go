@@ -132,8 +132,8 @@ func (m *mailbox) takeResults() map[frame.Series]struct{} {
 }
 
 type finished struct {
-	task   repair.Task
-	failed bool
+	request repair.Request
+	failed  bool
 }
 
 func (m *mailbox) postFinished(f finished) {

@@ -12,7 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 )
 
-// failingAfter is how many repair tasks must fail in a row before that is worth a warning.
+// failingAfter is how many repair requests must fail in a row before that is worth a warning.
 const failingAfter = 20
 
 type metrics struct {
@@ -30,13 +30,13 @@ func (k *keeper) expose() {
 		defer k.credit.mu.Unlock()
 		return float64(k.credit.allocator.Window())
 	})
-	tasks := with.NewCounterVec(prometheus.CounterOpts{Name: "repair_tasks_total", Help: "Copies, drops and decisions asked of stores."}, []string{"outcome"})
-	k.metrics.repaired, k.metrics.unrepaired = tasks.WithLabelValues("done"), tasks.WithLabelValues("failed")
+	requests := with.NewCounterVec(prometheus.CounterOpts{Name: "repair_requests_total", Help: "Copies, drops and decisions asked of stores."}, []string{"outcome"})
+	k.metrics.repaired, k.metrics.unrepaired = requests.WithLabelValues("done"), requests.WithLabelValues("failed")
 	k.metrics.failureLog.Interval = complainEvery
 }
 
-// countRepair notes how a task ended. One failure is routine: it is tried again.
-func (k *keeper) countRepair(t repair.Task, err error) {
+// countRepair notes how a request ended. One failure is routine: it is tried again.
+func (k *keeper) countRepair(r repair.Request, err error) {
 	if err == nil {
 		k.metrics.repaired.Inc()
 		k.metrics.failures.Store(0)
@@ -45,7 +45,7 @@ func (k *keeper) countRepair(t repair.Task, err error) {
 	k.metrics.unrepaired.Inc()
 	if failures := k.metrics.failures.Add(1); failures >= failingAfter {
 		k.metrics.failureLog.Do(func() {
-			k.Log.Warn("repair keeps failing", "in_a_row", failures, "series", t.Series.String(), "frames", t.Frames.String(), "store", t.To.Name, "error", err)
+			k.Log.Warn("repair keeps failing", "in_a_row", failures, "series", r.Series.String(), "frames", r.Frames.String(), "store", r.To.Name, "error", err)
 		})
 	}
 }

@@ -12,70 +12,70 @@ import (
 )
 
 const (
-	// Repair is planned every planEvery, and as soon as planGap after a task ends.
+	// Repair is planned every planEvery, and as soon as planGap after a request ends.
 	planEvery = 200 * time.Millisecond
 	planGap   = 20 * time.Millisecond
 )
 
-// repair carries out the planner's tasks.
+// repair carries out the planner's requests.
 func (k *keeper) repair(ctx context.Context) {
 	for clock.Sleep(ctx, planGap) {
 		clock.SleepUntil(ctx, k.replan, planEvery)
-		var tasks []repair.Task
+		var requests []repair.Request
 		k.mu.Lock()
 		for _, f := range k.mailbox.takeFinished() {
-			k.planner.Finished(time.Now(), f.task, f.failed)
+			k.planner.Finished(time.Now(), f.request, f.failed)
 		}
 		if k.current() {
-			tasks = k.planner.Plan(time.Now(), k.mine)
+			requests = k.planner.Plan(time.Now(), k.mine)
 		}
 		k.mu.Unlock()
-		decisions := map[*cluster.Node][]repair.Task{}
-		for _, task := range tasks {
-			if task.Kind == repair.Decide {
-				decisions[task.To] = append(decisions[task.To], task)
+		decisions := map[*cluster.Node][]repair.Request{}
+		for _, request := range requests {
+			if request.Kind == repair.Decide {
+				decisions[request.To] = append(decisions[request.To], request)
 			} else {
-				k.tasks.Go(func() { k.finish(k.perform(ctx, task), task) })
+				k.tasks.Go(func() { k.finish(k.perform(ctx, request), request) })
 			}
 		}
-		for store, tasks := range decisions {
-			k.tasks.Go(func() { k.decide(ctx, store, tasks) })
+		for store, requests := range decisions {
+			k.tasks.Go(func() { k.decide(ctx, store, requests) })
 		}
 	}
 }
 
 // perform carries out a Drop or a copy.
-func (k *keeper) perform(ctx context.Context, t repair.Task) (err error) {
-	if t.Kind == repair.Drop {
-		selection := protocol.Selection{Series: t.Series, Frames: t.Frames}
-		_, err = protocol.Drop.Call(ctx, k.Client, t.To, protocol.DropRequest{Selection: selection, Here: t.From.Name, There: t.Witness.Name})
+func (k *keeper) perform(ctx context.Context, r repair.Request) (err error) {
+	if r.Kind == repair.Drop {
+		selection := protocol.Selection{Series: r.Series, Frames: r.Frames}
+		_, err = protocol.Drop.Call(ctx, k.Client, r.To, protocol.DropRequest{Selection: selection, Here: r.From.Name, There: r.Witness.Name})
 		return err
 	}
-	_, err = protocol.Take.Call(ctx, k.Client, t.To, protocol.TakeRequest{
-		Key: t.Series.At(t.Frames[0].From), Size: t.Size, From: t.From.Name, Mark: t.Mark, Rank: t.Rank(), Insist: t.Insist,
+	_, err = protocol.Take.Call(ctx, k.Client, r.To, protocol.TakeRequest{
+		Key: r.Series.At(r.Frames[0].From), Size: r.Size, From: r.From.Name, Mark: r.Mark, Rank: r.Rank(), Insist: r.Insist,
 	})
 	return err
 }
 
-func (k *keeper) finish(err error, tasks ...repair.Task) {
-	for _, t := range tasks {
-		k.countRepair(t, err)
-		k.mailbox.postFinished(finished{t, err != nil})
+func (k *keeper) finish(err error, requests ...repair.Request) {
+	for _, r := range requests {
+		k.countRepair(r, err)
+		k.mailbox.postFinished(finished{r, err != nil})
 	}
 	clock.Wake(k.replan)
 }
 
-// decide tells a store the winners of several tasks, in as few messages as their size allows.
-func (k *keeper) decide(ctx context.Context, store *cluster.Node, tasks []repair.Task) {
-	var told []repair.Task
+// decide tells a store the winners of several requests, in as few messages as their size allows.
+func (k *keeper) decide(ctx context.Context, store *cluster.Node, requests []repair.Request) {
+	var told []repair.Request
 	var winners []frame.Copy
-	for i, t := range tasks {
-		if more, err := k.winners(ctx, t); err != nil {
-			k.finish(err, t)
+	for i, r := range requests {
+		if more, err := k.winners(ctx, r); err != nil {
+			k.finish(err, r)
 		} else {
-			told, winners = append(told, t), append(winners, more...)
+			told, winners = append(told, r), append(winners, more...)
 		}
-		if len(told) > 0 && (len(winners) >= protocol.MaxSelection || i == len(tasks)-1) {
+		if len(told) > 0 && (len(winners) >= protocol.MaxSelection || i == len(requests)-1) {
 			_, err := protocol.Decide.Call(ctx, k.Client, store, winners)
 			k.finish(err, told...)
 			told, winners = nil, nil
@@ -85,15 +85,15 @@ func (k *keeper) decide(ctx context.Context, store *cluster.Node, tasks []repair
 
 // winners looks up a Decide's outputs. A failed frame has none, and nor has one
 // that a cancelled pass did not get to: their zero sums match no output.
-func (k *keeper) winners(ctx context.Context, t repair.Task) (winners []frame.Copy, _ error) {
-	cancelled := k.resultDB.Control(t.Series.Run, t.Series.Pass).Cancelled // read first, so that no result can follow
-	for n := range t.Frames.All() {
-		result, found, err := k.resultDB.Lookup(ctx, t.Series.At(n))
+func (k *keeper) winners(ctx context.Context, r repair.Request) (winners []frame.Copy, _ error) {
+	cancelled := k.resultDB.Control(r.Series.Run, r.Series.Pass).Cancelled // read first, so that no result can follow
+	for n := range r.Frames.All() {
+		result, found, err := k.resultDB.Lookup(ctx, r.Series.At(n))
 		if err != nil {
 			return nil, err
 		}
 		if found || cancelled {
-			winners = append(winners, frame.Copy{Key: t.Series.At(n), Sum: result.Sum, Mark: t.Mark})
+			winners = append(winners, frame.Copy{Key: r.Series.At(n), Sum: result.Sum, Mark: r.Mark})
 		}
 	}
 	return winners, nil

@@ -28,7 +28,7 @@ type attempt struct {
 	work.Report
 	worker  *worker
 	pass    *pass
-	task    *task // nil for a canary
+	item    *item // nil for a canary
 	started time.Time
 	adopted bool   // it started under another keeper, so its time here says nothing
 	beat    uint64 // the last heartbeat that reported it
@@ -49,15 +49,15 @@ func (a *attempt) running() bool { return !a.ended && a.State <= work.Running }
 func (a *attempt) stopped() bool { return !a.running() }
 
 // grant leases a frame to a worker that has a free slot.
-func (t *Table) grant(w *worker, k *task) {
-	a := t.offer(w, k.pass, work.Lease{Key: k.key})
-	a.task, k.attempts = k, append(k.attempts, a)
-	k.starved = time.Time{}
-	if k.suspect() {
+func (t *Table) grant(w *worker, it *item) {
+	a := t.offer(w, it.pass, work.Lease{Key: it.key})
+	a.item, it.attempts = it, append(it.attempts, a)
+	it.starved = time.Time{}
+	if it.suspect() {
 		t.beginTrial(a)
 	}
 	t.counts.Attempts++
-	if len(k.attempts) > 1 {
+	if len(it.attempts) > 1 {
 		t.counts.Backups++
 	}
 }
@@ -100,17 +100,17 @@ func (t *Table) adopt(w *worker, r work.Report) *attempt {
 	if !s.facts.active() || s.facts.Done.Has(r.Key.N) {
 		return nil
 	}
-	k := t.task(s, r.Key.N)
-	if a := k.attempt(r.Attempt); a != nil {
+	it := t.item(s, r.Key.N)
+	if a := it.attempt(r.Attempt); a != nil {
 		// The attempt was kept when its worker fell silent, because it had finished. Give it back to the worker.
 		a.worker, w.attempts, w.byName[a.Attempt] = w, append(w.attempts, a), a
 		return a
 	}
-	a := t.begin(w, k.pass, work.Report{Lease: r.Lease, State: work.Running})
-	a.task, a.adopted, k.attempts = k, true, append(k.attempts, a)
-	k.pausedUntil = time.Time{}
-	k.clearSuspicion() // this may be the worker that was thought dead
-	k.wake()
+	a := t.begin(w, it.pass, work.Report{Lease: r.Lease, State: work.Running})
+	a.item, a.adopted, it.attempts = it, true, append(it.attempts, a)
+	it.pausedUntil = time.Time{}
+	it.clearSuspicion() // this may be the worker that was thought dead
+	it.wake()
 	t.counts.Adopted++
 	return a
 }
@@ -138,7 +138,7 @@ func (t *Table) progress(a *attempt, r work.Report) {
 	}
 }
 
-// finish records that an attempt has succeeded. It frees its slot, but stays with its task until the commit.
+// finish records that an attempt has succeeded. It frees its slot, but stays with its item until the commit.
 func (t *Table) finish(a *attempt, r work.Report) {
 	if !a.adopted {
 		a.pass.took.add(t.since(a.started))
@@ -152,7 +152,7 @@ func (t *Table) finish(a *attempt, r work.Report) {
 		a.pass.moved, a.pass.hung = t.now, false
 		t.vacate(a)
 		t.counts.Uncommitted++
-		a.task.wake()
+		a.item.wake()
 	}
 	t.recordSuccess(a)
 }
@@ -165,11 +165,11 @@ func (t *Table) recordReturn(a *attempt) {
 	if w.returns > 1 {
 		w.pausedUntil = t.now.Add(backoff(w.returns - 1))
 	}
-	if k := a.task; k != nil {
-		if len(k.tried) > 0 {
-			t.giveBack(k)
+	if it := a.item; it != nil {
+		if len(it.tried) > 0 {
+			t.giveBack(it)
 		}
-		k.avoid(w)
+		it.avoid(w)
 	}
 }
 
@@ -179,7 +179,7 @@ func (t *Table) vacate(a *attempt) {
 	t.resize(a.worker, a.worker.slots, a.worker.busy-1)
 }
 
-// end removes an attempt from its worker and its task. The worker hears of it in its next Orders.
+// end removes an attempt from its worker and its item. The worker hears of it in its next Orders.
 func (t *Table) end(a *attempt, last work.Report) {
 	w := a.worker
 	if a.State == work.Finished {
@@ -191,9 +191,9 @@ func (t *Table) end(a *attempt, last work.Report) {
 	w.attempts = without(w.attempts, a)
 	delete(w.byName, a.Attempt)
 	t.counts.Ended[a.State]++
-	if k := a.task; k != nil {
-		k.attempts = without(k.attempts, a)
-		k.wake()
+	if it := a.item; it != nil {
+		it.attempts = without(it.attempts, a)
+		it.wake()
 		t.history.add(a)
 	}
 }
@@ -235,8 +235,8 @@ func (t *Table) findHung(p *pass) {
 	for len(p.running) > 0 && (!p.running[0].running() || t.since(p.running[0].started) > limit) {
 		if a := p.running[0]; a.running() {
 			a.overdue, p.overdue = true, append(p.overdue, a)
-			if a.task != nil {
-				a.task.wake()
+			if a.item != nil {
+				a.item.wake()
 			}
 		}
 		p.running[0], p.running = nil, p.running[1:]

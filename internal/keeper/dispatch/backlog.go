@@ -15,8 +15,8 @@ type series struct {
 	stream     int // its place in Config.Streams
 	facts      Facts
 	open       frame.Set // due or coming, without a result, and claimed by no other keeper
-	taken      frame.Set // the frames that have a task
-	tasks      map[uint32]*task
+	taken      frame.Set // the frames that have an item
+	items      map[uint32]*item
 	held       frame.Set // the frames whose failures are held back; see held.go
 	wanted     frame.Set // open, less taken and held
 	listed     bool      // in its pass's backlog
@@ -61,11 +61,11 @@ func (t *Table) Changed(now time.Time, id frame.Series) {
 	t.release(t.refresh(id))
 }
 
-// refresh reads a series' facts again, and applies them to its backlog, its pass and its tasks.
+// refresh reads a series' facts again, and applies them to its backlog, its pass and its items.
 func (t *Table) refresh(id frame.Series) *series {
 	s := t.series[id]
 	if s == nil {
-		s = &series{id: id, stream: t.streams[id.Stream], tasks: map[uint32]*task{}}
+		s = &series{id: id, stream: t.streams[id.Stream], items: map[uint32]*item{}}
 		t.series[id] = s
 	}
 	before := s.facts
@@ -81,7 +81,7 @@ func (t *Table) refresh(id frame.Series) *series {
 		t.updatePass(p, s, before)
 	}
 	for n := range s.taken.All() {
-		t.review(s.tasks[n])
+		t.review(s.items[n])
 	}
 	// A claim whose answer was lost may have been won all the same.
 	strays := s.facts.Mine.Minus(s.facts.Done).Minus(s.taken)
@@ -129,7 +129,7 @@ func (t *Table) relist(s *series) {
 
 // release forgets a series that has nothing left to do or to watch.
 func (t *Table) release(s *series) {
-	if !s.listed && len(s.tasks) == 0 && s.held.Empty() && s.strays.Empty() && s.facts.Others.Minus(s.facts.Done).Empty() {
+	if !s.listed && len(s.items) == 0 && s.held.Empty() && s.strays.Empty() && s.facts.Others.Minus(s.facts.Done).Empty() {
 		delete(t.series, s.id)
 	}
 }
@@ -156,7 +156,7 @@ func (t *Table) claim(p *pass, slots *budget, limit int) {
 		chosen = t.choose(p, room, slots.own)
 	}
 	for _, c := range chosen {
-		t.askClaim(t.task(c.series, c.n))
+		t.askClaim(t.item(c.series, c.n))
 		slots.own++
 	}
 	if len(chosen) < room {

@@ -51,18 +51,18 @@ func (d *probation) hasCanary() bool { return d.canary != nil && d.canary.runnin
 
 // drop withdraws a strike from its frame.
 func (s *strike) drop() {
-	k := s.attempt.task
-	k.strikes = without(k.strikes, s)
-	k.wake()
+	it := s.attempt.item
+	it.strikes = without(it.strikes, s)
+	it.wake()
 	if s.probation != nil {
 		s.probation.strikes = without(s.probation.strikes, s)
 	}
 }
 
 // confirmed counts the frame's confirmed strikes.
-func (k *task) confirmed() int {
+func (it *item) confirmed() int {
 	n := 0
-	for _, s := range k.strikes {
+	for _, s := range it.strikes {
 		if s.probation == nil {
 			n++
 		}
@@ -71,8 +71,8 @@ func (k *task) confirmed() int {
 }
 
 // mayBeTried reports whether the frame may have another attempt. After two strikes it waits until both are confirmed.
-func (k *task) mayBeTried() bool {
-	return k.provenFailure == nil && k.deaths < deathsToFail && (len(k.strikes) < strikesToFail-1 || k.confirmed() == len(k.strikes))
+func (it *item) mayBeTried() bool {
+	return it.provenFailure == nil && it.deaths < deathsToFail && (len(it.strikes) < strikesToFail-1 || it.confirmed() == len(it.strikes))
 }
 
 // recordFailure puts the worker of a failed attempt on probation, and gives its frame a strike.
@@ -93,18 +93,18 @@ func (t *Table) recordFailure(a *attempt) {
 		d.dropStrikes()
 		return
 	}
-	k := a.task
-	k.avoid(w)
+	it := a.item
+	it.avoid(w)
 	// While failures are being held back, there is no point in proving another.
-	if len(p.held) > 0 && !k.letThrough && !t.mayFail(p, k.key.N) {
-		t.hold(k, a)
+	if len(p.held) > 0 && !it.letThrough && !t.mayFail(p, it.key.N) {
+		t.hold(it, a)
 		return
 	}
 	// A backup or an adopted attempt may have run beside the others, and so cannot be the third.
-	mayBeThird := len(k.strikes) == strikesToFail-1 && k.confirmed() == len(k.strikes) && !a.started.Before(k.confirmedAt)
-	if !d.quarantined() && (len(k.strikes) < strikesToFail-1 || mayBeThird) {
+	mayBeThird := len(it.strikes) == strikesToFail-1 && it.confirmed() == len(it.strikes) && !a.started.Before(it.confirmedAt)
+	if !d.quarantined() && (len(it.strikes) < strikesToFail-1 || mayBeThird) {
 		s := &strike{attempt: a, at: t.now, probation: d}
-		k.strikes, d.strikes = append(k.strikes, s), append(d.strikes, s)
+		it.strikes, d.strikes = append(it.strikes, s), append(d.strikes, s)
 	}
 }
 
@@ -138,12 +138,12 @@ func (t *Table) recordSuccess(a *attempt) {
 		if a.started.Before(s.at) {
 			return false
 		}
-		k := s.attempt.task
-		s.probation, k.confirmedAt = nil, t.now
-		if k.confirmed() == strikesToFail {
-			k.provenFailure = k.strikes[strikesToFail-1].attempt
+		it := s.attempt.item
+		s.probation, it.confirmedAt = nil, t.now
+		if it.confirmed() == strikesToFail {
+			it.provenFailure = it.strikes[strikesToFail-1].attempt
 		}
-		k.wake()
+		it.wake()
 		return true
 	})
 	if !a.started.Before(d.since) {
@@ -196,8 +196,8 @@ func (t *Table) sample(p *pass) (key frame.Key, found bool) {
 			continue
 		}
 		key = id.At(scatter(untried, p.canaries))
-		k := t.findTask(key)
-		found = k == nil || len(k.strikes)+k.deaths == 0
+		it := t.findItem(key)
+		found = it == nil || len(it.strikes)+it.deaths == 0
 	}
 	// With nothing else, the failed frame itself shows when the program has been mended.
 	return key, key.Stream != ""

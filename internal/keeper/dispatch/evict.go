@@ -24,16 +24,16 @@ func (t *Table) evictFor(p *pass) {
 		t.evict(p, wanted, func(w *worker) bool { return w.suits(p) })
 	}
 	// A frame that has been tried is in no backlog, and not every worker will do for it.
-	for _, k := range p.waiting {
+	for _, it := range p.waiting {
 		switch {
-		case !t.self.Ledger || !k.series.open.Has(k.key.N) || !k.needsAttempt() || k.suspect() || len(k.attempts) >= maxAttempts:
-			k.starved = time.Time{}
-		case k.starved.IsZero():
-			k.starved = t.now
-		case t.since(k.starved) >= limit:
-			k.starved = t.now
-			anyWillDo := !t.hasNewWorker(k)
-			t.evict(p, 1, func(w *worker) bool { return w.suits(p) && (anyWillDo || !k.knows(w)) })
+		case !t.self.Ledger || !it.series.open.Has(it.key.N) || !it.needsAttempt() || it.suspect() || len(it.attempts) >= maxAttempts:
+			it.starved = time.Time{}
+		case it.starved.IsZero():
+			it.starved = t.now
+		case t.since(it.starved) >= limit:
+			it.starved = t.now
+			anyWillDo := !t.hasNewWorker(it)
+			t.evict(p, 1, func(w *worker) bool { return w.suits(p) && (anyWillDo || !it.knows(w)) })
 		}
 	}
 }
@@ -50,8 +50,8 @@ func (t *Table) evict(p *pass, count int, willDo func(*worker) bool) {
 			}
 			if a.running() && willDo(a.worker) {
 				t.stop(a, work.Returned, "a more urgent pass needed the slot")
-				if a.task != nil {
-					t.giveBack(a.task)
+				if a.item != nil {
+					t.giveBack(a.item)
 				}
 				count--
 			}

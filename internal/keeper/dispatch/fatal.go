@@ -59,9 +59,9 @@ func (t *Table) recordDeaths(w *worker) {
 	}
 	explained := false
 	for _, a := range w.attempts {
-		if a.task != nil && a.running() {
-			t.recordDeath(a.task, a)
-			explained = explained || a.task.suspect()
+		if a.item != nil && a.running() {
+			t.recordDeath(a.item, a)
+			explained = explained || a.item.suspect()
 		}
 	}
 	// A death that a suspect explains is no sign of preemption. Otherwise two fatal frames would clear each other for ever.
@@ -71,95 +71,95 @@ func (t *Table) recordDeaths(w *worker) {
 }
 
 // recordDeath counts the death of an attempt's worker against its frame.
-func (t *Table) recordDeath(k *task, a *attempt) {
+func (t *Table) recordDeath(it *item, a *attempt) {
 	lived := max(a.worker.heard.Sub(a.started), 0) + timing.WorkerBeat // at most: it died before its next heartbeat
-	trialConfirms := a.trial == k.deaths && lived <= k.timeToDeath+timing.WorkerBeat
-	if !k.suspect() || trialConfirms {
-		k.deaths++
+	trialConfirms := a.trial == it.deaths && lived <= it.timeToDeath+timing.WorkerBeat
+	if !it.suspect() || trialConfirms {
+		it.deaths++
 	} else {
-		k.deaths = deathsToSuspect // the trials begin again
+		it.deaths = deathsToSuspect // the trials begin again
 	}
-	if k.fatal == nil {
-		k.due = a.started.Add(t.config.Deadline)
+	if it.fatal == nil {
+		it.due = a.started.Add(t.config.Deadline)
 	}
-	if k.deaths == deathsToSuspect {
-		k.lostBefore = a.lostBefore
+	if it.deaths == deathsToSuspect {
+		it.lostBefore = a.lostBefore
 	}
-	k.fatal, k.diedAt = a, t.now
-	k.timeToDeath = max(k.timeToDeath, lived)
+	it.fatal, it.diedAt = a, t.now
+	it.timeToDeath = max(it.timeToDeath, lived)
 }
 
 // reviewSuspect takes the next step for a suspect: it drops the suspicion, prepares a trial, or
 // proves the failure. It reports whether the trials are over and only a short wait is left.
-func (t *Table) reviewSuspect(k *task) (waiting bool) {
-	othersAreDying := t.lost-k.lostBefore > t.counts.Workers/bystanders
+func (t *Table) reviewSuspect(it *item) (waiting bool) {
+	othersAreDying := t.lost-it.lostBefore > t.counts.Workers/bystanders
 	// The cooldown has used up half of the time that was left when it began.
-	deadlineIsNear := k.diedAt.Before(k.due) && t.now.Sub(k.diedAt) > k.due.Sub(t.now)
+	deadlineIsNear := it.diedAt.Before(it.due) && t.now.Sub(it.diedAt) > it.due.Sub(t.now)
 	switch {
-	case !k.suspect() || k.provenFailure != nil:
+	case !it.suspect() || it.provenFailure != nil:
 		// There is nothing to review.
-	case othersAreDying, deadlineIsNear && k.needsAttempt():
-		k.clearSuspicion()
-	case k.deaths < deathsToFail:
-		t.prepareTrial(k)
-	case t.since(k.diedAt) <= timing.LeaseExpiry:
+	case othersAreDying, deadlineIsNear && it.needsAttempt():
+		it.clearSuspicion()
+	case it.deaths < deathsToFail:
+		t.prepareTrial(it)
+	case t.since(it.diedAt) <= timing.LeaseExpiry:
 		return true // workers that died at the same moment may not have been noticed yet
 	default:
-		k.provenFailure = k.fatal
-		k.provenFailure.State = work.Failed
-		k.provenFailure.Error = fmt.Sprintf("%d workers died of it, each within %s of starting on it", k.deaths, (k.timeToDeath + timing.WorkerBeat).Round(time.Second))
+		it.provenFailure = it.fatal
+		it.provenFailure.State = work.Failed
+		it.provenFailure.Error = fmt.Sprintf("%d workers died of it, each within %s of starting on it", it.deaths, (it.timeToDeath + timing.WorkerBeat).Round(time.Second))
 	}
 	return false
 }
 
 // prepareTrial has a canary sent to a worker, if a suspect's trial lacks only a worker that has processed another frame.
-func (t *Table) prepareTrial(k *task) {
-	if !k.needsAttempt() || t.since(k.diedAt) < t.cooldown(k) {
+func (t *Table) prepareTrial(it *item) {
+	if !it.needsAttempt() || t.since(it.diedAt) < t.cooldown(it) {
 		return
 	}
 	var unproven *worker
 	for e := t.ready.Front(); e != nil; e = e.Next() {
 		w := e.Value.(*worker)
-		if !t.available(w) || !w.suits(k.pass) || !t.livedThroughCooldown(w, k) {
+		if !t.available(w) || !w.suits(it.pass) || !t.livedThroughCooldown(w, it) {
 			continue
 		}
-		if w.succeededSinceDeath(k) || w.probations[k.pass] != nil {
+		if w.succeededSinceDeath(it) || w.probations[it.pass] != nil {
 			return // it is ready for the trial, or is already due a canary
 		}
 		unproven = w
 	}
 	if unproven != nil {
-		t.beginProbation(unproven, k.pass)
+		t.beginProbation(unproven, it.pass)
 	}
 }
 
 // cooldown is how long a suspect is held back: twice its timeToDeath at first, and twice as long after each trial.
-func (t *Table) cooldown(k *task) time.Duration {
-	trials := k.deaths - deathsToSuspect
+func (t *Table) cooldown(it *item) time.Duration {
+	trials := it.deaths - deathsToSuspect
 	caution := max(1, fewWorkers/max(t.counts.Workers, 1))
-	return (k.timeToDeath << (1 + trials)) * time.Duration(caution)
+	return (it.timeToDeath << (1 + trials)) * time.Duration(caution)
 }
 
 // livedThroughCooldown reports whether a suspect's cooldown is over, and the worker has been alive for as long.
-func (t *Table) livedThroughCooldown(w *worker, k *task) bool {
-	return min(t.since(k.diedAt), t.since(w.joined)) >= t.cooldown(k)
+func (t *Table) livedThroughCooldown(w *worker, it *item) bool {
+	return min(t.since(it.diedAt), t.since(w.joined)) >= t.cooldown(it)
 }
 
 // succeededSinceDeath reports whether the worker has processed a frame of the suspect's pass since the last death.
-func (w *worker) succeededSinceDeath(k *task) bool {
-	return w.succeededIn == k.pass && w.succeededAt.After(k.diedAt)
+func (w *worker) succeededSinceDeath(it *item) bool {
+	return w.succeededIn == it.pass && w.succeededAt.After(it.diedAt)
 }
 
 // fitForTrial reports whether a suspect may have its next trial on a worker now, so that a death would be evidence.
 //
 // Many suspects may have their first trial at once, even on one worker. A later trial shares its worker with no
 // other trial, so that a death points to one frame. Later trials also leave half of the workers free to show any preemption.
-func (t *Table) fitForTrial(w *worker, k *task) bool {
-	mayYetDie := func(a *attempt) bool { return t.since(a.started) < k.timeToDeath+timing.WorkerBeat+timing.LeaseExpiry }
-	if !t.livedThroughCooldown(w, k) || !w.succeededSinceDeath(k) || slices.ContainsFunc(k.attempts, mayYetDie) {
+func (t *Table) fitForTrial(w *worker, it *item) bool {
+	mayYetDie := func(a *attempt) bool { return t.since(a.started) < it.timeToDeath+timing.WorkerBeat+timing.LeaseExpiry }
+	if !t.livedThroughCooldown(w, it) || !w.succeededSinceDeath(it) || slices.ContainsFunc(it.attempts, mayYetDie) {
 		return false
 	}
-	first := k.deaths == deathsToSuspect
+	first := it.deaths == deathsToSuspect
 	clashes := func(a *attempt) bool { return a.running() && a.trial > 0 && (!first || a.trial > deathsToSuspect) }
 	if slices.ContainsFunc(w.attempts, clashes) {
 		return false
@@ -170,7 +170,7 @@ func (t *Table) fitForTrial(w *worker, k *task) bool {
 
 // beginTrial notes that an attempt at a suspect has begun.
 func (t *Table) beginTrial(a *attempt) {
-	a.trial = a.task.deaths
+	a.trial = a.item.deaths
 	if a.trial > deathsToSuspect {
 		t.laterTrials = append(t.laterTrials, a)
 	}

@@ -143,7 +143,7 @@ func TestAFailureIsStillCommittedIfItsWorkerTurnsUpMeanwhile(t *testing.T) {
 	}
 	w.fatal(moment, func(key frame.Key) bool { return key == deadly })
 	w.emit(1)
-	for k.findTask(deadly) == nil || k.findTask(deadly).provenFailure == nil {
+	for k.findItem(deadly) == nil || k.findItem(deadly).provenFailure == nil {
 		w.wait(moment)
 	}
 	tried := w.triedBy(deadly)

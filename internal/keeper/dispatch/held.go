@@ -97,50 +97,50 @@ func (t *Table) mayFail(p *pass, n uint32) bool {
 //
 // Until the frames after it have been tried, a burst of bad frames looks like a breakdown. Holding a
 // frame gives up its claim and its proof, which every keeper then makes again. So a few may wait with both.
-func (t *Table) reviewFailure(k *task) {
-	p := k.pass
-	if k.letThrough {
+func (t *Table) reviewFailure(it *item) {
+	p := it.pass
+	if it.letThrough {
 		return
 	}
-	if k.pendingSince.IsZero() {
-		k.pendingSince = t.now
+	if it.pendingSince.IsZero() {
+		it.pendingSince = t.now
 		p.pending++
 	}
-	if t.mayFail(p, k.key.N) {
-		k.letThrough = true
+	if t.mayFail(p, it.key.N) {
+		it.letThrough = true
 		p.pending--
 		p.committing++
 		return
 	}
 	nothingToWaitFor := len(p.backlog) == 0 && t.quiet(p)
-	if len(p.held) > 0 || p.pending > maxPending || nothingToWaitFor || t.since(k.pendingSince) > t.config.Deadline/2 {
-		t.hold(k, k.provenFailure)
+	if len(p.held) > 0 || p.pending > maxPending || nothingToWaitFor || t.since(it.pendingSince) > t.config.Deadline/2 {
+		t.hold(it, it.provenFailure)
 	}
 }
 
-// dropFailure forgets a task's failure, however far it had got.
-func (k *task) dropFailure() {
-	if k.letThrough {
-		k.pass.committing--
-	} else if !k.pendingSince.IsZero() {
-		k.pass.pending--
+// dropFailure forgets an item's failure, however far it had got.
+func (it *item) dropFailure() {
+	if it.letThrough {
+		it.pass.committing--
+	} else if !it.pendingSince.IsZero() {
+		it.pass.pending--
 	}
-	k.provenFailure, k.pendingSince, k.letThrough = nil, time.Time{}, false
+	it.provenFailure, it.pendingSince, it.letThrough = nil, time.Time{}, false
 }
 
-// hold closes the task of a frame that has failed, unless it has an output after all.
-func (t *Table) hold(k *task, failure *attempt) {
-	if slices.ContainsFunc(k.attempts, func(a *attempt) bool { return a.State == work.Finished }) {
+// hold closes the item of a frame that has failed, unless it has an output after all.
+func (t *Table) hold(it *item, failure *attempt) {
+	if slices.ContainsFunc(it.attempts, func(a *attempt) bool { return a.State == work.Finished }) {
 		return
 	}
-	p, s := k.pass, k.series
-	t.giveBack(k)
-	t.close(k)
-	if p.retry == k.key {
+	p, s := it.pass, it.series
+	t.giveBack(it)
+	t.close(it)
+	if p.retry == it.key {
 		p.retry = frame.Key{}
 	}
 	p.lastFailure = failure.Error
-	t.setHeld(p, s, s.held.With(k.key.N))
+	t.setHeld(p, s, s.held.With(it.key.N))
 }
 
 func (t *Table) setHeld(p *pass, s *series, held frame.Set) {
@@ -167,7 +167,7 @@ func (t *Table) reviewHeld(p *pass) {
 		}
 	}
 	// Frames that have not been tried go first: they may be the neighbours that the held ones wait for.
-	if len(p.held) == 0 || len(p.backlog) > 0 || t.now.Before(p.retryAt) || t.findTask(p.retry) != nil {
+	if len(p.held) == 0 || len(p.backlog) > 0 || t.now.Before(p.retryAt) || t.findItem(p.retry) != nil {
 		return
 	}
 	s, n := p.pickHeld()

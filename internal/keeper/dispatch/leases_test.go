@@ -239,8 +239,8 @@ func TestOldestFirstAcrossStreamsFromABacklogOfMillions(t *testing.T) {
 			t.Fatalf("attempt %d was at %s", i, s.Key)
 		}
 	}
-	if tasks := w.keepers[0].passes[0].tasks; len(w.starts) < 80 || tasks > 6 {
-		t.Errorf("%d attempts, with %d frames taken up", len(w.starts), tasks)
+	if items := w.keepers[0].passes[0].items; len(w.starts) < 80 || items > 6 {
+		t.Errorf("%d attempts, with %d frames taken up", len(w.starts), items)
 	}
 }
 

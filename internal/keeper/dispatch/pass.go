@@ -24,8 +24,8 @@ type pass struct {
 	moved    time.Time // when it last got an output here, or a result at any keeper
 
 	backlog []*series // those with frames that nobody has taken up
-	tasks   int
-	waiting []*task // those that need something of this keeper
+	items   int
+	waiting []*item // those that need something of this keeper
 
 	slots    int       // those that its attempts fill
 	claiming int       // those that wait for its claims to come back, in this Step
@@ -51,7 +51,7 @@ type pass struct {
 func (p *pass) prompt() bool { return p.id.Name == frame.Prompt }
 
 // busy reports whether the pass has frames without a result that this keeper might process.
-func (p *pass) busy() bool { return p.tasks > 0 || len(p.backlog) > 0 || len(p.held) > 0 }
+func (p *pass) busy() bool { return p.items > 0 || len(p.backlog) > 0 || len(p.held) > 0 }
 
 // takes reports whether the pass would take a result from a build of its program.
 func (p *pass) takes(build string) bool { return p.build == "" || p.build == build }

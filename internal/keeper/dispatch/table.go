@@ -6,7 +6,7 @@
 //
 //  1. It waits in its pass's backlog, as a member of a set of numbers (backlog.go).
 //     Passes take turns by priority (pass.go).
-//  2. When a slot is free for it, it becomes a task, and is claimed in the ledger (task.go).
+//  2. When a slot is free for it, it becomes an item, and is claimed in the ledger (item.go).
 //     A live frame is claimed while it is still in transit, so that it need not wait for the ledger.
 //  3. It is leased to one of the workers that talk to this keeper (worker.go). Each
 //     lease is an attempt, and one that is overdue gets a backup (attempt.go).
@@ -153,7 +153,7 @@ func (t *Table) Step(now time.Time, self KeeperState) Actions {
 	for _, p := range t.order {
 		slots.next(t, p)
 		t.sendCanaries(p, &slots)
-		t.tend(p, &slots)
+		t.serveWaiting(p, &slots)
 		if p.priority < background {
 			t.claim(p, &slots, maxClaim)
 		} else {

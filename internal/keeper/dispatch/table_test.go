@@ -26,7 +26,7 @@ func (w *world) audit(t *Table) {
 		slots, busy = slots+worker.slots, busy+min(running, worker.slots)
 	}
 	for _, s := range t.series {
-		for _, k := range s.tasks {
+		for _, k := range s.items {
 			for _, a := range k.attempts {
 				if a.State == work.Finished {
 					uncommitted++

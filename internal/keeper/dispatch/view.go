@@ -84,16 +84,16 @@ func (t *Table) Story(key frame.Key) (tries []client.Attempt, waiting string) {
 			tries = append(tries, t.history.tries[i%historyKept])
 		}
 	}
-	k := t.findTask(key)
-	if k != nil {
-		for _, a := range k.attempts {
+	it := t.findItem(key)
+	if it != nil {
+		for _, a := range it.attempts {
 			tries = append(tries, a.public())
 		}
 	}
-	return tries, t.whyWaiting(key, k)
+	return tries, t.whyWaiting(key, it)
 }
 
-func (t *Table) whyWaiting(key frame.Key, k *task) string {
+func (t *Table) whyWaiting(key frame.Key, it *item) string {
 	facts, p := t.config.Facts(key.Series()), t.findPass(PassID{key.Run, key.Pass})
 	switch {
 	case facts.Done.Has(key.N):
@@ -104,8 +104,8 @@ func (t *Table) whyWaiting(key frame.Key, k *task) string {
 		return facts.Halted
 	case !t.self.Ledger:
 		return "this keeper cannot reach the ledger"
-	case k != nil && len(k.attempts) > 0:
-		a := k.attempts[len(k.attempts)-1]
+	case it != nil && len(it.attempts) > 0:
+		a := it.attempts[len(it.attempts)-1]
 		if a.State == work.Finished {
 			return "its output, at " + a.Store + ", is being copied and committed"
 		}
@@ -118,12 +118,12 @@ func (t *Table) whyWaiting(key frame.Key, k *task) string {
 		return "this site has no readable copy, or the pass does not select it"
 	case p != nil && p.stalled != "":
 		return "the pass is stalled: " + p.stalled
-	case k != nil && k.provenFailure != nil && !k.letThrough, t.series[key.Series()] != nil && t.series[key.Series()].held.Has(key.N):
+	case it != nil && it.provenFailure != nil && !it.letThrough, t.series[key.Series()] != nil && t.series[key.Series()].held.Has(key.N):
 		return "it has failed, which is held back until most of the frames around it have succeeded"
-	case k != nil && k.suspect():
+	case it != nil && it.suspect():
 		return "workers have died while on it, and it is held back to see whether they also die without it"
-	case k != nil && len(k.strikes) > 0:
-		return fmt.Sprintf("it has failed %d times, and its workers are being tried on other frames", len(k.strikes))
+	case it != nil && len(it.strikes) > 0:
+		return fmt.Sprintf("it has failed %d times, and its workers are being tried on other frames", len(it.strikes))
 	}
 	return "it is waiting for a free worker"
 }

@@ -66,8 +66,8 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat work.Heartbeat) bool {
 		case reported && beat.Moved:
 			// The worker's new keeper is waiting to claim it.
 			t.endAs(a, work.Returned, "the worker moved to another keeper")
-			if a.task != nil {
-				t.giveBack(a.task)
+			if a.item != nil {
+				t.giveBack(a.item)
 			}
 		case a.ProgramID != w.programs[a.pass.program]:
 			// Its output would be thrown away, and it may be the hang that the new build mends.
@@ -158,7 +158,7 @@ func (t *Table) expireWorkers() {
 		}
 		t.recordDeaths(w)
 		for _, a := range slices.Clone(w.attempts) {
-			if a.running() || !a.task.exists {
+			if a.running() || !a.item.exists {
 				t.endAs(a, work.Expired, "")
 			}
 		}
@@ -221,44 +221,44 @@ func (t *Table) freeFor(p *pass, limit int) int {
 	return min(free, limit)
 }
 
-// workerFor finds a free worker for a task, or nil. A worker gets the same frame
+// workerFor finds a free worker for an item, or nil. A worker gets the same frame
 // again only if there is no other here, and other keepers have had their turn.
-func (t *Table) workerFor(k *task) *worker {
-	if len(k.attempts) >= maxAttempts || k.pass.restrained() {
+func (t *Table) workerFor(it *item) *worker {
+	if len(it.attempts) >= maxAttempts || it.pass.restrained() {
 		return nil
 	}
 	var again *worker
 	for e := t.ready.Front(); e != nil; e = e.Next() {
 		w := e.Value.(*worker)
 		switch {
-		case !t.available(w) || !w.suits(k.pass):
-		case len(k.strikes) > 0 && w.probations[k.pass] != nil: // its failure would prove nothing
-		case k.suspect() && !t.fitForTrial(w, k):
-		case !k.knows(w):
+		case !t.available(w) || !w.suits(it.pass):
+		case len(it.strikes) > 0 && w.probations[it.pass] != nil: // its failure would prove nothing
+		case it.suspect() && !t.fitForTrial(w, it):
+		case !it.knows(w):
 			return w
 		case again == nil:
 			again = w
 		}
 	}
-	if again == nil || !k.offered || t.hasNewWorker(k) {
+	if again == nil || !it.offered || t.hasNewWorker(it) {
 		return nil
 	}
 	return again
 }
 
 // hasNewWorker reports whether any worker, free or busy, is fit for a frame and has not had it.
-func (t *Table) hasNewWorker(k *task) bool {
-	return slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(k.pass) && !k.knows(w) })
+func (t *Table) hasNewWorker(it *item) bool {
+	return slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(it.pass) && !it.knows(w) })
 }
 
 // knows reports whether a worker has tried the frame, or is trying it.
-func (k *task) knows(w *worker) bool {
-	return slices.Contains(k.tried, w) || slices.ContainsFunc(k.attempts, func(a *attempt) bool { return a.worker == w })
+func (it *item) knows(w *worker) bool {
+	return slices.Contains(it.tried, w) || slices.ContainsFunc(it.attempts, func(a *attempt) bool { return a.worker == w })
 }
 
 // avoid notes a worker that could not process the frame.
-func (k *task) avoid(w *worker) {
+func (it *item) avoid(w *worker) {
 	const remembered = 2 * strikesToFail
-	k.tried, k.offered = append(without(k.tried, w), w), false
-	k.tried = k.tried[max(0, len(k.tried)-remembered):]
+	it.tried, it.offered = append(without(it.tried, w), w), false
+	it.tried = it.tried[max(0, len(it.tried)-remembered):]
 }

@@ -4,8 +4,8 @@
 // catalog says that it has (needs.go). So one rule covers backfill, a wiped or rolled-back store,
 // a corrupt copy, a drained store and the extra copy, and work that fails is simply found again.
 //
-// A Planner turns those needs into tasks, within a budget for each kind (planner.go), and chooses
-// each task's source and target (tasks.go). rules.go has the checks that a store makes for itself
+// A Planner turns those needs into requests, within a budget for each kind (planner.go), and chooses
+// each request's source and target (requests.go). rules.go has the checks that a store makes for itself
 // before it changes or deletes a copy.
 package repair
 

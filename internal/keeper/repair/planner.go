@@ -9,11 +9,11 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/link"
 )
 
-// A Kind is a kind of task. Each has a budget of its own, so that a million
+// A Kind is a kind of request. Each has a budget of its own, so that a million
 // frames of backfill hold up neither an extra copy nor a frame that workers wait for.
 type Kind uint8
 
-// The kinds of task.
+// The kinds of request.
 const (
 	Fetch    Kind = iota // copy a frame from the other site, or from a buffer
 	Stranded             // the same, and soon: nobody is processing it
@@ -25,7 +25,7 @@ const (
 	kinds
 )
 
-// budget is how many tasks of each kind one of a site's live keepers has in flight.
+// budget is how many requests of each kind one of a site's live keepers has in flight.
 //
 // Most fetches wait for credit, which sets their pace, but there must be enough to fill
 // the link's window with small frames. Nobody configures the link's capacity, but it is of no use beyond the stores'.
@@ -48,7 +48,7 @@ const (
 	// go of a frame whose second copy is a few seconds late, and it should not then wait for hours of backfill.
 	recentFrames = 8
 
-	// retryPause keeps a frame out of the plan after a task: a failure then blocks no
+	// retryPause keeps a frame out of the plan after a request: a failure then blocks no
 	// other frame, and a success has time to show in the catalog.
 	retryPause = time.Second
 
@@ -65,8 +65,8 @@ const (
 	roomForExtras = 0.1
 )
 
-// A Task is one message to one store.
-type Task struct {
+// A Request is one message to one store.
+type Request struct {
 	Kind   Kind
 	Series frame.Series
 	Frames frame.Set // one frame, but for Drop and Decide
@@ -78,9 +78,9 @@ type Task struct {
 	Insist        bool
 }
 
-// Rank is the task's claim on the link.
-func (t Task) Rank() link.Rank {
-	switch t.Kind {
+// Rank is the request's claim on the link.
+func (r Request) Rank() link.Rank {
+	switch r.Kind {
 	case Stranded:
 		return link.Stranded
 	case Recent:
@@ -98,7 +98,7 @@ type Processing interface {
 	Wanted(raw frame.Series, frames frame.Set) frame.Set
 }
 
-// A Planner turns one site's needs into tasks.
+// A Planner turns one site's needs into requests.
 type Planner struct {
 	view       *catalog.View
 	placement  *cluster.Placement
@@ -110,7 +110,7 @@ type Planner struct {
 	stale    map[frame.Series]struct{} // their needs must be worked out again
 	inFlight [kinds]int
 	decided  time.Time
-	// failedTo and failedFrom are the nodes whose latest task failed, as its target and as its source.
+	// failedTo and failedFrom are the nodes whose latest request failed, as its target and as its source.
 	failedTo   map[*cluster.Node]backoff
 	failedFrom map[*cluster.Node]time.Time
 }
@@ -125,7 +125,7 @@ type backoff struct {
 // work is the planner's state for one series.
 type work struct {
 	needs
-	underWay                            int // tasks; several may be about the same frames
+	underWay                            int // requests; several may be about the same frames
 	alone, unclaimed, orphaned, overdue lasting
 	inFlight                            [kinds]frame.Set
 	paused                              [kinds]frame.Set
@@ -148,10 +148,10 @@ func (p *Planner) Keepers(up int) { p.budget = budget(p.siteStores, up) }
 // Changed says that the view of a series has changed.
 func (p *Planner) Changed(name frame.Series) { p.stale[name] = struct{}{} }
 
-// Plan returns the tasks to start now, for the series that are this keeper's to
+// Plan returns the requests to start now, for the series that are this keeper's to
 // look after. Each must be reported to Finished. The planner forgets other series:
 // call Changed when one becomes this keeper's.
-func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Task {
+func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Request {
 	deciding := now.Sub(p.decided) >= decideEvery
 	if deciding {
 		p.decided = now
@@ -163,7 +163,7 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Task {
 			heard = s.Asked
 		}
 	}
-	var due [kinds][]candidate // in no order: tasks sorts them
+	var due [kinds][]candidate // in no order: requests sorts them
 	for name, w := range p.series {
 		if !mine(name) {
 			w.needs = needs{}
@@ -179,18 +179,18 @@ func (p *Planner) Plan(now time.Time, mine func(frame.Series) bool) []Task {
 		}
 	}
 
-	var tasks []Task
+	var requests []Request
 	for kind := range kinds {
 		free := p.budget[kind] - p.inFlight[kind]
-		for _, t := range p.tasks(now, kind, due[kind], free) {
-			w := p.series[t.Series]
-			w.inFlight[kind] = w.inFlight[kind].Union(t.Frames)
+		for _, r := range p.requests(now, kind, due[kind], free) {
+			w := p.series[r.Series]
+			w.inFlight[kind] = w.inFlight[kind].Union(r.Frames)
 			w.underWay++
 			p.inFlight[kind]++
-			tasks = append(tasks, t)
+			requests = append(requests, r)
 		}
 	}
-	return tasks
+	return requests
 }
 
 func (p *Planner) refresh(mine func(frame.Series) bool) {
@@ -208,7 +208,7 @@ func (p *Planner) refresh(mine func(frame.Series) bool) {
 	clear(p.stale)
 }
 
-// due is a series' frames that each kind of task could take up now.
+// due is a series' frames that each kind of request could take up now.
 func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding bool) [kinds]frame.Set {
 	if now.After(w.pausedUntil) {
 		w.paused, w.pausedUntil = [kinds]frame.Set{}, now.Add(retryPause)
@@ -230,24 +230,24 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 	return due
 }
 
-// Finished reports the end of a task.
-func (p *Planner) Finished(now time.Time, t Task, failed bool) {
-	w := p.series[t.Series]
-	w.inFlight[t.Kind] = w.inFlight[t.Kind].Minus(t.Frames)
-	w.paused[t.Kind] = w.paused[t.Kind].Union(t.Frames)
+// Finished reports the end of a request.
+func (p *Planner) Finished(now time.Time, r Request, failed bool) {
+	w := p.series[r.Series]
+	w.inFlight[r.Kind] = w.inFlight[r.Kind].Minus(r.Frames)
+	w.paused[r.Kind] = w.paused[r.Kind].Union(r.Frames)
 	w.underWay--
-	p.inFlight[t.Kind]--
+	p.inFlight[r.Kind]--
 	if !failed {
-		delete(p.failedTo, t.To)
-		delete(p.failedFrom, t.From)
+		delete(p.failedTo, r.To)
+		delete(p.failedFrom, r.From)
 		return
 	}
-	p.failedFrom[t.From] = now
-	// Tasks that were under way together count as one failure. The longest pause leaves time to try every other store.
-	if b := p.failedTo[t.To]; now.After(b.until) {
+	p.failedFrom[r.From] = now
+	// Requests that were under way together count as one failure. The longest pause leaves time to try every other store.
+	if b := p.failedTo[r.To]; now.After(b.until) {
 		b.pause = min(b.pause+2*retryPause, 2*retryPause*time.Duration(p.siteStores))
 		b.until = now.Add(b.pause)
-		p.failedTo[t.To] = b
+		p.failedTo[r.To] = b
 	}
 }
 

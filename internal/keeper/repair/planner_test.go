@@ -59,8 +59,8 @@ func (s *story) has(node string, series frame.Series, mark frame.Mark, numbers .
 	s.view.Hear(s.now, s.source(node), inventory.Update{Boot: 1, Entries: []inventory.Entry{entry}})
 }
 
-// plans lets time pass, and expects these tasks and no others to begin meanwhile.
-func (s *story) plans(d time.Duration, want ...string) (tasks []Task) {
+// plans lets time pass, and expects these requests and no others to begin meanwhile.
+func (s *story) plans(d time.Duration, want ...string) (requests []Request) {
 	s.Helper()
 	for end := s.now.Add(d); s.now.Before(end); s.now = s.now.Add(100 * time.Millisecond) {
 		for _, source := range s.view.Sources() {
@@ -71,10 +71,10 @@ func (s *story) plans(d time.Duration, want ...string) (tasks []Task) {
 		for _, name := range s.view.Changed() {
 			s.planner.Changed(name)
 		}
-		tasks = append(tasks, s.planner.Plan(s.now, func(frame.Series) bool { return true })...)
+		requests = append(requests, s.planner.Plan(s.now, func(frame.Series) bool { return true })...)
 	}
 	var got []string
-	for _, t := range tasks {
+	for _, t := range requests {
 		text := fmt.Sprint([kinds]string{"fetch", "stranded", "fetch recent", "restore", "double", "drop", "decide"}[t.Kind], " ", t.Frames, " at ", t.To.Name)
 		if t.Kind != Drop {
 			text += " as " + t.Mark.String()
@@ -84,7 +84,7 @@ func (s *story) plans(d time.Duration, want ...string) (tasks []Task) {
 	if !slices.Equal(got, want) {
 		s.Fatalf("the plan is %q, want %q", got, want)
 	}
-	return tasks
+	return requests
 }
 
 const aWhile = 5 * time.Second
@@ -180,12 +180,12 @@ func TestTwoStoresHearOfOneWinner(t *testing.T) {
 
 	s.has("r0", outputs, frame.Primary, 0)
 	s.has("r1", outputs, frame.Extra, 0)
-	for _, task := range decides {
-		s.planner.Finished(s.now, task, false)
+	for _, request := range decides {
+		s.planner.Finished(s.now, request, false)
 		s.plans(aWhile)
 	}
 	if len(s.planner.series) > 0 || s.planner.inFlight != [kinds]int{} {
-		t.Errorf("the planner is left with %d series and %v tasks", len(s.planner.series), s.planner.inFlight)
+		t.Errorf("the planner is left with %d series and %v requests", len(s.planner.series), s.planner.inFlight)
 	}
 }
 
@@ -204,14 +204,14 @@ func TestAFrameThatStaysInABufferIsFetchedInTheEnd(t *testing.T) {
 	s.has("buffer", raw, frame.Pinned, 0, 1)
 	s.has("c0", raw, frame.Primary, 0)
 	s.plans(aWhile)
-	tasks := s.plans(time.Minute, "fetch 0 at r0 as primary", "fetch 1 at r0 as primary")
-	if from := fmt.Sprint(tasks[0].From.Name, " ", tasks[1].From.Name); from != "c0 buffer" {
+	requests := s.plans(time.Minute, "fetch 0 at r0 as primary", "fetch 1 at r0 as primary")
+	if from := fmt.Sprint(requests[0].From.Name, " ", requests[1].From.Name); from != "c0 buffer" {
 		t.Errorf("they come from %s", from)
 	}
 }
 
-// repairs plays the planner for a minute against stores that refuse some tasks, and returns the first task that succeeds.
-func (s *story) repairs(refused func(Task) bool) Task {
+// repairs plays the planner for a minute against stores that refuse some requests, and returns the first request that succeeds.
+func (s *story) repairs(refused func(Request) bool) Request {
 	s.Helper()
 	for range 600 {
 		s.now = s.now.Add(100 * time.Millisecond)
@@ -226,13 +226,13 @@ func (s *story) repairs(refused func(Task) bool) Task {
 		}
 	}
 	s.Fatal("repair has stalled")
-	return Task{}
+	return Request{}
 }
 
 func TestRepairGetsPastAnyNumberOfStoresThatRefuse(t *testing.T) {
 	s := newStory(t, "r2", "r3", "r4", "r5", "r6", "r7")
 	s.has("c0", raw, frame.Primary, 0)
-	s.repairs(func(t Task) bool { return t.To.Name != "r7" })
+	s.repairs(func(t Request) bool { return t.To.Name != "r7" })
 }
 
 func TestRepairGetsPastASourceThatFails(t *testing.T) {
@@ -240,7 +240,7 @@ func TestRepairGetsPastASourceThatFails(t *testing.T) {
 		s := newStory(t)
 		s.has("c0", raw, frame.Primary, 0)
 		s.has("c1", raw, frame.Extra, 0)
-		s.repairs(func(t Task) bool { return t.From.Name == bad })
+		s.repairs(func(t Request) bool { return t.From.Name == bad })
 	}
 }
 
@@ -251,8 +251,8 @@ func TestAFullStoreIsNotAsked(t *testing.T) {
 	s.view.Hear(s.now, s.source("c0"), inventory.Update{Boot: 1, Entries: []inventory.Entry{entry}})
 	s.view.Hear(s.now, s.source("r0"), inventory.Update{Boot: 1, Gauges: inventory.Gauges{Used: 990, Capacity: 1000}})
 	s.view.Hear(s.now, s.source("r1"), inventory.Update{Boot: 1, Gauges: inventory.Gauges{Used: 0, Capacity: 1000}})
-	if task := s.repairs(func(Task) bool { return false }); task.To.Name != "r1" {
-		t.Errorf("it asked %s", task.To.Name)
+	if request := s.repairs(func(Request) bool { return false }); request.To.Name != "r1" {
+		t.Errorf("it asked %s", request.To.Name)
 	}
 }
 
@@ -261,9 +261,9 @@ func TestTheNewestFramesOfAnOpenRunGoAheadOfOlderDebt(t *testing.T) {
 	s.has("c0", raw, frame.Primary, slices.Collect(frame.Span(0, 2000).All())...)
 	s.planner.Changed(raw)
 	var ahead frame.Set
-	for _, task := range s.planner.Plan(s.now, func(frame.Series) bool { return true }) {
-		if task.Rank() < link.Backfill {
-			ahead = ahead.Union(task.Frames)
+	for _, request := range s.planner.Plan(s.now, func(frame.Series) bool { return true }) {
+		if request.Rank() < link.Backfill {
+			ahead = ahead.Union(request.Frames)
 		}
 	}
 	if !ahead.Equal(frame.Span(2000-recentFrames, 2000)) {

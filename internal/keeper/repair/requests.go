@@ -10,29 +10,29 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 )
 
-// A candidate is frames of one series that are due for one kind of task.
+// A candidate is frames of one series that are due for one kind of request.
 type candidate struct {
 	series frame.Series
 	frames frame.Set
 }
 
-// tasks makes at most limit tasks of one kind, for the oldest frames first.
-func (p *Planner) tasks(now time.Time, kind Kind, due []candidate, limit int) []Task {
+// requests makes at most limit requests of one kind, for the oldest frames first.
+func (p *Planner) requests(now time.Time, kind Kind, due []candidate, limit int) []Request {
 	if limit <= 0 || len(due) == 0 {
 		return nil
 	}
-	var tasks []Task
+	var requests []Request
 	if kind == Drop || kind == Decide {
 		slices.SortStableFunc(due, func(a, b candidate) int {
 			return a.series.At(a.frames[0].From).Compare(b.series.At(b.frames[0].From))
 		})
 		for _, c := range due {
-			tasks = append(tasks, p.batches(kind, c.series, c.frames.Lowest(batchSize))...)
-			if len(tasks) >= limit {
-				return tasks[:limit]
+			requests = append(requests, p.batches(kind, c.series, c.frames.Lowest(batchSize))...)
+			if len(requests) >= limit {
+				return requests[:limit]
 			}
 		}
-		return tasks
+		return requests
 	}
 
 	var keys []frame.Key
@@ -43,37 +43,37 @@ func (p *Planner) tasks(now time.Time, kind Kind, due []candidate, limit int) []
 	}
 	slices.SortFunc(keys, frame.Key.Compare)
 	for _, key := range keys {
-		if t, ok := p.copy(now, kind, key); ok {
-			tasks = append(tasks, t)
-			if len(tasks) == limit {
+		if r, ok := p.copy(now, kind, key); ok {
+			requests = append(requests, r)
+			if len(requests) == limit {
 				break
 			}
 		}
 	}
-	return tasks
+	return requests
 }
 
 // copy chooses where one frame is copied from and to. Both are chosen anew at every try.
-func (p *Planner) copy(now time.Time, kind Kind, key frame.Key) (Task, bool) {
+func (p *Planner) copy(now time.Time, kind Kind, key frame.Key) (Request, bool) {
 	name := key.Series()
-	t := Task{Kind: kind, Series: name, Frames: frame.SetOf(key.N), Mark: frame.Primary, Size: p.view.Summary(name).MeanSize}
-	t.From = p.source(key, kind == Restore || kind == Double)
-	if t.From == nil {
-		return t, false
+	r := Request{Kind: kind, Series: name, Frames: frame.SetOf(key.N), Mark: frame.Primary, Size: p.view.Summary(name).MeanSize}
+	r.From = p.source(key, kind == Restore || kind == Double)
+	if r.From == nil {
+		return r, false
 	}
-	if kind == Restore && !t.From.Draining {
-		t.To = t.From // an extra copy becomes the primary where it lies
-		return t, true
+	if kind == Restore && !r.From.Draining {
+		r.To = r.From // an extra copy becomes the primary where it lies
+		return r, true
 	}
 	if kind == Double {
-		t.Mark = frame.Extra
+		r.Mark = frame.Extra
 	}
 
-	t.To, t.Insist = p.target(now, t, key)
-	return t, t.To != nil
+	r.To, r.Insist = p.target(now, r, key)
+	return r, r.To != nil
 }
 
-// source chooses a node that has the frame, at this site or away from it. One whose last task succeeded
+// source chooses a node that has the frame, at this site or away from it. One whose last request succeeded
 // comes before one that failed, then a primary copy before an extra one, and that before a buffer's.
 func (p *Planner) source(key frame.Key, here bool) (best *cluster.Node) {
 	marks := []frame.Mark{frame.Primary, frame.Extra, frame.Pinned, frame.Unpinned}
@@ -92,14 +92,14 @@ func (p *Planner) source(key frame.Key, here bool) (best *cluster.Node) {
 
 // target chooses the first of the frame's homes that has room and has not just failed.
 // If there is none, it insists on the one whose backoff ends first.
-func (p *Planner) target(now time.Time, t Task, key frame.Key) (to *cluster.Node, insist bool) {
+func (p *Planner) target(now time.Time, r Request, key frame.Key) (to *cluster.Node, insist bool) {
 	for _, n := range p.placement.Homes(p.view.Site(), key) {
 		s := p.view.Source(n)
 		cramped := float64(s.Gauges.Used) > float64(s.Gauges.Capacity)*(1-roomForExtras)
-		if !s.Up || n == t.From || t.Kind == Double && cramped {
+		if !s.Up || n == r.From || r.Kind == Double && cramped {
 			continue
 		}
-		full := s.Gauges.Capacity > 0 && s.Gauges.Capacity-s.Gauges.Used < t.Size
+		full := s.Gauges.Capacity > 0 && s.Gauges.Capacity-s.Gauges.Used < r.Size
 		if !full && now.After(p.failedTo[n].until) {
 			return n, false
 		}
@@ -111,12 +111,12 @@ func (p *Planner) target(now time.Time, t Task, key frame.Key) (to *cluster.Node
 }
 
 // batches makes a Drop or a Decide for each store that has some of the frames.
-func (p *Planner) batches(kind Kind, name frame.Series, frames frame.Set) []Task {
-	var tasks []Task
-	add := func(t Task) {
-		t.Kind, t.Series = kind, name
-		if !t.Frames.Empty() {
-			tasks = append(tasks, t)
+func (p *Planner) batches(kind Kind, name frame.Series, frames frame.Set) []Request {
+	var requests []Request
+	add := func(r Request) {
+		r.Kind, r.Series = kind, name
+		if !r.Frames.Empty() {
+			requests = append(requests, r)
 		}
 	}
 	here, there := p.stores(name, true), p.stores(name, false)
@@ -134,11 +134,11 @@ func (p *Planner) batches(kind Kind, name frame.Series, frames frame.Set) []Task
 		}
 		for _, h := range here {
 			pending := h.Marked[frame.Pending].Intersect(frames)
-			add(Task{To: h.Node, Frames: pending.Minus(primary), Mark: frame.Primary})
-			add(Task{To: h.Node, Frames: pending.Intersect(primary), Mark: frame.Extra})
+			add(Request{To: h.Node, Frames: pending.Minus(primary), Mark: frame.Primary})
+			add(Request{To: h.Node, Frames: pending.Intersect(primary), Mark: frame.Extra})
 			primary = primary.Union(pending)
 		}
-		return tasks
+		return requests
 	}
 
 	for _, h := range here {
@@ -150,13 +150,13 @@ func (p *Planner) batches(kind Kind, name frame.Series, frames frame.Set) []Task
 			}
 			for _, far := range there {
 				if both := witnessed.Intersect(left).Intersect(far.Marked[frame.Primary]); !far.Draining {
-					add(Task{To: h.Node, From: near.Node, Witness: far.Node, Frames: both})
+					add(Request{To: h.Node, From: near.Node, Witness: far.Node, Frames: both})
 					left = left.Minus(both)
 				}
 			}
 		}
 	}
-	return tasks
+	return requests
 }
 
 // stores is the holders of a series that are up, at this site or at the other.

@@ -1,0 +1,328 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
+)
+
+// maxAttempts bounds a frame's attempts at one time: the first, and backups.
+const maxAttempts = 3
+
+type claimState uint8
+
+const (
+	unclaimed claimState = iota
+	claiming             // asked for
+	won                  // the ledger said so
+	claimed              // and the facts have shown it, so their silence now means that it lapsed
+)
+
+// An item is a frame that this keeper is seeing to, in one pass.
+type item struct {
+	key     frame.Key
+	series  *series
+	pass    *pass
+	created time.Time
+	// exists says that this site has been seen to hold the frame. A worker's word
+	// that it processed one is not enough to commit on.
+	exists bool
+
+	claim       claimState
+	pausedUntil time.Time // it is not claimed again before this
+	needySince  time.Time // since when it has been claimed and without a worker
+	starved     time.Time // since when it has wanted one, claimed or not; see evict.go
+
+	attempts      []*attempt // those that may yet give a result
+	tried         []*worker  // those that failed on it or returned it
+	offered       bool       // other keepers have had a turn since the last of those
+	strikes       []*strike
+	confirmedAt   time.Time // when the last of them was
+	provenFailure *attempt  // the failure that is proven
+	pendingSince  time.Time // since when reviewFailure has had it waiting
+	letThrough    bool      // reviewFailure has allowed it to be committed
+	suspicion
+
+	waiting, closed bool
+}
+
+// item finds or makes a frame's item.
+func (t *Table) item(s *series, n uint32) *item {
+	it := s.items[n]
+	if it == nil {
+		p := t.pass(s)
+		it = &item{key: s.id.At(n), series: s, pass: p, created: t.now, exists: s.facts.Due.Has(n)}
+		s.items[n], s.taken = it, s.taken.With(n)
+		p.items++
+		t.relist(s)
+		it.wake()
+	}
+	return it
+}
+
+func (t *Table) findItem(key frame.Key) *item {
+	if s := t.series[key.Series()]; s != nil {
+		return s.items[key.N]
+	}
+	return nil
+}
+
+func (it *item) attempt(name string) *attempt {
+	if i := slices.IndexFunc(it.attempts, func(a *attempt) bool { return a.Attempt == name }); i >= 0 {
+		return it.attempts[i]
+	}
+	return nil
+}
+
+// wake has the next Step look at the item.
+func (it *item) wake() {
+	if !it.waiting && !it.closed {
+		it.waiting, it.pass.waiting = true, append(it.pass.waiting, it)
+	}
+}
+
+// review applies new facts to an item.
+func (t *Table) review(it *item) {
+	facts, n := &it.series.facts, it.key.N
+	it.exists = it.exists || facts.Due.Has(n)
+	switch {
+	case !facts.active() || facts.Done.Has(n):
+		t.close(it)
+		return
+	case it.claim == won && facts.Mine.Has(n):
+		it.claim = claimed
+	case it.claim == won && facts.Others.Has(n), it.claim == claimed && !facts.Mine.Has(n):
+		it.claim = unclaimed
+		it.wake()
+	}
+	t.dropOtherBuilds(it)
+}
+
+// dropOtherBuilds forgets what builds that the pass does not take have made of a frame.
+func (t *Table) dropOtherBuilds(it *item) {
+	other := func(a *attempt) bool { return a != nil && !it.pass.takes(a.ProgramID) }
+	for _, a := range slices.Backward(it.attempts) {
+		if other(a) {
+			t.revoke(a)
+		}
+	}
+	for _, s := range slices.Backward(it.strikes) {
+		if other(s.attempt) {
+			s.drop()
+		}
+	}
+	if other(it.fatal) {
+		it.suspicion = suspicion{}
+		it.wake()
+	}
+	if other(it.provenFailure) {
+		it.dropFailure()
+	}
+}
+
+// close forgets an item, and stops whatever is still being done for it.
+func (t *Table) close(it *item) {
+	for _, a := range slices.Clone(it.attempts) {
+		t.revoke(a)
+	}
+	for _, s := range slices.Clone(it.strikes) {
+		s.drop()
+	}
+	it.dropFailure()
+	it.closed = true
+	it.pass.items--
+	delete(it.series.items, it.key.N)
+	it.series.taken = it.series.taken.Without(it.key.N)
+}
+
+// serveWaiting gives each of a pass's waiting items what it needs, oldest first.
+func (t *Table) serveWaiting(p *pass, slots *budget) {
+	waiting := p.waiting
+	p.waiting = nil
+	slices.SortFunc(waiting, func(a, b *item) int { return a.key.Compare(b.key) })
+	for _, it := range waiting {
+		it.waiting = false
+		if !it.closed && !t.serve(it, slots) {
+			it.wake()
+		}
+	}
+}
+
+// serve takes an item's next step: it asks for a claim, a worker or a commit. It reports
+// whether the item can now be left alone until something happens to it.
+func (t *Table) serve(it *item, slots *budget) (settled bool) {
+	failureIsNear := t.reviewSuspect(it)
+	if it.provenFailure != nil {
+		t.reviewFailure(it)
+	}
+	if it.closed {
+		return true
+	}
+	committing := t.commit(it) || failureIsNear
+	needy := it.needsAttempt()
+	switch {
+	case it.claim == claiming:
+		if needy {
+			slots.own++
+		}
+		return false
+	case it.claim == unclaimed:
+		t.reclaim(it, needy, slots)
+		return false
+	case needy && !it.exists:
+		t.awaitFrame(it, slots)
+		return false
+	case needy:
+		t.place(it, slots)
+		return false
+	}
+	it.needySince = time.Time{}
+	return !committing
+}
+
+// needsAttempt reports whether the frame may be tried, and has no attempt that is still counted on.
+func (it *item) needsAttempt() bool {
+	promising := slices.ContainsFunc(it.attempts, func(a *attempt) bool { return !a.overdue })
+	return !promising && it.mayBeTried()
+}
+
+// awaitFrame keeps a slot free for a frame that was claimed in transit, or lets other keepers have one that
+// is too slow to come. If the other site gets it first, this site's copy is mostly nearer than a new claim would be.
+func (t *Table) awaitFrame(it *item, slots *budget) {
+	limit := giveBackAfter
+	if it.series.facts.Coming.Has(it.key.N) {
+		limit = maxTransit
+	}
+	if t.since(it.created) < limit {
+		slots.own++
+	} else {
+		t.giveBack(it)
+	}
+}
+
+// place finds a worker for a claimed item, or else lets other keepers have it.
+func (t *Table) place(it *item, slots *budget) {
+	// The headroom has done its part when the frame was claimed.
+	if w := t.workerFor(it); w != nil && slots.spare(t)+slots.reserve > 0 {
+		t.grant(w, it)
+		it.needySince = time.Time{}
+	} else if it.needySince.IsZero() {
+		it.needySince = t.now
+	} else if t.since(it.needySince) >= giveBackAfter {
+		t.giveBack(it)
+	}
+}
+
+// reclaim sees to an item that has no claim: one that was given back, lost in a
+// race, brought here by a worker, or whose claim lapsed.
+func (t *Table) reclaim(it *item, needy bool, slots *budget) {
+	switch {
+	case t.now.Before(it.pausedUntil):
+	case t.self.Ledger && it.series.facts.Mine.Has(it.key.N):
+		it.claim = claimed // it was won after all, though the answer was lost
+	case len(it.attempts) == 0 && len(it.strikes) == 0 && (it.deaths == 0 || !it.series.facts.Due.Has(it.key.N)):
+		t.close(it)
+		t.relist(it.series)
+		t.release(it.series)
+	case !t.self.Ledger || !it.series.open.Has(it.key.N):
+	case !needy:
+		t.askClaim(it)
+	case slots.spare(t) > 0 && t.workerFor(it) != nil:
+		t.askClaim(it)
+		slots.own++
+	}
+}
+
+func (t *Table) askClaim(it *item) {
+	it.claim = claiming
+	t.actions.Claim = append(t.actions.Claim, it.key)
+}
+
+// Claimed answers an Actions.Claim. If the ledger did not answer, nothing was won.
+func (t *Table) Claimed(now time.Time, asked, wonKeys []frame.Key) {
+	t.now = now
+	for _, key := range wonKeys {
+		if it := t.findItem(key); it != nil && it.claim == claiming {
+			it.claim = won
+			if it.series.facts.Mine.Has(key.N) {
+				it.claim = claimed
+			}
+		}
+	}
+	for _, key := range asked {
+		if it := t.findItem(key); it != nil && it.claim == claiming {
+			// It takes a moment for the facts to show who won.
+			it.claim, it.pausedUntil = unclaimed, now.Add(patience)
+			t.counts.ClaimsLost++
+		}
+	}
+	t.counts.ClaimsWon += len(wonKeys)
+}
+
+// giveBack gives up an item's claim, and leaves the frame to other keepers for a while.
+func (t *Table) giveBack(it *item) {
+	if it.claim != unclaimed {
+		t.actions.Unclaim = append(t.actions.Unclaim, it.key)
+	}
+	it.claim, it.pausedUntil, it.needySince, it.offered = unclaimed, t.now.Add(giveBackPause), time.Time{}, true
+	it.wake()
+}
+
+// commit asks for the commits that are due, and reports whether any is still to be decided.
+func (t *Table) commit(it *item) (pending bool) {
+	if it.provenFailure != nil {
+		if it.letThrough {
+			t.askCommit(it.provenFailure)
+		}
+		pending = true
+	}
+	for _, a := range it.attempts {
+		if a.State == work.Finished {
+			t.askCommit(a)
+			pending = true
+		}
+	}
+	return pending
+}
+
+func (t *Table) askCommit(a *attempt) {
+	if a.committing || !a.item.exists || !t.self.Ledger || t.now.Before(a.retryAt) {
+		return
+	}
+	a.committing = true
+	t.actions.Commit = append(t.actions.Commit, Commit{a.Report, a.worker.id})
+}
+
+// Committed answers an Actions.Commit.
+func (t *Table) Committed(now time.Time, c Commit, outcome Outcome) {
+	t.now = now
+	it := t.findItem(c.Key)
+	if it == nil {
+		return
+	}
+	a := it.provenFailure // its name is also an attempt's, if a worker that was thought dead has turned up
+	if c.State == work.Finished {
+		a = it.attempt(c.Attempt)
+	}
+	if a == nil || a.Attempt != c.Attempt {
+		return
+	}
+	// Even a decided item stays until the facts show its result. Until then they
+	// would offer the frame again.
+	a.committing, a.retryAt = outcome == Decided, now.Add(retryAfter)
+	if outcome != NotCopied {
+		a.copyFailures, a.overdue = 0, false
+		return
+	}
+	a.copyFailures++
+	if a.copyFailures >= maxCopyFailures {
+		// Its store may be gone for good. Keep trying, but count on it no longer.
+		a.overdue, a.retryAt = true, now.Add(backoff(a.copyFailures-maxCopyFailures+1))
+		if len(it.attempts) >= maxAttempts && it.needsAttempt() && t.since(a.started) > t.config.Deadline/4 {
+			// The other attempts' stores may be gone too, and no other keeper has taken the frame. Make room for one more.
+			t.stop(a, work.Returned, "its output could not be copied to a second machine")
+		}
+	}
+}
