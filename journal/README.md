@@ -65,6 +65,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Operators' mistakes](operators-mistakes.md) | Make each slip on a real cluster | Nine did harm, and each has a test |
 | [The drill's rig](drill-rig.md) | A namespace for each node; the packet mover is a real-time process | 99.9% of the link's cap under load, where a thread gave 9 to 85% |
 | [Disks that die in a drill](drill-bad-disks.md) | A frozen filesystem, held by a guard process; listed frames are read back | The old store was caught by 11 reads in 10 s |
+| [One command on each host](testbed.md) | Hosts work from one plan and one start time, and take no orders | A run on 255 machines needs a scenario, a layout and a list of names |
 | [Honest measures of links](drill-honest-measures.md) | The WAN lowers TCP's receive window; link use counts each byte once | Slow connections use 0.71 of the link, where plain TCP uses 0.99 |
 | [The benchmark's floor](bench-floor.md) | A bare relay, with TLS records batched | 3.4 CPU s/GB for 50 MB frames |
 | [The cost of a gigabyte](cost-of-a-gigabyte.md) | Batched TLS records; large uploads take turns | 1.23 times the floor's CPU, from 1.55; 0.78 of its rate, short of 0.8 |

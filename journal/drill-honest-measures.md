@@ -36,3 +36,20 @@ Both scenarios kept every promise and expectation, which we had not expected.
 
 In slow-connections.yaml both sites were falling behind before the first fault, and Corbel's debt was still over a gigabyte when the detector stopped. The rig is not to blame: with the same settings plain TCP
 and synced writes carried 0.99 of both links at once, beside the readout's own writes (`TestMachineCarriesScenario`, 8 s).
+
+## A core for each route
+One thread moved every packet, and the kernel runs both hosts' TCP inside its writes. So with big-frames.yaml the rig was the limit, and a link use of 0.41 said little. Each pair of locations now has
+a TUN device and a thread for each direction. They share the one model under a lock, which they take once a batch, so all that enters a site still shares one queue.
+
+Plain TCP into both sites at once, as a share of the 224 MB/s that each link can carry (`TestMachineCarriesScenario`, from 3 s to 11 s, three runs on an idle machine):
+
+| The mover | Each link | CPU seconds a run |
+|---|---|---|
+| One thread | 0.57 to 0.68 | 29 |
+| A thread for each route | 0.968 to 0.981 | 43 |
+
+From 3 s to 9 s it is 0.994 and 0.995 (one run, on a busy machine). So the rest is probably the sender's: after ten seconds BBR all but stops for 200 ms, to measure the round trip.
+
+## Link use when both sites owe
+It was the lower of the two sites' figures. In site-dark.yaml a moment's debt at the healthy site made that 0.67, while the returning site used 0.96 of its link for minutes. Bytes and times are now added over both.
+The case "the lower of two" in `TestLinkUse` became "two sites owe", with the same history and the new sum.

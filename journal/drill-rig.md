@@ -41,7 +41,7 @@ The mover wakes at most once a tick. At 18 MB/s, ticks of 250, 500 and 1,000 µs
 cores and added 0.4, 0.8 and 1.6 ms; it is 500. What is left is mostly waking up in a VM, and the receiver's
 TCP, which the kernel runs in the mover's `write`.
 
-**Its limit** is one core. 100 MB/s in 9,000-byte packets reached 99% of the cap. In 1,500-byte packets it
+**Its limit** was one core, and is now [one for each route](drill-honest-measures.md#a-core-for-each-route). 100 MB/s in 9,000-byte packets reached 99% of the cap. In 1,500-byte packets it
 reached 99% on a quiet machine and 77% on a busy one, with packets 60 ms late. Nothing warns of that, except
 that the goodput in the report is measured on the same mover.
 

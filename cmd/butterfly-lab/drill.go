@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"github.com/halcyon-daq/butterfly/lab/drill"
 	"github.com/halcyon-daq/butterfly/lab/drill/judge"
 	"github.com/halcyon-daq/butterfly/lab/drill/report"
+	"github.com/halcyon-daq/butterfly/lab/testbed"
 )
 
 // exitUnplayable is for a drill that reached no verdict.
@@ -83,6 +85,7 @@ func drillJudgeCommand() *cobra.Command {
 		Use:   "judge DIR",
 		Short: "Judge the histories in a directory, and write the reports there",
 		Long: `Judge every *.jsonl and *.jsonl.gz in DIR and its subdirectories as one history.
+If a testbed's records are there, take the goodput from them, and sum up the hosts' load.
 The exit codes are drill's.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -91,7 +94,11 @@ The exit codes are drill's.`,
 					return cli.Exit(exitUnplayable, err)
 				}
 			}
-			if goodput != "" {
+			records, err := testbed.ReadRecords(args[0])
+			if err != nil {
+				return cli.Exit(exitUnplayable, err)
+			}
+			if options.Goodput = records.Goodput(); goodput != "" {
 				size, err := cluster.ParseSize(strings.TrimSuffix(goodput, "/s"))
 				if err != nil {
 					return cli.UsageError(err)
@@ -105,7 +112,8 @@ The exit codes are drill's.`,
 			if err != nil {
 				return cli.Exit(exitUnplayable, err)
 			}
-			return judgeAndReport(cmd, histories, options, args[0])
+			verdict := judgeAndReport(cmd, histories, options, args[0])
+			return cmp.Or(verdict, cli.Print(cmd.OutOrStdout(), false, nil, records.Print))
 		},
 	}
 	cmd.Flags().StringVar(&faults, "faults", "", "a scenario `FILE` with the outside faults as they really happened, and what to expect of them")

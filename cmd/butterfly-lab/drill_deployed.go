@@ -44,15 +44,7 @@ func drillObserveCommand() *cobra.Command {
 		Short: "Record what a site of a deployed cluster says, and then read everything back",
 		Long:  "Run this at the site. Each share plays its part of the query clients, and reads back its part of the streams.",
 	}, func() string { return "observe-" + site }, func(ctx context.Context, s *witness.Session, share witness.Share) error {
-		observer, err := s.Observer(site, new(net.Dialer).DialContext, share)
-		if err != nil {
-			return err
-		}
-		calm := make(chan struct{})
-		defer time.AfterFunc(s.Start.Add(s.Plan.Scenario.Calm()).Sub(history.Now()), func() { close(calm) }).Stop()
-		observer.Watch(ctx, calm)
-		observer.Audit(ctx, oneIn)
-		return ctx.Err()
+		return s.Observe(ctx, site, share, oneIn)
 	})
 	cmd.Flags().StringVar(&site, "site", "", "the `SITE` that this machine is at")
 	addAuditFlag(cmd, &oneIn)

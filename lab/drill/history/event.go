@@ -204,7 +204,7 @@ type Gauges struct {
 	Busy     int     `json:"busy"`
 }
 
-// A Fault is how one of the scenario's faults was played.
+// A Fault is how one of the scenario's faults was played. On a testbed there is one for each node struck.
 type Fault struct {
 	Index int  `json:"index"` // in Scenario.Faults
 	From  Time `json:"from"`  // before anything was done

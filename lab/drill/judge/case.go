@@ -41,9 +41,9 @@ type Case struct {
 	controls []*history.Control
 	listings []*history.Listing
 	spots    []*history.Read
-	strays   []history.Key  // results for frames or passes that the plan does not have
-	attempts map[uint64]int // by run
-	played   []*history.Fault
+	strays   []history.Key          // results for frames or passes that the plan does not have
+	attempts map[uint64]int         // by run
+	played   map[int]*history.Fault // by index
 	crashes  []*history.Crash
 	stalls   []*history.Stall
 	gauges   []*history.Gauges
@@ -71,7 +71,7 @@ func newCase(options Options) *Case {
 		options: options, audit: [2]moment{never, never},
 		witnessOf: map[witnessName]*witness{}, entries: map[entryName]*entry{},
 		attempts: map[uint64]int{}, violationOf: map[string]int{},
-		promptAttempts: map[history.Key][]*history.Attempt{},
+		played: map[int]*history.Fault{}, promptAttempts: map[history.Key][]*history.Attempt{},
 	}
 }
 
@@ -113,7 +113,7 @@ func (c *Case) Add(e history.Event) error {
 		c.gauges = append(c.gauges, e.Gauges)
 		return c.checkSite(e.Gauges.Site)
 	case e.Fault != nil:
-		c.played = append(c.played, e.Fault)
+		c.addFault(e.Fault)
 	case e.Crash != nil:
 		c.crashes = append(c.crashes, e.Crash)
 	case e.Stall != nil:
@@ -188,6 +188,18 @@ func (c *Case) addPut(put *history.Put) error {
 	}
 	f.put, f.closed, f.answered = put, c.since(put.Sent), c.since(put.Got())
 	return nil
+}
+
+// addFault joins the parts of a fault that several hosts played.
+func (c *Case) addFault(part *history.Fault) {
+	f := c.played[part.Index]
+	if f == nil {
+		c.played[part.Index] = part
+		return
+	}
+	f.From, f.Done = min(f.From, part.From), max(f.Done, part.Done)
+	f.Undoing, f.To = min(f.Undoing, part.Undoing), max(f.To, part.To)
+	f.Struck = append(f.Struck, part.Struck...)
 }
 
 func (c *Case) addAttempt(a *history.Attempt) {

@@ -34,16 +34,16 @@ func (c *Case) arrangeFaults() error {
 		c.scenario.Expect = other.Expect
 	}
 	for i, f := range declared {
-		played := slices.IndexFunc(c.played, func(p *history.Fault) bool { return p.Index == i })
+		played := c.played[i]
 		switch {
 		case f.OfDetector():
 			c.faults = append(c.faults, c.declaredFault(f, 0))
-		case !c.start.Rigged:
+		case !c.start.Rigged && (played == nil || c.options.Faults != nil):
 			c.faults = append(c.faults, c.declaredFault(f, c.options.Slack))
-		case played < 0:
+		case played == nil:
 			return fmt.Errorf("the fault on line %d, at %v, was not played", f.Line, f.At)
 		default:
-			c.faults = append(c.faults, c.playedFault(f, c.played[played]))
+			c.faults = append(c.faults, c.playedFault(f, played))
 		}
 	}
 	// Another route is an ordinary thing for a network. It excuses nothing, and no catch-up begins with it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -51,6 +52,19 @@ func (s *Session) Observer(site string, dial Dialer, share Share) (*Observer, er
 		Session: s, caller: c, site: site, keepers: s.Cluster.Sites[site], share: share,
 		catalogs: newCatalogs(s), results: newResults(s),
 	}, nil
+}
+
+// Observe is an observer's whole part at a deployed cluster, whose faults are taken to end on time.
+func (s *Session) Observe(ctx context.Context, site string, share Share, auditOneIn int) error {
+	observer, err := s.Observer(site, new(net.Dialer).DialContext, share)
+	if err != nil {
+		return err
+	}
+	calm := make(chan struct{})
+	defer time.AfterFunc(s.Plan.Scenario.Calm()-s.elapsed(), func() { close(calm) }).Stop()
+	observer.Watch(ctx, calm)
+	observer.Audit(ctx, auditOneIn)
+	return ctx.Err()
 }
 
 func (o *Observer) source(keeper int) history.Source {

@@ -56,6 +56,7 @@ func (p Program) in(slot Slot, crash func()) func(program.Frame) ([]byte, error)
 			crash()
 		}
 		origin := workload.Origin{Input: workload.Sum(in.Data), Attempt: workload.Sum([]byte(in.Attempt)), Nonce: rand.Uint64()}
+		in.Data = nil // thousands of slots must not each keep a frame while they sleep
 		time.Sleep(p.Plan.Work(f))
 		return p.Plan.Output(f, in.Pass, origin), nil
 	}

@@ -1,12 +1,9 @@
 package wan
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"io"
-	"math"
 	"net"
 	"net/netip"
 	"syscall"
@@ -18,9 +15,6 @@ import (
 )
 
 const (
-	leastConnections = 8
-	// usualWindow is what a connection can be relied on to have in flight, with Linux's 4 MB for a socket.
-	usualWindow = 2_000_000
 	// goodputWarmUp lets the connections leave their slow start.
 	goodputWarmUp = 2 * time.Second
 	goodputSpan   = 3 * time.Second
@@ -42,12 +36,9 @@ func (w *WAN) Goodput(ctx context.Context, from, to int) (float64, error) {
 	return float64(delivered(conns)-before) / time.Since(start).Seconds(), ctx.Err()
 }
 
-// Enough is how many connections fill a location's link twice over, so that their windows are not what limits them.
+// Enough is how many connections fill a location's link.
 func (w *WAN) Enough(location int) int {
-	s := w.settings
-	inFlight := s.Links[location].In * (2 * s.Delay).Seconds()
-	window := min(cmp.Or(s.Window, usualWindow), usualWindow)
-	return max(int(math.Ceil(2*inFlight/float64(window))), leastConnections)
+	return Enough(w.settings.Links[location].In, 2*w.settings.Delay, w.settings.Window)
 }
 
 // Flood sends as fast as it can from one location to another, until ctx ends. It
@@ -76,7 +67,7 @@ func (w *WAN) Flood(ctx context.Context, from, to, connections int, receive func
 			conn, err := sender.Dial(ctx, "tcp", listener.Addr().String())
 			if err == nil {
 				conns[i] = conn.(*net.TCPConn)
-				go flood(ctx, conns[i])
+				go Fill(ctx, conns[i])
 			}
 			return err
 		})
@@ -117,15 +108,6 @@ func accept(ctx context.Context, listener net.Listener, receive func(net.Conn)) 
 	}
 }
 
-func flood(ctx context.Context, conn *net.TCPConn) {
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	_ = conn.SetLinger(0) // unsent bytes would keep the namespace for minutes
+func preferBBR(conn *net.TCPConn) {
 	control(conn, func(fd int) { _ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
-	chunk := make([]byte, 256<<10)
-	_, _ = rand.Read(chunk) // as incompressible as a frame, should the receiver store it
-	for {
-		if _, err := conn.Write(chunk); err != nil {
-			return
-		}
-	}
 }

@@ -1,0 +1,25 @@
+# One command on each host
+
+Runs on separate machines were set up by scripts outside the repository. They repeated the scenario's streams, capacities and preemptions in a second file, and drew preempted workers by chance,
+so that the judge had to allow for any of them. Nobody else could repeat such a run. `butterfly-lab testbed` now derives everything from the scenario and a layout.
+
+## Who tells a host what to do
+| Option | Outcome |
+|---|---|
+| A coordinator, over SSH or a server on each host | Not built. Sites differ in how they start commands, a server that runs commands is a hole, and the cut of a site would cut its orders too |
+| Separate commands to start, play, stop and clean | What the scripts did. Between commands, hundreds of machines wait for a person, and processes must be found again by their IDs |
+| **One command, one plan and one start time** | Every host draws the same faults from the seed. Nodes are its children, and end with it |
+
+One thing cannot be planned: when the audit is over. Waiting out the time to settle would idle 2,000 cores for up to 200 s. So an observer's host keeps a port open while it works, and the others stop when all
+such ports refuse. Nothing is said on it.
+
+Each host records the faults that it played, and the judge joins those records. It now knows which nodes were struck and when, and hears of a node that crashed.
+
+## Plain TCP, a site at a time
+The scripts sent to both sites at once, with six connections each. Eight buffers then sent 470 MB/s each, about all that those machines can, and the link with no cap took more than half. A goodput
+that is too low flatters `link_use`. So the sites take turns, connections are counted as the drill's rig counts them, and a site with a host's result missing has no goodput at all.
+
+## Ridgeway's workers, at 80 buffers
+The buffers and Ridgeway's stores share a zone, so that all that enters Corbel shares a cap. With 80 buffers and 164 stores, no hosts are left for workers, which must then run beside the stores.
+The zone's inner delay would put them 50 ms from their frames. We could have given Ridgeway a zone of its own, but backfill would then have had a cap of its own, and the sharing of Corbel's link is what is being tested.
+So those two layouts give up the delay between the readout and Ridgeway.

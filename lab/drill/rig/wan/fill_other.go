@@ -1,0 +1,7 @@
+//go:build !linux
+
+package wan
+
+import "net"
+
+func preferBBR(*net.TCPConn) {}
