@@ -105,7 +105,7 @@ func (c *Client) open(ctx context.Context, name Name, query string) (*Reader, er
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{ctx: ctx, client: c, path: path + query, hasher: frame.NewHasher()}
+	r := &Reader{ctx: ctx, client: c, path: path + query, hasher: name.key().Hasher()}
 	if err := r.connect(); err != nil {
 		return nil, err
 	}
@@ -116,7 +116,7 @@ func (c *Client) open(ctx context.Context, name Name, query string) (*Reader, er
 // another. It returns io.EOF only if all that it read matches Checksum.
 type Reader struct {
 	Size int64
-	// Checksum is XXH3-128, as `xxhsum -H2` prints it.
+	// Checksum is a frame's XXH3-128, as `xxhsum -H2` prints it, or the first 32 digits of an output's SHA-256.
 	Checksum string
 
 	ctx     context.Context

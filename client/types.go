@@ -91,12 +91,14 @@ type Result struct {
 	// Error is why a failed frame failed.
 	Error string `json:"error,omitempty"`
 
-	// Size, Checksum (XXH3-128) and Adler32 describe the output.
+	// Size, Checksum (the first 32 digits of its SHA-256) and Adler32 describe the output.
 	Size       int64  `json:"size"`
 	Checksum   string `json:"checksum,omitempty"`
 	Adler32    string `json:"adler32,omitempty"`
 	OutputLost bool   `json:"output_lost,omitempty"`
 
+	// Closed is when the frame reached its buffer. It is zero if no store could say so at the commit.
+	// WorkSeconds is for how long the keeper saw the attempt run, its transfers included.
 	Closed      time.Time `json:"closed,omitzero"`
 	Committed   time.Time `json:"committed,omitzero"`
 	WorkSeconds float64   `json:"work_s"`

@@ -32,7 +32,7 @@ type site struct {
 func healthySite() *site {
 	return &site{
 		stream:  client.StreamCatalog{Stream: "s", Known: 1},
-		results: []client.Result{{Stream: "s", Status: client.OK, Attempt: "a", Checksum: frame.SumOf([]byte("output")).String()}},
+		results: []client.Result{{Stream: "s", Status: client.OK, Attempt: "a", Checksum: frame.Key{Pass: frame.Prompt}.SumOf([]byte("output")).String()}},
 		bytes:   map[string]string{theFrame: "frame", theOutput: "output"},
 	}
 }
@@ -46,7 +46,11 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			json.NewEncoder(w).Encode(result)
 		}
 	case ok && r.FormValue("local") == "true":
-		w.Header().Set("Butterfly-Checksum", frame.SumOf([]byte(data)).String())
+		var key frame.Key
+		if r.URL.Path == theOutput {
+			key.Pass = frame.Prompt
+		}
+		w.Header().Set("Butterfly-Checksum", key.SumOf([]byte(data)).String())
 		fmt.Fprint(w, data, s.rot)
 	default:
 		http.NotFound(w, r)

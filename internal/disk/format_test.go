@@ -38,7 +38,7 @@ func FuzzPayloads(f *testing.F) {
 	f.Add(encode(x.snapshot(2, accounts{})))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		for _, found := range records(appendEnvelope(content(c), payload, place{1, c.Size}, single), place{file: 1}) {
-			if err := found.check(); err != nil || found.Entry.Sum != frame.SumOf(content(c)[c.Size-found.Entry.Size:]) {
+			if err := found.check(); err != nil || found.Entry.Sum != found.Series.At(0).SumOf(content(c)[c.Size-found.Entry.Size:]) {
 				t.Fatalf("took %v for a record: %v", found, err)
 			}
 		}

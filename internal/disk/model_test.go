@@ -53,7 +53,7 @@ func content(c frame.Copy) []byte {
 
 func newCopy(key frame.Key, seed uint32, size int64, mark frame.Mark) frame.Copy {
 	c := frame.Copy{Key: key, Adler: seed, Size: size, Closed: int64(seed % 3), Mark: mark}
-	c.Sum = frame.SumOf(content(c))
+	c.Sum = c.Key.SumOf(content(c))
 	return c
 }
 
@@ -197,7 +197,7 @@ func observe(d *Disk) (model, error) {
 				return m, fmt.Errorf("%v is listed, but Stat gives %v", c, all)
 			}
 			data, err := read(d, c)
-			if c.Mark == frame.Released && !errors.Is(err, ErrNotFound) || c.Mark != frame.Released && (err != nil || frame.SumOf(data) != c.Sum) {
+			if c.Mark == frame.Released && !errors.Is(err, ErrNotFound) || c.Mark != frame.Released && (err != nil || c.Key.SumOf(data) != c.Sum) {
 				return m, fmt.Errorf("%v reads as %d bytes: %w", c, len(data), err)
 			}
 		}

@@ -103,7 +103,7 @@ func (r *Reader) open() (err error) {
 		return unreadable(err)
 	}
 	if whole := r.offset == 0 && r.end == r.copy.Size; r.copy.Size <= blockSize || whole && r.copy.Size <= int64(r.window.room()) {
-		if r.verified, err = r.fetch(0, r.copy.Size); err == nil && frame.SumOf(r.verified) != r.copy.Sum {
+		if r.verified, err = r.fetch(0, r.copy.Size); err == nil && r.copy.Key.SumOf(r.verified) != r.copy.Sum {
 			return fmt.Errorf("%w: wrong checksum", ErrCorrupt)
 		}
 		return err
@@ -132,7 +132,7 @@ func readBlockSums(f file, e entry) (blockSums, error) {
 
 // recomputeBlockSums saves a copy of which only the trailer is damaged.
 func (r *Reader) recomputeBlockSums() error {
-	hash := frame.NewHasher()
+	hash := r.copy.Key.Hasher()
 	for offset := int64(0); offset < r.copy.Size; offset += int64(r.window.room()) {
 		data, err := r.fetch(offset, r.copy.Size)
 		if err != nil {

@@ -153,7 +153,7 @@ func records(data []byte, p place) (puts []change) {
 			continue
 		}
 		at := extent{File: p.file, Offset: offset - c.Size, Length: recordSize(c.Size, payload)}
-		if at.Offset >= p.offset && frame.SumOf(data[at.Offset-p.offset:][:c.Size]) != c.Sum {
+		if at.Offset >= p.offset && c.Key.SumOf(data[at.Offset-p.offset:][:c.Size]) != c.Sum {
 			continue
 		}
 		puts = append(puts, change{Op: opPut, Series: c.Key.Series(), Entry: entryOf(c, at)})

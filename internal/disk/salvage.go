@@ -80,7 +80,7 @@ func (d *Disk) salvageFile(id uint64, gaps frame.Set) (puts []change, err error)
 			return nil, ErrCorrupt
 		}
 		for _, c := range records(data, place{id, from}) {
-			if intact, err := rewriteIfIntact(f, c.Entry); err != nil {
+			if intact, err := rewriteIfIntact(f, c.Series.At(c.Entry.N), c.Entry); err != nil {
 				return nil, err
 			} else if intact {
 				puts = append(puts, c)
@@ -95,8 +95,8 @@ func (d *Disk) salvageFile(id uint64, gaps frame.Set) (puts []change, err error)
 
 // rewriteIfIntact verifies a record, and writes its bytes over themselves. They may be
 // only in the page cache, marked clean by a sync that failed, and another sync would skip them.
-func rewriteIfIntact(f file, e entry) (bool, error) {
-	hash := frame.NewHasher()
+func rewriteIfIntact(f file, key frame.Key, e entry) (bool, error) {
+	hash := key.Hasher()
 	if _, err := io.Copy(hash, io.NewSectionReader(f, e.At.Offset, e.Size)); err != nil || hash.Sum() != e.Sum {
 		return false, unreadable(err)
 	}

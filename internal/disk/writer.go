@@ -41,7 +41,7 @@ func (d *Disk) Create(key frame.Key, size int64) (*Writer, error) {
 	if err := key.Check(); err != nil {
 		return nil, err
 	}
-	w := &Writer{disk: d, key: key, declared: size, hash: frame.NewHasher()}
+	w := &Writer{disk: d, key: key, declared: size, hash: key.Hasher()}
 	if d.readSoon {
 		w.recent = newRecent()
 	}

@@ -2,8 +2,8 @@ package frame
 
 import (
 	"bytes"
-	"hash"
 	"hash/adler32"
+	"io"
 	"testing"
 )
 
@@ -25,7 +25,7 @@ func FuzzAdlerAgreesWithStandardLibrary(f *testing.F) {
 
 func BenchmarkChecksums(b *testing.B) {
 	data := bytes.Repeat([]byte("0123456789abcdef"), 1<<16)
-	for name, h := range map[string]hash.Hash{"adler": NewAdler(), "adler-stdlib": adler32.New(), "xxh3": NewHasher().Hasher} {
+	for name, h := range map[string]io.Writer{"adler": NewAdler(), "adler-stdlib": adler32.New(), "xxh3": NewHasher(), "sha256": Key{Pass: Prompt}.Hasher()} {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(int64(len(data)))
 			for b.Loop() {

@@ -3,17 +3,19 @@ package frame
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 )
 
-// A Sum is the XXH3-128 checksum of a frame or an output, as `xxhsum -H2` prints it.
+// A Sum is the checksum of a frame or an output. Key.Hasher says of which kind.
 type Sum [16]byte
 
-// SumOf checksums bytes that are already in memory.
+// SumOf is the XXH3-128 of bytes that are already in memory, as `xxhsum -H2` prints it.
 func SumOf(data []byte) Sum { return xxh3.Hash128(data).Bytes() }
 
 func (s Sum) String() string { return hex.EncodeToString(s[:]) }
@@ -29,13 +31,35 @@ func ParseSum(text string) (Sum, error) {
 }
 
 // A Hasher checksums bytes as they pass.
-type Hasher struct{ *xxh3.Hasher }
+type Hasher struct {
+	io.Writer
+	// Sum is the checksum of all that was written so far.
+	Sum func() Sum
+}
 
-// NewHasher starts a checksum.
-func NewHasher() Hasher { return Hasher{xxh3.New()} }
+// NewHasher starts an XXH3-128.
+func NewHasher() Hasher {
+	h := xxh3.New()
+	return Hasher{h, func() Sum { return h.Sum128().Bytes() }}
+}
 
-// Sum is the checksum of all that was written so far.
-func (h Hasher) Sum() Sum { return h.Sum128().Bytes() }
+// Hasher starts the checksum of a copy with this key. A checksum is also a name, and an output
+// comes from a worker, which may have been stolen. So an output's is the first half of its SHA-256:
+// nobody can make other bytes that pass for it. Frames and packs need only be safe from accidents.
+func (k Key) Hasher() Hasher {
+	if k.Series().Raw() || k.Stream == PackStream {
+		return NewHasher()
+	}
+	h := sha256.New()
+	return Hasher{h, func() Sum { return Sum(h.Sum(nil)) }}
+}
+
+// SumOf is the checksum of a copy with this key and these bytes.
+func (k Key) SumOf(data []byte) Sum {
+	h := k.Hasher()
+	_, _ = h.Write(data) // never fails
+	return h.Sum()
+}
 
 // A Mark says why a machine has a copy, and so when it may drop it.
 type Mark uint8
@@ -119,5 +143,5 @@ func FormatAdler(sum uint32) string { return fmt.Sprintf("%08x", sum) }
 func Describe(key Key, data []byte) Copy {
 	adler := NewAdler()
 	adler.Write(data)
-	return Copy{Key: key, Sum: SumOf(data), Adler: adler.Sum32(), Size: int64(len(data))}
+	return Copy{Key: key, Sum: key.SumOf(data), Adler: adler.Sum32(), Size: int64(len(data))}
 }

@@ -68,7 +68,9 @@ func (k *keeper) sample() health.Sample {
 		}
 		if len(s.Waits) == 0 {
 			for _, r := range k.resultDB.Latest(run.Run, frame.Prompt, latestResults) {
-				s.Waits = append(s.Waits, time.Duration(max(r.Committed-r.Closed, 0))*time.Millisecond)
+				if r.Closed != 0 {
+					s.Waits = append(s.Waits, time.Duration(max(r.Committed-r.Closed, 0))*time.Millisecond)
+				}
 			}
 		}
 	}

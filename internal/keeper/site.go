@@ -54,17 +54,14 @@ func (s site) Halts(run uint64, pass string) string { return s.runNotes.Load().h
 
 // CopyOutput has a neighbour take an output, which also proves that the first store has it.
 // A store of the other site is asked at the same moment, and is waited for only if no neighbour is prompt.
-func (s site) CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Node) error {
+func (s site) CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Node) (frame.Copy, error) {
 	far := s.homes(output.Key, s.Config.OtherSite(s.Self.Location))
 	near := slices.DeleteFunc(s.Homes(output.Key), func(n *cluster.Node) bool { return n == at })
 
 	request := protocol.TakeRequest{Key: output.Key, Sum: output.Sum, Size: output.Size, From: at.Name, Mark: frame.Pending, Rank: link.Output}
-	take := func(ctx context.Context, store *cluster.Node) (protocol.Done, error) {
+	take := func(ctx context.Context, store *cluster.Node) (frame.Copy, error) {
 		taken, err := protocol.Take.Call(ctx, s.Client, store, request)
-		if err == nil && (taken.Copy.Sum != output.Sum || taken.Copy.Size != output.Size || taken.Copy.Adler != output.Adler) {
-			err = fmt.Errorf("%s is not as its worker described it", output.Key)
-		}
-		return protocol.Done{}, err
+		return taken.Copy, err
 	}
 	if len(far) > 0 && len(near) > 0 {
 		s.tasks.Go(func() {
@@ -73,8 +70,20 @@ func (s site) CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Nod
 			_, _ = take(ctx, far[0]) // if it fails, repair makes the copy
 		})
 	}
-	_, err := protocol.Hedge(ctx, slices.Concat(near, far), promptly, take)
-	return err
+	return protocol.Hedge(ctx, slices.Concat(near, far), promptly, take)
+}
+
+// Closed is only for people and for figures, so a result does not wait long for it.
+func (s site) Closed(ctx context.Context, key frame.Key) int64 {
+	ctx, cancel := context.WithTimeout(ctx, promptly)
+	defer cancel()
+	for _, store := range s.Holders(key) {
+		copies, _ := protocol.List.Call(ctx, s.Client, store, protocol.Selection{Series: key.Series(), Frames: frame.SetOf(key.N)})
+		if len(copies) > 0 {
+			return slices.MinFunc(copies, frame.Copy.Compare).Closed
+		}
+	}
+	return 0
 }
 
 // holders is a site's stores that are up and have a copy of the key, whatever its mark.

@@ -104,16 +104,18 @@ func (s *store) putPack(from wire.Peer, c frame.Copy, body io.Reader) error {
 	return s.keep(c, body)
 }
 
-// keep makes a new copy of the bytes that a peer sends.
+// keep makes a new copy of the bytes that a peer sends. It checks the peer's sum and size, and takes its word for nothing else.
 func (s *store) keep(c frame.Copy, body io.Reader) error {
 	writer, err := s.storage.Create(c.Key, c.Size)
 	if err != nil {
 		return storage.Explain(c.Key, err)
 	}
 	defer writer.Abort()
-	if _, err := writer.ReadFrom(body); err != nil {
+	adler := frame.NewAdler()
+	if _, err := writer.ReadFrom(io.TeeReader(body, adler)); err != nil {
 		return storage.Explain(c.Key, err)
 	}
+	c.Adler, c.Closed = adler.Sum32(), clock.Now().UnixMilli()
 	_, err = commit(writer, c)
 	return err
 }

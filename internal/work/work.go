@@ -5,7 +5,6 @@ package work
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -62,12 +61,11 @@ type Report struct {
 	Error string
 	// ProgramID is the build that finished or failed.
 	ProgramID string
-	// Closed is when the frame closed, in Unix milliseconds, and Work how long the program took.
-	Closed int64
-	Work   time.Duration
-	// Output is what a Finished attempt left at Store.
-	Output *frame.Copy
-	Store  string
+	// Store, Sum and Size say where to look for a Finished attempt's output.
+	// The result describes it as the stores do, and no time comes from a worker.
+	Store string
+	Sum   frame.Sum
+	Size  int64
 }
 
 // A Heartbeat is all that a worker holds, and Orders are all that should change
@@ -118,11 +116,11 @@ func (r Report) check() error {
 	switch {
 	case r.State < Running || r.State > Returned:
 		return errors.New("no such state")
-	case len(r.Attempt) > maxAttemptLen || len(r.Error) > MaxError || len(r.ProgramID) > MaxProgramID || r.Work < 0:
+	case len(r.Attempt) > maxAttemptLen || len(r.Error) > MaxError || len(r.ProgramID) > MaxProgramID:
 		return errors.New("out of bounds")
 	case r.Key.Pass == "" || r.Key.Stream == frame.PackStream:
 		return errors.New("not an attempt at a frame")
-	case r.State == Finished && !r.Canary && (r.Output == nil || r.Output.Key != r.Key):
+	case r.State == Finished && !r.Canary && r.Sum == frame.Sum{}:
 		return errors.New("finished without its output")
 	}
 	return r.Key.Check()

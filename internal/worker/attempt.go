@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/permit"
@@ -76,17 +75,16 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 		Run: key.Run, Stream: key.Stream, N: key.N, Pass: key.Pass, Attempt: job.Lease.Attempt,
 		Parameters: job.Parameters, Size: raw.Size, Data: data,
 	})
-	report.ProgramID, report.Closed, report.Work = build, raw.Closed, time.Since(start)
+	report.ProgramID = build
 	if errors.Is(err, errEnvironment) {
 		return ended(work.Returned, err)
 	} else if err != nil {
 		return ended(work.Failed, err)
 	}
-	w.metrics.workSeconds.Observe(report.Work.Seconds())
+	w.metrics.workSeconds.Observe(time.Since(start).Seconds())
 
 	if !job.Lease.Canary {
-		described := frame.Describe(key, output)
-		described.Closed, described.Mark = clock.Now().UnixMilli(), frame.Pending
+		described := frame.Copy{Key: key, Sum: key.SumOf(output), Size: int64(len(output)), Mark: frame.Pending}
 		err = w.withPermit(ctx, l, func(use *permitUse) (err error) {
 			report.Store, err = w.store(ctx, use, described, output, job.Homes)
 			return err
@@ -94,7 +92,7 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 		if err != nil {
 			return ended(work.Returned, fmt.Errorf("storing the output: %w", err))
 		}
-		report.Output = &described
+		report.Sum, report.Size = described.Sum, described.Size
 	}
 	report.State = work.Finished
 	return report
@@ -135,7 +133,7 @@ func (w *worker) fetchFrom(ctx context.Context, from *cluster.Node, token permit
 	if _, err := io.ReadFull(body, data); err != nil {
 		return raw, nil, err
 	}
-	if sum := frame.SumOf(data); sum != raw.Sum {
+	if sum := key.SumOf(data); sum != raw.Sum {
 		return raw, nil, fmt.Errorf("the checksum is %s, not %s", sum, raw.Sum)
 	}
 	return raw, data, nil

@@ -14,10 +14,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // stampTick outlasts one tick of the clock from which Linux takes a file's times.
@@ -156,7 +156,7 @@ func within(dir, path string) string {
 
 // checksum leaves the files' paths out, so that each site may install a build where it likes.
 func checksum(files []stamp, arguments []string) (string, error) {
-	all := frame.NewHasher()
+	all := xxh3.New()
 	fmt.Fprintf(all, "%q", arguments)
 	for _, file := range files {
 		f, err := os.Open(file.path)

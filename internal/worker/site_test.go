@@ -97,13 +97,13 @@ func (source) Close() error       { return nil }
 func (s *site) store(ctx context.Context, n *node.Node, i int) error {
 	protocol.ServeGetInput(n.Server, func(_ context.Context, _ wire.Peer, _ permit.Token, key frame.Key) (protocol.Source, error) {
 		data := []byte(key.String())
-		described := frame.Copy{Key: key, Sum: frame.SumOf(data), Size: int64(len(data)), Closed: 1234}
+		described := frame.Copy{Key: key, Sum: frame.SumOf(data), Size: int64(len(data))}
 		if i == 0 {
 			data[0]++
 		}
 		return source{bytes.NewReader(data), described}, nil
 	})
-	protocol.ServePutOutput(n.Server, func(_ wire.Peer, _ permit.Token, _ frame.Copy, body io.Reader) error {
+	protocol.ServePutOutput(n.Server, func(_ wire.Peer, _ permit.Token, c frame.Copy, body io.Reader) error {
 		if i == 0 {
 			<-ctx.Done()
 		}
@@ -111,7 +111,7 @@ func (s *site) store(ctx context.Context, n *node.Node, i int) error {
 			return wire.Errorf(http.StatusInsufficientStorage, "full")
 		}
 		data, err := io.ReadAll(body)
-		s.locked(func() { s.outputs[frame.SumOf(data)] = data })
+		s.locked(func() { s.outputs[c.Key.SumOf(data)] = data })
 		return err
 	})
 	return n.Serve(ctx, nil)
@@ -185,14 +185,16 @@ func (s *site) Prompt(run uint64) (results.Pass, bool) {
 func (s *site) Urgent() []uint64            { return nil }
 func (s *site) Halts(uint64, string) string { return "" }
 
-func (s *site) CopyOutput(_ context.Context, output frame.Copy, _ *cluster.Node) error {
+func (s *site) CopyOutput(_ context.Context, output frame.Copy, _ *cluster.Node) (frame.Copy, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.outputs[output.Sum] == nil {
-		return errors.New("no such output")
+		return output, errors.New("no such output")
 	}
-	return nil
+	return frame.Describe(output.Key, s.outputs[output.Sum]), nil
 }
+
+func (s *site) Closed(context.Context, frame.Key) int64 { return 1234 }
 
 // A resultDB is one keeper's view of the site's ledger.
 type resultDB struct {

@@ -35,7 +35,7 @@ func TestFramesGetResultsPastACorruptASlowAndAFullStore(t *testing.T) {
 			t.Errorf("%+v", r)
 		case key.N == 2 && (!r.Failed || r.Error != "exit status 1: poison"):
 			t.Errorf("the poison frame's result is %+v", r)
-		case key.N != 2 && (r.Failed || r.Sum != frame.SumOf(want) || r.Size != int64(len(want))):
+		case key.N != 2 && (r.Failed || r.Sum != r.Key.SumOf(want) || r.Size != int64(len(want))):
 			t.Errorf("%+v is not the result of %q", r, want)
 		}
 	}
@@ -124,11 +124,9 @@ func TestAWorkersWordCommitsNothingByItself(t *testing.T) {
 		return lease.Attempt != ""
 	})
 	finished := func(output, store string) work.Report {
-		described := frame.Describe(lease.Key, []byte(output))
-		described.Mark = frame.Pending
-		return work.Report{Lease: lease, State: work.Finished, Output: &described, Store: store}
+		return work.Report{Lease: lease, State: work.Finished, Store: store, Sum: lease.Key.SumOf([]byte(output))}
 	}
-	s.locked(func() { s.outputs[frame.SumOf([]byte("stored"))] = []byte("stored") })
+	s.locked(func() { s.outputs[lease.Key.SumOf([]byte("stored"))] = []byte("stored") })
 
 	if answer, err := poll(worker0, 2, finished("stored", "ridgeway-store-2")); err != nil || fmt.Sprint(answer.Drop) != "["+lease.Attempt+"]" {
 		t.Errorf("another process with the same certificate got %+v, %v", answer, err)
@@ -144,7 +142,7 @@ func TestAWorkersWordCommitsNothingByItself(t *testing.T) {
 	}
 	time.Sleep(time.Second) // for a wrong commit to show
 	s.start(worker0, Run)
-	if r := s.awaitResults()[lease.Key]; r.Sum != frame.SumOf([]byte(lease.Key.InPass("").String())) {
+	if r := s.awaitResults()[lease.Key]; r.Sum != r.Key.SumOf([]byte(lease.Key.InPass("").String())) {
 		t.Errorf("%+v was committed", r)
 	}
 }

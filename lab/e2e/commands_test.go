@@ -3,6 +3,7 @@ package e2e
 import (
 	"bufio"
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"hash/adler32"
 	"io/fs"
@@ -94,10 +95,11 @@ func (u user) checkManifests(files [][]byte) {
 	for _, row := range must(parquet.ReadFile[audit.Row](filepath.Join(u.dir, "run.parquet"))) {
 		rows[row.Name] = row
 	}
+	sums := map[string]string{"saved": frame.SumOf(files[1]).String(), "ok": fmt.Sprintf("%.16x", sha256.Sum256(files[1]))}
 	for name, state := range map[string]string{"runs/7/streams/s001/frames/1": "saved", "runs/7/passes/prompt/streams/s001/frames/1": "ok"} {
 		row := rows[name]
 		if row.State != state || row.Size == nil || *row.Size != int64(len(files[1])) ||
-			row.Checksum != frame.SumOf(files[1]).String() || row.Adler32 != adler || row.Closed.IsZero() || (row.ProgramID != "") != (state == "ok") {
+			row.Checksum != sums[state] || row.Adler32 != adler || row.Closed.IsZero() || (row.ProgramID != "") != (state == "ok") {
 			u.t.Errorf("%s is %+v", name, row)
 		}
 	}

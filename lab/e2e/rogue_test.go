@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/hex"
 	"fmt"
+	"hash/adler32"
 	"io"
 	"log/slog"
 	"net/http"
@@ -42,10 +44,24 @@ func (r *rogue) poll(slots int, reports ...work.Report) (protocol.PollAnswer, er
 	return protocol.Poll.Call(r.t.Context(), r.Client, r.Config.Node("ridgeway-keeper-0"), r.request)
 }
 
+func (r *rogue) awaitLease() (job protocol.Job) {
+	until(r.t, func() error {
+		answer, err := r.poll(1)
+		if len(answer.Start) == 0 {
+			return fmt.Errorf("no lease yet: %v", err)
+		}
+		job = answer.Start[0]
+		return nil
+	})
+	return job
+}
+
 func outputOf(key frame.Key, data []byte) frame.Copy {
-	adler := frame.NewAdler()
-	adler.Write(data)
-	return frame.Copy{Key: key, Sum: frame.SumOf(data), Adler: adler.Sum32(), Size: int64(len(data)), Mark: frame.Pending}
+	return frame.Copy{Key: key, Sum: key.SumOf(data), Size: int64(len(data)), Mark: frame.Pending}
+}
+
+func finished(job protocol.Job, output frame.Copy, store string) work.Report {
+	return work.Report{Lease: job.Lease, State: work.Finished, Store: store, Sum: output.Sum, Size: output.Size}
 }
 
 func wantStatus(t *testing.T, want int, what string, err error) {
@@ -123,15 +139,7 @@ func TestALeaseAllowsItsInputAndOneOutput(t *testing.T) {
 	u.expect(0, "run start 1")
 	frames := u.send(1, "s000", 0, 2)
 	r, store := u.rogue(1), u.Config.Node("ridgeway-store-0")
-	var job protocol.Job
-	until(t, func() error {
-		answer, err := r.poll(1)
-		if len(answer.Start) == 0 {
-			return fmt.Errorf("no lease yet: %v", err)
-		}
-		job = answer.Start[0]
-		return nil
-	})
+	job := r.awaitLease()
 	key, other := job.Lease.Key, job.Lease.Key
 	other.N = 1 - key.N
 	running := work.Report{Lease: job.Lease, State: work.Running}
@@ -173,11 +181,62 @@ func TestALeaseAllowsItsInputAndOneOutput(t *testing.T) {
 	}
 	job.Permit = must(r.poll(1, running)).Permits[job.Lease.Attempt]
 	must(0, get(store, key.InPass("")))
-	finished := work.Report{Lease: job.Lease, State: work.Finished, Output: new(outputOf(key, output)), Store: store.Name}
-	must(r.poll(0, finished))
+	must(r.poll(0, finished(job, outputOf(key, output), store.Name)))
 	u.outsider().serves(key.String(), output)
 	if answer := must(r.poll(0, running)); len(answer.Permits) > 0 {
 		t.Error("a lease that has ended got a permit")
+	}
+}
+
+// twins are two inputs with one XXH3-128. Every other word is from XXH3's published
+// secret, which makes its products zero, and then the two flipped bits cancel.
+func twins() (one, other []byte) {
+	one = must(hex.DecodeString("b8fe6c3923a44bbe0000000000000000cb79e64eccc0e5780000000000000000" +
+		"b8084674f743248e0000000000000000ded46de9839097db0000000000000000"))
+	other = bytes.Clone(one)
+	other[15], other[31] = 0x80, 0x80
+	return one, other
+}
+
+func TestAWorkerChoosesNoChecksumOrTimeThatOthersSee(t *testing.T) {
+	honest, forged := twins()
+	if frame.SumOf(honest) != frame.SumOf(forged) {
+		t.Fatal("the twins do not collide")
+	}
+	u := newUser(t, leanShape())
+	u.each("", cluster.Worker, u.Kill)
+	u.expect(0, "run start 1")
+	o, r, store := u.outsider(), u.rogue(1), u.Config.Node("ridgeway-store-0")
+	o.offer(frame.Key{Run: 1, Stream: "s000"}, "", honest, http.StatusCreated) // the frame is also its true output
+	put := func(job protocol.Job, described frame.Copy, data []byte) error {
+		return protocol.PutOutput(t.Context(), r.Client, store, job.Permit, described, bytes.NewReader(data))
+	}
+
+	// It stores other bytes under the true output's checksum, and hands the lease back.
+	job := r.awaitLease()
+	wantStatus(t, http.StatusBadRequest, "a twin of the true output", put(job, outputOf(job.Lease.Key, honest), forged))
+	must(r.poll(0))
+
+	// The next attempt stores the true bytes, and lies about the rest.
+	job = r.awaitLease()
+	lie := outputOf(job.Lease.Key, honest)
+	lie.Adler, lie.Closed = 1, 1<<62
+	must(0, put(job, lie, honest))
+	lie.Size = 1
+	must(r.poll(0, finished(job, lie, store.Name)))
+	o.serves(job.Lease.Key.String(), honest)
+	_, listed := o.ask(http.MethodGet, o.keepers()[0]+"/v1/runs/1/passes/prompt/results", nil)
+	result := decode[client.Result](t, string(listed))[0]
+	_, listed = o.ask(http.MethodGet, o.keepers()[0]+"/v1/runs/1/streams/s000/frames", nil)
+	input := decode[client.Frame](t, string(listed))[0]
+	if !result.Closed.Equal(input.Closed) || result.Adler32 != frame.FormatAdler(adler32.Checksum(honest)) {
+		t.Errorf("the frame is %+v, and its result %+v", input, result)
+	}
+	keeper := must(node.New(node.System, u.Config, "ridgeway-keeper-0", slog.New(slog.DiscardHandler)))
+	defer keeper.Client.Close()
+	output := must(protocol.List.Call(t.Context(), keeper.Client, store, protocol.Selection{Series: lie.Key.Series(), Frames: frame.SetOf(0)}))[0]
+	if output.Closed > result.Committed.UnixMilli() {
+		t.Errorf("the store dates the output %d, which is after its commit", output.Closed)
 	}
 }
 
@@ -217,7 +276,7 @@ func TestAWorkerGainsNothingByAnsweringAtOnce(t *testing.T) {
 		for _, job := range answer.Start {
 			output := outputOf(job.Lease.Key, forged)
 			must(0, protocol.PutOutput(t.Context(), r.Client, u.Config.Node(job.Homes[0]), job.Permit, output, bytes.NewReader(forged)))
-			reports = append(reports, work.Report{Lease: job.Lease, State: work.Finished, Output: &output, Store: job.Homes[0]})
+			reports = append(reports, finished(job, output, job.Homes[0]))
 		}
 		if len(reports) < 8 {
 			return fmt.Errorf("%d leases", len(reports))

@@ -159,7 +159,7 @@ func (s *shift) accountForResults(at *client.Client, run uint64, frames int) err
 		if first, known := s.results[name]; known && first != r.Attempt {
 			s.t.Errorf("%s has two results: %s and %s", name, first, r.Attempt)
 		}
-		if r.Status != client.OK || r.Checksum != frame.SumOf(content(name)).String() || r.OutputLost && r.Site != s.destroyed {
+		if r.Status != client.OK || r.Checksum != (frame.Key{Pass: client.Prompt}).SumOf(content(name)).String() || r.OutputLost && r.Site != s.destroyed {
 			s.t.Errorf("%s has the result %+v", name, r)
 		}
 		s.results[name] = r.Attempt

@@ -110,7 +110,7 @@ func (r *run) follow() {
 			seen[result.Stream] = seen[result.Stream].With(result.Frame)
 			r.mu.Lock()
 			r.committed++
-			r.waits = append(r.waits, time.Since(r.closes(result.Frame))-time.Duration(result.WorkSeconds*float64(time.Second)))
+			r.waits = append(r.waits, time.Since(r.closes(result.Frame))-r.workTime(frame.Key{Run: 1, Pass: frame.Prompt, Stream: result.Stream, N: result.Frame}))
 			r.mu.Unlock()
 		}
 	})
@@ -169,7 +169,7 @@ func (r *run) worker(ctx context.Context, n *node.Node, turn int) {
 			if leases[job.Lease.Attempt] == nil && len(job.Homes) > 0 {
 				r.attempts.Add(1)
 				takes := r.workTime(job.Lease.Key)
-				report := work.Report{Lease: job.Lease, State: work.Running, Closed: r.closes(job.Lease.Key.N).UnixMilli(), Work: takes, Store: job.Homes[0]}
+				report := work.Report{Lease: job.Lease, State: work.Running, Store: job.Homes[0]}
 				leases[job.Lease.Attempt] = &lease{report, time.Now().Add(takes)}
 			}
 		}
@@ -186,7 +186,7 @@ func (r *run) advance(leases map[string]*lease) (news bool, next time.Duration) 
 			next = min(next, left)
 		default:
 			news, l.State = true, work.Finished
-			l.Output = &frame.Copy{Key: l.Key, Sum: frame.SumOf([]byte(l.Attempt)), Size: 2e6 + random.Int64N(1e6), Mark: frame.Pending}
+			l.Sum, l.Size = frame.SumOf([]byte(l.Attempt)), 2e6+random.Int64N(1e6)
 			r.standIns[r.Config.Node(l.Store)].keep(l.Key.Series(), frame.SetOf(l.Key.N), frame.Pending)
 		}
 	}

@@ -79,7 +79,7 @@ func (w *world) size(key frame.Key) int64 {
 func (w *world) content(key frame.Key) []byte {
 	data := bytes.Repeat([]byte{filler}, headSize+int(w.size(key)/w.weight()))
 	binary.BigEndian.PutUint32(data[copy(data, "\xb7F"):], uint32(len(w.heads)))
-	w.heads[frame.SumOf(data)] = bytes.Clone(data[:headSize])
+	w.heads[key.SumOf(data)] = bytes.Clone(data[:headSize])
 	return data
 }
 
@@ -157,7 +157,8 @@ func (w *world) process(ctx context.Context, _ string, f program.Frame) ([]byte,
 		w.broken(4, "the program is given other bytes than %s", key)
 	}
 	w.figures.Attempts++
-	if !clock.Sleep(ctx, time.Duration(float64(w.Work)*spread(rand.Uint64()))) {
+	w.worked[f.Attempt] = time.Duration(float64(w.Work) * spread(rand.Uint64()))
+	if !clock.Sleep(ctx, w.worked[f.Attempt]) {
 		return nil, ctx.Err()
 	}
 	return w.content(key.InPass(f.Pass)), nil

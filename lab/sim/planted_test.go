@@ -54,7 +54,7 @@ var plantedBugs = []struct {
 	[]Fault{corbelDark},
 }, {
 	"a keeper commits an output that is on one machine", 4,
-	[]lockstep.Edit{{File: "internal/keeper/leasing/ledger.go", Old: "d.site.CopyOutput(ctx, *c.Output, d.node.Config.Node(c.Store))", New: "error(nil)"}},
+	[]lockstep.Edit{{File: "internal/keeper/leasing/ledger.go", Old: "d.site.CopyOutput(ctx, frame.Copy{Key: c.Key, Sum: c.Sum, Size: c.Size}, d.node.Config.Node(c.Store))", New: "frame.Copy{Sum: c.Sum, Size: c.Size}, error(nil)"}},
 	nil,
 }, {
 	"a keeper lets a frame have a second result", 4,

@@ -238,7 +238,7 @@ func (w *world) checkResult(keeper *machine, s *stream, r client.Result) {
 	w.trace(keeper, "result", key)
 	s.listed = s.listed.With(key.N)
 	waited := w.now() - closeOf(key.N)
-	w.waits = append(w.waits, waited-time.Duration(r.WorkSeconds*float64(time.Second)))
+	w.waits = append(w.waits, waited-w.worked[r.Attempt])
 	if waited > w.Deadline && !w.excused(key.N) {
 		w.broken(4, "the result of %s comes %s after its close", key, waited)
 	}

@@ -40,7 +40,8 @@ type world struct {
 	rate     float64 // of all streams, in bytes a second
 	ledger   ledger
 	rival    rival
-	heads    map[frame.Sum][]byte // how the bytes with each checksum begin
+	heads    map[frame.Sum][]byte     // how the bytes with each checksum begin
+	worked   map[string]time.Duration // how long the program ran, by attempt
 
 	damage      damage
 	calmAt      time.Duration // when the last fault ends
@@ -52,7 +53,7 @@ type world struct {
 
 // simulate does not return: end is the only way out.
 func simulate(setup Setup) {
-	w := &world{Setup: setup, began: time.Now(), heads: map[frame.Sum][]byte{}}
+	w := &world{Setup: setup, began: time.Now(), heads: map[frame.Sum][]byte{}, worked: map[string]time.Duration{}}
 	w.ledger.sessions, w.ledger.news = map[int64]time.Duration{}, make(chan struct{})
 	w.makeStreams()
 	w.makeMachines()

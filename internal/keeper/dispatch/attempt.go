@@ -30,10 +30,11 @@ type attempt struct {
 	pass    *pass
 	item    *item // nil for a canary
 	started time.Time
-	adopted bool   // it started under another keeper, so its time here says nothing
-	beat    uint64 // the last heartbeat that reported it
-	overdue bool   // it is no longer counted on
-	tooSoon bool   // it was reported finished too soon
+	ran     time.Duration // until its last report
+	adopted bool          // it started under another keeper, so its time here says nothing
+	beat    uint64        // the last heartbeat that reported it
+	overdue bool          // it is no longer counted on
+	tooSoon bool          // it was reported finished too soon
 	ended   bool
 
 	trial      int // for a trial, its frame's deaths when it began; otherwise 0. See fatal.go
@@ -117,7 +118,7 @@ func (t *Table) adopt(w *worker, r work.Report) *attempt {
 
 // progress applies a worker's report to a running attempt.
 func (t *Table) progress(a *attempt, r work.Report) {
-	r.Lease = a.Lease
+	r.Lease, a.ran = a.Lease, t.since(a.started)
 	if r.State == work.Finished && t.tooSoon(a) {
 		r.State = work.Running
 	}

@@ -292,7 +292,7 @@ func (t *Table) askCommit(a *attempt) {
 		return
 	}
 	a.committing = true
-	t.actions.Commit = append(t.actions.Commit, Commit{a.Report, a.worker.id})
+	t.actions.Commit = append(t.actions.Commit, Commit{a.Report, a.worker.id, a.ran})
 }
 
 // Committed answers an Actions.Commit.

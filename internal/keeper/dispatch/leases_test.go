@@ -340,9 +340,9 @@ func TestAWorkerCannotSpeakForAnother(t *testing.T) {
 	s := w.starts[0]
 	thief := w.hire(s.by.keeper, 1)
 	thief.id.Node = s.by.id.Node // the same certificate
-	thief.held[s.Attempt] = &work.Report{Lease: s.Lease, State: work.Finished, Output: &frame.Copy{Key: s.Key}}
+	thief.held[s.Attempt] = &work.Report{Lease: s.Lease, State: work.Finished, Sum: frame.Sum{1}}
 	future := work.Lease{Attempt: thief.id.Process + "-k0-1", Key: prompt("s000", 99)}
-	thief.held[future.Attempt] = &work.Report{Lease: future, State: work.Finished, Output: &frame.Copy{Key: future.Key}}
+	thief.held[future.Attempt] = &work.Report{Lease: future, State: work.Finished, Sum: frame.Sum{1}}
 	w.settle(5 * time.Second)
 	if len(w.results) != 1 || w.results[s.Key].Worker != s.by.id {
 		t.Errorf("results: %+v", w.results)
@@ -363,7 +363,7 @@ func TestAWorkerCannotReportWhatItWasNeverLeased(t *testing.T) {
 		lease, honest := w.starts[0].Lease, w.starts[1]
 		forge(&lease, honest.Key)
 		rogue.keeper, rogue.slots = w.keepers[1], 0
-		rogue.held = map[string]*work.Report{lease.Attempt: {Lease: lease, State: work.Finished, Output: &frame.Copy{Key: lease.Key}}}
+		rogue.held = map[string]*work.Report{lease.Attempt: {Lease: lease, State: work.Finished, Sum: frame.Sum{1}}}
 		w.settle(time.Minute)
 		if r := w.results[honest.Key]; r.Worker != honest.by.id {
 			t.Errorf("%s won with %s", r.Worker, name)

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/work"
@@ -67,6 +68,8 @@ func (f Facts) active() bool { return f.Program != "" && f.Halted == "" }
 type Commit struct {
 	work.Report
 	Worker WorkerID
+	// Work is for how long this keeper saw the attempt run.
+	Work time.Duration
 }
 
 // An Outcome is what became of a Commit.

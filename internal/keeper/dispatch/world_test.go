@@ -33,8 +33,9 @@ type world struct {
 	programs  map[string]string // by pass
 	controls  map[PassID]Facts  // each pass's ProgramID, Halted and AcceptFailures
 	closed    map[frame.Key]time.Time
-	readable  map[string]frame.Set // by stream
-	secondRun frame.Set            // of every stream
+	worked    map[string]time.Duration // by attempt
+	readable  map[string]frame.Set     // by stream
+	secondRun frame.Set                // of every stream
 	ledger    map[frame.Series]*entries
 	results   map[frame.Key]result
 
@@ -84,7 +85,7 @@ type process struct {
 func newWorld(t testing.TB, streams, keepersASite, workersAKeeper int) *world {
 	w := &world{
 		TB: t, now: time.Unix(1e9, 0), agenda: map[time.Time][]func(){},
-		programs: map[string]string{frame.Prompt: "prompt"}, controls: map[PassID]Facts{}, closed: map[frame.Key]time.Time{},
+		programs: map[string]string{frame.Prompt: "prompt"}, controls: map[PassID]Facts{}, worked: map[string]time.Duration{}, closed: map[frame.Key]time.Time{},
 		readable: map[string]frame.Set{}, ledger: map[frame.Series]*entries{}, results: map[frame.Key]result{},
 		program: func(*process, work.Lease) (time.Duration, work.State) { return 2 * time.Second, work.Finished },
 		copies:  func(Commit) bool { return true },
@@ -310,7 +311,7 @@ func (w *world) start(p *process, lease work.Lease) {
 	takes, state := w.program(p, lease)
 	w.after(takes, func() {
 		r.ProgramID = build
-		r.State, r.Work, r.Output = state, takes, &frame.Copy{Key: lease.Key}
+		r.State, r.Sum, w.worked[lease.Attempt] = state, frame.Sum{1}, takes
 		if state != work.Finished {
 			r.Error = "it broke"
 		}
@@ -354,7 +355,7 @@ func (w *world) settle(d time.Duration, failed ...frame.Key) {
 func (w *world) waits() (waits []time.Duration) {
 	for key, r := range w.results {
 		if key.Pass == frame.Prompt {
-			waits = append(waits, r.at.Sub(w.closed[key.InPass("")])-r.Work)
+			waits = append(waits, r.at.Sub(w.closed[key.InPass("")])-w.worked[r.Attempt])
 		}
 	}
 	slices.Sort(waits)

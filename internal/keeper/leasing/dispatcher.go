@@ -31,7 +31,7 @@ import (
 // stepGap is the least time between Steps. Under load it gathers events into batches.
 const stepGap = 5 * time.Millisecond
 
-// A Site is what the keeper knows of its stores. All but CopyOutput answer from memory.
+// A Site is what the keeper knows of its stores. All but CopyOutput and Closed answer from memory.
 type Site interface {
 	// Readable is the raw frames that a live store of this site has now.
 	Readable(s frame.Series) frame.Set
@@ -41,8 +41,10 @@ type Site interface {
 	Holders(key frame.Key) []*cluster.Node
 	// Homes is the live stores of this site that would take an output, the best first.
 	Homes(key frame.Key) []*cluster.Node
-	// CopyOutput returns nil once a second machine has exactly this output.
-	CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Node) error
+	// CopyOutput has a second machine take the output with this key and sum, and returns that machine's description of it.
+	CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Node) (frame.Copy, error)
+	// Closed asks a store when a raw frame closed, in Unix milliseconds. It is 0 if none answers promptly.
+	Closed(ctx context.Context, key frame.Key) int64
 	// Keepers is this site's live keepers, this one included, in the file's order.
 	Keepers() []*cluster.Node
 	// Streams is a run's streams, which may not be those of today's cluster file.

@@ -83,17 +83,21 @@ func (d *Dispatcher) commit(ctx context.Context, c dispatch.Commit) {
 func (d *Dispatcher) copyAndCommit(ctx context.Context, c dispatch.Commit) (dispatch.Outcome, error) {
 	r := results.Result{
 		Key: c.Key, Attempt: c.Attempt, Site: d.node.Self.Location, Worker: c.Worker.Name(), ProgramID: c.ProgramID,
-		Closed: c.Closed, Work: c.Work,
+		Work: c.Work,
 	}
+	closed := make(chan int64, 1)
+	d.calls.Go(func() { closed <- d.site.Closed(ctx, c.Key.InPass("")) })
 	if c.State == work.Failed {
 		r.Failed, r.Error = true, c.Error
 	} else {
-		// The worker's word is not enough: a second store must read the output and find this checksum.
-		if err := d.site.CopyOutput(ctx, *c.Output, d.node.Config.Node(c.Store)); err != nil {
+		// The worker's word is not enough: a second store must read the output, and describe it.
+		output, err := d.site.CopyOutput(ctx, frame.Copy{Key: c.Key, Sum: c.Sum, Size: c.Size}, d.node.Config.Node(c.Store))
+		if err != nil {
 			return dispatch.NotCopied, err
 		}
-		r.Sum, r.Adler, r.Size = c.Output.Sum, c.Output.Adler, c.Output.Size
+		r.Sum, r.Adler, r.Size = output.Sum, output.Adler, output.Size
 	}
+	r.Closed = <-closed
 
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()

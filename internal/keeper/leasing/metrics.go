@@ -65,7 +65,7 @@ func newMetrics(registry prometheus.Registerer, latest func() *summary) *metrics
 			Name: "commit_seconds", Help: "Time to copy an output to a second machine and commit it.",
 		}),
 		addedWait: with.NewHistogram(prometheus.HistogramOpts{
-			Name: "added_wait_seconds", Help: "From a frame's close to its prompt result, less its work. Spans two machines' clocks.",
+			Name: "added_wait_seconds", Help: "From a frame's close to its prompt result, less the time for which its attempt ran. Spans two machines' clocks.",
 			Buckets: prometheus.ExponentialBuckets(0.125, 2, 15),
 		}),
 	}
@@ -84,7 +84,7 @@ func (m *metrics) committed(r results.Result, won bool) {
 		m.results.WithLabelValues(r.Worker).Inc()
 		m.outputBytes.WithLabelValues(r.Worker).Add(float64(r.Size))
 	}
-	if won && r.Key.Pass == frame.Prompt {
+	if won && r.Key.Pass == frame.Prompt && r.Closed != 0 {
 		m.addedWait.Observe(float64(clock.Now().UnixMilli()-r.Closed)/1000 - r.Work.Seconds())
 	}
 }

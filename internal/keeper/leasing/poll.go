@@ -92,8 +92,8 @@ func (d *Dispatcher) admit(from wire.Peer, reports []work.Report) error {
 		if at := d.node.Config.Node(r.Store); at == nil || at.Role != cluster.Store || at.Location != site {
 			return wire.Errorf(http.StatusBadRequest, "%.80q is not a store of %s", r.Store, site)
 		}
-		if r.Output.Size < 0 || r.Output.Size > int64(d.node.Config.MaxFrame) {
-			return wire.Errorf(http.StatusBadRequest, "%d bytes is not the size of an output", r.Output.Size)
+		if r.Size < 0 || r.Size > int64(d.node.Config.MaxFrame) {
+			return wire.Errorf(http.StatusBadRequest, "%d bytes is not the size of an output", r.Size)
 		}
 	}
 	return nil

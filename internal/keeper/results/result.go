@@ -49,7 +49,7 @@ type Result struct {
 	Adler uint32
 	Size  int64
 
-	Closed, Committed int64         // Unix milliseconds. Commit fills in Committed if it is zero
+	Closed, Committed int64         // Unix milliseconds. Closed is zero if unknown. Commit fills in Committed if it is zero
 	Work              time.Duration // kept to the millisecond
 }
 
