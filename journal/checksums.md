@@ -14,7 +14,7 @@ GB/s on one core. The first two rows were measured before any of Butterfly was w
 **XXH3-128 names the bytes.** Three passes of BLAKE3 would cost 0.9 CPU seconds a gigabyte and SHA-256 2.1, against 0.24 or less, in a job whose floor is about 4.
 What they would buy is safety from somebody who makes two inputs collide on purpose. But senders are authenticated, and one who may write frames can write any
 bytes already. The foe is accident, and for that 128 bits are plenty where CRC-32C's 32 are not, since the checksum is also a name.
-**The price:** a Butterfly checksum does not prove that bytes were not forged, and must not be used as if it did.
+**The price:** XXH3 does not prove that bytes were not forged, and must not be used as if it did. For outputs we did just that, and [they now have SHA-256](trusting-workers.md).
 
 **XXH3-64 for each 64 KiB, on disk only.** The whole checksum is known only after the last byte, which is too late for a reader that has sent the others, and no use for a byte
 range. Block checksums let a reader verify before it yields. They cost one more pass at the write, over bytes that are still in cache, and 8 bytes in 64 KiB.
