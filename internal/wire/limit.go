@@ -22,10 +22,14 @@ func (s *Server) Limit(w http.ResponseWriter, identity string) error {
 }
 
 func (s *Server) limit(w http.ResponseWriter, a account) error {
+	limit := s.limiter.limitOf(a.identity)
+	if !s.places.take(w.(*response), a, limit.Requests) {
+		w.Header().Set("Retry-After", "1")
+		return Errorf(http.StatusTooManyRequests, "%s has too many requests in progress at this node: ask again when some have ended", a.identity)
+	}
 	if wait := s.limiter.request(time.Now(), a); wait > 0 {
 		seconds := int(math.Ceil(wait.Seconds()))
 		w.Header().Set("Retry-After", strconv.Itoa(seconds))
-		limit := s.limiter.limitOf(a.identity)
 		return Errorf(http.StatusTooManyRequests, "%s is over its limit at this node, which is %d requests and %d bytes a second: ask again in %d s",
 			a.identity, limit.Requests, limit.Bytes, seconds)
 	}

@@ -34,11 +34,15 @@ type response struct {
 	http1   bool
 	begun   bool            // the status is sent, so an error can no longer be
 	sent    func(bytes int) // nil unless the answer counts against a limit
+
+	untrusted bool // it is a worker's
+	request   *http.Request
+	leave     func() // gives its places up, if it has taken them
 }
 
 // watchExchange puts a request's body and its answer under one watchdog.
 func watchExchange(w http.ResponseWriter, r *http.Request) (*response, *http.Request) {
-	resp := &response{ResponseWriter: w, control: http.NewResponseController(w), http1: r.ProtoMajor == 1}
+	resp := &response{ResponseWriter: w, control: http.NewResponseController(w), http1: r.ProtoMajor == 1, request: r, leave: func() {}}
 	resp.dog = watch(serverPatience, func() { resp.setDeadline(time.Now()) })
 	if conn, ok := r.Context().Value(connKey{}).(net.Conn); ok && resp.http1 {
 		resp.dog.follow(conn) // an HTTP/2 connection's bytes may be another request's
@@ -57,6 +61,10 @@ func (r *response) setDeadline(t time.Time) {
 // finish bounds what net/http does after the handler: flushing the answer, and
 // skipping the rest of the request.
 func (r *response) finish() {
+	if r.untrusted && !r.http1 {
+		r.Flush() // an answer that waits for room must keep its place meanwhile
+	}
+	r.leave()
 	r.dog.stop()
 	if r.http1 {
 		r.setDeadline(time.Now().Add(serverPatience))

@@ -32,6 +32,7 @@ type Server struct {
 	// Observe, if set, is shown each call as it arrives, and then how it ended. The simulation's checkers use it.
 	Observe func(req any) (ended func(error))
 
+	config     *cluster.Config
 	identity   *auth.Identity
 	tokens     *auth.Tokens
 	log        *slog.Logger
@@ -39,13 +40,14 @@ type Server struct {
 	versions   peerVersions
 	versionLog rate.Sometimes
 	limiter    limiter
+	places     places
 }
 
 // NewServer makes a server with no handlers.
 func NewServer(config *cluster.Config, identity *auth.Identity, tokens *auth.Tokens, log *slog.Logger) *Server {
 	return &Server{
-		identity: identity, tokens: tokens, log: log, mux: http.NewServeMux(),
-		versionLog: rate.Sometimes{Interval: time.Minute}, limiter: limiter{limitOf: config.Limit},
+		config: config, identity: identity, tokens: tokens, log: log, mux: http.NewServeMux(),
+		versionLog: rate.Sometimes{Interval: time.Minute}, limiter: limiter{limitOf: config.Limit}, places: places{taken: map[account]int{}},
 	}
 }
 
@@ -90,6 +92,10 @@ func (s *Server) handle(pattern string, fn func(http.ResponseWriter, *http.Reque
 func (s *Server) route(w http.ResponseWriter, r *http.Request) {
 	watched, r := watchExchange(w, r)
 	defer watched.finish()
+	if !s.welcome(watched, r) {
+		hangUp(r)
+		return
+	}
 	if !plainPath(r.URL.Path) {
 		watched.refuse(r, Errorf(http.StatusBadRequest, `a path may have no empty, "." or ".." part`))
 		return
@@ -137,7 +143,7 @@ func Listen(ctx context.Context, addr string) (net.Listener, error) {
 
 // protocols picks HTTP/1.1 for every client that can speak it. Uploads on one HTTP/2
 // connection share a window: those that wait for room in a buffer would fill it,
-// and those that have room would never get their bytes. Calls offer HTTP/2 alone.
+// and those that have room would never get their bytes. Calls offer HTTP/2 alone, and only nodes may use it.
 var protocols = []string{"http/1.1", "h2"}
 
 // Serve answers requests until ctx ends, which also ends their contexts.

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -35,4 +36,17 @@ func TestANodesProcessesShareItsSlots(t *testing.T) {
 	}
 	offer("batch", "e", 5, 5)
 	offer("batch", "b", 3, 0)
+}
+
+// One key can pose as any number of processes, and each is remembered for some seconds.
+func TestForgedReportsAreNotAllRemembered(t *testing.T) {
+	table := New(Config{LeaseKey: []byte("key"), MaxSlots: func(string) int { return 1 }})
+	id, beat := WorkerID{Node: "thief"}, work.Heartbeat{Seq: 1}
+	for i := range 1000 {
+		beat.Reports = append(beat.Reports, work.Report{Lease: work.Lease{Attempt: strconv.Itoa(i)}, State: work.Running})
+	}
+	table.Hear(time.Now(), id, beat)
+	if orders, _ := table.Orders(id); len(orders.Drop) == 0 || len(orders.Drop) > 16 {
+		t.Errorf("%d forged attempts are to be dropped", len(orders.Drop))
+	}
 }

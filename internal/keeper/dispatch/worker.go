@@ -38,6 +38,9 @@ type worker struct {
 	succeededIn *pass
 }
 
+// maxForged bounds the made-up attempts that a keeper remembers of one process. A key can pose as any number of processes.
+const maxForged = 16
+
 // Hear takes in a heartbeat, which must have passed its Check. It reports false
 // for one that was overtaken by a later one.
 func (t *Table) Hear(now time.Time, id WorkerID, beat work.Heartbeat) bool {
@@ -55,6 +58,9 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat work.Heartbeat) bool {
 
 	var unwanted []string
 	for _, r := range beat.Reports {
+		if len(unwanted) >= maxForged && w.byName[r.Attempt] == nil && r.MAC != macOf(r.Lease, t.config.LeaseKey, id) {
+			continue
+		}
 		// A worker that is moving away may name leases that this keeper never had, and the worker may come back with them.
 		if !t.hearReport(w, r, beat.Moved) && (!beat.Moved || w.revoked[r.Attempt]) {
 			unwanted = append(unwanted, r.Attempt)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/base32"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -28,6 +29,11 @@ func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.Poll
 	}
 	id := identify(from, req.Secret)
 	woken := make(chan struct{})
+	// The table keeps these for every process, so the cluster file bounds them.
+	maps.DeleteFunc(req.Heartbeat.Programs, func(name, _ string) bool {
+		_, listed := d.node.Config.Programs[name]
+		return !listed
+	})
 
 	d.mu.Lock()
 	current := d.table.Hear(time.Now(), id, req.Heartbeat)
