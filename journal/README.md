@@ -18,6 +18,8 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Disks that fail](failing-disks.md) | One store a machine; probe each disk; a buffer without one relays | Out of service in 1 s if dead and 8 s if hung, at no CPU cost that shows |
 | [A lost end of the log](lost-log-tail.md) | Recover the intact records that the log does not account for | One zeroed sector had cost 27 frames |
 | [Checksums](checksums.md) | XXH3-128; adler32 only for grid tools | 0.24 CPU s/GB, where SHA-256 would cost 2.1 |
+| [Keepers that agree](keepers-agree.md) | Each adopts what the others show before it answers | Starved stores had made one withdraw *saved* 43,074 times in a drill |
+| [Memory that others can tie up](places.md) | Places for each credential; HTTP/2 for nodes only | One connection with no credential had taken a buffer to 1.5 GB |
 | [What is taken from a worker](trusting-workers.md) | SHA-256 for outputs; times from the keeper and the store | One stolen key had planted 84 of 400 outputs under honest names |
 | [The catalog](catalog.md) | Nodes publish ranges of frames; keepers listen | 8,600 ranges for a run of 8.64 M frames (arithmetic) |
 | [Which run 1](run-identity.md) | An incarnation on every disk, and random IDs in every run's record | An old disk erased today's run in 6 s; now its contents are set aside |

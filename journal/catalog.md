@@ -16,7 +16,7 @@ spans, and the set is a sorted slice that nobody mutates, and no library was nee
 
 **Saved must survive its evidence.** "Both inventories list it" stops being true when a site is destroyed, and *saved* may not be withdrawn. So
 beside what it holds, a node publishes a record that only grows. Keepers write it to three stores, and show *saved* only when they hear it back.
-That costs about a tenth of a second, and has a second use: the site's keepers hear it at the same moment, so a client that asks two in turn does not see time run backwards.
+That costs about a tenth of a second, and has a second use: the site's keepers hear it at the same moment, so a client that asks two in turn does not see time run backwards. ([That was wrong](keepers-agree.md) for slow stores.)
 
 **Inventories are not a snapshot.** A frame that moves from buffer to store between two polls is nowhere, and one that lands at Corbel just after
 Ridgeway burned down is at both sites. So both conclusions are first only *doubts*, and become records if they still stand in answers to questions

@@ -2,60 +2,92 @@ package keeper
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // A live run changes hundreds of times a second, hundreds of physicists ask for its catalog, and after
-// a link has been slow that is megabytes. So readers share a snapshot, which says how old it is.
+// a link has been slow that is megabytes. So readers share a snapshot. It is always one that
+// was begun after they asked, since an older one might lack what another keeper has told them.
 const (
-	// A snapshot that is out of date is served for reuseFactor times as long as it took
-	// to make, which is next to nothing for a small one, and at most for maxReuse.
-	reuseFactor = 10
-	maxReuse    = 250 * time.Millisecond
-	// maxSnapshotAge is how long it is served if only its as_of would be new.
+	// After making a snapshot, the keeper rests for restFactor times as long as that
+	// took, which is next to nothing for a small one, and at most for maxRest.
+	restFactor = 4
+	maxRest    = 250 * time.Millisecond
+	// maxSnapshotAge is how long its bytes are used again if only its as_of would be new.
 	maxSnapshotAge = time.Second
 
 	compressAbove = 64 << 10
 )
 
-// A catalogSnapshot is one run's catalog at one moment, encoded and ready to send.
-type catalogSnapshot struct {
+// An encodedCatalog is one version of a run's catalog, ready to send.
+type encodedCatalog struct {
 	version        uint64
-	end            runEnd
 	made           time.Time
-	reuse          time.Duration
 	plain, gzipped []byte
 }
 
-// A runEnd is what a client may just have changed, and so must see at once.
-type runEnd struct {
-	ended  bool
-	frames uint32
+// A catalogSnapshot answers all the readers who ask before it has begun.
+type catalogSnapshot struct {
+	begun bool          // guarded by keeper.mu
+	done  chan struct{} // closed once the rest is set
+
+	encodedCatalog
+	err    error
+	rested time.Time // when the next may begin
 }
 
-func endOf(record inventory.RunRecord) runEnd { return runEnd{record.Ended, record.Frames} }
+// shown asks a keeper which of a run's frames it shows as saved.
+var shown = wire.Method[uint64, *catalog.Shown]{Name: "shown", Callers: []cluster.Role{cluster.Keeper}}
 
-type catalogCache struct {
-	making sync.Mutex
-	latest atomic.Pointer[catalogSnapshot]
+func (k *keeper) shown(_ context.Context, _ wire.Peer, run uint64) (*catalog.Shown, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return new(k.view.Shown(run)), nil
+}
+
+// catchUpWithPeers returns nil once the view shows all that the site's other keepers may have shown of a run.
+// It asks those that are up. What a silent one has shown came from the site's stores, so then it waits for those.
+func (k *keeper) catchUpWithPeers(ctx context.Context, run uint64) error {
+	asked := time.Now()
+	asking, cancel := context.WithTimeout(ctx, promptly)
+	defer cancel()
+	peers := slices.DeleteFunc(slices.Clone(*k.keepers.Load()), func(n *cluster.Node) bool { return n == k.Self })
+	answers := askAll(asking, k.Client, shown, peers, run)
+	var unheard time.Time // when a keeper may last have shown what this one has not adopted
+	k.change(func() {
+		for _, answer := range answers {
+			if answer == nil || !k.view.Adopt(run, *answer) {
+				unheard = asked
+			}
+		}
+	})
+	return await(ctx, func() error {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		if !k.view.TriedStoresSince(unheard) || !k.view.TriedStoresSince(k.peerLost) {
+			return errCatchingUp
+		}
+		return nil
+	})
 }
 
 // getCatalog answers for a run that the site has not heard of, too: it knows of no frame, as of then.
 func (k *keeper) getCatalog(w http.ResponseWriter, r *http.Request, t target) error {
-	e, err := k.catalogSnapshot(t.Run)
-	if err != nil {
-		return err
+	e := k.catalogSnapshot(t.Run)
+	if e.err != nil {
+		return e.err
 	}
 	body := e.plain
 	w.Header().Set("Content-Type", "application/json")
@@ -64,57 +96,51 @@ func (k *keeper) getCatalog(w http.ResponseWriter, r *http.Request, t target) er
 		body = e.gzipped
 		w.Header().Set("Content-Encoding", "gzip")
 	}
-	_, err = w.Write(body)
+	_, err := w.Write(body)
 	return err
 }
 
-// catalogSnapshot returns the cached snapshot of a run's catalog if it is recent enough, and otherwise makes the next.
-func (k *keeper) catalogSnapshot(run uint64) (*catalogSnapshot, error) {
+// catalogSnapshot waits for the next snapshot of a run's catalog. The first reader to want it makes it.
+func (k *keeper) catalogSnapshot(run uint64) *catalogSnapshot {
 	k.mu.Lock()
-	record, version := k.view.Run(run)
-	if k.catalogs[run] == nil && version != 0 {
-		k.catalogs[run] = &catalogCache{}
+	last := k.catalogs[run]
+	if last != nil && !last.begun {
+		k.mu.Unlock()
+		<-last.done
+		return last
 	}
-	cache := k.catalogs[run]
+	next := &catalogSnapshot{done: make(chan struct{})}
+	defer close(next.done)
+	if _, version := k.view.Run(run); version != 0 { // or readers could fill the map with runs that never were
+		k.catalogs[run] = next
+	}
 	k.mu.Unlock()
-	if cache == nil {
-		return k.makeSnapshot(run)
-	}
 
-	asked := time.Now()
-	latest := func(grace time.Duration) *catalogSnapshot {
-		if e := cache.latest.Load(); e != nil && e.end == endOf(record) {
-			if age := asked.Sub(e.made); age < e.reuse+grace || e.version >= version && age < maxSnapshotAge {
-				return e
-			}
-		}
-		return nil
+	if last != nil {
+		<-last.done
+		time.Sleep(time.Until(last.rested))
+		next.encodedCatalog = last.encodedCatalog
 	}
-	if e := latest(0); e != nil {
-		return e, nil
+	k.mu.Lock()
+	next.begun = true
+	k.mu.Unlock()
+	began := time.Now()
+	if next.err = k.catchUpWithPeers(k.life, run); next.err == nil {
+		next.encodedCatalog, next.err = k.encodeCatalog(run, next.encodedCatalog)
 	}
-	if !cache.making.TryLock() {
-		// Only the reader who makes the next snapshot need wait for it.
-		if e := latest(maxReuse); e != nil {
-			return e, nil
-		}
-		cache.making.Lock()
-	}
-	defer cache.making.Unlock()
-	if e := latest(0); e != nil {
-		return e, nil
-	}
-	e, err := k.makeSnapshot(run)
-	if err == nil {
-		cache.latest.Store(e)
-	}
-	return e, err
+	next.rested = time.Now().Add(min(restFactor*time.Since(began), maxRest))
+	return next
 }
 
-func (k *keeper) makeSnapshot(run uint64) (e *catalogSnapshot, err error) {
+// encodeCatalog encodes a run's catalog as it is now, unless the last encoding will do.
+func (k *keeper) encodeCatalog(run uint64, last encodedCatalog) (e encodedCatalog, err error) {
 	k.mu.Lock()
 	record, version := k.view.Run(run)
-	e = &catalogSnapshot{version: version, end: endOf(record), made: time.Now()}
+	if version == last.version && time.Since(last.made) < maxSnapshotAge {
+		k.mu.Unlock()
+		return last, nil
+	}
+	e = encodedCatalog{version: version, made: time.Now()}
 	c := client.Catalog{Site: k.Self.Location, Run: run, AsOf: wallTime(k.view.AsOf(run)), Ended: record.Ended, Settled: k.view.Settled(run)}
 	names := k.rawSeries(run)
 	summaries := make([]*catalog.Summary, len(names))
@@ -128,12 +154,11 @@ func (k *keeper) makeSnapshot(run uint64) (e *catalogSnapshot, err error) {
 		c.Streams[i] = s.Catalog(names[i].Stream)
 	}
 	if e.plain, err = json.Marshal(c); err != nil {
-		return nil, err
+		return last, err
 	}
 	if e.plain = append(e.plain, '\n'); len(e.plain) > compressAbove {
 		e.gzipped = compress(e.plain)
 	}
-	e.reuse = min(reuseFactor*time.Since(e.made), maxReuse)
 	return e, nil
 }
 

@@ -74,6 +74,8 @@ type keeper struct {
 	view    *catalog.View
 	planner *repair.Planner
 	peers   map[*cluster.Node]bool // whether each of the site's keepers is up
+	// peerLost is when one of them last went down.
+	peerLost time.Time
 	// awake is when the keeper started, or woke from a pause. It answers nobody
 	// until it has asked every buffer and store since.
 	awake, ticked time.Time
@@ -82,7 +84,7 @@ type keeper struct {
 	postAfter     time.Time
 	audits        map[frame.Series]time.Time // when each series still to be audited last changed
 	answers       map[uint64]*answers
-	catalogs      map[uint64]*catalogCache
+	catalogs      map[uint64]*catalogSnapshot
 }
 
 // Run is a keeper, until ctx ends.
@@ -96,7 +98,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 		view: catalog.NewView(n.Config, n.Self.Location), awake: time.Now(), ticked: time.Now(),
 		peers: map[*cluster.Node]bool{n.Self: true}, mailbox: newMailbox(), census: catalog.NewCensus(n.Config),
 		recorder: newRecorder(), unposted: map[frame.Series]struct{}{}, audits: map[frame.Series]time.Time{},
-		answers: map[uint64]*answers{}, catalogs: map[uint64]*catalogCache{},
+		answers: map[uint64]*answers{}, catalogs: map[uint64]*catalogSnapshot{},
 	}
 	k.keepers.Store(&[]*cluster.Node{n.Self})
 	k.outputLosses.Store(new([]uint64))
@@ -118,6 +120,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	protocol.Recall.Serve(n.Server, k.recall)
 	protocol.Lookup.Serve(n.Server, k.lookup)
 	attempts.Serve(n.Server, k.attempts)
+	shown.Serve(n.Server, k.shown)
 	k.healthState.monitor, k.healthState.lossLog.Interval = health.New(n.Config), complainEvery
 	k.route()
 	k.expose()
@@ -183,6 +186,9 @@ func (k *keeper) peerIs(peer *cluster.Node, up bool) {
 	k.change(func() {
 		if k.peers[peer] != up {
 			k.peers[peer] = up
+			if !up {
+				k.peerLost = time.Now()
+			}
 			keepers := slices.DeleteFunc(k.Config.Select(k.Self.Location, cluster.Keeper), func(n *cluster.Node) bool { return !k.peers[n] })
 			k.keepers.Store(&keepers)
 			k.planner.Keepers(len(keepers))

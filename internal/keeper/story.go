@@ -34,6 +34,9 @@ func (k *keeper) getStory(w http.ResponseWriter, r *http.Request, key target) er
 	if err := k.exists(r, key); err != nil {
 		return err
 	}
+	if err := k.catchUpWithPeers(r.Context(), key.Run); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), storyWait)
 	defer cancel()
 	story := client.Story{Run: key.Run, Stream: key.Stream, Frame: key.N, Copies: k.copies(ctx, key), Passes: []client.Processing{}}

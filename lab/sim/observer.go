@@ -76,6 +76,11 @@ func (p *process) observe() {
 }
 
 func (p *process) askCatalog() error {
+	if p.world.ChangesKeepers {
+		for _, s := range p.world.streams {
+			p.shown[s.index].saved = s.savedAt[p.location]
+		}
+	}
 	var catalog client.Catalog
 	_, err := p.ask(http.MethodGet, fmt.Sprintf("runs/%d/catalog", run), nil, func(d *json.Decoder) error { return d.Decode(&catalog) })
 	if err != nil || p.life != p {

@@ -71,6 +71,8 @@ type Setup struct {
 
 	// Relearns demands that a destroyed site withdraws nothing: a buffer or the other site is there to tell it.
 	Relearns bool
+	// ChangesKeepers holds each catalog to all that any keeper of its site had shown as saved when it was asked for.
+	ChangesKeepers bool
 	// AgreeAt, if set, is a moment at which the first site's keepers must call the same frames saved.
 	AgreeAt time.Duration
 	// Rival measures refusals against a plain sender's, and allows a few late ones. See rival.go.

@@ -96,3 +96,16 @@ func TestAKeeperThatMissedTheStoresLastWordLearnsItElsewhere(t *testing.T) {
 		})
 	}
 }
+
+// Slow stores used to tell one keeper what was saved long before the next.
+func TestAClientThatChangesKeepersSeesNothingWithdrawn(t *testing.T) {
+	t.Parallel()
+	setup := Halcyon(2.5, 40*time.Second).Part(10)
+	setup.Buffers, setup.Streams, setup.Keepers, setup.Settle = 1, 3, 3, 10*time.Minute
+	setup.Lag, setup.Poll, setup.ChangesKeepers = time.Second, 50*time.Millisecond, true
+	for i, kind := range []Kind{Kill, Pause, PowerLoss, Kill, Pause, Kill} {
+		at := time.Duration(i+1) * 6100 * time.Millisecond
+		setup.Faults = append(setup.Faults, Fault{At: at, For: 2 * time.Second, Kind: kind, Role: cluster.Keeper, Index: []int{i % 2}})
+	}
+	measure(t, setup)
+}

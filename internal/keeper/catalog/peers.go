@@ -1,0 +1,52 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
+
+// A site's keepers show what its stores have recorded, but a slow store may tell one of them long before
+// another. A client may ask either. So a keeper first adopts whatever the others show.
+
+// Shown is the frames of one run that a keeper shows as saved.
+type Shown struct {
+	IDs   []uint64             `cbor:"1,keyasint,omitempty"` // the run's
+	Saved map[string]frame.Set `cbor:"2,keyasint,omitempty"` // by stream
+}
+
+// Shown is what this view shows of a run.
+func (v *View) Shown(id uint64) Shown {
+	record, _ := v.Run(id)
+	shown := Shown{IDs: record.IDs, Saved: map[string]frame.Set{}}
+	for _, name := range v.Series(id, "") {
+		if saved := v.series(name).shown; !saved.Empty() {
+			shown.Saved[name.Stream] = saved
+		}
+	}
+	return shown
+}
+
+// Adopt shows what another keeper of the site shows. It reports false, and adopts
+// nothing, if that keeper may be speaking of another run that has had the same number.
+func (v *View) Adopt(id uint64, other Shown) bool {
+	if record, _ := v.Run(id); len(other.IDs) == 0 || !slices.Equal(record.IDs, other.IDs) {
+		return len(other.Saved) == 0
+	}
+	for _, stream := range slices.Sorted(maps.Keys(other.Saved)) {
+		name, saved := frame.Series{Run: id, Stream: stream}, other.Saved[stream]
+		if s := v.series(name); !saved.Minus(s.shown).Empty() {
+			v.merge(name, inventory.Record{Saved: saved})
+			v.series(name).shown = s.shown.Union(saved)
+		}
+	}
+	return true
+}
+
+// TriedStoresSince reports whether each of the site's stores has answered, or failed to answer, a question sent since the given time.
+func (v *View) TriedStoresSince(since time.Time) bool {
+	return !slices.ContainsFunc(v.sources, func(s *Source) bool { return v.isOwnStore(s) && s.tried.Before(since) })
+}
