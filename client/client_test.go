@@ -211,6 +211,10 @@ func TestFollowGivesEachResultOnce(t *testing.T) {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
 			keeper := func(w http.ResponseWriter, r *http.Request) {
+				if !strings.HasSuffix(r.URL.Path, "/results") {
+					_ = json.NewEncoder(w).Encode(Pass{Complete: true, Done: results})
+					return
+				}
 				from, _ := strconv.Atoi(r.FormValue("after"))
 				for n := from; n < min(from+3, results); n++ {
 					_ = json.NewEncoder(w).Encode(Result{Frame: uint32(n), Cursor: strconv.Itoa(n + 1)})

@@ -18,6 +18,8 @@ var (
 	ErrUnreachable = errors.New("no answer")
 	// ErrRefused says that a buffer had no room for a frame and has recorded it as lost.
 	ErrRefused = errors.New("frame refused")
+	// ErrIncomplete says that a pass's results are not, or not yet, all those of its run.
+	ErrIncomplete = errors.New("not complete")
 	// ErrChecksum says that the bytes read are not the bytes stored. Discard them.
 	ErrChecksum = errors.New("checksum mismatch")
 )

@@ -80,8 +80,9 @@ func (c *Client) Results(ctx context.Context, run uint64, pass, after string) it
 	return c.results(ctx, run, pass, after, false)
 }
 
-// Follow is Results, and goes on with each new result until the pass is complete or cancelled.
-// When its keeper fails it resumes at another, and neither skips nor repeats one.
+// Follow is Results, and goes on with each new result until the pass is over. When its keeper fails
+// it resumes at another, and neither skips nor repeats one. It ends with ErrIncomplete if the pass was
+// cancelled, or if it began at the first result and has not yielded just those that the pass has in the end.
 func (c *Client) Follow(ctx context.Context, run uint64, pass, after string) iter.Seq2[Result, error] {
 	return c.results(ctx, run, pass, after, true)
 }
@@ -96,7 +97,7 @@ func (c *Client) results(ctx context.Context, run uint64, pass, after string, fo
 			yield(Result{}, err)
 			return
 		}
-		cursor := after
+		cursor, yielded := after, 0
 		var b backoff
 		err = c.ask(ctx, &b, func(k *keeper) error {
 			query := url.Values{}
@@ -106,11 +107,24 @@ func (c *Client) results(ctx context.Context, run uint64, pass, after string, fo
 			if follow {
 				query.Set("follow", "true")
 			}
-			// A keeper ends a followed listing in good order only when the pass is over.
-			return lines(ctx, c, k.url+path+"/results?"+query.Encode(), &b, func(r Result) bool {
-				cursor = r.Cursor
+			err := lines(ctx, c, k.url+path+"/results?"+query.Encode(), &b, func(r Result) bool {
+				cursor, yielded = r.Cursor, yielded+1
 				return yield(r, nil)
 			})
+			if err != nil || !follow {
+				return err
+			}
+			state, err := c.Pass(ctx, run, pass)
+			switch {
+			case err != nil:
+				return err
+			case !state.Over(): // it was, for the keeper that ended the listing
+				return transient{state.Check()}
+			case state.Complete && after == "" && yielded != state.Done:
+				return fmt.Errorf("the listing is %w: it gave %d results, but the end of run %d was changed, and pass %s has %d; list them again",
+					ErrIncomplete, yielded, run, pass, state.Done)
+			}
+			return state.Check()
 		})
 		if err != nil && !errors.Is(err, errStopped) {
 			yield(Result{}, err)

@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // A Range is the frames From, From+1, ... To-1 of one stream.
 type Range struct {
@@ -96,6 +99,9 @@ type Result struct {
 	Checksum   string `json:"checksum,omitempty"`
 	Adler32    string `json:"adler32,omitempty"`
 	OutputLost bool   `json:"output_lost,omitempty"`
+	// ReplacedIn is set while the output cannot be read, if the frame was processed again
+	// and gave other bytes. It names the pass to read this stream and frame from instead.
+	ReplacedIn string `json:"replaced_in,omitempty"`
 
 	// Closed is when the frame reached its buffer. It is zero if no store could say so at the commit.
 	// WorkSeconds is for how long the keeper saw the attempt run, its transfers included.
@@ -112,6 +118,9 @@ type PassSpec struct {
 	// Program is the name of a program in the workers' configuration.
 	Program    string            `json:"program,omitempty"`
 	Parameters map[string]string `json:"parameters,omitempty"`
+	// Redoes, if set, is another pass of the run, whose program, build and parameters this one
+	// takes. Its outputs restore or replace those of the other that cannot be read.
+	Redoes string `json:"redoes,omitempty"`
 	// Streams and Frames, if set, limit the pass to part of the run.
 	Streams []string `json:"streams,omitempty"`
 	Frames  []Range  `json:"frames,omitempty"`
@@ -141,8 +150,13 @@ type Pass struct {
 	Failed      int `json:"failed"`
 	Lost        int `json:"lost"`
 	OutputsLost int `json:"outputs_lost"`
-	// Complete says that the run has ended and every frame has a result or is lost.
-	Complete bool `json:"complete"`
+	// OutputsUnreadable counts the outputs that no store can serve now, and that have no replacement.
+	// It leaves out those whose frames are lost too.
+	OutputsUnreadable int `json:"outputs_unreadable"`
+	// Complete says that the pass is whole: the run has ended, every frame has a result or is lost,
+	// and no output is unreadable. Otherwise Incomplete says why not.
+	Complete   bool   `json:"complete"`
+	Incomplete string `json:"incomplete,omitempty"`
 	// Stalled, if set, says why the pass cannot go on.
 	Stalled string `json:"stalled,omitempty"`
 	// Conflict says that a prompt pass is stalled because it began otherwise than its run was opened.
@@ -160,7 +174,15 @@ const (
 	Complete  = "complete"
 )
 
-// Over reports whether the pass is complete or cancelled, and so will get no more results.
+// Check returns nil if the pass is complete, and otherwise an ErrIncomplete that says why not.
+func (p Pass) Check() error {
+	if p.Complete {
+		return nil
+	}
+	return fmt.Errorf("pass %s of run %d is %w: %s", p.Name, p.Run, ErrIncomplete, p.Incomplete)
+}
+
+// Over reports whether the pass is complete or cancelled, and so is waiting for nothing.
 func (p Pass) Over() bool { return p.Complete || p.State == Cancelled }
 
 // A BuildSwitch names the build that is to process the rest of a pass.

@@ -73,6 +73,12 @@ func (s *session) printPass(p client.Pass, err error) error {
 		if note := passNote(p); note != "" {
 			fmt.Fprintln(w, note)
 		}
+		if !p.Complete {
+			cli.Row(w, "not complete", p.Incomplete)
+		}
+		if p.Redoes != "" {
+			cli.Row(w, "redoes", p.Redoes)
+		}
 		cli.Row(w, "program", p.Program)
 		for _, name := range slices.Sorted(maps.Keys(p.Parameters)) {
 			cli.Row(w, "parameter", name+"="+firstLine(p.Parameters[name]))
@@ -104,9 +110,4 @@ func passNote(p client.Pass) string {
 		return "The pass has not begun: " + p.Waiting
 	}
 	return ""
-}
-
-// errCancelled is what a command returns that waited for a pass in vain.
-func errCancelled(p client.Pass) error {
-	return cli.Exit(exitUnfinished, fmt.Errorf("pass %s of run %d was cancelled, with %d of %d results", p.Name, p.Run, p.Done, p.Due))
 }

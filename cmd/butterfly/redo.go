@@ -26,7 +26,7 @@ func init() {
 A worker's results include its jobs'. With no RUN it reads the results of every run.
 
 A committed result is never replaced. For each pass in which the worker has results,
-this begins a new one over just those frames, with the same program and parameters.
+this begins a new one over just those frames, with the same program, build and parameters.
 Revoke the worker first, or it may be given them again.`,
 		Args: cobra.MinimumNArgs(1),
 	}
@@ -108,8 +108,7 @@ func (r *redoer) redo(ctx context.Context, pass client.Pass) error {
 		return nil
 	}
 
-	spec := pass.PassSpec
-	spec.Streams, spec.Frames, spec.Only = nil, nil, rangesOf(made, client.MaxRanges)
+	spec := client.PassSpec{Redoes: pass.Name, Only: rangesOf(made, client.MaxRanges)}
 	name, err := redoName(pass.Name, spec)
 	if err == nil {
 		err = r.client.BeginPass(ctx, pass.Run, name, spec)

@@ -25,7 +25,8 @@ prompt passes leave idle. "butterfly pass" pauses or cancels it.`,
 		Args: cobra.ExactArgs(2),
 	}
 	var spec client.PassSpec
-	cmd.Flags().StringVar(&spec.Program, "program", client.Prompt, "one of the cluster file's programs")
+	cmd.Flags().StringVar(&spec.Program, "program", "", "one of the cluster file's programs (default prompt)")
+	cmd.Flags().StringVar(&spec.Redoes, "redoes", "", "take the program, build and parameters of this `pass`, and make its unreadable outputs again")
 	cmd.Flags().StringSliceVar(&spec.Streams, "streams", nil, "only these streams")
 	frames := cmd.Flags().String("frames", "", "only these frames of each stream, like 0-99,250")
 	pairs := cmd.Flags().StringArray("param", nil, "a `NAME=VALUE` for the program; may be repeated")

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -40,7 +41,7 @@ resumes the listing behind that result.`,
 					fmt.Fprintf(w, format, r.Stream, r.Frame, r.Status, r.Site, fmt.Sprintf("%.1fs", r.WorkSeconds), outcome(r))
 				})
 			}
-			if err != nil && cursor != "" {
+			if err != nil && cursor != "" && !errors.Is(err, client.ErrIncomplete) {
 				return fmt.Errorf("%w; resume with --after %s", err, cursor)
 			}
 			if err != nil {
@@ -53,9 +54,6 @@ resumes the listing behind that result.`,
 		if err != nil {
 			return err
 		}
-		if *follow && state.State == client.Cancelled {
-			return errCancelled(state)
-		}
 		if note := passNote(state); note != "" {
 			fmt.Fprintln(s.notes, note)
 		}
@@ -67,8 +65,10 @@ func outcome(r client.Result) string {
 	switch {
 	case r.Status == client.Failed:
 		return firstLine(r.Error)
+	case r.ReplacedIn != "":
+		return "replaced in pass " + r.ReplacedIn
 	case r.OutputLost:
-		return "destroyed; redo it with `butterfly reprocess`"
+		return "destroyed"
 	}
 	return cli.Size(r.Size)
 }

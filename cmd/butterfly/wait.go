@@ -20,9 +20,9 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "wait RUN",
 		Short: "Wait until a pass is complete",
-		Long: `Wait until a pass is complete: the run has ended, and every frame has a result or
-a loss record. Then exit 0, even if some of those results are failures. If the pass is
-cancelled, exit 3.`,
+		Long: `Wait until a pass is complete: the run has ended, every frame has a result or a
+loss record, and every output or its replacement can be read. Then exit 0, even if
+some of those results are failures. If the pass is cancelled, exit 3.`,
 		Args: cobra.ExactArgs(1),
 	}
 	name := cmd.Flags().String("pass", client.Prompt, "the pass")
@@ -35,7 +35,7 @@ cancelled, exit 3.`,
 		}
 		pass, err := s.waitFor(ctx, run, *name)
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) && err != nil {
-			return cli.Exit(exitUnfinished, fmt.Errorf("pass %s is not complete after %s: %s", *name, *timeout, passProgress(pass)))
+			return cli.Exit(exitUnfinished, fmt.Errorf("pass %s is not complete after %s: %s", *name, *timeout, pass.Incomplete))
 		}
 		if err != nil {
 			return err
@@ -43,6 +43,9 @@ cancelled, exit 3.`,
 		return s.print(pass, func(w io.Writer) {
 			fmt.Fprintf(w, "Pass %s of run %d is complete: %d results, %d of them failures; %d frames lost.\n",
 				pass.Name, run, pass.Done, pass.Failed, pass.Lost)
+			if pass.OutputsLost > 0 {
+				fmt.Fprintf(w, "%d outputs were destroyed. `butterfly results` names the replacement of each whose frame survives.\n", pass.OutputsLost)
+			}
 		})
 	}))
 }
@@ -56,10 +59,8 @@ func (s *session) waitFor(ctx context.Context, run uint64, name string) (last cl
 		switch {
 		case err != nil:
 			return last, err
-		case pass.Complete:
-			return pass, nil
-		case pass.State == client.Cancelled:
-			return pass, errCancelled(pass)
+		case pass.Over():
+			return pass, pass.Check()
 		case passNote(pass) != "" && pass.State != last.State:
 			progress.Close()
 			fmt.Fprintln(s.notes, passNote(pass))

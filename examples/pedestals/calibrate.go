@@ -1,6 +1,7 @@
 package pedestals
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -15,24 +16,43 @@ type Calibration struct {
 	streams  map[string]*Output
 }
 
-// Calibrate adds up a pass's outputs as they are committed, and returns when the
-// pass is complete. Follow gives each result once, so no frame counts twice.
+// Calibrate adds up a pass's outputs as they are committed, and returns when the pass is complete.
+// Follow gives each result once, so no frame counts twice, and it fails unless the pass is whole in the end.
 func Calibrate(ctx context.Context, c *client.Client, run uint64, pass string) (*Calibration, error) {
 	calibration := new(Calibration)
+	add := func(name client.Name) error {
+		output, err := c.Get(ctx, name)
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		return calibration.add(name.Stream, output)
+	}
+
+	// An output that cannot be read now is made again before its pass is complete.
+	later := map[client.Name]bool{}
 	for result, err := range c.Follow(ctx, run, pass, "") {
 		if err != nil {
 			return nil, err
 		}
-		if result.Status != client.OK {
-			continue
+		name := client.Name{Run: run, Pass: pass, Stream: result.Stream, Frame: result.Frame}
+		if result.Status == client.OK && add(name) != nil {
+			later[name] = true
+		}
+	}
+	if len(later) == 0 {
+		return calibration, nil
+	}
+	for result, err := range c.Results(ctx, run, pass, "") {
+		if err != nil {
+			return nil, err
 		}
 		name := client.Name{Run: run, Pass: pass, Stream: result.Stream, Frame: result.Frame}
-		output, err := c.Get(ctx, name)
-		if err == nil {
-			err = calibration.add(result.Stream, output)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
+		frameIsLost := result.OutputLost && result.ReplacedIn == "" // or else the pass would not be complete
+		if later[name] && !frameIsLost {
+			name.Pass = cmp.Or(result.ReplacedIn, pass)
+			if err := add(name); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return calibration, nil

@@ -43,7 +43,9 @@ type Verdict struct {
 	// Results counts the results, over all passes. Failed ones have no output.
 	Results int `json:"results"`
 	// Lost counts the frames that have a loss record, which are not differences.
-	Lost        int          `json:"lost"`
+	Lost int `json:"lost"`
+	// Cancelled names the passes that somebody stopped for good. What they lack is no difference either.
+	Cancelled   []string     `json:"cancelled,omitempty"`
 	Differences []Difference `json:"differences"`
 }
 
@@ -64,7 +66,7 @@ func Verify(ctx context.Context, c *client.Client, run client.Run, progress func
 		return Verdict{}, err
 	}
 	for _, pass := range run.Passes {
-		if err := v.pass(ctx, run.Run, pass.Name); err != nil {
+		if err := v.pass(ctx, pass); err != nil {
 			return Verdict{}, err
 		}
 	}
@@ -141,8 +143,17 @@ func survey(ctx context.Context, c *client.Client, run uint64) ([]*stream, error
 	return streams, nil
 }
 
-// pass checks that no frame has two results, at one site or between them, and reads each output.
-func (v *verifier) pass(ctx context.Context, run uint64, pass string) error {
+// pass checks that a pass is over, and that no frame has two results, at one site or between them. It reads each output.
+func (v *verifier) pass(ctx context.Context, state client.Pass) error {
+	run, pass := v.verdict.Run, state.Name
+	if state.State == client.Cancelled {
+		v.verdict.Cancelled = append(v.verdict.Cancelled, pass)
+	} else if err := state.Check(); err != nil {
+		v.verdict.Differences = append(v.verdict.Differences, Difference{
+			Name: fmt.Sprintf("runs/%d/passes/%s", run, pass), Problem: err.Error(),
+			Cure: cmp.Or(state.Stalled, fmt.Sprintf("verify again after `butterfly wait %d --pass %s`", run, pass)),
+		})
+	}
 	type seen struct {
 		attempt string
 		at      [2]bool
@@ -179,12 +190,10 @@ func (v *verifier) pass(ctx context.Context, run uint64, pass string) error {
 	return group.Wait()
 }
 
+// output reads a result's output. Whether a destroyed one is still missed is for its pass to say.
 func (v *verifier) output(ctx context.Context, name client.Name, result client.Result) error {
 	if result.Status == client.OK && !result.OutputLost {
 		return v.compare(ctx, name, result.Checksum)
-	}
-	if result.OutputLost {
-		v.differ(name, "the output was destroyed", redo(name))
 	}
 	v.progress()
 	return nil
@@ -254,5 +263,5 @@ func where(name client.Name) string {
 }
 
 func redo(name client.Name) string {
-	return fmt.Sprintf("redo it in a new pass: `butterfly reprocess %d NEW-PASS --streams %s --frames %d`", name.Run, name.Stream, name.Frame)
+	return fmt.Sprintf("redo it in a new pass: `butterfly reprocess %d NEW-PASS --redoes %s --streams %s --frames %d`", name.Run, name.Pass, name.Stream, name.Frame)
 }

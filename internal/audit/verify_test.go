@@ -23,6 +23,7 @@ const (
 // A site has a run of one frame. It can be made to say what no real one should.
 type site struct {
 	stream  client.StreamCatalog
+	pass    client.Pass
 	results []client.Result
 	bytes   map[string]string
 	// rot changes the bytes after their checksum is taken.
@@ -33,6 +34,7 @@ func healthySite() *site {
 	return &site{
 		stream:  client.StreamCatalog{Stream: "s", Known: 1},
 		results: []client.Result{{Stream: "s", Status: client.OK, Attempt: "a", Checksum: frame.Key{Pass: frame.Prompt}.SumOf([]byte("output")).String()}},
+		pass:    client.Pass{Name: client.Prompt, Complete: true},
 		bytes:   map[string]string{theFrame: "frame", theOutput: "output"},
 	}
 }
@@ -69,7 +71,7 @@ func verify(t *testing.T, sites map[string]*site) Verdict {
 	if err != nil {
 		t.Fatal(err)
 	}
-	verdict, err := Verify(t.Context(), c, client.Run{Run: 1, Passes: []client.Pass{{Name: client.Prompt}}}, func() {})
+	verdict, err := Verify(t.Context(), c, client.Run{Run: 1, Passes: []client.Pass{sites["east"].pass}}, func() {})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -87,8 +89,10 @@ func TestVerifyFindsEachKindOfDifference(t *testing.T) {
 		"attempts a and b":                func(_, west *site) { west.results[0].Attempt = "b" },
 		"attempts a and a":                func(east, _ *site) { east.results = append(east.results, east.results[0]) },
 		"east does not list the result":   func(east, _ *site) { east.results = nil },
-		"the output was destroyed":        func(east, _ *site) { east.results[0].OutputLost = true },
-		"different bytes were sent":       func(_, west *site) { west.stream.Conflicts = []client.Range{{From: 0, To: 1}} },
+		"1 outputs cannot be read": func(east, _ *site) {
+			east.results[0].OutputLost, east.pass.Complete, east.pass.Incomplete = true, false, "1 outputs cannot be read"
+		},
+		"different bytes were sent": func(_, west *site) { west.stream.Conflicts = []client.Range{{From: 0, To: 1}} },
 	} {
 		east, west := healthySite(), healthySite()
 		spoil(east, west)

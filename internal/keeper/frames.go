@@ -151,7 +151,7 @@ func whyAbsent(key frame.Key, site string, local, seen, lost bool) error {
 	output := key.Pass != "" // only a committed one is looked for
 	switch {
 	case lost && output:
-		return wire.Errorf(http.StatusGone, "every copy of %s was destroyed: run the frame again in a new pass", key)
+		return wire.Errorf(http.StatusGone, "every copy of %s was destroyed; its frame is processed again, and `butterfly where` names the replacement if that gives other bytes", key)
 	case local || lost:
 		return wire.Errorf(http.StatusNotFound, "%s has no copy of %s; `butterfly where` says why", site, key)
 	case seen || output:

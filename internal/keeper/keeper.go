@@ -4,8 +4,9 @@
 // A keeper watches the inventory of every buffer and store (watch.go), and joins what it hears in a
 // catalog.View. All else follows from that view. Frames are declared saved or lost, and stores are
 // told to record it (record.go). Package repair plans the copies that the site lacks (repair.go).
-// Package leasing gives frames to workers, and package results commits what they make. Package
-// health sums it all up for people. routes.go lists the requests that clients can make.
+// Package leasing gives frames to workers, and package results commits what they make. Outputs that
+// cannot be read are made again (redo.go). Package health sums it all up for people.
+// routes.go lists the requests that clients can make.
 //
 // A site's keepers are equals. They share out the streams to save effort, but all that they do is
 // safe to do twice. A keeper needs no disk: after a restart it hears everything again from the
@@ -58,6 +59,7 @@ type keeper struct {
 	keepers      atomic.Pointer[[]*cluster.Node] // those of the site that are up; changed under mu
 	outputLosses atomic.Pointer[[]uint64]        // the view's, so that listing results seldom needs mu
 	restorals    atomic.Uint64                   // the view's, likewise
+	replacements atomic.Pointer[replacements]
 	runNotes     atomic.Pointer[runNotes]
 	announced    atomic.Pointer[map[*cluster.Node]announcement]
 
@@ -102,6 +104,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	}
 	k.keepers.Store(&[]*cluster.Node{n.Self})
 	k.outputLosses.Store(new([]uint64))
+	k.replacements.Store(&replacements{})
 	k.runNotes.Store(&runNotes{})
 	k.members.states = map[*cluster.Node]memberState{}
 	k.announced.Store(new(map[*cluster.Node]announcement))
@@ -133,7 +136,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 			k.tasks.Go(func() { protocol.Follow(ctx, n.Client, peer, func(boot uint64) { k.peerIs(peer, boot != 0) }) })
 		}
 	}
-	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.tendRuns, k.noteRuns, k.announce, k.checkHealth, k.watchMembers} {
+	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.tendRuns, k.noteRuns, k.redoOutputs, k.announce, k.checkHealth, k.watchMembers} {
 		k.tasks.Go(func() { loop(ctx) })
 	}
 	defer k.tasks.Wait()

@@ -67,37 +67,68 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 	}
 	pass := client.Pass{
 		Run: p.Run, Name: p.Name, ProgramID: control.ProgramID, AcceptFailures: control.AcceptFailures,
-		PassSpec: client.PassSpec{Program: p.Program, Parameters: p.Parameters, Streams: p.Streams, Frames: catalog.Ranges(p.Frames)},
+		PassSpec: client.PassSpec{Program: p.Program, Parameters: p.Parameters, Redoes: p.Redoes, Streams: p.Streams, Frames: catalog.Ranges(p.Frames)},
 	}
 
+	redos, cure := redosOf(p.Name, k.resultDB.Passes(p.Run)), ""
 	for _, name := range k.view.Series(p.Run, "") {
-		raw := k.view.Summary(name)
+		raw, outputs := k.view.Summary(name), name.InPass(p.Name)
 		selected := p.Select(name.Stream, frame.Span(0, raw.Known))
-		done, failed := k.resultDB.Done(name.InPass(p.Name))
-		lost := selected.Intersect(raw.Lost).Minus(done)
+		done, failed := k.resultDB.Done(outputs)
+		if record.Ended { // a forced end leaves results beyond it, which are no part of the pass
+			done, failed = done.Intersect(selected), failed.Intersect(selected)
+		}
+		lost, unreadable := selected.Intersect(raw.Lost).Minus(done), k.unreplaced(outputs)
 		pass.Due += selected.Minus(lost).Union(done).Len()
 		pass.Done += done.Len()
 		pass.Failed += failed.Len()
 		pass.Lost += lost.Len()
-		pass.OutputsLost += k.view.Summary(name.InPass(p.Name)).Lost.Len()
+		pass.OutputsLost += k.view.Summary(outputs).Lost.Len()
+		pass.OutputsUnreadable += unreadable.Len()
+		for _, redo := range redos {
+			if givenUp := k.givenUp(redo, name.Stream, unreadable); !givenUp.Empty() {
+				cure = fmt.Sprintf("`butterfly reprocess %d NEW-PASS --redoes %s --streams %s --frames %s`", p.Run, p.Name, name.Stream, givenUp[:1])
+			}
+		}
 	}
-	conflict := ""
 	if p.Name == frame.Prompt {
-		conflict = k.conflict(p.Run, record)
+		pass.Stalled = k.conflict(p.Run, record)
 	}
+	pass.Conflict = pass.Stalled != "" && !control.Cancelled
+	pass.Incomplete = whyIncomplete(pass, control, record)
 	switch {
-	case control.Cancelled:
-		pass.State = client.Cancelled
-	case conflict != "": // even if it has all its results, since they may all be wrong
-		pass.State, pass.Stalled, pass.Conflict = client.Stalled, conflict, true
-	case record.Ended && pass.Done == pass.Due:
+	case pass.Incomplete == "":
 		pass.State, pass.Complete = client.Complete, true
+	case control.Cancelled:
+		pass.State, pass.Stalled = client.Cancelled, ""
+	case pass.Conflict:
+		pass.State = client.Stalled
 	case control.Paused:
 		pass.State, pass.Waiting = client.Paused, waiting
+	case cure != "":
+		pass.State, pass.Stalled = client.Stalled, "outputs cannot be read, and their redo failed or was cancelled; to try again: "+cure
 	default:
 		pass.State, pass.Waiting = client.Running, waiting
 	}
 	return pass
+}
+
+// whyIncomplete says why a pass is not whole, or is empty. Nothing else decides that:
+// the commands, the client and the dashboard all go by the State that follows from it.
+func whyIncomplete(pass client.Pass, control results.Control, run inventory.RunRecord) string {
+	switch {
+	case control.Cancelled:
+		return fmt.Sprintf("it was cancelled, with %d of %d results", pass.Done, pass.Due)
+	case pass.Conflict: // even if it has all its results, since they may all be wrong
+		return pass.Stalled
+	case !run.Ended:
+		return fmt.Sprintf("its run has not ended; it has %d of %d results so far", pass.Done, pass.Due)
+	case pass.Done < pass.Due:
+		return fmt.Sprintf("it has %d of %d results", pass.Done, pass.Due)
+	case pass.OutputsUnreadable > 0:
+		return fmt.Sprintf("%d outputs cannot be read, and have not yet been made again", pass.OutputsUnreadable)
+	}
+	return ""
 }
 
 func (k *keeper) whyNotBegun(record inventory.RunRecord) string {
@@ -160,7 +191,7 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 	if err := k.checkAgainstRun(wanted); err != nil {
 		return err
 	}
-	begun, fresh, err := k.resultDB.Begin(r.Context(), wanted)
+	begun, fresh, err := k.begin(r.Context(), wanted)
 	if err != nil {
 		return wire.Errorf(http.StatusServiceUnavailable, "the ledger could not begin the pass: %v", err)
 	}
@@ -177,8 +208,19 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 	return wire.WriteJSON(w, http.StatusOK, pass)
 }
 
+// begin is resultDB.Begin, and first ties a redo to the build of the pass that it redoes.
+func (k *keeper) begin(ctx context.Context, p results.Pass) (_ results.Pass, fresh bool, _ error) {
+	if _, begun := k.resultDB.Pass(p.Run, p.Name); p.Redoes != "" && !begun {
+		build := k.resultDB.Control(p.Run, p.Redoes).ProgramID
+		if err := k.changeControl(ctx, target{Run: p.Run, Pass: p.Name}, func(c *results.Control) { c.ProgramID = cmp.Or(c.ProgramID, build) }); err != nil {
+			return p, false, err
+		}
+	}
+	return k.resultDB.Begin(ctx, p)
+}
+
 func sameSpec(a, b results.Pass) bool {
-	return a.Program == b.Program && maps.Equal(a.Parameters, b.Parameters) && slices.Equal(a.Streams, b.Streams) &&
+	return a.Redoes == b.Redoes && a.Program == b.Program && maps.Equal(a.Parameters, b.Parameters) && slices.Equal(a.Streams, b.Streams) &&
 		a.Frames.Equal(b.Frames) && maps.EqualFunc(a.Only, b.Only, frame.Set.Equal)
 }
 
@@ -214,6 +256,13 @@ func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error)
 	p := results.Pass{Run: t.Run, Name: t.Pass, Program: cmp.Or(spec.Program, frame.Prompt), Parameters: spec.Parameters}
 	if t.Pass == frame.Prompt && len(spec.Streams)+len(spec.Frames)+len(spec.Only) > 0 {
 		return p, wire.Errorf(http.StatusBadRequest, "the prompt pass covers the whole run: give a pass over a part of it another name")
+	}
+	if spec.Redoes != "" {
+		first, begun := k.resultDB.Pass(t.Run, spec.Redoes)
+		if !begun || t.Pass == frame.Prompt || spec.Program != "" || len(spec.Parameters) > 0 {
+			return p, wire.Errorf(http.StatusBadRequest, "a redo names a pass of its run that has begun, and gives no program or parameters of its own")
+		}
+		p.Redoes, p.Program, p.Parameters = first.Name, first.Program, first.Parameters
 	}
 	// A cluster with no prompt program can still take runs.
 	bare := t.Pass == frame.Prompt && spec.Program == ""
@@ -281,13 +330,13 @@ func (k *keeper) publicResult(r results.Result) client.Result {
 		Closed: milliTime(r.Closed), Committed: milliTime(r.Committed), WorkSeconds: r.Work.Seconds(),
 	}
 	if !r.Failed {
-		result.Status, result.OutputLost = client.OK, k.outputLost(r.Key)
+		result.Status, result.OutputLost, result.ReplacedIn = client.OK, k.outputLost(r.Key), k.replacedIn(r.Key)
 		result.Size, result.Checksum, result.Adler32 = r.Size, r.Sum.String(), frame.FormatAdler(r.Adler)
 	}
 	return result
 }
 
-// listResults writes a line for each result. With follow, it goes on until the pass is over.
+// listResults writes a line for each result, but for those beyond the run's end. With follow, it goes on until the pass is over.
 func (k *keeper) listResults(w http.ResponseWriter, r *http.Request, t target) error {
 	if _, err := k.pass(t); err != nil && t.Pass != frame.Prompt {
 		return err
@@ -319,6 +368,7 @@ type listing struct {
 	target target
 	cursor string
 	over   bool
+	end    uint32 // see beyondEnd
 
 	writing sync.Mutex
 	w       http.ResponseWriter
@@ -328,6 +378,9 @@ type listing struct {
 func (l *listing) list(ctx context.Context, follow bool) error {
 	lines := json.NewEncoder(l.w)
 	err := l.resultDB.List(ctx, l.target.Run, l.target.Pass, l.cursor, follow, func(r results.Result, cursor string) error {
+		if l.beyondEnd(r.Key.N) {
+			return nil
+		}
 		result := l.publicResult(r)
 		result.Cursor, l.cursor = cursor, cursor
 		l.writing.Lock()
@@ -342,6 +395,18 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 		return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
 	}
 	return nil
+}
+
+// beyondEnd reports whether the run has been ended before a frame. It takes the keeper's
+// lock only for a frame beyond the end that it last saw, which may have been corrected since.
+func (l *listing) beyondEnd(n uint32) bool {
+	if n >= l.end {
+		l.end = frame.MaxN + 1
+		if run := l.runRecord(l.target.Run); run.Ended {
+			l.end = run.Frames
+		}
+	}
+	return n >= l.end
 }
 
 // flushUntilOver flushes a followed listing until its pass is over or its reader has gone.

@@ -54,6 +54,9 @@ type PollAnswer struct {
 // A Job is a lease, what to run, and where the bytes are to come from and go to.
 type Job struct {
 	Lease work.Lease
+	// Pass is what the program is told that its pass is called. In a redo that is the
+	// pass which is redone, so that the program can make the same bytes again.
+	Pass string
 	// Program is a name in the worker's own configuration, never a command line.
 	Program string
 	// ProgramID, if set, is the only build of it that will do.

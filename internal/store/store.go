@@ -82,7 +82,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.ServeHello(ctx, n.Server, h.Hello)
 	protocol.ServeGet(n.Server, []cluster.Role{cluster.Store, cluster.Keeper}, h.Read)
 	protocol.ServePieces(n.Server, h.ReadPiece)
-	protocol.ServePut(n.Server, []cluster.Role{cluster.Keeper}, s.putPack)
+	protocol.ServePut(n.Server, []cluster.Role{cluster.Keeper}, s.putFromKeeper)
 	protocol.ServeGetInput(n.Server, s.readInput)
 	protocol.ServePutOutput(n.Server, s.putOutput)
 	protocol.Take.Serve(n.Server, s.take)
@@ -96,9 +96,11 @@ func Run(ctx context.Context, n *node.Node) error {
 	return h.Serving(ctx, n)
 }
 
-// putPack keeps a keeper's packed results. Raw frames enter only through a buffer.
-func (s *store) putPack(from wire.Peer, c frame.Copy, body io.Reader) error {
-	if c.Key.Stream != frame.PackStream || c.Mark != frame.Primary {
+// putFromKeeper keeps a keeper's packed results, or an output that it restores. Raw frames enter only through a buffer.
+func (s *store) putFromKeeper(from wire.Peer, c frame.Copy, body io.Reader) error {
+	pack := c.Key.Stream == frame.PackStream && c.Mark == frame.Primary
+	output := c.Key.Stream != frame.PackStream && c.Key.Pass != "" && c.Mark == frame.Pending
+	if !pack && !output {
 		return wire.Errorf(http.StatusForbidden, "a %s may not store %s as %s", from.Role, c.Key, c.Mark)
 	}
 	return s.keep(c, body)

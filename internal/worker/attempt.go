@@ -72,7 +72,7 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 
 	start := time.Now()
 	output, build, err := w.programs.runBuild(ctx, job.Program, job.ProgramID, program.Frame{
-		Run: key.Run, Stream: key.Stream, N: key.N, Pass: key.Pass, Attempt: job.Lease.Attempt,
+		Run: key.Run, Stream: key.Stream, N: key.N, Pass: job.Pass, Attempt: job.Lease.Attempt,
 		Parameters: job.Parameters, Size: raw.Size, Data: data,
 	})
 	report.ProgramID = build

@@ -111,6 +111,17 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	return sum
 }
 
+// Unreadable is those of some outputs that no store which is answering has.
+func (v *View) Unreadable(name frame.Series, outputs frame.Set) frame.Set {
+	outputs = outputs.Minus(v.Summary(name).Here)
+	for _, h := range v.Holders(name) {
+		if h.Up && !outputs.Empty() {
+			outputs = outputs.Minus(h.Good()).Minus(h.Marked[frame.Pending])
+		}
+	}
+	return outputs
+}
+
 // Settled reports whether every frame that should exist is saved or lost.
 func (s *Summary) Settled() bool { return s.Saved.Union(s.Lost).Prefix() >= s.Known }
 

@@ -153,8 +153,8 @@ func (v *View) setState(s *Source, up, gone bool) {
 	if up == s.Up && gone == s.Gone {
 		return
 	}
-	// Summaries show what the buffers and the other site had when last heard.
-	if s.Location == v.site || gone != s.Gone {
+	// Summaries show what a buffer had when last heard, but what is Unreadable depends on every store.
+	if s.Role == cluster.Store {
 		v.epoch++
 	}
 	s.Up, s.Gone = up, gone

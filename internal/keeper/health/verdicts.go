@@ -131,7 +131,7 @@ func (f facts) processing() client.Verdict {
 		d.say("The %s program has failed on %s.", frame.Prompt, count(f.total.Failed, "frame"))
 	}
 	if f.total.OutputsLost > 0 {
-		d.say("%s destroyed: process those frames again in a new pass.", count(f.total.OutputsLost, "output"))
+		d.say("%s destroyed. Each frame that survives is processed again unasked.", count(f.total.OutputsLost, "output"))
 	}
 	return d.Verdict
 }

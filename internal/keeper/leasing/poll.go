@@ -1,6 +1,7 @@
 package leasing
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base32"
@@ -13,6 +14,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -118,7 +120,7 @@ func (d *Dispatcher) brief(to wire.Peer, orders work.Orders) protocol.PollAnswer
 	for _, lease := range orders.Start {
 		pass, homes := d.pass(lease.Key.Run, lease.Key.Pass), d.site.Homes(lease.Key)
 		answer.Start = append(answer.Start, protocol.Job{
-			Lease: lease, Program: pass.Program, Parameters: pass.Parameters,
+			Lease: lease, Pass: d.firstPass(pass), Program: pass.Program, Parameters: pass.Parameters,
 			ProgramID: d.resultDB.Control(pass.Run, pass.Name).ProgramID,
 			Holders:   names(d.site.Holders(lease.Key.InPass(""))),
 			Homes:     names(homes[:min(len(homes), homesOffered)]),
@@ -126,6 +128,14 @@ func (d *Dispatcher) brief(to wire.Peer, orders work.Orders) protocol.PollAnswer
 		})
 	}
 	return answer
+}
+
+// firstPass names the pass that a redo goes back to, or else the pass itself.
+func (d *Dispatcher) firstPass(p results.Pass) string {
+	if p.Redoes == "" {
+		return p.Name
+	}
+	return cmp.Or(d.firstPass(d.pass(p.Run, p.Redoes)), p.Redoes)
 }
 
 func names(nodes []*cluster.Node) []string {

@@ -87,6 +87,7 @@ type Pass struct {
 	Name       string
 	Program    string
 	Parameters map[string]string
+	Redoes     string               // the pass whose program and parameters these are, if this is a redo
 	Streams    []string             // empty: every stream
 	Frames     frame.Set            // empty: every frame
 	Only       map[string]frame.Set // if not empty, no frames but these, by stream

@@ -31,14 +31,15 @@ export function drawLists({status, map}) {
   }));
   const passes = status.runs.flatMap(r => r.passes).sort((a, b) => a.complete - b.complete).slice(0, MAX_PASSES);
   show($('passes'), ...passes.map(p =>
-    row(`Run ${p.run}, ${p.name}`, bar(p.done / p.due), passText(p))));
+    row(`Run ${p.run}, ${p.name}`, bar(p.done / p.due), el('span', {title: p.incomplete ?? ''}, passText(p)))));
   show($('losses'), map?.losses.length ? losses(map.losses) : el('p', {className: 'soft'}, map ? `None in run ${map.run}.` : 'None.'));
 }
 
 function passText(p) {
   const counts = `${number(p.done)} of ${number(p.due)}`;
   if (p.stalled) return `${SIGNS.warning} stalled`;
-  return p.state === 'paused' || p.state === 'cancelled' ? `${p.state} at ${counts}` : counts;
+  if (p.complete) return `complete, with ${number(p.done)}`;
+  return p.state === 'running' ? counts : `${p.state} at ${counts}`;
 }
 
 const row = (name, picture, text) => el('div', {className: 'row'}, el('span', {}, name), picture, el('span', {}, text));

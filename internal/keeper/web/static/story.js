@@ -43,5 +43,10 @@ function outcome(r) {
   const wait = Math.max(Date.parse(r.committed) - Date.parse(r.closed), 0) / 1000;
   const when = `committed at ${timeOfDay(r.committed)}` + (r.closed ? `, ${span(wait)} after the frame closed` : '');
   if (r.status === 'failed') return `Failed at ${title(r.site)}; ${when}.`;
-  return `Processed by ${r.worker} in ${span(r.work_s)}; ${when}. Its output of ${size(r.size)} ${r.output_lost ? 'was destroyed' : 'is stored'}.`;
+  return `Processed by ${r.worker} in ${span(r.work_s)}; ${when}. Its output of ${size(r.size)} ${outputText(r)}.`;
+}
+
+function outputText(r) {
+  if (r.replaced_in) return `cannot be read, and was replaced in pass ${r.replaced_in}`;
+  return r.output_lost ? 'was destroyed' : 'is stored';
 }

@@ -1,0 +1,193 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+// An output can be computed again, so nobody waits long for one that cannot be read. A keeper begins
+// a redo: an ordinary pass over just those frames, with the program, build and parameters of the first.
+// If the redo's output has the committed checksum, it is copied to the committed name. Otherwise it is
+// the replacement, to which the result points. No result changes, so a needless redo costs only work.
+
+// frameSets has some frames of each of several series.
+type frameSets map[frame.Series]frame.Set
+
+// replacements says, for a series of outputs and the name of a redo, for which frames that redo made other bytes.
+// It is read without a lock, and so is replaced instead of changed.
+type replacements map[frame.Series]map[string]frame.Set
+
+// unreadable is the committed outputs that no store can serve now. It leaves out those whose frames
+// are lost or beyond the run's end, which are not processed again. The caller holds mu.
+func (k *keeper) unreadable(outputs frame.Series) frame.Set {
+	done, failed := k.resultDB.Done(outputs)
+	raw := k.view.Summary(outputs.InPass(""))
+	return k.view.Unreadable(outputs, done.Minus(failed)).Minus(raw.Lost).Minus(raw.BeyondEnd)
+}
+
+// unreplaced is the unreadable outputs that have no replacement to read either. The caller holds mu.
+func (k *keeper) unreplaced(outputs frame.Series) frame.Set {
+	frames := k.unreadable(outputs)
+	for redo, replaced := range (*k.replacements.Load())[outputs] {
+		frames = frames.Minus(replaced.Minus(k.unreplaced(outputs.InPass(redo))))
+	}
+	return frames
+}
+
+// replacedIn names the pass in which an unreadable output's replacement can be read, or is empty.
+func (k *keeper) replacedIn(key frame.Key) string {
+	redos := (*k.replacements.Load())[key.Series()]
+	for _, redo := range slices.Sorted(maps.Keys(redos)) {
+		if !redos[redo].Has(key.N) {
+			continue
+		}
+		k.mu.Lock()
+		replaced := k.unreadable(key.Series()).Minus(k.unreplaced(key.Series().InPass(redo))).Has(key.N)
+		k.mu.Unlock()
+		if replaced {
+			return cmp.Or(k.replacedIn(key.InPass(redo)), redo) // the replacement may have been replaced in turn
+		}
+	}
+	return ""
+}
+
+// redosOf picks the redos of one pass.
+func redosOf(pass string, passes []results.Pass) []results.Pass {
+	return slices.DeleteFunc(slices.Clone(passes), func(p results.Pass) bool { return p.Redoes != pass })
+}
+
+// givenUp is those of some frames that a redo took up and will give no output for: the program failed
+// on them, or somebody cancelled it. Only a person begins another. The caller holds mu.
+func (k *keeper) givenUp(redo results.Pass, stream string, frames frame.Set) frame.Set {
+	outputs := frame.Series{Run: redo.Run, Pass: redo.Name, Stream: stream}
+	done, failed := k.resultDB.Done(outputs)
+	if k.resultDB.Control(redo.Run, redo.Name).Cancelled {
+		return redo.Select(stream, frames).Minus(done.Minus(failed).Minus(k.unreadable(outputs)))
+	}
+	return frames.Intersect(failed)
+}
+
+// redoOutputs has outputs made again: at once if they have a loss record, and within store_grace if they
+// only stay unreadable. A site that was destroyed may be silent for weeks, and silence records no loss.
+func (k *keeper) redoOutputs(ctx context.Context) {
+	watched, since := frameSets{}, time.Now() // the outputs that have been unreadable at every look since then
+	for clock.Sleep(ctx, tendEvery) {
+		unreadable, waitedOut := frameSets{}, time.Since(since) > k.Config.StoreGrace/2
+		for pass := range k.passesWithUnreadableOutputs {
+			passes, due := k.resultDB.Passes(pass.Run), frameSets{}
+			for _, stream := range k.streamsOf(pass.Run) {
+				outputs := frame.Series{Run: pass.Run, Pass: pass.Name, Stream: stream}
+				k.mu.Lock()
+				frames, lost := k.unreplaced(outputs), k.view.Summary(outputs).Lost
+				k.mu.Unlock()
+				unreadable[outputs], due[outputs] = frames, frames.Intersect(lost)
+				if waitedOut {
+					due[outputs] = due[outputs].Union(frames.Intersect(watched[outputs]))
+				}
+				for _, redo := range redosOf(pass.Name, passes) {
+					due[outputs] = due[outputs].Minus(redo.Select(stream, frames))
+					k.useRedone(ctx, outputs, frames, redo.Name)
+				}
+			}
+			k.beginRedo(ctx, pass, due, passes)
+		}
+		for outputs, frames := range watched {
+			watched[outputs] = frames.Intersect(unreadable[outputs])
+		}
+		if waitedOut {
+			watched, since = unreadable, time.Now()
+		}
+	}
+}
+
+func (k *keeper) passesWithUnreadableOutputs(yield func(client.Pass) bool) {
+	if k.ready() != nil {
+		return
+	}
+	for _, run := range k.summaries() {
+		for _, pass := range run.Passes {
+			if pass.OutputsUnreadable > 0 && !yield(pass) {
+				return
+			}
+		}
+	}
+}
+
+// beginRedo begins a redo of some outputs, unless their pass is paused or cancelled. Every keeper tries. All that know
+// the same passes choose the same name, and the ledger gives a name once, so no two of these redos share a frame.
+func (k *keeper) beginRedo(ctx context.Context, of client.Pass, due frameSets, known []results.Pass) {
+	redo := results.Pass{Run: of.Run, Program: of.Program, Parameters: of.Parameters, Redoes: of.Name, Only: map[string]frame.Set{}}
+	for outputs, frames := range due {
+		if !frames.Empty() {
+			redo.Only[outputs.Stream] = frames[:min(len(frames), client.MaxRanges/len(due))] // the next redo has the rest
+		}
+	}
+	if len(redo.Only) == 0 || k.resultDB.Control(of.Run, of.Name).Halted() != nil || k.resultDB.Problem() != nil {
+		return
+	}
+	for n := 1; redo.Name == "" || slices.ContainsFunc(known, func(p results.Pass) bool { return p.Name == redo.Name }); n++ {
+		redo.Name = fmt.Sprintf("%.48s-redo-%d", of.Name, n)
+	}
+	_, _, err := k.begin(ctx, redo)
+	k.Log.Warn("beginning a redo of outputs that cannot be read", "run", of.Run, "pass", redo.Name, "error", err)
+}
+
+// useRedone restores or replaces those of some unreadable outputs that a redo has made again.
+func (k *keeper) useRedone(ctx context.Context, outputs frame.Series, frames frame.Set, redo string) {
+	all := *k.replacements.Load()
+	replaced := all[outputs][redo]
+	done, failed := k.resultDB.Done(outputs.InPass(redo))
+	for n := range frames.Intersect(done).Minus(failed).Minus(replaced).All() {
+		if same, err := k.restoreIfSame(ctx, outputs.At(n), redo); err != nil {
+			k.Log.Warn("cannot yet restore an output", "output", outputs.At(n).String(), "error", err)
+		} else if !same {
+			replaced = replaced.With(n)
+		}
+	}
+	if !replaced.Equal(all[outputs][redo]) {
+		next := maps.Clone(all)
+		next[outputs] = map[string]frame.Set{}
+		maps.Copy(next[outputs], all[outputs])
+		next[outputs][redo] = replaced
+		k.replacements.Store(&next)
+		k.mailbox.postResults(outputs)
+	}
+}
+
+// restoreIfSame copies a redo's output to the name of the committed one, if their checksums are the same.
+// The copy is pending, like a worker's, so it too is kept only on the ledger's word.
+func (k *keeper) restoreIfSame(ctx context.Context, key frame.Key, redo string) (same bool, _ error) {
+	committed, _, err := k.resultDB.Lookup(ctx, key)
+	if err != nil {
+		return false, err
+	}
+	redone, _, err := k.resultDB.Lookup(ctx, key.InPass(redo))
+	if err != nil || redone.Sum != committed.Sum {
+		return false, err
+	}
+	holders := k.holders(redone.Key, k.Self.Location)
+	if len(holders) == 0 || !k.mine(key.Series()) {
+		return true, nil
+	}
+	_, err = protocol.Hedge(ctx, k.homes(key, k.Self.Location), promptly, func(ctx context.Context, home *cluster.Node) (protocol.Done, error) {
+		output, body, err := protocol.Get(ctx, k.Client, holders[0], redone.Key, redone.Sum, protocol.Part{})
+		if err != nil {
+			return protocol.Done{}, err
+		}
+		defer body.Close()
+		output.Key, output.Mark = key, frame.Pending
+		return protocol.Done{}, protocol.Put(ctx, k.Client, home, output, body)
+	})
+	return true, err
+}
