@@ -32,6 +32,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Leases and blame](leases.md) | One heartbeat says everything; a backup starts after twice the longest recent work | 0.14% of attempts wasted, against 6% at three times the mean (simulated) |
 | [The waits around the links](waits.md) | Claim in transit; commit once a neighbour has the output; take over from a site after 1.5 s of silence | The median added wait fell from 1.08 s to 0.73; a worst own wait of 4 s is missed |
 | [Stopping a pass, and one build](pass-control.md) | Every commit is conditional on the pass's control key | Without it, a commit in transit lands after a cancel |
+| [Outputs are made again, and a pass is whole or not](whole-passes.md) | A keeper begins an ordinary pass that redoes the first; `complete` includes that every output can be read | With a site destroyed, `wait` exited 0 and the printed cure used the wrong gain |
 | [Broken programs](broken-programs.md) | The live run goes first; a failure is committed only among successes | 11 of 600 failures committed, where all were (simulated) |
 | [One result](one-result.md) | The first entry in a log, not a key for each frame | 86 kB/s against 120, at 240 results a second; a year is 0.4 MB |
 | [etcd over the WAN](ledger.md) | Embedded, with its leader at the readout | A commit takes 115 ms; a dark site pauses them for under 0.8 s |

@@ -82,12 +82,16 @@ func (w *world) catalogued(s *stream) *Violation {
 }
 
 // lostOutputsListed: a keeper lists every result afresh, and calls an output lost exactly if it is.
+// The program never makes the same bytes twice, so a lost output whose frame survives must have a replacement.
 func (w *world) lostOutputsListed(k *process) *Violation {
-	listed, lost := map[*stream]frame.Set{}, map[*stream]frame.Set{}
+	listed, lost, replaced := map[*stream]frame.Set{}, map[*stream]frame.Set{}, map[*stream]frame.Set{}
 	err := k.listResults("", func(s *stream, r client.Result) {
 		listed[s] = listed[s].With(r.Frame)
 		if r.OutputLost {
 			lost[s] = lost[s].With(r.Frame)
+		}
+		if r.ReplacedIn != "" && w.atBoth(s, r.ReplacedIn).Has(r.Frame) {
+			replaced[s] = replaced[s].With(r.Frame)
 		}
 	})
 	var v *Violation
@@ -95,6 +99,7 @@ func (w *world) lostOutputsListed(k *process) *Violation {
 		v = cmp.Or(v,
 			w.amiss(4, s.done.Minus(listed[s]), s.outputs(), "are left out by %s (%v)", k.Name, err),
 			w.amiss(4, differ(lost[s], s.done.Minus(w.atBoth(s, frame.Prompt))), s.outputs(), "are wrongly shown as lost, or not shown so, by %s", k.Name),
+			w.amiss(4, differ(replaced[s], lost[s].Intersect(w.atBoth(s, ""))), s.outputs(), "lack a replacement at both sites, or need none, says %s", k.Name),
 		)
 	}
 	return v
