@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/vbauerster/mpb/v8/decor"
@@ -66,7 +68,57 @@ It needs Linux and 8 GB of free disk, and removes what it writes.`,
 		Use: "floor", Short: "Be one of the floor's receivers", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return floor.Receive(cmd.InOrStdin(), cmd.OutOrStdout()) },
 	})
+	cmd.AddCommand(benchOverloadCommand())
 	root.AddCommand(cmd)
+}
+
+func benchOverloadCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "overload [-- PROGRAM ARG...]",
+		Short: "Count the frames that two cores finish when they are offered too many",
+		Long: `Offer 600 streams of 1 kB frames to a whole cluster on two cores, at each rate in turn.
+A system that bears overload finishes as many at the highest rate as at its best.
+Workers start PROGRAM for each frame; the default is "cksum". It needs Linux and taskset.`,
+	}
+	var opt bench.OverloadOptions
+	rates := cmd.Flags().IntSlice("rates", []int{300, 600, 1200, 2400}, "the frames a second to offer, each to a new cluster")
+	cmd.Flags().DurationVar(&opt.For, "for", 30*time.Second, "how long to offer each; the first third is not counted")
+	cmd.Flags().StringVar(&opt.CPUs, "cpus", "0,1", "the `LIST` of processors that the cluster shares")
+	cmd.Flags().StringVar(&opt.Binary, "butterfly", "", "another butterfly `PROGRAM` to measure, such as an older version's")
+	cmd.Flags().StringVar(&opt.Dir, "dir", os.TempDir(), "a directory for the cluster")
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, program []string) (err error) {
+		if slices.Min(*rates) <= 0 {
+			return cli.UsageError(errors.New("--rates must be above zero"))
+		}
+		if opt.Program = program; len(program) == 0 {
+			opt.Program = []string{"cksum"}
+		}
+		if opt.Binary == "" {
+			if _, opt.Binary, err = binaries(); err != nil {
+				return err
+			}
+		}
+		var all []bench.Overload
+		for _, rate := range *rates {
+			fmt.Fprintf(cmd.ErrOrStderr(), "offering %d frames a second\n", rate)
+			result, err := bench.RunOverload(cmd.Context(), opt, rate)
+			if err != nil {
+				return err
+			}
+			all = append(all, result)
+		}
+		return cli.Print(cmd.OutOrStdout(), *asJSON, all, func(w io.Writer) { printOverload(w, all) })
+	}
+	return cmd
+}
+
+func printOverload(w io.Writer, all []bench.Overload) {
+	best := slices.MaxFunc(all, func(a, b bench.Overload) int { return cmp.Compare(a.Finished, b.Finished) })
+	cli.Row(w, "OFFERED/S", "TAKEN/S", "FINISHED/S", "OF THE BEST")
+	for _, o := range all {
+		cli.Row(w, o.Offered, int(o.Taken), int(o.Finished), fmt.Sprintf("%.2f", o.Finished/cmp.Or(best.Finished, 1)))
+	}
 }
 
 func printBench(w io.Writer, r bench.Report) {
