@@ -138,9 +138,10 @@ type Pass struct {
 	Name string `json:"name"`
 	PassSpec
 	State string `json:"state"`
-	// ProgramID is the build of the program that the pass keeps to: that of its first result, unless it was switched.
+	// ProgramID is the build of the program that the pass keeps to: the one that was named, or else that most
+	// workers offered. Unless it was named, it is empty until the first result.
 	ProgramID string `json:"program_id,omitempty"`
-	// Builds counts the workers' slots by the build of the program that they have, while the pass is not Over.
+	// Builds counts the cluster file's workers by the build of the program that they have, while the pass is not Over.
 	Builds map[string]int `json:"builds,omitempty"`
 	// AcceptFailures says that failures are committed even if most frames fail.
 	AcceptFailures bool `json:"accept_failures,omitempty"`
@@ -333,6 +334,16 @@ type Status struct {
 	// Builds are those of this keeper and the nodes that it talks to, the commonest first.
 	// The other site's workers are not among them.
 	Builds []Build `json:"builds"`
+	// OddWorkers are those whose build of a program is not the commonest, which is the one that a new pass takes.
+	OddWorkers []OddWorkers `json:"odd_workers,omitempty"`
+}
+
+// OddWorkers offer one build of a program, while most workers offer another.
+type OddWorkers struct {
+	Program   string   `json:"program"`
+	ProgramID string   `json:"program_id"`
+	Commonest string   `json:"commonest"`
+	Workers   []string `json:"workers"`
 }
 
 // A Build is one build of Butterfly, and the nodes that run it.

@@ -55,8 +55,9 @@ func switchBuildCommand() *cobra.Command {
 		Short: "Have another build of its program process the rest of a pass",
 		Long: `Have another build of its program process the rest of a pass.
 
-A pass keeps to the build that made its first result. "butterfly pass show" lists
-the builds that workers have. Each result says which build made it.`,
+A pass keeps to the build that most workers had when it got its first result. Use
+this before then to name another. "butterfly pass show" lists the builds that
+workers have. Each result says which build made it.`,
 		Args: cobra.ExactArgs(3),
 	}
 	return onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
@@ -87,7 +88,7 @@ func (s *session) printPass(p client.Pass, err error) error {
 			cli.Row(w, "build", p.ProgramID)
 		}
 		for _, build := range slices.Sorted(maps.Keys(p.Builds)) {
-			cli.Row(w, "installed", fmt.Sprintf("%s, on %d slots", build, p.Builds[build]))
+			cli.Row(w, "installed", fmt.Sprintf("%s, on %d workers", build, p.Builds[build]))
 		}
 		if p.AcceptFailures {
 			cli.Row(w, "failures", "accepted")

@@ -39,6 +39,9 @@ func printStatus(w io.Writer, status client.Status) {
 		workers := status.Workers[site]
 		cli.Row(w, site, workers.Workers, workers.Quarantined, workers.Slots, workers.Busy)
 	}
+	for _, odd := range status.OddWorkers {
+		fmt.Fprintf(w, "Most workers have build %s of program %s, but build %q is on %s.\n", odd.Commonest, odd.Program, odd.ProgramID, someOf(odd.Workers))
+	}
 	fmt.Fprintln(w)
 	printRuns(w, status.Runs)
 }
@@ -91,18 +94,22 @@ func printLedger(w io.Writer, members []client.LedgerMember) {
 }
 
 func printBuilds(w io.Writer, builds []client.Build) {
-	const named = 5
 	if len(builds) < 2 {
 		return
 	}
 	fmt.Fprintln(w, "\nThe nodes run mixed builds:")
 	for _, b := range builds {
-		nodes := strings.Join(b.Nodes[:min(len(b.Nodes), named)], ", ")
-		if len(b.Nodes) > named {
-			nodes += fmt.Sprintf(" and %d more", len(b.Nodes)-named)
-		}
-		fmt.Fprintf(w, "    %s on %s\n", b.Name, nodes)
+		fmt.Fprintf(w, "    %s on %s\n", b.Name, someOf(b.Nodes))
 	}
+}
+
+// someOf lists as many names as fit a line.
+func someOf(names []string) string {
+	const named = 5
+	if len(names) <= named {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:named], ", "), len(names)-named)
 }
 
 func fill(n client.NodeStatus) float64 {

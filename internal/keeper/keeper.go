@@ -61,6 +61,7 @@ type keeper struct {
 	restorals    atomic.Uint64                   // the view's, likewise
 	replacements atomic.Pointer[replacements]
 	runNotes     atomic.Pointer[runNotes]
+	tally        atomic.Pointer[tally]
 	announced    atomic.Pointer[map[*cluster.Node]announcement]
 
 	healthState healthState
@@ -107,6 +108,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	k.replacements.Store(&replacements{})
 	k.runNotes.Store(&runNotes{})
 	k.members.states = map[*cluster.Node]memberState{}
+	k.tally.Store(&tally{})
 	k.announced.Store(new(map[*cluster.Node]announcement))
 	var err error
 	if k.resultDB, err = open(n, archive{k}, k.resultsChanged); err != nil {
@@ -122,6 +124,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	protocol.Credit.Serve(n.Server, k.giveCredit)
 	protocol.Recall.Serve(n.Server, k.recall)
 	protocol.Lookup.Serve(n.Server, k.lookup)
+	census.Serve(n.Server, k.answerCensus)
 	attempts.Serve(n.Server, k.attempts)
 	shown.Serve(n.Server, k.shown)
 	k.healthState.monitor, k.healthState.lossLog.Interval = health.New(n.Config), complainEvery

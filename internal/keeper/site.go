@@ -10,6 +10,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -49,6 +50,8 @@ func (s site) Prompt(run uint64) (results.Pass, bool) {
 }
 
 func (s site) Urgent() []uint64 { return s.runNotes.Load().urgent }
+
+func (s site) Votes() map[string]dispatch.Vote { return s.tally.Load().votes }
 
 func (s site) Halts(run uint64, pass string) string { return s.runNotes.Load().halts(run, pass) }
 

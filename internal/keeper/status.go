@@ -12,8 +12,8 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
@@ -21,8 +21,8 @@ import (
 const (
 	// recentRuns is how many finished runs the status shows.
 	recentRuns = 3
-	// helloWait is how long a keeper has to answer for its workers to be counted.
-	helloWait = 2 * time.Second
+	// censusWait is how long a keeper has to answer for its workers to be counted.
+	censusWait = 2 * time.Second
 	// shortestReason is as far as the reason for a stall is shortened. Beyond that, passes are left out.
 	shortestReason = 64
 )
@@ -36,7 +36,7 @@ func (k *keeper) getStatus(w http.ResponseWriter, _ *http.Request, _ target) err
 func (k *keeper) status() client.Status {
 	status := client.Status{Site: k.Self.Location, Keeper: k.Self.Name, AsOf: clock.Now().UTC(), Workers: k.workers(), Runs: []client.Run{}}
 	status.LedgerMembers = k.ledgerMembers()
-	status.Builds = k.builds()
+	status.Builds, status.OddWorkers = k.builds(), k.oddWorkers()
 	if err := k.resultDB.Problem(); err != nil {
 		status.Ledger = err.Error()
 	}
@@ -72,8 +72,6 @@ func (k *keeper) status() client.Status {
 type announcement struct {
 	Workers client.Workers
 	Stalled map[string]string `json:",omitempty"` // by stallKey
-	// Builds counts its workers' slots, by program and build.
-	Builds map[string]map[string]int `json:",omitempty"`
 }
 
 // encode shortens the announcement until the ledger takes it, since one that is cut off cannot be read.
@@ -91,9 +89,6 @@ func (a announcement) encode() []byte {
 				delete(a.Stalled, key)
 			}
 		}
-		if keep == 0 {
-			a.Builds = nil
-		}
 	}
 }
 
@@ -103,31 +98,35 @@ func stallKey(run uint64, pass string) string { return fmt.Sprint(run, "/", pass
 func (k *keeper) announce(ctx context.Context) {
 	for clock.Sleep(ctx, tendEvery) {
 		all := k.exchangeAnnouncements()
-		k.dropSilent(ctx, all)
+		k.countBuilds(k.takeCensus(ctx, all))
 		k.announced.Store(&all)
 	}
 }
 
-// dropSilent leaves out the keepers that do not answer now. A dead one's announcement lasts as
-// long as its session, by when its workers are in another's. If a whole site is silent, they have nowhere to go.
-func (k *keeper) dropSilent(ctx context.Context, all map[*cluster.Node]announcement) {
-	ctx, cancel := context.WithTimeout(ctx, helloWait)
+// takeCensus asks the keepers for their workers' builds, and leaves out those that do not answer now. A dead one's announcement
+// lasts as long as its session, by when its workers are in another's. If a whole site is silent, they have nowhere to go.
+func (k *keeper) takeCensus(ctx context.Context, all map[*cluster.Node]announcement) dispatch.Census {
+	ctx, cancel := context.WithTimeout(ctx, censusWait)
 	defer cancel()
 	others := slices.DeleteFunc(slices.Collect(maps.Keys(all)), func(n *cluster.Node) bool { return n == k.Self })
-	boots := askAll(ctx, k.Client, protocol.Hello, others, 0)
+	counts, total := askAll(ctx, k.Client, census, others, struct{}{}), k.dispatcher.Census()
 	answers := map[string]bool{k.Self.Location: true}
 	for i, n := range others {
-		answers[n.Location] = answers[n.Location] || boots[i] != 0
+		if counts[i] != nil {
+			answers[n.Location] = true
+			total.Merge(*counts[i])
+		}
 	}
 	for i, n := range others {
-		if boots[i] == 0 && answers[n.Location] {
+		if counts[i] == nil && answers[n.Location] {
 			delete(all, n)
 		}
 	}
+	return total
 }
 
 func (k *keeper) exchangeAnnouncements() map[*cluster.Node]announcement {
-	own := announcement{Workers: k.dispatcher.Workers(), Stalled: map[string]string{}, Builds: k.dispatcher.Builds()}
+	own := announcement{Workers: k.dispatcher.Workers(), Stalled: map[string]string{}}
 	for _, run := range k.resultDB.Runs() {
 		for _, pass := range k.resultDB.Passes(run) {
 			if why := k.dispatcher.Stalled(run, pass.Name); why != "" {
@@ -159,17 +158,6 @@ func (k *keeper) workers() map[string]client.Workers {
 		sites[n.Location] = sum
 	}
 	return sites
-}
-
-// programBuilds counts all workers' slots by their build of a program.
-func (k *keeper) programBuilds(program string) map[string]int {
-	builds := map[string]int{}
-	for _, a := range *k.announced.Load() {
-		for build, slots := range a.Builds[program] {
-			builds[build] += slots
-		}
-	}
-	return builds
 }
 
 // stalled is some keeper's reason why a pass cannot go on, or empty.

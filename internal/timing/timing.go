@@ -66,6 +66,8 @@ const (
 	KeeperBeat = 400 * time.Millisecond
 	// SiteSilence is how long all of a site's keepers may go without one, at the least, before the other site takes their frames over.
 	SiteSilence = 1500 * time.Millisecond
+	// BuildLead is how long a build must have been the commonest before a pass takes it, if absent workers could outvote it.
+	BuildLead = 5 * time.Second
 	// OpenConfirm is how long the opening of a run waits for the ledger. It is then answered 202.
 	OpenConfirm = 3 * time.Second
 )
@@ -92,6 +94,7 @@ func Check(deadline, storeGrace time.Duration) (problems []string) {
 	need("LedgerSession", LedgerSession, WorkerBeat+KeeperAnswer, "a dead keeper's claims lapse before its workers have moved")
 	need("LedgerSession", LedgerSession, 2*Election, "an election ends every keeper's claims")
 	need("SiteSilence", SiteSilence, 3*KeeperBeat, "a packet that is lost twice has the frames of a site done again")
+	need("BuildLead", BuildLead, WorkerBeat+KeeperAnswer, "the first workers to find a new keeper choose the build")
 	need("OpenConfirm", OpenConfirm, 2*Election, "an election leaves a run's opening unconfirmed")
 	need("deadline", deadline, (LedgerSession+LeaseExpiry)*3/2, "a dead keeper and a dead worker make an unopened run's results late")
 	need("store_grace", storeGrace, PeerSilence, "the copies of a store that only restarts are made anew")

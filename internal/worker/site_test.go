@@ -11,10 +11,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/leasing"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/node"
@@ -184,6 +186,16 @@ func (s *site) Prompt(run uint64) (results.Pass, bool) {
 
 func (s *site) Urgent() []uint64            { return nil }
 func (s *site) Halts(uint64, string) string { return "" }
+
+func (s *site) Votes() map[string]dispatch.Vote {
+	var all dispatch.Census
+	var dispatchers []*leasing.Dispatcher
+	s.locked(func() { dispatchers = slices.Collect(maps.Values(s.dispatchers)) })
+	for _, d := range dispatchers {
+		all.Merge(d.Census())
+	}
+	return map[string]dispatch.Vote{frame.Prompt: all.Vote(time.Now(), frame.Prompt, dispatch.Vote{}, 0)}
+}
 
 func (s *site) CopyOutput(_ context.Context, output frame.Copy, _ *cluster.Node) (frame.Copy, error) {
 	s.mu.Lock()

@@ -112,7 +112,7 @@ func TestAWorkersWordCommitsNothingByItself(t *testing.T) {
 	poll := func(name string, secret byte, reports ...work.Report) (protocol.PollAnswer, error) {
 		seq++
 		return protocol.Poll.Call(t.Context(), s.node(name).Client, s.config.Node(keeper0), protocol.PollRequest{
-			Secret: [16]byte{secret}, Heartbeat: work.Heartbeat{Seq: seq, Slots: 1, Programs: map[string]string{frame.Prompt: ""}, Reports: reports},
+			Secret: [16]byte{secret}, Heartbeat: work.Heartbeat{Seq: seq, Slots: 1, Programs: map[string]string{frame.Prompt: "v1"}, Reports: reports},
 		})
 	}
 	var lease work.Lease
@@ -124,7 +124,7 @@ func TestAWorkersWordCommitsNothingByItself(t *testing.T) {
 		return lease.Attempt != ""
 	})
 	finished := func(output, store string) work.Report {
-		return work.Report{Lease: lease, State: work.Finished, Store: store, Sum: lease.Key.SumOf([]byte(output))}
+		return work.Report{Lease: lease, State: work.Finished, ProgramID: "v1", Store: store, Sum: lease.Key.SumOf([]byte(output))}
 	}
 	s.locked(func() { s.outputs[lease.Key.SumOf([]byte("stored"))] = []byte("stored") })
 

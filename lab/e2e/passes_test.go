@@ -274,7 +274,7 @@ func TestTheLiveRunGoesBeforeAnOldRunsBacklog(t *testing.T) {
 	}
 }
 
-func TestFailuresAreHeldBackWhenTheProgramFailsOnAllNewFrames(t *testing.T) {
+func TestFailuresAreDeferredWhenTheProgramFailsOnAllNewFrames(t *testing.T) {
 	p := newProgrammer(t, `[ $BUTTERFLY_FRAME -lt 10 ] || { echo unknown format >&2; exit 1; }`)
 	p.expect(0, "run start 1")
 	p.send(1, "s000", 0, 50)
@@ -282,7 +282,7 @@ func TestFailuresAreHeldBackWhenTheProgramFailsOnAllNewFrames(t *testing.T) {
 	p.eventually(0, "run end 1 --frames 50")
 	p.expect(0, "reprocess 1 again")
 	for _, name := range []string{"prompt", "again"} {
-		p.eventually(0, "pass show 1 "+name, "is stalled", "held back", "unknown format")
+		p.eventually(0, "pass show 1 "+name, "is stalled", "deferred", "unknown format")
 	}
 	p.awaitPage()
 

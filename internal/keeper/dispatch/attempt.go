@@ -37,8 +37,8 @@ type attempt struct {
 	tooSoon bool          // it was reported finished too soon
 	ended   bool
 
-	trial      int // for a trial, its frame's deaths when it began; otherwise 0. See fatal.go
-	lostBefore int // Table.lost when it began
+	third bool // it began after two strikes
+	trial bool // it began while its frame was a suspect
 
 	committing   bool
 	retryAt      time.Time
@@ -49,14 +49,14 @@ func (a *attempt) running() bool { return !a.ended && a.State <= work.Running }
 
 func (a *attempt) stopped() bool { return !a.running() }
 
+func (a *attempt) onTrial() bool { return a.running() && a.trial }
+
 // grant leases a frame to a worker that has a free slot.
 func (t *Table) grant(w *worker, it *item) {
 	a := t.offer(w, it.pass, work.Lease{Key: it.key})
 	a.item, it.attempts = it, append(it.attempts, a)
 	it.starved = time.Time{}
-	if it.suspect() {
-		t.beginTrial(a)
-	}
+	a.third, a.trial = it.strikes == strikesToFail-1, it.suspect()
 	t.counts.Attempts++
 	if len(it.attempts) > 1 {
 		t.counts.Backups++
@@ -79,7 +79,7 @@ func (t *Table) offer(w *worker, p *pass, lease work.Lease) *attempt {
 // begin records a new attempt, which takes up one of its worker's slots.
 func (t *Table) begin(w *worker, p *pass, r work.Report) *attempt {
 	r.ProgramID = w.programs[p.program] // until the worker says which build it ran
-	a := &attempt{Report: r, worker: w, pass: p, started: t.now, lostBefore: t.lost}
+	a := &attempt{Report: r, worker: w, pass: p, started: t.now}
 	w.attempts, w.byName[a.Attempt] = append(w.attempts, a), a
 	p.running = append(p.running, a)
 	p.slots++
@@ -110,7 +110,7 @@ func (t *Table) adopt(w *worker, r work.Report) *attempt {
 	a := t.begin(w, it.pass, work.Report{Lease: r.Lease, State: work.Running})
 	a.item, a.adopted, it.attempts = it, true, append(it.attempts, a)
 	it.pausedUntil = time.Time{}
-	it.clearSuspicion() // this may be the worker that was thought dead
+	it.acquit() // this may be the worker that was thought dead
 	it.wake()
 	t.counts.Adopted++
 	return a

@@ -17,8 +17,8 @@ type series struct {
 	open       frame.Set // due or coming, without a result, and claimed by no other keeper
 	taken      frame.Set // the frames that have an item
 	items      map[uint32]*item
-	held       frame.Set // the frames whose failures are held back; see held.go
-	wanted     frame.Set // open, less taken and held
+	deferred   frame.Set // see breakdown.go
+	wanted     frame.Set // open, less taken and deferred
 	listed     bool      // in its pass's backlog
 	strays     frame.Set // claimed here by accident, and already being given back
 	headStarts []headStart
@@ -116,11 +116,7 @@ func (s *series) barred(now time.Time, n uint32, r rank) bool {
 
 // relist brings the backlog up to date with a series' open and taken frames.
 func (t *Table) relist(s *series) {
-	held := s.held
-	if !held.Empty() && t.pass(s).retry.Series() == s.id {
-		held = held.Without(t.pass(s).retry.N)
-	}
-	s.wanted = s.open.Minus(s.taken).Minus(held)
+	s.wanted = s.open.Minus(s.taken).Minus(s.deferred)
 	if !s.listed && !s.wanted.Empty() {
 		p := t.pass(s)
 		p.backlog, s.listed = append(p.backlog, s), true
@@ -129,7 +125,7 @@ func (t *Table) relist(s *series) {
 
 // release forgets a series that has nothing left to do or to watch.
 func (t *Table) release(s *series) {
-	if !s.listed && len(s.items) == 0 && s.held.Empty() && s.strays.Empty() && s.facts.Others.Minus(s.facts.Done).Empty() {
+	if !s.listed && len(s.items) == 0 && s.deferred.Empty() && s.strays.Empty() && s.facts.Others.Minus(s.facts.Done).Empty() {
 		delete(t.series, s.id)
 	}
 }

@@ -1,211 +1,147 @@
 package dispatch
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
-// This file decides whose fault it is when a program fails: the frame's or the worker's.
+// A committed failure cannot be taken back, so a frame is blamed only when nothing else can be:
 //
-// A committed failure cannot be taken back. So at first a failure is only a strike against
-// the frame, and puts the worker on probation. The worker is then given a canary: a
-// frame that is known to be good, and whose output is thrown away.
+//	A frame fails at its third strike. A strike is a failed attempt by a worker that is shown to be
+//	sound. The third attempt waits until the program is shown to be sound too.
 //
-//   - If the worker succeeds at anything that it began after the failure, the strike is confirmed.
-//   - If it fails the canary, its strikes are dropped and it is quarantined. It gets
-//     nothing of that pass but a canary now and then, until it passes one.
-//
-// The frame's failure is committed at the third confirmed strike. The first two
-// attempts follow each other at once, since the first failure is most often the
-// worker's. The third waits until both are confirmed. Otherwise all three could
-// fall within milliseconds, during a hiccup of something that the frame depends on.
-const strikesToFail = 3
+// A worker that reports a failure is shown to be sound when it then succeeds on another frame
+// (probation.go). One that dies can show nothing afterwards, so it must have done so before (fitForTrial).
+// The program is shown to be sound when it has got past the frame (breakdown.go).
+const (
+	strikesToFail = 3
 
-// A strike is one failure of one frame.
-type strike struct {
-	attempt   *attempt
-	at        time.Time
-	probation *probation // its worker's; nil once the strike is confirmed
+	// A death looks just like preemption, so a frame's first few only make it a suspect.
+	deathsToSuspect = 4
+	// One worker in bystanders may die of other causes during a suspect's trials.
+	// If none might, a keeper with many workers would never finish them.
+	bystanders = 50
+)
+
+// evidence is what one keeper has against a frame.
+type evidence struct {
+	strikes       int
+	unconfirmed   int       // failures whose workers have not succeeded since
+	failedAt      time.Time // when the last of either was noted
+	lastErr       string
+	programSound  bool     // the program has got past the frame
+	provenFailure *attempt // the third strike
+
+	deaths     int
+	diedAt     time.Time     // when the last was noticed
+	lasted     time.Duration // the longest that any of those workers lived after starting on the frame
+	othersLost int           // Table.lost when it became a suspect
 }
 
-// A probation is the state of a worker that has failed in a pass, until it next succeeds there.
-// It holds for that pass alone, since another has other parameters and may work where this one fails.
-type probation struct {
-	worker  *worker
-	since   time.Time // its last failure
-	lastErr string
-	strikes []*strike
+func (e *evidence) failures() int { return e.strikes + e.unconfirmed }
 
-	canary         *attempt // the last that it was given
-	canariesFailed int
-	canaryAt       time.Time // it gets no canary before this
-}
+func (e *evidence) suspect() bool { return e.deaths >= deathsToSuspect }
 
-func (d *probation) quarantined() bool { return d.canariesFailed > 0 }
-
-// hasCanary reports whether the worker is processing a canary now.
-func (d *probation) hasCanary() bool { return d.canary != nil && d.canary.running() }
-
-// drop withdraws a strike from its frame.
-func (s *strike) drop() {
-	it := s.attempt.item
-	it.strikes = without(it.strikes, s)
-	it.wake()
-	if s.probation != nil {
-		s.probation.strikes = without(s.probation.strikes, s)
-	}
-}
-
-// confirmed counts the frame's confirmed strikes.
-func (it *item) confirmed() int {
-	n := 0
-	for _, s := range it.strikes {
-		if s.probation == nil {
-			n++
-		}
-	}
-	return n
-}
-
-// mayBeTried reports whether the frame may have another attempt. After two strikes it waits until both are confirmed.
+// mayBeTried reports whether the frame may have another attempt. The first two follow each other at once,
+// since a failure is most often the worker's. If the third did too, all could fall within one hiccup.
 func (it *item) mayBeTried() bool {
-	return it.provenFailure == nil && it.deaths < deathsToFail && (len(it.strikes) < strikesToFail-1 || it.confirmed() == len(it.strikes))
+	thirdMustWait := it.failures() >= strikesToFail-1 && it.unconfirmed > 0
+	return it.provenFailure == nil && !thirdMustWait && !it.awaitsProgram()
 }
 
-// recordFailure puts the worker of a failed attempt on probation, and gives its frame a strike.
-// A failed canary quarantines the worker instead.
-func (t *Table) recordFailure(a *attempt) {
-	w, p := a.worker, a.pass
-	d := w.probations[p]
-	if d == nil {
-		if a.Canary {
-			return // the worker has since succeeded at another frame
-		}
-		d = t.beginProbation(w, p)
-	}
-	d.since, d.lastErr = t.now, a.Error
-	if a.Canary {
-		d.canariesFailed++
-		d.canaryAt = t.now.Add(backoff(d.canariesFailed))
-		d.dropStrikes()
-		return
-	}
+// counts reports whether an attempt's failure may become a strike. A backup or an
+// adopted attempt may have run beside the first two, and so cannot be the third.
+func (e *evidence) counts(a *attempt) bool {
+	return e.failures() < strikesToFail-1 || e.failures() == strikesToFail-1 && a.third
+}
+
+// strike counts an attempt against its frame.
+func (t *Table) strike(a *attempt) {
 	it := a.item
-	it.avoid(w)
-	// While failures are being held back, there is no point in proving another.
-	if len(p.held) > 0 && !it.letThrough && !t.mayFail(p, it.key.N) {
-		t.hold(it, a)
-		return
+	it.strikes, it.failedAt, it.lastErr = it.strikes+1, t.now, a.Error
+	if it.strikes == strikesToFail {
+		it.provenFailure = a
 	}
-	// A backup or an adopted attempt may have run beside the others, and so cannot be the third.
-	mayBeThird := len(it.strikes) == strikesToFail-1 && it.confirmed() == len(it.strikes) && !a.started.Before(it.confirmedAt)
-	if !d.quarantined() && (len(it.strikes) < strikesToFail-1 || mayBeThird) {
-		s := &strike{attempt: a, at: t.now, probation: d}
-		it.strikes, d.strikes = append(it.strikes, s), append(d.strikes, s)
+	it.wake()
+}
+
+// recordDeath notes that a worker has gone without a word, during these attempts.
+func (t *Table) recordDeath(attempts []*attempt) {
+	for _, a := range attempts {
+		t.weighDeath(a)
+	}
+	// A death that a suspect explains is no sign of preemption. Otherwise two deadly frames would acquit each other for ever.
+	if !slices.ContainsFunc(attempts, func(a *attempt) bool { return a.item.suspect() }) {
+		t.lost++
 	}
 }
 
-// beginProbation has canaries sent to a worker until it succeeds in the pass.
-func (t *Table) beginProbation(w *worker, p *pass) *probation {
-	d := &probation{worker: w, since: t.now}
-	w.probations[p], p.probations = d, append(p.probations, d)
-	return d
-}
-
-func (d *probation) dropStrikes() {
-	for _, s := range slices.Clone(d.strikes) {
-		s.drop()
+// weighDeath makes a strike of a death on trial, if it came as soon as the earlier ones and spared other workers.
+func (t *Table) weighDeath(a *attempt) {
+	it := a.item
+	lasted := max(a.worker.heard.Sub(a.started), 0) + timing.WorkerBeat // at most: it died before its next heartbeat
+	asBefore := lasted <= it.lasted+timing.WorkerBeat
+	if !it.suspect() {
+		it.othersLost = t.lost
+	}
+	it.deaths, it.diedAt, it.lasted = it.deaths+1, t.now, max(it.lasted, lasted)
+	if !a.trial || !asBefore || t.othersAreDying(it) {
+		it.strikes = 0 // preemption is about, so the trials begin again
+	} else if it.counts(a) {
+		a.State, a.Error = work.Failed, fmt.Sprintf("%d workers died of it, each within %s of starting on it", it.deaths, it.lasted.Round(time.Second))
+		t.strike(a)
 	}
 }
 
-// recordSuccess confirms the strikes that a worker gave before a successful attempt began, since it
-// was evidently working afterwards. If the attempt began after its last failure, its probation ends.
-func (t *Table) recordSuccess(a *attempt) {
-	w, p := a.worker, a.pass
-	d := w.probations[p]
-	if d == nil || a.adopted {
-		return
-	}
-	for _, s := range slices.Backward(d.strikes) {
-		if s.attempt.ProgramID != a.ProgramID {
-			s.drop() // the program has been changed since
-		}
-	}
-	d.strikes = slices.DeleteFunc(d.strikes, func(s *strike) bool {
-		if a.started.Before(s.at) {
-			return false
-		}
-		it := s.attempt.item
-		s.probation, it.confirmedAt = nil, t.now
-		if it.confirmed() == strikesToFail {
-			it.provenFailure = it.strikes[strikesToFail-1].attempt
-		}
-		it.wake()
-		return true
-	})
-	if !a.started.Before(d.since) {
-		delete(w.probations, p)
-		p.probations = without(p.probations, d)
+// acquit has a suspect treated like any other frame, until one more worker dies on it.
+func (e *evidence) acquit() {
+	if e.suspect() {
+		e.deaths, e.strikes = deathsToSuspect-1, 0
 	}
 }
 
-// dropStaleStrikes frees the frames that wait on a worker that has left, or whose canary hangs.
-func (t *Table) dropStaleStrikes(p *pass) {
-	p.probations = slices.DeleteFunc(p.probations, func(d *probation) bool {
-		left := d.worker.slots == 0
-		if left || t.since(d.since) > 2*t.overdueAfter(p) {
-			d.dropStrikes()
-		}
-		if left {
-			delete(d.worker.probations, p)
-		}
-		return left
-	})
+// cooldown is how long a suspect is kept from workers. It doubles with each
+// strike, so that no regular rhythm of preemption can fit all three.
+func (e *evidence) cooldown() time.Duration { return e.lasted << (1 + e.strikes) }
+
+// fitForTrial reports whether a worker's death on a suspect would point at that frame. Preemption
+// does not wait for a frame, so the worker must have lived and worked without this one, or any like it.
+func (t *Table) fitForTrial(w *worker, it *item) bool {
+	alone := !slices.ContainsFunc(w.attempts, (*attempt).onTrial) && !slices.ContainsFunc(it.attempts, (*attempt).onTrial)
+	return t.outlivedCooldown(w, it) && w.succeededSinceDeath(it) && alone
 }
 
-// sendCanaries gives each worker on probation a canary, when one is due.
-func (t *Table) sendCanaries(p *pass, slots *budget) {
-	for _, d := range p.probations {
-		if d.hasCanary() || t.now.Before(d.canaryAt) || !t.available(d.worker) || slots.spare(t)+slots.reserve <= 0 {
+func (t *Table) outlivedCooldown(w *worker, it *item) bool {
+	return min(t.since(it.diedAt), t.since(w.joined)) >= it.cooldown()
+}
+
+func (w *worker) succeededSinceDeath(it *item) bool {
+	return w.succeededIn == it.pass && w.succeededAt.After(it.diedAt)
+}
+
+// reviewSuspects acquits the suspects that workers die without. For the others, if no
+// worker has had the chance to succeed, one is put on probation so that it gets a canary.
+func (t *Table) reviewSuspects(p *pass) {
+	for _, it := range p.waiting {
+		if !it.suspect() || !it.needsAttempt() {
 			continue
 		}
-		d.canaryAt = t.now.Add(retryAfter)
-		if key, found := t.sample(p); found && d.worker.runs(p) {
-			d.canary = t.offer(d.worker, p, work.Lease{Key: key, Canary: true})
-			t.counts.Canaries++
+		survivor := func(w *worker) bool { return w.suits(p) && t.outlivedCooldown(w, it) }
+		prepared := func(w *worker) bool { return survivor(w) && (w.succeededSinceDeath(it) || w.probations[p] != nil) }
+		i := slices.IndexFunc(t.roster, survivor)
+		noneLivesLongEnough := i < 0 && t.since(it.diedAt) > it.cooldown()+t.config.Deadline/4
+		if t.othersAreDying(it) || noneLivesLongEnough {
+			it.acquit()
+		} else if i >= 0 && !slices.ContainsFunc(t.roster, prepared) {
+			t.beginProbation(t.roster[i], p)
 		}
 	}
 }
 
-// sample picks a canary: a frame that the pass has processed, another each time. If there is none,
-// any frame will do that has not just failed, since to succeed on it proves as much.
-func (t *Table) sample(p *pass) (key frame.Key, found bool) {
-	p.canaries++
-	streams := p.streams
-	for i := range streams {
-		id := frame.Series{Run: p.id.Run, Pass: p.id.Name, Stream: streams[(p.canaries+uint64(i))%uint64(len(streams))]}
-		facts := t.config.Facts(id)
-		if good := facts.Due.Intersect(facts.Done).Minus(facts.Failed); !good.Empty() {
-			return id.At(scatter(good, p.canaries)), true
-		}
-		untried := facts.Due.Minus(facts.Failed)
-		if found || untried.Empty() {
-			continue
-		}
-		key = id.At(scatter(untried, p.canaries))
-		it := t.findItem(key)
-		found = it == nil || len(it.strikes)+it.deaths == 0
-	}
-	// With nothing else, the failed frame itself shows when the program has been mended.
-	return key, key.Stream != ""
-}
-
-// scatter picks a member of a set. Successive turns fall far apart, and so outside any run of bad frames.
-func scatter(set frame.Set, turn uint64) uint32 {
-	const golden = 0x9e3779b97f4a7c15
-	index := (turn * golden >> 32) * uint64(set.Len()) >> 32
-	return set.Lowest(int(index)+1).End() - 1
+func (t *Table) othersAreDying(it *item) bool {
+	return t.lost-it.othersLost > t.counts.Workers/bystanders
 }

@@ -35,15 +35,10 @@ type item struct {
 	needySince  time.Time // since when it has been claimed and without a worker
 	starved     time.Time // since when it has wanted one, claimed or not; see evict.go
 
-	attempts      []*attempt // those that may yet give a result
-	tried         []*worker  // those that failed on it or returned it
-	offered       bool       // other keepers have had a turn since the last of those
-	strikes       []*strike
-	confirmedAt   time.Time // when the last of them was
-	provenFailure *attempt  // the failure that is proven
-	pendingSince  time.Time // since when reviewFailure has had it waiting
-	letThrough    bool      // reviewFailure has allowed it to be committed
-	suspicion
+	attempts []*attempt // those that may yet give a result
+	tried    []*worker  // those that failed on it or returned it
+	offered  bool       // other keepers have had a turn since the last of those
+	evidence
 
 	waiting, closed bool
 }
@@ -97,29 +92,6 @@ func (t *Table) review(it *item) {
 		it.claim = unclaimed
 		it.wake()
 	}
-	t.dropOtherBuilds(it)
-}
-
-// dropOtherBuilds forgets what builds that the pass does not take have made of a frame.
-func (t *Table) dropOtherBuilds(it *item) {
-	other := func(a *attempt) bool { return a != nil && !it.pass.takes(a.ProgramID) }
-	for _, a := range slices.Backward(it.attempts) {
-		if other(a) {
-			t.revoke(a)
-		}
-	}
-	for _, s := range slices.Backward(it.strikes) {
-		if other(s.attempt) {
-			s.drop()
-		}
-	}
-	if other(it.fatal) {
-		it.suspicion = suspicion{}
-		it.wake()
-	}
-	if other(it.provenFailure) {
-		it.dropFailure()
-	}
 }
 
 // close forgets an item, and stops whatever is still being done for it.
@@ -127,14 +99,17 @@ func (t *Table) close(it *item) {
 	for _, a := range slices.Clone(it.attempts) {
 		t.revoke(a)
 	}
-	for _, s := range slices.Clone(it.strikes) {
-		s.drop()
-	}
-	it.dropFailure()
 	it.closed = true
 	it.pass.items--
 	delete(it.series.items, it.key.N)
 	it.series.taken = it.series.taken.Without(it.key.N)
+}
+
+// abandon closes an item whose frame has no result, and returns the frame to the backlog.
+func (t *Table) abandon(it *item) {
+	t.close(it)
+	t.relist(it.series)
+	t.release(it.series)
 }
 
 // serveWaiting gives each of a pass's waiting items what it needs, oldest first.
@@ -153,14 +128,7 @@ func (t *Table) serveWaiting(p *pass, slots *budget) {
 // serve takes an item's next step: it asks for a claim, a worker or a commit. It reports
 // whether the item can now be left alone until something happens to it.
 func (t *Table) serve(it *item, slots *budget) (settled bool) {
-	failureIsNear := t.reviewSuspect(it)
-	if it.provenFailure != nil {
-		t.reviewFailure(it)
-	}
-	if it.closed {
-		return true
-	}
-	committing := t.commit(it) || failureIsNear
+	committing := t.commit(it)
 	needy := it.needsAttempt()
 	switch {
 	case it.claim == claiming:
@@ -171,6 +139,9 @@ func (t *Table) serve(it *item, slots *budget) (settled bool) {
 	case it.claim == unclaimed:
 		t.reclaim(it, needy, slots)
 		return false
+	case t.othersShouldTry(it):
+		t.giveBack(it)
+		return false
 	case needy && !it.exists:
 		t.awaitFrame(it, slots)
 		return false
@@ -179,13 +150,19 @@ func (t *Table) serve(it *item, slots *budget) (settled bool) {
 		return false
 	}
 	it.needySince = time.Time{}
-	return !committing
+	return !committing && !it.awaitsProgram()
 }
 
 // needsAttempt reports whether the frame may be tried, and has no attempt that is still counted on.
 func (it *item) needsAttempt() bool {
 	promising := slices.ContainsFunc(it.attempts, func(a *attempt) bool { return !a.overdue })
 	return !promising && it.mayBeTried()
+}
+
+// othersShouldTry reports whether a frame has just failed on the last of this keeper's workers.
+func (t *Table) othersShouldTry(it *item) bool {
+	justFailed := it.failures() > 0 && !it.offered && len(it.attempts) == 0
+	return justFailed && it.failures() < strikesToFail && !t.hasNewWorker(it)
 }
 
 // awaitFrame keeps a slot free for a frame that was claimed in transit, or lets other keepers have one that
@@ -218,18 +195,26 @@ func (t *Table) place(it *item, slots *budget) {
 // reclaim sees to an item that has no claim: one that was given back, lost in a
 // race, brought here by a worker, or whose claim lapsed.
 func (t *Table) reclaim(it *item, needy bool, slots *budget) {
-	switch {
-	case t.now.Before(it.pausedUntil):
-	case t.self.Ledger && it.series.facts.Mine.Has(it.key.N):
-		it.claim = claimed // it was won after all, though the answer was lost
-	case len(it.attempts) == 0 && len(it.strikes) == 0 && (it.deaths == 0 || !it.series.facts.Due.Has(it.key.N)):
-		t.close(it)
-		t.relist(it.series)
-		t.release(it.series)
-	case !t.self.Ledger || !it.series.open.Has(it.key.N):
-	case !needy:
+	if t.now.Before(it.pausedUntil) {
+		return // other keepers are having their turn
+	}
+	facts, n := &it.series.facts, it.key.N
+	if wonUnawares := t.self.Ledger && facts.Mine.Has(n); wonUnawares {
+		it.claim = claimed
+		return
+	}
+	worthKeeping := len(it.attempts) > 0 || it.failures() > 0 || it.deaths > 0 && facts.Due.Has(n)
+	if !worthKeeping {
+		t.abandon(it)
+		return
+	}
+	claimable := t.self.Ledger && it.series.open.Has(n)
+	if !claimable {
+		return
+	}
+	if !needy {
 		t.askClaim(it)
-	case slots.spare(t) > 0 && t.workerFor(it) != nil:
+	} else if hasWorker := slots.spare(t) > 0 && t.workerFor(it) != nil; hasWorker {
 		t.askClaim(it)
 		slots.own++
 	}
@@ -273,9 +258,7 @@ func (t *Table) giveBack(it *item) {
 // commit asks for the commits that are due, and reports whether any is still to be decided.
 func (t *Table) commit(it *item) (pending bool) {
 	if it.provenFailure != nil {
-		if it.letThrough {
-			t.askCommit(it.provenFailure)
-		}
+		t.askCommit(it.provenFailure)
 		pending = true
 	}
 	for _, a := range it.attempts {

@@ -45,7 +45,7 @@ type PassID struct {
 type Facts struct {
 	// Program is empty if there is no such pass: not yet, or not any more.
 	Program string
-	// ProgramID is the only build of it whose results count. Any will do while it is empty.
+	// ProgramID is the only build of it whose results count. It is empty until one is named, or the pass has a result.
 	ProgramID string
 	// Halted, if set, says why the pass is to have no attempts, such as "the pass is paused".
 	Halted string
@@ -62,6 +62,8 @@ type Facts struct {
 }
 
 func (f Facts) active() bool { return f.Program != "" && f.Halted == "" }
+
+func (f Facts) succeeded() frame.Set { return f.Done.Minus(f.Failed) }
 
 // A Commit is a result to be put to the ledger. A Finished attempt's output must
 // be on a second machine first. A Failed one stands for the frame's committed failure.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // stallAfter is how long a pass may go without a result before a keeper says that it is stalled.
@@ -15,13 +16,15 @@ const stallAfter = 5 * time.Second
 
 // A pass is what a keeper knows of a pass while there is work in it.
 type pass struct {
-	id       PassID
-	program  string
-	build    string   // see Facts.ProgramID
-	streams  []string // today's, and any other in which it has had work
-	priority priority
-	touched  time.Time // when its facts last changed
-	moved    time.Time // when it last got an output here, or a result at any keeper
+	id         PassID
+	program    string
+	build      string   // the only one that it takes, or empty until that is chosen
+	fixedBuild string   // see Facts.ProgramID
+	streams    []string // today's, and any other in which it has had work
+	priority   priority
+	began      time.Time // when this keeper first had work in it
+	touched    time.Time // when its facts last changed
+	moved      time.Time // when it last got an output here, or a result at any keeper
 
 	backlog []*series // those with frames that nobody has taken up
 	items   int
@@ -45,16 +48,20 @@ type pass struct {
 	canaries   uint64
 	starved    time.Time // since when frames have wanted a slot, if they do
 	stalled    string
-	failures
+	breakdown
 }
 
 func (p *pass) prompt() bool { return p.id.Name == frame.Prompt }
 
+func (p *pass) series(stream string) frame.Series {
+	return frame.Series{Run: p.id.Run, Pass: p.id.Name, Stream: stream}
+}
+
 // busy reports whether the pass has frames without a result that this keeper might process.
-func (p *pass) busy() bool { return p.items > 0 || len(p.backlog) > 0 || len(p.held) > 0 }
+func (p *pass) busy() bool { return p.items > 0 || len(p.backlog) > 0 || len(p.deferred) > 0 }
 
 // takes reports whether the pass would take a result from a build of its program.
-func (p *pass) takes(build string) bool { return p.build == "" || p.build == build }
+func (p *pass) takes(build string) bool { return p.build != "" && p.build == build }
 
 // restrained reports whether a hung pass must start no more attempts. It may have just one that
 // is not overdue, which is enough to show when the program works again.
@@ -69,8 +76,8 @@ func (t *Table) pass(s *series) *pass {
 	id := PassID{s.id.Run, s.id.Pass}
 	i, found := slices.BinarySearchFunc(t.passes, id, comparePass)
 	if !found {
-		p := &pass{id: id, program: s.facts.Program, build: s.facts.ProgramID, touched: t.now, moved: t.now}
-		p.streams, p.accepted = slices.Clip(t.config.Streams), s.facts.AcceptFailures
+		p := &pass{id: id, program: s.facts.Program, streams: slices.Clip(t.config.Streams), began: t.now, touched: t.now, moved: t.now}
+		p.build, p.fixedBuild = s.facts.ProgramID, s.facts.ProgramID
 		t.passes = slices.Insert(t.passes, i, p)
 	}
 	p := t.passes[i]
@@ -93,24 +100,24 @@ func (t *Table) updatePass(p *pass, s *series, before Facts) {
 	if before.Program != "" && s.facts.Done.Len() > before.Done.Len() {
 		p.moved, p.hung = t.now, false
 	}
-	if rebuilt := p.build != "" && p.build != s.facts.ProgramID; rebuilt || !s.facts.active() {
+	if !s.facts.active() {
 		t.startAfresh(p)
 	}
-	p.build = s.facts.ProgramID
-	t.updateFailures(p, s)
+	p.fixedBuild = s.facts.ProgramID
+	t.updateDeferred(p, s)
 }
 
-// startAfresh forgets what is held against a pass's program, which has been stopped or replaced.
+// startAfresh forgets what is known against a pass's program, which has been stopped or replaced.
 func (t *Table) startAfresh(p *pass) {
 	for _, d := range p.probations {
-		d.dropStrikes()
+		d.dropFailures()
 		delete(d.worker.probations, p)
 		if d.hasCanary() {
 			t.revoke(d.canary)
 		}
 	}
 	p.probations, p.hung, p.moved = nil, false, t.now
-	t.releaseAll(p)
+	t.endBreakdown(p)
 }
 
 // A priority says which passes get a free slot first, and whose attempts they may stop to get one.
@@ -177,9 +184,9 @@ func (t *Table) whyStalled(p *pass) string {
 	switch quiet := t.since(p.moved); {
 	case t.counts.Workers == 0:
 		return "" // this keeper cannot tell
-	case t.failsOnMost(p):
+	case len(p.deferred) > 0:
 		return fmt.Sprintf("program %q fails on most frames, so until it is mended or someone runs `butterfly pass accept-failures`, "+
-			"its failures are held back; the last was: %s", p.program, p.lastFailure)
+			"its failures are deferred; the last was: %s", p.program, p.lastFailure)
 	case p.hung:
 		return fmt.Sprintf("program %q hangs, or is very slow: it has finished no frame in over %s", p.program, t.hungAfter(p).Round(time.Second))
 	case quiet < stallAfter || slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(p) }):
@@ -191,6 +198,10 @@ func (t *Table) whyStalled(p *pass) string {
 	}
 	if t.claimedElsewhere(p) {
 		return "" // another keeper has a worker for it
+	}
+	if leader := t.self.Votes[p.program].Build; p.build == "" && leader != "" {
+		return fmt.Sprintf("too few workers agree on a build of program %q, so it will wait up to %s for more, "+
+			"or for `butterfly pass switch-build`; the commonest is %s", p.program, timing.OpenWait(t.config.Deadline), leader)
 	}
 	for _, w := range t.roster {
 		if build, installed := w.programs[p.program]; installed && w.slots > 0 {

@@ -86,6 +86,7 @@ func (w *world) install(build string, workers ...*process) {
 	for _, p := range workers {
 		p.programs = map[string]string{"prompt": build}
 	}
+	w.countBuilds()
 }
 
 func (w *world) hangWhen(hangs func(*process, frame.Key) bool) {
@@ -234,7 +235,7 @@ func TestTwoBuildsThatStartAtOnceLeaveOneInThePass(t *testing.T) {
 	w.settle(time.Minute)
 }
 
-func TestFailuresAreHeldBackWhenMostNewFramesFail(t *testing.T) {
+func TestFailuresAreDeferredWhenMostNewFramesFail(t *testing.T) {
 	for name, remedy := range map[string]func(w *world, broken *bool){
 		"the cause goes away": func(_ *world, broken *bool) { *broken = false },
 		"a new build": func(w *world, broken *bool) {
@@ -254,10 +255,10 @@ func TestFailuresAreHeldBackWhenMostNewFramesFail(t *testing.T) {
 				w.wait(30 * time.Second)
 				early := w.failed()
 				t.Logf("%d failures of %d frames were committed, in %d attempts", early, len(w.closed), len(w.starts))
-				if early > 2*freeFailures {
+				if early > 2*fewFrames {
 					t.Error("that is too many")
 				}
-				w.expectStalled(firstRun, "held back; the last was: it broke")
+				w.expectStalled(firstRun, "deferred; the last was: it broke")
 				remedy(w, &broken)
 				w.wait(3 * time.Minute)
 				if len(w.results) != len(w.closed) || !broken && w.failed() != early {
@@ -305,6 +306,50 @@ func TestABurstOfBadFramesCostsABusyFarmNoExtraAttempts(t *testing.T) {
 	w.poison(poison...)
 	w.detect(60)
 	w.settle(time.Minute, poison...)
-	w.expectWaste(160) // it is 158 if no failure is ever held back
+	w.expectWaste(160) // it is 158 if no failure is ever deferred
 	w.expectRunWithin(1, 30*time.Second)
+}
+
+func TestBadSecondsInMidRunNeedNobodyAtAnyNumberOfStreams(t *testing.T) {
+	for _, streams := range []int{1, 4, 32, 240} {
+		for _, seconds := range []uint32{3, 20} {
+			if streams*int(seconds) > 1000 {
+				continue // the stage is slow
+			}
+			t.Run(fmt.Sprint(streams, " streams, ", seconds, " seconds"), func(t *testing.T) {
+				w := newWorld(t, streams, 2, 0)
+				for i := range 12 {
+					w.hire(w.keepers[i%4], 1+streams/5)
+				}
+				var poison []frame.Key
+				for n := range seconds {
+					for _, stream := range w.streams {
+						poison = append(poison, prompt(stream, 4+n))
+					}
+				}
+				w.failWhen(work.Failed, func(_ *process, key frame.Key) bool { return 4 <= key.N && key.N < 4+seconds })
+				w.detect(int(4 + seconds + 3))
+				w.settle(2*time.Minute, poison...)
+				w.expectWaste(12 * len(poison))
+				w.expectWorstWait(2 * time.Minute)
+			})
+		}
+	}
+}
+
+func TestABreakdownOfMostStreamsCommitsNoFailureAndEndsByItself(t *testing.T) {
+	for _, streams := range []int{4, 240} {
+		t.Run(fmt.Sprint(streams), func(t *testing.T) {
+			w, broken := newWorld(t, streams, 1, 0), true
+			for i := range 12 {
+				w.hire(w.keepers[i%2], 1+streams/5)
+			}
+			w.failWhen(work.Failed, func(_ *process, key frame.Key) bool { return broken && key.N >= 3 && key.Stream != "s000" })
+			w.detect(8)
+			w.wait(15 * time.Second)
+			w.expectStalled(firstRun, "deferred")
+			broken = false
+			w.settle(time.Minute)
+		})
+	}
 }

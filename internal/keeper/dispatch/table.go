@@ -15,8 +15,7 @@
 // Nothing here makes a result unique: the commit in the ledger does that alone. Claims
 // and leases only save effort, so a mistake about time or about another node costs an
 // attempt, never a wrong result. The one decision that cannot be undone is to commit a
-// frame's failure. blame.go proves that a program fails on a frame, fatal.go that a frame
-// kills its workers, and held.go holds failures back while most frames fail.
+// frame's failure, and blame.go has the rule for that. builds.go chooses a pass's build.
 package dispatch
 
 import (
@@ -71,6 +70,8 @@ type Config struct {
 	MinWork func(program string) time.Duration
 	// Streams is every stream, in the same order at every keeper.
 	Streams []string
+	// Workers and Programs are those that the cluster file lists. The workers are in the same order at every keeper.
+	Workers, Programs []string
 	// Deadline is how long after its close a frame's prompt result is due.
 	Deadline time.Duration
 	// Facts must answer from memory.
@@ -85,6 +86,8 @@ type KeeperState struct {
 	Ledger bool
 	// Urgent is the runs whose prompt passes go first; see the function Urgent.
 	Urgent []uint64
+	// Votes has the commonest build of each program, among the workers of all keepers.
+	Votes map[string]Vote
 }
 
 // A Table is one keeper's claims, leases and workers. It is not safe for concurrent use.
@@ -94,7 +97,8 @@ type KeeperState struct {
 // come from a monotonic clock.
 type Table struct {
 	config  Config
-	streams map[string]int // each stream's place in config.Streams
+	streams map[string]int    // each stream's place in config.Streams
+	places  map[string]uint32 // and each worker node's in config.Workers
 	self    KeeperState
 	now     time.Time
 	awake   time.Time // since when Steps have come regularly
@@ -112,8 +116,7 @@ type Table struct {
 	// allotted is the slots that each worker node's processes use up; see slots.go.
 	allotted map[string]int
 
-	lost        int        // workers that died, other than of a suspect; see fatal.go
-	laterTrials []*attempt // suspects' trials after their first; some have ended
+	lost int // workers that died on no suspect; see blame.go
 
 	counts  Counts
 	history history
@@ -125,12 +128,16 @@ func New(config Config) *Table {
 	t := &Table{
 		config:   config,
 		streams:  map[string]int{},
+		places:   map[string]uint32{},
 		series:   map[frame.Series]*series{},
 		workers:  map[WorkerID]*worker{},
 		allotted: map[string]int{},
 	}
 	for i, stream := range config.Streams {
 		t.streams[stream] = i
+	}
+	for i, node := range config.Workers {
+		t.places[node] = uint32(i)
 	}
 	return t
 }
@@ -143,6 +150,9 @@ func (t *Table) Step(now time.Time, self KeeperState) Actions {
 		t.awake = now
 	}
 	t.stepped = now
+	for _, p := range t.passes {
+		t.chooseBuild(p)
+	}
 	t.prioritize()
 	if now.Sub(t.swept) >= sweepEvery {
 		t.swept = now
@@ -152,13 +162,13 @@ func (t *Table) Step(now time.Time, self KeeperState) Actions {
 	var later []*pass
 	for _, p := range t.order {
 		slots.next(t, p)
-		t.sendCanaries(p, &slots)
 		t.serveWaiting(p, &slots)
 		if p.priority < background {
 			t.claim(p, &slots, maxClaim)
 		} else {
 			p.claiming, later = slots.own, append(later, p)
 		}
+		t.sendCanaries(p, &slots)
 	}
 	t.share(later, &slots)
 	actions := t.actions
@@ -192,9 +202,10 @@ func (t *Table) sweep() {
 	t.expireWorkers()
 	for _, p := range t.passes {
 		t.findHung(p)
-		t.dropStaleStrikes(p)
+		t.dropStaleFailures(p)
+		t.reviewSuspects(p)
 		t.evictFor(p)
-		t.reviewHeld(p)
+		t.reviewBreakdown(p)
 		p.stalled = t.whyStalled(p)
 	}
 	t.passes = slices.DeleteFunc(t.passes, func(p *pass) bool {

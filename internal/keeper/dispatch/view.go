@@ -41,17 +41,6 @@ func (t *Table) Stalled() map[PassID]string {
 	return stalled
 }
 
-// Builds counts the workers' slots by their build of a program.
-func (t *Table) Builds(program string) map[string]int {
-	builds := map[string]int{}
-	for _, w := range t.roster {
-		if build, installed := w.programs[program]; installed && w.slots > 0 {
-			builds[build] += w.slots
-		}
-	}
-	return builds
-}
-
 // public is the attempt as people are shown it.
 func (a *attempt) public() client.Attempt {
 	return client.Attempt{Attempt: a.Attempt, Worker: a.worker.id.Name(), State: a.State.String(), Error: a.Error}
@@ -118,12 +107,12 @@ func (t *Table) whyWaiting(key frame.Key, it *item) string {
 		return "this site has no readable copy, or the pass does not select it"
 	case p != nil && p.stalled != "":
 		return "the pass is stalled: " + p.stalled
-	case it != nil && it.provenFailure != nil && !it.letThrough, t.series[key.Series()] != nil && t.series[key.Series()].held.Has(key.N):
-		return "it has failed, which is held back until most of the frames around it have succeeded"
+	case it != nil && it.awaitsProgram():
+		return "it has failed, and waits until the program has succeeded on later frames"
 	case it != nil && it.suspect():
-		return "workers have died while on it, and it is held back to see whether they also die without it"
-	case it != nil && len(it.strikes) > 0:
-		return fmt.Sprintf("it has failed %d times, and its workers are being tried on other frames", len(it.strikes))
+		return "workers have died while on it, and it waits to see whether they also die without it"
+	case it != nil && it.failures() > 0:
+		return fmt.Sprintf("it has failed %d times, and its workers are being tried on other frames", it.failures())
 	}
 	return "it is waiting for a free worker"
 }

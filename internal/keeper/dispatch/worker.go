@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"container/list"
 	"maps"
 	"slices"
@@ -162,11 +163,17 @@ func (t *Table) expireWorkers() {
 			t.count(w)
 			return false
 		}
-		t.recordDeaths(w)
+		var lostWithIt []*attempt
 		for _, a := range slices.Clone(w.attempts) {
+			if a.running() && a.item != nil {
+				lostWithIt = append(lostWithIt, a)
+			}
 			if a.running() || !a.item.exists {
 				t.endAs(a, work.Expired, "")
 			}
+		}
+		if saidFarewell := w.slots == 0; !saidFarewell {
+			t.recordDeath(lostWithIt)
 		}
 		t.resize(w, 0, w.busy)
 		delete(t.workers, w.id)
@@ -207,6 +214,12 @@ func (w *worker) suits(p *pass) bool {
 	return w.slots > 0 && (d == nil || !d.quarantined()) && w.runs(p)
 }
 
+// readyFor reports whether a worker can be given one of a pass's frames now.
+func (t *Table) readyFor(w *worker, p *pass) bool {
+	d := w.probations[p]
+	return t.available(w) && w.runs(p) && (d == nil || !d.onlyCanaries())
+}
+
 // runs reports whether a worker has a build of a pass's program that the pass takes.
 func (w *worker) runs(p *pass) bool {
 	build, installed := w.programs[p.program]
@@ -220,7 +233,7 @@ func (t *Table) freeFor(p *pass, limit int) int {
 	}
 	free := 0
 	for e := t.ready.Front(); e != nil && free < limit; e = e.Next() {
-		if w := e.Value.(*worker); t.available(w) && w.suits(p) {
+		if w := e.Value.(*worker); t.readyFor(w, p) {
 			free += w.slots - w.busy
 		}
 	}
@@ -236,15 +249,13 @@ func (t *Table) workerFor(it *item) *worker {
 	var again *worker
 	for e := t.ready.Front(); e != nil; e = e.Next() {
 		w := e.Value.(*worker)
-		switch {
-		case !t.available(w) || !w.suits(it.pass):
-		case len(it.strikes) > 0 && w.probations[it.pass] != nil: // its failure would prove nothing
-		case it.suspect() && !t.fitForTrial(w, it):
-		case !it.knows(w):
-			return w
-		case again == nil:
-			again = w
+		if !t.readyFor(w, it.pass) || it.suspect() && !t.fitForTrial(w, it) {
+			continue
 		}
+		if !it.knows(w) {
+			return w
+		}
+		again = cmp.Or(again, w)
 	}
 	if again == nil || !it.offered || t.hasNewWorker(it) {
 		return nil

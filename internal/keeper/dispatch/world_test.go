@@ -29,6 +29,7 @@ type world struct {
 	keepers []*keeper
 	workers []*process
 	hired   int
+	counted time.Time // when their builds last were
 
 	programs  map[string]string // by pass
 	controls  map[PassID]Facts  // each pass's ProgramID, Halted and AcceptFailures
@@ -115,7 +116,7 @@ func newWorld(t testing.TB, streams, keepersASite, workersAKeeper int) *world {
 
 func (w *world) hire(k *keeper, slots int) *process {
 	name := fmt.Sprint("w", w.hired)
-	w.hired++
+	w.hired, w.counted = w.hired+1, time.Time{}
 	p := &process{id: WorkerID{Node: name, Process: name}, keeper: k, slots: slots, programs: map[string]string{"prompt": "v1"}, held: map[string]*work.Report{}}
 	w.workers = append(w.workers, p)
 	return p
@@ -174,12 +175,32 @@ func (w *world) wait(d time.Duration) {
 				w.poll(p)
 			}
 		}
+		if w.now.Sub(w.counted) >= time.Second {
+			w.countBuilds()
+		}
 		for _, k := range w.keepers {
 			if !k.frozen {
 				w.carryOut(k, k.Step(w.now, k.self))
 			}
 		}
 	}
+}
+
+// countBuilds tells every keeper what the workers offer, as if the cluster file listed just those.
+func (w *world) countBuilds() {
+	census, votes := Census{Present: frame.Span(0, uint32(len(w.workers)))}, map[string]Vote{}
+	for i, p := range w.workers {
+		for program, build := range p.programs {
+			census.Add(program, build, frame.SetOf(uint32(i)))
+		}
+	}
+	for program := range census.Builds {
+		votes[program] = census.Vote(w.now, program, Vote{}, len(w.workers))
+	}
+	for _, k := range w.keepers {
+		k.self.Votes = votes
+	}
+	w.counted = w.now
 }
 
 // emit closes count frames on every stream at once.

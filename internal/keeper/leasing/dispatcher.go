@@ -10,6 +10,7 @@ package leasing
 import (
 	"context"
 	"crypto/rand"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -53,6 +54,8 @@ type Site interface {
 	Prompt(run uint64) (_ results.Pass, opened bool)
 	// Urgent is the runs that dispatch.Urgent picks.
 	Urgent() []uint64
+	// Votes has the commonest build of each program, among the workers of all keepers.
+	Votes() map[string]dispatch.Vote
 	// Halts says why a run's state keeps one of its passes from being processed, or is empty.
 	Halts(run uint64, pass string) string
 }
@@ -120,6 +123,7 @@ func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
 		d.workers[w.Name] = w
 	}
 	d.table = dispatch.New(dispatch.Config{
+		Workers: names(n.Config.Select("", cluster.Worker)), Programs: slices.Collect(maps.Keys(n.Config.Programs)),
 		Name: strings.ToLower(rand.Text()[:6]), LeaseKey: key, Streams: n.Config.Streams(), Deadline: n.Config.Deadline, Facts: d.facts,
 		MaxSlots: func(node string) int { return d.workers[node].SlotsInAll() },
 		MinWork:  func(program string) time.Duration { return n.Config.Programs[program].MinWork },
@@ -198,6 +202,7 @@ func (d *Dispatcher) keeperState() dispatch.KeeperState {
 		Keeper:  slices.IndexFunc(keepers, func(k *cluster.Node) bool { return k.Name == self.Name }),
 		Keepers: len(keepers),
 		Urgent:  d.site.Urgent(),
+		Votes:   d.site.Votes(),
 		Ledger:  d.resultDB.Problem() == nil,
 	}
 }
@@ -283,15 +288,11 @@ func (d *Dispatcher) Workers() client.Workers {
 	return client.Workers{Workers: c.Workers, Quarantined: c.Quarantined, Slots: c.Slots, Busy: c.Busy}
 }
 
-// Builds counts the slots of this keeper's workers, by program and build.
-func (d *Dispatcher) Builds() map[string]map[string]int {
+// Census counts this keeper's workers by the builds that they offer.
+func (d *Dispatcher) Census() dispatch.Census {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	all := map[string]map[string]int{}
-	for program := range d.node.Config.Programs {
-		all[program] = d.table.Builds(program)
-	}
-	return all
+	return d.table.Census()
 }
 
 // Stalled says why a pass cannot go on, or is empty. A keeper without workers cannot tell.

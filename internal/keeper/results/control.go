@@ -20,7 +20,7 @@ type Control struct {
 	// Cancelled is never taken back.
 	Cancelled bool `cbor:"2,keyasint,omitempty"`
 	// ProgramID is the only build whose results the pass takes. While it is
-	// empty, the next commit sets it.
+	// empty, keepers lease frames to the commonest build, and the next commit sets it.
 	ProgramID string `cbor:"3,keyasint,omitempty"`
 	// AcceptFailures has failures committed however many frames fail.
 	AcceptFailures bool `cbor:"4,keyasint,omitempty"`

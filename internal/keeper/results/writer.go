@@ -132,7 +132,7 @@ func (c *Core) addCommits(w *Write) {
 			break
 		}
 		id := passOf(t.result.Key)
-		// A pass that has no build yet gets that of its first result. The others wait to be refused.
+		// A pass's first result fixes the build that its keeper chose. The others wait to be refused.
 		otherBuild := len(batches[id]) > 0 && batches[id][0].ProgramID != t.result.ProgramID
 		if t.carrier == nil && !otherBuild {
 			batches[id], weight = append(batches[id], t.result), weight+t.result.weight()

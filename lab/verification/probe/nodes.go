@@ -40,6 +40,7 @@ var (
 		{"lookup", keepers, []string{"buffer"}},
 		{"hello", []string{"store", "keeper"}, []string{"buffer", "store", "keeper"}},
 		{"attempts", keepers, keepers},
+		{"census", keepers, keepers},
 		{"poll", keepers, []string{"worker"}},
 		{"weigh", keepers, []string{"worker"}},
 	}

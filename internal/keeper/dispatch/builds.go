@@ -1,0 +1,119 @@
+package dispatch
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+)
+
+// A pass's build is the one that was named, or else the one that most workers offer. Each name in the
+// cluster file counts once, however many processes and slots it has and whichever keepers they talk to.
+
+// A Census is what workers offer. Each is given by its place among the cluster file's workers.
+type Census struct {
+	Present frame.Set
+	Builds  map[string]map[string]frame.Set // by program and build
+}
+
+// Add counts workers that have a build of a program.
+func (c *Census) Add(program, build string, workers frame.Set) {
+	if c.Builds == nil {
+		c.Builds = map[string]map[string]frame.Set{}
+	}
+	if c.Builds[program] == nil {
+		c.Builds[program] = map[string]frame.Set{}
+	}
+	c.Builds[program][build] = c.Builds[program][build].Union(workers)
+}
+
+// Merge counts another keeper's workers too.
+func (c *Census) Merge(other Census) {
+	c.Present = c.Present.Union(other.Present)
+	for program, builds := range other.Builds {
+		for build, workers := range builds {
+			c.Add(program, build, workers)
+		}
+	}
+}
+
+// Ranked lists a program's builds, the commonest first.
+func (c Census) Ranked(program string) []string {
+	builds := c.Builds[program]
+	return slices.SortedFunc(maps.Keys(builds), func(a, b string) int {
+		return cmp.Or(builds[b].Len()-builds[a].Len(), cmp.Compare(a, b))
+	})
+}
+
+// A Vote is the commonest build of a program.
+type Vote struct {
+	Build string
+	// Firm says that it did not merely come first, and so a pass may take it at once.
+	Firm  bool
+	since time.Time
+}
+
+// Vote counts the offers of a program, given the last count and how many workers the cluster file lists.
+func (c Census) Vote(now time.Time, program string, last Vote, listed int) Vote {
+	ranked := c.Ranked(program)
+	if len(ranked) == 0 {
+		return Vote{}
+	}
+	v := Vote{Build: ranked[0], since: last.since}
+	if v.Build != last.Build {
+		v.since = now
+	}
+	votes, rival := c.Builds[program][v.Build].Len(), 0
+	if len(ranked) > 1 {
+		rival = c.Builds[program][ranked[1]].Len()
+	}
+	unbeatable := votes > rival+listed-c.Present.Len()
+	// A site may stay dark for days, and a cluster file may have just one name for each.
+	seconded := votes > rival && (votes > 1 || listed <= 2)
+	v.Firm = unbeatable || seconded && now.Sub(v.since) >= timing.BuildLead
+	return v
+}
+
+// Census counts this keeper's workers.
+func (t *Table) Census() (c Census) {
+	for _, w := range t.roster {
+		if w.slots == 0 {
+			continue
+		}
+		place := t.places[w.id.Node]
+		c.Present = c.Present.With(place)
+		for _, program := range t.config.Programs {
+			if build, installed := w.programs[program]; installed {
+				c.Add(program, build, frame.SetOf(place))
+			}
+		}
+	}
+	return c
+}
+
+// chooseBuild decides which build a pass takes, and forgets all that was done with another. A vote that is
+// not firm counts in the end, because results are due even if only one worker is left.
+func (t *Table) chooseBuild(p *pass) {
+	build := p.fixedBuild
+	if v := t.self.Votes[p.program]; build == "" && (v.Firm || t.since(p.began) >= timing.OpenWait(t.config.Deadline)) {
+		build = v.Build
+	}
+	if build == "" || build == p.build {
+		return
+	}
+	if p.build != "" {
+		t.startAfresh(p)
+		for _, stream := range p.streams {
+			if s := t.series[p.series(stream)]; s != nil {
+				for n := range s.taken.All() {
+					t.giveBack(s.items[n])
+					t.abandon(s.items[n])
+				}
+			}
+		}
+	}
+	p.build = build
+}

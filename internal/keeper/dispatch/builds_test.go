@@ -1,0 +1,86 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/work"
+)
+
+func TestTheQuickestWorkerDoesNotChooseTheBuild(t *testing.T) {
+	w := newWorld(t, 4, 1, 3)
+	liar := w.hire(w.keepers[0], 100)
+	w.install("a", liar)
+	w.failWhen(work.Finished, func(p *process, _ frame.Key) bool { return p == liar })
+	w.detect(5)
+	w.settle(time.Minute)
+	for key, r := range w.results {
+		if r.ProgramID != "v1" {
+			t.Fatalf("%s is from build %s", key, r.ProgramID)
+		}
+	}
+}
+
+func TestANamedBuildNeedsNoVotes(t *testing.T) {
+	w := newWorld(t, 1, 1, 3)
+	w.install("v2", w.workers[0])
+	w.control(firstRun, func(f *Facts) { f.ProgramID = "v2" })
+	w.detect(2)
+	w.settle(10 * time.Second)
+}
+
+func TestATiedVoteStallsThePassButIsNotLate(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	w.install("v2", w.workers[0])
+	w.detect(10)
+	if len(w.starts) > 0 {
+		t.Error("a frame was leased")
+	}
+	w.expectStalled(firstRun, "too few workers agree")
+	w.settle(50 * time.Second)
+}
+
+func TestANameCountsOnceAtAnyNumberOfKeepers(t *testing.T) {
+	w := newWorld(t, 1, 2, 1)
+	for _, k := range w.keepers {
+		k.places, k.config.Programs = map[string]uint32{"w0": 0, "w1": 1, "w2": 2, "w3": 3}, []string{"prompt"}
+		for range 3 {
+			liar := w.hire(k, 5)
+			liar.id.Node = "w0"
+			w.install("a", liar)
+		}
+	}
+	w.wait(time.Second)
+	var all Census
+	for _, k := range w.keepers {
+		all.Merge(k.Census())
+	}
+	if v := all.Vote(w.now, "prompt", Vote{}, 4); v.Build != "v1" || !v.Firm || all.Builds["prompt"]["a"].Len() != 1 {
+		t.Errorf("%+v from %v", v, all)
+	}
+}
+
+func TestWhenAVoteIsFirm(t *testing.T) {
+	for name, c := range map[string]struct {
+		listed, votes, rivals, without uint32
+		atOnce, soon                   bool
+	}{
+		"most of those listed":              {8, 5, 0, 0, true, true},
+		"the only one with the program":     {8, 1, 0, 7, true, true},
+		"a site is dark":                    {8, 3, 1, 0, false, true},
+		"a site of one name is dark":        {2, 1, 0, 0, false, true},
+		"one worker is there before others": {8, 1, 0, 0, false, false},
+		"a tie":                             {8, 4, 4, 0, false, false},
+	} {
+		census, now := Census{Present: frame.Span(0, c.votes+c.rivals+c.without)}, time.Unix(1e9, 0)
+		census.Add("prompt", "a", frame.Span(0, c.votes))
+		census.Add("prompt", "b", frame.Span(c.votes, c.votes+c.rivals))
+		first := census.Vote(now, "prompt", Vote{}, int(c.listed))
+		later := census.Vote(now.Add(timing.BuildLead), "prompt", first, int(c.listed))
+		if first.Firm != c.atOnce || later.Firm != c.soon {
+			t.Errorf("%s: %+v, and then %+v", name, first, later)
+		}
+	}
+}
