@@ -34,6 +34,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Stopping a pass, and one build](pass-control.md) | Every commit is conditional on the pass's control key | Without it, a commit in transit lands after a cancel |
 | [Outputs are made again, and a pass is whole or not](whole-passes.md) | A keeper begins an ordinary pass that redoes the first; `complete` includes that every output can be read | With a site destroyed, `wait` exited 0 and the printed cure used the wrong gain |
 | [Broken programs](broken-programs.md) | The live run goes first; a failure is committed only among successes | 11 of 600 failures committed, where all were (simulated) |
+| [Blame and builds](blame.md) | A frame fails at its third strike, once the program has got past it; most workers choose the build | 0 of 600 failures committed in a breakdown, and a burst needs nobody at 240 streams (simulated) |
 | [One result](one-result.md) | The first entry in a log, not a key for each frame | 86 kB/s against 120, at 240 results a second; a year is 0.4 MB |
 | [etcd over the WAN](ledger.md) | Embedded, with its leader at the readout | A commit takes 115 ms; a dark site pauses them for under 0.8 s |
 | [A member that has forgotten](ledger-amnesia.md) | A guard filters raft's messages after every start | Plain etcd lost 100 acknowledged writes; the guard none in 5,000 seeds |

@@ -46,3 +46,5 @@ was held and every keeper proved it again. Now up to 16 proven failures wait at 
 
 That drill still fails, and so it does with nothing ever held: its farm is 84% busy before any fault, and the machine was shared and heavily loaded. Each row is one play.
 The remaining cost is the proof itself, at least three attempts and three probes for each bad frame.
+
+That rule was later [replaced](blame.md), and the drill now passes.
