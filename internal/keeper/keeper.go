@@ -61,8 +61,7 @@ type keeper struct {
 	restorals    atomic.Uint64                   // the view's, likewise
 	replacements atomic.Pointer[replacements]
 	runNotes     atomic.Pointer[runNotes]
-	tally        atomic.Pointer[tally]
-	announced    atomic.Pointer[map[*cluster.Node]announcement]
+	farm         atomic.Pointer[farm]
 
 	healthState healthState
 	members     memberStates
@@ -108,8 +107,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	k.replacements.Store(&replacements{})
 	k.runNotes.Store(&runNotes{})
 	k.members.states = map[*cluster.Node]memberState{}
-	k.tally.Store(&tally{})
-	k.announced.Store(new(map[*cluster.Node]announcement))
+	k.farm.Store(k.noFarm())
 	var err error
 	if k.resultDB, err = open(n, archive{k}, k.resultsChanged); err != nil {
 		return err
@@ -124,7 +122,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	protocol.Credit.Serve(n.Server, k.giveCredit)
 	protocol.Recall.Serve(n.Server, k.recall)
 	protocol.Lookup.Serve(n.Server, k.lookup)
-	census.Serve(n.Server, k.answerCensus)
+	census.Serve(n.Server, func(context.Context, wire.Peer, struct{}) (farm, error) { return k.ownFarm(), nil })
 	attempts.Serve(n.Server, k.attempts)
 	shown.Serve(n.Server, k.shown)
 	k.healthState.monitor, k.healthState.lossLog.Interval = health.New(n.Config), complainEvery
@@ -139,7 +137,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 			k.tasks.Go(func() { protocol.Follow(ctx, n.Client, peer, func(boot uint64) { k.peerIs(peer, boot != 0) }) })
 		}
 	}
-	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.tendRuns, k.noteRuns, k.redoOutputs, k.announce, k.checkHealth, k.watchMembers} {
+	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.tendRuns, k.noteRuns, k.redoOutputs, k.takeCensus, k.checkHealth, k.watchMembers} {
 		k.tasks.Go(func() { loop(ctx) })
 	}
 	defer k.tasks.Wait()

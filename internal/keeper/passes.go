@@ -139,7 +139,7 @@ func (k *keeper) whyNotBegun(record inventory.RunRecord) string {
 		"unless `butterfly run start` or `butterfly reprocess RUN prompt` begins it sooner", timing.OpenWait(k.Config.Deadline))
 }
 
-// withWorkers adds to a pass's progress what keepers have announced of their workers.
+// withWorkers adds to a pass's progress what keepers have said of their workers.
 func (k *keeper) withWorkers(pass client.Pass) client.Pass {
 	if !pass.Over() {
 		pass.Builds = k.programBuilds(pass.Program)

@@ -115,7 +115,7 @@ func (p processing) Wanted(raw frame.Series, frames frame.Set) frame.Set {
 		return nil
 	}
 	outputs := raw.InPass(frame.Prompt)
-	if frames = frames.Minus(p.Final(outputs)); frames.Empty() || p.resultDB.Problem() != nil || p.workers()[p.Self.Location].Slots == 0 {
+	if frames = frames.Minus(p.Final(outputs)); frames.Empty() || p.resultDB.Problem() != nil || p.farm.Load().Workers[p.Self.Location].Slots == 0 {
 		return nil
 	}
 	_, claimed := p.resultDB.Claims(outputs)

@@ -51,7 +51,7 @@ func (s site) Prompt(run uint64) (results.Pass, bool) {
 
 func (s site) Urgent() []uint64 { return s.runNotes.Load().urgent }
 
-func (s site) Votes() map[string]dispatch.Vote { return s.tally.Load().votes }
+func (s site) Votes() map[string]dispatch.Vote { return s.farm.Load().votes }
 
 func (s site) Halts(run uint64, pass string) string { return s.runNotes.Load().halts(run, pass) }
 

@@ -311,6 +311,30 @@ func (p programmer) newBuild(runAndName string) (id string) {
 	return id
 }
 
+func TestOneStaleWorkerDoesNotChooseTheBuild(t *testing.T) {
+	shape := leanShape()
+	shape.Sites[0].Workers = 2
+	shape.Programs = map[string]cluster.Program{client.Prompt: {Command: []string{"sh", "-c", "sleep 0.5; echo current"}}}
+	u := newUser(t, shape)
+	const stale = "corbel-worker-0"
+	text := must(os.ReadFile(u.ConfigPath()))
+	must(0, u.StopNode(stale))
+	must(0, os.WriteFile(u.ConfigPath(), []byte(strings.ReplaceAll(string(text), "sleep 0.5; echo current", "echo old")), 0o600))
+	must(0, u.StartNode(stale))
+	u.eventually(0, "status", "Most workers have build", "is on "+stale+".")
+
+	u.expect(0, "run start 1")
+	u.send(1, "s000", 0, 6)
+	u.send(1, "s001", 0, 6)
+	u.eventually(0, "run end 1 --frames 6")
+	u.expect(0, "wait 1", "12 results")
+	for _, r := range decode[client.Result](t, u.expect(0, "results 1 --json")) {
+		if r.Worker == stale {
+			t.Errorf("the stale worker made %+v", r)
+		}
+	}
+}
+
 func TestAProgramEditedInMidRunStallsItsPass(t *testing.T) {
 	p := newProgrammer(t, "sleep 0.2; printf 1")
 	p.expect(0, "run start 1")

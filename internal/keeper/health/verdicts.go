@@ -118,7 +118,7 @@ func (f facts) processing() client.Verdict {
 	if f.status.Ledger != "" {
 		d.raise(client.Warning, "Results cannot be committed here", "This keeper cannot use the ledger: %s.", clause(f.status.Ledger))
 	} else {
-		f.workers(d) // keepers learn of each other's through the ledger
+		f.workers(d)
 	}
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return slices.ContainsFunc(r.Passes, stalled) }) {
 		p := r.Passes[slices.IndexFunc(r.Passes, stalled)]

@@ -173,14 +173,6 @@ func (db *DB) Unclaim(keys []frame.Key) {
 	clock.Wake(db.wake)
 }
 
-// Announce shows other keepers a small value for as long as this one has a
-// session. It is written only when it has changed, and at most once a second.
-func (db *DB) Announce(value []byte) {
-	db.mu.Lock()
-	defer db.mu.Unlock()
-	db.core.Announce(value)
-}
-
 // Begin begins a pass, unless the run has one of that name, and returns the one that it has.
 // fresh says whether this call began it, or may have, if the ledger's answer was lost.
 func (db *DB) Begin(ctx context.Context, p results.Pass) (winner results.Pass, fresh bool, err error) {

@@ -78,9 +78,8 @@ func TestLateCommitLosesAfterTrim(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
 	k, slow := b.keeper("a"), b.keeper("slow")
-	slow.Announce([]byte("here"))
 	// Else the held write may carry the keeper's first word, and be void once its session lapses.
-	eventually(t, "both keepers are live", func() bool { return b.keys("m/live/") == 2 && len(slow.Announced()) == 1 })
+	eventually(t, "both keepers are live", func() bool { return b.keys("m/live/") == 2 })
 	held := make(chan results.Txn, 1)
 	hold := func(txn results.Txn) bool {
 		if strings.Contains(txn.Then[0].Key, "/log/") && len(held) == 0 {
@@ -260,12 +259,11 @@ func TestClaims(t *testing.T) {
 	k.fill(t, frame.SetOf(1))
 	k.Unclaim([]frame.Key{series.At(2)})
 	other.sees(t, frame.Span(6, 8), frame.Span(3, 6))
-	k.Announce([]byte("30 workers"))
-	eventually(t, "the announcement is seen", func() bool { return string(other.Announced()["a"]) == "30 workers" })
+	eventually(t, "both keepers are live", func() bool { return b.keys("m/live/") == 2 })
 
 	k.link.cut.Store(true)
 	other.sees(t, frame.Span(6, 8), nil)
-	eventually(t, "the cut is reported", func() bool { return k.Problem() != nil && other.Announced()["a"] == nil })
+	eventually(t, "the cut is reported", func() bool { return k.Problem() != nil && b.keys("m/live/") == 1 })
 	if got, ok, err := k.Lookup(t.Context(), series.At(1)); !ok || got != attempt(1, "first") {
 		t.Fatalf("cut off, a keeper reads %+v, %v", got, err)
 	}

@@ -132,9 +132,6 @@ func (db *DB) Passes(run uint64) []results.Pass {
 // Runs lists, in rising order, the runs that have a pass.
 func (db *DB) Runs() []uint64 { return read(db, (*results.Core).Runs) }
 
-// Announced is what each keeper that has a session, this one included, last announced.
-func (db *DB) Announced() map[string][]byte { return read(db, (*results.Core).Announced) }
-
 // Control is a pass's Control. A prompt pass can have one before it has begun.
 func (db *DB) Control(run uint64, pass string) results.Control {
 	return read(db, func(c *results.Core) results.Control { return c.Control(run, pass) })

@@ -324,17 +324,6 @@ func (c *Core) Runs() (runs []uint64) {
 	return slices.Compact(runs)
 }
 
-// Announced is what each keeper that has a session last announced.
-func (c *Core) Announced() map[string][]byte {
-	values := map[string][]byte{}
-	for keeper, r := range c.live {
-		if len(r.Value) > 0 {
-			values[keeper] = slices.Clone(r.Value)
-		}
-	}
-	return values
-}
-
 // Done is the frames that have a result, and those of them that failed.
 func (c *Core) Done(s frame.Series) (done, failed frame.Set) {
 	o := c.outcomes(s)

@@ -1,7 +1,6 @@
 package results
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -15,8 +14,6 @@ const (
 	// Until then each write goes at once. Under load, this is what makes batches: most of
 	// what a transaction costs the links is raft's messages, however little it carries.
 	WriteGap = 50 * time.Millisecond
-	// MaxAnnouncement bounds what a keeper announces.
-	MaxAnnouncement = 4 << 10
 	// steadyGap is the pace of a keeper that has used up a burst. A claim does
 	// not wait for it, because a worker stands idle meanwhile.
 	steadyGap = 100 * time.Millisecond
@@ -46,8 +43,7 @@ type writer struct {
 	tidiedAt time.Time
 	tidying  map[string]*Write // by claim
 
-	announcement []byte
-	announcedAt  time.Time
+	announcedAt time.Time // when it last wrote its live key
 }
 
 // A Write is one transaction: a batch of commits, a claim, and small upkeep.
@@ -60,11 +56,6 @@ type Write struct {
 
 // SetSession says which session claims are to hang on; 0 for none.
 func (c *Core) SetSession(session int64) { c.session, c.announcedAt = session, time.Time{} }
-
-// Announce sets the value that other keepers see for this one while it has a session.
-func (c *Core) Announce(value []byte) {
-	c.announcement = slices.Clone(value[:min(len(value), MaxAnnouncement)])
-}
 
 // Next returns the write to make now, if any. The caller must report its outcome
 // to Finished, and should ask again after each call to the Core and every WriteGap.
@@ -183,13 +174,12 @@ func (c *Core) addClaim(w *Write) {
 	w.Then = append(w.Then, Op{Key: key, Value: deflate(partsOf(keys)), Session: c.session})
 }
 
-// addAnnouncement adds this keeper's announcement, if the ledger shows another.
+// addAnnouncement adds this keeper's live key, unless the ledger has it on the present session.
 func (c *Core) addAnnouncement(w *Write, now time.Time) {
-	shown := c.live[c.keeper]
-	stale := shown.Session != c.session || !bytes.Equal(shown.Value, c.announcement)
+	stale := c.live[c.keeper].Session != c.session
 	if stale && now.Sub(c.announcedAt) >= announceGap {
 		c.announcedAt = now
-		w.Then = append(w.Then, Op{Key: nodeKey(kindLive, c.keeper), Value: c.announcement, Session: c.session})
+		w.Then = append(w.Then, Op{Key: nodeKey(kindLive, c.keeper), Session: c.session})
 	}
 }
 
