@@ -79,9 +79,12 @@ Keepers now lease frames only to the build that most workers offer, and the firs
 | **the most, and a wait if the absent could change that** | 5 s if two names agree. A lone worker waits a third of the deadline, and no longer, because promise 4 holds for it too |
 
 Counts of slots or processes would let one key vote many times, and so would a count from each keeper. So keepers exchange sets of names, as ranges of places in the cluster file.
+The sets are too long for the 4 kB that keepers used to announce through the ledger, so they ask each other directly. Counts of workers and reasons for stalls now go the same way, and announcements are gone.
+
 A file with one name for each site has only two votes, so there one key can force a tie, and can win it after the wait. Name the build if that matters.
 
 ## Tests
 
 No limit, seed or workload was changed. Two tests look for "deferred" where the reason said "held back". The stand-ins for a keeper in `dispatch` and `worker` now supply a vote, and one
 hand-made heartbeat names a build, where it had an empty one.
+The test that an announcement is shortened to fit the ledger went with announcements. Two tests in `resultdb` that watched one to see a keeper's session now count the live keys.
