@@ -74,11 +74,12 @@ It needs Linux and 8 GB of free disk, and removes what it writes.`,
 
 func benchOverloadCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "overload [-- PROGRAM ARG...]",
+		Use:   "overload",
 		Short: "Count the frames that two cores finish when they are offered too many",
 		Long: `Offer 600 streams of 1 kB frames to a whole cluster on two cores, at each rate in turn.
 A system that bears overload finishes as many at the highest rate as at its best.
-Workers start PROGRAM for each frame; the default is "cksum". It needs Linux and taskset.`,
+It needs Linux and taskset.`,
+		Args: cobra.NoArgs,
 	}
 	var opt bench.OverloadOptions
 	rates := cmd.Flags().IntSlice("rates", []int{300, 600, 1200, 2400}, "the frames a second to offer, each to a new cluster")
@@ -87,18 +88,15 @@ Workers start PROGRAM for each frame; the default is "cksum". It needs Linux and
 	cmd.Flags().StringVar(&opt.Binary, "butterfly", "", "another butterfly `PROGRAM` to measure, such as an older version's")
 	cmd.Flags().StringVar(&opt.Dir, "dir", os.TempDir(), "a directory for the cluster")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	cmd.RunE = func(cmd *cobra.Command, program []string) (err error) {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if slices.Min(*rates) <= 0 {
 			return cli.UsageError(errors.New("--rates must be above zero"))
 		}
-		if opt.Program = program; len(program) == 0 {
-			opt.Program = []string{"cksum"}
+		lab, beside, err := binaries()
+		if err != nil {
+			return err
 		}
-		if opt.Binary == "" {
-			if _, opt.Binary, err = binaries(); err != nil {
-				return err
-			}
-		}
+		opt.Lab, opt.Binary = lab, cmp.Or(opt.Binary, beside)
 		var all []bench.Overload
 		for _, rate := range *rates {
 			fmt.Fprintf(cmd.ErrOrStderr(), "offering %d frames a second\n", rate)

@@ -13,8 +13,13 @@ import (
 	"syscall"
 	"time"
 
+	"go.yaml.in/yaml/v3"
+
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill/history"
 	"github.com/halcyon-daq/butterfly/lab/drill/witness"
@@ -22,6 +27,7 @@ import (
 )
 
 const (
+	scenarioFile    = "scenario.yaml"
 	overloadStreams = 600
 	tinyFrame       = 1000 // bytes
 )
@@ -42,10 +48,10 @@ load: {streams: %d, period: %v, rate: %dB/s}
 // OverloadOptions describe a cluster that is offered more tiny frames than its processors can finish.
 type OverloadOptions struct {
 	// Binary is the butterfly program. It is used only through `up` and HTTPS, so it may be of an older version.
-	Binary  string
-	Program []string // what workers run on each frame
-	CPUs    string   // that the whole cluster shares, as taskset takes them
-	Dir     string
+	Binary string
+	Lab    string // the butterfly-lab program, which workers run on frames
+	CPUs   string // that the whole cluster shares, as taskset takes them
+	Dir    string
 	// For is how long frames are offered. The first third is not counted, since the backlog is still building.
 	For time.Duration
 }
@@ -70,7 +76,10 @@ func RunOverload(ctx context.Context, o OverloadOptions, rate int) (_ Overload, 
 		return Overload{}, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	conn, stop, err := o.up(ctx, dir, s)
+	if err := o.prepare(ctx, dir, s); err != nil {
+		return Overload{}, err
+	}
+	conn, stop, err := o.up(ctx, dir)
 	if err != nil {
 		return Overload{}, err
 	}
@@ -101,26 +110,51 @@ func RunOverload(ctx context.Context, o OverloadOptions, rate int) (_ Overload, 
 	return Overload{rate, float64(count.taken) / seconds, float64(len(count.finished)) / seconds}, err
 }
 
-// up starts a cluster on the chosen processors, and waits until it is ready.
-func (o OverloadOptions) up(ctx context.Context, dir string, s *scenario.Scenario) (conn client.Connection, stop func(), err error) {
-	file := filepath.Join(dir, "scenario.yaml")
-	if err := os.WriteFile(file, []byte(s.Source), 0o644); err != nil {
-		return conn, nil, err
+// prepare has `up` make a cluster in its own version's way, and then gives that a drill's program.
+// The program that `up` takes would start anew for each frame, and its start is not what is measured.
+func (o OverloadOptions) prepare(ctx context.Context, dir string, s *scenario.Scenario) error {
+	if err := os.WriteFile(filepath.Join(dir, scenarioFile), []byte(s.Source), 0o644); err != nil {
+		return err
 	}
+	_, stop, err := o.up(ctx, dir)
+	if err != nil {
+		return err
+	}
+	stop()
+	path := local.ConfigPath(filepath.Join(dir, "cluster"))
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var config map[string]any // a Config would add keys that an older version refuses
+	if err := yaml.Unmarshal(text, &config); err != nil {
+		return err
+	}
+	command := []string{o.Lab, "drill", "program", filepath.Join(dir, scenarioFile), "--log", os.DevNull}
+	config["programs"] = map[string]cluster.Program{frame.Prompt: {Command: command, Shared: true}}
+	if text, err = yaml.Marshal(config); err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o644)
+}
+
+// up starts or resumes the cluster on the chosen processors, and waits until it is ready.
+func (o OverloadOptions) up(ctx context.Context, dir string) (conn client.Connection, stop func(), err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	args := []string{"--cpu-list", o.CPUs, o.Binary, "up", "--dir", filepath.Join(dir, "cluster"), "--scenario", file, "--"}
-	cmd := exec.CommandContext(ctx, "taskset", append(args, o.Program...)...)
+	cmd := exec.CommandContext(ctx, "taskset", "--cpu-list", o.CPUs,
+		o.Binary, "up", "--dir", filepath.Join(dir, "cluster"), "--scenario", filepath.Join(dir, scenarioFile))
 	var output bytes.Buffer
 	cmd.Stderr, cmd.Cancel = &output, func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	ended := make(chan error, 1)
-	go func() { ended <- cmd.Run(); cancel() }()
+	var running sync.WaitGroup
+	var ended error
+	running.Go(func() { ended = cmd.Run(); cancel() })
 	for clock.Sleep(ctx, 100*time.Millisecond) {
 		if conn, err = client.Load(filepath.Join(dir, "cluster", "cluster.json")); err == nil {
-			return conn, func() { cancel(); <-ended }, nil
+			return conn, func() { cancel(); running.Wait() }, nil
 		}
 	}
-	err = <-ended
-	return conn, nil, errors.Join(fmt.Errorf("the cluster did not start: %s", output.String()), err)
+	running.Wait()
+	return conn, nil, errors.Join(fmt.Errorf("the cluster did not start: %s", output.String()), ended)
 }
 
 // A tally counts what happened between two times, in place of a history.
