@@ -109,3 +109,20 @@ func TestAClientThatChangesKeepersSeesNothingWithdrawn(t *testing.T) {
 	}
 	measure(t, setup)
 }
+
+// Random schedules seldom destroy an output whose frame survives. Here the buffer has pinned the frames.
+func TestOutputsThatAreDestroyedWithTheirSiteAreReplaced(t *testing.T) {
+	t.Parallel()
+	for name, silence := range map[string]time.Duration{"it is rebuilt at once": time.Second, "it outlasts the grace": 90 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			setup := Halcyon(2.5, 20*time.Second).Part(10)
+			setup.Buffers, setup.Streams, setup.StoreGrace, setup.Settle = 1, 3, 30*time.Second, 3*time.Minute
+			setup.Faults = []Fault{
+				{At: time.Second, For: 30 * time.Second, Kind: Cut, Location: Sites[1]},
+				{At: 30 * time.Second, For: silence, Kind: Wipe, Location: Sites[0]},
+			}
+			measure(t, setup)
+		})
+	}
+}
