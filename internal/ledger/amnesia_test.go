@@ -70,3 +70,23 @@ func TestGuardKeepsAcknowledgedWrites(t *testing.T) {
 		}
 	}
 }
+
+// Corbel's log is sound, but lacks what was committed while it was dark.
+func TestALedgerWhoseMajorityLostItsDisksWaits(t *testing.T) {
+	b := newBench(t, "guarded", 1)
+	b.ready(b.at("")...)
+	b.write(10)
+	b.lost("corbel-ledger-0") // a read through it, so it has the first ten
+	b.kill(b.at(corbel)...)
+	b.write(10)
+	b.kill(b.at(readout, ridgeway)...)
+	bringBack := b.backUp(b.at(ridgeway)...)
+	b.wipe(b.at(readout, ridgeway)...)
+	b.start(b.at("")...)
+	b.refuses()
+
+	b.kill(b.at(ridgeway)...)
+	bringBack()
+	b.start(b.at(ridgeway)...)
+	b.verify()
+}

@@ -87,8 +87,9 @@ type member struct {
 	members []*cluster.Node
 	self    int
 
-	etcd   atomic.Pointer[running]  // nil until etcd has started
-	silent atomic.Pointer[[]string] // who did not answer the last survey
+	etcd         atomic.Pointer[running]  // nil until etcd has started
+	silent       atomic.Pointer[[]string] // who did not answer the last survey
+	majorityLost atomic.Bool              // by that survey
 }
 
 func (m *member) expose() {
@@ -138,6 +139,7 @@ func (m *member) report() report {
 // complete adds to a report what raft does not know.
 func (m *member) complete(e *running, r report) report {
 	r.Applied = e.server.AppliedIndex()
+	r.MajorityLost = m.majorityLost.Load()
 	r.Reach = len(m.members) - len(*m.silent.Load())
 	if hashes := e.server.KV().HashStorage().Hashes(); len(hashes) > 0 {
 		h := hashes[len(hashes)-1]

@@ -189,6 +189,7 @@ func (m *member) watch(ctx context.Context, e *running) error {
 		reports := survey(ctx, m.node.Client, m.members, question{Fence: fence}, func(report) bool { return false })
 		fence = e.raft.learn(forGuard(reports), began)
 		m.noteSilent(reports)
+		m.majorityLost.Store(forGuard(reports).MajorityLost())
 		if outvoted(reports, m.self) {
 			return fmt.Errorf("%w: its keys differ from the majority's", errDamaged)
 		}
@@ -202,9 +203,9 @@ func (m *member) watch(ctx context.Context, e *running) error {
 		}
 
 		r := m.report()
-		if state := fmt.Sprint(r.Current, r.Serving, r.Leads, *m.silent.Load()); state != said && ctx.Err() == nil {
+		if state := fmt.Sprint(r.Current, r.Serving, r.Leads, r.MajorityLost, *m.silent.Load()); state != said && ctx.Err() == nil {
 			said = state
-			m.node.Log.Info("ledger member", "current", r.Current, "serving", r.Serving, "leads", r.Leads, "term", r.Term, "silent", *m.silent.Load())
+			m.node.Log.Info("ledger member", "current", r.Current, "serving", r.Serving, "leads", r.Leads, "term", r.Term, "problem", r.problem(), "silent", *m.silent.Load())
 		}
 		switch {
 		case !r.Current:

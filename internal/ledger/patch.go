@@ -62,7 +62,7 @@ func patchEtcd(n *node.Node, server *etcdserver.EtcdServer) (*guardedNode, error
 	for _, member := range n.Config.Select("", cluster.Ledger) {
 		locations = append(locations, member.Location)
 	}
-	guarded := newGuardedNode(inner, guard.New(locations, state.GetTerm(), last, time.Now()))
+	guarded := newGuardedNode(inner, guard.New(locations, state, last, time.Now()))
 
 	(*slot).Stop()
 	members.Lock() // a message takes this lock on its way to the slot

@@ -30,6 +30,8 @@ type report struct {
 	Applied uint64 // index of the last entry applied
 	Reach   int    // members that answered its last survey
 	Digest  digest
+	// MajorityLost is what its last survey showed: see guard.Survey.MajorityLost.
+	MajorityLost bool
 }
 
 // problem says why a member does not serve, to follow its name in a sentence. It is empty if it does.
@@ -37,6 +39,8 @@ func (r report) problem() string {
 	switch {
 	case r.Stalled:
 		return "is waiting for its disk"
+	case r.MajorityLost:
+		return "waits for an operator, because most members have lost their disks"
 	case !r.Current:
 		return "is not yet known to be current"
 	case !r.Serving:

@@ -39,6 +39,7 @@ type Guard struct {
 	term      uint64
 	termSince time.Time
 	last      Position
+	commit    uint64
 	leader    uint64
 	leads     bool
 
@@ -49,16 +50,16 @@ type Guard struct {
 	current bool
 }
 
-// New guards a member whose disk has the given term and last entry. The
+// New guards a member whose disk has the given state and last entry. The
 // locations are those of all members, in the order in which surveys list them.
-func New(locations []string, term uint64, last Position, now time.Time) *Guard {
-	return &Guard{locations: locations, started: now, term: term, last: last}
+func New(locations []string, state *raftpb.HardState, last Position, now time.Time) *Guard {
+	return &Guard{locations: locations, started: now, term: state.GetTerm(), commit: state.GetCommit(), last: last}
 }
 
 // Report is this member's answer to a survey. The caller must hold it back
 // until all that Observe was shown is durable.
 func (g *Guard) Report() Report {
-	return Report{Term: g.term, Last: g.last, Current: g.current, HasLeader: g.leader != raft.None, Leads: g.leads}
+	return Report{Term: g.term, Last: g.last, Commit: g.commit, Current: g.current, HasLeader: g.leader != raft.None, Leads: g.leads}
 }
 
 // Observe must see each Ready before any of its messages is sent.
@@ -69,6 +70,7 @@ func (g *Guard) Observe(rd raft.Ready, now time.Time) {
 	if term := rd.HardState.GetTerm(); term > g.term {
 		g.term, g.termSince = term, now
 	}
+	g.commit = max(g.commit, rd.HardState.GetCommit())
 	if snapshot := rd.Snapshot.GetMetadata(); snapshot.GetIndex() > 0 {
 		g.last = Position{snapshot.GetTerm(), snapshot.GetIndex()}
 	}

@@ -12,17 +12,21 @@ import (
 var (
 	start = time.Unix(0, 0)
 	later = start.Add(Quiet)
+
+	inTerm5 = &raftpb.HardState{Term: new(uint64(5))}
 )
 
 // drawn reads a survey in term 5, a word a location and a letter a member:
 // Leading, Current, Following a leader, restarted, blank, or - for silent.
+// A member that is electing has the first leader's first entry, and has committed nothing.
 func drawn(picture string) (locations []string, s Survey) {
 	kinds := map[rune]Report{
-		'L': {Term: 5, Last: Position{5, 50}, Current: true, HasLeader: true, Leads: true},
-		'F': {Term: 5, Last: Position{5, 40}, Current: true, HasLeader: true},
-		'C': {Term: 5, Last: Position{5, 40}, Current: true},
-		'r': {Term: 5, Last: Position{5, 30}},
-		'b': {Term: 1, Last: Position{1, 9}},
+		'L': {Term: 5, Last: Position{5, 50}, Commit: 40, Current: true, HasLeader: true, Leads: true},
+		'F': {Term: 5, Last: Position{5, 40}, Commit: 40, Current: true, HasLeader: true},
+		'C': {Term: 5, Last: Position{5, 40}, Commit: 40, Current: true},
+		'r': {Term: 5, Last: Position{5, 30}, Commit: 30},
+		'e': {Term: 3, Last: Position{3, 10}, Commit: 9},
+		'b': {Term: 1, Last: Position{1, 9}, Commit: 9},
 	}
 	for i, word := range strings.Fields(picture) {
 		for _, letter := range word {
@@ -54,9 +58,15 @@ func TestWhoMustAnswer(t *testing.T) {
 		"r C C":       true,
 		"r r r":       true,
 		"r C -":       false,
+		"bbb bbb rrr": false, // two locations have lost their disks, and the third may have been dark
+		"bbb bbb CCC": false,
+		"bbb bbr rrr": false,
+		"bbb brr rrr": true,
+		"b b r":       false,
+		"ebb bbb bbb": true, // the power failed during the first boot
 	} {
 		locations, s := drawn(picture)
-		if got := New(locations, 5, Position{5, 30}, start).enough(s); got != want {
+		if got := New(locations, inTerm5, Position{5, 30}, start).enough(s); got != want {
 			t.Errorf("%s: enough = %v, want %v", picture, got, want)
 		}
 	}
@@ -64,7 +74,7 @@ func TestWhoMustAnswer(t *testing.T) {
 
 func guarding(picture string) (*Guard, Survey) {
 	locations, s := drawn(picture)
-	return New(locations, 5, Position{5, 30}, start), s
+	return New(locations, inTerm5, Position{5, 30}, start), s
 }
 
 func message(kind raftpb.MessageType, term uint64, log Position) *raftpb.Message {
@@ -132,7 +142,7 @@ func TestLateVotesAreNotCounted(t *testing.T) {
 func TestCurrentNeedsBothTermAndLog(t *testing.T) {
 	locations, s := drawn("r L F")
 	s[1].Term = 7 // elected, and yet to write in its term
-	g := New(locations, 5, Position{5, 50}, start)
+	g := New(locations, inTerm5, Position{5, 50}, start)
 	if g.Learn(s, later, later); g.Report().Current {
 		t.Fatal("current, though its disk would not remember term 7")
 	}

@@ -113,10 +113,17 @@ func play(w *world) (problem any) {
 		w.misbehave()
 		w.tick()
 	}
-	if !w.recovers() {
+	if !w.recovers() && !w.majorityBlank() {
 		return "no recovery in calm"
 	}
 	return nil
+}
+
+// majorityBlank reports whether something was committed, and most disks have no entry at all. With one forgetful
+// location, that needs another that has heard nothing since the first start. It looks just like two that lost their disks.
+func (w *world) majorityBlank() bool {
+	blank := slices.DeleteFunc(slices.Clone(w.members), func(m *member) bool { return len(m.disk.entries) > 0 })
+	return len(w.committed) > 0 && len(blank) > len(w.members)/2
 }
 
 func TestModel(t *testing.T) {

@@ -17,8 +17,9 @@ func (p Position) Before(q Position) bool {
 type Report struct {
 	Term      uint64
 	Last      Position
-	Current   bool // it is known to have forgotten nothing
-	HasLeader bool // in Term
+	Commit    uint64 // the last entry that it knows to be committed
+	Current   bool   // it is known to have forgotten nothing
+	HasLeader bool   // in Term
 	Leads     bool
 }
 
@@ -88,10 +89,11 @@ func (g *Guard) floorIn(s Survey) (floor Position, ok bool) {
 
 // enough reports whether a survey is sure to have heard from one member of every
 // past majority who remembers being in it, whichever one location has lost its
-// memory. If all members answered, there is nobody left to wait for.
+// memory. If all members answered, there is nobody left to wait for: the best log
+// is all there is, and will do unless the majority is lost.
 func (g *Guard) enough(s Survey) bool {
 	if !slices.Contains(s, nil) {
-		return true
+		return !s.MajorityLost()
 	}
 	for _, forgetful := range g.locations {
 		witnesses := 0
@@ -105,6 +107,23 @@ func (g *Guard) enough(s Survey) bool {
 		}
 	}
 	return true
+}
+
+// MajorityLost reports whether the ledger has been in use, and most members have nothing of it. They
+// may have been the only ones to hold its last commits, so no log that is left can be trusted to be whole.
+func (s Survey) MajorityLost() bool {
+	emptied, used := 0, false
+	for _, r := range s {
+		if r == nil {
+			continue
+		}
+		if r.blank() && !r.Current {
+			emptied++
+		}
+		// The log begins with an entry for each member. Until a later one is committed, this is still the first start.
+		used = used || r.Commit > uint64(len(s))
+	}
+	return used && emptied > len(s)/2
 }
 
 func (s Survey) highestTerm() uint64 {

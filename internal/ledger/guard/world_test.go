@@ -112,7 +112,7 @@ func (w *world) start(m *member) {
 	if n := len(m.disk.entries); n > 0 {
 		last = Position{m.disk.entries[n-1].GetTerm(), m.disk.entries[n-1].GetIndex()}
 	}
-	m.life = &life{raft: node, storage: storage, guard: New(w.locations, m.disk.state.GetTerm(), last, w.now)}
+	m.life = &life{raft: node, storage: storage, guard: New(w.locations, m.disk.state, last, w.now)}
 }
 
 // forget gives a member an old disk or an empty one, unless another location is still forgetful.
