@@ -39,7 +39,8 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [etcd over the WAN](ledger.md) | Embedded, with its leader at the readout | A commit takes 115 ms; a dark site pauses them for under 0.8 s |
 | [A member that has forgotten](ledger-amnesia.md) | A guard filters raft's messages after every start | Plain etcd lost 100 acknowledged writes; the guard none in 5,000 seeds |
 | [A member with damaged files](ledger-damage.md) | A seal on each commit of etcd's database, and pages read with bounds | 0.1 ms a commit; 210 damaged members came back right |
-| [Restoring a lost ledger](ledger-restore.md) | A backup is a keeper's mirror; packs stay in the stores; the identity is written last | A full run comes back from 4 MB read and 16 kB written |
+| [Restoring a lost ledger](ledger-restore.md) | The first design, since replaced: an export of a keeper's mirror; the identity is written last | A full run came back from 4 MB read and 16 kB written |
+| [One way to restore the ledger](ledger-backups.md) | Keepers put each change in the stores before they show it; a majority of blank members waits | 40 second results and 4 changed failures, then none |
 | **At size** | | |
 | [A keeper with a year of runs](keeper-at-scale.md) | Settled runs are reviewed one at a time; 1,024 frames share a home | Their ranges take 63 MB of heap, down from 463 |
 | [Ten times the frames, for real](ten-times.md) | One shared program for each worker; polls gather news | 60,000 slots in 60 processes; 9 ms of CPU a frame |

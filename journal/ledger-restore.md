@@ -1,5 +1,7 @@
 # Restoring a lost ledger
 
+Exports and guessing from outputs have since been replaced: see [One way to restore the ledger](ledger-backups.md).
+
 **Problem.** The ledger had no backup. After its loss, the documented recovery was to make keepers forget it. They then began an empty ledger, and gave every old
 frame a second prompt result, although the stores still held nearly all the first ones in packs. A keeper that had lost its own directory did the same with no operator at all.
 

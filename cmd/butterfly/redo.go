@@ -15,7 +15,6 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
 func init() {
@@ -43,9 +42,6 @@ Revoke the worker first, or it may be given them again.`,
 					return fmt.Errorf("run %d, pass %s: %w", run.Run, pass.Name, err)
 				}
 			}
-		}
-		if r.unattributed > 0 {
-			fmt.Fprintf(s.notes, "%d results were restored with the ledger, and name no worker, so they are left out. `butterfly redo %s --list` lists them.\n", r.unattributed, results.Recovered)
 		}
 		if r.found == 0 {
 			fmt.Fprintf(s.notes, "No result in these runs was made by %s.\n", r.worker)
@@ -79,8 +75,6 @@ type redoer struct {
 	worker   string
 	listOnly bool
 	found    int
-	// unattributed counts the results that any worker may have made.
-	unattributed int
 }
 
 func (r *redoer) redo(ctx context.Context, pass client.Pass) error {
@@ -90,9 +84,6 @@ func (r *redoer) redo(ctx context.Context, pass client.Pass) error {
 			return err
 		}
 		if !strings.HasPrefix(result.Worker+"/", r.worker+"/") {
-			if result.Worker == results.Recovered {
-				r.unattributed++
-			}
 			continue
 		}
 		made[result.Stream] = append(made[result.Stream], result.Frame)

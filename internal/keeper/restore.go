@@ -4,67 +4,37 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"sync"
+	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-const (
-	// mirrorPath is where one keeper fetches another's export.
-	mirrorPath = "/bulk/mirror"
-	// maxExport is twice what a day with a site dark leaves in the ledger at full rate.
-	maxExport = 2 << 30
-)
+// askStanding is how a keeper that restores the ledger learns of the others.
+var askStanding = wire.Method[protocol.Done, resultdb.Standing]{Name: "ledger-standing", Callers: []cluster.Role{cluster.Keeper}}
 
-// routeLedger adds the ledger's export and restore. Neither waits for the ledger to be usable.
+// routeLedger adds the ledger's restore, which does not wait for the ledger to be usable.
 func (k *keeper) routeLedger() {
-	k.handle("GET /v1/ledger", auth.Admin, k.ready, k.exportLedger)
 	k.handle("POST /v1/ledger/restore", auth.Admin, k.viewReady, k.restoreLedger)
-	k.Server.Bulk("GET "+mirrorPath, []cluster.Role{cluster.Keeper}, func(w http.ResponseWriter, r *http.Request, _ wire.Peer) error {
-		return k.exportLedger(w, r, target{})
+	askStanding.Serve(k.Server, func(context.Context, wire.Peer, protocol.Done) (resultdb.Standing, error) {
+		return k.resultDB.Standing(), nil
 	})
 }
 
-func (k *keeper) exportLedger(w http.ResponseWriter, r *http.Request, _ target) error {
-	export, err := k.resultDB.Export(r.Context(), k.Config.Name)
-	if err != nil {
-		return err
-	}
-	file := export.Bytes()
-	w.Header().Set("Content-Type", "application/octet-stream")
-	w.Header().Set("Content-Length", fmt.Sprint(len(file)))
-	_, err = w.Write(file)
-	return err
-}
-
-func readExport(from io.Reader) (*results.Export, error) {
-	file, err := io.ReadAll(io.LimitReader(from, maxExport))
-	if err != nil || len(file) == 0 {
-		return nil, err
-	}
-	return results.ParseExport(file)
-}
-
-// restoreLedger takes an export as the request's body, or none.
 func (k *keeper) restoreLedger(w http.ResponseWriter, r *http.Request, _ target) error {
-	file, err := readExport(r.Body)
-	if err != nil {
-		return wire.Errorf(http.StatusBadRequest, "%w", err)
-	}
-	restored, err := k.resultDB.Restore(r.Context(), func() results.Evidence {
-		e := results.Evidence{Cluster: k.Config.Name, File: file, Stores: archive{k}, AcceptLoss: r.URL.Query().Get("accept_loss") == "true"}
-		e.Keepers, e.Silent = k.mirrors(r.Context())
-		e.Silent = append(e.Silent, k.storesWhere(func(s *catalog.Source) bool { return !s.Up || len(s.Gauges.DisksOut) > 0 })...)
-		return e
+	restored, err := k.resultDB.Restore(r.Context(), func() (results.Evidence, error) {
+		e := results.Evidence{Backups: map[string][][]byte{}, AcceptLoss: r.URL.Query().Get("accept_loss") == "true"}
+		err := k.askKeepers(r.Context(), &e)
+		k.fetchBackups(r.Context(), &e)
+		return e, err
 	})
 	switch {
 	case errors.Is(err, results.ErrRefused):
@@ -76,33 +46,61 @@ func (k *keeper) restoreLedger(w http.ResponseWriter, r *http.Request, _ target)
 	return wire.WriteJSON(w, http.StatusOK, restored)
 }
 
-// mirrors fetches an export from every keeper, this one included, and names those that give none.
-func (k *keeper) mirrors(ctx context.Context) (exports []*results.Export, silent []string) {
-	keepers := k.Config.Select("", cluster.Keeper)
-	answers := make([]*results.Export, len(keepers))
-	var asking sync.WaitGroup
-	for i, peer := range keepers {
-		asking.Go(func() {
-			resp, err := k.Client.Bulk(ctx, peer, http.MethodGet, mirrorPath, nil, 0)
-			if err == nil {
-				defer resp.Body.Close()
-				answers[i], err = readExport(resp.Body)
-			}
-			if err != nil {
-				answers[i] = nil
-				k.Log.Warn("a keeper did not give its mirror of the ledger", "peer", peer.Name, "error", err)
-			}
-		})
+// askKeepers makes sure that no keeper still uses the old ledger, or has shown more than its backups hold.
+func (k *keeper) askKeepers(ctx context.Context, e *results.Evidence) error {
+	for _, peer := range k.Config.Select("", cluster.Keeper) {
+		standing, err := askStanding.Call(ctx, k.Client, peer, protocol.Done{})
+		switch {
+		case err != nil:
+			e.Doubts = append(e.Doubts, peer.Name+" does not answer")
+		case standing.Working:
+			return fmt.Errorf("%s still finds its ledger working: if that is another set of members, stop them", peer.Name)
+		case standing.NotBackedUp:
+			e.Doubts = append(e.Doubts, "the stores did not take the last backup by "+peer.Name)
+		}
+		e.Seen, e.Backups[peer.Name] = append(e.Seen, standing.Seen), nil
 	}
-	asking.Wait()
-	for i, export := range answers {
-		if export == nil {
-			silent = append(silent, keepers[i].Name)
-		} else {
-			exports = append(exports, export)
+	return nil
+}
+
+// fetchBackups asks every store that is up for every keeper's backups.
+func (k *keeper) fetchBackups(ctx context.Context, e *results.Evidence) {
+	silent := k.storesWhere(func(s *catalog.Source) bool { return !s.Up || len(s.Gauges.DisksOut) > 0 })
+	for _, store := range k.storesWhere(func(s *catalog.Source) bool { return s.Up }) {
+		for _, keeper := range k.Config.Select("", cluster.Keeper) {
+			backups, err := protocol.Backups.Call(ctx, k.Client, k.Config.Node(store), keeper.Name)
+			if err != nil {
+				silent = append(silent, store)
+				break
+			}
+			e.Backups[keeper.Name] = append(e.Backups[keeper.Name], backups...)
 		}
 	}
-	return exports, silent
+	for _, store := range silent {
+		e.Doubts = append(e.Doubts, store+" may have newer backups, and does not answer or has a disk out of service")
+	}
+}
+
+// PutBackup deals the stores into two lists, this site's first, and has one store of each list take the backup.
+func (a archive) PutBackup(ctx context.Context, b *results.Backup) error {
+	stores := a.mailbox.upStores(slices.Concat(a.Config.Select(a.Self.Location, cluster.Store), a.Config.Select(a.Config.OtherSite(a.Self.Location), cluster.Store)))
+	var lists [2][]*cluster.Node
+	for i, store := range stores {
+		lists[i%2] = append(lists[i%2], store)
+	}
+	backup, outcomes := protocol.Backup{Number: b.Number, Data: b.Bytes()}, make(chan error, len(lists))
+	for _, list := range lists {
+		go func() {
+			_, err := protocol.Hedge(ctx, list, promptly, func(ctx context.Context, store *cluster.Node) (protocol.Done, error) {
+				return protocol.BackUp.Call(ctx, a.Client, store, backup)
+			})
+			outcomes <- err
+		}()
+	}
+	if first, second := <-outcomes, <-outcomes; first != nil && second != nil {
+		return errors.Join(first, second)
+	}
+	return nil
 }
 
 func (k *keeper) storesWhere(match func(*catalog.Source) bool) (names []string) {
@@ -121,7 +119,7 @@ func (a archive) Used() (bool, error) {
 	// The silent come first, or a store could answer in between and go uncounted.
 	silent := a.storesWhere(func(s *catalog.Source) bool { return !s.Up })
 	switch {
-	case len(a.Series()) > 0:
+	case a.holdResults():
 		return true, nil
 	case len(silent) > 0:
 		return false, fmt.Errorf("it is empty, and is begun only once every store has said that it holds no results; silent stores: %v", silent)
@@ -138,53 +136,18 @@ func (a archive) Incarnation() (uint64, error) {
 	return uint64(chosen), nil
 }
 
-// Series lists the outputs and packs that stores hold, of runs that are not purged.
-func (a archive) Series() (names []frame.Series) {
+// holdResults reports whether a store that is up has an output or a pack, of a run that is not purged.
+func (a archive) holdResults() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	holds := func(h catalog.Holder) bool { return h.Up && !h.Good().Union(h.Marked[frame.Pending]).Empty() }
 	for _, run := range a.view.Runs() {
-		if record, _ := a.view.Run(run); record.Purged() {
-			continue
-		}
+		record, _ := a.view.Run(run)
 		for _, name := range a.view.Processed(run) {
-			if len(a.holdings(name)) > 0 {
-				names = append(names, name)
+			if !record.Purged() && slices.ContainsFunc(a.view.Holders(name), holds) {
+				return true
 			}
 		}
 	}
-	return names
-}
-
-// holdings is what each store that is up has of a series, whatever the mark. The caller holds mu.
-func (a archive) holdings(name frame.Series) map[*cluster.Node]frame.Set {
-	has := map[*cluster.Node]frame.Set{}
-	for _, h := range a.view.Holders(name) {
-		if frames := h.Good().Union(h.Marked[frame.Pending]); h.Up && !frames.Empty() {
-			has[h.Node] = frames
-		}
-	}
-	return has
-}
-
-// Copies lists a series' copies at both sites, but for some frames.
-func (a archive) Copies(ctx context.Context, name frame.Series, except frame.Set) (copies []frame.Copy, _ error) {
-	a.mu.Lock()
-	has := a.holdings(name)
-	a.mu.Unlock()
-	for store, frames := range has {
-		for left := frames.Minus(except); !left.Empty(); {
-			page := left.Lowest(protocol.MaxSelection)
-			listed, err := protocol.List.Call(ctx, a.Client, store, protocol.Selection{Series: name, Frames: page})
-			if err != nil {
-				return nil, fmt.Errorf("%s did not list its copies: %w", store.Name, err)
-			}
-			copies, left = append(copies, listed...), left.Minus(page)
-		}
-	}
-	return copies, nil
-}
-
-// Prompt is a run's prompt pass, by the run's record.
-func (a archive) Prompt(run uint64) results.Pass {
-	return promptOf(run, a.runRecord(run))
+	return false
 }

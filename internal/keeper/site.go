@@ -115,11 +115,7 @@ func (a archive) Put(ctx context.Context, key frame.Key, data []byte) error {
 	if len(far) == 0 {
 		return protocol.ErrNoStore
 	}
-	pack := frame.Describe(key, data)
-	pack.Mark = frame.Primary
-	at, err := protocol.Hedge(ctx, a.homes(key, a.Self.Location), promptly, func(ctx context.Context, store *cluster.Node) (*cluster.Node, error) {
-		return store, protocol.Put(ctx, a.Client, store, pack, bytes.NewReader(data))
-	})
+	pack, at, err := a.putNear(ctx, key, data)
 	if err != nil {
 		return err
 	}
@@ -128,6 +124,21 @@ func (a archive) Put(ctx context.Context, key frame.Key, data []byte) error {
 		return protocol.Take.Call(ctx, a.Client, store, take)
 	})
 	return err
+}
+
+func (a archive) PutHere(ctx context.Context, key frame.Key, data []byte) error {
+	_, _, err := a.putNear(ctx, key, data)
+	return err
+}
+
+// putNear has a store of this site take a pack.
+func (a archive) putNear(ctx context.Context, key frame.Key, data []byte) (pack frame.Copy, at *cluster.Node, err error) {
+	pack = frame.Describe(key, data)
+	pack.Mark = frame.Primary
+	at, err = protocol.Hedge(ctx, a.homes(key, a.Self.Location), promptly, func(ctx context.Context, store *cluster.Node) (*cluster.Node, error) {
+		return store, protocol.Put(ctx, a.Client, store, pack, bytes.NewReader(data))
+	})
+	return pack, at, err
 }
 
 func (a archive) Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byte, error) {

@@ -13,6 +13,8 @@
 //	keeper         store          Digest   a checksum of what List would say
 //	keeper         store          Decide   the ledger has named these outputs' winners
 //	keeper         store          Drop     these extra copies may have become needless
+//	keeper         store          BackUp   keep this backup of the ledger
+//	keeper         store          Backups  all that you have of one keeper's backups
 //	buffer         keeper         Recall   what is known of my streams
 //	buffer         keeper         Lookup   the checksum of a frame that I have forgotten
 //	any            store keeper   Hello    tell me when you restart
@@ -43,6 +45,8 @@ var (
 	Digest  = method[Selection, frame.Sum]("digest", cluster.Keeper)
 	Decide  = method[[]frame.Copy, Done]("decide", cluster.Keeper)
 	Drop    = method[DropRequest, Done]("drop", cluster.Keeper)
+	BackUp  = method[Backup, Done]("back-up", cluster.Keeper)
+	Backups = method[string, [][]byte]("backups", cluster.Keeper)
 	Recall  = method[RecallRequest, Recalled]("recall", cluster.Buffer)
 	Lookup  = method[frame.Key, []frame.Copy]("lookup", cluster.Buffer)
 	Hello   = method[uint64, uint64]("hello", cluster.Buffer, cluster.Store, cluster.Keeper)
@@ -54,6 +58,12 @@ func method[Req, Resp any](name string, callers ...cluster.Role) wire.Method[Req
 
 // Done is a message with nothing to say.
 type Done struct{}
+
+// A Backup is one of a keeper's backups of the ledger. It replaces that keeper's last one of the same number.
+type Backup struct {
+	Number int
+	Data   []byte
+}
 
 // A TakeRequest asks a store to have a copy. Asking twice does no harm.
 type TakeRequest struct {

@@ -91,6 +91,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.Digest.Serve(n.Server, s.digest)
 	protocol.Decide.Serve(n.Server, s.decide)
 	protocol.Drop.Serve(n.Server, s.drop)
+	protocol.BackUp.Serve(n.Server, s.putBackup)
+	protocol.Backups.Serve(n.Server, s.backups)
 	n.Server.Public("GET /v1/runs/{run}/streams/{stream}/frames/{frame}", auth.None, s.download)
 	n.Server.Public("GET /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}", auth.None, s.download)
 	return h.Serving(ctx, n)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"testing"
@@ -39,26 +40,19 @@ func TestGrowingAndRestoringTheLedger(t *testing.T) {
 		c.Nodes = slices.DeleteFunc(c.Nodes, func(n *cluster.Node) bool { return slices.Contains(added, n) })
 	}
 	s := newShift(t, shape)
-	s.expect(0, "ledger export three", "1 passes with 10 results")
-	s.expect(exitRefused, "ledger import three", "it is not empty")
-	must(0, os.WriteFile(filepath.Join(s.dir, "notes"), []byte("something else"), 0o600))
-	s.expect(exitUsage, "ledger export notes", "left as it is")
-	s.expect(exitUsage, "ledger import notes", "not an export")
-	s.expect(exitUsage, "ledger import")
+	s.expect(exitRefused, "ledger recover", "it is not empty")
 
 	s.during("growing from three members to nine", func(run uint64) {
-		s.expect(0, "ledger export three")
 		s.noteResults(run)
 		s.destroy(s.members()...)
 		s.edit(func(c *cluster.Config) { c.Nodes = append(c.Nodes, added...) })
 		s.start(s.members()...)
-		s.expect(0, "ledger import three", "Restored 2 passes", "0 from outputs alone")
-		s.expect(exitRefused, "ledger import three", "restored already")
+		s.expect(0, "ledger recover", "Restored 2 passes")
+		s.expect(exitRefused, "ledger recover", "restored already")
 		s.progress(local.Corbel, run)
 		s.restart(cluster.Keeper)
 		s.eventually(0, "status", "9 of 9 ledger members serve")
 	})
-	s.expect(exitUsage, "ledger export three", "another ledger")
 
 	s.during("losing a member", func(run uint64) {
 		dead := added[0]
@@ -67,28 +61,28 @@ func TestGrowingAndRestoringTheLedger(t *testing.T) {
 		s.start(dead)
 	})
 
-	// With every keeper restarted, the export is all that has the attempts.
-	s.expect(0, "ledger export nine")
+	// With every keeper restarted, the stores are all that has the attempts.
 	keepers := s.Config.Select("", cluster.Keeper)
 	s.destroy(s.members()...)
 	s.kill(keepers...)
 	s.start(s.members()...)
 	must(0, s.StartNode(keepers[0].Name))
-	s.eventually(0, "status", "it is empty", "butterfly ledger import")
-	s.expect(exitRefused, "ledger import nine", keepers[1].Name+" may know of results")
+	s.eventually(0, "status", "it is empty", "butterfly ledger recover")
+	s.expect(exitRefused, "ledger recover", keepers[1].Name+" does not answer")
 	must(0, s.StartNode(keepers[1].Name))
-	s.expect(exitRefused, "ledger import three", "another ledger")
-	s.eventually(0, "ledger import nine", "0 from outputs alone")
-	s.during("after an import", func(uint64) {})
+	s.eventually(0, "ledger recover")
+	s.during("after a restore", func(uint64) {})
 	s.verify(1, 2, 3, 4)
 }
 
 // Only the stores are left. The program's output is different each time, so a second result would show.
-func TestRecoveringWithoutAnExport(t *testing.T) {
+func TestRecoveringFromTheStoresAlone(t *testing.T) {
 	const frames = 2100 // in each of two streams: enough for one pack, and some to spare
 	shape := leanShape()
 	shape.Sites[0].Slots, shape.Sites[1].Slots = 32, 32
-	shape.Programs = map[string]cluster.Program{client.Prompt: {Command: []string{"head", "-c", "100", "/dev/urandom"}}}
+	mended := filepath.Join(t.TempDir(), "mended")
+	script := "[ $BUTTERFLY_PASS/$BUTTERFLY_STREAM/$BUTTERFLY_FRAME != again/s000/2 -o -e " + mended + " ] && exec head -c 100 /dev/urandom"
+	shape.Programs = map[string]cluster.Program{client.Prompt: {Command: []string{"sh", "-c", script}}}
 	u := newUser(t, shape)
 	list := func(pass string) []client.Result {
 		return decode[client.Result](t, u.eventually(0, "results 1 --json --pass "+pass))
@@ -100,10 +94,7 @@ func TestRecoveringWithoutAnExport(t *testing.T) {
 		}
 	}
 	u.expect(0, fmt.Sprint("run end 1 --frames ", frames))
-	u.expect(0, "reprocess 1 again --frames 0-4")
 	u.expect(0, "wait 1")
-	u.expect(0, "wait 1 --pass again")
-	prompt, again := list(client.Prompt), list("again")
 	until(t, func() error {
 		o := u.outsider()
 		_, metrics := o.ask(http.MethodGet, o.keepers()[0]+"/metrics", nil)
@@ -112,11 +103,15 @@ func TestRecoveringWithoutAnExport(t *testing.T) {
 		}
 		return nil
 	})
+	u.expect(0, "reprocess 1 again --frames 0-4")
+	u.awaitPass("1 again", func(p client.Pass) bool { return p.Done == 10 && p.Failed == 1 })
+	prompt, again := list(client.Prompt), list("again")
 
 	for _, role := range []cluster.Role{cluster.Ledger, cluster.Keeper} {
 		u.each("", role, u.Kill)
 		u.each("", role, func(name string) error { return os.RemoveAll(u.Config.Node(name).Dir) })
 	}
+	must(0, os.WriteFile(mended, nil, 0o600)) // the frame that failed would now succeed
 	u.each("", cluster.Ledger, u.StartNode)
 	u.each("", cluster.Keeper, u.StartNode)
 	u.eventually(0, "status", "it is empty, and the stores hold results")
@@ -125,24 +120,10 @@ func TestRecoveringWithoutAnExport(t *testing.T) {
 	u.send(2, "s001", 0, 1)
 	u.expect(0, "run end 2 --frames 1")
 
-	restored := decode[client.Restored](t, u.eventually(0, "ledger recover --json"))[0]
-	if restored.FromPacks < 4096 || restored.FromPacks+restored.FromOutputs != 2*frames+10 || !slices.Equal(restored.Cancelled, []string{"1/again"}) {
-		t.Fatalf("restored %+v", restored)
-	}
+	u.eventually(0, "ledger recover")
 	u.eventually(0, "wait 2")
-	u.expect(0, "redo corbel-worker-0 1 --list", fmt.Sprint(restored.FromOutputs, " results were restored with the ledger"))
-	if packed := restored.FromPacks; !slices.Equal(list(client.Prompt)[:packed], prompt[:packed]) {
-		t.Error("the packed results are not as they were")
+	if !reflect.DeepEqual(list(client.Prompt), prompt) || !reflect.DeepEqual(list("again"), again) {
+		t.Errorf("run 1 has other results than before; the later pass had %+v, and has %+v", again, list("again"))
 	}
-	if !slices.Equal(outputsOf(list(client.Prompt)), outputsOf(prompt)) || !slices.Equal(outputsOf(list("again")), outputsOf(again)) {
-		t.Error("run 1 has other outputs than before")
-	}
-	u.eventually(0, "verify 1", fmt.Sprintf("%d frames and %d outputs", 2*frames, 2*frames+10))
-}
-
-func outputsOf(results []client.Result) (outputs []string) {
-	for _, r := range results {
-		outputs = append(outputs, fmt.Sprint(r.Stream, "/", r.Frame, " ", r.Checksum))
-	}
-	return slices.Sorted(slices.Values(outputs))
+	u.eventually(0, "verify 1", fmt.Sprintf("%d frames and %d outputs", 2*frames, 2*frames+9))
 }

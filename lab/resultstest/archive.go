@@ -6,18 +6,29 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
 // An Archive is a results.Archive. The zero value is empty, and it is safe for concurrent use.
 type Archive struct {
 	Dark   atomic.Bool  // Put fails
+	Full   atomic.Bool  // PutBackup fails
+	Hung   atomic.Bool  // PutBackup waits
 	Forked atomic.Bool  // the ledger has gone backwards; until then Put panics if a key is given two contents
 	Gets   atomic.Int64 // counts the calls of Get
 
 	sums    sync.Map // by key: the first
 	objects sync.Map // by name
+	backups sync.Map // by backupName
+}
+
+type backupName struct {
+	keeper string
+	number int
 }
 
 type name struct {
@@ -26,10 +37,42 @@ type name struct {
 }
 
 // Put stores an object, unless a site is dark.
-func (a *Archive) Put(_ context.Context, key frame.Key, data []byte) error {
+func (a *Archive) Put(ctx context.Context, key frame.Key, data []byte) error {
 	if a.Dark.Load() {
 		return errors.New("a site is dark")
 	}
+	return a.PutHere(ctx, key, data)
+}
+
+// PutBackup keeps a backup in place of its keeper's last one of that number, unless the stores are full or hang.
+func (a *Archive) PutBackup(ctx context.Context, b *results.Backup) error {
+	for a.Hung.Load() && clock.Sleep(ctx, time.Millisecond) {
+		continue
+	}
+	if a.Full.Load() || ctx.Err() != nil {
+		return errors.New("no store took it")
+	}
+	a.backups.Store(backupName{b.Keeper, b.Number}, b.Bytes())
+	return nil
+}
+
+// Backups is what results.Evidence wants.
+func (a *Archive) Backups() map[string][][]byte {
+	all := map[string][][]byte{}
+	for n, data := range a.backups.Range {
+		keeper := n.(backupName).keeper
+		all[keeper] = append(all[keeper], data.([]byte))
+	}
+	return all
+}
+
+// DestroyBackup loses one of a keeper's backups.
+func (a *Archive) DestroyBackup(keeper string, number int) {
+	a.backups.Delete(backupName{keeper, number})
+}
+
+// PutHere stores an object.
+func (a *Archive) PutHere(_ context.Context, key frame.Key, data []byte) error {
 	sum := frame.SumOf(data)
 	if first, _ := a.sums.LoadOrStore(key, sum); first != sum && !a.Forked.Load() {
 		panic(fmt.Sprintf("%s was given other bytes", key))

@@ -144,6 +144,9 @@ func (l *Ledger) Expire(session int64) {
 	}
 }
 
+// Empty loses every key and session. As in etcd, no session's number is used again.
+func (l *Ledger) Empty() { *l = Ledger{lastSession: l.lastSession} }
+
 // Clone is a backup, to play a ledger that has gone backwards.
 func (l *Ledger) Clone() *Ledger {
 	c := *l

@@ -15,20 +15,21 @@ type Kind string
 
 // Faults that cost only time. Any number may overlap.
 const (
-	Kill      Kind = "kill"       // peers hear of it at once
-	PowerLoss Kind = "power-loss" // they hear nothing
-	Pause     Kind = "pause"
-	Isolate   Kind = "isolate"
-	FillDisk  Kind = "fill-disk"
-	SlowDisk  Kind = "slow-disk"
-	HangDisk  Kind = "hang-disk" // one Disk of each machine
-	FailDisk  Kind = "fail-disk" // every call of it fails; at the end it is mended, and its machine restarted
-	Preempt   Kind = "preempt"   // a worker gets SIGTERM
-	Cut       Kind = "cut"       // a location, from Other or from both
-	Sag       Kind = "sag"       // a site's link, To a share of itself
-	Reroute   Kind = "reroute"   // a site's messages take Delay each way
-	Lossy     Kind = "lossy"     // messages are held up and connections broken, everywhere
-	NoLedger  Kind = "no-ledger"
+	Kill       Kind = "kill"       // peers hear of it at once
+	PowerLoss  Kind = "power-loss" // they hear nothing
+	Pause      Kind = "pause"
+	Isolate    Kind = "isolate"
+	FillDisk   Kind = "fill-disk"
+	SlowDisk   Kind = "slow-disk"
+	HangDisk   Kind = "hang-disk" // one Disk of each machine
+	FailDisk   Kind = "fail-disk" // every call of it fails; at the end it is mended, and its machine restarted
+	Preempt    Kind = "preempt"   // a worker gets SIGTERM
+	Cut        Kind = "cut"       // a location, from Other or from both
+	Sag        Kind = "sag"       // a site's link, To a share of itself
+	Reroute    Kind = "reroute"   // a site's messages take Delay each way
+	Lossy      Kind = "lossy"     // messages are held up and connections broken, everywhere
+	NoLedger   Kind = "no-ledger"
+	LoseLedger Kind = "lose-ledger" // every member is emptied; at the end an operator restores it
 )
 
 // Faults that destroy copies. The promises cover one at a time, so one that
@@ -127,6 +128,12 @@ func (w *world) apply(f Fault, hit []*machine, by int) {
 		w.lossy += by
 	case NoLedger:
 		w.ledger.outages += by
+	case LoseLedger:
+		if by > 0 {
+			w.loseLedger()
+		} else {
+			w.recoverLedger()
+		}
 	default:
 		for _, m := range hit {
 			m.apply(f, by)

@@ -3,6 +3,10 @@ package sim
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -20,11 +24,12 @@ const ledgerSilence = 3 * time.Second
 
 var errNoLedger = errors.New("the ledger does not answer")
 
-// The ledger is one etcd that never forgets, and can be reached from a majority
+// The ledger is one etcd that forgets all or nothing, and can be reached from a majority
 // of locations. Its members and their guard have a model of their own, in package guard.
 type ledger struct {
 	resultstest.Ledger
 	outages  int
+	losses   int                     // how often it has been emptied
 	sessions map[int64]time.Duration // when each was last renewed
 	news     chan struct{}           // closed and replaced at each change
 }
@@ -46,6 +51,28 @@ func (l *ledger) expire(session int64) {
 	delete(l.sessions, session)
 	l.Expire(session)
 	l.announce()
+}
+
+// loseLedger empties the ledger.
+func (w *world) loseLedger() {
+	w.ledger.Empty()
+	clear(w.ledger.sessions)
+	w.ledger.losses++
+	w.ledger.announce()
+}
+
+// recoverLedger is the operator, who never accepts a loss, and tries again for as long as the restore is refused.
+func (w *world) recoverLedger() {
+	for ; ; time.Sleep(time.Second) {
+		keepers := slices.Concat(w.keepers[:]...)
+		if k := keepers[rand.IntN(len(keepers))]; k.running() {
+			_, err := k.life.ask(http.MethodPost, "ledger/restore", nil, nil)
+			w.trace(k, "restore", err)
+		}
+		if _, records := w.ledger.Snapshot(); slices.ContainsFunc(records, func(r results.Record) bool { return strings.HasPrefix(r.Key, "m/head/_") }) {
+			return
+		}
+	}
 }
 
 // A ledgerClient is one keeper's results.Ledger.
@@ -138,20 +165,27 @@ func (c ledgerClient) Revoke(ctx context.Context, session int64) error {
 func (c ledgerClient) Follow(ctx context.Context, f results.Follower) error {
 	var revision int64
 	var records []results.Record
+	var losses int
 	loading, cancel := context.WithTimeout(ctx, ledgerSilence)
 	defer cancel()
-	if err := c.ask(loading, func() { revision, records = c.Snapshot() }); err != nil {
+	if err := c.ask(loading, func() {
+		revision, records = c.Snapshot()
+		losses = c.losses
+	}); err != nil {
 		return err
 	}
 	err := f.Load(revision, records)
 	for heard := time.Now(); err == nil && ctx.Err() == nil; {
 		switch latest := c.Revision(); {
-		case !c.reaches() && time.Since(heard) > ledgerSilence:
+		case c.losses > losses, !c.reaches() && time.Since(heard) > ledgerSilence:
 			return errNoLedger
 		case !c.reaches():
 			clock.Sleep(ctx, resendGap)
 		case latest > revision:
 			clock.Sleep(ctx, c.delay())
+			if c.losses > losses {
+				return errNoLedger
+			}
 			err = f.Apply(c.Changes(revision, latest))
 			revision, heard = latest, time.Now()
 		default:

@@ -126,3 +126,23 @@ func TestOutputsThatAreDestroyedWithTheirSiteAreReplaced(t *testing.T) {
 		})
 	}
 }
+
+// Results used to come back from keepers' memory, and be guessed from outputs if the keepers had restarted.
+func TestALostLedgerComesBackFromTheStores(t *testing.T) {
+	t.Parallel()
+	for name, earlier := range map[string][]Fault{
+		"with every keeper": {{At: 20 * time.Second, For: time.Second, Kind: Wipe, Role: cluster.Keeper}},
+		"in a power cut, with a site dark": {
+			{At: 3 * time.Second, For: 20 * time.Second, Kind: Cut, Location: Sites[1]},
+			{At: 20 * time.Second, For: time.Second, Kind: PowerLoss},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			setup := Random(1)
+			setup.Frames, setup.FrameSize, setup.RealBytes, setup.Packing.Pack = 30, 1e6, false, 8
+			setup.Faults = append(earlier, Fault{At: 20 * time.Second, For: 5 * time.Second, Kind: LoseLedger})
+			measure(t, setup)
+		})
+	}
+}

@@ -47,6 +47,20 @@ func TestRolledBackLedgerIsRefused(t *testing.T) {
 	}
 }
 
+// A keeper that was dark when the lost writes were made cannot tell by itself.
+func TestALedgerThatOneKeeperKnowsToBeRolledBackIsClosedToAll(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	k.fill(t, frame.SetOf(0)) // so the old ledger has its identity
+	backup := filepath.Join(b.dir, "backup")
+	b.offline(func(dir string) { check(t, os.CopyFS(backup, os.DirFS(dir))) })
+	k.fill(t, frame.Span(1, 5))
+	b.offline(func(dir string) { check(t, errors.Join(os.RemoveAll(dir), os.Rename(backup, dir))) })
+	k.refuses(t)
+	b.open("dark meanwhile").refuses(t)
+}
+
 func TestEmptyLedgerIsRefused(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)

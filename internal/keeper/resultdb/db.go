@@ -5,6 +5,7 @@
 // alive, make the writes that the Core asks for, and move packs to the stores. A commit or a claim waits
 // until the mirror shows its outcome (inbox.go). Reads are answered from the mirror, so they go on while
 // the ledger is out of reach (read.go). One small file remembers how far the ledger had come (memory.go).
+// Each change goes to the stores before it is shown (backup.go), so that a lost ledger can be restored (restore.go).
 package resultdb
 
 import (
@@ -52,6 +53,8 @@ type DB struct {
 	lostAt    time.Time
 	unrenewed error     // why the session was last not renewed
 	reachedAt time.Time // when a majority last renewed the session or made a write
+
+	backupProblem error // why the stores did not take the last backup
 }
 
 // Open prepares a DB, which does nothing until it is Run. changed is called,
@@ -147,7 +150,7 @@ func (db *DB) Commit(ctx context.Context, r results.Result) (won bool, err error
 	if _, err := db.ask(ctx, func() *results.Proposal { return db.core.Commit(r) }); err != nil {
 		return false, err
 	}
-	winner, ok, err := db.Lookup(ctx, r.Key)
+	winner, ok, err := db.find(ctx, r.Key)
 	if err == nil && !ok {
 		err = results.ErrForgotten
 	}
@@ -198,9 +201,13 @@ func (db *DB) writeUntilDone(ctx context.Context, plan func() (*results.Txn, err
 		if t != nil {
 			err = db.problem()
 		}
+		seen := db.core.Revision()
 		db.mu.Unlock()
-		if t == nil || err != nil {
+		if err != nil {
 			return mayHaveMade, err
+		}
+		if t == nil {
+			return mayHaveMade, db.awaitBackup(ctx, seen)
 		}
 		made, revision, err := db.write(ctx, *t, writeTimeout)
 		mayHaveMade = mayHaveMade || made || err != nil
@@ -233,7 +240,7 @@ func (db *DB) ChangeControl(ctx context.Context, run uint64, pass string, change
 			db.await(ctx, revision)
 		}
 		if made {
-			return nil
+			return db.awaitBackup(ctx, revision)
 		}
 		if !clock.Sleep(ctx, results.WriteGap) {
 			return ctx.Err()

@@ -30,7 +30,15 @@ func (db *DB) Claimant(key frame.Key) string {
 }
 
 // Lookup returns a frame's result, if it has one. Only an old one needs I/O.
-func (db *DB) Lookup(ctx context.Context, key frame.Key) (_ results.Result, ok bool, err error) {
+func (db *DB) Lookup(ctx context.Context, key frame.Key) (r results.Result, ok bool, err error) {
+	if r, ok, err = db.find(ctx, key); ok {
+		err = db.awaitShowable(ctx, key)
+	}
+	return r, ok && err == nil, err
+}
+
+// find is Lookup for a result that will not be shown, and so need not be in a backup yet.
+func (db *DB) find(ctx context.Context, key frame.Key) (_ results.Result, ok bool, err error) {
 	db.mu.RLock()
 	r, packSet, done := db.core.Find(key)
 	loaded := db.core.Loaded()
@@ -62,6 +70,9 @@ func (db *DB) List(ctx context.Context, run uint64, pass, after string, follow b
 	db.mu.RUnlock()
 	for {
 		page, news, err := db.from(ctx, run, pass, position)
+		if err == nil && len(page) > 0 {
+			err = db.awaitShowable(ctx, page[len(page)-1].Key)
+		}
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package resultdb_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -20,54 +19,20 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/node"
-	"github.com/halcyon-daq/butterfly/lab/resultstest"
 )
-
-// stores has an archive's packs, and some outputs.
-type stores struct {
-	archive *resultstest.Archive
-	outputs []frame.Copy
-}
-
-func (s stores) all() []frame.Copy { return append(s.archive.Copies(), s.outputs...) }
-
-func (s stores) Series() (all []frame.Series) {
-	for _, c := range s.all() {
-		all = append(all, c.Key.Series())
-	}
-	slices.SortFunc(all, frame.Series.Compare)
-	return slices.Compact(all)
-}
-
-func (s stores) Copies(_ context.Context, of frame.Series, except frame.Set) ([]frame.Copy, error) {
-	return slices.DeleteFunc(s.all(), func(c frame.Copy) bool { return c.Key.Series() != of || except.Has(c.Key.N) }), nil
-}
-
-func (stores) Prompt(run uint64) results.Pass {
-	return results.Pass{Run: run, Name: frame.Prompt, Program: "from the run's record"}
-}
 
 func (b *bed) lose() {
 	b.offline(func(dir string) { check(b, os.RemoveAll(dir)) })
 }
 
-func (k *resultDB) export(t *testing.T) *results.Export {
-	t.Helper()
-	e, err := k.Export(t.Context(), "test")
-	check(t, err)
-	e, err = results.ParseExport(e.Bytes())
-	check(t, err)
-	return e
-}
-
-// restore has a keeper that refuses the empty ledger restore it, with its own mirror among the evidence.
-func (b *bed) restore(t *testing.T, k *resultDB, e results.Evidence) (r client.Restored, err error) {
+// restore has a keeper that refuses the empty ledger restore it.
+func (b *bed) restore(t *testing.T, k *resultDB, e results.Evidence) (client.Restored, error) {
 	t.Helper()
 	eventually(t, "the ledger is refused", func() bool { return errors.Is(k.Problem(), results.ErrBackwards) })
-	if e.Cluster, e.Keepers = "test", []*results.Export{k.export(t)}; e.Stores == nil {
-		e.Stores = stores{archive: &b.archive}
+	if e.Backups == nil {
+		e.Backups = b.archive.Backups()
 	}
-	return k.Restore(t.Context(), func() results.Evidence { return e })
+	return k.Restore(t.Context(), func() (results.Evidence, error) { return e, nil })
 }
 
 // holds demands these results, in this order, and that none can be replaced and more can be added.
@@ -84,14 +49,25 @@ func (k *resultDB) holds(t *testing.T, want []results.Result) {
 	}
 }
 
-func TestPacksAloneRestoreALedger(t *testing.T) {
+// While a site is dark, packs stay in the ledger, and are lost with it.
+func TestTheStoresAloneRestoreALedger(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
 	k := b.keeper("a")
 	k.fill(t, frame.Span(0, 30))
 	b.drained()
+	b.archive.Dark.Store(true)
+	k.fill(t, frame.Span(30, 60))
+	failure := attempt(60, "first")
+	failure.Failed, failure.Error = true, "the constants are missing"
+	k.commit(t, failure)
+	check(t, k.Forget(t.Context(), 7))
+	check(t, k.ChangeControl(t.Context(), 2, frame.Prompt, func(c *results.Control) { c.Paused = true }))
 	shown, _ := k.list(t, "")
 	k.stop()
+	if _, err := k.Restore(t.Context(), nil); !errors.Is(err, results.ErrRefused) {
+		t.Fatalf("a ledger in use was restored over: %v", err)
+	}
 	b.lose()
 
 	k = b.open("one that remembers nothing")
@@ -99,160 +75,140 @@ func TestPacksAloneRestoreALedger(t *testing.T) {
 	if n := b.keys(""); n > 0 {
 		t.Fatalf("a keeper began a new ledger, with %d keys, beside stores that hold results", n)
 	}
-	b.archive.Gets.Store(0)
-	if r, err := b.restore(t, k, results.Evidence{}); err != nil || r.FromPacks != 30 {
+	if r, err := b.restore(t, k, results.Evidence{}); err != nil || r.Results != 61 || r.Doubts != nil {
 		t.Fatal(r, err)
 	}
-	if gets := b.archive.Gets.Load(); int(gets) >= len(b.archive.Copies()) {
-		t.Errorf("%d objects were read, of %d: indexes should stand for their packs", gets, len(b.archive.Copies()))
-	}
 	k.holds(t, shown)
-	if program := k.Passes(1)[0].Program; program != "" {
-		t.Errorf("the pass's program is %q, and not the one that it began with", program)
-	}
-	// The archive panics if a number is given other bytes.
-	k.fill(t, frame.Span(30, 40))
-	b.drained()
-	all, _ := k.list(t, "")
-	b.open("new").holds(t, all)
-	b.open("a").refuses(t) // it remembers a ledger that no evidence named
-}
-
-func TestARunningKeeperLosesNothingWithTheLedger(t *testing.T) {
-	t.Parallel()
-	b := newBed(t)
-	k, away := b.keeper("a"), b.keeper("b")
-	k.fill(t, frame.Span(0, 20))
-	b.drained()
-	old := k.export(t)
-	away.stop()
-	b.archive.Dark.Store(true)
-	k.fill(t, frame.Span(20, 32))
-	check(t, k.Forget(t.Context(), 7))
-	check(t, k.ChangeControl(t.Context(), 2, frame.Prompt, func(c *results.Control) { c.Paused = true }))
-	shown, _ := k.list(t, "")
-	if _, err := k.Restore(t.Context(), nil); !errors.Is(err, results.ErrRefused) {
-		t.Fatalf("a ledger in use was restored over: %v", err)
-	}
-	b.lose()
-
-	if _, err := b.restore(t, k, results.Evidence{File: old, Silent: []string{"b"}}); !errors.Is(err, results.ErrRefused) {
-		t.Fatalf("the restore did not wait for a silent keeper: %v", err)
-	}
-	_, err := b.restore(t, k, results.Evidence{File: old, Silent: []string{"b"}, AcceptLoss: true})
-	check(t, err)
-	k.holds(t, shown)
-	b.open("b").holds(t, shown)
 	if !k.Control(2, frame.Prompt).Paused || len(k.Passes(2)) > 0 {
 		t.Error("a pass that was paused before it began is no longer so")
 	}
 	if err := k.begin(t.Context(), 7); !errors.Is(err, results.ErrForgotten) {
 		t.Errorf("a deleted run came back: %v", err)
 	}
+	if _, err := k.Restore(t.Context(), nil); !errors.Is(err, results.ErrRefused) {
+		t.Fatalf("the ledger was restored twice: %v", err)
+	}
+
+	// The archive panics if a number is given other bytes.
+	b.archive.Dark.Store(false)
+	k.fill(t, frame.Span(61, 70))
+	b.drained()
+	all, _ := k.list(t, "")
+
+	// The first keeper's backups reach a higher revision than any of the restored ledger, which has replaced them.
+	b.lose()
+	if r, err := b.restore(t, k, results.Evidence{}); err != nil || r.Results != 70 {
+		t.Fatal(r, err)
+	}
+	k.holds(t, all)
+	b.open("a").holds(t, all)
 }
 
-func TestAnExportAndOutputsRestoreWhatWasNeverShipped(t *testing.T) {
+func TestNothingIsShownBeforeItIsBackedUp(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
-	b.archive.Dark.Store(true)
 	k := b.keeper("a")
-	k.fill(t, frame.Span(0, 30))
+	k.fill(t, frame.SetOf(0))
+	k.list(t, "")
+	b.archive.Hung.Store(true)
+	k.fill(t, frame.SetOf(1))
+
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if _, ok, err := k.Lookup(ctx, series.At(0)); !ok {
+		t.Errorf("a result that is backed up was held back: %v", err)
+	}
+	_, _, looked := k.Lookup(ctx, series.At(1))
+	listed := k.List(ctx, 1, frame.Prompt, "1", false, func(results.Result, string) error { return nil })
+	if (looked == nil || listed == nil) && !k.Standing().NotBackedUp {
+		t.Errorf("a result was shown that no store has: %v, %v", looked, listed)
+	}
+
+	// Stores that fail hide no result, and a restore hears of it.
+	b.archive.Full.Store(true)
+	b.archive.Hung.Store(false)
+	if shown, _ := k.list(t, ""); len(shown) != 2 || !k.Standing().NotBackedUp {
+		t.Fatalf("%d results are shown, and the keeper's standing is %+v", len(shown), k.Standing())
+	}
+	b.archive.Full.Store(false)
+	eventually(t, "the backup has caught up", func() bool { return !k.Standing().NotBackedUp })
 	shown, _ := k.list(t, "")
-	file := k.export(t)
-	k.stop()
 	b.lose()
+	_, err := b.restore(t, k, results.Evidence{})
+	check(t, err)
+	k.holds(t, shown)
+}
 
-	output := func(n uint32, name string, mark frame.Mark) frame.Copy {
-		return frame.Copy{Key: series.At(n), Sum: attempt(n, name).Sum, Size: 1000, Mark: mark}
+func TestARestoreSaysWhatItMayLose(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	for n := range uint32(5) {
+		k.fill(t, frame.SetOf(n))
+		k.list(t, "") // so each has a backup of its own
 	}
-	s := stores{&b.archive, []frame.Copy{
-		output(3, "not the export's", frame.Primary),
-		output(30, "won", frame.Primary), output(30, "lost", frame.Pending), output(30, "lost", frame.Pending),
-		output(31, "won", frame.Pending), output(31, "won", frame.Pending), output(31, "on one machine", frame.Pending),
-		output(32, "on one machine", frame.Pending),
-		output(33, "one", frame.Pending), output(33, "one", frame.Pending), output(33, "other", frame.Pending), output(33, "other", frame.Pending),
-	}}
-	for _, n := range []uint32{30, 31} {
-		const unknown = results.Recovered
-		shown = append(shown, results.Result{Key: series.At(n), Attempt: unknown, Site: unknown, Worker: unknown, Sum: attempt(n, "won").Sum, Size: 1000})
-	}
+	shown, _ := k.list(t, "")
+	b.lose()
+	whole := b.archive.Backups()
+	b.archive.DestroyBackup("a", len(whole["a"])-2)
 
-	k = b.open("a")
-	for what, spoil := range map[string]func(*results.Export){
-		"cluster": func(e *results.Export) { e.Cluster = "other" },
-		"ledger":  func(e *results.Export) { e.Ledger = "_other" },
+	for doubt, e := range map[string]results.Evidence{
+		"b does not answer":          {Backups: whole, Doubts: []string{"b does not answer"}},
+		"no store has a backup by b": {Backups: map[string][][]byte{"a": whole["a"], "b": nil}},
+		"a has seen writes":          {},
 	} {
-		wrong := *file
-		spoil(&wrong)
-		if _, err := b.restore(t, k, results.Evidence{File: &wrong, Stores: s}); !errors.Is(err, results.ErrRefused) {
-			t.Fatalf("the export of another %s was taken: %v", what, err)
+		if _, err := b.restore(t, k, e); !errors.Is(err, results.ErrRefused) || !strings.Contains(err.Error(), doubt) {
+			t.Fatalf("the restore did not say %q: %v", doubt, err)
 		}
 	}
+	r, err := b.restore(t, k, results.Evidence{AcceptLoss: true})
+	if err != nil || len(r.Doubts) != 1 || r.Results >= 5 {
+		t.Fatal(r, err)
+	}
+	k.holds(t, shown[:r.Results])
+}
 
-	// A first try stops just before its end.
+// Run numbers are used again after a wipe.
+func TestBackupsFromBeforeAWipeAreNotRestored(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	k.fill(t, frame.Span(0, 3))
+	k.list(t, "")
+	const afterTheWipe = 8
+	if _, err := results.PlanRestore(results.Evidence{Backups: b.archive.Backups()}, afterTheWipe); !errors.Is(err, results.ErrRefused) {
+		t.Fatal(err)
+	}
+	plan, err := results.PlanRestore(results.Evidence{Backups: b.archive.Backups(), AcceptLoss: true}, afterTheWipe)
+	if err != nil || plan.Passes > 0 {
+		t.Fatal(plan, err)
+	}
+}
+
+func TestARestoreThatStopsHalfwayHasNoEffect(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	check(t, k.begin(t.Context(), 2))
+	k.fill(t, frame.Span(0, 30))
+	shown, _ := k.list(t, "")
+	b.lose()
+
 	stop := func(txn results.Txn) bool {
-		return slices.ContainsFunc(txn.Then, func(op results.Op) bool { return strings.Contains(op.Key, "head/_") })
+		return slices.ContainsFunc(txn.Then, func(op results.Op) bool { return op.Key == "m/closed" && op.Delete })
 	}
 	k.link.write.Store(&stop)
-	if _, err := b.restore(t, k, results.Evidence{File: file, Stores: stores{&b.archive, []frame.Copy{output(99, "x", frame.Primary)}}}); !errors.Is(err, errCut) {
+	if _, err := b.restore(t, k, results.Evidence{}); !errors.Is(err, errCut) {
 		t.Fatal(err)
 	}
 	k.link.write.Store(nil)
 	b.open("one that remembers nothing").refuses(t)
+	_, err := b.direct.Put(t.Context(), "test/m/gone/1", "") // as if that try had had other backups
+	check(t, err)
 
-	_, err := b.restore(t, k, results.Evidence{File: file, Stores: s})
+	_, err = b.restore(t, k, results.Evidence{})
 	check(t, err)
 	k.holds(t, shown)
-	if _, err := k.Restore(t.Context(), nil); !errors.Is(err, results.ErrRefused) {
-		t.Fatalf("the ledger was restored twice: %v", err)
-	}
-	b.archive.Dark.Store(false)
-	b.drained()
-	b.open("new").holds(t, shown)
-}
-
-func TestARestoreSaysWhatIsLostWithAPack(t *testing.T) {
-	t.Parallel()
-	b := newBed(t)
-	k := b.keeper("a")
-	failure := attempt(0, "first")
-	failure.Failed = true
-	k.commit(t, failure)
-	k.fill(t, frame.Span(1, 30))
-	b.drained()
-	file := k.export(t)
-	k.stop()
-	b.lose()
-	b.archive.Forked.Store(true)
-	b.archive.Destroy(slices.MinFunc(b.archive.Copies(), func(a, b frame.Copy) int { return a.Key.Compare(b.Key) }))
-
-	k = b.open("a")
-	if _, err := b.restore(t, k, results.Evidence{File: file}); !errors.Is(err, results.ErrRefused) {
-		t.Fatalf("results were given up unasked: %v", err)
-	}
-	r, err := b.restore(t, k, results.Evidence{File: file, AcceptLoss: true})
-	check(t, err)
-	retry(t, k.Problem)
-	done, failed := k.Done(series)
-	if r.Lost == 0 || r.Lost > 7 || done.Len() != 30-int(r.Lost) || !failed.Equal(frame.SetOf(0)) {
-		t.Fatalf("only the first pack is lost, and frame 0 failed, but: %+v, done %v, failed %v", r, done, failed)
-	}
-}
-
-func TestADamagedOrForeignExportIsRefused(t *testing.T) {
-	file := (&results.Export{Cluster: "test"}).Bytes()
-	for i := range file {
-		spoiled := bytes.Clone(file)
-		spoiled[i] ^= 1
-		for _, wrong := range [][]byte{spoiled, file[:i]} {
-			if _, err := results.ParseExport(wrong); err == nil {
-				t.Fatalf("%q passes for an export", wrong)
-			}
-		}
-	}
-	if _, err := results.ParseExport(bytes.Replace(file, []byte("version 2"), []byte("version 3"), 1)); !strings.Contains(fmt.Sprint(err), "only version 2") {
-		t.Errorf("a later version: %v", err)
-	}
 }
 
 func TestOtherVersionsAreRefusedAndLeftAlone(t *testing.T) {

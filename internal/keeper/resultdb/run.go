@@ -31,7 +31,7 @@ const (
 // Run follows the ledger and writes to it until ctx ends, whatever fails meanwhile.
 func (db *DB) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){db.follow, db.keepSession, db.admit, db.send, db.runCompactions, db.ship} {
+	for _, loop := range []func(context.Context){db.follow, db.keepSession, db.admit, db.send, db.runCompactions, db.ship, db.backUp} {
 		loops.Go(func() { loop(ctx) })
 	}
 	remembered := make(chan struct{})
@@ -68,6 +68,9 @@ func (db *DB) follow(ctx context.Context) {
 			db.lost = err
 		}
 		db.mu.Unlock()
+		if rolledBack, ok := errors.AsType[results.RolledBack](err); ok {
+			_, _, _ = db.write(ctx, rolledBack.Close(), writeTimeout) // if it fails, the next load finds the same
+		}
 		pause := results.RetryGap
 		if refused {
 			pause = timing.LedgerSession
@@ -130,15 +133,7 @@ func (db *DB) update(change func() ([]frame.Series, error)) error {
 func (db *DB) await(ctx context.Context, revision int64) {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	for ctx.Err() == nil {
-		db.mu.RLock()
-		reached, news := db.core.Revision() >= revision, db.news
-		db.mu.RUnlock()
-		if reached {
-			return
-		}
-		clock.Await(ctx, news)
-	}
+	_ = db.until(ctx, func(c *results.Core) bool { return c.Revision() >= revision }) // the caller looks at the mirror anyway
 }
 
 // keepSession renews the session, or gets another. A keeper that cannot follow
@@ -300,17 +295,23 @@ func (db *DB) deliver(ctx context.Context, s results.Shipment) error {
 	var puts errgroup.Group
 	for key, inLedger := range s.Objects {
 		puts.Go(func() error {
-			data, err := db.ledger.Read(ctx, inLedger)
+			data, err := db.readObject(ctx, inLedger)
 			if err != nil {
 				return err
-			}
-			if data == nil {
-				return fmt.Errorf("the ledger member that was asked does not have %s", inLedger)
 			}
 			return db.archive.Put(ctx, key, data)
 		})
 	}
 	return puts.Wait()
+}
+
+// readObject reads a pack or an index from the ledger.
+func (db *DB) readObject(ctx context.Context, key string) ([]byte, error) {
+	data, err := db.ledger.Read(ctx, key)
+	if err == nil && data == nil {
+		err = fmt.Errorf("the ledger member that was asked does not have %s", key)
+	}
+	return data, err
 }
 
 // remember saves the Core's Marks every second, and once more when the DB has stopped.

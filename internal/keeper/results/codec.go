@@ -60,8 +60,6 @@ func inflate[T any](data []byte) (v T, err error) {
 type table struct {
 	Checksums []byte `cbor:"1,keyasint"`
 	Columns   []byte `cbor:"2,keyasint"` // deflated
-	// Pass is set in a pass's first pack, so that its definition outlives the ledger.
-	Pass *Pass `cbor:"3,keyasint,omitempty"`
 }
 
 // columns puts like with like, and small differences in place of large numbers.
@@ -81,9 +79,7 @@ type columns struct {
 	Wait      []int64 // Committed less Closed less Work
 }
 
-func encodeResults(results []*Result) []byte { return encode(tableOf(results)) }
-
-func tableOf(results []*Result) table {
+func encodeResults(results []*Result) []byte {
 	var t table
 	var c columns
 	previous := &Result{}
@@ -104,7 +100,7 @@ func tableOf(results []*Result) table {
 		previous = r
 	}
 	t.Columns = deflate(c)
-	return t
+	return encode(t)
 }
 
 func decodeResults(pass passID, data []byte) ([]*Result, error) {

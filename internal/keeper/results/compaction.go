@@ -19,9 +19,6 @@ const (
 	maxShipped     = 8 // objects in one shipment
 )
 
-// An idleness says since when a pass's results, and those of them that are packed, have stayed as many.
-type idleness struct{ results, packed standstill }
-
 // A standstill is since when a count has stayed the same.
 type standstill struct {
 	count uint64
@@ -49,19 +46,18 @@ func (c *Core) packer() bool {
 // Compactions are the transactions that would now make the ledger smaller. They may be
 // made in any order, late, twice or not at all, and none can refuse a commit.
 func (c *Core) Compactions(now time.Time) ([]*Txn, error) {
-	maps.DeleteFunc(c.idle, func(id passID, _ idleness) bool { return c.passStates[id] == nil })
+	maps.DeleteFunc(c.idle, func(id passID, _ standstill) bool { return c.passStates[id] == nil })
 	var compactions []*Txn
 	packer := c.packer()
 	for _, id := range c.passes() {
 		s := c.passStates[id]
 		still := c.idle[id]
-		idle := still.results.at(now, s.count()) >= c.limits.Idle
-		overdue := still.packed.at(now, s.last().End) >= c.limits.Idle
+		idle := still.at(now, s.count()) >= c.limits.Idle
 		c.idle[id] = still
 		if len(compactions) >= maxCompactions || !packer && len(s.tail)+len(s.spent) < packerGrace*c.limits.Pack {
 			continue
 		}
-		packOrIndex, err := s.packOrIndex(c.limits, idle, overdue)
+		packOrIndex, err := s.packOrIndex(c.limits, idle)
 		if err != nil {
 			return nil, err
 		}
@@ -75,11 +71,11 @@ func (c *Core) Compactions(now time.Time) ([]*Txn, error) {
 }
 
 // packOrIndex is the transaction that makes the pass's next index or pack, or an empty one if neither is due.
-func (s *passState) packOrIndex(limits Limits, idle, overdue bool) (Txn, error) {
+func (s *passState) packOrIndex(limits Limits, idle bool) (Txn, error) {
 	switch {
 	case len(s.unindexed) >= limits.Index || len(s.unindexed) > 0 && (s.unindexedBytes() > maxRollup || idle && len(s.tail) == 0):
 		return s.indexing()
-	case len(s.tail) >= limits.Pack || len(s.tail) > 0 && (idle || overdue): // what is not packed would be lost with the ledger
+	case len(s.tail) >= limits.Pack || len(s.tail) > 0 && idle:
 		return s.packing(limits.Pack), nil
 	}
 	return Txn{}, nil
@@ -117,11 +113,7 @@ func (s *passState) packing(size int) Txn {
 	}
 	done := doneSetOf(s.tail[:count])
 	summary.End, summary.Frames, summary.Done = s.last().End+uint64(count), done.frames(), deflate(done)
-	t := tableOf(s.tail[:count])
-	if summary.Object == 0 {
-		t.Pass = &s.spec
-	}
-	pack := encode(t)
+	pack := encodeResults(s.tail[:count])
 	summary.Sum = frame.SumOf(pack)
 	return s.adding(pack, Op{Key: s.pass.numbered(kindSummary, summary.Object), Value: encode(summary)})
 }

@@ -38,10 +38,11 @@ type Core struct {
 
 	*mirror
 	writer
-	other  otherSite
-	recent recent
-	limits Limits
-	idle   map[passID]idleness
+	other   otherSite
+	recent  recent
+	backups *backupLog
+	limits  Limits
+	idle    map[passID]standstill
 
 	keeper string
 	bootID string
@@ -59,7 +60,7 @@ type Core struct {
 func NewCore(keeper, bootID string, seen Marks, limits Limits) *Core {
 	return &Core{
 		mirror: newMirror(), writer: writer{tidying: map[string]*Write{}},
-		recent: newRecent(), limits: limits, idle: map[passID]idleness{},
+		recent: newRecent(), backups: newBackupLog(0, nil), limits: limits, idle: map[passID]standstill{},
 		keeper: keeper, bootID: bootID, seen: seen,
 		committing: map[frame.Key]*Proposal{}, mine: map[frame.Series]frame.Set{},
 	}
@@ -118,6 +119,7 @@ func (c *Core) Load(revision int64, records []Record) (changed []frame.Series, e
 	}
 	changed = differences(c.mirror, m)
 	c.mirror, c.seen, c.loaded = m, m.marks, true
+	c.backups = newBackupLog(revision, records)
 	for _, t := range c.claiming {
 		t.carrier = nil // its claim may have landed unseen
 	}
@@ -134,6 +136,7 @@ func (c *Core) Apply(records []Record) (changed []frame.Series, err error) {
 		if err != nil {
 			return c.conclude(changed), err
 		}
+		c.backups.add(r, e.winners)
 		for _, w := range e.winners {
 			c.settle(w.Key, nil)
 		}
@@ -355,7 +358,7 @@ type Limits struct {
 	Pack   int           // results in a pack
 	Index  int           // packs in an index
 	Recent int           // packed results that stay in memory
-	Idle   time.Duration // the longest that a result waits to be packed; a pass with no new one for so long is indexed to its end
+	Idle   time.Duration // a pass with no new result for so long is packed and indexed to its end
 }
 
 // ProductionLimits make a pack of about 150 kB, which is one small read, and an

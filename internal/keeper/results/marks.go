@@ -19,7 +19,10 @@ import (
 // But a keeper that knows of a loss writes nothing, so its head stays behind.
 type Marks map[string]int64
 
-const howToRestore = "restore it with `butterfly ledger import` or `butterfly ledger recover`"
+const howToRestore = "restore it with `butterfly ledger recover`, as docs/operations.md says"
+
+// No keeper uses a ledger that has closedKey. Its value says why.
+const closedKey = Mirrored + "closed"
 
 // An origin is the value of a ledger's identity key. It says where the ledger came from.
 type origin struct {
@@ -47,10 +50,22 @@ func (seen Marks) missingFrom(now Marks) error {
 		case strings.HasPrefix(name, identityMark):
 			return fmt.Errorf("%w: it is another ledger than %s", ErrBackwards, name)
 		default:
-			return fmt.Errorf("%w: %s wrote revision %d, but its last write there is %d", ErrBackwards, name, seen[name], now[name])
+			return RolledBack{seen.identity(), fmt.Sprintf("%s wrote revision %d, but its last write there is %d", name, seen[name], now[name])}
 		}
 	}
 	return nil
+}
+
+// RolledBack is the ErrBackwards of a ledger that has its identity, and has lost later writes.
+type RolledBack struct{ identity, proof string }
+
+func (e RolledBack) Error() string { return fmt.Sprint(ErrBackwards, ": ", e.proof) }
+func (e RolledBack) Unwrap() error { return ErrBackwards }
+
+// Close is the transaction that makes every keeper refuse that ledger. One that was
+// away when the lost writes were made cannot tell, and would give their frames second results.
+func (e RolledBack) Close() Txn {
+	return Txn{If: []Condition{present(nodeKey(kindHead, e.identity))}, Then: []Op{{Key: closedKey, Value: []byte(e.proof)}}}
 }
 
 func (seen Marks) identity() string {
@@ -98,10 +113,10 @@ func ParseMarks(file []byte) (Marks, error) {
 	return decode[Marks](file[sumBytes:])
 }
 
-// IsEmpty reports whether a ledger with these keys has been neither begun nor marked for a restore.
+// IsEmpty reports whether a ledger with these keys has been neither begun nor closed.
 func IsEmpty(records []Record) bool {
 	return !slices.ContainsFunc(records, func(r Record) bool {
-		return r.Key == restoreKey || strings.HasPrefix(r.Key, nodeKey(kindHead, identityMark))
+		return r.Key == closedKey || strings.HasPrefix(r.Key, nodeKey(kindHead, identityMark))
 	})
 }
 

@@ -86,8 +86,8 @@ func (m *mirror) apply(r Record) (e effect, err error) {
 }
 
 func unreadable(r Record, err error) error {
-	if r.Key == restoreKey {
-		return errRestoring
+	if r.Key == closedKey {
+		return fmt.Errorf("%w: %.500s", ErrBackwards, r.Value)
 	}
 	return fmt.Errorf("%w: key %.200q at revision %d: %w", ErrUnreadable, r.Key, r.Revision, err)
 }

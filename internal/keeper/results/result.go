@@ -8,8 +8,8 @@
 //
 // The log would grow for ever, so it is compacted: its results become packs, and the packs move to
 // the stores (compaction.go, packset.go). The ledger also holds keepers' claims on frames (claims.go).
-// A keeper refuses a ledger that lacks a write it has seen (marks.go), and a lost ledger can be rebuilt
-// (restore.go). docs/results.md has the keys, the transactions and the format of a pack.
+// A keeper refuses a ledger that lacks a write it has seen (marks.go), and keeps a backup in the stores
+// (backup.go) from which a lost ledger is restored (restore.go). docs/results.md has the keys, the transactions and the format of a pack.
 package results
 
 import (
@@ -107,11 +107,15 @@ func (p Pass) Select(stream string, of frame.Set) frame.Set {
 	return of.Intersect(p.Frames)
 }
 
-// An Archive keeps packs of results in the stores. Keys are in frame.PackStream.
+// An Archive keeps packs of results, and backups, in the stores. Packs' keys are in frame.PackStream.
 // A ledger that has gone backwards uses a key again for other bytes, so both are kept.
 type Archive interface {
 	// Put returns nil only once the bytes are durable at both sites.
 	Put(ctx context.Context, key frame.Key, data []byte) error
+	// PutHere returns nil once a store of this site has the bytes. Repair makes the other copies.
+	PutHere(ctx context.Context, key frame.Key, data []byte) error
+	// PutBackup makes a backup durable, on two machines if two take it.
+	PutBackup(ctx context.Context, b *Backup) error
 	// Get returns only bytes that have the sum.
 	Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byte, error)
 	// Used reports whether the stores hold any pack or output, which proves that there

@@ -66,7 +66,7 @@ func (c *Core) Next(now time.Time) *Write {
 	}
 	w := &Write{}
 	if c.seen.identity() == "" {
-		w.If = []Condition{noIdentity(), absent(restoreKey)}
+		w.If = []Condition{noIdentity(), absent(closedKey)}
 		w.Then = []Op{{Key: nodeKey(kindHead, identityMark+c.bootID), Value: encode(origin{Incarnation: c.Incarnation})}}
 	} else {
 		c.addCommits(w)

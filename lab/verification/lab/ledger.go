@@ -12,13 +12,10 @@ import (
 	"github.com/halcyon-daq/butterfly/lab/verification/record"
 )
 
-// With keepers that stay up, results must come back exactly as they were, so the judge allows these acts nothing.
+// Results must come back exactly as they were, so the judge allows these acts nothing.
 var ledgerActs = []act{
-	{"the whole ledger is lost, and an old export is imported", func(s *stage, _, _ string) {
-		backup := s.export()
-		s.loseLedger("import", backup)
-	}},
-	{"the whole ledger is lost, and is recovered with no export", func(s *stage, _, _ string) { s.loseLedger("recover") }},
+	{"the whole ledger is lost, and is recovered", loseLedger},
+	{"the recovered ledger is lost too, and is recovered", loseLedger},
 }
 
 // command runs the butterfly command with the admin token.
@@ -34,18 +31,10 @@ func (s *stage) requireCommand(check string, args ...string) bool {
 	return s.require(check, err == nil, "butterfly %v: %v: %s", args, err, output)
 }
 
-func (s *stage) export() string {
-	dir, err := os.MkdirTemp(s.out, "export-")
-	s.try(err)
-	backup := filepath.Join(dir, "ledger")
-	s.requireCommand("ledger-restore", "ledger", "export", backup)
-	return backup
-}
-
 // loseLedger empties every member's disk, and restores the ledger as docs/operations.md says.
-func (s *stage) loseLedger(restore ...string) {
+func loseLedger(s *stage, _, _ string) {
 	const check = "ledger-restore"
-	restore = append([]string{"ledger"}, restore...)
+	restore := []string{"ledger", "recover"}
 	output, err := s.command(restore...)
 	s.require(check, err != nil, "butterfly %v refuses a ledger that is in use: %s", restore, output)
 	defer s.newRun()()
@@ -75,30 +64,25 @@ func includes(results, earlier map[record.Key]record.Result) bool {
 	return !slices.ContainsFunc(slices.Collect(maps.Keys(earlier)), func(k record.Key) bool { return results[k] != earlier[k] })
 }
 
-// loseLedgerAndKeepers leaves only the stores, and perhaps an export. A result that is in the export must come back as it was.
-// Any other may lose its attempt's name (docs/results.md), but never its output.
-func (s *stage) loseLedgerAndKeepers(backedUp bool) {
+// loseLedgerAndKeepers leaves only the stores. Every result must come back as it was, a failure too.
+func loseLedgerAndKeepers(s *stage, _, _ string) {
 	const check = "ledger-restore"
 	defer s.newRun()()
 	s.open(check, `{"period":"1s"}`)
 	frames := s.send(check, 1000, load.PoisonMark, "")
-	exported := s.awaitResults(check, "prompt", frames)
-	restore := []string{"ledger", "import", s.export()}
-	if !backedUp {
-		restore, exported = []string{"ledger", "recover"}, nil
-	}
-	frames = append(frames[1:], s.sendRows(check, 5, 1000)...)
-	s.awaitResults(check, "prompt", frames)
+	frames = append(frames, s.sendRows(check, 5, 1000)...)
+	shown := s.awaitResults(check, "prompt", frames)
+	frames = frames[1:] // the first has failed, and has no output
 	outputs := s.outputs(s.keeper(ridgeway), "prompt", frames)
 
 	s.hold(0, s.wipe(s.all("ledger", "keeper")))
 	later := s.send(check, 1000)
 	s.wait(10)
-	s.requireCommand(check, restore...)
+	s.requireCommand(check, "ledger", "recover")
 	s.requireOK(check, "prompt", later)
 	s.awaitResults(check, "prompt", frames)
 	for _, keeper := range s.Client.Keepers() {
-		s.require(check, includes(s.results(keeper, "prompt"), exported), "%s has the exported results as they were", keeper)
+		s.require(check, includes(s.results(keeper, "prompt"), shown), "%s has the results as they were", keeper)
 		for key, o := range s.outputs(keeper, "prompt", frames) {
 			s.require(check, o.Nonce != "" && o.Nonce == outputs[key].Nonce, "%s serves the output of %s by %q, as it did by %q", keeper, key, o.Attempt, outputs[key].Attempt)
 		}

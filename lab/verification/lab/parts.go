@@ -34,8 +34,8 @@ var Parts = []Part{
 	{Name: "relay", Heavy: true, stores: 3, settings: heavy, acts: relayActs},
 	{Name: "repair", Heavy: true, stores: 8, settings: heavy, acts: repairActs},
 	{Name: "ledger", Heavy: true, stores: 3, settings: heavy, acts: ledgerActs, idle: []act{
-		{"the ledger is lost with every keeper's memory, and is imported", func(s *stage, _, _ string) { s.loseLedgerAndKeepers(true) }},
-		{"the ledger is lost with every keeper's memory, and is recovered", func(s *stage, _, _ string) { s.loseLedgerAndKeepers(false) }},
+		{"the ledger is lost with every keeper's memory, and is recovered", loseLedgerAndKeepers},
+		{"the same befalls the recovered ledger", loseLedgerAndKeepers},
 	}},
 	{Name: "runs", stores: 4, settings: light + fmt.Sprintf("deadline: %v\ndelete_grace: %v\n", shortDeadline, deleteGrace), acts: runActs, idle: []act{
 		{"a disk from before the cluster was wiped returns", returnFromBeforeTheWipe},

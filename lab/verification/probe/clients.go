@@ -82,7 +82,6 @@ func (p prober) physicistsToken() {
 			put(p.at(keeper, "/passes/%70rompt"), []byte(`{}`)),
 			post(p.at(keeper, "/passes/%70rompt/cancel"), nil),
 			post(keeper+"/v1/revocations", []byte(`{}`)),
-			get(keeper + "/v1/ledger"),
 			post(keeper+"/v1/ledger/restore", nil),
 		}
 		for _, verb := range []string{"pause", "resume", "cancel", "accept-failures", "accept-parameters", "switch-build"} {

@@ -1,0 +1,46 @@
+# One way to restore the ledger
+
+**Problem.** An independent review found three wrong answers in [the first restore](ledger-restore.md), each on a running cluster.
+
+1. Corbel was dark while the other two locations lost their ledger disks. The members started from Corbel's log, Corbel's keepers knew no better, and 40 frames got a second result.
+2. With keepers restarted, a restore guessed results from outputs. A failure has no output, so four committed failures became successes, and nothing said so.
+3. An export from before a wipe was imported over today's results.
+
+A restore had four sources: keepers' memory, an export, packs and outputs. Each knew something else, and the faults lay between them.
+
+## Where the backup lives
+
+| Option | |
+|---|---|
+| The best member that is left, as with etcd's `--force-new-cluster` | It is the first fault, made official. With every member empty there is nothing |
+| Each keeper's own disk | The third script empties keepers and members together, and a keeper is meant to need no disk. A hung disk would stop it |
+| A small output for each failure, and guessing as before | It keeps the guess, which loses attempts, order, and the state of passes, and cannot choose between two undecided outputs |
+| The mirror, put in the stores once a second | The last second's results are shown and then lost. That is worse than guessing, for those that have an output |
+| The stores take each change before the mirror does | Exact, but claims and takeovers would wait for a store's disk |
+| **The stores take each change before a reader sees it** | Exact for all that anybody has seen. Only readers wait |
+
+Only the last was built; the others were reasoned about. A backup is the ledger's own keys, so a restore needs to understand only the three kinds that speak of revisions,
+and a new kind of key is restored with no new code. Stores keep backups as notes, so a wipe sets them aside with everything else. No file is left for an operator to mistake.
+
+The price is a wait for one synced write at two stores, and under load up to 50 ms more, between a commit and its being shown. We have not measured that on the testbed.
+If no store takes the backup, results are shown without it. Hiding them would turn full stores into an outage, to guard against the loss of two locations' disks at that same moment.
+
+Packing a slow pass every five minutes served only the old restore, and went with it.
+
+## A majority that has lost its disks
+The guard used to go on once every member had answered. Now it does not if most are blank and one has committed something.
+
+- We first thought of "one is not blank". A power cut just after the first election leaves one member with one entry, and that cluster would have needed an operator. So the test is a *committed* entry beyond the list of members.
+- A member's term cannot tell an emptied disk from one that never got an entry, since a fence raises both.
+- Members cannot know that a majority was *rolled back*: it looks like one old location and one that lagged, which must heal by itself. A keeper can know, and now closes the ledger to the others.
+  That is a race with their first commit, which needs a claim and a frame's work first. If they win it, the backups show two histories, and a restore says so.
+  Asking all keepers before each load would have ended the race, but made every election wait for a dark site.
+
+## Tests that were replaced
+- The guard's model demanded recovery in every calm. With the new rule, seeds 158 (3 members) and 133 (9), beyond the usual 100, did not recover: one location had heard nothing since the first start, and another was wiped.
+  No member can tell that from two lost locations, so the model now accepts a wait when most disks have no entry at all. 1,500 seeds of each size pass.
+- The tests of exports, and of results from outputs, went with those. Their successors demand more: every result as it was, in its order, failures included, with no keeper's memory.
+  The independent check's two acts with an export now lose an already restored ledger instead.
+
+The saved schedule `random-20814` failed once with this change: a frame was refused 8.3 s after a site's return, where 8 s are allowed. It plays a buffer that stays 99% full. With 32 other seeds, the code
+before this change broke the same rule twice, and with 8 of those the code after it broke it once. So any change in timing can tip that schedule, and the fault that it guards is not wholly mended.
