@@ -146,3 +146,20 @@ func TestALostLedgerComesBackFromTheStores(t *testing.T) {
 		})
 	}
 }
+
+// What the silent keeper has shown, the other can learn only from the stores, whose word may be on its way.
+func TestAClientWhoseKeeperFallsSilentSeesNothingWithdrawn(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []Kind{Kill, Pause} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			setup := Halcyon(2.5, 2*time.Minute).Part(10)
+			setup.Buffers, setup.Streams, setup.Stores, setup.Keepers, setup.Settle = 1, 3, 1, 2, 10*time.Minute
+			setup.Lag, setup.Poll, setup.ChangesKeepers = 3*time.Second, 700*time.Millisecond, true
+			for at := 3 * time.Second; at < 2*time.Minute; at += 3300 * time.Millisecond {
+				setup.Faults = append(setup.Faults, Fault{At: at, For: time.Second, Kind: kind, Role: cluster.Keeper, Index: []int{0}})
+			}
+			measure(t, setup)
+		})
+	}
+}

@@ -33,7 +33,11 @@ type lease struct {
 }
 
 func (l lease) report(build string, state int, output []any, store string) []any {
-	return []any{l.Attempt, l.Key, false, l.MAC, state, "", build, time.Now().UnixMilli(), time.Second, output, store}
+	var sum, size any
+	if output != nil {
+		sum, size = output[1], output[3]
+	}
+	return []any{l.Attempt, l.Key, false, l.MAC, state, "", build, store, sum, size}
 }
 
 // A rogue is a worker's certificate in other hands. Its secret makes it a process.

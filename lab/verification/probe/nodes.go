@@ -41,6 +41,7 @@ var (
 		{"hello", []string{"store", "keeper"}, []string{"buffer", "store", "keeper"}},
 		{"attempts", keepers, keepers},
 		{"census", keepers, keepers},
+		{"shown", keepers, keepers},
 		{"poll", keepers, []string{"worker"}},
 		{"weigh", keepers, []string{"worker"}},
 	}

@@ -23,7 +23,11 @@ func encode(v any) []byte {
 }
 
 func (p prober) copyOf(pass, stream string, frame int, data []byte, mark int) []any {
-	return []any{[]any{p.run, pass, stream, frame}, checksum(data), adler32.Checksum(data), len(data), time.Now().UnixMilli(), mark}
+	sum := checksum(data)
+	if whole := sha256.Sum256(data); pass != "" && stream != "_results" {
+		sum = whole[:16]
+	}
+	return []any{[]any{p.run, pass, stream, frame}, sum, adler32.Checksum(data), len(data), time.Now().UnixMilli(), mark}
 }
 
 func copyURL(n node, copy []any) string {
