@@ -16,6 +16,9 @@ The run's IDs go with it, so that a keeper which has missed a deletion cannot le
 **A keeper that does not answer** is the usual reason for a client to change keepers, so it cannot just be left out. What it had shown came from the site's stores. The others therefore ask each of those once more, after
 it has fallen silent, and answer 503 if that takes over three seconds. A store that then fails to answer is passed over, or a dead keeper and a dead store would stop the catalog for good. That double fault is what remains, and [the promises](../docs/promises.md#the-fine-print) say so.
 
+**Asking was not enough.** Our first test passed with that wait taken out, so we wrote one that kills or pauses a keeper 36 times (`TestAClientWhoseKeeperFallsSilentSeesNothingWithdrawn`). It noticed the missing wait, and it also failed with the wait in.
+Not all that a keeper shows comes from its site's stores: a new one believes the buffers' and the other site's records too, and may die before its stores have them. So the question now carries what the asker shows, and the other keeper adopts that as well.
+
 **Snapshots.** Readers [shared a snapshot](keeper-at-scale.md) that could be 250 ms out of date, which would have undone all this. They now share the *next* one: whoever asks waits for a snapshot that is begun afterwards.
 The keeper rests between two for four times as long as the last took, so the cost is still bounded, and a reader of a large catalog waits where it used to get old news. The special case that showed a run's end at once is gone.
 We have not measured the 900 readers of [the load test](../docs/scale.md) again.

@@ -40,3 +40,9 @@ A receipt signed by the store would save the call, but keys for permits belong t
 
 The work time now includes fetching and storing, and for a lease that has moved it counts only the time at the last keeper. Subtracting that would have flattered the waits that our tests
 measure, so the simulation, the load test and the dispatcher's model now subtract the time that they made the program take.
+
+The independent check builds reports and outputs by hand, so it was changed to send the new fields and the new checksum. Its attacks are the same.
+
+**A fault that this uncovered, and did not mend.** With this change alone, the kept schedule `random-20814.json` broke promise 6: a frame was refused 8.3 s after a site was back, with the buffer 94% full.
+The change only moves the simulation's random draws. Played under other seeds, the same faults break that promise in 4 of 48 schedules before the change, and in 2 of 16 after it. The next change moved the draws
+again and the kept schedule passes, which proves nothing. In the one trace that we read, backfill landed a frame on the short link just before the refusal.

@@ -48,13 +48,16 @@ type catalogSnapshot struct {
 	rested time.Time // when the next may begin
 }
 
-// shown asks a keeper which of a run's frames it shows as saved.
-var shown = wire.Method[uint64, *catalog.Shown]{Name: "shown", Callers: []cluster.Role{cluster.Keeper}}
+// shown tells a keeper which of a run's frames the caller shows as saved, and asks it the same. The telling
+// is for what a new keeper has heard from other locations, which the site's stores may not have recorded yet.
+var shown = wire.Method[catalog.Shown, *catalog.Shown]{Name: "shown", Callers: []cluster.Role{cluster.Keeper}}
 
-func (k *keeper) shown(_ context.Context, _ wire.Peer, run uint64) (*catalog.Shown, error) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return new(k.view.Shown(run)), nil
+func (k *keeper) shown(_ context.Context, _ wire.Peer, theirs catalog.Shown) (ours *catalog.Shown, _ error) {
+	k.change(func() {
+		ours = new(k.view.Shown(theirs.Run))
+		k.view.Adopt(theirs)
+	})
+	return ours, nil
 }
 
 // catchUpWithPeers returns nil once the view shows all that the site's other keepers may have shown of a run.
@@ -64,11 +67,14 @@ func (k *keeper) catchUpWithPeers(ctx context.Context, run uint64) error {
 	asking, cancel := context.WithTimeout(ctx, promptly)
 	defer cancel()
 	peers := slices.DeleteFunc(slices.Clone(*k.keepers.Load()), func(n *cluster.Node) bool { return n == k.Self })
-	answers := askAll(asking, k.Client, shown, peers, run)
+	k.mu.Lock()
+	ours := k.view.Shown(run)
+	k.mu.Unlock()
+	answers := askAll(asking, k.Client, shown, peers, ours)
 	var unheard time.Time // when a keeper may last have shown what this one has not adopted
 	k.change(func() {
 		for _, answer := range answers {
-			if answer == nil || !k.view.Adopt(run, *answer) {
+			if answer == nil || !k.view.Adopt(*answer) {
 				unheard = asked
 			}
 		}

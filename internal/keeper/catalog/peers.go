@@ -14,14 +14,15 @@ import (
 
 // Shown is the frames of one run that a keeper shows as saved.
 type Shown struct {
-	IDs   []uint64             `cbor:"1,keyasint,omitempty"` // the run's
-	Saved map[string]frame.Set `cbor:"2,keyasint,omitempty"` // by stream
+	Run   uint64               `cbor:"1,keyasint"`
+	IDs   []uint64             `cbor:"2,keyasint,omitempty"` // the run's
+	Saved map[string]frame.Set `cbor:"3,keyasint,omitempty"` // by stream
 }
 
 // Shown is what this view shows of a run.
 func (v *View) Shown(id uint64) Shown {
 	record, _ := v.Run(id)
-	shown := Shown{IDs: record.IDs, Saved: map[string]frame.Set{}}
+	shown := Shown{Run: id, IDs: record.IDs, Saved: map[string]frame.Set{}}
 	for _, name := range v.Series(id, "") {
 		if saved := v.series(name).shown; !saved.Empty() {
 			shown.Saved[name.Stream] = saved
@@ -32,12 +33,12 @@ func (v *View) Shown(id uint64) Shown {
 
 // Adopt shows what another keeper of the site shows. It reports false, and adopts
 // nothing, if that keeper may be speaking of another run that has had the same number.
-func (v *View) Adopt(id uint64, other Shown) bool {
-	if record, _ := v.Run(id); len(other.IDs) == 0 || !slices.Equal(record.IDs, other.IDs) {
+func (v *View) Adopt(other Shown) bool {
+	if record, _ := v.Run(other.Run); len(other.IDs) == 0 || !slices.Equal(record.IDs, other.IDs) {
 		return len(other.Saved) == 0
 	}
 	for _, stream := range slices.Sorted(maps.Keys(other.Saved)) {
-		name, saved := frame.Series{Run: id, Stream: stream}, other.Saved[stream]
+		name, saved := frame.Series{Run: other.Run, Stream: stream}, other.Saved[stream]
 		if s := v.series(name); !saved.Minus(s.shown).Empty() {
 			v.merge(name, inventory.Record{Saved: saved})
 			v.series(name).shown = s.shown.Union(saved)

@@ -12,11 +12,11 @@ func TestAKeeperAdoptsOnlyWhatIsShownOfTheSameRun(t *testing.T) {
 	s.MergeRun(stream.Run, inventory.RunRecord{IDs: []uint64{7}})
 	saved := map[string]frame.Set{stream.Stream: frame.SetOf(0)}
 	for _, ids := range [][]uint64{nil, {6}} {
-		if s.Adopt(stream.Run, Shown{ids, saved}) || !s.Summary(stream).Saved.Empty() {
+		if s.Adopt(Shown{stream.Run, ids, saved}) || !s.Summary(stream).Saved.Empty() {
 			t.Fatalf("it took the frames of run %v for those of run 7", ids)
 		}
 	}
-	if !s.Adopt(stream.Run, Shown{[]uint64{7}, saved}) || s.Stream(stream).SavedPrefix != 1 {
+	if !s.Adopt(Shown{stream.Run, []uint64{7}, saved}) || s.Stream(stream).SavedPrefix != 1 {
 		t.Errorf("it shows %+v", s.Stream(stream))
 	}
 }
