@@ -17,7 +17,7 @@ The run's IDs go with it, so that a keeper which has missed a deletion cannot le
 it has fallen silent, and answer 503 if that takes over three seconds. A store that then fails to answer is passed over, or a dead keeper and a dead store would stop the catalog for good. That double fault is what remains, and [the promises](../docs/promises.md#the-fine-print) say so.
 
 **Asking was not enough.** Our first test passed with that wait taken out, so we wrote one that kills or pauses a keeper 36 times (`TestAClientWhoseKeeperFallsSilentSeesNothingWithdrawn`). It noticed the missing wait, and it also failed with the wait in.
-Not all that a keeper shows comes from its site's stores: a new one believes the buffers' and the other site's records too, and may die before its stores have them. So the question now carries what the asker shows, and the other keeper adopts that as well.
+Not all that a keeper shows comes from its site's stores: a new one believes the buffers' and the other site's records too, and may die before its stores have them. So the question now carries what the asker shows, and the other keeper adopts that as well. The same faults then passed under 18 other seeds.
 
 **Snapshots.** Readers [shared a snapshot](keeper-at-scale.md) that could be 250 ms out of date, which would have undone all this. They now share the *next* one: whoever asks waits for a snapshot that is begun afterwards.
 The keeper rests between two for four times as long as the last took, so the cost is still bounded, and a reader of a large catalog waits where it used to get old news. The special case that showed a run's end at once is gone.
@@ -25,5 +25,5 @@ We have not measured the 900 readers of [the load test](../docs/scale.md) again.
 
 | | Before | After |
 |---|---|---|
-| crawling-stores.yaml, one play each | failed, with 43,074 cases | passed; 15,600 frames saved, and an added wait of 0.64 s at the median (0.62 before) |
+| crawling-stores.yaml, on a busy machine | failed its one play, with 43,074 cases | passed with asking alone, and again with telling; an added wait of 0.63 s at the median (0.62 before) |
 | `TestAClientThatChangesKeepersSeesNothingWithdrawn`, which allows no lag, and kills and pauses keepers | failed after 3.9 s | passes |
