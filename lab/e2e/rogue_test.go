@@ -61,7 +61,7 @@ func outputOf(key frame.Key, data []byte) frame.Copy {
 }
 
 func finished(job protocol.Job, output frame.Copy, store string) work.Report {
-	return work.Report{Lease: job.Lease, State: work.Finished, Store: store, Sum: output.Sum, Size: output.Size}
+	return work.Report{Lease: job.Lease, State: work.Finished, ProgramID: "forged", Store: store, Sum: output.Sum, Size: output.Size}
 }
 
 func wantStatus(t *testing.T, want int, what string, err error) {
