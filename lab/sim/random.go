@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -42,6 +43,19 @@ func BadDisks(seed uint64) Setup {
 			f.Location, f.Role, f.Index, f.Disk = cluster.Readout, cluster.Buffer, []int{rng.IntN(s.Buffers)}, 0
 		}
 		s.Faults = append(s.Faults, f)
+	}
+	return s
+}
+
+// LostLedger is Random with the ledger lost once, half the time in a power cut. No store loses
+// its disk as well, since the restore could then be refused until the operator accepts a loss.
+func LostLedger(seed uint64) Setup {
+	s, rng := Random(seed), rand.New(rand.NewPCG(seed, 5))
+	s.Faults = slices.DeleteFunc(s.Faults, func(f Fault) bool { return f.Kind == Wipe || f.Kind == Rollback })
+	at := seconds(rng, 10, closeOf(s.Frames).Seconds())
+	s.Faults = append(s.Faults, Fault{At: at, For: seconds(rng, 1, 8), Kind: LoseLedger})
+	if rng.IntN(2) == 0 {
+		s.Faults = append(s.Faults, Fault{At: at, For: time.Second, Kind: PowerLoss})
 	}
 	return s
 }

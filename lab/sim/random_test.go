@@ -30,6 +30,11 @@ func TestBadDisks(t *testing.T) {
 	playSeeds(t, BadDisks, 100)
 }
 
+func TestLostLedgers(t *testing.T) {
+	t.Parallel()
+	playSeeds(t, LostLedger, 40)
+}
+
 // TestFullBuffersOnShortLinks aims at promise 6 where it is weakest: a buffer of a dozen large frames is full,
 // and one link of 1.2 must drain it. Any sender then refuses a few frames late, so the measure is a plain
 // sender in the same schedules. See journal/full-buffers.md.
