@@ -55,6 +55,7 @@ That was not enough margin. The drill's history showed bad frames going round ke
 | Before | 912 | 13.5 s, **30.5 s** |
 | Fewer canaries | 874 | 8.9 s, 28.6 s |
 | And given back at once | 876 | 8.9 s, 23.5 s |
+| The same, on a quieter machine | 837 | 7.5 s, 19.0 s |
 
 ### Deaths are strikes too
 
@@ -82,6 +83,16 @@ Counts of slots or processes would let one key vote many times, and so would a c
 The sets are too long for the 4 kB that keepers used to announce through the ledger, so they ask each other directly. Counts of workers and reasons for stalls now go the same way, and announcements are gone.
 
 A file with one name for each site has only two votes, so there one key can force a tie, and can win it after the wait. Name the build if that matters.
+
+## Tried and dropped: an earlier backup
+
+In preemption.yaml the worst own wait is 4.8 s, and we wanted 4. We gave a silent worker's frames a backup after 2 s, where its leases expire after 3. The worst was then 5.1 s, and a story wasted an attempt
+on a worker that was only changing keepers. The worst frames had probably finished just before their worker was paused or their keeper killed, so none of their first attempt counts as lost work.
+
+## Seen on the way
+
+While these changes were being made, the simulation's kept schedule `random-20814.json` twice broke promise 6. With the same faults and 40 other seeds, it does so 4 times without these changes and 3 times with them.
+So the fault of [full buffers](full-buffers.md) is not gone, and any change to the timing of messages can bring it out.
 
 ## Tests
 
