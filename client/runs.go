@@ -82,13 +82,15 @@ func (c *Client) ReopenRun(ctx context.Context, run uint64) error {
 // DeleteOptions widen what DeleteRun does.
 type DeleteOptions struct {
 	// Force deletes a run that has not ended, settled or been processed, unless it is receiving frames.
+	// For a run that is already deleted, it deletes the late frames.
 	Force bool
 	// Now cuts short the grace of a run that has already been deleted.
 	Now bool
 }
 
 // DeleteRun hides an ended and processed run at both sites. After the cluster's
-// delete_grace its frames, outputs and results are removed for good.
+// delete_grace its frames, outputs and results are removed for good. It needs the
+// ledger's majority, and spares any frame that it did not see.
 func (c *Client) DeleteRun(ctx context.Context, run uint64, options DeleteOptions) (deleted Run, err error) {
 	path := fmt.Sprintf("%s?force=%t&now=%t", runPath(run), options.Force, options.Now)
 	err = c.call(ctx, http.MethodDelete, path, nil, &deleted)

@@ -211,10 +211,14 @@ type Run struct {
 	// Frames is the length of each stream, once the run has ended.
 	Frames  uint32 `json:"frames,omitempty"`
 	Settled bool   `json:"settled"`
-	// A run that is Deleted can be undeleted for about GraceSeconds more. Soon after, it is Purged.
+	// A run that is Deleted can be undeleted for about GraceSeconds more. Then it is Purged.
 	Deleted      time.Time `json:"deleted,omitzero"`
 	GraceSeconds float64   `json:"grace_s,omitempty"`
 	Purged       bool      `json:"purged,omitempty"`
+	// Late counts the frames that the deletion did not see. They are kept and can be read, but are not
+	// processed. LateFrames lists them by stream, in the form 0-4,9.
+	Late       int               `json:"late,omitempty"`
+	LateFrames map[string]string `json:"late_frames,omitempty"`
 
 	Known    int `json:"known"`
 	Saved    int `json:"saved"`
@@ -329,8 +333,10 @@ type Status struct {
 	Nodes         []NodeStatus       `json:"nodes"`
 	Workers       map[string]Workers `json:"workers"`
 	// Runs are the newest few, and every one that is unfinished; newest first.
-	Runs   []Run  `json:"runs"`
-	Health Health `json:"health"`
+	Runs []Run `json:"runs"`
+	// Deleted are the deleted runs that have late frames.
+	Deleted []Run  `json:"deleted,omitempty"`
+	Health  Health `json:"health"`
 	// Builds are those of this keeper and the nodes that it talks to, the commonest first.
 	// The other site's workers are not among them.
 	Builds []Build `json:"builds"`

@@ -11,7 +11,7 @@ A store that is starved of CPU does not: it answers one keeper, and keeps anothe
 | **Before answering, ask the other keepers what they show, and adopt it** | One round trip inside the site, and no allowance of time at all |
 
 Only the last was built. It is the read half of a quorum register, with every keeper that is up as the quorum. Adopting is safe, because what a keeper shows has been recorded, and is true for good.
-The run's IDs go with it, so that a keeper which has missed a deletion cannot lend an old run's frames to a new one.
+The keeper's incarnation goes with it, so that one which goes by disks from before a wipe cannot lend an old run's frames to a new one.
 
 **A keeper that does not answer** is the usual reason for a client to change keepers, so it cannot just be left out. What it had shown came from the site's stores. The others therefore ask each of those once more, after
 it has fallen silent, and answer 503 if that takes over three seconds. A store that then fails to answer is passed over, or a dead keeper and a dead store would stop the catalog for good. That double fault is what remains, and [the promises](../docs/promises.md#the-fine-print) say so.

@@ -30,5 +30,7 @@ nothing until both sites have answered. The old runs then come back, and an old 
 **A wrong guess: that a void deletion need do nothing.** The test of that case failed at first: Corbel served the old run's bytes. Its store had been stopped between recording the purge and carrying it out,
 and today's ID arrived before it got to that. A node now finishes its own purge before it takes in the ID that voids it.
 
+The IDs were [later removed](deletion.md).
+
 **Checked by** `TestDisksFromBeforeAWipeAreSetAside` (a whole store that is first up after a power cut, one disk of two, and a buffer), `TestAnOldDeletionSparesTodaysRun`, and fourteen stories of the census.
 With the check of the incarnation taken out, the first of these fails: the old disk's end gives today's run 1 two false losses.

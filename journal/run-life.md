@@ -26,7 +26,7 @@ believed. A typed length is not, so the command asks for an exact match within 3
 
 Other bytes under a name that the ended run has used still get 409, as the contract says. They now leave a record, but they are not kept.
 
-**The grace of a deletion.** A time stamp in the record would let one wrong clock purge at once. A timer in each store would start again at every restart, and the stores would disagree about whether an undoing was in time. So the record
+**The grace of a deletion** (since [replaced](deletion.md)). A time stamp in the record would let one wrong clock purge at once. A timer in each store would start again at every restart, and the stores would disagree about whether an undoing was in time. So the record
 counts sixteen steps, and a keeper adds one when it has watched the count stand for a step's time. Two keepers cannot hurry it, since each times from when it first saw the count. A restart loses at most one step,
 90 minutes of a day. An undoing needs two locations and so does the purge, one step after the last, so a cut-off site cannot purge a run that the other has been told is kept.
 This rests on a step being far longer than a message takes, which a grace of milliseconds, or `--now`, gives up.

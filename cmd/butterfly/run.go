@@ -80,7 +80,10 @@ func runDeleteCommand() *cobra.Command {
 		Short: "Delete an ended and processed run at both sites",
 		Long: `Delete an ended and processed run at both sites. It is hidden at once, and can be undeleted
 for the cluster's delete_grace. Then its frames, outputs and results are removed for good.
-Its number cannot be used again.`,
+Its number cannot be opened again.
+
+This needs the ledger's majority. Frames that the deletion did not see are kept, and raise an alarm.
+To delete those too, delete the run again with --force.`,
 		Args: cobra.ExactArgs(1),
 	}
 	var options client.DeleteOptions
@@ -150,6 +153,8 @@ func printRuns(w io.Writer, runs []client.Run) {
 
 func runState(r client.Run) string {
 	switch {
+	case r.Late > 0:
+		return fmt.Sprintf("deleted, with %d late frames", r.Late)
 	case r.Purged:
 		return "deleted for good"
 	case !r.Deleted.IsZero():

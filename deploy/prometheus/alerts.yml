@@ -89,6 +89,12 @@ groups:
         annotations:
           summary: 'Frames are being sent to a run that has ended'
           runbook: docs/runbook.md#framesafterend
+      - alert: LateFrames
+        expr: max(butterfly_keeper_late_frames) > 0
+        labels: {severity: page}
+        annotations:
+          summary: 'A deleted run has frames that its deletion did not see'
+          runbook: docs/runbook.md#lateframes
       - alert: NoCatalog
         expr: |
           max by (location) (up{job="butterfly", role="keeper"})

@@ -93,7 +93,7 @@ func (b *buffer) recall(ctx context.Context) {
 			for i := rand.IntN(len(keepers)); ctx.Err() == nil; i++ {
 				req.Incarnation = b.storage.Incarnation()
 				page, err := protocol.Recall.Call(ctx, b.Client, keepers[i%len(keepers)], req)
-				if err != nil || b.storage.FinishPurge(page.Records) != nil {
+				if err != nil {
 					clock.Sleep(ctx, protocol.Redial)
 					continue
 				}
@@ -160,7 +160,7 @@ func (b *buffer) tidy(ctx context.Context) {
 		b.tell(func(c *custody.Custody) {
 			c.DiskHas(free)
 			b.followContacts(ctx)
-			b.cancel(c.Discard(func(kept frame.Copy) bool { return b.storage.Run(kept.Key.Run).Purged() }))
+			b.cancel(c.Discard(func(kept frame.Copy) bool { return b.storage.Run(kept.Key.Run).Deletion.Removes(kept) }))
 		})
 		err := b.storage.Purge()
 		holdings := b.storage.Disk.Holdings()

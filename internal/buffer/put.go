@@ -56,9 +56,6 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	if !slices.Contains(b.Self.Streams, u.key.Stream) {
 		return wire.Errorf(http.StatusNotFound, "%s does not take stream %s", b.Self.Name, u.key.Stream)
 	}
-	if err := b.refuseDeleted(r.Context(), u.key.Run); err != nil {
-		return err
-	}
 	leave, err := b.enter(r.Context(), u.key)
 	if err != nil {
 		return err
@@ -82,19 +79,6 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Butterfly-Checksum", sum.String())
 	w.WriteHeader(status)
 	return nil
-}
-
-// refuseDeleted turns away the frames of a deleted run. A buffer that has just started first gives the keepers
-// their chance to speak: the deletion may have been undone, or its disk may be from before the cluster was wiped.
-func (b *buffer) refuseDeleted(ctx context.Context, run uint64) error {
-	if b.storage.Run(run).Deleted() && !clock.Await(ctx, b.recalled) {
-		return ctx.Err()
-	}
-	if !b.storage.Run(run).Deleted() {
-		return nil
-	}
-	// Not 410, which would tell the detector of a loss record.
-	return wire.Errorf(http.StatusConflict, "run %d was deleted, and its number cannot be used again", run)
 }
 
 // enter waits until no other upload has the frame's name.
@@ -123,12 +107,16 @@ func (b *buffer) enter(ctx context.Context, key frame.Key) (leave func(), err er
 // receive makes a new frame durable, or compares a repeat with what came before.
 func (b *buffer) receive(ctx context.Context, u *upload) (status int, sum frame.Sum, err error) {
 	past, err := b.earlier(ctx, u.key)
+	// The names of a deleted run are free again. The new frame must not pass for the old, whatever the clock has done.
+	run := b.storage.Run(u.key.Run)
+	past.copies = slices.DeleteFunc(past.copies, run.Deletion.Names)
+	u.closed = time.UnixMilli(run.Deletion.ClosedApart(u.key, u.closed.UnixMilli()))
 	switch {
 	case err != nil:
 		return 0, sum, err
-	case past.kept:
+	case past.kept && len(past.copies) > 0:
 		return u.compare(past.copies)
-	case len(past.copies) == 0 && b.storage.Record(u.key.Series()).Lost(inventory.Throttled).Has(u.key.N):
+	case len(past.copies) == 0 && !run.Deleted() && b.storage.Record(u.key.Series()).Lost(inventory.Throttled).Has(u.key.N):
 		return 0, sum, wire.Errorf(http.StatusGone, "%s was refused before, and has a loss record", u.key)
 	}
 
@@ -167,7 +155,7 @@ func (b *buffer) keep(ctx context.Context, u *upload, earlier []frame.Copy) (sum
 // write puts a frame on the disk, and copies what it reads to head.
 func (b *buffer) write(ctx context.Context, u *upload, head io.Writer, earlier []frame.Copy) (sum frame.Sum, err error) {
 	defer b.turns.take(ctx, u.size)()
-	writer, err := b.storage.Create(u.key, u.size)
+	writer, err := b.storage.Disk.Create(u.key, u.size)
 	if err != nil {
 		return sum, err
 	}

@@ -209,10 +209,10 @@ func (a *Array) DropTwins(sound *Volume, c frame.Copy) error {
 	return nil
 }
 
-// DeleteRun is Disk.DeleteRun, on every disk in service.
-func (a *Array) DeleteRun(run uint64) error {
+// FinishDeletion is Disk.FinishDeletion, on every disk in service.
+func (a *Array) FinishDeletion(run uint64) error {
 	return a.onEach(func(v *Volume) error {
-		return v.change(func(d *Disk) error { return d.DeleteRun(run) })
+		return v.change(func(d *Disk) error { return d.FinishDeletion(run) })
 	})
 }
 

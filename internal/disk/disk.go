@@ -138,38 +138,18 @@ func (d *Disk) commitEach(op operation, copies []frame.Copy) error {
 	return d.commitAll(changes)
 }
 
-// DeleteRun removes every copy of a run, also those set aside. It works in steps,
-// between which other changes get their turn; if it is interrupted, call it again.
-func (d *Disk) DeleteRun(run uint64) error {
+// FinishDeletion follows the deletion of a run's copies. It frees those that were set aside as damaged, and the run's pages.
+func (d *Disk) FinishDeletion(run uint64) error {
 	if err := d.removeDamaged(run); err != nil {
 		d.logger.Warn("room not given back", "error", err)
 	}
-	holdings := d.Holdings()
-	var pages []pageID
-	for _, s := range slices.SortedFunc(maps.Keys(holdings), frame.Series.Compare) {
-		if s.Run == run {
-			pages = append(pages, pagesOf(s, holdings[s].All())...)
-		}
-	}
-	if len(pages) == 0 {
-		return nil
-	}
-	for some := range slices.Chunk(pages, maxChanges/pageFrames) {
-		changes := make([]change, len(some))
-		for i, id := range some {
-			changes[i] = id.change(opClear)
-		}
-		if err := d.commit(changes...); err != nil {
-			return err
-		}
-	}
-	// The run's pages go at a checkpoint, and an idle disk would never make one.
+	// Pages go at a checkpoint, and an idle disk would never make one.
 	d.commits.turn.Lock()
 	if d.log != nil {
 		d.log.due = 0
 	}
 	d.commits.turn.Unlock()
-	return d.commit(pages[0].change(opLoad))
+	return d.commit(change{Op: opNotes})
 }
 
 // PutNotes durably sets small values, all or none. A nil value deletes its note.

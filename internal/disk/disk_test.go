@@ -33,7 +33,7 @@ func TestEverySizeOnRealFilesystem(t *testing.T) {
 	must(t, err)
 	expect(t, d, m)
 
-	must(t, errors.Join(d.DeleteRun(raw.Run), d.Close()))
+	must(t, errors.Join(deleteRun(raw.Run).disk(d), d.Close()))
 	must(t, filepath.WalkDir(filepath.Join(dir, dataDir), func(name string, e fs.DirEntry, err error) error {
 		if err == nil && !e.IsDir() {
 			t.Errorf("%s outlived its run", name)

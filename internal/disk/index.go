@@ -15,7 +15,6 @@ const (
 	opDelete                  // remove the copy, if it has the entry's mark
 	opDrop                    // remove the copy, if it is at the entry's place: it is corrupt
 	opForget                  // the same, but its record could not be set aside, and so is never freed
-	opClear                   // remove every copy in the entry's page
 	opLoad                    // only load the entry's page, to find out whether it is lost
 	opNotes                   // set or delete notes
 )
@@ -104,10 +103,6 @@ func (x *index) apply(c change) entry {
 	switch {
 	case c.Op == opPut:
 		return x.put(id, i, e)
-	case c.Op == opClear:
-		for i := len(page) - 1; i >= 0; i-- {
-			x.remove(id, i)
-		}
 	case i < 0:
 	case c.Op == opMark && page[i].hasBytes():
 		x.mark(id, i, e.Mark)

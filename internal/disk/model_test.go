@@ -138,7 +138,24 @@ func remove(c frame.Copy) action {
 }
 
 func deleteRun(run uint64) action {
-	return action{fmt.Sprint("delete run ", run), func(d *Disk) error { return d.DeleteRun(run) }, func(m model) {
+	do := func(d *Disk) error {
+		var copies []frame.Copy
+		holdings := d.Holdings()
+		for _, s := range slices.SortedFunc(maps.Keys(holdings), frame.Series.Compare) {
+			if s.Run == run {
+				some, err := d.Select(s, holdings[s].All())
+				if err != nil {
+					return err
+				}
+				copies = append(copies, some...)
+			}
+		}
+		if err := d.Delete(copies...); err != nil {
+			return err
+		}
+		return d.FinishDeletion(run)
+	}
+	return action{fmt.Sprint("delete run ", run), do, func(m model) {
 		maps.DeleteFunc(m.copies, func(id identity, _ frame.Copy) bool { return id.key.Run == run })
 	}}
 }

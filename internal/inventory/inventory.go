@@ -77,6 +77,8 @@ type Inventory struct {
 	series   map[frame.Series]*list.Element
 	runs     map[uint64]*list.Element
 	changes  list.List // of *change, one for each series and run, by version
+	// withheld is the holdings of purged runs that may include deleted copies, which no keeper must have repaired.
+	withheld map[frame.Series]frame.Holding
 }
 
 type change struct {
@@ -87,7 +89,7 @@ type change struct {
 
 // New makes an empty inventory.
 func New() *Inventory {
-	return &Inventory{series: map[frame.Series]*list.Element{}, runs: map[uint64]*list.Element{}}
+	return &Inventory{series: map[frame.Series]*list.Element{}, runs: map[uint64]*list.Element{}, withheld: map[frame.Series]frame.Holding{}}
 }
 
 // Version rises with every change.
@@ -111,7 +113,21 @@ func (inv *Inventory) Run(run uint64) RunRecord {
 
 // Hold replaces what the machine has of a series.
 func (inv *Inventory) Hold(s frame.Series, h frame.Holding) {
-	if !inv.Run(s.Run).Purged() {
+	if inv.Run(s.Run).Purged() {
+		inv.withheld[s] = h
+		return
+	}
+	delete(inv.withheld, s)
+	inv.touchSeries(s).Holding = h
+}
+
+// Withheld is the holdings that are kept from keepers until the caller has removed all deleted copies from them.
+func (inv *Inventory) Withheld() map[frame.Series]frame.Holding { return maps.Clone(inv.withheld) }
+
+// Publish shows keepers a holding that was withheld, and has been checked against a deletion, unless either has changed since.
+func (inv *Inventory) Publish(s frame.Series, h frame.Holding, checked Deletion) {
+	if now, ok := inv.withheld[s]; ok && now.Equal(h) && inv.Run(s.Run).Deletion.compare(checked) == 0 {
+		delete(inv.withheld, s)
 		inv.touchSeries(s).Holding = h
 	}
 }
@@ -148,7 +164,7 @@ func (inv *Inventory) Merge(records Records) {
 		}
 		inv.touch(inv.runs[run]).run = &record
 		if record.Purged() {
-			inv.drop(run)
+			inv.withhold(run)
 		}
 	}
 	for _, s := range news.Series {
@@ -177,12 +193,16 @@ func (inv *Inventory) touch(e *list.Element) *change {
 	return c
 }
 
-func (inv *Inventory) drop(run uint64) {
-	for s, e := range inv.series {
-		if s.Run == run {
-			inv.changes.Remove(e)
-			delete(inv.series, s)
+// withhold empties the entries of a purged run.
+func (inv *Inventory) withhold(run uint64) {
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(inv.series)), func(s frame.Series) bool { return s.Run != run })
+	slices.SortFunc(names, frame.Series.Compare)
+	for _, s := range names {
+		entry := inv.touchSeries(s)
+		if _, newer := inv.withheld[s]; !newer {
+			inv.withheld[s] = entry.Holding
 		}
+		*entry = Entry{Series: s}
 	}
 }
 

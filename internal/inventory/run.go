@@ -9,17 +9,16 @@ import (
 
 // A RunRecord is the history of one run. Every buffer and store keeps it, and either site
 // may change it while they are apart, so each part says how two versions of it are merged.
-// Times are Unix milliseconds, and 0 until it happens. They are for people, and decide nothing
-// but which of two openings stands.
+// Times are Unix milliseconds, and 0 until it happens. They decide only which of two records stands.
 type RunRecord struct {
-	// IDs tell the run from any other that has had its number. A keeper draws one when it
-	// opens the run or first sees it. Sites that are apart each draw their own, and the run has both.
-	IDs []uint64 `cbor:"9,keyasint,omitempty"`
-	// Sequence orders runs by when they began. Their numbers cannot, since those are typed.
+	// Sequence orders runs by when they began. Their numbers cannot, since those are typed. It is 0 until a keeper begins the run.
 	Sequence uint64 `cbor:"10,keyasint,omitempty"`
+	// BeganEmpty is when the run began, if most of the cluster's disks were then empty, as after a wipe. A site that
+	// missed the wipe may know an older run of this number, whose end and deletion must not apply to this one.
+	BeganEmpty int64 `cbor:"14,keyasint,omitempty"`
 	// Streams are those that the cluster had when the run began, in order.
 	Streams []string `cbor:"6,keyasint,omitempty"`
-	// Layouts are digests of which buffer took which stream when the run began: one for each ID, unless they agree.
+	// Layouts are digests of which buffer took which stream when the run began: several, if keepers that were apart differed.
 	Layouts []uint64 `cbor:"13,keyasint,omitempty"`
 
 	// The opening. Of two, the earlier stands.
@@ -38,28 +37,26 @@ type RunRecord struct {
 	Frames      uint32 `cbor:"5,keyasint,omitempty"`
 	Settled     bool   `cbor:"7,keyasint,omitempty"`
 
-	// Deletion is the latest request to delete the run, or to keep it after all.
-	Deletion Deletion `cbor:"8,keyasint,omitzero"`
-	// PurgedIDs are the IDs that a deletion named when its grace was over.
-	PurgedIDs []uint64 `cbor:"12,keyasint,omitempty"`
+	// Deletion is a copy of the ledger's. Of two, the later stands.
+	Deletion Deletion `cbor:"15,keyasint,omitzero"`
 }
 
 // Merge is all that either record says. The order of merges does not matter.
 func (r RunRecord) Merge(o RunRecord) RunRecord {
-	r.IDs = union(r.IDs, o.IDs)
 	r.Streams = union(r.Streams, o.Streams)
 	r.Layouts = union(r.Layouts, o.Layouts)
-	r.PurgedIDs = union(r.PurgedIDs, o.PurgedIDs)
 	r.Sequence = max(r.Sequence, o.Sequence)
 	differ := r.Program != o.Program || !maps.Equal(r.Parameters, o.Parameters)
 	r.Disputed = r.Disputed || o.Disputed || r.Opened != 0 && o.Opened != 0 && differ
 	if o.Opened != 0 && (r.Opened == 0 || compareOpenings(o, r) < 0) {
 		r.Opened, r.Period, r.Program, r.Parameters = o.Opened, o.Period, o.Program, o.Parameters
 	}
-	if compareEnds(o, r) > 0 {
+	newer := cmp.Compare(o.BeganEmpty, r.BeganEmpty)
+	r.BeganEmpty = max(r.BeganEmpty, o.BeganEmpty)
+	if cmp.Or(newer, compareEnds(o, r)) > 0 {
 		r.Corrections, r.Ended, r.Frames, r.Settled = o.Corrections, o.Ended, o.Frames, o.Settled
 	}
-	if o.Deletion.compare(r.Deletion) > 0 {
+	if cmp.Or(newer, o.Deletion.compare(r.Deletion)) > 0 {
 		r.Deletion = o.Deletion
 	}
 	return r
@@ -67,8 +64,8 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 
 // Equal reports whether two records say the same.
 func (r RunRecord) Equal(o RunRecord) bool {
-	return slices.Equal(r.IDs, o.IDs) && slices.Equal(r.Streams, o.Streams) && slices.Equal(r.PurgedIDs, o.PurgedIDs) &&
-		slices.Equal(r.Layouts, o.Layouts) && r.Sequence == o.Sequence && r.Disputed == o.Disputed &&
+	return slices.Equal(r.Streams, o.Streams) && slices.Equal(r.Layouts, o.Layouts) &&
+		r.BeganEmpty == o.BeganEmpty && r.Sequence == o.Sequence && r.Disputed == o.Disputed &&
 		compareOpenings(r, o) == 0 && compareEnds(r, o) == 0 && r.Deletion.compare(o.Deletion) == 0
 }
 
@@ -106,69 +103,11 @@ func (r RunRecord) WithoutEnd() RunRecord {
 	return r
 }
 
-// A Deletion hides a run at once, and has its copies purged after a grace in which it can be undone.
-type Deletion struct {
-	// Revision rises with each deletion and each undoing. At equal revisions the run is kept.
-	Revision uint32 `cbor:"1,keyasint,omitempty"`
-	// At is when the run was deleted, and 0 if that was undone.
-	At int64 `cbor:"2,keyasint,omitempty"`
-	// IDs are all that the run was known by.
-	IDs []uint64 `cbor:"3,keyasint,omitempty"`
-	// The grace is counted in Steps. A keeper adds one when it has seen the count stand for a
-	// step's time on its monotonic clock, so no wall clock can hurry it, and a restart only delays it.
-	Grace time.Duration `cbor:"4,keyasint,omitempty"`
-	Steps uint32        `cbor:"5,keyasint,omitempty"`
-}
-
-// graceSteps is how many steps make up a deletion's grace. Each is a write to every buffer and
-// store, and a keeper that restarts counts one again. The purge comes one step after the
-// last, so that an undoing that was accepted in time has long reached every keeper.
-const graceSteps = 16
-
-func (d Deletion) compare(o Deletion) int {
-	return cmp.Or(cmp.Compare(d.Revision, o.Revision), CompareBools(d.At == 0, o.At == 0), cmp.Compare(d.At, o.At),
-		slices.Compare(d.IDs, o.IDs), cmp.Compare(d.Grace, o.Grace), cmp.Compare(d.Steps, o.Steps))
-}
-
-// Step is how long one step of the grace takes.
-func (d Deletion) Step() time.Duration { return d.Grace / graceSteps }
-
-// GraceLeft is for about how long the deletion can still be undone.
-func (d Deletion) GraceLeft() time.Duration {
-	return d.Step() * time.Duration(graceSteps-min(d.Steps, graceSteps))
-}
-
-// WithDeletion is the record of the run deleted, with the given grace from now on.
-func (r RunRecord) WithDeletion(at time.Time, grace time.Duration) RunRecord {
-	r.Deletion = Deletion{Revision: r.Deletion.Revision + 1, At: at.UnixMilli(), IDs: r.IDs, Grace: grace}
-	return r
-}
-
-// WithoutDeletion is the record with its deletion undone.
-func (r RunRecord) WithoutDeletion() RunRecord {
-	r.Deletion = Deletion{Revision: r.Deletion.Revision + 1}
-	return r
-}
-
-// WithPurge is the record with its deletion made final.
-func (r RunRecord) WithPurge() RunRecord {
-	r.PurgedIDs = union(r.PurgedIDs, r.Deletion.IDs)
-	return r
-}
-
 // Deleted reports whether the run is hidden from clients. Its copies may still be there.
-func (r RunRecord) Deleted() bool {
-	return r.Purged() || r.Deletion.At != 0 && r.namedBy(r.Deletion.IDs)
-}
+func (r RunRecord) Deleted() bool { return r.Deletion.InGrace || r.Purged() }
 
-// Purged reports whether the run's copies and results are to be removed for good.
-func (r RunRecord) Purged() bool { return r.namedBy(r.PurgedIDs) }
-
-// namedBy reports whether a list has all of the run's IDs. A deletion that lacks one was
-// meant for another run of this number, or was made without knowing all of this one, and does nothing.
-func (r RunRecord) namedBy(ids []uint64) bool {
-	return len(ids) > 0 && !slices.ContainsFunc(r.IDs, func(id uint64) bool { return !slices.Contains(ids, id) })
-}
+// Purged reports whether the run is deleted for good. Only late frames are left of it, and its series have no records.
+func (r RunRecord) Purged() bool { return r.Deletion.Purged }
 
 // union joins two sorted lists. It leaves both unchanged.
 func union[T cmp.Ordered](a, b []T) []T {

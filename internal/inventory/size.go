@@ -1,5 +1,7 @@
 package inventory
 
+import "slices"
+
 // PageBytes is the size at which a list that grows with the cluster's history is cut, and the rest
 // left for the next message. The item that reaches it is still included, so that every page has one.
 const PageBytes = 4 << 20
@@ -14,7 +16,10 @@ const (
 
 // Size bounds the bytes that the record takes in a message.
 func (r RunRecord) Size() int {
-	size := fixedBytes + len(r.Program) + numberBytes*(len(r.IDs)+len(r.Layouts)+len(r.PurgedIDs)+len(r.Deletion.IDs))
+	size := fixedBytes + len(r.Program) + numberBytes*len(r.Layouts)
+	for _, e := range slices.Concat(r.Deletion.Hidden, r.Deletion.Removed) {
+		size += 6*numberBytes + len(e.Stream) + rangeBytes*(len(e.Frames)+len(e.Doubled))
+	}
 	for _, stream := range r.Streams {
 		size += numberBytes + len(stream)
 	}

@@ -54,8 +54,8 @@ var shown = wire.Method[catalog.Shown, *catalog.Shown]{Name: "shown", Callers: [
 
 func (k *keeper) shown(_ context.Context, _ wire.Peer, theirs catalog.Shown) (ours *catalog.Shown, _ error) {
 	k.change(func() {
-		ours = new(k.view.Shown(theirs.Run))
-		k.view.Adopt(theirs)
+		ours = new(k.view.Shown(theirs.Run, k.incarnation()))
+		k.view.Adopt(theirs, k.incarnation())
 	})
 	return ours, nil
 }
@@ -68,13 +68,13 @@ func (k *keeper) catchUpWithPeers(ctx context.Context, run uint64) error {
 	defer cancel()
 	peers := slices.DeleteFunc(slices.Clone(*k.keepers.Load()), func(n *cluster.Node) bool { return n == k.Self })
 	k.mu.Lock()
-	ours := k.view.Shown(run)
+	ours := k.view.Shown(run, k.incarnation())
 	k.mu.Unlock()
 	answers := askAll(asking, k.Client, shown, peers, ours)
 	var unheard time.Time // when a keeper may last have shown what this one has not adopted
 	k.change(func() {
 		for _, answer := range answers {
-			if answer == nil || !k.view.Adopt(*answer) {
+			if answer == nil || !k.view.Adopt(*answer, k.incarnation()) {
 				unheard = asked
 			}
 		}

@@ -74,7 +74,7 @@ func (f *farm) add(other farm) {
 func (k *keeper) takeCensus(ctx context.Context) {
 	others := slices.DeleteFunc(k.Config.Select("", cluster.Keeper), func(n *cluster.Node) bool { return n == k.Self })
 	listed := len(k.Config.Select("", cluster.Worker))
-	for clock.Sleep(ctx, tendEvery) {
+	for clock.Sleep(ctx, choreEvery) {
 		last, all := k.farm.Load(), k.noFarm()
 		asking, cancel := context.WithTimeout(ctx, censusWait)
 		for _, f := range append(askAll(asking, k.Client, census, others, struct{}{}), k.ownFarm()) {

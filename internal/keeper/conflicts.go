@@ -20,7 +20,7 @@ const auditAfter = 2 * time.Second
 // their checksums, so a buffer that had forgotten a name, and took it a second time,
 // can leave two stores that seem to agree. Once a series is still, they compare digests.
 func (k *keeper) audit(ctx context.Context) {
-	for clock.Sleep(ctx, tendEvery) {
+	for clock.Sleep(ctx, choreEvery) {
 		due := map[frame.Series][]catalog.Holder{}
 		k.mu.Lock()
 		for name, changed := range k.audits {
@@ -43,11 +43,11 @@ func (k *keeper) audit(ctx context.Context) {
 
 // mayDiffer reports whether a series is worth an audit. One of a settled run is so only
 // if a buffer has taken a frame anew, or if it has a conflict, of which repair copies just one side,
-// or if the run has several IDs: it may then be two runs of one number, of which only the older has settled.
+// or if the run began on empty disks: it may then be two runs of one number, of which only the older has settled.
 // The caller holds mu.
 func (k *keeper) mayDiffer(name frame.Series) bool {
 	run, _ := k.view.Run(name.Run)
-	return name.Raw() && (!run.Settled || len(run.IDs) > 1 || slices.ContainsFunc(k.view.Holders(name), func(h catalog.Holder) bool {
+	return name.Raw() && (!run.Settled || run.BeganEmpty != 0 || slices.ContainsFunc(k.view.Holders(name), func(h catalog.Holder) bool {
 		return !h.Doubled.Empty() || h.Role == cluster.Buffer && !h.Good().Empty()
 	}))
 }

@@ -1,14 +1,22 @@
 package keeper
 
 import (
+	"context"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
+
+// deletionWait bounds the wait for machines to say what they have of a run, and then that for the ledger.
+const deletionWait = 10 * time.Second
 
 // deleteRun hides a run and begins its grace. Nothing is removed until that is over.
 func (k *keeper) deleteRun(w http.ResponseWriter, r *http.Request, t target) error {
@@ -16,38 +24,40 @@ func (k *keeper) deleteRun(w http.ResponseWriter, r *http.Request, t target) err
 	if err != nil {
 		return err
 	}
-	force, now := r.URL.Query().Get("force") == "true", r.URL.Query().Get("now") == "true"
-	record := k.begunRecord(t.Run)
-	switch {
-	case now && !record.Deleted():
+	force := r.URL.Query().Get("force") == "true"
+	// A repeat changes nothing, but is answered by the ledger all the same.
+	step := func(*inventory.Deletion) {}
+	switch deleted := run.Purged || !run.Deleted.IsZero() && k.resultDB.Deletions()[t.Run].InGrace; {
+	case r.URL.Query().Get("now") == "true":
 		// It takes two requests, so that no single mistyped number destroys a run.
-		return wire.Errorf(http.StatusConflict, "run %d is not deleted, so it has no grace to cut short: delete it first", t.Run)
-	case now && record.Deletion.GraceLeft() > 0:
-		record = record.WithDeletion(milliTime(record.Deletion.At), 0)
-		k.Log.Warn("cutting short the grace of a deleted run", "run", t.Run, "client", r.RemoteAddr)
-	case !record.Deleted():
+		step = (*inventory.Deletion).Purge
+	case !deleted || force && run.Late > 0:
 		if err := k.checkDeletion(run, force); err != nil {
 			return err
 		}
-		record = record.WithDeletion(clock.Now(), k.Config.DeleteGrace)
-		k.Log.Warn("deleting a run", "run", t.Run, "frames", run.Saved, "grace", k.Config.DeleteGrace.String(), "client", r.RemoteAddr)
+		seen := k.survey(r.Context(), t.Run)
+		step = func(d *inventory.Deletion) { d.Delete(clock.Now().UnixMilli(), seen) }
 	}
-	return k.changeRun(w, r, t.Run, record, http.StatusOK)
+	if err := k.changeDeletion(r.Context(), t.Run, r.RemoteAddr, step); err != nil {
+		return err
+	}
+	if !k.runRecord(t.Run).Deleted() {
+		return wire.Errorf(http.StatusConflict, "run %d is not deleted, or has just been undeleted: delete it first", t.Run)
+	}
+	return k.getRun(w, r, t)
 }
 
-// checkDeletion refuses to delete a run that is unfinished, unless forced. A run that is receiving
-// frames is refused even then, since buffers turn away the frames of a deleted run.
+// checkDeletion refuses to delete a run that is unfinished, unless forced, and one that is receiving frames even then.
 func (k *keeper) checkDeletion(run client.Run, force bool) error {
 	k.mu.Lock()
-	receiving, quiet := k.view.Receiving(run.Run, time.Now()), k.view.Quiet(run.Run, time.Now(), k.awake)
+	growing := k.view.Growing(run.Run, time.Now())
 	k.mu.Unlock()
 	incomplete := slices.IndexFunc(run.Passes, func(p client.Pass) bool { return !p.Over() })
 	switch {
-	case receiving:
+	case growing && !run.Ended:
 		return wire.Errorf(http.StatusConflict, "run %d is open, and is receiving frames", run.Run)
-	case force && !run.Ended && !quiet:
-		return wire.Errorf(http.StatusServiceUnavailable, "run %d is open, and may be receiving frames: this keeper has not heard every buffer for long enough to tell. "+
-			"If the run is over, end it first", run.Run)
+	case force && growing && run.BeyondEnd+run.Late > 0:
+		return wire.Errorf(http.StatusConflict, "run %d has ended, but is receiving frames", run.Run)
 	case force:
 		return nil
 	case !run.Settled:
@@ -60,24 +70,101 @@ func (k *keeper) checkDeletion(run client.Run, force bool) error {
 	return nil
 }
 
-// undeleteRun undoes a deletion. It succeeds only once two locations know, since a keeper
-// that heard from neither could otherwise go on to purge the run.
+// survey asks the buffers and stores which frames of a run they have. What only a silent one has is not deleted.
+func (k *keeper) survey(ctx context.Context, run uint64) (seen []inventory.Extent) {
+	ctx, cancel := context.WithTimeout(ctx, deletionWait)
+	defer cancel()
+	var nodes []*cluster.Node
+	for _, s := range k.upSources() {
+		nodes = append(nodes, s.Node)
+	}
+	byStream := map[string]inventory.Extent{}
+	for _, e := range slices.Concat(askAll(ctx, k.Client, protocol.Survey, nodes, run)...) {
+		byStream[e.Stream] = byStream[e.Stream].Join(e)
+	}
+	for _, stream := range slices.Sorted(maps.Keys(byStream)) {
+		seen = append(seen, byStream[stream])
+	}
+	return seen
+}
+
+// undeleteRun undoes a deletion that is in its grace.
 func (k *keeper) undeleteRun(w http.ResponseWriter, r *http.Request, t target) error {
 	if _, err := k.summary(t.Run); err != nil {
 		return err
 	}
-	record := k.begunRecord(t.Run)
-	if record.Purged() || record.Deleted() && record.Deletion.GraceLeft() == 0 {
-		return wire.Errorf(http.StatusGone, "run %d was deleted, and the grace for undoing that is over", t.Run)
-	}
-	// A run that is not known to be deleted gets the record too: the deletion may be on its way here.
-	locations, err := k.recordRun(r.Context(), t.Run, record.WithoutDeletion())
-	if err != nil {
+	wasInGrace := false
+	if err := k.changeDeletion(r.Context(), t.Run, r.RemoteAddr, func(d *inventory.Deletion) {
+		wasInGrace = d.InGrace
+		d.Undelete()
+	}); err != nil {
 		return err
 	}
-	if locations < 2 {
-		return wire.Errorf(http.StatusServiceUnavailable, "only one location has heard that run %d is to be kept, so the others may still remove it: undelete it at the other site too", t.Run)
+	if k.runRecord(t.Run).Purged() && !wasInGrace {
+		return wire.Errorf(http.StatusGone, "run %d was deleted, and the grace for undoing that is over", t.Run)
 	}
-	k.Log.Warn("undeleted a run", "run", t.Run, "client", r.RemoteAddr)
 	return k.getRun(w, r, t)
+}
+
+// changeDeletion has the ledger's majority take one step in a run's deletion, and then tells buffers and stores.
+func (k *keeper) changeDeletion(ctx context.Context, run uint64, by string, step func(*inventory.Deletion)) error {
+	ctx, cancel := context.WithTimeout(ctx, deletionWait)
+	defer cancel()
+	record := k.begunRecord(run)
+	known := record.Deletion
+	err := k.resultDB.ChangeDeletion(ctx, run, func(d *inventory.Deletion) {
+		// A restored ledger may lack the last steps. It goes on from what stores know to be purged,
+		// but not from a grace, which may have been withdrawn.
+		if d.Step < known.Step || known.Purged && !d.Purged {
+			*d = known
+			d.Undelete()
+		}
+		step(d)
+	})
+	if err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "deleting and undeleting need the ledger's majority, which has not confirmed this request: %v", err)
+	}
+	record.Deletion = k.resultDB.Deletions()[run].Deletion
+	k.Log.Warn("a run's deletion has changed", "run", run, "in_grace", record.Deletion.InGrace, "purged", record.Deletion.Purged, "by", by)
+	return k.recordRun(ctx, run, record)
+}
+
+// A grace is for how long this keeper has watched one step of a deletion stand, with the ledger in reach.
+// It is counted in turns of a loop, so no clock can hurry it, and an outage or a restart only lengthens it.
+type grace struct {
+	step   uint32
+	waited time.Duration
+}
+
+// followDeletions copies deletions from the ledger to the view, and purges those whose grace is over.
+func (k *keeper) followDeletions(ctx context.Context) {
+	for clock.Sleep(ctx, choreEvery) {
+		deletions, reachable := k.resultDB.Deletions(), k.resultDB.Problem() == nil
+		var due []uint64
+		k.change(func() {
+			for _, run := range slices.Sorted(maps.Keys(deletions)) {
+				record, _ := k.view.Run(run)
+				record.Deletion = deletions[run].Deletion
+				k.view.MergeRun(run, record)
+				g := k.graces[run]
+				if g.step != record.Deletion.Step {
+					g = grace{step: record.Deletion.Step}
+				} else if record.Deletion.InGrace && reachable {
+					g.waited += choreEvery
+				}
+				k.graces[run] = g
+				// Late frames suggest that the deletion was a mistake, so they keep it open to undoing.
+				if reachable && g.waited >= k.Config.DeleteGrace && len(k.view.Late(run)) == 0 {
+					due = append(due, run)
+				}
+			}
+		})
+		for _, run := range due {
+			_ = k.changeDeletion(ctx, run, "the end of its grace", func(d *inventory.Deletion) { // a failure is tried again
+				if d.Step == deletions[run].Step {
+					d.Purge()
+				}
+			})
+		}
+	}
 }

@@ -101,7 +101,12 @@ func worthWaiting(err error) time.Duration {
 // locate finds the copy to serve. Of outputs it is the one that the ledger names, so a losing one is never seen.
 func (k *keeper) locate(r *http.Request, key frame.Key) (found, error) {
 	if key.Pass == "" {
-		return k.nearest(r, key, func(frame.Copy) bool { return true })
+		run := k.runRecord(key.Run)
+		c, err := k.nearest(r, key, func(c frame.Copy) bool { return !run.Deletion.Names(c) })
+		if err != nil && run.Deleted() && !k.isLate(key) {
+			return c, wire.Errorf(http.StatusGone, "run %d was deleted", key.Run)
+		}
+		return c, err
 	}
 	result, committed, err := k.resultDB.Lookup(r.Context(), key)
 	switch {
@@ -113,6 +118,12 @@ func (k *keeper) locate(r *http.Request, key frame.Key) (found, error) {
 		return found{}, wire.Errorf(http.StatusNotFound, "%s has no output: its result is a failure: %s", key, result.Error)
 	}
 	return k.nearest(r, key, func(c frame.Copy) bool { return c.Sum == result.Sum })
+}
+
+func (k *keeper) isLate(key frame.Key) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.view.Late(key.Run)[key.Stream].Has(key.N)
 }
 
 // sitesToRead is the sites whose copies a reader will take, the nearest first.

@@ -40,6 +40,8 @@ import (
 const (
 	// tick is how often the keeper draws conclusions and writes records.
 	tick = 100 * time.Millisecond
+	// choreEvery is how often it does the work that nobody waits for.
+	choreEvery = 500 * time.Millisecond
 	// asleepAfter is the silence of the keeper's own loop that means it was paused.
 	asleepAfter = 3 * time.Second
 	// catchUpWait is how long a request waits for a keeper that is catching up.
@@ -58,7 +60,6 @@ type keeper struct {
 	mailbox      *mailbox
 	keepers      atomic.Pointer[[]*cluster.Node] // those of the site that are up; changed under mu
 	outputLosses atomic.Pointer[[]uint64]        // the view's, so that listing results seldom needs mu
-	restorals    atomic.Uint64                   // the view's, likewise
 	replacements atomic.Pointer[replacements]
 	runNotes     atomic.Pointer[runNotes]
 	farm         atomic.Pointer[farm]
@@ -85,6 +86,7 @@ type keeper struct {
 	unposted      map[frame.Series]struct{} // see post
 	postAfter     time.Time
 	audits        map[frame.Series]time.Time // when each series still to be audited last changed
+	graces        map[uint64]grace
 	answers       map[uint64]*answers
 	catalogs      map[uint64]*catalogSnapshot
 }
@@ -100,7 +102,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 		view: catalog.NewView(n.Config, n.Self.Location), awake: time.Now(), ticked: time.Now(),
 		peers: map[*cluster.Node]bool{n.Self: true}, mailbox: newMailbox(), census: catalog.NewCensus(n.Config),
 		recorder: newRecorder(), unposted: map[frame.Series]struct{}{}, audits: map[frame.Series]time.Time{},
-		answers: map[uint64]*answers{}, catalogs: map[uint64]*catalogSnapshot{},
+		answers: map[uint64]*answers{}, catalogs: map[uint64]*catalogSnapshot{}, graces: map[uint64]grace{},
 	}
 	k.keepers.Store(&[]*cluster.Node{n.Self})
 	k.outputLosses.Store(new([]uint64))
@@ -137,7 +139,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 			k.tasks.Go(func() { protocol.Follow(ctx, n.Client, peer, func(boot uint64) { k.peerIs(peer, boot != 0) }) })
 		}
 	}
-	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.tendRuns, k.noteRuns, k.redoOutputs, k.takeCensus, k.checkHealth, k.watchMembers} {
+	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.spreadRuns, k.followDeletions, k.noteRuns, k.redoOutputs, k.takeCensus, k.checkHealth, k.watchMembers} {
 		k.tasks.Go(func() { loop(ctx) })
 	}
 	defer k.tasks.Wait()
@@ -159,7 +161,6 @@ func (k *keeper) change(apply func()) {
 	k.mu.Lock()
 	apply()
 	k.outputLosses.Store(new(k.view.OutputLosses()))
-	k.restorals.Store(k.view.Restorals())
 	for _, name := range k.view.Changed() {
 		if name.Raw() {
 			k.unposted[name] = struct{}{}

@@ -99,6 +99,11 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 	gauge("stalled_prompt_passes", "Prompt passes that cannot go on until someone acts.", float64(j.stalledPromptPasses(status.Runs)), nil)
 	gauge("silent_streams", "Streams of the open, live run that have sent nothing for three periods.", float64(len(h.Silence.Streams)), nil)
 	gauge("frames_after_end", "Frames that were sent to runs that had ended, and are no part of them.", float64(total.AfterEnd), nil)
+	late := 0
+	for _, run := range status.Deleted {
+		late += run.Late
+	}
+	gauge("late_frames", "Frames of deleted runs that the deletion did not name. They are kept, but not processed.", float64(late), nil)
 	gauge("lost_outputs", "Committed outputs of which every copy is gone.", float64(total.OutputsLost), nil)
 
 	for _, s := range h.Sites {

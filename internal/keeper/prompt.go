@@ -83,7 +83,7 @@ type runNotes struct {
 
 // noteRuns keeps the runNotes up to date.
 func (k *keeper) noteRuns(ctx context.Context) {
-	for clock.Sleep(ctx, tendEvery) {
+	for clock.Sleep(ctx, choreEvery) {
 		notes := &runNotes{conflicted: map[uint64]bool{}, deleted: map[uint64]bool{}}
 		notes.urgent = dispatch.Urgent(k.promptProgress, k.Config.Deadline)
 		for _, run := range k.resultDB.Runs() {

@@ -3,7 +3,6 @@ package keeper
 import (
 	"context"
 	"maps"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
@@ -23,7 +22,6 @@ const (
 	// as they came, outputs were a third of all that keepers heard.
 	recordOutputsEvery = 4 * time.Second
 
-	tendEvery = 500 * time.Millisecond
 	// secondLocationWait is how long opening or ending a run waits for a second
 	// location, once one machine has the record.
 	secondLocationWait = time.Second
@@ -94,20 +92,14 @@ func (k *keeper) note(ctx context.Context, to *cluster.Node, records inventory.R
 	})
 }
 
-// tendRuns moves runs on in their lives, spreads their records, and has the ledger forget those that are purged.
-func (k *keeper) tendRuns(ctx context.Context) {
-	for clock.Sleep(ctx, tendEvery) {
-		var purged []uint64
+// spreadRuns begins and settles runs, and sends their records to the buffers and stores that lack them.
+func (k *keeper) spreadRuns(ctx context.Context) {
+	for clock.Sleep(ctx, choreEvery) {
 		k.change(func() {
 			if !k.current() || (*k.keepers.Load())[0] != k.Self {
 				return
 			}
-			k.view.TendRuns(time.Now(), rand.Uint64)
-			for _, run := range k.view.Runs() {
-				if record, _ := k.view.Run(run); record.Purged() {
-					purged = append(purged, run)
-				}
-			}
+			k.view.BeginAndSettleRuns(k.beganEmpty())
 			for _, s := range k.view.Sources() {
 				if s.Up && (s.Role == cluster.Buffer || s.Location == k.Self.Location) && !k.recorder.writing[s.Node] {
 					if lacks := k.view.Unrecorded(s); !lacks.Empty() {
@@ -116,22 +108,12 @@ func (k *keeper) tendRuns(ctx context.Context) {
 				}
 			}
 		})
-		// Until a quorum confirms the incarnation, the runs may be an old disk's, and the ledger's are today's.
-		certain := fromCensus(k, (*catalog.Census).Offer).Certain
-		for _, run := range purged {
-			if certain && len(k.resultDB.Passes(run)) > 0 && k.resultDB.Problem() == nil {
-				if err := k.resultDB.Forget(ctx, run); err != nil {
-					k.Log.Warn("cannot yet remove a deleted run from the ledger", "run", run, "error", err)
-				}
-			}
-		}
 	}
 }
 
 // recordRun makes a run's record durable: in two locations if they can be reached,
 // and in any case on one machine. It needs no ledger, so a run can begin in an outage.
-// It returns the number of locations.
-func (k *keeper) recordRun(ctx context.Context, run uint64, record inventory.RunRecord) (int, error) {
+func (k *keeper) recordRun(ctx context.Context, run uint64, record inventory.RunRecord) error {
 	records := inventory.Records{Runs: map[uint64]inventory.RunRecord{run: record}}
 	sources := slices.DeleteFunc(slices.Clone(k.view.Sources()), func(s *catalog.Source) bool { return k.foreign(s.Node) })
 	locations := k.inTwoLocations(ctx, sources, func(n *cluster.Node) error {
@@ -139,21 +121,18 @@ func (k *keeper) recordRun(ctx context.Context, run uint64, record inventory.Run
 		return err
 	})
 	if locations == 0 {
-		return 0, wire.Errorf(http.StatusServiceUnavailable, "no store or buffer could record run %d", run)
+		return wire.Errorf(http.StatusServiceUnavailable, "no store or buffer could record run %d", run)
 	}
 	k.change(func() { k.view.MergeRun(run, record) })
-	return locations, nil
+	return nil
 }
 
 // refreshed guards a request that changes a run's record. It first reads the record from two locations, if
 // they answer. So it builds on a change that another keeper has just acknowledged, and this one has not yet heard of.
 func (k *keeper) refreshed(answer handler) handler {
 	return func(w http.ResponseWriter, r *http.Request, t target) error {
-		k.mu.Lock()
-		sources := slices.DeleteFunc(slices.Clone(k.view.Sources()), func(s *catalog.Source) bool { return !s.Up })
-		k.mu.Unlock()
-		req := protocol.RunRequest{Run: t.Run, Incarnation: fromCensus(k, (*catalog.Census).Chosen)}
-		k.inTwoLocations(r.Context(), sources, func(n *cluster.Node) error {
+		req := protocol.RunRequest{Run: t.Run, Incarnation: k.incarnation()}
+		k.inTwoLocations(r.Context(), k.upSources(), func(n *cluster.Node) error {
 			record, err := protocol.ReadRun.Call(r.Context(), k.Client, n, req)
 			if !record.Equal(inventory.RunRecord{}) {
 				k.change(func() { k.view.MergeRun(t.Run, record) })
@@ -165,6 +144,13 @@ func (k *keeper) refreshed(answer handler) handler {
 		}
 		return answer(w, r, t)
 	}
+}
+
+// upSources lists the buffers and stores that answer.
+func (k *keeper) upSources() []*catalog.Source {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(k.view.Sources()), func(s *catalog.Source) bool { return !s.Up })
 }
 
 // inTwoLocations makes a call to every source, and waits until one has succeeded in each of two locations, or
@@ -202,7 +188,7 @@ func (k *keeper) recall(ctx context.Context, from wire.Peer, req protocol.Recall
 	if err := await(ctx, k.viewReady); err != nil {
 		return protocol.Recalled{}, err
 	}
-	if req.Incarnation.Conflicts(fromCensus(k, (*catalog.Census).Chosen)) {
+	if req.Incarnation.Conflicts(k.incarnation()) {
 		return protocol.Recalled{}, wire.Errorf(http.StatusConflict, "%s or this keeper goes by a disk from before the cluster was wiped", from.Name)
 	}
 	k.mu.Lock()

@@ -82,7 +82,7 @@ func (k *keeper) givenUp(redo results.Pass, stream string, frames frame.Set) fra
 // only stay unreadable. A site that was destroyed may be silent for weeks, and silence records no loss.
 func (k *keeper) redoOutputs(ctx context.Context) {
 	watched, since := frameSets{}, time.Now() // the outputs that have been unreadable at every look since then
-	for clock.Sleep(ctx, tendEvery) {
+	for clock.Sleep(ctx, choreEvery) {
 		unreadable, waitedOut := frameSets{}, time.Since(since) > k.Config.StoreGrace/2
 		for pass := range k.passesWithUnreadableOutputs {
 			passes, due := k.resultDB.Passes(pass.Run), frameSets{}

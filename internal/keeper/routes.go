@@ -33,7 +33,7 @@ func (k *keeper) route() {
 	k.handle("POST "+run+"/end", auth.Control, k.viewReady, k.refreshed(k.endRun))
 	k.handle("POST "+run+"/reopen", auth.Control, k.viewReady, k.refreshed(k.reopenRun))
 	k.handle("DELETE "+run, auth.Admin, k.ready, k.refreshed(k.deleteRun))
-	k.handle("POST "+run+"/undelete", auth.Admin, k.viewReady, k.refreshed(k.undeleteRun))
+	k.handle("POST "+run+"/undelete", auth.Admin, k.ready, k.refreshed(k.undeleteRun))
 	k.handle("GET "+run+"/catalog", auth.Read, k.viewReady, k.vouched(k.getCatalog))
 	k.handle("GET "+run+frames, auth.Read, k.viewReady, k.listFrames)
 	k.handle("GET "+run+one, auth.Read, k.viewReady, k.redirect)
@@ -65,9 +65,9 @@ func (k *keeper) handle(pattern string, scope auth.Scope, ready func() error, an
 	})
 }
 
-// refuseDeleted lets clients do nothing with a deleted run but see its record, and delete or undelete it.
+// refuseDeleted lets clients do nothing with a deleted run but see its record, read its late frames, and delete or undelete it.
 func (k *keeper) refuseDeleted(r *http.Request, t target) error {
-	allowed := []string{"GET /v1/runs/{run}", "DELETE /v1/runs/{run}", "POST /v1/runs/{run}/undelete"}
+	allowed := []string{"GET /v1/runs/{run}", "DELETE /v1/runs/{run}", "POST /v1/runs/{run}/undelete", "GET /v1/runs/{run}/streams/{stream}/frames/{frame}"}
 	if r.PathValue("run") != "" && !slices.Contains(allowed, r.Pattern) && k.runRecord(t.Run).Deleted() {
 		return wire.Errorf(http.StatusGone, "run %d was deleted", t.Run)
 	}

@@ -3,7 +3,6 @@ package keeper
 import (
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
@@ -45,7 +44,7 @@ func (k *keeper) runRecord(run uint64) inventory.RunRecord {
 func (k *keeper) begunRecord(run uint64) inventory.RunRecord {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.view.Begun(run, rand.Uint64())
+	return k.view.Begun(run, k.beganEmpty())
 }
 
 func (k *keeper) nextSequence() uint64 {
@@ -108,7 +107,7 @@ func (k *keeper) openRun(w http.ResponseWriter, r *http.Request, t target) error
 }
 
 func (k *keeper) changeRun(w http.ResponseWriter, r *http.Request, id uint64, record inventory.RunRecord, status int) error {
-	if _, err := k.recordRun(r.Context(), id, record); err != nil {
+	if err := k.recordRun(r.Context(), id, record); err != nil {
 		return err
 	}
 	run, err := k.summary(id)
@@ -221,6 +220,9 @@ func (k *keeper) summary(id uint64) (client.Run, error) {
 		a.run = k.sumUp(id)
 	}
 	run := *a.run
+	if record, _ := k.view.Run(id); record.Deletion.InGrace {
+		run.GraceSeconds = max(k.Config.DeleteGrace-k.graces[id].waited, choreEvery).Seconds()
+	}
 	k.mu.Unlock()
 
 	run.Passes = slices.Clone(run.Passes)
@@ -240,7 +242,10 @@ func (k *keeper) sumUp(id uint64) *client.Run {
 	}
 	if record.Deleted() {
 		run.Deleted, run.Purged = milliTime(record.Deletion.At), record.Purged()
-		run.GraceSeconds = record.Deletion.GraceLeft().Seconds()
+		run.LateFrames = map[string]string{}
+		for stream, frames := range k.view.Late(id) {
+			run.Late, run.LateFrames[stream] = run.Late+frames.Len(), frames.String()
+		}
 	}
 	if record.Period != 0 {
 		run.Period = record.Period.String()

@@ -35,6 +35,11 @@ func (k *keeper) status() client.Status {
 	}
 
 	k.mu.Lock()
+	deleted := slices.DeleteFunc(k.view.Runs(), func(id uint64) bool { record, _ := k.view.Run(id); return !record.Deleted() })
+	k.mu.Unlock()
+	status.Deleted = slices.DeleteFunc(k.summariesOf(deleted), func(r client.Run) bool { return r.Late == 0 })
+
+	k.mu.Lock()
 	defer k.mu.Unlock()
 	for _, s := range k.view.Sources() {
 		n := client.NodeStatus{

@@ -30,11 +30,7 @@ func (k *keeper) watch(ctx context.Context, source *catalog.Source) {
 	if source.Location != k.Self.Location {
 		pause += farPause
 	}
-	var restorals uint64
 	for last := (protocol.WatchRequest{}); ctx.Err() == nil; {
-		if now := k.restorals.Load(); now != restorals {
-			restorals, last = now, protocol.WatchRequest{}
-		}
 		asked := time.Now()
 		if next, err := k.hear(ctx, source, last); err != nil {
 			k.change(func() {

@@ -40,6 +40,7 @@ var (
 	Watch   = method[WatchRequest, inventory.Update]("watch", cluster.Keeper)
 	Note    = method[inventory.Records, Done]("note", cluster.Keeper)
 	ReadRun = method[RunRequest, inventory.RunRecord]("read-run", cluster.Keeper)
+	Survey  = method[uint64, []inventory.Extent]("survey", cluster.Keeper)
 	Stat    = method[StatRequest, Stated]("stat", cluster.Keeper)
 	List    = method[Selection, []frame.Copy]("list", cluster.Keeper, cluster.Store)
 	Digest  = method[Selection, frame.Sum]("digest", cluster.Keeper)

@@ -3,8 +3,8 @@
 //
 // Package disk keeps the bytes. A Host adds all that keepers need to know of them. It publishes
 // every change in its inventory, which keepers watch, and makes durable the records that keepers
-// send (storage.go). It tells them when a disk leaves service (service.go), and sets aside a
-// disk that is from an earlier incarnation of the cluster (incarnation.go).
+// send (storage.go). It tells them when a disk leaves service (service.go), sets aside a disk that is
+// from an earlier incarnation of the cluster (incarnation.go), and removes deleted copies (deletion.go).
 package storage
 
 import (
@@ -14,6 +14,7 @@ import (
 	"iter"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -94,6 +95,7 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 		}
 	}
 	h.readRecords()
+	_ = h.Purge() // now, before news of a newer run of the same number can replace the deletion; a failure is tried again
 	exposeDisks(n.Metrics, h.Disk)
 	return h, nil
 }
@@ -118,7 +120,7 @@ func (h *Host) readRecords() {
 	h.Remember(inventory.Records{Runs: runs})
 }
 
-// Serve answers keepers' Watch, Note and ReadRun.
+// Serve answers keepers' Watch, Note, Survey and ReadRun.
 func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 	protocol.Note.Serve(s, func(_ context.Context, _ wire.Peer, records inventory.Records) (protocol.Done, error) {
 		if h.Told != nil {
@@ -141,6 +143,7 @@ func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 		update.Incarnation, update.Gauges.Asides = h.Incarnation(), h.asides()
 		return update, nil
 	})
+	protocol.Survey.Serve(s, func(_ context.Context, _ wire.Peer, run uint64) ([]inventory.Extent, error) { return h.survey(run) })
 	protocol.ReadRun.Serve(s, func(_ context.Context, _ wire.Peer, req protocol.RunRequest) (inventory.RunRecord, error) {
 		record := h.Run(req.Run)
 		if own := h.Incarnation(); own != inventory.NoIncarnation && own != req.Incarnation {
@@ -200,24 +203,10 @@ func (h *Host) Note(records inventory.Records) error {
 	if news.Empty() {
 		return h.Disk.Problem() // the disks that have them may be out of service
 	}
-	if err := h.FinishPurge(news); err != nil {
-		return err
-	}
 	if err := h.write(news); err != nil {
 		return err
 	}
 	h.Remember(news)
-	return nil
-}
-
-// FinishPurge comes before records are merged. If they show that a run of a purged number lives, with an ID that the
-// deletion did not name, it removes what is left here of the purged one. That must not pass for the other's frames.
-func (h *Host) FinishPurge(records inventory.Records) error {
-	for run, record := range records.Runs {
-		if own := h.Run(run); own.Purged() && !own.Merge(record).Purged() {
-			return h.Purge()
-		}
-	}
 	return nil
 }
 
@@ -272,46 +261,14 @@ func (h *Host) Run(run uint64) inventory.RunRecord {
 	return h.inventory.Run(run)
 }
 
-// Create begins a copy, unless its run was deleted.
-func (h *Host) Create(key frame.Key, size int64) (*disk.ArrayWriter, error) {
-	if h.Run(key.Run).Purged() {
-		return nil, wire.Errorf(http.StatusGone, "run %d was deleted", key.Run)
-	}
-	return h.Disk.Create(key, size)
-}
-
-// Purge frees the copies and series' records of every run whose deletion has outlasted its grace. The record of
-// the deletion stays, so a copy that comes back with an old disk goes again.
-func (h *Host) Purge() error {
-	if h.Incarnation() == inventory.MixedIncarnations { // the deletion may be from one disk, and the copies on another
-		return nil
-	}
-	deleted := map[uint64]bool{}
-	notes := map[string][]byte{}
-	for s := range h.Disk.Holdings() {
-		if h.Run(s.Run).Purged() {
-			deleted[s.Run], notes[notePrefix+s.String()] = true, nil
-		}
-	}
-	for run := range deleted {
-		if err := h.Disk.DeleteRun(run); err != nil {
-			return err
-		}
-	}
-	if len(notes) == 0 {
-		return nil
-	}
-	return h.Disk.PutNotes(notes)
-}
-
 // Find picks a key's copy that has bytes and the given sum. A zero sum picks the
-// one that is served: the first to have entered, leaving out undecided outputs.
+// one that is served: the first to have entered, leaving out undecided outputs. It never picks one that is purged.
 func (h *Host) Find(key frame.Key, sum frame.Sum) (frame.Copy, error) {
 	copies, err := h.Disk.Stat(key)
 	if err != nil {
 		return frame.Copy{}, err
 	}
-	for _, c := range copies {
+	for _, c := range slices.DeleteFunc(copies, h.Run(key.Run).Deletion.Removes) {
 		if c.Mark != frame.Released && (c.Sum == sum || sum == frame.Sum{} && c.Mark != frame.Pending) {
 			return c, nil
 		}

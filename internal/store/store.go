@@ -110,7 +110,7 @@ func (s *store) putFromKeeper(from wire.Peer, c frame.Copy, body io.Reader) erro
 
 // keep makes a new copy of the bytes that a peer sends. It checks the peer's sum and size, and takes its word for nothing else.
 func (s *store) keep(c frame.Copy, body io.Reader) error {
-	writer, err := s.storage.Create(c.Key, c.Size)
+	writer, err := s.storage.Disk.Create(c.Key, c.Size)
 	if err != nil {
 		return storage.Explain(c.Key, err)
 	}

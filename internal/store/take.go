@@ -177,7 +177,7 @@ func (s *store) fetchOverLink(ctx context.Context, t *turn, from *cluster.Node, 
 func (s *store) extend(p *partial, source frame.Copy, more io.Reader) error {
 	if p.writer == nil {
 		p.source = source
-		if p.writer, p.diskErr = s.storage.Create(source.Key, source.Size); p.diskErr != nil {
+		if p.writer, p.diskErr = s.storage.Disk.Create(source.Key, source.Size); p.diskErr != nil {
 			return p.diskErr
 		}
 	}

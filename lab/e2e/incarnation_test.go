@@ -156,6 +156,11 @@ func TestAnOldSitesFramesDoNotPassForTodays(t *testing.T) {
 	w.putBack(store, store.Dir)
 	w.start(store)
 	w.atBothSites(exitUnfinished, "gaps 2", "s000 conflict yes 2 0-1")
+
+	// Nor does its end apply to today's.
+	w.atBothSites(0, "run list", "2 open")
+	w.send(2, "s000", 5, 1)
+	w.expect(0, "run end 2 --frames 6")
 }
 
 // startAllBut waits for no node. Keepers are never ready, since a new ledger waits for every store.

@@ -2,27 +2,110 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 )
 
-// A site that cannot hear the readout would take a live run for a quiet one, and the buffers would then refuse its frames.
-func TestAnOpenRunIsNotDeletedByASiteThatCannotHearTheReadout(t *testing.T) {
+// The detector is given the number of a run that was deleted. Its frames cannot be taken again.
+func TestFramesSentUnderADeletedNumberAreKept(t *testing.T) {
 	s := newOperator(t, leanShape())
-	s.take(1, 1)
-	s.eventually(0, "gaps 1", "all 2 frames")
-	s.kill(s.Config.Select("", cluster.Buffer)...)
-	s.each("", cluster.Keeper, s.Kill)
-	s.start(s.Config.Select("", cluster.Keeper)...)
-	s.eventually(0, "run list", "1 open")
+	marker := s.take(1, 20)[5000:5032] // enough for a store to give the room back at once
+	s.expect(0, "run end 1 --frames 20")
+	s.atBothSites(0, "wait 1")
+	s.eventually(0, "run delete 1")
+	buffer := s.Config.Select("", cluster.Buffer)[0]
+	s.awaitDeletionAt(buffer)
+	kept := func(stream string, first int, data []byte) {
+		t.Helper()
+		s.atBothSites(0, "status", "ALARM: A deleted run has new frames", "Run 1 was deleted")
+		for _, site := range s.Config.Sites {
+			if got := s.eventually(0, fmt.Sprintf("get 1 %s %d-%d --local --site %s", stream, first, first+1, site)); got != string(data) {
+				t.Errorf("%s does not serve the late frames of %s", site, stream)
+			}
+		}
+	}
 
-	s.expect(exitUnreachable, "run delete 1 --force --patience 1s", "may be receiving frames")
-	s.expect(0, "run end 1 --frames 1")
-	s.expect(0, "run delete 1 --force")
+	// Frame 19 has a name that the deleted run had too, and frame 20 has not.
+	inGrace := s.send(1, "s000", 19, 2)
+	kept("s000", 19, inGrace)
+	s.expect(0, "run delete 1 --now")
+	until(t, func() error { return s.onDisk(marker) })
+	s.restart(cluster.Buffer, cluster.Store, cluster.Keeper)
+	purged := s.send(1, "s001", 0, 2)
+	kept("s000", 19, inGrace)
+	kept("s001", 0, purged)
+	s.atBothSites(exitNotFound, "get 1 s000 0", "was deleted")
+	s.atBothSites(0, "run list", "1 deleted, with 4 late frames")
+
+	s.eventually(0, "run delete 1 --force", "butterfly run undelete 1")
+	s.expect(0, "run delete 1 --now", "for good")
+	s.atBothSites(exitNotFound, "get 1 s001 0", "was deleted")
+	s.atBothSites(0, "status", "The readout has room")
+}
+
+// A site that cannot hear the readout takes a live run for a quiet one.
+func TestADeletionSparesTheFramesThatItCouldNotSee(t *testing.T) {
+	shape := leanShape()
+	shape.Tune = func(c *cluster.Config) { c.DeleteGrace = time.Millisecond }
+	s := newOperator(t, shape)
+	buffers, stores := s.Config.Select("", cluster.Buffer), s.Config.Select("", cluster.Store)
+	s.send(1, "s000", 0, 1)
+	s.send(1, "s000", 2, 1)
+	s.atBothSites(0, "get 1 s000 0,2 --local")
+
+	// Only the buffer has frame 1, which lies between the others in its number and closes after them.
+	s.kill(stores...)
+	unseen := s.send(1, "s000", 1, 1)
+	s.kill(buffers...)
+	s.start(stores...)
+	s.eventually(0, "run delete 1 --force")
+	s.atBothSites(0, "run list", "1 deleted")
+	s.expect(0, "run delete 1 --now", "for good")
+
+	s.start(buffers...)
+	for _, site := range s.Config.Sites {
+		if got := s.eventually(0, "get 1 s000 1 --local --site "+site); got != string(unseen) {
+			t.Errorf("%s does not serve the frame that the deletion did not see", site)
+		}
+	}
+	s.atBothSites(exitNotFound, "get 1 s000 2", "was deleted")
+	s.atBothSites(0, "status", "A deleted run has new frames")
+}
+
+func TestOnlyTheLedgersMajorityDeletesARun(t *testing.T) {
+	s := newOperator(t, leanShape())
+	s.take(1, 2)
+	s.expect(0, "run end 1 --frames 2")
+	s.atBothSites(0, "wait 1")
+	s.eventually(0, "gaps 1 --site corbel")
+	s.eventually(0, "run delete 1 --site corbel")
+
+	rest := slices.Concat(s.at(local.Ridgeway), s.at(cluster.Readout))
+	s.kill(rest...)
+	corbel := s.client.At(local.Corbel)
+	corbel.Patience = 0
+	_, purging := corbel.DeleteRun(t.Context(), 1, client.DeleteOptions{Now: true})
+	for _, err := range []error{purging, corbel.UndeleteRun(t.Context(), 1)} {
+		if client.StatusOf(err) != http.StatusServiceUnavailable {
+			t.Errorf("a site on its own answered %v", err)
+		}
+	}
+	s.start(rest...)
+	s.eventually(0, "run undelete 1 --site ridgeway")
+	s.eventually(0, "verify 1", "4 frames and 4 outputs")
+}
+
+func (s *shift) awaitDeletionAt(n *cluster.Node) {
+	until(s.t, func() error { return check(s.runsRecordedAt(n)[1].Deleted(), n.Name+" has not heard of the deletion") })
 }
 
 // Outputs that were on their way when a pass was cancelled never get a result, so no winner replaces them.

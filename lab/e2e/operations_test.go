@@ -233,9 +233,6 @@ func (s *shift) checkDeleted(run uint64, marker []byte) {
 		}
 	}
 	until(s.t, func() error { return s.onDisk(marker) })
-	if o := s.pipe(noise(1), fmt.Sprint("send ", run, " s000 --first 1000")); o.code != exitRefused || !o.says("was deleted") {
-		s.t.Errorf("sending to a deleted run: %s", o)
-	}
 }
 
 // onDisk names a store's file that has the given bytes.

@@ -158,12 +158,7 @@ func TestADeletionCanBeUndoneWithinItsGrace(t *testing.T) {
 	}
 	s.atBothSites(exitNotFound, "get 1 s000 0", "was deleted")
 	buffer := s.Config.Select("", cluster.Buffer)[0]
-	until(t, func() error {
-		if !s.runsRecordedAt(buffer)[1].Deleted() {
-			return fmt.Errorf("%s has not heard of the deletion", buffer.Name)
-		}
-		return nil
-	})
+	s.awaitDeletionAt(buffer)
 	s.restart(cluster.Store, cluster.Keeper)
 	time.Sleep(3 * time.Second) // longer than a store takes to purge
 	s.kill(buffer)
@@ -240,11 +235,7 @@ func TestBothSitesChangeARunWhileApart(t *testing.T) {
 	s.expect(0, "run start 2 --site corbel")
 	s.expect(exitRefused, "run end 2 --frames 3 --site corbel", "as far as corbel has heard")
 	s.expect(0, "run end 2 --frames 2 --force --site corbel")
-	corbel := s.client.At(local.Corbel)
-	corbel.Patience = 0
-	if err := corbel.UndeleteRun(t.Context(), 1); client.StatusOf(err) != http.StatusServiceUnavailable {
-		t.Errorf("an undoing that only one location knows of got %v", err)
-	}
+	s.expect(0, "run undelete 1 --site corbel") // no store knows of the deletion, but the ledger does
 
 	s.start(append(own(local.Ridgeway), buffer)...)
 	s.atBothSites(0, "run list", "2 settled 6 6 0 0 0 - prompt 6/6", "1 settled 4 4")

@@ -100,6 +100,10 @@ func (v *View) Conclude(now, wall time.Time) {
 	catchingUp := slices.ContainsFunc(v.sources, func(s *Source) bool { return v.isOwnStore(s) && s.Up && !s.CaughtUp })
 	v.recorded = catchingUp && len(v.queue) == 0
 	v.toConfirm = slices.DeleteFunc(v.toConfirm, func(s *series) bool {
+		if v.purged(s.name.Run) {
+			s.tentative, s.toConfirm = nil, false
+			return true
+		}
 		if s.tentative == nil {
 			s.tentative = &tentative{}
 		}
@@ -247,6 +251,9 @@ func (q *search) finished(now, heard, lastWord time.Time, wait time.Duration) bo
 // others when it restarts. Yet it is all that an emptied site can ask while the other is dark.
 func (v *View) Lacking(name frame.Series, stores []*cluster.Node) (lacking []*cluster.Node) {
 	s := v.series(name)
+	if v.purged(name.Run) {
+		return nil
+	}
 	for i := range min(recordCopies, len(stores)) {
 		store := stores[(name.Run+uint64(i))%uint64(len(stores))]
 		if !s.recordAt(v.byNode[store]).Equal(s.record) {

@@ -62,6 +62,7 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 		v.MergeRun(id, record)
 		if r := v.runs[id]; r.record.Equal(record) {
 			from.recordVersions[id] = r.recordVersion
+			r.version++ // for Late
 		}
 		if from.Asked.IsZero() {
 			v.inherit(id, record.Frames)
@@ -86,9 +87,6 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 
 func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {
 	r := v.run(entry.Series.Run)
-	if r.record.Purged() {
-		return
-	}
 	h := Holder{from, &noCopies, entry.Holding.Bytes, &noRecord, from.boot}
 	entry.Holding.Bytes = 0
 	if !entry.Holding.Equal(noCopies) {

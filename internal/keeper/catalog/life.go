@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
@@ -17,21 +17,10 @@ func QuietAfter(period time.Duration) time.Duration {
 	return max(timing.StreamSilence, 3*min(period, longestPeriod))
 }
 
-// Receiving reports whether a run has not ended, and new frames of it have lately been heard of.
-func (v *View) Receiving(id uint64, now time.Time) bool {
+// Growing reports whether new frames of a run have lately been heard of.
+func (v *View) Growing(id uint64, now time.Time) bool {
 	r := v.runs[id]
-	return r != nil && !r.record.Ended && !r.grew.IsZero() && now.Sub(r.grew) < QuietAfter(r.record.Period)
-}
-
-// Quiet reports whether every buffer has lately said that a run has had no new frame for some time.
-// The keeper has been listening since the given time. A run that is not Receiving may only be out of its hearing.
-func (v *View) Quiet(id uint64, now, since time.Time) bool {
-	r := v.runs[id]
-	if r == nil {
-		return false
-	}
-	heard, while := v.Heard(), QuietAfter(r.record.Period)
-	return now.Sub(heard) < while && heard.Sub(since) >= while && heard.Sub(r.grew) >= while
+	return r != nil && !r.grew.IsZero() && now.Sub(r.grew) < QuietAfter(r.record.Period)
 }
 
 // NewestFirst lists the runs that are not deleted: those that are receiving frames, then the
@@ -41,7 +30,7 @@ func (v *View) NewestFirst(now time.Time) []uint64 {
 	ids := slices.DeleteFunc(v.Runs(), func(id uint64) bool { return v.runs[id].record.Deleted() })
 	slices.SortFunc(ids, func(a, b uint64) int {
 		x, y := &v.runs[a].record, &v.runs[b].record
-		return -cmp.Or(inventory.CompareBools(v.Receiving(a, now), v.Receiving(b, now)),
+		return -cmp.Or(inventory.CompareBools(!x.Ended && v.Growing(a, now), !y.Ended && v.Growing(b, now)),
 			inventory.CompareBools(x.Opened != 0 || x.Ended, y.Opened != 0 || y.Ended), cmp.Compare(x.Sequence, y.Sequence), cmp.Compare(a, b))
 	})
 	return ids
@@ -56,15 +45,14 @@ func (v *View) Live(now time.Time) (id uint64, ok bool) {
 	return ids[0], true
 }
 
-// Begun is a run's record with an identity, a place among the runs, and its streams. If it has
-// none yet, they are the given random number, the last place, and the cluster's streams of today.
-func (v *View) Begun(id, random uint64) inventory.RunRecord {
+// Begun is a run's record with a place among the runs, and its streams. If it has none
+// yet, they are the last place and the cluster's streams of today, and it gets the given BeganEmpty.
+func (v *View) Begun(id uint64, beganEmpty int64) inventory.RunRecord {
 	record, _ := v.Run(id)
-	if len(record.IDs) > 0 {
+	if record.Sequence != 0 {
 		return record
 	}
-	record.IDs = []uint64{random}
-	record.Sequence = v.NextSequence()
+	record.Sequence, record.BeganEmpty = v.NextSequence(), beganEmpty
 	record.Layouts = []uint64{v.layout}
 	if len(record.Streams) == 0 {
 		record.Streams = slices.Sorted(slices.Values(v.config.Streams()))
@@ -96,52 +84,28 @@ func (v *View) Longest(id uint64) (frames uint32) {
 	return frames
 }
 
-// TendRuns moves every run's record on in its life: it begins when its frames are first seen, it
-// settles, and once deleted it waits out its grace and is purged. It draws IDs from random.
-func (v *View) TendRuns(now time.Time, random func() uint64) {
+// BeginAndSettleRuns begins the runs whose first frames have been seen, and marks those that have settled.
+func (v *View) BeginAndSettleRuns(beganEmpty int64) {
 	for _, id := range v.Runs() {
-		r := v.runs[id]
-		record := r.record
-		switch {
-		case len(record.IDs) == 0:
-			record = v.Begun(id, random())
-		case record.Purged():
-			continue
-		case record.Deleted():
-			record = v.waitOutGrace(now, r)
-		case !record.Settled && v.Settled(id):
-			record.Settled = true
-		default:
-			continue
+		if record := v.Begun(id, beganEmpty); !record.Settled {
+			record.Settled = v.Settled(id)
+			v.MergeRun(id, record)
 		}
-		v.MergeRun(id, record)
 	}
 }
 
-// waitOutGrace is the record of a deleted run, one step further if a step's time has passed.
-func (v *View) waitOutGrace(now time.Time, r *run) inventory.RunRecord {
-	record := r.record
-	if r.stepVersion != r.recordVersion {
-		r.stepVersion, r.stepBegan = r.recordVersion, now
-	}
-	due := r.stepBegan.Add(record.Deletion.Step())
-	switch {
-	case now.Before(due):
-	case record.Deletion.GraceLeft() > 0:
-		record.Deletion.Steps++
-	case v.locationsHeard(due) >= 2:
-		// An undoing is recorded in two of the three locations, so one of these would have told of it.
-		record = record.WithPurge()
-	}
-	return record
-}
-
-// locationsHeard counts the locations in which a source has answered a question sent after a time.
-func (v *View) locationsHeard(askedAfter time.Time) (count int) {
-	for _, location := range []string{cluster.Readout, v.config.Sites[0], v.config.Sites[1]} {
-		if slices.ContainsFunc(v.sources, func(s *Source) bool { return s.Location == location && s.Asked.After(askedAfter) }) {
-			count++
+// Late is, by stream, the frames of a deleted run that its deletion does not name.
+func (v *View) Late(id uint64) map[string]frame.Set {
+	late := map[string]frame.Set{}
+	r := v.run(id)
+	for name, s := range r.series {
+		for _, h := range s.holders {
+			// Until a machine has heard of the purge, it lists the deleted frames too.
+			stale := r.record.Purged() && h.recordVersions[id] != r.recordVersion
+			if frames := r.record.Deletion.Late(name.Stream, *h.Holding); name.Raw() && !stale && !frames.Empty() {
+				late[name.Stream] = late[name.Stream].Union(frames)
+			}
 		}
 	}
-	return count
+	return late
 }

@@ -14,15 +14,14 @@ import (
 
 // Shown is the frames of one run that a keeper shows as saved.
 type Shown struct {
-	Run   uint64               `cbor:"1,keyasint"`
-	IDs   []uint64             `cbor:"2,keyasint,omitempty"` // the run's
-	Saved map[string]frame.Set `cbor:"3,keyasint,omitempty"` // by stream
+	Run         uint64                `cbor:"1,keyasint"`
+	Incarnation inventory.Incarnation `cbor:"2,keyasint,omitempty"` // the one that the keeper goes by
+	Saved       map[string]frame.Set  `cbor:"3,keyasint,omitempty"` // by stream
 }
 
 // Shown is what this view shows of a run.
-func (v *View) Shown(id uint64) Shown {
-	record, _ := v.Run(id)
-	shown := Shown{Run: id, IDs: record.IDs, Saved: map[string]frame.Set{}}
+func (v *View) Shown(id uint64, own inventory.Incarnation) Shown {
+	shown := Shown{Run: id, Incarnation: own, Saved: map[string]frame.Set{}}
 	for _, name := range v.Series(id, "") {
 		if saved := v.series(name).shown; !saved.Empty() {
 			shown.Saved[name.Stream] = saved
@@ -33,8 +32,8 @@ func (v *View) Shown(id uint64) Shown {
 
 // Adopt shows what another keeper of the site shows. It reports false, and adopts
 // nothing, if that keeper may be speaking of another run that has had the same number.
-func (v *View) Adopt(other Shown) bool {
-	if record, _ := v.Run(other.Run); len(other.IDs) == 0 || !slices.Equal(record.IDs, other.IDs) {
+func (v *View) Adopt(other Shown, own inventory.Incarnation) bool {
+	if other.Incarnation != own || v.runs[other.Run] == nil {
 		return len(other.Saved) == 0
 	}
 	for _, stream := range slices.Sorted(maps.Keys(other.Saved)) {

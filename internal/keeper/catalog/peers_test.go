@@ -9,14 +9,14 @@ import (
 
 func TestAKeeperAdoptsOnlyWhatIsShownOfTheSameRun(t *testing.T) {
 	s := newScene(t)
-	s.MergeRun(stream.Run, inventory.RunRecord{IDs: []uint64{7}})
+	s.MergeRun(stream.Run, inventory.RunRecord{Sequence: 1})
 	saved := map[string]frame.Set{stream.Stream: frame.SetOf(0)}
-	for _, ids := range [][]uint64{nil, {6}} {
-		if s.Adopt(Shown{stream.Run, ids, saved}) || !s.Summary(stream).Saved.Empty() {
-			t.Fatalf("it took the frames of run %v for those of run 7", ids)
+	for _, other := range []inventory.Incarnation{inventory.NoIncarnation, 6} {
+		if s.Adopt(Shown{stream.Run, other, saved}, 7) || !s.Summary(stream).Saved.Empty() {
+			t.Fatalf("it took the frames of incarnation %v for those of 7", other)
 		}
 	}
-	if !s.Adopt(Shown{stream.Run, []uint64{7}, saved}) || s.Stream(stream).SavedPrefix != 1 {
+	if !s.Adopt(Shown{stream.Run, 7, saved}, 7) || s.Stream(stream).SavedPrefix != 1 {
 		t.Errorf("it shows %+v", s.Stream(stream))
 	}
 }

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -24,9 +23,9 @@ func TestRunRecordsMergeAlikeInAnyOrder(t *testing.T) {
 			site, n := rapid.IntRange(0, 1).Draw(t, "site"), rapid.Uint32Range(1, 3).Draw(t, "n")
 			r := sites[site]
 			next := []inventory.RunRecord{
-				{IDs: []uint64{uint64(n)}, Opened: int64(n), Period: time.Duration(site + 1), Streams: []string{fmt.Sprint("s", site)}},
-				r.WithEnd(n), r.WithoutEnd(), r.WithDeletion(time.Unix(int64(n), 0), time.Duration(site)), r.WithoutDeletion(),
-				{PurgedIDs: r.Deletion.IDs}, sites[1-site],
+				{BeganEmpty: int64(n - 1), Opened: int64(n), Period: time.Duration(site + 1), Streams: []string{fmt.Sprint("s", site)}},
+				r.WithEnd(n), r.WithoutEnd(), sites[1-site],
+				{BeganEmpty: r.BeganEmpty, Deletion: inventory.Deletion{Step: n, InGrace: site == 0, Purged: n == 2}},
 			}
 			sites[site] = r.Merge(rapid.SampledFrom(next).Draw(t, "change"))
 			all = append(all, sites[site])
@@ -55,37 +54,34 @@ func TestACorrectionOutranksTheEndThatItCorrects(t *testing.T) {
 	}
 }
 
-func TestADeletionNamesThatVeryRun(t *testing.T) {
-	old := inventory.RunRecord{IDs: []uint64{1}}.WithDeletion(time.Unix(1, 0), 0)
-	old.PurgedIDs = old.IDs
-	both := old.Merge(inventory.RunRecord{IDs: []uint64{2}})
-	if !old.Purged() || both.Deleted() {
-		t.Errorf("only the first should be deleted: %+v, %+v", old, both)
-	}
-	if again := both.WithDeletion(time.Unix(2, 0), time.Hour); !again.Deleted() || again.Purged() {
-		t.Errorf("a new deletion should have its own grace: %+v", again)
+func TestAnOlderRunsEndAndDeletionSpareOneThatBeganOnEmptyDisks(t *testing.T) {
+	for _, began := range []int64{0, 1} {
+		old := inventory.RunRecord{BeganEmpty: began, Deletion: inventory.Deletion{Step: 2, Purged: true}}.WithEnd(3).WithEnd(5)
+		today := inventory.RunRecord{BeganEmpty: 2}
+		for _, both := range []inventory.RunRecord{old.Merge(today), today.Merge(old)} {
+			if both.Ended || both.Deleted() || both.Merge(both.WithEnd(1)).Merge(old).Frames != 1 {
+				t.Errorf("merged, the record is %+v", both)
+			}
+		}
 	}
 }
 
-// A runScene is a view whose sources all answer, unless their location is away.
+// A runScene is a view whose sources all answer.
 type runScene struct {
 	*View
-	now  time.Time
-	away []string // locations
+	now time.Time
 }
 
 func newRunScene(t *testing.T) *runScene {
 	return &runScene{View: newScene(t).View, now: time.Unix(1000, 0)}
 }
 
-// pass lets time go by in ticks, and tends the runs after each.
+// pass lets time go by in ticks, and begins and settles runs after each.
 func (s *runScene) pass(while, tick time.Duration) {
-	for end := s.now.Add(while); s.now.Before(end); s.TendRuns(s.now, rand.Uint64) {
+	for end := s.now.Add(while); s.now.Before(end); s.BeginAndSettleRuns(0) {
 		s.now = s.now.Add(tick)
 		for _, source := range s.Sources() {
-			if !slices.Contains(s.away, source.Location) {
-				s.Hear(s.now, source, inventory.Update{Boot: 1})
-			}
+			s.Hear(s.now, source, inventory.Update{Boot: 1})
 		}
 	}
 }
@@ -103,40 +99,31 @@ func (s *runScene) record(run uint64) inventory.RunRecord {
 	return record
 }
 
-func TestNoWallClockShortensTheGrace(t *testing.T) {
+func TestLateFramesAreThoseThatADeletionDoesNotName(t *testing.T) {
 	s := newRunScene(t)
+	late := func(when, want string) {
+		t.Helper()
+		if got := s.Late(1)["s"].String(); got != want {
+			t.Errorf("%s the late frames are %q, want %q", when, got, want)
+		}
+	}
 	s.sees(1, 3)
-	s.MergeRun(1, s.record(1).WithDeletion(time.UnixMilli(1), 24*time.Hour)) // by a keeper that thinks it is 1970
-	s.pass(23*time.Hour, time.Minute)
-	if r := s.record(1); !r.Deleted() || r.Deletion.GraceLeft() == 0 {
-		t.Fatalf("after 23 hours the record is %+v", r)
-	}
+	record := s.record(1)
+	record.Deletion.Delete(1, []inventory.Extent{{Stream: "s", Frames: frame.Span(0, 3)}})
+	record.Deletion.Step++
+	s.MergeRun(1, record)
+	late("once deleted", "")
+	s.sees(1, 5)
+	late("with two more", "3-4")
 
-	// A keeper that starts now goes on from the record, and purges nothing while it hears only its own site.
-	next := newRunScene(t)
-	next.MergeRun(1, s.record(1))
-	next.away = []string{"corbel", "readout"}
-	next.pass(4*time.Hour, time.Minute)
-	if r := next.record(1); r.Purged() || r.Deletion.GraceLeft() != 0 {
-		t.Fatalf("cut off, the record is %+v", r)
-	}
-	next.away = []string{"corbel"}
-	next.pass(time.Minute, time.Minute)
-	if !next.record(1).Purged() {
-		t.Errorf("with two locations, the record is %+v", next.record(1))
-	}
-}
-
-func TestAViewAsksAgainForARunThatOnlyLookedPurged(t *testing.T) {
-	s := newRunScene(t)
-	s.MergeRun(1, inventory.RunRecord{IDs: []uint64{1}, PurgedIDs: []uint64{1}})
-	s.sees(1, 3)
-	s.MergeRun(1, inventory.RunRecord{IDs: []uint64{2}})
-	if s.Restorals() != 1 {
-		t.Error("what was passed over is not asked for again")
-	}
-	if s.sees(1, 3); s.Longest(1) != 3 {
-		t.Error("the run's frames are still passed over")
+	record.Deletion.Purge()
+	s.MergeRun(1, record)
+	late("before the store has heard of the purge", "")
+	s.Hear(s.now, s.Sources()[0], inventory.Update{Boot: 1, Runs: map[uint64]inventory.RunRecord{1: record}})
+	s.sees(1, 1)
+	late("with a name used again", "0")
+	if sum := s.Summary(stream); sum.Known != 0 || !sum.Here.Has(0) {
+		t.Errorf("the purged run's summary is %+v", sum)
 	}
 }
 
@@ -149,7 +136,7 @@ func TestAStrayFrameDoesNotMakeItsRunTheLiveOne(t *testing.T) {
 		}
 	}
 	open := func(run uint64) {
-		record := s.Begun(run, run)
+		record := s.Begun(run, 0)
 		record.Opened = 1
 		s.MergeRun(run, record)
 	}

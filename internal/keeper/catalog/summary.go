@@ -46,7 +46,7 @@ func (v *View) summary(name frame.Series, s *series) *Summary {
 
 // summarise works out a Summary from what the holders have now, and from the series' record.
 func (v *View) summarise(name frame.Series, s *series) *Summary {
-	sum := &Summary{records: s.record.Losses, Rejected: s.record.Lost(inventory.Rejected)}
+	sum := &Summary{records: s.record.Losses, Rejected: v.Record(name).Lost(inventory.Rejected)}
 	// First, where the copies are. exists is the frames with a copy anywhere, even one that
 	// cannot be read now. twice is those that two stores of one site have.
 	var exists, twice frame.Set
@@ -72,6 +72,10 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	}
 	exists = sum.Here.Union(sum.There).Union(sum.InBuffer).Union(exists)
 	sum.MeanSize = bytes / max(copies, 1)
+
+	if v.purged(name.Run) { // nothing more is owed to it, and nothing is said of its late frames but where they are
+		return sum
+	}
 
 	// Then, which frames should exist.
 	seen := s.record.Seen

@@ -5,7 +5,7 @@
 // out the state of each frame (summary.go). It concludes that a frame is saved or lost only once the
 // machines have confirmed it in answer to later questions (conclude.go). After a restart it says
 // when it has heard enough to answer clients (current.go). life.go takes a run from its first frame to its
-// deletion, and census.go finds out which incarnation of the cluster is today's.
+// end, and census.go finds out which incarnation of the cluster is today's.
 package catalog
 
 import (
@@ -41,7 +41,6 @@ type View struct {
 	// epoch rises when a source's coming or going may have changed every summary.
 	epoch        uint64
 	outputLosses []uint64 // see OutputLosses
-	restorals    uint64   // see Restorals
 }
 
 // A Source is a buffer or a store, as last heard.
@@ -79,9 +78,6 @@ type run struct {
 	inherited uint32
 	// grew is when a frame was last heard of that is beyond all earlier ones of its stream.
 	grew time.Time
-	// stepBegan is when the view was first seen to have stepVersion; see waitOutGrace.
-	stepBegan   time.Time
-	stepVersion uint64
 
 	holdings interner[frame.Holding]
 	records  interner[inventory.Record]
@@ -168,9 +164,6 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 	if merged.Equal(r.record) {
 		return
 	}
-	if r.record.Purged() && !merged.Purged() {
-		v.restorals++
-	}
 	r.record = merged
 	r.recordVersion++
 	r.version++
@@ -185,16 +178,7 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 			v.touch(name)
 		}
 	}
-	if merged.Purged() {
-		v.announceRun(r)
-		v.toConfirm = slices.DeleteFunc(v.toConfirm, func(s *series) bool { return s.name.Run == id })
-		r.series = map[frame.Series]*series{}
-	}
 }
-
-// Restorals counts the runs that looked purged, until it turned out that the deletion did not name
-// them. What sources said of them meanwhile was passed over, so each must say everything again.
-func (v *View) Restorals() uint64 { return v.restorals }
 
 // Expect says that these outputs are committed, and so should exist.
 func (v *View) Expect(name frame.Series, outputs frame.Set) {
@@ -204,10 +188,9 @@ func (v *View) Expect(name frame.Series, outputs frame.Set) {
 }
 
 func (v *View) merge(name frame.Series, record inventory.Record) {
-	if s := v.touch(name); s != nil {
-		s.record = s.record.Merge(record)
-		v.noteLosses(name, s)
-	}
+	s := v.touch(name)
+	s.record = s.record.Merge(record)
+	v.noteLosses(name, s)
 }
 
 func (v *View) noteLosses(name frame.Series, s *series) {
@@ -257,8 +240,15 @@ func (v *View) Processed(id uint64) []frame.Series {
 // Holders is what each source last said of a series. The caller must not keep or change it.
 func (v *View) Holders(name frame.Series) []Holder { return v.series(name).holders }
 
-// Record is all that is known of a series' history.
-func (v *View) Record(name frame.Series) inventory.Record { return v.series(name).record }
+// Record is all that is known of a series' history. That of a purged run is empty.
+func (v *View) Record(name frame.Series) inventory.Record {
+	if v.purged(name.Run) {
+		return inventory.Record{}
+	}
+	return v.series(name).record
+}
+
+func (v *View) purged(id uint64) bool { return v.runs[id] != nil && v.runs[id].record.Purged() }
 
 func (v *View) run(id uint64) *run {
 	r := v.runs[id]
@@ -279,12 +269,9 @@ func (v *View) series(name frame.Series) *series {
 	return &series{}
 }
 
-// touch is for changing a series. It returns nil if the run was purged.
+// touch is for changing a series.
 func (v *View) touch(name frame.Series) *series {
 	r := v.run(name.Run)
-	if r.record.Purged() {
-		return nil
-	}
 	s := r.series[name]
 	if s == nil {
 		s = &series{name: name}

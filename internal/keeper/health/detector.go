@@ -56,6 +56,10 @@ func (f facts) detector(d *draft) {
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return !r.Ended && r.Opened.IsZero() && r.Known > 0 }) {
 		d.say("Run %d has frames, but was never opened.", r.Run)
 	}
+	for _, r := range first(f.status.Deleted, func(client.Run) bool { return true }) {
+		d.raise(client.Alarm, "A deleted run has new frames", "Run %d was deleted, but has %s that the deletion did not see. "+
+			"They are kept, but not processed: `butterfly run list --json` lists them.", r.Run, count(r.Late, "frame"))
+	}
 	if f.overrunning {
 		d.raise(client.Alarm, "Frames are being sent to a run that has ended", "Either the detector has the wrong run number, or the run was ended by mistake.")
 	}

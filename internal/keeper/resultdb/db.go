@@ -21,6 +21,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/ledger"
 	"github.com/halcyon-daq/butterfly/internal/node"
@@ -186,13 +187,6 @@ func (db *DB) Begin(ctx context.Context, p results.Pass) (winner results.Pass, f
 	return winner, fresh, err
 }
 
-// Forget deletes a run's passes and results for good: no pass can begin in it
-// again, and commits fail. Its packs in the archive go with the run's other copies.
-func (db *DB) Forget(ctx context.Context, run uint64) error {
-	_, err := db.writeUntilDone(ctx, func() (*results.Txn, error) { return db.core.Forget(run) })
-	return err
-}
-
 // writeUntilDone makes the transaction that plan asks for until the mirror shows that none is needed.
 func (db *DB) writeUntilDone(ctx context.Context, plan func() (*results.Txn, error)) (mayHaveMade bool, _ error) {
 	for {
@@ -223,11 +217,27 @@ func (db *DB) writeUntilDone(ctx context.Context, plan func() (*results.Txn, err
 // It writes even if the mirror needs no change, because the mirror may be behind.
 // change may be called several times, and must not call the DB.
 func (db *DB) ChangeControl(ctx context.Context, run uint64, pass string, change func(*results.Control)) error {
-	for {
-		db.mu.Lock()
+	return db.writeOnce(ctx, func() (*results.Txn, error) {
 		next := db.core.Control(run, pass)
 		change(&next)
-		t, err := db.core.SetControl(run, pass, next)
+		return db.core.SetControl(run, pass, next)
+	})
+}
+
+// ChangeDeletion is ChangeControl for a run's deletion. Once it is purged, no pass can begin in the run again, and commits fail.
+func (db *DB) ChangeDeletion(ctx context.Context, run uint64, step func(*inventory.Deletion)) error {
+	// A write that fails for want of a majority may be made once that is back. So one that is harmless goes first.
+	if err := db.writeOnce(ctx, func() (*results.Txn, error) { return db.core.EmptyWrite(), nil }); err != nil {
+		return err
+	}
+	return db.writeOnce(ctx, func() (*results.Txn, error) { return db.core.SetDeletion(run, step), nil })
+}
+
+// writeOnce plans a transaction from the mirror, again and again until the ledger takes it.
+func (db *DB) writeOnce(ctx context.Context, plan func() (*results.Txn, error)) error {
+	for {
+		db.mu.Lock()
+		t, err := plan()
 		if err == nil {
 			err = db.problem()
 		}

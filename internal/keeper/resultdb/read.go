@@ -143,6 +143,11 @@ func (db *DB) Passes(run uint64) []results.Pass {
 // Runs lists, in rising order, the runs that have a pass.
 func (db *DB) Runs() []uint64 { return read(db, (*results.Core).Runs) }
 
+// Deletions is the state of every run that was ever deleted in this ledger.
+func (db *DB) Deletions() map[uint64]results.StoredDeletion {
+	return read(db, (*results.Core).Deletions)
+}
+
 // Control is a pass's Control. A prompt pass can have one before it has begun.
 func (db *DB) Control(run uint64, pass string) results.Control {
 	return read(db, func(c *results.Core) results.Control { return c.Control(run, pass) })

@@ -271,15 +271,6 @@ func (c *Core) Begin(p Pass) (*Txn, Pass, error) {
 	}), Pass{}, nil
 }
 
-// Forget returns the transaction that deletes a run, or none once it is deleted.
-// Every other write to a run is conditional on its pass, which cannot begin again.
-func (c *Core) Forget(run uint64) (*Txn, error) {
-	if err := (frame.Series{Run: run, Stream: "any"}).Check(); err != nil || c.gone[run] {
-		return nil, err
-	}
-	return c.guarded(Txn{Then: []Op{{Key: goneKey(run)}, deleteAll(runDirectory(run)), deleteAll(objectDirectory(run))}}), nil
-}
-
 // guarded adds what every transaction carries: it fails in a ledger that has
 // gone backwards, and leaves a mark by which a later loss will be known.
 func (c *Core) guarded(t Txn) *Txn {

@@ -18,6 +18,8 @@ const (
 	kindClaim = "claim" // m/claim/KEEPER/NONCE
 	kindGone  = "gone"  // m/gone/RUN
 
+	kindDeletion = "deletion" // m/deletion/RUN
+
 	kindBegun    = "begun"    // m/run/RUN/PASS/begun
 	kindControl  = "control"  // m/run/RUN/PASS/control
 	kindLog      = "log"      // m/run/RUN/PASS/log/REVISION-NONCE
@@ -80,8 +82,8 @@ func parsePath(key string) (p path, err error) {
 	switch {
 	case len(parts) == 2 && (parts[0] == kindHead || parts[0] == kindLive), len(parts) == 3 && parts[0] == kindClaim:
 		return path{kind: parts[0], keeper: parts[1]}, nil
-	case len(parts) == 2 && parts[0] == kindGone:
-		p.kind = kindGone
+	case len(parts) == 2 && (parts[0] == kindGone || parts[0] == kindDeletion):
+		p.kind = parts[0]
 		p.pass.run, err = frame.ParseRun(parts[1])
 		return p, err
 	case len(parts) < 4 || parts[0] != "run":

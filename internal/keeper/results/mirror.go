@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
 // A mirror is what the ledger held at one revision.
@@ -20,6 +21,7 @@ type mirror struct {
 	passStates map[passID]*passState
 	controls   map[passID]storedControl
 	gone       map[uint64]bool
+	deletions  map[uint64]StoredDeletion
 }
 
 // An effect is what one record did to a mirror.
@@ -32,7 +34,7 @@ type effect struct {
 
 func newMirror() *mirror {
 	return &mirror{
-		marks: Marks{}, live: map[string]Record{}, claims: newClaimTable(),
+		marks: Marks{}, live: map[string]Record{}, claims: newClaimTable(), deletions: map[uint64]StoredDeletion{},
 		passStates: map[passID]*passState{}, controls: map[passID]storedControl{}, gone: map[uint64]bool{},
 	}
 }
@@ -104,6 +106,10 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 		m.live[p.keeper] = r
 	case kindClaim:
 		return m.claims.put(p.keeper, r)
+	case kindDeletion:
+		deletion, err := decode[inventory.Deletion](r.Value)
+		m.deletions[p.pass.run] = StoredDeletion{deletion, r.Revision}
+		return e, err
 	case kindGone:
 		m.gone[p.pass.run] = true
 		maps.DeleteFunc(m.controls, func(id passID, _ storedControl) bool { return id.run == p.pass.run })

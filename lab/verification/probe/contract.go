@@ -99,9 +99,14 @@ func (p prober) lifeOfARun() {
 			return p.do(p.reader, get(p.at(keeper, p.frame(0)))).Status == http.StatusGone
 		})
 	}
-	// The same bytes and a new frame, since other bytes would get 409 anyway.
-	p.eventually("the buffer answers 409 for the deleted run", func() bool { return p.do(p.detector, first).Status == http.StatusConflict })
-	p.refuse(put(p.buffer(9), random(1000)), http.StatusConflict)
+	late := random(1000)
+	p.expect("detector", p.detector, put(p.buffer(9), late), http.StatusCreated)
+	for _, keeper := range keepers {
+		p.eventually(keeper+" serves a frame that was sent after the deletion", func() bool {
+			return bytes.Equal(p.reader.Get(p.ctx, p.at(keeper, p.frame(9))).Body, late)
+		})
+		p.expect("reader", p.reader, get(p.at(keeper, p.frame(0))), http.StatusGone)
+	}
 }
 
 // unharmed comes after every attack: each node is well, and nothing has changed or appeared.

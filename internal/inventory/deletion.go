@@ -1,0 +1,100 @@
+package inventory
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A Deletion is the state of a run's deletion. Only the ledger changes it, one step at a time.
+// Run records carry copies of it to buffers and stores, which cannot read the ledger.
+//
+// A deletion names the frames that it saw, and touches no others. Those are late frames:
+// sent afterwards under the run's number, or on a machine that was out of reach.
+type Deletion struct {
+	// Step counts the changes.
+	Step uint32 `cbor:"1,keyasint,omitempty"`
+	// At is when the run was last deleted, in Unix milliseconds.
+	At int64 `cbor:"2,keyasint,omitempty"`
+	// InGrace says that this can still be undone, and Hidden is the frames that it names.
+	InGrace bool     `cbor:"3,keyasint,omitempty"`
+	Hidden  []Extent `cbor:"4,keyasint,omitempty"`
+	// Purged says that a grace has ended. The run's outputs and the Removed frames are then gone for good.
+	Purged  bool     `cbor:"5,keyasint,omitempty"`
+	Removed []Extent `cbor:"6,keyasint,omitempty"`
+}
+
+// An Extent names the frames of a stream that machines had when they were asked. A name can be used
+// again, and a checksum for each frame would not fit the ledger, so it also says when they closed.
+type Extent struct {
+	_      struct{} `cbor:",toarray"`
+	Stream string
+	Frames frame.Set
+	// Doubled is the frames that had different bytes under one name.
+	Doubled frame.Set
+	// First and Last are the least and the greatest Closed of the copies.
+	First, Last int64
+}
+
+// Join is the extent of both, which are of the same stream.
+func (e Extent) Join(o Extent) Extent {
+	if e.Frames.Empty() {
+		return o
+	}
+	e.Frames, e.Doubled = e.Frames.Union(o.Frames), e.Doubled.Union(o.Doubled)
+	e.First, e.Last = min(e.First, o.First), max(e.Last, o.Last)
+	return e
+}
+
+func named(extents []Extent, c frame.Copy) bool {
+	return slices.ContainsFunc(extents, func(e Extent) bool {
+		return e.Stream == c.Key.Stream && e.Frames.Has(c.Key.N) && e.First <= c.Closed && c.Closed <= e.Last
+	})
+}
+
+// Delete begins a grace for the frames that were seen.
+func (d *Deletion) Delete(at int64, seen []Extent) { d.At, d.InGrace, d.Hidden = at, true, seen }
+
+// Undelete withdraws a deletion that is in its grace.
+func (d *Deletion) Undelete() { d.InGrace, d.Hidden = false, nil }
+
+// Purge makes final a deletion that is in its grace.
+func (d *Deletion) Purge() {
+	if d.InGrace {
+		d.Purged, d.Removed = true, slices.Concat(d.Removed, d.Hidden)
+		d.Undelete()
+	}
+}
+
+// Removes reports whether a copy is to be removed from its disk.
+func (d Deletion) Removes(c frame.Copy) bool {
+	return d.Purged && (c.Key.Pass != "" || named(d.Removed, c))
+}
+
+// Names reports whether a frame's copy is deleted, for good or not.
+func (d Deletion) Names(c frame.Copy) bool { return named(d.Hidden, c) || named(d.Removed, c) }
+
+// ClosedApart is the time at which a new frame closes, or the first after it at which the deletion does not name the frame.
+func (d Deletion) ClosedApart(key frame.Key, closed int64) int64 {
+	for _, e := range slices.Concat(d.Removed, d.Hidden) {
+		if e.Stream == key.Stream && d.Names(frame.Copy{Key: key, Closed: closed}) {
+			closed = max(closed, e.Last+1)
+		}
+	}
+	return closed
+}
+
+// Late is those of a machine's frames that the deletion does not name. Removed ones must have been removed.
+func (d Deletion) Late(stream string, h frame.Holding) frame.Set {
+	if i := slices.IndexFunc(d.Hidden, func(e Extent) bool { return e.Stream == stream }); i >= 0 {
+		return h.Good().Minus(d.Hidden[i].Frames).Union(h.Doubled.Minus(d.Hidden[i].Doubled))
+	}
+	return h.Good()
+}
+
+// compare orders two states as the ledger made them. Only Step would be needed, but
+// that a ledger which was lost and restored may count its last steps again.
+func (d Deletion) compare(o Deletion) int {
+	return cmp.Or(CompareBools(d.Purged, o.Purged), cmp.Compare(d.Step, o.Step), CompareBools(o.InGrace, d.InGrace), cmp.Compare(d.At, o.At))
+}

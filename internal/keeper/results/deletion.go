@@ -1,0 +1,34 @@
+package results
+
+import (
+	"maps"
+	"strconv"
+
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
+
+// A StoredDeletion is the state of a run's deletion, and the revision that wrote it, which is 0 if none has.
+type StoredDeletion struct {
+	inventory.Deletion
+	revision int64
+}
+
+// Deletions is the state of every run that was ever deleted in this ledger.
+func (c *Core) Deletions() map[uint64]StoredDeletion { return maps.Clone(c.deletions) }
+
+// EmptyWrite returns a transaction that changes nothing, and so only shows that the ledger has a majority.
+func (c *Core) EmptyWrite() *Txn { return c.guarded(Txn{}) }
+
+// SetDeletion returns the transaction that takes a run's deletion one step on, unless the ledger's is no
+// longer the one in the mirror. A purge also deletes the run's passes and results. Every other write
+// to a run is conditional on its pass, which then cannot begin again.
+func (c *Core) SetDeletion(run uint64, step func(*inventory.Deletion)) *Txn {
+	key, next := nodeKey(kindDeletion, strconv.FormatUint(run, 10)), c.deletions[run]
+	step(&next.Deletion)
+	next.Step++
+	t := Txn{If: []Condition{writtenAt(key, next.revision)}, Then: []Op{{Key: key, Value: encode(next.Deletion)}}}
+	if next.Purged {
+		t.Then = append(t.Then, Op{Key: goneKey(run)}, deleteAll(runDirectory(run)), deleteAll(objectDirectory(run)))
+	}
+	return c.guarded(t)
+}
