@@ -35,6 +35,9 @@ docs/operations.md has the whole procedure.`,
 			for _, doubt := range r.Doubts {
 				fmt.Fprintf(w, "Some frames may get a second result, because %s.\n", doubt)
 			}
+			if len(r.Doubts) > 0 {
+				fmt.Fprintln(w, "Any deletion that was in its grace is withdrawn.")
+			}
 		})
 	}))
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/node"
@@ -166,6 +167,26 @@ func TestARestoreSaysWhatItMayLose(t *testing.T) {
 		t.Fatal(r, err)
 	}
 	k.holds(t, shown[:r.Results])
+}
+
+// The backups that are missing may have held an undelete.
+func TestARestoreInDoubtWithdrawsDeletionsInTheirGrace(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	k.fill(t, frame.SetOf(0))
+	check(t, k.Forget(t.Context(), 7))
+	check(t, k.ChangeDeletion(t.Context(), 1, func(d *inventory.Deletion) { d.Delete(1, nil) }))
+	for _, doubts := range [][]string{nil, {"b does not answer"}} {
+		k.list(t, "") // so the restored ledger has a backup
+		b.lose()
+		_, err := b.restore(t, k, results.Evidence{Doubts: doubts, AcceptLoss: true})
+		check(t, err)
+		retry(t, k.Problem)
+		if d := k.Deletions(); d[1].InGrace != (doubts == nil) || !d[7].Purged {
+			t.Fatalf("with the doubts %q, the deletions are %+v", doubts, d)
+		}
+	}
 }
 
 // Run numbers are used again after a wipe.

@@ -114,7 +114,8 @@ func longestChain(backups []*Backup) (longest []*Backup) {
 	return longest
 }
 
-// copyKeys plans to write the old ledger's keys again, in their order. Only what speaks of its revisions is changed.
+// copyKeys plans to write the old ledger's keys again, in their order. It changes
+// only what speaks of that ledger's revisions, and deletions that are in doubt.
 func (p *RestorePlan) copyKeys(revision int64, records []Record) error {
 	m, err := loadMirror(revision, records)
 	if err != nil {
@@ -125,6 +126,11 @@ func (p *RestorePlan) copyKeys(revision int64, records []Record) error {
 		switch at, _ := parsePath(r.Key); at.kind { // loadMirror has read the key, and its value
 		case kindLog, kindArchived:
 			continue
+		case kindDeletion:
+			if d := m.deletions[at.pass.run].Deletion; len(p.Doubts) > 0 { // what is lost may have been an undelete
+				d.Undelete()
+				r.Value = encode(d)
+			}
 		case kindSummary:
 			summary, _ := decode[section](r.Value)
 			summary.Through = 0
