@@ -13,21 +13,21 @@ oidc:
 
 nodes:
   # 90 s of three streams at 50 MB/s.
-  - {name: flp-1, location: readout, role: buffer, addr: "flp-1.example:7000", dir: /data/buffer,
+  - {name: flp-1, location: readout, role: buffer, addr: "flp-1.example:7000", dir: /data,
      streams: [tpc-0, tpc-1, tpc-2], capacity: 13.5GB}
-  - {name: flp-2, location: readout, role: buffer, addr: "flp-2.example:7000", dir: /data/buffer,
+  - {name: flp-2, location: readout, role: buffer, addr: "flp-2.example:7000", dir: /data,
      streams: [tpc-3, tpc-4, tpc-5], capacity: 13.5GB}
 
-  - {name: rw-store-1, location: ridgeway, role: store, addr: "rw-store-1.example:7000", dir: /data/store}
-  - {name: rw-store-2, location: ridgeway, role: store, addr: "rw-store-2.example:7000", dir: /data/store}
-  - {name: rw-store-3, location: ridgeway, role: store, addr: "rw-store-3.example:7000", dir: /data/store}
+  - {name: rw-store-1, location: ridgeway, role: store, addr: "rw-store-1.example:7000", dir: /data}
+  - {name: rw-store-2, location: ridgeway, role: store, addr: "rw-store-2.example:7000", dir: /data}
+  - {name: rw-store-3, location: ridgeway, role: store, addr: "rw-store-3.example:7000", dir: /data}
   - {name: rw-keeper-1, location: ridgeway, role: keeper, addr: "rw-keeper-1.example:7000", dir: /data/keeper}
   - {name: rw-keeper-2, location: ridgeway, role: keeper, addr: "rw-keeper-2.example:7000", dir: /data/keeper}
   - {name: rw-batch, location: ridgeway, role: worker, slots: 8, max_slots: 3000}
 
-  - {name: cb-store-1, location: corbel, role: store, addr: "cb-store-1.example:7000", dir: /data/store}
-  - {name: cb-store-2, location: corbel, role: store, addr: "cb-store-2.example:7000", dir: /data/store}
-  - {name: cb-store-3, location: corbel, role: store, addr: "cb-store-3.example:7000", dir: /data/store}
+  - {name: cb-store-1, location: corbel, role: store, addr: "cb-store-1.example:7000", dir: /data}
+  - {name: cb-store-2, location: corbel, role: store, addr: "cb-store-2.example:7000", dir: /data}
+  - {name: cb-store-3, location: corbel, role: store, addr: "cb-store-3.example:7000", dir: /data}
   - {name: cb-keeper-1, location: corbel, role: keeper, addr: "cb-keeper-1.example:7000", dir: /data/keeper}
   - {name: cb-keeper-2, location: corbel, role: keeper, addr: "cb-keeper-2.example:7000", dir: /data/keeper}
   - {name: cb-batch, location: corbel, role: worker, slots: 8, max_slots: 3000}

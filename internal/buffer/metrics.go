@@ -27,8 +27,8 @@ func newMetrics(b *buffer) *metrics {
 	gauge := func(name, help string, of func(inventory.Gauges) int64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(of(b.gauges())) })
 	}
-	gauge("capacity_bytes", "How many bytes of frames the buffer may hold.", func(g inventory.Gauges) int64 { return g.Capacity })
-	gauge("used_bytes", "The frames that it holds, or has made room for.", func(g inventory.Gauges) int64 { return g.Used })
+	gauge("capacity_bytes", "How many bytes of frames the buffer may have.", func(g inventory.Gauges) int64 { return g.Capacity })
+	gauge("used_bytes", "The frames that it has, or has made room for.", func(g inventory.Gauges) int64 { return g.Used })
 	gauge("pinned_bytes", "Those that it keeps until both sites have them.", func(g inventory.Gauges) int64 { return g.Pinned })
 	with.NewCounterFunc(prometheus.CounterOpts{Name: "taken_bytes_total", Help: "Bytes taken from the detector."},
 		func() float64 { return float64(b.gauges().Live) })

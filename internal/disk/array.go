@@ -277,6 +277,14 @@ func (a *Array) Usage() (used, free int64) {
 	return used, free
 }
 
+// Promised is the room that is kept for the copies that are still being written.
+func (a *Array) Promised() (bytes int64) {
+	for _, v := range a.inService() {
+		bytes += v.disk.promised.Load()
+	}
+	return bytes
+}
+
 // Lag is that of the quickest disk in service, since new copies avoid the slow ones.
 func (a *Array) Lag() (least time.Duration) {
 	for i, v := range a.inService() {

@@ -22,22 +22,24 @@ import (
 type drive struct {
 	*memfs.FS
 	broken atomic.Bool
-	hung   atomic.Bool
-	delay  atomic.Int64 // of each sync
-	free   atomic.Int64
+	// dataBroken fails only the writes to data files, as when the free blocks lie under a dead head.
+	dataBroken atomic.Bool
+	hung       atomic.Bool
+	delay      atomic.Int64 // of each sync
+	free       atomic.Int64
 }
 
 func newDrive() *drive {
 	d := &drive{FS: memfs.New()}
 	d.free.Store(1 << 40)
-	d.Before = func(step, _ string) error {
+	d.Before = func(step, name string) error {
 		for d.hung.Load() {
 			time.Sleep(time.Millisecond)
 		}
 		if step == "sync" {
 			time.Sleep(time.Duration(d.delay.Load()))
 		}
-		if d.broken.Load() {
+		if d.broken.Load() || d.dataBroken.Load() && step == "write" && filepath.Dir(name) == dataDir {
 			return syscall.EIO
 		}
 		return nil
@@ -45,7 +47,7 @@ func newDrive() *drive {
 	return d
 }
 
-func (d *drive) Free() int64 { return d.free.Load() }
+func (d *drive) Free() (int64, error) { return d.free.Load(), nil }
 
 // A machine is an Array on drives, and what its owner has been told.
 type machine struct {
@@ -145,7 +147,7 @@ func TestIdleDiskThatFailsTakesOnlyItsOwnCopies(t *testing.T) {
 		if offline := m.told[raw].Offline; offline.Len() != 30-left.Len() || !offline.Intersect(left).Empty() {
 			t.Errorf("%v are offline", offline)
 		}
-		if used, free := m.Usage(); used != int64(100*left.Len()) || free != 2<<40 {
+		if used, free := m.Usage(); used != int64(100*left.Len()) || free != 2*(1<<40-indexRoom)-m.volumes[1].disk.index.used/100-m.volumes[2].disk.index.used/100 {
 			t.Errorf("%d bytes are used and %d free", used, free)
 		}
 
@@ -306,6 +308,80 @@ func TestDifferentBytesOnTwoDisksAreFlagged(t *testing.T) {
 			m.mu.Unlock()
 			m.Close()
 			must(t, m.start())
+		}
+	})
+}
+
+// A disk that is mounted late hides the directory that was opened. Its files have the very names that are in use there.
+func TestAnotherDiskAtThePathIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	dir, other := filepath.Join(t.TempDir(), "disk"), filepath.Join(t.TempDir(), "other")
+	theirs, ours := newCopy(raw.At(0), 0, 2*chunkSize, frame.Primary), newCopy(raw.At(1), 1, 2*chunkSize, frame.Primary)
+	d, err := Open(other, Options{})
+	must(t, err)
+	m := play(t, d, newModel(), put(theirs))
+	must(t, d.Close())
+
+	d, err = Open(dir, Options{})
+	must(t, err)
+	must(t, errors.Join(os.Rename(dir, dir+".hidden"), os.Rename(other, dir)))
+	if _, err := write(d, ours); err == nil {
+		t.Error("a copy was acknowledged that the next start cannot find")
+	}
+	d.reclaim()
+	if err := d.probe(); !errors.Is(err, ErrOutOfService) {
+		t.Errorf("the probe gave %v", err)
+	}
+	must(t, d.Close())
+
+	d, err = Open(dir, Options{})
+	must(t, err)
+	defer d.Close()
+	expect(t, d, m)
+}
+
+func TestAFileThatTheIndexDidNotMakeIsNotRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, "a")
+		name := dataName(m.volumes[0].disk.space.lastFile + 1)
+		_, err := m.drives["a"].Create(name, false)
+		must(t, err)
+		_ = m.put(newCopy(raw.At(0), 0, 2*chunkSize, frame.Primary))
+		time.Sleep(2 * time.Second)
+		_, err = m.drives["a"].Open(name, false)
+		must(t, err)
+	})
+}
+
+func TestDiskThatFailsOnlyRealWritesLeavesService(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, "a")
+		m.drives["a"].dataBroken.Store(true)
+		if err := m.put(newCopy(raw.At(0), 0, 100, frame.Primary)); !errors.Is(err, ErrOutOfService) {
+			t.Errorf("the write gave %v", err)
+		}
+		time.Sleep(time.Second)
+		m.check(nil, 1)
+	})
+}
+
+func TestCopiesLeaveRoomForRecordsAndForEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, "a")
+		m.drives["a"].free.Store(100 << 20)
+		time.Sleep(2 * time.Second)
+		first, err := m.Create(raw.At(0), 50<<20)
+		must(t, err)
+		if _, err := m.Create(raw.At(1), 50<<20); !errors.Is(err, ErrFull) {
+			t.Errorf("room that was promised to another copy: %v", err)
+		}
+		first.Abort()
+		if _, err := m.Create(raw.At(1), 95<<20); !errors.Is(err, ErrFull) {
+			t.Errorf("room that a checkpoint needs: %v", err)
+		}
+		must(t, m.put(newCopy(raw.At(1), 0, 50<<20, frame.Primary)))
+		if _, err := m.Create(raw.At(2), 50<<20); !errors.Is(err, ErrFull) {
+			t.Errorf("room that was taken since it was last measured: %v", err)
 		}
 	})
 }

@@ -3,7 +3,6 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -37,9 +36,6 @@ func (v *Volume) Asides() (paths []string, _ error) {
 // finishSettingAside moves a directory's files, if that has been asked for.
 func finishSettingAside(fs filesystem) error {
 	names, err := fs.List(".")
-	if errors.Is(err, os.ErrNotExist) { // a new directory
-		return nil
-	}
 	if err != nil || !slices.Contains(names, asideMarker) {
 		return err
 	}

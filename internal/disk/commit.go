@@ -72,7 +72,7 @@ func (d *Disk) commitBatch(requests []*request) error {
 	d.mu.Lock()
 	switch {
 	case err != nil:
-		d.holdInDoubt(batch)
+		d.keepInDoubt(batch)
 	case len(batch) > 0:
 		d.releaseInDoubt()
 		for _, r := range batch {
@@ -121,12 +121,12 @@ func (d *Disk) admit(requests []*request) (batch []*request, payload []byte) {
 	return batch, payload
 }
 
-// holdInDoubt keeps the records of a batch whose append failed from being reclaimed. The append may
+// keepInDoubt keeps the records of a batch whose append failed from being reclaimed. The append may
 // have reached the disk all the same, so after a crash the log might name them.
-func (d *Disk) holdInDoubt(batch []*request) {
+func (d *Disk) keepInDoubt(batch []*request) {
 	for _, r := range batch {
 		for _, at := range r.records() {
-			d.space.hold(at)
+			d.space.use(at)
 			d.space.abandon(at)
 			d.inDoubt = append(d.inDoubt, at)
 		}

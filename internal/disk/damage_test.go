@@ -216,3 +216,20 @@ func TestCopiesSetAsideGoWithTheirRun(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedTrailerCostsOneExtraRead(t *testing.T) {
+	const chunks = 8
+	fs, d, _ := stocked(t, chunks*chunkSize)
+	c, at := recordOf(t, d, raw.At(0))
+	fs.Flip(dataName(at.File), c.Size+headerSize+5)
+	reads := 0
+	fs.Unreadable = func(string, int64) bool { reads++; return false }
+	for i := range int64(chunks) {
+		r, err := d.ReadRange(c.Key, c.Sum, i*chunkSize, chunkSize)
+		must(t, err)
+		must(t, r.Close())
+	}
+	if reads > 3*chunks { // each piece, its look at the trailer, and the whole copy once
+		t.Errorf("%d pieces took %d reads", chunks, reads)
+	}
+}

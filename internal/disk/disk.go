@@ -18,8 +18,10 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,8 +40,8 @@ var (
 	ErrFull = vfs.ErrFull
 	// ErrOutOfService means that the disk has failed, or hangs.
 	ErrOutOfService = errors.New("disk is out of service")
-	// ErrNotMounted means that a new disk's directory is on a filesystem that is not its own.
-	ErrNotMounted = errors.New("no filesystem of its own is mounted there")
+	// ErrNotMounted means that a disk's directory is no mount point.
+	ErrNotMounted = errors.New("nothing is mounted there")
 
 	errClosed = errors.New("disk is closed")
 )
@@ -53,6 +55,8 @@ type Options struct {
 	// ReadSoon says that most copies are read just after they are written, as a
 	// buffer's are. They then stay in memory for two seconds, as far as they fit.
 	ReadSoon bool
+	// Claim reserves the directory for this process, until its result is closed. Nothing is written before.
+	Claim func(*os.Root) (io.Closer, error)
 
 	corrupt *atomic.Int64 // counts the copies set aside, on all the disks of an Array
 	// FS, if set, stands in for the directory, as in a simulation.
@@ -71,6 +75,13 @@ type Disk struct {
 	corrupt  *atomic.Int64
 	probes   group[struct{}]
 	failed   atomic.Pointer[error]
+	release  func() error // gives up the directory
+
+	free, promised atomic.Int64 // see room
+
+	// recomputed has the block checksums of copies whose trailers are damaged.
+	recomputing ioLock
+	recomputed  map[extent]blockSums
 
 	packed, aligned lane
 
@@ -199,5 +210,5 @@ func (d *Disk) Close() error {
 	d.mu.Lock()
 	d.recents.expire(recentTicks)
 	d.mu.Unlock()
-	return d.closeLog()
+	return errors.Join(d.closeLog(), d.release())
 }

@@ -4,7 +4,7 @@ import "github.com/halcyon-daq/butterfly/internal/frame"
 
 // Usage is the bytes of all copies, and the bytes that the filesystem has free.
 func (d *Disk) Usage() (used, free int64) {
-	free = d.fs.Free()
+	free, _ = d.fs.Free()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.index.used, free

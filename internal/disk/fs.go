@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -41,10 +40,8 @@ type (
 	file       = vfs.File
 )
 
-// osFS is a real directory.
-type osFS string
-
-func (root osFS) path(name string) string { return filepath.Join(string(root), name) }
+// osFS is a real directory, opened once. Whatever is later mounted or moved to its path is out of its reach.
+type osFS struct{ *os.Root }
 
 func (root osFS) Create(name string, direct bool) (file, error) {
 	return root.open(name, os.O_CREATE|os.O_EXCL, direct)
@@ -53,7 +50,7 @@ func (root osFS) Create(name string, direct bool) (file, error) {
 func (root osFS) Open(name string, direct bool) (file, error) { return root.open(name, 0, direct) }
 
 func (root osFS) open(name string, flags int, direct bool) (file, error) {
-	f, err := os.OpenFile(root.path(name), os.O_RDWR|flags, 0o640)
+	f, err := root.OpenFile(name, os.O_RDWR|flags, 0o640)
 	if err != nil {
 		return nil, classify(err)
 	}
@@ -61,16 +58,11 @@ func (root osFS) open(name string, flags int, direct bool) (file, error) {
 	return osFile{f}, nil
 }
 
-func (root osFS) Rename(from, to string) error {
-	return classify(os.Rename(root.path(from), root.path(to)))
-}
-
-func (root osFS) Link(from, to string) error { return os.Link(root.path(from), root.path(to)) }
-func (root osFS) Remove(name string) error   { return os.Remove(root.path(name)) }
-func (root osFS) Mkdir(dir string) error     { return classify(os.MkdirAll(root.path(dir), 0o750)) }
+func (root osFS) Rename(from, to string) error { return classify(root.Root.Rename(from, to)) }
+func (root osFS) Mkdir(dir string) error       { return classify(root.MkdirAll(dir, 0o750)) }
 
 func (root osFS) List(dir string) ([]string, error) {
-	f, err := os.Open(root.path(dir))
+	f, err := root.Root.Open(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -79,19 +71,35 @@ func (root osFS) List(dir string) ([]string, error) {
 }
 
 func (root osFS) SyncDir(dir string) error {
-	f, err := os.Open(root.path(dir))
+	f, err := root.Root.Open(dir)
 	if err != nil {
 		return err
 	}
-	return classify(errors.Join(f.Sync(), f.Close()))
+	return classify(errors.Join(f.Sync(), f.Close(), root.checkPath()))
 }
 
-func (root osFS) Free() int64 {
-	var st unix.Statfs_t
-	if unix.Statfs(string(root), &st) != nil {
-		return 0
+// checkPath fails once the directory's path leads elsewhere. The next start would not find what is written here.
+func (root osFS) checkPath() error {
+	opened, err := root.Stat(".")
+	if err != nil {
+		return err
 	}
-	return int64(st.Bavail * uint64(st.Bsize))
+	now, err := os.Stat(root.Name())
+	if err == nil && !os.SameFile(opened, now) {
+		return fmt.Errorf("its path now leads to another directory, as after a late mount; restart the node (%w)", unix.ESTALE)
+	}
+	return err
+}
+
+func (root osFS) Free() (int64, error) {
+	f, err := root.Root.Open(".")
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	var st unix.Statfs_t
+	err = unix.Fstatfs(int(f.Fd()), &st)
+	return int64(st.Bavail * uint64(st.Bsize)), err
 }
 
 type osFile struct{ *os.File }

@@ -44,13 +44,13 @@ func (g *group[T]) join(item T, run func([]T) error) error {
 // An ioLock is a mutex that is held while the disk works. It is made of a channel, because
 // testing/synctest stops its clock for a goroutine that waits for a sync.Mutex.
 type ioLock struct {
-	made sync.Once
-	held chan struct{}
+	made  sync.Once
+	taken chan struct{}
 }
 
 func (l *ioLock) Lock() {
-	l.made.Do(func() { l.held = make(chan struct{}, 1) })
-	l.held <- struct{}{}
+	l.made.Do(func() { l.taken = make(chan struct{}, 1) })
+	l.taken <- struct{}{}
 }
 
-func (l *ioLock) Unlock() { <-l.held }
+func (l *ioLock) Unlock() { <-l.taken }

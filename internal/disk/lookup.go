@@ -45,7 +45,7 @@ func (d *Disk) tryEntries(id pageID, frames frame.Range) ([]entry, error) {
 	}
 	page, cached := d.cache[at]
 	if !cached {
-		d.space.hold(at) // against a checkpoint that retires the page
+		d.space.use(at) // against a checkpoint that retires the page
 		d.mu.Unlock()
 		read, err := d.readPage(at)
 		d.mu.Lock()

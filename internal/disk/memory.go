@@ -14,7 +14,7 @@ const (
 	slack     = alignment
 
 	// maxChunks bounds the memory of all the Readers and Writers of a process to
-	// 320 MiB and a block each. Nobody waits for a chunk, for its holder may be
+	// 320 MiB and a block each. Nobody waits for a chunk, for its user may be
 	// a stalled sender: latecomers work a block at a time until one is free.
 	maxChunks = 320
 )

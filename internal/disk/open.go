@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"os"
@@ -11,19 +12,46 @@ import (
 	"sync/atomic"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/statefile"
 )
 
 // checkedFiles is how many of the newest data files Open looks into.
 const checkedFiles = 1024
 
-// Open begins to use a directory, and makes it if need be. The caller must keep
-// other processes out. Changed is not called for what Open finds: ask Holdings.
-func Open(dir string, opt Options) (*Disk, error) {
-	d, err := open(cmp.Or[filesystem](opt.FS, osFS(dir)), opt, defaultLimits)
+// Open begins to use a directory, and makes it if need be. Changed is not called for what Open finds: ask Holdings.
+func Open(dir string, opt Options) (d *Disk, err error) {
+	if opt.FS != nil {
+		d, err = open(opt.FS, opt, defaultLimits)
+	} else {
+		d, err = openDir(dir, opt)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("opening the disk in %s: %w", dir, err)
 	}
 	go d.reclaimUntilClosed()
+	return d, nil
+}
+
+// openDir checks, claims and opens a real directory, all through one handle.
+func openDir(dir string, opt Options) (*Disk, error) {
+	root, err := statefile.OpenDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	var claim io.Closer = io.NopCloser(nil)
+	// The format comes first, since a claim writes to the directory.
+	if err = checkFormat(osFS{root}); err == nil && opt.Claim != nil {
+		claim, err = opt.Claim(root)
+	}
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	release := func() error { return errors.Join(claim.Close(), root.Close()) }
+	d, err := open(osFS{root}, opt, defaultLimits)
+	if err != nil {
+		return nil, errors.Join(err, release())
+	}
+	d.release = release
 	return d, nil
 }
 
@@ -32,14 +60,15 @@ func open(fs filesystem, opt Options, limits limits) (*Disk, error) {
 	d := &Disk{
 		fs: timedFS{fs, lag}, lag: lag, limits: limits, readSoon: opt.ReadSoon, corrupt: cmp.Or(opt.corrupt, &atomic.Int64{}),
 		logger:  cmp.Or(opt.Log, slog.New(slog.DiscardHandler)),
-		changed: func(frame.Series, frame.Holding) {},
-		index:   newIndex(), space: newSpace(), cache: map[extent][]entry{}, recents: recents{},
+		changed: func(frame.Series, frame.Holding) {}, release: func() error { return nil },
+		index: newIndex(), space: newSpace(), cache: map[extent][]entry{}, recents: recents{}, recomputed: map[extent]blockSums{},
 		stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	d.packed.disk, d.aligned.disk, d.aligned.direct = d, d, true
 	if err := d.recover(); err != nil {
 		return nil, errors.Join(err, d.closeLog())
 	}
+	d.measureRoom()
 	if opt.Changed != nil {
 		d.changed = opt.Changed
 	}
@@ -55,7 +84,7 @@ func (d *Disk) recover() error {
 		return err
 	}
 	// The sync of "." also covers a log that was renamed just before a kill.
-	if err := errors.Join(d.fs.Mkdir(dataDir), d.fs.Mkdir(damagedDir), d.fs.SyncDir("."), d.fs.SyncDir("..")); err != nil {
+	if err := errors.Join(d.fs.Mkdir(dataDir), d.fs.Mkdir(damagedDir), d.fs.SyncDir(".")); err != nil {
 		return err
 	}
 	files, err := listData(d.fs)

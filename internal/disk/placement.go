@@ -15,13 +15,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-const (
-	// SlowAt is the lag from which a disk is passed over, if there is any other.
-	SlowAt = time.Second
-
-	// spareRoom is what a disk should have free beyond a new copy: room for a segment, and for the log to grow.
-	spareRoom = maxSegment + reserve
-)
+// SlowAt is the lag from which a disk is passed over, if there is any other.
+const SlowAt = time.Second
 
 // A candidate is what placement knows of a disk in service.
 type candidate struct {
@@ -42,7 +37,7 @@ func choose(candidates []candidate, key frame.Key, size int64) *Volume {
 		return float64(c.free) / -math.Log((float64(hash>>12)+0.5)/(1<<52))
 	}
 	merit := func(c candidate) (merit int) {
-		for _, good := range []bool{c.free >= size+spareRoom, c.lag <= SlowAt, c.hasKey} {
+		for _, good := range []bool{c.free > size, c.lag <= SlowAt, c.hasKey} {
 			merit *= 2
 			if good {
 				merit++
@@ -56,10 +51,12 @@ func choose(candidates []candidate, key frame.Key, size int64) *Volume {
 }
 
 // Create begins a copy on a disk that suits it. The size is -1 if it is not known.
+// Its room counts as taken from this moment, so copies that arrive together cannot overfill the disk.
 func (a *Array) Create(key frame.Key, size int64) (*ArrayWriter, error) {
 	var candidates []candidate
 	for _, v := range a.inService() {
-		candidates = append(candidates, candidate{v, v.free.Load(), v.disk.Lag(), v.has(key)})
+		_, room := v.Usage()
+		candidates = append(candidates, candidate{v, room, v.disk.Lag(), v.has(key)})
 	}
 	if len(candidates) == 0 {
 		return nil, cmp.Or(a.Problem(), ErrOutOfService)
@@ -69,15 +66,22 @@ func (a *Array) Create(key frame.Key, size int64) (*ArrayWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &ArrayWriter{volume: v, writer: w, sum: w.Sum()}, nil
+	writer := &ArrayWriter{volume: v, writer: w, sum: w.Sum(), promised: max(size, 0)}
+	v.disk.promised.Add(writer.promised)
+	if _, room := v.disk.room(); room < 0 {
+		writer.Abort()
+		return nil, cmp.Or(v.disk.failure(), ErrFull)
+	}
+	return writer, nil
 }
 
-// An ArrayWriter is a Writer that gives up when its disk goes out of service.
+// An ArrayWriter is a Writer that gives up when its disk goes out of service. It must be ended with Abort, also after Commit.
 type ArrayWriter struct {
-	volume *Volume
-	size   int64
-	sum    frame.Sum
-	err    error // it has given up, or ended
+	volume   *Volume
+	size     int64
+	sum      frame.Sum
+	promised int64 // its part of the disk's, until Abort
+	err      error // it has given up, or ended
 
 	mu     ioLock // held by whichever call has the writer, though it be abandoned
 	writer *Writer
@@ -103,6 +107,7 @@ func (w *ArrayWriter) ReadFrom(r io.Reader) (int64, error) {
 
 // Commit is Writer.Commit. If it gives up, the copy may still appear when the disk is back in service.
 func (w *ArrayWriter) Commit(c frame.Copy) (frame.Copy, error) {
+	w.volume.disk.free.Add(-w.size) // until it is next measured
 	return use(w, func() (frame.Copy, error) { return w.writer.Commit(c) })
 }
 
@@ -126,9 +131,10 @@ func use[T any](w *ArrayWriter, f func() (T, error)) (none T, _ error) {
 	return result, err
 }
 
-// Abort discards the bytes, without waiting for the disk. After Commit it does nothing.
+// Abort discards the bytes, unless they are committed, and ends the promise of room. It does not wait for the disk.
 func (w *ArrayWriter) Abort() {
-	w.err = errFinished
+	w.volume.disk.promised.Add(-w.promised)
+	w.promised, w.err = 0, errFinished
 	go func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()

@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -9,11 +8,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// probeBlocks is how many places a probe tries, so that one bad sector does not condemn a disk.
+// A disk works if real writes work: the first that fails, for anything but a shortage, fails the disk. It then
+// makes no more changes, and frees nothing. A probe cannot overrule that. It only stands in where there is
+// no real write to go by: on an idle disk, and to tell a bad copy from a dead disk when a read fails.
+
+// probeBlocks is how many places a probe tries, so that one unreadable sector does not condemn a disk.
 const probeBlocks = 3
 
-// probe finds out whether the disk works, by writing, syncing and reading a block.
-// A disk that fails it has failed for good: it makes no more changes, and frees nothing.
+// probe writes, syncs and reads a block, and fails the disk if it cannot.
 func (d *Disk) probe() error {
 	return d.probes.join(struct{}{}, func([]struct{}) error {
 		if err := d.failure(); err != nil {
@@ -25,13 +27,12 @@ func (d *Disk) probe() error {
 				return nil
 			}
 		}
-		d.failed.Store(new(fmt.Errorf("%w: %v", ErrOutOfService, err))) //nolint:errorlint // the cause must not pass for a bad copy
-		return d.failure()
+		return d.fail(err)
 	})
 }
 
 func (d *Disk) probeAt(offset int64) error {
-	// This comes first, since an unmounted disk leaves an empty directory in which all the rest would work.
+	// This comes first, since all the rest would work in a directory that was emptied, moved or mounted over.
 	if err := d.fs.SyncDir(dataDir); err != nil {
 		return err
 	}
@@ -54,6 +55,12 @@ func (d *Disk) probeAt(offset int64) error {
 	return err
 }
 
+// fail ends the disk's service for good, and returns the first reason for that.
+func (d *Disk) fail(cause error) error {
+	d.failed.CompareAndSwap(nil, new(fmt.Errorf("%w: %v", ErrOutOfService, cause))) //nolint:errorlint // the cause must not pass for a bad copy
+	return d.failure()
+}
+
 // failure is why the disk has failed, or nil.
 func (d *Disk) failure() error {
 	if err := d.failed.Load(); err != nil {
@@ -73,13 +80,16 @@ func (d *Disk) explainReadError(err error) error {
 	return err
 }
 
-// explainChangeError explains a change's error by the disk's failure, if it has failed.
+// explainChangeError fails the disk if it is what made a change fail.
 func (d *Disk) explainChangeError(err error) error {
-	if err == nil || shortage(err) {
-		return err
+	if systemError(err) && !shortage(err) {
+		return d.fail(err)
 	}
-	return cmp.Or(d.probe(), err)
+	return err
 }
+
+// systemError reports whether an error comes from the operating system.
+func systemError(err error) bool { return errors.As(err, new(unix.Errno)) }
 
 // shortage reports whether an error is a lack of room, memory or descriptors, which says nothing against a disk.
 func shortage(err error) bool {

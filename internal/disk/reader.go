@@ -58,7 +58,7 @@ func (d *Disk) ReadRange(key frame.Key, sum frame.Sum, offset, length int64) (*R
 }
 
 func (d *Disk) newReader(key frame.Key, sum frame.Sum) (*Reader, error) {
-	e, err := d.holdCopy(key, sum)
+	e, err := d.useCopy(key, sum)
 	if err != nil {
 		return nil, fmt.Errorf("reading %s: %w", key, err)
 	}
@@ -69,22 +69,22 @@ func (d *Disk) newReader(key frame.Key, sum frame.Sum) (*Reader, error) {
 	return r, nil
 }
 
-// holdCopy finds a copy and keeps its record from being reclaimed. Finding may
-// read a page, so it cannot be one step with holding: it is done again after.
-func (d *Disk) holdCopy(key frame.Key, sum frame.Sum) (entry, error) {
-	var held extent
+// useCopy finds a copy and keeps its record from being reclaimed. Finding may
+// read a page, so it cannot be one step with that: it is done again after.
+func (d *Disk) useCopy(key frame.Key, sum frame.Sum) (entry, error) {
+	var used extent
 	for {
 		e, err := d.find(key, sum)
-		if e.hasBytes() && e.At == held {
+		if e.hasBytes() && e.At == used {
 			return e, nil
 		}
 		d.mu.Lock()
-		if held.File != 0 {
-			d.space.letGo(held)
+		if used.File != 0 {
+			d.space.letGo(used)
 		}
-		held = e.At
+		used = e.At
 		if e.hasBytes() {
-			d.space.hold(held)
+			d.space.use(used)
 		}
 		d.mu.Unlock()
 		if err != nil {
@@ -130,8 +130,15 @@ func readBlockSums(f file, e entry) (blockSums, error) {
 	return nil, fmt.Errorf("%w: bad trailer", ErrCorrupt)
 }
 
-// recomputeBlockSums saves a copy of which only the trailer is damaged.
+// recomputeBlockSums saves a copy of which only the trailer is damaged. That takes a read of all of it, so the
+// Disk remembers the outcome for the readers of its other pieces.
 func (r *Reader) recomputeBlockSums() error {
+	d := r.disk
+	d.recomputing.Lock()
+	defer d.recomputing.Unlock()
+	if r.blocks = d.recomputed[r.entry.At]; r.blocks != nil {
+		return nil
+	}
 	hash := r.copy.Key.Hasher()
 	for offset := int64(0); offset < r.copy.Size; offset += int64(r.window.room()) {
 		data, err := r.fetch(offset, r.copy.Size)
@@ -144,6 +151,7 @@ func (r *Reader) recomputeBlockSums() error {
 	if hash.Sum() != r.copy.Sum {
 		return fmt.Errorf("%w: bad trailer and wrong checksum", ErrCorrupt)
 	}
+	d.recomputed[r.entry.At] = r.blocks
 	return nil
 }
 

@@ -105,7 +105,7 @@ func rewriteIfIntact(f file, key frame.Key, e entry) (bool, error) {
 }
 
 // setAside takes a corrupt copy out of the index, and keeps its bytes for a person: it
-// may have been the last, and most of it is probably right. The caller holds the record.
+// may have been the last, and most of it is probably right. The caller has the record in use.
 func (d *Disk) setAside(s frame.Series, e entry, cause error) {
 	name := fmt.Sprintf("%s/%d.%s.%s.%d.%s.%d", damagedDir, s.Run, s.Pass, s.Stream, e.N, e.Sum, e.At.File)
 	var err error

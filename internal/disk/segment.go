@@ -1,9 +1,6 @@
 package disk
 
-import (
-	"errors"
-	"sync/atomic"
-)
+import "sync/atomic"
 
 const (
 	maxSegment = 16 << 20
@@ -39,14 +36,18 @@ func (d *Disk) newSegment(allocate int64, direct bool) (*segment, error) {
 	d.mu.Unlock()
 	s.users.Store(1)
 	var err error
-	if s.file, err = d.fs.Create(dataName(s.id), direct); err == nil && allocate > 0 {
+	if s.file, err = d.fs.Create(dataName(s.id), direct); err != nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.space.writing, s.id) // and not endFile: a file of that name is somebody else's
+		return nil, err
+	}
+	if allocate > 0 {
 		if err = s.file.Allocate(0, allocate); err != nil {
 			_ = d.fs.Remove(dataName(s.id)) // at once: it may have taken the last of the room
+			s.letGo()
+			return nil, err
 		}
-	}
-	if err != nil {
-		s.letGo()
-		return nil, err
 	}
 	s.size = allocate
 	return s, nil
@@ -89,9 +90,7 @@ func (s *segment) letGo() {
 	if s.users.Add(-1) > 0 {
 		return
 	}
-	if s.file != nil {
-		_ = s.file.Close() // all that counts in it is synced
-	}
+	_ = s.file.Close() // all that counts in it is synced
 	s.disk.mu.Lock()
 	defer s.disk.mu.Unlock()
 	s.disk.space.endFile(s.id)
@@ -127,11 +126,8 @@ func (l *lane) begin(first int64) (*segment, error) {
 	if !l.direct {
 		return l.disk.newSegment(0, false)
 	}
-	s, err := l.disk.newSegment(min(first*segmentRecords, maxSegment), true)
-	if errors.Is(err, ErrFull) {
-		return l.disk.newSegment(first, true)
-	}
-	return s, err
+	_, room := l.disk.room()
+	return l.disk.newSegment(max(first, alignDown(min(first*segmentRecords, maxSegment, room))), true)
 }
 
 func anySegment(*segment) bool { return true }

@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -30,8 +28,6 @@ type ArrayOptions struct {
 	Options
 	// Open opens each disk. It is the function of that name, except in a simulation.
 	Open func(dir string, opt Options) (*Disk, error)
-	// Claim, if set, reserves a directory for this process, until its result is closed.
-	Claim func(dir string) (io.Closer, error)
 	// ServiceChanged, if set, is called when a disk enters or leaves service, in order with Changed. It must not wait for the Array.
 	ServiceChanged func(ServiceChange)
 }
@@ -96,41 +92,24 @@ func (a *Array) awaitOpening(ctx context.Context, opened <-chan error) error {
 
 // brokenDisk reports whether an error is the disk's own, as opposed to a refusal of what is on it.
 func brokenDisk(err error) bool {
-	var errno syscall.Errno
-	return errors.As(err, &errno) || errors.Is(err, ErrOutOfService) || errors.Is(err, ErrNotMounted)
+	return systemError(err) || errors.Is(err, ErrOutOfService) || errors.Is(err, ErrNotMounted)
 }
 
 // run is a volume's life: it opens the disk, watches it, and closes it.
 func (a *Array) run(ctx context.Context, v *Volume, opened chan<- error) {
 	defer close(a.closed[v])
-	claim, err := a.open(v)
-	if err != nil {
+	opt := a.options.Options
+	opt.Log, opt.Changed = opt.Log.With("disk", v.Dir), a.changed
+	var err error
+	if v.disk, err = a.options.Open(v.Dir, opt); err != nil {
 		a.setService(v, fmt.Errorf("%w: %w", ErrOutOfService, err))
 		opened <- err
 		return
 	}
-	defer claim.Close()
 	defer v.disk.Close() // also after a failure, so that the disk can be unmounted
 	a.setService(v, nil)
 	opened <- nil
 	a.watch(ctx, v)
-}
-
-func (a *Array) open(v *Volume) (claim io.Closer, err error) {
-	claim = io.NopCloser(nil)
-	if a.options.Claim != nil {
-		if claim, err = a.options.Claim(v.Dir); err != nil {
-			return nil, err
-		}
-	}
-	opt := a.options.Options
-	opt.Log = opt.Log.With("disk", v.Dir)
-	opt.Changed = a.changed
-	if v.disk, err = a.options.Open(v.Dir, opt); err != nil {
-		return nil, errors.Join(err, claim.Close())
-	}
-	v.free.Store(v.disk.fs.Free())
-	return claim, nil
 }
 
 // watch probes a disk until it fails, or ctx ends. It takes a hung one out of service, and puts it back.
@@ -168,7 +147,6 @@ func (a *Array) watch(ctx context.Context, v *Volume) {
 func (v *Volume) probe(done chan<- struct{}) {
 	defer close(done)
 	_ = v.disk.probe() // a failure stays with the disk
-	v.free.Store(v.disk.fs.Free())
 	v.disk.commits.turn.Lock()
 	v.disk.commits.turn.Unlock() //nolint:staticcheck // having the turn shows that the log is not stuck
 }

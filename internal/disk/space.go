@@ -22,6 +22,10 @@ const (
 	// Scraps are remembered for this many files. In the others, a block that
 	// two dead copies shared stays until the whole file goes.
 	maxScrapFiles = 256
+
+	// Copies leave this much of a filesystem free, and a hundredth of what they take. The log needs
+	// it to grow and to be replaced at a checkpoint. Without that, its reserve would run out for good.
+	indexRoom = 3 * reserve
 )
 
 // space decides when the room of dead records and pages goes back to the
@@ -29,7 +33,7 @@ const (
 type space struct {
 	lastFile uint64
 	writing  map[uint64]bool
-	held     map[extent]int       // in use, though perhaps dead
+	inUse    map[extent]int       // though perhaps dead
 	garbage  map[uint64][]extent  // also has every file that may have died whole
 	scraps   map[uint64]frame.Set // dead bytes that fill no whole block yet
 
@@ -40,7 +44,7 @@ type space struct {
 }
 
 func newSpace() *space {
-	return &space{writing: map[uint64]bool{}, held: map[extent]int{}, garbage: map[uint64][]extent{}, scraps: map[uint64]frame.Set{}, accounts: accounts{}}
+	return &space{writing: map[uint64]bool{}, inUse: map[extent]int{}, garbage: map[uint64][]extent{}, scraps: map[uint64]frame.Set{}, accounts: accounts{}}
 }
 
 // beginFile numbers a new data file, which is left alone until endFile.
@@ -74,11 +78,11 @@ func (s *space) abandon(records ...extent) {
 	s.discard(records...)
 }
 
-// hold keeps an extent from being reclaimed while it is in use.
-func (s *space) hold(at extent) { s.held[at]++ }
+// use keeps an extent from being reclaimed.
+func (s *space) use(at extent) { s.inUse[at]++ }
 
-// letGo ends one hold.
-func (s *space) letGo(at extent) { decrement(s.held, at) }
+// letGo ends one use.
+func (s *space) letGo(at extent) { decrement(s.inUse, at) }
 
 func (s *space) discard(dead ...extent) {
 	for _, at := range dead {
@@ -103,15 +107,15 @@ type sweep struct {
 // has in each file. A file that is being written is left alone, for a punch
 // would wait for its writes and make its readers wait too.
 func (s *space) collect(live map[uint64]int) []sweep {
-	inUse := map[uint64]bool{}
-	for at := range s.held {
-		inUse[at.File] = true
+	busy := map[uint64]bool{}
+	for at := range s.inUse {
+		busy[at.File] = true
 	}
 	var sweeps []sweep
 	for _, id := range slices.Sorted(maps.Keys(s.garbage)) {
 		switch {
 		case s.writing[id]:
-		case live[id] == 0 && !inUse[id]:
+		case live[id] == 0 && !busy[id]:
 			delete(s.garbage, id)
 			delete(s.scraps, id)
 			sweeps = append(sweeps, sweep{file: id})
@@ -139,7 +143,7 @@ func (s *space) takeHoles(id uint64) (holes frame.Set) {
 	slices.SortFunc(garbage, func(a, b extent) int { return cmp.Compare(a.Offset, b.Offset) })
 	var dead frame.Set
 	for _, at := range garbage {
-		if s.held[at] > 0 {
+		if s.inUse[at] > 0 {
 			s.discard(at)
 		} else if at.Length > 0 && at.end() <= math.MaxUint32 { // a longer file has one copy, and dies whole
 			dead = frame.Extend(dead, frame.Range{From: uint32(at.Offset), To: uint32(at.end())})
@@ -176,6 +180,20 @@ func (d *Disk) letGo(at extent) {
 	d.space.letGo(at)
 }
 
+// room is the bytes of the disk's copies, and how many more may be promised to new ones. That can be negative.
+func (d *Disk) room() (used, room int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.index.used, d.free.Load() - d.promised.Load() - indexRoom - d.index.used/100
+}
+
+// measureRoom asks the filesystem what it has free. One that cannot say has failed, and must not pass for full.
+func (d *Disk) measureRoom() {
+	if free, err := d.fs.Free(); err == nil {
+		d.free.Store(free)
+	}
+}
+
 func (d *Disk) reclaimUntilClosed() {
 	defer close(d.stopped)
 	ticker := time.NewTicker(reclaimPeriod)
@@ -184,6 +202,7 @@ func (d *Disk) reclaimUntilClosed() {
 		select {
 		case <-ticker.C:
 			d.reclaim()
+			d.measureRoom()
 		case <-d.stop:
 			return
 		}
@@ -205,7 +224,7 @@ func (d *Disk) reclaim() {
 	d.recents.expire(1)
 	sweeps := d.space.collect(d.index.files)
 	d.mu.Unlock()
-	if d.failure() != nil { // by now its path may lead to another disk
+	if d.failure() != nil {
 		return
 	}
 	for _, s := range sweeps {

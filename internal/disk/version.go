@@ -18,9 +18,6 @@ func formatError(version int) error {
 		"Use the build that wrote them, or give this node another directory", ErrFormat, version, formatVersion)
 }
 
-// CheckFormat refuses a directory of another format, as Open does. It only reads.
-func CheckFormat(dir string) error { return checkFormat(osFS(dir)) }
-
 // checkFormat refuses another format. It goes by the first intact header: in the log, or failing that in a data file.
 func checkFormat(fs filesystem) error {
 	version, err := formatOf(fs, logName, 0)
@@ -34,7 +31,7 @@ func checkFormat(fs filesystem) error {
 	if version != 0 && version != formatVersion {
 		return formatError(version)
 	}
-	if errors.Is(err, os.ErrNotExist) { // a new directory
+	if errors.Is(err, os.ErrNotExist) { // a new disk
 		return nil
 	}
 	return err

@@ -24,7 +24,6 @@ type Volume struct {
 	read          bool  // it has been in service; guarded by Array.mu
 	servicePeriod atomic.Pointer[servicePeriod]
 	abandoned     atomic.Int32 // calls that still run, with nobody waiting
-	free          atomic.Int64 // at the last probe
 
 	mu      sync.Mutex
 	notes   map[string][]byte // waiting to be written
@@ -117,14 +116,13 @@ func (v *Volume) Holdings() map[frame.Series]frame.Holding {
 	return v.disk.Holdings()
 }
 
-// Usage is the bytes of the volume's copies, and those that were free a moment ago.
-func (v *Volume) Usage() (used, free int64) {
+// Usage is the bytes of the volume's copies, and the room that is left for new ones.
+func (v *Volume) Usage() (used, room int64) {
 	if v.Problem() != nil {
 		return 0, 0
 	}
-	v.disk.mu.Lock()
-	defer v.disk.mu.Unlock()
-	return v.disk.index.used, v.free.Load()
+	used, room = v.disk.room()
+	return used, max(room, 0)
 }
 
 // Lag is Disk.Lag, while the volume is in service.
@@ -137,14 +135,11 @@ func (v *Volume) Lag() time.Duration {
 
 // Select lists the volume's copies of some frames of a series, in order.
 func (v *Volume) Select(s frame.Series, frames frame.Set) ([]frame.Copy, error) {
-	var held frame.Set
-	for _, marked := range v.holding(s).Marked {
-		held = held.Union(frames.Intersect(marked))
-	}
-	if held.Empty() {
+	present := frames.Intersect(v.holding(s).All())
+	if present.Empty() {
 		return nil, nil
 	}
-	copies, err := call(v, func() ([]frame.Copy, error) { return v.disk.Select(s, held) }, nil)
+	copies, err := call(v, func() ([]frame.Copy, error) { return v.disk.Select(s, present) }, nil)
 	if errors.Is(err, ErrOutOfService) {
 		return nil, nil
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,8 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/statefile"
 	"github.com/halcyon-daq/butterfly/internal/version"
 )
@@ -27,22 +27,47 @@ const lockWait = 2 * time.Second
 
 // claimDir locks a data directory until the returned file is closed, and
 // refuses one that another node has written to.
-func (n *Node) claimDir(path string) (*os.File, error) {
-	if err := os.MkdirAll(path, 0o755); err != nil {
-		return nil, err
-	}
-	dir, err := os.Open(path)
+func (n *Node) claimDir(root *os.Root) (io.Closer, error) {
+	dir, err := root.Open(".")
 	if err != nil {
 		return nil, err
 	}
 	if err = lock(dir); err == nil {
-		err = n.checkOwner(dir)
+		err = n.checkOwner(root)
 	}
 	if err != nil {
 		dir.Close()
-		return nil, fmt.Errorf("data directory %s: %w", path, err)
+		return nil, fmt.Errorf("data directory %s: %w", root.Name(), err)
 	}
 	return dir, nil
+}
+
+// claimDisk is claimDir for a directory of frames. It writes nothing before it knows that the directory is fit for them.
+func (n *Node) claimDisk(root *os.Root) (io.Closer, error) {
+	if len(n.Self.Disks) > 0 && n.Self.Dir != "" && root.Name() != n.Self.Dir && claimed(n.Self.Dir) {
+		return nil, fmt.Errorf("%s holds data of its own, which a store with `disks` would ignore; leave `dir` out, and list it among the disks", n.Self.Dir)
+	}
+	if n.Config.MountCheck {
+		if err := checkMounted(root); err != nil {
+			return nil, err
+		}
+	}
+	return n.claimDir(root)
+}
+
+func claimed(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, ownerFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// checkMounted refuses a directory that is on its parent's filesystem. That is what a disk that failed to mount looks like.
+func checkMounted(root *os.Root) error {
+	dir, dirErr := root.Stat(".")
+	parent, err := os.Stat(root.Name() + "/..") // not Join, which would drop a symbolic link
+	if err = errors.Join(dirErr, err); err == nil && dir.Sys().(*syscall.Stat_t).Dev == parent.Sys().(*syscall.Stat_t).Dev {
+		return fmt.Errorf("%w; mount the disk and restart the node, or set `mount_check: false`", disk.ErrNotMounted)
+	}
+	return err
 }
 
 // lock takes the directory itself, since a lock file could be deleted under its holder.
@@ -55,10 +80,10 @@ func lock(dir *os.File) error {
 	return errors.New("it is in use by another process")
 }
 
-func (n *Node) checkOwner(dir *os.File) error {
+func (n *Node) checkOwner(dir *os.Root) error {
 	path := filepath.Join(dir.Name(), ownerFile)
 	self := owner{format: dirFormat, cluster: n.Config.Name, node: n.Self.Name, location: n.Self.Location}
-	text, err := os.ReadFile(path)
+	text, err := dir.ReadFile(ownerFile)
 	if found, ok := parseOwner(string(text)); ok {
 		if found.format != dirFormat {
 			return fmt.Errorf("it is in format %d, and build %s reads only format %d; nothing in it was changed. Use the build that wrote it, or give this node another directory",
@@ -79,10 +104,7 @@ func (n *Node) checkOwner(dir *os.File) error {
 	if !errors.Is(err, fs.ErrNotExist) {
 		n.Log.Warn("the owner file is damaged; taking the directory as this node's", "path", path)
 	}
-	err = renameio.WriteFile(path, []byte(self.String()), 0o644, renameio.WithTempDir(dir.Name()))
-	if err == nil {
-		err = errors.Join(dir.Sync(), statefile.SyncDir(filepath.Dir(dir.Name())))
-	}
+	err = statefile.Write(dir, ownerFile, self.String())
 	if errors.Is(err, syscall.ENOSPC) {
 		n.Log.Warn("no room for the owner file", "path", path)
 		return nil

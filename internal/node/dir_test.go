@@ -1,19 +1,21 @@
 package node
 
 import (
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/statefile"
 )
 
-func claim(dir, clusterName, name string) (*os.File, error) {
+func claim(dir, clusterName, name string) (io.Closer, error) {
 	n := &Node{Config: &cluster.Config{Name: clusterName}, Self: &cluster.Node{Name: name, Location: "ridgeway", Dir: dir}, Log: slog.New(slog.DiscardHandler)}
-	return n.claimDir(n.Self.Dir)
+	return n.claimDir(assert.Must(statefile.OpenDir(dir)))
 }
 
 // expect claims a directory and lets it go. An empty refusal expects success.
@@ -54,13 +56,13 @@ func TestADirectoryHasOneOwner(t *testing.T) {
 func TestAStoreDoesNotChangeSiteByATypo(t *testing.T) {
 	self := &cluster.Node{Name: "a", Role: cluster.Store, Location: "ridgeway", Dir: t.TempDir()}
 	n := &Node{Config: &cluster.Config{Name: "c"}, Self: self, Log: slog.New(slog.DiscardHandler)}
-	lock, err := n.claimDir(self.Dir)
+	lock, err := n.claimDir(assert.Must(os.OpenRoot(self.Dir)))
 	if err != nil {
 		t.Fatal(err)
 	}
 	lock.Close()
 	self.Location = "corbel"
-	if _, err := n.claimDir(self.Dir); err == nil || !strings.Contains(err.Error(), "written at ridgeway") {
+	if _, err := n.claimDir(assert.Must(os.OpenRoot(self.Dir))); err == nil || !strings.Contains(err.Error(), "written at ridgeway") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -8,19 +8,22 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 )
 
-// tryDisk claims a store's first disk, and lets it go.
-func tryDisk(store cluster.Node) error {
+// tryDisk opens a store's first disk, and lets it go.
+func tryDisk(store cluster.Node) error { return tryDiskIn(&cluster.Config{Name: "c"}, store) }
+
+func tryDiskIn(config *cluster.Config, store cluster.Node) error {
 	store.Name = "a"
-	n := &Node{Config: &cluster.Config{Name: "c"}, Self: &store, Log: slog.New(slog.DiscardHandler)}
-	lock, err := n.claimDisk(store.DataDirs()[0])
+	n := &Node{Config: config, Self: &store, Log: slog.New(slog.DiscardHandler)}
+	d, err := disk.Open(store.DataDirs()[0], disk.Options{Claim: n.claimDisk})
 	if err != nil {
 		return err
 	}
-	return lock.Close()
+	return d.Close()
 }
 
 func TestADiskOfFormat1GetsNoOwnerFile(t *testing.T) {
@@ -35,17 +38,24 @@ func TestADiskOfFormat1GetsNoOwnerFile(t *testing.T) {
 	}
 }
 
-func TestANewDiskNeedsAFilesystemOfItsOwn(t *testing.T) {
+func TestADiskMustBeMounted(t *testing.T) {
 	dir := t.TempDir()
-	disks := []string{filepath.Join(dir, "0", "frames"), filepath.Join(dir, "1", "frames")}
-	if err := tryDisk(cluster.Node{Disks: disks}); !errors.Is(err, disk.ErrNotMounted) || claimed(disks[0]) {
-		t.Errorf("two disks on one filesystem: %v", err)
-	}
-	if err := tryDisk(cluster.Node{Dir: dir, Disks: disks}); err != nil {
-		t.Errorf("inside the store's dir: %v", err)
+	disks := []string{filepath.Join(dir, "0"), filepath.Join(dir, "1")}
+	for _, store := range []cluster.Node{{Dir: disks[0]}, {Disks: disks}, {Disks: disks[:1]}, {Dir: dir, Disks: disks}} {
+		err := tryDiskIn(cluster.Defaults(), store)
+		if written, _ := os.ReadDir(disks[0]); !errors.Is(err, disk.ErrNotMounted) || len(written) > 0 {
+			t.Errorf("%+v: got %v, and wrote %v", store, err, written)
+		}
 	}
 	if err := tryDisk(cluster.Node{Disks: disks}); err != nil {
-		t.Errorf("once it is in use: %v", err)
+		t.Errorf("without the check: %v", err)
+	}
+	link := filepath.Join(dir, "link")
+	if err := os.Symlink("/dev", link); err != nil {
+		t.Fatal(err)
+	}
+	if err := checkMounted(assert.Must(os.OpenRoot(link))); err != nil {
+		t.Errorf("a link to a mount point: %v", err)
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/revocation"
+	"github.com/halcyon-daq/butterfly/internal/statefile"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -39,7 +40,7 @@ type Node struct {
 	Env      Env
 	// ClaimDisk, if set, reserves one of a buffer's or a store's data directories until its result is closed.
 	// Those roles claim their disks one by one, so as to go on without the ones that fail.
-	ClaimDisk func(dir string) (io.Closer, error)
+	ClaimDisk func(*os.Root) (io.Closer, error)
 }
 
 // ErrRestart is what a role returns to be started again, with nothing in its memory.
@@ -70,7 +71,12 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 	if n.Self.Role == cluster.Buffer || n.Self.Role == cluster.Store {
 		n.ClaimDisk = revocations.OnDisk(n.claimDisk)
 	} else if n.Self.Dir != "" {
-		lock, err := revocations.OnDisk(func(dir string) (io.Closer, error) { return n.claimDir(dir) })(n.Self.Dir)
+		dir, err := statefile.OpenDir(n.Self.Dir)
+		if err != nil {
+			return err
+		}
+		defer dir.Close()
+		lock, err := revocations.OnDisk(n.claimDir)(dir)
 		if err != nil {
 			return err
 		}

@@ -14,8 +14,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -29,8 +27,8 @@ const (
 
 // OnDisk wraps a function that claims a data directory. The node then learns the revocations
 // that are saved there, and saves them there from then on, until the claim is closed.
-func (s *Service) OnDisk(claim func(dir string) (io.Closer, error)) func(dir string) (io.Closer, error) {
-	return func(dir string) (io.Closer, error) {
+func (s *Service) OnDisk(claim func(*os.Root) (io.Closer, error)) func(*os.Root) (io.Closer, error) {
+	return func(dir *os.Root) (io.Closer, error) {
 		lock, err := claim(dir)
 		if err != nil {
 			return nil, err
@@ -98,7 +96,7 @@ func (s *Service) save(ctx context.Context) error {
 // A file is the revocations in a node's data directory: a line of JSON, and a line with
 // its CRC-32. One flipped digit could otherwise shut a name out for good, at every node.
 type file struct {
-	dir string
+	dir *os.Root
 
 	mu    sync.Mutex
 	saved auth.Serials
@@ -113,8 +111,8 @@ func withChecksum(line string) string { return statefile.WithChecksum(line + "\n
 
 // load passes over a file that is damaged, since other nodes have the same list.
 func (f *file) load(log *slog.Logger) (auth.Serials, error) {
-	path := filepath.Join(f.dir, fileName)
-	text, err := os.ReadFile(path)
+	path := filepath.Join(f.dir.Name(), fileName)
+	text, err := f.dir.ReadFile(fileName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -139,11 +137,7 @@ func (f *file) save(revoked auth.Serials) error {
 		return nil
 	}
 	line := assert.Must(json.Marshal(content{fileVersion, revoked}))
-	err := renameio.WriteFile(filepath.Join(f.dir, fileName), []byte(withChecksum(string(line))), 0o644, renameio.WithTempDir(f.dir))
-	if err != nil {
-		return err
-	}
-	if err := statefile.SyncDir(f.dir); err != nil {
+	if err := statefile.Write(f.dir, fileName, withChecksum(string(line))); err != nil {
 		return err
 	}
 	f.saved = revoked

@@ -86,8 +86,8 @@ func TestAStartingNodeDoesNotBelieveARevokedOne(t *testing.T) {
 func TestTheFileIsCheckedBeforeItIsBelieved(t *testing.T) {
 	dir, saved := t.TempDir(), auth.Serials{"store": 1234}
 	path := filepath.Join(dir, fileName)
-	load := func() (auth.Serials, error) { return (&file{dir: dir}).load(quiet) }
-	must(0, (&file{dir: dir}).save(saved))
+	load := func() (auth.Serials, error) { return (&file{dir: must(os.OpenRoot(dir))}).load(quiet) }
+	must(0, (&file{dir: must(os.OpenRoot(dir))}).save(saved))
 	if got := must(load()); !maps.Equal(got, saved) {
 		t.Errorf("read back %v", got)
 	}

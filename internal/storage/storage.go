@@ -80,10 +80,10 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 	h.membership.news = make(chan struct{}, 1)
 	var err error
 	h.Disk, err = disk.OpenArray(ctx, dirs, disk.ArrayOptions{
-		Options: disk.Options{Log: n.Log, ReadSoon: n.Self.Role == cluster.Buffer, Changed: func(s frame.Series, holding frame.Holding) {
+		Options: disk.Options{Log: n.Log, Claim: n.ClaimDisk, ReadSoon: n.Self.Role == cluster.Buffer, Changed: func(s frame.Series, holding frame.Holding) {
 			h.change(func(inv *inventory.Inventory) { inv.Hold(s, holding) })
 		}},
-		Open: n.Env.OpenDisk, Claim: n.ClaimDisk, ServiceChanged: h.serviceChanged,
+		Open: n.Env.OpenDisk, ServiceChanged: h.serviceChanged,
 	})
 	if err != nil {
 		return nil, err

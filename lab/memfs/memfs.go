@@ -239,13 +239,13 @@ func (fs *FS) SyncDir(dir string) error {
 func (fs *FS) Mkdir(string) error { return nil }
 
 // Free is a terabyte, or nothing.
-func (fs *FS) Free() int64 {
+func (fs *FS) Free() (int64, error) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	if fs.full {
-		return 0
+		return 0, nil
 	}
-	return 1 << 40
+	return 1 << 40, nil
 }
 
 type memFile struct {

@@ -23,7 +23,7 @@ type FS interface {
 	Mkdir(dir string) error
 	List(dir string) ([]string, error)
 	SyncDir(dir string) error
-	Free() int64
+	Free() (int64, error)
 }
 
 // A File is an open file of an FS.

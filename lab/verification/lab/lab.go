@@ -117,7 +117,7 @@ func (l *Lab) writeClusterFile() error {
 		return err
 	}
 	var b strings.Builder
-	fmt.Fprintf(&b, "name: verification\nsites: [%s, %s]\n%s\n", ridgeway, corbel, l.settings)
+	fmt.Fprintf(&b, "name: verification\nsites: [%s, %s]\nmount_check: false\n%s\n", ridgeway, corbel, l.settings)
 	fmt.Fprintf(&b, "limits: {token:physicist: {requests: %d, bytes: %dB}}\n", physicistRequests, physicistBytes)
 	fmt.Fprintf(&b, "programs:\n  prompt: {command: [%q, program], resident: true}\n  once: {command: [%[1]q, once]}\n", self)
 	fmt.Fprintf(&b, "  versioned: {command: [%q, once], build: [%q]}\n", self, filepath.Join(buildDir, "program"))
