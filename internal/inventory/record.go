@@ -17,6 +17,10 @@ const (
 	NeverReceived Reason = "never_received" // it should exist, and no machine is known to have had it
 	Destroyed     Reason = "destroyed"      // it existed, and every copy is gone
 
+	// BufferFailed records that the buffer was sent the frame, and answered with an error of its own. The frame may yet be
+	// sent again, or turn up at a store. If it does not, this is shown in place of NeverReceived.
+	BufferFailed Reason = "buffer_failed"
+
 	// Rejected records that other bytes were sent under a frame's name after its run had ended, most likely
 	// because the run's number was used again. Those bytes were lost. The frame itself is not.
 	Rejected Reason = "rejected"
@@ -79,8 +83,10 @@ func (r Record) Lost(reason Reason) frame.Set {
 	return lost
 }
 
-// Offered is the frames that the detector is known to have sent, whether they were taken or refused.
-func (r Record) Offered() frame.Set { return r.Seen.Union(r.Lost(Throttled)) }
+// Offered is the frames that the detector is known to have sent, whether they were taken or not.
+func (r Record) Offered() frame.Set {
+	return r.Seen.Union(r.Lost(Throttled)).Union(r.Lost(BufferFailed))
+}
 
 // mergeLosses joins records that touch and share a reason, keeping the earliest
 // time, so that an hour of throttling is one record.

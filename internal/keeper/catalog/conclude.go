@@ -28,7 +28,7 @@ const (
 type tentative struct {
 	saved      frame.Set
 	savedSince time.Time
-	lost       search
+	searches   []*search // of different frames, so that a new gap does not wait for an older one
 }
 
 // A search asks every machine that could have some frames. The stores answer first.
@@ -42,6 +42,8 @@ type search struct {
 	heard  time.Time
 	// lastAsked is when the buffer was asked for its last word. It is zero until then.
 	lastAsked time.Time
+	// stalled says that some machine has been silent ever since it began.
+	stalled bool
 }
 
 // answers are the times up to which groups of stores have all answered.
@@ -111,7 +113,7 @@ func (v *View) Conclude(now, wall time.Time) {
 		v.concludeLost(now, wall, stores, s)
 		if catchingUp && !v.storesRecall(s) {
 			v.recorded = false
-		} else if s.tentative.saved.Empty() && s.tentative.lost.frames.Empty() {
+		} else if s.tentative.saved.Empty() && len(s.tentative.searches) == 0 {
 			s.tentative, s.toConfirm = nil, false
 		}
 		return !s.toConfirm
@@ -153,17 +155,30 @@ func (v *View) atBoth(s *series, askedAfter time.Time) frame.Set {
 	return here.Intersect(there)
 }
 
-// concludeLost moves the search for a series' missing frames on. Once that has finished without finding them, it records their loss.
+// concludeLost moves on the searches for a series' missing frames, and begins one for the frames that are in none.
 func (v *View) concludeLost(now, wall time.Time, stores answers, s *series) {
-	q, gaps := &s.tentative.lost, v.summary(s.name, s).unexplained
-	if !q.frames.Empty() {
-		// A frame that has turned up since is on its way somewhere, and earlier answers say nothing of it.
-		turnedUp := s.record.Seen.Minus(q.before.Seen).Union(s.record.Saved.Minus(q.before.Saved))
-		q.frames = q.frames.Intersect(gaps).Minus(turnedUp)
+	t := s.tentative
+	t.searches = slices.DeleteFunc(t.searches, func(q *search) bool { return v.advance(now, wall, stores, s, q) })
+	unsought := v.summary(s.name, s).unexplained
+	for _, q := range t.searches {
+		unsought = unsought.Minus(q.frames)
 	}
-	if q.frames.Empty() {
-		*q = newSearch(now, gaps, s.record)
+	if unsought.Empty() {
 		return
+	}
+	// While a machine is silent no search gets anywhere, and one will do for all the new gaps.
+	if last := len(t.searches) - 1; last >= 0 && t.searches[last].stalled {
+		unsought, t.searches = unsought.Union(t.searches[last].frames), t.searches[:last]
+	}
+	t.searches = append(t.searches, &search{frames: unsought, began: now, before: s.record, heard: now})
+}
+
+// advance moves a search on, and reports whether it is over. If it has finished without finding its frames, their loss is recorded.
+func (v *View) advance(now, wall time.Time, stores answers, s *series, q *search) (over bool) {
+	// A frame that has turned up since is on its way somewhere, and earlier answers say nothing of it.
+	turnedUp := s.record.Seen.Minus(q.before.Seen).Union(s.record.Saved.Minus(q.before.Saved))
+	if q.frames = q.frames.Intersect(v.summary(s.name, s).unexplained).Minus(turnedUp); q.frames.Empty() {
+		return true
 	}
 
 	heard, lastWord := stores, stores.present
@@ -175,7 +190,7 @@ func (v *View) concludeLost(now, wall time.Time, stores answers, s *series) {
 		lastWord = earlier(lastWord, buffer.answered())
 		heard.present, heard.all = earlier(heard.present, lastWord), earlier(heard.all, buffer.answeredForAllDisks())
 		if slices.ContainsFunc(buffer.Gauges.Arriving, func(key frame.Key) bool { return key.Series() == s.name && q.frames.Has(key.N) }) {
-			*q = newSearch(now, q.frames, s.record)
+			return true // and a new one begins
 		}
 	}
 	unseen, wait := q.frames.Minus(s.record.Seen), timing.Loss
@@ -183,7 +198,7 @@ func (v *View) concludeLost(now, wall time.Time, stores answers, s *series) {
 		wait = timing.UnseenLoss
 	}
 	if !q.finished(now, heard.present, lastWord, wait) {
-		return
+		return false
 	}
 
 	// A frame that existed may be on a store that is gone, so it waits for all of
@@ -197,7 +212,7 @@ func (v *View) concludeLost(now, wall time.Time, stores answers, s *series) {
 	if len(losses) > 0 {
 		v.merge(s.name, inventory.Record{Losses: losses})
 	}
-	*q = newSearch(now, v.Summary(s.name).unexplained, s.record)
+	return true
 }
 
 // buffersOf lists the buffers that may have frames of a series. Outputs have none. If
@@ -223,10 +238,6 @@ func layoutOf(buffers map[string]*Source) uint64 {
 	return digest.Sum64()
 }
 
-func newSearch(now time.Time, frames frame.Set, known inventory.Record) search {
-	return search{frames: frames, began: now, before: known, heard: now}
-}
-
 // finished reports whether the machines have lacked the frames for the given time, and the buffer has then said so
 // again. All have answered up to heard, which is zero while one is silent. The buffer has answered up to lastWord.
 func (q *search) finished(now, heard, lastWord time.Time, wait time.Duration) bool {
@@ -235,6 +246,7 @@ func (q *search) finished(now, heard, lastWord time.Time, wait time.Duration) bo
 		q.lacked += min(heard.Sub(q.heard), timing.Heartbeat)
 		q.heard = heard
 	}
+	q.stalled = heard.IsZero() && q.lacked == 0
 	switch {
 	case heard.IsZero() || q.lacked < wait:
 		q.lastAsked = time.Time{}
@@ -254,8 +266,11 @@ func (v *View) Lacking(name frame.Series, stores []*cluster.Node) (lacking []*cl
 	if v.purged(name.Run) {
 		return nil
 	}
-	for i := range min(recordCopies, len(stores)) {
+	for i, withRoom := 0, 0; i < len(stores) && withRoom < recordCopies; i++ {
 		store := stores[(name.Run+uint64(i))%uint64(len(stores))]
+		if g := v.byNode[store].Gauges; g.Used < g.Capacity { // a full one may be unable to write it
+			withRoom++
+		}
 		if !s.recordAt(v.byNode[store]).Equal(s.record) {
 			lacking = append(lacking, store)
 		}

@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
@@ -42,4 +44,35 @@ func TestAFrameThatIsFirstHeardOfOnADeadDiskIsKnown(t *testing.T) {
 	s := newScene(t)
 	s.nodes["buffer"].Hold(stream, frame.Holding{Offline: frame.Span(0, 2)})
 	s.after(30, "known 2, 0-1 unknown")
+}
+
+func TestASecondGapDoesNotWaitForTheFirst(t *testing.T) {
+	s := newScene(t)
+	s.has("buffer", frame.Pinned, 1)
+	s.after(3, "known 2, 0 unknown, 1 buffered")
+	s.has("buffer", frame.Pinned, 1, 3)
+	s.after(19, "known 4, 0 lost never_received, 1 buffered, 2 unknown, 3 buffered")
+	s.after(3, "known 4, 0 lost never_received, 1 buffered, 2 lost never_received, 3 buffered")
+}
+
+// The detector is told to send such a frame again, so it is lost only once it has failed to turn up.
+func TestAFrameThatItsBufferFailedToKeepIsKnown(t *testing.T) {
+	s := newScene(t)
+	failed := inventory.Record{Losses: inventory.Losses(frame.Span(1, 3), inventory.BufferFailed, s.now)}
+	s.nodes["buffer"].Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: stream, Record: failed}}})
+	s.after(5, "known 3, 0-2 unknown")
+	s.has("buffer", frame.Pinned, 1)
+	s.after(20, "known 3, 0 lost never_received, 1 buffered, 2 lost buffer_failed")
+}
+
+func TestAFullStoreIsNotReliedOnForRecords(t *testing.T) {
+	s := newScene(t, "r2", "r3")
+	full := inventory.Gauges{Used: 9, Capacity: 9}
+	s.gauges = map[string]inventory.Gauges{"r0": {Used: 9, Capacity: 99}, "r1": full, "r2": full, "r3": full}
+	s.has("buffer", frame.Pinned, 0)
+	s.hear()
+	stores := s.config.Select("ridgeway", cluster.Store)
+	if lacking := s.Lacking(stream, stores); !slices.Contains(lacking, stores[0]) {
+		t.Errorf("the record goes to %d stores, but not to the one with room", len(lacking))
+	}
 }

@@ -101,6 +101,8 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 			inventory.Destroyed:      s.record.Lost(inventory.Destroyed).Minus(exists).Minus(s.record.Saved),
 			inventory.DestroyedSaved: s.record.Lost(inventory.DestroyedSaved).Minus(exists),
 		}
+		// The catalog gives the first reason that fits, and this one sorts before NeverReceived.
+		sum.losses[inventory.BufferFailed] = sum.losses[inventory.NeverReceived]
 	}
 	sum.Lost = throttled.Union(sum.losses[inventory.NeverReceived]).Union(sum.losses[inventory.Destroyed]).Union(sum.losses[inventory.DestroyedSaved])
 	sum.Saved = s.shown.Minus(sum.Lost)
