@@ -115,6 +115,10 @@ func (s *store) keep(c frame.Copy, body io.Reader) error {
 		return storage.Explain(c.Key, err)
 	}
 	defer writer.Abort()
+	// Only now, with its room promised, so that uploads which begin together see each other.
+	if err := s.roomForOutput(0); err != nil && c.Mark == frame.Pending {
+		return err
+	}
 	adler := frame.NewAdler()
 	if _, err := writer.ReadFrom(io.TeeReader(body, adler)); err != nil {
 		return storage.Explain(c.Key, err)

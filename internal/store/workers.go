@@ -81,9 +81,6 @@ func (s *store) putOutput(from wire.Peer, token permit.Token, c frame.Copy, body
 	if c.Size > p.MaxOutput {
 		return wire.Errorf(http.StatusRequestEntityTooLarge, "this program's output may have at most %d bytes", p.MaxOutput)
 	}
-	if err := s.roomForOutput(c.Size); err != nil {
-		return err
-	}
 	if !s.outputs.begin(p.Attempt, c) {
 		return wire.Errorf(http.StatusConflict, "the lease %s has already sent an output", p.Attempt)
 	}
@@ -95,16 +92,19 @@ func (s *store) putOutput(from wire.Peer, token permit.Token, c frame.Copy, body
 	return err
 }
 
-// roomForOutput refuses a new output that would eat into rawReserve.
+// roomForOutput refuses a new output that does not fit. The size is what has not been promised to it yet.
 func (s *store) roomForOutput(size int64) error {
-	if used, free := s.storage.Disk.Usage(); !outputFits(size, used, free) {
+	if used, free := s.storage.Disk.Usage(); !outputFits(size, used, free, s.storage.Disk.Promised()) {
 		return wire.Errorf(http.StatusInsufficientStorage, "%s keeps its remaining room for frames", s.Self.Name)
 	}
 	return nil
 }
 
-func outputFits(size, used, free int64) bool {
-	return float64(free-size) >= rawReserve*float64(used+free)
+// outputFits keeps outputs out of rawReserve. A worker may also begin uploads and never end them,
+// so the room that is left beyond rawReserve must be as large as all that is promised to unfinished copies.
+func outputFits(size, used, free, promised int64) bool {
+	left, unfinished := free-size, promised+size
+	return float64(left-unfinished) >= rawReserve*float64(used+free+promised)
 }
 
 func (s *store) forgetDecidedOutputs(ctx context.Context) {

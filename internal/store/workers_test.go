@@ -31,7 +31,16 @@ func TestAnAttemptStoresOneOutput(t *testing.T) {
 }
 
 func TestOutputsLeaveRoomForFrames(t *testing.T) {
-	if !outputFits(40, 900, 100) || outputFits(60, 900, 100) || outputFits(1, 960, 40) {
+	if !outputFits(20, 900, 100, 0) || outputFits(60, 900, 100, 0) || outputFits(1, 960, 40, 0) {
 		t.Error("outputs should fill a store to 95%, and no further")
+	}
+	for _, size := range []int64{1, 100, 900} {
+		var promised int64
+		for outputFits(size, 0, 1000-promised, promised) {
+			promised += size
+		}
+		if promised > 500 {
+			t.Errorf("uploads of %d bytes that never end were promised %d of 1000", size, promised)
+		}
 	}
 }
