@@ -297,6 +297,9 @@ type NodeStatus struct {
 	// LiveBytes and BackfillBytes count what has arrived since the node started.
 	LiveBytes     int64 `json:"live_bytes"`
 	BackfillBytes int64 `json:"backfill_bytes"`
+	// TurnedAway counts the frames that a buffer has not answered with 200 or 201 since it started. LastRefusal is the latest such answer.
+	TurnedAway  int64  `json:"turned_away,omitempty"`
+	LastRefusal string `json:"last_refusal,omitempty"`
 
 	// Disks counts the node's disks. Those in DisksOut have failed or hang, and count
 	// in none of the figures above. A store with no disk in service is not Up.

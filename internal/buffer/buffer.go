@@ -62,6 +62,9 @@ type buffer struct {
 	room     chan struct{}             // closed when some is freed
 	unkept   map[frame.Series]struct{} // have saved frames that the disk does not know of
 	taken    int64                     // bytes from the detector
+
+	turnedAway  int64
+	lastRefusal string
 }
 
 // Run is a buffer node, until ctx ends.
@@ -96,7 +99,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	h.Told = b.keepLater
 	h.Serve(n.Server, b.gauges)
 	protocol.ServePieces(n.Server, b.read)
-	n.Server.Public("PUT /v1/runs/{run}/streams/{stream}/frames/{frame}", auth.Write, b.put)
+	n.Server.Public(putFrame, auth.Write, b.put)
+	n.Server.Refused = b.turnAway
 	return h.Serving(ctx, n)
 }
 
@@ -299,6 +303,6 @@ func (b *buffer) gauges() inventory.Gauges {
 	used, pinned := b.custody.Usage()
 	return inventory.Gauges{
 		Used: used, Capacity: int64(b.Self.Capacity), Pinned: pinned, Live: b.taken,
-		Arriving: slices.Collect(maps.Keys(b.arriving)),
+		Arriving: slices.Collect(maps.Keys(b.arriving)), TurnedAway: b.turnedAway, LastRefusal: b.lastRefusal,
 	}
 }

@@ -26,10 +26,8 @@ const (
 
 	tidyEvery = 2 * time.Second
 
-	// keepGap is the least time between two writes of what is saved. They stop when
-	// the disk has less than keepAbove bytes free, since its last room is for loss records.
-	keepGap   = 20 * time.Millisecond
-	keepAbove = 16 << 20
+	// keepGap is the least time between two writes of what is saved.
+	keepGap = 20 * time.Millisecond
 
 	// runsRemembered is how many of the latest runs keep their checksums here even
 	// once settled. A repeat comes soon if at all, and is then judged with no keeper.
@@ -71,7 +69,7 @@ func (b *buffer) keepSaved(ctx context.Context) {
 		unkept := b.unkept
 		b.unkept = map[frame.Series]struct{}{}
 		b.mu.Unlock()
-		if _, free := b.storage.Disk.Usage(); free > keepAbove {
+		if _, free := b.storage.Disk.Usage(); free > 0 { // a full disk's last room is for loss records
 			if err := b.storage.Keep(maps.Keys(unkept)); err != nil {
 				b.Log.Warn("cannot write down which frames are saved", "error", err)
 			}

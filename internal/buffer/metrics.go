@@ -32,6 +32,8 @@ func newMetrics(b *buffer) *metrics {
 	gauge("pinned_bytes", "Those that it keeps until both sites have them.", func(g inventory.Gauges) int64 { return g.Pinned })
 	with.NewCounterFunc(prometheus.CounterOpts{Name: "taken_bytes_total", Help: "Bytes taken from the detector."},
 		func() float64 { return float64(b.gauges().Live) })
+	with.NewCounterFunc(prometheus.CounterOpts{Name: "turned_away_total", Help: "Frames that were not answered 200 or 201, for any reason."},
+		func() float64 { return float64(b.gauges().TurnedAway) })
 	frames := with.NewCounterVec(prometheus.CounterOpts{
 		Name: "frames_total", Help: "New frames: pinned, unpinned because the pins had run out, relayed because the disk is out of service, or refused with a loss record.",
 	}, []string{"outcome"})

@@ -21,6 +21,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
+const putFrame = "PUT /v1/runs/{run}/streams/{stream}/frames/{frame}"
+
 var errNoRoom = errors.New("the buffer is full of frames that no site has been able to take")
 
 // An upload is one PUT of a frame.
@@ -79,6 +81,24 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Butterfly-Checksum", sum.String())
 	w.WriteHeader(status)
 	return nil
+}
+
+// turnAway counts every frame that is not answered 200 or 201, whatever the reason, so that the keepers' verdict shows it.
+// If the fault was the buffer's own, the frame also gets a record. That waits for no disk, since the disk is the likely fault.
+func (b *buffer) turnAway(r *http.Request, cause error) {
+	if r.Pattern != putFrame {
+		return
+	}
+	status := cmp.Or(wire.Status(cause), http.StatusInternalServerError)
+	b.mu.Lock()
+	b.turnedAway++
+	b.lastRefusal = fmt.Sprintf("%d %.200s", status, cause)
+	b.mu.Unlock()
+	if u, err := parseUpload(r, nil); err == nil && status == http.StatusInternalServerError {
+		loss := lossOf(u.key, inventory.BufferFailed)
+		b.storage.Remember(loss)
+		b.keepLater(loss.Series)
+	}
 }
 
 // enter waits until no other upload has the frame's name.
@@ -246,8 +266,12 @@ func (b *buffer) reject(key frame.Key, cause error) error {
 }
 
 func (b *buffer) recordLoss(key frame.Key, reason inventory.Reason) error {
+	return b.storage.Note(lossOf(key, reason))
+}
+
+func lossOf(key frame.Key, reason inventory.Reason) inventory.Records {
 	loss := inventory.Record{Losses: inventory.Losses(frame.SetOf(key.N), reason, clock.Now())}
-	return b.storage.Note(inventory.Records{Series: []inventory.SeriesRecord{{Series: key.Series(), Record: loss}}})
+	return inventory.Records{Series: []inventory.SeriesRecord{{Series: key.Series(), Record: loss}}}
 }
 
 func (u *upload) Read(p []byte) (int, error) {

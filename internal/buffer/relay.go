@@ -73,11 +73,11 @@ func (b *buffer) relay(ctx context.Context, u *upload, head []byte, earlier []fr
 	}
 	b.tell(func(c *custody.Custody) {
 		b.relaying[u.key] = r
-		c.Add(time.Now(), r.copy)
+		c.Relay(time.Now(), r.copy)
 		u.reserved = 0 // the room is the frame's now
 	})
 
-	timeout := time.NewTimer(timing.Relay)
+	timeout := time.NewTimer(timing.Relay + custody.Crossing(r.copy.Size))
 	defer timeout.Stop()
 	select {
 	case <-r.released:

@@ -58,6 +58,9 @@ type Gauges struct {
 	Unread bool
 	// Asides are the directories with what its disks held from before the cluster was wiped.
 	Asides []string
+	// TurnedAway counts the frames that a buffer has not answered with 200 or 201. LastRefusal is the latest such answer.
+	TurnedAway  int64
+	LastRefusal string
 }
 
 // A DiskProblem is why a disk is out of service.

@@ -46,7 +46,7 @@ func (k *keeper) status() client.Status {
 			Name: s.Name, Location: s.Location, Role: string(s.Role), Up: s.Up, Draining: s.Draining, CaughtUp: s.CaughtUp,
 			UsedBytes: s.Gauges.Used, CapacityBytes: s.Gauges.Capacity, PinnedBytes: s.Gauges.Pinned,
 			LiveBytes: s.Gauges.Live, BackfillBytes: s.Gauges.Backfill, Disks: s.Gauges.Disks,
-			Foreign: k.foreign(s.Node), SetAside: s.Gauges.Asides,
+			Foreign: k.foreign(s.Node), SetAside: s.Gauges.Asides, TurnedAway: s.Gauges.TurnedAway, LastRefusal: s.Gauges.LastRefusal,
 		}
 		for _, out := range s.Gauges.DisksOut {
 			n.DisksOut = append(n.DisksOut, client.DiskProblem(out))

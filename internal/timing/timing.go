@@ -28,7 +28,7 @@ const (
 	FrameLate = 2 * time.Second
 	// SecondSite is how long an unpinned frame waits for its second site. The buffer then lets it go as held.
 	SecondSite = 4 * time.Second
-	// Relay is how long the sites have to take a frame from a buffer without a disk. The detector then gets an error.
+	// Relay is how long the sites have to take a frame from a buffer without a disk, beyond the time for its bytes. The detector then gets an error.
 	Relay = 10 * time.Second
 	// UnsavedAlarm is how long a frame may be on its way before the status says so.
 	UnsavedAlarm = 10 * time.Second

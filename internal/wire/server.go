@@ -29,6 +29,9 @@ const (
 
 // A Server is a node's handlers. Register them all before Serve.
 type Server struct {
+	// Refused, if it is set before Serve, is shown each request that is about to be answered with an error.
+	Refused func(*http.Request, error)
+
 	// Observe, if set, is shown each call as it arrives, and then how it ended. The simulation's checkers use it.
 	Observe func(req any) (ended func(error))
 
@@ -82,6 +85,9 @@ func (s *Server) handle(pattern string, fn func(http.ResponseWriter, *http.Reque
 		}
 		if Status(err) == 0 && r.Context().Err() == nil {
 			s.log.Warn("request failed", "method", r.Method, "path", r.URL.Path, "error", err)
+		}
+		if s.Refused != nil {
+			s.Refused(r, err)
 		}
 		watched.refuse(r, err)
 	})

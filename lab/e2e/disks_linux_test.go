@@ -323,3 +323,24 @@ func TestBufferAnswersWhileItsDiskHangs(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAFrameThatABufferCannotKeepIsSeenAndRecorded(t *testing.T) {
+	r := newMachineRoom(t, 1, 0.25)
+	disks := r.mount(r.Config.Select("", cluster.Buffer)[0])
+	r.expect(0, "run start 1")
+	r.sendFrames(0, 1)
+	r.awaitWhole(1)
+	r.each(local.Corbel, cluster.Store, r.Kill)
+	r.each(local.Ridgeway, cluster.Store, r.Kill)
+
+	disks[0].fail()
+	r.client.Patience = time.Nanosecond
+	if err := r.client.Send(t.Context(), frameOfRun1(1), []byte("a frame"), 0); client.StatusOf(err) != http.StatusInternalServerError {
+		t.Fatalf("with no disk and no store: %v", err)
+	}
+	r.eventually(0, "status", "Frames are being turned away", "answered: 500")
+	r.each(local.Ridgeway, cluster.Store, r.StartNode)
+	r.each(local.Corbel, cluster.Store, r.StartNode)
+	r.eventually(0, "run end 1 --frames 2")
+	r.eventually(exitUnfinished, "gaps 1", "lost: buffer_failed")
+}

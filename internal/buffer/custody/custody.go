@@ -62,6 +62,7 @@ type entry struct {
 	primary, extra [2]slot
 	first          int  // the site that is to have it first, or unchosen
 	saved          bool // already announced
+	relayed        bool
 }
 
 const unchosen = -1
@@ -69,8 +70,11 @@ const unchosen = -1
 // delay is a frame's age, less the time that its bytes need to cross. Otherwise
 // large frames would all get extra copies, and slow the stores further, with nothing wrong.
 func (e *entry) delay(now time.Time) time.Duration {
-	return now.Sub(e.since) - time.Duration(e.Size)*time.Second/modestSpeed
+	return now.Sub(e.since) - Crossing(e.Size)
 }
+
+// Crossing is how long a frame's bytes may take to reach a site, with nothing wrong.
+func Crossing(size int64) time.Duration { return time.Duration(size) * time.Second / modestSpeed }
 
 // A slot is one copy at one site: wanted, ordered or acknowledged.
 type slot struct {
@@ -186,6 +190,11 @@ func (c *Custody) Add(now time.Time, copy frame.Copy) {
 	c.frames = append(c.frames, &entry{Copy: copy, since: now, first: unchosen})
 }
 
+// Relay takes charge of an unpinned frame that is only in memory, and for whose release the detector waits.
+func (c *Custody) Relay(now time.Time, copy frame.Copy) {
+	c.frames = append(c.frames, &entry{Copy: copy, since: now, first: unchosen, relayed: true})
+}
+
 // Recover takes charge of a frame found on the disk at start-up. What stores
 // said of it is forgotten, so they are asked again.
 func (c *Custody) Recover(now time.Time, copy frame.Copy) {
@@ -289,13 +298,13 @@ func (c *Custody) assertSafeWithoutBuffer(e *entry) {
 	assert.That(!e.saved || len(sites) == 2, "a saved frame stays in two locations", &e.Key)
 }
 
-// shouldRelease keeps a held frame a little longer, while its second site may yet take it live.
+// shouldRelease keeps a held frame a little longer, while its second site may yet take it live and nobody waits for it.
 func (c *Custody) shouldRelease(now time.Time, e *entry) bool {
 	wait := timing.SecondSite
 	if !c.links[0].up || !c.links[1].up {
 		wait = timing.FrameLate
 	}
-	return c.at(e, 0) && c.at(e, 1) || c.crowded() || e.delay(now) > wait
+	return c.at(e, 0) && c.at(e, 1) || e.relayed || c.crowded() || e.delay(now) > wait
 }
 
 // Crowded reports whether a buffer is so full that freeing room comes before all else.

@@ -313,3 +313,17 @@ func TestASmallFrameOvertakesALargeOneOnlyAtItsLastTry(t *testing.T) {
 		t.Fatal("a last try did not get exactly the room that there is")
 	}
 }
+
+// The detector waits for it, and the wait for a second site would grow with its size.
+func TestARelayedFrameIsLetGoAsSoonAsItIsHeld(t *testing.T) {
+	s := newStory(t)
+	s.capacity = 1e10
+	s.siteIs("corbel", 0)
+	s.Reserve(220e6)
+	s.Relay(s.now, frame.Copy{Key: frame.Key{Stream: "s"}, Size: 220e6, Mark: frame.Unpinned})
+	s.wait(0)
+	s.lands(0, "ridgeway", frame.Primary)
+	s.expect("", "")
+	s.lands(0, "ridgeway", frame.Extra)
+	s.expect("", "0")
+}

@@ -174,6 +174,11 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 		losing: now.Sub(m.lastLoss) < lossAlarm, refusing: now.Sub(m.lastRefusal) < rateWindow,
 		overrunning: now.Sub(m.lastOverrun) < lossAlarm,
 	}
+	for i, n := range s.Status.Nodes {
+		if n.TurnedAway > m.last(rateWindow)[0].nodes[i].TurnedAway {
+			f.turningAway = n
+		}
+	}
 	for _, v := range []client.Verdict{f.data(), f.processing(), f.readout(), f.sites()} {
 		if m.streaks[v.Topic].headline != v.Headline {
 			m.streaks[v.Topic] = streak{v.Headline, now}

@@ -30,6 +30,7 @@ type world struct {
 	ridgewayPace, corbelPace, workPace uint32
 	closed, ridgeway, corbel, done     uint32
 	refused                            int
+	turnedAway                         int64
 	olderRuns                          []client.Run
 }
 
@@ -61,6 +62,7 @@ func (w *world) sample() Sample {
 		return client.NodeStatus{
 			Name: location + "-0", Location: location, Role: string(role), Up: up,
 			UsedBytes: used, CapacityBytes: capacity * frameSize, LiveBytes: int64(arrived) * frameSize,
+			TurnedAway: w.turnedAway, LastRefusal: "401 the token has expired",
 		}
 	}
 	run := client.Run{
@@ -256,4 +258,15 @@ func BenchmarkObserve(b *testing.B) {
 		w.now = w.now.Add(time.Second)
 		w.monitor.Observe(w.now, sample)
 	}
+}
+
+func TestFramesThatAreTurnedAwayChangeAVerdict(t *testing.T) {
+	w := newWorld(t)
+	w.pass(5)
+	w.turnedAway++
+	w.pass(1)
+	w.troubles("warning: Frames are being turned away")
+	w.says("readout-0 answered: 401 the token has expired")
+	w.pass(20)
+	w.troubles()
 }

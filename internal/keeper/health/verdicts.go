@@ -20,6 +20,7 @@ type facts struct {
 	status                        client.Status
 	total                         Totals
 	losing, refusing, overrunning bool
+	turningAway                   client.NodeStatus // a buffer that has just done so, if any has
 }
 
 // A draft is a verdict in the making. Headlines carry no figures, so that a new headline is news.
@@ -160,6 +161,9 @@ func (f facts) readout() client.Verdict {
 	d := begin("readout", "The readout has room")
 	if f.refusing {
 		d.raise(client.Alarm, "The readout is throttled", "Buffers are refusing frames, each with a loss record.")
+	}
+	if b := f.turningAway; b.Name != "" {
+		d.raise(client.Warning, "Frames are being turned away", "%s answered: %s.", b.Name, clause(b.LastRefusal))
 	}
 	var soonest, tightest, fullest client.BufferHealth
 	for _, b := range f.Buffers {

@@ -36,7 +36,7 @@ func (h *history) trueReasons(f *frame) []string {
 	if !slices.ContainsFunc(f.puts, func(put record.Event) bool { return !acknowledged(put) }) {
 		return []string{"never_received", "destroyed"}
 	}
-	return []string{"never_received", "destroyed", "throttled"}
+	return []string{"never_received", "destroyed", "throttled", "buffer_failed"}
 }
 
 // noFalseWord: no catalog, at any time, says that a frame is anywhere before a buffer took it,
