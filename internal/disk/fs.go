@@ -86,7 +86,7 @@ func (root osFS) checkPath() error {
 	}
 	now, err := os.Stat(root.Name())
 	if err == nil && !os.SameFile(opened, now) {
-		return fmt.Errorf("its path now leads to another directory, as after a late mount; restart the node (%w)", unix.ESTALE)
+		return fmt.Errorf("its path now leads to another directory, as after a late mount; restart the node: %w", unix.ESTALE)
 	}
 	return err
 }

@@ -57,6 +57,9 @@ func (d *Disk) probeAt(offset int64) error {
 
 // fail ends the disk's service for good, and returns the first reason for that.
 func (d *Disk) fail(cause error) error {
+	if errno, ok := errors.AsType[unix.Errno](cause); ok { // first, since a status line may cut the rest off
+		cause = fmt.Errorf("%w (%w)", errno, cause)
+	}
 	d.failed.CompareAndSwap(nil, new(fmt.Errorf("%w: %v", ErrOutOfService, cause))) //nolint:errorlint // the cause must not pass for a bad copy
 	return d.failure()
 }
