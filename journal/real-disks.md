@@ -45,6 +45,7 @@ So the buffer's record only says that the frame was sent. The catalog then knows
 
 ## What we got wrong
 - A filesystem that could not be asked reported no free room. That was harmless until room decided refusals: a dead disk would have passed for a full one, and its buffer would have refused frames that it could relay.
+- The first version counted a stalled upload twice, as promised and again once the filesystem had allocated it. Half of a store then looked like all of it, and the reviewer's script still kept four frames out.
 - The error of a real write is longer than the probe's, and the status line cut off "input/output error". A cluster test caught it.
 - The simulation's seed 20814 failed after the first change, which made a restart one sync shorter. Without any change, ending its wipes 1 to 8 ms sooner failed it in 4 of 8 plays.
   So that schedule passes by luck, and a full buffer behind a short link can still refuse a frame needlessly.

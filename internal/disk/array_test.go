@@ -385,3 +385,22 @@ func TestCopiesLeaveRoomForRecordsAndForEachOther(t *testing.T) {
 		}
 	})
 }
+
+func TestRoomThatIsPromisedAndAllocatedCountsOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, "a")
+		m.drives["a"].free.Store(100 << 20)
+		time.Sleep(time.Second)
+		w, err := m.Create(raw.At(0), 40<<20)
+		must(t, err)
+		defer w.Abort()
+		_, promised := m.Usage()
+		_, err = w.ReadFrom(bytes.NewReader(make([]byte, 2*chunkSize)))
+		must(t, err)
+		m.drives["a"].free.Store(60 << 20)
+		time.Sleep(time.Second)
+		if _, allocated := m.Usage(); allocated != promised {
+			t.Errorf("the room went from %d to %d", promised, allocated)
+		}
+	})
+}

@@ -77,7 +77,9 @@ type Disk struct {
 	failed   atomic.Pointer[error]
 	release  func() error // gives up the directory
 
-	free, promised atomic.Int64 // see room
+	// free is what the filesystem has. promised is the size of the unfinished copies, and
+	// allocated is the part of that which the filesystem has already given them.
+	free, promised, allocated atomic.Int64
 
 	// recomputed has the block checksums of copies whose trailers are damaged.
 	recomputing ioLock

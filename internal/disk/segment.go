@@ -18,6 +18,8 @@ type segment struct {
 	size  int64 // allocated
 	end   int64 // handed out
 	users atomic.Int32
+	// promised is its part of Disk.allocated.
+	promised int64
 
 	syncs  group[struct{}]
 	listed bool  // its name is durable
@@ -49,7 +51,9 @@ func (d *Disk) newSegment(allocate int64, direct bool) (*segment, error) {
 			return nil, err
 		}
 	}
-	s.size = allocate
+	s.size, s.promised = allocate, allocate
+	d.free.Add(-allocate)
+	d.allocated.Add(allocate)
 	return s, nil
 }
 
@@ -90,6 +94,7 @@ func (s *segment) letGo() {
 	if s.users.Add(-1) > 0 {
 		return
 	}
+	s.disk.allocated.Add(-s.promised)
 	_ = s.file.Close() // all that counts in it is synced
 	s.disk.mu.Lock()
 	defer s.disk.mu.Unlock()
@@ -117,6 +122,8 @@ func (l *lane) take(length int64) (*segment, extent, error) {
 		if l.open, err = l.begin(length); err != nil {
 			return nil, extent{}, err
 		}
+		l.disk.allocated.Add(-l.open.promised) // a shared segment is promised to no copy
+		l.open.promised = 0
 	}
 	l.open.users.Add(1)
 	return l.open, l.open.take(length), nil

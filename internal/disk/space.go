@@ -184,7 +184,7 @@ func (d *Disk) letGo(at extent) {
 func (d *Disk) room() (used, room int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.index.used, d.free.Load() - d.promised.Load() - indexRoom - d.index.used/100
+	return d.index.used, d.free.Load() - max(d.promised.Load()-d.allocated.Load(), 0) - indexRoom - d.index.used/100
 }
 
 // measureRoom asks the filesystem what it has free. One that cannot say has failed, and must not pass for full.
