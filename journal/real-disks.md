@@ -33,7 +33,8 @@ We hoped that this would let the handling of a log append in doubt go. It stays,
 
 ## Room
 The log's 4 MiB reserve is used up once and for all unless a checkpoint can replace the log, and a checkpoint needs room. A larger reserve would only have put the fault off.
-So copies now leave 12 MiB and a hundredth of their bytes free. For a disk that something else has filled, keepers count only stores with room among a record's three.
+So copies now leave 12 MiB and a hundredth of their bytes free. For a disk that something else has filled, keepers count only stores with room among a record's three,
+and the store carries out a purge even when it has no room to record it.
 
 One worker filled a site's stores by beginning many uploads at once: each was checked against the same free room. Room now counts from the moment that it is promised.
 That alone would still let uploads that never end take 95% of a store, so they may be promised only half of what is left. Cancelling uploads when a frame needs their room

@@ -31,13 +31,19 @@ const (
 // repair, it works from what they should have minus what they say they have.
 type recorder struct {
 	due     map[frame.Series]struct{} // series whose record one of them may lack
-	writing map[*cluster.Node]bool    // one Note at a time to each
+	writing map[noteKind]bool         // one Note at a time of each
 	later   map[frame.Series]struct{} // see recordOutputsEvery
 	laterAt time.Time
 }
 
+// A noteKind keeps runs' records apart from series' records, which a full store may refuse over and over.
+type noteKind struct {
+	to     *cluster.Node
+	series bool
+}
+
 func newRecorder() recorder {
-	return recorder{due: map[frame.Series]struct{}{}, later: map[frame.Series]struct{}{}, writing: map[*cluster.Node]bool{}}
+	return recorder{due: map[frame.Series]struct{}{}, later: map[frame.Series]struct{}{}, writing: map[noteKind]bool{}}
 }
 
 // mustRecord notes that a series' record may have changed. The caller holds mu.
@@ -64,7 +70,7 @@ func (k *keeper) record(ctx context.Context) {
 	for name := range k.recorder.due {
 		lacking := k.view.Lacking(name, stores)
 		for _, store := range lacking {
-			if !k.recorder.writing[store] && len(batches[store]) < recordBatch && sizes[store] < inventory.PageBytes {
+			if !k.recorder.writing[noteKind{store, true}] && len(batches[store]) < recordBatch && sizes[store] < inventory.PageBytes {
 				record := inventory.SeriesRecord{Series: name, Record: k.view.Record(name)}
 				batches[store] = append(batches[store], record)
 				sizes[store] += record.Size()
@@ -81,14 +87,15 @@ func (k *keeper) record(ctx context.Context) {
 
 // note sends records in the background. The caller holds mu.
 func (k *keeper) note(ctx context.Context, to *cluster.Node, records inventory.Records) {
-	k.recorder.writing[to] = true
+	kind := noteKind{to, len(records.Series) > 0}
+	k.recorder.writing[kind] = true
 	k.tasks.Go(func() {
 		if _, err := protocol.Note.Call(ctx, k.Client, to, records); err != nil {
 			clock.Sleep(ctx, protocol.Redial)
 		}
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		delete(k.recorder.writing, to)
+		delete(k.recorder.writing, kind)
 	})
 }
 
@@ -101,7 +108,7 @@ func (k *keeper) spreadRuns(ctx context.Context) {
 			}
 			k.view.BeginAndSettleRuns(k.beganEmpty())
 			for _, s := range k.view.Sources() {
-				if s.Up && (s.Role == cluster.Buffer || s.Location == k.Self.Location) && !k.recorder.writing[s.Node] {
+				if s.Up && (s.Role == cluster.Buffer || s.Location == k.Self.Location) && !k.recorder.writing[noteKind{s.Node, false}] {
 					if lacks := k.view.Unrecorded(s); !lacks.Empty() {
 						k.note(ctx, s.Node, lacks)
 					}

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -203,11 +204,14 @@ func (h *Host) Note(records inventory.Records) error {
 	if news.Empty() {
 		return h.Disk.Problem() // the disks that have them may be out of service
 	}
-	if err := h.write(news); err != nil {
-		return err
+	err := h.write(news)
+	if err != nil {
+		// A purge is for good wherever it is recorded, and may be all that can make room for its own record here.
+		maps.DeleteFunc(news.Runs, func(_ uint64, r inventory.RunRecord) bool { return !r.Purged() || !errors.Is(err, disk.ErrFull) })
+		news = inventory.Records{Runs: news.Runs}
 	}
 	h.Remember(news)
-	return nil
+	return err
 }
 
 // Keep makes durable what has been remembered of some series.

@@ -1,0 +1,51 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/lab/memfs"
+)
+
+// Something else has filled the disk, and records have used up the log's reserve.
+func TestADiskWithNoRoomForADeletionsRecordIsFreedAllTheSame(t *testing.T) {
+	fs := memfs.New()
+	h := assert.Must(Open(t.Context(), &node.Node{
+		Self: &cluster.Node{Role: cluster.Store, Dir: "disk"}, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Env: node.Env{OpenDisk: func(dir string, opt disk.Options) (*disk.Disk, error) {
+			opt.FS = fs
+			return disk.Open(dir, opt)
+		}},
+	}))
+	defer h.Disk.Close()
+	w := assert.Must(h.Disk.Create(frame.Key{Run: 1, Stream: "s"}, 5))
+	defer w.Abort()
+	assert.Must(w.ReadFrom(strings.NewReader("frame")))
+	assert.Must(w.Commit(frame.Copy{Mark: frame.Primary}))
+
+	fs.SetFull(true)
+	for size, i := 1<<16, 0; size > 0; i++ {
+		if h.Disk.PutNotes(map[string][]byte{fmt.Sprint(i % 2): fmt.Appendf(nil, "%*d", size, i)}) != nil {
+			size /= 2
+		}
+	}
+	purged := inventory.RunRecord{Deletion: inventory.Deletion{Step: 2, Purged: true, Removed: assert.Must(h.survey(1))}}
+	if err := h.Note(inventory.Records{Runs: map[uint64]inventory.RunRecord{1: purged}}); !errors.Is(err, disk.ErrFull) {
+		t.Fatalf("the record was written: %v", err)
+	}
+	_ = h.Purge() // which may have no room to say that it has finished
+	if used, _ := h.Disk.Usage(); used > 0 {
+		t.Errorf("%d bytes are left", used)
+	}
+}
