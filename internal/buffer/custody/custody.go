@@ -17,7 +17,7 @@ import (
 
 const (
 
-	// A full buffer is draining if it has let a frame go within drainingFor. Frames cross a few at a
+	// A full buffer is draining if a store has taken a copy from it within drainingFor. Frames cross a few at a
 	// time and so leave in lumps, and a new one may wait for the next lump for roomWait.
 	drainingFor, roomWait = 5 * time.Second, 4 * time.Second
 
@@ -49,7 +49,6 @@ type Custody struct {
 	// firstSite is where each stream's first copies go, while that link does well.
 	firstSite map[string]int
 	switched  time.Time
-	released  time.Time // when a frame was last let go
 	returned  time.Time // when a site last came back
 	withheld  time.Time // when a first copy last had to wait its turn
 }
@@ -146,10 +145,12 @@ func (c *Custody) Withdraw(claim *Claim) {
 // Patience is how long a frame that finds no room should wait before it is refused. A refusal
 // is for good, so it is worth a moment of the detector's time, but only while room is being made.
 func (c *Custody) Patience(now time.Time) time.Duration {
-	switch {
-	case now.Sub(c.released) <= drainingFor:
-		return roomWait
-	case now.Sub(c.returned) <= drainingFor:
+	for _, s := range c.stores {
+		if now.Sub(s.took) <= drainingFor {
+			return roomWait
+		}
+	}
+	if now.Sub(c.returned) <= drainingFor {
 		// Room is about to be made. A full wait now would leave none to spare for the frames behind.
 		return roomWait / 2
 	}
@@ -248,7 +249,7 @@ func (c *Custody) Step(now time.Time) Actions {
 		if c.mayRelease(e) && c.shouldRelease(now, e) {
 			c.assertSafeWithoutBuffer(e)
 			c.forget(e, &actions)
-			actions.Release, c.released = append(actions.Release, e.Copy), now
+			actions.Release = append(actions.Release, e.Copy)
 			return true
 		}
 		c.order(now, e, &actions)

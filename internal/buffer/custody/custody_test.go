@@ -327,3 +327,18 @@ func TestARelayedFrameIsLetGoAsSoonAsItIsHeld(t *testing.T) {
 	s.lands(0, "ridgeway", frame.Extra)
 	s.expect("", "0")
 }
+
+// The first frame to reach a site frees its room a moment later, with its extra copy.
+func TestAFrameWaitsForRoomWhileStoresAreTakingCopies(t *testing.T) {
+	s := newStory(t)
+	s.siteIs("corbel", 0)
+	s.frame(0, 90)
+	s.wait(time.Minute)
+	if patience := s.Patience(s.now); patience != 0 {
+		t.Errorf("with no copy taken, a frame waits %v", patience)
+	}
+	s.lands(0, "ridgeway", frame.Primary)
+	if patience := s.Patience(s.now); patience != roomWait {
+		t.Errorf("with a copy just taken, a frame waits %v", patience)
+	}
+}
