@@ -49,7 +49,8 @@ So the buffer's record only says that the frame was sent. The catalog then knows
 - The first version counted a stalled upload twice, as promised and again once the filesystem had allocated it. Half of a store then looked like all of it, and the reviewer's script still kept four frames out.
 - The error of a real write is longer than the probe's, and the status line cut off "input/output error". A cluster test caught it.
 - The simulation's seed 20814 failed after the first change, which made a restart one sync shorter. Without any change, ending its wipes 1 to 8 ms sooner failed it in 4 of 8 plays.
-  So that schedule passes by luck, and a full buffer behind a short link can still refuse a frame needlessly.
+  A later count, of 12 such plays, was 10 without these changes and 5 with them. So that schedule passes or fails by luck, and it is **not mended**:
+  after the wipe the link starts cold, the first frame takes 2 s to land, and the full buffer never makes that up.
 - Seed 1259 then failed, and did so in 3 of 12 such plays, against none before. Its buffer refused a frame at once, a moment before extra copies would have made room, because it waited
   only if it had lately let a frame go. It now waits if a store has lately taken a copy.
 
