@@ -11,6 +11,9 @@ import (
 
 // unfinished says what is not yet as calm should leave it, or returns nil.
 func (w *world) unfinished() *Violation {
+	if len(w.unanswered) > 0 {
+		return &Violation{5, w.now(), fmt.Sprintf("in calm, the PUT of %s has no answer", w.unanswered[0])}
+	}
 	for _, s := range w.streams {
 		for _, check := range []func(*stream) *Violation{w.replicated, w.processed, w.catalogued, w.tidy} {
 			if v := check(s); v != nil {

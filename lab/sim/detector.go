@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -120,11 +121,7 @@ func (w *world) offer(s *stream, key frame.Key, data []byte) {
 	if w.Rival {
 		w.rival.put(s.buffer, w.size(key))
 	}
-	path := key.String()
-	if w.Wait > 0 {
-		path += "?wait=" + w.Wait.String()
-	}
-	status, err := p.ask(http.MethodPut, path, data, nil)
+	status, err := p.put(key, data)
 	switch {
 	case status == http.StatusCreated || status == http.StatusOK:
 		w.checkAcknowledged(s, key)
@@ -133,6 +130,22 @@ func (w *world) offer(s *stream, key frame.Key, data []byte) {
 	case status != 0 && s.buffer.hampered < closeOf(key.N):
 		w.broken(6, "%s answers %s with %v", p.Name, key, err)
 	}
+}
+
+// put sends a frame to a buffer. The status is 0 only if the buffer died or was paused meanwhile.
+func (p *process) put(key frame.Key, data []byte) (status int, err error) {
+	w, path, sent := p.world, key.String(), p.world.now()
+	if w.Wait > 0 {
+		path += "?wait=" + w.Wait.String()
+	}
+	w.unanswered = append(w.unanswered, key)
+	status, err = p.ask(http.MethodPut, path, data, nil)
+	i := slices.Index(w.unanswered, key)
+	w.unanswered = slices.Delete(w.unanswered, i, i+1)
+	if status == 0 && p.alive.Err() == nil && p.resumed < sent {
+		w.broken(5, "%s gives no answer to %s: %v", p.Name, key, err)
+	}
+	return status, err
 }
 
 // tellKeepers repeats a change to the run, at any keeper, until two locations have it on a disk.

@@ -167,6 +167,7 @@ func (m *machine) apply(f Fault, by int) {
 		m.paused += by
 		if m.running() {
 			m.life.Resume()
+			m.resumed = m.world.now()
 		} else if m.life != nil {
 			m.life.Pause()
 		}

@@ -44,6 +44,8 @@ type machine struct {
 	drops map[*protocol.DropRequest]time.Duration // see noteDrop
 	// hampered is when its process was last not running, or its disk full or slow.
 	hampered time.Duration
+	// resumed is when a pause last ended.
+	resumed time.Duration
 	// heard is when every keeper could last hear a store, and gone when one last had not for the grace period.
 	heard, gone time.Duration
 	// ableSince is since when each site alone, and then the two together, could have taken all of a buffer's frames.
@@ -126,6 +128,9 @@ func (p *process) main(ctx context.Context) error {
 func (p *process) Write(line []byte) (int, error) {
 	_, text, _ := strings.Cut(strings.TrimSpace(string(line)), " ")
 	p.world.trace(p.machine, text)
+	if strings.Contains(text, "panic serving") { // net/http recovers from a handler's panic, and only logs it
+		p.world.broken(0, "a handler of %s has panicked: %.2000s", p.Name, text)
+	}
 	return len(line), nil
 }
 

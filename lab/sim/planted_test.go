@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 var corbelDark = Fault{At: 5 * time.Second, For: 50 * time.Second, Kind: Cut, Location: Sites[1]}
 
 // plantedBugs are edits to the roles' real source. One that no longer fits fails the test, and says so.
-// Random schedules catch them too, but each comes with the faults that show it at once.
+// Each comes with the faults that show it at once.
 var plantedBugs = []struct {
 	name    string
 	promise int
@@ -65,6 +66,18 @@ var plantedBugs = []struct {
 	[]lockstep.Edit{{File: "internal/buffer/put.go", Old: "b.recordLoss(u.key, inventory.Throttled)", New: "error(nil)"}},
 	[]Fault{{At: 3 * time.Second, For: time.Minute, Kind: Cut, Location: cluster.Readout}},
 }, {
+	"a buffer hangs up on a frame that it has kept", 5,
+	[]lockstep.Edit{{File: "internal/buffer/put.go", Old: "w.WriteHeader(status)", New: "if u.key.N == 20 { panic(http.ErrAbortHandler) }\n w.WriteHeader(status)"}},
+	nil,
+}, {
+	"a buffer never answers a frame", 5,
+	[]lockstep.Edit{{File: "internal/buffer/put.go", Old: "w.WriteHeader(status)", New: "if u.key.N == 20 { select {} }\n w.WriteHeader(status)"}},
+	nil,
+}, {
+	"a handler panics now and then", 0,
+	[]lockstep.Edit{{File: "internal/wire/server.go", Old: "err := fn(w, r)", New: `if r.Method == "GET" && time.Now().Second() == 20 { panic("planted") }; err := fn(w, r)`}},
+	nil,
+}, {
 	"no frame is ever held", 6,
 	[]lockstep.Edit{{File: "internal/buffer/buffer.go", Old: "req.From = o.From.Name", New: "return"}},
 	[]Fault{corbelDark},
@@ -94,6 +107,32 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				}
 			}
 			t.Errorf("no seed broke promise %d", bug.promise)
+		})
+	}
+}
+
+// The schedules above were written by someone who knew the bug. These know nothing of it, as with a real one.
+func TestRandomSchedulesFindThePlantedBugs(t *testing.T) {
+	needs(t, full, "each bug needs a build of its own: use -full")
+	t.Parallel()
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			planted := New(t.TempDir(), append(bug.edits, noAssertions)...)
+			count := cmp.Or(*seeds, 400)
+			for seed := *from; seed < *from+count; seed++ {
+				setup := Any(seed)
+				outcome, err := planted.Run(setup)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if outcome.Violation != nil {
+					t.Logf("schedule %d of %d: %v", seed-*from+1, count, outcome.Violation)
+					play(t, setup) // without the bug, the same setup breaks nothing
+					return
+				}
+			}
+			t.Errorf("%d schedules did not find it", count)
 		})
 	}
 }

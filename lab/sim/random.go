@@ -88,6 +88,12 @@ func Restarts(seed uint64) Setup {
 	return s
 }
 
+// Any is a schedule of one of the kinds above, which the seed picks.
+func Any(seed uint64) Setup {
+	kinds := []func(uint64) Setup{Random, Random, BadDisks, Restarts}
+	return kinds[seed%uint64(len(kinds))](seed)
+}
+
 func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
 
 func seconds(rng *rand.Rand, from, to float64) time.Duration {

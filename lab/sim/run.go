@@ -7,6 +7,7 @@ import (
 	"log"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync"
 	"syscall"
 
@@ -45,6 +46,39 @@ func New(dir string, edits ...lockstep.Edit) *Simulator {
 		})
 	}
 	return &Simulator{dir: dir, players: map[bool]func() (string, error){true: build(), false: build(heavyBytes)}}
+}
+
+// Keep builds the simulator's programs and copies them to dir, for Prebuilt.
+func (s *Simulator) Keep(dir string) error {
+	for realBytes, build := range s.players {
+		binary, err := build()
+		if err != nil {
+			return err
+		}
+		program, err := os.ReadFile(binary)
+		if err != nil {
+			return err
+		}
+		if err := os.WriteFile(keptPlayer(dir, realBytes), program, 0o755); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Prebuilt makes a simulator of the programs that Keep left in dir, which must be an absolute path. It needs neither Go nor the source.
+func Prebuilt(dir string) *Simulator {
+	kept := func(realBytes bool) func() (string, error) {
+		return func() (string, error) { return keptPlayer(dir, realBytes), nil }
+	}
+	return &Simulator{dir: dir, players: map[bool]func() (string, error){true: kept(true), false: kept(false)}}
+}
+
+func keptPlayer(dir string, realBytes bool) string {
+	if realBytes {
+		return filepath.Join(dir, "player-real-bytes")
+	}
+	return filepath.Join(dir, "player")
 }
 
 // Run plays a setup until all is in order after its last fault, or a promise is broken.

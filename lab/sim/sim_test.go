@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -17,17 +18,28 @@ var (
 	from  = flag.Uint64("from", 0, "the first seed")
 	trace = flag.Bool("log", false, "print the nodes' logs, and all that happens to copies and machines")
 	save  = flag.String("save", "", "write the setup that is played to this file, for TestOldBugs")
+
+	keep    = flag.String("keep", "", "only build the simulator's programs, and leave them in this directory")
+	players = flag.String("players", "", "use the programs that -keep left in this directory, and build nothing")
 )
 
 var simulator *Simulator
 
 func TestMain(m *testing.M) {
+	flag.Parse()
 	dir, err := os.MkdirTemp("", "butterfly-sim")
 	if err != nil {
 		log.Fatal(err)
 	}
 	defer os.RemoveAll(dir)
 	simulator = New(dir)
+	if *keep != "" {
+		must(simulator.Keep(*keep))
+		return
+	}
+	if *players != "" {
+		simulator = Prebuilt(value(filepath.Abs(*players)))
+	}
 	m.Run()
 }
 

@@ -43,6 +43,7 @@ type world struct {
 	heads    map[frame.Sum][]byte     // how the bytes with each checksum begin
 	worked   map[string]time.Duration // how long the program ran, by attempt
 
+	unanswered  []frame.Key // the PUTs that are under way
 	damage      damage
 	calmAt      time.Duration // when the last fault ends
 	figures     Figures
