@@ -12,7 +12,7 @@ import (
 // unfinished says what is not yet as calm should leave it, or returns nil.
 func (w *world) unfinished() *Violation {
 	if len(w.unanswered) > 0 {
-		return &Violation{5, w.now(), fmt.Sprintf("in calm, the PUT of %s has no answer", w.unanswered[0])}
+		return w.inCalm(5, "the PUT of %s has no answer", w.unanswered[0])
 	}
 	for _, s := range w.streams {
 		for _, check := range []func(*stream) *Violation{w.replicated, w.processed, w.catalogued, w.tidy} {
@@ -26,7 +26,14 @@ func (w *world) unfinished() *Violation {
 			return v
 		}
 	}
-	return nil
+	var v *Violation
+	for _, r := range w.runs { // all of them, so that they are finished together
+		v = cmp.Or(v, w.runFinished(r))
+	}
+	if slices.ContainsFunc(w.machines[:w.Buffers], func(m *machine) bool { return m.life.watched }) {
+		return cmp.Or(v, w.inCalm(5, "frames are still being refused"))
+	}
+	return v
 }
 
 func (w *world) amiss(promise int, frames frame.Set, name frame.Series, format string, args ...any) *Violation {

@@ -22,6 +22,8 @@ const (
 	// sigma is the spread of frames' sizes and work times, which are log-normal.
 	sigma       = 0.3
 	outputShare = 20 // an output is a twentieth of its frame
+	// quickWork is the work on a frame in any pass but the prompt pass of the detector's run.
+	quickWork = 300 * time.Millisecond
 
 	// A frame or an output is a head that no other has, and then filler.
 	filler   = 0xf5
@@ -68,6 +70,9 @@ func spread(draw uint64) float64 {
 
 // size is what a frame or an output weighs on a link.
 func (w *world) size(key frame.Key) int64 {
+	if !ofDetector(key) {
+		return 8 * w.weight()
+	}
 	s := w.byName[key.Stream]
 	size := int64(s.meanSize * spread(rand.NewPCG(w.Seed+uint64(s.index)*0x9e3779b97f4a7c15, uint64(key.N)).Uint64()))
 	if key.Pass != "" {
@@ -132,7 +137,7 @@ func (w *world) offer(s *stream, key frame.Key, data []byte) {
 	}
 }
 
-// put sends a frame to a buffer. The status is 0 only if the buffer died or was paused meanwhile.
+// put sends a frame to a buffer. The status is 0 only if the buffer was still starting, or died or was paused meanwhile.
 func (p *process) put(key frame.Key, data []byte) (status int, err error) {
 	w, path, sent := p.world, key.String(), p.world.now()
 	if w.Wait > 0 {
@@ -142,8 +147,11 @@ func (p *process) put(key frame.Key, data []byte) (status int, err error) {
 	status, err = p.ask(http.MethodPut, path, data, nil)
 	i := slices.Index(w.unanswered, key)
 	w.unanswered = slices.Delete(w.unanswered, i, i+1)
-	if status == 0 && p.alive.Err() == nil && p.resumed < sent {
+	if status == 0 && p.mustAnswer(sent) {
 		w.broken(5, "%s gives no answer to %s: %v", p.Name, key, err)
+	}
+	if status != 0 && status/100 != 2 {
+		go p.checkSeen(key, status)
 	}
 	return status, err
 }
@@ -163,16 +171,25 @@ func (w *world) tellKeepers(method, path, body string, has func(*machine) bool) 
 	}
 }
 
-// process is the processing program. Every attempt makes another output.
-func (w *world) process(ctx context.Context, _ string, f program.Frame) ([]byte, error) {
-	key := frame.Key{Run: f.Run, Stream: f.Stream, N: f.N}
-	if frame.SumOf(f.Data) != w.trueSum(key) {
+// runProgram is the processing program. Every attempt makes another output.
+func (m *machine) runProgram(ctx context.Context, _ string, f program.Frame) (output []byte, err error) {
+	w, key := m.world, frame.Key{Run: f.Run, Stream: f.Stream, N: f.N}
+	if !w.isFrame(key, frame.SumOf(f.Data)) {
 		w.broken(4, "the program is given other bytes than %s", key)
 	}
-	w.figures.Attempts++
-	w.worked[f.Attempt] = time.Duration(float64(w.Work) * spread(rand.Uint64()))
+	key, work := key.InPass(f.Pass), w.Work
+	if w.figures.Attempts++; !ofDetector(key) {
+		work = quickWork
+	}
+	w.worked[f.Attempt] = time.Duration(float64(work) * spread(rand.Uint64()))
 	if !clock.Sleep(ctx, w.worked[f.Attempt]) {
 		return nil, ctx.Err()
 	}
-	return w.content(key.InPass(f.Pass)), nil
+	if fails(f) {
+		err = errProgram
+	} else {
+		output = w.content(key)
+	}
+	m.noteAttempt(f.Attempt, key, f.Parameters, output)
+	return output, err
 }

@@ -217,4 +217,5 @@ func (w *world) destroy(f Fault, hit []*machine, old map[*machine]disks) {
 		}
 	}
 	w.checkDamage(hit)
+	w.excuseDestroyed(hit)
 }

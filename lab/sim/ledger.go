@@ -86,8 +86,7 @@ func (p *process) openResultDB(n *node.Node, archive results.Archive, changed fu
 }
 
 func (c ledgerClient) reaches() bool {
-	w := c.world
-	return c.outages == 0 && c.isolated == 0 && (w.cut[c.location][readout] == 0 || w.cut[0][1] == 0)
+	return c.outages == 0 && c.reachesMajority()
 }
 
 // delay is one way to a majority, which always lies in another location.

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
 	"github.com/halcyon-daq/butterfly/internal/buffer"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper"
@@ -80,10 +82,19 @@ type process struct {
 	alive  context.Context
 	died   context.CancelFunc
 
+	// turnedAway counts the frames that a buffer has not taken, and watched says that checkSeen is at work.
+	turnedAway int
+	watched    bool
+
 	// What a keeper has answered.
 	shown     []shown // for each stream
 	settled   bool
 	noCatalog error // why it last gave none
+}
+
+// mustAnswer reports whether the process was listening when it was asked something, and has neither died nor been paused since.
+func (p *process) mustAnswer(asked time.Duration) bool {
+	return p.listener != nil && p.listener.since < asked && p.alive.Err() == nil && p.resumed < asked
 }
 
 // start runs the machine's role, as the butterfly command would.
@@ -109,10 +120,13 @@ func (m *machine) start() {
 }
 
 func (p *process) main(ctx context.Context) error {
-	env := node.Env{Network: p, OpenDisk: p.openDisk, RunProgram: p.world.process}
+	env := node.Env{Network: p, OpenDisk: p.openDisk, RunProgram: p.runProgram}
 	logs := slog.NewTextHandler(p, nil) // even if nobody reads them, so that a replay with logs runs the same code
 	n := value(node.New(env, p.world.config, p.Name, slog.New(logs)))
 	n.Server.Observe = p.noteDrop
+	// These two measure the real machine, which no seed decides.
+	n.Metrics.Unregister(collectors.NewGoCollector())
+	n.Metrics.Unregister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	switch p.Role {
 	case cluster.Buffer:
 		return buffer.Run(ctx, n)
@@ -120,6 +134,9 @@ func (p *process) main(ctx context.Context) error {
 		return store.Run(ctx, n)
 	case cluster.Keeper:
 		return keeper.RunWith(ctx, n, p.openResultDB)
+	}
+	if p.machine == p.world.liar {
+		return p.lie(ctx, n)
 	}
 	return worker.Run(ctx, n)
 }

@@ -109,13 +109,14 @@ func (m *machine) accept(from *machine, owner *process) (net.Conn, error) {
 
 type listener struct {
 	owner   *process
+	since   time.Duration
 	waiting []*conn
 	changed sync.Cond
 }
 
 // Listen makes a process a wire.Network.
 func (p *process) Listen(context.Context, string) (net.Listener, error) {
-	p.listener = &listener{owner: p, changed: sync.Cond{L: noLock{}}}
+	p.listener = &listener{owner: p, since: p.world.now(), changed: sync.Cond{L: noLock{}}}
 	return p.listener, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -33,17 +34,31 @@ func (p *process) newClient() *http.Client {
 	}}
 }
 
-// ask makes a request of the public interface, and has read take an answer that is a success. The status is 0 if none came.
+// ask is askFor where the answer is JSON. read may be nil.
 func (p *process) ask(method, path string, body []byte, read func(*json.Decoder) error) (status int, err error) {
-	request := value(http.NewRequestWithContext(p.alive, method, "https://"+p.Addr+"/v1/"+path, bytes.NewReader(body)))
+	return p.askFor(method, path, body, func(answer io.Reader) error {
+		if read == nil {
+			return nil
+		}
+		return read(json.NewDecoder(answer))
+	})
+}
+
+// askFor makes a request of the public interface, below /v1/ unless the path begins with
+// a slash. It has read take an answer that is a success. The status is 0 if none came.
+func (p *process) askFor(method, path string, body []byte, read func(io.Reader) error) (status int, err error) {
+	if !strings.HasPrefix(path, "/") {
+		path = "/v1/" + path
+	}
+	request := value(http.NewRequestWithContext(p.alive, method, "https://"+p.Addr+path, bytes.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+p.world.token)
 	response, err := p.client.Do(request)
 	if err != nil {
 		return 0, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode/100 == 2 && read != nil {
-		err = read(json.NewDecoder(response.Body))
+	if response.StatusCode/100 == 2 {
+		err = read(response.Body)
 	}
 	if rest, _ := io.ReadAll(response.Body); response.StatusCode/100 != 2 {
 		err = fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(rest))
@@ -109,7 +124,15 @@ func framesIn(gaps []client.Gap, match func(client.Gap) bool) (frames frame.Set)
 
 // listResults checks each result that the keeper lists, and hands it on.
 func (p *process) listResults(query string, each func(*stream, client.Result)) error {
-	_, err := p.ask(http.MethodGet, fmt.Sprintf("runs/%d/passes/%s/results%s", run, frame.Prompt, query), nil, func(lines *json.Decoder) error {
+	return p.list(run, frame.Prompt, query, func(r client.Result) {
+		s := p.world.byName[r.Stream]
+		p.world.checkResult(p.machine, s, r)
+		each(s, r)
+	})
+}
+
+func (p *process) list(run uint64, pass, query string, each func(client.Result)) error {
+	_, err := p.ask(http.MethodGet, fmt.Sprintf("runs/%d/passes/%s/results%s", run, pass, query), nil, func(lines *json.Decoder) error {
 		for {
 			var r client.Result
 			if err := lines.Decode(&r); errors.Is(err, io.EOF) {
@@ -117,9 +140,7 @@ func (p *process) listResults(query string, each func(*stream, client.Result)) e
 			} else if err != nil {
 				return err
 			}
-			s := p.world.byName[r.Stream]
-			p.world.checkResult(p.machine, s, r)
-			each(s, r)
+			each(r)
 		}
 	})
 	return err

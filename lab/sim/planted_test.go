@@ -126,8 +126,8 @@ func TestRandomSchedulesFindThePlantedBugs(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				if outcome.Violation != nil {
-					t.Logf("schedule %d of %d: %v", seed-*from+1, count, outcome.Violation)
+				if v := outcome.Violation; v != nil && v.Promise == bug.promise {
+					t.Logf("schedule %d of %d: %v", seed-*from+1, count, v)
 					play(t, setup) // without the bug, the same setup breaks nothing
 					return
 				}

@@ -20,6 +20,19 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+func TestCommands(t *testing.T) {
+	t.Parallel()
+	played, _ := playSeeds(t, Operated, 200)
+	var commands, purged, failures, lies int
+	for _, o := range played {
+		commands, purged, failures, lies = commands+o.Commands, purged+o.Purged, failures+o.Failures, lies+o.Lies
+	}
+	t.Logf("%d commands succeeded, deletions took %d copies, %d failures were committed, and %d lies were told", commands, purged, failures, lies)
+	if len(played) >= 40 && (commands < 5*len(played) || min(purged, failures, lies) < len(played)/2) {
+		t.Error("too little happened to prove anything")
+	}
+}
+
 func TestRestarts(t *testing.T) {
 	t.Parallel()
 	playSeeds(t, Restarts, 60)

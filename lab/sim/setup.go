@@ -4,8 +4,10 @@
 // files. Only what lies outside the process is a model: the network (network.go,
 // link.go), the disks (disk.go), the ledger (ledger.go), and the detector and the
 // processing program (detector.go). Faults come first (faults.go), and then calm.
+// People give commands (operator.go), and a worker may lie (liar.go).
 // Meanwhile every keeper is asked what it shows (observer.go), and the checkers
-// (promises.go, calm.go) hold that against what is on the disks (truth.go).
+// (promises.go, calm.go, runs.go, passes.go, refusals.go) hold that against what is
+// on the disks (truth.go).
 //
 // Run plays one Setup in a process of its own, which package lockstep makes repeatable.
 // See docs/simulation.md.
@@ -21,7 +23,7 @@ import (
 // Sites are the two sites' names.
 var Sites = [2]string{"ridgeway", "corbel"}
 
-// A simulation is one run, with a frame a second in each stream.
+// The detector takes one run, with a frame a second in each stream.
 const (
 	run    = 1
 	period = time.Second
@@ -63,7 +65,13 @@ type Setup struct {
 	StoreGrace time.Duration
 	Packing    results.Limits
 
-	Faults []Fault
+	// DeleteGrace, if set, is the cluster's delete_grace.
+	DeleteGrace time.Duration
+
+	Faults   []Fault
+	Commands []Command
+	// Lie, if set, adds a worker that tells it.
+	Lie Lie
 	// Settle is how long after the last frame and the last fault all must be in order.
 	Settle time.Duration
 	// Poll is how often each keeper is asked for its catalog.

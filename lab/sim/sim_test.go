@@ -72,7 +72,10 @@ func describe(setup Setup) string {
 	for _, f := range setup.Faults {
 		lines = append(lines, f.String())
 	}
-	setup.Faults = nil
+	for _, c := range setup.Commands {
+		lines = append(lines, c.String())
+	}
+	setup.Faults, setup.Commands = nil, nil
 	return fmt.Sprintf("%+v", setup) + strings.Join(lines, "\n  ")
 }
 

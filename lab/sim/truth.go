@@ -83,8 +83,11 @@ func (w *world) exists(key frame.Key) bool {
 }
 
 // at is the frames of a series with a sound, decided copy at a site.
-func (w *world) at(site int, s *stream, pass string) (frames frame.Set) {
-	name := s.raw().InPass(pass)
+func (w *world) at(site int, s *stream, pass string) frame.Set {
+	return w.held(site, s.raw().InPass(pass))
+}
+
+func (w *world) held(site int, name frame.Series) (frames frame.Set) {
 	for _, m := range w.stores[site] {
 		for _, v := range m.disks {
 			good := v.holdings[name].Good()
@@ -109,7 +112,7 @@ func (w *world) mended() bool {
 		return true
 	}
 	touched := frame.Span(0, w.closedBy(w.damage.at+noticeWithin))
-	return w.now() > w.damage.at+noticeWithin && !slices.ContainsFunc(w.streams, func(s *stream) bool {
+	return w.now() > w.damage.at+noticeWithin && w.runsMended() && !slices.ContainsFunc(w.streams, func(s *stream) bool {
 		frames := touched.Intersect(s.taken).Minus(s.doomed)
 		return !frames.Minus(w.atBoth(s, "")).Empty() || !frames.Minus(s.doomedOutputs).Minus(w.atBoth(s, frame.Prompt)).Empty()
 	})
@@ -121,6 +124,9 @@ func (w *world) written(m *machine, c frame.Copy) {
 	s, n := w.byName[c.Key.Stream], c.Key.N
 	if !slices.Contains(s.writers, m) {
 		s.writers = append(s.writers, m)
+	}
+	if !ofDetector(c.Key) {
+		return
 	}
 	if m.location != readout {
 		w.noteArrival(m.location, c.Key)
@@ -159,6 +165,10 @@ func (w *world) written(m *machine, c frame.Copy) {
 func (w *world) erased(v *volume, c frame.Copy, atStart bool) {
 	m := v.machine
 	w.trace(m, "erased", c.Mark, c.Key)
+	if !ofDetector(c.Key) {
+		w.checkKept(m, c)
+		return
+	}
 	switch {
 	case v.rotten[c.Key] || c.Mark == frame.Pending || w.sound(m.disks, c.Key):
 	case m.location == readout:

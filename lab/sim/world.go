@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
@@ -27,6 +28,7 @@ const scrubPeriod = 20 * time.Second
 type world struct {
 	Setup
 	network
+	operator
 	began  time.Time
 	config *cluster.Config
 	roots  *x509.CertPool
@@ -35,6 +37,7 @@ type world struct {
 	machines []*machine // the buffers first
 	stores   [2][]*machine
 	keepers  [2][]*machine
+	liar     *machine
 	streams  []*stream
 	byName   map[string]*stream
 	rate     float64 // of all streams, in bytes a second
@@ -60,6 +63,7 @@ func simulate(setup Setup) {
 	w.makeMachines()
 	w.writeCluster()
 	w.schedule()
+	w.operate()
 	for _, m := range w.machines {
 		m.start()
 	}
@@ -129,12 +133,18 @@ func (w *world) makeMachines() {
 		w.keepers[site] = add(site, cluster.Keeper, w.Keepers)
 		add(site, cluster.Worker, w.Workers)
 	}
+	if w.Lie != "" {
+		w.liar = &machine{world: w, location: rand.IntN(2), index: w.Workers}
+		w.liar.Node = &cluster.Node{Name: "liar", Location: Sites[w.liar.location], Role: cluster.Worker, Slots: w.Slots}
+		w.machines = append(w.machines, w.liar)
+	}
 }
 
 // writeCluster makes the cluster file and the secrets, as an operator would, in the working directory.
 func (w *world) writeCluster() {
 	c := cluster.Defaults()
 	c.Name, c.Sites, c.PinShare, c.Deadline, c.StoreGrace = "simulation", Sites, w.PinShare, w.Deadline, w.StoreGrace
+	c.DeleteGrace = cmp.Or(w.DeleteGrace, c.DeleteGrace)
 	if w.Disks > 1 || slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Kind == Corrupt }) {
 		c.ScrubPeriod = scrubPeriod
 	}

@@ -1,0 +1,201 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A Verb is something that people do to a cluster.
+type Verb string
+
+// What is done to a run. Frames go to each stream's buffer, and all else to a keeper of the command's site.
+const (
+	Send        Verb = "send"   // the next Frames of every stream, one a period
+	SendOther   Verb = "resend" // other bytes, under the name of the run's first frame
+	OpenRun     Verb = "open"
+	EndRun      Verb = "end" // with the frames sent so far, and Frames more
+	ReopenRun   Verb = "reopen"
+	DeleteRun   Verb = "delete"
+	DeleteNow   Verb = "delete-now"
+	UndeleteRun Verb = "undelete"
+)
+
+// What is done to a pass. All but the first are the last words of their paths.
+const (
+	BeginPass        Verb = "begin"
+	PausePass        Verb = "pause"
+	ResumePass       Verb = "resume"
+	CancelPass       Verb = "cancel"
+	AcceptFailures   Verb = "accept-failures"
+	AcceptParameters Verb = "accept-parameters"
+	SwitchBuild      Verb = "switch-build"
+)
+
+// What is done to the ledger.
+const (
+	ExportLedger  Verb = "export"
+	ImportLedger  Verb = "import" // the latest export
+	RecoverLedger Verb = "recover"
+)
+
+// A Command is one request of the public interface. It is sent once, whether or not it makes sense by then.
+type Command struct {
+	At   time.Duration
+	Verb Verb
+	Site int
+	Run  uint64
+	Pass string
+
+	Frames     int
+	Force      bool
+	Parameters map[string]string // see fails
+}
+
+func (c Command) String() string {
+	return fmt.Sprintf("at %s, at %s: %s run %d %s (frames %d, force %t, %v)", c.At, Sites[c.Site], c.Verb, c.Run, c.Pass, c.Frames, c.Force, c.Parameters)
+}
+
+// lateEffect is how long after its answer a request that failed may still reach the ledger. See ledgerClient.ask.
+const lateEffect = 7 * time.Second
+
+// A call is a command that was sent, and what came of it.
+type call struct {
+	Command
+	keeper         *process
+	sent, answered time.Duration // answered is 0 while it is under way
+	status         int
+	state          string // of the pass, in the answer
+	// majority says that its keeper could reach a second location at some moment before the answer.
+	majority bool
+}
+
+func (c *call) succeeded() bool { return c.status/100 == 2 }
+
+// mayHaveWorked is false only for a clear refusal.
+func (c *call) mayHaveWorked() bool { return c.status/100 != 4 }
+
+// overBy reports whether the call can have had no effect after a time.
+func (c *call) overBy(t time.Duration) bool {
+	return c.answered != 0 && (c.succeeded() && c.answered <= t || c.answered+lateEffect <= t)
+}
+
+// The operator plays Setup.Commands, and remembers what it was told.
+type operator struct {
+	runs     []*runHistory
+	attempts map[string]*attempt
+	export   []byte
+}
+
+func (w *world) operate() {
+	if len(w.Commands) == 0 && w.Lie == "" {
+		return
+	}
+	w.attempts = map[string]*attempt{}
+	w.runHistory(run).sent = w.Frames
+	for _, c := range w.Commands {
+		w.calmAt = max(w.calmAt, c.At+time.Duration(c.Frames)*period)
+		time.AfterFunc(c.At, func() { w.command(c) })
+	}
+	every(100*time.Millisecond, w.noteMajorities)
+	every(period, w.sampleResults)
+}
+
+func (w *world) command(c Command) {
+	r := w.runHistory(c.Run)
+	switch c.Verb {
+	case Send:
+		for range c.Frames {
+			for _, s := range w.streams {
+				go w.sendFrame(r, s, frame.Key{Run: c.Run, Stream: s.name, N: r.sent})
+			}
+			r.sent++
+			time.Sleep(period)
+		}
+	case SendOther:
+		if r.sent > 0 {
+			w.sendFrame(r, w.streams[0], frame.Key{Run: c.Run, Stream: w.streams[0].name})
+		}
+	default:
+		if k := w.keepers[c.Site][rand.IntN(w.Keepers)].life; k != nil {
+			w.call(r, k, c)
+		}
+	}
+}
+
+func (w *world) call(r *runHistory, k *process, command Command) {
+	c := &call{Command: command, keeper: k, sent: w.now(), majority: k.reachesMajority()}
+	r.calls = append(r.calls, c)
+	method, path, body := w.request(r, command)
+	w.trace(k.machine, "command", command)
+	status, err := k.askFor(method, path, body, func(answer io.Reader) (err error) {
+		var pass client.Pass
+		if c.Verb == ExportLedger {
+			w.export, err = io.ReadAll(answer)
+		} else if c.Pass != "" {
+			err = json.NewDecoder(answer).Decode(&pass)
+		}
+		c.state = pass.State
+		return err
+	})
+	c.status, c.answered = status, w.now()
+	w.trace(k.machine, "answer to", c.Verb, c.Run, c.Pass, status, c.state, err)
+	if c.succeeded() {
+		w.figures.Commands++
+	}
+	if status == 0 && k.mustAnswer(c.sent) {
+		w.broken(0, "%s gives no answer to %s: %v", k.Name, command, err)
+	}
+}
+
+// request spells a command in HTTP.
+func (w *world) request(r *runHistory, c Command) (method, path string, body []byte) {
+	runPath := fmt.Sprint("runs/", c.Run)
+	passPath := runPath + "/passes/" + c.Pass
+	switch c.Verb {
+	case OpenRun:
+		return http.MethodPut, runPath, value(json.Marshal(client.RunSpec{Period: period.String(), Parameters: c.Parameters}))
+	case EndRun:
+		return http.MethodPost, runPath + "/end", value(json.Marshal(client.RunEnd{Frames: uint32(max(0, int(r.sent)+c.Frames)), Force: c.Force}))
+	case ReopenRun, UndeleteRun:
+		return http.MethodPost, runPath + "/" + string(c.Verb), nil
+	case DeleteRun, DeleteNow:
+		return http.MethodDelete, fmt.Sprintf("%s?force=%t&now=%t", runPath, c.Force, c.Verb == DeleteNow), nil
+	case BeginPass:
+		return http.MethodPut, passPath, value(json.Marshal(client.PassSpec{Parameters: c.Parameters}))
+	case SwitchBuild:
+		body = value(json.Marshal(client.BuildSwitch{ProgramID: honestBuild}))
+	case ExportLedger:
+		return http.MethodGet, "ledger", nil
+	case ImportLedger:
+		return http.MethodPost, "ledger/restore", w.export
+	case RecoverLedger:
+		return http.MethodPost, "ledger/restore", nil
+	}
+	return http.MethodPost, passPath + "/" + string(c.Verb), body
+}
+
+// reachesMajority reports whether the machine's location is in touch with another.
+func (m *machine) reachesMajority() bool {
+	w := m.world
+	return m.isolated == 0 && (w.cut[m.location][readout] == 0 || w.cut[0][1] == 0)
+}
+
+func (w *world) noteMajorities() {
+	for _, r := range w.runs {
+		for _, c := range r.calls {
+			c.majority = c.majority || c.answered == 0 && c.keeper.reachesMajority()
+		}
+	}
+}
+
+// get reads one JSON value.
+func (p *process) get(path string, into any) (status int, err error) {
+	return p.ask(http.MethodGet, path, nil, func(d *json.Decoder) error { return d.Decode(into) })
+}
