@@ -97,6 +97,9 @@ func (w *world) schedule() {
 					w.destroy(f, hit, old)
 				}
 			}
+			if f.Kind == LoseLedger && w.damage.tookDisks() && !w.mended() {
+				f.Kind = NoLedger // its backups may have just been destroyed
+			}
 			w.apply(f, hit, 1)
 			time.Sleep(f.For)
 			w.trace(hit[0], "end of the fault", f)

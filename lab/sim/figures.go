@@ -16,8 +16,8 @@ type Figures struct {
 	FirstRefusal, LastRefusal time.Duration
 	Results, Attempts         int
 	Damages                   int // faults that destroyed copies
-	// These count the commands that succeeded, the copies that deletions took, the committed failures and the liar's reports.
-	Commands, Purged, Failures, Lies int
+	// These count the commands that succeeded, the copies that deletions took, the committed failures, the liar's reports and the ledger's recoveries.
+	Commands, Purged, Failures, Lies, Recoveries int
 
 	// The added wait is from a frame's close to its result, less its work.
 	MedianWait, P99Wait, WorstWait time.Duration

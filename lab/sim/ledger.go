@@ -29,7 +29,9 @@ var errNoLedger = errors.New("the ledger does not answer")
 type ledger struct {
 	resultstest.Ledger
 	outages  int
-	losses   int                     // how often it has been emptied
+	losses   int  // how often it has been emptied
+	lost     bool // and not yet restored
+	lostAt   time.Duration
 	sessions map[int64]time.Duration // when each was last renewed
 	news     chan struct{}           // closed and replaced at each change
 }
@@ -57,7 +59,7 @@ func (l *ledger) expire(session int64) {
 func (w *world) loseLedger() {
 	w.ledger.Empty()
 	clear(w.ledger.sessions)
-	w.ledger.losses++
+	w.ledger.losses, w.ledger.lost, w.ledger.lostAt = w.ledger.losses+1, true, w.now()
 	w.ledger.announce()
 }
 
@@ -70,6 +72,8 @@ func (w *world) recoverLedger() {
 			w.trace(k, "restore", err)
 		}
 		if _, records := w.ledger.Snapshot(); slices.ContainsFunc(records, func(r results.Record) bool { return strings.HasPrefix(r.Key, "m/head/_") }) {
+			w.ledger.lost = false
+			w.figures.Recoveries++
 			return
 		}
 	}

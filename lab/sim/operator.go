@@ -3,7 +3,6 @@ package sim
 import (
 	"encoding/json"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -38,12 +37,8 @@ const (
 	SwitchBuild      Verb = "switch-build"
 )
 
-// What is done to the ledger.
-const (
-	ExportLedger  Verb = "export"
-	ImportLedger  Verb = "import" // the latest export
-	RecoverLedger Verb = "recover"
-)
+// RecoverLedger never accepts a loss. It must change nothing, unless the ledger was lost.
+const RecoverLedger Verb = "recover"
 
 // A Command is one request of the public interface. It is sent once, whether or not it makes sense by then.
 type Command struct {
@@ -90,7 +85,6 @@ func (c *call) overBy(t time.Duration) bool {
 type operator struct {
 	runs     []*runHistory
 	attempts map[string]*attempt
-	export   []byte
 }
 
 func (w *world) operate() {
@@ -134,17 +128,9 @@ func (w *world) call(r *runHistory, k *process, command Command) {
 	r.calls = append(r.calls, c)
 	method, path, body := w.request(r, command)
 	w.trace(k.machine, "command", command)
-	status, err := k.askFor(method, path, body, func(answer io.Reader) (err error) {
-		var pass client.Pass
-		if c.Verb == ExportLedger {
-			w.export, err = io.ReadAll(answer)
-		} else if c.Pass != "" {
-			err = json.NewDecoder(answer).Decode(&pass)
-		}
-		c.state = pass.State
-		return err
-	})
-	c.status, c.answered = status, w.now()
+	var pass client.Pass // empty, unless the answer is one
+	status, err := k.ask(method, path, body, func(answer *json.Decoder) error { return answer.Decode(&pass) })
+	c.status, c.state, c.answered = status, pass.State, w.now()
 	w.trace(k.machine, "answer to", c.Verb, c.Run, c.Pass, status, c.state, err)
 	if c.succeeded() {
 		w.figures.Commands++
@@ -171,10 +157,6 @@ func (w *world) request(r *runHistory, c Command) (method, path string, body []b
 		return http.MethodPut, passPath, value(json.Marshal(client.PassSpec{Parameters: c.Parameters}))
 	case SwitchBuild:
 		body = value(json.Marshal(client.BuildSwitch{ProgramID: honestBuild}))
-	case ExportLedger:
-		return http.MethodGet, "ledger", nil
-	case ImportLedger:
-		return http.MethodPost, "ledger/restore", w.export
 	case RecoverLedger:
 		return http.MethodPost, "ledger/restore", nil
 	}

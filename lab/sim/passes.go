@@ -178,14 +178,18 @@ func (w *world) passFinished(k *process, r *runHistory, pass client.Pass) *Viola
 	return nil
 }
 
-// cureFor is what a person would do about a pass that is not over. Only a program that fails on most frames should need their consent.
+// cureFor is what a person would do about a pass that is not over. Only a program that fails on most frames, or on all, should need them.
 func cureFor(pass client.Pass) Verb {
 	switch {
 	case pass.State == client.Paused:
 		return ResumePass
 	case pass.Conflict:
 		return AcceptParameters
-	case pass.State == client.Stalled && pass.Parameters["fails"] == "on-most":
+	case pass.State != client.Stalled || pass.Parameters["fails"] == "" || pass.Parameters["fails"] == "never":
+		return ""
+	case pass.Done == pass.Failed && pass.AcceptFailures:
+		return CancelPass
+	case pass.Done == pass.Failed || pass.Parameters["fails"] == "on-most":
 		return AcceptFailures
 	}
 	return ""

@@ -88,9 +88,9 @@ func Restarts(seed uint64) Setup {
 	return s
 }
 
-// Any is a schedule of one of the kinds above, which the seed picks.
+// Any is a schedule of any of these kinds, which the seed picks.
 func Any(seed uint64) Setup {
-	kinds := []func(uint64) Setup{Random, Random, BadDisks, Restarts}
+	kinds := []func(uint64) Setup{Random, Operated, BadDisks, Operated, Random, Restarts}
 	return kinds[seed%uint64(len(kinds))](seed)
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // Operated is Random with people at work. While the detector's run goes on, they take two more runs and do all
-// that can be done to those, they process all three again, and they back up the ledger. Half the time, a worker lies.
+// that can be done to those, and they process all three again. Half the time a worker lies, and now and then the ledger is lost.
 func Operated(seed uint64) Setup {
 	s, rng := Random(seed), rand.New(rand.NewPCG(seed, 4))
 	// The other kinds of schedule try full buffers and large frames.
@@ -19,10 +19,13 @@ func Operated(seed uint64) Setup {
 	if rng.IntN(2) == 0 {
 		s.Lie = pick(rng, lies)
 	}
+	if rng.IntN(4) == 0 {
+		s.Faults = append(s.Faults, Fault{At: seconds(rng, 5, closeOf(s.Frames).Seconds()), For: seconds(rng, 4, 10), Kind: LoseLedger})
+	}
 	s.drawLife(rng, run+1)
 	s.drawLife(rng, run+2)
 	for at := seconds(rng, 3, 30); at < closeOf(s.Frames); at += seconds(rng, 0, 20) {
-		verb := pick(rng, []Verb{BeginPass, BeginPass, PausePass, ResumePass, CancelPass, ExportLedger, ImportLedger, RecoverLedger})
+		verb := pick(rng, []Verb{BeginPass, BeginPass, PausePass, ResumePass, CancelPass, RecoverLedger})
 		s.Commands = append(s.Commands, drawCommand(rng, at, verb, run))
 	}
 	slices.SortStableFunc(s.Commands, func(a, b Command) int { return cmp.Compare(a.At, b.At) })

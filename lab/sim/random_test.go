@@ -23,14 +23,23 @@ func TestRandomFaults(t *testing.T) {
 func TestCommands(t *testing.T) {
 	t.Parallel()
 	played, _ := playSeeds(t, Operated, 200)
-	var commands, purged, failures, lies int
+	var commands, purged, failures, lies, recoveries int
 	for _, o := range played {
 		commands, purged, failures, lies = commands+o.Commands, purged+o.Purged, failures+o.Failures, lies+o.Lies
+		recoveries += o.Recoveries
 	}
-	t.Logf("%d commands succeeded, deletions took %d copies, %d failures were committed, and %d lies were told", commands, purged, failures, lies)
-	if len(played) >= 40 && (commands < 5*len(played) || min(purged, failures, lies) < len(played)/2) {
+	t.Logf("%d commands succeeded, deletions took %d copies, %d failures were committed, %d lies were told, and %d ledgers were recovered", commands, purged, failures, lies, recoveries)
+	if len(played) >= 40 && (commands < 5*len(played) || min(purged, failures, lies) < len(played)/2 || recoveries == 0) {
 		t.Error("too little happened to prove anything")
 	}
+}
+
+// TestAnySchedule is for long searches, with -from and -seeds.
+func TestAnySchedule(t *testing.T) {
+	if *seeds == 0 {
+		t.Skip("the other tests play each kind: use -seeds")
+	}
+	playSeeds(t, Any, *seeds)
 }
 
 func TestRestarts(t *testing.T) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -58,6 +59,11 @@ type damage struct {
 	disks  map[*machine]disks
 }
 
+// tookDisks is false if only keepers or workers were wiped.
+func (d damage) tookDisks() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(d.disks)), func(had disks) bool { return len(had) > 0 })
+}
+
 // trueSum is the sum of a raw frame, or of a frame's committed output.
 func (w *world) trueSum(key frame.Key) frame.Sum { return w.byName[key.Stream].sums[key] }
 
@@ -108,6 +114,9 @@ func (w *world) atBoth(s *stream, pass string) frame.Set {
 
 // mended reports whether the last damage is repaired: all that it may have touched is at both sites, or gone.
 func (w *world) mended() bool {
+	if w.ledger.lost && w.now() > w.ledger.lostAt {
+		return false
+	}
 	if w.damage.disks == nil {
 		return true
 	}
