@@ -67,6 +67,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | **Checking it** | | |
 | [The first simulation](simulation.md) | The real decisions, in imitations of the roles, so that a seed replays. Since replaced | Ten bugs fixed, and 90 TB repaid |
 | [Simulating the real roles](real-roles.md) | Virtual time and a seeded scheduler, by an overlay on Go's runtime | Every seed replays to the byte; three bugs fixed, and two shortfalls of the gate found |
+| [People in the simulation](simulated-commands.md) | Commands go to two more runs, whose checkers know only what clients were told | 13 of the first 24 schedules find a fault in code that had passed thousands |
 | [Drills](drills.md) | Record first, judge afterwards | Five planted bugs, five caught |
 | [The independent check](verification.md) | Twelve clusters side by side, judged from what clients saw | Fourteen findings in the first version; five in the check itself in the second |
 | [Reading the shells](review.md) | Read what the simulation does not run, and ask with no retries | Six bugs; the drills had met one of them |
