@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -60,16 +62,16 @@ func (w *world) sampleResults() {
 	}
 }
 
-// listPass checks each result that a keeper lists, and returns their frames by stream.
-func (w *world) listPass(k *process, r *runHistory, pass string) (map[string]frame.Set, error) {
-	done := map[string]frame.Set{}
-	return done, k.list(r.number, pass, "", func(result client.Result) {
+// listPass checks each result that a keeper lists, and returns them.
+func (w *world) listPass(k *process, r *runHistory, pass string) (map[frame.Key]client.Result, error) {
+	listed := map[frame.Key]client.Result{}
+	return listed, k.list(r.number, pass, "", func(result client.Result) {
 		key := frame.Key{Run: r.number, Pass: pass, Stream: result.Stream, N: result.Frame}
 		first, seen := r.results[key]
-		if done[key.Stream].Has(key.N) || seen && !r.purged && (first.Attempt != result.Attempt || first.Checksum != result.Checksum) {
+		if _, twice := listed[key]; twice || seen && !r.purged && (first.Attempt != result.Attempt || first.Checksum != result.Checksum) {
 			w.broken(4, "%s lists a second result for %s: %+v, after %+v", k.Name, key, result, first)
 		}
-		if done[key.Stream] = done[key.Stream].With(key.N); !seen {
+		if listed[key] = result; !seen {
 			r.results[key] = result
 			w.checkOrigin(k, r, key, result)
 		}
@@ -81,7 +83,7 @@ func (w *world) checkOrigin(k *process, r *runHistory, key frame.Key, result cli
 	wrong := func(why string) { w.broken(4, "%s lists a result for %s %s: %+v", k.Name, key, why, result) }
 	a := w.attempts[result.Attempt]
 	switch {
-	case a == nil || a.key != key || a.worker.Name != result.Worker || a.failed != (result.Status == client.Failed):
+	case a == nil || original(a.key) != original(key) || a.worker.Name != result.Worker || a.failed != (result.Status == client.Failed):
 		wrong("that no such attempt made")
 	case !a.failed && (a.output.Sum.String() != result.Checksum || a.output.Size != result.Size):
 		wrong("whose checksum or size is not its output's")
@@ -91,7 +93,7 @@ func (w *world) checkOrigin(k *process, r *runHistory, key frame.Key, result cli
 		wrong("with impossible times")
 	case a.failed && !w.failedHonestly(key):
 		wrong("that only the liar failed on")
-	case !r.begunWith(key.Pass, a.parameters):
+	case !r.begunWith(original(key).Pass, a.parameters):
 		wrong("made with other parameters than the pass was begun with")
 	case r.halted(key.Pass, a.ended):
 		wrong("made after the pass was paused or cancelled")
@@ -101,9 +103,15 @@ func (w *world) checkOrigin(k *process, r *runHistory, key frame.Key, result cli
 	}
 }
 
+// original is a key in the pass that its own pass redoes, if it does. That is the name that the program is told.
+func original(key frame.Key) frame.Key {
+	key.Pass, _, _ = strings.Cut(key.Pass, "-redo-")
+	return key
+}
+
 func (w *world) failedHonestly(key frame.Key) bool {
 	for _, a := range w.attempts {
-		if a.key == key && a.failed && a.worker != w.liar {
+		if original(a.key) == original(key) && a.failed && a.worker != w.liar {
 			return true
 		}
 	}
@@ -132,7 +140,7 @@ func (r *runHistory) halted(pass string, since time.Duration) bool {
 	})
 }
 
-// passesFinished: every pass that was begun is there, and is cancelled or has a result for every frame that survives.
+// passesFinished: every pass that was begun is there, and is cancelled or has a result and an output for every frame that survives.
 func (w *world) passesFinished(k *process, r *runHistory, passes []client.Pass) *Violation {
 	for _, c := range r.calls {
 		i := slices.IndexFunc(passes, func(p client.Pass) bool { return p.Name == c.Pass })
@@ -156,12 +164,12 @@ func (w *world) passFinished(k *process, r *runHistory, pass client.Pass) *Viola
 		}
 		return w.inCalm(4, "%s shows pass %s of run %d as %+v", k.Name, pass.Name, r.number, pass)
 	}
-	done, err := w.listPass(k, r, pass.Name)
+	listed, err := w.listPass(k, r, pass.Name)
 	if err != nil {
 		return w.inCalm(4, "%s does not list pass %s of run %d: %v", k.Name, pass.Name, r.number, err)
 	}
 	for key := range r.results {
-		if key.Pass == pass.Name && !done[key.Stream].Has(key.N) && !r.purged {
+		if _, still := listed[key]; key.Pass == pass.Name && !still && !r.purged {
 			return w.inCalm(4, "%s no longer lists the result of %s", k.Name, key)
 		}
 	}
@@ -170,9 +178,12 @@ func (w *world) passFinished(k *process, r *runHistory, pass client.Pass) *Viola
 	}
 	for _, s := range w.streams {
 		raw := frame.Series{Run: r.number, Stream: s.name}
-		frames := w.held(0, raw).Intersect(w.held(1, raw))
-		if v := w.amiss(4, frames.Minus(done[s.name]), raw.InPass(pass.Name), "have no result, and %s calls the pass complete", k.Name); v != nil {
-			return v
+		for n := range w.storedAtBoth(raw).All() {
+			key := raw.InPass(pass.Name).At(n)
+			result, done := listed[key]
+			if !done || result.Status == client.OK && !w.storedAtBoth(raw.InPass(cmp.Or(result.ReplacedIn, pass.Name))).Has(n) {
+				return w.inCalm(4, "%s calls the pass complete, and %s has no result, or no output at both sites: %+v", k.Name, key, result)
+			}
 		}
 	}
 	return nil

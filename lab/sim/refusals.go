@@ -15,8 +15,7 @@ import (
 // verdictWithin is how long a keeper that hears a buffer may take to tell the shift crew of a refusal.
 const verdictWithin = 10 * time.Second
 
-// frameCounts matches the buffer's counters of frames, with the outcome and the count.
-var frameCounts = regexp.MustCompile(`(?m)^butterfly_buffer_frames_total\{.*outcome="(\w+)".*\} (\d+)$`)
+var turnedAwayMetric = regexp.MustCompile(`(?m)^butterfly_buffer_turned_away_total\S* (\d+)$`)
 
 // checkSeen is told of each frame that a buffer answers with anything but 200 or 201: no refusal goes unseen.
 // The buffer must count it, and every keeper that hears the buffer must give a verdict that is not fine.
@@ -56,10 +55,8 @@ func (p *process) mayWarn() bool {
 func (p *process) countRefusals() (count int, err error) {
 	_, err = p.askFor(http.MethodGet, "/metrics", nil, func(answer io.Reader) error {
 		text, err := io.ReadAll(answer)
-		for _, match := range frameCounts.FindAllStringSubmatch(string(text), -1) {
-			if kept := []string{"pinned", "unpinned", "relayed"}; !slices.Contains(kept, match[1]) {
-				count += value(strconv.Atoi(match[2]))
-			}
+		if match := turnedAwayMetric.FindSubmatch(text); match != nil {
+			count = value(strconv.Atoi(string(match[1])))
 		}
 		return err
 	})

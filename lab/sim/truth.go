@@ -90,10 +90,10 @@ func (w *world) exists(key frame.Key) bool {
 
 // at is the frames of a series with a sound, decided copy at a site.
 func (w *world) at(site int, s *stream, pass string) frame.Set {
-	return w.held(site, s.raw().InPass(pass))
+	return w.stored(site, s.raw().InPass(pass))
 }
 
-func (w *world) held(site int, name frame.Series) (frames frame.Set) {
+func (w *world) stored(site int, name frame.Series) (frames frame.Set) {
 	for _, m := range w.stores[site] {
 		for _, v := range m.disks {
 			good := v.holdings[name].Good()
@@ -109,7 +109,11 @@ func (w *world) held(site int, name frame.Series) (frames frame.Set) {
 }
 
 func (w *world) atBoth(s *stream, pass string) frame.Set {
-	return w.at(0, s, pass).Intersect(w.at(1, s, pass))
+	return w.storedAtBoth(s.raw().InPass(pass))
+}
+
+func (w *world) storedAtBoth(name frame.Series) frame.Set {
+	return w.stored(0, name).Intersect(w.stored(1, name))
 }
 
 // mended reports whether the last damage is repaired: all that it may have touched is at both sites, or gone.
