@@ -50,11 +50,11 @@ type Command struct {
 
 	Frames     int
 	Force      bool
-	Parameters map[string]string // see fails
+	Fails string // the one parameter of a pass that it begins; see fails
 }
 
 func (c Command) String() string {
-	return fmt.Sprintf("at %s, at %s: %s run %d %s (frames %d, force %t, %v)", c.At, Sites[c.Site], c.Verb, c.Run, c.Pass, c.Frames, c.Force, c.Parameters)
+	return fmt.Sprintf("at %s, at %s: %s run %d %s (frames %d, force %t, fails %q)", c.At, Sites[c.Site], c.Verb, c.Run, c.Pass, c.Frames, c.Force, c.Fails)
 }
 
 // lateEffect is how long after its answer a request that failed may still reach the ledger. See ledgerClient.ask.
@@ -128,7 +128,7 @@ func (w *world) call(r *runHistory, k *process, command Command) {
 	r.calls = append(r.calls, c)
 	method, path, body := w.request(r, command)
 	w.trace(k.machine, "command", command)
-	var pass client.Pass // empty, unless the answer is one
+	var pass struct{ State string } // empty, unless the answer is a pass
 	status, err := k.ask(method, path, body, func(answer *json.Decoder) error { return answer.Decode(&pass) })
 	c.status, c.state, c.answered = status, pass.State, w.now()
 	w.trace(k.machine, "answer to", c.Verb, c.Run, c.Pass, status, c.state, err)
@@ -144,9 +144,10 @@ func (w *world) call(r *runHistory, k *process, command Command) {
 func (w *world) request(r *runHistory, c Command) (method, path string, body []byte) {
 	runPath := fmt.Sprint("runs/", c.Run)
 	passPath := runPath + "/passes/" + c.Pass
+	parameters := map[string]string{"fails": c.Fails}
 	switch c.Verb {
 	case OpenRun:
-		return http.MethodPut, runPath, value(json.Marshal(client.RunSpec{Period: period.String(), Parameters: c.Parameters}))
+		return http.MethodPut, runPath, value(json.Marshal(client.RunSpec{Period: period.String(), Parameters: parameters}))
 	case EndRun:
 		return http.MethodPost, runPath + "/end", value(json.Marshal(client.RunEnd{Frames: uint32(max(0, int(r.sent)+c.Frames)), Force: c.Force}))
 	case ReopenRun, UndeleteRun:
@@ -154,7 +155,7 @@ func (w *world) request(r *runHistory, c Command) (method, path string, body []b
 	case DeleteRun, DeleteNow:
 		return http.MethodDelete, fmt.Sprintf("%s?force=%t&now=%t", runPath, c.Force, c.Verb == DeleteNow), nil
 	case BeginPass:
-		return http.MethodPut, passPath, value(json.Marshal(client.PassSpec{Parameters: c.Parameters}))
+		return http.MethodPut, passPath, value(json.Marshal(client.PassSpec{Parameters: parameters}))
 	case SwitchBuild:
 		body = value(json.Marshal(client.BuildSwitch{ProgramID: honestBuild}))
 	case RecoverLedger:

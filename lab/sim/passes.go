@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -89,7 +88,7 @@ func (w *world) checkOrigin(k *process, r *runHistory, key frame.Key, result cli
 		wrong("whose checksum or size is not its output's")
 	case result.ProgramID != honestBuild:
 		wrong("from a build that only one worker has")
-	case result.Closed.Before(w.began) || result.Closed.After(time.Now()) || result.WorkSeconds > w.now().Seconds():
+	case !result.Closed.IsZero() && result.Closed.Before(w.began) || result.Closed.After(time.Now()) || result.WorkSeconds > w.now().Seconds():
 		wrong("with impossible times")
 	case a.failed && !w.failedHonestly(key):
 		wrong("that only the liar failed on")
@@ -126,7 +125,7 @@ func (c *call) begins(pass string) bool {
 
 // begunWith reports whether nobody was told that a pass has other parameters than these.
 func (r *runHistory) begunWith(pass string, parameters map[string]string) bool {
-	return r.purged || !slices.ContainsFunc(r.calls, func(c *call) bool { return c.begins(pass) && !maps.Equal(c.Parameters, parameters) })
+	return r.purged || !slices.ContainsFunc(r.calls, func(c *call) bool { return c.begins(pass) && c.Fails != parameters["fails"] })
 }
 
 // halted reports whether a pass has certainly been cancelled or paused ever since a time.
@@ -173,7 +172,7 @@ func (w *world) passFinished(k *process, r *runHistory, pass client.Pass) *Viola
 			return w.inCalm(4, "%s no longer lists the result of %s", k.Name, key)
 		}
 	}
-	if pass.State == client.Cancelled || len(pass.Only) > 0 {
+	if pass.State == client.Cancelled || pass.Redoes != "" {
 		return nil
 	}
 	for _, s := range w.streams {

@@ -90,7 +90,7 @@ func drawCommand(rng *rand.Rand, at time.Duration, verb Verb, number uint64) Com
 		c.Pass = pick(rng, passes)
 	}
 	if verb == OpenRun || verb == BeginPass {
-		c.Parameters = map[string]string{"fails": pick(rng, []string{"never", "never", "on-some", "on-some", "on-most", "by-chance"})}
+		c.Fails = pick(rng, []string{"never", "never", "on-some", "on-some", "on-most", "by-chance"})
 	}
 	return c
 }

@@ -166,6 +166,7 @@ func (w *world) writeCluster() {
 
 func (w *world) now() time.Duration { return time.Since(w.began) }
 
+// trace must not draw on the seed, or a replay with logs would go another way. So give it no map to print.
 func (w *world) trace(who *machine, what ...any) {
 	if w.Trace {
 		fmt.Fprintf(os.Stderr, "%9.3f %-18s %s", w.now().Seconds(), who.Name, fmt.Sprintln(what...))
