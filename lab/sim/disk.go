@@ -127,7 +127,8 @@ func (v *volume) changed(s frame.Series, now frame.Holding, atStart bool) {
 	}
 	v.holdings[s], v.auditing = now, true
 	defer func() { v.auditing = false }()
-	touched := now.Marked[frame.Pending] // a second attempt's output changes no set
+	// A second attempt's output changes no mark's set, and nor do other bytes under a name that the disk has.
+	touched := now.Marked[frame.Pending].Union(now.Doubled).Union(before.Doubled)
 	for mark := range now.Marked {
 		touched = touched.Union(differ(before.Marked[mark], now.Marked[mark]))
 	}
