@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,14 +12,16 @@ import (
 
 var corbelDark = Fault{At: 5 * time.Second, For: 50 * time.Second, Kind: Cut, Location: Sites[1]}
 
-// plantedBugs are edits to the roles' real source. One that no longer fits fails the test, and says so.
-// Each comes with the faults that show it at once.
-var plantedBugs = []struct {
+type plantedBug struct {
 	name    string
 	promise int
 	edits   []lockstep.Edit
 	faults  []Fault
-}{{
+}
+
+// plantedBugs are edits to the roles' real source. One that no longer fits fails the test, and says so.
+// Each comes with the faults that show it at once.
+var plantedBugs = []plantedBug{{
 	"a store acknowledges before it syncs", 1,
 	[]lockstep.Edit{{
 		File: "internal/store/take.go",
@@ -83,6 +86,25 @@ var plantedBugs = []struct {
 	[]Fault{corbelDark},
 }}
 
+// These need commands or a lie, and only random schedules look for them.
+var operatedBugs = []plantedBug{{
+	name: "a deletion takes frames that it never saw", promise: 2,
+	edits: []lockstep.Edit{{File: "internal/inventory/deletion.go", Old: `(c.Key.Pass != "" || named(d.Removed, c))`, New: "true"}},
+}, {
+	name: "an undelete does nothing", promise: 2,
+	edits: []lockstep.Edit{{File: "internal/keeper/delete.go", Old: "d.Undelete()"}},
+}, {
+	name: "no verdict tells of frames that are turned away", promise: 5,
+	edits: []lockstep.Edit{{File: "internal/keeper/status.go", Old: "TurnedAway: s.Gauges.TurnedAway,"}},
+}, {
+	name: "a pause is acknowledged and forgotten", promise: 4,
+	edits: []lockstep.Edit{{File: "internal/keeper/control.go", Old: "return k.getPass(w, r, t)", New: `defer k.changeControl(r.Context(), t, func(c *results.Control) { c.Paused = false })
+		return k.getPass(w, r, t)`}},
+}, {
+	name: "the rarest build wins the vote", promise: 4,
+	edits: []lockstep.Edit{{File: "internal/keeper/dispatch/builds.go", Old: "Vote{Build: ranked[0],", New: "Vote{Build: ranked[len(ranked)-1],"}},
+}}
+
 // The checkers are on trial here, so a node must not notice its own bug first.
 var noAssertions = lockstep.Edit{File: "internal/assert/assert.go", Old: "if !holds {", New: "if false {"}
 
@@ -115,7 +137,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 func TestRandomSchedulesFindThePlantedBugs(t *testing.T) {
 	needs(t, full, "each bug needs a build of its own: use -full")
 	t.Parallel()
-	for _, bug := range plantedBugs {
+	for _, bug := range slices.Concat(plantedBugs, operatedBugs) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			planted := New(t.TempDir(), append(bug.edits, noAssertions)...)

@@ -90,7 +90,7 @@ func Restarts(seed uint64) Setup {
 
 // Any is a schedule of any of these kinds, which the seed picks.
 func Any(seed uint64) Setup {
-	kinds := []func(uint64) Setup{Random, Operated, BadDisks, Operated, Random, Restarts}
+	kinds := []func(uint64) Setup{Random, Operated, BadDisks, Operated, Restarts, Random, Operated, LostLedger}
 	return kinds[seed%uint64(len(kinds))](seed)
 }
 
