@@ -179,7 +179,9 @@ func (w *world) erased(v *volume, c frame.Copy, atStart bool) {
 	m := v.machine
 	w.trace(m, "erased", c.Mark, c.Key)
 	if !ofDetector(c.Key) {
-		w.checkKept(m, c)
+		if c.Key.Pass == "" {
+			w.checkKept(m, c)
+		}
 		return
 	}
 	switch {
