@@ -42,7 +42,8 @@ var anyVerb = []Verb{
 var likelyNext = map[Verb][]Verb{
 	"":          {OpenRun, OpenRun, Send},
 	OpenRun:     {Send, Send, Send, OpenRun},
-	Send:        {EndRun, EndRun, EndRun, BeginPass, PausePass, OpenRun},
+	Send:        {EndRun, EndRun, EndRun, BeginPass, PausePass, OpenRun, SendOther},
+	SendOther:   {EndRun},
 	EndRun:      {DeleteRun, DeleteRun, DeleteRun, ReopenRun, BeginPass, Send},
 	ReopenRun:   {Send, Send, DeleteRun},
 	DeleteRun:   {DeleteNow, UndeleteRun, UndeleteRun, ReopenRun, Send, OpenRun},
