@@ -33,6 +33,11 @@ We read the logs of the first seven deletions. For the other rows, the cause is 
 
 It does not find the faults that need a real mount, a real etcd, 32 streams, or a hash collision.
 
+## What it found in the mended code
+
+One of the first 200 schedules showed a run as deleted after its deletion had been answered 409. The ledger had made the write, and the keeper was cut off before its mirror heard of it.
+The wait for a backup asked only about what the mirror had, and so ended at once. A pause or an undelete could thus have been acknowledged with no backup. It now waits for the mirror too.
+
 ## Planted bugs
 
 The port to the real roles had kept only a hand-written schedule for each planted bug, which shows that a checker can fail and not that a search would find the bug. Now random schedules must find each too.

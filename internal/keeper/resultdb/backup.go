@@ -91,9 +91,9 @@ func (db *DB) until(ctx context.Context, holds func(*results.Core) bool) error {
 	}
 }
 
-// awaitBackup waits until what the mirror has of a revision is in a backup.
+// awaitBackup waits until the mirror has reached a revision, and that is in a backup.
 func (db *DB) awaitBackup(ctx context.Context, revision int64) error {
-	return db.until(ctx, func(c *results.Core) bool { return c.BackedUp(revision) })
+	return db.until(ctx, func(c *results.Core) bool { return c.Revision() >= revision && c.BackedUp(revision) })
 }
 
 // awaitShowable waits until a frame's result is in a backup.

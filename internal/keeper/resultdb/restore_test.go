@@ -275,3 +275,21 @@ func TestAHungDiskHoldsUpNoKeeper(t *testing.T) {
 		t.Fatal("the keeper cannot stop")
 	}
 }
+
+// A change that the mirror lacks is in no backup. One used to be acknowledged all the same, once the wait for the mirror had run out.
+func TestAChangeIsNotAcknowledgedBeforeTheMirrorHasIt(t *testing.T) {
+	t.Parallel()
+	k := newBed(t).keeper("a")
+	cutOnceSent := func(txn results.Txn) bool {
+		if strings.HasSuffix(txn.Then[0].Key, "/control") {
+			k.link.cut.Store(true)
+		}
+		return false
+	}
+	k.link.write.Store(&cutOnceSent)
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	if err := k.ChangeControl(ctx, 1, series.Pass, func(c *results.Control) { c.Paused = true }); err == nil {
+		t.Errorf("the pause was acknowledged, and the keeper has %+v", k.Control(1, series.Pass))
+	}
+}
