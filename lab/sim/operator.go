@@ -48,9 +48,9 @@ type Command struct {
 	Run  uint64
 	Pass string
 
-	Frames     int
-	Force      bool
-	Fails string // the one parameter of a pass that it begins; see fails
+	Frames int
+	Force  bool
+	Fails  string // the one parameter of a pass that it begins; see fails
 }
 
 func (c Command) String() string {
