@@ -87,7 +87,7 @@ type keeper struct {
 	postAfter     time.Time
 	audits        map[frame.Series]time.Time // when each series still to be audited last changed
 	graces        map[uint64]grace
-	answers       map[uint64]*answers
+	runSummaries  map[uint64]runSummary
 	catalogs      map[uint64]*catalogSnapshot
 }
 
@@ -102,7 +102,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 		view: catalog.NewView(n.Config, n.Self.Location), awake: time.Now(), ticked: time.Now(),
 		peers: map[*cluster.Node]bool{n.Self: true}, mailbox: newMailbox(), census: catalog.NewCensus(n.Config),
 		recorder: newRecorder(), unposted: map[frame.Series]struct{}{}, audits: map[frame.Series]time.Time{},
-		answers: map[uint64]*answers{}, catalogs: map[uint64]*catalogSnapshot{}, graces: map[uint64]grace{},
+		runSummaries: map[uint64]runSummary{}, catalogs: map[uint64]*catalogSnapshot{}, graces: map[uint64]grace{},
 	}
 	k.keepers.Store(&[]*cluster.Node{n.Self})
 	k.outputLosses.Store(new([]uint64))
@@ -211,9 +211,7 @@ func (k *keeper) resultsChanged(name frame.Series) {
 // hearResults tells the view which outputs to expect. The caller holds mu.
 func (k *keeper) hearResults() {
 	for name := range k.mailbox.takeResults() {
-		if a := k.answers[name.Run]; a != nil {
-			a.run = nil
-		}
+		delete(k.runSummaries, name.Run)
 		if name.Stream != "" {
 			done, failed := k.resultDB.Done(name)
 			k.view.Expect(name, done.Minus(failed))

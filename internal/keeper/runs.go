@@ -14,23 +14,10 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-// answers caches what clients are told of a run until the view of it changes, since hundreds of them ask the same.
-type answers struct {
+// A runSummary is what clients are told of a run. It is kept until the view of the run changes, since hundreds of them ask the same.
+type runSummary struct {
 	version uint64
 	run     *client.Run
-}
-
-// answersFor is a run's cached answers. The caller holds mu.
-func (k *keeper) answersFor(run uint64) *answers {
-	_, version := k.view.Run(run)
-	a := k.answers[run]
-	if a == nil || a.version != version {
-		a = &answers{version: version}
-		if version != 0 {
-			k.answers[run] = a
-		}
-	}
-	return a
 }
 
 func (k *keeper) runRecord(run uint64) inventory.RunRecord {
@@ -211,16 +198,16 @@ func (k *keeper) summariesOf(ids []uint64) []client.Run {
 func (k *keeper) summary(id uint64) (client.Run, error) {
 	k.mu.Lock()
 	k.hearResults()
-	a := k.answersFor(id)
-	if a.version == 0 {
+	record, version := k.view.Run(id)
+	if version == 0 {
 		k.mu.Unlock()
 		return client.Run{}, k.unheardOf(id)
 	}
-	if a.run == nil {
-		a.run = k.sumUp(id)
+	if k.runSummaries[id].version != version {
+		k.runSummaries[id] = runSummary{version, k.sumUp(id)}
 	}
-	run := *a.run
-	if record, _ := k.view.Run(id); record.Deletion.InGrace {
+	run := *k.runSummaries[id].run
+	if record.Deletion.InGrace {
 		run.GraceSeconds = max(k.Config.DeleteGrace-k.graces[id].waited, choreEvery).Seconds()
 	}
 	k.mu.Unlock()

@@ -68,14 +68,6 @@ func (v *View) NextSequence() (next uint64) {
 	return next + 1
 }
 
-// Streams lists a run's streams in order: those that it began with, and any other that has frames in it.
-func (v *View) Streams(id uint64) (streams []string) {
-	for _, name := range v.Series(id, "") {
-		streams = append(streams, name.Stream)
-	}
-	return streams
-}
-
 // Longest is the length of a run's longest stream, going by the frames that were taken or refused.
 func (v *View) Longest(id uint64) (frames uint32) {
 	for _, name := range v.Series(id, "") {
