@@ -23,6 +23,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -65,7 +66,6 @@ type keeper struct {
 	farm         atomic.Pointer[farm]
 
 	healthState healthState
-	members     memberStates
 	metrics     metrics
 
 	censusMu sync.Mutex // may be taken under mu
@@ -87,6 +87,7 @@ type keeper struct {
 	postAfter     time.Time
 	audits        map[frame.Series]time.Time // when each series still to be audited last changed
 	graces        map[uint64]grace
+	members       []client.LedgerMember // as each was when last asked
 	runSummaries  map[uint64]runSummary
 	catalogs      map[uint64]*catalogSnapshot
 }
@@ -108,7 +109,6 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	k.outputLosses.Store(new([]uint64))
 	k.replacements.Store(&replacements{})
 	k.runNotes.Store(&runNotes{})
-	k.members.states = map[*cluster.Node]memberState{}
 	k.farm.Store(k.noFarm())
 	var err error
 	if k.resultDB, err = open(n, archive{k}, k.resultsChanged); err != nil {

@@ -2,7 +2,6 @@ package keeper
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -12,54 +11,29 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/ledger"
 )
 
-// memberStates is how each member of the ledger was when last asked. Commits go on
+// watchMembers asks every member of the ledger how it is, until ctx ends. Commits go on
 // without a few members, so nothing else would tell an operator that the margin is shrinking.
-type memberStates struct {
-	mu     sync.Mutex
-	states map[*cluster.Node]memberState
-}
-
-type memberState struct {
-	ledger.State
-	served time.Time // when it last did, or else when it was first asked
-}
-
-// watchMembers asks every member of the ledger how it is, until ctx ends.
 func (k *keeper) watchMembers(ctx context.Context) {
-
-	for _, member := range k.Config.Select("", cluster.Ledger) {
-		k.tasks.Go(func() { k.watchMember(ctx, member) })
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for i, n := range k.Config.Select("", cluster.Ledger) {
+		k.members = append(k.members, client.LedgerMember{Name: n.Name, Location: n.Location, Problem: "has not answered yet"})
+		k.tasks.Go(func() { k.watchMember(ctx, i, n) })
 	}
 }
 
-func (k *keeper) watchMember(ctx context.Context, member *cluster.Node) {
-	s := memberState{served: time.Now()}
+// watchMember keeps the ith of members up to date.
+func (k *keeper) watchMember(ctx context.Context, i int, n *cluster.Node) {
+	served := time.Now() // when it last did, or else when it was first asked
 	for ok := true; ok; ok = clock.Sleep(ctx, health.Every) {
-		s.State = ledger.StateOf(ctx, k.Client, member)
-		if s.Problem == "" {
-			s.served = time.Now()
+		m := client.LedgerMember{Name: n.Name, Location: n.Location}
+		if m.Leads, m.Problem = ledger.StateOf(ctx, k.Client, n); m.Problem == "" {
+			m.Serving, served = true, time.Now()
+		} else {
+			m.OutSeconds = time.Since(served).Seconds()
 		}
-		k.members.mu.Lock()
-		k.members.states[member] = s
-		k.members.mu.Unlock()
+		k.mu.Lock()
+		k.members[i] = m
+		k.mu.Unlock()
 	}
-}
-
-func (k *keeper) ledgerMembers() (members []client.LedgerMember) {
-	k.members.mu.Lock()
-	defer k.members.mu.Unlock()
-	for _, n := range k.Config.Select("", cluster.Ledger) {
-		s, asked := k.members.states[n]
-		m := client.LedgerMember{Name: n.Name, Location: n.Location, Leads: s.Leads, Problem: s.Problem}
-		switch {
-		case !asked:
-			m.Problem = "has not answered yet"
-		case s.Problem != "":
-			m.OutSeconds = time.Since(s.served).Seconds()
-		default:
-			m.Serving = true
-		}
-		members = append(members, m)
-	}
-	return members
 }

@@ -21,7 +21,6 @@ func (k *keeper) getStatus(w http.ResponseWriter, _ *http.Request, _ target) err
 
 func (k *keeper) status() client.Status {
 	status := client.Status{Site: k.Self.Location, Keeper: k.Self.Name, AsOf: clock.Now().UTC(), Workers: k.farm.Load().Workers, Runs: []client.Run{}}
-	status.LedgerMembers = k.ledgerMembers()
 	status.Builds, status.OddWorkers = k.builds(), k.oddWorkers()
 	if err := k.resultDB.Problem(); err != nil {
 		status.Ledger = err.Error()
@@ -41,6 +40,7 @@ func (k *keeper) status() client.Status {
 
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	status.LedgerMembers = slices.Clone(k.members)
 	for _, s := range k.view.Sources() {
 		n := client.NodeStatus{
 			Name: s.Name, Location: s.Location, Role: string(s.Role), Up: s.Up, Draining: s.Draining, CaughtUp: s.CaughtUp,

@@ -69,7 +69,8 @@ func TestCommitsGoOnPastABadDisk(t *testing.T) {
 	keeper := b.node("corbel-keeper-0")
 	outOfService := func(name string) {
 		b.soon(name+" is out of service", func(ctx context.Context) bool {
-			return StateOf(ctx, keeper.Client, b.Config.Node(name)).Problem != ""
+			_, problem := StateOf(ctx, keeper.Client, b.Config.Node(name))
+			return problem != ""
 		})
 	}
 	b.verify()

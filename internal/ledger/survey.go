@@ -63,22 +63,15 @@ func ask(ctx context.Context, c *wire.Client, member *cluster.Node, q question) 
 	return r, err
 }
 
-// A State is how one member is, as a keeper finds it.
-type State struct {
-	Leads bool
-	// Problem is empty for a member that serves, and otherwise follows its name in a sentence.
-	Problem string
-}
-
-// StateOf asks a member how it is.
-func StateOf(ctx context.Context, c *wire.Client, member *cluster.Node) State {
+// StateOf asks a member how it is. The problem is empty for one that serves, and otherwise follows its name in a sentence.
+func StateOf(ctx context.Context, c *wire.Client, member *cluster.Node) (leads bool, problem string) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	r, err := ask(ctx, c, member, question{})
 	if err != nil {
-		return State{Problem: "does not answer"}
+		return false, "does not answer"
 	}
-	return State{Leads: r.Leads && r.Serving, Problem: r.problem()}
+	return r.Leads && r.Serving, r.problem()
 }
 
 // A digest is a checksum of the keys that a compaction went through.
