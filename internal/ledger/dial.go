@@ -114,7 +114,7 @@ func (r *router) settled(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	report, err := ask(ctx, r.node.Client, r.members[r.member], question{})
+	report, err := askMember.Call(ctx, r.node.Client, r.members[r.member], question{})
 	return err == nil && report.Serving && report.Term == r.term
 }
 

@@ -17,7 +17,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/node"
 )
 
-// version is that of a member's data, and of what members say to each other and to keepers.
+// version is that of a member's data.
 const version = 2
 
 // dataName is where etcd keeps a member's data. The version is in the name, where

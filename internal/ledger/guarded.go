@@ -121,7 +121,7 @@ func (n *guardedNode) answer(ctx context.Context, fence uint64) (report, error) 
 func (n *guardedNode) report() report {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	r := report{Version: version, Report: n.guard.Report()}
+	r := report{Report: n.guard.Report()}
 	overdue := func(since time.Time) bool { return !since.IsZero() && time.Since(since) > leaderSilence }
 	r.Stalled = overdue(n.began) || overdue(n.probing)
 	r.Serving = r.Current && !r.Stalled && (r.Leads || (r.HasLeader && time.Since(n.heard) < leaderSilence))

@@ -35,9 +35,6 @@ var errStarting = errors.New("etcd has not started: it is reading its data, or w
 // copy of itself, under the same process ID.
 func Run(ctx context.Context, n *node.Node) error {
 	members := n.Config.Select("", cluster.Ledger)
-	if len(members)%2 == 0 {
-		return fmt.Errorf("the ledger needs an odd number of members, not %d", len(members))
-	}
 	m := &member{node: n, members: members, self: slices.Index(members, n.Self)}
 	m.expose()
 
@@ -114,9 +111,6 @@ func (m *member) expose() {
 }
 
 func (m *member) answer(ctx context.Context, from wire.Peer, q question) (report, error) {
-	if q.Version != version {
-		return report{}, wire.Errorf(http.StatusBadRequest, "%w", unknownVersion(from.Name, q.Version))
-	}
 	e := m.etcd.Load()
 	if e == nil {
 		return report{}, wire.Errorf(http.StatusServiceUnavailable, "%w", errStarting)

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -18,12 +17,10 @@ const surveyTimeout = 1500 * time.Millisecond
 var askMember = wire.Method[question, report]{Name: "ledger.Report", Callers: []cluster.Role{cluster.Ledger, cluster.Keeper}}
 
 type question struct {
-	Version int
-	Fence   uint64 // see guard.Guard.Fence; heeded only from a member
+	Fence uint64 // see guard.Guard.Fence; heeded only from a member
 }
 
 type report struct {
-	Version int
 	guard.Report
 	Stalled bool   // a write to its disk has not returned
 	Serving bool   // current, in touch with a leader, and not stuck on its disk
@@ -49,25 +46,11 @@ func (r report) problem() string {
 	return ""
 }
 
-func unknownVersion(speaker string, spoken int) error {
-	return fmt.Errorf("%s speaks version %d of the ledger's messages, and this build only version %d", speaker, spoken, version)
-}
-
-// ask puts a question to a member. An answer in another version is no answer.
-func ask(ctx context.Context, c *wire.Client, member *cluster.Node, q question) (report, error) {
-	q.Version = version
-	r, err := askMember.Call(ctx, c, member, q)
-	if err == nil && r.Version != version {
-		return report{}, unknownVersion(member.Name, r.Version)
-	}
-	return r, err
-}
-
 // StateOf asks a member how it is. The problem is empty for one that serves, and otherwise follows its name in a sentence.
 func StateOf(ctx context.Context, c *wire.Client, member *cluster.Node) (leads bool, problem string) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	r, err := ask(ctx, c, member, question{})
+	r, err := askMember.Call(ctx, c, member, question{})
 	if err != nil {
 		return false, "does not answer"
 	}
@@ -90,7 +73,7 @@ func survey(ctx context.Context, c *wire.Client, members []*cluster.Node, q ques
 	var wg sync.WaitGroup
 	for i, member := range members {
 		wg.Go(func() {
-			if r, err := ask(ctx, c, member, q); err == nil {
+			if r, err := askMember.Call(ctx, c, member, q); err == nil {
 				reports[i] = &r
 				if goodEnough(r) {
 					time.AfterFunc(moment, cancel)
