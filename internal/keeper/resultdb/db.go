@@ -143,11 +143,9 @@ func (db *DB) mirrorProblem() error {
 // and reports whether it is this one. After an error it may still become so;
 // repeating the call finds out.
 func (db *DB) Commit(ctx context.Context, r results.Result) (won bool, err error) {
-	start := time.Now()
 	if r.Committed == 0 {
 		r.Committed = clock.Now().UnixMilli()
 	}
-	defer func() { db.metrics.committed(won, err, time.Since(start)) }()
 	if _, err := db.ask(ctx, func() *results.Proposal { return db.core.Commit(r) }); err != nil {
 		return false, err
 	}
@@ -162,10 +160,7 @@ func (db *DB) Commit(ctx context.Context, r results.Result) (won bool, err error
 // done nor another's. A claim ends with the frame's result, with Unclaim, or with
 // the keeper's session. Claims only save effort; Commit needs none.
 func (db *DB) Claim(ctx context.Context, keys []frame.Key) (won []frame.Key, err error) {
-	if won, err = db.ask(ctx, func() *results.Proposal { return db.core.Claim(keys) }); err == nil {
-		db.metrics.claimed(len(won), len(keys))
-	}
-	return won, err
+	return db.ask(ctx, func() *results.Proposal { return db.core.Claim(keys) })
 }
 
 // Unclaim gives frames back. They stop being this keeper's at once, and others

@@ -2,7 +2,6 @@ package resultdb
 
 import (
 	"errors"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -11,9 +10,8 @@ import (
 )
 
 type metrics struct {
-	commits, claims, writes              *prometheus.CounterVec
+	writes                               *prometheus.CounterVec
 	writeBytes, loads, sessions, unsaved prometheus.Counter
-	commitSeconds                        prometheus.Histogram
 }
 
 func newMetrics(registry prometheus.Registerer, db *DB) *metrics {
@@ -37,47 +35,23 @@ func newMetrics(registry prometheus.Registerer, db *DB) *metrics {
 	counter := func(name, help string) prometheus.Counter {
 		return f.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	byOutcome := func(name, help string) *prometheus.CounterVec {
-		return f.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"outcome"})
-	}
 	return &metrics{
-		commits:    byOutcome("commits_total", "Commits by this keeper: won, lost or unknown."),
-		claims:     byOutcome("claims_total", "Frames that this keeper asked for: won or lost."),
-		writes:     byOutcome("writes_total", "Transactions: made, refused or unknown."),
+		writes:     f.NewCounterVec(prometheus.CounterOpts{Name: "writes_total", Help: "Transactions: made, refused or unknown."}, []string{"outcome"}),
 		writeBytes: counter("write_bytes_total", "Bytes of the keys and values in transactions."),
 		loads:      counter("loads_total", "Times that the mirror was loaded."),
 		sessions:   counter("sessions_total", "Sessions asked for."),
 		unsaved:    counter("note_failures_total", "Failures to note on disk how far the ledger has come."),
-		commitSeconds: f.NewHistogram(prometheus.HistogramOpts{
-			Name: "commit_seconds", Help: "Time until a commit is decided.", Buckets: prometheus.ExponentialBuckets(0.0125, 2, 11),
-		}),
 	}
-}
-
-func outcome(ok bool, err error, yes, no string) string {
-	switch {
-	case err != nil:
-		return "unknown"
-	case ok:
-		return yes
-	}
-	return no
-}
-
-func (m *metrics) committed(won bool, err error, took time.Duration) {
-	m.commits.WithLabelValues(outcome(won, err, "won", "lost")).Inc()
-	if err == nil {
-		m.commitSeconds.Observe(took.Seconds())
-	}
-}
-
-func (m *metrics) claimed(won, asked int) {
-	m.claims.WithLabelValues("won").Add(float64(won))
-	m.claims.WithLabelValues("lost").Add(float64(asked - won))
 }
 
 func (m *metrics) wrote(t results.Txn, made bool, err error) {
-	m.writes.WithLabelValues(outcome(made, err, "made", "refused")).Inc()
+	outcome := "refused"
+	if err != nil {
+		outcome = "unknown"
+	} else if made {
+		outcome = "made"
+	}
+	m.writes.WithLabelValues(outcome).Inc()
 	for _, op := range t.Then {
 		m.writeBytes.Add(float64(len(op.Key) + len(op.Value)))
 	}
