@@ -195,7 +195,7 @@ func (t *Table) end(a *attempt, last work.Report) {
 	if it := a.item; it != nil {
 		it.attempts = without(it.attempts, a)
 		it.wake()
-		t.history.add(a)
+		t.history = append(t.history[max(len(t.history)+1-historyKept, 0):], pastAttempt{a.Key, a.public()})
 	}
 }
 

@@ -119,7 +119,7 @@ type Table struct {
 	lost int // workers that died on no suspect; see blame.go
 
 	counts  Counts
-	history history
+	history []pastAttempt // the latest, oldest first
 	actions Actions
 }
 

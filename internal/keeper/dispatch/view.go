@@ -49,28 +49,18 @@ func (a *attempt) public() client.Attempt {
 // historyKept bounds the ended attempts that a keeper can still tell of.
 const historyKept = 1 << 14
 
-// history is a ring of the attempts that ended last.
-type history struct {
-	keys  []frame.Key
-	tries []client.Attempt
-	count int
-}
-
-func (h *history) add(a *attempt) {
-	if i := h.count % historyKept; i < len(h.keys) {
-		h.keys[i], h.tries[i] = a.Key, a.public()
-	} else {
-		h.keys, h.tries = append(h.keys, a.Key), append(h.tries, a.public())
-	}
-	h.count++
+// A pastAttempt is one that has ended, and the frame that it was at.
+type pastAttempt struct {
+	key frame.Key
+	client.Attempt
 }
 
 // Story lists the attempts at a frame that this keeper remembers, oldest first,
 // and says what the frame is waiting for, unless it has its result.
 func (t *Table) Story(key frame.Key) (tries []client.Attempt, waiting string) {
-	for i := t.history.count - len(t.history.keys); i < t.history.count; i++ {
-		if t.history.keys[i%historyKept] == key {
-			tries = append(tries, t.history.tries[i%historyKept])
+	for _, past := range t.history {
+		if past.key == key {
+			tries = append(tries, past.Attempt)
 		}
 	}
 	it := t.findItem(key)
