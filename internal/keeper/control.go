@@ -54,7 +54,7 @@ func acceptParameters(_ *http.Request, pass client.Pass) (func(*results.Control)
 
 func switchBuild(r *http.Request, pass client.Pass) (func(*results.Control), error) {
 	var wanted client.BuildSwitch
-	if err := readSpec(r, &wanted); err != nil {
+	if err := wire.ReadJSON(r, &wanted); err != nil {
 		return nil, err
 	}
 	switch {

@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -177,7 +176,7 @@ func (k *keeper) getPass(w http.ResponseWriter, _ *http.Request, t target) error
 
 func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) error {
 	var spec client.PassSpec
-	if err := readSpec(r, &spec); err != nil {
+	if err := wire.ReadJSON(r, &spec); err != nil {
 		return err
 	}
 	wanted, err := k.parsePass(t, spec)
@@ -222,21 +221,6 @@ func (k *keeper) begin(ctx context.Context, p results.Pass) (_ results.Pass, fre
 func sameSpec(a, b results.Pass) bool {
 	return a.Redoes == b.Redoes && a.Program == b.Program && maps.Equal(a.Parameters, b.Parameters) && slices.Equal(a.Streams, b.Streams) &&
 		a.Frames.Equal(b.Frames) && maps.EqualFunc(a.Only, b.Only, frame.Set.Equal)
-}
-
-// readSpec is wire.ReadJSON for a body in which every key matters. One that
-// is mistyped or not supported would otherwise change the results unnoticed.
-func readSpec(r *http.Request, spec any) error {
-	var text json.RawMessage
-	if err := wire.ReadJSON(r, &text); err != nil || len(text) == 0 {
-		return err
-	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(spec); err != nil {
-		return wire.Errorf(http.StatusBadRequest, "the body has a key or a value that is not supported: %.200s", err.Error())
-	}
-	return nil
 }
 
 // checkAgainstRun refuses a pass that cannot be what was meant, given its run.

@@ -59,7 +59,7 @@ func (k *keeper) streamsOf(run uint64) (streams []string) {
 
 func (k *keeper) openRun(w http.ResponseWriter, r *http.Request, t target) error {
 	var spec client.RunSpec
-	if err := readSpec(r, &spec); err != nil {
+	if err := wire.ReadJSON(r, &spec); err != nil {
 		return err
 	}
 	period, err := time.ParseDuration(spec.Period)

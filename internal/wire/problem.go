@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -84,13 +85,16 @@ func WriteJSON(w http.ResponseWriter, status int, v any) error {
 }
 
 // ReadJSON reads a request's body into v. An empty body leaves v as it is.
+// An unknown key is refused, since one that is mistyped would otherwise change the outcome unnoticed.
 func ReadJSON(r *http.Request, v any) error {
 	text, err := readBounded(r.Body, maxJSON)
 	if err != nil || len(text) == 0 {
 		return err
 	}
-	if err := json.Unmarshal(text, v); err != nil {
-		return Errorf(http.StatusBadRequest, "the body is not the JSON expected: %w", err)
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := cmp.Or(json.Unmarshal(text, new(json.RawMessage)), decoder.Decode(v)); err != nil { // a Decoder ignores what follows a value
+		return Errorf(http.StatusBadRequest, "the body is not JSON, or has a key or a value that is not supported: %.200s", err.Error())
 	}
 	return nil
 }
