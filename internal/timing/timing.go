@@ -76,26 +76,14 @@ const (
 // pass's program and parameters. Nobody may: a buffer takes frames of any run.
 func OpenWait(deadline time.Duration) time.Duration { return deadline / 3 }
 
-// Check says what goes wrong with the durations above and those of a cluster file, if anything does.
+// Check says what goes wrong with a cluster file's durations, given those above, if anything does.
+// How those above must stand to each other is in this package's test.
 func Check(deadline, storeGrace time.Duration) (problems []string) {
 	need := func(name string, has, least time.Duration, otherwise string) {
 		if has < least {
 			problems = append(problems, fmt.Sprintf("%s is %s, and with less than %s %s", name, has, least, otherwise))
 		}
 	}
-	need("PeerSilence", PeerSilence, 2*Ping, "one late ping makes a peer down")
-	need("SecondSite", SecondSite, FrameLate, "a frame is let go before it is late")
-	need("Relay", Relay, SecondSite+PeerSilence, "one dead store fails a relayed frame")
-	need("UnsavedAlarm", UnsavedAlarm, SecondSite+Heartbeat, "a frame on its way to being held raises an alarm")
-	need("KeeperStart", KeeperStart, PeerSilence, "a new keeper gives up on a machine that may yet answer")
-	need("Loss", Loss, 2*Heartbeat, "a frame is lost on one answer from each machine")
-	need("UnseenLoss", UnseenLoss, Loss, "a frame that is still being sent is lost sooner than any other")
-	need("LeaseExpiry", LeaseExpiry, 3*WorkerBeat, "one lost heartbeat ends a worker's leases")
-	need("LedgerSession", LedgerSession, WorkerBeat+KeeperAnswer, "a dead keeper's claims lapse before its workers have moved")
-	need("LedgerSession", LedgerSession, 2*Election, "an election ends every keeper's claims")
-	need("SiteSilence", SiteSilence, 3*KeeperBeat, "a packet that is lost twice has the frames of a site done again")
-	need("BuildLead", BuildLead, WorkerBeat+KeeperAnswer, "the first workers to find a new keeper choose the build")
-	need("OpenConfirm", OpenConfirm, 2*Election, "an election leaves a run's opening unconfirmed")
 	need("deadline", deadline, (LedgerSession+LeaseExpiry)*3/2, "a dead keeper and a dead worker make an unopened run's results late")
 	need("store_grace", storeGrace, PeerSilence, "the copies of a store that only restarts are made anew")
 	return problems
