@@ -3,13 +3,15 @@ package client
 import (
 	"fmt"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // A Range is the frames From, From+1, ... To-1 of one stream.
-type Range struct {
-	From uint32 `json:"from"`
-	To   uint32 `json:"to"`
-}
+type Range = frame.Range
+
+// Ranges is a list of them. Those that a cluster sends are in order, and do not touch.
+type Ranges = frame.Set
 
 // The states of a frame. docs/promises.md gives the exact meaning of each.
 const (
@@ -58,12 +60,12 @@ type StreamCatalog struct {
 	// reason is at_other_site, in_buffer, lost or unknown.
 	Missing []Gap `json:"missing"`
 	// Conflicts are frames under whose name different bytes were sent. All are kept.
-	Conflicts []Range `json:"conflicts,omitempty"`
+	Conflicts Ranges `json:"conflicts,omitempty"`
 	// BeyondEnd are frames that were sent although the run ended before them. They are kept and can be
 	// read, but are not counted or processed unless the run's end is corrected.
-	BeyondEnd []Range `json:"beyond_end,omitempty"`
+	BeyondEnd Ranges `json:"beyond_end,omitempty"`
 	// Rejected are frames under whose name other bytes were sent after the run had ended. Those were not kept.
-	Rejected []Range `json:"rejected,omitempty"`
+	Rejected Ranges `json:"rejected,omitempty"`
 }
 
 // A Frame describes one frame that a site has.
@@ -123,10 +125,10 @@ type PassSpec struct {
 	Redoes string `json:"redoes,omitempty"`
 	// Streams and Frames, if set, limit the pass to part of the run.
 	Streams []string `json:"streams,omitempty"`
-	Frames  []Range  `json:"frames,omitempty"`
+	Frames  Ranges   `json:"frames,omitempty"`
 	// Only, if set, limits the pass to these frames of these streams, in MaxRanges ranges at most.
 	// It can be long, so it is left out where passes are listed.
-	Only map[string][]Range `json:"only,omitempty"`
+	Only map[string]Ranges `json:"only,omitempty"`
 }
 
 // MaxRanges bounds a PassSpec's Only.

@@ -94,9 +94,9 @@ func gapsOf(catalog client.Catalog) []gap {
 				}
 			}
 		}
-		flag := func(state string, ranges []client.Range) {
-			for _, r := range ranges {
-				gaps = append(gaps, gap{stream: stream.Stream, frames: frame.Span(r.From, r.To), state: state})
+		flag := func(state string, frames frame.Set) {
+			if !frames.Empty() {
+				gaps = append(gaps, gap{stream: stream.Stream, frames: frames, state: state})
 			}
 		}
 		flag(conflict, stream.Conflicts)

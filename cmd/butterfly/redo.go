@@ -132,23 +132,21 @@ func redoName(of string, spec client.PassSpec) (string, error) {
 
 // rangesOf turns each stream's frames into ranges. If that takes more than limit, it
 // bridges the smallest gaps, which costs some needless work and leaves nothing out.
-func rangesOf(frames map[string][]uint32, limit int) map[string][]client.Range {
+func rangesOf(frames map[string][]uint32, limit int) map[string]frame.Set {
 	for list := range maps.Values(frames) {
 		slices.Sort(list)
 	}
 	for gap := uint32(0); ; gap = 2*gap + 1 {
-		ranges, count := map[string][]client.Range{}, 0
+		ranges, count := map[string]frame.Set{}, 0
 		for stream, list := range frames {
-			var joined []client.Range
 			for _, n := range list {
-				if last := len(joined) - 1; last >= 0 && n-joined[last].To <= gap {
-					joined[last].To = n + 1
-				} else {
-					joined = append(joined, client.Range{From: n, To: n + 1})
+				from := n
+				if end := ranges[stream].End(); end > 0 && n-end <= gap {
+					from = end
 				}
+				ranges[stream] = frame.Extend(ranges[stream], frame.Range{From: from, To: n + 1})
 			}
-			ranges[stream] = joined
-			count += len(joined)
+			count += len(ranges[stream])
 		}
 		if count <= max(limit, len(frames)) {
 			return ranges

@@ -11,7 +11,6 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 )
 
 func init() {
@@ -35,11 +34,9 @@ prompt passes leave idle. "butterfly pass" pauses or cancels it.`,
 			return err
 		}
 		if cmd.Flags().Changed("frames") {
-			set, err := frame.ParseSet(*frames)
-			if err != nil {
+			if spec.Frames, err = frame.ParseSet(*frames); err != nil {
 				return cli.UsageError(err)
 			}
-			spec.Frames = catalog.Ranges(set)
 		}
 		// An empty list would mean all, and most likely comes from a variable that was not set.
 		if cmd.Flags().Changed("frames") && len(spec.Frames) == 0 || cmd.Flags().Changed("streams") && len(spec.Streams) == 0 {

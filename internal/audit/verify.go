@@ -132,12 +132,7 @@ func survey(ctx context.Context, c *client.Client, run uint64) ([]*stream, error
 					s.lost = s.lost.Union(frame.Span(gap.From, gap.To))
 				}
 			}
-			for _, r := range entry.BeyondEnd {
-				s.beyondEnd = s.beyondEnd.Union(frame.Span(r.From, r.To))
-			}
-			for _, r := range entry.Conflicts {
-				s.conflicts = s.conflicts.Union(frame.Span(r.From, r.To))
-			}
+			s.beyondEnd, s.conflicts = s.beyondEnd.Union(entry.BeyondEnd), s.conflicts.Union(entry.Conflicts)
 		}
 	}
 	return streams, nil

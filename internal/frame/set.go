@@ -11,7 +11,10 @@ import (
 )
 
 // A Range is the frames From, From+1, ... To-1.
-type Range struct{ From, To uint32 }
+type Range struct {
+	From uint32 `json:"from"`
+	To   uint32 `json:"to"`
+}
 
 // A Set is frame numbers of one series, as ranges that are sorted, not empty
 // and do not touch. Its cost follows the gaps, not the frames.

@@ -17,7 +17,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -66,8 +65,9 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 	}
 	pass := client.Pass{
 		Run: p.Run, Name: p.Name, ProgramID: control.ProgramID, AcceptFailures: control.AcceptFailures,
-		PassSpec: client.PassSpec{Program: p.Program, Parameters: p.Parameters, Redoes: p.Redoes, Streams: p.Streams, Frames: catalog.Ranges(p.Frames)},
+		PassSpec: p.PassSpec,
 	}
+	pass.Only = nil // see getPass
 
 	redos, cure := redosOf(p.Name, k.resultDB.Passes(p.Run)), ""
 	for _, name := range k.view.Series(p.Run, "") {
@@ -167,10 +167,7 @@ func (k *keeper) getPass(w http.ResponseWriter, _ *http.Request, t target) error
 		return err
 	}
 	begun, _ := k.resultDB.Pass(t.Run, t.Pass)
-	pass.Only = map[string][]client.Range{}
-	for stream, frames := range begun.Only {
-		pass.Only[stream] = catalog.Ranges(frames)
-	}
+	pass.Only = begun.Only // too long for a list of passes
 	return wire.WriteJSON(w, http.StatusOK, pass)
 }
 
@@ -237,7 +234,8 @@ func (k *keeper) checkAgainstRun(p results.Pass) error {
 }
 
 func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error) {
-	p := results.Pass{Run: t.Run, Name: t.Pass, Program: cmp.Or(spec.Program, frame.Prompt), Parameters: spec.Parameters}
+	p := results.Pass{Run: t.Run, Name: t.Pass, PassSpec: spec}
+	p.Program = cmp.Or(spec.Program, frame.Prompt)
 	if t.Pass == frame.Prompt && len(spec.Streams)+len(spec.Frames)+len(spec.Only) > 0 {
 		return p, wire.Errorf(http.StatusBadRequest, "the prompt pass covers the whole run: give a pass over a part of it another name")
 	}
@@ -246,7 +244,7 @@ func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error)
 		if !begun || t.Pass == frame.Prompt || spec.Program != "" || len(spec.Parameters) > 0 {
 			return p, wire.Errorf(http.StatusBadRequest, "a redo names a pass of its run that has begun, and gives no program or parameters of its own")
 		}
-		p.Redoes, p.Program, p.Parameters = first.Name, first.Program, first.Parameters
+		p.Program, p.Parameters = first.Program, first.Parameters
 	}
 	// A cluster with no prompt program can still take runs.
 	bare := t.Pass == frame.Prompt && spec.Program == ""
@@ -264,39 +262,27 @@ func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error)
 	if p.Frames, err = parseRanges(spec.Frames); err != nil {
 		return p, err
 	}
-	if p.Only, err = parseOnly(spec.Only); err != nil {
-		return p, err
+	count := 0
+	for stream, ranges := range p.Only {
+		if count += len(ranges); len(ranges) == 0 || count > client.MaxRanges {
+			return p, wire.Errorf(http.StatusBadRequest, "only: each stream needs a range, and all together may have %d", client.MaxRanges)
+		}
+		if p.Only[stream], err = parseRanges(ranges); err != nil {
+			return p, err
+		}
 	}
 	return p, checkParameters(spec.Parameters)
 }
 
-func parseRanges(given []client.Range) (frame.Set, error) {
-	var ranges []frame.Range
-	for _, r := range given {
+// parseRanges makes a set of ranges that may overlap, and be in any order.
+func parseRanges(ranges []client.Range) (frame.Set, error) {
+	for _, r := range ranges {
 		if r.From >= r.To {
 			return nil, wire.Errorf(http.StatusBadRequest, "the range from %d to %d has no frame", r.From, r.To)
 		}
-		ranges = append(ranges, frame.Range(r))
 	}
 	slices.SortFunc(ranges, func(a, b frame.Range) int { return cmp.Compare(a.From, b.From) })
 	return frame.Join(ranges), nil
-}
-
-func parseOnly(given map[string][]client.Range) (only map[string]frame.Set, err error) {
-	if len(given) == 0 {
-		return nil, nil
-	}
-	only, count := map[string]frame.Set{}, 0
-	for stream, ranges := range given {
-		count += len(ranges)
-		if len(ranges) == 0 || count > client.MaxRanges {
-			return nil, wire.Errorf(http.StatusBadRequest, "only: each stream needs a range, and all together may have %d", client.MaxRanges)
-		}
-		if only[stream], err = parseRanges(ranges); err != nil {
-			return nil, err
-		}
-	}
-	return only, nil
 }
 
 func (k *keeper) outputLost(key frame.Key) bool {

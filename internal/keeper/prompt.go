@@ -26,7 +26,7 @@ import (
 
 // promptOf is the prompt pass that a run's record asks for. That of a run that nobody has opened is bare.
 func promptOf(run uint64, record inventory.RunRecord) results.Pass {
-	return results.Pass{Run: run, Name: frame.Prompt, Program: cmp.Or(record.Program, frame.Prompt), Parameters: record.Parameters}
+	return results.Pass{Run: run, Name: frame.Prompt, PassSpec: client.PassSpec{Program: cmp.Or(record.Program, frame.Prompt), Parameters: record.Parameters}}
 }
 
 // beginPrompt begins the prompt pass of a run that is being opened. If the ledger

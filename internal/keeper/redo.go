@@ -127,7 +127,7 @@ func (k *keeper) passesWithUnreadableOutputs(yield func(client.Pass) bool) {
 // beginRedo begins a redo of some outputs, unless their pass is paused or cancelled. Every keeper tries. All that know
 // the same passes choose the same name, and the ledger gives a name once, so no two of these redos share a frame.
 func (k *keeper) beginRedo(ctx context.Context, of client.Pass, due frameSets, known []results.Pass) {
-	redo := results.Pass{Run: of.Run, Program: of.Program, Parameters: of.Parameters, Redoes: of.Name, Only: map[string]frame.Set{}}
+	redo := results.Pass{Run: of.Run, PassSpec: client.PassSpec{Program: of.Program, Parameters: of.Parameters, Redoes: of.Name, Only: map[string]frame.Set{}}}
 	for outputs, frames := range due {
 		if !frames.Empty() {
 			redo.Only[outputs.Stream] = frames[:min(len(frames), client.MaxRanges/len(due))] // the next redo has the rest

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -181,7 +182,7 @@ func (s *site) Streams(uint64) []string           { return s.config.Streams() }
 func (s *site) Keepers() []*cluster.Node          { return s.config.Select(local.Ridgeway, cluster.Keeper) }
 
 func (s *site) Prompt(run uint64) (results.Pass, bool) {
-	return results.Pass{Run: run, Name: frame.Prompt, Program: frame.Prompt, Parameters: map[string]string{"gain": "2"}}, true
+	return results.Pass{Run: run, Name: frame.Prompt, PassSpec: client.PassSpec{Program: frame.Prompt, Parameters: map[string]string{"gain": "2"}}}, true
 }
 
 func (s *site) Urgent() []uint64            { return nil }

@@ -8,6 +8,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
@@ -145,7 +146,7 @@ func (y *year) commit(keeper string) {
 	rollup := value([]any{[]any{}, deflater.EncodeAll(value(cover), nil)})
 	for run := uint64(1); run <= liveRun; run++ {
 		pass := fmt.Sprintf("%s/m/run/%d/%s/", y.Config.Name, run, frame.Prompt)
-		_, err = etcd.Put(y.Context(), pass+"begun", string(value(results.Pass{Run: run, Name: frame.Prompt, Program: frame.Prompt})))
+		_, err = etcd.Put(y.Context(), pass+"begun", string(value(results.Pass{Run: run, Name: frame.Prompt, PassSpec: client.PassSpec{Program: frame.Prompt}})))
 		check(y.B, err)
 		_, err = etcd.Put(y.Context(), pass+"rollup/0000000000", string(rollup))
 		check(y.B, err)

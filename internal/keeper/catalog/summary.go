@@ -182,16 +182,8 @@ func (s *Summary) Catalog(name string) client.StreamCatalog {
 		Stream: name, Known: s.Known,
 		SavedPrefix: min(s.Saved.Prefix(), s.Known), SettledPrefix: min(s.Saved.Union(s.Lost).Prefix(), s.Known),
 		Unsaved: unsaved.sorted(), Missing: missing.sorted(),
-		Conflicts: Ranges(s.Doubled), BeyondEnd: Ranges(s.BeyondEnd), Rejected: Ranges(s.Rejected),
+		Conflicts: s.Doubled, BeyondEnd: s.BeyondEnd, Rejected: s.Rejected,
 	}
-}
-
-// Ranges is a set of frames as the public sees it.
-func Ranges(frames frame.Set) (ranges []client.Range) {
-	for _, r := range frames {
-		ranges = append(ranges, client.Range(r))
-	}
-	return ranges
 }
 
 // gaps gives each frame of a set the first explanation that fits it.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
@@ -184,7 +185,7 @@ func TestFirstPassWins(t *testing.T) {
 	for i, k := range []*resultDB{b.keeper("a"), b.keeper("b"), b.keeper("c")} {
 		racers.Go(func() {
 			retry(t, func() (err error) {
-				winners[i], _, err = k.Begin(t.Context(), results.Pass{Run: 2, Name: "again", Program: fmt.Sprint("\xff", i), Frames: frame.Span(3, 9)})
+				winners[i], _, err = k.Begin(t.Context(), results.Pass{Run: 2, Name: "again", PassSpec: client.PassSpec{Program: fmt.Sprint("\xff", i), Frames: frame.Span(3, 9)}})
 				return err
 			})
 		})

@@ -19,6 +19,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -83,14 +84,9 @@ func (r Result) weight() int {
 
 // A Pass is one processing of a run. It is fixed when it begins; its Control is not.
 type Pass struct {
-	Run        uint64
-	Name       string
-	Program    string
-	Parameters map[string]string
-	Redoes     string               // the pass whose program and parameters these are, if this is a redo
-	Streams    []string             // empty: every stream
-	Frames     frame.Set            // empty: every frame
-	Only       map[string]frame.Set // if not empty, no frames but these, by stream
+	Run  uint64
+	Name string
+	client.PassSpec
 }
 
 // Select returns those of a stream's frames that the pass is to process.

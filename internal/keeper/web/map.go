@@ -122,8 +122,8 @@ func (m *Map) layers(states map[string]frame.Set) Layers {
 // losses lists loss records, the latest frames first.
 func losses(streams []Stream) []Loss {
 	type alike struct {
-		from, to uint32
-		reason   string
+		frames frame.Range
+		reason string
 	}
 	index := map[alike]int{}
 	list := []Loss{}
@@ -132,10 +132,10 @@ func losses(streams []Stream) []Loss {
 			if gap.State != client.Lost {
 				continue
 			}
-			key := alike{gap.From, gap.To, gap.Reason}
+			key := alike{frame.Range{From: gap.From, To: gap.To}, gap.Reason}
 			if _, listed := index[key]; !listed {
 				index[key] = len(list)
-				list = append(list, Loss{Range: client.Range{From: gap.From, To: gap.To}, Reason: gap.Reason, At: gap.LostAt, Stream: s.Name})
+				list = append(list, Loss{Range: key.frames, Reason: gap.Reason, At: gap.LostAt, Stream: s.Name})
 			}
 			list[index[key]].Streams++
 		}
