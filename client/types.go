@@ -332,8 +332,7 @@ type Status struct {
 	Keeper string    `json:"keeper"`
 	AsOf   time.Time `json:"as_of"`
 	// Ledger is empty while results can be committed, and otherwise says why not.
-	Ledger string `json:"ledger_problem,omitempty"`
-	// LedgerMembers is empty if the ledger is an external etcd.
+	Ledger        string             `json:"ledger_problem,omitempty"`
 	LedgerMembers []LedgerMember     `json:"ledger_members,omitempty"`
 	Nodes         []NodeStatus       `json:"nodes"`
 	Workers       map[string]Workers `json:"workers"`

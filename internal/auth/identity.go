@@ -138,13 +138,6 @@ func LoadCA(path string) (*x509.CertPool, error) {
 	return roots, nil
 }
 
-// Files names the PEM files, for etcd. The certificate and its key share one,
-// so that a renewal replaces both at the same instant.
-func (id *Identity) Files() (ca, cert, key string) {
-	pair := filepath.Join(id.dir, pairFile)
-	return filepath.Join(id.dir, caFile), pair, pair
-}
-
 // Leaf is the node's current certificate.
 func (id *Identity) Leaf() *x509.Certificate {
 	cert, _ := id.certificate() // fails only before the first success

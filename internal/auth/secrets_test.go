@@ -140,7 +140,7 @@ func TestRenewalIsPickedUpAndDamageIsNot(t *testing.T) {
 	if second.Equal(first) {
 		t.Fatal("the old certificate is still in use")
 	}
-	_, path, _ := id.Files()
+	path := filepath.Join(id.dir, pairFile)
 	must(0, os.Remove(path))
 	must(0, os.WriteFile(path, []byte("-----BEGIN CERT"), 0o600))
 	if !id.Leaf().Equal(second) {
@@ -152,7 +152,7 @@ func TestAWrongCertificateDoesNotDisplaceTheRightOne(t *testing.T) {
 	c, other := newConfig(t), newConfig(t)
 	id := must(LoadIdentity(c, c.Nodes[0]))
 	right := id.Leaf()
-	_, path, _ := id.Files()
+	path := filepath.Join(id.dir, pairFile)
 	for whose, dir := range map[string]string{"another node's": nodeDir(c, c.Nodes[1].Name), "another authority's": nodeDir(other, c.Nodes[0].Name)} {
 		must(0, os.Remove(path))
 		must(0, os.Link(filepath.Join(dir, pairFile), path))

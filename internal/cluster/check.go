@@ -32,7 +32,7 @@ type checker struct {
 func (f *file) check(config *Config) {
 	c := checker{f, config, map[[2]string]string{}}
 	c.settings()
-	c.services()
+	c.issuer()
 	c.limits()
 	for i, n := range config.Nodes {
 		c.node(index("nodes", i), n)
@@ -89,13 +89,7 @@ func (c checker) settings() {
 	}
 }
 
-func (c checker) services() {
-	if etcd := c.config.Etcd; etcd != nil {
-		c.must(len(etcd.Endpoints) > 0, "etcd.endpoints", "missing")
-		c.must(etcd.CA != "", "etcd.ca", "missing")
-		c.must(etcd.Cert != "", "etcd.cert", "missing")
-		c.must(etcd.Key != "", "etcd.key", "missing")
-	}
+func (c checker) issuer() {
 	if oidc := c.config.OIDC; oidc != nil {
 		issuer, err := url.Parse(oidc.Issuer)
 		c.must(err == nil && issuer.Scheme == "https" && issuer.Host != "", "oidc.issuer", "must be an https:// address")
@@ -119,7 +113,6 @@ func (c checker) node(key string, n *Node) {
 		c.disks(key, n)
 	case Ledger:
 		locations = c.config.Locations()
-		c.must(c.config.Etcd == nil, key+".role", "a cluster with an external etcd has no ledger nodes")
 	case Worker:
 		c.must(n.Slots > 0, key+".slots", "must be more than 0")
 		c.must(n.SlotsInAll() >= n.Slots, key+".max_slots", "must be at least slots, which is %d", n.Slots)
@@ -205,14 +198,11 @@ func (c checker) shape() {
 		c.must(open, "nodes", "%s has no store to take frames", site)
 		c.must(len(config.Select(site, Keeper)) > 0, "nodes", "%s has no keeper", site)
 	}
-	if config.Etcd != nil {
-		return
-	}
 	all := len(config.Select("", Ledger))
 	c.must(all == 0 || all%2 == 1, "nodes", "the ledger needs an odd number of members, not %d", all)
 	for _, location := range config.Locations() {
 		here := len(config.Select(location, Ledger))
-		c.must(here > 0, "nodes", "%s has no ledger member; all three locations need one, unless etcd is given", location)
+		c.must(here > 0, "nodes", "%s has no ledger member; all three locations need one", location)
 		c.must(here == 0 || 2*here < all, "nodes", "%s has %d of the %d ledger members, so there is no majority without it", location, here, all)
 	}
 }

@@ -52,8 +52,6 @@ type Config struct {
 
 	// Programs are all that workers will run, by name. The prompt pass runs "prompt".
 	Programs map[string]Program `yaml:"programs,omitempty"`
-	// Etcd, if set, is an external ledger, in place of nodes with the ledger role.
-	Etcd *Etcd `yaml:"etcd,omitempty"`
 	// OIDC, if set, is an issuer whose tokens are accepted beside the cluster's own.
 	OIDC *OIDC `yaml:"oidc,omitempty"`
 	// Limits bounds what readers take, by identity. See Limit.
@@ -121,14 +119,6 @@ type Program struct {
 	MinWork time.Duration `yaml:"min_work,omitempty"`
 	// MaxOutput, if set, bounds one output in place of MaxFrame.
 	MaxOutput Size `yaml:"max_output,omitempty"`
-}
-
-// Etcd says how keepers reach an external ledger.
-type Etcd struct {
-	Endpoints []string `yaml:"endpoints"`
-	CA        string   `yaml:"ca"`
-	Cert      string   `yaml:"cert"`
-	Key       string   `yaml:"key"`
 }
 
 // OIDC says whose JSON Web Tokens are accepted.

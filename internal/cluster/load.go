@@ -53,9 +53,6 @@ func Parse(path string, text []byte) (*Config, error) {
 // complete fills in what depends on other keys, or on where the file is.
 func (c *Config) complete(base string) {
 	paths := []*string{&c.Secrets}
-	if c.Etcd != nil {
-		paths = append(paths, &c.Etcd.CA, &c.Etcd.Cert, &c.Etcd.Key)
-	}
 	if c.OIDC != nil {
 		paths = append(paths, &c.OIDC.CA)
 	}

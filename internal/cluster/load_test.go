@@ -93,7 +93,6 @@ func TestMistakesNameLineAndKey(t *testing.T) {
 		{"l2, location: b", "l2, location: a", "line 4: nodes: a has 2 of the 3 ledger members"},
 		{end, end + "deadline: 900", "line 16: deadline: expected a duration"},
 		{end, end + "pin_share: .nan", "line 16: pin_share: must be from 0 to 1"},
-		{end, end + "etcd: {endpoints: [e], ca: a, cert: b, key: c}", "line 13: nodes[6].role: a cluster with an external etcd"},
 		{end, end + "oidc: {issuer: 'https://i'}", "line 16: oidc.audience: missing"},
 		{end, end + "oidc: {issuer: 'http://i', audience: a}", "line 16: oidc.issuer: "},
 	} {

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -32,13 +31,7 @@ const (
 // then fail with codes.Unavailable, and may or may not have taken effect.
 // Watches and lease keep-alives resume by themselves.
 func Dial(n *node.Node) (*clientv3.Client, error) {
-	if n.Config.Etcd != nil {
-		return dialExternal(n.Config.Etcd)
-	}
 	r := &router{node: n, members: n.Config.Select("", cluster.Ledger), changed: make(chan struct{}), member: nobody}
-	if len(r.members) == 0 {
-		return nil, errors.New("the cluster has neither ledger nodes nor an external etcd")
-	}
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints:          []string{"ledger:0"}, // the router picks the address, and does the TLS
 		DialOptions:        []grpc.DialOption{grpc.WithContextDialer(r.dial), quickRedial},
@@ -56,21 +49,6 @@ var quickRedial = grpc.WithConnectParams(grpc.ConnectParams{
 	Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
 	MinConnectTimeout: handshakeTimeout,
 })
-
-func dialExternal(etcd *cluster.Etcd) (*clientv3.Client, error) {
-	config, err := transport.TLSInfo{TrustedCAFile: etcd.CA, CertFile: etcd.Cert, KeyFile: etcd.Key}.ClientConfig()
-	if err != nil {
-		return nil, err
-	}
-	return clientv3.New(clientv3.Config{
-		Endpoints:            etcd.Endpoints,
-		TLS:                  config,
-		DialKeepAliveTime:    10 * time.Second, // the least that gRPC allows
-		DialKeepAliveTimeout: 2 * time.Second,
-		DialOptions:          []grpc.DialOption{quickRedial},
-		Logger:               zap.NewNop(),
-	})
-}
 
 // A router keeps a client connected to the best member.
 type router struct {

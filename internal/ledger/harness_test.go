@@ -18,6 +18,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -57,8 +59,7 @@ func runPlain(ctx context.Context, n *node.Node) error {
 	config.InitialCluster = ours.InitialPeerURLsMap.String()
 	config.ListenPeerUrls, config.AdvertisePeerUrls = ours.PeerURLs, ours.PeerURLs
 	config.ListenClientUrls, config.AdvertiseClientUrls = ours.ClientURLs, ours.ClientURLs
-	ca, cert, key := n.Identity.Files()
-	config.PeerTLSInfo = transport.TLSInfo{TrustedCAFile: ca, CertFile: cert, KeyFile: key}
+	config.PeerTLSInfo = tlsFiles(n)
 	config.ClientTLSInfo = config.PeerTLSInfo
 	if _, err := embed.StartEtcd(config); err != nil {
 		return err
@@ -108,11 +109,11 @@ func newBench(t *testing.T, role string, perLocation int, beforeStart ...func(*b
 			}
 		}
 	})
-	keeper := b.node("corbel-keeper-0")
 	if role == "plain" {
-		keeper.Config.Etcd = b.external(keeper, b.at("")...)
+		b.client = b.direct("corbel-keeper-0", b.at("")...)
+	} else {
+		b.client = b.dial(b.node("corbel-keeper-0"))
 	}
-	b.client = b.dial(keeper)
 	for _, prepare := range beforeStart {
 		prepare(b)
 	}
@@ -142,21 +143,28 @@ func (b *bench) dial(n *node.Node) *clientv3.Client {
 	return client
 }
 
-// external describes members as if they were somebody else's etcd, which Dial takes as they are.
-func (b *bench) external(as *node.Node, members ...string) *cluster.Etcd {
-	etcd := &cluster.Etcd{}
-	etcd.CA, etcd.Cert, etcd.Key = as.Identity.Files()
-	for _, name := range members {
-		etcd.Endpoints = append(etcd.Endpoints, "https://"+b.Config.Node(name).EtcdClient)
-	}
-	return etcd
+// tlsFiles names a node's PEM files, as etcd wants them.
+func tlsFiles(n *node.Node) transport.TLSInfo {
+	dir := filepath.Join(n.Config.Secrets, "nodes", n.Self.Name)
+	pair := filepath.Join(dir, "node.pem")
+	return transport.TLSInfo{TrustedCAFile: filepath.Join(dir, "ca.pem"), CertFile: pair, KeyFile: pair}
 }
 
-// direct is a client of one member, whatever state that is in.
-func (b *bench) direct(as, member string) *clientv3.Client {
-	n := b.node(as)
-	n.Config.Etcd = b.external(n, member)
-	return b.dial(n)
+// direct is etcd's own client of some members, whatever state they are in.
+func (b *bench) direct(as string, members ...string) *clientv3.Client {
+	config := clientv3.Config{
+		DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 2 * time.Second, DialOptions: []grpc.DialOption{quickRedial}, Logger: zap.NewNop(),
+	}
+	var err error
+	config.TLS, err = tlsFiles(b.node(as)).ClientConfig()
+	check(b.t, err)
+	for _, name := range members {
+		config.Endpoints = append(config.Endpoints, "https://"+b.Config.Node(name).EtcdClient)
+	}
+	client, err := clientv3.New(config)
+	check(b.t, err)
+	b.t.Cleanup(func() { client.Close() })
+	return client
 }
 
 // at names the members at some locations; "" is all of them.

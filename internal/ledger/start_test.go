@@ -21,7 +21,7 @@ func TestARevocationListAmongTheAuthoritiesErasesNothing(t *testing.T) {
 	b.write(10)
 	b.kill(b.at("")...)
 	b.each(b.at(""), func(name string) error {
-		path, _, _ := b.node(name).Identity.Files()
+		path := tlsFiles(b.node(name)).TrustedCAFile
 		ca, err := os.ReadFile(path)
 		check(t, err)
 		return os.WriteFile(path, append(ca, pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: []byte("a list")})...), 0o600)

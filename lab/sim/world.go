@@ -148,13 +148,19 @@ func (w *world) writeCluster() {
 	if w.Disks > 1 || slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Kind == Corrupt }) {
 		c.ScrubPeriod = scrubPeriod
 	}
-	// Neither of these is ever reached: see ledger and process.
-	c.Etcd = &cluster.Etcd{Endpoints: []string{"ledger.test:2379"}, CA: "none", Cert: "none", Key: "none"}
+	// Neither the program nor the ledger's members are ever reached: see process and ledger.
 	c.Programs = map[string]cluster.Program{frame.Prompt: {Command: []string{"/bin/sh"}}}
 	for _, m := range w.machines {
 		c.Nodes = append(c.Nodes, m.Node)
 	}
+	for _, location := range c.Locations() {
+		host := location + "-ledger.test"
+		c.Nodes = append(c.Nodes, &cluster.Node{
+			Name: location + "-ledger", Location: location, Role: cluster.Ledger, Dir: "none", Addr: host + ":443", EtcdPeer: host + ":2380", EtcdClient: host + ":2379",
+		})
+	}
 	w.config = value(cluster.Parse("cluster.yaml", value(yaml.Marshal(c))))
+	w.config.Nodes = w.config.Nodes[:len(w.machines)]
 	// The directory's name differs from run to run, so the nodes must not see it.
 	w.config.Secrets = c.Secrets
 	for i, m := range w.machines {

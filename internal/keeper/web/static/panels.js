@@ -58,7 +58,6 @@ function machine(n) {
   return el('span', {className: 'node', title: text}, filled('height', n.used_bytes / n.capacity_bytes));
 }
 
-// An external etcd has no members to show.
 function ledger(members) {
   if (!members) return [];
   const member = m => m.serving
