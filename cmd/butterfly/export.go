@@ -1,8 +1,6 @@
 package main
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/audit"
 	"github.com/halcyon-daq/butterfly/internal/cli"
 )
@@ -19,32 +16,21 @@ import (
 func init() {
 	cmd := &cobra.Command{
 		Use:   "export RUN FILE",
-		Short: "Write a run's manifest as Parquet, or as a list for Rucio",
+		Short: "Write a run's manifest as Parquet",
 		Long: `Write a run's manifest as Parquet: a row for each frame and each result, with its
-name, state, size and checksums, and the reason for a loss or a failure.
-
-With --rucio, write instead a JSON line for each file that --site serves, in the
-form that Rucio's add_replicas takes.`,
+name, state, size and checksums, and the reason for a loss or a failure.`,
 		Args: cobra.ExactArgs(2),
 	}
-	scope := cmd.Flags().String("rucio", "", "list files for Rucio, in this `scope`")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
-		if *scope == "" {
-			return s.export(ctx, s.client, run, args[0], audit.Parquet)
-		}
-		keepers := s.conn.Sites[s.site]
-		if len(keepers) == 0 {
-			return cli.UsageError(errors.New("--rucio needs --site: a replica is at one site"))
-		}
-		return s.export(ctx, s.client.At(s.site), run, args[0], func(w io.Writer) audit.Writer { return audit.Rucio(w, *scope, keepers[0]) })
+		return s.export(ctx, run, args[0])
 	}))
 }
 
-func (s *session) export(ctx context.Context, c *client.Client, number uint64, path string, format func(io.Writer) audit.Writer) error {
+func (s *session) export(ctx context.Context, number uint64, path string) error {
 	if err := checkReplaceable(path); err != nil {
 		return err
 	}
-	run, err := c.Run(ctx, number)
+	run, err := s.client.Run(ctx, number)
 	if err != nil {
 		return err
 	}
@@ -58,18 +44,18 @@ func (s *session) export(ctx context.Context, c *client.Client, number uint64, p
 	progress := cli.NewBar(s.notes, "exporting", int64(total), cli.Counting())
 	frames, results := 0, 0
 	err = writeWhole(path, func(file io.Writer) error {
-		buffered := bufio.NewWriter(file)
-		manifest := format(buffered)
-		err := audit.Manifest(ctx, c, run, func(row audit.Row) error {
+		manifest := audit.Parquet(file)
+		err := audit.Manifest(ctx, s.client, run, func(row audit.Row) error {
 			progress.Increment()
 			if row.Pass == "" {
 				frames++
 			} else {
 				results++
 			}
-			return manifest.Write(row)
+			_, err := manifest.Write([]audit.Row{row})
+			return err
 		})
-		return errors.Join(err, manifest.Close(), buffered.Flush())
+		return errors.Join(err, manifest.Close())
 	})
 	progress.Close()
 	if err != nil {
@@ -90,11 +76,11 @@ func checkReplaceable(path string) error {
 		return err
 	}
 	defer file.Close()
-	head, err := io.ReadAll(io.LimitReader(file, 16))
+	head, err := io.ReadAll(io.LimitReader(file, 4))
 	if err != nil {
 		return err
 	}
-	if len(head) == 0 || bytes.HasPrefix(head, []byte("PAR1")) || bytes.HasPrefix(head, []byte(`{"adler32":`)) {
+	if len(head) == 0 || string(head) == "PAR1" {
 		return nil
 	}
 	return fmt.Errorf("%s is not a manifest, and is left as it is: choose another name", path)

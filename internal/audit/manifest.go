@@ -1,12 +1,8 @@
 package audit
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
-	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -111,47 +107,10 @@ func resultRow(run uint64, pass string, r client.Result) Row {
 	return row
 }
 
-// A Writer writes a manifest in some format. It is not whole until Close.
-type Writer interface {
-	Write(Row) error
-	Close() error
-}
-
 // rowsPerGroup bounds the memory of whoever writes or reads a manifest.
 const rowsPerGroup = 1 << 18
 
-type parquetWriter struct{ *parquet.GenericWriter[Row] }
-
-// Parquet writes every row.
-func Parquet(w io.Writer) Writer {
-	return parquetWriter{parquet.NewGenericWriter[Row](w, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowsPerGroup))}
+// Parquet writes rows as a manifest, which is not whole until Close.
+func Parquet(w io.Writer) *parquet.GenericWriter[Row] {
+	return parquet.NewGenericWriter[Row](w, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowsPerGroup))
 }
-
-func (w parquetWriter) Write(row Row) error {
-	_, err := w.GenericWriter.Write([]Row{row})
-	return err
-}
-
-type rucioWriter struct {
-	out           *json.Encoder
-	scope, prefix string
-}
-
-// Rucio writes a JSON line for each row that has bytes, in the form that Rucio's
-// add_replicas takes. `keeper` is the address at which the site serves them.
-func Rucio(w io.Writer, scope, keeper string) Writer {
-	return rucioWriter{json.NewEncoder(w), scope, "davs://" + strings.TrimPrefix(keeper, "https://") + "/v1/"}
-}
-
-func (w rucioWriter) Write(row Row) error {
-	if row.Size == nil {
-		return nil
-	}
-	// Rucio's default schema allows no slash in a name. No pass can be called "_raw".
-	name := fmt.Sprintf("run%d.%s.%s.%06d", row.Run, cmp.Or(row.Pass, "_raw"), row.Stream, row.Frame)
-	return w.out.Encode(map[string]any{
-		"scope": w.scope, "name": name, "bytes": *row.Size, "adler32": row.Adler32, "pfn": w.prefix + row.Name,
-	})
-}
-
-func (rucioWriter) Close() error { return nil }

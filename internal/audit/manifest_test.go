@@ -13,7 +13,7 @@ import (
 )
 
 // writeSample writes a saved frame, a lost one, one that is only at the other site, and two results.
-func writeSample(t *testing.T, w Writer) (rows []Row) {
+func writeSample(t *testing.T, w *parquet.GenericWriter[Row]) (rows []Row) {
 	t.Helper()
 	closed := time.UnixMilli(1_800_000_000_123).UTC()
 	stream := client.StreamCatalog{Stream: "s000", Known: 3, Unsaved: []client.Gap{
@@ -26,10 +26,8 @@ func writeSample(t *testing.T, w Writer) (rows []Row) {
 	rows = append(rows,
 		resultRow(12, "prompt", client.Result{Stream: "s000", Status: client.OK, Adler32: "00000001", Committed: closed}),
 		resultRow(12, "prompt", client.Result{Stream: "s000", Frame: 2, Status: client.OK, Size: 9, OutputLost: true}))
-	for _, row := range rows {
-		if err := w.Write(row); err != nil {
-			t.Fatal(err)
-		}
+	if _, err := w.Write(rows); err != nil {
+		t.Fatal(err)
 	}
 	if err := w.Close(); err != nil {
 		t.Fatal(err)
@@ -50,16 +48,5 @@ func TestParquetAccountsForEveryFrame(t *testing.T) {
 	}
 	if got := strings.Join(states, " "); got != "saved lostthrottled held ok output_lost" {
 		t.Errorf("the states are %s", got)
-	}
-}
-
-func TestRucioListsOnlyWhatCanBeFetched(t *testing.T) {
-	var list strings.Builder
-	writeSample(t, Rucio(&list, "daq", "https://keeper:7101"))
-	const want = `{"adler32":"000000cd","bytes":5,"name":"run12._raw.s000.000000","pfn":"davs://keeper:7101/v1/runs/12/streams/s000/frames/0","scope":"daq"}
-{"adler32":"00000001","bytes":0,"name":"run12.prompt.s000.000000","pfn":"davs://keeper:7101/v1/runs/12/passes/prompt/streams/s000/frames/0","scope":"daq"}
-`
-	if list.String() != want {
-		t.Errorf("got\n%s", list.String())
 	}
 }

@@ -1,7 +1,7 @@
 // Package audit accounts for a whole run, for `butterfly verify` and `butterfly export`.
 //
 // Verify reads every frame and output again at both sites, and compares the bytes with the catalogs
-// and the results. Manifest lists a run's frames and results with their checksums, for Parquet or Rucio.
+// and the results. Manifest lists a run's frames and results with their checksums.
 // Both use the public interface alone, so they see just what a physicist would.
 package audit
 

@@ -107,10 +107,6 @@ func (u user) checkManifests(files [][]byte) {
 		u.t.Errorf("the lost frame is %+v", row)
 	}
 
-	u.expect(0, "export 7 rucio.jsonl --rucio daq --site corbel")
-	if list := string(must(os.ReadFile(filepath.Join(u.dir, "rucio.jsonl")))); strings.Count(list, "\n") != 14 || strings.Count(list, adler) != 2 {
-		u.t.Errorf("Rucio's list is\n%s", list)
-	}
 }
 
 func (u user) checkReprocessing() {

@@ -158,7 +158,6 @@ func TestExportReplacesOnlyAManifest(t *testing.T) {
 	s.eventually(0, "verify 1", "2 frames and 2 outputs")
 	for range 2 {
 		s.expect(0, "export 1 manifest")
-		s.expect(0, "export 1 list --rucio halcyon --site corbel")
 	}
 	s.expect(1, "export 1 "+s.ConfigPath(), "is not a manifest")
 	must(cluster.Load(s.ConfigPath()))
