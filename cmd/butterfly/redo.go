@@ -26,16 +26,16 @@ A worker's results include its jobs'. With no RUN it reads the results of every 
 
 A committed result is never replaced. For each pass in which the worker has results,
 this begins a new one over just those frames, with the same program, build and parameters.
-Revoke the worker first, or it may be given them again.`,
+Revoke the worker first, or it may be given them again.
+"butterfly results --json" names the worker of each result.`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	list := cmd.Flags().Bool("list", false, "only list the results")
 	root.AddCommand(connected(cmd, func(ctx context.Context, s *session, args []string) error {
 		runs, err := chosenRuns(ctx, s, args[1:])
 		if err != nil {
 			return err
 		}
-		r := redoer{session: s, worker: args[0], listOnly: *list}
+		r := redoer{session: s, worker: args[0]}
 		for _, run := range runs {
 			for _, pass := range run.Passes {
 				if err := r.redo(ctx, pass); err != nil {
@@ -72,9 +72,8 @@ func chosenRuns(ctx context.Context, s *session, names []string) (runs []client.
 
 type redoer struct {
 	*session
-	worker   string
-	listOnly bool
-	found    int
+	worker string
+	found  int
 }
 
 func (r *redoer) redo(ctx context.Context, pass client.Pass) error {
@@ -88,14 +87,9 @@ func (r *redoer) redo(ctx context.Context, pass client.Pass) error {
 		}
 		made[result.Stream] = append(made[result.Stream], result.Frame)
 		count++
-		if r.listOnly {
-			if err := r.printResult(pass, result); err != nil {
-				return err
-			}
-		}
 	}
 	r.found += count
-	if r.listOnly || count == 0 {
+	if count == 0 {
 		return nil
 	}
 
@@ -109,17 +103,6 @@ func (r *redoer) redo(ctx context.Context, pass client.Pass) error {
 	}
 	return r.print(map[string]any{"run": pass.Run, "of": pass.Name, "pass": name, "results": count}, func(w io.Writer) {
 		fmt.Fprintf(w, "Run %d: pass %s redoes %d results of pass %s. To wait for it: butterfly wait %[1]d --pass %[2]s\n", pass.Run, name, count, pass.Name)
-	})
-}
-
-func (r *redoer) printResult(pass client.Pass, result client.Result) error {
-	line := struct {
-		Run  uint64 `json:"run"`
-		Pass string `json:"pass"`
-		client.Result
-	}{pass.Run, pass.Name, result}
-	return r.print(line, func(w io.Writer) {
-		cli.Row(w, client.Name{Run: pass.Run, Pass: pass.Name, Stream: result.Stream, Frame: result.Frame}, result.Status, result.Worker)
 	})
 }
 

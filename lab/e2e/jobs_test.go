@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -97,7 +98,12 @@ func TestARevokedJobsResultsAreListedAndRedone(t *testing.T) {
 	u.expect(0, "run start 1 --param gain=7")
 	u.send(1, "s000", 0, 1)
 	u.send(1, "s001", 1, 1)
-	u.eventually(0, "redo --list "+batchNode, "prompt/streams/s000/frames/0 ok "+rogue, "prompt/streams/s001/frames/1 ok "+rogue)
+	until(t, func() error {
+		if o := u.pipe(nil, "results 1 --json"); strings.Count(o.out, `"worker":"`+rogue+`"`) != 2 {
+			return fmt.Errorf("the job should have two results: %s", o)
+		}
+		return nil
+	})
 	u.expect(0, "revoke "+rogue)
 
 	u.startJob(u.credential("first-class", "1h"))
