@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -21,8 +20,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/scenario"
 )
 
-// defaultProgram is the subcommand that a cluster runs on frames if it is given nothing else.
-const defaultProgram = "checksum"
+// defaultProgram is what a new cluster runs on frames if it is given nothing else. Every POSIX system has it.
+const defaultProgram = "cksum"
 
 func init() {
 	var dir, scenarioPath string
@@ -34,7 +33,7 @@ When all is ready, DIR/cluster.json says how to reach it. Logs are in DIR/logs.
 A node that dies is not restarted. An existing DIR is resumed, with the size that it has.
 
 PROGRAM is the prompt pass's: it gets a frame on standard input, writes the
-output to standard output, and exits 0. The default is "butterfly checksum".`,
+output to standard output, and exits 0. The default is "cksum".`,
 		RunE: func(cmd *cobra.Command, program []string) error {
 			if len(program) > 0 && cmd.ArgsLenAtDash() != 0 {
 				return cli.UsageError(errors.New("put -- before the program"))
@@ -43,8 +42,8 @@ output to standard output, and exits 0. The default is "butterfly checksum".`,
 			if err != nil {
 				return err
 			}
-			if len(program) == 0 && !hasOwnProgram(dir) {
-				program = []string{binary, defaultProgram}
+			if len(program) == 0 && !local.Exists(dir) {
+				program = []string{defaultProgram}
 			}
 			shape, err := upShape(scenarioPath, program)
 			if err != nil {
@@ -61,17 +60,6 @@ output to standard output, and exits 0. The default is "butterfly checksum".`,
 	cmd.Flags().StringVar(&scenarioPath, "scenario", "", "size the cluster as this scenario `FILE` does")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	root.AddCommand(cmd)
-}
-
-// hasOwnProgram reports whether dir has a cluster that was given a program. The
-// default one is named afresh each time, because this binary may have moved.
-func hasOwnProgram(dir string) bool {
-	config, err := cluster.Load(local.ConfigPath(dir))
-	if err != nil {
-		return false
-	}
-	command := config.Programs[frame.Prompt].Command
-	return len(command) != 2 || command[1] != defaultProgram || !strings.Contains(filepath.Base(command[0]), root.Name())
 }
 
 func upShape(scenarioPath string, program []string) (local.Shape, error) {
