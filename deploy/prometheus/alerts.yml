@@ -233,7 +233,7 @@ groups:
           summary: '{{ $labels.node }} is down'
           runbook: docs/runbook.md#nodedown
       - alert: WorkerMisbehaves
-        expr: increase(butterfly_store_forbidden_total[15m]) > 0 or increase(butterfly_dispatch_too_soon_total[15m]) > 10
+        expr: increase(butterfly_store_forbidden_total[15m]) > 0
         labels: {severity: ticket}
         annotations:
           summary: 'A worker does what no sound one would; the log of {{ $labels.node }} names it'

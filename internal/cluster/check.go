@@ -84,7 +84,6 @@ func (c checker) settings() {
 		command := config.Programs[name].Command
 		c.name("programs."+name, name)
 		c.must(len(command) > 0 && command[0] != "", "programs."+name+".command", "missing")
-		c.must(config.Programs[name].MinWork >= 0 && config.Programs[name].MinWork < max(config.Deadline/4, 1), "programs."+name+".min_work", "must be from 0 to under a quarter of deadline")
 		c.must(config.MaxOutput(name) <= int64(config.MaxFrame), "programs."+name+".max_output", "must be at most max_frame")
 	}
 }

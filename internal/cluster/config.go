@@ -115,8 +115,6 @@ type Program struct {
 	Shared bool `yaml:"shared,omitempty"`
 	// Unconfined programs run outside the sandbox, and can read their worker's key.
 	Unconfined bool `yaml:"unconfined,omitempty"`
-	// MinWork is a time within which the program never finishes a frame. Keepers believe no result sooner.
-	MinWork time.Duration `yaml:"min_work,omitempty"`
 	// MaxOutput, if set, bounds one output in place of MaxFrame.
 	MaxOutput Size `yaml:"max_output,omitempty"`
 }

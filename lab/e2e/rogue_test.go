@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -258,36 +257,5 @@ func TestRunningWorkOutlivesItsKeeperAndItsStore(t *testing.T) {
 	u.outsider().serves("runs/1/passes/prompt/streams/s000/frames/0", data)
 	if starts := len(must(os.ReadFile(filepath.Join(dir, "starts")))); starts != 1 {
 		t.Errorf("the frame was processed %d times", starts)
-	}
-}
-
-func TestAWorkerGainsNothingByAnsweringAtOnce(t *testing.T) {
-	const minWork = 2 * time.Second
-	shape := leanShape()
-	shape.Programs[client.Prompt] = cluster.Program{Command: []string{"cat"}, MinWork: minWork}
-	u := newUser(t, shape)
-	u.each("", cluster.Worker, u.Kill)
-	u.expect(0, "run start 1")
-	u.send(1, "s000", 0, 100)
-	r, forged, began := u.rogue(1), []byte("forged"), time.Now()
-	var reports []work.Report
-	until(t, func() error {
-		answer, _ := r.poll(65536, reports...)
-		for _, job := range answer.Start {
-			output := outputOf(job.Lease.Key, forged)
-			must(0, protocol.PutOutput(t.Context(), r.Client, u.Config.Node(job.Homes[0]), job.Permit, output, bytes.NewReader(forged)))
-			reports = append(reports, finished(job, output, job.Homes[0]))
-		}
-		if len(reports) < 8 {
-			return fmt.Errorf("%d leases", len(reports))
-		}
-		return nil
-	})
-	// Its two slots each had to sit out three leases to get a fourth.
-	if took := time.Since(began); took < 3*minWork {
-		t.Errorf("it got %d leases in %s", len(reports), took)
-	}
-	if log := string(must(os.ReadFile(u.LogPath("ridgeway-keeper-0")))); !strings.Contains(log, `min_work","node":"ridgeway-keeper-0","worker":"`+rogueName) {
-		t.Error("the keeper's log does not name the worker")
 	}
 }

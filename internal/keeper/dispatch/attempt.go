@@ -34,7 +34,6 @@ type attempt struct {
 	adopted bool          // it started under another keeper, so its time here says nothing
 	beat    uint64        // the last heartbeat that reported it
 	overdue bool          // it is no longer counted on
-	tooSoon bool          // it was reported finished too soon
 	ended   bool
 
 	third bool // it began after two strikes
@@ -119,9 +118,6 @@ func (t *Table) adopt(w *worker, r work.Report) *attempt {
 // progress applies a worker's report to a running attempt.
 func (t *Table) progress(a *attempt, r work.Report) {
 	r.Lease, a.ran = a.Lease, t.since(a.started)
-	if r.State == work.Finished && t.tooSoon(a) {
-		r.State = work.Running
-	}
 	if (r.State == work.Finished || r.State == work.Failed) && !a.pass.takes(r.ProgramID) {
 		r = work.Report{Lease: a.Lease, State: work.Returned, Error: "the pass keeps to another build than " + r.ProgramID}
 	}

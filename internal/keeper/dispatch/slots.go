@@ -18,19 +18,6 @@ func (t *Table) charge(w *worker, slots int) {
 	w.allotted = slots
 }
 
-// tooSoon reports whether it is too soon to believe that an attempt has finished. The attempt then
-// keeps its slot, and a later heartbeat's report counts. So a worker gains nothing by answering at once.
-func (t *Table) tooSoon(a *attempt) bool {
-	if t.config.MinWork == nil || t.now.Sub(a.started) >= t.config.MinWork(a.pass.program) {
-		return false
-	}
-	if !a.tooSoon && !a.adopted { // an adopted attempt did its work before it came here
-		a.tooSoon, t.counts.LastTooSoon = true, a.worker.id
-		t.counts.TooSoon++
-	}
-	return true
-}
-
 // Holds returns the lease of an attempt, if the worker is running it.
 func (t *Table) Holds(id WorkerID, attempt string) (work.Lease, bool) {
 	if w := t.workers[id]; w != nil {

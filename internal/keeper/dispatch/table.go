@@ -66,8 +66,6 @@ type Config struct {
 	LeaseKey []byte
 	// MaxSlots bounds the slots of all the processes of one worker node.
 	MaxSlots func(node string) int
-	// MinWork, if set, is the least time that a program needs for a frame.
-	MinWork func(program string) time.Duration
 	// Streams is every stream, in the same order at every keeper.
 	Streams []string
 	// Workers and Programs are those that the cluster file lists. The workers are in the same order at every keeper.

@@ -22,8 +22,6 @@ type Counts struct {
 	// The rest only rise. Backups are among the Attempts; Canaries and Adopted are not.
 	ClaimsWon, ClaimsLost                int
 	Attempts, Backups, Canaries, Adopted int
-	TooSoon                              int
-	LastTooSoon                          WorkerID
 	Ended                                [work.Expired + 1]int
 }
 

@@ -126,7 +126,6 @@ func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
 		Workers: names(n.Config.Select("", cluster.Worker)), Programs: slices.Collect(maps.Keys(n.Config.Programs)),
 		Name: strings.ToLower(rand.Text()[:6]), LeaseKey: key, Streams: n.Config.Streams(), Deadline: n.Config.Deadline, Facts: d.facts,
 		MaxSlots: func(node string) int { return d.workers[node].SlotsInAll() },
-		MinWork:  func(program string) time.Duration { return n.Config.Programs[program].MinWork },
 	})
 	d.summary.Store(&summary{})
 	d.metrics = newMetrics(n.Metrics, d.summary.Load)
@@ -271,11 +270,6 @@ func (d *Dispatcher) publish(next *summary) {
 	}
 	if next.counts.Refused > 0 && last.counts.Refused == 0 {
 		d.node.Log.Info("a worker offers more slots than its max_slots leaves", "worker", next.counts.LastRefused.String())
-	}
-	if next.counts.TooSoon > last.counts.TooSoon {
-		d.metrics.tooSoonLog.Do(func() {
-			d.node.Log.Warn("a worker finished sooner than the program's min_work", "worker", next.counts.LastTooSoon.String())
-		})
 	}
 	if next.counts.Quarantined > last.counts.Quarantined {
 		d.node.Log.Warn("worker quarantined: it failed on a frame that others process", "quarantined", next.counts.Quarantined)

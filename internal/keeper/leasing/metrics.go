@@ -19,7 +19,6 @@ type metrics struct {
 	results, outputBytes *prometheus.CounterVec // by worker node
 	commitSeconds        prometheus.Histogram
 	addedWait            prometheus.Histogram
-	tooSoonLog           rate.Sometimes
 	commitLog            rate.Sometimes // in an outage, every slot has the same complaint
 }
 
@@ -43,15 +42,13 @@ func newMetrics(registry prometheus.Registerer, latest func() *summary) *metrics
 	counter("attempts_total", "Leases granted, backups included.", nil, func(s *summary) int { return s.counts.Attempts })
 	counter("backups_total", "Leases granted beside an overdue attempt.", nil, func(s *summary) int { return s.counts.Backups })
 	counter("canaries_total", "Frames given to try a worker after a failure.", nil, func(s *summary) int { return s.counts.Canaries })
-	counter("too_soon_total", "Attempts that were reported finished before their program's min_work.", nil, func(s *summary) int { return s.counts.TooSoon })
 	counter("adopted_total", "Leases that workers brought from another keeper.", nil, func(s *summary) int { return s.counts.Adopted })
 	for state := work.Finished; state <= work.Expired; state++ {
 		counter("ended_total", "Attempts and canaries, by how they ended.", prometheus.Labels{"state": state.String()},
 			func(s *summary) int { return s.counts.Ended[state] })
 	}
 	return &metrics{
-		tooSoonLog: rate.Sometimes{Interval: 30 * time.Second},
-		commitLog:  rate.Sometimes{Interval: 30 * time.Second},
+		commitLog: rate.Sometimes{Interval: 30 * time.Second},
 		commits: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "commits_total", Help: "Commits: ok, failed, or beaten by another attempt's.",
 		}, []string{"outcome"}),
