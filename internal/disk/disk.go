@@ -54,11 +54,13 @@ type Options struct {
 	Changed func(frame.Series, frame.Holding)
 	// ReadSoon says that most copies are read just after they are written, as a
 	// buffer's are. They then stay in memory for two seconds, as far as they fit.
+	// Otherwise, they stay for less, and only while such reads have lately been seen.
 	ReadSoon bool
 	// Claim reserves the directory for this process, until its result is closed. Nothing is written before.
 	Claim func(*os.Root) (io.Closer, error)
 
-	corrupt *atomic.Int64 // counts the copies set aside, on all the disks of an Array
+	corrupt   *atomic.Int64 // counts the copies set aside, on all the disks of an Array
+	allowance *allowance    // likewise shared
 	// FS, if set, stands in for the directory, as in a simulation.
 	FS vfs.FS
 }
@@ -66,24 +68,22 @@ type Options struct {
 // A Disk is the copies and notes in one directory. It is safe for concurrent
 // use. A change that returned an error may still show after the next Open.
 type Disk struct {
-	fs       filesystem
-	logger   *slog.Logger
-	changed  func(frame.Series, frame.Holding)
-	lag      *lagMeter
-	limits   limits
-	readSoon bool
-	corrupt  *atomic.Int64
-	probes   group[struct{}]
-	failed   atomic.Pointer[error]
-	release  func() error // gives up the directory
+	fs        filesystem
+	logger    *slog.Logger
+	changed   func(frame.Series, frame.Holding)
+	lag       *lagMeter
+	limits    limits
+	allowance *allowance
+	corrupt   *atomic.Int64
+	probes    group[struct{}]
+	failed    atomic.Pointer[error]
+	release   func() error // gives up the directory
 
 	// free is what the filesystem has. promised is the size of the unfinished copies, and
 	// allocated is the part of that which the filesystem has already given them.
 	free, promised, allocated atomic.Int64
 
-	// recomputed has the block checksums of copies whose trailers are damaged.
-	recomputing ioLock
-	recomputed  map[extent]blockSums
+	recomputing ioLock // the block checksums of a copy whose trailer is damaged
 
 	packed, aligned lane
 
@@ -93,12 +93,13 @@ type Disk struct {
 	log     *logFile // nil until a checkpoint has begun one
 	inDoubt []extent // named by an append that failed, but may have reached the disk
 
-	mu      sync.Mutex
-	index   *index
-	space   *space
-	cache   map[extent][]entry // pages lately read
-	recents recents
-	closed  bool
+	mu       sync.Mutex
+	index    *index
+	space    *space
+	cache    map[extent][]entry // pages lately read
+	recents  recents
+	trailers map[extent]blockSums // lately read or recomputed, for the readers of a copy's other pieces
+	closed   bool
 
 	stop, stopped chan struct{}
 }

@@ -14,8 +14,8 @@ const (
 	slack     = alignment
 
 	// maxChunks bounds the memory of all the Readers and Writers of a process to
-	// 320 MiB and a block each. Nobody waits for a chunk, for its user may be
-	// a stalled sender: latecomers work a block at a time until one is free.
+	// 320 MiB and a block each, to which a store adds its allowance. Nobody waits for
+	// a chunk, for its user may be a stalled sender: latecomers work a block at a time until one is free.
 	maxChunks = 320
 )
 
@@ -40,16 +40,23 @@ var blocks = sync.Pool{New: func() any { return (*[blockSize + slack]byte)(makeA
 // gather again. They are a stack, so only as many are touched as are needed.
 var chunks struct {
 	sync.Mutex
-	mapped sync.Once
+	mapped int
 	free   []window
 }
 
-func mapChunks() {
+// growChunks brings the pool up to a total, if it is running short.
+func growChunks(total int) {
+	chunks.Lock()
+	defer chunks.Unlock()
+	if len(chunks.free) >= spareChunks || chunks.mapped >= total {
+		return
+	}
 	const size = chunkSize + slack
-	memory, err := unix.Mmap(-1, 0, maxChunks*size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	memory, err := unix.Mmap(-1, 0, (total-chunks.mapped)*size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		return // blocks will do
 	}
+	chunks.mapped = total
 	preferHugePages(memory)
 	for ; len(memory) > 0; memory = memory[size:] {
 		chunks.free = append(chunks.free, memory[:size:size])
@@ -59,7 +66,7 @@ func mapChunks() {
 // takeWindow gives a chunk if more than a block is wanted and one is free.
 func takeWindow(want int64) window {
 	if want > blockSize {
-		chunks.mapped.Do(mapChunks)
+		growChunks(maxChunks)
 		chunks.Lock()
 		defer chunks.Unlock()
 		if last := len(chunks.free) - 1; last >= 0 {

@@ -58,10 +58,11 @@ func openDir(dir string, opt Options) (*Disk, error) {
 func open(fs filesystem, opt Options, limits limits) (*Disk, error) {
 	lag := newLagMeter()
 	d := &Disk{
-		fs: timedFS{fs, lag}, lag: lag, limits: limits, readSoon: opt.ReadSoon, corrupt: cmp.Or(opt.corrupt, &atomic.Int64{}),
-		logger:  cmp.Or(opt.Log, slog.New(slog.DiscardHandler)),
-		changed: func(frame.Series, frame.Holding) {}, release: func() error { return nil },
-		index: newIndex(), space: newSpace(), cache: map[extent][]entry{}, recents: recents{}, recomputed: map[extent]blockSums{},
+		fs: timedFS{fs, lag}, lag: lag, limits: limits, corrupt: cmp.Or(opt.corrupt, &atomic.Int64{}),
+		allowance: cmp.Or(opt.allowance, &allowance{readSoon: opt.ReadSoon}),
+		logger:    cmp.Or(opt.Log, slog.New(slog.DiscardHandler)),
+		changed:   func(frame.Series, frame.Holding) {}, release: func() error { return nil },
+		index: newIndex(), space: newSpace(), cache: map[extent][]entry{}, recents: recents{}, trailers: map[extent]blockSums{},
 		stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	d.packed.disk, d.aligned.disk, d.aligned.direct = d, d, true

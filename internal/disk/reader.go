@@ -10,6 +10,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
+// cachedTrailers is more than the copies that one disk serves at a time. That of a 50 MB copy takes 6 kB.
+const cachedTrailers = 256
+
 // A Reader yields the bytes of one copy, and never one that it has not
 // verified. The copy stays readable until Close, even if it is deleted.
 type Reader struct {
@@ -35,7 +38,7 @@ type Reader struct {
 // and has by then left the Holding, so that repair replaces it.
 func (d *Disk) Read(key frame.Key, sum frame.Sum) (*Reader, error) {
 	r, err := d.newReader(key, sum)
-	if err == nil && r.recent == nil {
+	if err == nil && r.recent.from(0, r.end) == nil {
 		if err := r.open(); err != nil {
 			return nil, errors.Join(r.fail(err), r.Close())
 		}
@@ -108,10 +111,30 @@ func (r *Reader) open() (err error) {
 		}
 		return err
 	}
+	if r.recallBlockSums() {
+		return nil
+	}
 	if r.blocks, err = readBlockSums(r.file, r.entry); errors.Is(err, ErrCorrupt) {
 		return r.recomputeBlockSums()
 	}
+	r.rememberBlockSums()
 	return err
+}
+
+func (r *Reader) recallBlockSums() (known bool) {
+	r.disk.mu.Lock()
+	defer r.disk.mu.Unlock()
+	r.blocks = r.disk.trailers[r.entry.At]
+	return r.blocks != nil
+}
+
+func (r *Reader) rememberBlockSums() {
+	r.disk.mu.Lock()
+	defer r.disk.mu.Unlock()
+	if len(r.disk.trailers) >= cachedTrailers {
+		clear(r.disk.trailers)
+	}
+	r.disk.trailers[r.entry.At] = r.blocks
 }
 
 // readBlockSums reads a copy's trailer.
@@ -131,12 +154,11 @@ func readBlockSums(f file, e entry) (blockSums, error) {
 }
 
 // recomputeBlockSums saves a copy of which only the trailer is damaged. That takes a read of all of it, so the
-// Disk remembers the outcome for the readers of its other pieces.
+// readers of its other pieces wait for the outcome.
 func (r *Reader) recomputeBlockSums() error {
-	d := r.disk
-	d.recomputing.Lock()
-	defer d.recomputing.Unlock()
-	if r.blocks = d.recomputed[r.entry.At]; r.blocks != nil {
+	r.disk.recomputing.Lock()
+	defer r.disk.recomputing.Unlock()
+	if r.recallBlockSums() {
 		return nil
 	}
 	hash := r.copy.Key.Hasher()
@@ -151,7 +173,7 @@ func (r *Reader) recomputeBlockSums() error {
 	if hash.Sum() != r.copy.Sum {
 		return fmt.Errorf("%w: bad trailer and wrong checksum", ErrCorrupt)
 	}
-	d.recomputed[r.entry.At] = r.blocks
+	r.rememberBlockSums()
 	return nil
 }
 

@@ -6,30 +6,36 @@ const (
 	// recentTicks is how many reclaim periods a copy stays in memory, if it is not freed first.
 	recentTicks = 10
 
+	// minRecent is the size from which a copy is worth a chunk.
+	minRecent = chunkSize / 4
+
 	// spareChunks are never used to keep a recent copy.
 	spareChunks = 24
 )
 
 // A recent is the first chunks of a copy, or all of them, still in the memory
 // that they were hashed in and written from. It saves a buffer, which sends
-// each frame twice just after writing it, two passes over the device.
+// each frame twice just after writing it, two passes over the device. It saves
+// a store the passes for a frame's worker and for its extra copy.
 //
 // Nothing is evicted to admit a newer copy: the older ones are read first.
 type recent struct {
 	chunks []window
 	users  atomic.Int32
 	age    int
+	read   bool // guarded by the Disk's mu, as age is
+	within *allowance
 }
 
-func newRecent() *recent {
-	r := &recent{}
+func newRecent(within *allowance) *recent {
+	r := &recent{within: within}
 	r.users.Store(1)
 	return r
 }
 
 // keep takes over a window that has the copy's bytes from an offset on, if there is memory to spare.
 func (r *recent) keep(w window, offset int64) bool {
-	if r == nil || w.room() != chunkSize || offset != int64(len(r.chunks))*chunkSize || freeChunks() < spareChunks {
+	if w.room() != chunkSize || offset != int64(len(r.chunks))*chunkSize || !r.within.take() {
 		return false
 	}
 	r.chunks = append(r.chunks, w)
@@ -50,25 +56,33 @@ func (r *recent) letGo() {
 		for _, w := range r.chunks {
 			w.giveBack()
 		}
+		r.within.kept.Add(-int64(len(r.chunks)))
 	}
 }
 
 // recents are a Disk's recent copies, by their records.
 type recents map[extent]*recent
 
+// add lists a copy even if none of it was kept, since a read of it shows that it should have been.
 func (all recents) add(at extent, r *recent) {
-	if r != nil && len(r.chunks) > 0 {
+	if at.Length >= minRecent {
 		all[at] = r
 		r.users.Add(1)
+		r.within.written.add(at.Length)
 	}
 }
 
 // use gives nil, or a recent that the caller must let go of.
 func (all recents) use(at extent) *recent {
 	r := all[at]
-	if r != nil {
-		r.users.Add(1)
+	if r == nil {
+		return nil
 	}
+	if !r.read {
+		r.read = true
+		r.within.read.add(at.Length)
+	}
+	r.users.Add(1)
 	return r
 }
 
@@ -83,6 +97,9 @@ func (all recents) drop(records ...extent) {
 func (all recents) expire(ticks int) {
 	for at, r := range all {
 		r.age += ticks
+		if !r.within.readSoon { // a store's worker comes at once or not at all, so its copies age three times as fast
+			r.age += 2 * ticks
+		}
 		if r.age >= recentTicks {
 			all.drop(at)
 		}

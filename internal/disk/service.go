@@ -49,7 +49,7 @@ type ServiceChange struct {
 // of another format or cannot be claimed: that is an operator's mistake, and somebody should look.
 func OpenArray(ctx context.Context, dirs []string, opt ArrayOptions) (*Array, error) {
 	opt.Log = cmp.Or(opt.Log, slog.New(slog.DiscardHandler))
-	opt.corrupt = &atomic.Int64{}
+	opt.corrupt, opt.allowance = &atomic.Int64{}, &allowance{readSoon: opt.ReadSoon}
 	life, stop := context.WithCancel(context.Background())
 	a := &Array{options: opt, stop: stop, closed: map[*Volume]chan struct{}{}, holdings: map[frame.Series]frame.Holding{}}
 	a.overlaps = map[frame.Series]*overlap{}

@@ -31,7 +31,7 @@ type Writer struct {
 	own     *segment
 	spilled int64
 	writing chan error // of the window before this one
-	recent  *recent    // nil unless the disk is ReadSoon
+	recent  *recent
 
 	err error // what ended the writer; never its source's error
 }
@@ -41,11 +41,7 @@ func (d *Disk) Create(key frame.Key, size int64) (*Writer, error) {
 	if err := key.Check(); err != nil {
 		return nil, err
 	}
-	w := &Writer{disk: d, key: key, declared: size, hash: key.Hasher()}
-	if d.readSoon {
-		w.recent = newRecent()
-	}
-	return w, nil
+	return &Writer{disk: d, key: key, declared: size, hash: key.Hasher(), recent: newRecent(d.allowance)}, nil
 }
 
 // Size counts the bytes taken so far.
@@ -219,7 +215,7 @@ func (w *Writer) writeEnd(s *segment, at extent, trailerPayload []byte) error {
 	used := len(appendEnvelope(end[:w.filled], trailerPayload, at.start().plus(w.Size()), single))
 	clear(end[used:length])
 	_, err := s.file.WriteAt(end[:length], at.Offset+w.spilled)
-	if w.Size() >= chunkSize/4 && w.recent.keep(w.window, w.spilled) { // a small copy is not worth a chunk
+	if w.Size() >= minRecent && w.recent.keep(w.window, w.spilled) {
 		w.window = nil
 	}
 	return cmp.Or(w.wait(), err)
