@@ -52,6 +52,7 @@ type Verdict struct {
 type verifier struct {
 	client   *client.Client
 	progress func()
+	lost     map[string]frame.Set // by stream
 
 	mu      sync.Mutex
 	verdict Verdict
@@ -61,7 +62,7 @@ type verifier struct {
 // compares both sites' results. It calls progress after each frame and result.
 // An error means that it could not finish, not that it found a difference.
 func Verify(ctx context.Context, c *client.Client, run client.Run, progress func()) (Verdict, error) {
-	v := &verifier{client: c, progress: progress, verdict: Verdict{Run: run.Run, Differences: []Difference{}}}
+	v := &verifier{client: c, progress: progress, lost: map[string]frame.Set{}, verdict: Verdict{Run: run.Run, Differences: []Difference{}}}
 	if err := v.frames(ctx, run.Run); err != nil {
 		return Verdict{}, err
 	}
@@ -85,6 +86,7 @@ func (v *verifier) frames(ctx context.Context, run uint64) error {
 	group.SetLimit(readers)
 	for _, s := range streams {
 		v.verdict.Lost += s.lost.Len()
+		v.lost[s.name] = s.lost
 		if !s.beyondEnd.Empty() {
 			v.differ(client.Name{Run: run, Stream: s.name, Frame: s.beyondEnd[0].From},
 				fmt.Sprintf("%d frames from here on lie beyond the run's end, and were not read", s.beyondEnd.Len()),
@@ -167,7 +169,7 @@ func (v *verifier) pass(ctx context.Context, state client.Pass) error {
 			if s == nil {
 				s = &seen{attempt: result.Attempt}
 				results[name] = s
-				group.Go(func() error { return v.output(readCtx, name, result) })
+				group.Go(func() error { return v.output(readCtx, name, result, state.Complete) })
 			} else if s.at[i] || s.attempt != result.Attempt {
 				v.differ(name, fmt.Sprintf("two results: attempts %s and %s", s.attempt, result.Attempt),
 					"none: this breaks a promise. Keep the ledger's disks and report it")
@@ -185,8 +187,11 @@ func (v *verifier) pass(ctx context.Context, state client.Pass) error {
 	return group.Wait()
 }
 
-// output reads a result's output. Whether a destroyed one is still missed is for its pass to say.
-func (v *verifier) output(ctx context.Context, name client.Name, result client.Result) error {
+// output reads a result's output. A destroyed one is for its pass to report, but a pass that says it is complete is held to that.
+func (v *verifier) output(ctx context.Context, name client.Name, result client.Result, complete bool) error {
+	if complete && result.OutputLost && result.ReplacedIn == "" && !v.lost[name.Stream].Has(name.Frame) {
+		v.differ(name, "the output was destroyed, and has no replacement", fmt.Sprintf("verify again after `butterfly wait %d --pass %s`", name.Run, name.Pass))
+	}
 	if result.Status == client.OK && !result.OutputLost {
 		return v.compare(ctx, name, result.Checksum)
 	}

@@ -89,6 +89,7 @@ func TestVerifyFindsEachKindOfDifference(t *testing.T) {
 		"attempts a and b":                func(_, west *site) { west.results[0].Attempt = "b" },
 		"attempts a and a":                func(east, _ *site) { east.results = append(east.results, east.results[0]) },
 		"east does not list the result":   func(east, _ *site) { east.results = nil },
+		"the output was destroyed":        func(east, _ *site) { east.results[0].OutputLost = true },
 		"1 outputs cannot be read": func(east, _ *site) {
 			east.results[0].OutputLost, east.pass.Complete, east.pass.Incomplete = true, false, "1 outputs cannot be read"
 		},
