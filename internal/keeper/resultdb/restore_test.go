@@ -206,6 +206,28 @@ func TestBackupsFromBeforeAWipeAreNotRestored(t *testing.T) {
 	}
 }
 
+// A backup has no checksum of its own: the log of the store that keeps it has.
+func TestABackupThatIsCutOffOrOfAnotherVersionIsNotRestored(t *testing.T) {
+	t.Parallel()
+	backup := (&results.Backup{Keeper: "a", To: 1}).Bytes()
+	restore := func(data []byte) error {
+		_, err := results.PlanRestore(results.Evidence{Backups: map[string][][]byte{"a": {data}}}, 0)
+		return err
+	}
+	check(t, restore(backup))
+	for i := range backup {
+		if restore(backup[:i]) == nil {
+			t.Fatalf("a backup passes with %d of its %d bytes", i, len(backup))
+		}
+	}
+	backup[0]++
+	if err := restore(backup); !strings.Contains(fmt.Sprint(err), "only version 2") {
+		t.Errorf("a later version: %v", err)
+	}
+	// One that ends where it begins used to follow itself until memory ran out.
+	check(t, restore((&results.Backup{Keeper: "a"}).Bytes()))
+}
+
 func TestARestoreThatStopsHalfwayHasNoEffect(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)

@@ -96,7 +96,9 @@ func longestChain(backups []*Backup) (longest []*Backup) {
 	}
 	after := map[link]*Backup{}
 	for _, b := range backups {
-		after[link{b.Keeper, b.Marks.identity(), b.From}] = b
+		if b.From < b.To { // or a chain might never end
+			after[link{b.Keeper, b.Marks.identity(), b.From}] = b
+		}
 	}
 	var highest int64
 	for _, full := range backups {
