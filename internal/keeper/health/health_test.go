@@ -266,7 +266,7 @@ func TestFramesThatAreTurnedAwayChangeAVerdict(t *testing.T) {
 	w.turnedAway++
 	w.pass(1)
 	w.troubles("warning: Frames are being turned away")
-	w.says("readout-0 answered: 401 the token has expired")
+	w.says("turned away when readout-0 answered: 401 the token has expired")
 	w.pass(20)
 	w.troubles()
 }

@@ -163,7 +163,7 @@ func (f facts) readout() client.Verdict {
 		d.raise(client.Alarm, "The readout is throttled", "Buffers are refusing frames, each with a loss record.")
 	}
 	if b := f.turningAway; b.Name != "" {
-		d.raise(client.Warning, "Frames are being turned away", "%s answered: %s.", b.Name, clause(b.LastRefusal))
+		d.raise(client.Warning, "Frames are being turned away", "A frame was turned away when %s answered: %s.", b.Name, clause(b.LastRefusal))
 	}
 	var soonest, tightest, fullest client.BufferHealth
 	for _, b := range f.Buffers {
