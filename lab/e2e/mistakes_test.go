@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -102,6 +103,38 @@ func TestOnlyTheLedgersMajorityDeletesARun(t *testing.T) {
 	s.start(rest...)
 	s.eventually(0, "run undelete 1 --site ridgeway")
 	s.eventually(0, "verify 1", "4 frames and 4 outputs")
+}
+
+// Each demand is that something does not happen too soon, so a slow machine cannot fail it.
+func TestAGraceEndsByItselfAndRunsOnlyWithTheLedger(t *testing.T) {
+	const grace = 6 * time.Second
+	shape := leanShape()
+	shape.Tune = func(c *cluster.Config) { c.DeleteGrace = grace }
+	s := newOperator(t, shape)
+	s.take(1, 1)
+	s.expect(0, "run end 1 --frames 1")
+	s.atBothSites(0, "wait 1")
+	s.atBothSites(0, "gaps 1")
+
+	asked := time.Now()
+	s.eventually(0, "run delete 1")
+	s.kill(s.members()...)
+	o := s.outsider()
+	for _, keeper := range o.keepers() {
+		until(t, func() error {
+			_, metrics := o.ask(http.MethodGet, keeper+"/metrics", nil)
+			return check(bytes.Contains(metrics, []byte("_ledger_usable 0")), keeper+" has not missed the ledger")
+		})
+	}
+	time.Sleep(grace)
+	s.start(s.members()...)
+	until(t, func() error {
+		run, err := s.client.Run(t.Context(), 1)
+		return errors.Join(err, check(run.Purged, "the run is not purged"))
+	})
+	if took := time.Since(asked); took < 2*grace {
+		t.Errorf("a grace of %v, with the ledger away for as long, was over after %v", grace, took)
+	}
 }
 
 func (s *shift) awaitDeletionAt(n *cluster.Node) {

@@ -130,15 +130,22 @@ func TestModel(t *testing.T) {
 	for _, perLocation := range []int{1, 3} {
 		t.Run(fmt.Sprint(3*perLocation, " members"), func(t *testing.T) {
 			t.Parallel()
-			var commits, leaders int
+			var commits, leaders, waits int
 			for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 				w := newWorld(seed, perLocation, true)
 				if problem := play(w); problem != nil {
 					t.Fatalf("%v; replay with: go test ./internal/ledger/guard -run TestModel -seed %d -seeds 1", problem, seed)
 				}
 				commits, leaders = commits+len(w.committed), leaders+len(w.leaders)
+				if w.majorityBlank() {
+					waits++
+				}
 			}
-			t.Logf("%d commits under %d leaders", commits, leaders)
+			t.Logf("%d commits under %d leaders; %d seeds ended in a wait for an operator", commits, leaders, waits)
+			// The first hundred seeds need no such excuse, and it must stay rare beyond them.
+			if waits > int(*firstSeed+*seeds-1)/100 {
+				t.Error("too many seeds are excused from recovering")
+			}
 			if *seeds >= 100 && commits < 50*int(*seeds) {
 				t.Error("the faults leave too little going on to prove anything")
 			}
