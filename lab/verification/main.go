@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
@@ -43,7 +44,7 @@ var (
 	seed     = flag.Uint64("seed", 1, "fixes the frames' sizes and fates, and the faults")
 	run      = flag.Int64("run", 1, "a run `number` that was never used; later ones are used too")
 	only     = flag.String("only", "", "play only the acts that match this `pattern`; the probes are named probes")
-	parts    = flag.String("parts", "", "play only the parts that match this `pattern`")
+	parts    = flag.String("parts", "", "play and judge only the parts that match this `pattern`")
 	atOnce   = flag.Int("at-once", max(1, runtime.NumCPU()/2), "how many parts are played side by side")
 	settle   = flag.Duration("settle", 15*time.Minute, "the longest wait for the ended run to be whole and processed")
 	connect  = flag.String("connect", "", "the connection `file`")
@@ -148,7 +149,11 @@ func inLab(ctx context.Context) error {
 		return err
 	}
 	part := lab.Parts[slices.IndexFunc(lab.Parts, func(p lab.Part) bool { return p.Name == *parts })]
-	return recording("clients", func(w *record.Writer) error {
+	played, err := describePlay()
+	if err != nil {
+		return err
+	}
+	err = recording("clients", func(w *record.Writer) error {
 		cluster, err := lab.Start(ctx, part, *binary, *out, *run+4, w)
 		if err != nil {
 			return err
@@ -174,6 +179,44 @@ func inLab(ctx context.Context) error {
 		}
 		return errors.Join(err, breakErr, probeErr, cluster.Stop())
 	})
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(*out, playedFile), played, 0o644)
+}
+
+// playedFile is written beside a part's record once all of the part has been played. It says with what.
+const playedFile = "played.txt"
+
+func describePlay() ([]byte, error) {
+	program, err := os.ReadFile(*binary)
+	return fmt.Appendf(nil, "SHA-256 %x, seed %d, acts %q", sha256.Sum256(program), *seed, *only), err
+}
+
+// checkOneRun demands that every chosen part was played to its end, and all alike, even if on different machines.
+func checkOneRun() error {
+	chosen, err := regexp.Compile(*parts)
+	if err != nil {
+		return err
+	}
+	partsBy := map[string][]string{} // by how they were played
+	for _, part := range lab.Parts {
+		if !chosen.MatchString(part.Name) {
+			continue
+		}
+		if played, failure := os.ReadFile(filepath.Join(*out, part.Name, playedFile)); failure != nil {
+			err = errors.Join(err, fmt.Errorf("the part %s was not played to its end", part.Name))
+		} else {
+			partsBy[string(played)] = append(partsBy[string(played)], part.Name)
+		}
+	}
+	for played, names := range partsBy {
+		fmt.Printf("%d of the %d parts were played with %s\n", len(names), len(lab.Parts), played)
+	}
+	if len(partsBy) > 1 {
+		return errors.Join(err, errors.New("the parts were not all played with the same program, seed and acts"))
+	}
+	return err
 }
 
 func recordDeployed(ctx context.Context) error {
@@ -197,6 +240,8 @@ func judgeRecord() error {
 	paths, err := filepath.Glob(filepath.Join(*out, "*", "clients.jsonl"))
 	if len(paths) == 0 {
 		paths = []string{filepath.Join(*out, "clients.jsonl")}
+	} else {
+		err = checkOneRun()
 	}
 	reports := map[string]judge.Report{}
 	for _, path := range paths {

@@ -10,7 +10,7 @@ import (
 // Every time that the judge allows.
 const (
 	deadline    = 15 * time.Minute       // promise 4
-	peerLag     = 3 * time.Second        // docs/drills.md: between two keepers of a site
+	peerLag     = 3 * time.Second        // docs/drills.md: between two keepers of a site, when peerMayLag
 	silence     = 15 * time.Second       // docs/drills.md: a keeper with no catalog
 	inTransit   = 5 * time.Second        // docs/promises.md: "a few seconds" for a copy to be made, or a gap to be noticed
 	restart     = 10 * time.Second       // ours: from a process's start until it listens
@@ -108,6 +108,15 @@ func (h *history) mayBeDestroyed(f *frame, put record.Event) bool {
 // forgot says whether a frame's buffer lost its disk within a span.
 func (h *history) forgot(f *frame, from, to time.Time) bool {
 	return h.faulty(record.Span{From: from, To: to}, destroys(h.Streams[f.Stream]))
+}
+
+// peerMayLag says whether a keeper may have been without both its peer and a store's latest word.
+// docs/promises.md lets it be behind that peer only then.
+func (h *history) peerMayLag(span record.Span) bool {
+	struck := func(role string) bool {
+		return h.faulty(span.Widen(restart, 0), func(f record.Fault) bool { return f.Strikes(role) })
+	}
+	return struck("keeper") && struck("store")
 }
 
 // cuts lists the faults that cut off a whole location.

@@ -16,7 +16,7 @@ type history struct {
 	record.Plan
 	end                                              record.Event
 	catalogs, listings, reads, faults, probes, loads []record.Event
-	controls, knocks                                 []record.Event
+	controls, knocks, replacements                   []record.Event
 	began                                            time.Time
 	keepers, sites                                   []string
 	before                                           map[*record.Catalog]record.Event // each catalog's predecessor from the same keeper
@@ -80,6 +80,8 @@ func (h *history) add(e record.Event) {
 				f.results[e.Listing.Pass] = result{r, e.To}
 			}
 		}
+	case e.Read != nil && e.Read.Redo != "":
+		h.replacements = append(h.replacements, e)
 	case e.Read != nil:
 		h.reads = append(h.reads, e)
 		if e.Read.Final && e.Read.Pass == "" {

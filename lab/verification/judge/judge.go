@@ -35,6 +35,7 @@ var checks = []struct {
 	{"4-listings", listings},
 	{"4-every-frame", everyFrame},
 	{"4-outputs", outputs},
+	{"4-replaced", replaced},
 	{"4-commits-go-on", commitsGoOn},
 	{"4-one-build", oneBuild},
 	{"4-paused", paused},

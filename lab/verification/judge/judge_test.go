@@ -123,6 +123,25 @@ func (s *story) lose(n int, keepers ...string) {
 	}
 }
 
+// replaceOutput has frame 0's output destroyed with Ridgeway's stores, and made again.
+func (s *story) replaceOutput() {
+	s.fault(2, 3, record.Fault{Kind: record.Wipe, Nodes: []record.Node{ridgewayStore, ridgewayStore}})
+	for _, keeper := range []string{rw, cb} {
+		r := &s.listing(keeper, 80).Listing.Results[0]
+		r.OutputLost, r.ReplacedIn, s.audit(keeper, "prompt", 0).Status = true, "redo", 410
+		output := &record.Output{Key: r.Key, Pass: "prompt", Input: sum(0)}
+		s.add(81, record.Event{Read: &record.Read{Key: r.Key, Keeper: keeper, Pass: "prompt", Redo: "redo", Final: true, Status: 200, Output: output}})
+	}
+}
+
+// peerLags gives Ridgeway a second keeper, which calls frame 1 held a second after the first has called it saved.
+func (s *story) peerLags() {
+	const peer = "https://peer"
+	s.events[0].Plan.Keepers[peer] = "ridgeway"
+	behind := record.Stream{Stream: "s", Known: 2, Unsaved: record.Ranges{{From: 1, To: 2, State: "held"}}}
+	s.add(16, record.Event{Catalog: &record.Catalog{Keeper: peer, Status: 200, Streams: []record.Stream{behind}}})
+}
+
 func (s *story) judge(t *testing.T) Report {
 	slices.SortStableFunc(s.events, func(a, b record.Event) int { return a.To.Compare(b.To) })
 	report, err := Judge(s.events)
@@ -133,11 +152,15 @@ func (s *story) judge(t *testing.T) Report {
 }
 
 func TestASoundRunExercisesEveryCheckAndBreaksNone(t *testing.T) {
-	report := sound().judge(t)
+	s := sound()
+	s.replaceOutput()
+	report := s.judge(t)
 	if !report.Held() || slices.ContainsFunc(report.Verdicts, func(v *Verdict) bool { return v.Cases == 0 }) {
 		t.Fatal(report)
 	}
 }
+
+var ridgewayStore = record.Node{Role: "store", Location: "ridgeway"}
 
 var bufferWiped = record.Fault{Kind: record.Wipe, Nodes: []record.Node{{Role: "buffer", Addr: "buffer"}}}
 
@@ -164,6 +187,7 @@ var breaches = []struct {
 	{"2-unsaved-survives", "an acknowledged frame goes with no disk", func(s *story) { s.lose(2, rw, cb) }},
 	{"2-not-withdrawn", "saved becomes held", func(s *story) { s.stream(rw, 30).Unsaved = record.Ranges{{From: 1, To: 2, State: "held"}} }},
 	{"2-not-withdrawn", "a keeper forgets the run", func(s *story) { s.catalog(rw, 30).Streams = nil }},
+	{"2-not-withdrawn", "a keeper is a second behind its peer", (*story).peerLags},
 	{"3-adds-up", "a prefix is wrong", func(s *story) { s.stream(rw, 80).SavedPrefix = 4 }},
 	{"3-adds-up", "a lost frame is present", func(s *story) { s.stream(rw, 80).Missing = nil }},
 	{"3-known", "a dark site says that it is up to date", func(s *story) { s.catalog(cb, 30).AsOf = at(30) }},
@@ -186,8 +210,20 @@ var breaches = []struct {
 	{"4-outputs", "an output is lost with no site", func(s *story) {
 		s.listing(cb, 80).Listing.Results[1].OutputLost, s.audit(cb, "prompt", 1).Status = true, 410
 	}},
+	{"4-replaced", "a lost output is not made again", func(s *story) {
+		s.replaceOutput()
+		s.listing(cb, 80).Listing.Results[0].ReplacedIn = ""
+	}},
+	{"4-replaced", "a replacement is made from other bytes", func(s *story) {
+		s.replaceOutput()
+		s.events[len(s.events)-1].Read.Output.Input = sum(1)
+	}},
 	{"4-commits-go-on", "results wait for the dark site", func(s *story) { s.listing(rw, 12).Span = span(45, 45) }},
 	{"5-loss-records", "a refusal is forgotten", func(s *story) { s.stream(cb, 80).Unsaved[0].Reason = "never_received" }},
+	{"5-loss-records", "a refusal is put down to a buffer that never failed", func(s *story) {
+		s.fault(56, 57, bufferWiped)
+		s.stream(cb, 80).Unsaved[0].Reason = "buffer_failed"
+	}},
 	{"5-loss-records", "a gap stays unknown", func(s *story) { s.stream(cb, 80).Unsaved[1].State = "unknown" }},
 	{"5-no-false-word", "a refused frame is saved", func(s *story) { s.stream(cb, 80).Unsaved = nil }},
 	{"5-no-false-word", "a safe frame is lost", func(s *story) { s.stream(cb, 80).Unsaved[0].From = 1 }},

@@ -33,10 +33,14 @@ func (h *history) trueReasons(f *frame) []string {
 	if put := f.puts[0]; refused(put) && !h.exposed(put.Span, destroys(h.Streams[f.Stream])) {
 		return []string{"throttled"}
 	}
-	if !slices.ContainsFunc(f.puts, func(put record.Event) bool { return !acknowledged(put) }) {
-		return []string{"never_received", "destroyed"}
+	reasons := []string{"never_received", "destroyed"}
+	if slices.ContainsFunc(f.puts, func(put record.Event) bool { return !acknowledged(put) }) {
+		reasons = append(reasons, "throttled")
 	}
-	return []string{"never_received", "destroyed", "throttled", "buffer_failed"}
+	if slices.ContainsFunc(f.puts, undecided) {
+		reasons = append(reasons, "buffer_failed")
+	}
+	return reasons
 }
 
 // noFalseWord: no catalog, at any time, says that a frame is anywhere before a buffer took it,

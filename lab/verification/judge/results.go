@@ -15,7 +15,7 @@ func oneResult(h *history, v *Verdict) {
 			first := h.frame(r.Key).results[e.Listing.Pass].Result
 			sameTime := r.Committed.Equal(first.Committed)
 			same := r
-			same.OutputLost, same.Committed = first.OutputLost, first.Committed
+			same.OutputLost, same.ReplacedIn, same.Committed = first.OutputLost, first.ReplacedIn, first.Committed
 			v.require(same == first && sameTime, e.To, "%s lists %+v in pass %s, which was %+v", e.Listing.Keeper, r, e.Listing.Pass, first)
 		}
 	}
@@ -130,6 +130,25 @@ func outputs(h *history, v *Verdict) {
 			}
 			got := audited[output{e.Listing.Pass, r.Key}][h.Keepers[e.Listing.Keeper]]
 			v.require(got == want, seen, "the output of %s in pass %s reads %d at %s, not %d", r.Key, e.Listing.Pass, got, h.Keepers[e.Listing.Keeper], want)
+		}
+	}
+}
+
+// replaced: in the end, a lost output whose frame survives has a replacement at each site, made from that frame in its own pass's name.
+// The program never writes the same bytes twice, so none can have been restored instead.
+func replaced(h *history, v *Verdict) {
+	for _, e := range h.listings {
+		for _, r := range e.Listing.Results {
+			f := h.frame(r.Key)
+			if !e.Listing.Final || !r.OutputLost || !h.survived(f) {
+				continue
+			}
+			served := slices.ContainsFunc(h.replacements, func(read record.Event) bool {
+				o, sameSite := read.Read.Output, h.Keepers[read.Read.Keeper] == h.Keepers[e.Listing.Keeper]
+				return sameSite && read.Read.Redo == r.ReplacedIn && read.Read.Key == r.Key &&
+					o != nil && o.Key == r.Key && o.Pass == e.Listing.Pass && f.offered(o.Input)
+			})
+			v.require(served, e.To, "the output of %s in pass %s is lost, and the site of %s serves no replacement from pass %q", r.Key, e.Listing.Pass, e.Listing.Keeper, r.ReplacedIn)
 		}
 	}
 }

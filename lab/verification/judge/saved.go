@@ -153,7 +153,7 @@ func unsavedSurvives(h *history, v *Verdict) {
 	}
 }
 
-// notWithdrawn: once a keeper has said saved, it never says otherwise, and nor does its peer a little later.
+// notWithdrawn: once a keeper has said saved, it never says otherwise, and nor does its peer.
 func notWithdrawn(h *history, v *Verdict) {
 	said := map[string]map[string][]time.Time{} // by keeper, stream and frame
 	top := map[string]int{}                     // no frame from here on has been called saved yet
@@ -192,7 +192,7 @@ func (h *history) contradicted(said map[string]map[string][]time.Time, e record.
 	i := slices.IndexFunc(h.keepers, func(who string) bool {
 		at := said[who][f.Stream][f.Frame]
 		ok := !at.IsZero()
-		if who != keeper {
+		if ok && who != keeper && h.peerMayLag(record.Span{From: at, To: e.To}) {
 			at = at.Add(peerLag)
 		}
 		return ok && h.Keepers[who] == h.Keepers[keeper] && at.Before(e.From)

@@ -3,6 +3,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,7 @@ type node struct {
 	record.Node
 	volume  volume
 	disks   []volume // its volume, and for a store of a heavy part a second
+	cluster string   // the path of its own cluster file, if it has not the common one
 	process *os.Process
 	exited  chan struct{}
 	doomed  atomic.Bool
@@ -165,7 +167,7 @@ func (l *Lab) start(n *node) error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command("nsenter", "--net=/run/netns/"+n.Location, l.binary, n.Role, "--cluster", l.ClusterFile(), "--node", n.Name)
+	cmd := exec.Command("nsenter", "--net=/run/netns/"+n.Location, l.binary, n.Role, "--cluster", cmp.Or(n.cluster, l.ClusterFile()), "--node", n.Name)
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), "GOMAXPROCS=2")
 	// In the caller's process group, a paused node would get SIGHUP if the caller's shell went away.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

@@ -85,6 +85,18 @@ func (v volume) dataBytes() (total int64) {
 	return total
 }
 
+// dataSums identifies the bytes of each data file.
+func (v volume) dataSums() map[string]string {
+	sums := map[string]string{}
+	paths, _ := filepath.Glob(filepath.Join(v.dir(), "data", "*")) // the pattern is sound
+	for _, path := range paths {
+		if data, err := os.ReadFile(path); err == nil {
+			sums[path] = record.Sum(data)
+		}
+	}
+	return sums
+}
+
 // hang holds up every write until the filesystem is thawed.
 func (v volume) hang() error { return execute("fsfreeze", "--freeze", string(v)) }
 func (v volume) thaw() error { return execute("fsfreeze", "--unfreeze", string(v)) }

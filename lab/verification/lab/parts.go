@@ -40,6 +40,10 @@ var Parts = []Part{
 	{Name: "runs", stores: 4, settings: light + fmt.Sprintf("deadline: %v\ndelete_grace: %v\n", shortDeadline, deleteGrace), acts: runActs, idle: []act{
 		{"a disk from before the cluster was wiped returns", returnFromBeforeTheWipe},
 	}},
+	{Name: "mistakes", stores: 4, settings: light + fmt.Sprintf("delete_grace: %v\n", deleteGrace), acts: mistakeActs, idle: []act{
+		{"a buffer can neither keep nor relay a frame", failToKeep},
+	}},
+	{Name: "disasters", stores: 4, settings: light, acts: disasterActs},
 	{Name: "passes", stores: 4, settings: light, acts: passActs, idle: []act{
 		{"two later passes share the workers", sharePasses},
 	}},

@@ -143,6 +143,9 @@ func (l *Load) auditReads(ctx context.Context, keeper string, frames int, insist
 				if r.Status == "ok" {
 					reads = append(reads, record.Read{Key: r.Key, Pass: pass})
 				}
+				if r.ReplacedIn != "" {
+					reads = append(reads, record.Read{Key: r.Key, Pass: pass, Redo: r.ReplacedIn})
+				}
 			}
 			return ok
 		})

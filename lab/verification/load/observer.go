@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"math/rand/v2"
@@ -120,7 +121,7 @@ func (l *Load) list(ctx context.Context, listing record.Listing, after string) (
 func (l *Load) read(ctx context.Context, r record.Read) int {
 	path := framePath(r.Key)
 	if r.Pass != "" {
-		path = "/passes/" + r.Pass + path
+		path = "/passes/" + cmp.Or(r.Redo, r.Pass) + path
 	}
 	if r.Local {
 		path += "?local=true"

@@ -157,6 +157,7 @@ type Result struct {
 	ProgramID  string    `json:"program_id"`
 	Committed  time.Time `json:"committed"` // by a keeper's clock
 	OutputLost bool      `json:"output_lost,omitempty"`
+	ReplacedIn string    `json:"replaced_in,omitempty"`
 }
 
 // A Read is a fetch of a frame or, if it has a pass, of an output.
@@ -164,6 +165,7 @@ type Read struct {
 	Key
 	Keeper string  `json:"keeper"`
 	Pass   string  `json:"pass,omitempty"`
+	Redo   string  `json:"redo,omitempty"`  // the pass that it was read from, if it is the replacement of that output
 	Local  bool    `json:"local,omitempty"` // from the site's own disks; before the audit, only of frames that it has just listed
 	Final  bool    `json:"final,omitempty"`
 	Status int     `json:"status"`

@@ -1,0 +1,89 @@
+package lab
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/lab/verification/api"
+	"github.com/halcyon-daq/butterfly/lab/verification/record"
+)
+
+var disasterActs = []act{
+	{"a site is dark, and the other two locations lose their ledger disks", loseLedgerMajority},
+	{"a site is destroyed with outputs that the other never got", loseOutputs},
+	{"a site's stores crawl, and then its keepers fall silent in turn", crawl},
+}
+
+// loseLedgerMajority leaves the only log at a site that never saw the last commits. Those must come back from the stores' backups.
+func loseLedgerMajority(s *stage, a, b string) {
+	const check = "ledger-restore"
+	defer s.newRun()()
+	s.open(check, `{"period":"1s"}`)
+	s.awaitResults(check, "prompt", s.send(check, 1000))
+	heal := s.cut(a)
+	frames := s.sendRows(check, 2, 1000)
+	var shown map[record.Key]record.Result
+	s.eventually(check, "the lit site has the frames' results", func() bool {
+		shown = s.results(s.keeper(b), "prompt")
+		return !slices.ContainsFunc(frames, func(f sample) bool { return shown[f.Key].Status == "" })
+	})
+	s.hold(0, s.wipe(slices.Concat(s.at(readout, "ledger"), s.at(b, "ledger"), s.at(b, "keeper"))), heal)
+	s.awaitStatus(check, "waits for an operator")
+	s.wait(12)
+	s.throughout(check, 1, "a ledger that has lost its majority gives no second result", func(keeper string) bool {
+		return includes(shown, s.results(keeper, "prompt"))
+	})
+
+	s.hold(0, s.wipe(s.all("ledger")))
+	s.wait(10)
+	s.requireCommand(check, "ledger", "recover")
+	s.requireOK(check, "prompt", append(frames, s.send(check, 1000)...))
+	s.everywhere(check, "the results are as they were", func(keeper string) bool { return includes(s.results(keeper, "prompt"), shown) })
+}
+
+// loseOutputs sends its frames as the cut begins, while their buffers still have pins, so that they outlive the site.
+func loseOutputs(s *stage, a, b string) {
+	const check = "redone-outputs"
+	defer s.newRun()()
+	s.open(check, gain2)
+	s.awaitResults(check, "prompt", s.send(check, 1000))
+	heal := s.cut(a)
+	frames := s.send(check, 1000)
+	var shown map[record.Key]record.Result
+	s.eventually(check, "the lit site has the frames' results", func() bool {
+		shown = s.results(s.keeper(b), "prompt")
+		return !slices.ContainsFunc(frames, func(f sample) bool { return shown[f.Key].Status == "" })
+	})
+	s.hold(2, s.wipe(s.at(b, "store")), heal)
+	s.awaitAtBothSites(check, frames)
+	s.end(check)
+	s.awaitState(check, "prompt", "complete")
+
+	for _, keeper := range s.Client.Keepers() {
+		results := s.results(keeper, "prompt")
+		for _, f := range frames {
+			var o record.Output
+			r := results[f.Key]
+			served := r.ReplacedIn != "" && s.getJSON(keeper, "/passes/"+r.ReplacedIn+f.path(), &o)
+			sameWork := o.Pass == "prompt" && o.Input == record.Sum(f.data) && maps.Equal(o.Parameters, map[string]string{"gain": "2"})
+			s.require(check, r.Attempt == shown[f.Key].Attempt && served && sameWork, "%s calls the pass complete, with the result %+v and the replacement %+v", keeper, r, o)
+		}
+	}
+}
+
+// crawl tempts one keeper to hear of a saved frame long before its peer. The judge compares their catalogs.
+func crawl(s *stage, a, _ string) {
+	stores, keepers := s.at(a, "store"), s.at(a, "keeper")
+	for turn := range 40 {
+		resume := s.pause(stores[turn%len(stores):][:1])
+		api.Sleep(s.ctx, 400*time.Millisecond)
+		resume()
+	}
+	s.wait(11) // a keeper may lag while both a store and its peer are unwell, and the judge allows ten seconds more
+	for turn := range 3 {
+		s.hold(1, s.pause(keepers[turn%2:][:1]))
+		s.hold(1, s.kill(keepers[turn%2:][:1]))
+		s.wait(2)
+	}
+}
