@@ -107,7 +107,7 @@ func TestOnlyTheLedgersMajorityDeletesARun(t *testing.T) {
 
 // Each demand is that something does not happen too soon, so a slow machine cannot fail it.
 func TestAGraceEndsByItselfAndRunsOnlyWithTheLedger(t *testing.T) {
-	const grace = 6 * time.Second
+	const grace, away = 12 * time.Second, 3 * time.Second
 	shape := leanShape()
 	shape.Tune = func(c *cluster.Config) { c.DeleteGrace = grace }
 	s := newOperator(t, shape)
@@ -126,14 +126,18 @@ func TestAGraceEndsByItselfAndRunsOnlyWithTheLedger(t *testing.T) {
 			return check(bytes.Contains(metrics, []byte("_ledger_usable 0")), keeper+" has not missed the ledger")
 		})
 	}
-	time.Sleep(grace)
+	before := must(s.client.Run(t.Context(), 1)).GraceSeconds
+	time.Sleep(away)
+	if after := must(s.client.Run(t.Context(), 1)).GraceSeconds; after < before-1 { // a keeper's last count may have been under way
+		t.Errorf("without the ledger, the grace that is left went from %v s to %v", before, after)
+	}
 	s.start(s.members()...)
 	until(t, func() error {
 		run, err := s.client.Run(t.Context(), 1)
 		return errors.Join(err, check(run.Purged, "the run is not purged"))
 	})
-	if took := time.Since(asked); took < 2*grace {
-		t.Errorf("a grace of %v, with the ledger away for as long, was over after %v", grace, took)
+	if took := time.Since(asked); took < grace+away {
+		t.Errorf("a grace of %v, with the ledger away for %v, was over after %v", grace, away, took)
 	}
 }
 

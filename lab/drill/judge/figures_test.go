@@ -57,6 +57,16 @@ func TestOwnWait(t *testing.T) {
 	}
 }
 
+// A fault excuses from its first part's beginning to its last part's end, and makes demands only while all were in force.
+func TestThePartsOfAFaultAreJoined(t *testing.T) {
+	c := newCase(Options{})
+	c.addFault(&history.Fault{From: 1, Done: 2, Undoing: 5, To: 6, Struck: make([]history.Node, 1)})
+	c.addFault(&history.Fault{From: 3, Done: 4, Undoing: 7, To: 8, Struck: make([]history.Node, 1)})
+	if f := c.played[0]; f.From != 1 || f.Done != 4 || f.Undoing != 5 || f.To != 8 || len(f.Struck) != 2 {
+		t.Errorf("joined, the fault is %+v", f)
+	}
+}
+
 func TestLinkUse(t *testing.T) {
 	// owes keeps some frames of both streams from a site until a moment.
 	owes := func(site, from, to int, until moment) func(*world) {
