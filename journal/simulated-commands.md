@@ -42,6 +42,9 @@ The wait for a backup asked only about what the mirror had, and so ended at once
 
 The port to the real roles had kept only a hand-written schedule for each planted bug, which shows that a checker can fail and not that a search would find the bug. Now random schedules must find each too.
 
+Most were found within ten schedules, and the slowest, an acknowledgement before the sync, at the 49th. Two new ones were missed at first, and showed what the commands lacked. A refusal that changes no verdict
+was not found in 60 schedules, so other bytes under a used name now come more often. A deletion that takes frames that it never saw was not found in 56, so frames now follow a purge more often: 3 of 40 find it.
+
 ## Wrong guesses
 
 - A refused connection is not a PUT without an answer, if the buffer is still starting. That false alarm "found" a planted bug, so the search now demands the bug's own promise.
