@@ -10,7 +10,6 @@ import (
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
-	"github.com/vbauerster/mpb/v8/decor"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cli"
@@ -39,7 +38,13 @@ which appears only once its checksum has been checked.`,
 			return cli.UsageError(errors.New("--local needs --site, and --json needs --dir"))
 		}
 		g := getter{session: s, dir: *dir, local: *local}
-		return g.getAll(ctx, client.Name{Run: run, Pass: *pass, Stream: args[0]}, frames)
+		for n := range frames.All() {
+			name := client.Name{Run: run, Pass: *pass, Stream: args[0], Frame: n}
+			if err := g.get(ctx, name); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+		}
+		return nil
 	}))
 }
 
@@ -47,9 +52,6 @@ type getter struct {
 	*session
 	dir   string
 	local bool
-
-	progress cli.Bar
-	files    []fetched
 }
 
 type fetched struct {
@@ -58,29 +60,8 @@ type fetched struct {
 	Checksum string `json:"checksum"`
 }
 
-func (g *getter) getAll(ctx context.Context, name client.Name, frames frame.Set) (err error) {
-	notes := g.notes
-	if g.dir == "" && cli.IsTerminal(g.out) {
-		notes = io.Discard // a bar would draw over the bytes
-	}
-	g.progress = cli.NewBar(notes, "fetching", 0, decor.Current(decor.SizeB1000(0), "% .1f"))
-	done := int64(0)
-	for name.Frame = range frames.All() {
-		if err = g.get(ctx, name, int64(frames.Len())-done); err != nil {
-			err = fmt.Errorf("%s: %w", name, err)
-			break
-		}
-		done++
-	}
-	g.progress.Close()
-	for _, f := range g.files {
-		err = errors.Join(err, g.print(f, func(w io.Writer) { cli.Row(w, f.Checksum, f.File) }))
-	}
-	return err
-}
-
-// get fetches one of the `left` frames still to come.
-func (g *getter) get(ctx context.Context, name client.Name, left int64) (err error) {
+// get fetches one frame or output. With --dir it names the file as soon as that is whole.
+func (g *getter) get(ctx context.Context, name client.Name) (err error) {
 	var r *client.Reader
 	if g.local {
 		r, err = g.client.OpenAt(ctx, g.site, name)
@@ -91,10 +72,8 @@ func (g *getter) get(ctx context.Context, name client.Name, left int64) (err err
 		return err
 	}
 	defer r.Close()
-	g.progress.SetTotal(g.progress.Current()+left*r.Size, false) // as if the rest were this size
-	counted := io.TeeReader(r, g.progress)
 	if g.dir == "" {
-		_, err = io.Copy(g.out, counted)
+		_, err = io.Copy(g.out, r)
 		return err
 	}
 
@@ -102,11 +81,10 @@ func (g *getter) get(ctx context.Context, name client.Name, left int64) (err err
 	if name.Pass != "" {
 		path += "." + name.Pass
 	}
-	if err := writeWhole(path, func(w io.Writer) error { _, err := io.Copy(w, counted); return err }); err != nil {
+	if err := writeWhole(path, func(w io.Writer) error { _, err := io.Copy(w, r); return err }); err != nil {
 		return err
 	}
-	g.files = append(g.files, fetched{path, r.Size, r.Checksum})
-	return nil
+	return g.print(fetched{path, r.Size, r.Checksum}, func(w io.Writer) { cli.Row(w, r.Checksum, path) })
 }
 
 // writeWhole makes a file that appears under its name only once `write` has succeeded and the bytes are synced.

@@ -61,12 +61,6 @@ func (b Bar) Close() {
 	b.progress.Wait()
 }
 
-// Write counts bytes.
-func (b Bar) Write(p []byte) (int, error) {
-	b.IncrBy(len(p))
-	return len(p), nil
-}
-
 // IsTerminal reports whether a person is reading w.
 func IsTerminal(w io.Writer) bool {
 	file, ok := w.(*os.File)
