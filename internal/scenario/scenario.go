@@ -6,6 +6,7 @@ package scenario
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -126,10 +127,5 @@ func (s *Scenario) Calm() time.Duration {
 
 // Has reports whether any fault is of one of the kinds.
 func (s *Scenario) Has(kinds ...Kind) bool {
-	for _, f := range s.Faults {
-		if f.Is(kinds...) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Is(kinds...) })
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/halcyon-daq/butterfly/client"
 )
@@ -28,12 +29,7 @@ func bySilence(a, b client.NodeStatus) int { return cmp.Compare(a.SilentSeconds,
 
 func number(n int) string { return humanize.Comma(int64(n)) }
 
-func count(n int, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return number(n) + " " + noun
-}
+func count(n int, noun string) string { return english.Plural(n, noun, noun+"s") }
 
 func size(bytes int64) string { return humanize.Bytes(uint64(max(bytes, 0))) }
 
