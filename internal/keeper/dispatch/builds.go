@@ -17,17 +17,20 @@ import (
 type Census struct {
 	Present frame.Set
 	Builds  map[string]map[string]frame.Set // by program and build
+	// Slots breaks ties, which one stale job in each batch pool is enough to make. Its keys are "program build".
+	Slots map[string]int
 }
 
-// Add counts workers that have a build of a program.
-func (c *Census) Add(program, build string, workers frame.Set) {
+// Add counts workers that have a build of a program, and their slots.
+func (c *Census) Add(program, build string, workers frame.Set, slots int) {
 	if c.Builds == nil {
-		c.Builds = map[string]map[string]frame.Set{}
+		c.Builds, c.Slots = map[string]map[string]frame.Set{}, map[string]int{}
 	}
 	if c.Builds[program] == nil {
 		c.Builds[program] = map[string]frame.Set{}
 	}
 	c.Builds[program][build] = c.Builds[program][build].Union(workers)
+	c.Slots[program+" "+build] += slots
 }
 
 // Merge counts another keeper's workers too.
@@ -35,7 +38,7 @@ func (c *Census) Merge(other Census) {
 	c.Present = c.Present.Union(other.Present)
 	for program, builds := range other.Builds {
 		for build, workers := range builds {
-			c.Add(program, build, workers)
+			c.Add(program, build, workers, other.Slots[program+" "+build])
 		}
 	}
 }
@@ -44,7 +47,7 @@ func (c *Census) Merge(other Census) {
 func (c Census) Ranked(program string) []string {
 	builds := c.Builds[program]
 	return slices.SortedFunc(maps.Keys(builds), func(a, b string) int {
-		return cmp.Or(builds[b].Len()-builds[a].Len(), cmp.Compare(a, b))
+		return cmp.Or(builds[b].Len()-builds[a].Len(), c.Slots[program+" "+b]-c.Slots[program+" "+a], cmp.Compare(a, b))
 	})
 }
 
@@ -87,7 +90,7 @@ func (t *Table) Census() (c Census) {
 		c.Present = c.Present.With(place)
 		for _, program := range t.config.Programs {
 			if build, installed := w.programs[program]; installed {
-				c.Add(program, build, frame.SetOf(place))
+				c.Add(program, build, frame.SetOf(place), w.slots)
 			}
 		}
 	}
@@ -95,10 +98,12 @@ func (t *Table) Census() (c Census) {
 }
 
 // chooseBuild decides which build a pass takes, and forgets all that was done with another. A vote that is
-// not firm counts in the end, because results are due even if only one worker is left.
+// not firm counts in the end, because results are due even if only one worker is left. That wait is for
+// the other workers, so it runs only while the build leads: a pass may be older than all of them.
 func (t *Table) chooseBuild(p *pass) {
-	build := p.fixedBuild
-	if v := t.self.Votes[p.program]; build == "" && (v.Firm || t.since(p.began) >= timing.OpenWait(t.config.Deadline)) {
+	build, v := p.fixedBuild, t.self.Votes[p.program]
+	waited := min(t.since(p.began), t.since(v.since)) >= timing.OpenWait(t.config.Deadline)
+	if build == "" && (v.Firm || waited) {
 		build = v.Build
 	}
 	if build == "" || build == p.build {

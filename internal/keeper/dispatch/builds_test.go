@@ -75,12 +75,53 @@ func TestWhenAVoteIsFirm(t *testing.T) {
 		"a tie":                             {8, 4, 4, 0, false, false},
 	} {
 		census, now := Census{Present: frame.Span(0, c.votes+c.rivals+c.without)}, time.Unix(1e9, 0)
-		census.Add("prompt", "a", frame.Span(0, c.votes))
-		census.Add("prompt", "b", frame.Span(c.votes, c.votes+c.rivals))
+		census.Add("prompt", "a", frame.Span(0, c.votes), 1)
+		census.Add("prompt", "b", frame.Span(c.votes, c.votes+c.rivals), 1)
 		first := census.Vote(now, "prompt", Vote{}, int(c.listed))
 		later := census.Vote(now.Add(timing.BuildLead), "prompt", first, int(c.listed))
 		if first.Firm != c.atOnce || later.Firm != c.soon {
 			t.Errorf("%s: %+v, and then %+v", name, first, later)
+		}
+	}
+}
+
+// The pass's wait is no wait for the other workers if it was over before any had come.
+func TestTheFirstWorkerToComeToAnOldPassDoesNotChooseTheBuild(t *testing.T) {
+	w := newWorld(t, 1, 1, 0)
+	w.absent = 8
+	w.detect(30)
+	w.install("a", w.hire(w.keepers[0], 1))
+	w.wait(4 * time.Second)
+	for w.absent = 0; len(w.workers) < 8; {
+		w.hire(w.keepers[1], 1)
+	}
+	w.settle(time.Minute)
+	w.expectBuild("v1")
+}
+
+// A batch pool is one name, so one stale job in each is enough for a tie.
+func TestAStaleJobInEachPoolDoesNotChooseTheBuild(t *testing.T) {
+	w := newWorld(t, 1, 1, 10)
+	for i, p := range w.workers {
+		p.id.Node = []string{"ridgeway", "corbel"}[i/10]
+	}
+	w.install("a", w.workers[0], w.workers[10])
+	w.wait(time.Second)
+	var all Census
+	for _, k := range w.keepers {
+		k.places, k.config.Programs = map[string]uint32{"ridgeway": 0, "corbel": 1}, []string{"prompt"}
+		all.Merge(k.Census())
+	}
+	if v := all.Vote(w.now, "prompt", Vote{}, 2); v.Build != "v1" || v.Firm {
+		t.Errorf("%+v from %v", v, all)
+	}
+}
+
+func (w *world) expectBuild(build string) {
+	w.Helper()
+	for key, r := range w.results {
+		if r.ProgramID != build {
+			w.Fatalf("%s is from build %s", key, r.ProgramID)
 		}
 	}
 }

@@ -29,6 +29,7 @@ type world struct {
 	keepers []*keeper
 	workers []*process
 	hired   int
+	absent  int       // workers that the cluster file lists besides
 	counted time.Time // when their builds last were
 
 	programs  map[string]string // by pass
@@ -186,16 +187,16 @@ func (w *world) wait(d time.Duration) {
 	}
 }
 
-// countBuilds tells every keeper what the workers offer, as if the cluster file listed just those.
+// countBuilds tells every keeper what the workers offer, as if the cluster file listed those and the absent ones.
 func (w *world) countBuilds() {
 	census, votes := Census{Present: frame.Span(0, uint32(len(w.workers)))}, map[string]Vote{}
 	for i, p := range w.workers {
 		for program, build := range p.programs {
-			census.Add(program, build, frame.SetOf(uint32(i)))
+			census.Add(program, build, frame.SetOf(uint32(i)), p.slots)
 		}
 	}
 	for program := range census.Builds {
-		votes[program] = census.Vote(w.now, program, Vote{}, len(w.workers))
+		votes[program] = census.Vote(w.now, program, w.keepers[0].self.Votes[program], len(w.workers)+w.absent)
 	}
 	for _, k := range w.keepers {
 		k.self.Votes = votes
