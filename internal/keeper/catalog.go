@@ -62,6 +62,7 @@ func (k *keeper) shown(_ context.Context, _ wire.Peer, theirs catalog.Shown) (ou
 
 // catchUpWithPeers returns nil once the view shows all that the site's other keepers may have shown of a run.
 // It asks those that are up. What a silent one has shown came from the site's stores, so then it waits for those.
+// If they are silent too, it is most likely this keeper that is cut off.
 func (k *keeper) catchUpWithPeers(ctx context.Context, run uint64) error {
 	asked := time.Now()
 	asking, cancel := context.WithTimeout(ctx, promptly)
@@ -79,10 +80,11 @@ func (k *keeper) catchUpWithPeers(ctx context.Context, run uint64) error {
 			}
 		}
 	})
+	heardAll := unheard.IsZero() && 1+len(peers) == len(k.Config.Select(k.Self.Location, cluster.Keeper))
 	return await(ctx, func() error {
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		if !k.view.TriedStoresSince(unheard) || !k.view.TriedStoresSince(k.peerLost) {
+		if !k.view.TriedStoresSince(unheard) || !k.view.TriedStoresSince(k.peerLost) || !heardAll && !k.view.HearsRecords() {
 			return errCatchingUp
 		}
 		return nil

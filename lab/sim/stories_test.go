@@ -163,3 +163,13 @@ func TestAClientWhoseKeeperFallsSilentSeesNothingWithdrawn(t *testing.T) {
 		})
 	}
 }
+
+// The client can still reach the keeper, which has lost every other node.
+func TestAKeeperThatIsCutOffWithdrawsNothing(t *testing.T) {
+	t.Parallel()
+	setup := Halcyon(2.5, 40*time.Second).Part(10)
+	setup.Buffers, setup.Streams, setup.Keepers, setup.Settle = 1, 3, 2, 10*time.Minute
+	setup.ChangesKeepers = true
+	setup.Faults = []Fault{{At: 5 * time.Second, For: 30 * time.Second, Kind: Isolate, Location: Sites[0], Role: cluster.Keeper, Index: []int{0}}}
+	measure(t, setup)
+}

@@ -46,6 +46,12 @@ func (v *View) Adopt(other Shown, own inventory.Incarnation) bool {
 	return true
 }
 
+// HearsRecords reports whether each record that another keeper may act on is also on a store that answers this one.
+func (v *View) HearsRecords() bool {
+	anyUp := slices.ContainsFunc(v.sources, func(s *Source) bool { return v.isOwnStore(s) && s.Up })
+	return anyUp && v.coversRecords(v.site, func(s *Source) bool { return s.Up || s.Gone })
+}
+
 // TriedStoresSince reports whether each of the site's stores has answered, or failed to answer, a question sent since the given time.
 func (v *View) TriedStoresSince(since time.Time) bool {
 	return !slices.ContainsFunc(v.sources, func(s *Source) bool { return v.isOwnStore(s) && s.tried.Before(since) })
