@@ -280,6 +280,7 @@ func (b *buffer) read(p protocol.Piece) (protocol.PieceSource, error) {
 	key, sum := p.Key, p.Sum
 	b.mu.Lock()
 	r := b.relaying[key]
+	b.custody.Read(time.Now())
 	b.mu.Unlock()
 	if r != nil && r.copy.Sum == sum {
 		rest := r.data[min(p.Offset, r.copy.Size):]

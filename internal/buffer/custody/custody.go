@@ -17,7 +17,7 @@ import (
 
 const (
 
-	// A full buffer is draining if a store has taken a copy from it within drainingFor. Frames cross a few at a
+	// A full buffer is draining if a store has read from it, or taken a copy, within drainingFor. Frames cross a few at a
 	// time and so leave in lumps, and a new one may wait for the next lump for roomWait.
 	drainingFor, roomWait = 5 * time.Second, 4 * time.Second
 
@@ -49,6 +49,7 @@ type Custody struct {
 	// firstSite is where each stream's first copies go, while that link does well.
 	firstSite map[string]int
 	switched  time.Time
+	read      time.Time // when a store last read a piece of a frame
 	returned  time.Time // when a site last came back
 	withheld  time.Time // when a first copy last had to wait its turn
 }
@@ -142,6 +143,9 @@ func (c *Custody) Withdraw(claim *Claim) {
 	c.claims = slices.DeleteFunc(c.claims, func(o *Claim) bool { return o == claim })
 }
 
+// Read notes that a store is reading a piece of a frame.
+func (c *Custody) Read(now time.Time) { c.read = now }
+
 // Patience is how long a frame that finds no room should wait before it is refused. A refusal
 // is for good, so it is worth a moment of the detector's time, but only while room is being made.
 func (c *Custody) Patience(now time.Time) time.Duration {
@@ -153,6 +157,9 @@ func (c *Custody) Patience(now time.Time) time.Duration {
 	if now.Sub(c.returned) <= drainingFor {
 		// Room is about to be made. A full wait now would leave none to spare for the frames behind.
 		return roomWait / 2
+	}
+	if now.Sub(c.read) <= drainingFor {
+		return roomWait
 	}
 	return 0
 }

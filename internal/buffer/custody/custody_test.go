@@ -342,3 +342,14 @@ func TestAFrameWaitsForRoomWhileStoresAreTakingCopies(t *testing.T) {
 		t.Errorf("with a copy just taken, a frame waits %v", patience)
 	}
 }
+
+// No order need be answered meanwhile: large frames share the link, and a store finishes a copy whose order was cancelled.
+func TestAFrameWaitsForRoomWhileStoresAreReading(t *testing.T) {
+	s := newStory(t)
+	s.frame(0, 90)
+	s.wait(time.Minute)
+	s.Read(s.now)
+	if soon, later := s.Patience(s.now), s.Patience(s.now.Add(2*drainingFor)); soon != roomWait || later != 0 {
+		t.Errorf("a frame waits %v just after a store has read, and %v long after", soon, later)
+	}
+}
