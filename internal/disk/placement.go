@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -103,6 +104,24 @@ func (w *ArrayWriter) ReadFrom(r io.Reader) (int64, error) {
 	}
 	w.size, w.sum = w.writer.Size(), w.writer.Sum()
 	return n, err
+}
+
+// Append is Writer.Append.
+func (w *ArrayWriter) Append(p Piece) error {
+	var taken atomic.Bool // by the writer, or back from a call that was given up before it began
+	_, err := use(w, func() (none struct{}, _ error) {
+		if taken.Swap(true) {
+			return none, errFinished
+		}
+		return none, w.writer.Append(p)
+	})
+	if !taken.Swap(true) {
+		p.Free()
+	}
+	if w.err == nil {
+		w.size, w.sum = w.writer.Size(), w.writer.Sum()
+	}
+	return err
 }
 
 // Commit is Writer.Commit. If it gives up, the copy may still appear when the disk is back in service.

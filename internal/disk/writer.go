@@ -58,14 +58,14 @@ func (w *Writer) ReadFrom(r io.Reader) (int64, error) {
 		if w.window == nil {
 			w.window = w.nextWindow()
 		}
-		// Only a byte beyond the window's room shows that the copy does not end there.
+		// If no size was declared, only a byte beyond the window's room shows that the copy does not end there.
 		free := w.window[w.filled : w.window.room()+1]
 		n, err := r.Read(free)
 		_, _ = w.hash.Write(free[:n]) // while the bytes are in the processor's cache
 		w.filled += n
 		if w.declared >= 0 && w.Size() > w.declared {
 			w.err = fmt.Errorf("%s has more than its %d bytes", w.key, w.declared)
-		} else if n == len(free) {
+		} else if n == len(free) || w.filled == w.window.room() && w.Size() < w.declared {
 			w.err = w.spill()
 		}
 		if err == io.EOF { //nolint:errorlint // only the bare EOF is a clean end
@@ -85,7 +85,7 @@ func (w *Writer) nextWindow() window {
 	return takeWindow(w.declared)
 }
 
-// spill starts writing the full window, and carries its last byte over to a new one.
+// spill starts writing the full window, and carries any byte beyond its room over to a new one.
 func (w *Writer) spill() (err error) {
 	if w.own == nil {
 		if w.own, err = w.disk.newSegment(alignDown(w.declared), true); err != nil {
@@ -99,7 +99,7 @@ func (w *Writer) spill() (err error) {
 	}
 	w.spilled += int64(len(data))
 	w.window = w.nextWindow()
-	w.window[0], w.filled = full[len(data)], 1
+	w.filled = copy(w.window, full[len(data):w.filled])
 
 	file, done, kept := w.own.file, make(chan error, 1), w.recent.keep(full, offset)
 	w.writing = done

@@ -52,6 +52,6 @@ func (k *keeper) ping(far *cluster.Node) {
 	if err != nil {
 		c.pingFailures++
 	} else {
-		c.allocator.Pinged(took)
+		c.allocator.Pinged(time.Now(), took)
 	}
 }

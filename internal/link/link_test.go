@@ -12,42 +12,50 @@ import (
 )
 
 const (
-	roundTrip = 50 * time.Millisecond
-	tick      = time.Millisecond
-	megabyte  = 1_000_000
+	tick     = time.Millisecond
+	megabyte = 1_000_000
 )
 
 // A model is one site's link: a queue that bytes leave in their order, in front of which are connections of a limited speed.
 type model struct {
 	now                  time.Time
+	roundTrip            time.Duration
 	capacity, connection float64 // in bytes a second
 	// speeds are the sources that cannot keep up with the link.
 	speeds map[*cluster.Node]float64
 
-	allocator Allocator
-	stores    []*Queue[*copyInModel]
-	flights   []*flight
-	busyUntil time.Time // of the link
-	carried   int64
+	allocator   Allocator
+	stores      []*Queue[*copyInModel]
+	connections []*connectionInModel
+	byLink      map[*Connection[*copyInModel]]*connectionInModel
+	busyUntil   time.Time // of the link
+	carried     int64
 }
 
 type copyInModel struct {
-	left         int64
+	size, left   int64
 	added, ended time.Time
 }
 
-// A flight is a request on its way.
+type connectionInModel struct {
+	*Connection[*copyInModel]
+	store   *Queue[*copyInModel]
+	flights []*flight
+}
+
+// A flight is a piece on its way.
 type flight struct {
-	store          *Queue[*copyInModel]
-	request        *Request[*copyInModel]
-	sent           time.Time
+	asked          time.Time
 	bytes, unsent  float64
 	first, last    time.Time // when its first and its latest bytes arrive
 	answerHasBegun bool
 }
 
 func newModel(capacity, connection float64, stores int) *model {
-	m := &model{now: time.Unix(1000, 0), capacity: capacity, connection: connection, speeds: map[*cluster.Node]float64{}}
+	m := &model{
+		now: time.Unix(1000, 0), roundTrip: 50 * time.Millisecond, capacity: capacity, connection: connection,
+		speeds: map[*cluster.Node]float64{}, byLink: map[*Connection[*copyInModel]]*connectionInModel{},
+	}
 	for range stores {
 		m.stores = append(m.stores, &Queue[*copyInModel]{})
 	}
@@ -55,9 +63,16 @@ func newModel(capacity, connection float64, stores int) *model {
 }
 
 func (m *model) add(store int, from *cluster.Node, rank Rank, n uint32, size int64) *copyInModel {
-	c := &copyInModel{left: size, added: m.now}
+	c := &copyInModel{size: size, left: size, added: m.now}
 	m.stores[store].Add(m.now, c, from, rank, frame.Key{N: n}, 0, size)
 	return c
+}
+
+// owe gives every store more backfill than it can fetch in a test.
+func (m *model) owe(size int64) {
+	for i := range max(int(20*m.capacity)/int(size), len(m.stores)) {
+		m.add(i%len(m.stores), otherSite, Backfill, uint32(i), size)
+	}
 }
 
 // run lets time pass, and returns the share of the link that was used.
@@ -65,40 +80,42 @@ func (m *model) run(d time.Duration) float64 {
 	before := m.carried
 	for end := m.now.Add(d); m.now.Before(end); m.now = m.now.Add(tick) {
 		for i, q := range m.stores {
-			if (m.now.UnixMilli()+7*int64(i))%ReportEvery.Milliseconds() == 0 {
+			if (m.now.UnixMilli()+7*int64(i))%ReportEvery.Milliseconds() == 0 && !q.Idle() {
 				q.Grant(m.now, m.allocator.Allocate(m.now, fmt.Sprint(i), q.Report(m.now)))
 			}
-			for r := q.Next(m.now); r != nil; r = q.Next(m.now) {
-				f := &flight{store: q, request: r, sent: m.now}
-				for _, p := range r.Pieces {
-					f.bytes += float64(p.expected)
+			for _, p := range q.Next(m.now) {
+				if m.byLink[p.On] == nil {
+					m.byLink[p.On] = &connectionInModel{Connection: p.On, store: q}
+					m.connections = append(m.connections, m.byLink[p.On])
 				}
-				f.unsent = f.bytes
-				m.flights = append(m.flights, f)
+				c := m.byLink[p.On]
+				c.flights = append(c.flights, &flight{asked: m.now, bytes: float64(p.expected), unsent: float64(p.expected)})
 			}
 		}
-		if m.now.UnixMilli()%roundTrip.Milliseconds() == 0 {
-			m.allocator.Pinged(roundTrip + max(m.busyUntil.Sub(m.now), 0))
+		if m.now.UnixMilli()%m.roundTrip.Milliseconds() == 0 && m.allocator.WantsPing() {
+			m.allocator.Pinged(m.now, m.roundTrip+max(m.busyUntil.Sub(m.now), 0))
 		}
-		m.send()
-		m.flights = slices.DeleteFunc(m.flights, m.land)
+		spent := map[*cluster.Node]float64{}
+		for i := range m.connections {
+			c := m.connections[(i+int(m.now.UnixMilli()))%len(m.connections)]
+			m.send(c, spent)
+			m.land(c)
+		}
 	}
 	return float64(m.carried-before) / m.capacity / d.Seconds()
 }
 
-func (m *model) send() {
-	spent := map[*cluster.Node]float64{}
-	for _, f := range m.flights {
-		from := f.request.From
-		bytes := min(f.unsent, m.connection*tick.Seconds())
-		if speed, slow := m.speeds[from]; slow {
-			bytes = min(bytes, speed*tick.Seconds()-spent[from])
-		}
-		if bytes <= 0 || m.now.Sub(f.sent) < roundTrip {
+func (m *model) send(c *connectionInModel, spent map[*cluster.Node]float64) {
+	room := m.connection * tick.Seconds()
+	if speed, slow := m.speeds[c.From]; slow {
+		room = min(room, speed*tick.Seconds()-spent[c.From])
+	}
+	for _, f := range c.flights {
+		bytes := min(f.unsent, room)
+		if bytes <= 0 || m.now.Sub(f.asked) < m.roundTrip {
 			continue
 		}
-		spent[from] += bytes
-		f.unsent -= bytes
+		spent[c.From], f.unsent, room = spent[c.From]+bytes, f.unsent-bytes, room-bytes
 		if m.busyUntil.Before(m.now) {
 			m.busyUntil = m.now
 		}
@@ -110,27 +127,26 @@ func (m *model) send() {
 	}
 }
 
-// land reports whether all of a flight has arrived.
-func (m *model) land(f *flight) bool {
-	if !f.first.IsZero() && !f.answerHasBegun && !m.now.Before(f.first) {
-		f.answerHasBegun = true
-		f.store.Answered(f.request, f.first.Sub(f.sent))
-	}
-	if f.unsent > 0 || m.now.Before(f.last) {
-		return false
-	}
-	for i, p := range f.request.Pieces {
-		bytes, c := min(p.Length, p.Transfer.size-p.Offset), p.Transfer.Owner
-		f.store.Arrived(m.now, f.request, i, bytes)
-		f.store.Release(bytes)
-		m.carried += bytes
-		if c.left -= bytes; c.left == 0 {
-			c.ended = m.now
-			f.store.Remove(p.Transfer)
+// land delivers those of a connection's pieces that have arrived.
+func (m *model) land(c *connectionInModel) {
+	for ; len(c.flights) > 0; c.flights = c.flights[1:] {
+		f := c.flights[0]
+		if !f.first.IsZero() && !f.answerHasBegun && !m.now.Before(f.first) {
+			f.answerHasBegun = true
+			c.store.Answered(m.now, c.Connection, 0)
+		}
+		if f.unsent > 0 || m.now.Before(f.last) {
+			return
+		}
+		p := c.Oldest()
+		copy := p.Transfer.Owner
+		c.store.Arrived(m.now, c.Connection, int64(f.bytes), copy.size)
+		m.carried += int64(f.bytes)
+		if copy.left -= int64(f.bytes); copy.left == 0 {
+			copy.ended = m.now
+			c.store.Remove(p.Transfer)
 		}
 	}
-	f.store.Ended(f.request)
-	return true
 }
 
 var (
@@ -153,6 +169,7 @@ func TestBackfillFillsTheLinkAndLiveFramesDoNotWaitForIt(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			const seconds, warmUp = 12, 4
+			t.Parallel()
 			stores := max(4, int(c.frame)*c.streams/(100*megabyte))
 			m := newModel(1.5*float64(c.frame)*float64(c.streams), c.connection, stores)
 			for i := range seconds * c.streams {
@@ -211,15 +228,63 @@ func TestTheWindowFollowsASag(t *testing.T) {
 	}
 }
 
-func TestSmallCopiesShareARequest(t *testing.T) {
+func TestTheWindowOpensWithinTwoSeconds(t *testing.T) {
+	for _, capacity := range []float64{2 * megabyte, 200 * megabyte, 2000 * megabyte} {
+		m := newModel(capacity, 40*megabyte, max(4, int(capacity)/(100*megabyte)))
+		m.owe(min(int64(capacity)/4, 50*megabyte))
+		m.run(2 * time.Second)
+		if use := m.run(time.Second); use < 0.95 {
+			t.Errorf("in its third second, a link of %.0f bytes a second was used to %.2f", capacity, use)
+		}
+	}
+}
+
+func TestTheWindowIsStillOpenAfterAnIdleHour(t *testing.T) {
+	m := newModel(200*megabyte, 40*megabyte, 4)
+	for i := range 16 {
+		m.add(i%4, buffer, First, uint32(i), 50*megabyte)
+	}
+	m.run(8 * time.Second)
+	m.now = m.now.Add(time.Hour)
+	first := m.add(0, buffer, First, 100, 50*megabyte)
+	if m.run(500 * time.Millisecond); first.left > 0 {
+		t.Errorf("a frame that needs 0.25 s of the link is still on its way, with a window of %d bytes", m.allocator.Window())
+	}
+}
+
+func TestTheWindowFollowsARouteThatGrowsLonger(t *testing.T) {
+	m := newModel(200*megabyte, 80*megabyte, 4)
+	m.owe(50 * megabyte)
+	m.run(4 * time.Second)
+	m.roundTrip, m.connection = 4*m.roundTrip, m.connection/4
+	m.run(3 * time.Second)
+	if use := m.run(5 * time.Second); use < 0.95 {
+		t.Errorf("three seconds after the change, %.2f of the link is used", use)
+	}
+}
+
+func TestFewConnectionsAreKeptBusy(t *testing.T) {
+	m := newModel(200*megabyte, 40*megabyte, 1)
+	m.owe(50 * megabyte)
+	m.run(4 * time.Second)
+	first := m.connections[0]
+	t.Log(len(m.connections))
+	for range 1000 {
+		if m.run(tick); len(first.pieces) < 2 {
+			t.Fatalf("the first connection has %d pieces on their way, so it will idle for a round trip", len(first.pieces))
+		}
+	}
+}
+
+func TestSmallCopiesShareAConnection(t *testing.T) {
 	m := newModel(megabyte, megabyte, 1)
 	for i := range 20 {
 		m.add(0, buffer, Live, uint32(i), 100)
 	}
 	q := m.stores[0]
 	q.Grant(m.now, Grant{Credit: megabyte, Window: megabyte})
-	if r := q.Next(m.now); len(r.Pieces) != 20 || q.Next(m.now) != nil {
-		t.Errorf("the first request has %d of them", len(r.Pieces))
+	if pieces := q.Next(m.now); len(pieces) != 20 || pieces[0].On != pieces[19].On {
+		t.Errorf("it asked for %+v", pieces)
 	}
 }
 
@@ -241,7 +306,7 @@ func TestALiveCopyThatHasWaitedGivesWayToANewOne(t *testing.T) {
 	fresh := m.add(0, buffer, Live, 2, megabyte)
 	q.Report(m.now)
 	q.Grant(m.now, Grant{Credit: 1, Window: megabyte})
-	if q.Next(m.now).Pieces[0].Transfer.Owner != fresh {
+	if q.Next(m.now)[0].Transfer.Owner != fresh {
 		t.Error("the late one went first")
 	}
 }
@@ -250,37 +315,49 @@ func TestABrokenPieceIsAskedForAgainUntilItsSourceSeemsGone(t *testing.T) {
 	m := newModel(megabyte, megabyte, 1)
 	q := m.stores[0]
 	m.add(0, buffer, First, 0, megabyte)
-	for try := 1; ; try++ {
-		r := q.Next(m.now)
-		if r.Pieces[0].Offset != 0 {
-			t.Fatalf("try %d skips to byte %d", try, r.Pieces[0].Offset)
+	m.add(0, buffer, Backfill, 1, megabyte)
+	m.add(0, otherSite, Backfill, 2, megabyte)
+	for try := 1; try <= maxBreaks+1; try++ {
+		p := q.Next(m.now)[0]
+		if p.Offset != 0 {
+			t.Fatalf("try %d skips to byte %d", try, p.Offset)
 		}
-		again := r.Pieces[0].Retry()
-		q.Ended(r)
-		if again != (try <= maxBreaks) {
-			t.Fatalf("after try %d, it is to be asked for again: %v", try, again)
+		if failed := q.Closed(p.On, false); try <= maxBreaks && len(failed) != 0 || try > maxBreaks && len(failed) != 2 {
+			t.Fatalf("after try %d, %d copies have failed", try, len(failed))
 		}
-		if !again {
-			return
-		}
+	}
+}
+
+func TestASilentConnectionFailsCopiesOnlyIfItsWholeSourceIsSilent(t *testing.T) {
+	m := newModel(200*megabyte, 40*megabyte, 1)
+	m.add(0, buffer, First, 0, 2000*megabyte)
+	m.run(3 * time.Second)
+	q, stuck := m.stores[0], m.connections[0]
+	m.connections = m.connections[1:]
+	m.run(time.Second)
+	if failed := q.Closed(stuck.Connection, true); len(failed) != 0 {
+		t.Fatal("the copy failed, though other connections are bringing it")
+	}
+	last := slices.MaxFunc(m.connections, func(a, b *connectionInModel) int { return a.moved.Compare(b.moved) })
+	if failed := q.Closed(last.Connection, true); len(failed) != 1 {
+		t.Fatal("the copy did not fail, though nothing came after that connection fell silent")
 	}
 }
 
 func TestABrokenPieceIsAskedForAgainThoughMemoryIsFull(t *testing.T) {
 	var q Queue[int]
 	now := time.Now()
-	q.Add(now, 0, &cluster.Node{}, First, frame.Key{}, 0, 2*maxHeld)
-	q.Grant(now, Grant{Credit: 2 * MaxPiece, Window: stripes * MaxPiece})
-	head := q.Next(now)
-	for r := q.Next(now); r != nil; r = q.Next(now) {
-		q.Arrived(now, r, 0, r.Pieces[0].Length)
-		q.Ended(r)
+	q.Add(now, 0, &cluster.Node{}, First, frame.Key{}, 0, 2*maxEarly)
+	q.Grant(now, Grant{Credit: 1, Window: megabyte})
+	head := q.Next(now)[0]
+	q.Early(maxEarly)
+	q.Closed(head.On, false)
+	if wants := q.Report(now).Wants; len(wants) == 0 {
+		t.Fatal("it wants no credit for the broken piece")
 	}
-	head.Pieces[0].Retry()
-	q.Ended(head)
-	q.Grant(now, Grant{Window: stripes * MaxPiece})
-	if again := q.Next(now); q.held < maxHeld || again == nil || again.Pieces[0].Offset != 0 || q.Next(now) != nil {
-		t.Fatalf("with %d bytes held, it asked for %+v; want the first piece and no other", q.held, again)
+	q.Grant(now, Grant{Credit: megabyte, Window: megabyte})
+	if again := q.Next(now); len(again) != 1 || again[0].Offset != 0 {
+		t.Fatalf("it asked for %+v; want the first piece and no other", again)
 	}
 }
 
@@ -301,8 +378,11 @@ func TestTheWindowGoesToTheBestRankOfAnyStoreThatStillReports(t *testing.T) {
 }
 
 func TestANewKeeperStartsFromTheStoresLastWindow(t *testing.T) {
-	var a Allocator
-	if g := a.Allocate(time.Now(), "a", Report{Window: 40 * megabyte}); g.Window != 40*megabyte {
-		t.Fatalf("the window is %d", g.Window)
+	m := newModel(200*megabyte, 80*megabyte, 4)
+	m.owe(50 * megabyte)
+	m.run(4 * time.Second)
+	m.allocator = Allocator{}
+	if use := m.run(500 * time.Millisecond); use < 0.95 {
+		t.Fatalf("%.2f of the link was used", use)
 	}
 }

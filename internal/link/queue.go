@@ -2,7 +2,6 @@ package link
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -12,147 +11,304 @@ import (
 )
 
 const (
-	// MaxPieces bounds the pieces in one request.
-	MaxPieces = 256
-	// maxHeld bounds a store's memory for pieces that it has asked for and not yet written.
-	maxHeld = 192 * frame.MiB
-	// maxBreaks is how many of a copy's pieces may break with none arriving in between.
+	// maxEarly bounds a store's memory for pieces that have overtaken an earlier one of their copy.
+	maxEarly = 96 * frame.MiB
+	// maxBreaks is how many new connections to a source may break in a row before it is taken to be gone.
 	maxBreaks = 3
-	// minRequests is how many requests a source may have however slow it is, and maxRequests however fast.
-	minRequests, maxRequests = 2, 2 * stripes
+	// wantsInWindow is about how many wants make a window, when copies are small.
+	wantsInWindow = 64
 )
 
 // A Queue is the copies that one store is fetching over the link. The zero Queue is ready for use.
 type Queue[T any] struct {
 	transfers []*Transfer[T] // in the link's order
-	requests  []*Request[T]  // those that are not yet overdue, the oldest first
-	sources   map[*cluster.Node]*source
+	sources   []*source[T]
+	byNode    map[*cluster.Node]*source[T]
+	quickest  map[string]*bestDepth // by location
 	grant     Grant
 	granted   time.Time
-	inFlight  int64 // the bytes of requests
-	held      int64
-
-	// roundTrips are the least ever, by location. A later one may include a queue, and would then hide it.
-	roundTrips map[string]time.Duration
-	report     Report // what has happened since the last
-}
-
-// A source is a node that the store fetches from.
-type source struct {
-	requests, overdue int
-	wanted            int64 // scratch for Report
-}
-
-// room is how many more requests the source may be sent. One that has most of its requests
-// overdue gets none, so a slow or dead machine takes no more of the window than it can use.
-func (s *source) room() int {
-	if s.overdue >= minRequests && s.overdue > s.requests/2 {
-		return 0
-	}
-	return maxRequests - s.requests
+	early     int64
+	report    Report // what has happened since the last
+	reported  time.Time
 }
 
 // A Transfer is one copy on its way. The Owner is for the caller's use.
 type Transfer[T any] struct {
-	Owner T
-	place Place
-	from  *cluster.Node
-	added time.Time
-	// Bytes below asked have been requested. The size is a guess until Resize is called.
+	Owner  T
+	place  Place
+	source *source[T]
+	added  time.Time
+	// Bytes below asked have been requested. The size is a guess until a piece has arrived.
 	asked, size int64
 	inFlight    int64
-	// again are pieces whose connection broke. breaks counts those since a piece last arrived.
-	again  []Piece[T]
-	breaks int
-}
-
-// unasked is how many of the transfer's bytes no request is fetching.
-func (t *Transfer[T]) unasked() int64 {
-	bytes := max(t.size-t.asked, 0)
-	for _, p := range t.again {
-		bytes += p.expected
-	}
-	return bytes
-}
-
-// nextPiece is the piece to ask for next. Its expected bytes are 0 if there is none.
-func (t *Transfer[T]) nextPiece(length int64) Piece[T] {
-	if len(t.again) > 0 {
-		return t.again[0]
-	}
-	return Piece[T]{Transfer: t, Offset: t.asked, Length: length, expected: max(min(length, t.size-t.asked), 0)}
-}
-
-// ask notes that the next piece is being requested.
-func (t *Transfer[T]) ask(p Piece[T]) {
-	if len(t.again) > 0 {
-		t.again = t.again[1:]
-	} else {
-		t.asked += p.Length
-	}
-	t.inFlight += p.expected
-}
-
-// Retry has a piece whose connection broke asked for again. With dozens of connections to each copy,
-// one that breaks must not cost the whole. It reports false if the source seems to be gone.
-func (p Piece[T]) Retry() bool {
-	t := p.Transfer
-	p.expected = max(min(p.Length, t.size-p.Offset), 1)
-	t.again = append(t.again, p)
-	t.breaks++
-	return t.breaks <= maxBreaks
-}
-
-// A Request asks one node for pieces.
-type Request[T any] struct {
-	From   *cluster.Node
-	Pieces []Piece[T]
-	sent   time.Time
-	// overdue requests have left the queue's count of bytes in flight.
-	overdue bool
+	// crossing is for how long it has had bytes in flight.
+	crossing time.Duration
+	// again are pieces whose connection broke, in their order.
+	again []Piece[T]
 }
 
 // A Piece is part of a copy. It may reach beyond the copy's end, if the size was guessed wrongly.
 type Piece[T any] struct {
 	Transfer       *Transfer[T]
 	Offset, Length int64
-	expected       int64 // its bytes in flight
+	// On is the connection that is to carry it.
+	On *Connection[T]
+
+	expected        int64 // its bytes in flight
+	asked           time.Time
+	deliveredBefore int64 // by its connection, when it was asked for
 }
 
-// Add begins a transfer at an offset. The size may be a guess, which Resize corrects.
+// cut takes the next piece to ask for. It ends on a multiple of the size, so that pieces line up with the disk's chunks.
+func (t *Transfer[T]) cut(size int64) (p Piece[T]) {
+	if len(t.again) > 0 {
+		p, t.again = t.again[0], t.again[1:]
+		return p
+	}
+	p = Piece[T]{Transfer: t, Offset: t.asked, Length: size - t.asked%size}
+	p.expected = min(p.Length, t.size-t.asked)
+	t.asked += p.Length
+	return p
+}
+
+// Begun reports whether any of the copy has been asked for.
+func (t *Transfer[T]) Begun() bool { return t.place.Begun }
+
+// Rank is the transfer's present rank.
+func (t *Transfer[T]) Rank() Rank { return t.place.Rank }
+
+// Add begins a transfer at an offset. The size may be a guess.
 func (q *Queue[T]) Add(now time.Time, owner T, from *cluster.Node, rank Rank, key frame.Key, offset, size int64) *Transfer[T] {
-	t := &Transfer[T]{Owner: owner, place: placeOf(rank, key, size), from: from, added: now, asked: offset, size: max(size, offset+1)}
+	t := &Transfer[T]{Owner: owner, place: placeOf(rank, key, size), source: q.sourceOf(from), added: now, asked: offset, size: max(size, offset+1)}
 	t.place.Begun = offset > 0
-	if q.sources == nil {
-		q.sources, q.roundTrips = map[*cluster.Node]*source{}, map[string]time.Duration{}
-	}
-	if q.sources[from] == nil {
-		q.sources[from] = &source{}
-	}
-	q.insert(t)
+	i, _ := slices.BinarySearchFunc(q.transfers, t, (*Transfer[T]).compare)
+	q.transfers = slices.Insert(q.transfers, i, t)
 	return t
 }
 
-func (q *Queue[T]) insert(t *Transfer[T]) {
-	i, _ := slices.BinarySearchFunc(q.transfers, t.place, func(o *Transfer[T], p Place) int { return o.place.Compare(p) })
-	q.transfers = slices.Insert(q.transfers, i, t)
-}
+func (t *Transfer[T]) compare(o *Transfer[T]) int { return t.place.Compare(o.place) }
 
-// Remove ends a transfer, and reports whether it was in the queue. Its requests still run their course.
-func (q *Queue[T]) Remove(t *Transfer[T]) bool {
-	i := slices.Index(q.transfers, t)
-	if i >= 0 {
-		q.transfers = slices.Delete(q.transfers, i, i+1)
+func (q *Queue[T]) sort() { slices.SortStableFunc(q.transfers, (*Transfer[T]).compare) }
+
+func (q *Queue[T]) sourceOf(n *cluster.Node) *source[T] {
+	if q.byNode == nil {
+		q.byNode, q.quickest = map[*cluster.Node]*source[T]{}, map[string]*bestDepth{}
 	}
-	return i >= 0
+	if q.byNode[n] == nil {
+		q.quickest[n.Location] = cmp.Or(q.quickest[n.Location], &bestDepth{})
+		q.byNode[n] = &source[T]{node: n, quickest: q.quickest[n.Location]}
+		q.sources = append(q.sources, q.byNode[n])
+	}
+	return q.byNode[n]
 }
 
-// Raise gives a transfer a rank, if that is better than the one it has.
-func (q *Queue[T]) Raise(t *Transfer[T], rank Rank) {
-	if rank < t.place.Rank && q.Remove(t) {
+// Remove ends a transfer. The pieces that were asked for still arrive.
+func (q *Queue[T]) Remove(t *Transfer[T]) {
+	q.transfers = slices.DeleteFunc(q.transfers, func(o *Transfer[T]) bool { return o == t })
+}
+
+// Rerank gives a transfer another rank.
+func (q *Queue[T]) Rerank(t *Transfer[T], rank Rank) {
+	if rank != t.place.Rank {
 		t.place.Rank = rank
-		q.insert(t)
+		q.sort()
 	}
+}
+
+// Grant replaces the store's credit.
+func (q *Queue[T]) Grant(now time.Time, g Grant) { q.grant, q.granted = g, now }
+
+// claims yields the transfers that could be crossing now, the best first, each with its claim on the window.
+// A copy claims its whole size until all of it has been asked for, so the window decides how many copies cross at once.
+func (q *Queue[T]) claims(yield func(*Transfer[T], int64) bool) {
+	for _, s := range q.sources {
+		s.claimed, s.width = 0, 0
+	}
+	for _, t := range q.transfers {
+		s, claim := t.source, t.inFlight
+		if q.mayAsk(t) {
+			claim = t.size
+		}
+		if s.claimed == 0 {
+			claim = max(min(claim, s.mayClaim()), (min(claim, q.window())+leastClaim-1)/leastClaim)
+		} else {
+			claim = min(claim, s.mayClaim()-s.claimed)
+		}
+		if claim > 0 {
+			if s.claimed += claim; !yield(t, claim) {
+				return
+			}
+		}
+	}
+}
+
+// mayAsk reports whether a transfer has a piece that there is memory for.
+// Pieces are written in their order, so only a broken one can free the memory of those behind it.
+func (q *Queue[T]) mayAsk(t *Transfer[T]) bool {
+	return len(t.again) > 0 || t.asked < t.size && q.early < maxEarly
+}
+
+// inFlight is the bytes that have been asked for and may be on the link. Most of a slow or dead source's are not.
+func (q *Queue[T]) inFlight() (bytes int64) {
+	for _, s := range q.sources {
+		bytes += min(s.inFlight, s.mayClaim())
+	}
+	return bytes
+}
+
+// Next returns the pieces to ask for now. The caller opens any connection that is new to it,
+// and reports on each connection's oldest piece with Answered and Arrived, until it calls Closed.
+func (q *Queue[T]) Next(now time.Time) (pieces []Piece[T]) {
+	credit, inFlight, reordered := q.grant.Credit, q.inFlight(), false
+	if credit == 0 && len(q.transfers) > 0 && q.transfers[0].place.Rank <= First && now.Sub(q.granted) > 2*ReportEvery {
+		credit = minWindow // a frame that no site has, or an output, does not wait for a keeper that is slow to answer
+	}
+	unclaimed := credit
+	for t, claim := range q.claims {
+		if unclaimed == 0 || inFlight >= credit {
+			break
+		}
+		allowed := min(claim, unclaimed)
+		unclaimed -= allowed
+		t.source.width += q.width(t, float64(allowed), float64(allowed)/float64(claim))
+		for q.mayAsk(t) && t.inFlight < allowed && inFlight < credit {
+			c := t.source.choose()
+			if c == nil {
+				break
+			}
+			p := c.ask(now, t.cut(c.pieceSize(min(credit, q.window()/piecesInDepth))))
+			pieces, inFlight = append(pieces, p), inFlight+p.expected
+			reordered = reordered || !t.place.Begun && t.place.Rank == Late
+			t.place.Begun = true
+		}
+	}
+	if reordered {
+		q.sort()
+	}
+	return pieces
+}
+
+func (q *Queue[T]) window() int64 { return cmp.Or(q.grant.Window, startWindow) }
+
+// width is how many connections a copy should have, if it has been allowed some share of its claim. At half the rate of
+// the quickest, they would carry that share in the time that the window lasts. A copy that takes too long all the same gets more.
+func (q *Queue[T]) width(t *Transfer[T], allowed, share float64) float64 {
+	lasts := min(float64(q.window())/max(q.grant.Rate, 1), horizon.Seconds())
+	quickest := t.source.quickest.bytes / t.source.depthTime().Seconds()
+	bytes, own := share*float64(t.size), float64(firstDepth)
+	if len(t.source.connections) > 0 {
+		own = float64(t.source.connections[0].depth)
+	}
+	return max(min((allowed+knob("FULL", 1)*(bytes-allowed))/max(quickest*knob("HALF", 0.8)*lasts, firstDepth), knob("KMAX", 12)), min(bytes/own, knob("K", 2)))
+}
+
+func (c *Connection[T]) ask(now time.Time, p Piece[T]) Piece[T] {
+	if len(c.pieces) == 0 {
+		c.moved = now
+	}
+	p.On, p.asked, p.deliveredBefore = c, now, c.delivered
+	c.pieces = append(c.pieces, p)
+	p.count(p.expected)
+	return p
+}
+
+// count changes the bytes in flight.
+func (p Piece[T]) count(bytes int64) {
+	p.On.bytes += bytes
+	p.On.source.inFlight += bytes
+	p.Transfer.inFlight += bytes
+}
+
+// Opened says that a new connection has been made. The time that this took is not held against it.
+func (c *Connection[T]) Opened(now time.Time) {
+	c.moved = now
+	for i := range c.pieces {
+		c.pieces[i].asked = now
+	}
+}
+
+// Answered says that the answer for a connection's oldest piece has begun. That times
+// a round trip if no other piece was ahead of it, less the time that the source took to find the bytes.
+func (q *Queue[T]) Answered(now time.Time, c *Connection[T], finding time.Duration) {
+	const smoothing = 4
+	p, s := c.pieces[0], c.source
+	if p.deliveredBefore != c.delivered {
+		return
+	}
+	took := now.Sub(p.asked)
+	s.roundTrip = cmp.Or(s.roundTrip, min(took, maxRoundTrip))
+	s.roundTrip += (min(took, maxRoundTrip) - s.roundTrip) / smoothing
+
+	if q.report.RoundTrips == nil {
+		q.report.RoundTrips = map[string]time.Duration{}
+	}
+	took = max(took-finding, time.Microsecond)
+	q.report.RoundTrips[s.node.Location] = min(took, cmp.Or(q.report.RoundTrips[s.node.Location], took))
+}
+
+// Arrived says that a connection's oldest piece has come, with so many bytes, and tells the size of its copy.
+func (q *Queue[T]) Arrived(now time.Time, c *Connection[T], bytes, size int64) {
+	p, s := c.pieces[0], c.source
+	p.count(-p.expected)
+	p.Transfer.size = size
+	c.pieces, c.moved, c.delivered = c.pieces[1:], now, c.delivered+max(bytes, 1)
+	c.learn(now, p)
+	s.moved, s.breaks, s.arrived = now, 0, s.arrived+bytes
+	q.report.Arrived += bytes
+}
+
+// Early says that the memory of pieces that wait for an earlier one has changed by so many bytes.
+func (q *Queue[T]) Early(bytes int64) { q.early += bytes }
+
+// Closed says that a connection has ended, perhaps because its peer was silent, and has its pieces asked for again. With several
+// connections to each copy, one that breaks must not cost the whole. If the source itself seems to be gone, it returns all its transfers.
+func (q *Queue[T]) Closed(c *Connection[T], silent bool) (failed []*Transfer[T]) {
+	s := c.source
+	s.connections = slices.DeleteFunc(s.connections, func(o *Connection[T]) bool { return o == c })
+	for _, p := range c.pieces {
+		p.count(-p.expected)
+		i, _ := slices.BinarySearchFunc(p.Transfer.again, p, func(a, b Piece[T]) int { return cmp.Compare(a.Offset, b.Offset) })
+		p.Transfer.again = slices.Insert(p.Transfer.again, i, p)
+	}
+	c.pieces = nil
+	if c.delivered == 0 {
+		s.breaks++
+		s.broke = c.moved
+	}
+	if allSilent := silent && !s.moved.After(c.moved); !allSilent && s.breaks <= maxBreaks {
+		return nil
+	}
+	s.breaks = 0
+	return slices.DeleteFunc(slices.Clone(q.transfers), func(t *Transfer[T]) bool { return t.source != s })
+}
+
+// Idle reports whether the store has nothing to report.
+func (q *Queue[T]) Idle() bool { return len(q.transfers) == 0 && q.report.Arrived == 0 }
+
+// Report says what has happened since the last one, and what the store wants.
+func (q *Queue[T]) Report(now time.Time) Report {
+	r, took := q.report, min(now.Sub(q.reported), reportLife)
+	q.report, q.reported = Report{}, now
+	q.demote(now)
+	for _, s := range q.sources {
+		s.waiting = false
+		for _, c := range s.connections { // TRACE
+			r.Busy += int(min(c.bytes, 1)) // TRACE
+		} // TRACE
+	}
+	for _, t := range q.transfers {
+		if t.inFlight > 0 {
+			t.crossing += took
+		}
+		if len(t.again) > 0 || t.asked < t.size {
+			t.source.waiting, r.Waiting = true, true
+		}
+	}
+	for _, s := range q.sources {
+		s.measure(took)
+	}
+	r.Wants, r.InFlight, r.Window, r.Rate = q.wants(), q.inFlight(), q.grant.Window, q.grant.Rate
+	return r
 }
 
 // demote makes the Live copies that have waited too long Late.
@@ -164,189 +320,23 @@ func (q *Queue[T]) demote(now time.Time) {
 		}
 	}
 	if demoted {
-		slices.SortStableFunc(q.transfers, func(a, b *Transfer[T]) int { return a.place.Compare(b.place) })
+		q.sort()
 	}
 }
 
-// Resize tells the queue a copy's true size.
-func (t *Transfer[T]) Resize(size int64) { t.size = size }
-
-// Begun reports whether any of the copy has been asked for.
-func (t *Transfer[T]) Begun() bool { return t.place.Begun }
-
-// Rank is the transfer's present rank.
-func (t *Transfer[T]) Rank() Rank { return t.place.Rank }
-
-// Grant replaces the store's credit.
-func (q *Queue[T]) Grant(now time.Time, g Grant) { q.grant, q.granted = g, now }
-
-// Next returns a request that should be sent now, or nil. The caller reports on it
-// with Answered, Arrived and Ended, and calls Release for each piece that arrived.
-func (q *Queue[T]) Next(now time.Time) *Request[T] {
-	q.expire(now)
-	first := q.choose(now)
-	if first < 0 {
-		return nil
-	}
-	lead := q.transfers[first]
-	r := &Request[T]{From: lead.from, sent: now}
-	piece, bytes := q.grant.piece(), int64(0)
-	for _, t := range q.transfers[first:] {
-		p := t.nextPiece(piece)
-		if t.from != r.From || p.expected == 0 {
-			continue
+// wants lists the claims. No store can be given more than the window, which may have grown.
+func (q *Queue[T]) wants() (wants []Want) {
+	room := 4 * q.window()
+	for t, claim := range q.claims {
+		// Small copies are wanted together, to keep the report short.
+		if last := len(wants) - 1; last >= 0 && wants[last].Bytes < q.window()/wantsInWindow && wants[last].Place.Rank == t.place.Rank {
+			wants[last].Bytes += claim
+		} else {
+			wants = append(wants, Want{Place: t.place, Bytes: claim})
 		}
-		if bytes > 0 && bytes+p.expected > piece || len(r.Pieces) == MaxPieces {
+		if room -= claim; room <= 0 {
 			break
 		}
-		t.ask(p)
-		r.Pieces = append(r.Pieces, p)
-		bytes += p.expected
 	}
-	for _, p := range r.Pieces {
-		if t := p.Transfer; !t.place.Begun {
-			q.Remove(t)
-			t.place.Begun = true
-			q.insert(t)
-		}
-	}
-	q.inFlight += bytes
-	q.sources[r.From].requests++
-	q.requests = append(q.requests, r)
-	return r
-}
-
-// choose is the position of the transfer to ask for next, or -1.
-func (q *Queue[T]) choose(now time.Time) int {
-	best := slices.IndexFunc(q.transfers, func(t *Transfer[T]) bool { return t.unasked() > 0 && q.sources[t.from].room() > 0 })
-	switch {
-	case best < 0:
-		return -1
-	case q.held >= maxHeld:
-		// Pieces are written in their order, so only a broken one can free the memory of those behind it.
-		return slices.IndexFunc(q.transfers, func(t *Transfer[T]) bool { return len(t.again) > 0 && q.sources[t.from].room() > 0 })
-	case q.inFlight < q.grant.Credit:
-		return best
-	case q.inFlight == 0 && q.transfers[best].place.Rank <= First && now.Sub(q.granted) > 2*ReportEvery:
-		return best // a frame that no site has does not wait for a keeper that is slow to answer
-	case q.grant.Probe:
-		q.grant.Probe = false
-		return slices.IndexFunc(q.transfers, func(t *Transfer[T]) bool { return t.unasked() > 0 && q.sources[t.from].requests == 0 })
-	}
-	return -1
-}
-
-// expire stops counting the requests that have become overdue.
-func (q *Queue[T]) expire(now time.Time) {
-	for len(q.requests) > 0 {
-		r := q.requests[0]
-		if now.Sub(r.sent) < cmp.Or(q.grant.Overdue, time.Second) {
-			return
-		}
-		s := q.sources[r.From]
-		s.overdue++
-		r.overdue = true
-		q.discount(r)
-	}
-}
-
-func (q *Queue[T]) longestRoundTrip() (longest time.Duration) {
-	for _, roundTrip := range q.roundTrips {
-		longest = max(longest, roundTrip)
-	}
-	return longest
-}
-
-// discount takes all that is left of a request out of the bytes in flight.
-func (q *Queue[T]) discount(r *Request[T]) {
-	q.requests = slices.DeleteFunc(q.requests, func(o *Request[T]) bool { return o == r })
-	for i := range r.Pieces {
-		q.discountPiece(&r.Pieces[i])
-	}
-}
-
-func (q *Queue[T]) discountPiece(p *Piece[T]) {
-	q.inFlight -= p.expected
-	p.Transfer.inFlight -= p.expected
-	p.expected = 0
-}
-
-// Answered says how long a request and the start of its answer took to cross the link.
-func (q *Queue[T]) Answered(r *Request[T], took time.Duration) {
-	least, known := q.roundTrips[r.From.Location]
-	if !known || took < least {
-		least = took
-		q.roundTrips[r.From.Location] = least
-	}
-	if queued := took - least; q.report.Queued == nil || queued < *q.report.Queued {
-		q.report.Queued = &queued
-	}
-}
-
-// Arrived says that a request's piece has come, with so many bytes. They are held until Release.
-func (q *Queue[T]) Arrived(now time.Time, r *Request[T], piece int, bytes int64) {
-	if bytes >= q.grant.piece()/2 {
-		q.report.Quickest = least(q.report.Quickest, now.Sub(r.sent))
-	}
-	q.discountPiece(&r.Pieces[piece])
-	r.Pieces[piece].Transfer.breaks = 0
-	q.report.Arrived += bytes
-	q.held += bytes
-}
-
-// Release says that bytes which arrived have been written or thrown away.
-func (q *Queue[T]) Release(bytes int64) { q.held -= bytes }
-
-// Ended says that no more will come of a request.
-func (q *Queue[T]) Ended(r *Request[T]) {
-	s := q.sources[r.From]
-	s.requests--
-	if r.overdue {
-		s.overdue--
-	} else {
-		q.discount(r)
-	}
-}
-
-// Idle reports whether the store has nothing to report.
-func (q *Queue[T]) Idle() bool {
-	return len(q.transfers) == 0 && len(q.requests) == 0 && q.report.Arrived == 0
-}
-
-// Report says what has happened since the last one, and what the store wants.
-func (q *Queue[T]) Report(now time.Time) Report {
-	q.expire(now)
-	q.demote(now)
-	r := q.report
-	q.report = Report{}
-	r.InFlight, r.RoundTrip, r.Window = q.inFlight, q.longestRoundTrip(), q.grant.Window
-
-	piece := q.grant.piece()
-	for _, s := range q.sources {
-		s.wanted = 0
-	}
-	// No store can be given more than the window, which may have grown.
-	room := int64(math.MaxInt64)
-	if q.grant.Window > 0 {
-		room = 2 * q.grant.Window
-	}
-	if q.held >= maxHeld {
-		room = q.inFlight
-	}
-	for _, t := range q.transfers {
-		s := q.sources[t.from]
-		bytes := min(t.unasked()+t.inFlight, int64(s.requests-s.overdue+s.room())*piece-s.wanted, room)
-		if bytes <= 0 {
-			continue
-		}
-		s.wanted += bytes
-		room -= bytes
-		// Small copies are wanted together, as they are requested together.
-		if last := len(r.Wants) - 1; last >= 0 && r.Wants[last].Bytes < piece && r.Wants[last].Place.Rank == t.place.Rank {
-			r.Wants[last].Bytes += bytes
-		} else {
-			r.Wants = append(r.Wants, Want{Place: t.place, Bytes: bytes})
-		}
-	}
-	return r
+	return wants
 }

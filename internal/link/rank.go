@@ -4,13 +4,13 @@
 // its capacity. So the ranking is done before the bytes are asked for. The link is treated
 // as one queue of pieces, in one order, of which a window's worth is on its way at a time.
 //
-//   - Each store has a Queue of the copies that it is fetching. The Queue cuts them into pieces,
-//     and asks for the best ones while the store has credit. Each request has a connection to
-//     itself, so a large frame uses many connections, and small frames share a request.
+//   - Each store has a Queue of the copies that it is fetching. The Queue cuts them into pieces, and
+//     asks for the best ones while the store has credit. It spreads them over a few Connections to
+//     each source, and asks for the next pieces before the last have arrived.
 //   - One of the site's keepers has the Allocator. Stores report what they want, and it divides
 //     the window among them as credit, in the same order. Credit is in bytes and stands until the
 //     next report, so a store asks for a new piece as soon as one has arrived.
-//   - The window is as large as keeps a short queue in front of the link. The link is then never
+//   - The window is what the link carries in a few round trips. The link is then never
 //     idle, and a piece of a better rank never waits for more than one window.
 //
 // Nothing here does I/O or reads a clock.
@@ -33,6 +33,7 @@ const (
 	Live                 // a new frame that the other site has, or is getting
 	Late                 // the same, once it has waited so long that a queue of such would make every frame late
 	Backfill             // anything owed from earlier
+	Ranks    = iota
 )
 
 // A Place is a copy's position in the link's one order.

@@ -2,151 +2,159 @@ package link
 
 import (
 	"cmp"
+	"math"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 const (
-	// The window remembers the last few beats. They span two frame periods, so the
-	// bursts of live frames keep the link's rate up, and a sag soon brings it down.
-	beat  = 250 * time.Millisecond
-	beats = 8
+	// horizon is the most of the link's time that the window holds, and so how long a copy takes once the link is full. It must be
+	// longer than a frame takes on an idle link. It is shorter than a frame's period, so live frames do not pile up.
+	horizon = 600 * time.Millisecond
 
 	// Nothing is known of a link at first, and bytes that have been asked for cannot be called back. So the window starts small.
-	startWindow, minWindow = 4 * usualPiece, usualPiece
+	startWindow, minWindow = 256 * frame.KiB, 32 * frame.KiB
+
+	// The link's rate is measured in beats. The best is forgotten by half in each rateHalfLife for which copies were waiting.
+	beat, rateHalfLife = 200 * time.Millisecond, 2 * time.Second
+
+	// For probeBeats in every probeEvery, the window may be probeGain times as large. That is more than any
+	// one source can claim, so others get a turn, and a slow machine is not taken for a slow link.
+	probeBeats, probeEvery, probeGain = 2, 32, 6
 
 	// The link's queue should hold a fifth of a round trip. minTarget keeps that above the noise of a busy machine.
-	targetShare = 5
-	minTarget   = 10 * time.Millisecond
+	targetShare, minTarget = 5, 10 * time.Millisecond
 	// minSamples keeps a request or two that met a lost packet from being taken for a queue.
-	minSamples = 4
+	minSamples = 3
 	// gain is how much of the queue's error is corrected in one step. A change shows only two steps later.
-	gain = 0.4
-
-	// These are in turns: a round trip and a report. The window holds between so many turns of the link's rate.
-	minTurns, maxTurns = 1.7, 3.6
-	// A request is overdue after three times as long as the quickest took, but within these bounds.
-	minOverdueTurns, maxOverdueTurns = 3, 8
+	gain = 0.2
+	// A delay that outlasts routeMemory, however the window shrinks, is no queue of ours: the route has grown longer.
+	routeMemory = 20 * time.Second
 )
 
-// A window finds out how many bytes should be on their way over the link.
+// A window finds out how many bytes of copies should be crossing the link at once. It is the smaller of two answers.
 //
-// The rate at which bytes arrive cannot tell a full link from slow connections or slow machines.
-// The time that a request takes to be answered can, because answers wait in the link's queue.
-// So, as in LEDBAT, the window grows while that wait is below a target, and shrinks while it is above.
-// As in CoDel, the wait is the least in each round trip, which a burst or one slow machine does not raise.
+// The first is a horizon of the best rate at which bytes have lately arrived, as in BBR. Until the link is full, each beat brings
+// more than the last, and the window grows with it. Once more copies bring no more, it stays. That works on any link.
+//
+// The second is only for a link whose queue shows as delay. As in LEDBAT, it grows while that delay is below a target, and shrinks while it is
+// above. Fewer copies then cross at once, each sooner. As in CoDel, the delay is the least in each step, which a burst or one slow machine does not raise.
 type window struct {
-	bytes     float64
-	roundTrip time.Duration
-	delay     time.Duration // the link's queue at the last step
-	rate      float64       // in bytes a second; the latest that was not zero
+	// rate is in bytes a second. It falls only while copies are waiting, so it is still known after an idle hour.
+	rate      float64
+	latest    float64 // in the last beat
+	beats     int
+	beatBegan time.Time
+	arrived   int64
 
-	// These describe the present step, which lasts a round trip or more.
-	stepBegan time.Time
-	queued    time.Duration // the least of the samples
-	samples   int
-	full      bool
+	// forQueue is the second answer, or 0 while there is none.
+	forQueue float64
+	routes   map[string]*route // by where they lead
+	step     step
 	// idleSteps counts the steps in a row in which the window was full and the link's queue empty.
 	idleSteps int
-
-	beats     [beats]beatFigures // the oldest first
-	beatBegan time.Time          // of the last
-}
-
-type beatFigures struct {
-	arrived  int64
-	quickest time.Duration // see Report
-}
-
-func (w *window) size() int64 { return int64(cmp.Or(w.bytes, startWindow)) }
-
-func (w *window) turn() time.Duration { return w.roundTrip + ReportEvery }
-
-// least is the shorter of two durations, of which 0 is unknown.
-func least(a, b time.Duration) time.Duration { return min(cmp.Or(a, b), cmp.Or(b, a)) }
-
-// observe takes in a report, and whether the stores together wanted the whole window.
-func (w *window) observe(now time.Time, r Report, full bool) {
-	w.bytes = cmp.Or(w.bytes, float64(r.Window))
-	w.count(now, r)
-	w.roundTrip = least(w.roundTrip, r.RoundTrip)
-	if r.Queued != nil {
-		w.sample(*r.Queued)
-	}
-	w.full = w.full || full
-	if now.Sub(w.stepBegan) >= max(w.roundTrip, ReportEvery) && w.samples >= minSamples {
-		w.step(w.queued)
-		w.stepBegan, w.samples, w.full = now, 0, false
+	inFlight  int64
+	queued    time.Duration // at the last step
+	steady    struct {
+		queued time.Duration
+		size   int64
 	}
 }
 
-func (w *window) sample(queued time.Duration) {
-	if w.samples == 0 || queued < w.queued {
-		w.queued = queued
-	}
-	w.samples++
+// A step is what has been seen since the second answer last changed. It lasts a round trip or more.
+type step struct {
+	began     time.Time
+	samples   int
+	queued    time.Duration // the least of the samples
+	roundTrip time.Duration // of the longest route
+	full      bool          // the stores together wanted the whole window
 }
 
-// step resizes the window, given the link's queue.
-func (w *window) step(queued time.Duration) {
-	target := max(w.roundTrip/targetShare, minTarget)
+// A route remembers the least round trip to one place, in each half of routeMemory.
+type route struct {
+	earlier, latest time.Duration
+	since           time.Time
+}
+
+// least takes in a round trip, and gives the least that is remembered.
+func (r *route) least(now time.Time, took time.Duration) time.Duration {
+	if now.Sub(r.since) > time.Duration(knob("MEM", routeMemory.Seconds())*float64(time.Second))/2 {
+		*r = route{earlier: cmp.Or(r.latest, took), latest: took, since: now}
+	}
+	r.latest = min(r.latest, took)
+	return min(r.earlier, r.latest)
+}
+
+func (w *window) size() int64 { return int64(min(w.forRate(), cmp.Or(w.forQueue, math.Inf(1)))) }
+
+func (w *window) forRate() float64 {
+	size := max(cmp.Or(w.rate*knob("T", horizon.Seconds()), startWindow), minWindow)
+	if w.beats < probeBeats && w.rate > 0 {
+		size *= probeGain
+	}
+	return size
+}
+
+// count takes in bytes that have arrived. Unless copies were waiting, their rate tells of the detector and not of the link.
+func (w *window) count(now time.Time, bytes int64, waiting bool) {
+	w.arrived += bytes
+	if took := now.Sub(w.beatBegan); waiting && !w.beatBegan.IsZero() {
+		if took < beat || w.arrived == 0 {
+			return
+		}
+		// A long silence is one piece of news, however long it was.
+		rate := float64(w.arrived) / took.Seconds()
+		if w.beats++; w.beats <= probeBeats && rate > 1.25*w.rate || w.beats == int(knob("EVERY", probeEvery)) {
+			w.beats = 0
+		}
+		w.latest = rate
+		w.rate = max(rate, w.rate*math.Exp2(-min(took.Seconds()/rateHalfLife.Seconds(), 1)))
+	}
+	w.beatBegan, w.arrived = now, 0
+}
+
+// sample takes in how long something took to go to a place and back.
+func (w *window) sample(now time.Time, to string, took time.Duration) {
+	if w.routes == nil {
+		w.routes = map[string]*route{}
+	}
+	w.routes[to] = cmp.Or(w.routes[to], &route{})
+	s, least := &w.step, w.routes[to].least(now, took)
+	if s.samples == 0 || took-least < s.queued {
+		s.queued = took - least
+	}
+	s.samples, s.roundTrip = s.samples+1, max(s.roundTrip, least)
+	if now.Sub(s.began) >= max(s.roundTrip, ReportEvery) && s.samples >= minSamples && knob("DELAY", 1) > 0 {
+		w.followQueue(*s)
+		w.step = step{began: now}
+	}
+}
+
+// followQueue ends a step.
+func (w *window) followQueue(s step) {
+	target, turn := time.Duration(knob("TARGET", 1.5)*float64(max(s.roundTrip/targetShare, minTarget))), s.roundTrip+ReportEvery
 	// The window is about a turn and a round trip of the link's time.
-	change := gain * max(target-queued, -2*target).Seconds() / (w.turn() + w.roundTrip).Seconds()
-	if change > 0 && !w.full {
-		change = 0
-	}
+	change := knob("GAIN", gain) * (target - s.queued).Seconds() / (turn + s.roundTrip).Seconds()
 	// An empty queue does not say how far off the window is, so it grows ever faster.
-	w.idleSteps++
-	if !w.full || queued > target/4 {
+	if w.idleSteps++; !s.full || s.queued > target/4 {
 		w.idleSteps = 0
 	}
-	before := float64(w.size())
-	size := before * (1 + min(change*float64(max(w.idleSteps, 1)), 0.5))
-
-	// The rate bounds it both ways. Other traffic, or busy machines, may keep the delay long whatever we do, and a link that
-	// queues each connection apart, or drops packets, shows none. One step after a pause knows little of the rate.
-	rate := w.bestRate(beats)
-	w.rate = cmp.Or(rate, w.rate)
-	size = min(size, max(maxTurns*rate*w.turn().Seconds(), before*0.8))
-	w.bytes = max(size, minTurns*w.bestRate(2)*w.turn().Seconds(), minWindow)
-	w.delay = queued
-}
-
-// bestRate is the highest rate, in bytes a second, as of any of the last few beats. Pieces that
-// share a link fairly all arrive together, so a rate is taken over no less time than a piece took.
-func (w *window) bestRate(last int) (best float64) {
-	for i := beats - last; i < beats; i++ {
-		span := int(w.beats[i].quickest/beat) + 1
-		var arrived int64
-		for _, b := range w.beats[max(i+1-span, 0) : i+1] {
-			arrived += b.arrived
-		}
-		best = max(best, float64(arrived)/(float64(span)*beat.Seconds()))
+	if drift := s.queued - w.steady.queued; change > 0 || drift.Abs() > s.queued/8 {
+		w.steady.queued, w.steady.size = s.queued, w.inFlight
+	} else if s.full && w.inFlight < w.steady.size/2 {
+		// Our own queue would have shrunk with the window. So the route has grown longer, or the delay is others' doing.
+		w.routes, w.forQueue, w.steady.queued = nil, 0, 0
+		return
 	}
-	return best
-}
-
-func (w *window) count(now time.Time, r Report) {
-	if now.Sub(w.beatBegan) > beats*beat {
-		clear(w.beats[:])
-		w.beatBegan = now
+	draining := s.queued < w.queued*9/10
+	if w.queued = s.queued; change > 0 && (!s.full || w.forQueue == 0) || change < 0 && draining {
+		return
 	}
-	for ; now.Sub(w.beatBegan) >= beat; w.beatBegan = w.beatBegan.Add(beat) {
-		copy(w.beats[:], w.beats[1:])
-		w.beats[beats-1] = beatFigures{}
+	change = min(max(change*float64(max(w.idleSteps, 1)), -knob("SHRINK", 0.3)), 0.25)
+	// Other traffic, or busy machines, may keep the delay long whatever we do. With less than a turn of its rate, the link would idle.
+	w.forQueue = max(min(float64(w.size()), w.rate*horizon.Seconds())*(1+change), knob("FLOOR", 1)*w.latest*turn.Seconds(), minWindow)
+	if w.forQueue > w.rate*horizon.Seconds() && change > 0 {
+		w.forQueue = 0
 	}
-	last := &w.beats[beats-1]
-	last.arrived += r.Arrived
-	last.quickest = least(last.quickest, r.Quickest)
-}
-
-// overdueAfter is the age at which a request is no longer taken to be on the link. A full link slows all requests
-// alike. One that takes far longer than others is waiting at a slow or dead machine, or for a lost packet.
-func (w *window) overdueAfter() time.Duration {
-	var quickest time.Duration
-	for _, b := range w.beats {
-		quickest = least(quickest, b.quickest)
-	}
-	// On a very slow link, even the smallest window takes a while. And in a long queue, requests are late but still on the link.
-	smallest := time.Duration(float64(minWindow) / max(w.rate, minWindow) * float64(time.Second))
-	return max(least(3*quickest, maxOverdueTurns*w.turn()), minOverdueTurns*w.turn()) + smallest + 2*w.delay
 }

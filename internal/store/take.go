@@ -1,14 +1,16 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"fmt" // TRACE
 	"io"
 	"net/http"
+	"os" // TRACE
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -60,6 +62,7 @@ func (s *store) take(ctx context.Context, _ wire.Peer, req protocol.TakeRequest)
 		return protocol.Taken{}, err
 	}
 	defer s.endTurn(req.Key, t)
+	defer context.AfterFunc(ctx, func() { s.countAsker(t, req.Rank, -1) })()
 
 	boot := s.storage.Boot()
 	kept, err := s.storage.Find(req.Key, req.Sum)
@@ -78,32 +81,48 @@ func (s *store) take(ctx context.Context, _ wire.Peer, req protocol.TakeRequest)
 type turn struct {
 	done chan struct{}
 	// The rest is guarded by store.mu.
-	rank     link.Rank // the best of all who have asked
-	incoming *incoming // nil unless the copy is crossing the link
+	askers   [link.Ranks]int // how many are waiting for the copy, by the rank that they asked for
+	incoming *incoming       // nil unless the copy is crossing the link
+}
+
+// rank is the best that anyone still wants the copy at. A request that was sent just before a cut arrives after it, and is given
+// up at once. Its old copy may have begun by then and is finished, but must not go before live ones.
+func (t *turn) rank() link.Rank {
+	for rank, askers := range t.askers {
+		if askers > 0 {
+			return link.Rank(rank)
+		}
+	}
+	return link.Late
+}
+
+// countAsker notes that someone has begun (1) or ended (-1) waiting for a turn's copy.
+func (s *store) countAsker(t *turn, rank link.Rank, change int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t.askers[rank] += change; t.incoming != nil {
+		s.receiver.rerank(t.incoming, t.rank())
+	}
 }
 
 // awaitTurn waits until no other request is busy with the key, and meanwhile lends that one its rank.
 func (s *store) awaitTurn(ctx context.Context, req protocol.TakeRequest) (*turn, error) {
-	for {
+	for ctx.Err() == nil {
 		s.mu.Lock()
-		other := s.taking[req.Key]
-		if other == nil {
-			t := &turn{rank: req.Rank, done: make(chan struct{})}
+		t, busy := s.taking[req.Key]
+		if !busy {
+			t = &turn{done: make(chan struct{})}
 			s.taking[req.Key] = t
-			s.mu.Unlock()
-			return t, nil
-		}
-		other.rank = min(other.rank, req.Rank)
-		if other.incoming != nil {
-			s.receiver.raise(other.incoming, other.rank)
 		}
 		s.mu.Unlock()
-		select {
-		case <-other.done:
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		s.countAsker(t, req.Rank, 1)
+		if !busy {
+			return t, nil
 		}
+		clock.Await(ctx, t.done)
+		s.countAsker(t, req.Rank, -1)
 	}
+	return nil, ctx.Err()
 }
 
 func (s *store) endTurn(key frame.Key, t *turn) {
@@ -152,41 +171,46 @@ func (s *store) fetchNearby(from *cluster.Node, key frame.Key, p *partial) error
 		return err
 	}
 	defer body.Close()
-	return s.extend(p, source, body)
+	if err := s.create(p, source); err != nil {
+		return err
+	}
+	watched := &watchedReader{Reader: body}
+	if _, err = p.writer.ReadFrom(watched); !watched.broke {
+		p.diskErr = err
+	}
+	return err
 }
 
 // fetchOverLink reads the rest of a copy from another location, in pieces.
 func (s *store) fetchOverLink(ctx context.Context, t *turn, from *cluster.Node, req protocol.TakeRequest, p *partial) error {
-	s.mu.Lock()
-	in := s.receiver.begin(from, t.rank, frame.Copy{Key: req.Key, Sum: p.source.Sum, Size: cmp.Or(p.source.Size, req.Size)}, p.size())
-	t.incoming = in
-	s.mu.Unlock()
-	defer s.receiver.end(in)
-	for p.writer == nil || p.size() < p.source.Size {
-		err := s.receiver.read(ctx, in, p.size(), func(source frame.Copy, piece []byte) error {
-			return s.extend(p, source, bytes.NewReader(piece))
-		})
-		if err != nil {
+	write := func(source frame.Copy, piece disk.Piece) error {
+		if err := s.create(p, source); err != nil {
+			piece.Free()
 			return err
 		}
+		p.diskErr = p.writer.Append(piece)
+		return p.diskErr
 	}
-	return nil
+	s.mu.Lock()
+	in := s.receiver.begin(from, t.rank(), frame.Copy{Key: req.Key, Sum: p.source.Sum, Size: cmp.Or(p.source.Size, req.Size)}, p.size(), write)
+	t.incoming = in
+	s.mu.Unlock()
+	if link.Trace && req.Key.Pass == "" { // TRACE
+		began := time.Now() // TRACE
+		defer func() {      // TRACE
+			fmt.Fprintf(os.Stderr, "COPY %.3s %.2f %s rank %d>%d from %s size %d/%d queued %.2f done %.2f %v\n", s.Self.Name, float64(time.Now().UnixMilli())/1e3, req.Key, req.Rank, in.transfer.Rank(), from.Name, p.size(), p.source.Size, float64(began.UnixMilli()-p.source.Closed)/1e3, float64(time.Now().UnixMilli()-p.source.Closed)/1e3, in.err) // TRACE
+		}() // TRACE
+	} // TRACE
+	return s.receiver.await(ctx, in)
 }
 
-// extend adds bytes to a partial copy.
-func (s *store) extend(p *partial, source frame.Copy, more io.Reader) error {
+// create gives a partial copy its writer, once its source has described it.
+func (s *store) create(p *partial, source frame.Copy) error {
 	if p.writer == nil {
 		p.source = source
-		if p.writer, p.diskErr = s.storage.Disk.Create(source.Key, source.Size); p.diskErr != nil {
-			return p.diskErr
-		}
+		p.writer, p.diskErr = s.storage.Disk.Create(source.Key, source.Size)
 	}
-	body := &watchedReader{Reader: more}
-	_, err := p.writer.ReadFrom(body)
-	if !body.broke {
-		p.diskErr = err
-	}
-	return err
+	return p.diskErr
 }
 
 // A watchedReader tells a sender's failure from the disk's.

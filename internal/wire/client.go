@@ -28,7 +28,7 @@ const (
 	// There is room for all the orders that a buffer has in flight, or each burst of
 	// frames would begin with a storm of handshakes.
 	maxIdleConns = 512
-	idleTimeout  = 5 * time.Minute
+	IdleTimeout  = 5 * time.Minute
 
 	// 4 MiB each 50 ms round trip is 80 MB/s for one large message.
 	streamWindow = 4<<20 - 1
@@ -67,9 +67,8 @@ type peer struct {
 	versions    *peerVersions // the client's
 	calls, bulk *http.Transport
 
-	mu        sync.Mutex
-	dial      *dial         // the latest
-	roundTrip time.Duration // the quickest that a bulk connection was accepted
+	mu   sync.Mutex
+	dial *dial // the latest
 }
 
 // A dial is one attempt to connect, shared by all the calls that wait for it.
@@ -108,10 +107,10 @@ func (c *Client) transport() *http.Transport {
 		Protocols:           new(http.Protocols),
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: maxIdleConns,
-		IdleConnTimeout:     idleTimeout,
+		IdleConnTimeout:     IdleTimeout,
 		HTTP2: &http.HTTP2Config{
 			SendPingTimeout:           timing.Ping,
-			PingTimeout:               idleTimeout, // timing.PeerSilence decides
+			PingTimeout:               IdleTimeout, // timing.PeerSilence decides
 			MaxReadFrameSize:          maxHTTP2Frame,
 			MaxReceiveBufferPerStream: streamWindow,
 		},

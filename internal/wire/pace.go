@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"time"
-
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
 // maxHandshakes bounds the bulk connections to one peer that are being opened at once.
@@ -32,29 +29,10 @@ func (p *peer) pacedDialer() func(ctx context.Context, network, addr string) (ne
 		case <-needless:
 			return nil, errNotNeeded
 		}
-		began := time.Now()
 		raw, err := p.bulk.DialContext(ctx, network, addr)
 		if err != nil {
 			return nil, err
 		}
-		p.connectedIn(time.Since(began))
 		return p.handshake(ctx, raw)
 	}
-}
-
-func (p *peer) connectedIn(took time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.roundTrip == 0 || took < p.roundTrip {
-		p.roundTrip = took
-	}
-}
-
-// RoundTrip is the least time that it has taken to connect to a node for a transfer, or 0.
-// The node's kernel answers that, so it does not count how busy the node is.
-func (c *Client) RoundTrip(to *cluster.Node) time.Duration {
-	p := c.peer(to)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.roundTrip
 }

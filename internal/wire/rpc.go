@@ -1,7 +1,7 @@
 // Package wire carries all traffic between nodes, and from clients. Each node has one TLS port:
 //
 //	/rpc/...   calls between nodes: CBOR over one HTTP/2 connection a peer
-//	/bulk/...  frame bytes between nodes: HTTP/1.1 on a pool of connections
+//	/bulk/...  frame bytes between nodes: HTTP/1.1 on a pool of connections, or a Duplex
 //	the rest   the public interface, with bearer tokens
 //
 // A call between nodes is declared once, as a Method, which also names the roles that may make it.

@@ -162,7 +162,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		ConnState:         open.change,
 		ReadHeaderTimeout: headerTimeout,
 		MaxHeaderBytes:    maxHeader,
-		IdleTimeout:       2 * idleTimeout, // clients leave first, so none writes into a closing connection
+		IdleTimeout:       2 * IdleTimeout, // clients leave first, so none writes into a closing connection
 		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 		HTTP2: &http.HTTP2Config{
 			MaxReadFrameSize:              maxHTTP2Frame,

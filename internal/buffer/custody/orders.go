@@ -86,7 +86,7 @@ type route struct {
 	known, up  bool          // any of its stores has been tried; any answers
 	lag        time.Duration // the age of the oldest first copy in flight
 	firstBytes int64
-	direct     int64      // the bytes in flight from the buffer itself
+	direct     int64      // the bytes lately ordered from the buffer itself; older ones are waiting for the site's link, and not for ours
 	orders     [kinds]int // in flight
 }
 
@@ -167,7 +167,7 @@ func (l *route) count(now time.Time, o *Order) {
 		return
 	}
 	l.orders[o.kind]++
-	if o.From == nil {
+	if o.From == nil && o.kind != lateCopy && now.Sub(o.sent) <= timing.SecondSite {
 		l.direct += o.Copy.Size
 	}
 	if o.kind == firstCopy {

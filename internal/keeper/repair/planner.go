@@ -219,7 +219,7 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 	fetch := w.fetch.Union(w.overdue.of(now, now, deliveryTime, w.undelivered))
 	if name.Raw() {
 		due[Stranded] = w.unclaimed.of(now, now, patience, p.processing.Wanted(name, w.fetch))
-		if run, _ := p.view.Run(name.Run); !run.Ended && !w.fetch.Empty() {
+		if !w.fetch.Empty() {
 			known := p.view.Summary(name).Known
 			due[Recent] = w.fetch.Intersect(frame.Span(known-min(known, recentFrames), known)).Minus(due[Stranded])
 		}

@@ -1,0 +1,43 @@
+package disk
+
+import "bytes"
+
+// A Piece is memory for part of a copy, which a Writer can take over. Bytes that
+// are read into it from the network thus go to the device without being copied.
+type Piece struct {
+	Bytes  []byte
+	window window // nil if the bytes are on the heap
+}
+
+// NewPiece makes room for so many bytes. The caller must Append it or Free it.
+func NewPiece(length int64) Piece {
+	w := takeWindow(length)
+	if int64(w.room()) < length {
+		w.giveBack()
+		return Piece{Bytes: make([]byte, length)}
+	}
+	return Piece{Bytes: w[:length], window: w}
+}
+
+// Free gives the piece's memory back.
+func (p Piece) Free() { p.window.giveBack() }
+
+// Append adds a piece to a copy whose size was declared, and takes over its memory.
+func (w *Writer) Append(p Piece) error {
+	size := w.Size() + int64(len(p.Bytes))
+	isChunk, isEnd := len(p.Bytes) == chunkSize && size < w.declared, size == w.declared
+	if w.err != nil || w.filled > 0 || p.window == nil || !isChunk && !isEnd {
+		defer p.Free()
+		_, err := w.ReadFrom(bytes.NewReader(p.Bytes))
+		return err
+	}
+	w.window.giveBack()
+	w.window, w.filled = p.window, len(p.Bytes)
+	_, _ = w.hash.Write(p.Bytes)
+	if isChunk {
+		if w.err = w.spill(); w.err == nil {
+			w.giveBackWindow() // the next piece brings its own
+		}
+	}
+	return w.err
+}

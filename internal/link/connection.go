@@ -1,0 +1,143 @@
+package link
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const (
+	// A piece is a power of two between these, so that large ones are the disk's own chunks.
+	minPiece, MaxPiece = 4 * frame.KiB, frame.MiB
+	// A connection has about piecesInDepth pieces on their way, so that it never idles while it waits for the next request.
+	piecesInDepth = 3
+	// firstDepth is about what TCP sends in a connection's first round trip.
+	firstDepth = 32 * frame.KiB
+	// A connection's depth lasts it two round trips and slack, which is for busy machines. A wait beyond
+	// maxRoundTrip, about that to the other side of the world, is a queue, which more bytes would only lengthen.
+	slack, maxRoundTrip = 100 * time.Millisecond, 300 * time.Millisecond
+
+	// A copy has at most copyConnections, and a source at most maxConnections.
+	copyConnections, maxConnections = 6, 32
+	// The depth of the quickest connection is forgotten by half in each quickestHalfLife of use.
+	quickestHalfLife = time.Minute
+
+	// A source claims no more of the window than it delivers in claimTime, so a slow or dead machine leaves the link to others.
+	// That is well over one horizon, or the sources of a full link would claim less than the window, which would then order nothing.
+	claimTime = 3 * horizon
+	// However slow its source, a copy claims one part in leastClaim of its size or of the window. That bounds the copies that a jammed link is given.
+	leastClaim = 16
+)
+
+// A source is a node that the store fetches from.
+//
+// TCP learns a connection's rate from what it has carried, forgets it quickly and relearns it slowly. So a source
+// uses as few connections as will do, and always the same first ones. With many, each would learn only its small share.
+type source[T any] struct {
+	node        *cluster.Node
+	connections []*Connection[T]
+	quickest    *bestDepth // shared by the sources of a location
+	roundTrip   time.Duration
+	inFlight    int64
+
+	// rate is what it delivers while it has more to give, in bytes a second.
+	rate    float64
+	arrived int64     // since the last report
+	moved   time.Time // when it last delivered a piece
+	broke   time.Time
+	breaks  int // new connections that have ended since then
+
+	// These are scratch for Queue.claims and its callers.
+	claimed int64
+	width   float64 // how many connections it should use
+	waiting bool    // one of its copies has bytes yet to be asked for
+}
+
+// mayClaim is how much of the window the source's copies may have together.
+func (s *source[T]) mayClaim() int64 {
+	return max(int64(s.rate*claimTime.Seconds()*knob("CLAIM", 1)), firstDepth)
+}
+
+// depthTime is how long a connection's depth should last it.
+func (s *source[T]) depthTime() time.Duration {
+	return 2*s.roundTrip + time.Duration(knob("SLACK", 1)*float64(slack))
+}
+
+// measure ends the time between two reports.
+func (s *source[T]) measure(took time.Duration) {
+	if s.waiting && s.inFlight > 0 && took > 0 {
+		s.rate += (float64(s.arrived)/took.Seconds() - s.rate) * min(2*took.Seconds()/horizon.Seconds(), 1)
+	}
+	s.arrived = 0
+}
+
+// choose picks the connection for the next piece, which may be a new one. It returns nil if all that the source should use are full.
+func (s *source[T]) choose() (best *Connection[T]) {
+	width := min(max(int(math.Ceil(s.width)), 1), maxConnections)
+	// Until the first has delivered something, the source may be dead.
+	if n := len(s.connections); n == 0 || n < width && s.moved.After(s.broke) {
+		s.connections = append(s.connections, &Connection[T]{From: s.node, source: s, depth: firstDepth})
+		return s.connections[n]
+	}
+	for _, c := range s.connections[:min(width, len(s.connections))] {
+		if c.bytes < c.depth && (best == nil || c.fullness() < best.fullness()) {
+			best = c
+		}
+	}
+	return best
+}
+
+// A bestDepth is the greatest depth that a connection has lately needed.
+type bestDepth struct {
+	bytes float64
+	at    time.Time
+}
+
+func (b *bestDepth) see(now time.Time, depth int64) {
+	used := min(now.Sub(b.at), time.Second) // an idle hour teaches nothing
+	b.bytes, b.at = max(float64(depth), b.bytes*math.Exp2(-used.Seconds()/quickestHalfLife.Seconds())), now
+}
+
+// A Connection carries pieces from one source, in the order in which they were asked for.
+//
+// It is asked for only as much as keeps it busy. So a slow one gets fewer of a
+// copy's pieces, and a copy that loses its credit is off the link within a few round trips.
+type Connection[T any] struct {
+	From   *cluster.Node
+	source *source[T]
+
+	pieces    []Piece[T] // on their way, the oldest first
+	bytes     int64      // of those
+	depth     int64      // how many bytes keep it busy
+	delivered int64      // ever
+	// moved is when it last delivered a piece, or was given one while idle.
+	moved time.Time
+}
+
+func (c *Connection[T]) fullness() float64 { return float64(c.bytes) / float64(c.depth) }
+
+// Oldest is the piece that the connection will bring next.
+func (c *Connection[T]) Oldest() Piece[T] { return c.pieces[0] }
+
+// pieceSize is the length in which the connection should be asked for a copy that may have so many bytes on their way.
+func (c *Connection[T]) pieceSize(allowed int64) int64 {
+	size := min(c.depth, allowed) / piecesInDepth
+	return 1 << (bits.Len64(uint64(min(max(size, minPiece), MaxPiece))) - 1)
+}
+
+// learn takes in how quickly the connection worked while a piece was on its way.
+func (c *Connection[T]) learn(now time.Time, p Piece[T]) {
+	took, enough := max(now.Sub(p.asked), time.Microsecond), c.source.depthTime()
+	rate := float64(c.delivered-p.deliveredBefore) / took.Seconds()
+	depth := int64(rate * enough.Seconds())
+	if took < enough {
+		// It came in time, and may only have had few before it. So it lowers the depth by no more than its own bytes.
+		depth = max(depth, c.depth-p.expected)
+	}
+	c.depth = max(depth, piecesInDepth*minPiece)
+	c.source.quickest.see(now, c.depth)
+	c.source.rate = max(c.source.rate, rate)
+}
