@@ -19,22 +19,20 @@ const (
 
 // A Report is one store's use of the link.
 type Report struct {
-	// Wants are sorted, the best first. They include the bytes in flight.
+	// Wants are sorted, the best first.
 	Wants    []Want `cbor:"1,keyasint,omitempty"`
 	InFlight int64  `cbor:"2,keyasint,omitempty"`
-	// Arrived is the bytes since the store's last report.
-	Arrived int64 `cbor:"4,keyasint,omitempty"`
 	// Waiting says that the store has bytes to fetch that it has not yet asked for.
-	Waiting bool `cbor:"5,keyasint,omitempty"`
-	// RoundTrips are the least time since the last report in which a source began an answer, by its location.
-	RoundTrips map[string]time.Duration `cbor:"6,keyasint,omitempty"`
-	// Window and Rate are those of the store's last Grant, from which a keeper that takes over starts.
-	Window int64   `cbor:"3,keyasint,omitempty"`
-	Rate   float64 `cbor:"7,keyasint,omitempty"`
-	Busy   int     `cbor:"8,keyasint,omitempty"` // TRACE
+	Waiting bool `cbor:"3,keyasint,omitempty"`
+	// Arrived is the bytes from each source since the store's last report.
+	Arrived map[string]int64 `cbor:"4,keyasint,omitempty"`
+	// RoundTrips are the least time since then in which a source began an answer, by its location.
+	RoundTrips map[string]time.Duration `cbor:"5,keyasint,omitempty"`
+	// Last is the store's last Grant, from which a keeper that takes over starts.
+	Last Grant `cbor:"6,keyasint,omitempty"`
 }
 
-// A Want is bytes that a store could have on their way now.
+// A Want is the claim on the window of one copy, or of several small ones.
 type Want struct {
 	_     struct{} `cbor:",toarray"`
 	Place Place
@@ -43,7 +41,7 @@ type Want struct {
 
 // A Grant answers a Report.
 type Grant struct {
-	// Credit is how many bytes the store may have in flight.
+	// Credit is the store's share of the window. Its copies may claim that much, and it may have no more in flight.
 	Credit int64 `cbor:"1,keyasint,omitempty"`
 	// Window and Rate are the whole site's.
 	Window int64   `cbor:"2,keyasint"`
@@ -69,7 +67,7 @@ type storeState struct {
 func (a *Allocator) Window() int64 { return a.window.size() }
 
 // WantsPing reports whether a call of Pinged would help now.
-func (a *Allocator) WantsPing() bool { return a.window.step.full }
+func (a *Allocator) WantsPing() bool { return a.window.queue.step.full }
 
 // Pinged says how long a small call to the other site took. If all of the window is
 // being fetched from busy machines, only this shows that the link itself has room.
@@ -78,38 +76,39 @@ func (a *Allocator) Pinged(now time.Time, took time.Duration) { a.window.sample(
 // Allocate takes a store's report, and gives it its credit.
 func (a *Allocator) Allocate(now time.Time, store string, r Report) Grant {
 	w := &a.window
-	if w.rate == 0 && r.Rate > 0 {
-		*w = window{rate: r.Rate, forQueue: float64(r.Window), beats: probeBeats}
+	if w.best == 0 && r.Last.Rate > 0 {
+		*w = window{best: r.Last.Rate, queue: queueLimit{bytes: float64(r.Last.Window)}, probed: probeBeats}
 	}
 	a.stores = slices.DeleteFunc(a.stores, func(s *storeState) bool { return now.Sub(s.at) > reportLife })
 	// The bytes that this report tells of arrived while the earlier reports held.
-	w.count(now, r.Arrived, slices.ContainsFunc(a.stores, func(s *storeState) bool { return s.Waiting }))
+	w.count(now, store, r.Arrived, slices.ContainsFunc(a.stores, func(s *storeState) bool { return s.Waiting }))
 	for _, location := range slices.Sorted(maps.Keys(r.RoundTrips)) {
 		w.sample(now, location, r.RoundTrips[location])
 	}
 
 	mine := &storeState{Report: r, name: store, at: now}
 	a.stores = append(slices.DeleteFunc(a.stores, func(s *storeState) bool { return s.name == store }), mine)
-	size, others := w.size(), int64(0)
-	w.inFlight = 0
+	size, others, inFlight := w.size(), int64(0), int64(0)
 	for _, s := range a.stores {
-		others += s.expected
-		w.inFlight += s.InFlight
+		others, inFlight = others+s.expected, inFlight+s.InFlight
 	}
-	a.trace(now, store, r)
 	share, full := a.share(mine, size)
-	w.step.full = w.step.full || full
+	step := &w.queue.step
+	step.full, step.inFlight = step.full || full, inFlight
+	step.owing = step.owing || len(r.Wants) > 0 && r.Wants[len(r.Wants)-1].Place.Rank > Live
 	credit := max(min(share, size+size/overcommit-others), 0)
 	mine.expected = max(credit, r.InFlight)
-	return Grant{Credit: credit, Window: size, Rate: w.rate}
+	return Grant{Credit: credit, Window: size, Rate: w.best}
 }
 
 // share fills some room with the best of all stores' wants. It returns how much of that is one store's, and whether the room is full.
+//
+// TCP knows nothing of ranks, so a copy that is let in takes the link from all others alike. New frames therefore count twice against older ones.
 func (a *Allocator) share(mine *storeState, room int64) (share int64, full bool) {
 	for _, s := range a.stores {
 		s.served = 0
 	}
-	urgent := int64(0)
+	var urgent int64
 	for room > 0 {
 		var best *storeState
 		for _, s := range a.stores {
@@ -120,18 +119,16 @@ func (a *Allocator) share(mine *storeState, room int64) (share int64, full bool)
 		if best == nil {
 			return share, false
 		}
-		if best.Wants[best.served].Place.Rank > Live {
-			if room, urgent = room-int64(knob("YIELD", 0.5)*float64(urgent)), 0; room <= 0 {
-				break
-			}
+		want := best.Wants[best.served]
+		if want.Place.Rank > Live {
+			room, urgent = max(room-urgent, 0), 0
 		} else {
-			urgent += best.Wants[best.served].Bytes
+			urgent += want.Bytes
 		}
-		bytes := min(best.Wants[best.served].Bytes, room)
 		if best == mine {
-			share += bytes
+			share += min(want.Bytes, room)
 		}
-		room -= bytes
+		room -= want.Bytes
 		best.served++
 	}
 	return share, true

@@ -20,8 +20,13 @@ const (
 	// maxRoundTrip, about that to the other side of the world, is a queue, which more bytes would only lengthen.
 	slack, maxRoundTrip = 100 * time.Millisecond, 300 * time.Millisecond
 
+	// maxDepth is twice what Linux lets a connection have in flight. More would only wait at the source, and overtake the other connections' pieces.
+	maxDepth = 8 * frame.MiB
+
 	// A copy has at most copyConnections, and a source at most maxConnections.
-	copyConnections, maxConnections = 6, 32
+	copyConnections, maxConnections = 12, 32
+	// A connection is expected to reach usualSpeed of the quickest one's rate.
+	usualSpeed = 0.8
 	// The depth of the quickest connection is forgotten by half in each quickestHalfLife of use.
 	quickestHalfLife = time.Minute
 
@@ -44,11 +49,9 @@ type source[T any] struct {
 	inFlight    int64
 
 	// rate is what it delivers while it has more to give, in bytes a second.
-	rate    float64
-	arrived int64     // since the last report
-	moved   time.Time // when it last delivered a piece
-	broke   time.Time
-	breaks  int // new connections that have ended since then
+	rate   float64
+	moved  time.Time // when it last delivered a piece
+	breaks int       // new connections that have ended since then
 
 	// These are scratch for Queue.claims and its callers.
 	claimed int64
@@ -58,27 +61,37 @@ type source[T any] struct {
 
 // mayClaim is how much of the window the source's copies may have together.
 func (s *source[T]) mayClaim() int64 {
-	return max(int64(s.rate*claimTime.Seconds()*knob("CLAIM", 1)), firstDepth)
+	return max(int64(s.rate*claimTime.Seconds()), firstDepth)
 }
 
 // depthTime is how long a connection's depth should last it.
 func (s *source[T]) depthTime() time.Duration {
-	return 2*s.roundTrip + time.Duration(knob("SLACK", 1)*float64(slack))
+	return 2*s.roundTrip + slack
 }
 
-// measure ends the time between two reports.
-func (s *source[T]) measure(took time.Duration) {
+// measure takes in the bytes that have arrived between two reports.
+func (s *source[T]) measure(arrived int64, took time.Duration) {
 	if s.waiting && s.inFlight > 0 && took > 0 {
-		s.rate += (float64(s.arrived)/took.Seconds() - s.rate) * min(2*took.Seconds()/horizon.Seconds(), 1)
+		s.rate += (float64(arrived)/took.Seconds() - s.rate) * min(2*took.Seconds()/horizon.Seconds(), 1)
 	}
-	s.arrived = 0
+}
+
+// widen gives the source the connections to carry so many more bytes in the time that the window lasts. It goes by the quickest connection
+// and not by its own, since those of a full link are all slow, and more would make them slower.
+func (s *source[T]) widen(bytes float64, lasts time.Duration) {
+	carries := usualSpeed * s.quickest.bytes * lasts.Seconds() / s.depthTime().Seconds()
+	s.width += min(bytes/max(carries, firstDepth), copyConnections)
+	// One connection may be held to a crawl for seconds after a loss. So all but small copies have a second.
+	if len(s.connections) > 0 && bytes > float64(s.connections[0].depth) {
+		s.width = max(s.width, 2)
+	}
 }
 
 // choose picks the connection for the next piece, which may be a new one. It returns nil if all that the source should use are full.
 func (s *source[T]) choose() (best *Connection[T]) {
 	width := min(max(int(math.Ceil(s.width)), 1), maxConnections)
-	// Until the first has delivered something, the source may be dead.
-	if n := len(s.connections); n == 0 || n < width && s.moved.After(s.broke) {
+	// Until one has delivered something, the source may be dead.
+	if n := len(s.connections); n == 0 || n < width && s.connections[0].delivered > 0 {
 		s.connections = append(s.connections, &Connection[T]{From: s.node, source: s, depth: firstDepth})
 		return s.connections[n]
 	}
@@ -122,9 +135,9 @@ func (c *Connection[T]) fullness() float64 { return float64(c.bytes) / float64(c
 // Oldest is the piece that the connection will bring next.
 func (c *Connection[T]) Oldest() Piece[T] { return c.pieces[0] }
 
-// pieceSize is the length in which the connection should be asked for a copy that may have so many bytes on their way.
-func (c *Connection[T]) pieceSize(allowed int64) int64 {
-	size := min(c.depth, allowed) / piecesInDepth
+// pieceSize is the length in which to ask for bytes, of which at most so many may be in flight.
+func (c *Connection[T]) pieceSize(credit int64) int64 {
+	size := min(c.depth, credit) / piecesInDepth
 	return 1 << (bits.Len64(uint64(min(max(size, minPiece), MaxPiece))) - 1)
 }
 
@@ -137,7 +150,7 @@ func (c *Connection[T]) learn(now time.Time, p Piece[T]) {
 		// It came in time, and may only have had few before it. So it lowers the depth by no more than its own bytes.
 		depth = max(depth, c.depth-p.expected)
 	}
-	c.depth = max(depth, piecesInDepth*minPiece)
-	c.source.quickest.see(now, c.depth)
+	c.depth = min(max(depth, piecesInDepth*minPiece), maxDepth)
+	c.source.quickest.see(now, depth)
 	c.source.rate = max(c.source.rate, rate)
 }

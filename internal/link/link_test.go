@@ -265,13 +265,15 @@ func TestTheWindowFollowsARouteThatGrowsLonger(t *testing.T) {
 
 func TestFewConnectionsAreKeptBusy(t *testing.T) {
 	m := newModel(200*megabyte, 40*megabyte, 1)
+	m.add(0, otherSite, Backfill, 0, 20*megabyte) // on a full link, no connection would show how quick it can be
+	m.run(2 * time.Second)
 	m.owe(50 * megabyte)
 	m.run(4 * time.Second)
-	first := m.connections[0]
-	t.Log(len(m.connections))
 	for range 1000 {
-		if m.run(tick); len(first.pieces) < 2 {
-			t.Fatalf("the first connection has %d pieces on their way, so it will idle for a round trip", len(first.pieces))
+		m.run(tick)
+		busy := slices.DeleteFunc(slices.Clone(m.connections), func(c *connectionInModel) bool { return len(c.pieces) == 0 })
+		if len(busy) > 15 || busy[0] != m.connections[0] {
+			t.Fatalf("%d connections are busy where five would fill the link, or the first of them is idle", len(busy))
 		}
 	}
 }
@@ -377,12 +379,34 @@ func TestTheWindowGoesToTheBestRankOfAnyStoreThatStillReports(t *testing.T) {
 	}
 }
 
-func TestANewKeeperStartsFromTheStoresLastWindow(t *testing.T) {
+func TestTheLinkStaysFullWhenAnotherKeeperTakesOver(t *testing.T) {
 	m := newModel(200*megabyte, 80*megabyte, 4)
 	m.owe(50 * megabyte)
 	m.run(4 * time.Second)
 	m.allocator = Allocator{}
 	if use := m.run(500 * time.Millisecond); use < 0.95 {
 		t.Fatalf("%.2f of the link was used", use)
+	}
+}
+
+func TestANewKeeperStartsFromTheStoresLastGrant(t *testing.T) {
+	var a Allocator
+	if g := a.Allocate(time.Now(), "a", Report{Last: Grant{Window: 40 * megabyte, Rate: 400 * megabyte}}); g.Window != 40*megabyte {
+		t.Fatalf("the window is %d", g.Window)
+	}
+}
+
+// A machine that has had the link to itself for a while has taught the window its own low rate.
+func TestASlowSourceIsNotTakenForASlowLink(t *testing.T) {
+	m := newModel(200*megabyte, 80*megabyte, 4)
+	m.speeds[buffer] = 10 * megabyte
+	for i := range 80 {
+		m.add(i%4, buffer, First, uint32(i), 50*megabyte)
+	}
+	m.run(10 * time.Second)
+	m.owe(50 * megabyte)
+	m.run(6 * time.Second)
+	if use := m.run(4 * time.Second); use < 0.7 {
+		t.Errorf("%.2f of the link was used", use)
 	}
 }

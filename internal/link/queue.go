@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxEarly bounds a store's memory for pieces that have overtaken an earlier one of their copy.
-	maxEarly = 96 * frame.MiB
+	maxEarly = 64 * frame.MiB
 	// maxBreaks is how many new connections to a source may break in a row before it is taken to be gone.
 	maxBreaks = 3
 	// wantsInWindow is about how many wants make a window, when copies are small.
@@ -41,8 +41,6 @@ type Transfer[T any] struct {
 	// Bytes below asked have been requested. The size is a guess until a piece has arrived.
 	asked, size int64
 	inFlight    int64
-	// crossing is for how long it has had bytes in flight.
-	crossing time.Duration
 	// again are pieces whose connection broke, in their order.
 	again []Piece[T]
 }
@@ -93,6 +91,7 @@ func (q *Queue[T]) sort() { slices.SortStableFunc(q.transfers, (*Transfer[T]).co
 func (q *Queue[T]) sourceOf(n *cluster.Node) *source[T] {
 	if q.byNode == nil {
 		q.byNode, q.quickest = map[*cluster.Node]*source[T]{}, map[string]*bestDepth{}
+		q.report = newReport()
 	}
 	if q.byNode[n] == nil {
 		q.quickest[n.Location] = cmp.Or(q.quickest[n.Location], &bestDepth{})
@@ -164,13 +163,14 @@ func (q *Queue[T]) Next(now time.Time) (pieces []Piece[T]) {
 		credit = minWindow // a frame that no site has, or an output, does not wait for a keeper that is slow to answer
 	}
 	unclaimed := credit
+	lasts := time.Duration(min(float64(q.window())/max(q.grant.Rate, 1), horizon.Seconds()) * float64(time.Second))
 	for t, claim := range q.claims {
 		if unclaimed == 0 || inFlight >= credit {
 			break
 		}
 		allowed := min(claim, unclaimed)
 		unclaimed -= allowed
-		t.source.width += q.width(t, float64(allowed), float64(allowed)/float64(claim))
+		t.source.widen(float64(t.size)*float64(allowed)/float64(claim), lasts)
 		for q.mayAsk(t) && t.inFlight < allowed && inFlight < credit {
 			c := t.source.choose()
 			if c == nil {
@@ -189,18 +189,6 @@ func (q *Queue[T]) Next(now time.Time) (pieces []Piece[T]) {
 }
 
 func (q *Queue[T]) window() int64 { return cmp.Or(q.grant.Window, startWindow) }
-
-// width is how many connections a copy should have, if it has been allowed some share of its claim. At half the rate of
-// the quickest, they would carry that share in the time that the window lasts. A copy that takes too long all the same gets more.
-func (q *Queue[T]) width(t *Transfer[T], allowed, share float64) float64 {
-	lasts := min(float64(q.window())/max(q.grant.Rate, 1), horizon.Seconds())
-	quickest := t.source.quickest.bytes / t.source.depthTime().Seconds()
-	bytes, own := share*float64(t.size), float64(firstDepth)
-	if len(t.source.connections) > 0 {
-		own = float64(t.source.connections[0].depth)
-	}
-	return max(min((allowed+knob("FULL", 1)*(bytes-allowed))/max(quickest*knob("HALF", 0.8)*lasts, firstDepth), knob("KMAX", 12)), min(bytes/own, knob("K", 2)))
-}
 
 func (c *Connection[T]) ask(now time.Time, p Piece[T]) Piece[T] {
 	if len(c.pieces) == 0 {
@@ -239,9 +227,6 @@ func (q *Queue[T]) Answered(now time.Time, c *Connection[T], finding time.Durati
 	s.roundTrip = cmp.Or(s.roundTrip, min(took, maxRoundTrip))
 	s.roundTrip += (min(took, maxRoundTrip) - s.roundTrip) / smoothing
 
-	if q.report.RoundTrips == nil {
-		q.report.RoundTrips = map[string]time.Duration{}
-	}
 	took = max(took-finding, time.Microsecond)
 	q.report.RoundTrips[s.node.Location] = min(took, cmp.Or(q.report.RoundTrips[s.node.Location], took))
 }
@@ -253,8 +238,8 @@ func (q *Queue[T]) Arrived(now time.Time, c *Connection[T], bytes, size int64) {
 	p.Transfer.size = size
 	c.pieces, c.moved, c.delivered = c.pieces[1:], now, c.delivered+max(bytes, 1)
 	c.learn(now, p)
-	s.moved, s.breaks, s.arrived = now, 0, s.arrived+bytes
-	q.report.Arrived += bytes
+	s.moved, s.breaks = now, 0
+	q.report.Arrived[s.node.Name] += bytes
 }
 
 // Early says that the memory of pieces that wait for an earlier one has changed by so many bytes.
@@ -273,7 +258,6 @@ func (q *Queue[T]) Closed(c *Connection[T], silent bool) (failed []*Transfer[T])
 	c.pieces = nil
 	if c.delivered == 0 {
 		s.breaks++
-		s.broke = c.moved
 	}
 	if allSilent := silent && !s.moved.After(c.moved); !allSilent && s.breaks <= maxBreaks {
 		return nil
@@ -282,32 +266,30 @@ func (q *Queue[T]) Closed(c *Connection[T], silent bool) (failed []*Transfer[T])
 	return slices.DeleteFunc(slices.Clone(q.transfers), func(t *Transfer[T]) bool { return t.source != s })
 }
 
+func newReport() Report {
+	return Report{Arrived: map[string]int64{}, RoundTrips: map[string]time.Duration{}}
+}
+
 // Idle reports whether the store has nothing to report.
-func (q *Queue[T]) Idle() bool { return len(q.transfers) == 0 && q.report.Arrived == 0 }
+func (q *Queue[T]) Idle() bool { return len(q.transfers) == 0 && len(q.report.Arrived) == 0 }
 
 // Report says what has happened since the last one, and what the store wants.
 func (q *Queue[T]) Report(now time.Time) Report {
 	r, took := q.report, min(now.Sub(q.reported), reportLife)
-	q.report, q.reported = Report{}, now
+	q.report, q.reported = newReport(), now
 	q.demote(now)
 	for _, s := range q.sources {
 		s.waiting = false
-		for _, c := range s.connections { // TRACE
-			r.Busy += int(min(c.bytes, 1)) // TRACE
-		} // TRACE
 	}
 	for _, t := range q.transfers {
-		if t.inFlight > 0 {
-			t.crossing += took
-		}
 		if len(t.again) > 0 || t.asked < t.size {
 			t.source.waiting, r.Waiting = true, true
 		}
 	}
 	for _, s := range q.sources {
-		s.measure(took)
+		s.measure(r.Arrived[s.node.Name], took)
 	}
-	r.Wants, r.InFlight, r.Window, r.Rate = q.wants(), q.inFlight(), q.grant.Window, q.grant.Rate
+	r.Wants, r.InFlight, r.Last = q.wants(), q.inFlight(), q.grant
 	return r
 }
 

@@ -213,6 +213,6 @@ func (r *receiver) ask(report link.Report) link.Grant {
 		}
 		r.passOver[keeper] = time.Now().Add(passOverFor)
 	}
-	report.Window, report.Rate = 0, 0 // those were the whole site's
+	report.Last = link.Grant{} // that was the whole site's
 	return r.own.Allocate(time.Now(), r.Self.Name, report)
 }

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt" // TRACE
 	"io"
 	"net/http"
-	"os" // TRACE
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -195,12 +193,6 @@ func (s *store) fetchOverLink(ctx context.Context, t *turn, from *cluster.Node, 
 	in := s.receiver.begin(from, t.rank(), frame.Copy{Key: req.Key, Sum: p.source.Sum, Size: cmp.Or(p.source.Size, req.Size)}, p.size(), write)
 	t.incoming = in
 	s.mu.Unlock()
-	if link.Trace && req.Key.Pass == "" { // TRACE
-		began := time.Now() // TRACE
-		defer func() {      // TRACE
-			fmt.Fprintf(os.Stderr, "COPY %.3s %.2f %s rank %d>%d from %s size %d/%d queued %.2f done %.2f %v\n", s.Self.Name, float64(time.Now().UnixMilli())/1e3, req.Key, req.Rank, in.transfer.Rank(), from.Name, p.size(), p.source.Size, float64(began.UnixMilli()-p.source.Closed)/1e3, float64(time.Now().UnixMilli()-p.source.Closed)/1e3, in.err) // TRACE
-		}() // TRACE
-	} // TRACE
 	return s.receiver.await(ctx, in)
 }
 
