@@ -32,7 +32,7 @@ type Report struct {
 	Last Grant `cbor:"6,keyasint,omitempty"`
 }
 
-// A Want is the claim on the window of one copy, or of several small ones.
+// A Want is how much of the window one copy could use, or several small ones.
 type Want struct {
 	_     struct{} `cbor:",toarray"`
 	Place Place
@@ -41,7 +41,7 @@ type Want struct {
 
 // A Grant answers a Report.
 type Grant struct {
-	// Credit is the store's share of the window. Its copies may claim that much, and it may have no more in flight.
+	// Credit is the store's share of the window. Its copies may want that much, and it may have no more in flight.
 	Credit int64 `cbor:"1,keyasint,omitempty"`
 	// Window and Rate are the whole site's.
 	Window int64   `cbor:"2,keyasint"`

@@ -30,11 +30,11 @@ const (
 	// The depth of the quickest connection is forgotten by half in each quickestHalfLife of use.
 	quickestHalfLife = time.Minute
 
-	// A source claims no more of the window than it delivers in claimTime, so a slow or dead machine leaves the link to others.
-	// That is well over one horizon, or the sources of a full link would claim less than the window, which would then order nothing.
-	claimTime = 3 * horizon
-	// However slow its source, a copy claims one part in leastClaim of its size or of the window. That bounds the copies that a jammed link is given.
-	leastClaim = 16
+	// A source wants no more of the window than it delivers in wantTime, so a slow or dead machine leaves the link to others.
+	// That is well over one horizon, or the sources of a full link would want less than the window, which would then order nothing.
+	wantTime = 3 * horizon
+	// However slow its source, a copy wants one part in leastWant of its size or of the window. That bounds the copies that a jammed link is given.
+	leastWant = 16
 )
 
 // A source is a node that the store fetches from.
@@ -53,15 +53,15 @@ type source[T any] struct {
 	moved  time.Time // when it last delivered a piece
 	breaks int       // new connections that have ended since then
 
-	// These are scratch for Queue.claims and its callers.
-	claimed int64
+	// These are scratch for Queue.wanted and its callers.
+	wanted  int64
 	width   float64 // how many connections it should use
 	waiting bool    // one of its copies has bytes yet to be asked for
 }
 
-// mayClaim is how much of the window the source's copies may have together.
-func (s *source[T]) mayClaim() int64 {
-	return max(int64(s.rate*claimTime.Seconds()), firstDepth)
+// mayWant is how much of the window the source's copies may have together.
+func (s *source[T]) mayWant() int64 {
+	return max(int64(s.rate*wantTime.Seconds()), firstDepth)
 }
 
 // depthTime is how long a connection's depth should last it.
@@ -76,10 +76,10 @@ func (s *source[T]) measure(arrived int64, took time.Duration) {
 	}
 }
 
-// widen gives the source the connections to carry so many more bytes in the time that the window lasts. It goes by the quickest connection
+// widen gives the source the connections to carry so many more bytes in the seconds that the window lasts. It goes by the quickest connection
 // and not by its own, since those of a full link are all slow, and more would make them slower.
-func (s *source[T]) widen(bytes float64, lasts time.Duration) {
-	carries := usualSpeed * s.quickest.bytes * lasts.Seconds() / s.depthTime().Seconds()
+func (s *source[T]) widen(bytes, lasts float64) {
+	carries := usualSpeed * s.quickest.bytes * lasts / s.depthTime().Seconds()
 	s.width += min(bytes/max(carries, firstDepth), copyConnections)
 	// One connection may be held to a crawl for seconds after a loss. So all but small copies have a second.
 	if len(s.connections) > 0 && bytes > float64(s.connections[0].depth) {

@@ -263,18 +263,22 @@ func TestTheWindowFollowsARouteThatGrowsLonger(t *testing.T) {
 	}
 }
 
-func TestFewConnectionsAreKeptBusy(t *testing.T) {
+func TestAFrameUsesFewConnectionsAndKeepsThemBusy(t *testing.T) {
 	m := newModel(200*megabyte, 40*megabyte, 1)
-	m.add(0, otherSite, Backfill, 0, 20*megabyte) // on a full link, no connection would show how quick it can be
-	m.run(2 * time.Second)
-	m.owe(50 * megabyte)
-	m.run(4 * time.Second)
-	for range 1000 {
-		m.run(tick)
-		busy := slices.DeleteFunc(slices.Clone(m.connections), func(c *connectionInModel) bool { return len(c.pieces) == 0 })
-		if len(busy) > 15 || busy[0] != m.connections[0] {
-			t.Fatalf("%d connections are busy where five would fill the link, or the first of them is idle", len(busy))
+	for n := range uint32(4) {
+		m.add(0, buffer, First, n, 50*megabyte)
+		m.run(time.Second)
+	}
+	opened := len(m.connections)
+	frame := m.add(0, buffer, First, 4, 50*megabyte)
+	for m.run(2 * ReportEvery); frame.left > 25*megabyte; m.run(tick) {
+		if len(m.connections[0].pieces) < 2 {
+			t.Fatal("the first connection has no next piece, and will idle for a round trip")
 		}
+	}
+	busy := slices.DeleteFunc(slices.Clone(m.connections), func(c *connectionInModel) bool { return len(c.pieces) == 0 })
+	if len(busy) > 6 || len(m.connections) > opened {
+		t.Errorf("%d connections are busy, and %d are new", len(busy), len(m.connections)-opened)
 	}
 }
 

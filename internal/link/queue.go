@@ -117,24 +117,24 @@ func (q *Queue[T]) Rerank(t *Transfer[T], rank Rank) {
 // Grant replaces the store's credit.
 func (q *Queue[T]) Grant(now time.Time, g Grant) { q.grant, q.granted = g, now }
 
-// claims yields the transfers that could be crossing now, the best first, each with its claim on the window.
-// A copy claims its whole size until all of it has been asked for, so the window decides how many copies cross at once.
-func (q *Queue[T]) claims(yield func(*Transfer[T], int64) bool) {
+// wanted yields the transfers that could be crossing now, the best first, each with how much of the window it wants.
+// A copy wants its whole size until all of it has been asked for, so the window decides how many copies cross at once.
+func (q *Queue[T]) wanted(yield func(*Transfer[T], int64) bool) {
 	for _, s := range q.sources {
-		s.claimed, s.width = 0, 0
+		s.wanted, s.width = 0, 0
 	}
 	for _, t := range q.transfers {
-		s, claim := t.source, t.inFlight
+		s, want := t.source, t.inFlight
 		if q.mayAsk(t) {
-			claim = t.size
+			want = t.size
 		}
-		if s.claimed == 0 {
-			claim = max(min(claim, s.mayClaim()), (min(claim, q.window())+leastClaim-1)/leastClaim)
+		if s.wanted == 0 {
+			want = max(min(want, s.mayWant()), (min(want, q.window())+leastWant-1)/leastWant)
 		} else {
-			claim = min(claim, s.mayClaim()-s.claimed)
+			want = min(want, s.mayWant()-s.wanted)
 		}
-		if claim > 0 {
-			if s.claimed += claim; !yield(t, claim) {
+		if want > 0 {
+			if s.wanted += want; !yield(t, want) {
 				return
 			}
 		}
@@ -150,7 +150,7 @@ func (q *Queue[T]) mayAsk(t *Transfer[T]) bool {
 // inFlight is the bytes that have been asked for and may be on the link. Most of a slow or dead source's are not.
 func (q *Queue[T]) inFlight() (bytes int64) {
 	for _, s := range q.sources {
-		bytes += min(s.inFlight, s.mayClaim())
+		bytes += min(s.inFlight, s.mayWant())
 	}
 	return bytes
 }
@@ -162,15 +162,15 @@ func (q *Queue[T]) Next(now time.Time) (pieces []Piece[T]) {
 	if credit == 0 && len(q.transfers) > 0 && q.transfers[0].place.Rank <= First && now.Sub(q.granted) > 2*ReportEvery {
 		credit = minWindow // a frame that no site has, or an output, does not wait for a keeper that is slow to answer
 	}
-	unclaimed := credit
-	lasts := time.Duration(min(float64(q.window())/max(q.grant.Rate, 1), horizon.Seconds()) * float64(time.Second))
-	for t, claim := range q.claims {
-		if unclaimed == 0 || inFlight >= credit {
+	unspent := credit
+	lasts := min(float64(q.window())/max(q.grant.Rate, 1), horizon.Seconds())
+	for t, want := range q.wanted {
+		if unspent == 0 || inFlight >= credit {
 			break
 		}
-		allowed := min(claim, unclaimed)
-		unclaimed -= allowed
-		t.source.widen(float64(t.size)*float64(allowed)/float64(claim), lasts)
+		allowed := min(want, unspent)
+		unspent -= allowed
+		t.source.widen(float64(t.size)*float64(allowed)/float64(want), lasts)
 		for q.mayAsk(t) && t.inFlight < allowed && inFlight < credit {
 			c := t.source.choose()
 			if c == nil {
@@ -306,17 +306,17 @@ func (q *Queue[T]) demote(now time.Time) {
 	}
 }
 
-// wants lists the claims. No store can be given more than the window, which may have grown.
+// wants lists the wants for a report. No store can be given more than the window, which may have grown.
 func (q *Queue[T]) wants() (wants []Want) {
 	room := 4 * q.window()
-	for t, claim := range q.claims {
+	for t, want := range q.wanted {
 		// Small copies are wanted together, to keep the report short.
 		if last := len(wants) - 1; last >= 0 && wants[last].Bytes < q.window()/wantsInWindow && wants[last].Place.Rank == t.place.Rank {
-			wants[last].Bytes += claim
+			wants[last].Bytes += want
 		} else {
-			wants = append(wants, Want{Place: t.place, Bytes: claim})
+			wants = append(wants, Want{Place: t.place, Bytes: want})
 		}
-		if room -= claim; room <= 0 {
+		if room -= want; room <= 0 {
 			break
 		}
 	}

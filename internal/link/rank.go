@@ -10,8 +10,8 @@
 //   - One of the site's keepers has the Allocator. Stores report what they want, and it divides
 //     the window among them as credit, in the same order. Credit is in bytes and stands until the
 //     next report, so a store asks for a new piece as soon as one has arrived.
-//   - The window is what the link carries in a few round trips. The link is then never
-//     idle, and a piece of a better rank never waits for more than one window.
+//   - The window is what the link carries in a little over half a second, or less if its queue shows as
+//     delay. The link is then never idle, and a copy of a better rank takes it over within a few round trips.
 //
 // Nothing here does I/O or reads a clock.
 package link

@@ -19,7 +19,7 @@ const (
 	// The link's rate is measured in beats. The best is forgotten by half in each rateHalfLife for which copies were waiting.
 	beat, rateHalfLife = 200 * time.Millisecond, 2 * time.Second
 
-	// A probe makes the window probeGain times as large, which is more than any one machine can claim, until probeBeats have brought
+	// A probe makes the window probeGain times as large, which is more than any one machine can want, until probeBeats have brought
 	// no more. There is one at the start, and one after each roundBeats in which one machine had most of the bytes: it may just be slow.
 	probeGain, probeBeats, roundBeats = 8, 2, 16
 )

@@ -1,14 +1,11 @@
 package sim
 
 import (
-	"flag"
 	"testing"
 	"time"
 )
 
-var hardLinks = flag.Bool("links", false, "also play the tests that the links do not pass yet")
-
-const notYet = "the links do not pass this yet: use -links"
+const takesAMinute = "it takes a minute: use -full"
 
 // shortOutage is a twentieth of Halcyon from a cold start. Corbel is dark for ten seconds, and catches up while the run goes on.
 func shortOutage() Setup {
@@ -39,13 +36,13 @@ func expectGoodLinks(t *testing.T, setup Setup, use float64, transit time.Durati
 
 // This is the control for the three that follow.
 func TestLinksThatShareFairly(t *testing.T) {
-	needs(t, hardLinks, notYet)
+	needs(t, full, takesAMinute)
 	t.Parallel()
 	expectGoodLinks(t, shortOutage(), 0.9, 3*time.Second)
 }
 
 func TestLinksWhoseConnectionsAreSlowUntilKeptBusy(t *testing.T) {
-	needs(t, hardLinks, notYet)
+	needs(t, full, takesAMinute)
 	t.Parallel()
 	setup := shortOutage()
 	setup.Learning = true
@@ -53,7 +50,7 @@ func TestLinksWhoseConnectionsAreSlowUntilKeptBusy(t *testing.T) {
 }
 
 func TestLinksThatDropPacketsAndShowNoDelay(t *testing.T) {
-	needs(t, hardLinks, notYet)
+	needs(t, full, takesAMinute)
 	t.Parallel()
 	for name, learning := range map[string]bool{"quick connections": false, "slow connections": true} {
 		t.Run(name, func(t *testing.T) {
@@ -66,7 +63,7 @@ func TestLinksThatDropPacketsAndShowNoDelay(t *testing.T) {
 }
 
 func TestLinksWhoseRouteGrowsLonger(t *testing.T) {
-	needs(t, hardLinks, notYet)
+	needs(t, full, takesAMinute)
 	t.Parallel()
 	setup := shortOutage()
 	setup.Faults = append(setup.Faults, Fault{At: 12 * time.Second, For: time.Minute, Kind: Reroute, Location: Sites[1], Delay: 100 * time.Millisecond})
@@ -76,7 +73,7 @@ func TestLinksWhoseRouteGrowsLonger(t *testing.T) {
 // On a jammed link every transfer looks stuck. When those no longer counted, thousands more
 // were let in, and the jam outlasted its cause. See journal/jammed-link.md.
 func TestLinksDoNotFeedAJam(t *testing.T) {
-	needs(t, hardLinks, notYet)
+	needs(t, full, takesAMinute)
 	t.Parallel()
 	const stuckAtAStore = 32
 	calm := Halcyon(2.5, 70*time.Second).Part(10)
@@ -101,7 +98,7 @@ func TestLinksDoNotFeedAJam(t *testing.T) {
 
 // Here the plain sender's frames wait for room as long as Butterfly's do, so only the use of the links decides.
 func TestLinksInAnEvenContest(t *testing.T) {
-	needs(t, hardLinks, notYet)
+	needs(t, full, takesAMinute)
 	t.Parallel()
 	contest(t, func(seed uint64) Setup {
 		s := fullBuffers(seed)

@@ -1,0 +1,50 @@
+package wire
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
+)
+
+func echoingPair(t *testing.T) *pair {
+	p := newPair(t)
+	p.server.Duplex("/bulk/echo", keepers, func(d *Duplex) { _, _ = io.Copy(d, d) })
+	p.serve()
+	return p
+}
+
+func roundTripOf(d *Duplex, text string) (string, error) {
+	if _, err := io.WriteString(d, text); err != nil {
+		return "", err
+	}
+	back := make([]byte, len(text))
+	_, err := io.ReadFull(d, back)
+	return string(back), err
+}
+
+func TestADuplexCarriesBytesUntilItsPeerFallsSilent(t *testing.T) {
+	t.Parallel()
+	p := echoingPair(t)
+	d := assert.Must(p.client.Duplex(t.Context(), p.store, "/bulk/echo"))
+	for _, text := range []string{"written before the answer", "and after it"} {
+		if back, err := roundTripOf(d, text); back != text || err != nil {
+			t.Fatalf("%q came back as %q: %v", text, back, err)
+		}
+	}
+	p.link.dead.Store(p.link.accepted.Load())
+	if _, err := roundTripOf(d, "lost"); !errors.Is(err, ErrStalled) {
+		t.Fatalf("a read from a silent peer gave %v", err)
+	}
+}
+
+func TestADuplexIsRefusedToOtherRoles(t *testing.T) {
+	t.Parallel()
+	p := echoingPair(t)
+	d := assert.Must(p.clientOf("worker").Duplex(t.Context(), p.store, "/bulk/echo"))
+	if _, err := d.Read(make([]byte, 1)); Status(err) != http.StatusForbidden {
+		t.Fatalf("a worker got %v", err)
+	}
+}
