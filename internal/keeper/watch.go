@@ -65,7 +65,6 @@ func (k *keeper) hear(ctx context.Context, source *catalog.Source, req protocol.
 			k.paging <- struct{}{}
 			defer func() { <-k.paging }()
 		}
-		began := time.Now()
 		for _, piece := range page.Pieces(pieceSize) {
 			k.change(func() {
 				k.view.Hear(asked, source, piece)
@@ -74,8 +73,6 @@ func (k *keeper) hear(ctx context.Context, source *catalog.Source, req protocol.
 		}
 		req = protocol.WatchRequest{Boot: page.Boot, Version: page.Version}
 		if !page.More {
-			// A keeper that is short of processor asks less often, and so hears more in each answer.
-			clock.Sleep(ctx, min(restFactor*time.Since(began), maxRest))
 			return req, nil
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
@@ -67,7 +66,6 @@ type peer struct {
 	identity    *auth.Identity
 	versions    *peerVersions // the client's
 	calls, bulk *http.Transport
-	socket      atomic.Pointer[batch.Conn] // the latest for calls
 
 	mu   sync.Mutex
 	dial *dial // the latest
@@ -90,11 +88,10 @@ func (c *Client) peer(to *cluster.Node) *peer {
 		p = &peer{name: to.Name, addr: to.Addr, node: to, identity: c.identity, versions: &c.versions, calls: c.transport(), bulk: c.transport()}
 		p.calls.Protocols.SetHTTP2(true)
 		p.calls.DialTLSContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			raw, err := batch.Dial(c.dialer)(ctx, network, addr)
+			raw, err := c.dialer.DialContext(ctx, network, addr)
 			if err != nil {
 				return nil, err
 			}
-			p.socket.Store(batch.Under(raw))
 			return p.handshake(ctx, impatientConn{raw}, "h2")
 		}
 		p.bulk.Protocols.SetHTTP1(true)

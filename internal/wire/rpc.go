@@ -74,10 +74,6 @@ func (p *peer) call(ctx context.Context, method string, req, resp any) error {
 	if err != nil {
 		return err
 	}
-	socket := p.socket.Load()
-	if len(message) <= maxHTTP2Frame {
-		ctx = socket.Call(ctx)
-	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+p.addr+"/rpc/"+method, bytes.NewReader(message))
 	if err != nil {
 		return err
@@ -85,7 +81,6 @@ func (p *peer) call(ctx context.Context, method string, req, resp any) error {
 	request.Header[versionHeader] = ownVersion
 	answer, err := conn.RoundTrip(request)
 	if err != nil {
-		go socket.Flush()
 		return err
 	}
 	if err := p.versions.checkAnswer(p.name, answer); err != nil {

@@ -173,15 +173,6 @@ func Upload(ctx context.Context) context.Context {
 	})
 }
 
-// Call gives the context for one short HTTP/2 request, whose headers and body then leave in one write.
-// If the request fails, the caller must Flush.
-func (c *Conn) Call(ctx context.Context) context.Context {
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		WroteHeaderField: func(string, []string) { c.Hold() },
-		WroteRequest:     func(httptrace.WroteRequestInfo) { _ = c.Flush() },
-	})
-}
-
 // A Dialer opens connections, as a net.Dialer does.
 type Dialer interface {
 	DialContext(ctx context.Context, network, addr string) (net.Conn, error)
