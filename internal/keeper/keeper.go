@@ -62,7 +62,7 @@ type keeper struct {
 	keepers      atomic.Pointer[[]*cluster.Node] // those of the site that are up; changed under mu
 	outputLosses atomic.Pointer[[]uint64]        // the view's, so that listing results seldom needs mu
 	replacements atomic.Pointer[replacements]
-	runNotes     atomic.Pointer[runNotes]
+	urgent       atomic.Pointer[[]uint64] // runs; see dispatch.Urgent
 	farm         atomic.Pointer[farm]
 
 	healthState healthState
@@ -108,7 +108,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	k.keepers.Store(&[]*cluster.Node{n.Self})
 	k.outputLosses.Store(new([]uint64))
 	k.replacements.Store(&replacements{})
-	k.runNotes.Store(&runNotes{})
+	k.urgent.Store(new([]uint64))
 	k.farm.Store(k.noFarm())
 	var err error
 	if k.resultDB, err = open(n, archive{k}, k.resultsChanged); err != nil {
@@ -139,7 +139,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 			k.tasks.Go(func() { protocol.Follow(ctx, n.Client, peer, func(boot uint64) { k.peerIs(peer, boot != 0) }) })
 		}
 	}
-	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.spreadRuns, k.followDeletions, k.noteRuns, k.redoOutputs, k.takeCensus, k.checkHealth, k.watchMembers} {
+	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.spreadRuns, k.followDeletions, k.findUrgent, k.redoOutputs, k.takeCensus, k.checkHealth, k.watchMembers} {
 		k.tasks.Go(func() { loop(ctx) })
 	}
 	defer k.tasks.Wait()

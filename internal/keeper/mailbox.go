@@ -7,6 +7,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 )
@@ -17,6 +18,7 @@ import (
 type mailbox struct {
 	mu       sync.RWMutex
 	readable map[frame.Series]readable
+	runs     map[uint64]inventory.RunRecord // never older than their readable frames
 	up       map[*cluster.Node]bool
 	results  map[frame.Series]struct{} // those whose results the view has yet to hear of
 	finished []finished                // bounded by the planner's budgets
@@ -31,11 +33,14 @@ type readable struct {
 }
 
 func newMailbox() *mailbox {
-	return &mailbox{readable: map[frame.Series]readable{}, up: map[*cluster.Node]bool{}, results: map[frame.Series]struct{}{}}
+	return &mailbox{
+		readable: map[frame.Series]readable{}, runs: map[uint64]inventory.RunRecord{},
+		up: map[*cluster.Node]bool{}, results: map[frame.Series]struct{}{},
+	}
 }
 
-// post brings the mailbox up to date with the view, and lists the series whose readable
-// frames have changed. If that takes long, changes gather for a later call, which
+// post brings the mailbox up to date with the view, and lists the series whose readable frames, and the
+// runs whose records, have changed. If that takes long, changes gather for a later call, which
 // comes within a tick. The caller holds mu.
 func (k *keeper) post() (news []frame.Series) {
 	began := time.Now()
@@ -43,6 +48,9 @@ func (k *keeper) post() (news []frame.Series) {
 		return nil
 	}
 	for name := range k.unposted {
+		if record, _ := k.view.Run(name.Run); k.mailbox.postRun(name.Run, record) {
+			news = append(news, frame.Series{Run: name.Run})
+		}
 		getsFirstCopies := k.Config.Sites[k.placement.FirstSite(name.Stream)] == k.Self.Location
 		if k.mailbox.postReadable(k.view, name, getsFirstCopies) {
 			news = append(news, name)
@@ -53,6 +61,21 @@ func (k *keeper) post() (news []frame.Series) {
 		k.postAfter = began.Add(min(10*took, tick))
 	}
 	return news
+}
+
+// postRun copies a run's record, and reports whether it replaces a different one.
+func (m *mailbox) postRun(run uint64, record inventory.RunRecord) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	before, known := m.runs[run]
+	m.runs[run] = record
+	return known && !before.Equal(record)
+}
+
+func (m *mailbox) runRecord(run uint64) inventory.RunRecord {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.runs[run]
 }
 
 // postReadable copies a raw series from the view, and reports whether its readable or coming frames have changed.

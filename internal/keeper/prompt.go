@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -74,34 +73,10 @@ func (k *keeper) conflict(run uint64, record inventory.RunRecord) string {
 	return ""
 }
 
-// runNotes are what the dispatcher needs to know of runs at every step, and so reads without a lock.
-type runNotes struct {
-	urgent     []uint64
-	conflicted map[uint64]bool // see conflict
-	deleted    map[uint64]bool // and not yet purged
-}
-
-// noteRuns keeps the runNotes up to date.
-func (k *keeper) noteRuns(ctx context.Context) {
+// findUrgent keeps the list of urgent runs up to date.
+func (k *keeper) findUrgent(ctx context.Context) {
 	for clock.Sleep(ctx, choreEvery) {
-		notes := &runNotes{conflicted: map[uint64]bool{}, deleted: map[uint64]bool{}}
-		notes.urgent = dispatch.Urgent(k.promptProgress, k.Config.Deadline)
-		for _, run := range k.resultDB.Runs() {
-			if record := k.runRecord(run); record.Deleted() {
-				notes.deleted[run] = true
-			} else if k.conflict(run, record) != "" {
-				notes.conflicted[run] = true
-			}
-		}
-		before := k.runNotes.Swap(notes)
-		if maps.Equal(before.conflicted, notes.conflicted) && maps.Equal(before.deleted, notes.deleted) {
-			continue
-		}
-		for _, run := range k.resultDB.Runs() {
-			if before.halts(run, frame.Prompt) != notes.halts(run, frame.Prompt) {
-				k.dispatcher.Changed(frame.Series{Run: run})
-			}
-		}
+		k.urgent.Store(new(dispatch.Urgent(k.promptProgress, k.Config.Deadline)))
 	}
 }
 
@@ -128,15 +103,4 @@ func (k *keeper) promptProgress(yield func(dispatch.Progress) bool) {
 			return
 		}
 	}
-}
-
-// halts says why a run's state keeps one of its passes from being processed, or is empty.
-func (n *runNotes) halts(run uint64, pass string) string {
-	switch {
-	case n.deleted[run]:
-		return "the run was deleted"
-	case n.conflicted[run] && pass == frame.Prompt:
-		return "the pass began otherwise than its run was opened"
-	}
-	return ""
 }

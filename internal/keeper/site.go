@@ -49,11 +49,20 @@ func (s site) Prompt(run uint64) (results.Pass, bool) {
 	return promptOf(run, record), record.Opened != 0
 }
 
-func (s site) Urgent() []uint64 { return s.runNotes.Load().urgent }
+func (s site) Urgent() []uint64 { return *s.urgent.Load() }
 
 func (s site) Votes() map[string]dispatch.Vote { return s.farm.Load().votes }
 
-func (s site) Halts(run uint64, pass string) string { return s.runNotes.Load().halts(run, pass) }
+// Halts is worked out at each call, so that no frame is leased between the ledger's news and a later look at it.
+func (s site) Halts(run uint64, pass string) string {
+	switch record := s.mailbox.runRecord(run); {
+	case record.Deleted():
+		return "the run was deleted"
+	case pass == frame.Prompt && s.conflict(run, record) != "":
+		return "the pass began otherwise than its run was opened"
+	}
+	return ""
+}
 
 // CopyOutput has a neighbour take an output, which also proves that the first store has it.
 // A store of the other site is asked at the same moment, and is waited for only if no neighbour is prompt.

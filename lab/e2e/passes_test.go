@@ -364,3 +364,30 @@ func TestAProgramEditedInMidRunStallsItsPass(t *testing.T) {
 		t.Errorf("the outputs' sizes, by build: %v", got)
 	}
 }
+
+// The frames are waiting when the ledger returns, so a keeper that is at all slow to see the conflict processes them.
+func TestAConflictHaltsAPassFromTheMomentThatTheLedgerReturns(t *testing.T) {
+	p := newProgrammer(t, printGain)
+	p.send(1, "s000", 0, 1)
+	p.eventually(0, "get 1 s000 0 --pass prompt", "gain=")
+
+	p.each("", cluster.Ledger, p.Kill)
+	p.each("", cluster.Keeper, p.Kill)
+	p.each("", cluster.Keeper, p.StartNode)
+	p.eventually(0, "run start 1 --param gain=2", "Warning: the ledger has not confirmed")
+	p.send(1, "s000", 1, 4)
+	for _, site := range p.Config.Sites {
+		until(t, func() error {
+			if decode[client.Run](t, p.eventually(0, "run list --json --site "+site))[0].Opened.IsZero() {
+				return fmt.Errorf("%s has not heard of the opening", site)
+			}
+			return nil
+		})
+	}
+	p.each("", cluster.Ledger, p.StartNode)
+	p.eventually(0, "pass show 1 prompt", "is stalled")
+	p.expect(exitUnfinished, "wait 1 --timeout 3s", "stalled")
+	if pass := p.pass("1 prompt"); pass.Done != 1 {
+		t.Errorf("the pass went on: %+v", pass)
+	}
+}
