@@ -332,7 +332,9 @@ type Status struct {
 	Keeper string    `json:"keeper"`
 	AsOf   time.Time `json:"as_of"`
 	// Ledger is empty while results can be committed, and otherwise says why not.
-	Ledger        string             `json:"ledger_problem,omitempty"`
+	Ledger string `json:"ledger_problem,omitempty"`
+	// LedgerBackup is empty while the stores take this keeper's backups of the ledger, and otherwise says why they do not.
+	LedgerBackup  string             `json:"ledger_backup_problem,omitempty"`
 	LedgerMembers []LedgerMember     `json:"ledger_members,omitempty"`
 	Nodes         []NodeStatus       `json:"nodes"`
 	Workers       map[string]Workers `json:"workers"`

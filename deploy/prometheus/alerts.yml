@@ -151,6 +151,13 @@ groups:
         annotations:
           summary: 'The ledger lacks a write that a keeper has seen'
           runbook: docs/runbook.md#ledgerwentbackwards
+      - alert: LedgerBackupFailing
+        expr: max by (node) (butterfly_results_backup_failing) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: 'The stores do not take the backups of the ledger from {{ $labels.node }}'
+          runbook: docs/runbook.md#ledgerbackupfailing
       - alert: PassStalled
         expr: max(butterfly_dispatch_stalled_passes) > 0
         for: 2m

@@ -167,6 +167,18 @@ tests:
           - {labels: '{alertname="NoCommits"}', value: 1}
           - {labels: '{alertname="LedgerWentBackwards"}', value: 1}
 
+  - name: The stores refuse the ledger's backups for a moment, and later for long
+    interval: 1m
+    input_series:
+      - {series: 'butterfly_results_backup_failing{node="r"}', values: '0 1x2 0x5 1x10'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+      - expr: *firing
+        eval_time: 17m
+        exp_samples:
+          - {labels: '{alertname="LedgerBackupFailing"}', value: 1}
+
   - name: A store's disk goes bad, and a buffer dies
     interval: 1m
     input_series:

@@ -25,6 +25,9 @@ func (k *keeper) status() client.Status {
 	if err := k.resultDB.Problem(); err != nil {
 		status.Ledger = err.Error()
 	}
+	if err := k.resultDB.BackupProblem(); err != nil {
+		status.LedgerBackup = err.Error()
+	}
 	for i, run := range k.summaries() {
 		owed := run.Owed[k.Config.Sites[0]] + run.Owed[k.Config.Sites[1]]
 		unfinished := !run.Settled || owed > 0 || run.BeyondEnd+run.Rejected > 0 || slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return !p.Over() })

@@ -92,3 +92,13 @@ func TestAStalledPassDoesNotHideAPausedPromptPass(t *testing.T) {
 	d.sends(3, 0, 1)
 	d.troubles("warning: A prompt pass is paused")
 }
+
+func TestACancelledPromptPassIsTroubleWhileItsRunIsOpen(t *testing.T) {
+	d := newDetector(t, time.Second)
+	d.run.Passes = []client.Pass{{Name: frame.Prompt, State: client.Cancelled}}
+	d.sends(3, 0, 1)
+	d.troubles("warning: A prompt pass is cancelled")
+	d.run.Ended = true
+	d.sends(1)
+	d.troubles()
+}

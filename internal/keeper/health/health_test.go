@@ -31,6 +31,7 @@ type world struct {
 	closed, ridgeway, corbel, done     uint32
 	refused                            int
 	turnedAway                         int64
+	backupProblem                      string
 	olderRuns                          []client.Run
 }
 
@@ -73,7 +74,8 @@ func (w *world) sample() Sample {
 	}
 	return Sample{
 		Status: client.Status{
-			AsOf: w.now, Runs: append([]client.Run{run}, w.olderRuns...), Workers: map[string]client.Workers{"ridgeway": {Slots: 1}, "corbel": {Slots: 1}},
+			LedgerBackup: w.backupProblem,
+			AsOf:         w.now, Runs: append([]client.Run{run}, w.olderRuns...), Workers: map[string]client.Workers{"ridgeway": {Slots: 1}, "corbel": {Slots: 1}},
 			Nodes: []client.NodeStatus{
 				node("ridgeway", cluster.Store, w.ridgewayPace > 0, 0, w.ridgeway),
 				node("corbel", cluster.Store, w.corbelPace > 0, 0, w.corbel),
@@ -268,5 +270,16 @@ func TestFramesThatAreTurnedAwayChangeAVerdict(t *testing.T) {
 	w.troubles("warning: Frames are being turned away")
 	w.says("turned away when readout-0 answered: 401 the token has expired")
 	w.pass(20)
+	w.troubles()
+}
+
+func TestBackupsThatTheStoresRefuseAreReported(t *testing.T) {
+	w := newWorld(t)
+	w.backupProblem = "ridgeway-0 has no room for a backup of the ledger"
+	w.pass(5)
+	w.troubles("warning: The ledger is not being backed up")
+	w.says(w.backupProblem)
+	w.backupProblem = ""
+	w.pass(1)
 	w.troubles()
 }

@@ -101,8 +101,11 @@ func (f facts) disks(d *draft) {
 func (f facts) processing() client.Verdict {
 	d := begin("processing", "Processing is on time")
 	// A pause comes first, since it is the cause of the backlog that follows it.
-	for _, r := range first(f.status.Runs, func(r client.Run) bool { return slices.ContainsFunc(r.Passes, pausedPrompt) }) {
+	for _, r := range first(f.status.Runs, func(r client.Run) bool { return promptIs(r, client.Paused) }) {
 		d.raise(client.Warning, "A prompt pass is paused", "The prompt pass of run %d is paused, so its frames get no results until `butterfly pass resume %[1]d prompt`.", r.Run)
+	}
+	for _, r := range first(f.status.Runs, func(r client.Run) bool { return !r.Ended && promptIs(r, client.Cancelled) }) {
+		d.raise(client.Warning, "A prompt pass is cancelled", "Run %d is still open, but its frames get no prompt results. To process them: `butterfly reprocess %[1]d NEW-PASS`", r.Run)
 	}
 	backlog := fmt.Sprintf("%s without a result, the oldest for %s of the %s allowed.",
 		count(f.Unprocessed, "frame"), span(f.OldestUnprocessedSeconds), span(f.DeadlineSeconds))
@@ -128,6 +131,9 @@ func (f facts) processing() client.Verdict {
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return r.Opened.IsZero() && slices.ContainsFunc(r.Passes, waiting) }) {
 		d.raise(client.Warning, "A run has not been opened", "Run %d has frames, but its prompt pass waits for parameters: `butterfly pass show %[1]d prompt`", r.Run)
 	}
+	if f.status.LedgerBackup != "" {
+		d.raise(client.Warning, "The ledger is not being backed up", "The stores did not take this keeper's last backup: %s.", clause(f.status.LedgerBackup))
+	}
 	if f.total.Failed > 0 {
 		d.say("The %s program has failed on %s.", frame.Prompt, count(f.total.Failed, "frame"))
 	}
@@ -140,7 +146,9 @@ func (f facts) processing() client.Verdict {
 func stalled(p client.Pass) bool { return p.Stalled != "" }
 func waiting(p client.Pass) bool { return p.Waiting != "" }
 
-func pausedPrompt(p client.Pass) bool { return p.Name == frame.Prompt && p.State == client.Paused }
+func promptIs(r client.Run, state string) bool {
+	return slices.ContainsFunc(r.Passes, func(p client.Pass) bool { return p.Name == frame.Prompt && p.State == state })
+}
 
 func (f facts) workers(d *draft) {
 	if f.status.Workers[f.Sites[0].Name].Slots+f.status.Workers[f.Sites[1].Name].Slots == 0 && f.Unprocessed > 0 {

@@ -101,6 +101,13 @@ func (db *DB) awaitShowable(ctx context.Context, key frame.Key) error {
 	return db.until(ctx, func(c *results.Core) bool { return c.ResultBackedUp(key) })
 }
 
+// BackupProblem says why the stores did not take the last backup, or is nil.
+func (db *DB) BackupProblem() error {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	return db.backupProblem
+}
+
 // A Standing is what a restore must know of each keeper.
 type Standing struct {
 	Seen results.Marks
