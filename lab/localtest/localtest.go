@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/lab/sourcetree"
 )
 
 const (
@@ -45,6 +46,9 @@ func builder(name string) func() (string, error) {
 	return sync.OnceValues(func() (string, error) {
 		if binaryDir == "" {
 			return "", errors.New("this package needs func TestMain(m *testing.M) { localtest.Main(m) }")
+		}
+		if err := sourcetree.Depend(); err != nil {
+			return "", err
 		}
 		binary := filepath.Join(binaryDir, name)
 		args := []string{"build", "-buildvcs=false", "-o", binary}

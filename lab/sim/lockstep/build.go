@@ -16,6 +16,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/halcyon-daq/butterfly/lab/sourcetree"
 )
 
 // An Edit replaces every Old in a file with New, for one build. Old must be there.
@@ -70,6 +72,9 @@ var runtimeEdits = []Edit{
 
 // Build compiles a main package of this module to dir/NAME, with the runtime's edits and the given ones.
 func Build(pkg, dir string, edits ...Edit) (binary string, err error) {
+	if err := sourcetree.Depend(); err != nil {
+		return "", err
+	}
 	env, err := goCommand("env", "GOROOT", "GOMOD")
 	if err != nil {
 		return "", err
