@@ -9,12 +9,12 @@ import (
 )
 
 const (
-	// maxCopyFailures is how often an output may fail to reach a second machine before it gets a backup.
+	// maxCopyFailures is how often an output may fail to reach a second machine before a speculative attempt starts.
 	maxCopyFailures = 3
 
 	// An attempt is overdue when it has taken twice the longest of the last 256.
 	// Whatever the spread of work times, fewer than one in 256 outlast even the
-	// longest, so backups stay well under 1% without a model of the program.
+	// longest, so speculative attempts stay well under 1% without a model of the program.
 	timesKept     = 256
 	timesTrusted  = 32
 	overdueFactor = 2
@@ -58,7 +58,7 @@ func (t *Table) grant(w *worker, it *item) {
 	a.third, a.trial = it.strikes == strikesToFail-1, it.suspect()
 	t.counts.Attempts++
 	if len(it.attempts) > 1 {
-		t.counts.Backups++
+		t.counts.Speculative++
 	}
 }
 
@@ -216,7 +216,7 @@ func (t *Table) stop(a *attempt, state work.State, why string) {
 	t.actions.Wake = append(t.actions.Wake, a.worker.id)
 }
 
-// overdueAfter is how long an attempt of the pass may run before it gets a backup.
+// overdueAfter is how long an attempt of the pass may run before a speculative one starts beside it.
 func (t *Table) overdueAfter(p *pass) time.Duration {
 	least := minOverdue
 	if p.took.count < timesTrusted {

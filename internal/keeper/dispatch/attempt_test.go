@@ -9,7 +9,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
-func TestAHungAttemptGetsABackupAndIsStopped(t *testing.T) {
+func TestAHungAttemptGetsASpeculativeOneAndIsStopped(t *testing.T) {
 	for _, workers := range []int{1, 5} { // alone at its keeper, or not
 		w := newWorld(t, 2, 1, workers)
 		hung := prompt("s000", 30)

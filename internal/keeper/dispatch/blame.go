@@ -53,7 +53,7 @@ func (it *item) mayBeTried() bool {
 	return it.provenFailure == nil && !thirdMustWait && !it.awaitsProgram()
 }
 
-// counts reports whether an attempt's failure may become a strike. A backup or an
+// counts reports whether an attempt's failure may become a strike. A speculative or an
 // adopted attempt may have run beside the first two, and so cannot be the third.
 func (e *evidence) counts(a *attempt) bool {
 	return e.failures() < strikesToFail-1 || e.failures() == strikesToFail-1 && a.third

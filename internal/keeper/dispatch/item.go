@@ -8,7 +8,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
-// maxAttempts bounds a frame's attempts at one time: the first, and backups.
+// maxAttempts bounds a frame's attempts at one time: the first, and speculative ones.
 const maxAttempts = 3
 
 type claimState uint8

@@ -54,7 +54,7 @@ func TestSteadyRunWastesNothingAndLeavesNothingBehind(t *testing.T) {
 	}
 }
 
-func TestWidelySpreadWorkGetsFewBackups(t *testing.T) {
+func TestWidelySpreadWorkGetsFewSpeculativeAttempts(t *testing.T) {
 	w := drillWorld(t)
 	w.program = logNormal(2*time.Second, 1)
 	w.detect(120)

@@ -9,7 +9,7 @@
 //  2. When a slot is free for it, it becomes an item, and is claimed in the ledger (item.go).
 //     A live frame is claimed while it is still in transit, so that it need not wait for the ledger.
 //  3. It is leased to one of the workers that talk to this keeper (worker.go). Each
-//     lease is an attempt, and one that is overdue gets a backup (attempt.go).
+//     lease is an attempt, and a speculative one starts beside one that is overdue (attempt.go).
 //  4. The output of a finished attempt is committed.
 //
 // Nothing here makes a result unique: the commit in the ledger does that alone. Claims

@@ -19,10 +19,10 @@ type Counts struct {
 	// Uncommitted is the outputs that wait for their commit.
 	Uncommitted int
 
-	// The rest only rise. Backups are among the Attempts; Canaries and Adopted are not.
-	ClaimsWon, ClaimsLost                int
-	Attempts, Backups, Canaries, Adopted int
-	Ended                                [work.Expired + 1]int
+	// The rest only rise. Speculative ones are among the Attempts; Canaries and Adopted are not.
+	ClaimsWon, ClaimsLost                    int
+	Attempts, Speculative, Canaries, Adopted int
+	Ended                                    [work.Expired + 1]int
 }
 
 // Counts describes the table in numbers.

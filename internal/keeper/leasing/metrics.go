@@ -39,8 +39,8 @@ func newMetrics(registry prometheus.Registerer, latest func() *summary) *metrics
 	gauge("stalled_passes", "Passes that none of this keeper's workers can process.", func(s *summary) int { return len(s.stalled) })
 	counter("claims_won_total", "Frames claimed.", nil, func(s *summary) int { return s.counts.ClaimsWon })
 	counter("claims_lost_total", "Frames asked for in vain.", nil, func(s *summary) int { return s.counts.ClaimsLost })
-	counter("attempts_total", "Leases granted, backups included.", nil, func(s *summary) int { return s.counts.Attempts })
-	counter("backups_total", "Leases granted beside an overdue attempt.", nil, func(s *summary) int { return s.counts.Backups })
+	counter("attempts_total", "Leases granted, speculative ones included.", nil, func(s *summary) int { return s.counts.Attempts })
+	counter("speculative_attempts_total", "Leases granted beside an overdue attempt.", nil, func(s *summary) int { return s.counts.Speculative })
 	counter("canaries_total", "Frames given to try a worker after a failure.", nil, func(s *summary) int { return s.counts.Canaries })
 	counter("adopted_total", "Leases that workers brought from another keeper.", nil, func(s *summary) int { return s.counts.Adopted })
 	for state := work.Finished; state <= work.Expired; state++ {

@@ -22,7 +22,7 @@ import (
 const (
 	PoisonMark  = "POISON"        // it fails
 	HangMark    = "HANGING FRAME" // it never finishes
-	SlowMark    = "SLOW FRAME"    // it takes seconds, though not so long that it gets a backup
+	SlowMark    = "SLOW FRAME"    // it takes seconds, though not so long that it gets a speculative attempt
 	CrasherMark = "CRASHER FRAME" // its process exits
 	KillerMark  = "KILLER FRAME"  // it kills its worker, as one that takes all of a machine's memory might
 )
@@ -101,7 +101,7 @@ func answer(out io.Writer, output record.Output, data []byte) error {
 	}
 	time.Sleep(rand.N(120 * time.Millisecond))
 	if rand.IntN(1000) == 0 {
-		time.Sleep(8 * time.Second) // long enough to be given a backup, and so a rival
+		time.Sleep(8 * time.Second) // long enough to be given a speculative attempt, and so a rival
 	}
 	if bytes.HasPrefix(data, []byte(SlowMark)) {
 		time.Sleep(4 * time.Second)
