@@ -38,6 +38,10 @@ The record's merge used to keep the earlier of two openings and forget the other
 
 A pass in conflict stops, and does not merely raise an alarm: late results cost time, while results with the wrong calibration may be used.
 
+At first each keeper looked for conflicts twice a second, to spare the dispatcher the keeper's lock. A test failed once under load, and we took that for a small delay. It was worse: a conflict comes to light
+when the ledger returns, which is also when a backlog is waiting. With four frames waiting, the pass took them in 2 of 4 plays. The run's record now reaches the dispatcher together with the frames, and is compared with
+the pass whenever the dispatcher asks what is due. A keeper that has not yet heard of the opening still cannot know.
+
 ## Found on the way
 - A failure that the keeper itself concludes, of a frame that kills its workers, had no build, and the ledger refused it for ever. An existing end-to-end test hung.
   An attempt now starts with the build that its worker announced.

@@ -40,3 +40,4 @@ No test destroys a replacement in turn. The code treats a redo as any other pass
 ## Tests that changed
 - `TestVerifyFindsEachKindOfDifference` expected a difference for each destroyed output. It now expects one for the pass that is not complete, since a replaced output is no difference.
 - The false keepers of the client's `TestFollowGivesEachResultOnce` also answer for the pass, which `Follow` now asks for.
+- `TestADeletedRunNeverComesBack` and `TestDisksFromBeforeAWipeAreSetAside` expected `verify` to exit 0 for an open run. They now expect the same counts, and one difference alone: that the run has not ended.

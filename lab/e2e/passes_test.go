@@ -378,7 +378,7 @@ func TestAConflictHaltsAPassFromTheMomentThatTheLedgerReturns(t *testing.T) {
 	p.send(1, "s000", 1, 4)
 	for _, site := range p.Config.Sites {
 		until(t, func() error {
-			if decode[client.Run](t, p.eventually(0, "run list --json --site "+site))[0].Opened.IsZero() {
+			if decode[[]client.Run](t, p.eventually(0, "run list --json --site "+site))[0][0].Opened.IsZero() {
 				return fmt.Errorf("%s has not heard of the opening", site)
 			}
 			return nil
