@@ -46,3 +46,7 @@ the pass whenever the dispatcher asks what is due. A keeper that has not yet hea
 - A failure that the keeper itself concludes, of a frame that kills its workers, had no build, and the ledger refused it for ever. An existing end-to-end test hung.
   An attempt now starts with the build that its worker announced.
 - A keeper's announcement was cut off at 4 kB. A few stalled passes with long errors would have made it unreadable, and its workers invisible. This was found by reading.
+
+## A test that needed a quick machine
+`TestPausingResumingAndCancelling` wanted the headline "A prompt pass is paused". At a load average of 800 the pass's deadline went by first, and the headline was rightly "Results are late".
+It now takes either, and also wants the sentence that names the paused pass.

@@ -53,6 +53,7 @@ So the buffer's record only says that the frame was sent. The catalog then knows
   after the wipe the link starts cold, the first frame takes 2 s to land, and the full buffer never makes that up.
 - Seed 1259 then failed, and did so in 3 of 12 such plays, against none before. Its buffer refused a frame at once, a moment before extra copies would have made room, because it waited
   only if it had lately let a frame go. It now waits if a store has lately taken a copy.
+  That did not mend it wholly. With its early faults moved by some milliseconds it still refuses a frame in 4 of 48 plays, since the wiped site takes its first copy only 6 s after it is back.
 
 ## Tests that changed
 - `TestANewDiskNeedsAFilesystemOfItsOwn` became `TestADiskMustBeMounted`. It refuses all that it refused, and also the two cases that it used to allow.

@@ -199,7 +199,10 @@ func TestPausingResumingAndCancelling(t *testing.T) {
 	stays("pass pause 1 prompt", "prompt", client.Paused)
 	p.expect(0, "pass pause 1 prompt", "is paused")
 	p.expect(exitUnfinished, "wait 1 --timeout 1s", "pass resume 1 prompt")
-	p.expect(0, "status", "A prompt pass is paused")
+	// On a slow machine the deadline passes first, and its alarm takes the headline.
+	if o := p.pipe(nil, "status"); o.code != 0 || !o.says("The prompt pass of run 1 is paused") || !o.says("A prompt pass is paused") && !o.says("Results are late") {
+		t.Errorf("status does not warn of the pause: %s", o)
+	}
 
 	follower, followed := p.command("results 1 --pass again --follow"), make(chan outcome)
 	go func() { followed <- finish(t, follower) }()
