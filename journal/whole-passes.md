@@ -40,4 +40,7 @@ No test destroys a replacement in turn. The code treats a redo as any other pass
 ## Tests that changed
 - `TestVerifyFindsEachKindOfDifference` expected a difference for each destroyed output. It now expects one for the pass that is not complete, since a replaced output is no difference.
 - The false keepers of the client's `TestFollowGivesEachResultOnce` also answer for the pass, which `Follow` now asks for.
-- `TestADeletedRunNeverComesBack` and `TestDisksFromBeforeAWipeAreSetAside` expected `verify` to exit 0 for an open run. They now expect the same counts, and one difference alone: that the run has not ended.
+
+## Verifying an open run
+At first `verify` counted every pass of an open run as a difference, since none is complete. Seven cluster tests failed, and we began by changing them. But they do what an operator does
+after a repair during a run, and a check that always fails tells that person nothing. So the tests stayed as they were: a pass that has all its results so far is no difference, and `verify` says that the run has not ended.

@@ -19,7 +19,8 @@ func init() {
 
 Every byte of every frame and output is read from each site's own disks and
 checked here, and the two lists of results are compared. It exits 3 if anything
-differs, or if a pass that nobody cancelled is not complete.`,
+differs, or if a pass that nobody cancelled is not complete. Of a run that has not
+ended, it checks what there is so far.`,
 		Args: cobra.ExactArgs(1),
 	}
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, number uint64, _ []string) error {
@@ -49,6 +50,9 @@ func printVerdict(w io.Writer, v audit.Verdict) {
 		fmt.Fprintf(w, "%s: %s\n  cure: %s\n", d.Name, d.Problem, d.Cure)
 	}
 	fmt.Fprintf(w, "Run %d: %d frames and %d outputs (%s) are identical at both sites.\n", v.Run, v.Frames, v.Outputs, cli.Size(v.Bytes))
+	if v.Open {
+		fmt.Fprintln(w, "The run has not ended, so this is only what it has so far.")
+	}
 	for _, pass := range v.Cancelled {
 		fmt.Fprintf(w, "Pass %s was cancelled, and is not complete.\n", pass)
 	}

@@ -36,6 +36,8 @@ type Difference struct {
 // A Verdict is what Verify found.
 type Verdict struct {
 	Run uint64 `json:"run"`
+	// Open says that the run has not ended. A pass that has all its results so far is then no difference.
+	Open bool `json:"open,omitempty"`
 	// Frames and Outputs count those that were read whole at both sites, and are identical.
 	Frames  int   `json:"frames"`
 	Outputs int   `json:"outputs"`
@@ -62,7 +64,7 @@ type verifier struct {
 // compares both sites' results. It calls progress after each frame and result.
 // An error means that it could not finish, not that it found a difference.
 func Verify(ctx context.Context, c *client.Client, run client.Run, progress func()) (Verdict, error) {
-	v := &verifier{client: c, progress: progress, lost: map[string]frame.Set{}, verdict: Verdict{Run: run.Run, Differences: []Difference{}}}
+	v := &verifier{client: c, progress: progress, lost: map[string]frame.Set{}, verdict: Verdict{Run: run.Run, Open: !run.Ended, Differences: []Difference{}}}
 	if err := v.frames(ctx, run.Run); err != nil {
 		return Verdict{}, err
 	}
@@ -143,9 +145,10 @@ func survey(ctx context.Context, c *client.Client, run uint64) ([]*stream, error
 // pass checks that a pass is over, and that no frame has two results, at one site or between them. It reads each output.
 func (v *verifier) pass(ctx context.Context, state client.Pass) error {
 	run, pass := v.verdict.Run, state.Name
+	keptUp := v.verdict.Open && state.State == client.Running && state.Done == state.Due && state.OutputsUnreadable == 0
 	if state.State == client.Cancelled {
 		v.verdict.Cancelled = append(v.verdict.Cancelled, pass)
-	} else if err := state.Check(); err != nil {
+	} else if err := state.Check(); err != nil && !keptUp {
 		v.verdict.Differences = append(v.verdict.Differences, Difference{
 			Name: fmt.Sprintf("runs/%d/passes/%s", run, pass), Problem: err.Error(),
 			Cure: cmp.Or(state.Stalled, fmt.Sprintf("verify again after `butterfly wait %d --pass %s`", run, pass)),
