@@ -343,9 +343,6 @@ type Status struct {
 	// Deleted are the deleted runs that have late frames.
 	Deleted []Run  `json:"deleted,omitempty"`
 	Health  Health `json:"health"`
-	// Builds are those of this keeper and the nodes that it talks to, the commonest first.
-	// The other site's workers are not among them.
-	Builds []Build `json:"builds"`
 	// OddWorkers are those whose build of a program is not the commonest, which is the one that a new pass takes.
 	OddWorkers []OddWorkers `json:"odd_workers,omitempty"`
 }
@@ -356,13 +353,4 @@ type OddWorkers struct {
 	ProgramID string   `json:"program_id"`
 	Commonest string   `json:"commonest"`
 	Workers   []string `json:"workers"`
-}
-
-// A Build is one build of Butterfly, and the nodes that run it.
-type Build struct {
-	Name     string `json:"name"`
-	Protocol int    `json:"protocol"`
-	// Understood is false if the keeper refuses these nodes' messages, because it does not know their protocol.
-	Understood bool     `json:"understood"`
-	Nodes      []string `json:"nodes"`
 }

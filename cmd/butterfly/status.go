@@ -31,7 +31,6 @@ func printStatus(w io.Writer, status client.Status) {
 	printVerdicts(w, status.Health.Verdicts)
 	fmt.Fprintln(w)
 	printMachines(w, status.Nodes)
-	printBuilds(w, status.Builds)
 	fmt.Fprintln(w)
 	printLedger(w, status.LedgerMembers)
 	cli.Row(w, "SITE", "WORKERS", "QUARANTINED", "SLOTS", "BUSY")
@@ -91,16 +90,6 @@ func printLedger(w io.Writer, members []client.LedgerMember) {
 		fmt.Fprintf(w, "    %s %s.\n", m.Name, m.Problem)
 	}
 	fmt.Fprintln(w)
-}
-
-func printBuilds(w io.Writer, builds []client.Build) {
-	if len(builds) < 2 {
-		return
-	}
-	fmt.Fprintln(w, "\nThe nodes run mixed builds:")
-	for _, b := range builds {
-		fmt.Fprintf(w, "    %s on %s\n", b.Name, someOf(b.Nodes))
-	}
 }
 
 // someOf lists as many names as fit a line.

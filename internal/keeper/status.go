@@ -21,7 +21,7 @@ func (k *keeper) getStatus(w http.ResponseWriter, _ *http.Request, _ target) err
 
 func (k *keeper) status() client.Status {
 	status := client.Status{Site: k.Self.Location, Keeper: k.Self.Name, AsOf: clock.Now().UTC(), Workers: k.farm.Load().Workers, Runs: []client.Run{}}
-	status.Builds, status.OddWorkers = k.builds(), k.oddWorkers()
+	status.OddWorkers = k.oddWorkers()
 	if err := k.resultDB.Problem(); err != nil {
 		status.Ledger = err.Error()
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/revocation"
 	"github.com/halcyon-daq/butterfly/internal/statefile"
 	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/version"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -82,7 +83,7 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 		}
 		defer lock.Close()
 	}
-	n.Log.Info("starting", "role", n.Self.Role, "location", n.Self.Location, "addr", n.Self.Addr, "pid", os.Getpid())
+	n.Log.Info("starting", "build", version.Build(), "role", n.Self.Role, "location", n.Self.Location, "addr", n.Self.Addr, "pid", os.Getpid())
 	// A duration that is too short costs false alarms and needless work. A node that refused to start would cost frames.
 	for _, problem := range timing.Check(config.Deadline, config.StoreGrace) {
 		n.Log.Warn("a duration is too short", "problem", problem)
@@ -140,6 +141,9 @@ func newRegistry(identity *auth.Identity) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "butterfly_build_info", Help: "1, with this node's build as a label.", ConstLabels: prometheus.Labels{"build": version.Build()},
+		}, func() float64 { return 1 }),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "butterfly_certificate_expiry_timestamp_seconds",

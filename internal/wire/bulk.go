@@ -26,7 +26,7 @@ var ErrStalled = errors.New("the transfer stalled")
 func (c *Client) Bulk(ctx context.Context, to *cluster.Node, method, pathAndQuery string, body io.Reader, size int64) (*http.Response, error) {
 	resp, err := c.peer(to).transfer(ctx, method, pathAndQuery, body, size)
 	if err == nil {
-		err = c.versions.checkAnswer(to.Name, resp)
+		err = checkAnswer(to.Name, resp)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s at %s: %w", method, to.Name, err)

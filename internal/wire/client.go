@@ -38,7 +38,6 @@ const (
 type Client struct {
 	identity *auth.Identity
 	dialer   timedDialer
-	versions peerVersions
 
 	mu    sync.Mutex
 	peers map[[2]string]*peer // by name and address
@@ -64,7 +63,6 @@ type peer struct {
 	name, addr  string
 	node        *cluster.Node
 	identity    *auth.Identity
-	versions    *peerVersions // the client's
 	calls, bulk *http.Transport
 
 	mu   sync.Mutex
@@ -85,7 +83,7 @@ func (c *Client) peer(to *cluster.Node) *peer {
 	key := [2]string{to.Name, to.Addr}
 	p := c.peers[key]
 	if p == nil {
-		p = &peer{name: to.Name, addr: to.Addr, node: to, identity: c.identity, versions: &c.versions, calls: c.transport(), bulk: c.transport()}
+		p = &peer{name: to.Name, addr: to.Addr, node: to, identity: c.identity, calls: c.transport(), bulk: c.transport()}
 		p.calls.Protocols.SetHTTP2(true)
 		p.calls.DialTLSContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
 			raw, err := c.dialer.DialContext(ctx, network, addr)

@@ -59,7 +59,7 @@ func (c *Client) Duplex(ctx context.Context, to *cluster.Node, path string) (*Du
 		if err != nil {
 			return err
 		}
-		return c.versions.checkAnswer(to.Name, resp)
+		return checkAnswer(to.Name, resp)
 	}
 	return d, req.Write(d)
 }

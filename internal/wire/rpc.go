@@ -83,7 +83,7 @@ func (p *peer) call(ctx context.Context, method string, req, resp any) error {
 	if err != nil {
 		return err
 	}
-	if err := p.versions.checkAnswer(p.name, answer); err != nil {
+	if err := checkAnswer(p.name, answer); err != nil {
 		return err
 	}
 	defer answer.Body.Close()

@@ -40,7 +40,6 @@ type Server struct {
 	tokens     *auth.Tokens
 	log        *slog.Logger
 	mux        *http.ServeMux
-	versions   peerVersions
 	versionLog rate.Sometimes
 	limiter    limiter
 	places     places
@@ -65,7 +64,7 @@ func (s *Server) Bulk(pattern string, callers []cluster.Role, fn func(http.Respo
 			return Errorf(http.StatusForbidden, "%s is a %s, which may not do this", from.Name, from.Role)
 		}
 		w.Header()[versionHeader] = ownVersion
-		if err := s.versions.check(from.Name, r.Header); err != nil {
+		if err := checkVersion(from.Name, r.Header); err != nil {
 			s.versionLog.Do(func() { s.log.Error("refusing a node's messages", "error", err) })
 			return err
 		}

@@ -34,9 +34,6 @@ func TestARequestOfAnUnknownVersionReachesNoHandler(t *testing.T) {
 		if Status(err) != http.StatusUpgradeRequired || !strings.Contains(err.Error(), "speaks protocol") {
 			t.Errorf("version %q: %v", unknown, err)
 		}
-		if v := PeerVersions(p.client, p.server)["keeper"]; v.Understood() || v.Build == "" {
-			t.Errorf("version %q is remembered as %+v", unknown, v)
-		}
 	}
 }
 

@@ -1,15 +1,17 @@
 package e2e
 
 import (
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
-func TestAnotherBuildWorksBesideThisOneAndShowsInTheStatus(t *testing.T) {
+func TestAnotherBuildWorksBesideThisOneAndShowsInItsMetrics(t *testing.T) {
 	u := newUser(t, leanShape())
 	next := filepath.Join(u.dir, "butterfly-next")
 	const module = "github.com/halcyon-daq/butterfly"
@@ -17,9 +19,6 @@ func TestAnotherBuildWorksBesideThisOneAndShowsInTheStatus(t *testing.T) {
 		t.Fatal(o)
 	}
 	if o := finish(t, exec.Command(next, "version")); !o.says("butterfly v9.9.9 (protocol 2") {
-		t.Fatal(o)
-	}
-	if o := u.pipe(nil, "status"); o.code != 0 || o.says("mixed builds") {
 		t.Fatal(o)
 	}
 
@@ -34,13 +33,15 @@ func TestAnotherBuildWorksBesideThisOneAndShowsInTheStatus(t *testing.T) {
 			t.Cleanup(func() { upgraded.Wait() })
 		}
 	}
-	u.eventually(0, "status", "mixed builds", "v9.9.9 on "+store.Name)
 	u.expect(0, "run start 1")
 	u.send(1, "s000", 0, 2)
 	u.send(1, "s001", 0, 2)
 	u.expect(0, "run end 1 --frames 2")
 	u.expect(0, "wait 1")
 	u.eventually(0, "verify 1")
+	if _, metrics := u.outsider().ask(http.MethodGet, "https://"+store.Addr+"/metrics", nil); !strings.Contains(string(metrics), `butterfly_build_info{build="v9.9.9"} 1`) {
+		t.Errorf("%s does not name its build in its metrics", store.Name)
+	}
 }
 
 func TestEveryRoleRefusesADirectoryOfTheFirstFormat(t *testing.T) {

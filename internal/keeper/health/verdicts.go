@@ -236,9 +236,6 @@ func (f facts) sites() client.Verdict {
 	for _, m := range first(f.status.LedgerMembers, func(m client.LedgerMember) bool { return m.OutSeconds > timing.UnsavedAlarm.Seconds() }) {
 		d.raise(client.Warning, "A ledger member is out of service", "%s %s, and has not served for %s.", m.Name, m.Problem, span(m.OutSeconds))
 	}
-	for _, b := range first(f.status.Builds, func(b client.Build) bool { return !b.Understood }) {
-		d.raise(client.Warning, "A node runs an incompatible build", "The messages of %s are refused, because its build, %s, speaks protocol %d.", b.Nodes[0], b.Name, b.Protocol)
-	}
 	if d.Level == client.Fine {
 		d.say("Every store answers, and neither site is in debt.")
 	}
