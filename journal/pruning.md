@@ -4,7 +4,7 @@
 and `cmd/butterfly`, without tests, comments or blank lines. We read it as its next maintainer would, and hoped to find 1,000 that could go.
 
 **The wrong guess** was that much of it is dead or repeated. `deadcode`, a search for names that only tests use, and a search for repeated runs of six lines found almost
-nothing. We took out 350 in all, and more than half of those are small features.
+nothing. We took out 460 in all, and more than half of those are small features.
 
 ## The same behaviour in fewer lines
 
@@ -16,6 +16,7 @@ nothing. We took out 350 in all, and more than half of those are small features.
 | A run's cached summary is replaced or dropped, and has no third state. One unused method went with it | 19 |
 | A test compares the constant durations. Every node did so at every start | 13 |
 | Every JSON body is read in one way. So the end of a run and a revocation now refuse an unknown key too | 10 |
+| A read of a copy has an offset and no length, which nobody asked for | 17 |
 | The attempts that have ended are a list, not a ring | 9 |
 | Two loops that libraries have | 8 |
 
@@ -23,6 +24,7 @@ nothing. We took out 350 in all, and more than half of those are small features.
 
 | Feature | Why | Instead | Lines |
 |---|---|---|---|
+| The list of builds in the status, and its warning of an incompatible one | Every node had to remember its peers' builds, and forget those that had left | The metric `butterfly_build_info`. A refused message is still logged, with both builds | 92 |
 | An external etcd | Plain etcd [loses acknowledged writes](ledger-amnesia.md) when a disk comes back empty, so this option could give a frame two results | The ledger role | 45 |
 | `export --rucio` | It was three columns of the manifest, and had never met a Rucio server | The manifest | 43 |
 | `butterfly checksum` | It was only `up`'s default program, which then had to guess whether the binary had moved | `cksum` | 33 |
@@ -31,7 +33,7 @@ nothing. We took out 350 in all, and more than half of those are small features.
 | The progress bar of `get` | Its list of files had to wait for the bar to end | Each file is named when it is whole | 24 |
 | `redo --list` | A second listing of results | `results --json` names each one's worker | 16 |
 
-The tests of `min_work`, of the list for Rucio and of the `etcd` key went with them. The test of `redo` now reads `results --json`.
+The tests of `min_work`, of the list for Rucio and of the `etcd` key went with them. The test of `redo` now reads `results --json`, and that of mixed builds reads the metric.
 
 ## Tried, or weighed, and kept
 

@@ -181,7 +181,7 @@ func (k *keeper) restoreIfSame(ctx context.Context, key frame.Key, redo string) 
 		return true, nil
 	}
 	_, err = protocol.Hedge(ctx, k.homes(key, k.Self.Location), promptly, func(ctx context.Context, home *cluster.Node) (protocol.Done, error) {
-		output, body, err := protocol.Get(ctx, k.Client, holders[0], redone.Key, redone.Sum, protocol.Part{})
+		output, body, err := protocol.Get(ctx, k.Client, holders[0], redone.Key, redone.Sum, 0)
 		if err != nil {
 			return protocol.Done{}, err
 		}

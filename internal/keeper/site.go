@@ -154,7 +154,7 @@ func (a archive) Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byte,
 	// A pack may be asked for before the inventories show it, so its homes are tried too.
 	stores := slices.Concat(a.holders(key, a.Self.Location), a.holders(key, a.Config.OtherSite(a.Self.Location)), a.homes(key, a.Self.Location))
 	return protocol.Hedge(ctx, stores, promptly, func(ctx context.Context, store *cluster.Node) ([]byte, error) {
-		_, body, err := protocol.Get(ctx, a.Client, store, key, sum, protocol.Part{})
+		_, body, err := protocol.Get(ctx, a.Client, store, key, sum, 0)
 		if err != nil {
 			return nil, err
 		}

@@ -28,26 +28,15 @@ const (
 	copyHeader = "Butterfly-Copy"
 )
 
-// A Part is the bytes of a copy from an offset on: Length of them, or if that is 0, the rest.
-type Part struct{ Offset, Length int64 }
-
-// Of is how many bytes the part has of a copy of the given size.
-func (p Part) Of(size int64) int64 {
-	if p.Length > 0 {
-		return min(p.Length, size-p.Offset)
-	}
-	return size - p.Offset
-}
-
-// Get reads part of a copy's bytes. A zero sum asks for whichever
+// Get reads a copy's bytes from an offset on. A zero sum asks for whichever
 // bytes the node serves under the key. The caller checks them against the Copy.
-func Get(ctx context.Context, c *wire.Client, from *cluster.Node, key frame.Key, sum frame.Sum, part Part) (frame.Copy, io.ReadCloser, error) {
-	return get(ctx, c, from, bytesPath+"?", key, sum, part)
+func Get(ctx context.Context, c *wire.Client, from *cluster.Node, key frame.Key, sum frame.Sum, offset int64) (frame.Copy, io.ReadCloser, error) {
+	return get(ctx, c, from, bytesPath+"?", key, sum, offset)
 }
 
 // GetInput is a worker's Get, of an input of its lease.
 func GetInput(ctx context.Context, c *wire.Client, from *cluster.Node, token permit.Token, key frame.Key) (frame.Copy, io.ReadCloser, error) {
-	return get(ctx, c, from, leased(token), key, frame.Sum{}, Part{})
+	return get(ctx, c, from, leased(token), key, frame.Sum{}, 0)
 }
 
 func leased(token permit.Token) string {
@@ -56,14 +45,14 @@ func leased(token permit.Token) string {
 
 func tokenOf(r *http.Request) permit.Token { return permit.Token(r.URL.Query().Get("permit")) }
 
-func get(ctx context.Context, c *wire.Client, from *cluster.Node, prefix string, key frame.Key, sum frame.Sum, part Part) (frame.Copy, io.ReadCloser, error) {
-	path := fmt.Sprintf("%scopy=%s&offset=%d&length=%d", prefix, encodeCopy(frame.Copy{Key: key, Sum: sum}), part.Offset, part.Length)
+func get(ctx context.Context, c *wire.Client, from *cluster.Node, prefix string, key frame.Key, sum frame.Sum, offset int64) (frame.Copy, io.ReadCloser, error) {
+	path := fmt.Sprintf("%scopy=%s&offset=%d", prefix, encodeCopy(frame.Copy{Key: key, Sum: sum}), offset)
 	resp, err := c.Bulk(ctx, from, http.MethodGet, path, nil, 0)
 	if err != nil {
 		return frame.Copy{}, nil, err
 	}
 	got, err := decodeCopy(resp.Header.Get(copyHeader))
-	if err == nil && (got.Key != key || sum != frame.Sum{} && got.Sum != sum || part.Of(got.Size) != resp.ContentLength) {
+	if err == nil && (got.Key != key || sum != frame.Sum{} && got.Sum != sum || got.Size-offset != resp.ContentLength) {
 		err = fmt.Errorf("%s answered with other bytes than %s", from.Name, key)
 	}
 	if err != nil {
@@ -114,7 +103,7 @@ func ServeGetInput(s *wire.Server, open func(context.Context, wire.Peer, permit.
 
 func serveGet(s *wire.Server, path string, callers []cluster.Role, open func(*http.Request, wire.Peer, frame.Copy) (Source, error)) {
 	s.Bulk("GET "+path, callers, func(w http.ResponseWriter, r *http.Request, from wire.Peer) error {
-		asked, part, err := parseQuery(r.URL.Query())
+		asked, offset, err := parseQuery(r.URL.Query())
 		if err != nil {
 			return err
 		}
@@ -124,21 +113,16 @@ func serveGet(s *wire.Server, path string, callers []cluster.Role, open func(*ht
 		}
 		defer source.Close()
 		size := source.Copy().Size
-		if part.Offset > size {
-			return wire.Errorf(http.StatusRequestedRangeNotSatisfiable, "%s ends before byte %d", asked.Key, part.Offset)
+		if offset > size {
+			return wire.Errorf(http.StatusRequestedRangeNotSatisfiable, "%s ends before byte %d", asked.Key, offset)
 		}
-		if _, err := source.Seek(part.Offset, io.SeekStart); err != nil {
+		if _, err := source.Seek(offset, io.SeekStart); err != nil {
 			return err
 		}
 		w.Header().Set(copyHeader, encodeCopy(source.Copy()))
 		w.Header().Set("Content-Type", "application/octet-stream")
-		w.Header().Set("Content-Length", strconv.FormatInt(part.Of(size), 10))
-		if part.Offset+part.Of(size) == size {
-			_, err = source.WriteTo(w) // in large writes
-		} else {
-			_, err = io.CopyN(w, source, part.Length)
-		}
-		if err != nil {
+		w.Header().Set("Content-Length", strconv.FormatInt(size-offset, 10))
+		if _, err := source.WriteTo(w); err != nil {
 			panic(http.ErrAbortHandler) // the answer has begun: all that is left is to break it off
 		}
 		return nil
@@ -167,18 +151,13 @@ func servePut(s *wire.Server, path string, callers []cluster.Role, keep func(wir
 	})
 }
 
-func parseQuery(query url.Values) (frame.Copy, Part, error) {
-	c, err := decodeCopy(query.Get("copy"))
-	number := func(name string) int64 {
-		n, malformed := strconv.ParseUint(cmp.Or(query.Get(name), "0"), 10, 63)
-		err = errors.Join(err, malformed)
-		return int64(n)
+func parseQuery(query url.Values) (_ frame.Copy, offset int64, _ error) {
+	c, badCopy := decodeCopy(query.Get("copy"))
+	n, badOffset := strconv.ParseUint(cmp.Or(query.Get("offset"), "0"), 10, 63)
+	if err := errors.Join(badCopy, badOffset); err != nil {
+		return c, 0, wire.Errorf(http.StatusBadRequest, "malformed copy or offset: %w", err)
 	}
-	part := Part{Offset: number("offset"), Length: number("length")}
-	if err != nil {
-		return c, part, wire.Errorf(http.StatusBadRequest, "malformed copy or part: %w", err)
-	}
-	return c, part, nil
+	return c, int64(n), nil
 }
 
 func encodeCopy(c frame.Copy) string {

@@ -15,7 +15,7 @@ func FuzzParseQuery(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := decodeCopy(encodeCopy(c)); err != nil || again != c || at.Offset < 0 || c.Size < 0 || c.Key.Check() != nil {
+		if again, err := decodeCopy(encodeCopy(c)); err != nil || again != c || at < 0 || c.Size < 0 || c.Key.Check() != nil {
 			t.Fatalf("accepted %+v at %d: %v", c, at, err)
 		}
 	})

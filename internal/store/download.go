@@ -109,7 +109,7 @@ type failover struct {
 func (f *failover) turnElsewhere(cause error) error {
 	f.release()
 	for ; len(f.others) > 0; f.others = f.others[1:] {
-		described, body, err := protocol.Get(f.ctx, f.client, f.others[0], f.described.Key, f.described.Sum, protocol.Part{Offset: f.offset})
+		described, body, err := protocol.Get(f.ctx, f.client, f.others[0], f.described.Key, f.described.Sum, f.offset)
 		if err == nil {
 			f.described, f.remote = described, body
 			return nil

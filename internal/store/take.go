@@ -164,7 +164,7 @@ func (s *store) fetch(ctx context.Context, t *turn, from *cluster.Node, req prot
 
 // fetchNearby reads the rest of a copy from a store of this site, in one request.
 func (s *store) fetchNearby(from *cluster.Node, key frame.Key, p *partial) error {
-	source, body, err := protocol.Get(s.life, s.Client, from, key, p.source.Sum, protocol.Part{Offset: p.size()})
+	source, body, err := protocol.Get(s.life, s.Client, from, key, p.source.Sum, p.size())
 	if err != nil {
 		return err
 	}

@@ -317,7 +317,7 @@ func (s *shift) awaitAtBothSites(run uint64, stream string, first uint32, data [
 		for _, site := range s.Config.Sites {
 			until(s.t, func() error {
 				for _, store := range s.Config.Select(site, cluster.Store) {
-					_, body, err := protocol.Get(s.t.Context(), keeper.Client, store, key, frame.SumOf(part), protocol.Part{})
+					_, body, err := protocol.Get(s.t.Context(), keeper.Client, store, key, frame.SumOf(part), 0)
 					if err != nil {
 						continue
 					}

@@ -78,7 +78,7 @@ func TestAWorkerWithoutALeaseCanDoNothing(t *testing.T) {
 	u.outsider().serves("runs/1/streams/s000/frames/0?local=true", []byte(u.expect(0, "get 1 s000 0")))
 	r, junk := u.rogue(1), noise(1000)
 	for _, store := range u.Config.Select("", cluster.Store) {
-		_, _, err := protocol.Get(t.Context(), r.Client, store, frame.Key{Run: 1, Stream: "s000"}, frame.Sum{}, protocol.Part{})
+		_, _, err := protocol.Get(t.Context(), r.Client, store, frame.Key{Run: 1, Stream: "s000"}, frame.Sum{}, 0)
 		wantStatus(t, http.StatusForbidden, "a read at "+store.Name, err)
 		err = protocol.Put(t.Context(), r.Client, store, outputOf(frame.Key{Run: 2, Pass: "invented", Stream: "s000"}, junk), bytes.NewReader(junk))
 		wantStatus(t, http.StatusForbidden, "junk for "+store.Name, err)
