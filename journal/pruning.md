@@ -48,4 +48,6 @@ The tests of `min_work`, of the list for Rucio and of the `etcd` key went with t
 
 With most of these changes, the kept schedule `random-21.json` broke promise 6. A buffer stayed 98% full while two buffers shared one link of 1.2 times the data rate, and it refused a
 frame 17.8 s after the sites were back. None of the changes touches a buffer or a link, but any change reorders a simulation's events. With the same faults and 12 other seeds, the schedule passed both with the
-changes and without. It passed again after unrelated changes to the simulation, so **the fault is rare, and is not mended**. It looks like that of [seed 20814](full-buffers.md).
+changes and without. It passed again after unrelated changes to the simulation, so **the fault was rare, and is not mended**. It looks like that of [seed 20814](full-buffers.md).
+
+With the new link the same faults break the promise more often: with 4 of 25 seeds before the last two removals, and 2 of 25 after them. The kept seed is among them both times.
