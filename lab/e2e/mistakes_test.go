@@ -200,7 +200,7 @@ func TestExportReplacesOnlyAManifest(t *testing.T) {
 	must(cluster.Load(s.ConfigPath()))
 	must(0, os.Mkdir(filepath.Join(s.dir, "directory"), 0o700))
 	s.expect(1, "export 1 directory")
-	if left := must(os.ReadDir(s.dir)); len(left) != 3 {
+	if left := must(os.ReadDir(s.dir)); len(left) != 2 {
 		t.Errorf("the exports left %v", left)
 	}
 }
