@@ -99,3 +99,7 @@ So the fault of [full buffers](full-buffers.md) is not gone, and any change to t
 No limit, seed or workload was changed. Two tests look for "deferred" where the reason said "held back". The stand-ins for a keeper in `dispatch` and `worker` now supply a vote, and one
 hand-made heartbeat names a build, where it had an empty one.
 The test that an announcement is shortened to fit the ledger went with announcements. Two tests in `resultdb` that watched one to see a keeper's session now count the live keys.
+
+## A keeper that has not yet counted the builds
+A keeper that restarts before a pass's first result adopts running attempts before it has a vote. It took "no build yet" for "another build", and threw finished work away.
+`TestRunningWorkOutlivesItsKeeperAndItsStore` showed the frame processed twice. Such a report now waits until the build is chosen.

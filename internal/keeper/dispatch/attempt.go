@@ -118,7 +118,11 @@ func (t *Table) adopt(w *worker, r work.Report) *attempt {
 // progress applies a worker's report to a running attempt.
 func (t *Table) progress(a *attempt, r work.Report) {
 	r.Lease, a.ran = a.Lease, t.since(a.started)
-	if (r.State == work.Finished || r.State == work.Failed) && !a.pass.takes(r.ProgramID) {
+	over := r.State == work.Finished || r.State == work.Failed
+	if over && a.pass.build == "" {
+		return // it was adopted by a keeper that has yet to count the builds, and the worker will report it again
+	}
+	if over && !a.pass.takes(r.ProgramID) {
 		r = work.Report{Lease: a.Lease, State: work.Returned, Error: "the pass keeps to another build than " + r.ProgramID}
 	}
 	switch r.State {
