@@ -88,7 +88,7 @@ func (a archive) PutBackup(ctx context.Context, b *results.Backup) error {
 	for i, store := range stores {
 		lists[i%2] = append(lists[i%2], store)
 	}
-	backup, outcomes := protocol.Backup{Number: b.Number, Data: b.Bytes()}, make(chan error, len(lists))
+	backup, outcomes := protocol.Backup{Number: b.Number, Data: b.Bytes(), Marks: b.Marks.Bytes()}, make(chan error, len(lists))
 	for _, list := range lists {
 		go func() {
 			_, err := protocol.Hedge(ctx, list, promptly, func(ctx context.Context, store *cluster.Node) (protocol.Done, error) {
@@ -101,6 +101,18 @@ func (a archive) PutBackup(ctx context.Context, b *results.Backup) error {
 		return errors.Join(first, second)
 	}
 	return nil
+}
+
+// Shown asks every store, since a keeper that has just started or woken does not know which are up.
+func (a archive) Shown(ctx context.Context) (all []results.Marks) {
+	ctx, cancel := context.WithTimeout(ctx, secondLocationWait)
+	defer cancel()
+	for _, note := range slices.Concat(askAll(ctx, a.Client, protocol.Shown, a.Config.Select("", cluster.Store), protocol.Done{})...) {
+		if marks, err := results.ParseMarks(note); err == nil {
+			all = append(all, marks)
+		}
+	}
+	return all
 }
 
 func (k *keeper) storesWhere(match func(*catalog.Source) bool) (names []string) {

@@ -15,6 +15,7 @@
 //	keeper         store          Drop     these extra copies may have become needless
 //	keeper         store          BackUp   keep this backup of the ledger
 //	keeper         store          Backups  all that you have of one keeper's backups
+//	keeper         store          Shown    how far the ledger had come, by each keeper's last backup
 //	buffer         keeper         Recall   what is known of my streams
 //	buffer         keeper         Lookup   the checksum of a frame that I have forgotten
 //	any            store keeper   Hello    tell me when you restart
@@ -48,6 +49,7 @@ var (
 	Drop    = method[DropRequest, Done]("drop", cluster.Keeper)
 	BackUp  = method[Backup, Done]("back-up", cluster.Keeper)
 	Backups = method[string, [][]byte]("backups", cluster.Keeper)
+	Shown   = method[Done, [][]byte]("shown", cluster.Keeper)
 	Recall  = method[RecallRequest, Recalled]("recall", cluster.Buffer)
 	Lookup  = method[frame.Key, []frame.Copy]("lookup", cluster.Buffer)
 	Hello   = method[uint64, uint64]("hello", cluster.Buffer, cluster.Store, cluster.Keeper)
@@ -64,6 +66,8 @@ type Done struct{}
 type Backup struct {
 	Number int
 	Data   []byte
+	// Marks are those in Data. They are kept apart too, since Shown is asked for often.
+	Marks []byte
 }
 
 // A TakeRequest asks a store to have a copy. Asking twice does no harm.
@@ -79,6 +83,8 @@ type TakeRequest struct {
 	Insist bool
 	// Incarnation is a buffer's. Keepers need not say theirs, since they ask only stores that share it.
 	Incarnation inventory.Incarnation
+	// Closed is given for a frame of a deleted run. If the store has the same bytes from before the deletion, they take this time.
+	Closed int64
 }
 
 // Check refuses a request for a copy that a store cannot have.

@@ -14,6 +14,8 @@ import (
 // never cease, and would use up the room that a full disk keeps for records.
 const backupRoom = 8 << 20
 
+const marksPrefix = "ledger-marks/"
+
 func backupPrefix(keeper string) string { return "ledger/" + keeper + "/" }
 
 // putBackup keeps a keeper's backup of the ledger as a note, in place of its last one of that number.
@@ -21,16 +23,26 @@ func (s *store) putBackup(_ context.Context, from wire.Peer, b protocol.Backup) 
 	if _, free := s.storage.Disk.Usage(); free < backupRoom+2*int64(len(b.Data)) {
 		return protocol.Done{}, wire.Errorf(http.StatusInsufficientStorage, "%s has no room for a backup of the ledger", s.Self.Name)
 	}
-	return protocol.Done{}, s.storage.Disk.PutNotes(map[string][]byte{fmt.Sprint(backupPrefix(from.Name), b.Number): b.Data})
+	return protocol.Done{}, s.storage.Disk.PutNotes(map[string][]byte{fmt.Sprint(backupPrefix(from.Name), b.Number): b.Data, marksPrefix + from.Name: b.Marks})
 }
 
-// backups returns all of one keeper's backups. The disks may have different ones of a number.
-func (s *store) backups(_ context.Context, _ wire.Peer, keeper string) (all [][]byte, _ error) {
+// backups returns all of one keeper's backups.
+func (s *store) backups(_ context.Context, _ wire.Peer, keeper string) ([][]byte, error) {
+	return s.notesUnder(backupPrefix(keeper)), s.storage.Disk.Problem()
+}
+
+// shown returns the marks of each keeper's last backup.
+func (s *store) shown(context.Context, wire.Peer, protocol.Done) ([][]byte, error) {
+	return s.notesUnder(marksPrefix), nil
+}
+
+// notesUnder returns the notes whose names have a prefix. The disks may have different ones of a name.
+func (s *store) notesUnder(prefix string) (all [][]byte) {
 	sent := map[string]bool{}
 	for name, note := range s.storage.Disk.Notes() {
-		if strings.HasPrefix(name, backupPrefix(keeper)) && !sent[string(note)] {
+		if strings.HasPrefix(name, prefix) && !sent[string(note)] {
 			all, sent[string(note)] = append(all, note), true
 		}
 	}
-	return all, s.storage.Disk.Problem()
+	return all
 }

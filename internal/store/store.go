@@ -93,6 +93,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.Drop.Serve(n.Server, s.drop)
 	protocol.BackUp.Serve(n.Server, s.putBackup)
 	protocol.Backups.Serve(n.Server, s.backups)
+	protocol.Shown.Serve(n.Server, s.shown)
 	n.Server.Public("GET /v1/runs/{run}/streams/{stream}/frames/{frame}", auth.None, s.download)
 	n.Server.Public("GET /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}", auth.None, s.download)
 	return h.Serving(ctx, n)

@@ -24,6 +24,7 @@ type Archive struct {
 	sums    sync.Map // by key: the first
 	objects sync.Map // by name
 	backups sync.Map // by backupName
+	shown   sync.Map // by keeper
 }
 
 type backupName struct {
@@ -53,7 +54,18 @@ func (a *Archive) PutBackup(ctx context.Context, b *results.Backup) error {
 		return errors.New("no store took it")
 	}
 	a.backups.Store(backupName{b.Keeper, b.Number}, b.Bytes())
+	a.shown.Store(b.Keeper, b.Marks)
 	return nil
+}
+
+// Shown is the marks of each keeper's last backup, unless a test has chosen to fork the ledger.
+func (a *Archive) Shown(context.Context) (all []results.Marks) {
+	for _, marks := range a.shown.Range {
+		if !a.Forked.Load() {
+			all = append(all, marks.(results.Marks))
+		}
+	}
+	return all
 }
 
 // Backups is what results.Evidence wants.

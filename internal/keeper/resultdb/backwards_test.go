@@ -61,6 +61,27 @@ func TestALedgerThatOneKeeperKnowsToBeRolledBackIsClosedToAll(t *testing.T) {
 	b.open("dark meanwhile").refuses(t)
 }
 
+// The keepers that saw the lost writes may be slow, stopped or replaced. Their backups say what they showed.
+func TestARolledBackLedgerIsRefusedThoughNoKeeperRemembers(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	k.fill(t, frame.SetOf(0))
+	backup := filepath.Join(b.dir, "backup")
+	b.offline(func(dir string) { check(t, os.CopyFS(backup, os.DirFS(dir))) })
+	k.fill(t, frame.Span(1, 5))
+	k.list(t, "")
+	k.stop()
+	b.offline(func(dir string) { check(t, errors.Join(os.RemoveAll(dir), os.Rename(backup, dir))) })
+
+	dark := b.open("dark meanwhile")
+	eventually(t, "the ledger is judged", func() bool { return dark.Loaded() || errors.Is(dark.Problem(), results.ErrBackwards) })
+	if dark.Loaded() {
+		t.Fatal("a keeper took up a ledger that lacks results which were shown")
+	}
+	eventually(t, "the ledger is closed to all", func() bool { return b.keys(results.Mirrored+"closed") == 1 })
+}
+
 func TestEmptyLedgerIsRefused(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)

@@ -1,6 +1,7 @@
 package resultdb
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,7 +58,7 @@ func (db *DB) Run(ctx context.Context) error {
 // only way to know that the ledger is still the one that was being followed.
 func (db *DB) follow(ctx context.Context) {
 	for ctx.Err() == nil {
-		err := db.ledger.Follow(ctx, follower{db})
+		err := db.ledger.Follow(ctx, follower{db, ctx})
 		refused := errors.Is(err, results.ErrBackwards) || errors.Is(err, results.ErrUnreadable)
 		db.mu.Lock()
 		previous := db.lost
@@ -82,7 +83,10 @@ func (db *DB) follow(ctx context.Context) {
 	}
 }
 
-type follower struct{ *DB }
+type follower struct {
+	*DB
+	ctx context.Context
+}
 
 func (f follower) Load(revision int64, records []results.Record) error {
 	if results.IsEmpty(records) {
@@ -93,6 +97,11 @@ func (f follower) Load(revision int64, records []results.Record) error {
 	incarnation, err := f.archive.Incarnation()
 	if err != nil {
 		return err
+	}
+	// This keeper may have been away while writes were made and lost, and those that saw them may be away now.
+	check, rolledBack := results.CheckShown(records, f.archive.Shown(f.ctx))
+	if intact, _, err := f.write(f.ctx, check, writeTimeout); !intact {
+		return cmp.Or(err, error(rolledBack))
 	}
 	return f.update(func() ([]frame.Series, error) {
 		f.core.Incarnation = incarnation

@@ -68,6 +68,29 @@ func (e RolledBack) Close() Txn {
 	return Txn{If: []Condition{present(nodeKey(kindHead, e.identity))}, Then: []Op{{Key: closedKey, Value: []byte(e.proof)}}}
 }
 
+// CheckShown is a transaction that changes nothing, and is refused if the ledger with these keys has lost
+// writes that backups have. The keys alone cannot say, since a backup may have been made after they were read.
+func CheckShown(records []Record, shown []Marks) (check Txn, ifRefused RolledBack) {
+	newest, identity := Marks{}, identityIn(records)
+	for _, seen := range shown {
+		for name, revision := range seen {
+			if seen.identity() == identity {
+				newest[name] = max(newest[name], revision)
+			}
+		}
+	}
+	return Txn{If: newest.conditions("")}, RolledBack{identity, "the keepers' backups in the stores have writes that it lacks"}
+}
+
+func identityIn(records []Record) string {
+	for _, r := range records {
+		if name, ok := strings.CutPrefix(r.Key, nodeKey(kindHead, identityMark)); ok {
+			return identityMark + name
+		}
+	}
+	return ""
+}
+
 func (seen Marks) identity() string {
 	for name := range seen {
 		if strings.HasPrefix(name, identityMark) {
@@ -115,9 +138,7 @@ func ParseMarks(file []byte) (Marks, error) {
 
 // IsEmpty reports whether a ledger with these keys has been neither begun nor closed.
 func IsEmpty(records []Record) bool {
-	return !slices.ContainsFunc(records, func(r Record) bool {
-		return r.Key == closedKey || strings.HasPrefix(r.Key, nodeKey(kindHead, identityMark))
-	})
+	return identityIn(records) == "" && !slices.ContainsFunc(records, func(r Record) bool { return r.Key == closedKey })
 }
 
 // MayBootstrap says why a keeper that has seen these marks must not begin a new ledger in an empty one.

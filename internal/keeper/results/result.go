@@ -112,6 +112,8 @@ type Archive interface {
 	PutHere(ctx context.Context, key frame.Key, data []byte) error
 	// PutBackup makes a backup durable, on two machines if two take it.
 	PutBackup(ctx context.Context, b *Backup) error
+	// Shown is the marks of the keepers' last backups, at the stores that answer promptly.
+	Shown(ctx context.Context) []Marks
 	// Get returns only bytes that have the sum.
 	Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byte, error)
 	// Used reports whether the stores hold any pack or output, which proves that there
