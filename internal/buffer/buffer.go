@@ -199,6 +199,9 @@ func (b *buffer) send(ctx context.Context, o *custody.Order) {
 	if o.From != nil {
 		req.From = o.From.Name
 	}
+	if b.storage.Run(req.Key.Run).Deleted() {
+		req.Closed = o.Copy.Closed
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	b.orders[o] = cancel
 	b.tasks.Go(func() {

@@ -199,13 +199,27 @@ func (b *buffer) commit(u *upload, writer *disk.ArrayWriter) (frame.Sum, error) 
 	b.mu.Lock()
 	mark := b.custody.Pin(size)
 	b.mu.Unlock()
-	copy, err := writer.Commit(frame.Copy{Adler: u.adler.Sum32(), Closed: u.closed.UnixMilli(), Mark: mark})
+	closed := u.closed.UnixMilli()
+	copy, err := writer.Commit(frame.Copy{Adler: u.adler.Sum32(), Closed: closed, Mark: mark})
+	// The disk may have had these very bytes, from a run that is deleted. They are now the new frame's.
+	again := err == nil && copy.Closed != closed
+	if again {
+		copy.Closed = closed
+		err = b.storage.Disk.Mark(copy)
+	}
 	b.tell(func(c *custody.Custody) {
-		if err != nil {
+		switch {
+		case err != nil:
 			c.Unpin(mark, size)
 			return
+		case again:
+			b.cancel(c.Discard(func(old frame.Copy) bool { return old.Key == copy.Key && old.Sum == copy.Sum }))
+			c.Unpin(mark, size) // the copy keeps its old mark
+			c.Unreserve(size)
+			c.Recover(time.Now(), copy)
+		default:
+			c.Add(time.Now(), copy)
 		}
-		c.Add(time.Now(), copy)
 		b.taken += size
 	})
 	if err == nil {

@@ -136,6 +136,7 @@ func (d *Disk) holding(s frame.Series) frame.Holding {
 
 // Mark durably sets each copy's mark, and skips those that are absent.
 // Released frees the bytes and keeps the Copy; only a new Commit undoes it.
+// A Closed that is later than the disk's replaces it.
 func (d *Disk) Mark(copies ...frame.Copy) error { return d.commitEach(opMark, copies) }
 
 // Delete removes each copy whose mark is still the given one.
@@ -144,7 +145,7 @@ func (d *Disk) Delete(copies ...frame.Copy) error { return d.commitEach(opDelete
 func (d *Disk) commitEach(op operation, copies []frame.Copy) error {
 	changes := make([]change, len(copies))
 	for i, c := range copies {
-		changes[i] = change{Op: op, Series: c.Key.Series(), Entry: entry{N: c.Key.N, Sum: c.Sum, Mark: c.Mark}}
+		changes[i] = change{Op: op, Series: c.Key.Series(), Entry: entry{N: c.Key.N, Sum: c.Sum, Closed: c.Closed, Mark: c.Mark}}
 		if err := changes[i].check(); err != nil {
 			return fmt.Errorf("%s: %w", c.Key, err)
 		}

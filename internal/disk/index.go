@@ -11,7 +11,7 @@ type operation uint8
 
 const (
 	opPut    operation = iota // add the entry, unless its bytes are here already
-	opMark                    // give the entry's copy the entry's mark
+	opMark                    // give the entry's copy the entry's mark, and its Closed if that is later
 	opDelete                  // remove the copy, if it has the entry's mark
 	opDrop                    // remove the copy, if it is at the entry's place: it is corrupt
 	opForget                  // the same, but its record could not be set aside, and so is never freed
@@ -106,6 +106,10 @@ func (x *index) apply(c change) entry {
 	case i < 0:
 	case c.Op == opMark && page[i].hasBytes():
 		x.mark(id, i, e.Mark)
+		if e.Closed > page[i].Closed {
+			page[i].Closed = e.Closed
+			slices.SortFunc(page, entry.compare)
+		}
 	case c.Op == opDelete && page[i].Mark == e.Mark, c.Op == opDrop && page[i].At == e.At:
 		x.remove(id, i)
 	case c.Op == opForget && page[i].At == e.At:

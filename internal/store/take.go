@@ -68,9 +68,13 @@ func (s *store) take(ctx context.Context, _ wire.Peer, req protocol.TakeRequest)
 		kept, err = s.fetch(ctx, t, from, req)
 		s.metrics.fetched(err)
 	}
-	if mark := retention.Raised(kept.Mark, req.Mark); err == nil && mark != kept.Mark {
-		kept.Mark = mark
+	found := kept
+	kept.Mark, kept.Closed = retention.Raised(kept.Mark, req.Mark), max(kept.Closed, req.Closed)
+	if err == nil && kept != found {
 		err = s.storage.Disk.Mark(kept)
+	}
+	if err == nil && req.Closed > found.Closed && s.storage.Run(req.Key.Run).Deletion.Removes(found) {
+		err = wire.Errorf(http.StatusServiceUnavailable, "the purge of its run may have taken the copy that was here: ask again")
 	}
 	return protocol.Taken{Copy: kept, Boot: boot}, storage.Explain(req.Key, err)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // The detector is given the number of a run that was deleted. Its frames cannot be taken again.
@@ -51,6 +52,35 @@ func TestFramesSentUnderADeletedNumberAreKept(t *testing.T) {
 	s.expect(0, "run delete 1 --now", "for good")
 	s.atBothSites(exitNotFound, "get 1 s001 0", "was deleted")
 	s.atBothSites(0, "status", "The readout has room")
+}
+
+// A frame with no hits has the same bytes in every run, and so has a file that is sent again. A disk keeps
+// such bytes once, and must not leave them to the deletion that named their first coming.
+func TestTheSameBytesSentAgainUnderADeletedNumberAreKept(t *testing.T) {
+	s := newOperator(t, leanShape())
+	send := func(n uint32) {
+		t.Helper()
+		s.outsider().offer(frame.Key{Run: 1, Stream: "s000", N: n}, "", []byte("no hits"), http.StatusCreated)
+	}
+	// The buffer has let go of frame 0, and keeps frame 1 for Corbel.
+	send(0)
+	s.atBothSites(0, "get 1 s000 0 --local")
+	away := s.Config.Select(local.Corbel, cluster.Store)
+	s.kill(away...)
+	send(1)
+	send(2)
+	s.eventually(0, "run end 1 --frames 3 --site ridgeway")
+	s.eventually(0, "run delete 1 --force --site ridgeway")
+	s.awaitDeletionAt(s.Config.Select("", cluster.Buffer)[0])
+
+	send(0)
+	send(1)
+	s.expect(0, "run delete 1 --now --site ridgeway", "for good")
+	s.start(away...)
+	s.atBothSites(0, "run list", "1 deleted, with 2 late frames")
+	s.restart(cluster.Buffer, cluster.Store)
+	s.atBothSites(0, "get 1 s000 0-1 --local", "no hitsno hits")
+	s.atBothSites(exitNotFound, "get 1 s000 2", "was deleted")
 }
 
 // A site that cannot hear the readout takes a live run for a quiet one.
