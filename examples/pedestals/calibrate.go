@@ -47,10 +47,13 @@ func Calibrate(ctx context.Context, c *client.Client, run uint64, pass string) (
 			return nil, err
 		}
 		name := client.Name{Run: run, Pass: pass, Stream: result.Stream, Frame: result.Frame}
-		frameIsLost := result.OutputLost && result.ReplacedIn == "" // or else the pass would not be complete
-		if later[name] && !frameIsLost {
-			name.Pass = cmp.Or(result.ReplacedIn, pass)
-			if err := add(name); err != nil {
+		if !later[name] {
+			continue
+		}
+		name.Pass = cmp.Or(result.ReplacedIn, pass)
+		if err := add(name); err != nil {
+			// Only an output whose frame is lost may be left out. The listing cannot say so: its keeper may not yet know of the replacement.
+			if story, _ := c.Story(ctx, name); story.State != client.Lost {
 				return nil, err
 			}
 		}
