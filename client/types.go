@@ -162,7 +162,7 @@ type Pass struct {
 	Incomplete string `json:"incomplete,omitempty"`
 	// Stalled, if set, says why the pass cannot go on.
 	Stalled string `json:"stalled,omitempty"`
-	// Conflict says that a prompt pass is stalled because it began otherwise than its run was opened.
+	// Conflict says that the pass is stalled because it began otherwise than its run was opened, or because two runs share its number.
 	Conflict bool `json:"conflict,omitempty"`
 	// Waiting, if set, says why a prompt pass has not begun. Its program and parameters are not yet final.
 	Waiting string `json:"waiting,omitempty"`

@@ -16,6 +16,8 @@ type RunRecord struct {
 	// BeganEmpty is when the run began, if most of the cluster's disks were then empty, as after a wipe. A site that
 	// missed the wipe may know an older run of this number, whose end and deletion must not apply to this one.
 	BeganEmpty int64 `cbor:"14,keyasint,omitempty"`
+	// Mixed says that such an older run has turned up. Its frames and results cannot be told from this one's.
+	Mixed bool `cbor:"16,keyasint,omitempty"`
 	// Streams are those that the cluster had when the run began, in order.
 	Streams []string `cbor:"6,keyasint,omitempty"`
 	// Layouts are digests of which buffer took which stream when the run began: several, if keepers that were apart differed.
@@ -46,6 +48,7 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 	r.Streams = union(r.Streams, o.Streams)
 	r.Layouts = union(r.Layouts, o.Layouts)
 	r.Sequence = max(r.Sequence, o.Sequence)
+	r.Mixed = r.Mixed || o.Mixed || r.reuses(o) || o.reuses(r)
 	differ := r.Program != o.Program || !maps.Equal(r.Parameters, o.Parameters)
 	r.Disputed = r.Disputed || o.Disputed || r.Opened != 0 && o.Opened != 0 && differ
 	if o.Opened != 0 && (r.Opened == 0 || compareOpenings(o, r) < 0) {
@@ -62,10 +65,16 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 	return r
 }
 
+// reuses reports whether r began on empty disks under a number that had been ended before. An older
+// opening proves nothing: while a new cluster starts, one keeper may open a run as another sees its first frame.
+func (r RunRecord) reuses(older RunRecord) bool {
+	return r.BeganEmpty > older.BeganEmpty && (older.Ended || older.Corrections > 0)
+}
+
 // Equal reports whether two records say the same.
 func (r RunRecord) Equal(o RunRecord) bool {
 	return slices.Equal(r.Streams, o.Streams) && slices.Equal(r.Layouts, o.Layouts) &&
-		r.BeganEmpty == o.BeganEmpty && r.Sequence == o.Sequence && r.Disputed == o.Disputed &&
+		r.BeganEmpty == o.BeganEmpty && r.Mixed == o.Mixed && r.Sequence == o.Sequence && r.Disputed == o.Disputed &&
 		compareOpenings(r, o) == 0 && compareEnds(r, o) == 0 && r.Deletion.compare(o.Deletion) == 0
 }
 

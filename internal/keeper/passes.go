@@ -90,9 +90,7 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 			}
 		}
 	}
-	if p.Name == frame.Prompt {
-		pass.Stalled = k.conflict(p.Run, record)
-	}
+	pass.Stalled = k.conflict(p.Run, p.Name, record)
 	pass.Conflict = pass.Stalled != "" && !control.Cancelled
 	pass.Incomplete = whyIncomplete(pass, control, record)
 	switch {

@@ -58,10 +58,15 @@ func describe(p results.Pass) string {
 	return fmt.Sprintf("program %q and the parameters %.200s", p.Program, fmt.Sprint(p.Parameters)[len("map"):])
 }
 
-// conflict says how a run's prompt pass differs from what someone was told that it would be, or is empty.
-func (k *keeper) conflict(run uint64, record inventory.RunRecord) string {
-	running, begun := k.resultDB.Pass(run, frame.Prompt)
-	if !begun || record.Opened == 0 || k.resultDB.Control(run, frame.Prompt).AcceptConflict {
+// conflict says how a pass differs from what someone was told that it would be, or is empty.
+func (k *keeper) conflict(run uint64, pass string, record inventory.RunRecord) string {
+	running, begun := k.resultDB.Pass(run, pass)
+	switch {
+	case !begun || k.resultDB.Control(run, pass).AcceptConflict:
+		return ""
+	case record.Mixed:
+		return "a site that missed a wipe has brought back an older run of this number, so any frame or result may be that run's"
+	case pass != frame.Prompt || record.Opened == 0:
 		return ""
 	}
 	if asked := promptOf(run, record); !sameSpec(running, asked) {

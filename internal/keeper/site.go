@@ -58,8 +58,8 @@ func (s site) Halts(run uint64, pass string) string {
 	switch record := s.mailbox.runRecord(run); {
 	case record.Deleted():
 		return "the run was deleted"
-	case pass == frame.Prompt && s.conflict(run, record) != "":
-		return "the pass began otherwise than its run was opened"
+	case pass == frame.Prompt && s.conflict(run, frame.Prompt, record) != "":
+		return "the pass conflicts with its run's record"
 	}
 	return ""
 }

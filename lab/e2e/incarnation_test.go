@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 )
@@ -161,6 +162,14 @@ func TestAnOldSitesFramesDoNotPassForTodays(t *testing.T) {
 	w.atBothSites(0, "run list", "2 open")
 	w.send(2, "s000", 5, 1)
 	w.expect(0, "run end 2 --frames 6")
+
+	// The old store's backups bring the old run's results. No pass may call those today's unless a person says so.
+	w.eventually(0, "ledger recover --accept-loss", "10 results")
+	w.eventually(0, "pass show 2 prompt")
+	w.awaitPass("2 prompt", func(p client.Pass) bool { return p.Complete || p.Conflict })
+	w.expect(exitUnfinished, "wait 2 --timeout 1s", "an older run")
+	w.eventually(0, "pass accept-parameters 2 prompt")
+	w.expect(0, "wait 2")
 }
 
 // startAllBut waits for no node. Keepers are never ready, since a new ledger waits for every store.
