@@ -75,6 +75,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [The independent check](verification.md) | Twelve clusters side by side, judged from what clients saw | Fourteen findings in the first version; five in the check itself in the second |
 | [Reading the shells](review.md) | Read what the simulation does not run, and ask with no retries | Six bugs; the drills had met one of them |
 | [Operators' mistakes](operators-mistakes.md) | Make each slip on a real cluster | Nine did harm, and each has a test |
+| [A review of deletion, the restore and whole passes](review-of-runs.md) | Attack each promise on a running cluster | Four faults, among them 29 second results from a ledger that was rolled back |
 | [The drill's rig](drill-rig.md) | A namespace for each node; the packet mover is a real-time process | 99.9% of the link's cap under load, where a thread gave 9 to 85% |
 | [Disks that die in a drill](drill-bad-disks.md) | A frozen filesystem, held by a guard process; listed frames are read back | The old store was caught by 11 reads in 10 s |
 | [One command on each host](testbed.md) | Hosts work from one plan and one start time, and take no orders | A run on 255 machines needs a scenario, a layout and a list of names |
