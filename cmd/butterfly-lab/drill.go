@@ -12,10 +12,10 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill"
 	"github.com/halcyon-daq/butterfly/lab/drill/judge"
 	"github.com/halcyon-daq/butterfly/lab/drill/report"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 	"github.com/halcyon-daq/butterfly/lab/testbed"
 )
 

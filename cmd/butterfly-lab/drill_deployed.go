@@ -15,11 +15,11 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cli"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill/history"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig"
 	"github.com/halcyon-daq/butterfly/lab/drill/witness"
 	"github.com/halcyon-daq/butterfly/lab/drill/workload"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // These commands are a drill's parts, for a cluster that is deployed on many machines.

@@ -17,7 +17,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
+	"github.com/halcyon-daq/butterfly/internal/sizing"
 )
 
 // defaultProgram is what a new cluster runs on frames if it is given nothing else. Every POSIX system has it.
@@ -65,7 +65,7 @@ output to standard output, and exits 0. The default is "cksum".`,
 func upShape(scenarioPath string, program []string) (local.Shape, error) {
 	shape := local.DefaultShape()
 	if scenarioPath != "" {
-		s, err := scenario.Load(scenarioPath)
+		s, err := sizing.Load(scenarioPath)
 		if err != nil {
 			return shape, err
 		}

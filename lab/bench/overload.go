@@ -20,10 +20,10 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill/history"
 	"github.com/halcyon-daq/butterfly/lab/drill/witness"
 	"github.com/halcyon-daq/butterfly/lab/drill/workload"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 const (

@@ -15,10 +15,10 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill/judge"
 	"github.com/halcyon-daq/butterfly/lab/drill/report"
 	"github.com/halcyon-daq/butterfly/lab/localtest"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

@@ -22,11 +22,11 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill/history"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig"
 	"github.com/halcyon-daq/butterfly/lab/drill/witness"
 	"github.com/halcyon-daq/butterfly/lab/drill/workload"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // HistoryFile is what Play leaves in its directory, beside the nodes' logs.

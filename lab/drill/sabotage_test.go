@@ -13,10 +13,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill/judge"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig"
 	"github.com/halcyon-daq/butterfly/lab/localtest"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // A patch replaces the one match of a pattern among the files of a package.

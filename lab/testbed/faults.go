@@ -11,8 +11,8 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill/history"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // The hosts play the faults of processes, and the operator those of the network.

@@ -21,9 +21,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/internal/statefile"
 	"github.com/halcyon-daq/butterfly/lab/drill/witness"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // A plan's directory has these beside the cluster file and its secrets.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // A Step is one thing for the operator to do. Exactly one of Path and Cut is set.

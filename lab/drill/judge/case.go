@@ -8,9 +8,10 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
+	"github.com/halcyon-daq/butterfly/internal/sizing"
 	"github.com/halcyon-daq/butterfly/lab/drill/history"
 	"github.com/halcyon-daq/butterfly/lab/drill/workload"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // Options matter only when the faults came from outside the drill.
@@ -78,7 +79,7 @@ func newCase(options Options) *Case {
 func (c *Case) since(t history.Time) moment { return t.Sub(c.start.At) }
 
 func (c *Case) site(name string) int {
-	return slices.IndexFunc(c.scenario.Sites[:], func(s scenario.Site) bool { return s.Name == name })
+	return slices.IndexFunc(c.scenario.Sites[:], func(s sizing.Site) bool { return s.Name == name })
 }
 
 func (c *Case) siteName(site int) string { return c.scenario.Sites[site].Name }

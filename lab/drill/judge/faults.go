@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
+	"github.com/halcyon-daq/butterfly/internal/sizing"
 	"github.com/halcyon-daq/butterfly/lab/drill/history"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // recovery is how long after a fault its processes may take to start, and others to notice.
@@ -84,7 +85,7 @@ func (c *Case) declaredFault(f scenario.Fault, slack time.Duration) fault {
 	add(cluster.Readout, cluster.Buffer, c.scenario.Buffers())
 	for _, site := range c.scenario.Sites {
 		add(site.Name, cluster.Store, site.Stores)
-		add(site.Name, cluster.Keeper, scenario.KeepersPerSite)
+		add(site.Name, cluster.Keeper, sizing.KeepersPerSite)
 		add(site.Name, cluster.Worker, site.Processes())
 	}
 	out.drawn = f.Drawn(len(out.candidates))
@@ -209,7 +210,7 @@ func (c *Case) writable(t moment, site int) int {
 
 // mute reports whether a site may have nobody left to answer the audit.
 func (c *Case) mute(site int) bool {
-	return c.stopped(theEnd, site, cluster.Keeper) >= scenario.KeepersPerSite
+	return c.stopped(theEnd, site, cluster.Keeper) >= sizing.KeepersPerSite
 }
 
 // endsWhole reports whether both sites are up and connected in the end.

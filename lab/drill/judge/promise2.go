@@ -6,7 +6,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // propagation is how long one keeper may lag behind another of its site in calling a frame saved.

@@ -1,7 +1,7 @@
 package judge
 
 import (
-	"github.com/halcyon-daq/butterfly/internal/scenario"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // noNeedlessRefusal checks promise 6: no frame is refused while the sites could take it.

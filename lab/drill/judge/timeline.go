@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill/history"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // A Timeline is the course of a drill, for charts. Times are seconds from the detector's start.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill/judge"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 func TestReportsShowOwnWaitLinkUseAndFaults(t *testing.T) {

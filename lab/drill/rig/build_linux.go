@@ -10,8 +10,8 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/volume"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 const (

@@ -3,7 +3,7 @@ package rig
 import (
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/scenario"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // A condition is what the faults on one machine add up to, apart from its disks. Overlapping faults

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/volume"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // This file has what faults do to a machine's disks. Disk i is the node's

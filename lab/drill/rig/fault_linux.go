@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/wan"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // Apply plays one of the scenario's faults, other than the detector's, and

@@ -16,9 +16,9 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/volume"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/wan"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // A machine is what one node runs on. Faults come and go, and settle brings it

@@ -13,8 +13,8 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/wan"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // Options say what to run.

@@ -17,9 +17,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/namespace"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/wan"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // readyPatience is how long a start may go on with no further node becoming ready.

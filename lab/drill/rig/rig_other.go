@@ -9,7 +9,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 var errNeedsLinux = unplayable(errors.New("a drill needs Linux, for its namespaces, TUN and loop devices"))

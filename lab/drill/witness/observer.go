@@ -12,9 +12,10 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
+	"github.com/halcyon-daq/butterfly/internal/sizing"
 	"github.com/halcyon-daq/butterfly/lab/drill/history"
 	"github.com/halcyon-daq/butterfly/lab/drill/workload"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 const (
@@ -41,7 +42,7 @@ type Observer struct {
 
 // Observer prepares the clients at a site.
 func (s *Session) Observer(site string, dial Dialer, share Share) (*Observer, error) {
-	if !slices.ContainsFunc(s.Plan.Scenario.Sites[:], func(s scenario.Site) bool { return s.Name == site }) {
+	if !slices.ContainsFunc(s.Plan.Scenario.Sites[:], func(s sizing.Site) bool { return s.Name == site }) {
 		return nil, fmt.Errorf("the scenario has no site %q", site)
 	}
 	c, err := s.caller(dial)

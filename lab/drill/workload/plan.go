@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/scenario"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 // A Plan is all that a scenario's detector does.

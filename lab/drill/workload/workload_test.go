@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/scenario"
+	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
 func plan(t testing.TB, faults string) *Plan {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/sizing"
+	"github.com/halcyon-daq/butterfly/internal/strictyaml"
 )
 
 // A Kind is what a fault does.
@@ -49,8 +51,8 @@ const (
 
 // Two targets are no location, and one role stands for two.
 const (
-	Leader   = "leader"
-	Detector = "detector"
+	Leader   = sizing.Leader
+	Detector = sizing.Detector
 
 	// Control is every process that is not a buffer, a store or a worker.
 	Control cluster.Role = "control"
@@ -160,19 +162,19 @@ func (f Fault) String() string {
 const maxRepeats = 10_000
 
 // readFaults expands the repeats, and sorts by time. Faults at one instant keep the file's order.
-func (s *Scenario) readFaults(list value) {
+func (s *Scenario) readFaults(list strictyaml.Value) {
 	seeds := rand.New(rand.NewPCG(uint64(s.Seed), 0xfa017))
-	for _, item := range list.items() {
-		m := item.mapping()
+	for _, item := range list.Items() {
+		m := item.Mapping()
 		f := s.readFault(m)
-		every := m.optional("every").duration(0, time.Millisecond)
+		every := m.Optional("every").Duration(0, time.Millisecond)
 		until := f.At
 		if every > 0 {
-			until = m.optional("until").duration(max(s.Duration, f.At), f.At)
-			item.require((until-f.At)/every < maxRepeats, "repeats more than %d times", maxRepeats)
+			until = m.Optional("until").Duration(max(s.Duration, f.At), f.At)
+			item.Require((until-f.At)/every < maxRepeats, "repeats more than %d times", maxRepeats)
 		}
-		m.close()
-		for ; f.At <= until && item.ok(); f.At += max(every, 1) {
+		m.Close()
+		for ; f.At <= until && item.OK(); f.At += max(every, 1) {
 			f.Seed = seeds.Uint64()
 			s.Faults = append(s.Faults, f)
 		}
@@ -182,22 +184,22 @@ func (s *Scenario) readFaults(list value) {
 
 // readFault takes only the keys that mean something to the fault's kind, so
 // that any other is reported as unknown.
-func (s *Scenario) readFault(m mapping) Fault {
-	do, target := m.required("do"), m.required("target")
+func (s *Scenario) readFault(m strictyaml.Mapping) Fault {
+	do, target := m.Required("do"), m.Required("target")
 	f := Fault{
-		Line:    m.line(),
-		At:      m.required("at").duration(0, 0),
-		For:     m.optional("for").duration(0, time.Millisecond),
-		Do:      Kind(do.text()),
+		Line:    m.Line(),
+		At:      m.Required("at").Duration(0, 0),
+		For:     m.Optional("for").Duration(0, time.Millisecond),
+		Do:      Kind(do.Text()),
 		Targets: s.readTargets(target),
-		Count:   m.optional("count").integer(0, 1),
-		Share:   m.optional("share").share(0),
+		Count:   m.Optional("count").Integer(0, 1),
+		Share:   m.Optional("share").Share(0),
 	}
-	m.require(f.Count == 0 || f.Share == 0, "give count or share, not both")
-	m.require(f.Share > 0 || m.optional("share").absent(), "a share of 0%% draws nothing")
+	m.Require(f.Count == 0 || f.Share == 0, "give count or share, not both")
+	m.Require(f.Share > 0 || m.Optional("share").Absent(), "a share of 0%% draws nothing")
 	aims := func(what string, ok func(Target) bool) {
 		for _, t := range f.Targets {
-			target.require(ok(t), "%s takes %s, not %s", f.Do, what, t)
+			target.Require(ok(t), "%s takes %s, not %s", f.Do, what, t)
 		}
 	}
 	location := func(t Target) bool { return t.Role == "" && t.Location != Leader && t.Location != Detector }
@@ -206,50 +208,50 @@ func (s *Scenario) readFault(m mapping) Fault {
 	switch f.Do {
 	case Sag, Lossy:
 		aims("a location", location)
-		f.To = m.required("to").share(0)
+		f.To = m.Required("to").Share(0)
 	case Reroute:
 		aims("a location", location)
-		f.Delay = m.required("to").duration(0, 0)
+		f.Delay = m.Required("to").Duration(0, 0)
 	case Cut:
-		f.From = s.readTargets(m.optional("from"))
-		f.OneWay = m.optional("one_way").boolean()
+		f.From = s.readTargets(m.Optional("from"))
+		f.OneWay = m.Optional("one_way").Boolean()
 	case Kill, Pause, PowerLoss, Wipe, Corrupt, FillDisk, FailDisk, HangDisk:
 	case Rollback:
-		f.Age = m.required("age").duration(0, time.Millisecond)
+		f.Age = m.Required("age").Duration(0, time.Millisecond)
 	case SlowDisk:
-		f.To = m.required("to").rate()
+		f.To = m.Required("to").Rate()
 	case SlowCPU:
-		f.To = m.required("to").number(1, 0.01, 1e4) // the kernel hands out no less than 1 ms in a period
+		f.To = m.Required("to").Number(1, 0.01, 1e4) // the kernel hands out no less than 1 ms in a period
 	case SkewClock:
-		f.Offset = m.required("by").duration(0, -maxDuration)
+		f.Offset = m.Required("by").Duration(0, -strictyaml.MaxDuration)
 	case Preempt, BlackHole:
 		aims("a site's workers", func(t Target) bool { return t.Role == cluster.Worker || location(t) && t.Location != cluster.Readout })
 		if f.Do == Preempt {
-			f.Notice = m.optional("notice").duration(0, 0)
+			f.Notice = m.Optional("notice").Duration(0, 0)
 		}
 	case Grow:
 		aims("SITE/worker", func(t Target) bool { return t.Role == cluster.Worker })
-		m.required("count")
+		m.Required("count")
 	case Burst, Skip, Poison, Reprocess:
 		aims("the detector", func(t Target) bool { return !processes(t) })
 		if f.Do == Burst {
-			f.Factor = m.required("by").number(1, 0.001, 1000)
+			f.Factor = m.Required("by").Number(1, 0.001, 1000)
 		}
 		return f
 	default:
-		do.require(false, "%.40q is not a fault", f.Do)
+		do.Require(false, "%.40q is not a fault", f.Do)
 	}
 	if f.Is(Wipe, FillDisk, SlowDisk, FailDisk, HangDisk) {
-		f.Disks = m.optional("disks").integer(0, 1)
+		f.Disks = m.Optional("disks").Integer(0, 1)
 	}
 	aims("processes", processes)
 	return f
 }
 
-func (s *Scenario) readTargets(v value) []Target {
+func (s *Scenario) readTargets(v strictyaml.Value) []Target {
 	var targets []Target
-	for _, item := range v.itemsOrOne() {
-		location, role, _ := strings.Cut(item.text(), "/")
+	for _, item := range v.ItemsOrOne() {
+		location, role, _ := strings.Cut(item.Text(), "/")
 		t := Target{location, cluster.Role(role)}
 		var roles []cluster.Role
 		switch location {
@@ -260,9 +262,9 @@ func (s *Scenario) readTargets(v value) []Target {
 		case s.Sites[0].Name, s.Sites[1].Name:
 			roles = []cluster.Role{"", cluster.Store, cluster.Worker, Control}
 		}
-		item.require(slices.Contains(roles, t.Role), "there is no target %.80q", t)
+		item.Require(slices.Contains(roles, t.Role), "there is no target %.80q", t)
 		targets = append(targets, t)
 	}
-	v.require(v.absent() || len(targets) > 0, "names nothing")
+	v.Require(v.Absent() || len(targets) > 0, "names nothing")
 	return targets
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/sizing"
 )
 
 const small = `name: small
@@ -40,6 +42,23 @@ func TestShippedScenariosLoad(t *testing.T) {
 	for _, text := range shipped(t) {
 		if _, err := Parse(text); err != nil {
 			t.Errorf("%v in\n%s", err, text)
+		}
+	}
+}
+
+// `butterfly up` passes over the keys that only a drill reads, so it has to know them all.
+func TestUpSizesAClusterAsADrillDoes(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "scenario.yaml")
+	for _, text := range append(shipped(t), []byte(Random(1))) {
+		if err := os.WriteFile(path, text, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		drill, err := Load(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if up, err := sizing.Load(path); err != nil || up != drill.Sizing {
+			t.Errorf("%s: got %+v and %v, want %+v", drill.Name, up, err, drill.Sizing)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package scenario
+package sizing
 
 import (
 	"slices"
@@ -17,10 +17,10 @@ const (
 )
 
 // Buffers is how many buffer nodes have a stream to take.
-func (s *Scenario) Buffers() int { return min(s.Readout.Nodes, s.Load.Streams) }
+func (s *Sizing) Buffers() int { return min(s.Readout.Nodes, s.Load.Streams) }
 
 // Capacities is how many bytes each buffer holds.
-func (s *Scenario) Capacities() []cluster.Size {
+func (s *Sizing) Capacities() []cluster.Size {
 	capacities := make([]cluster.Size, s.Buffers())
 	for i, rate := range s.Load.StreamRates() {
 		capacities[i%len(capacities)] += cluster.Size(rate*s.Readout.Buffer.Seconds()) + 1
@@ -32,7 +32,7 @@ func (s *Scenario) Capacities() []cluster.Size {
 func (s Site) Processes() int { return (s.Workers + s.Slots - 1) / s.Slots }
 
 // Shape is the scenario's cluster, but for its programs.
-func (s *Scenario) Shape() local.Shape {
+func (s *Sizing) Shape() local.Shape {
 	shape := local.Shape{
 		Buffers:  s.Buffers(),
 		Streams:  s.Load.StreamNames(),
@@ -46,7 +46,7 @@ func (s *Scenario) Shape() local.Shape {
 	return shape
 }
 
-func (s *Scenario) tune(c *cluster.Config) {
+func (s *Sizing) tune(c *cluster.Config) {
 	c.Deadline = s.Deadline
 	c.ScrubPeriod = s.Settle / 2
 	c.StoreGrace = min(20*time.Second, s.Settle/4)
