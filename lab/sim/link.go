@@ -77,7 +77,7 @@ func (c *conn) trouble() (until time.Duration, reset bool) {
 	if chance(0.25) {
 		until = c.spellEnds
 	}
-	return until, w.lossy > 0 && chance(0.02)
+	return until, w.lossy > 0 && chance(0.05)
 }
 
 // weigh is the room that bytes take on a link. Frames and outputs are known by their filler.

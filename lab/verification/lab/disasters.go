@@ -22,6 +22,7 @@ func loseLedgerMajority(s *stage, a, b string) {
 	s.open(check, `{"period":"1s"}`)
 	s.awaitResults(check, "prompt", s.send(check, 1000))
 	heal := s.cut(a)
+	s.wait(8) // or TCP may yet bring the dark site these commits, once the cut ends
 	frames := s.sendRows(check, 2, 1000)
 	var shown map[record.Key]record.Result
 	s.eventually(check, "the lit site has the frames' results", func() bool {
@@ -29,8 +30,8 @@ func loseLedgerMajority(s *stage, a, b string) {
 		return !slices.ContainsFunc(frames, func(f sample) bool { return shown[f.Key].Status == "" })
 	})
 	s.hold(0, s.wipe(slices.Concat(s.at(readout, "ledger"), s.at(b, "ledger"), s.at(b, "keeper"))), heal)
-	s.awaitStatus(check, "waits for an operator")
 	s.wait(12)
+	s.awaitStatus(check, "waits for an operator")
 	s.throughout(check, 1, "a ledger that has lost its majority gives no second result", func(keeper string) bool {
 		return includes(shown, s.results(keeper, "prompt"))
 	})
@@ -67,7 +68,8 @@ func loseOutputs(s *stage, a, b string) {
 			r := results[f.Key]
 			served := r.ReplacedIn != "" && s.getJSON(keeper, "/passes/"+r.ReplacedIn+f.path(), &o)
 			sameWork := o.Pass == "prompt" && o.Input == record.Sum(f.data) && maps.Equal(o.Parameters, map[string]string{"gain": "2"})
-			s.require(check, r.Attempt == shown[f.Key].Attempt && served && sameWork, "%s calls the pass complete, with the result %+v and the replacement %+v", keeper, r, o)
+			s.require(check, r.Attempt == shown[f.Key].Attempt && served && sameWork,
+				"%s has %s by attempt %s, which was %s, replaced in %q by an output of pass %q from %s with %v", keeper, f.Key, r.Attempt, shown[f.Key].Attempt, r.ReplacedIn, o.Pass, o.Input, o.Parameters)
 		}
 	}
 }

@@ -208,7 +208,9 @@ func sendWrongly(s *stage, _, _ string) {
 			answer := mistake.client.Do(s.ctx, http.MethodPut, s.quietURL(buffer, mistake.frame.path()), mistake.frame.data, mistake.headers...)
 			s.require(check, answer.Status == mistake.status, "want %d, got %v", mistake.status, answer)
 		}
-		s.eventually(check, fmt.Sprintf("%d answers of %d are counted", times, mistake.status), func() bool { return s.turnedAway(buffer) >= before+times })
+		s.wait(1)
+		counted := s.turnedAway(buffer) - before
+		s.require(check, counted >= times, "after %d answers of %d, the count has risen by %v", times, mistake.status, counted)
 	}
 	// Status quotes only the latest answer, so the mistake goes on meanwhile. The load never gets a 404.
 	for _, site := range []string{ridgeway, corbel} {
