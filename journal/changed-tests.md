@@ -1,0 +1,58 @@
+# Tests that were changed, and whether they can still fail
+
+**Problem.** A fault test that fails must not be eased until it passes. One that is wrong may be replaced, by one as strict, and someone else must check that. Two rounds of work had
+changed or deleted some hundred tests, checkers and models. This is an independent review of them: those from 58c55f6 to 04ddb46, and all that followed.
+
+**Method.** Each change was read beside what it replaced. Where it was cheap, a bug was planted in the real source. Renamings, and tests that only gained demands, are left out.
+"Read" means that no bug was planted.
+
+| Change | As strict? | Can it fail? | What was done |
+|---|---|---|---|
+| **From 58c55f6 to 04ddb46** | | | |
+| The simulation's lossy network | **No.** It held up as many messages as the first model, but broke a connection in 2% of its spells, where 5% of answers had been lost | Read | It is 5% again. The 90 lossy schedules among the first 400 pass, and so do the saved ones. On a busy connection a spell has several calls, so the two are still not the same |
+| CI plays 400 random and 60 restart seeds, for 2,000 and 300 | **No** | Yes: random schedules must now find each planted bug | **Not restored.** The real roles would need about five times the CPU, and CI has no room. Play `-seeds 2000` before a release |
+| Restart seed 11723 was not kept | **No** | Its timing differs on the real roles, so it may never meet its bug again. `TestNoLossRestsOnAnOldAnswerOfTheBuffer` does | It is now in `testdata`, and passes |
+| The contest with a plain sender, after a frame's wait for room grew from 2 s to 4 | **No.** The text is the same, but only our side waits | Yes; it did | `TestLinksInAnEvenContest` gives both the same wait. It plays 100 schedules, beside the uneven one's 450 |
+| The link's unit tests demand a use of 0.95, for 0.98, and no bound on the queue | **No** | Read | `TestTheWindowFindsTheLinkAndKeepsItsQueueShort` has the old figures, 0.98 and five round trips, and passes. `TestLinksDoNotFeedAJam` bounds a jam |
+| The independent check excuses stranded frames in `bad-disks` | Looser, and rightly. It is one act, only `unknown` frames from before the fault, and they are demanded once the disks are back | Yes: six cases of its own test | Kept. `bad-disks.yaml` has no change to its faults or expectations |
+| `lease-takeover` asks about its frames at once, and may be too busy to judge | Yes. That is only if no lease was left to take over, and the run then does not pass | A planted bug was caught before | Kept |
+| `full-buffer` expects 4 s of a draining buffer, for 2 | Stricter: it is the least that a frame must be kept | Read | Kept |
+| **Since 04ddb46** | | | |
+| `TestLinkUse`: two sites' link use is pooled, where the lower counted | **No:** it can only be higher. No scenario sets a limit on it | Read; it demands exact figures | Kept. Where both sites owe, do not compare the figure with an older one |
+| The drill's judge uses a deployed cluster's recorded faults, and joins their parts | Stricter: true times and nodes, for declared ones with slack | **No.** A fault that excused twice as long passed every test of the judge | `TestThePartsOfAFaultAreJoined` catches that |
+| The guard's model accepts a wait when most disks are blank | **No,** but the new rule needs it. Nothing bounded the excuse | Yes: a guard that waits for one blank member fails seed 0 | None of the first 100 seeds may use the excuse, and one in each further 100 |
+| Five tests of restoring in `resultdb` | Stricter about results. **Two had no successor:** a damaged or foreign file, and a lost pack | Yes: showing a result before its backup is caught | A backup that is cut off or of another version has a test. Writing it found that a backup which ends where it begins used up all memory; no keeper writes one, and it is mended. **A restore no longer looks for lost packs,** and nothing tests that case |
+| The two tests of the ledger in `lab/e2e` | Stricter: every field of every result, with a failure that would now succeed | Read | Kept |
+| The independent check's four acts that lose the ledger | Stricter about results, but two now repeat the other two | Read | A new act loses only the majority, while a site is dark |
+| Its probes | **No.** Three new calls were not probed for their roles: `survey`, `back-up` and `backups` | Read | They are, and hold |
+| It accepts the reason `buffer_failed` | **No.** Any frame with an answer other than 2xx could have it | It now has a case that fails | Only after a 500, or no answer |
+| It turns `mount_check` off | As before, but the new default went unchecked | | The act `mounts` turns it on |
+| `TestVerifyFindsEachKindOfDifference` | **No.** The case of a destroyed output gave `verify` the very words that it then looked for | The old case failed | It is back, and `verify` is mended: it reports a destroyed output with no replacement even if the pass says that it is complete |
+| `checkDeleted` and a probe no longer expect 409 for a deleted number | The behaviour is reversed, and its tests demand more | Yes: see `late-frames` below | Kept |
+| Three tests of deletion were deleted | **No.** Nothing timed the grace, or stopped it in an outage | A grace that runs without the ledger is now caught. Our first try at the test missed that on a busy machine | `TestAGraceEndsByItselfAndRunsOnlyWithTheLedger`, and the act `deletion`. No test sets a wall clock wrong, but the grace no longer reads one |
+| A site that cannot hear the readout may delete an open run | The behaviour has changed. Its successor demands that nothing unseen is lost | Yes: the simulation finds that bug when it is planted | Kept |
+| Added waits subtract the program's true time, and not the reported one | Yes. The report now comes from a keeper's clock and includes transfers, so it would have flattered | Read | Kept |
+| `TestOutputsLeaveRoomForFrames` offers 20 bytes, for 40 | A store may now refuse more. The limit of 95% is as it was | Read | Kept |
+| The simulation turns a lost ledger into an outage while destroyed disks are not yet repaired | Yes. No earlier schedule had both | Read | Kept |
+| Tests of `min_work`, the list for Rucio, an external etcd and announcements in the ledger | They went with their features | | |
+
+## What the independent check gained
+
+It had no act for most of what was promised since 04ddb46, so it has two new parts, `mistakes` and `disasters`. Its judge also demands a replacement for every lost output, and no longer
+lets a keeper lag 3 s behind its peer, unless both a keeper and a store were struck. It used to judge whichever parts it found, and now demands all of them, from one program.
+
+Only the new parts and the probes were played, at load averages of up to 917. The first run found one fault. While an alarm had the headline, `butterfly status` quoted a buffer's answer, but
+never said that frames were turned away. Now it does. The act had looked for that headline. It now looks for the words, and for an answer that the load never gets.
+
+Eight bugs were then planted in one binary.
+
+| Bug | Caught by |
+|---|---|
+| A keeper does not ask its peers what they show | `2-not-withdrawn`, three times, within 13 ms. The old allowance would have excused each |
+| A redo lacks its pass's parameters | `redone-outputs` |
+| The first worker chooses the build | `build-vote` |
+| A grace is a quarter too short, and ends despite late frames | `deletion`, `late-frames` |
+| A dark site answers a purge with 200 | `majority-deletes` |
+| `mount_check` does nothing | `mounts` |
+| A 400 is not counted | **Missed at first:** the act waited, and the load's own conflicts made up the count. It now reads the count after a second, and `no-silent-refusal` catches it |
+| A ledger starts with most of its disks blank | **Missed at first:** the cut lasted 0.7 s, and the dark site lost no commit, we think because TCP sent them again. The cut is now 8 s longer, and `ledger-restore` catches it |
