@@ -414,3 +414,24 @@ func TestASlowSourceIsNotTakenForASlowLink(t *testing.T) {
 		t.Errorf("%.2f of the link was used", use)
 	}
 }
+
+// The window is told no capacity. It must find one that changes, and not queue much more than the link holds.
+func TestTheWindowFindsTheLinkAndKeepsItsQueueShort(t *testing.T) {
+	const copySize = 50_000
+	m := newModel(20*megabyte, 80*megabyte, 1)
+	m.roundTrip = 100 * time.Millisecond
+	for i := range 800 * megabyte / copySize {
+		m.add(0, otherSite, Backfill, uint32(i), copySize)
+	}
+	for _, m.capacity = range []float64{20 * megabyte, 8 * megabyte, 50 * megabyte} {
+		m.run(5 * time.Second)
+		use := m.run(5 * time.Second)
+		queued := m.busyUntil.Sub(m.now) + m.roundTrip
+		if use < 0.98 {
+			t.Errorf("%.3f of a link of %.0f bytes a second was used", use, m.capacity)
+		}
+		if queued > 5*m.roundTrip {
+			t.Errorf("on a link of %.0f bytes a second, a live frame would find %v ahead of it", m.capacity, queued)
+		}
+	}
+}
