@@ -73,7 +73,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [People in the simulation](simulated-commands.md) | Commands go to two more runs, whose checkers know only what clients were told | 13 of the first 24 schedules find a fault in code that had passed thousands |
 | [Drills](drills.md) | Record first, judge afterwards | Five planted bugs, five caught |
 | [The independent check](verification.md) | Fourteen clusters side by side, judged from what clients saw | Fourteen findings in the first version; five in the check itself in the second |
-| [Tests that were changed](changed-tests.md) | Someone who changed none reads each beside what it replaced, and plants bugs | Most of the looser ones are strict again, which found three small faults. CI still plays fewer seeds |
+| [Tests that were changed](changed-tests.md) | Someone who changed none reads each beside what it replaced, and plants bugs | Most of the looser ones are strict again, which found three small faults, and one of the link that is open. CI still plays fewer seeds |
 | [Reading the shells](review.md) | Read what the simulation does not run, and ask with no retries | Six bugs; the drills had met one of them |
 | [Operators' mistakes](operators-mistakes.md) | Make each slip on a real cluster | Nine did harm, and each has a test |
 | [A review of deletion, the restore and whole passes](review-of-runs.md) | Attack each promise on a running cluster | Four faults, among them 29 second results from a ledger that was rolled back |

@@ -9,7 +9,7 @@ changed or deleted some hundred tests, checkers and models. This is an independe
 | Change | As strict? | Can it fail? | What was done |
 |---|---|---|---|
 | **From 58c55f6 to 04ddb46** | | | |
-| The simulation's lossy network | **No.** It held up as many messages as the first model, but broke a connection in 2% of its spells, where 5% of answers had been lost | Read | It is 5% again. The 90 lossy schedules among the first 400 pass, and so do the saved ones. On a busy connection a spell has several calls, so the two are still not the same |
+| The simulation's lossy network | **No.** It held up as many messages as the first model, but broke a connection in 2% of its spells, where 5% of answers had been lost | Read | It is 5% again, and [schedule 21 fails](#open-schedule-21). The two models still differ: a spell may have several calls, but a break also takes handshakes and transfers |
 | CI plays 400 random and 60 restart seeds, for 2,000 and 300 | **No** | Yes: random schedules must now find each planted bug | **Not restored.** The real roles would need about five times the CPU, and CI has no room. Play `-seeds 2000` before a release |
 | Restart seed 11723 was not kept | **No** | Its timing differs on the real roles, so it may never meet its bug again. `TestNoLossRestsOnAnOldAnswerOfTheBuffer` does | It is now in `testdata`, and passes |
 | The contest with a plain sender, after a frame's wait for room grew from 2 s to 4 | **No.** The text is the same, but only our side waits | Yes; it did | `TestLinksInAnEvenContest` gives both the same wait. It plays 100 schedules, beside the uneven one's 450 |
@@ -35,6 +35,20 @@ changed or deleted some hundred tests, checkers and models. This is an independe
 | `TestOutputsLeaveRoomForFrames` offers 20 bytes, for 40 | A store may now refuse more. The limit of 95% is as it was | Read | Kept |
 | The simulation turns a lost ledger into an outage while destroyed disks are not yet repaired | Yes. No earlier schedule had both | Read | Kept |
 | Tests of `min_work`, the list for Rucio, an external etcd and announcements in the ledger | They went with their features | | |
+
+## Open: schedule 21
+
+With the lossy network at 5%, all 90 lossy schedules among the first 400 passed on the earlier link. With pipelined connections and the new window, schedule 21 breaks promise 6, and so does its saved form. The other 89 pass.
+A buffer is full after a cut of 29 s, the links are 1.2, and the network turns lossy as it drains. Frames are refused 10 to 20 s after the sites came back. We played its faults with 20 other seeds.
+
+| | Failed, of 20 |
+|---|---|
+| Connections break in 2% of their spells | 1 |
+| In 5% | 6 |
+| In 5%, and a store waits 1.5 s for credit and never passes a keeper over | 9 |
+
+So the fault is there under either model. In the trace, the links carry pinned frames and repair, which free no room, while first copies wait. Our guess was that stores give themselves credit when a keeper is slow, and so lose the common order.
+The last row speaks against that, and holding backfill back on a store's own credit mended neither form of the schedule. Neither change was kept, and the test was left as it is.
 
 ## What the independent check gained
 
