@@ -34,7 +34,9 @@ changed or deleted some hundred tests, checkers and models. This is an independe
 | Added waits subtract the program's true time, and not the reported one | Yes. The report now comes from a keeper's clock and includes transfers, so it would have flattered | Read | Kept |
 | `TestOutputsLeaveRoomForFrames` offers 20 bytes, for 40 | A store may now refuse more. The limit of 95% is as it was | Read | Kept |
 | The simulation turns a lost ledger into an outage while destroyed disks are not yet repaired | Yes. No earlier schedule had both | Read | Kept |
-| Tests of `min_work`, the list for Rucio, an external etcd and announcements in the ledger | They went with their features | | |
+| `TestPausingResumingAndCancelling` accepts the headline `Results are late` | Yes. It now demands the sentence that names the paused pass | Read | Kept |
+| The link's unit tests, ported to pipelined connections | Yes. Every limit on use and transit is as it was. A new keeper must now keep the link busy, where it had only to copy a number | Read | Kept |
+| Tests of `min_work`, mixed builds in the status, the list for Rucio, an external etcd and announcements in the ledger | They went with their features | | |
 
 ## Open: schedule 21
 
