@@ -283,3 +283,13 @@ func TestBackupsThatTheStoresRefuseAreReported(t *testing.T) {
 	w.pass(1)
 	w.troubles()
 }
+
+func TestDataIsNotCalledSafeWhileNeitherSiteAnswers(t *testing.T) {
+	w := newWorld(t)
+	w.pass(60)
+	w.ridgewayPace, w.corbelPace = 0, 0
+	w.pass(1)
+	if data := w.health.Verdicts[0]; data.Level != client.Warning || data.Headline != "This keeper cannot tell" {
+		t.Fatalf("%+v", data)
+	}
+}

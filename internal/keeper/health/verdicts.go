@@ -58,6 +58,9 @@ func (f facts) data() client.Verdict {
 			d.raise(client.Warning, "Some frames are unaccounted for", "Nothing shows %s to be safe. The oldest closed %s ago.", count(f.total.Unknown+f.total.Buffered, "frame"), age)
 		}
 	}
+	if f.neitherSiteAnswers() {
+		d.raise(client.Warning, "This keeper cannot tell", "It hears no store at either site, so it cannot know that they still have what they had.")
+	}
 	if f.total.Held > 0 && f.OldestUnsavedSeconds > timing.UnsavedAlarm.Seconds() {
 		d.raise(client.Warning, "Frames are at one site only", "%s held, the oldest for %s. They would survive a machine's loss, but not that site's.",
 			count(f.total.Held, "frame"), span(f.OldestUnsavedSeconds))
@@ -206,7 +209,7 @@ func (f facts) readout() client.Verdict {
 // sites is the second half of promise 1: both come to have everything.
 func (f facts) sites() client.Verdict {
 	d := begin("sites", "Both sites are up to date")
-	if f.Sites[0].Silent && f.Sites[1].Silent {
+	if f.neitherSiteAnswers() {
 		d.raise(client.Alarm, "Neither site answers", "Frames have nowhere to go.")
 	}
 	for _, site := range f.Sites {
@@ -243,6 +246,8 @@ func (f facts) sites() client.Verdict {
 }
 
 func (f facts) cutOff() bool { return len(f.Buffers) == 0 }
+
+func (f facts) neitherSiteAnswers() bool { return f.Sites[0].Silent && f.Sites[1].Silent }
 
 func (f facts) silent(location string) []client.NodeStatus {
 	return slices.DeleteFunc(slices.Clone(f.status.Nodes), func(n client.NodeStatus) bool { return n.Up || n.Location != location })
