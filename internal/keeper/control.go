@@ -78,9 +78,9 @@ func switchBuild(r *http.Request, pass client.Pass) (func(*results.Control), err
 // controlPass answers a request for an action with the pass as it then stands.
 func (k *keeper) controlPass(name string) handler {
 	return func(w http.ResponseWriter, r *http.Request, t target) error {
-		// The pass may have begun only a moment ago, at another keeper.
+		// The run may have begun only a moment ago.
 		var pass client.Pass
-		if err := await(r.Context(), func() (err error) { pass, err = k.pass(t); return err }); err != nil {
+		if err := await(r.Context(), func() (err error) { pass, err = k.pass(r.Context(), t); return err }); err != nil {
 			return err
 		}
 		change, err := actions[name](r, pass)

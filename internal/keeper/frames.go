@@ -108,12 +108,12 @@ func (k *keeper) locate(r *http.Request, key frame.Key) (found, error) {
 		}
 		return c, err
 	}
-	result, committed, err := k.resultDB.Lookup(r.Context(), key)
+	result, committed, err := k.resultDB.LookupInLedger(r.Context(), key)
 	switch {
 	case err != nil:
 		return found{}, wire.Errorf(http.StatusServiceUnavailable, "cannot read the result of %s: %v", key, err)
 	case !committed:
-		return found{}, wire.Errorf(http.StatusNotFound, "%s has no committed result, %w", key, errUnheard)
+		return found{}, wire.Errorf(http.StatusNotFound, "%s has no committed result", key)
 	case result.Failed:
 		return found{}, wire.Errorf(http.StatusNotFound, "%s has no output: its result is a failure: %s", key, result.Error)
 	}

@@ -147,7 +147,13 @@ func (k *keeper) withWorkers(pass client.Pass) client.Pass {
 	return pass
 }
 
-func (k *keeper) pass(t target) (client.Pass, error) {
+// pass is a pass's progress. One that this keeper does not know may have just begun at another.
+func (k *keeper) pass(ctx context.Context, t target) (client.Pass, error) {
+	if _, begun := k.resultDB.Pass(t.Run, t.Pass); !begun && t.Pass != frame.Prompt {
+		if err := k.resultDB.CatchUp(ctx); err != nil {
+			return client.Pass{}, wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether run %d has a pass %s: %v", t.Run, t.Pass, err)
+		}
+	}
 	run, err := k.summary(t.Run)
 	if err != nil {
 		return client.Pass{}, err
@@ -159,8 +165,8 @@ func (k *keeper) pass(t target) (client.Pass, error) {
 	return run.Passes[i], nil
 }
 
-func (k *keeper) getPass(w http.ResponseWriter, _ *http.Request, t target) error {
-	pass, err := k.pass(t)
+func (k *keeper) getPass(w http.ResponseWriter, r *http.Request, t target) error {
+	pass, err := k.pass(r.Context(), t)
 	if err != nil {
 		return err
 	}
@@ -306,7 +312,7 @@ func (k *keeper) publicResult(r results.Result) client.Result {
 
 // listResults writes a line for each result, but for those beyond the run's end. With follow, it goes on until the pass is over.
 func (k *keeper) listResults(w http.ResponseWriter, r *http.Request, t target) error {
-	if _, err := k.pass(t); err != nil && t.Pass != frame.Prompt {
+	if _, err := k.pass(r.Context(), t); err != nil && t.Pass != frame.Prompt {
 		return err
 	}
 	w.Header().Set("Content-Type", "application/jsonl")
@@ -383,7 +389,7 @@ func (l *listing) flushUntilOver(ctx context.Context) {
 	for ok := true; ok && !l.over; ok = clock.Sleep(ctx, flushEvery) {
 		due := time.Since(checked) > keepAlive
 		if due {
-			pass, _ := l.pass(l.target)
+			pass, _ := l.pass(ctx, l.target)
 			l.over, checked = pass.Over(), time.Now()
 		}
 		if l.flush(due) != nil {

@@ -71,7 +71,7 @@ func (k *keeper) exists(r *http.Request, t target) error {
 		return err
 	}
 	if t.Pass != "" {
-		if _, err := k.pass(t); err != nil {
+		if _, err := k.pass(r.Context(), t); err != nil {
 			return err
 		}
 	}

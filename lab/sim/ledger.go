@@ -137,6 +137,12 @@ func (c ledgerClient) Write(ctx context.Context, t results.Txn) (bool, int64, er
 	return made && err == nil, revision, err
 }
 
+func (c ledgerClient) Latest(ctx context.Context) (int64, error) {
+	var revision int64
+	err := c.ask(ctx, func() { revision = c.Revision() })
+	return revision, err
+}
+
 func (c ledgerClient) Grant(ctx context.Context) (int64, error) {
 	var session int64
 	if err := c.ask(ctx, func() {

@@ -319,3 +319,32 @@ func TestMirrorSurvivesRestartAndCompaction(t *testing.T) {
 		return told && away.done().Equal(frame.Span(0, 20))
 	})
 }
+
+// A keeper whose mirror was behind used to deny a result that another keeper had shown.
+func TestAMirrorThatIsBehindDeniesNoResult(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k, other := b.keeper("a"), b.keeper("b")
+	isCommitted := func(n uint32) (committed bool, err error) {
+		_, committed, err = k.LookupInLedger(t.Context(), series.At(n))
+		return committed, err
+	}
+
+	k.link.cut.Store(true)
+	other.fill(t, frame.SetOf(0))
+	other.list(t, "")
+	if committed, err := isCommitted(0); !committed && err == nil {
+		t.Fatal("a keeper denies a result that another has shown")
+	}
+
+	k.link.cut.Store(false)
+	for n, want := range []bool{true, false} {
+		retry(t, func() error {
+			committed, err := isCommitted(uint32(n))
+			if err == nil && committed != want {
+				t.Fatalf("frame %d is committed: %t, want %t", n, committed, want)
+			}
+			return err
+		})
+	}
+}

@@ -88,6 +88,14 @@ func (e *etcd) Read(ctx context.Context, key string) ([]byte, error) {
 	return resp.Kvs[0].Value, nil
 }
 
+func (e *etcd) Latest(ctx context.Context) (int64, error) {
+	resp, err := e.client.Get(clientv3.WithRequireLeader(ctx), e.prefix) // any key will do, since only the header matters
+	if err != nil {
+		return 0, err
+	}
+	return resp.Header.Revision, nil
+}
+
 func (e *etcd) Grant(ctx context.Context) (int64, error) {
 	resp, err := e.client.Grant(clientv3.WithRequireLeader(ctx), int64(timing.LedgerSession/time.Second))
 	if err != nil {

@@ -1,7 +1,9 @@
 package resultdb
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"strconv"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -29,7 +31,39 @@ func (db *DB) Claimant(key frame.Key) string {
 	return read(db, func(c *results.Core) string { return c.Claimant(key) })
 }
 
-// Lookup returns a frame's result, if it has one. Only an old one needs I/O.
+// CatchUp returns nil once the mirror has all that the ledger had at the call. What the mirror has is final,
+// but what it lacks another keeper may have shown. So this comes before telling a client that something does not exist.
+func (db *DB) CatchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	mirrored := read(db, (*results.Core).Revision)
+	latest, err := db.ledger.Latest(ctx)
+	if err == nil && latest < mirrored {
+		err = results.ErrBackwards
+	}
+	if err == nil {
+		err = db.until(ctx, func(c *results.Core) bool { return c.Revision() >= latest })
+	}
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	if err = cmp.Or(db.mirrorProblem(), err); err != nil {
+		return fmt.Errorf("this keeper cannot catch up with the ledger: %w", err)
+	}
+	return nil
+}
+
+// LookupInLedger is a Lookup that fails rather than miss a result which the mirror does not have yet.
+func (db *DB) LookupInLedger(ctx context.Context, key frame.Key) (results.Result, bool, error) {
+	if r, ok, err := db.Lookup(ctx, key); ok || err != nil {
+		return r, ok, err
+	}
+	if err := db.CatchUp(ctx); err != nil {
+		return results.Result{}, false, err
+	}
+	return db.Lookup(ctx, key)
+}
+
+// Lookup returns a frame's result, if the mirror has one. Only an old one needs I/O.
 func (db *DB) Lookup(ctx context.Context, key frame.Key) (r results.Result, ok bool, err error) {
 	if r, ok, err = db.find(ctx, key); ok {
 		err = db.awaitShowable(ctx, key)

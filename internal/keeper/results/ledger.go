@@ -18,6 +18,8 @@ type Ledger interface {
 	// revision no older than the call, and then each later change in order. It
 	// returns as soon as it cannot be sure of having missed none.
 	Follow(ctx context.Context, f Follower) error
+	// Latest is the ledger's revision. It asks a majority, so no keeper had seen a later one before the call.
+	Latest(ctx context.Context) (revision int64, err error)
 	Reader
 
 	// Grant opens a session. Its keys are deleted when it is revoked, or goes
