@@ -20,7 +20,19 @@ Changes to the view take 7%, following the ledger 3%, the dispatcher 3%, and run
 We had guessed that fan-out to the watchers and polls of the ledger's members would lead. The cost is that of a call, spread over all who make one.
 
 A second play, begun for more profiles, **failed**. Other work had the machine's load at 400 to 500, and the drill noted 38 stalls of its own, one of its disk for 3.9 s.
-It refused 213 frames, and after settling 1,372 had no result and 40 outputs were neither served nor listed as lost. We did not find out whether starvation explains all of that.
+It refused 213 frames, and after settling 1,372 had no result and 40 outputs answered 404. We did not find out whether starvation explains all of that.
+
+### The 40 outputs that answered 404
+We first wrote that they were "neither served nor listed as lost". The drill showed less than that. Its audit reads with `?local=true`, and asks again without it only while there is time left to settle.
+That time had run out when the audit began, so each 404 was to a local read, and most likely meant that the site's copy had not arrived, or that its store was too slow to count as up.
+The verdict was right that the site had not caught up. The history was not kept, so we cannot say more of those 40.
+
+Reading the keeper's code for the answer did find **a wrong 404**. A keeper answered "has no committed result" from its mirror, after waiting 0.4 s for news.
+One that was starved, or cut off from the ledger, thus denied a result that another keeper had shown, and likewise a pass. Slow stores and late backups do not cause this: they give 503, or a wait.
+`TestAMirrorThatIsBehindDeniesNoResult` showed it. Now a keeper denies neither until a majority has told it the ledger's revision and its mirror has reached that. Otherwise it answers 503.
+This costs a round trip to the ledger for each such 404, in place of the 0.4 s, and nothing for a result that the mirror has. We considered two other ways, and built neither:
+- Answering 503 only once the keeper has noticed that it lost the ledger leaves the 5 s before it notices, and a mirror that is merely slow.
+- The empty write that precedes a deletion proves as much, but would let any reader make the ledger write.
 
 ## Two savings that saved nothing
 - net/http writes a call's headers and its body separately, which was 16% of a keeper's CPU. `4d1b769` joined the two writes.

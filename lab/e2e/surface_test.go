@@ -328,11 +328,19 @@ func TestAKeeperThatCannotReadTheLedgerSaysSo(t *testing.T) {
 	data := o.send(1, "s000", 0, 1)
 	o.serves("runs/1/passes/prompt/streams/s000/frames/0", data)
 	o.each("", cluster.Ledger, o.Kill)
+
+	// It still serves what its mirror has. For all it knows, another keeper has shown what the mirror lacks.
+	run := o.keepers()[0] + "/v1/runs/1"
+	o.serves("runs/1/passes/prompt/streams/s000/frames/0", data)
+	for _, path := range []string{"/passes/later", "/passes/later/results", "/passes/prompt/streams/s000/frames/1"} {
+		if status, answer := o.ask(http.MethodGet, run+path, nil); status != http.StatusServiceUnavailable {
+			t.Errorf("before the restart, GET %s got %d: %s", path, status, answer)
+		}
+	}
+
 	o.each("", cluster.Keeper, o.Kill)
 	o.each("", cluster.Keeper, o.StartNode)
 	o.serves("runs/1/streams/s000/frames/0", data)
-
-	run := o.keepers()[0] + "/v1/runs/1"
 	for _, path := range []string{"/passes/prompt", "/passes/prompt/results", "/passes/prompt/streams/s000/frames/0"} {
 		if status, answer := o.ask(http.MethodGet, run+path, nil); status != http.StatusServiceUnavailable {
 			t.Errorf("GET %s got %d: %s", path, status, answer)
