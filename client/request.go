@@ -29,11 +29,6 @@ type keeper struct {
 // costs a timeout now and then, not on every request.
 const shunFor = 30 * time.Second
 
-func (k *keeper) shun() {
-	now := time.Now()
-	k.failed.Store(&now)
-}
-
 // order lists the keepers to try, those that failed lately last.
 func (c *Client) order() []*keeper {
 	var good, shunned []*keeper
@@ -95,7 +90,7 @@ func (c *Client) round(ctx context.Context, try func(*keeper) error) error {
 		case ctx.Err() != nil:
 			return err
 		case isTransient(err):
-			k.shun()
+			k.failed.Store(new(time.Now()))
 		case StatusOf(err) == http.StatusNotFound:
 			notFound = cmp.Or(notFound, err)
 		default:

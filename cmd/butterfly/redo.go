@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -94,11 +95,8 @@ func (r *redoer) redo(ctx context.Context, pass client.Pass) error {
 	}
 
 	spec := client.PassSpec{Redoes: pass.Name, Only: rangesOf(made, client.MaxRanges)}
-	name, err := redoName(pass.Name, spec)
-	if err == nil {
-		err = r.client.BeginPass(ctx, pass.Run, name, spec)
-	}
-	if err != nil {
+	name := redoName(pass.Name, spec)
+	if err := r.client.BeginPass(ctx, pass.Run, name, spec); err != nil {
 		return err
 	}
 	return r.print(map[string]any{"run": pass.Run, "of": pass.Name, "pass": name, "results": count}, func(w io.Writer) {
@@ -107,10 +105,9 @@ func (r *redoer) redo(ctx context.Context, pass client.Pass) error {
 }
 
 // redoName follows from what is to be done, so that the command can be repeated.
-func redoName(of string, spec client.PassSpec) (string, error) {
-	text, err := json.Marshal([]any{of, spec})
-	sum := sha256.Sum256(text)
-	return fmt.Sprintf("%.48s-redo-%x", of, sum[:4]), err
+func redoName(of string, spec client.PassSpec) string {
+	sum := sha256.Sum256(assert.Must(json.Marshal([]any{of, spec})))
+	return fmt.Sprintf("%.48s-redo-%x", of, sum[:4])
 }
 
 // rangesOf turns each stream's frames into ranges. If that takes more than limit, it

@@ -81,9 +81,6 @@ func printMachines(w io.Writer, nodes []client.NodeStatus) {
 }
 
 func printLedger(w io.Writer, members []client.LedgerMember) {
-	if len(members) == 0 {
-		return
-	}
 	out := slices.DeleteFunc(slices.Clone(members), func(m client.LedgerMember) bool { return m.Serving })
 	fmt.Fprintf(w, "%d of %d ledger members serve.\n", len(members)-len(out), len(members))
 	for _, m := range out {

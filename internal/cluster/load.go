@@ -52,9 +52,9 @@ func Parse(path string, text []byte) (*Config, error) {
 
 // complete fills in what depends on other keys, or on where the file is.
 func (c *Config) complete(base string) {
-	paths := []*string{&c.Secrets}
+	c.Secrets = resolve(base, c.Secrets)
 	if c.OIDC != nil {
-		paths = append(paths, &c.OIDC.CA)
+		c.OIDC.CA = resolve(base, c.OIDC.CA)
 	}
 	for _, n := range c.Nodes {
 		n.Machine = cmp.Or(n.Machine, machineOf(n))
@@ -65,9 +65,6 @@ func (c *Config) complete(base string) {
 		if n.Role == Worker {
 			n.Slots = cmp.Or(n.Slots, 1)
 		}
-	}
-	for _, path := range paths {
-		*path = resolve(base, *path)
 	}
 	for name, p := range c.Programs {
 		if len(p.Command) > 0 && strings.Contains(p.Command[0], "/") { // a bare name is for $PATH
