@@ -65,7 +65,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [WebDAV](webdav.md) | Sixty lines, not the library | davix and gfal2 could list nothing through the library |
 | [Operations](operations.md) | Edit the cluster file and restart | Following the procedures found three faults |
 | [The layout](layout.md) | Decisions beneath their roles, `lab/` apart; durations in one place; six assertions | The linter holds it. The code did not get smaller |
-| [Pruning](pruning.md) | One way for each thing; eight small features went | 460 lines, where we hoped for 1,000 |
+| [Pruning](pruning.md) | One way for each thing; eight small features went | 473 lines, where we hoped for 1,000; another 538 only moved to the lab |
 | [Words](words.md) | The field's words replace our metaphors. It has the key to the older entries | Argued, not measured |
 | **Checking it** | | |
 | [The first simulation](simulation.md) | The real decisions, in imitations of the roles, so that a seed replays. Since replaced | Ten bugs fixed, and 90 TB repaid |

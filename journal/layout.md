@@ -10,7 +10,7 @@ with etcd, goroutines and a file, so the linter could not hold it to the rule th
 - All that breaks or measures is in `lab/`, and `drill` and `bench` are in `butterfly-lab`, which runs the real `butterfly`.
 - `results` keeps the decisions and the types, and `resultdb` has the I/O. The other way round would have renamed every `results.Result`. That was only reasoned about.
   The pack loader and the restore's planner stayed in `results`. They do read, through two interfaces that they are handed, and moving them would have exported the format of a pack.
-- `scenario` stayed in `internal/`, because `butterfly up --scenario` reads those files. It only parses and generates text.
+- `scenario` stayed in `internal/`, because `butterfly up --scenario` reads those files. It only parses and generates text. All but the sizing [moved later](pruning.md).
 
 We planted four forbidden imports, and the linter refused all four.
 

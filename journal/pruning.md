@@ -41,8 +41,21 @@ The tests of `min_work`, of the list for Rucio and of the `etcd` key went with t
 - The comparison of members' digests looks like a third check for rot. It alone finds a value that went wrong before it got its checksum.
 - The dispatcher's interface to the results database has one implementation in the product, but the worker's tests bring another.
 - The cluster file and scenarios have a YAML reader each. One reader would save about 100 lines, on paper, at the price of a language of struct tags.
-- About 300 lines of `internal/scenario` draw random scenarios and faults, which only the lab does. Moving them would lower the count and remove nothing.
 - WebDAV (174 lines), shared programs (200), the second kind of sandbox (130) and the demo (480) each have users.
+
+## A second pass: 538 lines moved, and 13 removed
+
+The architecture says that all that breaks or measures Butterfly is in `lab`. Yet the product read and checked a scenario's faults, network and expectations, and drew random scenarios,
+because `butterfly up --scenario` takes a cluster's size from the same files. All of that is now in `lab/scenario` (c37f64c). The product keeps `sizing`, and the YAML reader that both use.
+
+**Those lines were moved, and not removed.** The product's count fell from 34,131 to 33,593, which is below the 33,658 at which the round began. Without the move it would be some 460 above.
+The repository grew a little, and nobody has less to maintain. The first pass had left the move undone for that reason. What it gains is a layout that is as the architecture describes it.
+
+One thing behaves otherwise. `up` used to refuse a file with a mistake under `name`, `seed`, `wan`, `faults` or `expect`, which it never used. It now passes over those five keys, and a drill still checks them.
+A new test holds `up` and a drill to the same size for each file in `scenarios/`.
+
+We then read most of the commands, the client, `verify`, the health verdicts, the keeper's handlers, the cluster file and revocation again, and found 13 lines. Three of them were left from the external etcd.
+Nearly all the longest repeated runs are lists of imports and of a struct's fields. The pacing of handshakes in `wire` looked like a leftover of the old link, but every bulk request still dials through it.
 
 ## A schedule that failed on the way
 
