@@ -84,7 +84,7 @@ func (y *year) add(name frame.Series, atRidgeway, atCorbel frame.Set) {
 	}
 }
 
-// place puts primary copies at their homes, and extra copies at the next store.
+// place puts primary copies at their homes, and extra copies at their second homes.
 func (y *year) place(name frame.Series, site string, frames frame.Set, mark frame.Mark) {
 	for home, set := range y.split(name, site, frames, mark) {
 		y.standIns[home].keep(name, set, mark)
@@ -98,7 +98,7 @@ type layout struct {
 }
 
 func (y *year) split(name frame.Series, site string, frames frame.Set, mark frame.Mark) map[*cluster.Node]frame.Set {
-	const step, turns = 128, 4 // see cluster.Placement
+	const step, turns = 16, 12 // the shortest span and the width: see cluster.Placement
 	whole, key := frames.Len() == runFrames, layout{site, name.Stream, name.Run % turns}
 	if whole && y.layouts[key] != nil {
 		return y.layouts[key]

@@ -30,7 +30,8 @@ var (
 // store together, so its thousands of holders have few different things to say.
 type interner[T interface{ Equal(T) bool }] struct{ recent []*T }
 
-const maxInterned = 16
+// maxInterned is more than the stores that a stream moves among.
+const maxInterned = 48
 
 func (s *interner[T]) intern(value T) *T {
 	for _, known := range slices.Backward(s.recent) {

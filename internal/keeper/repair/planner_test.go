@@ -191,11 +191,11 @@ func TestTwoStoresHearOfOneWinner(t *testing.T) {
 
 func TestTheHomesOutputBecomesThePrimary(t *testing.T) {
 	s := newStory(t)
-	const next = 1024 // its home is r1
+	const next = 16 // its home is r1
 	s.committed = frame.SetOf(next)
 	s.has("r0", outputs, frame.Pending, next)
 	s.has("r1", outputs, frame.Pending, next)
-	s.plans(aWhile, "decide 1024 at r1 as primary", "decide 1024 at r0 as extra")
+	s.plans(aWhile, "decide 16 at r1 as primary", "decide 16 at r0 as extra")
 }
 
 // A buffer that has a frame makes its copies, but it may be unable to: it may not reach this site, or not know its stores.
