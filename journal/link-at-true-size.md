@@ -43,11 +43,14 @@ What we learned, in the order in which we had guessed wrongly:
 4. **A least round trip that is soon forgotten creeps upwards,** until the queue that it should keep short is its baseline. It is now kept for 20 s. A longer route is noticed otherwise: the delay stays while the bytes in flight halve.
 5. **A short queue and a full link pull apart.** With a target of 10 ms, steady's added wait was 0.65 s; with 15 ms, 0.82 s, but corbel-sag's link use was 0.99. The target is now 10 ms, and 20 while a debt is being repaid.
 
-## Three faults beside the window
+## Four faults beside the window
 
 - **Orders that were sent just before a cut arrive just after it,** since the kernel goes on sending what a closed socket holds. They were cancelled at once, but had lent their rank for good, and a site's oldest frames went before its live ones for ten seconds. A rank is now lent only while its asker waits.
 - **A buffer with many late copies on order sent its live ones by way of the other site,** which cost each 0.6 s. Only recent live orders now count as a sign that its own link is short.
 - **The newest frames of a run lost their place when it ended,** and waited behind the whole debt.
+- **One slow answer from a keeper made a store give itself credit for two seconds.** On a lossy network most stores were doing so, and those with old copies took the link from a full buffer's first copies.
+  A keeper is now passed over only until it answers, and meanwhile a store helps itself only to first copies and outputs. The faults of the kept schedule `random-21.json` broke promise 6 with 4 of 40 seeds before, and with **5 of 96** after.
+  Those five all come six to ten seconds after a second cut, while the buffers are still nearly full from the first and one link of 1.2 is left. That is [the old weakness](full-buffers.md), and it is not mended.
 
 ## What was not done
 

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,10 +15,11 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
-// A keeper that does not give credit within creditWait is left alone for passOverFor.
-const creditWait, passOverFor = 250 * time.Millisecond, 2 * time.Second
+// A keeper that does not give credit within creditWait is passed over until it has answered.
+const creditWait = 250 * time.Millisecond
 
 // A receiver is this store's end of its site's link. It asks for the pieces that its link.Queue decides on.
 //
@@ -29,9 +31,10 @@ type receiver struct {
 	wake           chan struct{} // there is something to report
 	live, backfill atomic.Int64  // the bytes that have arrived
 
-	own      link.Allocator
-	keepers  []*cluster.Node
-	passOver map[*cluster.Node]time.Time
+	own     link.Allocator
+	keepers []*cluster.Node
+	asking  sync.Map  // the keepers that have yet to answer
+	granted time.Time // when one last did
 
 	mu          sync.Mutex
 	queue       link.Queue[*incoming]
@@ -58,7 +61,7 @@ type incoming struct {
 func newReceiver(life context.Context, n *node.Node) *receiver {
 	return &receiver{
 		Node: n, life: life, wake: make(chan struct{}, 1), connections: map[*link.Connection[*incoming]]*connection{},
-		keepers: n.Config.Select(n.Self.Location, cluster.Keeper), passOver: map[*cluster.Node]time.Time{},
+		keepers: n.Config.Select(n.Self.Location, cluster.Keeper),
 	}
 }
 
@@ -200,19 +203,38 @@ func (r *receiver) run() {
 	}
 }
 
+// ask gets credit from the first keeper that answers promptly, or else from the store itself.
 func (r *receiver) ask(report link.Report) link.Grant {
 	for _, keeper := range r.keepers {
-		if time.Now().Before(r.passOver[keeper]) {
+		if _, busy := r.asking.LoadOrStore(keeper, true); busy {
 			continue
 		}
-		call, cancel := context.WithTimeout(r.life, creditWait)
-		grant, err := protocol.Credit.Call(call, r.Client, keeper, report)
-		cancel()
-		if err == nil {
-			return grant
+		answer := make(chan link.Grant, 1)
+		go r.askKeeper(keeper, report, answer)
+		select {
+		case grant, ok := <-answer:
+			if ok {
+				r.granted = time.Now()
+				return grant
+			}
+		case <-time.After(creditWait):
 		}
-		r.passOver[keeper] = time.Now().Add(passOverFor)
+	}
+	// The keeper may only be slow. If every store then helped itself, those with old copies would take the link from those with new ones.
+	if time.Since(r.granted) < timing.PeerSilence {
+		report.Wants = slices.DeleteFunc(slices.Clone(report.Wants), func(w link.Want) bool { return w.Place.Rank > link.First })
 	}
 	report.Last = link.Grant{} // that was the whole site's
 	return r.own.Allocate(time.Now(), r.Self.Name, report)
+}
+
+func (r *receiver) askKeeper(keeper *cluster.Node, report link.Report, answer chan<- link.Grant) {
+	defer r.asking.Delete(keeper)
+	grant, err := protocol.Credit.Call(r.life, r.Client, keeper, report)
+	if err == nil {
+		answer <- grant
+		return
+	}
+	close(answer)
+	clock.Sleep(r.life, protocol.Redial)
 }

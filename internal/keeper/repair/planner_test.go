@@ -119,13 +119,14 @@ func TestAFrameIsFetchedOnceItsBufferHasLetItGo(t *testing.T) {
 func TestAKeeperTakesOverTheFetchesOfOneThatIsDown(t *testing.T) {
 	s := newStory(t, "r2", "r3")
 	s.has("c0", raw, frame.Primary, slices.Collect(frame.Span(0, 2000).All())...)
-	s.view.MergeRun(raw.Run, inventory.RunRecord{Ended: true, Frames: 2000}) // so that none of them is recent
 	s.planner.Changed(raw)
 	s.planner.Keepers(2)
-	mine := func(frame.Series) bool { return true }
-	share := len(s.planner.Plan(s.now, mine))
+	fetches := func() int { // the newest frames have a budget of their own
+		return len(slices.DeleteFunc(s.planner.Plan(s.now, func(frame.Series) bool { return true }), func(r Request) bool { return r.Kind != Fetch }))
+	}
+	share := fetches()
 	s.planner.Keepers(1)
-	if more := len(s.planner.Plan(s.now, mine)); share == 0 || more != share {
+	if more := fetches(); share == 0 || more != share {
 		t.Errorf("its own share is %d fetches, and it takes over %d", share, more)
 	}
 }
