@@ -435,3 +435,22 @@ func TestTheWindowFindsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 		}
 	}
 }
+
+// Other stores' live frames may fill the window for hours, and leave none for the old copy whose pieces hold this store's memory.
+func TestAnOldCopyThatHoldsTheMemoryNeedsNoCreditToFreeIt(t *testing.T) {
+	var q Queue[string]
+	now := time.Now()
+	q.Add(now, "old", otherSite, Backfill, frame.Key{}, 0, 2*maxEarly)
+	q.Grant(now, Grant{Credit: 1, Window: megabyte})
+	head := q.Next(now)[0]
+	q.Early(maxEarly)
+	q.Closed(head.On, false)
+	q.Add(now, "new", buffer, First, frame.Key{N: 1}, 0, megabyte)
+
+	var a Allocator
+	a.Allocate(now, "another store", Report{Wants: []Want{{Place: Place{Rank: Live}, Bytes: 100 * megabyte}}})
+	q.Grant(now, a.Allocate(now, "this store", q.Report(now)))
+	if again := q.Next(now); len(again) != 1 || again[0].Transfer.Owner != "old" || again[0].Offset != 0 {
+		t.Fatalf("a frame that no site has is waiting for memory, and the store asked for %+v", again)
+	}
+}

@@ -158,6 +158,9 @@ func (q *Queue[T]) inFlight() (bytes int64) {
 // Next returns the pieces to ask for now. The caller opens any connection that is new to it,
 // and reports on each connection's oldest piece with Answered and Arrived, until it calls Closed.
 func (q *Queue[T]) Next(now time.Time) (pieces []Piece[T]) {
+	if q.early >= maxEarly {
+		pieces = q.askAgain(now)
+	}
 	credit, inFlight, reordered := q.grant.Credit, q.inFlight(), false
 	if credit == 0 && len(q.transfers) > 0 && q.transfers[0].place.Rank <= First && now.Sub(q.granted) > 2*ReportEvery {
 		credit = minWindow // a frame that no site has, or an output, does not wait for a keeper that is slow to answer
@@ -184,6 +187,20 @@ func (q *Queue[T]) Next(now time.Time) (pieces []Piece[T]) {
 	}
 	if reordered {
 		q.sort()
+	}
+	return pieces
+}
+
+// askAgain asks for the broken pieces, with no credit. The memory that waits for them is lacking to every copy, whatever its rank.
+func (q *Queue[T]) askAgain(now time.Time) (pieces []Piece[T]) {
+	for _, t := range q.transfers {
+		for len(t.again) > 0 {
+			c := t.source.choose()
+			if c == nil {
+				break
+			}
+			pieces = append(pieces, c.ask(now, t.cut(MaxPiece)))
+		}
 	}
 	return pieces
 }
