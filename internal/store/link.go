@@ -131,11 +131,12 @@ func (r *receiver) arrived(on *link.Connection[*incoming], source frame.Copy, pi
 		in := asked.Transfer.Owner
 		r.queue.Arrived(time.Now(), on, int64(len(piece.Bytes)), source.Size)
 		r.count(in.transfer.Rank(), int64(len(piece.Bytes)))
+		described := in.source.Key == in.key
 		switch {
 		case refusal != nil:
 			r.end(in, refusal)
-		case in.source.Sum != frame.Sum{} && in.source.Sum != source.Sum:
-			r.end(in, fmt.Errorf("its pieces are of two copies, with the checksums %s and %s", in.source.Sum, source.Sum))
+		case described && (in.source.Sum != source.Sum || in.source.Size != source.Size):
+			r.end(in, fmt.Errorf("its pieces are of two copies, %s of %d bytes and %s of %d", in.source.Sum, in.source.Size, source.Sum, source.Size))
 		}
 		if in.over {
 			piece.Free()
