@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/auth"
 )
 
 func echoingPair(t *testing.T) *pair {
@@ -46,5 +47,19 @@ func TestADuplexIsRefusedToOtherRoles(t *testing.T) {
 	d := assert.Must(p.clientOf("worker").Duplex(t.Context(), p.store, "/bulk/echo"))
 	if _, err := d.Read(make([]byte, 1)); Status(err) != http.StatusForbidden {
 		t.Fatalf("a worker got %v", err)
+	}
+}
+
+func TestADuplexEndsWhenEitherEndIsRevoked(t *testing.T) {
+	t.Parallel()
+	for _, revoked := range []string{"keeper", "store"} {
+		p := echoingPair(t)
+		d := assert.Must(p.client.Duplex(t.Context(), p.store, "/bulk/echo"))
+		assert.Must(roundTripOf(d, "before"))
+		otherEnd := map[string]*auth.Identity{"keeper": p.server.identity, "store": p.client.identity}[revoked]
+		otherEnd.Revocations.Add(auth.Serials{revoked: p.identity(revoked).Leaf().SerialNumber.Int64()})
+		if _, err := roundTripOf(d, "after"); err == nil {
+			t.Errorf("bytes still cross once the %s is revoked", revoked)
+		}
 	}
 }
