@@ -114,3 +114,22 @@ func TestTheTrailerIsReadOnceForAllOfACopysRanges(t *testing.T) {
 		t.Errorf("a piece that rotted after its trailer was read gave %v", err)
 	}
 }
+
+// A slow source is asked for small pieces. When each cost it a whole block, it grew slower still, down to a sixteenth of its disk's rate.
+func TestABlockIsReadOnceForAllOfItsSmallRanges(t *testing.T) {
+	const blocks, length = 4, blockSize / 16
+	fs := memfs.New()
+	d, c := openMem(t, fs, eager, Options{}), newCopy(raw.At(0), 0, blocks*blockSize-1, frame.Primary)
+	play(t, d, newModel(), put(c))
+	reads := countReads(fs)
+	var got bytes.Buffer
+	for offset := int64(0); offset < c.Size; offset += length {
+		r, err := d.ReadRange(c.Key, c.Sum, offset, length)
+		must(t, err)
+		_, err = r.WriteTo(&got)
+		must(t, errors.Join(err, r.Close()))
+	}
+	if !bytes.Equal(got.Bytes(), content(c)) || *reads != blocks+1 {
+		t.Errorf("%d blocks and the trailer took %d reads, and gave %d bytes", blocks, *reads, got.Len())
+	}
+}

@@ -99,6 +99,7 @@ type Disk struct {
 	cache    map[extent][]entry // pages lately read
 	recents  recents
 	trailers map[extent]blockSums // lately read or recomputed, for the readers of a copy's other pieces
+	blocks   map[blockID][]byte   // lately read for a small range, and verified
 	closed   bool
 
 	stop, stopped chan struct{}

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,15 @@ import (
 
 // cachedTrailers is more than the copies that one disk serves at a time. That of a 50 MB copy takes 6 kB.
 const cachedTrailers = 256
+
+// cachedBlocks is more than the copies that one disk serves in small ranges at a time. They take 4 MiB.
+const cachedBlocks = 64
+
+// A blockID names a block by its record, and by where it starts in the copy.
+type blockID struct {
+	record extent
+	start  int64
+}
 
 // A Reader yields the bytes of one copy, and never one that it has not
 // verified. The copy stays readable until Close, even if it is deleted.
@@ -27,10 +37,11 @@ type Reader struct {
 	file     file // nil while the bytes come from recent
 	blocks   blockSums
 	window   window
-	verified []byte // in the window
+	verified []byte // in the window, or a shared block
 	start    int64  // of verified, in the copy
 	offset   int64
 	end      int64 // of what is to be read
+	small    bool  // it reads less than a block, and shares that with the readers of the rest
 	err      error
 }
 
@@ -53,7 +64,7 @@ func (d *Disk) ReadRange(key frame.Key, sum frame.Sum, offset, length int64) (*R
 		return nil, err
 	}
 	r.offset = min(offset, r.end)
-	r.end = min(r.end, r.offset+length)
+	r.end, r.small = min(r.end, r.offset+length), length < blockSize
 	if _, err := r.next(); err != nil && !errors.Is(err, io.EOF) {
 		return nil, errors.Join(err, r.Close())
 	}
@@ -191,6 +202,37 @@ func (r *Reader) fetch(offset, end int64) ([]byte, error) {
 	return r.window[:size], nil
 }
 
+func (r *Reader) fetchVerified(start, end int64) ([]byte, error) {
+	data, err := r.fetch(start, end)
+	if err == nil && !r.blocks.match(data, start) {
+		err = fmt.Errorf("%w: wrong checksum within %d bytes from %d", ErrCorrupt, len(data), start)
+	}
+	return data, err
+}
+
+// fetchShared gives one verified block, from memory if it was lately read. A slow source is
+// asked for small pieces, and would grow slower still if each of them cost it a whole block.
+func (r *Reader) fetchShared(start, _ int64) ([]byte, error) {
+	d, id := r.disk, blockID{r.entry.At, start}
+	d.mu.Lock()
+	data := d.blocks[id]
+	d.mu.Unlock()
+	if data != nil {
+		return data, nil
+	}
+	data, err := r.fetchVerified(start, start+blockSize)
+	if err != nil {
+		return nil, err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.blocks) >= cachedBlocks {
+		clear(d.blocks)
+	}
+	d.blocks[id] = bytes.Clone(data)
+	return data, nil
+}
+
 // next gives verified bytes from the offset on.
 func (r *Reader) next() ([]byte, error) {
 	if r.err != nil {
@@ -212,11 +254,11 @@ func (r *Reader) next() ([]byte, error) {
 			r.window.giveBack()
 			r.window = takeWindow(r.copy.Size)
 		}
-		start := r.offset - r.offset%blockSize
-		data, err := r.fetch(start, r.end)
-		if err == nil && !r.blocks.match(data, start) {
-			err = fmt.Errorf("%w: wrong checksum within %d bytes from %d", ErrCorrupt, len(data), start)
+		start, fetch := r.offset-r.offset%blockSize, r.fetchVerified
+		if r.small {
+			fetch = r.fetchShared
 		}
+		data, err := fetch(start, r.end)
 		if err != nil {
 			return nil, r.fail(err)
 		}
