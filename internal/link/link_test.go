@@ -361,9 +361,13 @@ func TestABrokenPieceIsAskedForAgainThoughMemoryIsFull(t *testing.T) {
 	if wants := q.Report(now).Wants; len(wants) == 0 {
 		t.Fatal("it wants no credit for the broken piece")
 	}
-	q.Grant(now, Grant{Credit: megabyte, Window: megabyte})
-	if again := q.Next(now); len(again) != 1 || again[0].Offset != 0 {
-		t.Fatalf("it asked for %+v; want the first piece and no other", again)
+	for _, credit := range []int64{0, megabyte} {
+		q.Grant(now, Grant{Credit: credit, Window: megabyte})
+		again := q.Next(now)
+		if len(again) != 1 || again[0].Offset != 0 {
+			t.Fatalf("with a credit of %d, it asked for %+v; want the first piece and no other", credit, again)
+		}
+		q.Closed(again[0].On, false)
 	}
 }
 
