@@ -9,7 +9,7 @@ changed or deleted some hundred tests, checkers and models. This is an independe
 | Change | As strict? | Can it fail? | What was done |
 |---|---|---|---|
 | **From 58c55f6 to 04ddb46** | | | |
-| The simulation's lossy network | **No.** It held up as many messages as the first model, but broke a connection in 2% of its spells, where 5% of answers had been lost | Read | It is 5% again, and [schedule 21 fails](#open-schedule-21). The two models still differ: a spell may have several calls, but a break also takes handshakes and transfers |
+| The simulation's lossy network | **No.** It held up as many messages as the first model, but broke a connection in 2% of its spells, where 5% of answers had been lost | Read | It is 5% again, and [schedule 21 then failed](#open-schedule-21). The two models still differ: a spell may have several calls, but a break also takes handshakes and transfers |
 | CI plays 400 random and 60 restart seeds, for 2,000 and 300 | **No** | Yes: random schedules must now find each planted bug | **Not restored.** The real roles would need about five times the CPU, and CI has no room. Play `-seeds 2000` before a release |
 | Restart seed 11723 was not kept | **No** | Its timing differs on the real roles, so it may never meet its bug again. `TestNoLossRestsOnAnOldAnswerOfTheBuffer` does | It is now in `testdata`, and passes |
 | The contest with a plain sender, after a frame's wait for room grew from 2 s to 4 | **No.** The text is the same, but only our side waits | Yes; it did | `TestLinksInAnEvenContest` gives both the same wait. It plays 100 schedules, beside the uneven one's 450 |
@@ -36,6 +36,7 @@ changed or deleted some hundred tests, checkers and models. This is an independe
 | The simulation turns a lost ledger into an outage while destroyed disks are not yet repaired | Yes. No earlier schedule had both | Read | Kept |
 | `TestPausingResumingAndCancelling` accepts the headline `Results are late` | Yes. It now demands the sentence that names the paused pass | Read | Kept |
 | The link's unit tests, ported to pipelined connections | Yes. Every limit on use and transit is as it was. A new keeper must now keep the link busy, where it had only to copy a number | Read | Kept |
+| The planner's test of taking over a share counts only plain fetches, in an open run | Yes: the share must still be the same, and not zero | Read | Kept |
 | Tests of `min_work`, mixed builds in the status, the list for Rucio, an external etcd and announcements in the ledger | They went with their features | | |
 
 ## Open: schedule 21
@@ -51,6 +52,8 @@ A buffer is full after a cut of 29 s, the links are 1.2, and the network turns l
 
 So the fault is there under either model. In the trace, the links carry pinned frames and repair, which free no room, while first copies wait. Our guess was that stores give themselves credit when a keeper is slow, and so lose the common order.
 The last row speaks against that, and holding backfill back on a store's own credit mended neither form of the schedule. Neither change was kept, and the test was left as it is.
+
+A later change bore the guess out after all: a store now passes a keeper over [only until it answers](link-at-true-size.md). With it the saved schedule passes at 5%, and 1 of the same 20 seeds fails. So the fault is rarer, and not gone.
 
 ## What the independent check gained
 
