@@ -47,13 +47,16 @@ var (
 	Digest  = method[Selection, frame.Sum]("digest", cluster.Keeper)
 	Decide  = method[[]frame.Copy, Done]("decide", cluster.Keeper)
 	Drop    = method[DropRequest, Done]("drop", cluster.Keeper)
-	BackUp  = method[Backup, Done]("back-up", cluster.Keeper)
-	Backups = method[string, [][]byte]("backups", cluster.Keeper)
+	BackUp  = wire.Method[Backup, Done]{Name: "back-up", Callers: []cluster.Role{cluster.Keeper}, Limit: maxBackups}
+	Backups = wire.Method[string, [][]byte]{Name: "backups", Callers: []cluster.Role{cluster.Keeper}, Limit: maxBackups}
 	Shown   = method[Done, [][]byte]("shown", cluster.Keeper)
 	Recall  = method[RecallRequest, Recalled]("recall", cluster.Buffer)
 	Lookup  = method[frame.Key, []frame.Copy]("lookup", cluster.Buffer)
 	Hello   = method[uint64, uint64]("hello", cluster.Buffer, cluster.Store, cluster.Keeper)
 )
+
+// maxBackups bounds a backup of the ledger, and all of one keeper's together. A full one is as large as the ledger's keys.
+const maxBackups = 1 << 30
 
 func method[Req, Resp any](name string, callers ...cluster.Role) wire.Method[Req, Resp] {
 	return wire.Method[Req, Resp]{Name: name, Callers: callers}

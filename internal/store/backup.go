@@ -23,7 +23,9 @@ func (s *store) putBackup(_ context.Context, from wire.Peer, b protocol.Backup) 
 	if _, free := s.storage.Disk.Usage(); free < backupRoom+2*int64(len(b.Data)) {
 		return protocol.Done{}, wire.Errorf(http.StatusInsufficientStorage, "%s has no room for a backup of the ledger", s.Self.Name)
 	}
-	return protocol.Done{}, s.storage.Disk.PutNotes(map[string][]byte{fmt.Sprint(backupPrefix(from.Name), b.Number): b.Data, marksPrefix + from.Name: b.Marks})
+	// A full backup may arrive after newer incremental ones, so its marks must not replace theirs.
+	marks := fmt.Sprint(marksPrefix, from.Name, "/", min(b.Number, 1))
+	return protocol.Done{}, s.storage.Disk.PutNotes(map[string][]byte{fmt.Sprint(backupPrefix(from.Name), b.Number): b.Data, marks: b.Marks})
 }
 
 // backups returns all of one keeper's backups.

@@ -10,6 +10,7 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -53,19 +54,21 @@ type Peer = auth.Peer
 type Method[Req, Resp any] struct {
 	Name    string
 	Callers []cluster.Role
+	// Limit is the most bytes in a request or an answer, if that is not the usual 64 MiB.
+	Limit int64
 }
 
 // Call waits for as long as the peer's handler takes. A peer that is dead,
 // paused or cut off fails it within about four seconds.
 func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, to *cluster.Node, req Req) (Resp, error) {
 	var resp Resp
-	if err := c.peer(to).call(ctx, m.Name, req, &resp); err != nil {
+	if err := c.peer(to).call(ctx, m.Name, cmp.Or(m.Limit, maxMessage), req, &resp); err != nil {
 		return *new(Resp), fmt.Errorf("%s at %s: %w", m.Name, to.Name, err)
 	}
 	return resp, nil
 }
 
-func (p *peer) call(ctx context.Context, method string, req, resp any) error {
+func (p *peer) call(ctx context.Context, method string, limit int64, req, resp any) error {
 	message, err := encoding.Marshal(req)
 	if err != nil {
 		return err
@@ -87,7 +90,7 @@ func (p *peer) call(ctx context.Context, method string, req, resp any) error {
 		return err
 	}
 	defer answer.Body.Close()
-	if message, err = readBounded(answer.Body, maxMessage); err != nil {
+	if message, err = readBounded(answer.Body, limit); err != nil {
 		return fmt.Errorf("reading the answer: %v", err) // not wrapped: its status is not the peer's
 	}
 	return decoding.Unmarshal(message, resp)
@@ -98,7 +101,7 @@ func (p *peer) call(ctx context.Context, method string, req, resp any) error {
 func (m Method[Req, Resp]) Serve(s *Server, fn func(ctx context.Context, from Peer, req Req) (Resp, error)) {
 	s.Bulk("POST /rpc/"+m.Name, m.Callers, func(w http.ResponseWriter, r *http.Request, from Peer) error {
 		var req Req
-		if err := readRequest(r, from, &req); err != nil {
+		if err := readRequest(r, from, cmp.Or(m.Limit, maxMessage), &req); err != nil {
 			return err
 		}
 		ended := func(error) {}
@@ -121,8 +124,8 @@ func (m Method[Req, Resp]) Serve(s *Server, fn func(ctx context.Context, from Pe
 	})
 }
 
-func readRequest(r *http.Request, from Peer, req any) error {
-	limit, decoding := int64(maxMessage), decoding
+func readRequest(r *http.Request, from Peer, limit int64, req any) error {
+	decoding := decoding
 	if from.Role == cluster.Worker {
 		limit, decoding = maxWorkerMessage, workerDecoding
 	}

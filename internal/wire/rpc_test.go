@@ -185,7 +185,7 @@ func FuzzRequest(f *testing.F) {
 	f.Add([]byte{0x9b, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var n note
-		if err := readRequest(httptest.NewRequest("POST", "/", bytes.NewReader(body)), Peer{}, &n); err != nil && Status(err) != http.StatusBadRequest {
+		if err := readRequest(httptest.NewRequest("POST", "/", bytes.NewReader(body)), Peer{}, maxMessage, &n); err != nil && Status(err) != http.StatusBadRequest {
 			t.Error(err)
 		}
 	})

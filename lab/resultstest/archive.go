@@ -20,11 +20,13 @@ type Archive struct {
 	Hung   atomic.Bool  // PutBackup waits
 	Forked atomic.Bool  // the ledger has gone backwards; until then Put panics if a key is given two contents
 	Gets   atomic.Int64 // counts the calls of Get
+	// FullTakes is how many nanoseconds PutBackup needs for a full backup.
+	FullTakes atomic.Int64
 
 	sums    sync.Map // by key: the first
 	objects sync.Map // by name
 	backups sync.Map // by backupName
-	shown   sync.Map // by keeper
+	shown   sync.Map // by keeper, for its last full backup and its last incremental one
 }
 
 type backupName struct {
@@ -47,6 +49,9 @@ func (a *Archive) Put(ctx context.Context, key frame.Key, data []byte) error {
 
 // PutBackup keeps a backup in place of its keeper's last one of that number, unless the stores are full or hang.
 func (a *Archive) PutBackup(ctx context.Context, b *results.Backup) error {
+	if b.Number == 0 {
+		clock.Sleep(ctx, time.Duration(a.FullTakes.Load()))
+	}
 	for a.Hung.Load() && clock.Sleep(ctx, time.Millisecond) {
 		continue
 	}
@@ -54,7 +59,7 @@ func (a *Archive) PutBackup(ctx context.Context, b *results.Backup) error {
 		return errors.New("no store took it")
 	}
 	a.backups.Store(backupName{b.Keeper, b.Number}, b.Bytes())
-	a.shown.Store(b.Keeper, b.Marks)
+	a.shown.Store(backupName{b.Keeper, min(b.Number, 1)}, b.Marks)
 	return nil
 }
 

@@ -1,7 +1,9 @@
 package resultdb
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -14,53 +16,100 @@ import (
 const (
 	// fullBackupGap keeps the chain of incremental backups short, and replaces one that was lost with its stores.
 	fullBackupGap = time.Minute
-	// backupTimeout is the longest that stores which do not answer hold up a reader.
-	backupTimeout = 5 * time.Second
+	// readersPatience is the longest that a backup holds up a reader. The backup itself goes on for as long as its stores answer.
+	readersPatience = 5 * time.Second
 )
+
+var errBackupLate = errors.New("the stores are slow to take it, so results are shown without it")
 
 // backUp puts each change of the mirror in the stores, until ctx ends. Readers wait for that, so every result
 // that has been shown, be it a failure, outlives the loss of the ledger and of every keeper, as an output does.
 func (db *DB) backUp(ctx context.Context) {
 	kept := map[frame.Key]bool{} // the unarchived packs that this site's stores have
-	for fullAt := time.Now(); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		db.mu.Lock()
-		b, unarchived := db.core.NextBackup(time.Since(fullAt) >= fullBackupGap)
+		b, unarchived := db.core.NextBackup()
 		news := db.news
 		db.mu.Unlock()
 		if b == nil {
 			clock.SleepUntil(ctx, news, fullBackupGap)
 			continue
 		}
-		if b.Number == 0 {
-			fullAt = time.Now()
-		}
 		maps.DeleteFunc(kept, func(key frame.Key, _ bool) bool { return unarchived[key] == "" })
-		err := db.storeBackup(ctx, b, unarchived, kept)
+		err := db.patiently(func() error { return db.storeBackup(ctx, b, unarchived, kept) })
 		if ctx.Err() != nil {
 			return
 		}
+		if err != nil {
+			db.showWithoutBackup(err)
+			clock.Sleep(ctx, results.RetryGap)
+			continue
+		}
 		_ = db.update(func() ([]frame.Series, error) {
-			if err != nil && db.backupProblem == nil {
-				db.log.Warn("cannot back up the ledger in the stores", "error", err)
+			if db.core.BackupStored(b) {
+				db.backupProblem = nil
 			}
-			db.backupProblem = err
-			db.core.BackupEnded(b, err == nil)
 			return nil, nil
 		})
-		if err != nil {
-			clock.Sleep(ctx, results.RetryGap)
-		}
 		clock.Sleep(ctx, results.WriteGap) // so that many changes share a backup
+	}
+}
+
+// patiently waits for store however long it takes, and lets readers go on whenever they have waited long enough.
+func (db *DB) patiently(store func() error) error {
+	done := make(chan error)
+	go func() { done <- store() }()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(readersPatience):
+			db.showWithoutBackup(errBackupLate)
+		}
+	}
+}
+
+func (db *DB) showWithoutBackup(why error) {
+	_ = db.update(func() ([]frame.Series, error) {
+		if db.backupProblem == nil {
+			db.log.Warn("cannot back up the ledger in the stores", "error", why)
+		}
+		db.backupProblem = why
+		db.core.StopWaitingForBackup()
+		return nil, nil
+	})
+}
+
+// backUpInFull replaces the chain of backups from time to time, while backUp goes on adding to it.
+func (db *DB) backUpInFull(ctx context.Context) {
+	for clock.Sleep(ctx, fullBackupGap) {
+		db.fullTurn.Lock()
+		db.mu.Lock()
+		b := db.core.FullBackup()
+		db.mu.Unlock()
+		if b != nil {
+			err := db.archive.PutBackup(ctx, b)
+			db.mu.Lock()
+			if db.fullBackupProblem = err; err == nil {
+				db.core.BackupStored(b)
+			}
+			db.mu.Unlock()
+		}
+		db.fullTurn.Unlock()
 	}
 }
 
 // storeBackup stores a backup, and before it the packs that it would be of no use without.
 func (db *DB) storeBackup(ctx context.Context, b *results.Backup, unarchived map[frame.Key]string, kept map[frame.Key]bool) error {
-	ctx, cancel := context.WithTimeout(ctx, backupTimeout)
-	defer cancel()
+	if b.Number == 0 {
+		db.fullTurn.Lock()
+		defer db.fullTurn.Unlock()
+	}
 	maps.DeleteFunc(unarchived, func(key frame.Key, _ string) bool { return kept[key] })
 	for _, key := range slices.SortedFunc(maps.Keys(unarchived), frame.Key.Compare) {
-		data, err := db.readObject(ctx, unarchived[key])
+		reading, cancel := context.WithTimeout(ctx, compactionTimeout) // the ledger's client would wait for a member for ever
+		data, err := db.readObject(reading, unarchived[key])
+		cancel()
 		if err == nil {
 			err = db.archive.PutHere(ctx, key, data)
 		}
@@ -105,7 +154,7 @@ func (db *DB) awaitShowable(ctx context.Context, key frame.Key) error {
 func (db *DB) BackupProblem() error {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
-	return db.backupProblem
+	return cmp.Or(db.backupProblem, db.fullBackupProblem)
 }
 
 // A Standing is what a restore must know of each keeper.

@@ -26,7 +26,7 @@ func newMetrics(registry prometheus.Registerer, db *DB) *metrics {
 	flag := map[bool]int{true: 1}
 	gauge("ledger_usable", "1 while this keeper can commit.", func() int { return flag[db.problem() == nil] })
 	gauge("ledger_backwards", "1 while the ledger lacks a write that this keeper has seen.", func() int { return flag[errors.Is(db.lost, results.ErrBackwards)] })
-	gauge("backup_failing", "1 while the stores do not take this keeper's backups of the ledger.", func() int { return flag[db.backupProblem != nil] })
+	gauge("backup_failing", "1 while the stores do not take this keeper's backups of the ledger.", func() int { return flag[db.backupProblem != nil || db.fullBackupProblem != nil] })
 	gauge("ledger_revision", "The revision that the mirror has reached.", func() int { return int(db.core.Revision()) })
 	gauge("commits_waiting", "Commits that wait for the ledger.", func() int { n, _ := db.core.Waiting(); return n })
 	gauge("unpacked", "Results in the ledger's logs.", func() int { n, _ := db.core.InLedger(); return n })

@@ -12,7 +12,7 @@ import (
 // every key that outlives a session. An incremental one has the changes since the Backup before it.
 type Backup struct {
 	Keeper string `cbor:"1,keyasint"`
-	// Number counts the keeper's backups from its last full one, which is 0.
+	// Number is 0 in a full backup. A store keeps one backup of each number, so an incremental one takes a number that no restore needs.
 	Number int `cbor:"2,keyasint"`
 	// From and To are revisions. From is 0 in a full backup.
 	From    int64    `cbor:"3,keyasint"`
@@ -29,17 +29,18 @@ func (b *Backup) Bytes() []byte { return encode(b) }
 
 // A backupLog is what the stores' backups lack of one load of the mirror.
 type backupLog struct {
-	keys    map[string]Record
-	changes []Record // since the last Backup
-	last    *Backup  // the next one builds on it; nil if that must be full
+	keys    map[string]Record // as of last, or of the first full backup while that is not stored
+	changes []Record          // since then
+	last    *Backup           // the newest that is stored; nil until a full one is
+	needed  map[int]int64     // by Number, the To of each incremental backup that no full one has replaced
 
-	// These are revisions: of the load, of the newest change, and of the last Backup that has ended.
+	// These are revisions: of the load, of the newest change, and of the newest that readers do not wait for.
 	loaded, changed, ended int64
-	waiting                map[frame.Key]int64 // the results that are newer than that Backup
+	waiting                map[frame.Key]int64 // the results that are newer than that
 }
 
 func newBackupLog(revision int64, records []Record) *backupLog {
-	l := &backupLog{keys: map[string]Record{}, loaded: revision, changed: revision, waiting: map[frame.Key]int64{}}
+	l := &backupLog{keys: map[string]Record{}, needed: map[int]int64{}, loaded: revision, changed: revision, waiting: map[frame.Key]int64{}}
 	for _, r := range records {
 		if lasting(r.Key) {
 			l.keys[r.Key] = r
@@ -58,7 +59,6 @@ func (l *backupLog) add(r Record, winners []*Result) {
 	if !lasting(r.Key) {
 		return
 	}
-	replay(l.keys, r)
 	l.changes, l.changed = append(l.changes, r), r.Revision
 	for _, w := range winners {
 		l.waiting[w.Key] = r.Revision
@@ -77,20 +77,33 @@ func sortedByKey(keys map[string]Record) []Record {
 	return slices.SortedFunc(maps.Values(keys), func(a, b Record) int { return strings.Compare(a.Key, b.Key) })
 }
 
-// NextBackup returns the backup to store now, if any, and the packs and indexes that it names and that may be
-// only in the ledger, by their keys there. The caller must report to BackupEnded before it asks again.
-func (c *Core) NextBackup(full bool) (_ *Backup, unarchived map[frame.Key]string) {
+// advance moves the first n changes into the keys.
+func (l *backupLog) advance(n int) {
+	for _, r := range l.changes[:n] {
+		replay(l.keys, r)
+	}
+	l.changes = l.changes[n:]
+}
+
+// NextBackup returns the backup that readers wait for, if any, and the packs and indexes that it names and that may be
+// only in the ledger, by their keys there. The caller asks again only once that backup is stored or has failed.
+// Only the first after a load is full. One that fails is made again, with the changes that have come since.
+func (c *Core) NextBackup() (_ *Backup, unarchived map[frame.Key]string) {
 	l := c.backups
-	if c.marks.identity() == "" || !full && l.last != nil && len(l.changes) == 0 {
+	if c.marks.identity() == "" || l.last != nil && len(l.changes) == 0 {
 		return nil, nil
 	}
 	b := &Backup{Keeper: c.keeper, To: c.revision, Marks: maps.Clone(c.marks), Origin: c.origin, Records: l.changes, log: l}
-	if full || l.last == nil {
+	if l.last == nil {
+		l.advance(len(l.changes))
 		b.Records = sortedByKey(l.keys)
 	} else {
-		b.Number, b.From = l.last.Number+1, l.last.To
+		b.Number, b.From = 1, l.last.To
+		for l.needed[b.Number] > 0 {
+			b.Number++
+		}
 	}
-	l.changes, unarchived = nil, map[frame.Key]string{}
+	unarchived = map[frame.Key]string{}
 	for id, s := range c.passStates {
 		for n := s.archived; n < s.objects(); n++ {
 			unarchived[id.object(n)] = objectKey(id.object(n))
@@ -99,14 +112,39 @@ func (c *Core) NextBackup(full bool) (_ *Backup, unarchived map[frame.Key]string
 	return b, unarchived
 }
 
-// BackupEnded says whether the stores took a backup. If they did not, its results are shown
-// all the same: the ledger has them, and a store's failure must not hide them.
-func (c *Core) BackupEnded(b *Backup, stored bool) {
-	l := b.log // not the Core's, if the mirror has been loaded again meanwhile
-	if l.last, l.ended = b, b.To; !stored {
-		l.last = nil
+// FullBackup returns a full backup of what the stores have already, or nil. It ends where the
+// next incremental one begins, so it can be stored while those go on, and no reader waits for it.
+func (c *Core) FullBackup() *Backup {
+	l := c.backups
+	if l.last == nil {
+		return nil
 	}
-	maps.DeleteFunc(l.waiting, func(_ frame.Key, revision int64) bool { return revision <= b.To })
+	return &Backup{Keeper: c.keeper, To: l.last.To, Marks: l.last.Marks, Origin: l.last.Origin, Records: sortedByKey(l.keys), log: l}
+}
+
+// BackupStored says that the stores took a backup, and reports whether they now have all that readers may have seen.
+func (c *Core) BackupStored(b *Backup) (caughtUp bool) {
+	l := b.log // not the Core's, if the mirror has been loaded again meanwhile
+	if b.Number == 0 {
+		maps.DeleteFunc(l.needed, func(_ int, to int64) bool { return to <= b.To })
+	} else {
+		l.advance(len(b.Records))
+		l.needed[b.Number] = b.To
+	}
+	if l.last == nil || b.Number > 0 {
+		l.last = b
+	}
+	l.release(b.To)
+	return max(l.ended, c.backups.ended) <= b.To
+}
+
+// StopWaitingForBackup lets readers see all that the mirror has now: the
+// ledger has it, and stores that fail or are slow must not hide it.
+func (c *Core) StopWaitingForBackup() { c.backups.release(c.backups.changed) }
+
+func (l *backupLog) release(through int64) {
+	l.ended = max(l.ended, through)
+	maps.DeleteFunc(l.waiting, func(_ frame.Key, revision int64) bool { return revision <= through })
 }
 
 // BackedUp reports whether what the mirror has of a revision may be shown, or acknowledged.

@@ -96,8 +96,10 @@ func longestChain(backups []*Backup) (longest []*Backup) {
 	}
 	after := map[link]*Backup{}
 	for _, b := range backups {
-		if b.From < b.To { // or a chain might never end
-			after[link{b.Keeper, b.Marks.identity(), b.From}] = b
+		// A store may have kept a try that the keeper gave up. The chain goes on from the last try, which reaches furthest.
+		at := link{b.Keeper, b.Marks.identity(), b.From}
+		if b.From < b.To && (after[at] == nil || after[at].To < b.To) { // the first, or a chain might never end
+			after[at] = b
 		}
 	}
 	var highest int64
