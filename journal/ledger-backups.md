@@ -27,6 +27,20 @@ If no store takes the backup, results are shown without it. Hiding them would tu
 
 Packing a slow pass every five minutes served only the old restore, and went with it.
 
+## A large ledger's backup was stuck for good
+A backup had 5 s in all, and any failure made the next one full. In `TestAThousandRunsWithLargeParameters` under the race detector, both keepers ran out of time at about 650 runs (44 MB).
+Every later backup was then full, and too slow, and each opening of a run took 3 s. Reading the code found a second wall behind that one: no message could exceed 64 MiB, so a larger ledger could be neither backed up nor restored.
+
+- **A backup has no time limit.** A call already fails when its store is silent, and a store's write fails when its disks make no progress.
+- **A failed increment is tried again**, with the changes since. A store may have kept the first try, so of two that begin at one revision a restore takes the longer.
+- **The periodic full backup runs beside the increments.** It is of the keys as of the last *stored* increment, so the chain always goes on from it. An increment takes the lowest number that no restore needs.
+  Only the first full backup after a load holds up readers, since there is no chain without it.
+- The two calls that carry backups may be 1 GiB long. That moves the wall, and does not remove it. Cutting a full backup into parts would, but a keeper that has restarted does not know which parts it may overwrite.
+
+Our first mend let the backup go on, but still let readers go after 5 s. That keeps a real loss, which we found when asking why `TestGrowingAndRestoringTheLedger` had once lacked 3 results after a restore on an overloaded machine.
+Stores that were only slow let results be shown with no backup. If keepers and ledger were lost then, the restore lacked those results and had no doubt. `TestSlowStoresLoseNoResultThatWasShown` shows it.
+That run's logs were not kept, so this is a cause that fits, and not a proven one. Readers now wait for as long as a store makes progress. The same loss remains if every store *fails* at that moment.
+
 ## A majority that has lost its disks
 The guard used to go on once every member had answered. Now it does not if most are blank and one has committed something.
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -16,7 +15,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
-	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -84,17 +82,14 @@ func (k *keeper) fetchBackups(ctx context.Context, e *results.Evidence) {
 }
 
 // PutBackup deals the stores into two lists, this site's first, and has one store of each list take the backup.
-// It sets no time limit, since a call to a silent store fails by itself. The second copy may take twice as long as the first, and a little more.
+// It needs no time limit: a call fails by itself once its store is silent, or that store's disks make no progress.
 func (a archive) PutBackup(ctx context.Context, b *results.Backup) error {
 	stores := a.mailbox.upStores(slices.Concat(a.Config.Select(a.Self.Location, cluster.Store), a.Config.Select(a.Config.OtherSite(a.Self.Location), cluster.Store)))
-	began := time.Now()
 	var lists [2][]*cluster.Node
 	for i, store := range stores {
 		lists[i%2] = append(lists[i%2], store)
 	}
 	backup, outcomes := protocol.Backup{Number: b.Number, Data: b.Bytes(), Marks: b.Marks.Bytes()}, make(chan error, len(lists))
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	for _, list := range lists {
 		go func() {
 			_, err := protocol.Hedge(ctx, list, promptly, func(ctx context.Context, store *cluster.Node) (protocol.Done, error) {
@@ -103,12 +98,8 @@ func (a archive) PutBackup(ctx context.Context, b *results.Backup) error {
 			outcomes <- err
 		}()
 	}
-	if first := <-outcomes; first != nil {
-		return <-outcomes
-	}
-	select {
-	case <-outcomes:
-	case <-time.After(timing.PeerSilence + time.Since(began)): // a store whose disk hangs still answers pings
+	if first, second := <-outcomes, <-outcomes; first != nil && second != nil {
+		return errors.Join(first, second)
 	}
 	return nil
 }

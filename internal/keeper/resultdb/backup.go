@@ -3,7 +3,6 @@ package resultdb
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -13,14 +12,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
-const (
-	// fullBackupGap keeps the chain of incremental backups short, and replaces one that was lost with its stores.
-	fullBackupGap = time.Minute
-	// readersPatience is the longest that a backup holds up a reader. The backup itself goes on for as long as its stores answer.
-	readersPatience = 5 * time.Second
-)
-
-var errBackupLate = errors.New("the stores are slow to take it, so results are shown without it")
+// fullBackupGap keeps the chain of incremental backups short, and replaces one that was lost with its stores.
+const fullBackupGap = time.Minute
 
 // backUp puts each change of the mirror in the stores, until ctx ends. Readers wait for that, so every result
 // that has been shown, be it a failure, outlives the loss of the ledger and of every keeper, as an output does.
@@ -36,48 +29,23 @@ func (db *DB) backUp(ctx context.Context) {
 			continue
 		}
 		maps.DeleteFunc(kept, func(key frame.Key, _ bool) bool { return unarchived[key] == "" })
-		err := db.patiently(func() error { return db.storeBackup(ctx, b, unarchived, kept) })
+		err := db.storeBackup(ctx, b, unarchived, kept)
 		if ctx.Err() != nil {
 			return
 		}
-		if err != nil {
-			db.showWithoutBackup(err)
-			clock.Sleep(ctx, results.RetryGap)
-			continue
-		}
 		_ = db.update(func() ([]frame.Series, error) {
-			if db.core.BackupStored(b) {
-				db.backupProblem = nil
+			if err != nil && db.backupProblem == nil {
+				db.log.Warn("cannot back up the ledger in the stores", "error", err)
 			}
+			db.backupProblem = err
+			db.core.BackupEnded(b, err == nil)
 			return nil, nil
 		})
+		if err != nil {
+			clock.Sleep(ctx, results.RetryGap)
+		}
 		clock.Sleep(ctx, results.WriteGap) // so that many changes share a backup
 	}
-}
-
-// patiently waits for store however long it takes, and lets readers go on whenever they have waited long enough.
-func (db *DB) patiently(store func() error) error {
-	done := make(chan error)
-	go func() { done <- store() }()
-	for {
-		select {
-		case err := <-done:
-			return err
-		case <-time.After(readersPatience):
-			db.showWithoutBackup(errBackupLate)
-		}
-	}
-}
-
-func (db *DB) showWithoutBackup(why error) {
-	_ = db.update(func() ([]frame.Series, error) {
-		if db.backupProblem == nil {
-			db.log.Warn("cannot back up the ledger in the stores", "error", why)
-		}
-		db.backupProblem = why
-		db.core.StopWaitingForBackup()
-		return nil, nil
-	})
 }
 
 // backUpInFull replaces the chain of backups from time to time, while backUp goes on adding to it.
@@ -90,9 +58,8 @@ func (db *DB) backUpInFull(ctx context.Context) {
 		if b != nil {
 			err := db.archive.PutBackup(ctx, b)
 			db.mu.Lock()
-			if db.fullBackupProblem = err; err == nil {
-				db.core.BackupStored(b)
-			}
+			db.fullBackupProblem = err
+			db.core.BackupEnded(b, err == nil)
 			db.mu.Unlock()
 		}
 		db.fullTurn.Unlock()

@@ -42,3 +42,22 @@ func TestAFailedIncrementalBackupNeedsNoFullOne(t *testing.T) {
 	check(t, err)
 	k.holds(t, shown)
 }
+
+// Readers used to go on after five seconds. If the keeper and the ledger were lost then, a restore lacked what they had seen, and had no doubt.
+func TestSlowStoresLoseNoResultThatWasShown(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	k.fill(t, frame.SetOf(0))
+	k.list(t, "")
+	b.archive.Hung.Store(true)
+	k.fill(t, frame.Span(1, 4))
+	time.AfterFunc(12*time.Second, func() { b.archive.Hung.Store(false) })
+	shown, _ := k.list(t, "")
+	k.stop()
+	b.lose()
+	k = b.open("one that remembers nothing")
+	_, err := b.restore(t, k, results.Evidence{})
+	check(t, err)
+	k.holds(t, shown)
+}

@@ -55,7 +55,7 @@ type DB struct {
 	unrenewed error     // why the session was last not renewed
 	reachedAt time.Time // when a majority last renewed the session or made a write
 
-	backupProblem     error // why the stores may lack something that has been shown
+	backupProblem     error // why the stores did not take the last backup that readers waited for
 	fullBackupProblem error // why they did not take the last of the periodic full backups
 
 	fullTurn sync.Mutex // held while a full backup is stored, so that an older one cannot land on a newer one

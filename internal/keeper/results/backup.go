@@ -34,9 +34,9 @@ type backupLog struct {
 	last    *Backup           // the newest that is stored; nil until a full one is
 	needed  map[int]int64     // by Number, the To of each incremental backup that no full one has replaced
 
-	// These are revisions: of the load, of the newest change, and of the newest that readers do not wait for.
+	// These are revisions: of the load, of the newest change, and of the newest Backup that has ended.
 	loaded, changed, ended int64
-	waiting                map[frame.Key]int64 // the results that are newer than that
+	waiting                map[frame.Key]int64 // the results that are newer than that Backup
 }
 
 func newBackupLog(revision int64, records []Record) *backupLog {
@@ -86,7 +86,7 @@ func (l *backupLog) advance(n int) {
 }
 
 // NextBackup returns the backup that readers wait for, if any, and the packs and indexes that it names and that may be
-// only in the ledger, by their keys there. The caller asks again only once that backup is stored or has failed.
+// only in the ledger, by their keys there. The caller must report to BackupEnded before it asks again.
 // Only the first after a load is full. One that fails is made again, with the changes that have come since.
 func (c *Core) NextBackup() (_ *Backup, unarchived map[frame.Key]string) {
 	l := c.backups
@@ -122,29 +122,22 @@ func (c *Core) FullBackup() *Backup {
 	return &Backup{Keeper: c.keeper, To: l.last.To, Marks: l.last.Marks, Origin: l.last.Origin, Records: sortedByKey(l.keys), log: l}
 }
 
-// BackupStored says that the stores took a backup, and reports whether they now have all that readers may have seen.
-func (c *Core) BackupStored(b *Backup) (caughtUp bool) {
+// BackupEnded says whether the stores took a backup. If they did not, its results are shown
+// all the same: the ledger has them, and a store's failure must not hide them.
+func (c *Core) BackupEnded(b *Backup, stored bool) {
 	l := b.log // not the Core's, if the mirror has been loaded again meanwhile
-	if b.Number == 0 {
-		maps.DeleteFunc(l.needed, func(_ int, to int64) bool { return to <= b.To })
-	} else {
-		l.advance(len(b.Records))
-		l.needed[b.Number] = b.To
-	}
-	if l.last == nil || b.Number > 0 {
+	switch {
+	case !stored:
+	case l.last == nil:
 		l.last = b
+	case b.Number == 0:
+		maps.DeleteFunc(l.needed, func(_ int, to int64) bool { return to <= b.To })
+	default:
+		l.advance(len(b.Records))
+		l.last, l.needed[b.Number] = b, b.To
 	}
-	l.release(b.To)
-	return max(l.ended, c.backups.ended) <= b.To
-}
-
-// StopWaitingForBackup lets readers see all that the mirror has now: the
-// ledger has it, and stores that fail or are slow must not hide it.
-func (c *Core) StopWaitingForBackup() { c.backups.release(c.backups.changed) }
-
-func (l *backupLog) release(through int64) {
-	l.ended = max(l.ended, through)
-	maps.DeleteFunc(l.waiting, func(_ frame.Key, revision int64) bool { return revision <= through })
+	l.ended = max(l.ended, b.To)
+	maps.DeleteFunc(l.waiting, func(_ frame.Key, revision int64) bool { return revision <= b.To })
 }
 
 // BackedUp reports whether what the mirror has of a revision may be shown, or acknowledged.
