@@ -48,13 +48,17 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 	r.Streams = union(r.Streams, o.Streams)
 	r.Layouts = union(r.Layouts, o.Layouts)
 	r.Sequence = max(r.Sequence, o.Sequence)
+	if r.openedSince(o) || o.openedSince(r) {
+		began := max(r.BeganEmpty, o.BeganEmpty)
+		r.BeganEmpty, o.BeganEmpty = began, began
+	}
+	newer := cmp.Compare(o.BeganEmpty, r.BeganEmpty)
 	r.Mixed = r.Mixed || o.Mixed || r.reuses(o) || o.reuses(r)
 	differ := r.Program != o.Program || !maps.Equal(r.Parameters, o.Parameters)
 	r.Disputed = r.Disputed || o.Disputed || r.Opened != 0 && o.Opened != 0 && differ
 	if o.Opened != 0 && (r.Opened == 0 || compareOpenings(o, r) < 0) {
 		r.Opened, r.Period, r.Program, r.Parameters = o.Opened, o.Period, o.Program, o.Parameters
 	}
-	newer := cmp.Compare(o.BeganEmpty, r.BeganEmpty)
 	r.BeganEmpty = max(r.BeganEmpty, o.BeganEmpty)
 	if cmp.Or(newer, compareEnds(o, r)) > 0 {
 		r.Corrections, r.Ended, r.Frames, r.Settled = o.Corrections, o.Ended, o.Frames, o.Settled
@@ -63,6 +67,12 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 		r.Deletion = o.Deletion
 	}
 	return r
+}
+
+// openedSince reports whether r was opened after o began on empty disks, so that r is no run from before the wipe.
+// The two are one run of a new cluster, which keepers that were apart have each begun.
+func (r RunRecord) openedSince(o RunRecord) bool {
+	return r.BeganEmpty < o.BeganEmpty && o.BeganEmpty < r.Opened
 }
 
 // reuses reports whether r began on empty disks under a number that had been ended before. An older
