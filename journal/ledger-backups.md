@@ -41,6 +41,12 @@ Our first mend let the backup go on, but still let readers go after 5 s. That ke
 Stores that were only slow let results be shown with no backup. If keepers and ledger were lost then, the restore lacked those results and had no doubt. `TestSlowStoresLoseNoResultThatWasShown` shows it.
 That run's logs were not kept, so this is a cause that fits, and not a proven one. Readers now wait for as long as a store makes progress. The same loss remains if every store *fails* at that moment.
 
+The thousand runs then passed under the race detector, in 200 s on a busy machine.
+
+The change also shifted the simulation's random draws, and a story then showed a fault that has nothing to do with backups. In a new cluster, a keeper opened a run before it had heard the incarnation, and was cut off.
+The other site opened and ended the same run. When they met, that end was taken for one from before a wipe, and the pass stalled. A record that was opened *after* the other began on empty disks now counts as the same run.
+If the other site only saw frames and an end, and no opening, the false alarm remains.
+
 ## A majority that has lost its disks
 The guard used to go on once every member had answered. Now it does not if most are blank and one has committed something.
 
