@@ -56,6 +56,10 @@ func (e *etcd) Write(ctx context.Context, t results.Txn) (bool, int64, error) {
 			ops = append(ops, clientv3.OpDelete(key, clientv3.WithRange(e.prefix+op.End)))
 		}
 	}
+	if len(ops) == 0 {
+		// A member answers a transaction with no operations by itself, even if it is behind. A read makes it ask the leader.
+		ops = append(ops, clientv3.OpGet(e.prefix))
+	}
 	resp, err := e.client.Txn(clientv3.WithRequireLeader(ctx)).If(compares...).Then(ops...).Commit()
 	if err != nil {
 		return false, 0, lapsed(err)
