@@ -92,7 +92,10 @@ func (a *Allocator) Allocate(now time.Time, store string, r Report) Grant {
 	for _, s := range a.stores {
 		others, inFlight = others+s.expected, inFlight+s.InFlight
 	}
-	share, full := a.share(mine, size)
+	share, full, crowded := a.share(mine, size)
+	if w.reports++; crowded {
+		w.crowded++
+	}
 	step := &w.queue.step
 	step.full, step.inFlight = step.full || full, inFlight
 	step.owing = step.owing || len(r.Wants) > 0 && r.Wants[len(r.Wants)-1].Place.Rank > Live
@@ -101,14 +104,14 @@ func (a *Allocator) Allocate(now time.Time, store string, r Report) Grant {
 	return Grant{Credit: credit, Window: size, Rate: w.best}
 }
 
-// share fills some room with the best of all stores' wants. It returns how much of that is one store's, and whether the room is full.
+// share fills some room with the best of all stores' wants. It returns how much of that is one store's, whether the room is full, and whether it is so with new frames alone.
 //
 // TCP knows nothing of ranks, so a copy that is let in takes the link from all others alike. New frames therefore count twice against older ones.
-func (a *Allocator) share(mine *storeState, room int64) (share int64, full bool) {
+func (a *Allocator) share(mine *storeState, room int64) (share int64, full, crowded bool) {
 	for _, s := range a.stores {
 		s.served = 0
 	}
-	var urgent int64
+	urgent, crowded := int64(0), true
 	for room > 0 {
 		var best *storeState
 		for _, s := range a.stores {
@@ -117,11 +120,12 @@ func (a *Allocator) share(mine *storeState, room int64) (share int64, full bool)
 			}
 		}
 		if best == nil {
-			return share, false
+			return share, false, false
 		}
 		want := best.Wants[best.served]
 		if want.Place.Rank > Live {
 			room, urgent = max(room-urgent, 0), 0
+			crowded = crowded && room == 0
 		} else {
 			urgent += want.Bytes
 		}
@@ -131,7 +135,7 @@ func (a *Allocator) share(mine *storeState, room int64) (share int64, full bool)
 		room -= want.Bytes
 		best.served++
 	}
-	return share, true
+	return share, true, crowded
 }
 
 // before reports whether a store's next want comes before another's. Names break ties, the same way at every report.
