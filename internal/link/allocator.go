@@ -125,7 +125,7 @@ func (a *Allocator) share(mine *storeState, room int64) (share int64, full, crow
 		want := best.Wants[best.served]
 		if want.Place.Rank > Live {
 			room, urgent = max(room-urgent, 0), 0
-			crowded = crowded && room == 0
+			crowded = false
 		} else {
 			urgent += want.Bytes
 		}

@@ -4,9 +4,9 @@ const (
 	// A trial multiplies the stretch by trialGain for one round, and is kept if the rate then rises by trialWins.
 	trialGain, trialWins, maxStretch = 1.5, 1.1, 3.0
 	// A round is short of what the link carries if its rate is below shortOfPeak of the best round's.
-	shortOfPeak = 0.85
+	shortOfPeak = 0.7
 	// With each round in which all is well, the stretch and the peak keep this much of themselves.
-	stretchKept, peakKept = 0.98, 0.99
+	stretchKept, peakKept = 0.9, 0.99
 )
 
 // A stretch is a factor on the horizon, for machines that are too busy to move a frame within it.

@@ -43,7 +43,7 @@ type window struct {
 	beats     int
 	byMachine map[string]int64 // the bytes that each has sent or received in this round
 	inRound   int64
-	// rates adds up those of the round's beats. Of its reports, so many left no room for old copies.
+	// rates adds up those of the round's beats. Of its reports, so many found it full of new frames alone.
 	rates            float64
 	reports, crowded int
 }
