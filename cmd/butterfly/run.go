@@ -100,6 +100,9 @@ To delete those too, delete the run again with --force.`,
 				return
 			}
 			grace := time.Duration(deleted.GraceSeconds) * time.Second
+			if grace > time.Hour {
+				grace = grace.Round(time.Minute)
+			}
 			fmt.Fprintf(w, "Run %d is deleted. Its room is freed in about %s, and until then `butterfly run undelete %[1]d` brings it back.\n", run, grace)
 		})
 	})
