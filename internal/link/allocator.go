@@ -92,10 +92,7 @@ func (a *Allocator) Allocate(now time.Time, store string, r Report) Grant {
 	for _, s := range a.stores {
 		others, inFlight = others+s.expected, inFlight+s.InFlight
 	}
-	share, full, crowded := a.share(mine, size)
-	if w.reports++; crowded {
-		w.crowded++
-	}
+	share, full := a.share(mine, size)
 	step := &w.queue.step
 	step.full, step.inFlight = step.full || full, inFlight
 	step.owing = step.owing || len(r.Wants) > 0 && r.Wants[len(r.Wants)-1].Place.Rank > Live
@@ -104,14 +101,14 @@ func (a *Allocator) Allocate(now time.Time, store string, r Report) Grant {
 	return Grant{Credit: credit, Window: size, Rate: w.best}
 }
 
-// share fills some room with the best of all stores' wants. It returns how much of that is one store's, whether the room is full, and whether it is so with new frames alone.
+// share fills some room with the best of all stores' wants. It returns how much of that is one store's, and whether the room is full.
 //
 // TCP knows nothing of ranks, so a copy that is let in takes the link from all others alike. New frames therefore count twice against older ones.
-func (a *Allocator) share(mine *storeState, room int64) (share int64, full, crowded bool) {
+func (a *Allocator) share(mine *storeState, room int64) (share int64, full bool) {
 	for _, s := range a.stores {
 		s.served = 0
 	}
-	urgent, crowded := int64(0), true
+	var urgent int64
 	for room > 0 {
 		var best *storeState
 		for _, s := range a.stores {
@@ -120,12 +117,11 @@ func (a *Allocator) share(mine *storeState, room int64) (share int64, full, crow
 			}
 		}
 		if best == nil {
-			return share, false, false
+			return share, false
 		}
 		want := best.Wants[best.served]
 		if want.Place.Rank > Live {
 			room, urgent = max(room-urgent, 0), 0
-			crowded = false
 		} else {
 			urgent += want.Bytes
 		}
@@ -135,7 +131,7 @@ func (a *Allocator) share(mine *storeState, room int64) (share int64, full, crow
 		room -= want.Bytes
 		best.served++
 	}
-	return share, true, crowded
+	return share, true
 }
 
 // before reports whether a store's next want comes before another's. Names break ties, the same way at every report.

@@ -73,7 +73,7 @@ func (w *window) sample(now time.Time, place string, took time.Duration) {
 	}
 	s.samples, s.roundTrip = s.samples+1, max(s.roundTrip, least)
 	if now.Sub(s.began) >= max(s.roundTrip, ReportEvery) && s.samples >= minSamples {
-		l.adjust(*s, w.ceiling(), w.latest)
+		l.adjust(*s, w.best*horizon.Seconds(), w.latest)
 		l.last, l.step = *s, step{began: now, inFlight: s.inFlight}
 	}
 }

@@ -458,30 +458,3 @@ func TestAnOldCopyThatHoldsTheMemoryNeedsNoCreditToFreeIt(t *testing.T) {
 		t.Fatalf("a frame that no site has is waiting for memory, and the store asked for %+v", again)
 	}
 }
-
-// Each frame needs a second and a half, whatever else is on the link.
-func TestTheLinkIsFilledThoughEveryMachineIsBusy(t *testing.T) {
-	const streams = 24
-	m := newModel(1.5*streams*50*megabyte, 80*megabyte, 12)
-	var buffers, stores []*cluster.Node
-	for i := range streams {
-		buffers = append(buffers, &cluster.Node{Name: fmt.Sprint("buffer ", i), Location: cluster.Readout})
-		stores = append(stores, &cluster.Node{Name: fmt.Sprint("store ", i), Location: "ridgeway"})
-		m.speeds[buffers[i]], m.speeds[stores[i]] = 65*megabyte, 65*megabyte
-		for n := range uint32(30) {
-			m.add(i%12, stores[i], Backfill, n, 100*megabyte)
-		}
-	}
-	use := 0.0
-	for second := range uint32(25) {
-		for i := int(second % 2); i < streams; i += 2 {
-			m.add(i%12, buffers[i], Live, 100+second, 100*megabyte)
-		}
-		if used := m.run(time.Second); second >= 15 {
-			use += used / 10
-		}
-	}
-	if use < 0.65 {
-		t.Errorf("%.2f of the link was used, which is less than the live frames need", use)
-	}
-}

@@ -21,7 +21,7 @@ const (
 
 	// A probe makes the window probeGain times as large, which is more than any one machine can want, until probeBeats have brought
 	// no more. There is one at the start, and one after each roundBeats in which one machine had most of the bytes: it may just be slow.
-	probeGain, probeBeats, roundBeats = 8, 2, 8
+	probeGain, probeBeats, roundBeats = 8, 2, 16
 )
 
 // A window finds out how many bytes of copies should be crossing the link at once.
@@ -33,7 +33,6 @@ type window struct {
 	// best and latest are in bytes a second. They change only while copies are waiting, so they are still known after an idle hour.
 	best, latest float64
 	queue        queueLimit
-	stretch      stretch
 
 	beatBegan time.Time
 	arrived   int64 // in this beat
@@ -43,13 +42,10 @@ type window struct {
 	beats     int
 	byMachine map[string]int64 // the bytes that each has sent or received in this round
 	inRound   int64
-	// rates adds up those of the round's beats. Of its reports, so many found it full of new frames alone.
-	rates            float64
-	reports, crowded int
 }
 
 func (w *window) size() int64 {
-	size := cmp.Or(w.ceiling(), startWindow)
+	size := cmp.Or(w.best*horizon.Seconds(), startWindow)
 	if w.queue.bytes > 0 {
 		size = min(size, w.queue.bytes)
 	} else if w.best > 0 && w.probed < probeBeats {
@@ -57,9 +53,6 @@ func (w *window) size() int64 {
 	}
 	return max(int64(size), minWindow)
 }
-
-// ceiling is the window of a link that shows no queue.
-func (w *window) ceiling() float64 { return w.best * horizon.Seconds() * w.stretch.factor() }
 
 // count takes in the bytes that a store has had from each source. Unless copies were waiting, their rate tells of the detector and not of the link.
 func (w *window) count(now time.Time, store string, arrived map[string]int64, waiting bool) {
@@ -88,16 +81,12 @@ func (w *window) endBeat(took time.Duration) {
 	// A long silence is one piece of news, however long it was.
 	w.best = max(w.latest, w.best*math.Exp2(-min(took.Seconds()/rateHalfLife.Seconds(), 1)))
 
-	w.rates += w.latest
 	if w.beats++; w.beats%roundBeats == 0 {
 		for _, bytes := range w.byMachine {
 			if bytes > w.inRound*3/4 {
 				w.probed = 0
 			}
 		}
-		if w.queue.bytes == 0 { // a queue shows that the link is full, with no need of a trial
-			w.stretch.endRound(w.rates/roundBeats, w.crowded > w.reports*9/10)
-		}
-		w.byMachine, w.inRound, w.rates, w.reports, w.crowded = nil, 0, 0, 0, 0
+		w.byMachine, w.inRound = nil, 0
 	}
 }
