@@ -1,13 +1,9 @@
 package sim
 
 import (
-	"flag"
 	"testing"
 	"time"
 )
-
-// The link meets its aims here in about three schedules of four, and which ones changes with any edit to a role.
-var aims = flag.Bool("links", false, "also hold the links to their aims for use and transit, and not only to the promises")
 
 const takesAMinute = "it takes a minute: use -full"
 
@@ -26,9 +22,6 @@ func expectGoodLinks(t *testing.T, setup Setup, use float64, transit time.Durati
 	t.Logf("caught up in %s, where the link allows %s; %+v", f.CatchUp, f.Ideal, f.Links)
 	if f.Refused > 0 {
 		t.Errorf("%d frames were refused", f.Refused)
-	}
-	if !*aims {
-		return
 	}
 	if f.Links.Use < use {
 		t.Errorf("the link's use is %.2f while a site catches up, and should be %.2f", f.Links.Use, use)
