@@ -1,0 +1,23 @@
+# true-rate-24.yaml with more stores, for hosts that can move only about 400 MB/s, in and out together.
+name: true-rate-24-wide
+seed: 4473
+duration: 120s
+deadline: 120s
+settle: 200s
+cluster:
+  readout: {nodes: 24, buffer: 15s}
+  sites:
+    ridgeway: {stores: 46, workers: 900, slots: 12}
+    corbel: {stores: 36, workers: 900, slots: 12}
+load:
+  streams: 72
+  period: 1s
+  rate: 3600MB/s
+  size_sigma: 0.3
+  work: {mean: 10s, sigma: 0.3, output: 5%}
+wan: {delay: 25ms, loss: 0.1%, link: 1.5}
+faults:
+  - {at: 10s, for: 18s, do: sag, target: corbel, to: 40%}
+  - {at: 38s, for: 12s, do: preempt, target: [ridgeway/worker, corbel/worker], share: 30%}
+  - {at: 55s, for: 18s, do: cut, target: corbel}
+expect: {throttled: false, unsaved_at_most: 0%}
