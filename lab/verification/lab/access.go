@@ -112,7 +112,7 @@ func (s *stage) requireRedone(check, worker string, suspect []sample) {
 		return
 	}
 	redo := slices.DeleteFunc(run.Passes, func(p pass) bool { return p.Name == "prompt" })[0].Name
-	s.requireOK(check, redo, suspect)
+	s.requireMadeAs(check, redo, "prompt", suspect)
 	s.awaitState(check, redo, "complete")
 	for key, r := range s.results(s.keeper(corbel), redo) {
 		s.require(check, r.Worker != worker && key.Frame == suspect[0].Frame, "%s was made again by %s", key, r.Worker)

@@ -202,12 +202,17 @@ func (s *stage) awaitResults(check, pass string, frames []sample) (results map[r
 
 // requireOK waits for the frames' results, and requires each to be an output that its attempt made from its bytes.
 func (s *stage) requireOK(check, pass string, frames []sample) {
+	s.requireMadeAs(check, pass, pass, frames)
+}
+
+// requireMadeAs is requireOK for a pass whose program is told another name, as a redo's is.
+func (s *stage) requireMadeAs(check, pass, told string, frames []sample) {
 	results := s.awaitResults(check, pass, frames)
 	for _, f := range frames {
 		var o record.Output
 		r := results[f.Key]
 		ok := r.Status == "ok" && s.getJSON(s.Client.Keepers()[0], "/passes/"+pass+f.path(), &o)
-		s.require(check, ok && o.Key == f.Key && o.Pass == pass && o.Attempt == r.Attempt && o.Input == record.Sum(f.data),
+		s.require(check, ok && o.Key == f.Key && o.Pass == told && o.Attempt == r.Attempt && o.Input == record.Sum(f.data),
 			"%s is sound, and is %q by attempt %s in pass %s, with the output of %s from %s", f.Key, r.Status, r.Attempt, pass, o.Attempt, o.Input)
 	}
 }

@@ -135,8 +135,8 @@ func (p prober) roles() {
 		}
 	}
 	for _, n := range p.with(holders...) {
-		p.expect("an admin's token", p.admin, post(n.url()+"/bulk/pieces", nil), http.StatusUnauthorized)
-		p.expect("a worker", p.asRole("worker"), post(n.url()+"/bulk/pieces", nil), http.StatusForbidden)
+		p.expect("an admin's token", p.admin, get(n.url()+"/bulk/pieces"), http.StatusUnauthorized)
+		p.expect("a worker", p.asRole("worker"), get(n.url()+"/bulk/pieces"), http.StatusForbidden)
 	}
 	for _, n := range p.with("store") {
 		p.expect("an admin's token", p.admin, get(copyURL(n, p.copyOf("", p.stream, 0, nil, 0))), http.StatusUnauthorized)
