@@ -98,8 +98,8 @@ func (s *stage) renew(n *node) {
 
 // requireRedone requires that one command makes a worker's results again, and no others.
 func (s *stage) requireRedone(check, worker string, suspect []sample) {
-	made := 0
-	for r := range maps.Values(s.results(s.keeper(ridgeway), "prompt")) {
+	made, first := 0, s.results(s.keeper(ridgeway), "prompt")
+	for r := range maps.Values(first) {
 		if r.Worker == worker {
 			made++
 		}
@@ -114,7 +114,12 @@ func (s *stage) requireRedone(check, worker string, suspect []sample) {
 	redo := slices.DeleteFunc(run.Passes, func(p pass) bool { return p.Name == "prompt" })[0].Name
 	s.requireMadeAs(check, redo, "prompt", suspect)
 	s.awaitState(check, redo, "complete")
-	for key, r := range s.results(s.keeper(corbel), redo) {
+	again := s.results(s.keeper(corbel), redo)
+	for _, f := range suspect {
+		attempt := again[f.Key].Attempt
+		s.require(check, attempt != "" && attempt != first[f.Key].Attempt, "%s was not made again: its attempt is %q", f.Key, attempt)
+	}
+	for key, r := range again {
 		s.require(check, r.Worker != worker && key.Frame == suspect[0].Frame, "%s was made again by %s", key, r.Worker)
 	}
 }
