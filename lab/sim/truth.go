@@ -153,7 +153,8 @@ func (w *world) written(m *machine, c frame.Copy) {
 	if c.Sum != s.sums[c.Key] {
 		w.broken(1, "%s keeps other bytes than %s", m.Name, c.Key)
 	}
-	if s.doomed.Has(n) { // it was sent again, or a transfer under way has outlived every durable copy
+	// It was sent again, or a transfer under way has outlived every durable copy. A corrupt copy that only changes its mark is neither.
+	if s.doomed.Has(n) && w.exists(c.Key) {
 		s.doomed, s.late[n] = s.doomed.Without(n), w.now()
 	}
 	if m.location == readout || !s.taken.Has(n) { // a buffer without a disk relays frames from its memory
