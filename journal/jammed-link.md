@@ -34,6 +34,6 @@ in these runs it settled at 1.5.
 
 **Wrong guess:** that the stretch or the larger budget for fetches, both new, had caused it. The first row has neither. The same drill had passed at `fea150c`, on a machine with more to spare.
 
-With both fixes halcyon.yaml passed, at a load of about 100, though it [caught up slowly](../docs/scale.md#halcyon).
+With both fixes halcyon.yaml passed, at a load of about 100, though it [caught up slowly](first-version-at-scale.md#halcyon).
 
 **Not shown:** that the first collapse would now end by itself. It was not provoked again. Timeouts on connecting are still fixed at 2 and 3 s, so a path with a round trip of seconds carries nothing.

@@ -1,6 +1,6 @@
 # A keeper with a year behind it, and ten times the frames before it
 
-Both problems were one mutex, and neither showed in any drill. [docs/scale.md](../docs/scale.md) has the runs. All times are from a shared
+Both problems were one mutex, and neither showed in any drill. [The record](first-version-at-scale.md) has the runs. All times are from a shared
 machine, so CPU seconds and bytes mean more than seconds do.
 
 ## A year: nothing may be done to every series at once

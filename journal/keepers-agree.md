@@ -21,7 +21,7 @@ Not all that a keeper shows comes from its site's stores: a new one believes the
 
 **Snapshots.** Readers [shared a snapshot](keeper-at-scale.md) that could be 250 ms out of date, which would have undone all this. They now share the *next* one: whoever asks waits for a snapshot that is begun afterwards.
 The keeper rests between two for four times as long as the last took, so the cost is still bounded, and a reader of a large catalog waits where it used to get old news. The special case that showed a run's end at once is gone.
-We have not measured the 900 readers of [the load test](../docs/scale.md) again.
+We have not measured the 900 readers of [the load test](first-version-at-scale.md) again.
 
 | | Before | After |
 |---|---|---|

@@ -52,6 +52,18 @@ What we learned, in the order in which we had guessed wrongly:
   A keeper is now passed over only until it answers, and meanwhile a store helps itself only to first copies and outputs. The faults of the kept schedule `random-21.json` broke promise 6 with 4 of 40 seeds before, and with **5 of 96** after.
   Those five all come six to ten seconds after a second cut, while the buffers are still nearly full from the first and one link of 1.2 is left. That is [the old weakness](full-buffers.md), and it is not mended.
 
+## What it costs
+
+These are CPU seconds for each GB from `bench --size-sigma 0.3`, in alternating runs on 32 cores. Each row is a sitting of its own.
+
+| Frames | This link | Against |
+|---|---|---|
+| 50 MB | `aabe809`: 8.22, 8.11, 9.06; a store's peak 156 to 163 MB | `04ddb46`, the link in pieces: 14.11, 12.79, 11.92; 385 to 526 MB |
+| 50 MB | an early draft, which is not on main: 9.19, 8.66, 8.21 | `58c55f6`, the cheapest: 8.06, 7.98, 7.46 |
+| 1 MB | the same draft: 12.25, 11.83, 11.85 | `58c55f6`: 10.89, 12.22, 11.23 |
+
+The rate did not rise: 0.60 to 0.66 GB/s in the first row, against 0.65 to 0.68.
+
 ## What was not done
 
 - **Pieces are not written where they belong as they arrive.** XXH3 needs the bytes in order, so that would mean reading most of them back, or trusting block checksums in place of the frame's. A piece is read straight into the disk's own memory,
@@ -63,4 +75,4 @@ What we learned, in the order in which we had guessed wrongly:
 The package's model now has pipelined connections. Its old tests keep their limits, except that those about requests and their memory were rewritten for connections.
 **Its margin is thin.** The test that every single second uses 0.95 of the link passed for 5 of 96 combinations of the constants that we tried, and most of the others missed by a few hundredths in a few seconds.
 So a small change may fail it without being worse on a real link, and passing it is weak evidence. The constants were then checked on real machines and in the simulation.
-The simulation's harder links and its jam all pass, and are now in CI. In its even contest of 32 schedules we refused 115 frames, 2 of them late, and the plain sender 156 and 13.
+The simulation's harder links and its jam all passed then, and went into CI; [one has failed since](three-tenths-of-the-rate.md#a-test-that-fails). In its even contest of 32 schedules we refused 115 frames, 2 of them late, and the plain sender 156 and 13.

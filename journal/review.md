@@ -54,7 +54,7 @@ Each of these had been changed by its author after it failed. A second reader he
 | The rig has one snapshot file system for each role and location (4143bb7) | Sound. Scenarios, limits and checkers are the same. It removes a fault that no scenario asks for, a ledger member's rollback stalling a site's stores; `slow_disk` scripts that one |
 | The audit reads outputs with `local=true` (d8e1d91) | Stricter. It asks again only until `settle` is over, and only while the other site serves the output |
 | The simulation does not check a catalog that its keeper would refuse (3295a84) | Right, since no client sees it. But a keeper that refused for ever would have passed, so in calm that is now a violation (e69b7a0) |
-| tenfold.yaml's `settle` went from 90 to 600 s, and its workers from 500 slots to 1,000 (8f2cbe2) | **Looser**, and changed after failed plays: there is longer to settle, the scrubber does a seventh of the work, and there are half the workers. **Taken back.** Its passes say nothing of the earlier setting. At ef09bfe that [passed on separate machines, and could not be played on one](../docs/scale.md#ten-times-the-frames) |
+| tenfold.yaml's `settle` went from 90 to 600 s, and its workers from 500 slots to 1,000 (8f2cbe2) | **Looser**, and changed after failed plays: there is longer to settle, the scrubber does a seventh of the work, and there are half the workers. **Taken back.** Its passes say nothing of the earlier setting. At ef09bfe that [passed on separate machines, and could not be played on one](first-version-at-scale.md#ten-times-the-frames) |
 | `worker-commits` was rewritten for seals, and no longer wants a second keeper to commit a lease whose first keeper is alive and untold (c37b2fd) | **Stricter** than at cc837b8: every old attack is there, with stolen leases and borrowed seals besides. With the seal's check taken out of the keeper it fails, in 5 cases. The dropped demand was never promised, since a lease only saves effort. `lease-takeover` restarts both keepers, so a worker could in principle return to its own; but with a key for each keeper it failed in 4 runs of 4 |
 | `6-refusals` excuses a buffer whose own disk is full (c37b2fd) | Sound. It came with the first act that fills one, and promises.md already made that exception. It holds only for that buffer, and only while the disk is full; the loss record is still demanded. From reading |
 | `BenchmarkWholeRun`'s detector puts all that is due at once, and closes a frame every 20 ms, not 25 (d22c925, 4ebf510) | Stricter. Waits still count from when a frame was due, and a late detector no longer spares the keepers. It asserts one result a frame and a repaid debt; waits and memory are only printed. From reading |

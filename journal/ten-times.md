@@ -1,6 +1,6 @@
 # Ten times the frames, for real
 
-2,400 frames a second on 60,000 slots had been shown only with stand-ins. [docs/scale.md](../docs/scale.md#ten-times-the-frames) has the runs.
+2,400 frames a second on 60,000 slots had been shown only with stand-ins. [The record](first-version-at-scale.md#ten-times-the-frames) has the runs.
 
 ## 24,000 busy slots, and 32,768 process IDs
 | Option | |

@@ -1,7 +1,7 @@
 # Slow connections look like a full link
 
 **Problem.** The drills use frames of a megabyte or so. On the testbed, with 50 MB frames, four and sixteen buffers sent their first copies and almost nothing else: 53 to 55% of what was due,
-for the whole minute. [docs/scale.md](../docs/scale.md#buffers-at-their-true-rate) has the runs.
+for the whole minute. [The record](first-version-at-scale.md#buffers-at-their-true-rate) has the runs.
 
 **Cause.** [The gate's](backfill.md) window is the link's recent rate times 200 ms, at this distance, and a large transfer weighs 12 MB. So if connections move less than 60 MB/s each, the transfers
 under way outweigh the window however idle the link is. First copies never wait, and once each takes over a second there are always some under way. Nothing else then starts, the rate never rises, and the

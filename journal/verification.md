@@ -30,6 +30,10 @@ All were on one machine of 32 cores, which was shared with other builds and test
 | 9 | a7599fb | 1 | `relay` and `workers`, after the changes for C6 and C7 | `workers` held, with 6,714 frames and 23 faults at a load average of up to 105, and 5 of 5 attempts were taken over. `relay` could not be judged, and the exit code was 2: the machine's disk was full for a moment, which ended that part's record 20 s into its first act |
 | 10 | a7599fb | 1 | `relay` again, unchanged: 3,504 frames, 3.4 GB and 3 faults, at a load average of up to 145 | All held |
 
+**At `aabe809`, all fourteen parts** had 59,496 frames and 188 faults, on seven machines. 67 of 69 checks held. `roles` and `revocation` failed in `access`, because the check still sent POST for pieces,
+and expected a redo's program to be told the redo's own name. A run at `0f091f4`, just before, had also failed on the machine that played `access`, and on no other; its record was not kept.
+The check was mended, and an independent review added that a redo's results must be new attempts. Only `access` was played again. It held.
+
 ### What failed
 
 No run found a fault in Butterfly. Seven faults were found in the check, C4 and C5 while bugs were planted.

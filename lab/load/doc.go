@@ -4,5 +4,5 @@
 //
 //	go test ./lab/load -timeout 1h -bench Year   # or Tenfold, WholeRun or Share
 //
-// Share alone has a real buffer and real stores. docs/scale.md has the figures.
+// Share alone has a real buffer and real stores. journal/first-version-at-scale.md has the figures.
 package load

@@ -1,4 +1,4 @@
-# Three tenths of true-rate-80.yaml, with the same load on each machine. Play it first.
+# Three tenths of true-rate-80.yaml, with the same load on each buffer and store. Play it first.
 # The failures are as long as disks of 24 GB allow; docs/testbed.md has the arithmetic.
 name: true-rate-24
 seed: 4473
