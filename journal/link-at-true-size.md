@@ -61,6 +61,8 @@ These are CPU seconds for each GB from `bench --size-sigma 0.3`, in alternating 
 | 50 MB | `aabe809`: 8.22, 8.11, 9.06; a store's peak 156 to 163 MB | `04ddb46`, the link in pieces: 14.11, 12.79, 11.92; 385 to 526 MB |
 | 50 MB | an early draft, which is not on main: 9.19, 8.66, 8.21 | `58c55f6`, the cheapest: 8.06, 7.98, 7.46 |
 | 1 MB | the same draft: 12.25, 11.83, 11.85 | `58c55f6`: 10.89, 12.22, 11.23 |
+| 50 MB | `f39b286`: 8.96, 9.23, 8.25 | `9644c20`, the baseline: 9.13, 9.30, 9.41 |
+| 1 MB | `f39b286`: 12.18, 12.49, 12.67 | `9644c20`: 14.67, 15.58, 15.05 |
 
 The rate did not rise: 0.60 to 0.66 GB/s in the first row, against 0.65 to 0.68.
 

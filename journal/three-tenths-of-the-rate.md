@@ -18,11 +18,11 @@ A member that was behind after the cut therefore looked like a ledger that had b
 ## A wrong guess: the window
 
 A window of 0.6 s of the rate shrinks without end if busy machines need longer than that for a frame. `a744b13` and `1d0039c` tried a larger window whenever the rate fell short, and kept it if the rate rose.
-In the package's model that raised the use of the link from 0.17 to between 0.65 and 0.81. On the testbed it gained nothing. It also cost:
+In the package's model that raised the use of the link from 0.17 to between 0.65 and 0.81. On the testbed it gained nothing. It also broke two schedules:
 
 | | Without trials | With |
 |---|---|---|
-| odd-links.yaml: live p99 while catching up, one play each | 3.6 s | 47 s with the first rule, and 7.6 s with the stricter one |
+| odd-links.yaml: live p99 while catching up, in single plays that vary too much to decide | 3.6 and 16 s | 47 s with the first rule; 3.9 and 7.6 s with the stricter one |
 | Kept schedules of the simulation that broke promise 6 | none | `random-21` and `random-5057` |
 
 So the trials were removed. The shrinking window remains [a limit](../docs/links.md#limits). Those two schedules pass with little room, and their passing again is weak evidence.
