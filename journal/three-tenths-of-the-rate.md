@@ -47,4 +47,4 @@ The next thing to try is to put all that a store receives into that one order, a
 ## A test that fails
 
 `TestLinksThatDropPacketsAndShowNoDelay` demands a link use of 0.90. It passed at `850ba7a`, and gets 0.888 since the mends that followed. We blamed the trials in `dbe7f7c`, wrongly: it fails without them too.
-The cause was not traced. Its limits are unchanged, but it now needs `-links`, so **CI does not play it**. odd-links.yaml plays such a link in CI on real processes.
+The cause was not traced. `f39b286` took it out of CI, which only hid the fault. It is back with its limits unchanged, so **CI fails until the link is mended**.

@@ -1,12 +1,9 @@
 package sim
 
 import (
-	"flag"
 	"testing"
 	"time"
 )
-
-var links = flag.Bool("links", false, "also play the link whose aim is not yet met")
 
 const takesAMinute = "it takes a minute: use -full"
 
@@ -53,7 +50,7 @@ func TestLinksWhoseConnectionsAreSlowUntilKeptBusy(t *testing.T) {
 }
 
 func TestLinksThatDropPacketsAndShowNoDelay(t *testing.T) {
-	needs(t, links, "it fails today, with a link use of 0.89: use -links")
+	needs(t, full, takesAMinute)
 	t.Parallel()
 	for name, learning := range map[string]bool{"quick connections": false, "slow connections": true} {
 		t.Run(name, func(t *testing.T) {
