@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 	"github.com/halcyon-daq/butterfly/internal/work"
@@ -64,8 +65,26 @@ type Job struct {
 	Parameters map[string]string
 	// Holders have the frame and Homes would take the output; the best first.
 	Holders, Homes []string
+	// Inputs are ordered by stream and frame. If there are none, the task is the one raw
+	// frame that the lease names, and the program gets it on standard input.
+	Inputs []Input `cbor:",omitempty"`
 	// Permit lets the worker read the inputs and write the output.
 	Permit permit.Token
+}
+
+// An Input is one of the things that a task reads: a raw frame, or another pass's output.
+type Input struct {
+	_ struct{} `cbor:",toarray"`
+	// Stream and N are what the program is told. For an output, they are its group and its span's first frame.
+	Stream string
+	N      uint32
+	// Missing says why there are no bytes, such as "lost" or "failed". The rest is then empty.
+	Missing string
+	// Key is the name under which the Holders have the bytes. The job's permit must cover it.
+	Key     frame.Key
+	Holders []string
+	// Sum, if set, is the only checksum that will do. Otherwise the store's good copy is taken.
+	Sum frame.Sum
 }
 
 // A Weight is what a worker chooses its keeper by.
