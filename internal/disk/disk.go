@@ -22,7 +22,6 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -169,26 +168,19 @@ func (d *Disk) FinishDeletion(run uint64) error {
 }
 
 // PutNotes durably sets small values, all or none. A nil value deletes its note.
+// The disk keeps the values, so the caller must not change them afterwards.
 func (d *Disk) PutNotes(notes map[string][]byte) error {
 	if len(notes) == 0 {
 		return nil
 	}
-	return d.commit(change{Op: opNotes, Notes: cloneNotes(notes)})
+	return d.commit(change{Op: opNotes, Notes: notes})
 }
 
-// Notes is every note.
+// Notes is every note. The caller must not change the values.
 func (d *Disk) Notes() map[string][]byte {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return cloneNotes(d.index.notes)
-}
-
-func cloneNotes(notes map[string][]byte) map[string][]byte {
-	out := make(map[string][]byte, len(notes))
-	for name, value := range notes {
-		out[name] = slices.Clone(value)
-	}
-	return out
+	return maps.Clone(d.index.notes)
 }
 
 // Lag is how slow the disk is now: the age of the oldest write or sync in

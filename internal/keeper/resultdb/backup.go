@@ -44,7 +44,7 @@ func (db *DB) backUp(ctx context.Context) {
 		if err != nil {
 			clock.Sleep(ctx, results.RetryGap)
 		}
-		clock.Sleep(ctx, results.WriteGap) // so that many changes share a backup
+		clock.SleepUntil(ctx, db.hurry, results.WriteGap) // so that many results share a backup
 	}
 }
 
@@ -109,6 +109,7 @@ func (db *DB) until(ctx context.Context, holds func(*results.Core) bool) error {
 
 // awaitBackup waits until the mirror has reached a revision, and that is in a backup.
 func (db *DB) awaitBackup(ctx context.Context, revision int64) error {
+	clock.Wake(db.hurry)
 	return db.until(ctx, func(c *results.Core) bool { return c.Revision() >= revision && c.BackedUp(revision) })
 }
 

@@ -43,6 +43,7 @@ type DB struct {
 	metrics    *metrics
 	memory     memory
 	wake       chan struct{} // there may be something to write
+	hurry      chan struct{} // a command waits for the next backup
 	inbox      chan *request
 	stopped    chan struct{}
 
@@ -81,7 +82,7 @@ func Open(n *node.Node, archive results.Archive, changed func(frame.Series)) (*D
 func New(n *node.Node, l results.Ledger, archive results.Archive, changed func(frame.Series), limits results.Limits) (*DB, error) {
 	db := &DB{
 		ledger: l, hangUp: func() error { return nil }, archive: archive, packLoader: results.NewPackLoader(l, archive), changed: changed,
-		log: n.Log, memory: memory{dir: n.Self.Dir}, wake: make(chan struct{}, 1), news: make(chan struct{}),
+		log: n.Log, memory: memory{dir: n.Self.Dir}, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1), news: make(chan struct{}),
 		inbox: make(chan *request, inboxSize), stopped: make(chan struct{}),
 		lost: results.ErrNotLoaded, unrenewed: errors.New("none has been granted yet"),
 	}

@@ -51,7 +51,7 @@ func FuzzColumns(f *testing.F) {
 
 // FuzzRecord gives a Core any key and value, as a change and in a snapshot.
 func FuzzRecord(f *testing.F) {
-	begun := Record{Key: testPass.key(kindBegun), Value: encode(Pass{Run: 1, Name: frame.Prompt}), Revision: 1}
+	begun := Record{Key: testPass.key(kindBegun), Value: deflate(Pass{Run: 1, Name: frame.Prompt}), Revision: 1}
 	logged := Record{Key: testPass.key(kindLog) + "/1", Value: encodeResults(sample()), Revision: 2}
 	summary := section{End: 2, Through: 2, Frames: frame.SetOf(0), Done: deflate(doneSetOf(sample()))}
 	f.Add(begun.Key, begun.Value, false)

@@ -1,7 +1,6 @@
 package results
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -267,7 +266,7 @@ func (c *Core) Begin(p Pass) (*Txn, Pass, error) {
 	}
 	return c.guarded(Txn{
 		If:   []Condition{absent(id.key(kindBegun)), absent(goneKey(p.Run))},
-		Then: []Op{{Key: id.key(kindBegun), Value: value}},
+		Then: []Op{{Key: id.key(kindBegun), Value: deflater.EncodeAll(value, nil)}},
 	}), Pass{}, nil
 }
 
@@ -310,13 +309,7 @@ func (c *Core) InLedger() (unpacked, unarchived int) {
 }
 
 // Runs lists, in rising order, the runs that have a pass.
-func (c *Core) Runs() (runs []uint64) {
-	for id := range c.passStates {
-		runs = append(runs, id.run)
-	}
-	slices.Sort(runs)
-	return slices.Compact(runs)
-}
+func (c *Core) Runs() []uint64 { return slices.Sorted(maps.Keys(c.begun)) }
 
 // Done is the frames that have a result, and those of them that failed.
 func (c *Core) Done(s frame.Series) (done, failed frame.Set) {
@@ -333,16 +326,7 @@ func (c *Core) Pass(run uint64, name string) (_ Pass, begun bool) {
 }
 
 // Passes lists a run's passes by name.
-func (c *Core) Passes(run uint64) []Pass {
-	var passes []Pass
-	for id, s := range c.passStates {
-		if id.run == run {
-			passes = append(passes, s.spec)
-		}
-	}
-	slices.SortFunc(passes, func(a, b Pass) int { return cmp.Compare(a.Name, b.Name) })
-	return passes
-}
+func (c *Core) Passes(run uint64) []Pass { return slices.Clone(c.begun[run]) }
 
 // Limits size the packing. Keepers need not agree on them.
 type Limits struct {

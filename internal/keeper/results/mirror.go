@@ -19,6 +19,7 @@ type mirror struct {
 	live       map[string]Record // by keeper
 	claims     claimTable
 	passStates map[passID]*passState
+	begun      map[uint64][]Pass // by run, and then by name
 	controls   map[passID]storedControl
 	gone       map[uint64]bool
 	deletions  map[uint64]StoredDeletion
@@ -35,7 +36,7 @@ type effect struct {
 func newMirror() *mirror {
 	return &mirror{
 		marks: Marks{}, live: map[string]Record{}, claims: newClaimTable(), deletions: map[uint64]StoredDeletion{},
-		passStates: map[passID]*passState{}, controls: map[passID]storedControl{}, gone: map[uint64]bool{},
+		passStates: map[passID]*passState{}, begun: map[uint64][]Pass{}, controls: map[passID]storedControl{}, gone: map[uint64]bool{},
 	}
 }
 
@@ -113,12 +114,12 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 	case kindGone:
 		m.gone[p.pass.run] = true
 		maps.DeleteFunc(m.controls, func(id passID, _ storedControl) bool { return id.run == p.pass.run })
-		for _, id := range m.passes() {
-			if id.run == p.pass.run {
-				delete(m.passStates, id)
-				e.changed = append(e.changed, id.series(""))
-			}
+		for _, pass := range m.begun[p.pass.run] {
+			id := passID{p.pass.run, pass.Name}
+			delete(m.passStates, id)
+			e.changed = append(e.changed, id.series(""))
 		}
+		delete(m.begun, p.pass.run)
 	case kindControl:
 		control, err := decode[Control](r.Value)
 		if err != nil {
@@ -130,11 +131,13 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 		if m.passStates[p.pass] != nil {
 			return e, fmt.Errorf("%w: the pass began twice", errMalformed)
 		}
-		spec, err := decode[Pass](r.Value)
+		spec, err := inflate[Pass](r.Value)
 		if err != nil {
 			return e, err
 		}
 		m.passStates[p.pass] = newPassState(p.pass, spec)
+		m.begun[p.pass.run] = append(m.begun[p.pass.run], spec)
+		slices.SortFunc(m.begun[p.pass.run], func(a, b Pass) int { return cmp.Compare(a.Name, b.Name) })
 		e.changed = []frame.Series{p.pass.series("")}
 	default:
 		s := m.passStates[p.pass]
