@@ -93,8 +93,10 @@ type Result struct {
 	Worker  string `json:"worker,omitempty"`
 	// ProgramID names the build of the program that made the result.
 	ProgramID string `json:"program_id"`
-	// Error is why a failed frame failed.
+	// Error is why a failed frame failed: a summary, and then perhaps the end of the program's standard error.
 	Error string `json:"error,omitempty"`
+	// Stderr is the end of the standard error of a program that succeeded.
+	Stderr string `json:"stderr,omitempty"`
 
 	// Size, Checksum (the first 32 digits of its SHA-256) and Adler32 describe the output.
 	Size       int64  `json:"size"`

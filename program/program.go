@@ -19,8 +19,8 @@ import (
 	"strconv"
 )
 
-// A Frame is one frame to process. Its JSON is the line that precedes the
-// frame's bytes on a resident program's standard input.
+// A Frame is one task: a frame in Data, or else the Inputs of a group of streams over a span of frames.
+// Its JSON is the line that precedes the frame's bytes on a resident program's standard input.
 type Frame struct {
 	Run    uint64 `json:"run"`
 	Stream string `json:"stream"`
@@ -32,6 +32,10 @@ type Frame struct {
 	Parameters map[string]string `json:"parameters"`
 	Size       int64             `json:"size"`
 	Data       []byte            `json:"-"`
+	// Inputs are in order of stream and frame. With them, Stream is the group's name and N the span's first frame.
+	Inputs []Input `json:"inputs,omitempty"`
+	// Files has the paths of the pass's files, for a resident or shared program. File works for any.
+	Files map[string]string `json:"files,omitempty"`
 }
 
 // An Answer is the line with which a resident program answers a frame: an
@@ -73,8 +77,13 @@ func serveOne(in io.Reader, out io.Writer, process func(Frame) ([]byte, error)) 
 	if err != nil {
 		return err
 	}
-	if f.Data, err = io.ReadAll(in); err != nil {
-		return fmt.Errorf("reading the frame: %w", err)
+	if path := os.Getenv("BUTTERFLY_INPUTS"); path != "" {
+		f.Inputs, err = readInputs(path)
+	} else {
+		f.Data, err = io.ReadAll(in)
+	}
+	if err != nil {
+		return fmt.Errorf("reading the input: %w", err)
 	}
 	f.Size = int64(len(f.Data))
 	output, err := process(f)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -57,6 +58,10 @@ func printStory(w io.Writer, story client.Story) {
 			fmt.Fprintln(w, "waiting:", p.Waiting)
 		} else {
 			fmt.Fprintf(w, "%s by attempt %s on %s, in %.1fs: %s\n", r.Status, r.Attempt, cmp.Or(r.Worker, r.Site), r.WorkSeconds, outcome(*r))
+			_, lastWords, _ := strings.Cut(r.Error, "\n")
+			for line := range strings.Lines(cmp.Or(r.Stderr, lastWords)) {
+				fmt.Fprintln(w, "  stderr:", firstLine(line))
+			}
 		}
 		for _, a := range p.Attempts {
 			cli.Row(w, "  attempt "+a.Attempt, a.Worker, a.State, firstLine(a.Error))

@@ -81,11 +81,21 @@ func (c checker) settings() {
 	c.must(config.StoreGrace > 0, "store_grace", "must be more than 0")
 	c.must(config.DeleteGrace > 0, "delete_grace", "must be more than 0")
 	for _, name := range slices.Sorted(maps.Keys(config.Programs)) {
-		command := config.Programs[name].Command
-		c.name("programs."+name, name)
-		c.must(len(command) > 0 && command[0] != "", "programs."+name+".command", "missing")
-		c.must(config.MaxOutput(name) <= int64(config.MaxFrame), "programs."+name+".max_output", "must be at most max_frame")
+		c.program("programs."+name, name)
 	}
+}
+
+func (c checker) program(key, name string) {
+	p := c.config.Programs[name]
+	c.name(key, name)
+	c.must(len(p.Command) > 0 && p.Command[0] != "", key+".command", "missing")
+	c.must(c.config.MaxOutput(name) <= int64(c.config.MaxFrame), key+".max_output", "must be at most max_frame")
+	c.must(p.Timeout >= 0, key+".timeout", "must not be negative")
+	c.must(p.Slots >= 0, key+".slots", "must not be negative")
+	c.must(p.Slots <= 1 || slices.ContainsFunc(c.config.Nodes, func(n *Node) bool { return n.Slots >= p.Slots }),
+		key+".slots", "a task of %d slots is too large for any worker", p.Slots)
+	c.must(!p.Resident && !p.Shared || !slices.ContainsFunc([]string{InputVariable, InputListVariable, OutputVariable}, p.Mentions),
+		key+".command", "a resident or shared program is started once for many tasks, so their paths cannot be on its command line")
 }
 
 func (c checker) issuer() {

@@ -117,6 +117,11 @@ type Program struct {
 	Unconfined bool `yaml:"unconfined,omitempty"`
 	// MaxOutput, if set, bounds one output in place of MaxFrame.
 	MaxOutput Size `yaml:"max_output,omitempty"`
+	// Slots, if set, is how many of a worker's slots one task takes.
+	Slots int `yaml:"slots,omitempty"`
+	// Timeout and Memory, if set, bound the time that one task runs and the data of each of the program's processes.
+	Timeout time.Duration `yaml:"timeout,omitempty"`
+	Memory  Size          `yaml:"memory,omitempty"`
 }
 
 // OIDC says whose JSON Web Tokens are accepted.

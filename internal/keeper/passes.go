@@ -304,6 +304,7 @@ func (k *keeper) publicResult(r results.Result) client.Result {
 		Closed: milliTime(r.Closed), Committed: milliTime(r.Committed), WorkSeconds: r.Work.Seconds(),
 	}
 	if !r.Failed {
+		result.Error, result.Stderr = "", r.Error
 		result.Status, result.OutputLost, result.ReplacedIn = client.OK, k.outputLost(r.Key), k.replacedIn(r.Key)
 		result.Size, result.Checksum, result.Adler32 = r.Size, r.Sum.String(), frame.FormatAdler(r.Adler)
 	}

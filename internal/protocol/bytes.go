@@ -35,8 +35,8 @@ func Get(ctx context.Context, c *wire.Client, from *cluster.Node, key frame.Key,
 }
 
 // GetInput is a worker's Get, of an input of its lease.
-func GetInput(ctx context.Context, c *wire.Client, from *cluster.Node, token permit.Token, key frame.Key) (frame.Copy, io.ReadCloser, error) {
-	return get(ctx, c, from, leased(token), key, frame.Sum{}, 0)
+func GetInput(ctx context.Context, c *wire.Client, from *cluster.Node, token permit.Token, key frame.Key, sum frame.Sum) (frame.Copy, io.ReadCloser, error) {
+	return get(ctx, c, from, leased(token), key, sum, 0)
 }
 
 func leased(token permit.Token) string {
@@ -95,9 +95,9 @@ func ServeGet(s *wire.Server, callers []cluster.Role, open func(frame.Key, frame
 }
 
 // ServeGetInput answers GetInput with what open finds.
-func ServeGetInput(s *wire.Server, open func(context.Context, wire.Peer, permit.Token, frame.Key) (Source, error)) {
+func ServeGetInput(s *wire.Server, open func(context.Context, wire.Peer, permit.Token, frame.Key, frame.Sum) (Source, error)) {
 	serveGet(s, leasedPath, workers, func(r *http.Request, from wire.Peer, asked frame.Copy) (Source, error) {
-		return open(r.Context(), from, tokenOf(r), asked.Key)
+		return open(r.Context(), from, tokenOf(r), asked.Key, asked.Sum)
 	})
 }
 

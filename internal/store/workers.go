@@ -55,7 +55,7 @@ func (s *store) forbid(from wire.Peer, format string, args ...any) error {
 }
 
 // readInput opens an input of a worker's lease.
-func (s *store) readInput(ctx context.Context, from wire.Peer, token permit.Token, key frame.Key) (protocol.Source, error) {
+func (s *store) readInput(ctx context.Context, from wire.Peer, token permit.Token, key frame.Key, sum frame.Sum) (protocol.Source, error) {
 	p, err := s.permit(from, token)
 	if err != nil {
 		return nil, err
@@ -64,9 +64,9 @@ func (s *store) readInput(ctx context.Context, from wire.Peer, token permit.Toke
 		return nil, s.forbid(from, "%s is not an input of the lease %s", key, p.Attempt)
 	}
 	if isUrgent(p.Output) {
-		return s.readUrgently(key)
+		return s.readUrgently(key, sum)
 	}
-	return s.readInBackground(ctx, key, frame.Sum{})
+	return s.readInBackground(ctx, key, sum)
 }
 
 // putOutput keeps the output of a worker's lease.

@@ -74,9 +74,9 @@ func (s *readScheduler) inTurn(ctx context.Context, v *disk.Volume, read func() 
 }
 
 // readUrgently opens a copy for the prompt pass.
-func (s *store) readUrgently(key frame.Key) (protocol.Source, error) {
+func (s *store) readUrgently(key frame.Key, sum frame.Sum) (protocol.Source, error) {
 	end := s.readScheduler.beginUrgent()
-	source, err := s.storage.Read(key, frame.Sum{})
+	source, err := s.storage.Read(key, sum)
 	if err != nil {
 		end()
 		return nil, err

@@ -12,6 +12,9 @@ import (
 // MaxError bounds the text that explains a failure. It ends up in the ledger.
 const MaxError = 512
 
+// MaxStderr bounds what is kept of a program's standard error when it succeeds. Every result may have it, so it is short.
+const MaxStderr = 128
+
 // MaxProgramID bounds the ID of a program's build.
 const MaxProgramID = 64
 
@@ -58,6 +61,7 @@ type Report struct {
 	_ struct{} `cbor:",toarray"`
 	Lease
 	State State
+	// Error is a summary, and perhaps more lines. Of a Finished attempt it is the end of standard error.
 	Error string
 	// ProgramID is the build that finished or failed.
 	ProgramID string
@@ -118,6 +122,8 @@ func (r Report) check() error {
 		return errors.New("no such state")
 	case len(r.Attempt) > maxAttemptLen || len(r.Error) > MaxError || len(r.ProgramID) > MaxProgramID:
 		return errors.New("out of bounds")
+	case r.State == Finished && len(r.Error) > MaxStderr:
+		return errors.New("too much of standard error")
 	case r.Key.Pass == "" || r.Key.Stream == frame.PackStream:
 		return errors.New("not an attempt at a frame")
 	case r.State == Finished && !r.Canary && r.Sum == frame.Sum{}:

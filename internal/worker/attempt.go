@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/program"
@@ -50,8 +48,8 @@ func (w *worker) turn(ctx context.Context) (end func()) {
 	}
 }
 
-// attempt fetches a frame, runs the program on it, and stores the output. Only
-// the program's own failure is reported as Failed.
+// attempt fetches a task's inputs, runs the program on them, and stores the output. Only
+// the program's own failure, or a task that is too large, is reported as Failed.
 func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.Report {
 	key := job.Lease.Key
 	report := work.Report{Lease: job.Lease}
@@ -60,21 +58,17 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 		return report
 	}
 
-	var raw frame.Copy
-	var data []byte
-	err := w.withPermit(ctx, l, func(use *permitUse) (err error) {
-		raw, data, err = w.fetch(ctx, use, key.InPass(""), job.Holders)
-		return err
-	})
-	if err != nil {
-		return ended(work.Returned, fmt.Errorf("fetching the frame: %w", err))
+	t := &task{Frame: program.Frame{Run: key.Run, Stream: key.Stream, N: key.N, Pass: job.Pass, Attempt: job.Lease.Attempt, Parameters: job.Parameters}}
+	defer w.clear(t)
+	if err := w.gather(ctx, l, job, t); errors.Is(err, errTooLarge) {
+		report.ProgramID = w.programs.offered()[job.Program]
+		return ended(work.Failed, err)
+	} else if err != nil {
+		return ended(work.Returned, fmt.Errorf("fetching the input: %w", err))
 	}
 
 	start := time.Now()
-	output, build, err := w.programs.runBuild(ctx, job.Program, job.ProgramID, program.Frame{
-		Run: key.Run, Stream: key.Stream, N: key.N, Pass: job.Pass, Attempt: job.Lease.Attempt,
-		Parameters: job.Parameters, Size: raw.Size, Data: data,
-	})
+	output, build, err := w.programs.runBuild(ctx, job.Program, job.ProgramID, t)
 	report.ProgramID = build
 	if errors.Is(err, errEnvironment) {
 		return ended(work.Returned, err)
@@ -94,49 +88,29 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 		}
 		report.Sum, report.Size = described.Sum, described.Size
 	}
-	report.State = work.Finished
+	report.State, report.Error = work.Finished, lastBytes(t.stderr, work.MaxStderr)
 	return report
 }
 
-// clip makes any text fit a Report.
+// clip makes any text fit a Report. It keeps the first line, which is the summary, and the end of the rest.
 func clip(text string) string {
-	return strings.ToValidUTF8(text[:min(len(text), work.MaxError)], "")
+	summary, rest, several := strings.Cut(text, "\n")
+	if !several {
+		return strings.ToValidUTF8(text[:min(len(text), work.MaxError)], "")
+	}
+	summary = clip(summary[:min(len(summary), work.MaxError/2)]) + "\n"
+	return summary + lastBytes(rest, work.MaxError-len(summary))
 }
 
-// fetch reads the whole frame before the program sees any of it. So the program
-// never gets bytes that are not verified, and a store that dies half way
-// neither looks like the program's failure nor costs a resident program its life.
-func (w *worker) fetch(ctx context.Context, use *permitUse, key frame.Key, holders []string) (frame.Copy, []byte, error) {
-	defer w.turn(ctx)()
-	err := errors.New("no store of this site has it")
-	for _, from := range w.stores(holders) {
-		raw, data, failure := w.fetchFrom(ctx, from, use.token, key)
-		if use.note(failure) == nil {
-			w.metrics.bytes.WithLabelValues("fetched").Add(float64(raw.Size))
-			return raw, data, nil
+// lastBytes is as many of a text's last lines as fit the limit, or else the end of the last.
+func lastBytes(text string, limit int) string {
+	if len(text) > limit {
+		_, lines, found := strings.Cut(text[len(text)-limit-1:], "\n")
+		if text = text[len(text)-limit:]; found {
+			text = lines
 		}
-		err = fmt.Errorf("from %s: %w", from.Name, failure)
 	}
-	return frame.Copy{}, nil, err
-}
-
-func (w *worker) fetchFrom(ctx context.Context, from *cluster.Node, token permit.Token, key frame.Key) (frame.Copy, []byte, error) {
-	raw, body, err := protocol.GetInput(ctx, w.node.Client, from, token, key)
-	if err != nil {
-		return raw, nil, err
-	}
-	defer body.Close()
-	if raw.Size < 0 || raw.Size > int64(w.node.Config.MaxFrame) {
-		return raw, nil, fmt.Errorf("%d bytes is not the size of a frame", raw.Size)
-	}
-	data := make([]byte, raw.Size)
-	if _, err := io.ReadFull(body, data); err != nil {
-		return raw, nil, err
-	}
-	if sum := key.SumOf(data); sum != raw.Sum {
-		return raw, nil, fmt.Errorf("the checksum is %s, not %s", sum, raw.Sum)
-	}
-	return raw, data, nil
+	return strings.ToValidUTF8(text, "")
 }
 
 // stores finds the named stores of this site, in order.

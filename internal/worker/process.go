@@ -14,11 +14,11 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
 )
 
-// stderrKept is how much of a program's last words explain its failure. With
-// the exit status they fit work.MaxError.
+// stderrKept is how much of a program's last words explain its failure.
 const stderrKept = 400
 
 // errEnvironment marks a failure that says nothing about the frame or the program.
@@ -37,7 +37,13 @@ type process struct {
 
 // command prepares a program's process, with some more variables in its environment.
 func (p *programs) command(spec cluster.Program, env ...string) *exec.Cmd {
-	cmd := exec.Command(spec.Command[0], spec.Command[1:]...)
+	command := spec.Command
+	if spec.Memory > 0 {
+		// Go cannot set a child's limits before it runs, and a shell can. Files that are mapped to be read do not count as data.
+		limit := fmt.Sprintf(`ulimit -d %d && exec "$@"`, spec.Memory/frame.KiB)
+		command = append([]string{"/bin/sh", "-c", limit, "sh"}, command...)
+	}
+	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Dir, cmd.Env, cmd.SysProcAttr = spec.Dir, slices.Concat(p.env, env), sandbox.OwnGroup()
 	if !spec.Unconfined {
 		p.sandbox.Confine(cmd)
@@ -119,9 +125,18 @@ func preempted(status syscall.WaitStatus) bool {
 // explain adds to an error the last that the process wrote to standard error.
 func (p *process) explain(err error) error {
 	if words := p.stderr.String(); words != "" {
-		return fmt.Errorf("%w: %s", err, words)
+		return fmt.Errorf("%w: %s", err, summarize(words))
 	}
 	return err
+}
+
+// summarize repeats the last of several lines in front of them. That is the one in which a traceback gives its reason.
+func summarize(words string) string {
+	words = strings.TrimSpace(words)
+	if i := strings.LastIndexByte(words, '\n'); i >= 0 {
+		return strings.TrimSpace(words[i:]) + "\n" + words
+	}
+	return words
 }
 
 // A tail keeps the last of what is written to it.

@@ -2,15 +2,11 @@ package worker
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"maps"
 	"os"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -152,7 +148,7 @@ func (p *programs) retire(after time.Duration) {
 // runBuild is run, and also names the build that ran. If wanted is set, no other build will do.
 // A program reads its files at moments that the worker cannot see, so whatever
 // it made while they changed is thrown away.
-func (p *programs) runBuild(ctx context.Context, name, wanted string, f program.Frame) (output []byte, id string, err error) {
+func (p *programs) runBuild(ctx context.Context, name, wanted string, t *task) (output []byte, id string, err error) {
 	in := p.allowed[name]
 	if in == nil {
 		return nil, "", fmt.Errorf("%w: program %.80q is not in this worker's configuration", errEnvironment, name)
@@ -167,29 +163,44 @@ func (p *programs) runBuild(ctx context.Context, name, wanted string, f program.
 	if wanted != "" && wanted != before.id {
 		return nil, "", fmt.Errorf("%w: this worker has build %s, and the pass keeps to %s", errEnvironment, before.id, wanted)
 	}
-	output, err = p.run(ctx, name, f)
+	output, err = p.runInTime(ctx, name, t)
 	if after, _ := in.look(); after != before {
 		return nil, "", fmt.Errorf("%w: the program's files changed while it ran", errEnvironment)
 	}
 	return output, before.id, err
 }
 
-// run gives a frame to a program, and returns its output.
-func (p *programs) run(ctx context.Context, name string, f program.Frame) ([]byte, error) {
+// runInTime is run, within the program's timeout if it has one.
+func (p *programs) runInTime(ctx context.Context, name string, t *task) ([]byte, error) {
+	timeout := p.allowed[name].spec.Timeout
+	if timeout == 0 {
+		return p.run(ctx, name, t)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	output, err := p.run(ctx, name, t)
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return nil, fmt.Errorf("the program was stopped at its timeout of %s: %v", timeout, err) //nolint:errorlint // however it then died, this is a failure
+	}
+	return output, err
+}
+
+// run gives a task to a program, and returns its output.
+func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error) {
 	in := p.allowed[name]
 
 	spec, current := in.spec, in.last.Load()
-	if f.Parameters == nil {
-		f.Parameters = map[string]string{} // so that programs see {}, not null
+	if t.Parameters == nil {
+		t.Parameters = map[string]string{} // so that programs see {}, not null
 	}
 	if p.standIn != nil {
-		return p.standIn(ctx, name, f)
+		return p.standIn(ctx, name, t.Frame)
 	}
 	if spec.Shared {
-		return p.runShared(ctx, name, spec, f)
+		return p.runShared(ctx, name, spec, t.Frame)
 	}
 	if !spec.Resident {
-		return p.runOnce(ctx, spec, f, p.maxOutput(name))
+		return p.runOnce(ctx, spec, t, p.maxOutput(name))
 	}
 
 	r := p.takeIdle(name, current)
@@ -200,7 +211,8 @@ func (p *programs) run(ctx context.Context, name string, f program.Frame) ([]byt
 		}
 		r.build = current
 	}
-	output, err := r.feed(ctx, f, p.maxOutput(name))
+	output, err := r.feed(ctx, t.Frame, p.maxOutput(name))
+	t.stderr = r.stderr.String()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if r.alive() {
@@ -223,53 +235,4 @@ func (p *programs) takeIdle(name string, current *build) *resident {
 		r.stop()
 	}
 	return nil
-}
-
-// runOnce starts a process for one frame. Its output ends when its standard output is closed.
-func (p *programs) runOnce(ctx context.Context, spec cluster.Program, f program.Frame, maxOutput int64) ([]byte, error) {
-	proc, err := start(p.command(spec, environment(f)...))
-	if err != nil {
-		return nil, err
-	}
-	defer proc.stop()
-	defer context.AfterFunc(ctx, proc.stop)()
-	go func() {
-		_, _ = proc.stdin.Write(f.Data) // a program need not read all of its frame
-		proc.stdin.Close()
-	}()
-
-	output, err := io.ReadAll(io.LimitReader(proc.stdout, maxOutput+1))
-	if int64(len(output)) > maxOutput {
-		return nil, fmt.Errorf("the output is larger than max_frame or the program's max_output, %d bytes", maxOutput)
-	}
-	if failure := proc.wait(); failure != nil {
-		return nil, failure
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: reading the output: %w", errEnvironment, err)
-	}
-	return output, nil
-}
-
-func environment(f program.Frame) []string {
-	parameters, _ := json.Marshal(f.Parameters) // strings always encode
-	env := []string{
-		"BUTTERFLY_RUN=" + strconv.FormatUint(f.Run, 10),
-		"BUTTERFLY_STREAM=" + f.Stream,
-		"BUTTERFLY_FRAME=" + strconv.FormatUint(uint64(f.N), 10),
-		"BUTTERFLY_PASS=" + f.Pass,
-		"BUTTERFLY_ATTEMPT=" + f.Attempt,
-		"BUTTERFLY_PARAMETERS=" + string(parameters),
-	}
-	for _, name := range slices.Sorted(maps.Keys(f.Parameters)) {
-		env = append(env, "BUTTERFLY_PARAM_"+strings.Map(variableLetter, strings.ToUpper(name))+"="+f.Parameters[name])
-	}
-	return env
-}
-
-func variableLetter(r rune) rune {
-	if 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' {
-		return r
-	}
-	return '_'
 }

@@ -79,11 +79,11 @@ func allowing(t testing.TB, spec cluster.Program) *programs {
 	return p
 }
 
-func frameOf(data string) program.Frame {
-	return program.Frame{
+func frameOf(data string) *task {
+	return &task{Frame: program.Frame{
 		Run: 7, Stream: "s001", N: 4, Pass: "again", Attempt: "a-1", Parameters: map[string]string{"gain.adc": "2"},
 		Size: int64(len(data)), Data: []byte(data),
-	}
+	}}
 }
 
 func eventually(t *testing.T, what string, holds func() bool) {
@@ -111,6 +111,7 @@ func TestScripts(t *testing.T) {
 			output: "7 s001 4 again a-1 corbel w 2",
 		},
 		{name: "fails", script: "printf half; seq 10000 >&2; exit 3", failure: "9999\n10000"},
+		{name: "gives its reason last", script: "printf 'Traceback\\n  in f\\nKeyError: 3\\n' >&2; exit 1", failure: "exit status 1: KeyError: 3\nTraceback"},
 		{name: "fails and leaves a child", script: "sleep 3600 & exit 3", failure: "exit status 3"},
 		{name: "is killed for its memory", script: "kill -KILL $$", failure: "killed"},
 		{name: "never stops writing", script: "yes", failure: "larger than max_frame"},
@@ -262,5 +263,47 @@ func BenchmarkStart(b *testing.B) {
 				runtime.KeepAlive(frames)
 			})
 		}
+	}
+}
+
+func TestLimits(t *testing.T) {
+	slow := script("echo still fitting >&2; sleep 3600")
+	slow.Timeout = 100 * time.Millisecond
+	if _, _, err := allowing(t, slow).runBuild(t.Context(), "p", "", frameOf("")); errors.Is(err, errEnvironment) || !strings.Contains(fmt.Sprint(err), "timeout of 100ms") {
+		t.Errorf("a slow program gave %v", err)
+	}
+	greedy := cluster.Program{Command: []string{"dd", "if=/dev/zero", "of=/dev/null", "bs=64M", "count=1"}}
+	for memory, fits := range map[cluster.Size]bool{32 << 20: false, 128 << 20: true} {
+		greedy.Memory = memory
+		if _, err := allowing(t, greedy).run(t.Context(), "p", frameOf("")); (err == nil) != fits {
+			t.Errorf("64 MiB within a limit of %d bytes gave %v", memory, err)
+		}
+	}
+}
+
+func TestAnOutputAtAPath(t *testing.T) {
+	for text, want := range map[string]string{
+		`echo chatter; printf made >$BUTTERFLY_OUTPUT`: "made",
+		`echo chatter # $BUTTERFLY_OUTPUT`:             "left no file",
+		`ln -s /etc/passwd ${BUTTERFLY_OUTPUT}`:        "left no file",
+		`head -c 5000000 /dev/zero >$BUTTERFLY_OUTPUT`: "larger than max_frame",
+	} {
+		task := frameOf("")
+		task.dir = t.TempDir()
+		output, err := allowing(t, script(text)).run(t.Context(), "p", task)
+		if err == nil && (string(output) != want || task.stderr != "chatter") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gave %.40q, %v", text, output, err)
+		}
+	}
+}
+
+func TestAWorkerRemovesOnlyTheScratchOfThoseThatDied(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	living, killed := openScratch(), openScratch()
+	defer living.close()
+	killed.lock.Close()
+	openScratch().close()
+	if left, _ := filepath.Glob(filepath.Join(os.TempDir(), "*")); !slices.Equal(left, []string{living.dir}) {
+		t.Errorf("%v are left, and should be only %s", left, living.dir)
 	}
 }

@@ -30,7 +30,7 @@ type resident struct {
 // A refusal is a program's own answer that a frame failed. The process stays in step.
 type refusal string
 
-func (r refusal) Error() string { return string(r) }
+func (r refusal) Error() string { return summarize(string(r)) }
 
 func (p *programs) startResident(spec cluster.Program) (*resident, error) {
 	proc, err := start(p.command(spec, "BUTTERFLY_RESIDENT=1"))

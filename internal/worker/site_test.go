@@ -98,7 +98,7 @@ func (s source) Copy() frame.Copy { return s.described }
 func (source) Close() error       { return nil }
 
 func (s *site) store(ctx context.Context, n *node.Node, i int) error {
-	protocol.ServeGetInput(n.Server, func(_ context.Context, _ wire.Peer, _ permit.Token, key frame.Key) (protocol.Source, error) {
+	protocol.ServeGetInput(n.Server, func(_ context.Context, _ wire.Peer, _ permit.Token, key frame.Key, _ frame.Sum) (protocol.Source, error) {
 		data := []byte(key.String())
 		described := frame.Copy{Key: key, Sum: frame.SumOf(data), Size: int64(len(data))}
 		if i == 0 {

@@ -1,11 +1,11 @@
 // Package worker is the role that runs the physicists' programs on frames.
 //
 // A worker decides nothing about frames. It keeps telling one keeper of its site all the leases that it
-// holds, and starts or stops attempts as the answers say (keeper.go). An attempt reads its frame from a
-// store, runs the program, and writes the output to a store (attempt.go). A program is started for
-// each frame (process.go), kept running for one slot (resident.go), or shared by all slots (shared.go).
+// holds, and starts or stops attempts as the answers say (keeper.go). An attempt reads its inputs from
+// stores (inputs.go), runs the program, and writes the output to a store (attempt.go). A program is started for
+// each task (once.go), kept running for one slot (resident.go), or shared by all slots (shared.go).
 //
-// A worker only connects outward, keeps nothing on disk, and may vanish at any moment.
+// A worker only connects outward, keeps only scratch files on disk, and may vanish at any moment.
 package worker
 
 import (
@@ -27,8 +27,10 @@ type worker struct {
 	node      *node.Node
 	secret    [16]byte
 	programs  *programs
+	scratch   *scratch // nil in a simulation
 	metrics   *metrics
-	slots     chan struct{} // holds a token for each attempt under way
+	slots     chan struct{} // holds a token for each slot of each attempt under way
+	filling   chan struct{} // held by the attempt that is taking slots, so that no two wait with a part each
 	transfers chan struct{} // see turn
 	putTook   atomic.Int64  // see putPatience
 	news      chan struct{} // an attempt has ended, or needs a permit
@@ -53,11 +55,16 @@ func Run(ctx context.Context, n *node.Node) error {
 		programs:  newPrograms(n),
 		slots:     make(chan struct{}, max(n.Self.Slots, 1)),
 		transfers: make(chan struct{}, maxTransfers),
+		filling:   make(chan struct{}, 1),
 		news:      make(chan struct{}, 1),
 		leases:    map[string]*lease{},
 	}
 	rand.Read(w.secret[:])
 	w.metrics = newMetrics(n.Metrics, w.slots)
+	if n.Env.RunProgram == nil {
+		w.scratch = openScratch()
+		defer w.scratch.close()
+	}
 	defer w.programs.close()
 	defer w.attempts.Wait()
 
@@ -114,21 +121,22 @@ func (w *worker) obey(ctx context.Context, answer protocol.PollAnswer) {
 	}
 }
 
-// occupySlot makes an attempt. It waits for a slot only while a dropped attempt's program is dying.
+// occupySlot makes an attempt. It waits for its slots only while a dropped attempt's program is dying.
 func (w *worker) occupySlot(ctx context.Context, l *lease, job protocol.Job) {
-	select {
-	case w.slots <- struct{}{}:
-	case <-ctx.Done():
-		return
+	var report work.Report
+	taken := w.takeSlots(ctx, min(max(w.node.Config.Programs[job.Program].Slots, 1), cap(w.slots)))
+	if ctx.Err() == nil {
+		report = w.attempt(ctx, l, job)
 	}
-	report := w.attempt(ctx, l, job)
-	<-w.slots
+	for range taken {
+		<-w.slots
+	}
 	if ctx.Err() != nil && report.State != work.Finished {
 		w.metrics.attempts.WithLabelValues("stopped").Inc()
 		return
 	}
 	w.metrics.attempts.WithLabelValues(report.State.String()).Inc()
-	if report.Error != "" {
+	if report.State != work.Finished {
 		w.node.Log.Warn("attempt "+report.State.String(), "frame", report.Key.String(), "attempt", report.Attempt, "error", report.Error)
 	}
 
@@ -136,6 +144,20 @@ func (w *worker) occupySlot(ctx context.Context, l *lease, job protocol.Job) {
 	l.report = report
 	w.mu.Unlock()
 	w.announce()
+}
+
+// takeSlots returns how many slots it has taken, which is fewer than wanted only if ctx has ended.
+func (w *worker) takeSlots(ctx context.Context, wanted int) (taken int) {
+	w.filling <- struct{}{}
+	defer func() { <-w.filling }()
+	for ; taken < wanted; taken++ {
+		select {
+		case w.slots <- struct{}{}:
+		case <-ctx.Done():
+			return taken
+		}
+	}
+	return taken
 }
 
 // announce has the next heartbeat sent at once.

@@ -82,7 +82,7 @@ func TestAWorkerWithoutALeaseCanDoNothing(t *testing.T) {
 		wantStatus(t, http.StatusForbidden, "a read at "+store.Name, err)
 		err = protocol.Put(t.Context(), r.Client, store, outputOf(frame.Key{Run: 2, Pass: "invented", Stream: "s000"}, junk), bytes.NewReader(junk))
 		wantStatus(t, http.StatusForbidden, "junk for "+store.Name, err)
-		_, _, err = protocol.GetInput(t.Context(), r.Client, store, "", frame.Key{Run: 1, Stream: "s000"})
+		_, _, err = protocol.GetInput(t.Context(), r.Client, store, "", frame.Key{Run: 1, Stream: "s000"}, frame.Sum{})
 		wantStatus(t, http.StatusForbidden, "a read with no permit at "+store.Name, err)
 	}
 
@@ -144,7 +144,7 @@ func TestALeaseAllowsItsInputAndOneOutput(t *testing.T) {
 	running := work.Report{Lease: job.Lease, State: work.Running}
 	must(r.poll(1, running))
 	get := func(at *cluster.Node, key frame.Key) error {
-		_, body, err := protocol.GetInput(t.Context(), r.Client, at, job.Permit, key)
+		_, body, err := protocol.GetInput(t.Context(), r.Client, at, job.Permit, key, frame.Sum{})
 		if err != nil {
 			return err
 		}

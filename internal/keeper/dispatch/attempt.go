@@ -75,14 +75,14 @@ func (t *Table) offer(w *worker, p *pass, lease work.Lease) *attempt {
 	return a
 }
 
-// begin records a new attempt, which takes up one of its worker's slots.
+// begin records a new attempt, which takes up some of its worker's slots.
 func (t *Table) begin(w *worker, p *pass, r work.Report) *attempt {
 	r.ProgramID = w.programs[p.program] // until the worker says which build it ran
 	a := &attempt{Report: r, worker: w, pass: p, started: t.now}
 	w.attempts, w.byName[a.Attempt] = append(w.attempts, a), a
 	p.running = append(p.running, a)
-	p.slots++
-	t.resize(w, w.slots, w.busy+1)
+	p.slots += p.width
+	t.resize(w, w.slots, w.busy+p.width)
 	return a
 }
 
@@ -174,10 +174,10 @@ func (t *Table) recordReturn(a *attempt) {
 	}
 }
 
-// vacate frees an attempt's slot.
+// vacate frees an attempt's slots.
 func (t *Table) vacate(a *attempt) {
-	a.pass.slots--
-	t.resize(a.worker, a.worker.slots, a.worker.busy-1)
+	a.pass.slots -= a.pass.width
+	t.resize(a.worker, a.worker.slots, a.worker.busy-a.pass.width)
 }
 
 // end removes an attempt from its worker and its item. The worker hears of it in its next Orders.

@@ -38,14 +38,15 @@ func (t *Table) evictFor(p *pass) {
 	}
 }
 
-// evict frees up to count slots for a pass, on workers that will do.
+// evict frees slots for up to count attempts of a pass, on workers that will do.
 func (t *Table) evict(p *pass, count int, willDo func(*worker) bool) {
+	count *= p.width
 	for _, later := range slices.Backward(t.order) {
 		if later.priority <= p.priority {
 			return
 		}
 		for _, a := range slices.Backward(slices.Concat(later.overdue, later.running)) {
-			if count == 0 {
+			if count <= 0 {
 				return
 			}
 			if a.running() && willDo(a.worker) {
@@ -53,7 +54,7 @@ func (t *Table) evict(p *pass, count int, willDo func(*worker) bool) {
 				if a.item != nil {
 					t.giveBack(a.item)
 				}
-				count--
+				count -= later.width
 			}
 		}
 	}

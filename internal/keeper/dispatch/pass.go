@@ -18,6 +18,7 @@ const stallAfter = 5 * time.Second
 type pass struct {
 	id         PassID
 	program    string
+	width      int      // the slots that each attempt takes
 	build      string   // the only one that it takes, or empty until that is chosen
 	fixedBuild string   // see Facts.ProgramID
 	streams    []string // today's, and any other in which it has had work
@@ -31,7 +32,7 @@ type pass struct {
 	waiting []*item // those that need something of this keeper
 
 	slots    int       // those that its attempts fill
-	claiming int       // those that wait for its claims to come back, in this Step
+	claiming int       // the attempts that wait for its claims to come back, in this Step
 	claimed  time.Time // when it last had its share
 
 	running []*attempt // in order of start; some have ended
@@ -65,7 +66,7 @@ func (p *pass) takes(build string) bool { return p.build != "" && p.build == bui
 
 // restrained reports whether a hung pass must start no more attempts. It may have just one that
 // is not overdue, which is enough to show when the program works again.
-func (p *pass) restrained() bool { return p.yields && p.slots > len(p.overdue) }
+func (p *pass) restrained() bool { return p.yields && p.slots > p.width*len(p.overdue) }
 
 func comparePass(p *pass, id PassID) int {
 	return cmp.Or(cmp.Compare(p.id.Run, id.Run), cmp.Compare(p.id.Name, id.Name))
@@ -78,6 +79,7 @@ func (t *Table) pass(s *series) *pass {
 	if !found {
 		p := &pass{id: id, program: s.facts.Program, streams: slices.Clip(t.config.Streams), began: t.now, touched: t.now, moved: t.now}
 		p.build, p.fixedBuild = s.facts.ProgramID, s.facts.ProgramID
+		p.width = max(t.config.Widths[p.program], 1)
 		t.passes = slices.Insert(t.passes, i, p)
 	}
 	p := t.passes[i]
@@ -202,6 +204,9 @@ func (t *Table) whyStalled(p *pass) string {
 	if leader := t.self.Votes[p.program].Build; p.build == "" && leader != "" {
 		return fmt.Sprintf("too few workers agree on a build of program %q, so it will wait up to %s for more, "+
 			"or for `butterfly pass switch-build`; the commonest is %s", p.program, timing.OpenWait(t.config.Deadline), leader)
+	}
+	if p.width > 1 && slices.ContainsFunc(t.roster, func(w *worker) bool { return w.runs(p) }) {
+		return fmt.Sprintf("program %q needs %d slots, and no worker that has it has so many", p.program, p.width)
 	}
 	for _, w := range t.roster {
 		if build, installed := w.programs[p.program]; installed && w.slots > 0 {

@@ -125,7 +125,7 @@ func (t *Table) sendCanaries(p *pass, slots *budget) {
 	for _, d := range p.probations {
 		needed := d.onlyCanaries() || !framesWait && d.awaited()
 		due := needed && !d.hasCanary() && !t.now.Before(d.canaryAt)
-		if !due || !t.available(d.worker) || slots.spare(t)+slots.reserve <= 0 {
+		if !due || !t.available(d.worker) || d.worker.busy+p.width > d.worker.slots || slots.spare(t)+slots.reserve <= 0 {
 			continue
 		}
 		d.canaryAt = t.now.Add(retryAfter)

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,5 +49,34 @@ func TestForgedReportsAreNotAllRemembered(t *testing.T) {
 	table.Hear(time.Now(), id, beat)
 	if orders, _ := table.Orders(id); len(orders.Drop) == 0 || len(orders.Drop) > 16 {
 		t.Errorf("%d forged attempts are to be dropped", len(orders.Drop))
+	}
+}
+
+func TestAnAttemptCanTakeSeveralSlots(t *testing.T) {
+	w := newWorld(t, 4, 1, 0)
+	for _, k := range w.keepers {
+		k.config.Widths = map[string]int{"prompt": 3}
+		w.hire(k, 2)
+	}
+	w.emit(3)
+	w.wait(20 * time.Second)
+	if why := w.keepers[0].Stalled()[PassID{1, frame.Prompt}]; len(w.starts) > 0 || !strings.Contains(why, "needs 3 slots") {
+		t.Fatalf("with no worker large enough, %d attempts began and the pass says %q", len(w.starts), why)
+	}
+
+	w.hire(w.keepers[0], 7)
+	w.settle(30 * time.Second)
+	most := 0
+	for i, s := range w.starts {
+		running := 0
+		for _, earlier := range w.starts[:i+1] {
+			if s.at.Sub(earlier.at) < w.worked[earlier.Attempt] {
+				running++
+			}
+		}
+		most = max(most, running)
+	}
+	if most != 2 {
+		t.Errorf("seven slots ran %d attempts of three slots at once", most)
 	}
 }

@@ -66,6 +66,8 @@ type Config struct {
 	LeaseKey []byte
 	// MaxSlots bounds the slots of all the processes of one worker node.
 	MaxSlots func(node string) int
+	// Widths has the slots that one attempt of a program takes, if that is more than one.
+	Widths map[string]int
 	// Streams is every stream, in the same order at every keeper.
 	Streams []string
 	// Workers and Programs are those that the cluster file lists. The workers are in the same order at every keeper.
@@ -178,10 +180,10 @@ func (t *Table) Step(now time.Time, self KeeperState) Actions {
 // slots. It gets only its part of the free slots, so each Step evens them out a little more.
 func (t *Table) share(later []*pass, slots *budget) {
 	slices.SortStableFunc(later, func(a, b *pass) int {
-		return cmp.Or(cmp.Compare(a.slots+a.claiming, b.slots+b.claiming), a.claimed.Compare(b.claimed))
+		return cmp.Or(cmp.Compare(a.slots+a.claiming*a.width, b.slots+b.claiming*b.width), a.claimed.Compare(b.claimed))
 	})
 	for _, p := range later {
-		slots.resume(p.claiming)
+		slots.resume(p)
 		t.claim(p, slots, min(max(slots.spare(t)/len(later), 1), maxClaim))
 		if slots.own > p.claiming {
 			p.claimed = t.now
@@ -213,16 +215,16 @@ func (t *Table) sweep() {
 
 // A budget shares out the free slots during one Step, pass by pass.
 type budget struct {
-	// earlier and own are the slots that wait for a claim to come back: those
-	// of the passes seen to before, and this one's.
-	earlier, own int
-	first        *pass // the one with the highest priority
-	reserve      int   // the headroom that this pass must leave free
+	// earlier and own wait for a claim to come back: slots of the passes
+	// seen to before, and attempts of this one, which take width slots each.
+	earlier, own, width int
+	first               *pass // the one with the highest priority
+	reserve             int   // the headroom that this pass must leave free
 }
 
 // next moves the budget on to the next pass, in order of priority.
 func (b *budget) next(t *Table, p *pass) {
-	b.earlier, b.own, b.reserve = b.earlier+b.own, 0, 0
+	b.earlier, b.own, b.width, b.reserve = b.earlier+b.own*b.width, 0, p.width, 0
 	if b.first == nil {
 		b.first = p
 	}
@@ -231,10 +233,12 @@ func (b *budget) next(t *Table, p *pass) {
 	}
 }
 
-// resume moves the budget back to a pass that had its turn earlier in this Step, and then had own slots waiting for claims.
-func (b *budget) resume(own int) { b.earlier, b.own = b.earlier+b.own-own, own }
+// resume moves the budget back to a pass that had its turn earlier in this Step.
+func (b *budget) resume(p *pass) {
+	b.earlier, b.own, b.width = b.earlier+b.own*b.width-p.claiming*p.width, p.claiming, p.width
+}
 
-// spare is how many free slots the pass may still take, if their workers suit it.
+// spare is how many more attempts the pass has free slots for, if their workers suit it.
 func (b *budget) spare(t *Table) int {
-	return t.counts.Slots - t.counts.Busy - b.earlier - b.own - b.reserve
+	return (t.counts.Slots-t.counts.Busy-b.earlier-b.reserve)/b.width - b.own
 }

@@ -41,7 +41,11 @@ func (t *Table) Stalled() map[PassID]string {
 
 // public is the attempt as people are shown it.
 func (a *attempt) public() client.Attempt {
-	return client.Attempt{Attempt: a.Attempt, Worker: a.worker.id.Name(), State: a.State.String(), Error: a.Error}
+	attempt := client.Attempt{Attempt: a.Attempt, Worker: a.worker.id.Name(), State: a.State.String()}
+	if a.State != work.Finished {
+		attempt.Error = a.Error
+	}
+	return attempt
 }
 
 // historyKept bounds the ended attempts that a keeper can still tell of.

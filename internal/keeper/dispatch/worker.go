@@ -211,13 +211,13 @@ func (t *Table) available(w *worker) bool {
 // suits reports whether a worker may be given a pass's frames.
 func (w *worker) suits(p *pass) bool {
 	d := w.probations[p]
-	return w.slots > 0 && (d == nil || !d.quarantined()) && w.runs(p)
+	return w.slots >= p.width && (d == nil || !d.quarantined()) && w.runs(p)
 }
 
 // readyFor reports whether a worker can be given one of a pass's frames now.
 func (t *Table) readyFor(w *worker, p *pass) bool {
 	d := w.probations[p]
-	return t.available(w) && w.runs(p) && (d == nil || !d.onlyCanaries())
+	return t.available(w) && w.busy+p.width <= w.slots && w.runs(p) && (d == nil || !d.onlyCanaries())
 }
 
 // runs reports whether a worker has a build of a pass's program that the pass takes.
@@ -226,7 +226,7 @@ func (w *worker) runs(p *pass) bool {
 	return installed && p.takes(build)
 }
 
-// freeFor counts the free slots that suit a pass, up to a limit.
+// freeFor counts the attempts of a pass that would fit the free slots, up to a limit.
 func (t *Table) freeFor(p *pass, limit int) int {
 	if p.restrained() {
 		return 0
@@ -234,7 +234,7 @@ func (t *Table) freeFor(p *pass, limit int) int {
 	free := 0
 	for e := t.ready.Front(); e != nil && free < limit; e = e.Next() {
 		if w := e.Value.(*worker); t.readyFor(w, p) {
-			free += w.slots - w.busy
+			free += (w.slots - w.busy) / p.width
 		}
 	}
 	return min(free, limit)

@@ -122,10 +122,14 @@ func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
 	for _, w := range n.Config.Select(n.Self.Location, cluster.Worker) {
 		d.workers[w.Name] = w
 	}
+	widths := map[string]int{}
+	for name, program := range n.Config.Programs {
+		widths[name] = program.Slots
+	}
 	d.table = dispatch.New(dispatch.Config{
 		Workers: names(n.Config.Select("", cluster.Worker)), Programs: slices.Collect(maps.Keys(n.Config.Programs)),
 		Name: strings.ToLower(rand.Text()[:6]), LeaseKey: key, Streams: n.Config.Streams(), Deadline: n.Config.Deadline, Facts: d.facts,
-		MaxSlots: func(node string) int { return d.workers[node].SlotsInAll() },
+		MaxSlots: func(node string) int { return d.workers[node].SlotsInAll() }, Widths: widths,
 	})
 	d.summary.Store(&summary{})
 	d.metrics = newMetrics(n.Metrics, d.summary.Load)

@@ -83,12 +83,12 @@ func (d *Dispatcher) commit(ctx context.Context, c dispatch.Commit) {
 func (d *Dispatcher) copyAndCommit(ctx context.Context, c dispatch.Commit) (dispatch.Outcome, error) {
 	r := results.Result{
 		Key: c.Key, Attempt: c.Attempt, Site: d.node.Self.Location, Worker: c.Worker.Name(), ProgramID: c.ProgramID,
-		Work: c.Work,
+		Work: c.Work, Error: c.Error,
 	}
 	closed := make(chan int64, 1)
 	d.calls.Go(func() { closed <- d.site.Closed(ctx, c.Key.InPass("")) })
 	if c.State == work.Failed {
-		r.Failed, r.Error = true, c.Error
+		r.Failed = true
 	} else {
 		// The worker's word is not enough: a second store must read the output, and describe it.
 		output, err := d.site.CopyOutput(ctx, frame.Copy{Key: c.Key, Sum: c.Sum, Size: c.Size}, d.node.Config.Node(c.Store))

@@ -38,7 +38,7 @@ var (
 type Result struct {
 	Key    frame.Key
 	Failed bool
-	Error  string // why it failed; a commit keeps the first 512 bytes
+	Error  string // why it failed, or else the end of the program's standard error; a commit keeps the first 512 bytes
 
 	// Attempt tells this try at the frame from every other. Short names keep the ledger small.
 	Attempt, Site, Worker string

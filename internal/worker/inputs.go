@@ -1,0 +1,178 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/program"
+)
+
+// The files in a task's directory, beside its inputs. No stream's name begins like them.
+const (
+	inputsFile    = "_inputs.jsonl"
+	inputListFile = "_inputs.txt"
+	outputFile    = "_output"
+)
+
+// errTooLarge is a task's failure, unlike other trouble in fetching. Trying it again on the same worker cannot help.
+var errTooLarge = errors.New("the task's inputs do not fit in the worker's scratch directory, $TMPDIR")
+
+// A task is what a program is run on.
+type task struct {
+	program.Frame
+	// dir is its own directory in scratch, if it has inputs or an output there.
+	dir string
+	// stderr is the end of what the program wrote there, once it has run.
+	stderr string
+}
+
+// gather fetches all that a task reads, before the program sees any of it. So the program never gets bytes that are not
+// verified, and a store that dies half way neither looks like the program's failure nor costs a resident program its life.
+// Whatever happens, the caller calls clear afterwards.
+func (w *worker) gather(ctx context.Context, l *lease, job protocol.Job, t *task) (err error) {
+	spec, inputs := w.node.Config.Programs[job.Program], job.Inputs
+	if len(inputs) == 0 {
+		key := job.Lease.Key.InPass("")
+		only := protocol.Input{Stream: key.Stream, N: key.N, Key: key, Holders: job.Holders}
+		if spec.Mentions(cluster.InputVariable) || spec.Mentions(cluster.InputListVariable) {
+			inputs = []protocol.Input{only}
+		} else if t.Data, err = w.fetchToMemory(ctx, l, only); err != nil {
+			return err
+		}
+		t.Size = int64(len(t.Data))
+	}
+	if w.scratch != nil && (len(inputs) > 0 || spec.Mentions(cluster.OutputVariable)) {
+		if t.dir, err = w.scratch.newDir(); err != nil {
+			return err
+		}
+		w.scratch.tasks.Add(1)
+	}
+	if len(inputs) == 0 {
+		return nil
+	}
+	err = w.fetchInputs(ctx, l, inputs, t)
+	if full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); full && w.scratch.tasks.Load() == 1 {
+		return fmt.Errorf("%w: %w", errTooLarge, err)
+	}
+	return err
+}
+
+// clear removes what gather made.
+func (w *worker) clear(t *task) {
+	if t.dir != "" {
+		if err := os.RemoveAll(t.dir); err != nil {
+			w.node.Log.Warn("cannot remove a task's scratch files", "error", err)
+		}
+		w.scratch.tasks.Add(-1)
+	}
+}
+
+// fetchInputs puts each input in a file, and lists them. A simulated worker has no files, and keeps them in memory.
+func (w *worker) fetchInputs(ctx context.Context, l *lease, inputs []protocol.Input, t *task) error {
+	t.Inputs = make([]program.Input, len(inputs))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxTransfers)
+	for i, in := range inputs {
+		t.Inputs[i] = program.Input{Stream: in.Stream, Frame: in.N, Missing: in.Missing}
+		if in.Missing != "" || ctx.Err() != nil {
+			continue
+		}
+		group.Go(func() (err error) {
+			if t.dir == "" {
+				t.Inputs[i].Data, err = w.fetchToMemory(ctx, l, in)
+				return err
+			}
+			t.Inputs[i].Path = filepath.Join(t.dir, fmt.Sprintf("%s.%d", filepath.Base(in.Stream), in.N))
+			return w.fetchToFile(ctx, l, in, t.Inputs[i].Path)
+		})
+	}
+	stopped := ctx.Err() // before Wait, which ends ctx
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if stopped != nil || t.dir == "" {
+		return stopped
+	}
+
+	var lines, paths bytes.Buffer
+	for _, in := range t.Inputs {
+		_ = json.NewEncoder(&lines).Encode(in) // it is strings and a number
+		if in.Path != "" {
+			fmt.Fprintln(&paths, in.Path)
+		}
+	}
+	return errors.Join(os.WriteFile(filepath.Join(t.dir, inputsFile), lines.Bytes(), 0o400), os.WriteFile(filepath.Join(t.dir, inputListFile), paths.Bytes(), 0o400))
+}
+
+func (w *worker) fetchToMemory(ctx context.Context, l *lease, in protocol.Input) (data []byte, err error) {
+	err = w.fetch(ctx, l, in, func(size int64, body io.Reader) (frame.Sum, error) {
+		data = make([]byte, size)
+		_, err := io.ReadFull(body, data)
+		return in.Key.SumOf(data), err
+	})
+	return data, err
+}
+
+func (w *worker) fetchToFile(ctx context.Context, l *lease, in protocol.Input, path string) error {
+	return w.fetch(ctx, l, in, func(size int64, body io.Reader) (frame.Sum, error) {
+		_ = os.Remove(path) // an earlier store may have broken off
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o400)
+		if err != nil {
+			return frame.Sum{}, err
+		}
+		hasher := in.Key.Hasher()
+		_, err = io.CopyBuffer(io.MultiWriter(file, hasher), body, make([]byte, min(size+1, 256*frame.KiB)))
+		return hasher.Sum(), errors.Join(err, file.Close())
+	})
+}
+
+// A sink takes an input's bytes, in place of any that it was given before, and returns their checksum.
+type sink func(size int64, body io.Reader) (frame.Sum, error)
+
+// fetch gives an input to a sink, from one store after another until the bytes are the right ones.
+func (w *worker) fetch(ctx context.Context, l *lease, in protocol.Input, keep sink) error {
+	return w.withPermit(ctx, l, func(use *permitUse) error {
+		defer w.turn(ctx)()
+		err := fmt.Errorf("no store of this site has %s", in.Key)
+		for _, from := range w.stores(in.Holders) {
+			failure := w.fetchFrom(ctx, from, use, in, keep)
+			if failure == nil {
+				return nil
+			}
+			err = fmt.Errorf("%s from %s: %w", in.Key, from.Name, failure)
+		}
+		return err
+	})
+}
+
+func (w *worker) fetchFrom(ctx context.Context, from *cluster.Node, use *permitUse, in protocol.Input, keep sink) error {
+	described, body, err := protocol.GetInput(ctx, w.node.Client, from, use.token, in.Key, in.Sum)
+	if err != nil {
+		return use.note(err)
+	}
+	defer body.Close()
+	if described.Size < 0 || described.Size > int64(w.node.Config.MaxFrame) {
+		return fmt.Errorf("%d bytes is not the size of a frame", described.Size)
+	}
+	sum, err := keep(described.Size, body)
+	if err != nil {
+		return err
+	}
+	if sum != described.Sum {
+		return fmt.Errorf("the checksum is %s, not %s", sum, described.Sum)
+	}
+	w.metrics.bytes.WithLabelValues("fetched").Add(float64(described.Size))
+	return nil
+}

@@ -1,0 +1,75 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+)
+
+const scratchPrefix = "butterfly-scratch-"
+
+// A scratch is one worker process's directory in $TMPDIR, for its tasks' inputs and its passes' files.
+// Nothing in it need outlast the process.
+type scratch struct {
+	dir string
+	// lock is held for as long as the process lives, which tells its directory from a killed worker's.
+	lock *os.File
+	// err says why there is no directory. Only the tasks that need one are refused.
+	err   error
+	tasks atomic.Int32 // those that have a directory in it
+}
+
+// openScratch is called before any program starts, since under Landlock a program can read only in directories that it finds there.
+func openScratch() *scratch {
+	left, _ := filepath.Glob(filepath.Join(os.TempDir(), scratchPrefix+"*"))
+	for _, dir := range left {
+		if lock, err := lockDir(dir); err == nil {
+			(&scratch{dir: dir, lock: lock}).close()
+		}
+	}
+	// It gets its name only once it is locked, or a worker that starts at the same moment could remove it.
+	s := &scratch{}
+	fresh, err := os.MkdirTemp("", "")
+	if err == nil {
+		s.dir = filepath.Join(filepath.Dir(fresh), scratchPrefix+filepath.Base(fresh))
+		s.lock, err = lockDir(fresh)
+		err = errors.Join(err, os.Rename(fresh, s.dir))
+	}
+	if err == nil {
+		s.dir, err = filepath.Abs(s.dir) // programs run in other directories
+	}
+	if err != nil {
+		s.err = fmt.Errorf("the worker has no scratch directory: %w", err)
+	}
+	return s
+}
+
+func lockDir(dir string) (*os.File, error) {
+	f, err := os.OpenFile(dir, os.O_RDONLY|syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+func (s *scratch) close() {
+	_ = os.RemoveAll(s.dir) // the next worker to start here tries again
+	s.lock.Close()
+}
+
+// newDir makes an empty directory, and also the scratch directory itself if a cleaner of old files has taken it.
+func (s *scratch) newDir() (string, error) {
+	if s.err != nil {
+		return "", s.err
+	}
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(s.dir, "")
+}

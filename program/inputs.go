@@ -1,0 +1,66 @@
+package program
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+)
+
+// An Input is a frame that a task reads, or an output of the pass before.
+type Input struct {
+	Stream string `json:"stream"`
+	Frame  uint32 `json:"frame"`
+	// Path is where its verified bytes are, until the task ends.
+	Path string `json:"path,omitempty"`
+	// Missing, if set, says why there are no bytes, such as "lost" or "failed".
+	Missing string `json:"missing,omitempty"`
+	// Data stands in for the file, in a test or a simulation.
+	Data []byte `json:"-"`
+}
+
+// Read returns the input's bytes. To keep a large one out of memory, open its Path instead.
+func (in Input) Read() ([]byte, error) {
+	switch {
+	case in.Missing != "":
+		return nil, fmt.Errorf("frame %d of %s is missing: %s", in.Frame, in.Stream, in.Missing)
+	case in.Path == "":
+		return in.Data, nil
+	}
+	return os.ReadFile(in.Path)
+}
+
+// File is the path of one of the pass's files, or empty if the pass has none of that name.
+func (f Frame) File(name string) string {
+	if path, ok := f.Files[name]; ok {
+		return path
+	}
+	return os.Getenv(Variable("FILE", name))
+}
+
+// Variable names the environment variable of a "FILE" or a "PARAM".
+func Variable(kind, name string) string {
+	return "BUTTERFLY_" + kind + "_" + strings.Map(func(r rune) rune {
+		if 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' {
+			return r
+		}
+		return '_'
+	}, strings.ToUpper(name))
+}
+
+// readInputs reads the file that $BUTTERFLY_INPUTS names.
+func readInputs(path string) (inputs []Input, _ error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	for lines := json.NewDecoder(file); lines.More(); {
+		var in Input
+		if err := lines.Decode(&in); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		inputs = append(inputs, in)
+	}
+	return inputs, nil
+}
