@@ -1,0 +1,28 @@
+"""Send, find, read and process a Butterfly cluster's frames. docs/python.md is the guide."""
+
+from .client import Client
+from .errors import ChecksumError, Error, GapWarning, IncompleteError, NotFoundError, RefusedError, StatusError, UnreachableError
+from .program import Input, Task, serve
+from .types import Catalog, Frame, Gap, Pass, Result, Run, StreamCatalog
+
+__all__ = [
+    "Catalog",
+    "ChecksumError",
+    "Client",
+    "Error",
+    "Frame",
+    "Gap",
+    "GapWarning",
+    "IncompleteError",
+    "Input",
+    "NotFoundError",
+    "Pass",
+    "RefusedError",
+    "Result",
+    "Run",
+    "StatusError",
+    "StreamCatalog",
+    "Task",
+    "UnreachableError",
+    "serve",
+]

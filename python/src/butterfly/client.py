@@ -1,0 +1,339 @@
+"""The client: every request of a physicist or a readout."""
+
+import hashlib
+import os
+import re
+import warnings
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from typing import TYPE_CHECKING, Any, Literal, TypeVar
+from urllib.parse import urlencode
+
+import msgspec
+import xxhash
+from urllib3 import BaseHTTPResponse
+
+from .connection import Backoff, Connection, Transient, chunks, lines
+from .errors import ChecksumError, GapWarning, IncompleteError, NotFoundError, RefusedError, StatusError, UnreachableError
+from .types import Catalog, Frame, Pass, Result, Run, StreamCatalog
+
+if TYPE_CHECKING:
+    import pyarrow
+
+T = TypeVar("T")
+
+PROMPT = "prompt"
+CHECKSUM_HEADER = "Butterfly-Checksum"
+NAME = "[A-Za-z0-9][A-Za-z0-9_-]{0,63}"
+
+
+def path_of(run: int, stream: str, frame: int, pass_name: str | None = None) -> str:
+    """The path below /v1/ of a frame or, with a pass's name, of its output."""
+    return f"{_run_path(run, pass_name)}/streams/{_checked(stream)}/frames/{frame:d}"
+
+
+def _run_path(run: int, pass_name: str | None = None) -> str:
+    return f"runs/{run:d}" if pass_name is None else f"runs/{run:d}/passes/{_checked(pass_name)}"
+
+
+def _checked(name: str) -> str:
+    """Refuses a bad name before it can become part of a URL."""
+    if not re.fullmatch(NAME, name):
+        raise ValueError(f"{name!r} is not a name: use 1 to 64 letters, digits, '-' or '_', and begin with a letter or digit")
+    return name
+
+
+def _checksum(path: str, data: bytes) -> str:
+    is_frame = re.match(r"runs/\d+/streams/", path)
+    return xxhash.xxh3_128_hexdigest(data) if is_frame else hashlib.sha256(data).hexdigest()[:32]
+
+
+def _some(frames: Iterable[int]) -> str:
+    ordered = sorted(frames)
+    return ", ".join(map(str, ordered[:10])) + (f" and {len(ordered) - 10} more" if len(ordered) > 10 else "")
+
+
+class Client:
+    """A client of one cluster. Threads and forked processes may share it.
+
+    Every request is safe to repeat, so it is repeated: at the next keeper of the preferred site, then at the other site,
+    until one answers or `patience` seconds have passed with no progress.
+
+    `connect` is the connection file, and defaults to $BUTTERFLY_CONNECT. `site` defaults to $BUTTERFLY_SITE.
+    `token` defaults to the one that WLCG token discovery finds, and then to the file's.
+    """
+
+    def __init__(
+        self, connect: str | os.PathLike[str] | None = None, *, site: str | None = None, token: str | None = None, patience: float = 30
+    ) -> None:
+        self._connection = Connection(connect, site, token, patience)
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._connection.close()
+
+    @property
+    def streams(self) -> list[str]:
+        """The streams that the cluster takes now. A run's own are in its catalog."""
+        return sorted(self._connection.buffers)
+
+    def _call(self, method: str, path: str, answer_type: type[T], body: Mapping[str, object] | None = None) -> T:
+        encoded = None if body is None else msgspec.json.encode({key: value for key, value in body.items() if value is not None})
+        headers = {"Content-Type": "application/json", "Accept-Encoding": "gzip"}
+        text = self._connection.ask(lambda url: b"".join(chunks(self._connection.request(method, f"{url}/v1/{path}", encoded, headers))))
+        return msgspec.json.decode(text, type=answer_type)
+
+    # Runs
+
+    def runs(self) -> list[Run]:
+        """Every run, the highest number first. Those that were deleted have `deleted` set."""
+        runs: list[Run] = []
+        while page := self._call("GET", f"runs?before={runs[-1].run}" if runs else "runs", list[Run]):
+            runs += page
+        return runs
+
+    def run(self, run: int) -> Run:
+        return self._call("GET", _run_path(run), Run)
+
+    def catalog(self, run: int) -> Catalog:
+        """The gaps of a run, as the first site that answers knows them."""
+        catalog = self._call("GET", f"{_run_path(run)}/catalog", Catalog)
+        if not any(stream.known for stream in catalog.streams):
+            self.run(run)  # a mistyped number has an empty catalog too, and must raise NotFoundError
+        return catalog
+
+    def start_run(self, run: int, period: str = "1s", *, program: str | None = None, parameters: Mapping[str, str] | None = None) -> Run:
+        """Opens a run, and fixes its prompt pass."""
+        return self._call("PUT", _run_path(run), Run, {"period": period, "program": program, "parameters": parameters})
+
+    def end_run(self, run: int, frames: int) -> Run:
+        """Says that every stream should have the frames from 0 to `frames` - 1."""
+        return self._call("POST", f"{_run_path(run)}/end", Run, {"frames": frames})
+
+    # Frames
+
+    def send(self, run: int, stream: str, frame: int, data: bytes, *, wait: float = 4) -> None:
+        """Returns once a frame is durable in its buffer. Raises RefusedError if that has no room for `wait` seconds."""
+        if stream not in self._connection.buffers:
+            raise NotFoundError(404, f"the cluster has no stream {stream!r}")
+        path = path_of(run, stream, frame)
+        url, headers = f"{self._connection.buffers[stream]}/v1/{path}?wait={wait:f}s", {CHECKSUM_HEADER: _checksum(path, data)}
+        backoff = Backoff(self._connection.patience)
+        while True:
+            try:
+                self._connection.request("PUT", url, data, headers, wait).drain_conn()
+                return
+            except (Transient, StatusError) as error:
+                answer = error.__cause__ or error
+                if isinstance(answer, StatusError) and answer.status in (410, 503):
+                    raise RefusedError(answer.status, answer.detail) from None
+                if not isinstance(error, Transient):
+                    raise
+                backoff.wait(UnreachableError(f"no answer: {error}"))
+
+    def frames(self, run: int, stream: str) -> list[Frame]:
+        """The frames of a stream, in order, from both sites if one lacks any.
+
+        Raises IncompleteError if a frame exists that no site can list. Gives a GapWarning if frames are lost, or the run has not ended.
+        """
+        catalog = self.catalog(run)
+        part = next((part for part in catalog.streams if part.stream == stream), None)
+        if part is None:
+            raise NotFoundError(404, f"run {run} has no stream {stream!r}")
+        listed = self._describe_frames(run, part)
+        if absent := set(range(part.known)) - listed.keys():
+            message = f"stream {stream} of run {run} is listed without frames {_some(absent)}, which are lost or have not arrived"
+            warnings.warn(message, GapWarning, stacklevel=2)
+        if not catalog.ended:
+            warnings.warn(f"run {run} has not ended, as far as {catalog.site} has heard, so more frames may come", GapWarning, stacklevel=2)
+        return [listed[n] for n in sorted(listed) if n < part.known]
+
+    def _describe_frames(self, run: int, part: StreamCatalog) -> dict[int, Frame]:
+        """A site lists only what it can serve now, and does not say what it leaves out. So this holds the listings to the catalog."""
+
+        def list_at(keeper: str) -> list[Frame]:
+            answer = self._connection.request("GET", f"{keeper}/v1/{_run_path(run)}/streams/{part.stream}/frames")
+            return [msgspec.json.decode(line, type=Frame) for line in lines(answer)]
+
+        wanted = set(range(part.known)).difference(*(gap.frames for gap in part.unsaved if gap.state == "lost"))
+        existing = wanted.difference(*(gap.frames for gap in part.unsaved if gap.state == "unknown"))
+        listed = {frame.frame: frame for frame in self._connection.ask(list_at)}
+        backoff = Backoff(self._connection.patience)
+        while True:
+            for site in self._connection.sites:
+                if not wanted <= listed.keys():
+                    with suppress(Transient):
+                        listed |= {frame.frame: frame for frame in self._connection.ask_each_once(list_at, site)}
+            if existing <= listed.keys():
+                return listed
+            unlisted = _some(existing - listed.keys())
+            backoff.wait(IncompleteError(f"frames {unlisted} of stream {part.stream} in run {run} exist, but no site can list them now"))
+
+    def get(self, run: int, stream: str, frame: int, pass_name: str | None = None) -> bytes:
+        """A frame or, with a pass's name, its output, checked against its checksum."""
+        return self.read(path_of(run, stream, frame, pass_name))
+
+    def stat(self, path: str) -> tuple[int, str]:
+        """The size and the checksum of the bytes at a path below /v1/."""
+
+        def head(keeper: str) -> tuple[int, str]:
+            answer = self._connection.request("HEAD", f"{keeper}/v1/{path}")
+            answer.drain_conn()
+            return int(answer.headers["Content-Length"]), answer.headers[CHECKSUM_HEADER]
+
+        try:
+            return self._connection.ask(head)
+        except StatusError as error:  # the answer to a HEAD has no text
+            raise type(error)(error.status, f"cannot read {path}") from None
+
+    def read(self, path: str) -> bytes:
+        """All the bytes at a path below /v1/, checked against their checksum."""
+        data, checksum = self._fetch(path, 0, None, None)
+        if (found := _checksum(path, data)) != checksum:
+            raise ChecksumError(f"{path} was read with the checksum {found}, but {checksum} was stored")
+        return data
+
+    def read_range(self, path: str, start: int, stop: int, checksum: str) -> bytes:
+        """Some of the bytes that `stat` described. The store checks them against the checksums of their blocks before it sends them."""
+        data, _ = self._fetch(path, start, stop, checksum) if start < stop else (b"", None)
+        if len(data) != max(stop - start, 0):
+            raise IncompleteError(f"bytes {start} to {stop} of {path} were asked for, but {len(data)} came")
+        return data
+
+    def _fetch(self, path: str, start: int, stop: int | None, checksum: str | None) -> tuple[bytes, str | None]:
+        """Reads from whichever store has the bytes. If that one fails, it goes on from the same byte at another."""
+        parts: list[bytes] = []
+        backoff = Backoff(self._connection.patience)
+
+        def read_rest(keeper: str) -> None:
+            nonlocal start, checksum
+            headers = {"Range": f"bytes={start}-{'' if stop is None else stop - 1}"} if start or stop else {}
+            answer = self._connection.request("GET", f"{keeper}/v1/{path}", headers=headers)
+            checksum = checksum or answer.headers[CHECKSUM_HEADER]
+            if answer.headers[CHECKSUM_HEADER] != checksum:
+                raise ChecksumError(f"{path} had the checksum {checksum}, and now has {answer.headers[CHECKSUM_HEADER]}")
+            if headers and not answer.headers.get("Content-Range", "").startswith(f"bytes {start}-"):
+                raise ChecksumError(f"{path} was asked for from byte {start} on, but other bytes came")
+            for chunk in chunks(answer):
+                parts.append(chunk)
+                start += len(chunk)
+                backoff.reset()
+
+        while True:
+            try:
+                self._connection.ask_each_once(read_rest)
+                return b"".join(parts), checksum
+            except Transient as error:
+                backoff.wait(UnreachableError(f"no answer: {error}"))
+
+    def manifest(self, run: int) -> "pyarrow.Table":
+        """A row for every frame that a run should have, and for every result. The columns are those of `butterfly export`."""
+        from .manifest import frame_rows, result_rows, table  # pyarrow is slow to import, and programs do not need it
+
+        def batches() -> Iterator[Iterable[Mapping[str, object]]]:
+            for part in self.catalog(run).streams:
+                yield frame_rows(run, part, self._describe_frames(run, part))
+            for state in self.run(run).passes:
+                yield result_rows(run, state.name, self.results(run, state.name))
+
+        return table(batches())
+
+    # Passes
+
+    def begin_pass(
+        self,
+        run: int,
+        name: str,
+        *,
+        program: str | None = None,
+        parameters: Mapping[str, str] | None = None,
+        streams: Sequence[str] | None = None,
+        frames: Iterable[int] | None = None,
+    ) -> Pass:
+        """Processes a run again, or only some `streams` and `frames` of it. Beginning the same pass twice is a success."""
+        ranges = None if frames is None else _ranges(frames)
+        if ranges == [] or (streams is not None and not streams):
+            raise ValueError("the pass would have no frame")  # the cluster takes an empty list for the whole run
+        keys: dict[str, Any] = {"program": program, "parameters": parameters, "streams": streams, "frames": ranges}
+        return self._call("PUT", _run_path(run, name), Pass, keys)
+
+    def get_pass(self, run: int, name: str = PROMPT) -> Pass:
+        return self._call("GET", _run_path(run, name), Pass)
+
+    def control_pass(self, run: int, name: str, action: Literal["pause", "resume", "cancel", "accept-failures"]) -> Pass:
+        return self._call("POST", f"{_run_path(run, name)}/{_checked(action)}", Pass)
+
+    def results(self, run: int, name: str = PROMPT, *, after: str | None = None) -> Iterator[Result]:
+        """The results that are committed so far, each once: from the first, or behind the one whose cursor is `after`."""
+        counted, yielded = self.get_pass(run, name).done, 0
+        backoff = Backoff(self._connection.patience)
+        cursor = after
+        while True:
+            for result in self._list_results(run, name, cursor, follow=False):
+                cursor, yielded = result.cursor, yielded + 1
+                yield result
+            if after or yielded >= counted:
+                return
+            # The keeper that listed them may be behind the one that counted them.
+            backoff.wait(IncompleteError(f"pass {name} of run {run} has {counted} results, but only {yielded} were listed"))
+
+    def follow(self, run: int, name: str = PROMPT, *, after: str | None = None) -> Iterator[Result]:
+        """`results`, and then each new result until the pass is complete. Raises IncompleteError if the pass is cancelled."""
+        cursor, yielded = after, 0
+        backoff = Backoff(self._connection.patience)
+        while True:
+            for result in self._list_results(run, name, cursor, follow=True):
+                cursor, yielded = result.cursor, yielded + 1
+                backoff.reset()
+                yield result
+            state = self.get_pass(run, name)
+            if state.complete and (after or yielded == state.done):
+                return
+            if state.complete:
+                raise IncompleteError(
+                    f"{yielded} results were listed, but run {run}'s end was changed, and it has {state.done}; list them again"
+                )
+            incomplete = IncompleteError(f"pass {name} of run {run} is not complete: {state.incomplete}")
+            if state.state == "cancelled":
+                raise incomplete
+            backoff.wait(incomplete)  # it was complete for the keeper that ended the listing
+
+    def wait(self, run: int, name: str = PROMPT) -> Pass:
+        """Returns when a pass is complete. Some of its results may be failures."""
+        for _ in self.follow(run, name):
+            pass
+        return self.get_pass(run, name)
+
+    def _list_results(self, run: int, name: str, cursor: str | None, follow: bool) -> Iterator[Result]:
+        """Reads one listing to its end. If its keeper fails, it goes on behind the last result at another."""
+
+        def begin(keeper: str) -> tuple[str, BaseHTTPResponse]:
+            query = urlencode({"after": cursor or "", "follow": str(follow).lower()})
+            return keeper, self._connection.request("GET", f"{keeper}/v1/{_run_path(run, name)}/results?{query}")
+
+        backoff = Backoff(self._connection.patience)
+        while True:
+            keeper, answer = self._connection.ask(begin)
+            try:
+                for line in lines(answer):
+                    backoff.reset()
+                    if line:
+                        result = msgspec.json.decode(line, type=Result)
+                        cursor = result.cursor
+                        yield result
+                return
+            except Transient as error:
+                self._connection.shun(keeper)
+                backoff.wait(UnreachableError(f"no answer: {error}"))
+
+
+def _ranges(frames: Iterable[int]) -> list[dict[str, int]]:
+    ranges: list[dict[str, int]] = []
+    for n in sorted(set(map(int, frames))):
+        if ranges and ranges[-1]["to"] == n:
+            ranges[-1]["to"] += 1
+        else:
+            ranges.append({"from": n, "to": n + 1})
+    return ranges

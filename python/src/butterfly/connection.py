@@ -1,0 +1,196 @@
+"""Finds the cluster and the token, and repeats a request until some node answers it. The rules are those of the Go client."""
+
+import json
+import os
+import random
+import ssl
+import time
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TypeVar
+
+import urllib3
+from urllib3 import BaseHTTPResponse
+
+from .errors import Error, NotFoundError, StatusError, UnreachableError
+
+T = TypeVar("T")
+
+# In seconds. There is no limit on a whole request: a node is given up when it moves no byte, never because it is slow.
+CONNECT_TIMEOUT = 3
+STALL_TIMEOUT = 12
+# A keeper that has failed is tried last for this long, so that a dark site costs a timeout only now and then.
+SHUN_FOR = 30
+
+
+class Transient(Error):
+    """A failure that may not happen again, at another node or a moment later. Callers of the package never see it."""
+
+
+def discover_token() -> str | None:
+    """Finds the user's token by WLCG bearer token discovery."""
+    if token := os.environ.get("BEARER_TOKEN", "").strip():
+        return token
+    name = f"bt_u{os.geteuid()}"
+    runtime = os.environ.get("XDG_RUNTIME_DIR")
+    for path in (os.environ.get("BEARER_TOKEN_FILE"), runtime and f"{runtime}/{name}", f"/tmp/{name}"):
+        if path and os.path.exists(path) and (token := Path(path).read_text().strip()):
+            return token
+    return None
+
+
+class Backoff:
+    """Paces the attempts at one request."""
+
+    def __init__(self, patience: float) -> None:
+        self._patience = patience
+        self.reset()
+
+    def reset(self) -> None:
+        """Restores all the patience, after progress."""
+        self._first_failure: float | None = None
+        self._pause = 0.05
+
+    def wait(self, give_up: Exception) -> None:
+        """Returns when it is time to try again, or raises `give_up`."""
+        if self._first_failure is None:
+            self._first_failure = time.monotonic()
+        if time.monotonic() - self._first_failure >= self._patience:
+            raise give_up
+        time.sleep(self._pause)
+        self._pause = min(2 * self._pause, 1)
+
+
+class Connection:
+    """The addresses of a cluster's keepers and buffers, and the open sockets to them."""
+
+    def __init__(self, path: str | os.PathLike[str] | None, site: str | None, token: str | None, patience: float) -> None:
+        path = path or os.environ.get("BUTTERFLY_CONNECT")
+        if not path:
+            raise Error("which cluster? Give the path of a connection file, or set BUTTERFLY_CONNECT")
+        try:
+            file = json.loads(Path(path).read_text())
+            self._tls = ssl.create_default_context(cafile=Path(path).parent / file["ca"])
+            self._token = token or discover_token() or file.get("token")
+            self.buffers: dict[str, str] = file["streams"]
+            keepers: dict[str, list[str]] = file["sites"]
+        except (OSError, ValueError, KeyError) as error:
+            raise Error(f"cannot use the connection file {path}, its CA or the token: {error!r}") from error
+        site = site or os.environ.get("BUTTERFLY_SITE")
+        if site and site not in keepers:
+            raise Error(f"there is no site {site!r}: the cluster has {' and '.join(keepers)}")
+        self.patience = patience
+        self.sites = sorted(keepers, key=lambda name: (name != site, name))
+        # Shuffled, so that many readers spread over a site's keepers. The user's seeded generator is left alone.
+        self._random = random.SystemRandom()
+        self._site_of = {url: name for name in self.sites for url in self._random.sample(keepers[name], len(keepers[name]))}
+        self._shunned_until: dict[str, float] = {}
+        self._pools: dict[int, urllib3.PoolManager] = {}
+
+    def close(self) -> None:
+        self._pools.clear()
+
+    def _pool(self) -> urllib3.PoolManager:
+        # A forked process must not share its parent's sockets, or each would read the other's answers.
+        if os.getpid() not in self._pools:
+            self._pools[os.getpid()] = urllib3.PoolManager(num_pools=256, maxsize=32, ssl_context=self._tls)
+        return self._pools[os.getpid()]
+
+    def ask(self, attempt: Callable[[str], T]) -> T:
+        """Calls `attempt` with the address of one keeper after another, and round again, until one has the last word."""
+        backoff = Backoff(self.patience)
+        while True:
+            try:
+                return self.ask_each_once(attempt)
+            except Transient as error:
+                backoff.wait(UnreachableError(f"no answer: {error}"))
+
+    def ask_each_once(self, attempt: Callable[[str], T], site: str | None = None) -> T:
+        """A 404 stands only if no other keeper knows better: what one has just acknowledged, another may not have heard yet."""
+        not_found: Error | None = None
+        failure: Error = Error(f"the connection file names no keeper at {site}")
+        now = time.monotonic()
+        for keeper in sorted(self._site_of, key=lambda url: self._shunned_until.get(url, 0) > now):
+            if site not in (None, self._site_of[keeper]):
+                continue
+            try:
+                return attempt(keeper)
+            except Transient as error:
+                self.shun(keeper)
+                failure = error
+            except NotFoundError as error:
+                not_found = not_found or error
+        raise not_found or failure
+
+    def shun(self, keeper: str) -> None:
+        self._shunned_until[keeper] = time.monotonic() + SHUN_FOR
+
+    def request(
+        self, method: str, url: str, body: bytes | None = None, headers: Mapping[str, str] | None = None, wait: float = 0
+    ) -> BaseHTTPResponse:
+        """Makes one attempt, and returns a success whose body is unread. `wait` is how long the node may hold its answer back."""
+        headers = {**(headers or {}), **({"Authorization": f"Bearer {self._token}"} if self._token else {})}
+        # urllib3 sends the body under its timeout for connecting, and a node may be slow to take one that no socket buffer holds.
+        is_large = len(body or b"") > 1 << 16
+        timeout = urllib3.Timeout(connect=STALL_TIMEOUT + wait if is_large else CONNECT_TIMEOUT, read=STALL_TIMEOUT + wait)
+        redirected = False
+        while True:
+            with _network(url):
+                answer = self._pool().urlopen(
+                    method, url, body=body, headers=headers, timeout=timeout, retries=False, redirect=False, preload_content=False
+                )
+                if answer.status < 300:
+                    return answer
+                text = answer.read()
+            if answer.status == 307 and not redirected:
+                url, redirected = answer.headers["Location"], True
+                headers.pop("Authorization", None)  # the store's address carries its own authority
+            elif answer.status == 429:
+                # The node is answering, so this costs no patience. Those who share a token must not all come back at once.
+                time.sleep(float(answer.headers.get("Retry-After", 1)) * self._random.uniform(1, 1.5))
+            else:
+                error = (NotFoundError if answer.status == 404 else StatusError)(answer.status, _detail(text))
+                # A store that no longer has what a keeper redirected to is no last word: the keeper will name another.
+                if answer.status >= 500 or (redirected and answer.status != 416):
+                    raise Transient(str(error)) from error
+                raise error
+
+
+def _detail(text: bytes) -> str:
+    """Reads a problem document, or what a proxy sent in its place."""
+    try:
+        return str(json.loads(text)["detail"])
+    except (ValueError, KeyError, TypeError):
+        return text[:500].decode(errors="replace").strip()
+
+
+@contextmanager
+def _network(url: str) -> Iterator[None]:
+    """Turns a failure of the network into a Transient. It names only the host, since a store's address is a credential."""
+    try:
+        yield
+    except urllib3.exceptions.HTTPError as error:
+        message = f"{urllib3.util.parse_url(url).netloc or 'the answer broke off'}: {error}"
+        if any(isinstance(cause, ssl.SSLCertVerificationError) for cause in error.args):
+            raise Error(message) from None
+        raise Transient(message) from None
+
+
+def chunks(answer: BaseHTTPResponse) -> Iterator[bytes]:
+    """Yields a body as it comes. One that breaks off raises Transient, and never just ends."""
+    try:
+        with _network(""):
+            yield from answer.stream(1 << 20)
+    finally:
+        answer.close()  # a socket whose answer was read to its end is already back in the pool
+
+
+def lines(answer: BaseHTTPResponse) -> Iterator[bytes]:
+    """Yields the lines of a listing, with the blank ones that keep a quiet one alive."""
+    rest = b""
+    for chunk in chunks(answer):
+        *whole, rest = (rest + chunk).split(b"\n")
+        yield from whole
+    if rest:
+        raise Transient("the listing ended in the middle of a line")

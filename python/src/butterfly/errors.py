@@ -1,0 +1,41 @@
+"""What can go wrong. Only NotFoundError is an OSError, because fsspec takes any OSError for an empty directory."""
+
+
+class Error(Exception):
+    """The base of this package's errors."""
+
+
+class StatusError(Error):
+    """A node's answer, when that is not a success."""
+
+    def __init__(self, status: int, detail: str) -> None:
+        super().__init__(status, detail)
+        self.status = status
+        self.detail = detail
+
+    def __str__(self) -> str:
+        return f"{self.detail} (HTTP {self.status})"
+
+
+class NotFoundError(StatusError, FileNotFoundError):
+    """No keeper that answers knows of such a run, pass, stream or frame."""
+
+
+class RefusedError(StatusError):
+    """A buffer had no room for a frame, and has recorded it as lost."""
+
+
+class UnreachableError(Error):
+    """No node answered in time. A request that changes something may still have taken effect."""
+
+
+class IncompleteError(Error):
+    """A listing would lack something that exists, or a pass will never be complete."""
+
+
+class ChecksumError(Error):
+    """The bytes that were read are not the bytes that were stored."""
+
+
+class GapWarning(UserWarning):
+    """A listing has all that there is to read, but that is not the whole run: some of it is lost, failed or still to come."""

@@ -1,0 +1,181 @@
+"""The read-only fsspec filesystem `butterfly://`, whose paths are those below /v1/."""
+
+import os
+import re
+import warnings
+from functools import lru_cache
+from pathlib import Path
+from typing import Any
+
+from fsspec import AbstractFileSystem
+from fsspec.spec import AbstractBufferedFile
+
+from .client import NAME, Client
+from .errors import GapWarning, NotFoundError
+from .types import Result
+
+Entry = dict[str, Any]
+
+FILE = re.compile(rf"runs/\d+(/passes/{NAME})?/streams/{NAME}/frames/\d+")
+
+
+def _file(path: str, size: int, checksum: str | None) -> Entry:
+    return {"name": path, "type": "file", "size": size, "checksum": checksum}
+
+
+def _directory(path: str) -> Entry:
+    return {"name": path, "type": "directory", "size": 0}
+
+
+class ButterflyFileSystem(AbstractFileSystem):
+    """Takes the arguments of Client. Listings come from the catalog and the results, so that they can say what they lack."""
+
+    protocol = "butterfly"
+    root_marker = ""
+    cachable = False  # or an instance would outlive a change of $BUTTERFLY_CONNECT or of the token
+
+    def __init__(
+        self, connect: str | None = None, site: str | None = None, token: str | None = None, patience: float = 30, **options: Any
+    ) -> None:
+        super().__init__(**options)
+        self.client = Client(connect, site=site, token=token, patience=patience)
+        self._results_by_stream = lru_cache(maxsize=1)(self._list_results)
+
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        stripped = super()._strip_protocol(path)
+        return stripped.lstrip("/") if isinstance(stripped, str) else stripped
+
+    def ls(self, path: str, detail: bool = True, **_: Any) -> list[Entry] | list[str]:
+        path = self._strip_protocol(path)
+        entries = [self.info(path)] if FILE.fullmatch(path) else self._members(path)
+        return entries if detail else [entry["name"] for entry in entries]
+
+    def _members(self, path: str) -> list[Entry]:
+        self.info(path)
+        names: list[str]
+        match path.split("/"):
+            case [""]:
+                names = ["runs"]
+            case ["runs"]:
+                names = [str(run.run) for run in reversed(self.client.runs()) if not run.deleted]
+            case ["runs", _]:
+                names = ["passes", "streams"]
+            case ["runs", run, "streams"]:
+                names = [part.stream for part in self.client.catalog(int(run)).streams]
+            case ["runs", run, "streams", stream, "frames"]:
+                return [_file(f"{path}/{f.frame}", f.size, f.checksum) for f in self.client.frames(int(run), stream)]
+            case ["runs", run, "passes"]:
+                names = [state.name for state in self.client.run(int(run)).passes]
+            case ["runs", _, "passes", _]:
+                names = ["streams"]
+            case ["runs", run, "passes", name, "streams"]:
+                names = sorted(self._results(int(run), name))
+            case ["runs", run, "passes", name, "streams", stream, "frames"]:
+                results = sorted(self._results(int(run), name).get(stream, []), key=lambda result: result.frame)
+                return [_file(f"{path}/{r.frame}", r.size, r.checksum) for r in results if r.status == "ok"]
+            case _:
+                names = ["frames"]  # info has found that it is a stream
+        return [_directory(f"{path}/{name}".lstrip("/")) for name in names]
+
+    def _results(self, run: int, name: str) -> dict[str, list[Result]]:
+        state = self.client.get_pass(run, name)
+        if not state.complete:
+            warnings.warn(f"pass {name} of run {run} is not complete: {state.incomplete}", GapWarning, stacklevel=2)
+        if state.failed or state.lost:
+            message = f"pass {name} of run {run} has no output for {state.failed} failed and {state.lost} lost frames"
+            warnings.warn(message, GapWarning, stacklevel=2)
+        return self._results_by_stream(run, name, state.done)
+
+    def _list_results(self, run: int, name: str, _count: int) -> dict[str, list[Result]]:
+        """A pass has one listing for all its streams. Results never change, so the last one holds for as long as their count does."""
+        by_stream: dict[str, list[Result]] = {}
+        for result in self.client.results(run, name):
+            by_stream.setdefault(result.stream, []).append(result)
+        return by_stream
+
+    def info(self, path: str, **_: Any) -> Entry:
+        path = self._strip_protocol(path)
+        if FILE.fullmatch(path):
+            return _file(path, *self.client.stat(path))
+        if not self._is_directory(path):
+            raise NotFoundError(404, f"there is no {path}")
+        return _directory(path)
+
+    def _is_directory(self, path: str) -> bool:
+        if path in ("", "runs"):
+            return True
+        parts = re.fullmatch(rf"runs/(\d+)(?:/passes|(?:/passes/({NAME}))?(?:/streams(?:/({NAME})(?:/frames)?)?)?)", path)
+        if not parts:
+            return False
+        run, name, stream = int(parts[1]), parts[2], parts[3]
+        if name:
+            done = self.client.get_pass(run, name).done
+            if not stream or stream in self._results_by_stream(run, name, done):
+                return True
+        if stream:
+            return any(part.stream == stream for part in self.client.catalog(run).streams)
+        return not self.client.run(run).deleted
+
+    # fsspec's own versions of the next three take any error for "no", and so would hide a cluster that does not answer.
+
+    def _type(self, path: str) -> str | None:
+        try:
+            return str(self.info(path)["type"])
+        except NotFoundError:
+            return None
+
+    def exists(self, path: str, **_: Any) -> bool:
+        return self._type(path) is not None
+
+    def isfile(self, path: str) -> bool:
+        return self._type(path) == "file"
+
+    def isdir(self, path: str) -> bool:
+        return self._type(path) == "directory"
+
+    def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
+        path = self._strip_protocol(path)
+        if FILE.fullmatch(path) and not start and end is None:
+            return self.client.read(path)
+        return self._read(self._file_info(path), start, end)
+
+    def cat_ranges(self, paths: Any, starts: Any, ends: Any, max_gap: Any = None, on_error: str = "raise", **options: Any) -> Any:
+        """By default fsspec would put an exception in the place of a range's bytes."""
+        return super().cat_ranges(paths, starts, ends, max_gap, on_error, **options)
+
+    def get_file(self, rpath: str, lpath: Any, **options: Any) -> None:
+        """Copies a file whole, so that it is checked against its checksum before any of it is written."""
+        if not isinstance(lpath, str | os.PathLike) or not FILE.fullmatch(self._strip_protocol(rpath)):
+            super().get_file(rpath, lpath, **options)
+            return
+        data = self.cat_file(rpath)
+        Path(lpath).parent.mkdir(parents=True, exist_ok=True)
+        Path(lpath).write_bytes(data)
+
+    def _file_info(self, path: str) -> Entry:
+        entry = self.info(path)
+        if entry["type"] != "file":
+            raise IsADirectoryError(path)
+        return entry
+
+    def _read(self, entry: Entry, start: int | None, end: int | None) -> bytes:
+        start, stop, _ = slice(start, end).indices(entry["size"])
+        if (start, stop) == (0, entry["size"]):
+            return self.client.read(entry["name"])
+        return self.client.read_range(entry["name"], start, stop, entry["checksum"])
+
+    def _open(self, path: str, mode: str = "rb", **options: Any) -> "ButterflyFile":
+        if mode != "rb":
+            raise PermissionError("butterfly:// is read-only: frames enter through Client.send")
+        return ButterflyFile(self, self._file_info(path), **options)
+
+
+class ButterflyFile(AbstractBufferedFile):
+    def __init__(self, fs: ButterflyFileSystem, entry: Entry, **options: Any) -> None:
+        super().__init__(fs, entry["name"], size=entry["size"], **options)
+        self.details = entry
+
+    def _fetch_range(self, start: int, end: int) -> bytes:
+        data: bytes = self.fs._read(self.details, start, end)
+        return data

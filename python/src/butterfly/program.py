@@ -1,0 +1,148 @@
+"""Turns a function into a processing program, of any of the conventions in docs/programs.md."""
+
+import json
+import os
+import signal
+import socket
+import sys
+import traceback
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, BinaryIO
+
+
+@dataclass(frozen=True)
+class Input:
+    """One input of a task. Either its verified bytes are at `path`, or `missing` says why it has none."""
+
+    stream: str
+    frame: int
+    path: Path | None = None
+    missing: str | None = None
+
+    def read(self) -> bytes:
+        if self.path is None:
+            raise LookupError(f"frame {self.frame} of stream {self.stream} is {self.missing}")
+        return self.path.read_bytes()
+
+
+@dataclass(frozen=True)
+class Task:
+    """One frame to process or, in a pass that sets `groups`, `span` or `input`, one group of streams over one span of frames."""
+
+    run: int = 0
+    stream: str = ""
+    frame: int = 0
+    pass_name: str = ""
+    attempt: str = ""
+    parameters: Mapping[str, str] = field(default_factory=dict)
+    data: bytes = b""
+    """The frame. It is empty if the task has `inputs`."""
+    inputs: list[Input] = field(default_factory=list)
+    files: Mapping[str, Path] = field(default_factory=dict)
+    """Where the pass's files are, by their names in capitals. `file` takes the name as the pass gave it."""
+
+    def file(self, name: str) -> Path:
+        return self.files[_variable(name)]
+
+
+def _variable(name: str) -> str:
+    return name.upper().replace("-", "_")
+
+
+Process = Callable[[Task], bytes]
+
+
+def serve(process: Process) -> None:
+    """Calls `process` for each task that the worker gives this program, and returns when there are no more.
+
+    What it returns is the task's output, and an exception fails the task. A shared program calls it in a fork for each task.
+    Standard output carries the outputs, so from here on all that is printed there, also by C++ libraries, goes to standard error.
+    """
+    outputs = open(os.dup(1), "wb")  # noqa: SIM115
+    os.dup2(2, 1)
+    with outputs:
+        if os.environ.get("BUTTERFLY_SHARED") == "1":
+            _serve_shared(process)
+        elif os.environ.get("BUTTERFLY_RESIDENT") == "1":
+            _serve_resident(process, sys.stdin.buffer, outputs)
+        else:
+            outputs.write(_output(process, _task_from_environment()))
+
+
+def _output(process: Process, task: Task) -> bytes:
+    output = process(task)
+    try:
+        return memoryview(output).tobytes()
+    except TypeError:
+        raise TypeError(f"a program's function must return bytes, not {type(output).__name__}") from None
+
+
+def _inputs(listed: Iterable[Mapping[str, Any]]) -> list[Input]:
+    return [Input(i["stream"], i["frame"], Path(i["path"]) if "path" in i else None, i.get("missing")) for i in listed]
+
+
+def _task_from_environment() -> Task:
+    """Takes what is unset as zero, so that a program can be tried from a shell."""
+    env = {name.removeprefix("BUTTERFLY_"): value for name, value in os.environ.items() if name.startswith("BUTTERFLY_")}
+    return Task(
+        run=int(env.get("RUN", 0)),
+        stream=env.get("STREAM", ""),
+        frame=int(env.get("FRAME", 0)),
+        pass_name=env.get("PASS", ""),
+        attempt=env.get("ATTEMPT", ""),
+        parameters=json.loads(env.get("PARAMETERS", "{}")) or {},
+        data=b"" if "INPUTS" in env else sys.stdin.buffer.read(),
+        inputs=_inputs(map(json.loads, Path(env["INPUTS"]).read_text().splitlines())) if "INPUTS" in env else [],
+        files={name.removeprefix("FILE_"): Path(value) for name, value in env.items() if name.startswith("FILE_")},
+    )
+
+
+def _task_from_line(line: Mapping[str, Any], data: bytes) -> Task:
+    return Task(
+        run=line["run"],
+        stream=line["stream"],
+        frame=line["frame"],
+        pass_name=line["pass"],
+        attempt=line["attempt"],
+        parameters=line["parameters"] or {},
+        data=data,
+        inputs=_inputs(line.get("inputs", [])),
+        files={_variable(name): Path(path) for name, path in line.get("files", {}).items()},
+    )
+
+
+def _serve_resident(process: Process, tasks: BinaryIO, answers: BinaryIO) -> None:
+    for text in tasks:
+        line = json.loads(text)
+        data = tasks.read(line["size"])
+        if len(data) != line["size"]:
+            raise EOFError("the worker hung up in the middle of a frame")
+        answer: dict[str, object]
+        try:
+            output = _output(process, _task_from_line(line, data))
+            answer = {"size": len(output)}
+        except Exception as error:
+            traceback.print_exc()
+            where = traceback.extract_tb(error.__traceback__)[-1]
+            output, answer = b"", {"error": f"{type(error).__name__}: {error} ({where.filename}, line {where.lineno})"}
+        answers.writelines([json.dumps(answer).encode(), b"\n", output])
+        answers.flush()
+
+
+def _serve_shared(process: Process) -> None:
+    """Forks for each task, so that tasks run on separate cores and share what was loaded before."""
+    control = socket.socket(fileno=3)
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # the kernel then reaps the forks
+    while descriptors := socket.recv_fds(control, 1, 1)[1]:
+        with socket.socket(fileno=descriptors[0]) as worker:
+            if os.fork() != 0:
+                continue
+            try:
+                control.close()
+                signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # or the task's own subprocesses would all seem to succeed
+                worker.setblocking(True)
+                _serve_resident(process, worker.makefile("rb"), worker.makefile("wb"))
+            finally:
+                os._exit(0)

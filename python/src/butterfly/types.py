@@ -1,0 +1,111 @@
+"""The cluster's answers. The keys are those of /v1/openapi.json, which explains each; any that a newer cluster adds are ignored."""
+
+from datetime import datetime
+
+from msgspec import Struct, field
+
+
+class Gap(Struct, frozen=True):
+    """The frames from start to stop - 1 of a stream, which are not saved or not at a site, and why."""
+
+    start: int = field(name="from")
+    stop: int = field(name="to")
+    state: str | None = None
+    reason: str | None = None
+    lost_at: datetime | None = None
+
+    @property
+    def frames(self) -> range:
+        return range(self.start, self.stop)
+
+
+class StreamCatalog(Struct, frozen=True):
+    """One stream's part of a catalog. The frames below `known` should exist."""
+
+    stream: str
+    known: int
+    saved_prefix: int
+    settled_prefix: int
+    unsaved: list[Gap]
+    missing: list[Gap]
+
+
+class Catalog(Struct, frozen=True):
+    """What one site knows of one run."""
+
+    site: str
+    run: int
+    as_of: datetime
+    ended: bool
+    settled: bool
+    streams: list[StreamCatalog]
+
+
+class Frame(Struct, frozen=True):
+    """A frame that can be read."""
+
+    frame: int
+    size: int
+    checksum: str
+    adler32: str
+    closed: datetime | None = None
+
+
+class Result(Struct, frozen=True):
+    """The one committed outcome of a task. Its status is "ok" or "failed"."""
+
+    stream: str
+    frame: int
+    status: str
+    attempt: str
+    site: str
+    program_id: str
+    size: int
+    work_s: float
+    cursor: str
+    worker: str | None = None
+    error: str | None = None
+    checksum: str | None = None
+    adler32: str | None = None
+    output_lost: bool = False
+    replaced_in: str | None = None
+    closed: datetime | None = None
+    committed: datetime | None = None
+
+
+class Pass(Struct, frozen=True):
+    """A pass over one run, and how far it has got."""
+
+    run: int
+    name: str
+    state: str
+    due: int
+    done: int
+    failed: int
+    lost: int
+    outputs_unreadable: int
+    complete: bool
+    program: str | None = None
+    program_id: str | None = None
+    parameters: dict[str, str] = {}
+    incomplete: str | None = None
+    stalled: str | None = None
+    waiting: str | None = None
+
+
+class Run(Struct, frozen=True):
+    """A run, with its frames counted by state."""
+
+    run: int
+    ended: bool
+    settled: bool
+    known: int
+    saved: int
+    held: int
+    buffered: int
+    lost: int
+    passes: list[Pass]
+    frames: int = 0
+    period: str | None = None
+    opened: datetime | None = None
+    deleted: datetime | None = None

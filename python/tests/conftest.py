@@ -1,0 +1,57 @@
+import subprocess
+import sys
+
+import pytest
+from cluster import REPOSITORY, Cluster
+
+
+@pytest.fixture(scope="session")
+def binary(tmp_path_factory):
+    path = tmp_path_factory.mktemp("bin") / "butterfly"
+    subprocess.run(["go", "build", "-o", path, "./cmd/butterfly"], cwd=REPOSITORY, check=True)
+    return path
+
+
+def _cluster(binary, tmp_path_factory, edit=None):
+    cluster = Cluster(binary, tmp_path_factory.mktemp("cluster"))
+    try:
+        cluster.start("cat")
+        if edit:
+            cluster.reconfigure(edit)
+        yield cluster
+    finally:
+        cluster.stop()
+
+
+@pytest.fixture(scope="session")
+def cluster(binary, tmp_path_factory):
+    """The cluster that most tests share, each with runs of its own. Its prompt program is `cat`."""
+
+    def add_programs(config):
+        command = [sys.executable, str(REPOSITORY / "python/tests/describe.py")]
+        config["programs"] |= {
+            "plain": {"command": list(command)},
+            "resident": {"command": list(command), "resident": True},
+            "shared": {"command": list(command), "shared": True},
+        }
+
+    yield from _cluster(binary, tmp_path_factory, add_programs)
+
+
+@pytest.fixture(scope="module")
+def own_cluster(binary, tmp_path_factory):
+    """A cluster for one file's tests, which may break it."""
+    yield from _cluster(binary, tmp_path_factory)
+
+
+@pytest.fixture(autouse=True)
+def no_settings_of_the_user(monkeypatch):
+    for name in ("BEARER_TOKEN", "BEARER_TOKEN_FILE", "XDG_RUNTIME_DIR", "BUTTERFLY_SITE", "BUTTERFLY_CONNECT"):
+        monkeypatch.delenv(name, raising=False)
+
+
+@pytest.fixture
+def client(cluster, monkeypatch):
+    monkeypatch.setenv("BUTTERFLY_CONNECT", str(cluster.connect))
+    with cluster.client() as client:
+        yield client

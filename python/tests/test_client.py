@@ -1,0 +1,164 @@
+import io
+import multiprocessing
+import pickle
+import re
+
+import fsspec
+import numpy as np
+import pyarrow.parquet
+import pytest
+import uproot
+from cluster import REPOSITORY, data_of, take_run, until
+
+import butterfly
+
+
+@pytest.fixture(scope="module", autouse=True)
+def runs(cluster):
+    """Run 1 is whole, and run 2 has lost a frame."""
+    take_run(cluster.client(), 1, 3)
+    take_run(cluster.client(), 2, 3, leave_out=[("s001", 1)])
+
+
+@pytest.fixture
+def fs(client):
+    return fsspec.filesystem("butterfly")
+
+
+def test_what_was_sent_is_listed_and_read(client):
+    assert {1, 2} <= {run.run for run in client.runs()}
+    assert [(f.frame, f.size) for f in client.frames(1, "s002")] == [(n, len(data_of(1, "s002", n))) for n in range(3)]
+    assert client.get(1, "s002", 1) == client.get(1, "s002", 1, "prompt") == data_of(1, "s002", 1)
+
+
+def test_a_frame_can_be_sent_again_but_not_changed(client):
+    client.send(1, "s000", 0, data_of(1, "s000", 0))
+    client.send(3, "s000", 0, b"")
+    assert client.get(3, "s000", 0) == b""
+    with pytest.raises(butterfly.StatusError) as error:
+        client.send(3, "s000", 0, b"other bytes")
+    assert error.value.status == 409
+
+
+def test_results_resume_behind_a_cursor(client):
+    results = list(client.results(1))
+    assert sorted((r.stream, r.frame) for r in results) == [(stream, n) for stream in client.streams for n in range(3)]
+    assert list(client.results(1, after=results[4].cursor)) == results[5:]
+
+
+def test_a_pass_over_a_part_of_a_run(client):
+    client.begin_pass(1, "part", streams=["s001"], frames=np.array([2, 0]))
+    assert sorted((r.stream, r.frame) for r in client.follow(1, "part")) == [("s001", 0), ("s001", 2)]
+    with pytest.raises(ValueError, match="no frame"):
+        client.begin_pass(1, "none", frames=[])
+
+
+def test_following_a_cancelled_pass_is_an_error(client):
+    client.start_run(4)
+    client.begin_pass(4, "doomed")
+    assert client.control_pass(4, "doomed", "cancel").state == "cancelled"
+    with pytest.raises(butterfly.IncompleteError, match="cancelled"):
+        client.wait(4, "doomed")
+
+
+def test_what_does_not_exist_is_an_error_and_not_an_empty_list(client, fs):
+    for listing in (lambda: client.frames(99, "s000"), lambda: client.frames(1, "typo"), lambda: list(client.results(99))):
+        with pytest.raises(butterfly.NotFoundError):
+            listing()
+    for path in ("runs/99", "runs/1/streams/typo/frames", "runs/1/passes/typo/streams", "runs/1/passes/prompt/streams/typo", "typo"):
+        with pytest.raises(FileNotFoundError):
+            fs.ls(path)
+        assert not fs.exists(path)
+
+
+def test_the_token_is_discovered(cluster, client, monkeypatch):
+    monkeypatch.setenv("BEARER_TOKEN_FILE", str(cluster.directory / "secrets/tokens/physicist"))
+    assert butterfly.Client().run(1).ended
+    with pytest.raises(butterfly.StatusError, match="403"):
+        butterfly.Client().send(1, "s000", 0, b"")
+    monkeypatch.setenv("BEARER_TOKEN", "wrong")
+    with pytest.raises(butterfly.StatusError, match="401"):
+        fsspec.filesystem("butterfly").glob("runs/1/streams/*/frames/*")
+
+
+def test_a_listing_says_what_it_lacks(client, fs):
+    with pytest.warns(butterfly.GapWarning, match="s001 of run 2 is listed without frames 1,"):
+        assert len(fs.glob("runs/2/streams/*/frames/*")) == 11
+    with pytest.warns(butterfly.GapWarning, match="1 lost"):
+        assert len(fs.glob("runs/2/passes/prompt/streams/*/frames/*")) == 11
+    client.send(5, "s000", 0, b"first")
+    until(lambda: 5 in [run.run for run in client.runs() if run.known])
+    with pytest.warns(butterfly.GapWarning, match="has not ended"):
+        assert [f.frame for f in client.frames(5, "s000")] == [0]
+
+
+def test_the_manifest_is_the_one_that_export_writes(cluster, client, tmp_path):
+    cluster.command("wait", 2)
+    cluster.command("export", 2, tmp_path / "run.parquet")
+    exported, manifest = pyarrow.parquet.read_table(tmp_path / "run.parquet"), client.manifest(2)
+    assert manifest.sort_by("name").to_pylist() == exported.sort_by("name").to_pylist()
+    assert manifest.schema.equals(exported.schema)
+    assert sorted(manifest["state"].to_pylist()) == ["lost"] + ["ok"] * 11 + ["saved"] * 11
+
+
+def test_the_tree(fs, tmp_path):
+    assert fs.ls("butterfly://", detail=False) == ["runs"]
+    assert fs.ls("runs/1", detail=False) == ["runs/1/passes", "runs/1/streams"]
+    assert fs.glob("butterfly://runs/1/streams/s00[01]/frames/2") == ["runs/1/streams/s000/frames/2", "runs/1/streams/s001/frames/2"]
+    assert len(fs.find("runs/1/passes/prompt")) == 12
+    for directory in ("runs/1/streams/s003/frames", "runs/1/passes/prompt/streams/s003/frames"):
+        assert fs.ls(directory)[1] == fs.info(f"{directory}/1")
+    fs.get("runs/1/streams", str(tmp_path / "copy"), recursive=True)
+    assert (tmp_path / "copy/s003/frames/2").read_bytes() == data_of(1, "s003", 2)
+    with pytest.raises(PermissionError):
+        fs.open("runs/1/streams/s000/frames/0", "wb")
+
+
+def test_ranges(fs):
+    path, data = "runs/1/streams/s000/frames/1", data_of(1, "s000", 1)
+    for start, end in [(None, None), (0, 1), (5, 20), (-7, None), (None, -3), (8, 8), (20, 5), (8000, 10**6), (10**6, None)]:
+        assert fs.cat_file(path, start, end) == data[start:end]
+    with fsspec.open(f"butterfly://{path}", block_size=100) as file:
+        file.seek(-10, io.SEEK_END)
+        assert file.read() == data[-10:]
+    with pytest.raises(FileNotFoundError):
+        fs.cat_ranges(["runs/1/streams/s000/frames/7"], [1], [2])
+
+
+def test_uproot_opens_a_frame(client, tmp_path):
+    energy = np.random.default_rng(1).random(200_000)
+    with uproot.recreate(tmp_path / "hits.root") as file:
+        file.mktree("hits", {"energy": energy, "other": -energy})
+    client.send(6, "s000", 0, (tmp_path / "hits.root").read_bytes())
+    with uproot.open("butterfly://runs/6/streams/s000/frames/0") as file:
+        assert (file["hits/energy"].array(library="np") == energy).all()
+        assert file.file.source.num_requested_bytes < 0.6 * (tmp_path / "hits.root").stat().st_size
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_other_processes_can_use_it(client, fs):
+    def read_often(frame):
+        for _ in range(30):
+            assert client.get(1, "s000", frame) == data_of(1, "s000", frame)
+
+    read_often(0)  # so that there are open sockets to inherit
+    forks = [multiprocessing.get_context("fork").Process(target=read_often, args=(frame,)) for frame in range(3)]
+    for fork in forks:
+        fork.start()
+    for fork in forks:
+        fork.join()
+    assert [fork.exitcode for fork in forks] == [0, 0, 0]
+    assert pickle.loads(pickle.dumps(fs)).cat("runs/1/streams/s000/frames/0") == data_of(1, "s000", 0)
+    assert pickle.loads(pickle.dumps(butterfly.NotFoundError(404, "why"))).detail == "why"
+
+
+def test_a_cached_file_is_fetched_whole(client):
+    with fsspec.open("simplecache::butterfly://runs/1/streams/s000/frames/1") as file:
+        assert file.read(10) == data_of(1, "s000", 1)[:10]
+
+
+def test_the_guide(client):
+    blocks = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/python.md").read_text(), re.DOTALL)
+    names = {}
+    exec("\n".join(blocks), names)
+    assert (len(names["frames"]), len(names["outputs"]), names["header"]) == (12, 6, b"some")

@@ -1,0 +1,121 @@
+"""Nodes fail, and answers are damaged on their way. Each test but the last leaves the cluster as it found it."""
+
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import fsspec
+import pytest
+import urllib3
+from cluster import data_of, take_run, until
+
+import butterfly
+
+FRAMES = "runs/1/streams/*/frames/*"
+
+
+@pytest.fixture(scope="module")
+def cluster(own_cluster):
+    take_run(own_cluster.client(), 1, 3)
+    own_cluster.command("wait", 1)
+    return own_cluster
+
+
+def tamper(monkeypatch, change):
+    """Passes the body of every successful answer through `change`, as a bad network card or proxy might."""
+    stream = urllib3.HTTPResponse.stream
+    monkeypatch.setattr(urllib3.HTTPResponse, "stream", lambda answer, *args: change(answer, b"".join(stream(answer, *args))))
+
+
+def is_file(answer):
+    return "Butterfly-Checksum" in answer.headers
+
+
+def test_damaged_bytes_are_never_returned(client, monkeypatch, tmp_path):
+    tamper(monkeypatch, lambda answer, body: [b"X" + body[1:] if is_file(answer) else body])
+    fs = fsspec.filesystem("butterfly")
+    for path in ("runs/1/streams/s000/frames/0", "runs/1/passes/prompt/streams/s000/frames/0"):
+        for read in (client.read, fs.cat, lambda path: fs.open(path).read(), lambda path: fs.get(path, str(tmp_path / "copy"))):
+            with pytest.raises(butterfly.ChecksumError):
+                read(path)
+    assert not list(tmp_path.iterdir())
+
+
+def test_answers_that_break_off_are_resumed(client, monkeypatch):
+    results = list(client.results(1))
+
+    def break_off(answer, body):
+        if answer.headers["Content-Type"] == "application/json" or len(body) <= 1000:
+            yield body
+        else:
+            yield body[:1000]
+            raise urllib3.exceptions.ProtocolError("the connection broke")
+
+    tamper(monkeypatch, break_off)
+    assert client.get(1, "s000", 0) == data_of(1, "s000", 0)
+    assert fsspec.filesystem("butterfly").cat_file("runs/1/streams/s000/frames/0", 7, 5000) == data_of(1, "s000", 0)[7:5000]
+    assert list(client.results(1)) == list(client.follow(1)) == results
+
+
+def test_a_listing_that_ends_early_in_good_order_is_an_error(cluster, monkeypatch):
+    tamper(monkeypatch, lambda answer, body: [b"" if answer.headers["Content-Type"] == "application/jsonl" else body])
+    fs = fsspec.filesystem("butterfly", connect=cluster.connect, patience=0.2)
+    for pattern in (FRAMES, "runs/1/passes/prompt/streams/*/frames/*"):
+        with pytest.raises(butterfly.IncompleteError):
+            fs.glob(pattern)
+
+
+def test_a_listing_is_whole_or_an_error_while_stores_are_down(cluster):
+    fs = fsspec.filesystem("butterfly", connect=cluster.connect, site="corbel", patience=120)
+    whole = fs.glob(FRAMES)
+    cluster.kill(cluster.nodes("corbel", "store"))
+    assert fs.glob(FRAMES) == whole and len(whole) == 12
+    assert fs.cat("runs/1/streams/s001/frames/2") == data_of(1, "s001", 2)
+    cluster.kill(cluster.nodes("ridgeway", "store"))
+    with pytest.raises((butterfly.IncompleteError, butterfly.UnreachableError)):
+        fsspec.filesystem("butterfly", connect=cluster.connect, patience=0.2).glob(FRAMES)
+    cluster.restart(cluster.nodes(role="store"))
+    assert fs.glob(FRAMES) == whole
+
+
+def test_a_frame_is_sent_again_until_its_buffer_is_back(cluster, client):
+    cluster.kill(cluster.nodes(role="buffer"))
+    with pytest.raises(butterfly.UnreachableError):
+        cluster.client(patience=0.2).send(2, "s000", 0, b"frame")
+    with ThreadPoolExecutor() as threads:
+        sending = threads.submit(client.send, 2, "s000", 0, b"frame")
+        cluster.restart(cluster.nodes(role="buffer"))
+        sending.result()
+    assert client.get(2, "s000", 0) == b"frame"
+
+
+def test_a_keeper_that_hangs_is_given_up(cluster, monkeypatch):
+    monkeypatch.setattr(butterfly.connection, "CONNECT_TIMEOUT", 0.5)
+    cluster.pause(cluster.nodes("corbel", "keeper"))
+    assert cluster.client(site="corbel").catalog(1).site == "ridgeway"
+    cluster.resume()
+
+
+def test_a_follower_gets_each_result_once_although_its_site_dies(cluster):
+    until(lambda: cluster.client(site="corbel").catalog(1).site == "corbel")
+    client = cluster.client(site="corbel")
+
+    def send(frames):
+        for stream, frame in itertools.product(client.streams, frames):
+            client.send(3, stream, frame, data_of(3, stream, frame))
+
+    client.start_run(3)
+    send(range(2))
+    follower = client.follow(3)
+    results = list(itertools.islice(follower, 8))
+    cluster.kill(cluster.nodes("corbel"))
+    send(range(2, 4))
+    client.end_run(3, 4)
+    results += follower
+    assert sorted((r.stream, r.frame) for r in results) == list(itertools.product(client.streams, range(4)))
+    assert client.get(3, "s003", 3, "prompt") == data_of(3, "s003", 3)
+
+    cluster.kill(cluster.nodes("ridgeway", "keeper"))
+    fs = fsspec.filesystem("butterfly", connect=cluster.connect, patience=0.2)
+    for ask in (fs.glob, fs.find, fs.exists, fs.isfile, fs.isdir):
+        with pytest.raises(butterfly.UnreachableError):
+            ask("runs/1/streams")

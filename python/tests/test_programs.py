@@ -1,0 +1,49 @@
+import json
+import os
+import re
+import subprocess
+import sys
+
+import pytest
+from cluster import REPOSITORY, data_of, take_run
+
+CONVENTIONS = ["plain", "resident", "shared"]
+
+
+@pytest.fixture(scope="module", autouse=True)
+def run_10(cluster):
+    take_run(cluster.client(), 10, 3)
+
+
+@pytest.mark.parametrize("program", CONVENTIONS)
+def test_one_function_serves_every_convention(client, program):
+    client.begin_pass(10, program, program=program, parameters={"gain": "2"}, streams=["s001"])
+    assert client.wait(10, program).failed == 0
+    for frame in range(3):
+        assert json.loads(client.get(10, "s001", frame, program)) == {
+            "task": [10, program, "s001", frame],
+            "parameters": {"gain": "2"},
+            "data": data_of(10, "s001", frame).decode(),
+            "inputs": [],
+            "files": {},
+        }
+
+
+def test_an_exception_fails_its_task_alone(client):
+    for program in CONVENTIONS:
+        client.begin_pass(10, f"failing-{program}", program=program, parameters={"fail": "s000/0"})
+    for program in CONVENTIONS:
+        [failure] = [result for result in client.follow(10, f"failing-{program}") if result.status != "ok"]
+        assert (failure.stream, failure.frame) == ("s000", 0)
+        assert "ValueError: this frame is not to my taste" in failure.error
+
+
+def test_the_example_goes_from_raw_frames_to_a_plot(own_cluster, tmp_path):
+    examples = REPOSITORY / "python/examples"
+    program = {"command": [sys.executable, str(examples / "reconstruct.py")], "shared": True}
+    own_cluster.reconfigure(lambda config: config["programs"].update(prompt=program))
+    environment = os.environ | {"BUTTERFLY_CONNECT": str(own_cluster.connect)}
+    printed = subprocess.check_output([sys.executable, examples / "spectrum.py", "1", tmp_path / "plot.png"], env=environment, text=True)
+    before, after = map(float, re.findall(r"width ([\d.]+), from \d+ hits in 12 frames", printed))
+    assert before > 20 and 5.5 < after < 6.5
+    assert (tmp_path / "plot.png").read_bytes().startswith(b"\x89PNG")
