@@ -58,6 +58,7 @@ type keeper struct {
 	dispatcher   *leasing.Dispatcher
 	replan       chan struct{}
 	paging       chan struct{} // a semaphore; see maxPaging
+	beginning    chan struct{} // clients' passes begin one at a time, so that each counts those before it
 	mailbox      *mailbox
 	keepers      atomic.Pointer[[]*cluster.Node] // those of the site that are up; changed under mu
 	outputLosses atomic.Pointer[[]uint64]        // the view's, so that listing results seldom needs mu
@@ -104,6 +105,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 		peers: map[*cluster.Node]bool{n.Self: true}, mailbox: newMailbox(), census: catalog.NewCensus(n.Config),
 		recorder: newRecorder(), unposted: map[frame.Series]struct{}{}, audits: map[frame.Series]time.Time{},
 		runSummaries: map[uint64]runSummary{}, catalogs: map[uint64]*catalogSnapshot{}, graces: map[uint64]grace{},
+		beginning: make(chan struct{}, 1),
 	}
 	k.keepers.Store(&[]*cluster.Node{n.Self})
 	k.outputLosses.Store(new([]uint64))

@@ -191,9 +191,9 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 	if err := k.checkAgainstRun(wanted); err != nil {
 		return err
 	}
-	begun, fresh, err := k.begin(r.Context(), wanted)
+	begun, fresh, err := k.beginFor(r.Context(), wire.Bearer(r), wanted)
 	if err != nil {
-		return wire.Errorf(http.StatusServiceUnavailable, "the ledger could not begin the pass: %v", err)
+		return err
 	}
 	if !sameSpec(begun, wanted) {
 		return wire.Errorf(http.StatusConflict, "pass %s over run %d began with another program, parameters or frames: choose a new name", t.Pass, t.Run)
@@ -206,6 +206,26 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 		return wire.WriteJSON(w, http.StatusCreated, pass)
 	}
 	return wire.WriteJSON(w, http.StatusOK, pass)
+}
+
+// beginFor is begin, within a client's limit. Every keeper remembers each pass for as long as its run exists.
+func (k *keeper) beginFor(ctx context.Context, identity string, p results.Pass) (begun results.Pass, fresh bool, err error) {
+	if _, known := k.resultDB.Pass(p.Run, p.Name); !known && p.Name != frame.Prompt {
+		select {
+		case k.beginning <- struct{}{}:
+			defer func() { <-k.beginning }()
+		case <-ctx.Done():
+			return p, false, ctx.Err()
+		}
+		if count := len(k.passes(p.Run)); count >= k.Config.Limit(identity).Passes {
+			return p, false, wire.Errorf(http.StatusConflict, "run %d has %d passes, so %s may begin no more: "+
+				"ask an admin to begin this one, or to raise `passes` under `limits` in the cluster file", p.Run, count, identity)
+		}
+	}
+	if begun, fresh, err = k.begin(ctx, p); err != nil {
+		err = wire.Errorf(http.StatusServiceUnavailable, "the ledger could not begin the pass: %v", err)
+	}
+	return begun, fresh, err
 }
 
 // begin is resultDB.Begin, and first ties a redo to the build of the pass that it redoes.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 // ticketLife is how long a redirect may be followed. The store issues and checks
 // its own tickets, so no two clocks need agree.
 const ticketLife = time.Minute
+
+// maxRanges bounds the ranges of one GET. That is about as many as fit a header of 4 KiB.
+const maxRanges = 400
 
 // stat tells a keeper the copies of a key, with a ticket for the client that it will send here.
 func (s *store) stat(_ context.Context, _ wire.Peer, req protocol.StatRequest) (protocol.Stated, error) {
@@ -41,7 +45,12 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 	if err := s.tickets.Check(ticketSubject(key, reader), r.URL.Query().Get("ticket")); err != nil {
 		return wire.Errorf(http.StatusUnauthorized, "ask a keeper for %s, and follow its redirect: %v", key, err)
 	}
-	if err := s.Server.Limit(w, reader); err != nil {
+	// A range of any length makes the disk read at least a piece. Each range has one dash.
+	ranges := strings.Count(r.Header.Get("Range"), "-")
+	if ranges > maxRanges {
+		return wire.Errorf(http.StatusBadRequest, "this request has %d ranges, and the most is %d: join them, or read the whole file", ranges, maxRanges)
+	}
+	if err := s.Server.Limit(w, reader, ranges*pieceSize); err != nil {
 		return err
 	}
 	sum, err := frame.ParseSum(r.URL.Query().Get("checksum"))

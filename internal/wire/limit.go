@@ -17,8 +17,14 @@ const limitBurst = 10 * time.Second
 // Limit answers 429 if an identity is over its limit at this node. Otherwise it
 // counts the request, and the bytes of its answer as they are sent. Public does this
 // by itself; a handler calls it if it learns who is reading in another way.
-func (s *Server) Limit(w http.ResponseWriter, identity string) error {
-	return s.limit(w, account{identity: identity})
+// unsent is counted too, at once: it is the bytes that the handler will read and not send.
+func (s *Server) Limit(w http.ResponseWriter, identity string, unsent int) error {
+	a := account{identity: identity}
+	if err := s.limit(w, a); err != nil {
+		return err
+	}
+	s.limiter.send(time.Now(), a, unsent)
+	return nil
 }
 
 func (s *Server) limit(w http.ResponseWriter, a account) error {

@@ -5,9 +5,12 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
@@ -96,4 +99,50 @@ func TestEachReaderHasALimit(t *testing.T) {
 	if status, answer := o.ask(http.MethodPost, keeper+"/v1/runs/1/end", []byte(`{"frames": 21}`)); status/100 != 2 {
 		t.Errorf("ending the run: %d %s", status, answer)
 	}
+}
+
+func TestARequestCannotCostFarMoreThanItsSenderPays(t *testing.T) {
+	shape := leanShape()
+	shape.Tune = func(c *cluster.Config) { c.Limits = map[string]cluster.Limit{"default": {Bytes: 1e6}} }
+	o := newUser(t, shape).outsider()
+	o.expect(0, "run start 1")
+	const first = "runs/1/streams/s000/frames/0"
+	o.serves(first+"?local=true", o.send(1, "s000", 0, 1))
+	as := func(token, method, path, body, ranges string) int {
+		req := must(http.NewRequest(method, o.keepers()[0]+"/v1/"+path, strings.NewReader(body)))
+		req.Header = http.Header{"Authorization": {"Bearer " + must(auth.ReadToken(o.Config, token))}, "Range": {ranges}}
+		resp := must(o.http.Do(req))
+		defer resp.Body.Close()
+		return resp.StatusCode
+	}
+
+	// Each range of one byte makes a store read a MiB, so 400 of them use up minutes of this limit.
+	for i, c := range []struct{ ranges, want int }{
+		{2000, http.StatusBadRequest}, {400, http.StatusPartialContent}, {1, http.StatusTooManyRequests},
+	} {
+		if got := as(auth.ReaderToken, http.MethodGet, first, "", "bytes=0-0"+strings.Repeat(",0-0", c.ranges-1)); got != c.want {
+			t.Errorf("GET %d, with %d ranges, got %d and not %d", i, c.ranges, got, c.want)
+		}
+	}
+
+	// Passes that cover no frame are begun all at once, so that none has seen the others in the ledger.
+	const nothing = `{"frames": [{"from": 4000000000, "to": 4000000001}]}`
+	o.eventually(0, "pass show 1 prompt")
+	var flood sync.WaitGroup
+	for i := range 150 {
+		flood.Go(func() { as(auth.PhysicistToken, http.MethodPut, fmt.Sprint("runs/1/passes/p", i), nothing, "") })
+	}
+	flood.Wait()
+	_, answer := o.ask(http.MethodGet, o.keepers()[0]+"/v1/runs/1", nil)
+	passes := decode[client.Run](t, string(answer))[0].Passes
+	if len(passes) != 100 {
+		t.Fatalf("the run has %d passes", len(passes))
+	}
+	o.expect(exitRefused, "reprocess 1 more --token "+must(auth.ReadToken(o.Config, auth.PhysicistToken)), "100 passes", "admin")
+	if got := as(auth.PhysicistToken, http.MethodPut, "runs/1/passes/"+passes[1].Name, nothing, ""); got != http.StatusOK {
+		t.Errorf("a repeat of a pass that has begun got %d", got)
+	}
+	o.expect(0, "reprocess 1 more")
+	data := o.send(1, "s001", 0, 1)
+	o.serves("runs/1/passes/prompt/streams/s001/frames/0", data)
 }
