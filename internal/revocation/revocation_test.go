@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -30,7 +31,7 @@ func newServices(t *testing.T, serving ...string) map[string]*Service {
 	config := &cluster.Config{Name: "test", Secrets: t.TempDir(), Sites: [2]string{"corbel", "ridgeway"}}
 	for _, name := range []string{"keeper", "store-0", "store-1", "store-2", "worker"} {
 		role, _, _ := strings.Cut(name, "-")
-		config.Nodes = append(config.Nodes, &cluster.Node{Name: name, Location: "corbel", Role: cluster.Role(role), Addr: "127.0.0.1:1"})
+		config.Nodes = append(config.Nodes, &cluster.Node{Name: name, Location: "corbel", Role: cluster.Role(role), Addr: "127.0.0.1:1", Machine: name})
 	}
 	listeners := map[string]net.Listener{}
 	for _, name := range serving {
@@ -80,6 +81,31 @@ func TestAStartingNodeDoesNotBelieveARevokedOne(t *testing.T) {
 	starting.CatchUp(t.Context(), wire.TCP{})
 	if got := starting.known(); !maps.Equal(got, truth) {
 		t.Errorf("it learned %v, not %v", got, truth)
+	}
+}
+
+func TestOneStoreCannotPoisonTheList(t *testing.T) {
+	services := newServices(t, "store-0", "store-1", "store-2")
+	truth := auth.Serials{"worker/job": auth.JobSerial}
+	services["store-0"].identity.Revocations.Add(auth.Serials{"worker": 1 << 62, "worker/job": auth.JobSerial})
+	services["store-1"].identity.Revocations.Add(truth)
+
+	// The keeper needs the liar's answer to learn the truth, so it has also heard the lie by then.
+	keeper := services["keeper"]
+	_, changed := keeper.identity.Revocations.List()
+	go keeper.Run(t.Context())
+	<-changed
+	for range 100 {
+		time.Sleep(time.Millisecond) // time for an answer that should change nothing
+		if got := keeper.known(); !maps.Equal(got, truth) {
+			t.Fatalf("a running keeper learned %v, not %v", got, truth)
+		}
+	}
+
+	starting := services["worker"]
+	starting.CatchUp(t.Context(), wire.TCP{})
+	if got := starting.known(); !maps.Equal(got, truth) {
+		t.Errorf("a starting node learned %v, not %v", got, truth)
 	}
 }
 

@@ -3,8 +3,8 @@
 //
 // The list only grows, so it needs no agreement and no ledger: two nodes that talk
 // end up with the union of their lists. Each keeper keeps a call open to every node but
-// the workers, and each worker to its site's keepers. A node believes the answers of
-// those it calls, and the calls of keepers. So nobody ever believes a worker.
+// the workers, and each worker to its site's keepers. A node believes a keeper, and
+// whatever two other machines that it has called agree on. So nobody ever believes a worker.
 package revocation
 
 import (
@@ -63,8 +63,9 @@ type Service struct {
 	log      *slog.Logger
 
 	mu          sync.Mutex
-	files       []*file                // one on each disk that is in service
-	refusers    map[*cluster.Node]bool // the followed nodes that last turned this one's certificate down
+	files       []*file                        // one on each disk that is in service
+	heard       map[*cluster.Node]auth.Serials // the last answer of each node that is no keeper
+	refusers    map[*cluster.Node]bool         // the followed nodes that last turned this one's certificate down
 	refused     chan struct{}
 	refusedOnce sync.Once
 }
@@ -73,7 +74,7 @@ type Service struct {
 func New(config *cluster.Config, self *cluster.Node, identity *auth.Identity, client *wire.Client, server *wire.Server, log *slog.Logger) *Service {
 	s := &Service{
 		config: config, self: self, identity: identity, client: client, log: log,
-		refusers: map[*cluster.Node]bool{}, refused: make(chan struct{}),
+		heard: map[*cluster.Node]auth.Serials{}, refusers: map[*cluster.Node]bool{}, refused: make(chan struct{}),
 	}
 	exchange.Serve(server, s.answer)
 	if self.Role == cluster.Keeper {
@@ -96,20 +97,49 @@ func (s *Service) CatchUp(ctx context.Context, network wire.Network) {
 	for reply := range ask(ctx, client, s.sample(), request{}) {
 		if reply.err == nil {
 			sender := auth.Credential{Name: reply.from.Name, Serial: s.identity.Revocations.Newest(reply.from.Name)}
-			reports = append(reports, report{sender, reply.Known})
+			reports = append(reports, report{reply.from, sender, reply.Known})
 		}
-		if undisputed(reports) >= enoughAnswers {
-			break
+		if undisputed(reports) >= enoughAnswers && s.hearAll(credible(reports)) {
+			return
 		}
 	}
-	for _, r := range credible(reports) {
-		s.identity.Revocations.Add(r.known)
+	s.hearAll(credible(reports))
+}
+
+// hearAll reports whether all that the reports say is now believed.
+func (s *Service) hearAll(reports []report) bool {
+	for _, r := range reports {
+		s.hear(r.from, r.known)
 	}
+	known, _ := s.identity.Revocations.List()
+	return !slices.ContainsFunc(reports, func(r report) bool { return !known.Covers(r.known) })
+}
+
+// hear takes in a node's answer. Only keepers revoke. Other nodes pass the list on while keepers are down or have
+// lost their disks, but one of them alone is not believed: whoever had its machine could shut out every node for good.
+func (s *Service) hear(from *cluster.Node, list auth.Serials) {
+	if from.Role == cluster.Keeper {
+		s.identity.Revocations.Add(list)
+		return
+	}
+	agreed := auth.Serials{}
+	s.mu.Lock()
+	s.heard[from] = list
+	for other, theirs := range s.heard {
+		for name, serial := range list {
+			if other.Machine != from.Machine && theirs[name] > 0 {
+				agreed[name] = max(agreed[name], min(serial, theirs[name]))
+			}
+		}
+	}
+	s.mu.Unlock()
+	s.identity.Revocations.Add(agreed)
 }
 
 // A report is one node's list. The node may be revoked itself, and lie: by leaving
 // itself out, or by listing everybody else, which would spread from here for good.
 type report struct {
+	from   *cluster.Node
 	sender auth.Credential
 	known  auth.Serials
 }
@@ -199,9 +229,10 @@ func (s *Service) follow(ctx context.Context, n *cluster.Node) {
 			clock.Await(call, changed)
 		}()
 		reply, err := exchange.Call(call, s.client, n, request{Known: known, Wait: true})
-		s.identity.Revocations.Add(reply.Known)
+		s.hear(n, reply.Known)
 		s.noteOutcome(n, err)
-		if err != nil {
+		// A node that lists what is not believed here answers every call at once.
+		if known, _ = s.identity.Revocations.List(); err != nil || !known.Covers(reply.Known) {
 			clock.Sleep(call, protocol.Redial)
 		}
 		hangUp()
