@@ -83,7 +83,7 @@ const (
 	Failed = "failed"
 )
 
-// A Result is the one committed outcome of a frame in a pass.
+// A Result is the one committed outcome of a task. Stream is the task's group, and Frame the first of its span.
 type Result struct {
 	Stream  string `json:"stream"`
 	Frame   uint32 `json:"frame"`
@@ -97,17 +97,23 @@ type Result struct {
 	Error string `json:"error,omitempty"`
 	// Stderr is the end of the standard error of a program that succeeded.
 	Stderr string `json:"stderr,omitempty"`
+	// Missing counts the inputs that the task had to do without.
+	Missing int `json:"missing"`
+	// Incomplete says that one of those has turned up since, or that the run turned out to be longer.
+	// Redo is the command that processes the task again. Once that is done, ReplacedIn is set instead.
+	Incomplete bool   `json:"incomplete,omitempty"`
+	Redo       string `json:"redo,omitempty"`
 
 	// Size, Checksum (the first 32 digits of its SHA-256) and Adler32 describe the output.
 	Size       int64  `json:"size"`
 	Checksum   string `json:"checksum,omitempty"`
 	Adler32    string `json:"adler32,omitempty"`
 	OutputLost bool   `json:"output_lost,omitempty"`
-	// ReplacedIn is set while the output cannot be read, if the frame was processed again
+	// ReplacedIn is set while the output cannot be read or is Incomplete, if the task was processed again
 	// and gave other bytes. It names the pass to read this stream and frame from instead.
 	ReplacedIn string `json:"replaced_in,omitempty"`
 
-	// Closed is when the frame reached its buffer. It is zero if no store could say so at the commit.
+	// Closed is when the task's last frame reached its buffer. It is zero if no store could say so at the commit.
 	// WorkSeconds is for how long the keeper saw the attempt run, its transfers included.
 	Closed      time.Time `json:"closed,omitzero"`
 	Committed   time.Time `json:"committed,omitzero"`
@@ -122,16 +128,26 @@ type PassSpec struct {
 	// Program is the name of a program in the workers' configuration.
 	Program    string            `json:"program,omitempty"`
 	Parameters map[string]string `json:"parameters,omitempty"`
-	// Redoes, if set, is another pass of the run, whose program, build and parameters this one
+	// A task is one group over one span. Groups names lists of streams, in which * matches as in a shell.
+	// Without it each stream is a group. A stream that is in no group is left out.
+	Groups map[string][]string `json:"groups,omitempty"`
+	// Span is how many frames of each stream a task has, from a multiple of Span on. It is 1 if nil, and 0 is the whole run.
+	Span *uint32 `json:"span,omitempty"`
+	// Input, if set, is another pass of the run, whose outputs are read in place of the frames. Its groups are then the streams.
+	Input string `json:"input,omitempty"`
+	// Redoes, if set, is another pass of the run, whose program, build, parameters and tasks this one
 	// takes. Its outputs restore or replace those of the other that cannot be read.
 	Redoes string `json:"redoes,omitempty"`
-	// Streams and Frames, if set, limit the pass to part of the run.
+	// Streams and Frames, if set, limit the pass to the tasks of these groups that have any of these frames.
 	Streams []string `json:"streams,omitempty"`
 	Frames  Ranges   `json:"frames,omitempty"`
 	// Only, if set, limits the pass to these frames of these streams, in MaxRanges ranges at most.
 	// It can be long, so it is left out where passes are listed.
 	Only map[string]Ranges `json:"only,omitempty"`
 }
+
+// Gathers reports whether the pass gives its program a list of inputs, in place of one frame on standard input.
+func (s PassSpec) Gathers() bool { return len(s.Groups) > 0 || s.Span != nil || s.Input != "" }
 
 // MaxRanges bounds a PassSpec's Only.
 const MaxRanges = 1 << 16
@@ -149,7 +165,7 @@ type Pass struct {
 	Builds map[string]int `json:"builds,omitempty"`
 	// AcceptFailures says that failures are committed even if most frames fail.
 	AcceptFailures bool `json:"accept_failures,omitempty"`
-	// Frames that should get a result are Due: those known so far, less the lost.
+	// Tasks that should get a result are Due: those known so far. Lost is the frames that get none, in a pass that has a task for each.
 	Due         int `json:"due"`
 	Done        int `json:"done"`
 	Failed      int `json:"failed"`
@@ -199,9 +215,13 @@ type BuildSwitch struct {
 type RunSpec struct {
 	// Period is the time between a stream's frames, such as "1s".
 	Period string `json:"period"`
-	// Program and Parameters are the prompt pass's.
-	Program    string            `json:"program,omitempty"`
-	Parameters map[string]string `json:"parameters,omitempty"`
+	// The rest is the prompt pass's, as in a PassSpec.
+	Program    string              `json:"program,omitempty"`
+	Parameters map[string]string   `json:"parameters,omitempty"`
+	Groups     map[string][]string `json:"groups,omitempty"`
+	Span       *uint32             `json:"span,omitempty"`
+	// Input is always refused, since the prompt pass reads the raw frames.
+	Input string `json:"input,omitempty"`
 }
 
 // A Run sums up one site's catalog of a run.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -69,8 +70,12 @@ func (s *session) printPass(p client.Pass, err error) error {
 	if err != nil {
 		return err
 	}
+	unit := "frames"
+	if p.Gathers() {
+		unit = "tasks"
+	}
 	return s.print(p, func(w io.Writer) {
-		fmt.Fprintf(w, "Pass %s of run %d is %s: %d of %d frames have a result, %d of them a failure.\n", p.Name, p.Run, p.State, p.Done, p.Due, p.Failed)
+		fmt.Fprintf(w, "Pass %s of run %d is %s: %d of %d %s have a result, %d of them a failure.\n", p.Name, p.Run, p.State, p.Done, p.Due, unit, p.Failed)
 		if note := passNote(p); note != "" {
 			fmt.Fprintln(w, note)
 		}
@@ -79,6 +84,15 @@ func (s *session) printPass(p client.Pass, err error) error {
 		}
 		if p.Redoes != "" {
 			cli.Row(w, "redoes", p.Redoes)
+		}
+		if p.Input != "" {
+			cli.Row(w, "input", p.Input)
+		}
+		for _, name := range slices.Sorted(maps.Keys(p.Groups)) {
+			cli.Row(w, "group", name+"="+strings.Join(p.Groups[name], ","))
+		}
+		if p.Span != nil {
+			cli.Row(w, "span", *p.Span)
 		}
 		cli.Row(w, "program", p.Program)
 		for _, name := range slices.Sorted(maps.Keys(p.Parameters)) {

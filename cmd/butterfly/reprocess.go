@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -25,12 +26,17 @@ prompt passes leave idle. "butterfly pass" pauses or cancels it.`,
 	}
 	var spec client.PassSpec
 	cmd.Flags().StringVar(&spec.Program, "program", "", "one of the cluster file's programs (default prompt)")
-	cmd.Flags().StringVar(&spec.Redoes, "redoes", "", "take the program, build and parameters of this `pass`, and make its unreadable outputs again")
-	cmd.Flags().StringSliceVar(&spec.Streams, "streams", nil, "only these streams")
+	cmd.Flags().StringVar(&spec.Redoes, "redoes", "", "take the program, build, parameters and tasks of this `pass`, and make its unreadable outputs again")
+	cmd.Flags().StringSliceVar(&spec.Streams, "streams", nil, "only these streams, or groups")
 	frames := cmd.Flags().String("frames", "", "only these frames of each stream, like 0-99,250")
+	cmd.Flags().StringVar(&spec.Input, "input", "", "read the outputs of this `pass` in place of the frames, as they are committed")
+	tasks := addTaskFlags(cmd)
 	pairs := cmd.Flags().StringArray("param", nil, "a `NAME=VALUE` for the program; may be repeated")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) (err error) {
 		if spec.Parameters, err = parseParameters(*pairs); err != nil {
+			return err
+		}
+		if spec.Groups, spec.Span, err = tasks(); err != nil {
 			return err
 		}
 		if cmd.Flags().Changed("frames") {
@@ -57,4 +63,24 @@ prompt passes leave idle. "butterfly pass" pauses or cancels it.`,
 			fmt.Fprintf(w, "Pass %s has begun. To wait for it: butterfly wait %d --pass %[1]s\n", args[0], run)
 		})
 	}))
+}
+
+// addTaskFlags adds the flags that say what a pass's tasks are, and returns the function that reads them.
+func addTaskFlags(cmd *cobra.Command) func() (groups map[string][]string, span *uint32, _ error) {
+	lists := cmd.Flags().StringArray("group", nil, "process these streams together, as in `NAME=s00*,s010`; may be repeated")
+	frames := cmd.Flags().Uint32("span", 1, "process `N` frames of each stream together; 0 is the whole run")
+	return func() (groups map[string][]string, span *uint32, _ error) {
+		groups = map[string][]string{}
+		for _, list := range *lists {
+			name, patterns, ok := strings.Cut(list, "=")
+			if !ok || groups[name] != nil {
+				return nil, nil, cli.UsageError(fmt.Errorf("--group %q: give each group once, as NAME=STREAM,STREAM", list))
+			}
+			groups[name] = strings.Split(patterns, ",")
+		}
+		if cmd.Flags().Changed("span") {
+			span = frames
+		}
+		return groups, span, nil
+	}
 }

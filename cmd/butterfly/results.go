@@ -63,12 +63,16 @@ resumes the listing behind that result.`,
 
 func outcome(r client.Result) string {
 	switch {
-	case r.Status == client.Failed:
+	case r.Redo != "":
+		return "incomplete, since an input has turned up: " + r.Redo
+	case r.Status == client.Failed && !r.Incomplete:
 		return firstLine(r.Error)
 	case r.ReplacedIn != "":
 		return "replaced in pass " + r.ReplacedIn
 	case r.OutputLost:
 		return "destroyed"
+	case r.Missing > 0:
+		return fmt.Sprintf("%s, without %d inputs", cli.Size(r.Size), r.Missing)
 	}
 	return cli.Size(r.Size)
 }

@@ -32,12 +32,17 @@ func runStartCommand() *cobra.Command {
 	period := cmd.Flags().Duration("period", time.Second, "the time between a stream's frames")
 	program := cmd.Flags().String("program", "", "one of the cluster file's programs (default prompt)")
 	pairs := cmd.Flags().StringArray("param", nil, "a `NAME=VALUE` for the program; may be repeated")
+	tasks := addTaskFlags(cmd)
 	return onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
 		parameters, err := parseParameters(*pairs)
 		if err != nil {
 			return err
 		}
-		if err := s.client.StartRun(ctx, run, client.RunSpec{Period: period.String(), Program: *program, Parameters: parameters}); err != nil {
+		spec := client.RunSpec{Period: period.String(), Program: *program, Parameters: parameters}
+		if spec.Groups, spec.Span, err = tasks(); err != nil {
+			return err
+		}
+		if err := s.client.StartRun(ctx, run, spec); err != nil {
 			return err
 		}
 		// Run, unlike Pass, is answered without the ledger.

@@ -40,6 +40,7 @@ func (f *file) check(config *Config) {
 	c.machines()
 	if len(f.mistakes) == 0 {
 		c.shape()
+		c.passes()
 	}
 }
 

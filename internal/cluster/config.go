@@ -52,6 +52,8 @@ type Config struct {
 
 	// Programs are all that workers will run, by name. The prompt pass runs "prompt".
 	Programs map[string]Program `yaml:"programs,omitempty"`
+	// Passes are begun for every run, together with its prompt pass. The one named prompt has the defaults of that.
+	Passes map[string]Pass `yaml:"passes,omitempty"`
 	// OIDC, if set, is an issuer whose tokens are accepted beside the cluster's own.
 	OIDC *OIDC `yaml:"oidc,omitempty"`
 	// Limits bounds what readers take, by identity. See Limit.
@@ -173,6 +175,15 @@ func (c *Config) Select(location string, role Role) []*Node {
 		}
 	}
 	return nodes
+}
+
+// Names lists some nodes' names.
+func Names(nodes []*Node) []string {
+	names := make([]string, len(nodes))
+	for i, n := range nodes {
+		names[i] = n.Name
+	}
+	return names
 }
 
 // OtherSite is the site that is not the given one.

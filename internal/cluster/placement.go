@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"hash/crc32"
 	"math/bits"
 	"slices"
 
@@ -58,9 +59,16 @@ func (c *Config) Placement() *Placement {
 	return p
 }
 
-// Index numbers the streams from 0, for sharing them out evenly. A stream that
-// the cluster file does not list gets 0.
-func (p *Placement) Index(stream string) int { return p.streams[stream] }
+// Index numbers the streams from 0, for sharing them out evenly. A name that the cluster
+// file does not list, such as a group's, stands in for a stream that is picked by its hash.
+func (p *Placement) Index(stream string) int { return place(p.streams, stream) }
+
+func place(streams map[string]int, name string) int {
+	if i, listed := streams[name]; listed || name == frame.PackStream {
+		return i
+	}
+	return int(crc32.ChecksumIEEE([]byte(name)) % uint32(max(len(streams), 1)))
+}
 
 // FirstSite is the site, 0 or 1, that gets a stream's frames first while both links do well.
 func (p *Placement) FirstSite(stream string) int { return p.Index(stream) % 2 }
@@ -79,7 +87,7 @@ func (p *Placement) Homes(site string, key frame.Key) []*Node {
 	// The second and third homes take extra copies, and the frames of a store that is down. They are equally far
 	// on for all the streams of one round of the deal, which keeps them even, and differently far for each round and span.
 	rounds := (len(p.dealt) + len(stores) - 1) / len(stores)
-	step := spans*rounds + p.dealt[key.Stream]/len(stores)
+	step := spans*rounds + place(p.dealt, key.Stream)/len(stores)
 	for i := 1; i < min(3, width); i++ {
 		j := i + i*step%(width-i)
 		homes[i], homes[j] = homes[j], homes[i]
@@ -109,8 +117,9 @@ func (p *Placement) ring(site, stream string) []*Node {
 	if len(stores) == 0 {
 		return nil
 	}
-	start, inLastRound := p.dealt[stream]%len(stores), len(p.dealt)%len(stores)
-	if inLastRound > 0 && p.dealt[stream] >= len(p.dealt)-inLastRound {
+	dealt := place(p.dealt, stream)
+	start, inLastRound := dealt%len(stores), len(p.dealt)%len(stores)
+	if inLastRound > 0 && dealt >= len(p.dealt)-inLastRound {
 		start = start * len(stores) / inLastRound
 	}
 	return slices.Concat(stores[start:], stores[:start])

@@ -1,13 +1,15 @@
 package frame
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 )
 
 // ParseSet reads frames as people write them, and as Set.String does: "0-4,7".
 func ParseSet(text string) (Set, error) {
-	var s Set
+	var ranges []Range
 	for part := range strings.SplitSeq(text, ",") {
 		low, high, isRange := strings.Cut(part, "-")
 		if !isRange {
@@ -24,7 +26,8 @@ func ParseSet(text string) (Set, error) {
 		if last < first {
 			return nil, fmt.Errorf("frames %s run backwards", part)
 		}
-		s = s.Union(Span(uint32(first), uint32(last)+1))
+		ranges = append(ranges, Range{uint32(first), uint32(last) + 1})
 	}
-	return s, nil
+	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.From, b.From) })
+	return Join(ranges), nil
 }

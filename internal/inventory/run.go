@@ -29,7 +29,9 @@ type RunRecord struct {
 	Parameters map[string]string `cbor:"3,keyasint,omitempty"`
 	// Program and Parameters are the prompt pass's. An empty Program is the default.
 	Program string `cbor:"20,keyasint,omitempty"`
-	// Disputed says that the run was opened twice, with different programs or parameters.
+	// Keys is the prompt pass's other keys, if it has any, as the JSON of a client.PassSpec. Only keepers read it.
+	Keys string `cbor:"22,keyasint,omitempty"`
+	// Disputed says that the run was opened twice, with different prompt passes.
 	Disputed bool `cbor:"21,keyasint,omitempty"`
 
 	// The end. Frames is the length of every stream, and Settled lets buffers forget names and
@@ -54,10 +56,10 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 	}
 	newer := cmp.Compare(o.BeganEmpty, r.BeganEmpty)
 	r.Mixed = r.Mixed || o.Mixed || r.reuses(o) || o.reuses(r)
-	differ := r.Program != o.Program || !maps.Equal(r.Parameters, o.Parameters)
+	differ := r.Program != o.Program || r.Keys != o.Keys || !maps.Equal(r.Parameters, o.Parameters)
 	r.Disputed = r.Disputed || o.Disputed || r.Opened != 0 && o.Opened != 0 && differ
 	if o.Opened != 0 && (r.Opened == 0 || compareOpenings(o, r) < 0) {
-		r.Opened, r.Period, r.Program, r.Parameters = o.Opened, o.Period, o.Program, o.Parameters
+		r.Opened, r.Period, r.Program, r.Parameters, r.Keys = o.Opened, o.Period, o.Program, o.Parameters, o.Keys
 	}
 	r.BeganEmpty = max(r.BeganEmpty, o.BeganEmpty)
 	if cmp.Or(newer, compareEnds(o, r)) > 0 {
@@ -95,7 +97,7 @@ func compareOpenings(a, b RunRecord) int {
 		}
 		return pairs
 	}
-	return cmp.Or(cmp.Compare(a.Opened, b.Opened), cmp.Compare(a.Period, b.Period), cmp.Compare(a.Program, b.Program),
+	return cmp.Or(cmp.Compare(a.Opened, b.Opened), cmp.Compare(a.Period, b.Period), cmp.Compare(a.Program, b.Program), cmp.Compare(a.Keys, b.Keys),
 		slices.Compare(flat(a.Parameters), flat(b.Parameters)))
 }
 

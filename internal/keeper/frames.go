@@ -15,6 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -69,13 +70,13 @@ func (k *keeper) redirect(w http.ResponseWriter, r *http.Request, key target) er
 	}
 	// No byte has been read yet, so the copy may be corrupt. The store then turns to these.
 	for _, site := range k.sitesToRead(r) {
-		for _, store := range k.holders(key, site) {
+		for _, store := range k.holders(c.Key, site) {
 			if store != c.store {
 				query.Add("fallback", store.Name)
 			}
 		}
 	}
-	to := url.URL{Scheme: "https", Host: c.store.Addr, Path: "/v1/" + key.String(), RawQuery: query.Encode()}
+	to := url.URL{Scheme: "https", Host: c.store.Addr, Path: "/v1/" + c.Key.String(), RawQuery: query.Encode()}
 	w.Header().Set("Cache-Control", "no-store")
 	http.Redirect(w, r, to.String(), http.StatusTemporaryRedirect)
 	return nil
@@ -99,6 +100,7 @@ func worthWaiting(err error) time.Duration {
 }
 
 // locate finds the copy to serve. Of outputs it is the one that the ledger names, so a losing one is never seen.
+// The key is the public one, which has a task's first frame. The copy's has the task's number.
 func (k *keeper) locate(r *http.Request, key frame.Key) (found, error) {
 	if key.Pass == "" {
 		run := k.runRecord(key.Run)
@@ -108,7 +110,7 @@ func (k *keeper) locate(r *http.Request, key frame.Key) (found, error) {
 		}
 		return c, err
 	}
-	result, committed, err := k.resultDB.LookupInLedger(r.Context(), key)
+	result, committed, err := k.resultAt(r.Context(), key)
 	switch {
 	case err != nil:
 		return found{}, wire.Errorf(http.StatusServiceUnavailable, "cannot read the result of %s: %v", key, err)
@@ -117,7 +119,26 @@ func (k *keeper) locate(r *http.Request, key frame.Key) (found, error) {
 	case result.Failed:
 		return found{}, wire.Errorf(http.StatusNotFound, "%s has no output: its result is a failure: %s", key, result.Error)
 	}
-	return k.nearest(r, key, func(c frame.Copy) bool { return c.Sum == result.Sum })
+	return k.nearest(r, result.Key, func(c frame.Copy) bool { return c.Sum == result.Sum })
+}
+
+// resultAt looks up the result of the task that has a public key.
+func (k *keeper) resultAt(ctx context.Context, key frame.Key) (_ results.Result, committed bool, _ error) {
+	if _, begun := k.resultDB.Pass(key.Run, key.Pass); !begun { // it may have just begun at another keeper
+		if err := k.resultDB.CatchUp(ctx); err != nil {
+			return results.Result{}, false, err
+		}
+	}
+	n, ok := k.plan(key.Run, key.Pass).Task(key.N)
+	if !ok {
+		return results.Result{}, false, nil
+	}
+	return k.resultDB.LookupInLedger(ctx, key.Series().At(n))
+}
+
+// public is the key by which users know an output or a frame.
+func (k *keeper) public(key frame.Key) frame.Key {
+	return key.Series().At(k.plan(key.Run, key.Pass).First(key.N))
 }
 
 func (k *keeper) isLate(key frame.Key) bool {
@@ -154,7 +175,7 @@ func (k *keeper) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy)
 	if !informed && !local {
 		return found{}, wire.Errorf(http.StatusServiceUnavailable, "%s is not at %s, which has heard from no other location since it restarted", key, k.Self.Location)
 	}
-	return found{}, whyAbsent(key, k.Self.Location, local, seen, lost)
+	return found{}, whyAbsent(k.public(key), k.Self.Location, local, seen, lost)
 }
 
 // whyAbsent is the answer when no copy was found. It is judged after the search, during which a loss may be recorded.

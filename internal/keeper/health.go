@@ -96,8 +96,7 @@ func (k *keeper) sampleRun(run uint64) (streams []health.Stream) {
 			s.Age = clock.Now().Sub(time.UnixMilli(opening.Opened))
 		}
 		if awaited {
-			done, _ := k.resultDB.Done(name.InPass(frame.Prompt))
-			s.Unprocessed = record.Seen.Minus(summary.Lost).Minus(done)
+			s.Unprocessed = k.unprocessed(name, record.Seen.Minus(summary.Lost))
 		}
 		streams = append(streams, s)
 	}

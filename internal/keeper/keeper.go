@@ -35,6 +35,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/task"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -86,6 +87,8 @@ type keeper struct {
 	recorder      recorder
 	unposted      map[frame.Series]struct{} // see post
 	postAfter     time.Time
+	changedRuns   map[uint64]struct{}        // see postTasks
+	unknown       map[frame.Series]task.Wait // see overdue
 	audits        map[frame.Series]time.Time // when each series still to be audited last changed
 	graces        map[uint64]grace
 	members       []client.LedgerMember // as each was when last asked
@@ -105,7 +108,8 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 		peers: map[*cluster.Node]bool{n.Self: true}, mailbox: newMailbox(), census: catalog.NewCensus(n.Config),
 		recorder: newRecorder(), unposted: map[frame.Series]struct{}{}, audits: map[frame.Series]time.Time{},
 		runSummaries: map[uint64]runSummary{}, catalogs: map[uint64]*catalogSnapshot{}, graces: map[uint64]grace{},
-		beginning: make(chan struct{}, 1),
+		beginning:   make(chan struct{}, 1),
+		changedRuns: map[uint64]struct{}{}, unknown: map[frame.Series]task.Wait{},
 	}
 	k.keepers.Store(&[]*cluster.Node{n.Self})
 	k.outputLosses.Store(new([]uint64))
@@ -164,6 +168,7 @@ func (k *keeper) change(apply func()) {
 	apply()
 	k.outputLosses.Store(new(k.view.OutputLosses()))
 	for _, name := range k.view.Changed() {
+		k.changedRuns[name.Run] = struct{}{}
 		if name.Raw() {
 			k.unposted[name] = struct{}{}
 		}
@@ -214,6 +219,7 @@ func (k *keeper) resultsChanged(name frame.Series) {
 func (k *keeper) hearResults() {
 	for name := range k.mailbox.takeResults() {
 		delete(k.runSummaries, name.Run)
+		k.changedRuns[name.Run] = struct{}{}
 		if name.Stream != "" {
 			done, failed := k.resultDB.Done(name)
 			k.view.Expect(name, done.Minus(failed))
@@ -231,6 +237,7 @@ func (k *keeper) conclude(ctx context.Context) {
 			if k.current() {
 				k.view.Conclude(time.Now(), clock.Now())
 				k.record(ctx)
+				k.postTasks()
 			}
 			took = time.Since(began)
 		})

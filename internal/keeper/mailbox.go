@@ -10,6 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
+	"github.com/halcyon-daq/butterfly/internal/task"
 )
 
 // A mailbox passes news between the view, the dispatcher, the results database and repair. It has a lock
@@ -18,7 +19,8 @@ import (
 type mailbox struct {
 	mu       sync.RWMutex
 	readable map[frame.Series]readable
-	runs     map[uint64]inventory.RunRecord // never older than their readable frames
+	runs     map[uint64]inventory.RunRecord         // never older than their readable frames
+	groups   map[uint64]map[frame.Series]task.Group // by run; see postTasks
 	up       map[*cluster.Node]bool
 	results  map[frame.Series]struct{} // those whose results the view has yet to hear of
 	finished []finished                // bounded by the planner's budgets
@@ -35,7 +37,7 @@ type readable struct {
 func newMailbox() *mailbox {
 	return &mailbox{
 		readable: map[frame.Series]readable{}, runs: map[uint64]inventory.RunRecord{},
-		up: map[*cluster.Node]bool{}, results: map[frame.Series]struct{}{},
+		up: map[*cluster.Node]bool{}, results: map[frame.Series]struct{}{}, groups: map[uint64]map[frame.Series]task.Group{},
 	}
 }
 
@@ -125,6 +127,20 @@ func (m *mailbox) readableOf(name frame.Series) readable {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.readable[name]
+}
+
+// postGroups replaces the state of a run's tasks, and returns the last.
+func (m *mailbox) postGroups(run uint64, groups map[frame.Series]task.Group) (before map[frame.Series]task.Group) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	before, m.groups[run] = m.groups[run], groups
+	return before
+}
+
+func (m *mailbox) groupOf(outputs frame.Series) task.Group {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.groups[outputs.Run][outputs]
 }
 
 func (m *mailbox) postUp(n *cluster.Node, up bool) {

@@ -48,7 +48,7 @@ func (k *keeper) mapOf(run uint64, view frame.Range) *web.Map {
 		if k.Self.Location != k.Config.Sites[0] {
 			s.AtSite = [2]frame.Set{s.There, s.Here}
 		}
-		s.Done, s.Failed = k.resultDB.Done(name.InPass(frame.Prompt))
+		s.Done, s.Failed = k.promptResults(name)
 		if !s.Lost.Empty() {
 			s.Unsaved = k.view.Stream(name).Unsaved
 		}

@@ -61,7 +61,7 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 	record, _ := k.view.Run(p.Run)
 	control, waiting := k.resultDB.Control(p.Run, p.Name), ""
 	if _, begun := k.resultDB.Pass(p.Run, p.Name); !begun {
-		p, waiting = promptOf(p.Run, record), k.whyNotBegun(record)
+		p, waiting = k.promptOf(p.Run, record), k.whyNotBegun(record)
 	}
 	pass := client.Pass{
 		Run: p.Run, Name: p.Name, ProgramID: control.ProgramID, AcceptFailures: control.AcceptFailures,
@@ -69,15 +69,19 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 	}
 	pass.Only = nil // see getPass
 
-	redos, cure := redosOf(p.Name, k.resultDB.Passes(p.Run)), ""
-	for _, name := range k.view.Series(p.Run, "") {
-		raw, outputs := k.view.Summary(name), name.InPass(p.Name)
-		selected := p.Select(name.Stream, frame.Span(0, raw.Known))
+	plan, redos, cure := k.planOf(p), redosOf(p.Name, k.resultDB.Passes(p.Run)), ""
+	known := func(stream string) uint32 { return k.view.Summary(frame.Series{Run: p.Run, Stream: stream}).Known }
+	for _, group := range plan.GroupNames(k.streams(p.Run)) {
+		outputs := frame.Series{Run: p.Run, Pass: p.Name, Stream: group}
+		selected := plan.Tasks(group, known)
+		if !record.Ended {
+			selected = plan.Tasks(group, plan.InWholeSpans(known))
+		}
 		done, failed := k.resultDB.Done(outputs)
 		if record.Ended { // a forced end leaves results beyond it, which are no part of the pass
 			done, failed = done.Intersect(selected), failed.Intersect(selected)
 		}
-		lost, unreadable := selected.Intersect(raw.Lost).Minus(done), k.unreplaced(outputs)
+		lost, unreadable := selected.Intersect(k.framesLost(outputs)).Minus(done), k.unreplaced(outputs)
 		pass.Due += selected.Minus(lost).Union(done).Len()
 		pass.Done += done.Len()
 		pass.Failed += failed.Len()
@@ -85,8 +89,8 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 		pass.OutputsLost += k.view.Summary(outputs).Lost.Len()
 		pass.OutputsUnreadable += unreadable.Len()
 		for _, redo := range redos {
-			if givenUp := k.givenUp(redo, name.Stream, unreadable); !givenUp.Empty() {
-				cure = fmt.Sprintf("`butterfly reprocess %d NEW-PASS --redoes %s --streams %s --frames %s`", p.Run, p.Name, name.Stream, givenUp[:1])
+			if givenUp := k.givenUp(redo, group, unreadable); !givenUp.Empty() {
+				cure = redoCommand(p.Run, p.Name, group, plan.Spans(givenUp[:1]))
 			}
 		}
 	}
@@ -103,7 +107,11 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 	case control.Paused:
 		pass.State, pass.Waiting = client.Paused, waiting
 	case cure != "":
-		pass.State, pass.Stalled = client.Stalled, "outputs cannot be read, and their redo failed or was cancelled; to try again: "+cure
+		pass.State, pass.Stalled = client.Stalled, "outputs cannot be read, and their redo failed or was cancelled; to try again: `"+cure+"`"
+	case record.Ended && plan.TooLarge(record.Frames) != nil:
+		pass.State, pass.Stalled = client.Stalled, plan.TooLarge(record.Frames).Error()
+	case p.Input != "" && k.resultDB.Control(p.Run, p.Input).Cancelled:
+		pass.State, pass.Stalled = client.Stalled, fmt.Sprintf("its input, pass %s, was cancelled, so only tasks that have their inputs will get a result", p.Input)
 	default:
 		pass.State, pass.Waiting = client.Running, waiting
 	}
@@ -180,6 +188,11 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 	if err := wire.ReadJSON(r, &spec); err != nil {
 		return err
 	}
+	if _, begun := k.resultDB.Pass(t.Run, spec.Input); spec.Input != "" && !begun { // it may have just begun at another keeper
+		if err := k.resultDB.CatchUp(r.Context()); err != nil {
+			return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether run %d has a pass %.80q: %v", t.Run, spec.Input, err)
+		}
+	}
 	wanted, err := k.parsePass(t, spec)
 	if err != nil {
 		return err
@@ -196,7 +209,7 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 		return err
 	}
 	if !sameSpec(begun, wanted) {
-		return wire.Errorf(http.StatusConflict, "pass %s over run %d began with another program, parameters or frames: choose a new name", t.Pass, t.Run)
+		return wire.Errorf(http.StatusConflict, "pass %s over run %d began with other keys: choose a new name", t.Pass, t.Run)
 	}
 	k.mu.Lock()
 	pass := k.progress(begun)
@@ -228,7 +241,7 @@ func (k *keeper) beginFor(ctx context.Context, identity string, p results.Pass) 
 	return begun, fresh, err
 }
 
-// begin is resultDB.Begin, and first ties a redo to the build of the pass that it redoes.
+// begin is resultDB.Begin. It first ties a redo to the build of the pass that it redoes, and begins the cluster file's passes with a prompt pass.
 func (k *keeper) begin(ctx context.Context, p results.Pass) (_ results.Pass, fresh bool, _ error) {
 	if _, begun := k.resultDB.Pass(p.Run, p.Name); p.Redoes != "" && !begun {
 		build := k.resultDB.Control(p.Run, p.Redoes).ProgramID
@@ -236,18 +249,21 @@ func (k *keeper) begin(ctx context.Context, p results.Pass) (_ results.Pass, fre
 			return p, false, err
 		}
 	}
+	if p.Name == frame.Prompt {
+		chain, _ := k.Config.Chain(p.Run, p.PassSpec, k.streamsOf(p.Run)) // parsePass has checked it
+		return k.resultDB.Begin(ctx, p, chain[1:]...)
+	}
 	return k.resultDB.Begin(ctx, p)
 }
 
 func sameSpec(a, b results.Pass) bool {
-	return a.Redoes == b.Redoes && a.Program == b.Program && maps.Equal(a.Parameters, b.Parameters) && slices.Equal(a.Streams, b.Streams) &&
-		a.Frames.Equal(b.Frames) && maps.EqualFunc(a.Only, b.Only, frame.Set.Equal)
+	return a.Program == b.Program && maps.Equal(a.Parameters, b.Parameters) && otherKeys(a.PassSpec) == otherKeys(b.PassSpec)
 }
 
 // checkAgainstRun refuses a pass that cannot be what was meant, given its run.
 func (k *keeper) checkAgainstRun(p results.Pass) error {
 	record := k.runRecord(p.Run)
-	if opened := promptOf(p.Run, record); p.Name == frame.Prompt && record.Opened != 0 && !sameSpec(p, opened) {
+	if opened := k.promptOf(p.Run, record); p.Name == frame.Prompt && record.Opened != 0 && !sameSpec(p, opened) {
 		return wire.Errorf(http.StatusConflict, "run %d was opened with %s for its prompt pass: choose a new name", p.Run, describe(opened))
 	}
 	_, begun := k.resultDB.Pass(p.Run, p.Name)
@@ -258,6 +274,9 @@ func (k *keeper) checkAgainstRun(p results.Pass) error {
 }
 
 func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error) {
+	if t.Pass == frame.Prompt {
+		spec = k.Config.Passes[frame.Prompt].Fill(spec)
+	}
 	p := results.Pass{Run: t.Run, Name: t.Pass, PassSpec: spec}
 	p.Program = cmp.Or(spec.Program, frame.Prompt)
 	if t.Pass == frame.Prompt && len(spec.Streams)+len(spec.Frames)+len(spec.Only) > 0 {
@@ -265,21 +284,26 @@ func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error)
 	}
 	if spec.Redoes != "" {
 		first, begun := k.resultDB.Pass(t.Run, spec.Redoes)
-		if !begun || t.Pass == frame.Prompt || spec.Program != "" || len(spec.Parameters) > 0 {
-			return p, wire.Errorf(http.StatusBadRequest, "a redo names a pass of its run that has begun, and gives no program or parameters of its own")
+		if !begun || t.Pass == frame.Prompt || spec.Program != "" || len(spec.Parameters) > 0 || spec.Gathers() {
+			return p, wire.Errorf(http.StatusBadRequest, "a redo names a pass of its run that has begun, and gives no program, parameters, groups, span or input of its own")
 		}
-		p.Program, p.Parameters = first.Program, first.Parameters
+		p = redoOf(first, t.Pass)
+		p.Streams, p.Frames, p.Only = spec.Streams, spec.Frames, spec.Only
+	} else if err := k.resolve(&p); err != nil {
+		return p, wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
 	// A cluster with no prompt program can still take runs.
 	bare := t.Pass == frame.Prompt && spec.Program == ""
 	if _, known := k.Config.Programs[p.Program]; !known && !bare {
 		return p, wire.Errorf(http.StatusBadRequest, "%.80q is not one of the cluster's programs: %v", p.Program, slices.Sorted(maps.Keys(k.Config.Programs)))
 	}
-	streams := k.streamsOf(t.Run)
+	whole := p
+	whole.Streams, whole.Frames, whole.Only = nil, nil, nil
+	streams := k.planOf(whole).GroupNames(k.streamsOf(t.Run))
 	p.Streams = slices.Compact(slices.Sorted(slices.Values(spec.Streams)))
 	for _, stream := range slices.Concat(p.Streams, slices.Collect(maps.Keys(spec.Only))) {
 		if !slices.Contains(streams, stream) {
-			return p, wire.Errorf(http.StatusBadRequest, "run %d has no stream %.80q", t.Run, stream)
+			return p, wire.Errorf(http.StatusBadRequest, "run %d has no stream %.80q, or the pass has no such group", t.Run, stream)
 		}
 	}
 	var err error
@@ -296,6 +320,30 @@ func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error)
 		}
 	}
 	return p, checkParameters(spec.Parameters)
+}
+
+// resolve checks a pass's groups, span and input against its run, and fixes each group's streams.
+func (k *keeper) resolve(p *results.Pass) error {
+	streams, record := k.streamsOf(p.Run), k.runRecord(p.Run)
+	switch _, begun := k.resultDB.Pass(p.Run, p.Input); {
+	case p.Input == "":
+	case p.Name == frame.Prompt:
+		return errors.New("the prompt pass reads the raw frames, and takes no input")
+	case p.Input == p.Name:
+		return fmt.Errorf("the inputs form a circle: %s reads %[1]s", p.Name)
+	case !begun: // so no longer circle can form
+		return fmt.Errorf("the input %.80q is not a pass of run %d that has begun", p.Input, p.Run)
+	}
+	plan := k.planOf(*p)
+	err := plan.Resolve(streams)
+	p.Members = plan.Members
+	switch {
+	case err == nil && p.Name == frame.Prompt:
+		_, err = k.Config.Chain(p.Run, p.PassSpec, streams)
+	case err == nil && record.Ended:
+		err = plan.TooLarge(record.Frames)
+	}
+	return err
 }
 
 // parseRanges makes a set of ranges that may overlap, and be in any order.
@@ -319,14 +367,22 @@ func (k *keeper) outputLost(key frame.Key) bool {
 }
 
 func (k *keeper) publicResult(r results.Result) client.Result {
+	plan := k.plan(r.Key.Run, r.Key.Pass)
 	result := client.Result{
-		Stream: r.Key.Stream, Frame: r.Key.N, Status: client.Failed, Attempt: r.Attempt, Site: r.Site, Worker: r.Worker, ProgramID: r.ProgramID, Error: r.Error,
+		Stream: r.Key.Stream, Frame: plan.First(r.Key.N), Missing: r.Scope.Missing().Len(), Status: client.Failed, Attempt: r.Attempt, Site: r.Site, Worker: r.Worker, ProgramID: r.ProgramID, Error: r.Error,
 		Closed: milliTime(r.Closed), Committed: milliTime(r.Committed), WorkSeconds: r.Work.Seconds(),
 	}
 	if !r.Failed {
 		result.Error, result.Stderr = "", r.Error
 		result.Status, result.OutputLost, result.ReplacedIn = client.OK, k.outputLost(r.Key), k.replacedIn(r.Key)
 		result.Size, result.Checksum, result.Adler32 = r.Size, r.Sum.String(), frame.FormatAdler(r.Adler)
+	}
+	if result.Incomplete = k.lacksAnInput(plan, r); result.Incomplete {
+		if redo := k.completedIn(r.Key); redo != "" {
+			result.ReplacedIn = redo
+		} else {
+			result.Redo = redoCommand(plan.Run, plan.Name, result.Stream, frame.SetOf(result.Frame))
+		}
 	}
 	return result
 }
@@ -373,7 +429,7 @@ type listing struct {
 func (l *listing) list(ctx context.Context, follow bool) error {
 	lines := json.NewEncoder(l.w)
 	err := l.resultDB.List(ctx, l.target.Run, l.target.Pass, l.cursor, follow, func(r results.Result, cursor string) error {
-		if l.beyondEnd(r.Key.N) {
+		if l.beyondEnd(l.plan(r.Key.Run, r.Key.Pass).First(r.Key.N)) {
 			return nil
 		}
 		result := l.publicResult(r)

@@ -3,13 +3,16 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
@@ -23,9 +26,28 @@ import (
 // runs with, and decides every race. The run's record has those that were asked for, because a
 // run can be opened while the ledger is out of reach. If the two come to differ, the pass stalls.
 
-// promptOf is the prompt pass that a run's record asks for. That of a run that nobody has opened is bare.
-func promptOf(run uint64, record inventory.RunRecord) results.Pass {
-	return results.Pass{Run: run, Name: frame.Prompt, PassSpec: client.PassSpec{Program: cmp.Or(record.Program, frame.Prompt), Parameters: record.Parameters}}
+// promptOf is the prompt pass that a run's record asks for. That of a run that nobody has opened is the cluster file's.
+func (k *keeper) promptOf(run uint64, record inventory.RunRecord) results.Pass {
+	spec := client.PassSpec{Program: record.Program, Parameters: record.Parameters}
+	if record.Opened == 0 {
+		spec = k.Config.Passes[frame.Prompt].Fill(spec)
+	} else if record.Keys != "" {
+		_ = json.Unmarshal([]byte(record.Keys), &spec) // withPrompt wrote it
+	}
+	spec.Program = cmp.Or(spec.Program, frame.Prompt)
+	return results.Pass{Run: run, Name: frame.Prompt, PassSpec: spec}
+}
+
+// withPrompt is a run's record that asks for a prompt pass.
+func withPrompt(record inventory.RunRecord, spec client.PassSpec) inventory.RunRecord {
+	record.Program, record.Parameters, record.Keys = spec.Program, spec.Parameters, otherKeys(spec)
+	return record
+}
+
+// otherKeys is a pass's keys but for its program and parameters, as JSON. It is empty if there are none.
+func otherKeys(spec client.PassSpec) string {
+	spec.Program, spec.Parameters = "", nil
+	return strings.TrimPrefix(string(assert.Must(json.Marshal(spec))), "{}")
 }
 
 // beginPrompt begins the prompt pass of a run that is being opened. If the ledger
@@ -34,7 +56,7 @@ func (k *keeper) beginPrompt(ctx context.Context, wanted results.Pass) (confirme
 	ctx, cancel := context.WithTimeout(ctx, timing.OpenConfirm)
 	defer cancel()
 	for {
-		begun, _, err := k.resultDB.Begin(ctx, wanted)
+		begun, _, err := k.begin(ctx, wanted)
 		switch {
 		case err == nil && !sameSpec(begun, wanted):
 			return false, wire.Errorf(http.StatusConflict,
@@ -52,10 +74,14 @@ func (k *keeper) beginPrompt(ctx context.Context, wanted results.Pass) (confirme
 }
 
 func describe(p results.Pass) string {
-	if len(p.Parameters) == 0 {
-		return fmt.Sprintf("program %q and no parameters", p.Program)
+	program := fmt.Sprintf("program %q", p.Program)
+	if keys := otherKeys(p.PassSpec); keys != "" {
+		program += fmt.Sprintf(", the keys %.200s", keys)
 	}
-	return fmt.Sprintf("program %q and the parameters %.200s", p.Program, fmt.Sprint(p.Parameters)[len("map"):])
+	if len(p.Parameters) == 0 {
+		return program + " and no parameters"
+	}
+	return fmt.Sprintf("%s and the parameters %.200s", program, fmt.Sprint(p.Parameters)[len("map"):])
 }
 
 // conflict says how a pass differs from what someone was told that it would be, or is empty.
@@ -69,7 +95,7 @@ func (k *keeper) conflict(run uint64, pass string, record inventory.RunRecord) s
 	case pass != frame.Prompt || record.Opened == 0:
 		return ""
 	}
-	if asked := promptOf(run, record); !sameSpec(running, asked) {
+	if asked := k.promptOf(run, record); !sameSpec(running, asked) {
 		return fmt.Sprintf("it began with %s, but the run was opened with %s", describe(running), describe(asked))
 	}
 	if record.Disputed {
@@ -100,9 +126,10 @@ func (k *keeper) promptProgress(yield func(dispatch.Progress) bool) {
 		if pass.Over() {
 			pass.Done = pass.Due
 		}
-		perFrame := period.Seconds() / float64(max(len(k.streamsOf(id)), 1))
-		timeOf := func(frames int) time.Duration { // clipped, so that no sum of them overflows
-			return time.Duration(min(float64(frames)*perFrame, 2*k.Config.Deadline.Seconds()) * float64(time.Second))
+		span := k.plan(id, frame.Prompt).Spans(frame.SetOf(0)).Len()
+		perTask := period.Seconds() * float64(span) / float64(max(len(k.groupsOf(id, frame.Prompt)), 1))
+		timeOf := func(tasks int) time.Duration { // clipped, so that no sum of them overflows
+			return time.Duration(min(float64(tasks)*perTask, 2*k.Config.Deadline.Seconds()) * float64(time.Second))
 		}
 		if !yield(dispatch.Progress{Run: id, Ended: run.Ended, Done: timeOf(pass.Done), Backlog: timeOf(pass.Due - pass.Done)}) {
 			return

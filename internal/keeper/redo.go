@@ -32,8 +32,12 @@ type replacements map[frame.Series]map[string]frame.Set
 // are lost or beyond the run's end, which are not processed again. The caller holds mu.
 func (k *keeper) unreadable(outputs frame.Series) frame.Set {
 	done, failed := k.resultDB.Done(outputs)
-	raw := k.view.Summary(outputs.InPass(""))
-	return k.view.Unreadable(outputs, done.Minus(failed)).Minus(raw.Lost).Minus(raw.BeyondEnd)
+	unreadable := k.view.Unreadable(outputs, done.Minus(failed))
+	if unreadable.Empty() {
+		return nil
+	}
+	record, _ := k.view.Run(outputs.Run)
+	return unreadable.Minus(k.framesLost(outputs)).Intersect(k.plan(outputs.Run, outputs.Pass).Tasks(outputs.Stream, lengthOf(record)))
 }
 
 // unreplaced is the unreadable outputs that have no replacement to read either. The caller holds mu.
@@ -62,6 +66,12 @@ func (k *keeper) replacedIn(key frame.Key) string {
 	return ""
 }
 
+// redoOf is a pass that does all that another does again.
+func redoOf(first results.Pass, name string) results.Pass {
+	first.Name, first.Redoes = name, first.Name
+	return first
+}
+
 // redosOf picks the redos of one pass.
 func redosOf(pass string, passes []results.Pass) []results.Pass {
 	return slices.DeleteFunc(slices.Clone(passes), func(p results.Pass) bool { return p.Redoes != pass })
@@ -73,7 +83,7 @@ func (k *keeper) givenUp(redo results.Pass, stream string, frames frame.Set) fra
 	outputs := frame.Series{Run: redo.Run, Pass: redo.Name, Stream: stream}
 	done, failed := k.resultDB.Done(outputs)
 	if k.resultDB.Control(redo.Run, redo.Name).Cancelled {
-		return redo.Select(stream, frames).Minus(done.Minus(failed).Minus(k.unreadable(outputs)))
+		return k.planOf(redo).Select(stream, frames).Minus(done.Minus(failed).Minus(k.unreadable(outputs)))
 	}
 	return frames.Intersect(failed)
 }
@@ -86,7 +96,7 @@ func (k *keeper) redoOutputs(ctx context.Context) {
 		unreadable, waitedOut := frameSets{}, time.Since(since) > k.Config.StoreGrace/2
 		for pass := range k.passesWithUnreadableOutputs {
 			passes, due := k.resultDB.Passes(pass.Run), frameSets{}
-			for _, stream := range k.streamsOf(pass.Run) {
+			for _, stream := range k.groupsOf(pass.Run, pass.Name) {
 				outputs := frame.Series{Run: pass.Run, Pass: pass.Name, Stream: stream}
 				k.mu.Lock()
 				frames, lost := k.unreplaced(outputs), k.view.Summary(outputs).Lost
@@ -96,7 +106,7 @@ func (k *keeper) redoOutputs(ctx context.Context) {
 					due[outputs] = due[outputs].Union(frames.Intersect(watched[outputs]))
 				}
 				for _, redo := range redosOf(pass.Name, passes) {
-					due[outputs] = due[outputs].Minus(redo.Select(stream, frames))
+					due[outputs] = due[outputs].Minus(k.planOf(redo).Select(stream, frames))
 					k.useRedone(ctx, outputs, frames, redo.Name)
 				}
 			}
@@ -127,10 +137,12 @@ func (k *keeper) passesWithUnreadableOutputs(yield func(client.Pass) bool) {
 // beginRedo begins a redo of some outputs, unless their pass is paused or cancelled. Every keeper tries. All that know
 // the same passes choose the same name, and the ledger gives a name once, so no two of these redos share a frame.
 func (k *keeper) beginRedo(ctx context.Context, of client.Pass, due frameSets, known []results.Pass) {
-	redo := results.Pass{Run: of.Run, PassSpec: client.PassSpec{Program: of.Program, Parameters: of.Parameters, Redoes: of.Name, Only: map[string]frame.Set{}}}
+	plan := k.plan(of.Run, of.Name)
+	redo := redoOf(plan.Pass, "")
+	redo.Streams, redo.Frames, redo.Only = nil, nil, map[string]frame.Set{}
 	for outputs, frames := range due {
 		if !frames.Empty() {
-			redo.Only[outputs.Stream] = frames[:min(len(frames), client.MaxRanges/len(due))] // the next redo has the rest
+			redo.Only[outputs.Stream] = plan.Spans(frames[:min(len(frames), client.MaxRanges/len(due))]) // the next redo has the rest
 		}
 	}
 	if len(redo.Only) == 0 || k.resultDB.Control(of.Run, of.Name).Halted() != nil || k.resultDB.Problem() != nil {

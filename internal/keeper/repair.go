@@ -114,10 +114,10 @@ func (p processing) Wanted(raw frame.Series, frames frame.Set) frame.Set {
 	if frames.Empty() {
 		return nil
 	}
-	outputs := raw.InPass(frame.Prompt)
-	if frames = frames.Minus(p.Final(outputs)); frames.Empty() || p.resultDB.Problem() != nil || p.farm.Load().Workers[p.Self.Location].Slots == 0 {
+	if frames = p.unprocessed(raw, frames); frames.Empty() || p.resultDB.Problem() != nil || p.farm.Load().Workers[p.Self.Location].Slots == 0 {
 		return nil
 	}
-	_, claimed := p.resultDB.Claims(outputs)
-	return frames.Minus(claimed)
+	plan := p.plan(raw.Run, frame.Prompt)
+	_, claimed := p.resultDB.Claims(frame.Series{Run: raw.Run, Pass: frame.Prompt, Stream: plan.GroupOf(raw.Stream)})
+	return frames.Minus(plan.Spans(claimed))
 }

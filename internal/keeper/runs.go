@@ -48,9 +48,14 @@ func (k *keeper) liveRun() (run uint64, ok bool) {
 }
 
 // streamsOf lists a run's streams, whatever the cluster file says by now.
-func (k *keeper) streamsOf(run uint64) (streams []string) {
+func (k *keeper) streamsOf(run uint64) []string {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	return k.streams(run)
+}
+
+// streams is streamsOf for a caller that holds mu.
+func (k *keeper) streams(run uint64) (streams []string) {
 	for _, name := range k.rawSeries(run) {
 		streams = append(streams, name.Stream)
 	}
@@ -66,7 +71,7 @@ func (k *keeper) openRun(w http.ResponseWriter, r *http.Request, t target) error
 	if err != nil || period <= 0 {
 		return wire.Errorf(http.StatusBadRequest, `"period" must be a duration such as "1s", not %.40q`, spec.Period)
 	}
-	prompt, err := k.parsePass(target{Run: t.Run, Pass: frame.Prompt}, client.PassSpec{Program: spec.Program, Parameters: spec.Parameters})
+	prompt, err := k.parsePass(target{Run: t.Run, Pass: frame.Prompt}, client.PassSpec{Program: spec.Program, Parameters: spec.Parameters, Groups: spec.Groups, Span: spec.Span, Input: spec.Input})
 	if err != nil {
 		return err
 	}
@@ -77,10 +82,10 @@ func (k *keeper) openRun(w http.ResponseWriter, r *http.Request, t target) error
 	if record.Opened == 0 {
 		record.Sequence = k.nextSequence() // a stray frame may have begun it long ago
 		record.Opened, record.Period = clock.Now().UnixMilli(), period
-		record.Program, record.Parameters = prompt.Program, prompt.Parameters
+		record = withPrompt(record, prompt.PassSpec)
 		status = http.StatusCreated
 	}
-	if opened := promptOf(t.Run, record); record.Period != period || !sameSpec(opened, prompt) {
+	if opened := k.promptOf(t.Run, record); record.Period != period || !sameSpec(opened, prompt) {
 		return wire.Errorf(http.StatusConflict, "run %d was opened otherwise: with the period %s, %s", t.Run, record.Period, describe(opened))
 	}
 	confirmed, err := k.beginPrompt(r.Context(), prompt)

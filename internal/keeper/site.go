@@ -14,6 +14,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/task"
 )
 
 // promptly is how long a store has to take an output's second copy before another is asked as well.
@@ -44,9 +45,13 @@ func (s site) Streams(run uint64) []string { return s.streamsOf(run) }
 
 func (s site) Keepers() []*cluster.Node { return *s.keepers.Load() }
 
-func (s site) Prompt(run uint64) (results.Pass, bool) {
+func (s site) Group(outputs frame.Series) task.Group { return s.mailbox.groupOf(outputs) }
+
+func (s site) Chain(run uint64) ([]results.Pass, bool) {
 	record := s.runRecord(run)
-	return promptOf(run, record), record.Opened != 0
+	// Opening the run found no mistake. If the cluster file has changed since, the prompt pass must begin all the same.
+	chain, _ := s.Config.Chain(run, s.promptOf(run, record).PassSpec, s.streamsOf(run))
+	return chain, record.Opened != 0
 }
 
 func (s site) Urgent() []uint64 { return *s.urgent.Load() }
@@ -89,6 +94,10 @@ func (s site) CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Nod
 func (s site) Closed(ctx context.Context, key frame.Key) int64 {
 	ctx, cancel := context.WithTimeout(ctx, promptly)
 	defer cancel()
+	if key.Pass != "" {
+		input, _, _ := s.resultDB.Lookup(ctx, key)
+		return input.Closed
+	}
 	for _, store := range s.Holders(key) {
 		copies, _ := protocol.List.Call(ctx, s.Client, store, protocol.Selection{Series: key.Series(), Frames: frame.SetOf(key.N)})
 		if len(copies) > 0 {

@@ -42,8 +42,8 @@ func (k *keeper) getStory(w http.ResponseWriter, r *http.Request, key target) er
 	story := client.Story{Run: key.Run, Stream: key.Stream, Frame: key.N, Copies: k.copies(ctx, key), Passes: []client.Processing{}}
 	story.State, story.Why = k.state(key)
 	for _, pass := range k.passes(key.Run) {
-		if !pass.Select(key.Stream, frame.SetOf(key.N)).Empty() {
-			story.Passes = append(story.Passes, k.processingOf(r.Context(), key.InPass(pass.Name), story.State))
+		if reader, ok := k.planOf(pass).Reader(key); ok {
+			story.Passes = append(story.Passes, k.processingOf(r.Context(), reader, story.State == client.Lost && !pass.Gathers()))
 		}
 	}
 	return wire.WriteJSON(w, http.StatusOK, story)
@@ -120,7 +120,7 @@ func (k *keeper) copies(ctx context.Context, key frame.Key) []client.Copy {
 }
 
 // processingOf gathers a frame's result in one pass, and its attempts from every keeper.
-func (k *keeper) processingOf(ctx context.Context, key frame.Key, state string) client.Processing {
+func (k *keeper) processingOf(ctx context.Context, key frame.Key, lost bool) client.Processing {
 	p := client.Processing{Pass: key.Pass}
 	keepers := k.Config.Select("", cluster.Keeper)
 	asking, cancel := context.WithTimeout(ctx, storyWait)
@@ -138,7 +138,7 @@ func (k *keeper) processingOf(ctx context.Context, key frame.Key, state string) 
 		p.Waiting = fmt.Sprintf("its result cannot be read: %v", err)
 	case committed:
 		p.Result, p.Waiting = new(k.publicResult(result)), ""
-	case state == client.Lost:
+	case lost:
 		p.Waiting = "the frame is lost, and will get no result"
 	case p.Waiting == "":
 		p.Waiting = "claimed by " + decides + ", which does not answer"

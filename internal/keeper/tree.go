@@ -75,7 +75,7 @@ func (k *keeper) exists(r *http.Request, t target) error {
 			return err
 		}
 	}
-	if t.Stream != "" && !slices.Contains(k.streamsOf(t.Run), t.Stream) {
+	if t.Stream != "" && !slices.Contains(k.groupsOf(t.Run, t.Pass), t.Stream) {
 		return wire.Errorf(http.StatusNotFound, "run %d has no stream %s", t.Run, t.Stream)
 	}
 	return nil
@@ -86,11 +86,11 @@ func (k *keeper) statFile(w http.ResponseWriter, r *http.Request, key target) er
 	if err != nil {
 		return err
 	}
-	return writeProperties(w, r, fileEntry(c.Copy), nil)
+	return writeProperties(w, r, k.fileEntry(c.Copy), nil)
 }
 
-func fileEntry(c frame.Copy) entry {
-	return entry{name: fmt.Sprint(c.Key.N), checksum: c.Sum.String(), size: c.Size, modified: milliTime(c.Closed)}
+func (k *keeper) fileEntry(c frame.Copy) entry {
+	return entry{name: fmt.Sprint(k.public(c.Key).N), checksum: c.Sum.String(), size: c.Size, modified: milliTime(c.Closed)}
 }
 
 func collections(names []string) (entries []entry) {
@@ -123,12 +123,12 @@ func (k *keeper) passEntries(_ context.Context, t target) (entries []entry, _ er
 }
 
 func (k *keeper) streamEntries(_ context.Context, t target) ([]entry, error) {
-	return collections(k.streamsOf(t.Run)), nil
+	return collections(k.groupsOf(t.Run, t.Pass)), nil
 }
 
 func (k *keeper) copyEntries(ctx context.Context, t target) (entries []entry, err error) {
 	err = k.eachCopy(ctx, t.Series(), func(c frame.Copy) error {
-		entries = append(entries, fileEntry(c))
+		entries = append(entries, k.fileEntry(c))
 		return nil
 	})
 	return entries, err

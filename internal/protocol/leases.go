@@ -58,6 +58,8 @@ type Job struct {
 	// Pass is what the program is told that its pass is called. In a redo that is the
 	// pass which is redone, so that the program can make the same bytes again.
 	Pass string
+	// First is the first frame of the task's span. The lease's key has the task's number instead.
+	First uint32
 	// Program is a name in the worker's own configuration, never a command line.
 	Program string
 	// ProgramID, if set, is the only build of it that will do.

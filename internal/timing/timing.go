@@ -76,6 +76,10 @@ const (
 // pass's program and parameters. Nobody may: a buffer takes frames of any run.
 func OpenWait(deadline time.Duration) time.Duration { return deadline / 3 }
 
+// UnknownWait is how long a prompt task waits for an input of which nobody can say whether it still exists.
+// It stays under half the deadline, so that the other half is left for the work.
+func UnknownWait(deadline time.Duration) time.Duration { return deadline * 9 / 20 }
+
 // Check says what goes wrong with a cluster file's durations, given those above, if anything does.
 // How those above must stand to each other is in this package's test.
 func Check(deadline, storeGrace time.Duration) (problems []string) {

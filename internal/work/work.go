@@ -27,17 +27,37 @@ const (
 	maxPrograms   = 1 << 10
 )
 
-// A Lease lets one worker make one attempt at one frame.
+// A Lease lets one worker make one attempt at one task.
 type Lease struct {
 	// Attempt is unique in the cluster, and begins with the worker's ID.
 	Attempt string
 	// Key has its Pass set.
 	Key frame.Key
+	// Scope is set in a pass whose tasks gather inputs.
+	Scope Scope `cbor:",omitzero"`
 	// Canary says that the attempt tests the worker, not the frame. Its output is thrown away.
 	Canary bool
 	// MAC shows the site's other keepers that one of them granted all this, to this worker.
 	MAC uint64
 }
+
+// A Scope says which of its task's inputs an attempt is given. The keeper fixes it with the lease, and the result keeps it.
+type Scope struct {
+	_ struct{} `cbor:",toarray"`
+	// Length is how many inputs the task has of each stream. The run's end cuts the last task short.
+	Length uint32
+	// Without is Missing as text, so that leases and results can be compared.
+	Without string
+}
+
+// Missing is the inputs that the attempt does without. They are numbered from 0, stream after stream.
+func (s Scope) Missing() frame.Set {
+	missing, _ := frame.ParseSet(s.Without) // a keeper wrote it
+	return missing
+}
+
+// IsZero reports whether the task is one frame, and so needs no Scope.
+func (s Scope) IsZero() bool { return s.Length == 0 }
 
 // A State is how far an attempt has got.
 type State uint8

@@ -58,7 +58,7 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 		return report
 	}
 
-	t := &task{Frame: program.Frame{Run: key.Run, Stream: key.Stream, N: key.N, Pass: job.Pass, Attempt: job.Lease.Attempt, Parameters: job.Parameters}}
+	t := &task{Frame: program.Frame{Run: key.Run, Stream: key.Stream, N: job.First, Pass: job.Pass, Attempt: job.Lease.Attempt, Parameters: job.Parameters}}
 	defer w.clear(t)
 	if err := w.gather(ctx, l, job, t); errors.Is(err, errTooLarge) {
 		report.ProgramID = w.programs.offered()[job.Program]

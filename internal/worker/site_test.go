@@ -23,7 +23,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	tasks "github.com/halcyon-daq/butterfly/internal/task"
 	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 var raw = frame.Series{Run: 1, Stream: "s000"}
@@ -181,9 +183,13 @@ func (s *site) Homes(frame.Key) []*cluster.Node   { return s.stores[:2] }
 func (s *site) Streams(uint64) []string           { return s.config.Streams() }
 func (s *site) Keepers() []*cluster.Node          { return s.config.Select(local.Ridgeway, cluster.Keeper) }
 
-func (s *site) Prompt(run uint64) (results.Pass, bool) {
-	return results.Pass{Run: run, Name: frame.Prompt, PassSpec: client.PassSpec{Program: frame.Prompt, Parameters: map[string]string{"gain": "2"}}}, true
+func (s *site) Chain(run uint64) ([]results.Pass, bool) {
+	return []results.Pass{{Run: run, Name: frame.Prompt, PassSpec: client.PassSpec{Program: frame.Prompt, Parameters: map[string]string{"gain": "2"}}}}, true
 }
+
+func (s *site) Group(frame.Series) tasks.Group { return tasks.Group{} }
+
+func (s *site) Inputs(context.Context, tasks.Plan, work.Lease) []protocol.Input { return nil }
 
 func (s *site) Urgent() []uint64            { return nil }
 func (s *site) Halts(uint64, string) string { return "" }
@@ -232,7 +238,7 @@ func (b resultDB) Pass(run uint64, _ string) (results.Pass, bool) {
 
 func (resultDB) Control(uint64, string) results.Control { return results.Control{} }
 
-func (b resultDB) Begin(_ context.Context, p results.Pass) (results.Pass, bool, error) {
+func (b resultDB) Begin(_ context.Context, p results.Pass, _ ...results.Pass) (results.Pass, bool, error) {
 	b.locked(func() { b.passes = []results.Pass{p} })
 	b.changed()
 	return p, true, nil

@@ -52,7 +52,7 @@ func (a *attempt) onTrial() bool { return a.running() && a.trial }
 
 // grant leases a frame to a worker that has a free slot.
 func (t *Table) grant(w *worker, it *item) {
-	a := t.offer(w, it.pass, work.Lease{Key: it.key})
+	a := t.offer(w, it.pass, it.series.facts.lease(it.key))
 	a.item, it.attempts = it, append(it.attempts, a)
 	it.starved = time.Time{}
 	a.third, a.trial = it.strikes == strikesToFail-1, it.suspect()

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"container/heap"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 // have no result, so a year of finished runs costs nothing.
 type series struct {
 	id         frame.Series
-	stream     int // its place in Config.Streams
+	stream     int // its place in Config.Streams, or else a hash of its name
 	facts      Facts
 	open       frame.Set // due or coming, without a result, and claimed by no other keeper
 	taken      frame.Set // the frames that have an item
@@ -65,7 +66,11 @@ func (t *Table) Changed(now time.Time, id frame.Series) {
 func (t *Table) refresh(id frame.Series) *series {
 	s := t.series[id]
 	if s == nil {
-		s = &series{id: id, stream: t.streams[id.Stream], items: map[uint32]*item{}}
+		stream, listed := t.streams[id.Stream]
+		if !listed { // a group
+			stream = int(crc32.ChecksumIEEE([]byte(id.Stream)) >> 1)
+		}
+		s = &series{id: id, stream: stream, items: map[uint32]*item{}}
 		t.series[id] = s
 	}
 	before := s.facts

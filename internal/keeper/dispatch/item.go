@@ -142,7 +142,7 @@ func (t *Table) serve(it *item, slots *budget) (settled bool) {
 	case t.othersShouldTry(it):
 		t.giveBack(it)
 		return false
-	case needy && !it.exists:
+	case needy && !it.hasInputs():
 		t.awaitFrame(it, slots)
 		return false
 	case needy:
@@ -151,6 +151,11 @@ func (t *Table) serve(it *item, slots *budget) (settled bool) {
 	}
 	it.needySince = time.Time{}
 	return !committing && !it.awaitsProgram()
+}
+
+// hasInputs reports whether an attempt can be given its inputs. Which those are is known only while the task is due.
+func (it *item) hasInputs() bool {
+	return it.exists && (it.series.facts.Scope == nil || it.series.facts.Due.Has(it.key.N))
 }
 
 // needsAttempt reports whether the frame may be tried, and has no attempt that is still counted on.

@@ -31,7 +31,7 @@ func (id WorkerID) Name() string {
 // mac authenticates a lease together with its worker. A guess can be tested only by asking a keeper, so 64 bits are enough.
 func macOf(l work.Lease, key []byte, to WorkerID) uint64 {
 	mac := hmac.New(sha256.New, key)
-	fmt.Fprintf(mac, "%q %q %q %t", to, l.Attempt, l.Key, l.Canary)
+	fmt.Fprintf(mac, "%q %q %q %t %d %q", to, l.Attempt, l.Key, l.Canary, l.Scope.Length, l.Scope.Without)
 	return binary.BigEndian.Uint64(mac.Sum(nil))
 }
 
@@ -53,6 +53,8 @@ type Facts struct {
 	AcceptFailures bool
 	// Due is the frames that the pass selects and that this site can read now.
 	Due frame.Set
+	// Scope is set if the pass's tasks gather inputs. It fixes those of an attempt at a task that is Due.
+	Scope func(n uint32) work.Scope
 	// Coming is the frames that the pass selects, and that this site expects to have before the other does.
 	Coming frame.Set
 	// Done is the frames with a result, of which the Failed are a part.
@@ -62,6 +64,14 @@ type Facts struct {
 }
 
 func (f Facts) active() bool { return f.Program != "" && f.Halted == "" }
+
+// lease is the lease of a task, before it is named and signed.
+func (f Facts) lease(key frame.Key) work.Lease {
+	if f.Scope == nil {
+		return work.Lease{Key: key}
+	}
+	return work.Lease{Key: key, Scope: f.Scope(key.N)}
+}
 
 func (f Facts) succeeded() frame.Set { return f.Done.Minus(f.Failed) }
 

@@ -129,8 +129,9 @@ func (t *Table) sendCanaries(p *pass, slots *budget) {
 			continue
 		}
 		d.canaryAt = t.now.Add(retryAfter)
-		if key, found := t.sample(p); found && d.worker.runs(p) {
-			d.canary = t.offer(d.worker, p, work.Lease{Key: key, Canary: true})
+		if lease, found := t.sample(p); found && d.worker.runs(p) {
+			lease.Canary = true
+			d.canary = t.offer(d.worker, p, lease)
 			t.counts.Canaries++
 		}
 	}
@@ -138,25 +139,25 @@ func (t *Table) sendCanaries(p *pass, slots *budget) {
 
 // sample picks a canary: a frame that the pass has processed, another each time. If there is none,
 // any frame will do that has not just failed, since to succeed on it proves as much.
-func (t *Table) sample(p *pass) (key frame.Key, found bool) {
+func (t *Table) sample(p *pass) (lease work.Lease, found bool) {
 	p.canaries++
 	streams := p.streams
 	for i := range streams {
 		id := p.series(streams[(p.canaries+uint64(i))%uint64(len(streams))])
 		facts := t.config.Facts(id)
 		if good := facts.Due.Intersect(facts.succeeded()); !good.Empty() {
-			return id.At(scatter(good, p.canaries)), true
+			return facts.lease(id.At(scatter(good, p.canaries))), true
 		}
 		untried := facts.Due.Minus(facts.Failed)
 		if found || untried.Empty() {
 			continue
 		}
-		key = id.At(scatter(untried, p.canaries))
-		it := t.findItem(key)
+		lease = facts.lease(id.At(scatter(untried, p.canaries)))
+		it := t.findItem(lease.Key)
 		found = it == nil || it.failures()+it.deaths == 0
 	}
 	// With nothing else, the failed frame itself shows when the program has been mended.
-	return key, key.Stream != ""
+	return lease, lease.Key.Stream != ""
 }
 
 // scatter picks a member of a set. Successive turns fall far apart, and so outside any run of bad frames.

@@ -2,6 +2,8 @@
 // which worker is to try each, and what to commit. It does no I/O and reads no clock.
 // Package leasing tells a Table what happens, and carries out the Actions that it returns.
 //
+// Where this package says frame, any task is meant: one of many inputs differs only in its lease's Scope.
+//
 // A frame goes through these stages:
 //
 //  1. It waits in its pass's backlog, as a member of a set of numbers (backlog.go).

@@ -95,6 +95,8 @@ func (t *Table) whyWaiting(key frame.Key, it *item) string {
 		return "another keeper has claimed it"
 	case facts.Coming.Has(key.N):
 		return "it is on its way from its buffer"
+	case !facts.Due.Has(key.N) && facts.Scope != nil:
+		return "some of its inputs are neither at this site nor known to be lost"
 	case !facts.Due.Has(key.N):
 		return "this site has no readable copy, or the pass does not select it"
 	case p != nil && p.stalled != "":

@@ -27,31 +27,37 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/task"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // stepGap is the least time between Steps. Under load it gathers events into batches.
 const stepGap = 5 * time.Millisecond
 
-// A Site is what the keeper knows of its stores. All but CopyOutput and Closed answer from memory.
+// A Site is what the keeper knows of its stores. All but Inputs, CopyOutput and Closed answer from memory.
 type Site interface {
 	// Readable is the raw frames that a live store of this site has now.
 	Readable(s frame.Series) frame.Set
 	// Coming is the raw frames in transit that this site expects to have before the other does.
 	Coming(s frame.Series) frame.Set
+	// Group is the state of a series of tasks that gather inputs.
+	Group(outputs frame.Series) task.Group
+	// Inputs says where a worker finds each input of such a task.
+	Inputs(ctx context.Context, plan task.Plan, lease work.Lease) []protocol.Input
 	// Holders is the live stores of this site that have a raw frame.
 	Holders(key frame.Key) []*cluster.Node
 	// Homes is the live stores of this site that would take an output, the best first.
 	Homes(key frame.Key) []*cluster.Node
 	// CopyOutput has a second machine take the output with this key and sum, and returns that machine's description of it.
 	CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Node) (frame.Copy, error)
-	// Closed asks a store when a raw frame closed, in Unix milliseconds. It is 0 if none answers promptly.
+	// Closed asks when a raw frame closed, or the last frame of a committed task, in Unix milliseconds. It is 0 without a prompt answer.
 	Closed(ctx context.Context, key frame.Key) int64
 	// Keepers is this site's live keepers, this one included, in the file's order.
 	Keepers() []*cluster.Node
 	// Streams is a run's streams, which may not be those of today's cluster file.
 	Streams(run uint64) []string
-	// Prompt is the pass that a run was opened with. A run may never be opened.
-	Prompt(run uint64) (_ results.Pass, opened bool)
+	// Chain is the prompt pass that a run was opened with, and then those that begin with it. A run may never be opened.
+	Chain(run uint64) (_ []results.Pass, opened bool)
 	// Urgent is the runs that dispatch.Urgent picks.
 	Urgent() []uint64
 	// Votes has the commonest build of each program, among the workers of all keepers.
@@ -67,7 +73,7 @@ type DB interface {
 	Passes(run uint64) []results.Pass
 	Pass(run uint64, name string) (_ results.Pass, begun bool)
 	Control(run uint64, pass string) results.Control
-	Begin(ctx context.Context, p results.Pass) (results.Pass, bool, error)
+	Begin(ctx context.Context, p results.Pass, followers ...results.Pass) (results.Pass, bool, error)
 	Done(s frame.Series) (done, failed frame.Set)
 	Claims(s frame.Series) (mine, others frame.Set)
 	Claim(ctx context.Context, keys []frame.Key) (won []frame.Key, err error)
@@ -127,7 +133,7 @@ func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
 		widths[name] = program.Slots
 	}
 	d.table = dispatch.New(dispatch.Config{
-		Workers: names(n.Config.Select("", cluster.Worker)), Programs: slices.Collect(maps.Keys(n.Config.Programs)),
+		Workers: cluster.Names(n.Config.Select("", cluster.Worker)), Programs: slices.Collect(maps.Keys(n.Config.Programs)),
 		Name: strings.ToLower(rand.Text()[:6]), LeaseKey: key, Streams: n.Config.Streams(), Deadline: n.Config.Deadline, Facts: d.facts,
 		MaxSlots: func(node string) int { return d.workers[node].SlotsInAll() }, Widths: widths,
 	})
@@ -214,13 +220,23 @@ func (d *Dispatcher) keeperState() dispatch.KeeperState {
 func (d *Dispatcher) refresh(ctx context.Context, now time.Time, s frame.Series) {
 	switch {
 	case s.Stream == "":
-		for _, s.Stream = range d.site.Streams(s.Run) {
+		streams := d.site.Streams(s.Run)
+		for _, s.Stream = range streams {
 			d.refresh(ctx, now, s)
+		}
+		for _, p := range d.resultDB.Passes(s.Run) {
+			if p.Gathers() && (s.Raw() || s.Pass == p.Name) {
+				for _, s.Stream = range d.plan(p.Run, p.Name).GroupNames(streams) {
+					d.table.Changed(now, s.InPass(p.Name))
+				}
+			}
 		}
 	case s.Raw():
 		passes := d.resultDB.Passes(s.Run)
 		for _, p := range passes {
-			d.table.Changed(now, s.InPass(p.Name))
+			if !p.Gathers() { // the keeper says when the tasks of those change
+				d.table.Changed(now, s.InPass(p.Name))
+			}
 		}
 		if !slices.ContainsFunc(passes, isPrompt) && !d.beginning[s.Run] && !d.site.Readable(s).Empty() {
 			d.beginning[s.Run] = true
@@ -238,16 +254,26 @@ func (d *Dispatcher) pass(run uint64, name string) results.Pass {
 	return p
 }
 
+func (d *Dispatcher) plan(run uint64, name string) task.Plan {
+	return task.NewPlan(d.pass(run, name), func(input string) results.Pass { return d.pass(run, input) })
+}
+
 // facts gathers what the stores and the ledger say of a series of outputs.
 func (d *Dispatcher) facts(s frame.Series) (f dispatch.Facts) {
-	p := d.pass(s.Run, s.Pass)
+	p := d.plan(s.Run, s.Pass)
 	if p.Name == "" {
 		return f
 	}
-	if isPrompt(p) { // before Due: a frame that arrives meanwhile must not be seen as neither
-		f.Coming = d.site.Coming(s.InPass(""))
+	f.Program = p.Program
+	if p.Gathers() {
+		group := d.site.Group(s)
+		f.Due, f.Scope = group.Ready, group.Scope
+	} else {
+		if isPrompt(p.Pass) { // before Due: a frame that arrives meanwhile must not be seen as neither
+			f.Coming = d.site.Coming(s.InPass(""))
+		}
+		f.Due = p.Select(s.Stream, d.site.Readable(s.InPass("")))
 	}
-	f.Program, f.Due = p.Program, p.Select(s.Stream, d.site.Readable(s.InPass("")))
 	control := d.resultDB.Control(s.Run, s.Pass)
 	f.ProgramID, f.AcceptFailures, f.Halted = control.ProgramID, control.AcceptFailures, d.site.Halts(s.Run, s.Pass)
 	if err := control.Halted(); err != nil {

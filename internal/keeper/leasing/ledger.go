@@ -34,9 +34,9 @@ func (d *Dispatcher) beginPrompt(ctx context.Context, run uint64) {
 		if _, begun := d.resultDB.Pass(run, frame.Prompt); begun {
 			return
 		}
-		prompt, opened := d.site.Prompt(run)
+		chain, opened := d.site.Chain(run)
 		if (opened || time.Since(first) >= timing.OpenWait(d.node.Config.Deadline)) && d.resultDB.Problem() == nil {
-			_, fresh, err := d.resultDB.Begin(ctx, prompt)
+			_, fresh, err := d.resultDB.Begin(ctx, chain[0], chain[1:]...)
 			if err == nil && fresh && !opened {
 				d.node.Log.Warn("nobody has opened a run, so its prompt pass has begun without parameters", "run", run)
 			}
@@ -79,14 +79,24 @@ func (d *Dispatcher) commit(ctx context.Context, c dispatch.Commit) {
 	d.table.Committed(time.Now(), c, outcome)
 }
 
+// lastInput is the input of an attempt that has the highest number. It is the zero key if all were missing.
+func (d *Dispatcher) lastInput(lease work.Lease) (last frame.Key) {
+	for in := range d.plan(lease.Key.Run, lease.Key.Pass).Inputs(lease.Key, lease.Scope) {
+		if !in.Missing && in.Key.N >= last.N {
+			last = in.Key
+		}
+	}
+	return last
+}
+
 // copyAndCommit has an attempt's output copied to a second machine, and then commits its result.
 func (d *Dispatcher) copyAndCommit(ctx context.Context, c dispatch.Commit) (dispatch.Outcome, error) {
 	r := results.Result{
 		Key: c.Key, Attempt: c.Attempt, Site: d.node.Self.Location, Worker: c.Worker.Name(), ProgramID: c.ProgramID,
-		Work: c.Work, Error: c.Error,
+		Work: c.Work, Error: c.Error, Scope: c.Scope,
 	}
 	closed := make(chan int64, 1)
-	d.calls.Go(func() { closed <- d.site.Closed(ctx, c.Key.InPass("")) })
+	d.calls.Go(func() { closed <- d.site.Closed(ctx, d.lastInput(c.Lease)) })
 	if c.State == work.Failed {
 		r.Failed = true
 	} else {

@@ -1,11 +1,13 @@
 package leasing
 
 import (
+	"context"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/permit"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
@@ -14,16 +16,32 @@ import (
 func (d *Dispatcher) PermitKey() permit.Key { return d.permits.Key(time.Now()) }
 
 // permit says what a lease lets its worker do at the stores.
-func (d *Dispatcher) permit(to wire.Peer, lease work.Lease) permit.Token {
-	key := lease.Key
+func (d *Dispatcher) permit(to wire.Peer, job protocol.Job) permit.Token {
+	lease, key := job.Lease, job.Lease.Key
 	return d.permits.Issue(time.Now(), permit.Permit{
 		Worker:    to.String(),
 		Attempt:   lease.Attempt,
-		Inputs:    []permit.Input{{Series: key.Series().InPass(""), Frames: frame.Span(key.N, key.N+1)}},
+		Inputs:    readBy(job),
 		Output:    key,
-		MaxOutput: d.node.Config.MaxOutput(d.pass(key.Run, key.Pass).Program),
+		MaxOutput: d.node.Config.MaxOutput(job.Program),
 		ReadOnly:  lease.Canary,
 	})
+}
+
+// readBy is all that a job reads: of each series, one range. That keeps a permit short, however scattered the missing inputs are.
+func readBy(job protocol.Job) (inputs []permit.Input) {
+	if key := job.Lease.Key; len(job.Inputs) == 0 {
+		return []permit.Input{{Series: key.Series().InPass(""), Frames: frame.SetOf(key.N)}}
+	}
+	places := map[frame.Series]int{}
+	for _, in := range job.Inputs {
+		if i, seen := places[in.Key.Series()]; seen {
+			inputs[i].Frames[0].To = in.Key.N + 1
+		} else if in.Missing == "" {
+			places[in.Key.Series()], inputs = len(inputs), append(inputs, permit.Input{Series: in.Key.Series(), Frames: frame.SetOf(in.Key.N)})
+		}
+	}
+	return inputs
 }
 
 // held finds the leases of those attempts that the worker is running. The caller holds mu.
@@ -37,10 +55,10 @@ func (d *Dispatcher) held(id dispatch.WorkerID, attempts []string) (leases []wor
 }
 
 // renew gives each of a worker's leases a new permit.
-func (d *Dispatcher) renew(to wire.Peer, leases []work.Lease) map[string]permit.Token {
+func (d *Dispatcher) renew(ctx context.Context, to wire.Peer, leases []work.Lease) map[string]permit.Token {
 	permits := map[string]permit.Token{}
 	for _, lease := range leases {
-		permits[lease.Attempt] = d.permit(to, lease)
+		permits[lease.Attempt] = d.job(ctx, to, lease).Permit
 	}
 	return permits
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/task"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 	"github.com/halcyon-daq/butterfly/internal/work"
@@ -59,8 +60,8 @@ func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.Poll
 	if wait {
 		orders = d.await(ctx, id, woken)
 	}
-	answer := d.brief(from, orders)
-	answer.Permits = d.renew(from, renewed)
+	answer := d.brief(ctx, from, orders)
+	answer.Permits = d.renew(ctx, from, renewed)
 	return answer, nil
 }
 
@@ -115,19 +116,33 @@ func identify(from wire.Peer, secret [16]byte) dispatch.WorkerID {
 }
 
 // brief adds to each new lease what its worker needs to know.
-func (d *Dispatcher) brief(to wire.Peer, orders work.Orders) protocol.PollAnswer {
+func (d *Dispatcher) brief(ctx context.Context, to wire.Peer, orders work.Orders) protocol.PollAnswer {
 	answer := protocol.PollAnswer{Drop: orders.Drop, Weight: d.weight()}
+	inputs := 0
 	for _, lease := range orders.Start {
-		pass, homes := d.pass(lease.Key.Run, lease.Key.Pass), d.site.Homes(lease.Key)
-		answer.Start = append(answer.Start, protocol.Job{
-			Lease: lease, Pass: d.firstPass(pass), Program: pass.Program, Parameters: pass.Parameters,
-			ProgramID: d.resultDB.Control(pass.Run, pass.Name).ProgramID,
-			Holders:   names(d.site.Holders(lease.Key.InPass(""))),
-			Homes:     names(homes[:min(len(homes), homesOffered)]),
-			Permit:    d.permit(to, lease),
-		})
+		job := d.job(ctx, to, lease)
+		answer.Start = append(answer.Start, job)
+		if inputs += len(job.Inputs); inputs > task.MaxInputs {
+			break // one message has only so much room, and the worker asks again at once
+		}
 	}
 	return answer
+}
+
+func (d *Dispatcher) job(ctx context.Context, to wire.Peer, lease work.Lease) protocol.Job {
+	plan, homes := d.plan(lease.Key.Run, lease.Key.Pass), d.site.Homes(lease.Key)
+	job := protocol.Job{
+		Lease: lease, Pass: d.firstPass(plan.Pass), First: plan.First(lease.Key.N), Program: plan.Program, Parameters: plan.Parameters,
+		ProgramID: d.resultDB.Control(plan.Run, plan.Name).ProgramID,
+		Homes:     cluster.Names(homes[:min(len(homes), homesOffered)]),
+	}
+	if plan.Gathers() {
+		job.Inputs = d.site.Inputs(ctx, plan, lease)
+	} else {
+		job.Holders = cluster.Names(d.site.Holders(lease.Key.InPass("")))
+	}
+	job.Permit = d.permit(to, job)
+	return job
 }
 
 // firstPass names the pass that a redo goes back to, or else the pass itself.
@@ -136,14 +151,6 @@ func (d *Dispatcher) firstPass(p results.Pass) string {
 		return p.Name
 	}
 	return cmp.Or(d.firstPass(d.pass(p.Run, p.Redoes)), p.Redoes)
-}
-
-func names(nodes []*cluster.Node) []string {
-	names := make([]string, len(nodes))
-	for i, n := range nodes {
-		names[i] = n.Name
-	}
-	return names
 }
 
 func (d *Dispatcher) weigh(_ context.Context, from wire.Peer, _ struct{}) (protocol.Weight, error) {

@@ -178,9 +178,9 @@ func (db *DB) Unclaim(keys []frame.Key) {
 
 // Begin begins a pass, unless the run has one of that name, and returns the one that it has.
 // fresh says whether this call began it, or may have, if the ledger's answer was lost.
-func (db *DB) Begin(ctx context.Context, p results.Pass) (winner results.Pass, fresh bool, err error) {
+func (db *DB) Begin(ctx context.Context, p results.Pass, followers ...results.Pass) (winner results.Pass, fresh bool, err error) {
 	fresh, err = db.writeUntilDone(ctx, func() (t *results.Txn, err error) {
-		t, winner, err = db.core.Begin(p)
+		t, winner, err = db.core.Begin(p, followers...)
 		return t, err
 	})
 	return winner, fresh, err

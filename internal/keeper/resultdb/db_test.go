@@ -193,7 +193,7 @@ func TestFirstPassWins(t *testing.T) {
 	racers.Wait()
 	passes := b.keeper("new").Passes(2)
 	for _, w := range winners {
-		if len(passes) != 1 || w.Program != passes[0].Program || !w.Select("s", frame.Span(0, 5)).Equal(frame.Span(3, 5)) {
+		if len(passes) != 1 || w.Program != passes[0].Program || !w.Frames.Intersect(frame.Span(0, 5)).Equal(frame.Span(3, 5)) {
 			t.Fatalf("one keeper was given %+v, and the run has %+v", w, passes)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // Every value is a format byte and then CBOR.
@@ -59,7 +61,8 @@ func inflate[T any](data []byte) (v T, err error) {
 // apart because they do not compress, and would spoil the statistics of what does.
 type table struct {
 	Checksums []byte `cbor:"1,keyasint"`
-	Columns   []byte `cbor:"2,keyasint"` // deflated
+	Columns   []byte `cbor:"2,keyasint"`           // deflated
+	Scopes    []byte `cbor:"3,keyasint,omitempty"` // deflated; only in a pass whose tasks gather inputs
 }
 
 // columns puts like with like, and small differences in place of large numbers.
@@ -82,6 +85,7 @@ type columns struct {
 func encodeResults(results []*Result) []byte {
 	var t table
 	var c columns
+	var scopes []work.Scope
 	previous := &Result{}
 	for _, r := range results {
 		t.Checksums = binary.BigEndian.AppendUint32(append(t.Checksums, r.Sum[:]...), r.Adler)
@@ -97,7 +101,11 @@ func encodeResults(results []*Result) []byte {
 		c.Committed = append(c.Committed, r.Committed-previous.Committed)
 		c.Work = append(c.Work, r.Work.Milliseconds())
 		c.Wait = append(c.Wait, r.Committed-r.Closed-r.Work.Milliseconds())
+		scopes = append(scopes, r.Scope)
 		previous = r
+	}
+	if slices.ContainsFunc(scopes, func(s work.Scope) bool { return !s.IsZero() }) {
+		t.Scopes = deflate(scopes)
 	}
 	t.Columns = deflate(c)
 	return encode(t)
@@ -112,7 +120,13 @@ func decodeResults(pass passID, data []byte) ([]*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !c.allOfLength(len(c.Stream)) || len(t.Checksums) != len(c.Stream)*checksumBytes {
+	scopes := make([]work.Scope, len(c.Stream))
+	if len(t.Scopes) > 0 {
+		if scopes, err = inflate[[]work.Scope](t.Scopes); err != nil {
+			return nil, err
+		}
+	}
+	if !c.allOfLength(len(c.Stream)) || len(scopes) != len(c.Stream) || len(t.Checksums) != len(c.Stream)*checksumBytes {
 		return nil, fmt.Errorf("%w: columns differ in length", errMalformed)
 	}
 	results := make([]*Result, len(c.Stream))
@@ -124,7 +138,7 @@ func decodeResults(pass passID, data []byte) ([]*Result, error) {
 		}
 		checksums := t.Checksums[i*checksumBytes:]
 		results[i] = &Result{
-			Key: pass.series(stream).At(uint32(n)), Failed: c.Failed[i], Error: c.Error[i],
+			Key: pass.series(stream).At(uint32(n)), Failed: c.Failed[i], Error: c.Error[i], Scope: scopes[i],
 			Attempt: c.Attempt[i], Site: c.Site[i], Worker: c.Worker[i], ProgramID: c.ProgramID[i],
 			Sum: frame.Sum(checksums), Adler: binary.BigEndian.Uint32(checksums[len(frame.Sum{}):]), Size: c.Size[i],
 			Closed: committed - c.Work[i] - c.Wait[i], Committed: committed, Work: time.Duration(c.Work[i]) * time.Millisecond,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 var testPass = passID{1, frame.Prompt}
@@ -21,6 +22,14 @@ func sample() []*Result {
 
 func equalResults(a, b []*Result) bool {
 	return slices.EqualFunc(a, b, func(a, b *Result) bool { return *a == *b })
+}
+
+func TestScopesSurviveEncoding(t *testing.T) {
+	results := sample()
+	results[0].Scope, results[1].Scope = work.Scope{Length: 4, Without: "4-7"}, work.Scope{Length: 1}
+	if got, err := decodeResults(testPass, encodeResults(results)); err != nil || !equalResults(got, results) {
+		t.Fatalf("got %v, %v", got, err)
+	}
 }
 
 func TestResultsSurviveEncoding(t *testing.T) {

@@ -250,8 +250,8 @@ func (c *Core) AbandonAll(why error) {
 }
 
 // Begin returns the transaction that begins a pass, or none once there is a pass
-// of that name, which it returns instead.
-func (c *Core) Begin(p Pass) (*Txn, Pass, error) {
+// of that name, which it returns instead. Those of the followers whose names are free begin with it.
+func (c *Core) Begin(p Pass, followers ...Pass) (*Txn, Pass, error) {
 	id, value := passID{p.Run, p.Name}, encode(p)
 	if err := checkResultKey(id.series("any").At(0)); err != nil {
 		return nil, Pass{}, err
@@ -264,10 +264,19 @@ func (c *Core) Begin(p Pass) (*Txn, Pass, error) {
 	case len(value) > maxPass:
 		return nil, Pass{}, fmt.Errorf("the pass takes %d bytes to describe, and may take %d", len(value), maxPass)
 	}
-	return c.guarded(Txn{
+	t := Txn{
 		If:   []Condition{absent(id.key(kindBegun)), absent(goneKey(p.Run))},
 		Then: []Op{{Key: id.key(kindBegun), Value: deflater.EncodeAll(value, nil)}},
-	}), Pass{}, nil
+	}
+	taken := map[string]bool{}
+	for _, f := range followers {
+		// A follower was checked against the input that comes before it here, and not against another pass of that name.
+		id := passID{f.Run, f.Name}
+		if taken[f.Name] = taken[f.Input] || c.passStates[id] != nil; !taken[f.Name] {
+			t.If, t.Then = append(t.If, absent(id.key(kindBegun))), append(t.Then, Op{Key: id.key(kindBegun), Value: deflate(f)})
+		}
+	}
+	return c.guarded(t), Pass{}, nil
 }
 
 // guarded adds what every transaction carries: it fails in a ledger that has

@@ -16,11 +16,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/task"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 var (
@@ -44,6 +44,9 @@ type Result struct {
 	Attempt, Site, Worker string
 	// ProgramID names the build of the program that made the result.
 	ProgramID string
+
+	// Scope says which inputs the attempt had.
+	Scope work.Scope
 
 	// Sum, Adler and Size describe the output.
 	Sum   frame.Sum
@@ -79,29 +82,11 @@ func checkResultKey(k frame.Key) error {
 
 // weight is more than the bytes that the result adds to a table.
 func (r Result) weight() int {
-	return 80 + len(r.Key.Stream) + len(r.Error) + len(r.Attempt) + len(r.Site) + len(r.Worker) + len(r.ProgramID)
+	return 80 + len(r.Key.Stream) + len(r.Error) + len(r.Attempt) + len(r.Site) + len(r.Worker) + len(r.ProgramID) + len(r.Scope.Without)
 }
 
-// A Pass is one processing of a run. It is fixed when it begins; its Control is not.
-type Pass struct {
-	Run  uint64
-	Name string
-	client.PassSpec
-}
-
-// Select returns those of a stream's frames that the pass is to process.
-func (p Pass) Select(stream string, of frame.Set) frame.Set {
-	if len(p.Only) > 0 {
-		of = of.Intersect(p.Only[stream])
-	}
-	switch {
-	case len(p.Streams) > 0 && !slices.Contains(p.Streams, stream):
-		return nil
-	case p.Frames.Empty():
-		return of
-	}
-	return of.Intersect(p.Frames)
-}
+// A Pass is fixed when it begins; its Control is not.
+type Pass = task.Pass
 
 // An Archive keeps packs of results, and backups, in the stores. Packs' keys are in frame.PackStream.
 // A ledger that has gone backwards uses a key again for other bytes, so both are kept.

@@ -1,0 +1,58 @@
+package cluster
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/task"
+)
+
+// A Pass is one that every run gets. Its keys are those of a client.PassSpec.
+type Pass struct {
+	Program    string              `yaml:"program,omitempty"`
+	Parameters map[string]string   `yaml:"parameters,omitempty"`
+	Groups     map[string][]string `yaml:"groups,omitempty"`
+	Span       *uint32             `yaml:"span,omitempty"`
+	Input      string              `yaml:"input,omitempty"`
+}
+
+// Fill gives a spec those of the pass's keys that it does not set itself.
+func (p Pass) Fill(spec client.PassSpec) client.PassSpec {
+	spec.Program, spec.Span, spec.Input = cmp.Or(spec.Program, p.Program), cmp.Or(spec.Span, p.Span), cmp.Or(spec.Input, p.Input)
+	if len(spec.Parameters) == 0 {
+		spec.Parameters = p.Parameters
+	}
+	if len(spec.Groups) == 0 {
+		spec.Groups = p.Groups
+	}
+	return spec
+}
+
+// Chain is the passes that a run begins with: the given prompt pass, and the file's others. See task.Chain.
+func (c *Config) Chain(run uint64, prompt client.PassSpec, streams []string) ([]task.Pass, error) {
+	specs := map[string]client.PassSpec{}
+	for name, pass := range c.Passes {
+		pass.Program = cmp.Or(pass.Program, frame.Prompt)
+		specs[name] = pass.Fill(client.PassSpec{})
+	}
+	specs[frame.Prompt] = prompt
+	return task.Chain(run, specs, streams)
+}
+
+func (c checker) passes() {
+	for _, name := range slices.Sorted(maps.Keys(c.config.Passes)) {
+		key, pass := "passes."+name, c.config.Passes[name]
+		c.name(key, name)
+		_, known := c.config.Programs[cmp.Or(pass.Program, frame.Prompt)]
+		c.must(known, key, "its program %q is not among the programs", cmp.Or(pass.Program, frame.Prompt))
+		c.must(name != frame.Prompt || pass.Input == "", key+".input", "the prompt pass reads the raw frames")
+		for parameter := range pass.Parameters {
+			c.name(key+".parameters."+parameter, parameter)
+		}
+	}
+	_, err := c.config.Chain(0, c.config.Passes[frame.Prompt].Fill(client.PassSpec{}), c.config.Streams())
+	c.must(err == nil, "passes", "%v", err)
+}

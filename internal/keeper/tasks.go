@@ -1,0 +1,241 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/task"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/work"
+)
+
+// Package task decides what the tasks of a pass with groups, a span or an input are, and which are ready.
+// This file tells it what the catalog and the ledger say of their inputs. A pass that has none of those
+// keys needs nothing here: a frame that the site can read is a task that is ready.
+
+// plan is a pass's plan. One that has not begun is taken to have a task for each frame.
+func (k *keeper) plan(run uint64, pass string) task.Plan {
+	p, _ := k.resultDB.Pass(run, pass)
+	p.Run, p.Name = run, pass
+	return k.planOf(p)
+}
+
+func (k *keeper) planOf(p results.Pass) task.Plan {
+	return task.NewPlan(p, func(name string) results.Pass {
+		input, _ := k.resultDB.Pass(p.Run, name)
+		return input
+	})
+}
+
+// lengthOf is how many frames a run's streams are to have.
+func lengthOf(run inventory.RunRecord) task.Length {
+	if !run.Ended {
+		return task.Endless
+	}
+	return func(string) uint32 { return run.Frames }
+}
+
+// groupsOf lists the names under which a pass has its results. The pass "" has the raw streams.
+func (k *keeper) groupsOf(run uint64, pass string) []string {
+	return k.plan(run, pass).GroupNames(k.streamsOf(run))
+}
+
+// postTasks works out the ready tasks of the runs that have changed, for the dispatcher. The caller holds mu.
+func (k *keeper) postTasks() {
+	if !k.resultDB.Loaded() {
+		return
+	}
+	changed := k.changedRuns
+	k.changedRuns = map[uint64]struct{}{}
+	for run := range changed {
+		groups := map[frame.Series]task.Group{}
+		record, _ := k.view.Run(run)
+		for _, pass := range k.resultDB.Passes(run) {
+			if pass.Gathers() && !record.Deleted() {
+				k.findReady(k.planOf(pass), groups)
+			}
+		}
+		before := k.mailbox.postGroups(run, groups)
+		for outputs := range before {
+			if _, still := groups[outputs]; !still {
+				k.dispatcher.Changed(outputs)
+			}
+		}
+		for outputs, group := range groups {
+			// Which inputs are missing may have changed even if the same tasks are ready.
+			if done, _ := k.resultDB.Done(outputs); !group.Ready.Union(before[outputs].Ready).Minus(done).Empty() {
+				k.dispatcher.Changed(outputs)
+			}
+		}
+	}
+}
+
+// findReady adds the state of each of a pass's groups. The caller holds mu.
+func (k *keeper) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
+	record, _ := k.view.Run(plan.Run)
+	if record.Ended && plan.TooLarge(record.Frames) != nil {
+		return
+	}
+	var due frame.Set // the frames that may be given up on
+	if plan.Name == frame.Prompt && !k.resultDB.Control(plan.Run, plan.Name).Cancelled {
+		due = k.reached(plan.Run)
+	}
+	for _, group := range plan.GroupNames(k.streams(plan.Run)) {
+		outputs := frame.Series{Run: plan.Run, Pass: plan.Name, Stream: group}
+		done, _ := k.resultDB.Done(outputs)
+		awaited := due.Minus(plan.Spans(done))
+		groups[outputs] = plan.Group(group, lengthOf(record), func(s frame.Series) task.Supply {
+			_, failed := k.resultDB.Done(s)
+			supply := task.Supply{Here: k.readableHere(s), Missing: k.lostForGood(s).Union(failed)}
+			if plan.Name == frame.Prompt { // no other pass has a deadline
+				supply.Unknown = k.overdue(s, awaited.Minus(supply.Missing))
+			}
+			return supply
+		})
+	}
+}
+
+// readableHere is the raw frames, or the committed outputs or their replacements, that this site can read. The caller holds mu.
+func (k *keeper) readableHere(s frame.Series) frame.Set {
+	here := k.view.Summary(s).Here
+	if s.Raw() {
+		return here
+	}
+	done, failed := k.resultDB.Done(s)
+	here = here.Intersect(done).Minus(failed)
+	for redo, replaced := range (*k.replacements.Load())[s] {
+		here = here.Union(replaced.Intersect(k.unreadable(s)).Intersect(k.readableHere(s.InPass(redo))))
+	}
+	return here
+}
+
+// lostForGood is the raw frames that are lost, or the outputs that nobody has and nobody can make. The caller holds mu.
+func (k *keeper) lostForGood(s frame.Series) frame.Set {
+	if s.Raw() {
+		return k.view.Summary(s).Lost
+	}
+	lost := k.framesLost(s)
+	done, _ := k.resultDB.Done(s)
+	return lost.Minus(done).Union(lost.Intersect(k.view.Summary(s).Lost))
+}
+
+// framesLost is the tasks that are one frame, and whose frame is lost. Any other task runs whatever it lacks. The caller holds mu.
+func (k *keeper) framesLost(outputs frame.Series) frame.Set {
+	if p, _ := k.resultDB.Pass(outputs.Run, outputs.Pass); p.Gathers() {
+		return nil
+	}
+	return k.view.Summary(outputs.InPass("")).Lost
+}
+
+// reached is the frame numbers that any of a run's streams has had, or that its end calls for.
+// It is a set, so that one stray frame with a high number stands for no others. The caller holds mu.
+func (k *keeper) reached(run uint64) (numbers frame.Set) {
+	if record, _ := k.view.Run(run); record.Ended {
+		return frame.Span(0, record.Frames)
+	}
+	for _, s := range k.view.Series(run, "") {
+		numbers = numbers.Union(k.view.Record(s).Offered())
+	}
+	return numbers
+}
+
+// overdue is those of some frames that no answering machine has had, for as long as a prompt task may wait. The caller holds mu.
+func (k *keeper) overdue(raw frame.Series, awaited frame.Set) (overdue frame.Set) {
+	k.unknown[raw], overdue = k.unknown[raw].Look(time.Now(), k.view.Unreadable(raw, awaited), timing.UnknownWait(k.Config.Deadline))
+	if len(k.unknown[raw]) == 0 {
+		delete(k.unknown, raw)
+	} else {
+		k.changedRuns[raw.Run] = struct{}{} // time alone will change it
+	}
+	return overdue
+}
+
+// Inputs says where a worker finds each input of an attempt, or why it has to do without.
+func (s site) Inputs(ctx context.Context, plan task.Plan, lease work.Lease) (inputs []protocol.Input) {
+	ctx, cancel := context.WithTimeout(ctx, promptly)
+	defer cancel()
+	for in := range plan.Inputs(lease.Key, lease.Scope) {
+		input := protocol.Input{Stream: in.Key.Stream, N: in.Frame}
+		switch {
+		case in.Missing:
+			input.Missing = s.whyMissing(in.Key)
+		case in.Key.Pass == "":
+			input.Key, input.Holders = in.Key, cluster.Names(s.Holders(in.Key))
+		default:
+			input.Key = in.Key.InPass(cmp.Or(s.replacedIn(in.Key), in.Key.Pass))
+			// Without its checksum a rival output might be read. With no holders the worker gives the lease back.
+			if result, found, _ := s.resultDB.Lookup(ctx, input.Key); found {
+				input.Sum, input.Holders = result.Sum, cluster.Names(s.holders(input.Key, s.Self.Location))
+			}
+		}
+		inputs = append(inputs, input)
+	}
+	return inputs
+}
+
+func (k *keeper) whyMissing(input frame.Key) string {
+	if _, failed := k.resultDB.Done(input.Series()); failed.Has(input.N) {
+		return client.Failed
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if input.Pass != "" || k.view.Summary(input.Series()).Lost.Has(input.N) {
+		return client.Lost
+	}
+	return client.Unknown
+}
+
+// lacksAnInput reports whether a result was made without an input that has turned up since.
+func (k *keeper) lacksAnInput(plan task.Plan, r results.Result) bool {
+	return plan.Lacks(r.Key, r.Scope, lengthOf(k.mailbox.runRecord(plan.Run)), func(s frame.Series) frame.Set {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		summary := k.view.Summary(s)
+		if s.Raw() {
+			return summary.Here.Union(summary.There)
+		}
+		done, failed := k.resultDB.Done(s)
+		return done.Minus(failed).Minus(k.lostForGood(s))
+	})
+}
+
+// completedIn names a redo that has made an incomplete result again with all its inputs, or is empty.
+func (k *keeper) completedIn(key frame.Key) string {
+	ctx, cancel := context.WithTimeout(k.life, promptly)
+	defer cancel()
+	for _, redo := range redosOf(key.Pass, k.resultDB.Passes(key.Run)) {
+		if r, found, _ := k.resultDB.Lookup(ctx, key.InPass(redo.Name)); found && !r.Failed && !k.lacksAnInput(k.planOf(redo), r) {
+			return redo.Name
+		}
+	}
+	return ""
+}
+
+// redoCommand is what a person types to have one task processed again.
+func redoCommand(run uint64, pass, group string, frames frame.Set) string {
+	return fmt.Sprintf("butterfly reprocess %d NEW-PASS --redoes %s --streams %s --frames %s", run, pass, group, frames)
+}
+
+// promptResults is the frames of a raw series whose prompt task has a result, and those of them whose task failed.
+func (k *keeper) promptResults(raw frame.Series) (done, failed frame.Set) {
+	plan := k.plan(raw.Run, frame.Prompt)
+	done, failed = k.resultDB.Done(frame.Series{Run: raw.Run, Pass: frame.Prompt, Stream: plan.GroupOf(raw.Stream)})
+	return plan.Spans(done), plan.Spans(failed)
+}
+
+// unprocessed is those of some raw frames that the prompt pass has yet to give a result for.
+func (k *keeper) unprocessed(raw frame.Series, frames frame.Set) frame.Set {
+	if k.plan(raw.Run, frame.Prompt).GroupOf(raw.Stream) == "" || k.resultDB.Control(raw.Run, frame.Prompt).Cancelled {
+		return nil
+	}
+	done, _ := k.promptResults(raw)
+	return frames.Minus(done)
+}

@@ -1,0 +1,109 @@
+package task
+
+import (
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
+)
+
+// A Supply is what a site knows of one series of inputs.
+type Supply struct {
+	// Here is the inputs that the site can read. Missing is those that will not come: they are lost, or their own task failed.
+	Here, Missing frame.Set
+	// Unknown is those that may yet turn up, but have been waited for long enough.
+	Unknown frame.Set
+}
+
+// A Group is the state of one group's tasks at one site, at one moment. It is never changed.
+type Group struct {
+	// Ready is the tasks whose every input is here or is missing. It includes those that have a result.
+	Ready frame.Set
+
+	width, end uint32      // the inputs of each member in a task, and in the run
+	missing    []frame.Set // of each member
+}
+
+// Group works out which of a group's tasks are ready.
+func (p Plan) Group(group string, length Length, supply func(frame.Series) Supply) Group {
+	g := Group{width: p.width}
+	var all, awaited, here, unknown frame.Set // each in numbers of tasks
+	for _, source := range p.Sources(group) {
+		expected, s := p.expected(source, length), supply(source)
+		missing := s.Missing.Union(s.Unknown).Minus(s.Here).Intersect(expected)
+		g.end, g.missing = max(g.end, expected.End()), append(g.missing, missing)
+
+		all = all.Union(touching(expected, p.width))
+		awaited = awaited.Union(touching(expected.Minus(s.Here).Minus(missing), p.width))
+		here = here.Union(touching(s.Here, p.width))
+		unknown = unknown.Union(touching(s.Unknown, p.width))
+	}
+	// With no input here, going on without the unknown ones would get no frame its result sooner.
+	awaited = awaited.Union(unknown.Minus(here))
+	g.Ready = p.Select(group, all.Minus(awaited))
+	return g
+}
+
+// Scope fixes the inputs of an attempt at a task that is ready.
+func (g Group) Scope(task uint32) (scope work.Scope) {
+	from := task * g.width
+	scope.Length = min(g.width, g.end-from)
+	var places frame.Set
+	for i, missing := range g.missing {
+		for _, r := range missing.Intersect(frame.Span(from, from+scope.Length)) {
+			place := uint32(i)*scope.Length + r.From - from
+			places = frame.Extend(places, frame.Range{From: place, To: place + r.To - r.From})
+		}
+	}
+	scope.Without = places.String()
+	return scope
+}
+
+// Lacks reports whether a task's result was made without an input that exists by now: one that
+// was missing, or that lay beyond what was then taken for the run's end.
+func (p Plan) Lacks(task frame.Key, scope work.Scope, length Length, exists func(frame.Series) frame.Set) bool {
+	if !p.Gathers() || scope.Without == "" && scope.Length == p.width {
+		return false
+	}
+	from, missing := task.N*p.width, scope.Missing()
+	for i, source := range p.Sources(task.Stream) {
+		without := frame.Span(from+scope.Length, from+min(p.width, wholeRun-from))
+		first := uint32(i) * scope.Length
+		for _, r := range missing.Intersect(frame.Span(first, first+scope.Length)) {
+			without = without.Union(frame.Span(from+r.From-first, from+r.To-first))
+		}
+		if without = without.Intersect(p.expected(source, length)); !without.Empty() && !without.Intersect(exists(source)).Empty() {
+			return true
+		}
+	}
+	return false
+}
+
+// A Wait is for how long each of a stream's unknown frames has been so, oldest first. The zero value has none.
+type Wait []waiting
+
+type waiting struct {
+	frames frame.Set
+	since  time.Time
+}
+
+// Look takes the frames that are unknown now. It returns those that have been so at every look for the
+// given time. A frame that turns up for a moment begins its wait again.
+func (w Wait) Look(now time.Time, unknown frame.Set, limit time.Duration) (next Wait, overdue frame.Set) {
+	for _, b := range w {
+		b.frames = b.frames.Intersect(unknown)
+		unknown = unknown.Minus(b.frames)
+		switch {
+		case b.frames.Empty():
+		case now.Sub(b.since) >= limit:
+			overdue = overdue.Union(b.frames)
+			next = Wait{{overdue, b.since}}
+		default:
+			next = append(next, b)
+		}
+	}
+	if !unknown.Empty() {
+		next = append(next, waiting{unknown, now})
+	}
+	return next, overdue
+}

@@ -1,0 +1,310 @@
+// Package task turns a pass's definition into its tasks. It does no I/O and reads no clock.
+//
+// A task is one group of streams over one span of frames. Its inputs are raw frames, or the outputs
+// of another pass. One raw frame is the smallest task, and is what a pass has that says nothing else.
+//
+// A group's tasks are numbered from 0 without gaps, so that sets of them stay ranges. That number is the
+// N of a task's key in the ledger and the stores. Users know a task by its span's first frame instead.
+//
+// A Plan says which tasks a pass has, and which inputs each has. A Group says which are ready at a site.
+package task
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"math"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
+)
+
+// MaxInputs bounds a task's inputs, all of which are listed in one message to its worker.
+const MaxInputs = 1 << 16
+
+// maxPermit bounds the part of a permit that names a task's streams, since a worker shows it with every read.
+// Each takes its own name, the input pass's, and up to permitEntry bytes more.
+const maxPermit, permitEntry = 40 << 10, 24
+
+// wholeRun is a span that no run outlasts.
+const wholeRun = math.MaxUint32
+
+// A Pass is one processing of a run. It is fixed when it begins.
+type Pass struct {
+	Run  uint64
+	Name string
+	client.PassSpec
+	// Members is what the patterns in Groups matched when the pass began: each group's streams, in order.
+	Members map[string][]string `cbor:",omitempty"`
+}
+
+// A Plan is a pass together with those that it reads from.
+type Plan struct {
+	Pass
+	input *Plan  // nil if the inputs are raw frames
+	span  uint32 // how many frames a task covers
+	width uint32 // and how many inputs that is, of each member
+}
+
+// NewPlan makes a pass's plan. It calls find for the pass that this one reads from, and so on.
+func NewPlan(pass Pass, find func(name string) Pass) Plan {
+	p, inputSpan := Plan{Pass: pass, span: 1}, uint32(1)
+	if pass.Span != nil {
+		p.span = *pass.Span
+	}
+	if p.span == 0 {
+		p.span = wholeRun
+	}
+	if pass.Input != "" {
+		p.input = new(NewPlan(find(pass.Input), find))
+		inputSpan = p.input.span
+	}
+	p.span = max(p.span, inputSpan) // an input is never divided
+	p.width = (p.span-1)/inputSpan + 1
+	return p
+}
+
+// Resolve matches the pass's groups against a run's streams, and says what is wrong with its keys, if anything.
+func (p *Plan) Resolve(streams []string) error {
+	what := "stream"
+	if p.input != nil {
+		what, streams = "group of pass "+p.Input, p.input.GroupNames(streams)
+		if asked := p.Span; asked != nil && *asked != 0 && p.input.span != wholeRun && max(*asked, p.input.span)%min(*asked, p.input.span) != 0 {
+			return fmt.Errorf("a span of %d frames would divide the tasks of pass %s, whose span is %d: choose a multiple of that", *asked, p.Input, p.input.span)
+		}
+	}
+	if len(p.Groups) == 0 {
+		return p.checkSize(streams[:min(len(streams), 1)])
+	}
+	var mistakes []error
+	p.Members = map[string][]string{}
+	groupOf := map[string]string{}
+	for _, group := range slices.Sorted(maps.Keys(p.Groups)) {
+		if err := frame.CheckName(group); err != nil {
+			return fmt.Errorf("group: %w", err)
+		}
+		members, err := match(p.Groups[group], streams, what)
+		if err != nil {
+			mistakes = append(mistakes, fmt.Errorf("group %s: %w", group, err))
+		}
+		if i := slices.IndexFunc(members, func(m string) bool { return groupOf[m] != "" }); i >= 0 {
+			mistakes = append(mistakes, fmt.Errorf("the groups %s and %s overlap: both have %s", groupOf[members[i]], group, members[i]))
+		}
+		for _, member := range members {
+			groupOf[member] = group
+		}
+		p.Members[group], mistakes = members, append(mistakes, p.checkSize(members))
+	}
+	return errors.Join(mistakes...)
+}
+
+// match picks the streams that some patterns match. A pattern that matches none is most likely mistyped.
+func match(patterns, streams []string, what string) (matched []string, err error) {
+	if len(patterns) == 0 {
+		return nil, fmt.Errorf("it names no %s", what)
+	}
+	for _, pattern := range patterns {
+		before := len(matched)
+		for _, stream := range streams {
+			if ok, _ := path.Match(pattern, stream); ok { // a malformed pattern matches nothing
+				matched = append(matched, stream)
+			}
+		}
+		if len(matched) == before {
+			err = fmt.Errorf("%.80q matches no %s; there are %.200s", pattern, what, fmt.Sprint(streams))
+		}
+	}
+	slices.Sort(matched)
+	return slices.Compact(matched), err
+}
+
+// checkSize refuses tasks with too many inputs. Those of a whole run can be counted only later, by TooLarge.
+func (p Plan) checkSize(members []string) error {
+	if len(strings.Join(members, p.Input))+permitEntry*len(members) > maxPermit {
+		return fmt.Errorf("%d streams are too many for one group: use smaller groups, and join their outputs in a further pass", len(members))
+	}
+	if p.span == wholeRun {
+		return nil
+	}
+	return tooLarge(len(members), p.width)
+}
+
+func tooLarge(members int, each uint32) error {
+	if inputs := int64(members) * int64(each); inputs > MaxInputs {
+		return fmt.Errorf("a task would have %d inputs, and may have %d: use a shorter span or smaller groups, and join their outputs in a further pass", inputs, MaxInputs)
+	}
+	return nil
+}
+
+// TooLarge says why the pass cannot process a run with so many frames a stream, or is nil.
+func (p Plan) TooLarge(frames uint32) error {
+	members := 1
+	for _, m := range p.Members {
+		members = max(members, len(m))
+	}
+	inputs := frame.Span(0, frames)
+	if p.input != nil {
+		inputs = touching(inputs, p.input.span)
+	}
+	return tooLarge(members, min(p.width, inputs.End()))
+}
+
+// GroupNames lists the pass's groups, in order, given its run's streams.
+func (p Plan) GroupNames(streams []string) []string {
+	switch {
+	case p.Members != nil:
+		streams = slices.Sorted(maps.Keys(p.Members))
+	case p.input != nil:
+		streams = p.input.GroupNames(streams)
+	}
+	return slices.DeleteFunc(slices.Clone(streams), func(group string) bool { return p.selected(group, frame.Span(0, wholeRun)).Empty() })
+}
+
+// GroupOf names the group that reads a stream, or a group of the input pass. It is empty if none does.
+func (p Plan) GroupOf(member string) string {
+	if p.Members == nil {
+		return member
+	}
+	for group, members := range p.Members {
+		if _, found := slices.BinarySearch(members, member); found {
+			return group
+		}
+	}
+	return ""
+}
+
+// Reader finds the task that a raw frame goes into, directly or through other passes.
+func (p Plan) Reader(raw frame.Key) (task frame.Key, ok bool) {
+	input, ok := raw, true
+	if p.input != nil {
+		input, ok = p.input.Reader(raw)
+	}
+	task = frame.Key{Run: raw.Run, Pass: p.Name, Stream: p.GroupOf(input.Stream), N: raw.N / p.span}
+	return task, ok && task.Stream != "" && !p.Select(task.Stream, frame.SetOf(task.N)).Empty()
+}
+
+// Sources lists the series that a group reads.
+func (p Plan) Sources(group string) (sources []frame.Series) {
+	members := p.Members[group]
+	if p.Members == nil {
+		members = []string{group}
+	}
+	for _, member := range members {
+		sources = append(sources, frame.Series{Run: p.Run, Pass: p.Input, Stream: member})
+	}
+	return sources
+}
+
+// First is the first frame of a task's span.
+func (p Plan) First(task uint32) uint32 { return task * p.span }
+
+// Task is the number of the task that begins at a frame, if one can.
+func (p Plan) Task(first uint32) (n uint32, ok bool) { return first / p.span, first%p.span == 0 }
+
+// Spans is all the frames in some tasks' spans.
+func (p Plan) Spans(tasks frame.Set) frame.Set {
+	if p.span == 1 {
+		return tasks
+	}
+	scale := func(n uint32) uint32 { return uint32(min(uint64(n)*uint64(p.span), wholeRun)) }
+	var frames frame.Set
+	for _, r := range tasks {
+		if from, to := scale(r.From), scale(r.To); from < to {
+			frames = append(frames, frame.Range{From: from, To: to})
+		}
+	}
+	return frames
+}
+
+// touching is the spans of a given length that have any of some numbers.
+func touching(numbers frame.Set, length uint32) (spans frame.Set) {
+	if length == 1 {
+		return numbers
+	}
+	for _, r := range numbers {
+		spans = frame.Extend(spans, frame.Range{From: r.From / length, To: (r.To-1)/length + 1})
+	}
+	return spans
+}
+
+// Select returns those of a group's tasks that a pass over a part of its run is to process.
+// A task is never divided, so one frame of its span is enough to select it.
+func (p Plan) Select(group string, tasks frame.Set) frame.Set {
+	return touching(p.selected(group, p.Spans(tasks)), p.span)
+}
+
+func (p Plan) selected(group string, frames frame.Set) frame.Set {
+	if len(p.Only) > 0 {
+		frames = frames.Intersect(p.Only[group])
+	}
+	switch {
+	case len(p.Streams) > 0 && !slices.Contains(p.Streams, group):
+		return nil
+	case p.Frames.Empty():
+		return frames
+	}
+	return frames.Intersect(p.Frames)
+}
+
+// A Length says how many frames one of a run's streams has.
+type Length func(stream string) uint32
+
+// Endless is the Length of a run that has not ended.
+func Endless(string) uint32 { return wholeRun }
+
+// Tasks is all the tasks that a group has, in a run of some length.
+func (p Plan) Tasks(group string, length Length) frame.Set {
+	var inputs frame.Set
+	for _, source := range p.Sources(group) {
+		inputs = inputs.Union(p.expected(source, length))
+	}
+	return p.Select(group, touching(inputs, p.width))
+}
+
+// InWholeSpans leaves out the frames of a last span that is not yet full.
+func (p Plan) InWholeSpans(length Length) Length {
+	return func(stream string) uint32 { return length(stream) / p.span * p.span }
+}
+
+// expected is the inputs that a source should have.
+func (p Plan) expected(source frame.Series, length Length) frame.Set {
+	if p.input != nil {
+		return p.input.Tasks(source.Stream, length)
+	}
+	return frame.Span(0, length(source.Stream))
+}
+
+// An Input is a raw frame or an output that a task reads.
+type Input struct {
+	Key frame.Key
+	// Frame is the number by which users know it.
+	Frame uint32
+	// Missing says that the attempt had to do without it.
+	Missing bool
+}
+
+// Inputs yields what an attempt at a task is given, ordered by stream and frame.
+func (p Plan) Inputs(task frame.Key, scope work.Scope) iter.Seq[Input] {
+	if !p.Gathers() {
+		scope.Length = 1
+	}
+	return func(yield func(Input) bool) {
+		from, missing := task.N*p.width, scope.Missing()
+		for i, source := range p.Sources(task.Stream) {
+			for n := range p.expected(source, Endless).Intersect(frame.Span(from, from+scope.Length)).All() {
+				in := Input{Key: source.At(n), Frame: n, Missing: missing.Has(uint32(i)*scope.Length + n - from)}
+				if p.input != nil {
+					in.Frame = p.input.First(n)
+				}
+				if !yield(in) {
+					return
+				}
+			}
+		}
+	}
+}
