@@ -123,6 +123,7 @@ func mark(copies ...frame.Copy) action {
 	return action{fmt.Sprint("mark ", copies), func(d *Disk) error { return d.Mark(copies...) }, func(m model) {
 		for _, c := range copies {
 			if old, ok := m.copies[identity{c.Key, c.Sum}]; ok && old.Mark != frame.Released {
+				old.Closed = max(old.Closed, c.Closed)
 				m.copies[identity{c.Key, c.Sum}] = marked(old, c.Mark)
 			}
 		}

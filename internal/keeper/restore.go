@@ -9,7 +9,6 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
@@ -25,7 +24,7 @@ var askStanding = wire.Method[protocol.Done, resultdb.Standing]{Name: "ledger-st
 func (k *keeper) routeLedger() {
 	k.handle("POST /v1/ledger/restore", auth.Admin, k.viewReady, k.restoreLedger)
 	askStanding.Serve(k.Server, func(context.Context, wire.Peer, protocol.Done) (resultdb.Standing, error) {
-		return k.resultDB.Standing(), nil
+		return k.resultDB.PrepareRestore(), nil
 	})
 }
 
@@ -46,7 +45,7 @@ func (k *keeper) restoreLedger(w http.ResponseWriter, r *http.Request, _ target)
 	return wire.WriteJSON(w, http.StatusOK, restored)
 }
 
-// askKeepers makes sure that no keeper still uses the old ledger, or has shown more than its backups hold.
+// askKeepers makes sure that no keeper still uses the old ledger, or will show more of it than its backups hold by now.
 func (k *keeper) askKeepers(ctx context.Context, e *results.Evidence) error {
 	for _, peer := range k.Config.Select("", cluster.Keeper) {
 		standing, err := askStanding.Call(ctx, k.Client, peer, protocol.Done{})
@@ -55,8 +54,6 @@ func (k *keeper) askKeepers(ctx context.Context, e *results.Evidence) error {
 			e.Doubts = append(e.Doubts, peer.Name+" does not answer")
 		case standing.Working:
 			return fmt.Errorf("%s still finds its ledger working: if that is another set of members, stop them", peer.Name)
-		case standing.NotBackedUp:
-			e.Doubts = append(e.Doubts, "the stores did not take the last backup by "+peer.Name)
 		}
 		e.Seen, e.Backups[peer.Name] = append(e.Seen, standing.Seen), nil
 	}
@@ -65,19 +62,19 @@ func (k *keeper) askKeepers(ctx context.Context, e *results.Evidence) error {
 
 // fetchBackups asks every store that is up for every keeper's backups.
 func (k *keeper) fetchBackups(ctx context.Context, e *results.Evidence) {
-	silent := k.storesWhere(func(s *catalog.Source) bool { return !s.Up || len(s.Gauges.DisksOut) > 0 })
-	for _, store := range k.storesWhere(func(s *catalog.Source) bool { return s.Up }) {
+	for _, store := range k.Config.Select("", cluster.Store) {
+		k.mu.Lock()
+		up, whole := k.view.Source(store).Up, len(k.view.Source(store).Gauges.DisksOut) == 0
+		k.mu.Unlock()
 		for _, keeper := range k.Config.Select("", cluster.Keeper) {
-			backups, err := protocol.Backups.Call(ctx, k.Client, k.Config.Node(store), keeper.Name)
-			if err != nil {
-				silent = append(silent, store)
-				break
+			if up {
+				backups, err := protocol.Backups.Call(ctx, k.Client, store, keeper.Name)
+				e.Backups[keeper.Name], up = append(e.Backups[keeper.Name], backups...), err == nil
 			}
-			e.Backups[keeper.Name] = append(e.Backups[keeper.Name], backups...)
 		}
-	}
-	for _, store := range silent {
-		e.Doubts = append(e.Doubts, store+" may have newer backups, and does not answer or has a disk out of service")
+		if !up || !whole {
+			e.Doubts = append(e.Doubts, store.Name+" may have newer backups, and does not answer or has a disk out of service")
+		}
 	}
 }
 
@@ -105,39 +102,22 @@ func (a archive) PutBackup(ctx context.Context, b *results.Backup) error {
 }
 
 // Shown asks every store, since a keeper that has just started or woken does not know which are up.
-func (a archive) Shown(ctx context.Context) (all []results.Marks) {
+func (a archive) Shown(ctx context.Context) (all []results.Marks, silent []string) {
 	ctx, cancel := context.WithTimeout(ctx, secondLocationWait)
 	defer cancel()
-	for _, note := range slices.Concat(askAll(ctx, a.Client, protocol.Shown, a.Config.Select("", cluster.Store), protocol.Done{})...) {
-		if marks, err := results.ParseMarks(note); err == nil {
-			all = append(all, marks)
+	stores := a.Config.Select("", cluster.Store)
+	for i, notes := range askAll(ctx, a.Client, protocol.Shown, stores, protocol.Done{}) {
+		if notes == nil || a.foreign(stores[i]) {
+			silent = append(silent, stores[i].Name)
+			continue
+		}
+		for _, note := range notes {
+			if marks, err := results.ParseMarks(note); err == nil {
+				all = append(all, marks)
+			}
 		}
 	}
-	return all
-}
-
-func (k *keeper) storesWhere(match func(*catalog.Source) bool) (names []string) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	for _, s := range k.view.Sources() {
-		if s.Role == cluster.Store && match(s) {
-			names = append(names, s.Name)
-		}
-	}
-	return names
-}
-
-// Used reports whether the stores hold any pack or output.
-func (a archive) Used() (bool, error) {
-	// The silent come first, or a store could answer in between and go uncounted.
-	silent := a.storesWhere(func(s *catalog.Source) bool { return !s.Up })
-	switch {
-	case a.holdResults():
-		return true, nil
-	case len(silent) > 0:
-		return false, fmt.Errorf("it is empty, and is begun only once every store has said that it holds no results; silent stores: %v", silent)
-	}
-	return false, nil
+	return all, silent
 }
 
 // Incarnation is the one that the keeper goes by.
@@ -147,20 +127,4 @@ func (a archive) Incarnation() (uint64, error) {
 		return 0, errors.New("no store or buffer has told this keeper the cluster's incarnation; a new cluster gets one from the first keeper in the cluster file")
 	}
 	return uint64(chosen), nil
-}
-
-// holdResults reports whether a store that is up has an output or a pack, of a run that is not purged.
-func (a archive) holdResults() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	holds := func(h catalog.Holder) bool { return h.Up && !h.Good().Union(h.Marked[frame.Pending]).Empty() }
-	for _, run := range a.view.Runs() {
-		record, _ := a.view.Run(run)
-		for _, name := range a.view.Processed(run) {
-			if !record.Purged() && slices.ContainsFunc(a.view.Holders(name), holds) {
-				return true
-			}
-		}
-	}
-	return false
 }

@@ -129,8 +129,7 @@ func (k *keeper) homes(key frame.Key, site string) []*cluster.Node {
 type archive struct{ *keeper }
 
 func (a archive) Put(ctx context.Context, key frame.Key, data []byte) error {
-	far := a.homes(key, a.Config.OtherSite(a.Self.Location))
-	if len(far) == 0 {
+	if len(a.homes(key, a.Self.Location)) == 0 || len(a.homes(key, a.Config.OtherSite(a.Self.Location))) == 0 {
 		return protocol.ErrNoStore
 	}
 	pack, at, err := a.putNear(ctx, key, data)
@@ -138,7 +137,7 @@ func (a archive) Put(ctx context.Context, key frame.Key, data []byte) error {
 		return err
 	}
 	take := protocol.TakeRequest{Key: key, Sum: pack.Sum, Size: pack.Size, From: at.Name, Mark: frame.Primary, Rank: link.Output}
-	_, err = protocol.Hedge(ctx, far, promptly, func(ctx context.Context, store *cluster.Node) (protocol.Taken, error) {
+	_, err = protocol.Hedge(ctx, a.homes(key, a.Config.OtherSite(at.Location)), promptly, func(ctx context.Context, store *cluster.Node) (protocol.Taken, error) {
 		return protocol.Take.Call(ctx, a.Client, store, take)
 	})
 	return err
@@ -149,11 +148,12 @@ func (a archive) PutHere(ctx context.Context, key frame.Key, data []byte) error 
 	return err
 }
 
-// putNear has a store of this site take a pack.
+// putNear has a store of this site take a pack, or failing that one of the other, since readers wait for it to be backed up.
 func (a archive) putNear(ctx context.Context, key frame.Key, data []byte) (pack frame.Copy, at *cluster.Node, err error) {
 	pack = frame.Describe(key, data)
 	pack.Mark = frame.Primary
-	at, err = protocol.Hedge(ctx, a.homes(key, a.Self.Location), promptly, func(ctx context.Context, store *cluster.Node) (*cluster.Node, error) {
+	homes := slices.Concat(a.homes(key, a.Self.Location), a.homes(key, a.Config.OtherSite(a.Self.Location)))
+	at, err = protocol.Hedge(ctx, homes, promptly, func(ctx context.Context, store *cluster.Node) (*cluster.Node, error) {
 		return store, protocol.Put(ctx, a.Client, store, pack, bytes.NewReader(data))
 	})
 	return pack, at, err

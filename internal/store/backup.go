@@ -35,12 +35,13 @@ func (s *store) backups(_ context.Context, _ wire.Peer, keeper string) ([][]byte
 
 // shown returns the marks of each keeper's last backup.
 func (s *store) shown(context.Context, wire.Peer, protocol.Done) ([][]byte, error) {
-	return s.notesUnder(marksPrefix), nil
+	return s.notesUnder(marksPrefix), s.storage.Disk.Problem()
 }
 
 // notesUnder returns the notes whose names have a prefix. The disks may have different ones of a name.
-func (s *store) notesUnder(prefix string) (all [][]byte) {
-	sent := map[string]bool{}
+// It is never nil, which a keeper would take for silence.
+func (s *store) notesUnder(prefix string) [][]byte {
+	all, sent := [][]byte{}, map[string]bool{}
 	for name, note := range s.storage.Disk.Notes() {
 		if strings.HasPrefix(name, prefix) && !sent[string(note)] {
 			all, sent[string(note)] = append(all, note), true

@@ -114,7 +114,7 @@ func TestRecoveringFromTheStoresAlone(t *testing.T) {
 	must(0, os.WriteFile(mended, nil, 0o600)) // the frame that failed would now succeed
 	u.each("", cluster.Ledger, u.StartNode)
 	u.each("", cluster.Keeper, u.StartNode)
-	u.eventually(0, "status", "it is empty, and the stores hold results")
+	u.eventually(0, "status", "it is empty, and the stores have backups of it")
 	u.expect(0, "run start 2")
 	u.send(2, "s000", 0, 1) // frames are saved meanwhile
 	u.send(2, "s001", 0, 1)

@@ -64,13 +64,13 @@ func (a *Archive) PutBackup(ctx context.Context, b *results.Backup) error {
 }
 
 // Shown is the marks of each keeper's last backup, unless a test has chosen to fork the ledger.
-func (a *Archive) Shown(context.Context) (all []results.Marks) {
+func (a *Archive) Shown(context.Context) (all []results.Marks, silent []string) {
 	for _, marks := range a.shown.Range {
 		if !a.Forked.Load() {
 			all = append(all, marks.(results.Marks))
 		}
 	}
-	return all
+	return all, nil
 }
 
 // Backups is what results.Evidence wants.
@@ -97,9 +97,6 @@ func (a *Archive) PutHere(_ context.Context, key frame.Key, data []byte) error {
 	a.objects.Store(name{key, sum}, data)
 	return nil
 }
-
-// Used reports whether any object was put, unless a test has chosen to fork the ledger.
-func (a *Archive) Used() (bool, error) { return len(a.Copies()) > 0 && !a.Forked.Load(), nil }
 
 // Incarnation is that of a cluster that is never wiped.
 func (a *Archive) Incarnation() (uint64, error) { return 7, nil }

@@ -21,6 +21,8 @@ type Figures struct {
 
 	// The added wait is from a frame's close to its result, less its work.
 	MedianWait, P99Wait, WorstWait time.Duration
+	// ListedLate is the longest time from a result's commit until a keeper listed it.
+	ListedLate time.Duration
 
 	// Pinned counts the frames that were saved by their first copy.
 	Pinned int

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -63,12 +64,16 @@ func (w *world) loseLedger() {
 	w.ledger.announce()
 }
 
-// recoverLedger is the operator, who never accepts a loss, and tries again for as long as the restore is refused.
+// recoverLedger is the operator, who tries again for as long as the restore is refused.
+// It accepts no loss, but for the backups of keepers that have never read a ledger, and so can have shown nothing.
 func (w *world) recoverLedger() {
 	for ; ; time.Sleep(time.Second) {
 		keepers := slices.Concat(w.keepers[:]...)
 		if k := keepers[rand.IntN(len(keepers))]; k.running() {
 			_, err := k.life.ask(http.MethodPost, "ledger/restore", nil, nil)
+			if doubtsOnlyUnusedKeepers(err, keepers) && k.running() {
+				_, err = k.life.ask(http.MethodPost, "ledger/restore?accept_loss=true", nil, nil)
+			}
 			w.trace(k, "restore", err)
 		}
 		if _, records := w.ledger.Snapshot(); slices.ContainsFunc(records, func(r results.Record) bool { return strings.HasPrefix(r.Key, "m/head/_") }) {
@@ -77,6 +82,17 @@ func (w *world) recoverLedger() {
 			return
 		}
 	}
+}
+
+func doubtsOnlyUnusedKeepers(refusal error, keepers []*machine) bool {
+	var doubts []string
+	for _, k := range keepers {
+		if !k.hasReadLedger {
+			doubts = append(doubts, "no store has a backup by "+k.Name)
+		}
+	}
+	slices.Sort(doubts)
+	return strings.Contains(fmt.Sprint(refusal), "second result: "+strings.Join(doubts, "; ")+". Mend that")
 }
 
 // A ledgerClient is one keeper's results.Ledger.
@@ -184,6 +200,7 @@ func (c ledgerClient) Follow(ctx context.Context, f results.Follower) error {
 		return err
 	}
 	err := f.Load(revision, records)
+	c.hasReadLedger = c.hasReadLedger || err == nil
 	for heard := time.Now(); err == nil && ctx.Err() == nil; {
 		switch latest := c.Revision(); {
 		case c.losses > losses, !c.reaches() && time.Since(heard) > ledgerSilence:

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -84,6 +85,7 @@ func (p *process) observe() {
 				if p.shown[s.index].done.Has(r.Frame) {
 					w.broken(4, "%s lists a result for %s twice", p.Name, s.outputs().At(r.Frame))
 				}
+				w.figures.ListedLate = max(w.figures.ListedLate, time.Since(r.Committed))
 				cursor, p.shown[s.index].done = r.Cursor, p.shown[s.index].done.With(r.Frame)
 			})
 		}

@@ -147,6 +147,30 @@ func TestALostLedgerComesBackFromTheStores(t *testing.T) {
 	}
 }
 
+// The site that had been dark used to begin a new ledger, since the stores had no output yet, and the other site refused that one for good.
+func TestALedgerThatIsLostBeforeItsFirstResultIsNotBegunAgain(t *testing.T) {
+	t.Parallel()
+	setup := Random(1)
+	setup.Frames, setup.FrameSize, setup.RealBytes = 30, 1e6, false
+	setup.Faults = []Fault{
+		{At: 0, For: 15 * time.Second, Kind: Kill, Location: Sites[1], Role: cluster.Keeper},
+		{At: 0, For: 15 * time.Second, Kind: Kill, Role: cluster.Worker},
+		{At: 6 * time.Second, For: 20 * time.Second, Kind: LoseLedger},
+	}
+	measure(t, setup)
+}
+
+// Readers wait for a backup, and a backup for its packs. With no store at a keeper's site, both go to the other.
+func TestAKeeperWithNoStoresOfItsOwnStillShowsResults(t *testing.T) {
+	t.Parallel()
+	setup := Random(1)
+	setup.Frames, setup.FrameSize, setup.RealBytes, setup.Packing.Pack = 40, 1e6, false, 8
+	setup.Faults = []Fault{{At: 3 * time.Second, For: 40 * time.Second, Kind: Kill, Location: Sites[1], Role: cluster.Store}}
+	if f := measure(t, setup); f.ListedLate > 10*time.Second {
+		t.Errorf("a keeper listed a result %s after its commit", f.ListedLate)
+	}
+}
+
 // What the silent keeper has shown, the other can learn only from the stores, whose word may be on its way.
 func TestAClientWhoseKeeperFallsSilentSeesNothingWithdrawn(t *testing.T) {
 	t.Parallel()

@@ -228,15 +228,6 @@ func (v *View) Series(id uint64, pass string) []frame.Series {
 	return names
 }
 
-// Processed lists a run's series of outputs and of packs, in all passes.
-func (v *View) Processed(id uint64) []frame.Series {
-	r := v.runs[id]
-	if r == nil {
-		return nil
-	}
-	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(r.series), frame.Series.Compare), frame.Series.Raw)
-}
-
 // Holders is what each source last said of a series. The caller must not keep or change it.
 func (v *View) Holders(name frame.Series) []Holder { return v.series(name).holders }
 

@@ -135,7 +135,7 @@ func (f facts) processing() client.Verdict {
 		d.raise(client.Warning, "A run has not been opened", "Run %d has frames, but its prompt pass waits for parameters: `butterfly pass show %[1]d prompt`", r.Run)
 	}
 	if f.status.LedgerBackup != "" {
-		d.raise(client.Warning, "The ledger is not being backed up", "The stores did not take this keeper's last backup: %s.", clause(f.status.LedgerBackup))
+		d.raise(client.Warning, "The ledger is not being backed up", "This keeper's last backup failed: %s. It shows only results that are backed up.", clause(f.status.LedgerBackup))
 	}
 	if f.total.Failed > 0 {
 		d.say("The %s program has failed on %s.", frame.Prompt, count(f.total.Failed, "frame"))

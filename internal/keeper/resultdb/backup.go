@@ -3,6 +3,8 @@ package resultdb
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -11,6 +13,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
+
+var errNotBackedUp = errors.New("this keeper shows only what it has backed up in the stores")
 
 // fullBackupGap keeps the chain of incremental backups short, and replaces one that was lost with its stores.
 const fullBackupGap = time.Minute
@@ -28,19 +32,11 @@ func (db *DB) backUp(ctx context.Context) {
 			clock.SleepUntil(ctx, news, fullBackupGap)
 			continue
 		}
-		maps.DeleteFunc(kept, func(key frame.Key, _ bool) bool { return unarchived[key] == "" })
 		err := db.storeBackup(ctx, b, unarchived, kept)
 		if ctx.Err() != nil {
 			return
 		}
-		_ = db.update(func() ([]frame.Series, error) {
-			if err != nil && db.backupProblem == nil {
-				db.log.Warn("cannot back up the ledger in the stores", "error", err)
-			}
-			db.backupProblem = err
-			db.core.BackupEnded(b, err == nil)
-			return nil, nil
-		})
+		db.backupEnded(b, err, &db.backupProblem)
 		if err != nil {
 			clock.Sleep(ctx, results.RetryGap)
 		}
@@ -52,18 +48,24 @@ func (db *DB) backUp(ctx context.Context) {
 func (db *DB) backUpInFull(ctx context.Context) {
 	for clock.Sleep(ctx, fullBackupGap) {
 		db.fullTurn.Lock()
-		db.mu.Lock()
-		b := db.core.FullBackup()
-		db.mu.Unlock()
-		if b != nil {
-			err := db.archive.PutBackup(ctx, b)
-			db.mu.Lock()
-			db.fullBackupProblem = err
-			db.core.BackupEnded(b, err == nil)
-			db.mu.Unlock()
+		if b := read(db, (*results.Core).FullBackup); b != nil {
+			db.backupEnded(b, db.archive.PutBackup(ctx, b), &db.fullBackupProblem)
 		}
 		db.fullTurn.Unlock()
 	}
+}
+
+// backupEnded tells the Core of a backup that is stored, or notes why it is not.
+func (db *DB) backupEnded(b *results.Backup, err error, problem *error) {
+	_ = db.update(func() ([]frame.Series, error) {
+		if err == nil {
+			db.core.BackupStored(b)
+		} else if *problem == nil {
+			db.log.Warn("cannot back up the ledger in the stores", "error", err)
+		}
+		*problem = err
+		return nil, nil
+	})
 }
 
 // storeBackup stores a backup, and before it the packs that it would be of no use without.
@@ -72,15 +74,10 @@ func (db *DB) storeBackup(ctx context.Context, b *results.Backup, unarchived map
 		db.fullTurn.Lock()
 		defer db.fullTurn.Unlock()
 	}
+	maps.DeleteFunc(kept, func(key frame.Key, _ bool) bool { return unarchived[key] == "" })
 	maps.DeleteFunc(unarchived, func(key frame.Key, _ string) bool { return kept[key] })
 	for _, key := range slices.SortedFunc(maps.Keys(unarchived), frame.Key.Compare) {
-		reading, cancel := context.WithTimeout(ctx, compactionTimeout) // the ledger's client would wait for a member for ever
-		data, err := db.readObject(reading, unarchived[key])
-		cancel()
-		if err == nil {
-			err = db.archive.PutHere(ctx, key, data)
-		}
-		if err != nil {
+		if err := db.copyObject(ctx, unarchived[key], key, db.archive.PutHere); err != nil {
 			return err
 		}
 		kept[key] = true
@@ -88,8 +85,10 @@ func (db *DB) storeBackup(ctx context.Context, b *results.Backup, unarchived map
 	return db.archive.PutBackup(ctx, b)
 }
 
-// until waits for something to be true of the Core.
+// until waits for something to be true of the Core, for as long as a write may take.
 func (db *DB) until(ctx context.Context, holds func(*results.Core) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
 	for {
 		db.mu.RLock()
 		held, news := holds(db.core), db.news
@@ -97,28 +96,37 @@ func (db *DB) until(ctx context.Context, holds func(*results.Core) bool) error {
 		if held {
 			return nil
 		}
-		select {
-		case <-news:
-		case <-db.stopped:
-			return errStopped
-		case <-ctx.Done():
+		if !clock.Await(ctx, news) {
 			return ctx.Err()
 		}
 	}
 }
 
-// awaitBackup waits until the mirror has reached a revision, and that is in a backup.
-func (db *DB) awaitBackup(ctx context.Context, revision int64) error {
-	clock.Wake(db.hurry)
-	return db.until(ctx, func(c *results.Core) bool { return c.Revision() >= revision && c.BackedUp(revision) })
+// awaitBackup waits until something that was read from the ledger with the given identity is in a backup.
+// Slow stores make it wait for as long as they need. If backups fail, so does it, and the client is told to ask another keeper.
+func (db *DB) awaitBackup(ctx context.Context, identity string, backedUp func(*results.Core) bool) error {
+	for db.until(ctx, backedUp) != nil {
+		db.mu.RLock()
+		err := cmp.Or(db.backupProblem, db.mirrorProblem(), ctx.Err())
+		db.mu.RUnlock()
+		if err != nil {
+			return fmt.Errorf("%w: %w", errNotBackedUp, err)
+		}
+	}
+	if identity != "" && db.identity() != identity {
+		return fmt.Errorf("%w: the ledger has just been restored", errNotBackedUp)
+	}
+	return nil
 }
 
-// awaitShowable waits until a frame's result is in a backup.
-func (db *DB) awaitShowable(ctx context.Context, key frame.Key) error {
-	return db.until(ctx, func(c *results.Core) bool { return c.ResultBackedUp(key) })
+// awaitShowable is awaitBackup for a frame's result.
+func (db *DB) awaitShowable(ctx context.Context, identity string, key frame.Key) error {
+	return db.awaitBackup(ctx, identity, func(c *results.Core) bool { return c.ResultBackedUp(key) })
 }
 
-// BackupProblem says why the stores did not take the last backup, or is nil.
+func (db *DB) identity() string { return read(db, (*results.Core).Identity) }
+
+// BackupProblem says why the last backup failed, or is nil.
 func (db *DB) BackupProblem() error {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
@@ -128,15 +136,17 @@ func (db *DB) BackupProblem() error {
 // A Standing is what a restore must know of each keeper.
 type Standing struct {
 	Seen results.Marks
-	// Working says that the keeper can commit, so that its ledger is not lost.
+	// Working says that the keeper follows a ledger, so that its ledger is not lost.
 	Working bool
-	// NotBackedUp says that the stores did not take its last backup, so that it may have shown more than they have.
-	NotBackedUp bool
 }
 
-// Standing is this keeper's.
-func (db *DB) Standing() Standing {
-	db.mu.RLock()
-	defer db.mu.RUnlock()
-	return Standing{Seen: db.core.Seen(), Working: db.problem() == nil, NotBackedUp: db.backupProblem != nil}
+// PrepareRestore returns this keeper's Standing. Unless it is Working, it will show nothing that the stores do not have by now.
+func (db *DB) PrepareRestore() Standing {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	working := db.mirrorProblem() == nil
+	if !working {
+		db.core.Seal()
+	}
+	return Standing{Seen: db.core.Seen(), Working: working}
 }

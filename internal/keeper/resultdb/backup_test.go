@@ -1,10 +1,12 @@
 package resultdb_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
@@ -16,7 +18,6 @@ func TestASlowFullBackupEnds(t *testing.T) {
 	k := b.keeper("a")
 	k.fill(t, frame.Span(0, 3))
 	shown, _ := k.list(t, "")
-	eventually(t, "the backup has caught up", func() bool { return !k.Standing().NotBackedUp })
 	b.archive.FullTakes.Store(0)
 	b.lose()
 	_, err := b.restore(t, k, results.Evidence{})
@@ -33,9 +34,10 @@ func TestAFailedIncrementalBackupNeedsNoFullOne(t *testing.T) {
 	b.archive.FullTakes.Store(int64(time.Hour))
 	b.archive.Full.Store(true)
 	k.fill(t, frame.SetOf(1))
-	shown, _ := k.list(t, "")
+	eventually(t, "a backup has failed", func() bool { return k.BackupProblem() != nil })
 	b.archive.Full.Store(false)
-	eventually(t, "the backup has caught up", func() bool { return !k.Standing().NotBackedUp })
+	eventually(t, "the backup has caught up", func() bool { return k.BackupProblem() == nil })
+	shown, _ := k.list(t, "")
 	b.archive.FullTakes.Store(0)
 	b.lose()
 	_, err := b.restore(t, k, results.Evidence{})
@@ -60,4 +62,79 @@ func TestSlowStoresLoseNoResultThatWasShown(t *testing.T) {
 	_, err := b.restore(t, k, results.Evidence{})
 	check(t, err)
 	k.holds(t, shown)
+}
+
+// hides demands that a frame's result, which the mirror has, can be neither looked up nor listed.
+func (k *resultDB) hides(t *testing.T, n uint32) {
+	t.Helper()
+	if _, ok, err := k.Lookup(t.Context(), series.At(n)); ok || err == nil {
+		t.Errorf("looking up frame %d, whose result is in no backup, gave %t and %v", n, ok, err)
+	}
+	err := k.List(t.Context(), 1, frame.Prompt, "", false, func(r results.Result, _ string) error {
+		if r.Key.N == n {
+			t.Errorf("frame %d is listed, and its result is in no backup", n)
+		}
+		return nil
+	})
+	if err == nil {
+		t.Errorf("a listing ended in good order without frame %d", n)
+	}
+}
+
+// A backup needs the packs that are only in the ledger. When the ledger was lost before one had been
+// read, its results used to be shown all the same, and the restore then refused to go on without them.
+func TestALedgerThatIsLostDuringABackupIsRestoredWithoutDoubt(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	k.fill(t, frame.Span(0, 3))
+	k.list(t, "")
+	k.link.unreadable.Store(true)
+	k.fill(t, frame.Span(3, 12))
+	eventually(t, "a backup has failed for want of a pack", func() bool { return k.BackupProblem() != nil })
+	k.fill(t, frame.SetOf(12))
+	b.lose()
+	k.hides(t, 12)
+	k.link.unreadable.Store(false)
+	if r, err := b.restore(t, k, results.Evidence{}); err != nil || r.Results < 3 || r.Results > 12 {
+		t.Fatal(r, err)
+	}
+	retry(t, k.Problem)
+	k.fill(t, frame.SetOf(12))
+}
+
+// The restored ledger lacks such a backup's results, so their frames are processed again.
+func TestABackupThatIsStoredAfterARestoreHasBegunShowsNothing(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	k.fill(t, frame.SetOf(0))
+	shown, _ := k.list(t, "")
+	b.archive.Full.Store(true)
+	k.fill(t, frame.SetOf(1))
+	eventually(t, "a backup has failed", func() bool { return k.BackupProblem() != nil })
+	b.lose()
+	eventually(t, "the keeper is ready for a restore", func() bool { return !k.PrepareRestore().Working })
+	fetched := b.archive.Backups()
+	b.archive.Full.Store(false)
+	eventually(t, "the backup is stored", func() bool { return k.BackupProblem() == nil })
+	k.hides(t, 1)
+	_, err := b.restore(t, k, results.Evidence{Backups: fetched})
+	check(t, err)
+	k.holds(t, shown)
+}
+
+// Only a deletion can make room in stores that are all full.
+func TestARunCanBeDeletedWhileBackupsFail(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	b.archive.Full.Store(true)
+	k.fill(t, frame.SetOf(0))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := k.ChangeDeletion(ctx, 1, func(d *inventory.Deletion) { d.Purged = true }); err == nil {
+		t.Error("a deletion was acknowledged that is in no backup")
+	}
+	eventually(t, "the run is purged", func() bool { return k.Deletions()[1].Purged })
 }

@@ -1,11 +1,13 @@
 package resultdb_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
@@ -91,6 +93,36 @@ func TestEmptyLedgerIsRefused(t *testing.T) {
 	k.refuses(t)
 	if n := b.keys(""); n > 0 {
 		t.Fatalf("the keeper wrote %d keys in the empty ledger", n)
+	}
+}
+
+// A keeper that had been dark used to begin a new ledger then, which the keeper that knew the old one refused for good.
+func TestAnEmptyLedgerIsRefusedThoughItNeverHadAResult(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	b.keeper("a").stop()
+	b.lose()
+	dark := b.open("dark meanwhile")
+	eventually(t, "the ledger is judged", func() bool { return dark.Loaded() || errors.Is(dark.Problem(), results.ErrBackwards) })
+	if dark.Loaded() {
+		t.Fatal("a keeper began a new ledger beside the backups of a lost one")
+	}
+}
+
+// A member that answered a check by itself might be behind, and would make a keeper close a sound ledger.
+func TestACheckOfTheLedgerNeedsAMajority(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	ledger := resultdb.NewEtcd(b.direct, "test")
+	if empty, _, err := ledger.Write(t.Context(), results.CheckEmpty()); !empty {
+		t.Fatal(err)
+	}
+	_, err := b.direct.MemberAdd(t.Context(), []string{"unix://never-started:1"}) // so that one member is no majority
+	check(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, _, err := ledger.Write(ctx, results.CheckEmpty()); err == nil {
+		t.Error("a member answered a check without a majority")
 	}
 }
 

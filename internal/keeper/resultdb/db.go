@@ -56,8 +56,8 @@ type DB struct {
 	unrenewed error     // why the session was last not renewed
 	reachedAt time.Time // when a majority last renewed the session or made a write
 
-	backupProblem     error // why the stores did not take the last backup that readers waited for
-	fullBackupProblem error // why they did not take the last of the periodic full backups
+	backupProblem     error // why the last backup that readers waited for failed
+	fullBackupProblem error // why the last of the periodic full backups did
 
 	fullTurn sync.Mutex // held while a full backup is stored, so that an older one cannot land on a newer one
 }
@@ -94,22 +94,15 @@ func New(n *node.Node, l results.Ledger, archive results.Archive, changed func(f
 		db.log.Warn("cannot recall how far the ledger had come, and will take it as it is", "error", err)
 	}
 	db.core = results.NewCore(n.Self.Name, nonce(), seen, limits)
-	db.core.SetOtherSite(otherSitesKeepers(n))
+	for _, keeper := range n.Config.Select(n.Config.OtherSite(n.Self.Location), cluster.Keeper) {
+		db.core.AddToOtherSite(keeper.Name)
+	}
 	db.metrics = newMetrics(n.Metrics, db)
 	return db, nil
 }
 
 // nonce is 60 random bits, fit to be part of a key.
 func nonce() string { return strings.ToLower(rand.Text()[:12]) }
-
-func otherSitesKeepers(n *node.Node) (names []string) {
-	for _, keeper := range n.Config.Select("", cluster.Keeper) {
-		if keeper.Location != n.Self.Location {
-			names = append(names, keeper.Name)
-		}
-	}
-	return names
-}
 
 // Loaded reports whether the DB may answer reads: it has all that was in the
 // ledger when it started, and so all that this keeper has ever shown.
@@ -179,80 +172,62 @@ func (db *DB) Unclaim(keys []frame.Key) {
 // Begin begins a pass, unless the run has one of that name, and returns the one that it has.
 // fresh says whether this call began it, or may have, if the ledger's answer was lost.
 func (db *DB) Begin(ctx context.Context, p results.Pass, followers ...results.Pass) (winner results.Pass, fresh bool, err error) {
-	fresh, err = db.writeUntilDone(ctx, func() (t *results.Txn, err error) {
+	fresh, err = db.change(ctx, func() (t *results.Txn, err error) {
 		t, winner, err = db.core.Begin(p, followers...)
 		return t, err
 	})
 	return winner, fresh, err
 }
 
-// writeUntilDone makes the transaction that plan asks for until the mirror shows that none is needed.
-func (db *DB) writeUntilDone(ctx context.Context, plan func() (*results.Txn, error)) (mayHaveMade bool, _ error) {
+// ChangeControl changes a pass's Control, and returns once the ledger and this DB show it.
+// It writes even if the mirror needs no change, because the mirror may be behind.
+// change may be called several times, and must not call the DB.
+func (db *DB) ChangeControl(ctx context.Context, run uint64, pass string, change func(*results.Control)) error {
+	_, err := db.change(ctx, func() (*results.Txn, error) {
+		next := db.core.Control(run, pass)
+		change(&next)
+		return db.core.SetControl(run, pass, next)
+	})
+	return err
+}
+
+// ChangeDeletion is ChangeControl for a run's deletion. Once it is purged, no pass can begin in the run again, and commits fail.
+func (db *DB) ChangeDeletion(ctx context.Context, run uint64, step func(*inventory.Deletion)) error {
+	// A write that fails for want of a majority may be made once that is back. So one that is harmless goes first.
+	_, err := db.change(ctx, func() (*results.Txn, error) { return db.core.EmptyWrite(), nil })
+	// A deletion may be all that can make room for a backup.
+	if err == nil || errors.Is(err, errNotBackedUp) && ctx.Err() == nil {
+		_, err = db.change(ctx, func() (*results.Txn, error) { return db.core.SetDeletion(run, step), nil })
+	}
+	return err
+}
+
+// change plans a transaction from the mirror, again and again until the ledger takes
+// it or none is needed. It returns once the mirror has the outcome, and that is in a backup.
+func (db *DB) change(ctx context.Context, plan func() (*results.Txn, error)) (mayHaveMade bool, _ error) {
 	for {
 		db.mu.Lock()
 		t, err := plan()
 		if t != nil {
 			err = db.problem()
 		}
-		seen := db.core.Revision()
+		identity, revision, done := db.core.Identity(), db.core.Revision(), t == nil
 		db.mu.Unlock()
 		if err != nil {
 			return mayHaveMade, err
 		}
-		if t == nil {
-			return mayHaveMade, db.awaitBackup(ctx, seen)
+		if !done {
+			done, revision, err = db.writeAndSee(ctx, *t, writeTimeout)
+			mayHaveMade = mayHaveMade || done || err != nil
 		}
-		made, revision, err := db.write(ctx, *t, writeTimeout)
-		mayHaveMade = mayHaveMade || made || err != nil
-		if err == nil {
-			db.await(ctx, revision)
-		} else if !clock.Sleep(ctx, results.RetryGap) {
-			return mayHaveMade, ctx.Err()
-		}
-	}
-}
-
-// ChangeControl changes a pass's Control, and returns once the ledger and this DB show it.
-// It writes even if the mirror needs no change, because the mirror may be behind.
-// change may be called several times, and must not call the DB.
-func (db *DB) ChangeControl(ctx context.Context, run uint64, pass string, change func(*results.Control)) error {
-	return db.writeOnce(ctx, func() (*results.Txn, error) {
-		next := db.core.Control(run, pass)
-		change(&next)
-		return db.core.SetControl(run, pass, next)
-	})
-}
-
-// ChangeDeletion is ChangeControl for a run's deletion. Once it is purged, no pass can begin in the run again, and commits fail.
-func (db *DB) ChangeDeletion(ctx context.Context, run uint64, step func(*inventory.Deletion)) error {
-	// A write that fails for want of a majority may be made once that is back. So one that is harmless goes first.
-	if err := db.writeOnce(ctx, func() (*results.Txn, error) { return db.core.EmptyWrite(), nil }); err != nil {
-		return err
-	}
-	return db.writeOnce(ctx, func() (*results.Txn, error) { return db.core.SetDeletion(run, step), nil })
-}
-
-// writeOnce plans a transaction from the mirror, again and again until the ledger takes it.
-func (db *DB) writeOnce(ctx context.Context, plan func() (*results.Txn, error)) error {
-	for {
-		db.mu.Lock()
-		t, err := plan()
-		if err == nil {
-			err = db.problem()
-		}
-		db.mu.Unlock()
-		if err != nil {
-			return err
-		}
-		made, revision, err := db.write(ctx, *t, writeTimeout)
-		if err == nil {
-			db.await(ctx, revision)
-		}
-		if made {
-			return db.awaitBackup(ctx, revision)
+		if done {
+			clock.Wake(db.hurry)
+			return mayHaveMade, db.awaitBackup(ctx, identity, func(c *results.Core) bool {
+				return identity != "" && c.Identity() != identity || c.Revision() >= revision && c.BackedUp(revision)
+			})
 		}
 		if !clock.Sleep(ctx, results.WriteGap) {
-			return ctx.Err()
+			return mayHaveMade, ctx.Err()
 		}
 	}
 }

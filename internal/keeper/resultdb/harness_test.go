@@ -143,8 +143,9 @@ var errCut = errors.New("cut off")
 
 type link struct {
 	results.Ledger
-	cut   atomic.Bool
-	write atomic.Pointer[func(results.Txn) (handled bool)] // if it handles a write, the outcome is unknown
+	cut        atomic.Bool
+	unreadable atomic.Bool                                      // packs cannot be read
+	write      atomic.Pointer[func(results.Txn) (handled bool)] // if it handles a write, the outcome is unknown
 }
 
 func (l *link) Write(ctx context.Context, t results.Txn) (bool, int64, error) {
@@ -152,6 +153,13 @@ func (l *link) Write(ctx context.Context, t results.Txn) (bool, int64, error) {
 		return false, 0, errCut
 	}
 	return l.Ledger.Write(ctx, t)
+}
+
+func (l *link) Read(ctx context.Context, key string) ([]byte, error) {
+	if l.unreadable.Load() {
+		return nil, errCut
+	}
+	return l.Ledger.Read(ctx, key)
 }
 
 func (l *link) Follow(ctx context.Context, f results.Follower) error {

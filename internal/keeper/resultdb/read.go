@@ -65,8 +65,9 @@ func (db *DB) LookupInLedger(ctx context.Context, key frame.Key) (results.Result
 
 // Lookup returns a frame's result, if the mirror has one. Only an old one needs I/O.
 func (db *DB) Lookup(ctx context.Context, key frame.Key) (r results.Result, ok bool, err error) {
+	identity := db.identity()
 	if r, ok, err = db.find(ctx, key); ok {
-		err = db.awaitShowable(ctx, key)
+		err = db.awaitShowable(ctx, identity, key)
 	}
 	return r, ok && err == nil, err
 }
@@ -95,17 +96,18 @@ func (db *DB) find(ctx context.Context, key frame.Key) (_ results.Result, ok boo
 // it. List returns after the last result that it knew of when it was called or,
 // to follow, when ctx ends.
 func (db *DB) List(ctx context.Context, run uint64, pass, after string, follow bool, each func(r results.Result, cursor string) error) error {
-	position, err := parseCursor(after)
+	position, err := strconv.ParseUint(cmp.Or(after, "0"), 10, 64) // how many results the listing has given
 	if err != nil {
-		return err
+		return results.ErrCursor
 	}
 	db.mu.RLock()
 	_, _, end := db.core.From(run, pass, position)
 	db.mu.RUnlock()
 	for {
+		identity := db.identity()
 		page, news, err := db.from(ctx, run, pass, position)
 		if err == nil && len(page) > 0 {
-			err = db.awaitShowable(ctx, page[len(page)-1].Key)
+			err = db.awaitShowable(ctx, identity, page[len(page)-1].Key)
 		}
 		if err != nil {
 			return err
@@ -126,18 +128,6 @@ func (db *DB) List(ctx context.Context, run uint64, pass, after string, follow b
 			return err
 		}
 	}
-}
-
-// parseCursor reads how many results a listing has given.
-func parseCursor(cursor string) (uint64, error) {
-	if cursor == "" {
-		return 0, nil
-	}
-	position, err := strconv.ParseUint(cursor, 10, 64)
-	if err != nil {
-		return 0, results.ErrCursor
-	}
-	return position, nil
 }
 
 // from returns some of the results after a position, and a channel that is closed once there may be more.

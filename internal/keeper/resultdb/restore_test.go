@@ -33,7 +33,10 @@ func (b *bed) restore(t *testing.T, k *resultDB, e results.Evidence) (client.Res
 	if e.Backups == nil {
 		e.Backups = b.archive.Backups()
 	}
-	return k.Restore(t.Context(), func() (results.Evidence, error) { return e, nil })
+	return k.Restore(t.Context(), func() (results.Evidence, error) {
+		k.PrepareRestore()
+		return e, nil
+	})
 }
 
 // holds demands these results, in this order, and that none can be replaced and more can be added.
@@ -121,18 +124,19 @@ func TestNothingIsShownBeforeItIsBackedUp(t *testing.T) {
 	}
 	_, _, looked := k.Lookup(ctx, series.At(1))
 	listed := k.List(ctx, 1, frame.Prompt, "1", false, func(results.Result, string) error { return nil })
-	if (looked == nil || listed == nil) && !k.Standing().NotBackedUp {
+	if looked == nil || listed == nil {
 		t.Errorf("a result was shown that no store has: %v, %v", looked, listed)
 	}
 
-	// Stores that fail hide no result, and a restore hears of it.
+	// Stores that fail end the wait, but with an error.
 	b.archive.Full.Store(true)
 	b.archive.Hung.Store(false)
-	if shown, _ := k.list(t, ""); len(shown) != 2 || !k.Standing().NotBackedUp {
-		t.Fatalf("%d results are shown, and the keeper's standing is %+v", len(shown), k.Standing())
+	k.hides(t, 1)
+	if _, ok, err := k.Lookup(t.Context(), series.At(0)); !ok {
+		t.Errorf("a result that is backed up was held back: %v", err)
 	}
 	b.archive.Full.Store(false)
-	eventually(t, "the backup has caught up", func() bool { return !k.Standing().NotBackedUp })
+	eventually(t, "the backup has caught up", func() bool { return k.BackupProblem() == nil })
 	shown, _ := k.list(t, "")
 	b.lose()
 	_, err := b.restore(t, k, results.Evidence{})

@@ -89,8 +89,9 @@ type follower struct {
 }
 
 func (f follower) Load(revision int64, records []results.Record) error {
+	shown, silent := f.archive.Shown(f.ctx)
 	if results.IsEmpty(records) {
-		if err := f.seen().MayBootstrap(f.archive); err != nil {
+		if err := f.seen().MayBootstrap(shown, silent); err != nil {
 			return err
 		}
 	}
@@ -99,7 +100,7 @@ func (f follower) Load(revision int64, records []results.Record) error {
 		return err
 	}
 	// This keeper may have been away while writes were made and lost, and those that saw them may be away now.
-	check, rolledBack := results.CheckShown(records, f.archive.Shown(f.ctx))
+	check, rolledBack := results.CheckShown(records, shown)
 	if intact, _, err := f.write(f.ctx, check, writeTimeout); !intact {
 		return cmp.Or(err, error(rolledBack))
 	}
@@ -136,13 +137,6 @@ func (db *DB) update(change func() ([]frame.Series, error)) error {
 		db.changed(s)
 	}
 	return err
-}
-
-// await waits, for a while, until the mirror has reached a revision.
-func (db *DB) await(ctx context.Context, revision int64) {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
-	defer cancel()
-	_ = db.until(ctx, func(c *results.Core) bool { return c.Revision() >= revision }) // the caller looks at the mirror anyway
 }
 
 // keepSession renews the session, or gets another. A keeper that cannot follow
@@ -237,13 +231,18 @@ func (db *DB) write(ctx context.Context, t results.Txn, timeout time.Duration) (
 	return made, revision, err
 }
 
-// compact makes a transaction, and waits until the mirror shows what came of it,
+// writeAndSee makes a transaction, and waits until the mirror shows what came of it,
 // so that it is not planned again.
-func (db *DB) compact(ctx context.Context, t *results.Txn) (made bool) {
-	made, revision, err := db.write(ctx, *t, compactionTimeout)
+func (db *DB) writeAndSee(ctx context.Context, t results.Txn, timeout time.Duration) (bool, int64, error) {
+	made, revision, err := db.write(ctx, t, timeout)
 	if err == nil {
-		db.await(ctx, revision)
+		_ = db.until(ctx, func(c *results.Core) bool { return c.Revision() >= revision }) // the caller looks at the mirror anyway
 	}
+	return made, revision, err
+}
+
+func (db *DB) compact(ctx context.Context, t *results.Txn) bool {
+	made, _, _ := db.writeAndSee(ctx, *t, compactionTimeout)
 	return made
 }
 
@@ -303,40 +302,33 @@ func (db *DB) deliver(ctx context.Context, s results.Shipment) error {
 	defer cancel()
 	var puts errgroup.Group
 	for key, inLedger := range s.Objects {
-		puts.Go(func() error {
-			data, err := db.readObject(ctx, inLedger)
-			if err != nil {
-				return err
-			}
-			return db.archive.Put(ctx, key, data)
-		})
+		puts.Go(func() error { return db.copyObject(ctx, inLedger, key, db.archive.Put) })
 	}
 	return puts.Wait()
 }
 
-// readObject reads a pack or an index from the ledger.
-func (db *DB) readObject(ctx context.Context, key string) ([]byte, error) {
-	data, err := db.ledger.Read(ctx, key)
-	if err == nil && data == nil {
-		err = fmt.Errorf("the ledger member that was asked does not have %s", key)
+// copyObject reads a pack or an index from the ledger, and puts it in the archive.
+func (db *DB) copyObject(ctx context.Context, inLedger string, key frame.Key, put func(context.Context, frame.Key, []byte) error) error {
+	reading, cancel := context.WithTimeout(ctx, compactionTimeout) // the ledger's client would wait for a member for ever
+	defer cancel()
+	data, err := db.ledger.Read(reading, inLedger)
+	if data == nil {
+		return cmp.Or(err, fmt.Errorf("the ledger member that was asked does not have %s", inLedger))
 	}
-	return data, err
+	return put(ctx, key, data)
 }
 
 // remember saves the Core's Marks every second, and once more when the DB has stopped.
+// If that fails or hangs, the next start only has older Marks to check the ledger against.
 func (db *DB) remember(ctx context.Context) {
-	for clock.Sleep(ctx, rememberGap) {
-		db.save()
-	}
-	<-db.stopped
-	db.save()
-}
-
-// save writes the Marks to disk. If it fails or hangs, the next start only has older Marks to check the ledger against.
-func (db *DB) save() {
-	if err := db.memory.save(db.seen()); err != nil {
-		db.metrics.unsaved.Inc()
-		db.log.Debug("cannot note how far the ledger has come", "error", err)
+	for running := true; running; {
+		if running = clock.Sleep(ctx, rememberGap); !running {
+			<-db.stopped
+		}
+		if err := db.memory.save(db.seen()); err != nil {
+			db.metrics.unsaved.Inc()
+			db.log.Debug("cannot note how far the ledger has come", "error", err)
+		}
 	}
 }
 

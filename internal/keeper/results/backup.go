@@ -34,9 +34,10 @@ type backupLog struct {
 	last    *Backup           // the newest that is stored; nil until a full one is
 	needed  map[int]int64     // by Number, the To of each incremental backup that no full one has replaced
 
-	// These are revisions: of the load, of the newest change, and of the newest Backup that has ended.
-	loaded, changed, ended int64
-	waiting                map[frame.Key]int64 // the results that are newer than that Backup
+	// These are revisions: of the load, of the newest change, and of the newest that may be shown.
+	loaded, changed, showable int64
+	waiting                   map[frame.Key]int64 // the results that may not be shown yet
+	sealed                    bool                // no more may ever be shown
 }
 
 func newBackupLog(revision int64, records []Record) *backupLog {
@@ -86,7 +87,7 @@ func (l *backupLog) advance(n int) {
 }
 
 // NextBackup returns the backup that readers wait for, if any, and the packs and indexes that it names and that may be
-// only in the ledger, by their keys there. The caller must report to BackupEnded before it asks again.
+// only in the ledger, by their keys there. The caller must report it to BackupStored, or give it up, before it asks again.
 // Only the first after a load is full. One that fails is made again, with the changes that have come since.
 func (c *Core) NextBackup() (_ *Backup, unarchived map[frame.Key]string) {
 	l := c.backups
@@ -122,12 +123,10 @@ func (c *Core) FullBackup() *Backup {
 	return &Backup{Keeper: c.keeper, To: l.last.To, Marks: l.last.Marks, Origin: l.last.Origin, Records: sortedByKey(l.keys), log: l}
 }
 
-// BackupEnded says whether the stores took a backup. If they did not, its results are shown
-// all the same: the ledger has them, and a store's failure must not hide them.
-func (c *Core) BackupEnded(b *Backup, stored bool) {
+// BackupStored says that a store has a backup, so that what is in it may be shown.
+func (c *Core) BackupStored(b *Backup) {
 	l := b.log // not the Core's, if the mirror has been loaded again meanwhile
 	switch {
-	case !stored:
 	case l.last == nil:
 		l.last = b
 	case b.Number == 0:
@@ -136,13 +135,21 @@ func (c *Core) BackupEnded(b *Backup, stored bool) {
 		l.advance(len(b.Records))
 		l.last, l.needed[b.Number] = b, b.To
 	}
-	l.ended = max(l.ended, b.To)
-	maps.DeleteFunc(l.waiting, func(_ frame.Key, revision int64) bool { return revision <= b.To })
+	if !l.sealed {
+		l.showable = max(l.showable, b.To)
+		maps.DeleteFunc(l.waiting, func(_ frame.Key, revision int64) bool { return revision <= b.To })
+	}
 }
 
-// BackedUp reports whether what the mirror has of a revision may be shown, or acknowledged.
+// Seal lets nothing more be shown until the next Load. A restore is about to read the backups, and would miss one that is stored later.
+func (c *Core) Seal() { c.backups.sealed = true }
+
+// Identity names the ledger that the mirror is of. It changes with a restore, and is empty until the ledger has one.
+func (c *Core) Identity() string { return c.marks.identity() }
+
+// BackedUp reports whether what the mirror has of a revision may be shown, or acknowledged. Nothing may before the first backup.
 func (c *Core) BackedUp(revision int64) bool {
-	return c.marks.identity() == "" || c.backups.ended >= min(revision, c.backups.changed)
+	return c.backups.showable >= max(min(revision, c.backups.changed), 1)
 }
 
 // ResultBackedUp reports whether a frame's result may be shown.

@@ -250,7 +250,7 @@ func (c *Core) AbandonAll(why error) {
 }
 
 // Begin returns the transaction that begins a pass, or none once there is a pass
-// of that name, which it returns instead. Those of the followers whose names are free begin with it.
+// of that name, and the pass that the run will then have. Those of the followers whose names are free begin with it.
 func (c *Core) Begin(p Pass, followers ...Pass) (*Txn, Pass, error) {
 	id, value := passID{p.Run, p.Name}, encode(p)
 	if err := checkResultKey(id.series("any").At(0)); err != nil {
@@ -276,7 +276,7 @@ func (c *Core) Begin(p Pass, followers ...Pass) (*Txn, Pass, error) {
 			t.If, t.Then = append(t.If, absent(id.key(kindBegun))), append(t.Then, Op{Key: id.key(kindBegun), Value: deflate(f)})
 		}
 	}
-	return c.guarded(t), Pass{}, nil
+	return c.guarded(t), p, nil
 }
 
 // guarded adds what every transaction carries: it fails in a ledger that has

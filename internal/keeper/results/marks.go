@@ -142,13 +142,15 @@ func IsEmpty(records []Record) bool {
 }
 
 // MayBootstrap says why a keeper that has seen these marks must not begin a new ledger in an empty one.
-func (seen Marks) MayBootstrap(archive Archive) error {
-	if err := seen.missingFrom(Marks{}); err != nil {
-		return err
+// Nothing is shown before it is backed up, so there has been a ledger that matters exactly if some store has a backup.
+func (seen Marks) MayBootstrap(shown []Marks, silent []string) error {
+	switch {
+	case len(seen) > 0:
+		return seen.missingFrom(Marks{})
+	case len(shown) > 0:
+		return fmt.Errorf("%w: it is empty, and the stores have backups of it; %s", ErrBackwards, howToRestore)
+	case len(silent) > 0:
+		return fmt.Errorf("it is empty, and is begun only once every store has said that it has no backup of one; silent stores: %v", silent)
 	}
-	used, err := archive.Used()
-	if used {
-		return fmt.Errorf("%w: it is empty, and the stores hold results; %s", ErrBackwards, howToRestore)
-	}
-	return err
+	return nil
 }

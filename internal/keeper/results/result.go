@@ -93,17 +93,14 @@ type Pass = task.Pass
 type Archive interface {
 	// Put returns nil only once the bytes are durable at both sites.
 	Put(ctx context.Context, key frame.Key, data []byte) error
-	// PutHere returns nil once a store of this site has the bytes. Repair makes the other copies.
+	// PutHere returns nil once a store has the bytes, of this site if one takes them. Repair makes the other copies.
 	PutHere(ctx context.Context, key frame.Key, data []byte) error
 	// PutBackup makes a backup durable, on two machines if two take it.
 	PutBackup(ctx context.Context, b *Backup) error
-	// Shown is the marks of the keepers' last backups, at the stores that answer promptly.
-	Shown(ctx context.Context) []Marks
+	// Shown is the marks of the keepers' last backups, at the stores that answer promptly. It names the other stores.
+	Shown(ctx context.Context) (_ []Marks, silent []string)
 	// Get returns only bytes that have the sum.
 	Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byte, error)
-	// Used reports whether the stores hold any pack or output, which proves that there
-	// has been a ledger. It says no only once every store has answered.
-	Used() (bool, error)
 	// Incarnation is that of the cluster to which the stores belong, once the keeper knows it.
 	Incarnation() (uint64, error)
 }

@@ -32,8 +32,8 @@ type otherSite struct {
 	slowestAt time.Time
 }
 
-// SetOtherSite names the keepers whose claims this one takes over if they all fall silent.
-func (c *Core) SetOtherSite(keepers []string) { c.other.keepers = keepers }
+// AddToOtherSite names one of the keepers whose claims this one takes over if they all fall silent.
+func (c *Core) AddToOtherSite(keeper string) { c.other.keepers = append(c.other.keepers, keeper) }
 
 // listen brings the other site's silence up to date.
 func (c *Core) listen(now time.Time) {
