@@ -77,4 +77,4 @@ The rate did not rise: 0.60 to 0.66 GB/s in the first row, against 0.65 to 0.68.
 The package's model now has pipelined connections. Its old tests keep their limits, except that those about requests and their memory were rewritten for connections.
 **Its margin is thin.** The test that every single second uses 0.95 of the link passed for 5 of 96 combinations of the constants that we tried, and most of the others missed by a few hundredths in a few seconds.
 So a small change may fail it without being worse on a real link, and passing it is weak evidence. The constants were then checked on real machines and in the simulation.
-The simulation's harder links and its jam are in CI, where [one of them fails](three-tenths-of-the-rate.md#a-test-that-fails). In its even contest of 32 schedules we refused 115 frames, 2 of them late, and the plain sender 156 and 13.
+The simulation's harder links and its jam are in CI, where [one of them failed](three-tenths-of-the-rate.md#a-test-that-fails). In its even contest of 32 schedules we refused 115 frames, 2 of them late, and the plain sender 156 and 13.

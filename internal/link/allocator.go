@@ -9,8 +9,9 @@ import (
 const (
 	// ReportEvery is how often a store with transfers reports.
 	ReportEvery = 25 * time.Millisecond
-	// A store that has work and has not reported for this long is dead or paused, and its pieces with it.
-	reportLife = 10 * ReportEvery
+	// A store that has work and has not reported for this long is dead or paused, and its pieces with it. That outlasts
+	// a report that is lost twice. Otherwise the share of a store with first copies would go to others' old ones whenever packets are lost.
+	reportLife = time.Second
 
 	// overcommit is the share of the window by which credit may run ahead of it. When a better
 	// copy appears, its store starts at once, and gets the rest as other stores' pieces arrive.
@@ -103,7 +104,8 @@ func (a *Allocator) Allocate(now time.Time, store string, r Report) Grant {
 
 // share fills some room with the best of all stores' wants. It returns how much of that is one store's, and whether the room is full.
 //
-// TCP knows nothing of ranks, so a copy that is let in takes the link from all others alike. New frames therefore count twice against older ones.
+// TCP knows nothing of ranks, so a copy that is let in takes the link from all others alike. New frames therefore count one and a half times
+// against older ones. At least two thirds of the room is then in use. With only half, the link idled while the last new frames crossed.
 func (a *Allocator) share(mine *storeState, room int64) (share int64, full bool) {
 	for _, s := range a.stores {
 		s.served = 0
@@ -121,7 +123,7 @@ func (a *Allocator) share(mine *storeState, room int64) (share int64, full bool)
 		}
 		want := best.Wants[best.served]
 		if want.Place.Rank > Live {
-			room, urgent = max(room-urgent, 0), 0
+			room, urgent = max(room-urgent/2, 0), 0
 		} else {
 			urgent += want.Bytes
 		}

@@ -353,3 +353,47 @@ func TestAFrameWaitsForRoomWhileStoresAreReading(t *testing.T) {
 		t.Errorf("a frame waits %v just after a store has read, and %v long after", soon, later)
 	}
 }
+
+// A site's keepers ask a frame's first home for it. If the buffer asks another store, the frame crosses twice.
+func TestASiteThatComesBackGetsItsLateCopiesAtTheirHomes(t *testing.T) {
+	for name, homeAnswers := range map[string]bool{"the home answers last": true, "the home is dead": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			s.siteIs("corbel", 0)
+			s.frame(0, 10)
+			s.lands(0, "ridgeway", frame.Primary)
+			s.wait(time.Minute)
+			homes := s.placement.Homes("corbel", frame.Key{Stream: "s"})
+			s.StoreIs(homes[1], 1)
+			s.wait(0)
+			want := homes[1]
+			if homeAnswers {
+				want = homes[0]
+				s.StoreIs(want, 1)
+			}
+			s.wait(2 * avoidFor)
+			if to := s.order(0, "corbel", frame.Primary).To; to != want {
+				t.Errorf("it was ordered at %s, and not at %s", to.Name, want.Name)
+			}
+		})
+	}
+}
+
+// Stores that get no word from a keeper cannot rank their copies against each other's, so the buffer must.
+func TestACrowdedBufferSendsItsBacklogToOneSiteOnly(t *testing.T) {
+	s := newStory(t)
+	s.siteIs("ridgeway", 0)
+	s.siteIs("corbel", 0)
+	for n, size := range []int64{25, 15, 15} {
+		s.frame(uint32(n), size)
+	}
+	s.wait(time.Minute)
+	s.siteIs("ridgeway", 1)
+	s.siteIs("corbel", 1)
+	for range 3 {
+		s.wait(2 * withheldFor / 3)
+	}
+	if len(s.open) != 2 || s.open[0].Rank() != link.First || s.open[1].Rank() != link.First {
+		t.Errorf("%d copies are on order; want only the first copies of the two frames that are not pinned", len(s.open))
+	}
+}

@@ -43,7 +43,7 @@ const (
 	// a copy takes at slowestTransfer bytes a second, may be dead.
 	neglectAfter, slowestTransfer = 750 * time.Millisecond, 10 * frame.MiB
 
-	// withheldFor is how long a backlog is assumed after a first copy last had to wait its turn.
+	// withheldFor is how long a backlog is assumed after a first copy last had to wait its turn, or was overdue in a crowded buffer.
 	withheldFor = time.Second
 
 	retryAfter = 200 * time.Millisecond
@@ -186,8 +186,12 @@ func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 		c.withheld = now
 		return
 	}
+	if first && c.crowded() && now.Sub(e.since) > overdueAfter {
+		c.withheld = now
+	}
+	backlog := now.Sub(c.withheld) < withheldFor
 	// The sites cannot see the first copies that wait here, and would fetch this frame before them.
-	if !first && !at[0] && !at[1] && now.Sub(c.withheld) < withheldFor {
+	if !first && !at[0] && !at[1] && backlog {
 		c.cancel(&e.primary[0], actions)
 		c.cancel(&e.primary[1], actions)
 		return
@@ -205,6 +209,8 @@ func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 			}
 		case first && (site == e.first || c.needsRescue(now, e, site)):
 			c.send(now, e, site, &e.primary[site], firstCopy, actions)
+		case first && backlog && c.crowded() && e.primary[site].order == nil:
+			// A second copy would free no more room, and would take its share of the link from the first copies that do.
 		case now.Sub(e.since) > timing.FrameLate:
 			if o := e.primary[site].order; o != nil && o.kind == secondCopy && now.Sub(o.sent) > timing.FrameLate {
 				c.hasRoom[site] = false
@@ -259,7 +265,7 @@ func (c *Custody) send(now time.Time, e *entry, site int, s *slot, why kind, act
 	o := &Order{Copy: e.Copy, kind: why, slot: s, sent: now}
 	if why == secondCopy || why == lateCopy {
 		var ok bool
-		if o.From, ok = c.secondSource(e, site); !ok {
+		if o.From, ok = c.secondSource(e, site); !ok || s.order == nil && c.awaitsHome(now, e, site) {
 			return
 		}
 	}
@@ -290,6 +296,16 @@ func (c *Custody) secondSource(e *entry, site int) (from *cluster.Node, ok bool)
 	default:
 		return e.primary[1-site].store, c.at(e, 1-site) && s.tries == 0
 	}
+}
+
+// awaitsHome reports whether a site has only just come back, and the frame's first home there has yet to answer. The site's
+// keepers are asking that store for the frame too. If the buffer asked whichever store answered first, the frame would cross twice.
+func (c *Custody) awaitsHome(now time.Time, e *entry, site int) bool {
+	if now.Sub(c.returned) > avoidFor {
+		return false
+	}
+	home := c.stores[c.placement.Homes(c.sites[site], e.Key)[0]]
+	return home != nil && (home.boot == 0 || now.Before(home.avoid))
 }
 
 // pick chooses the store for a slot: the first of the frame's homes that is up
