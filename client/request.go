@@ -11,6 +11,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"net/url"
 	"sync/atomic"
 	"time"
@@ -168,6 +170,11 @@ func (c *Client) doOnce(ctx context.Context, r request) (*http.Response, error) 
 	dog := time.AfterFunc(limit, func() { cancel(errStalled) })
 	defer dog.Stop()
 
+	// A keeper that is checking an archive sends interim answers, to show that it is alive.
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		dog.Reset(limit)
+		return nil
+	}})
 	req, err := http.NewRequestWithContext(ctx, r.method, r.url, nil)
 	if err != nil {
 		cancel(nil)

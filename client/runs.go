@@ -79,6 +79,11 @@ func (c *Client) ReopenRun(ctx context.Context, run uint64) error {
 	return c.call(ctx, http.MethodPost, runPath(run)+"/reopen", nil, nil)
 }
 
+// Bundles lists the bundles of a settled run.
+func (c *Client) Bundles(ctx context.Context, run uint64) ([]Bundle, error) {
+	return get[[]Bundle](ctx, c, runPath(run)+"/bundles")
+}
+
 // DeleteOptions widen what DeleteRun does.
 type DeleteOptions struct {
 	// Force deletes a run that has not ended, settled or been processed, unless it is receiving frames.
@@ -86,13 +91,15 @@ type DeleteOptions struct {
 	Force bool
 	// Now cuts short the grace of a run that has already been deleted.
 	Now bool
+	// SkipArchiveCheck deletes frames that the archive may not have. The run's record says who did so.
+	SkipArchiveCheck bool
 }
 
 // DeleteRun hides an ended and processed run at both sites. After the cluster's
 // delete_grace its frames, outputs and results are removed for good. It needs the
 // ledger's majority, and spares any frame that it did not see.
 func (c *Client) DeleteRun(ctx context.Context, run uint64, options DeleteOptions) (deleted Run, err error) {
-	path := fmt.Sprintf("%s?force=%t&now=%t", runPath(run), options.Force, options.Now)
+	path := fmt.Sprintf("%s?force=%t&now=%t&skip_archive_check=%t", runPath(run), options.Force, options.Now, options.SkipArchiveCheck)
 	err = c.call(ctx, http.MethodDelete, path, nil, &deleted)
 	return deleted, err
 }

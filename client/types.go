@@ -77,6 +77,17 @@ type Frame struct {
 	Closed   time.Time `json:"closed,omitzero"`
 }
 
+// A Bundle is a tar file with a range of one stream's frames, for an archive.
+type Bundle struct {
+	// Path is where either site serves it, below /v1/. ArchivePath is where it belongs, below the archive's address.
+	Path        string `json:"path"`
+	ArchivePath string `json:"archive_path"`
+	Stream      string `json:"stream"`
+	Range
+	Size    int64  `json:"size"`
+	Adler32 string `json:"adler32"`
+}
+
 // The statuses of a Result.
 const (
 	OK     = "ok"
@@ -239,6 +250,8 @@ type Run struct {
 	Deleted      time.Time `json:"deleted,omitzero"`
 	GraceSeconds float64   `json:"grace_s,omitempty"`
 	Purged       bool      `json:"purged,omitempty"`
+	// Archive says of a deleted run whether the archive was checked or the check was skipped, and by whom.
+	Archive string `json:"archive,omitempty"`
 	// Late counts the frames that the deletion did not see. They are kept and can be read, but are not
 	// processed. LateFrames lists them by stream, in the form 0-4,9.
 	Late       int               `json:"late,omitempty"`

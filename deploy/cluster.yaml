@@ -11,6 +11,10 @@ oidc:
   issuer: https://iam.halcyon.example/
   audience: https://butterfly.halcyon.example
 
+archive:
+  url: https://tape.halcyon.example/halcyon/raw
+  credential: archive-token
+
 nodes:
   # 90 s of three streams at 50 MB/s.
   - {name: flp-1, location: readout, role: buffer, addr: "flp-1.example:7000", dir: /data,

@@ -69,6 +69,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Client failover](client-failover.md) | A 404 stands only when every keeper that answers says it | A 5 s grace was outlasted under load |
 | [The dashboard](dashboard.md) | One judgement, in Go; the page only draws | The map of a whole run is 21 kB |
 | [WebDAV](webdav.md) | Sixty lines, not the library | davix and gfal2 could list nothing through the library |
+| [The archive](archive.md) | Bundles are worked out, never stored; a deletion names only the frames in those that the archive has | A bundle is laid out in 2.7 ms, with no frame read. Tape was only a stand-in |
 | [Operations](operations.md) | Edit the cluster file and restart | Following the procedures found three faults |
 | [The layout](layout.md) | Decisions beneath their roles, `lab/` apart; durations in one place; six assertions | The linter holds it. The code did not get smaller |
 | [Pruning](pruning.md) | One way for each thing; eight small features went | 473 lines, where we hoped for 1,000; another 538 only moved to the lab |

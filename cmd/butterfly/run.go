@@ -21,7 +21,7 @@ func init() {
 		Use: "run", Short: "Start, end, list and delete runs", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(runStartCommand(), runEndCommand(), runListCommand(), runDeleteCommand(),
+	cmd.AddCommand(runStartCommand(), runEndCommand(), runListCommand(), runDeleteCommand(), runRestoreCommand(),
 		runChangeCommand("reopen", "Withdraw the end of a run that was ended by mistake", "open", (*client.Client).ReopenRun),
 		runChangeCommand("undelete", "Bring back a deleted run and its results, while its grace lasts", "kept", (*client.Client).UndeleteRun))
 	root.AddCommand(cmd)
@@ -87,6 +87,8 @@ func runDeleteCommand() *cobra.Command {
 for the cluster's delete_grace. Then its frames, outputs and results are removed for good.
 Its number cannot be opened again.
 
+If the cluster file names an archive, a keeper first checks that every bundle of the run is safe there.
+
 This needs the ledger's majority. Frames that the deletion did not see are kept, and raise an alarm.
 To delete those too, delete the run again with --force.`,
 		Args: cobra.ExactArgs(1),
@@ -94,12 +96,16 @@ To delete those too, delete the run again with --force.`,
 	var options client.DeleteOptions
 	cmd.Flags().BoolVar(&options.Force, "force", false, "delete a run that is unfinished, unless it is receiving frames")
 	cmd.Flags().BoolVar(&options.Now, "now", false, "remove a run that was deleted before, without waiting for its grace to end")
+	cmd.Flags().BoolVar(&options.SkipArchiveCheck, "skip-archive-check", false, "delete frames that the archive may not have; this goes on record")
 	return onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
 		deleted, err := s.client.DeleteRun(ctx, run, options)
 		if err != nil {
 			return err
 		}
-		return s.print(map[string]any{"run": run, "state": "deleted", "grace_s": deleted.GraceSeconds}, func(w io.Writer) {
+		return s.print(map[string]any{"run": run, "state": "deleted", "grace_s": deleted.GraceSeconds, "archive": deleted.Archive}, func(w io.Writer) {
+			if deleted.Archive != "" {
+				fmt.Fprintf(w, "Archive: %s.\n", deleted.Archive)
+			}
 			if deleted.GraceSeconds == 0 {
 				fmt.Fprintf(w, "Run %d is deleted for good.\n", run)
 				return
@@ -156,6 +162,11 @@ func printRuns(w io.Writer, runs []client.Run) {
 			results = append(results, p.Name+" "+passProgress(p))
 		}
 		cli.Row(w, r.Run, runState(r), r.Known, r.Saved, r.Held, r.Buffered, r.Lost, list(owed), list(results))
+	}
+	for _, r := range runs {
+		if r.Archive != "" {
+			fmt.Fprintf(w, "Archive of run %d: %s.\n", r.Run, r.Archive)
+		}
 	}
 }
 

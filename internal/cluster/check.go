@@ -33,6 +33,7 @@ func (f *file) check(config *Config) {
 	c := checker{f, config, map[[2]string]string{}}
 	c.settings()
 	c.issuer()
+	c.archive()
 	c.limits()
 	for i, n := range config.Nodes {
 		c.node(index("nodes", i), n)
@@ -104,6 +105,16 @@ func (c checker) issuer() {
 		issuer, err := url.Parse(oidc.Issuer)
 		c.must(err == nil && issuer.Scheme == "https" && issuer.Host != "", "oidc.issuer", "must be an https:// address")
 		c.must(oidc.Audience != "", "oidc.audience", "missing; without it, a token meant for any other service would do here")
+	}
+}
+
+func (c checker) archive() {
+	c.must(c.config.BundleSize > 0, "bundle_size", "must be more than 0")
+	if a := c.config.Archive; a != nil {
+		address, err := url.Parse(a.URL)
+		c.must(err == nil && address.Scheme == "https" && address.Host != "" && !strings.ContainsAny(a.URL, "?#@"), "archive.url", "must be an https:// address, with no query or password")
+		c.must(a.S3Region == "" || a.DiskOnly, "archive.disk_only", "must be true for S3, which cannot say whether a file is on tape")
+		c.must(a.S3Region == "" || a.Credential != "", "archive.credential", "missing; S3 needs a file with ACCESS_KEY:SECRET_KEY")
 	}
 }
 

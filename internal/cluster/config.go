@@ -50,6 +50,11 @@ type Config struct {
 	// DeleteGrace is how long the deletion of a run can be undone, before its copies are removed.
 	DeleteGrace time.Duration `yaml:"delete_grace,omitempty"`
 
+	// BundleSize is how many bytes of frames a bundle has, give or take a frame.
+	BundleSize Size `yaml:"bundle_size,omitempty"`
+	// Archive, if set, must have a run's bundles before the run can be deleted.
+	Archive *Archive `yaml:"archive,omitempty"`
+
 	// Programs are all that workers will run, by name. The prompt pass runs "prompt".
 	Programs map[string]Program `yaml:"programs,omitempty"`
 	// Passes are begun for every run, together with its prompt pass. The one named prompt has the defaults of that.
@@ -135,6 +140,20 @@ type OIDC struct {
 	CA string `yaml:"ca,omitempty"`
 }
 
+// An Archive is the storage to which a site's own tools copy bundles. Butterfly only reads from it.
+type Archive struct {
+	// URL is the address below which a bundle lies at RUN/STREAM/NAME.
+	URL string `yaml:"url"`
+	// S3Region, if set, says that URL leads into an S3 bucket. Otherwise it is WebDAV.
+	S3Region string `yaml:"s3_region,omitempty"`
+	// DiskOnly says that the archive has no Tape REST API, and is trusted without tape.
+	DiskOnly bool `yaml:"disk_only,omitempty"`
+	// Credential is a file on each keeper's machine, with a bearer token or S3's ACCESS_KEY:SECRET_KEY.
+	Credential string `yaml:"credential,omitempty"`
+	// CA, if set, is trusted for the archive's certificate, in place of the system's authorities.
+	CA string `yaml:"ca,omitempty"`
+}
+
 // Defaults is a configuration with all that a file may leave out.
 func Defaults() *Config {
 	return &Config{
@@ -146,6 +165,7 @@ func Defaults() *Config {
 		ScrubPeriod: 30 * 24 * time.Hour,
 		StoreGrace:  10 * time.Minute,
 		DeleteGrace: 24 * time.Hour,
+		BundleSize:  10e9,
 	}
 }
 

@@ -56,6 +56,9 @@ func (c *Config) complete(base string) {
 	if c.OIDC != nil {
 		c.OIDC.CA = resolve(base, c.OIDC.CA)
 	}
+	if a := c.Archive; a != nil {
+		a.Credential, a.CA = resolve(base, a.Credential), resolve(base, a.CA)
+	}
 	for _, n := range c.Nodes {
 		n.Machine = cmp.Or(n.Machine, machineOf(n))
 		n.Dir = resolve(base, n.Dir)

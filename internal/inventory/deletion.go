@@ -23,6 +23,8 @@ type Deletion struct {
 	// Purged says that a grace has ended. The run's outputs and the Removed frames are then gone for good.
 	Purged  bool     `cbor:"5,keyasint,omitempty"`
 	Removed []Extent `cbor:"6,keyasint,omitempty"`
+	// Archive says how the last deletion got past the archive's check, and who asked. It is empty if no archive was named.
+	Archive string `cbor:"7,keyasint,omitempty"`
 }
 
 // An Extent names the frames of a stream that machines had when they were asked. A name can be used

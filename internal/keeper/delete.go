@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -27,16 +28,26 @@ func (k *keeper) deleteRun(w http.ResponseWriter, r *http.Request, t target) err
 	force := r.URL.Query().Get("force") == "true"
 	// A repeat changes nothing, but is answered by the ledger all the same.
 	step := func(*inventory.Deletion) {}
-	switch deleted := run.Purged || !run.Deleted.IsZero() && k.resultDB.Deletions()[t.Run].InGrace; {
+	inLedger := k.resultDB.Deletions()[t.Run].Deletion
+	switch deleted := run.Purged && !inLedger.InGrace || !run.Deleted.IsZero() && k.mayPurge(inLedger); {
 	case r.URL.Query().Get("now") == "true":
 		// It takes two requests, so that no single mistyped number destroys a run.
-		step = (*inventory.Deletion).Purge
+		if inLedger.InGrace && !k.mayPurge(inLedger) {
+			return wire.Errorf(http.StatusConflict, "run %d was deleted without a look at the archive: delete it again first", t.Run)
+		}
+		step = k.purge
 	case !deleted || force && run.Late > 0:
 		if err := k.checkDeletion(run, force); err != nil {
 			return err
 		}
-		seen := k.survey(r.Context(), t.Run)
-		step = func(d *inventory.Deletion) { d.Delete(clock.Now().UnixMilli(), seen) }
+		frames, archive, err := k.deletable(w, r, run, force)
+		if err != nil {
+			return err
+		}
+		step = func(d *inventory.Deletion) {
+			d.Delete(clock.Now().UnixMilli(), frames)
+			d.Archive = archive
+		}
 	}
 	if err := k.changeDeletion(r.Context(), t.Run, r.RemoteAddr, step); err != nil {
 		return err
@@ -45,6 +56,59 @@ func (k *keeper) deleteRun(w http.ResponseWriter, r *http.Request, t target) err
 		return wire.Errorf(http.StatusConflict, "run %d is not deleted, or has just been undeleted: delete it first", t.Run)
 	}
 	return k.getRun(w, r, t)
+}
+
+// deletable finds the frames that a deletion is to name, and what it is to record of the archive. If the archive
+// is checked they are the very frames in its bundles, so any other that turns up is kept as a late frame.
+func (k *keeper) deletable(w http.ResponseWriter, r *http.Request, run client.Run, force bool) (frames []inventory.Extent, archive string, err error) {
+	by := fmt.Sprintf("%s from %s", wire.Bearer(r), r.RemoteAddr)
+	switch {
+	case k.Config.Archive == nil:
+		return k.survey(r.Context(), run.Run), "", nil
+	case r.URL.Query().Get("skip_archive_check") == "true":
+		return k.survey(r.Context(), run.Run), "check skipped by " + by, nil
+	case run.Purged:
+		return nil, "", wire.Errorf(http.StatusConflict, "the late frames of run %d are in no bundle: to delete them, skip the archive's check", run.Run)
+	}
+	showingLife(w, func() { frames, err = k.archivedFrames(r.Context(), run.Run) })
+	if err != nil {
+		return nil, "", err
+	}
+	// That may have taken hours, in which a pass may have begun.
+	if run, err = k.summary(run.Run); err == nil {
+		err = k.checkDeletion(run, force)
+	}
+	return frames, fmt.Sprintf("checked at %s by %s", k.Config.Archive.URL, by), err
+}
+
+// showingLife sends interim answers while it works, since clients give up on a silent keeper.
+// They have the status 100, which is the only one that all HTTP libraries pass over.
+func showingLife(w http.ResponseWriter, work func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
+	}()
+	for {
+		select {
+		case <-done:
+			return
+		case <-time.After(catchUpWait):
+			w.WriteHeader(http.StatusContinue)
+		}
+	}
+}
+
+// mayPurge reports whether a deletion is in a grace that may end. That of one which was made without knowing
+// of the archive may not, be it from before the archive was named, or by a keeper with an old cluster file.
+func (k *keeper) mayPurge(d inventory.Deletion) bool {
+	return d.InGrace && (k.Config.Archive == nil || d.Archive != "")
+}
+
+func (k *keeper) purge(d *inventory.Deletion) {
+	if k.mayPurge(*d) {
+		d.Purge()
+	}
 }
 
 // checkDeletion refuses to delete a run that is unfinished, unless forced, and one that is receiving frames even then.
@@ -125,7 +189,7 @@ func (k *keeper) changeDeletion(ctx context.Context, run uint64, by string, step
 		return wire.Errorf(http.StatusServiceUnavailable, "deleting and undeleting need the ledger's majority, which has not confirmed this request: %v", err)
 	}
 	record.Deletion = k.resultDB.Deletions()[run].Deletion
-	k.Log.Warn("a run's deletion has changed", "run", run, "in_grace", record.Deletion.InGrace, "purged", record.Deletion.Purged, "by", by)
+	k.Log.Warn("a run's deletion has changed", "run", run, "in_grace", record.Deletion.InGrace, "purged", record.Deletion.Purged, "archive", record.Deletion.Archive, "by", by)
 	return k.recordRun(ctx, run, record)
 }
 
@@ -149,7 +213,7 @@ func (k *keeper) followDeletions(ctx context.Context) {
 				g := k.graces[run]
 				if g.step != record.Deletion.Step {
 					g = grace{step: record.Deletion.Step}
-				} else if record.Deletion.InGrace && reachable {
+				} else if k.mayPurge(record.Deletion) && reachable {
 					g.waited += choreEvery
 				}
 				k.graces[run] = g
@@ -162,7 +226,7 @@ func (k *keeper) followDeletions(ctx context.Context) {
 		for _, run := range due {
 			_ = k.changeDeletion(ctx, run, "the end of its grace", func(d *inventory.Deletion) { // a failure is tried again
 				if d.Step == deletions[run].Step {
-					d.Purge()
+					k.purge(d)
 				}
 			})
 		}

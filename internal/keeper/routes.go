@@ -46,6 +46,7 @@ func (k *keeper) route() {
 	k.handle("GET "+pass+"/results", auth.Read, k.ready, k.listResults)
 	k.handle("GET "+pass+one, auth.Read, k.ready, k.redirect)
 	k.routeTree()
+	k.routeBundles()
 	k.routeLedger()
 }
 

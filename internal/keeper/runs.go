@@ -234,7 +234,7 @@ func (k *keeper) sumUp(id uint64) *client.Run {
 	}
 	if record.Deleted() {
 		run.Deleted, run.Purged = milliTime(record.Deletion.At), record.Purged()
-		run.LateFrames = map[string]string{}
+		run.Archive, run.LateFrames = record.Deletion.Archive, map[string]string{}
 		for stream, frames := range k.view.Late(id) {
 			run.Late, run.LateFrames[stream] = run.Late+frames.Len(), frames.String()
 		}

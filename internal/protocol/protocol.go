@@ -16,6 +16,8 @@
 //	keeper         store          BackUp   keep this backup of the ledger
 //	keeper         store          Backups  all that you have of one keeper's backups
 //	keeper         store          Shown    how far the ledger had come, by each keeper's last backup
+//	keeper         store          Offer    what this bundle holds; give me a ticket to read it
+//	keeper         store          ReadBack read this bundle from the archive, and check it
 //	buffer         keeper         Recall   what is known of my streams
 //	buffer         keeper         Lookup   the checksum of a frame that I have forgotten
 //	any            store keeper   Hello    tell me when you restart
@@ -26,6 +28,7 @@ package protocol
 import (
 	"errors"
 
+	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
@@ -53,6 +56,9 @@ var (
 	Recall  = method[RecallRequest, Recalled]("recall", cluster.Buffer)
 	Lookup  = method[frame.Key, []frame.Copy]("lookup", cluster.Buffer)
 	Hello   = method[uint64, uint64]("hello", cluster.Buffer, cluster.Store, cluster.Keeper)
+
+	Offer    = method[BundleOffer, string]("offer", cluster.Keeper)
+	ReadBack = method[bundle.ReadBack, Done]("read-back", cluster.Keeper)
 )
 
 // maxBackups bounds a backup of the ledger, and all of one keeper's together. A full one is as large as the ledger's keys.
@@ -152,6 +158,15 @@ func (r StatRequest) Check() error { return r.Key.Check() }
 type Stated struct {
 	Copies []frame.Copy
 	Ticket string
+}
+
+// A BundleOffer tells a store what it needs to send a bundle to the client that a keeper is about to redirect to it.
+type BundleOffer struct {
+	Name     string
+	Contents bundle.Contents
+	// Holders names the stores that have each frame, the nearest first.
+	Holders map[uint32][]string
+	Reader  string // as in a StatRequest
 }
 
 // MaxSelection bounds the frames in a Selection, and so the work and the answer of one message.

@@ -45,12 +45,7 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 	if err := s.tickets.Check(ticketSubject(key, reader), r.URL.Query().Get("ticket")); err != nil {
 		return wire.Errorf(http.StatusUnauthorized, "ask a keeper for %s, and follow its redirect: %v", key, err)
 	}
-	// A range of any length makes the disk read at least a piece. Each range has one dash.
-	ranges := strings.Count(r.Header.Get("Range"), "-")
-	if ranges > maxRanges {
-		return wire.Errorf(http.StatusBadRequest, "this request has %d ranges, and the most is %d: join them, or read the whole file", ranges, maxRanges)
-	}
-	if err := s.Server.Limit(w, reader, ranges*pieceSize); err != nil {
+	if err := s.limit(w, r, reader); err != nil {
 		return err
 	}
 	sum, err := frame.ParseSum(r.URL.Query().Get("checksum"))
@@ -74,25 +69,44 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// openDownload opens this store's copy, and notes the stores that the keeper has named to fall back on.
-func (s *store) openDownload(r *http.Request, key frame.Key, sum frame.Sum) (*failover, error) {
-	f := &failover{ctx: r.Context(), client: s.Client, described: frame.Copy{Key: key, Sum: sum}}
-	for _, name := range r.URL.Query()["fallback"] {
+// limit refuses a reader who is over its limit, or asks for too many ranges.
+func (s *store) limit(w http.ResponseWriter, r *http.Request, reader string) error {
+	// A range of any length makes the disk read at least a piece. Each range has one dash.
+	ranges := strings.Count(r.Header.Get("Range"), "-")
+	if ranges > maxRanges {
+		return wire.Errorf(http.StatusBadRequest, "this request has %d ranges, and the most is %d: join them, or read the whole file", ranges, maxRanges)
+	}
+	return s.Server.Limit(w, reader, ranges*pieceSize)
+}
+
+// openFailover opens this store's copy or else another's, and notes the stores that a keeper has named to fall back on.
+func (s *store) openFailover(ctx context.Context, key frame.Key, sum frame.Sum, fallbacks []string) (*failover, error) {
+	f := &failover{ctx: ctx, client: s.Client, described: frame.Copy{Key: key, Sum: sum}}
+	for _, name := range fallbacks {
 		if n := s.Config.Node(name); n != nil && n.Role == cluster.Store && n != s.Self && !slices.Contains(f.others, n) {
 			f.others = append(f.others, n)
 		}
 	}
-	own, err := s.readInBackground(r.Context(), key, sum)
+	own, err := s.readInBackground(ctx, key, sum)
 	if err != nil {
 		return f, f.turnElsewhere(err)
 	}
 	f.own, f.described = own, own.Copy()
+	return f, nil
+}
+
+// openDownload opens the copy that a request asks for.
+func (s *store) openDownload(r *http.Request, key frame.Key, sum frame.Sum) (*failover, error) {
+	f, err := s.openFailover(r.Context(), key, sum, r.URL.Query()["fallback"])
+	if err != nil {
+		return nil, err
+	}
 	if len(f.others) > 0 || r.Method != http.MethodGet || r.Header.Get("Range") != "" {
 		return f, nil
 	}
 	// With nothing to fall back on, a corrupt block would break the answer off. Reading twice
 	// buys an honest status instead. For a few ranges of a large frame that is too dear.
-	if _, err := own.WriteTo(io.Discard); err != nil {
+	if _, err := f.own.WriteTo(io.Discard); err != nil {
 		f.Close()
 		return nil, storage.Explain(key, err)
 	}

@@ -5,7 +5,7 @@
 // fetches the bytes, verifies their checksum, syncs them, and only then acknowledges. The one
 // order that it does not take on trust is to drop a copy: it first asks a store at each site itself.
 //
-// It also serves clients that a keeper has redirected to it (download.go), serves workers that have
+// It also serves clients that a keeper has redirected to it (download.go, bundle.go), serves workers that have
 // a lease (workers.go), makes reads that can wait yield to data taking (yield.go), and rereads
 // every copy from time to time to find those that have rotted (scrub.go).
 package store
@@ -18,6 +18,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
@@ -42,6 +44,7 @@ type store struct {
 	storage       *storage.Host
 	receiver      *receiver
 	tickets       *auth.Tickets
+	offers        *lru.Cache[string, protocol.BundleOffer]
 	permits       permit.Checker
 	outputs       outputs
 	readScheduler *readScheduler
@@ -68,6 +71,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		Node: n, life: ctx, storage: h, receiver: newReceiver(ctx, n), tickets: auth.NewTickets(), readScheduler: newReadScheduler(h.Disk.Volumes()),
 		taking: map[frame.Key]*turn{}, partials: map[frame.Key]*partial{},
 	}
+	s.offers = assert.Must(lru.New[string, protocol.BundleOffer](maxOffers))
 	s.metrics = newMetrics(s)
 	tasks.Go(s.receiver.run)
 	for _, v := range h.Disk.Volumes() {
@@ -94,6 +98,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.BackUp.Serve(n.Server, s.putBackup)
 	protocol.Backups.Serve(n.Server, s.backups)
 	protocol.Shown.Serve(n.Server, s.shown)
+	protocol.Offer.Serve(n.Server, s.offer)
+	protocol.ReadBack.Serve(n.Server, s.readBack)
+	n.Server.Public("GET /v1/runs/{run}/bundles/{stream}/{bundle}", auth.None, s.downloadBundle)
 	n.Server.Public("GET /v1/runs/{run}/streams/{stream}/frames/{frame}", auth.None, s.download)
 	n.Server.Public("GET /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}", auth.None, s.download)
 	return h.Serving(ctx, n)

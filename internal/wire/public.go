@@ -52,7 +52,11 @@ func Bearer(r *http.Request) string {
 
 // authorize returns a 401 or 403 error unless the request's bearer token has the scope.
 func (s *Server) authorize(r *http.Request, scope auth.Scope) (auth.Credential, error) {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	authorization := r.Header.Get("Authorization")
+	if authorization == "" && scope == auth.Read { // XRootD's tools cannot set the header, and put its value in the address
+		authorization = r.URL.Query().Get("authz")
+	}
+	scheme, token, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return auth.Credential{}, Errorf(http.StatusUnauthorized, "this needs the header Authorization: Bearer TOKEN")
 	}

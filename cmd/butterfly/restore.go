@@ -1,0 +1,138 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// restoreWait is how long a restored frame may wait for room. A frame that a buffer refuses is lost to that run for good.
+const restoreWait = 10 * time.Minute
+
+func runRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore NEW_RUN BUNDLE...",
+		Short: "Bring a run back from its bundles, under a new number",
+		Long: `Bring a run back from its bundles, under a new number. Each frame is checked against its
+bundle's index, and sent as the detector would send it. The run then gets a prompt pass with the
+parameters that it had and restored_from=OLD_RUN, and can be reprocessed like any other.
+
+The frames go through the readout's buffers, so this refuses while another run is being taken.
+After an interruption, run the same command again.`,
+		Args: cobra.MinimumNArgs(2),
+	}
+	program := cmd.Flags().String("program", "", "the prompt pass's program (default: the one that the run had)")
+	partial := cmd.Flags().Bool("partial", false, "take only some of the run's bundles, and leave the new run open for more")
+	return onRun(cmd, func(ctx context.Context, s *session, run uint64, files []string) error {
+		old, err := checkBundles(files, *partial)
+		if err != nil {
+			return cli.UsageError(err)
+		}
+		if err := s.openRestored(ctx, run, old, *program); err != nil {
+			return err
+		}
+		for _, file := range files {
+			if err := withBundle(file, func(r *bundle.Reader) error { return s.sendBundle(ctx, run, r) }); err != nil {
+				return err
+			}
+		}
+		if *partial {
+			fmt.Fprintf(s.notes, "After the last bundles: butterfly run end %d --frames %d --force\n", run, old.Frames)
+			return s.printRunState(run, "open")
+		}
+		// Forced, since the last frames may be lost ones, and others may lie beyond the end.
+		if err := s.client.EndRunWith(ctx, run, client.RunEnd{Frames: old.Frames, Force: true}); err != nil {
+			return err
+		}
+		return s.printRunState(run, "restored")
+	})
+}
+
+// withBundle opens a bundle. The digest in its file's name is what vouches for its index.
+func withBundle(path string, use func(*bundle.Reader) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	r, err := bundle.NewReader(file)
+	switch {
+	case err != nil:
+	case r.Name != filepath.Base(path):
+		err = fmt.Errorf("its index is that of %s: it is damaged, or was renamed", r.Name)
+	default:
+		err = use(r)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// checkBundles returns the run that all the bundles are of. Unless they may be a part, they must be all of it.
+func checkBundles(files []string, partial bool) (run bundle.Run, _ error) {
+	covered := map[string]frame.Set{}
+	for i, file := range files {
+		if err := withBundle(file, func(r *bundle.Reader) error {
+			if i > 0 && !reflect.DeepEqual(r.Index.Run, run) {
+				return fmt.Errorf("it is of another run than %s, or from before that run's end was corrected", files[0])
+			}
+			run = r.Index.Run
+			covered[r.Index.Stream] = covered[r.Index.Stream].Union(frame.Span(r.Index.From, r.Index.To))
+			return nil
+		}); err != nil {
+			return run, err
+		}
+	}
+	for _, stream := range run.Streams {
+		if absent := frame.Span(0, run.Frames).Minus(covered[stream]); !absent.Empty() && !partial {
+			return run, fmt.Errorf("the bundles with frames %s of %s are missing: give them too, or give --partial", absent, stream)
+		}
+	}
+	return run, nil
+}
+
+// openRestored opens the new run. Its parameter restored_from makes the cluster refuse a run that was opened for anything else.
+func (s *session) openRestored(ctx context.Context, run uint64, old bundle.Run, program string) error {
+	runs, err := s.client.Runs(ctx)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(runs, func(r client.Run) bool { return r.Run != run && r.Live && !r.Ended }); i >= 0 {
+		return &client.Error{Status: http.StatusConflict, Detail: fmt.Sprintf("run %d is being taken, and restored frames would take its room in the buffers", runs[i].Run)}
+	}
+	if slices.ContainsFunc(runs, func(r client.Run) bool { return r.Run == run && r.Opened.IsZero() }) {
+		return &client.Error{Status: http.StatusConflict, Detail: fmt.Sprintf("run %d is in use: choose a new number", run)}
+	}
+	parameters := map[string]string{}
+	maps.Copy(parameters, old.Parameters)
+	parameters["restored_from"] = fmt.Sprint(old.Number)
+	return s.client.StartRun(ctx, run, client.RunSpec{Period: cmp.Or(old.Period, "1s"), Program: cmp.Or(program, old.Program), Parameters: parameters})
+}
+
+func (s *session) sendBundle(ctx context.Context, run uint64, r *bundle.Reader) error {
+	var data bytes.Buffer
+	return r.Each(&data, func(m bundle.Member) error {
+		defer data.Reset()
+		if m.Conflict {
+			fmt.Fprintf(s.notes, "Note: %s is not restored. It has other bytes that were sent under its frame's name.\n", m.File)
+			return nil
+		}
+		return s.client.Send(ctx, client.Name{Run: run, Stream: r.Index.Stream, Frame: m.Frame}, data.Bytes(), restoreWait)
+	})
+}

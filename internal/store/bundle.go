@@ -1,0 +1,113 @@
+package store
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// maxOffers bounds the bundles whose contents a store remembers. Each is needed only until its reader has followed the redirect.
+const maxOffers = 256
+
+// offer learns from a keeper what a bundle holds, and gives a ticket for the client that the keeper will send here.
+func (s *store) offer(_ context.Context, _ wire.Peer, o protocol.BundleOffer) (string, error) {
+	s.offers.Add(o.Name, o)
+	return s.tickets.Issue(o.Name+" for "+o.Reader, ticketLife), nil
+}
+
+func (s *store) readBack(ctx context.Context, _ wire.Peer, req bundle.ReadBack) (protocol.Done, error) {
+	if err := req.Do(ctx); err != nil {
+		return protocol.Done{}, wire.Errorf(http.StatusConflict, "%w", err)
+	}
+	return protocol.Done{}, nil
+}
+
+// downloadBundle serves a client that a keeper has redirected here.
+func (s *store) downloadBundle(w http.ResponseWriter, r *http.Request) error {
+	name, reader := r.PathValue("bundle"), r.URL.Query().Get("reader")
+	if err := s.tickets.Check(name+" for "+reader, r.URL.Query().Get("ticket")); err != nil {
+		return wire.Errorf(http.StatusUnauthorized, "ask a keeper for this bundle, and follow its redirect: %v", err)
+	}
+	if err := s.limit(w, r, reader); err != nil {
+		return err
+	}
+	offer, ok := s.offers.Get(name)
+	if !ok {
+		return wire.Errorf(http.StatusServiceUnavailable, "this store has forgotten what %s holds: ask a keeper again", name)
+	}
+	b := &bundleReader{ctx: r.Context(), store: s, Bundle: offer.Contents.Lay(), holders: offer.Holders}
+	defer b.close()
+	if b.Name != name {
+		return wire.Errorf(http.StatusServiceUnavailable, "this store and the keeper lay %s out differently: their versions differ", name)
+	}
+	w.Header().Set("Content-Type", "application/x-tar")
+	w.Header().Set(bundle.Header, name)
+	w.Header().Set("ETag", `"`+name+`"`)
+	w.Header().Set("Digest", "adler32="+frame.FormatAdler(b.Adler))
+	// If a frame cannot be read, the answer breaks off short of its Content-Length.
+	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(b, 0, b.Size))
+	return nil
+}
+
+// A bundleReader puts a bundle together, from this store's frames and from those of others.
+type bundleReader struct {
+	bundle.Bundle
+	ctx     context.Context
+	store   *store
+	holders map[uint32][]string
+
+	mu     sync.Mutex // for a request with several ranges, net/http may still be reading when the handler returns
+	open   *failover  // the frame that was read last
+	closed bool
+}
+
+func (b *bundleReader) ReadAt(p []byte, offset int64) (n int, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.closed {
+		return 0, io.ErrClosedPipe
+	}
+	for n < len(p) && err == nil {
+		at := offset + int64(n)
+		part := b.Parts[sort.Search(len(b.Parts), func(i int) bool { return b.Parts[i].Offset > at })-1]
+		if at -= part.Offset; part.Copy == nil {
+			n += copy(p[n:], part.Text[at:])
+		} else if err = b.seek(*part.Copy, at); err == nil {
+			var read int
+			read, err = io.ReadFull(b.open, p[n:min(int64(len(p)), int64(n)+part.Copy.Size-at)])
+			n += read
+		}
+	}
+	return n, err
+}
+
+// seek makes `open` read a frame from an offset on.
+func (b *bundleReader) seek(c frame.Copy, offset int64) (err error) {
+	if b.open != nil && (b.open.described.Key != c.Key || b.open.described.Sum != c.Sum) {
+		b.open.Close()
+		b.open = nil
+	}
+	if b.open == nil {
+		b.open, err = b.store.openFailover(b.ctx, c.Key, c.Sum, b.holders[c.Key.N])
+	}
+	if err == nil && b.open.offset != offset {
+		_, err = b.open.Seek(offset, io.SeekStart)
+	}
+	return err
+}
+
+func (b *bundleReader) close() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.closed = true; b.open != nil {
+		b.open.Close()
+	}
+}
