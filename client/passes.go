@@ -77,20 +77,35 @@ func (c *Client) callPass(ctx context.Context, method string, run uint64, pass, 
 // Results yields the results committed so far, each once, behind the one whose
 // Cursor is `after`, or from the first if that is empty. An error is yielded last.
 func (c *Client) Results(ctx context.Context, run uint64, pass, after string) iter.Seq2[Result, error] {
-	return c.results(ctx, run, pass, after, false)
+	return c.results(ctx, run, pass, after, "")
+}
+
+// ResultsWithInputs is Results, each with the paths of its Inputs.
+func (c *Client) ResultsWithInputs(ctx context.Context, run uint64, pass, after string) iter.Seq2[Result, error] {
+	return c.results(ctx, run, pass, after, "inputs")
+}
+
+// Result is the result that an output's name stands for, with its Inputs and their checksums.
+func (c *Client) Result(ctx context.Context, output Name) (Result, error) {
+	path, err := output.path()
+	if err != nil {
+		return Result{}, err
+	}
+	return get[Result](ctx, c, path+"/result")
 }
 
 // Follow is Results, and goes on with each new result until the pass is over. When its keeper fails
 // it resumes at another, and neither skips nor repeats one. It ends with ErrIncomplete if the pass was
 // cancelled, or if it began at the first result and has not yielded just those that the pass has in the end.
 func (c *Client) Follow(ctx context.Context, run uint64, pass, after string) iter.Seq2[Result, error] {
-	return c.results(ctx, run, pass, after, true)
+	return c.results(ctx, run, pass, after, "follow")
 }
 
 // errStopped unwinds a listing whose caller has left the loop.
 var errStopped = errors.New("stopped")
 
-func (c *Client) results(ctx context.Context, run uint64, pass, after string, follow bool) iter.Seq2[Result, error] {
+// results lists with one option of the query set, or none.
+func (c *Client) results(ctx context.Context, run uint64, pass, after, option string) iter.Seq2[Result, error] {
 	return func(yield func(Result, error) bool) {
 		path, err := passPath(run, pass)
 		if err != nil {
@@ -104,14 +119,14 @@ func (c *Client) results(ctx context.Context, run uint64, pass, after string, fo
 			if cursor != "" {
 				query.Set("after", cursor)
 			}
-			if follow {
-				query.Set("follow", "true")
+			if option != "" {
+				query.Set(option, "true")
 			}
 			err := lines(ctx, c, k.url+path+"/results?"+query.Encode(), &b, func(r Result) bool {
 				cursor, yielded = r.Cursor, yielded+1
 				return yield(r, nil)
 			})
-			if err != nil || !follow {
+			if err != nil || option != "follow" {
 				return err
 			}
 			state, err := c.Pass(ctx, run, pass)

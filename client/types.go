@@ -130,8 +130,20 @@ type Result struct {
 	Committed   time.Time `json:"committed,omitzero"`
 	WorkSeconds float64   `json:"work_s"`
 
+	// Inputs are listed only by Client.Result and Client.ResultsWithInputs.
+	Inputs []Input `json:"inputs,omitempty"`
+
 	// Cursor, given as `after` to either site, resumes a listing behind this result.
 	Cursor string `json:"cursor,omitempty"`
+}
+
+// An Input is a frame, or another pass's output, that a result was made from.
+type Input struct {
+	Path string `json:"path"`
+	// Missing says that the task had to do without it.
+	Missing bool `json:"missing,omitempty"`
+	// Checksum is given only by Client.Result, and of a frame only if a store that has it answers.
+	Checksum string `json:"checksum,omitempty"`
 }
 
 // A PassSpec is fixed when its pass begins.
@@ -139,6 +151,10 @@ type PassSpec struct {
 	// Program is the name of a program in the workers' configuration.
 	Program    string            `json:"program,omitempty"`
 	Parameters map[string]string `json:"parameters,omitempty"`
+	// Files gives the program, under each name, the output or uploaded file at a path below /v1/. The cluster
+	// fills in FileChecksums when the pass begins. From then on each is also at files/CHECKSUM, which outlasts any run.
+	Files         map[string]string `json:"files,omitempty"`
+	FileChecksums map[string]string `json:"file_checksums,omitempty"`
 	// A task is one group over one span. Groups names lists of streams, in which * matches as in a shell.
 	// Without it each stream is a group. A stream that is in no group is left out.
 	Groups map[string][]string `json:"groups,omitempty"`
@@ -229,6 +245,7 @@ type RunSpec struct {
 	// The rest is the prompt pass's, as in a PassSpec.
 	Program    string              `json:"program,omitempty"`
 	Parameters map[string]string   `json:"parameters,omitempty"`
+	Files      map[string]string   `json:"files,omitempty"`
 	Groups     map[string][]string `json:"groups,omitempty"`
 	Span       *uint32             `json:"span,omitempty"`
 	// Input is always refused, since the prompt pass reads the raw frames.

@@ -65,6 +65,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Revocation](revocation.md) | Rising serials, in a list that only grows and needs no ledger; jobs get proxy certificates; stores count what readers take | The last open connection closes within 65 ms, on one machine |
 | [Permits](permits.md) | A MAC with each lease, dated by the keeper's own clock | A stolen worker key gets its leases and no more, for 4 µs a frame |
 | [The program's sandbox](sandbox.md) | Namespaces first, Landlock as the fallback | Thirteen ways to the key are closed, with or without root |
+| [Inputs and files](inputs-and-files.md) | Inputs in scratch files; a file is named by its checksum, and belongs to no run | A task of 1.2 GB with a 1 GB file took its worker to 48 MB of memory |
 | [Reads that yield](reads-that-yield.md) | Read when the redirect is followed, a piece at a time | With 32 readers, the median wait fell from 11.1 s to 1.5 s |
 | [Client failover](client-failover.md) | A 404 stands only when every keeper that answers says it | A 5 s grace was outlasted under load |
 | [The dashboard](dashboard.md) | One judgement, in Go; the page only draws | The map of a whole run is 21 kB |

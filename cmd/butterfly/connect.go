@@ -109,14 +109,18 @@ func onRun(cmd *cobra.Command, fn func(ctx context.Context, s *session, run uint
 
 // parseParameters reads the values of --param.
 func parseParameters(pairs []string) (map[string]string, error) {
+	return parsePairs("parameter", pairs)
+}
+
+func parsePairs(what string, pairs []string) (map[string]string, error) {
 	parameters := map[string]string{}
 	for _, pair := range pairs {
 		name, value, ok := strings.Cut(pair, "=")
 		if !ok || name == "" {
-			return nil, cli.UsageError(fmt.Errorf("parameter %q is not NAME=VALUE", pair))
+			return nil, cli.UsageError(fmt.Errorf("%s %q is not NAME=VALUE", what, pair))
 		}
 		if _, twice := parameters[name]; twice {
-			return nil, cli.UsageError(fmt.Errorf("parameter %q is given twice", name))
+			return nil, cli.UsageError(fmt.Errorf("%s %q is given twice", what, name))
 		}
 		parameters[name] = value
 	}

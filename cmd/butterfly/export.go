@@ -18,7 +18,8 @@ func init() {
 		Use:   "export RUN FILE",
 		Short: "Write a run's manifest as Parquet",
 		Long: `Write a run's manifest as Parquet: a row for each frame and each result, with its
-name, state, size and checksums, and the reason for a loss or a failure.`,
+name, state, size and checksums, and the reason for a loss or a failure. A result's row
+also has what made it: the program and its build, the parameters, the files and the inputs.`,
 		Args: cobra.ExactArgs(2),
 	}
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {

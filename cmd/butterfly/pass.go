@@ -98,6 +98,9 @@ func (s *session) printPass(p client.Pass, err error) error {
 		for _, name := range slices.Sorted(maps.Keys(p.Parameters)) {
 			cli.Row(w, "parameter", name+"="+firstLine(p.Parameters[name]))
 		}
+		for _, name := range slices.Sorted(maps.Keys(p.Files)) {
+			cli.Row(w, "file", name+"="+p.Files[name]+", with checksum "+p.FileChecksums[name])
+		}
 		if p.ProgramID != "" {
 			cli.Row(w, "build", p.ProgramID)
 		}

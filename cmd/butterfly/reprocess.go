@@ -30,7 +30,7 @@ prompt passes leave idle. "butterfly pass" pauses or cancels it.`,
 	cmd.Flags().StringSliceVar(&spec.Streams, "streams", nil, "only these streams, or groups")
 	frames := cmd.Flags().String("frames", "", "only these frames of each stream, like 0-99,250")
 	cmd.Flags().StringVar(&spec.Input, "input", "", "read the outputs of this `pass` in place of the frames, as they are committed")
-	tasks := addTaskFlags(cmd)
+	tasks, files := addTaskFlags(cmd), addFileFlag(cmd)
 	pairs := cmd.Flags().StringArray("param", nil, "a `NAME=VALUE` for the program; may be repeated")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) (err error) {
 		if spec.Parameters, err = parseParameters(*pairs); err != nil {
@@ -47,6 +47,9 @@ prompt passes leave idle. "butterfly pass" pauses or cancels it.`,
 		// An empty list would mean all, and most likely comes from a variable that was not set.
 		if cmd.Flags().Changed("frames") && len(spec.Frames) == 0 || cmd.Flags().Changed("streams") && len(spec.Streams) == 0 {
 			return cli.UsageError(errors.New("--frames or --streams is empty; leave it out to process them all"))
+		}
+		if spec.Files, err = files(ctx, s, run); err != nil {
+			return err
 		}
 		if err := s.client.BeginPass(ctx, run, args[0], spec); err != nil {
 			return err

@@ -32,7 +32,7 @@ func runStartCommand() *cobra.Command {
 	period := cmd.Flags().Duration("period", time.Second, "the time between a stream's frames")
 	program := cmd.Flags().String("program", "", "one of the cluster file's programs (default prompt)")
 	pairs := cmd.Flags().StringArray("param", nil, "a `NAME=VALUE` for the program; may be repeated")
-	tasks := addTaskFlags(cmd)
+	tasks, files := addTaskFlags(cmd), addFileFlag(cmd)
 	return onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
 		parameters, err := parseParameters(*pairs)
 		if err != nil {
@@ -40,6 +40,9 @@ func runStartCommand() *cobra.Command {
 		}
 		spec := client.RunSpec{Period: period.String(), Program: *program, Parameters: parameters}
 		if spec.Groups, spec.Span, err = tasks(); err != nil {
+			return err
+		}
+		if spec.Files, err = files(ctx, s, run); err != nil {
 			return err
 		}
 		if err := s.client.StartRun(ctx, run, spec); err != nil {

@@ -2,12 +2,14 @@ package audit
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/assert"
 )
 
 // outputLost is the state of a result whose output was destroyed.
@@ -35,6 +37,14 @@ type Row struct {
 	Committed time.Time `parquet:"committed,optional,timestamp(millisecond)"`
 	Attempt   string    `parquet:"attempt,optional"`
 	ProgramID string    `parquet:"program_id,optional"`
+
+	// Program, Parameters and Files are those of a result's pass. The last two are JSON objects, with a path and a checksum for each file.
+	Program    string `parquet:"program,dict,optional"`
+	Parameters string `parquet:"parameters,dict,optional"`
+	Files      string `parquet:"files,dict,optional"`
+	// Inputs are the names of the rows that a result was made from, and MissingInputs of those that it had to do without.
+	Inputs        []string `parquet:"inputs,list"`
+	MissingInputs []string `parquet:"missing_inputs,list"`
 }
 
 // Manifest calls each with a Row for every frame that the run should have, then
@@ -54,9 +64,16 @@ func Manifest(ctx context.Context, c *client.Client, run client.Run, each func(R
 		}
 	}
 	for _, pass := range run.Passes {
-		for result, err := range c.Results(ctx, run.Run, pass.Name, "") {
+		files := map[string]client.Input{}
+		for name, path := range pass.Files {
+			files[name] = client.Input{Path: path, Checksum: pass.FileChecksums[name]}
+		}
+		parametersText, filesText := object(pass.Parameters), object(files)
+		for result, err := range c.ResultsWithInputs(ctx, run.Run, pass.Name, "") {
 			if err == nil {
-				err = each(resultRow(run.Run, pass.Name, result))
+				row := resultRow(run.Run, pass.Name, result)
+				row.Program, row.Parameters, row.Files = pass.Program, parametersText, filesText
+				err = each(row)
 			}
 			if err != nil {
 				return err
@@ -66,8 +83,19 @@ func Manifest(ctx context.Context, c *client.Client, run client.Run, each func(R
 	return nil
 }
 
+// object is a map as JSON, or empty if the map is.
+func object[V any](m map[string]V) string {
+	if len(m) == 0 {
+		return ""
+	}
+	return string(assert.Must(json.Marshal(m)))
+}
+
 func newRow(name client.Name, state string) Row {
-	return Row{Name: name.String(), Run: int64(name.Run), Pass: name.Pass, Stream: name.Stream, Frame: int64(name.Frame), State: state}
+	return Row{
+		Name: name.String(), Run: int64(name.Run), Pass: name.Pass, Stream: name.Stream, Frame: int64(name.Frame), State: state,
+		Inputs: []string{}, MissingInputs: []string{},
+	}
 }
 
 // frameRows merges two lists that are both in order of frame: the gaps, and the frames at the site.
@@ -99,6 +127,13 @@ func resultRow(run uint64, pass string, r client.Result) Row {
 	row := newRow(client.Name{Run: run, Pass: pass, Stream: r.Stream, Frame: r.Frame}, r.Status)
 	row.ProgramID = r.ProgramID
 	row.Reason, row.Attempt, row.Closed, row.Committed = r.Error, r.Attempt, r.Closed, r.Committed
+	for _, in := range r.Inputs {
+		if in.Missing {
+			row.MissingInputs = append(row.MissingInputs, in.Path)
+		} else {
+			row.Inputs = append(row.Inputs, in.Path)
+		}
+	}
 	if r.OutputLost {
 		row.State = outputLost
 	} else if r.Status == client.OK {

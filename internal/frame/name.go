@@ -71,7 +71,7 @@ func (s Series) Compare(o Series) int {
 // Check refuses a series that no cluster could hold. Names become parts of
 // paths and ledger keys, so it is called wherever one enters a process.
 func (s Series) Check() error {
-	if s.Run > maxRun {
+	if s.Run > maxRun && !s.File() {
 		return fmt.Errorf("run %d is above the highest, %d", s.Run, uint64(maxRun))
 	}
 	if !s.Raw() {
@@ -89,6 +89,9 @@ func (s Series) Check() error {
 }
 
 func (s Series) String() string {
+	if s.File() {
+		return "files/" + s.Stream
+	}
 	if s.Raw() {
 		return fmt.Sprintf("runs/%d/streams/%s", s.Run, s.Stream)
 	}
@@ -119,7 +122,12 @@ func (k Key) Check() error {
 }
 
 // String is the key's path below /v1/ in the public interface.
-func (k Key) String() string { return fmt.Sprintf("%s/frames/%d", k.Series(), k.N) }
+func (k Key) String() string {
+	if k.Series().File() {
+		return k.Series().String()
+	}
+	return fmt.Sprintf("%s/frames/%d", k.Series(), k.N)
+}
 
 // CheckName accepts the name of a stream, a pass, a site or a node.
 func CheckName(name string) error {

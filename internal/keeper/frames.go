@@ -102,6 +102,9 @@ func worthWaiting(err error) time.Duration {
 // locate finds the copy to serve. Of outputs it is the one that the ledger names, so a losing one is never seen.
 // The key is the public one, which has a task's first frame. The copy's has the task's number.
 func (k *keeper) locate(r *http.Request, key frame.Key) (found, error) {
+	if key.Series().File() {
+		return k.locateFile(r, key)
+	}
 	if key.Pass == "" {
 		run := k.runRecord(key.Run)
 		c, err := k.nearest(r, key, func(c frame.Copy) bool { return !run.Deletion.Names(c) })

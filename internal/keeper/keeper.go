@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -73,7 +74,8 @@ type keeper struct {
 	censusMu sync.Mutex // may be taken under mu
 	census   *catalog.Census
 
-	credit credit
+	credit   credit
+	securing singleflight.Group // by checksum; see secure
 
 	mu      sync.Mutex
 	view    *catalog.View
@@ -169,7 +171,7 @@ func (k *keeper) change(apply func()) {
 	k.outputLosses.Store(new(k.view.OutputLosses()))
 	for _, name := range k.view.Changed() {
 		k.changedRuns[name.Run] = struct{}{}
-		if name.Raw() {
+		if name.Raw() || name.File() {
 			k.unposted[name] = struct{}{}
 		}
 		if k.mine(name) {

@@ -144,12 +144,15 @@ func (k *keeper) whyNotBegun(record inventory.RunRecord) string {
 		"unless `butterfly run start` or `butterfly reprocess RUN prompt` begins it sooner", timing.OpenWait(k.Config.Deadline))
 }
 
-// withWorkers adds to a pass's progress what keepers have said of their workers.
+// withWorkers adds to a pass's progress what keepers have said of their workers, and whether its files can be read.
 func (k *keeper) withWorkers(pass client.Pass) client.Pass {
 	if !pass.Over() {
 		pass.Builds = k.programBuilds(pass.Program)
 	}
-	if why := k.stalled(pass.Run, pass.Name); why != "" && pass.State == client.Running {
+	if pass.State != client.Running {
+		return pass
+	}
+	if why := cmp.Or(k.whyNoFile(pass.PassSpec), k.stalled(pass.Run, pass.Name)); why != "" {
 		pass.State, pass.Stalled = client.Stalled, why
 	}
 	return pass
@@ -200,6 +203,11 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 	// The run's first frame may have had its 201 only a moment ago.
 	if err := await(r.Context(), func() error { _, err := k.summary(t.Run); return err }); err != nil {
 		return err
+	}
+	if wanted.Redoes == "" {
+		if err := k.fixFiles(r, &wanted.PassSpec); err != nil {
+			return err
+		}
 	}
 	if err := k.checkAgainstRun(wanted); err != nil {
 		return err
@@ -284,8 +292,8 @@ func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error)
 	}
 	if spec.Redoes != "" {
 		first, begun := k.resultDB.Pass(t.Run, spec.Redoes)
-		if !begun || t.Pass == frame.Prompt || spec.Program != "" || len(spec.Parameters) > 0 || spec.Gathers() {
-			return p, wire.Errorf(http.StatusBadRequest, "a redo names a pass of its run that has begun, and gives no program, parameters, groups, span or input of its own")
+		if !begun || t.Pass == frame.Prompt || spec.Program != "" || len(spec.Parameters)+len(spec.Files) > 0 || spec.Gathers() {
+			return p, wire.Errorf(http.StatusBadRequest, "a redo names a pass of its run that has begun, and gives no program, parameters, files, groups, span or input of its own")
 		}
 		p = redoOf(first, t.Pass)
 		p.Streams, p.Frames, p.Only = spec.Streams, spec.Frames, spec.Only
@@ -393,7 +401,7 @@ func (k *keeper) listResults(w http.ResponseWriter, r *http.Request, t target) e
 		return err
 	}
 	w.Header().Set("Content-Type", "application/jsonl")
-	l := &listing{keeper: k, target: t, w: w, cursor: r.URL.Query().Get("after")}
+	l := &listing{keeper: k, target: t, w: w, cursor: r.URL.Query().Get("after"), inputs: r.URL.Query().Get("inputs") == "true"}
 	if err := l.list(r.Context(), false); err != nil || r.URL.Query().Get("follow") != "true" {
 		return err
 	}
@@ -418,6 +426,7 @@ type listing struct {
 	*keeper
 	target target
 	cursor string
+	inputs bool // each result is to list them
 	over   bool
 	end    uint32 // see beyondEnd
 
@@ -433,6 +442,9 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 			return nil
 		}
 		result := l.publicResult(r)
+		if l.inputs {
+			result.Inputs, _ = l.inputsOf(r)
+		}
 		result.Cursor, l.cursor = cursor, cursor
 		l.writing.Lock()
 		defer l.writing.Unlock()

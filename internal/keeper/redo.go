@@ -10,10 +10,8 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
-	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
 // An output can be computed again, so nobody waits long for one that cannot be read. A keeper begins
@@ -192,14 +190,6 @@ func (k *keeper) restoreIfSame(ctx context.Context, key frame.Key, redo string) 
 	if len(holders) == 0 || !k.mine(key.Series()) {
 		return true, nil
 	}
-	_, err = protocol.Hedge(ctx, k.homes(key, k.Self.Location), promptly, func(ctx context.Context, home *cluster.Node) (protocol.Done, error) {
-		output, body, err := protocol.Get(ctx, k.Client, holders[0], redone.Key, redone.Sum, 0)
-		if err != nil {
-			return protocol.Done{}, err
-		}
-		defer body.Close()
-		output.Key, output.Mark = key, frame.Pending
-		return protocol.Done{}, protocol.Put(ctx, k.Client, home, output, body)
-	})
+	_, err = k.copyAs(ctx, found{Copy: frame.Copy{Key: redone.Key, Sum: redone.Sum}, store: holders[0]}, key, frame.Pending, promptly)
 	return true, err
 }

@@ -45,6 +45,9 @@ func (k *keeper) route() {
 	k.handle("GET "+pass, auth.Read, k.ready, k.getPass)
 	k.handle("GET "+pass+"/results", auth.Read, k.ready, k.listResults)
 	k.handle("GET "+pass+one, auth.Read, k.ready, k.redirect)
+	k.handle("GET "+pass+one+"/result", auth.Read, k.ready, k.getResult)
+	k.handle("PUT /v1/files/{checksum}", auth.Process, k.viewReady, k.putFile)
+	k.handle("GET /v1/files/{checksum}", auth.Read, k.viewReady, k.redirect)
 	k.routeTree()
 	k.routeBundles()
 	k.routeLedger()
@@ -98,6 +101,8 @@ func parseTarget(r *http.Request) (t target, err error) {
 		}
 	}
 	switch {
+	case r.PathValue("checksum") != "":
+		return frame.ParsePath("files/" + r.PathValue("checksum"))
 	case n != "":
 		return frame.ParseKey(run, pass, stream, n)
 	case run != "":

@@ -71,8 +71,11 @@ func (k *keeper) openRun(w http.ResponseWriter, r *http.Request, t target) error
 	if err != nil || period <= 0 {
 		return wire.Errorf(http.StatusBadRequest, `"period" must be a duration such as "1s", not %.40q`, spec.Period)
 	}
-	prompt, err := k.parsePass(target{Run: t.Run, Pass: frame.Prompt}, client.PassSpec{Program: spec.Program, Parameters: spec.Parameters, Groups: spec.Groups, Span: spec.Span, Input: spec.Input})
+	prompt, err := k.parsePass(target{Run: t.Run, Pass: frame.Prompt}, client.PassSpec{Program: spec.Program, Parameters: spec.Parameters, Files: spec.Files, Groups: spec.Groups, Span: spec.Span, Input: spec.Input})
 	if err != nil {
+		return err
+	}
+	if err := k.fixFiles(r, &prompt.PassSpec); err != nil {
 		return err
 	}
 	record, status := k.begunRecord(t.Run), http.StatusOK

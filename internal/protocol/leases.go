@@ -70,6 +70,8 @@ type Job struct {
 	// Inputs are ordered by stream and frame. If there are none, the task is the one raw
 	// frame that the lease names, and the program gets it on standard input.
 	Inputs []Input `cbor:",omitempty"`
+	// Files are the pass's, by name. Each has a Key, a Sum and Holders.
+	Files map[string]Input `cbor:",omitempty"`
 	// Permit lets the worker read the inputs and write the output.
 	Permit permit.Token
 }

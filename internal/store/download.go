@@ -37,7 +37,7 @@ func ticketSubject(key frame.Key, reader string) string { return key.String() + 
 
 // download serves a client that a keeper has redirected here.
 func (s *store) download(w http.ResponseWriter, r *http.Request) error {
-	key, err := frame.ParseKey(r.PathValue("run"), r.PathValue("pass"), r.PathValue("stream"), r.PathValue("frame"))
+	key, err := frame.ParsePath(strings.TrimPrefix(r.URL.Path, "/v1/"))
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}

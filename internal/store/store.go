@@ -101,16 +101,18 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.Offer.Serve(n.Server, s.offer)
 	protocol.ReadBack.Serve(n.Server, s.readBack)
 	n.Server.Public("GET /v1/runs/{run}/bundles/{stream}/{bundle}", auth.None, s.downloadBundle)
+	n.Server.Public("GET /v1/files/{checksum}", auth.None, s.download)
 	n.Server.Public("GET /v1/runs/{run}/streams/{stream}/frames/{frame}", auth.None, s.download)
 	n.Server.Public("GET /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}", auth.None, s.download)
 	return h.Serving(ctx, n)
 }
 
-// putFromKeeper keeps a keeper's packed results, or an output that it restores. Raw frames enter only through a buffer.
+// putFromKeeper keeps a keeper's packed results, an uploaded file, or an output that it restores. Raw frames enter only through a buffer.
 func (s *store) putFromKeeper(from wire.Peer, c frame.Copy, body io.Reader) error {
 	pack := c.Key.Stream == frame.PackStream && c.Mark == frame.Primary
+	file := c.Key == frame.FileKey(c.Sum) && c.Mark == frame.Primary
 	output := c.Key.Stream != frame.PackStream && c.Key.Pass != "" && c.Mark == frame.Pending
-	if !pack && !output {
+	if !pack && !file && !output {
 		return wire.Errorf(http.StatusForbidden, "a %s may not store %s as %s", from.Role, c.Key, c.Mark)
 	}
 	return s.keep(c, body)
@@ -124,7 +126,7 @@ func (s *store) keep(c frame.Copy, body io.Reader) error {
 	}
 	defer writer.Abort()
 	// Only now, with its room promised, so that uploads which begin together see each other.
-	if err := s.roomForOutput(0); err != nil && c.Mark == frame.Pending {
+	if err := s.roomForOutput(0); err != nil && (c.Mark == frame.Pending || c.Key.Series().File()) {
 		return err
 	}
 	adler := frame.NewAdler()

@@ -27,13 +27,15 @@ const (
 )
 
 // errTooLarge is a task's failure, unlike other trouble in fetching. Trying it again on the same worker cannot help.
-var errTooLarge = errors.New("the task's inputs do not fit in the worker's scratch directory, $TMPDIR")
+var errTooLarge = errors.New("the task's inputs do not fit in the worker's scratch directory, which is its dir or else $TMPDIR")
 
 // A task is what a program is run on.
 type task struct {
 	program.Frame
 	// dir is its own directory in scratch, if it has inputs or an output there.
 	dir string
+	// files are those of its pass that it is using.
+	files []*file
 	// stderr is the end of what the program wrote there, once it has run.
 	stderr string
 }
@@ -42,6 +44,9 @@ type task struct {
 // verified, and a store that dies half way neither looks like the program's failure nor costs a resident program its life.
 // Whatever happens, the caller calls clear afterwards.
 func (w *worker) gather(ctx context.Context, l *lease, job protocol.Job, t *task) (err error) {
+	if err := w.fetchFiles(ctx, l, job.Files, t); err != nil {
+		return err
+	}
 	spec, inputs := w.node.Config.Programs[job.Program], job.Inputs
 	if len(inputs) == 0 {
 		key := job.Lease.Key.InPass("")
@@ -71,6 +76,7 @@ func (w *worker) gather(ctx context.Context, l *lease, job protocol.Job, t *task
 
 // clear removes what gather made.
 func (w *worker) clear(t *task) {
+	w.files.release(t.files)
 	if t.dir != "" {
 		if err := os.RemoveAll(t.dir); err != nil {
 			w.node.Log.Warn("cannot remove a task's scratch files", "error", err)

@@ -298,12 +298,12 @@ func TestAnOutputAtAPath(t *testing.T) {
 }
 
 func TestAWorkerRemovesOnlyTheScratchOfThoseThatDied(t *testing.T) {
-	t.Setenv("TMPDIR", t.TempDir())
-	living, killed := openScratch(), openScratch()
+	shared := t.TempDir()
+	living, killed := openScratch(shared), openScratch(shared)
 	defer living.close()
 	killed.lock.Close()
-	openScratch().close()
-	if left, _ := filepath.Glob(filepath.Join(os.TempDir(), "*")); !slices.Equal(left, []string{living.dir}) {
+	openScratch(shared).close()
+	if left, _ := filepath.Glob(filepath.Join(shared, "*")); !slices.Equal(left, []string{living.dir}) {
 		t.Errorf("%v are left, and should be only %s", left, living.dir)
 	}
 }

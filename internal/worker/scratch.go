@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -11,7 +12,7 @@ import (
 
 const scratchPrefix = "butterfly-scratch-"
 
-// A scratch is one worker process's directory in $TMPDIR, for its tasks' inputs and its passes' files.
+// A scratch is one worker process's directory, for its tasks' inputs and its passes' files.
 // Nothing in it need outlast the process.
 type scratch struct {
 	dir string
@@ -22,9 +23,10 @@ type scratch struct {
 	tasks atomic.Int32 // those that have a directory in it
 }
 
-// openScratch is called before any program starts, since under Landlock a program can read only in directories that it finds there.
-func openScratch() *scratch {
-	left, _ := filepath.Glob(filepath.Join(os.TempDir(), scratchPrefix+"*"))
+// openScratch makes one within a directory that other workers may share. It is called before any
+// program starts, since under Landlock a program may be unable to read in a directory that is made later.
+func openScratch(parent string) *scratch {
+	left, _ := filepath.Glob(filepath.Join(parent, scratchPrefix+"*"))
 	for _, dir := range left {
 		if lock, err := lockDir(dir); err == nil {
 			(&scratch{dir: dir, lock: lock}).close()
@@ -32,9 +34,9 @@ func openScratch() *scratch {
 	}
 	// It gets its name only once it is locked, or a worker that starts at the same moment could remove it.
 	s := &scratch{}
-	fresh, err := os.MkdirTemp("", "")
+	fresh, err := os.MkdirTemp(parent, "")
 	if err == nil {
-		s.dir = filepath.Join(filepath.Dir(fresh), scratchPrefix+filepath.Base(fresh))
+		s.dir = filepath.Join(parent, scratchPrefix+filepath.Base(fresh))
 		s.lock, err = lockDir(fresh)
 		err = errors.Join(err, os.Rename(fresh, s.dir))
 	}
@@ -63,12 +65,11 @@ func (s *scratch) close() {
 	s.lock.Close()
 }
 
-// newDir makes an empty directory, and also the scratch directory itself if a cleaner of old files has taken it.
+// prepare makes the directory again, if a cleaner of old files has taken it.
+func (s *scratch) prepare() error { return cmp.Or(s.err, os.MkdirAll(s.dir, 0o700)) }
+
 func (s *scratch) newDir() (string, error) {
-	if s.err != nil {
-		return "", s.err
-	}
-	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+	if err := s.prepare(); err != nil {
 		return "", err
 	}
 	return os.MkdirTemp(s.dir, "")

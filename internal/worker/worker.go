@@ -9,15 +9,18 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"os"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/work"
@@ -28,6 +31,7 @@ type worker struct {
 	secret    [16]byte
 	programs  *programs
 	scratch   *scratch // nil in a simulation
+	files     files
 	metrics   *metrics
 	slots     chan struct{} // holds a token for each slot of each attempt under way
 	filling   chan struct{} // held by the attempt that is taking slots, so that no two wait with a part each
@@ -57,12 +61,13 @@ func Run(ctx context.Context, n *node.Node) error {
 		transfers: make(chan struct{}, maxTransfers),
 		filling:   make(chan struct{}, 1),
 		news:      make(chan struct{}, 1),
+		files:     files{byKey: map[frame.Key]*file{}},
 		leases:    map[string]*lease{},
 	}
 	rand.Read(w.secret[:])
 	w.metrics = newMetrics(n.Metrics, w.slots)
 	if n.Env.RunProgram == nil {
-		w.scratch = openScratch()
+		w.scratch = openScratch(cmp.Or(n.Self.Dir, os.TempDir()))
 		defer w.scratch.close()
 	}
 	defer w.programs.close()

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -26,7 +27,7 @@ func (v *View) Changed() []frame.Series {
 // and a year of settled ones bit by bit, so that live frames and readers do not wait
 // behind them. Only the work on those is put off. Answers about them are never stale.
 func (v *View) ChangeAll() {
-	for _, id := range slices.Backward(v.Runs()) {
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(v.runs))) {
 		if r := v.runs[id]; r.record.Settled {
 			v.enqueue(r)
 		} else {

@@ -203,7 +203,9 @@ func (v *View) noteLosses(name frame.Series, s *series) {
 func (v *View) OutputLosses() []uint64 { return v.outputLosses }
 
 // Runs lists every run that the site has heard of, in order.
-func (v *View) Runs() []uint64 { return slices.Sorted(maps.Keys(v.runs)) }
+func (v *View) Runs() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(v.runs)), func(id uint64) bool { return id == frame.FileRun })
+}
 
 // Run is a run's record, and a version that changes whenever its catalog may have.
 // The version is 0 for a run that the site has not heard of.

@@ -100,6 +100,7 @@ type Dispatcher struct {
 	mu        sync.Mutex
 	table     *dispatch.Table
 	polls     map[dispatch.WorkerID]chan struct{} // closed to answer a waiting worker
+	lacking   map[uint64]bool                     // runs with a pass that waits for a file to reach this site
 	beginning map[uint64]bool                     // runs whose prompt pass is being begun
 }
 
@@ -123,6 +124,7 @@ func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
 		kick:      make(chan struct{}, 1),
 		changed:   map[frame.Series]struct{}{},
 		polls:     map[dispatch.WorkerID]chan struct{}{},
+		lacking:   map[uint64]bool{},
 		beginning: map[uint64]bool{},
 	}
 	for _, w := range n.Config.Select(n.Self.Location, cluster.Worker) {
@@ -219,6 +221,11 @@ func (d *Dispatcher) keeperState() dispatch.KeeperState {
 // refresh tells the table of every series of outputs that a change bears on.
 func (d *Dispatcher) refresh(ctx context.Context, now time.Time, s frame.Series) {
 	switch {
+	case s.File():
+		for _, run := range slices.Sorted(maps.Keys(d.lacking)) {
+			delete(d.lacking, run)
+			d.refresh(ctx, now, frame.Series{Run: run})
+		}
 	case s.Stream == "":
 		streams := d.site.Streams(s.Run)
 		for _, s.Stream = range streams {
@@ -273,6 +280,9 @@ func (d *Dispatcher) facts(s frame.Series) (f dispatch.Facts) {
 			f.Coming = d.site.Coming(s.InPass(""))
 		}
 		f.Due = p.Select(s.Stream, d.site.Readable(s.InPass("")))
+	}
+	if d.lacksFile(p.Pass) {
+		f.Due, f.Coming = nil, nil
 	}
 	control := d.resultDB.Control(s.Run, s.Pass)
 	f.ProgramID, f.AcceptFailures, f.Halted = control.ProgramID, control.AcceptFailures, d.site.Halts(s.Run, s.Pass)

@@ -2,6 +2,8 @@ package leasing
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -30,8 +32,11 @@ func (d *Dispatcher) permit(to wire.Peer, job protocol.Job) permit.Token {
 
 // readBy is all that a job reads: of each series, one range. That keeps a permit short, however scattered the missing inputs are.
 func readBy(job protocol.Job) (inputs []permit.Input) {
+	for _, name := range slices.Sorted(maps.Keys(job.Files)) {
+		inputs = append(inputs, permit.Input{Series: job.Files[name].Key.Series(), Frames: frame.SetOf(0)})
+	}
 	if key := job.Lease.Key; len(job.Inputs) == 0 {
-		return []permit.Input{{Series: key.Series().InPass(""), Frames: frame.SetOf(key.N)}}
+		return append(inputs, permit.Input{Series: key.Series().InPass(""), Frames: frame.SetOf(key.N)})
 	}
 	places := map[frame.Series]int{}
 	for _, in := range job.Inputs {

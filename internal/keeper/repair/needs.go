@@ -112,6 +112,11 @@ func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs
 		there.down = there.down.Union(view.Record(name).Saved)
 	}
 
+	// A site processes nothing of a pass without its files, so it does not wait for a store that is down.
+	if name.File() {
+		here.primaryDown = nil
+	}
+
 	inHand := buffered.Union(here.pending)
 	lacking := here.up.Union(there.up).Minus(here.primaryUp).Minus(here.primaryDown).Minus(inHand)
 	return needs{

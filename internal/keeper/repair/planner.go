@@ -80,10 +80,12 @@ type Request struct {
 
 // Rank is the request's claim on the link.
 func (r Request) Rank() link.Rank {
-	switch r.Kind {
-	case Stranded:
+	switch {
+	case r.Series.File():
+		return link.Output
+	case r.Kind == Stranded:
 		return link.Stranded
-	case Recent:
+	case r.Kind == Recent:
 		return link.Late
 	default:
 		return link.Backfill
@@ -223,6 +225,8 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 			known := p.view.Summary(name).Known
 			due[Recent] = w.fetch.Intersect(frame.Span(known-min(known, recentFrames), known)).Minus(due[Stranded])
 		}
+	} else if name.File() {
+		due[Stranded] = w.fetch
 	} else if deciding && !w.pending.Empty() {
 		due[Decide] = w.pending.Intersect(p.processing.Final(name))
 	}

@@ -236,7 +236,7 @@ class Client:
             for part in self.catalog(run).streams:
                 yield frame_rows(run, part, self._describe_frames(run, part))
             for state in self.run(run).passes:
-                yield result_rows(run, state.name, self.results(run, state.name))
+                yield result_rows(state, self.results(run, state.name, inputs=True))
 
         return table(batches())
 
@@ -265,13 +265,16 @@ class Client:
     def control_pass(self, run: int, name: str, action: Literal["pause", "resume", "cancel", "accept-failures"]) -> Pass:
         return self._call("POST", f"{_run_path(run, name)}/{_checked(action)}", Pass)
 
-    def results(self, run: int, name: str = PROMPT, *, after: str | None = None) -> Iterator[Result]:
-        """The results that are committed so far, each once: from the first, or behind the one whose cursor is `after`."""
+    def results(self, run: int, name: str = PROMPT, *, after: str | None = None, inputs: bool = False) -> Iterator[Result]:
+        """The results that are committed so far, each once: from the first, or behind the one whose cursor is `after`.
+
+        With `inputs`, each lists what it was made from.
+        """
         counted, yielded = self.get_pass(run, name).done, 0
         backoff = Backoff(self._connection.patience)
         cursor = after
         while True:
-            for result in self._list_results(run, name, cursor, follow=False):
+            for result in self._list_results(run, name, cursor, follow=False, inputs=inputs):
                 cursor, yielded = result.cursor, yielded + 1
                 yield result
             if after or yielded >= counted:
@@ -306,11 +309,11 @@ class Client:
             pass
         return self.get_pass(run, name)
 
-    def _list_results(self, run: int, name: str, cursor: str | None, follow: bool) -> Iterator[Result]:
+    def _list_results(self, run: int, name: str, cursor: str | None, follow: bool, inputs: bool = False) -> Iterator[Result]:
         """Reads one listing to its end. If its keeper fails, it goes on behind the last result at another."""
 
         def begin(keeper: str) -> tuple[str, BaseHTTPResponse]:
-            query = urlencode({"after": cursor or "", "follow": str(follow).lower()})
+            query = urlencode({"after": cursor or "", "follow": str(follow).lower(), "inputs": str(inputs).lower()})
             return keeper, self._connection.request("GET", f"{keeper}/v1/{_run_path(run, name)}/results?{query}")
 
         backoff = Backoff(self._connection.patience)

@@ -1,14 +1,17 @@
 """A run's manifest as an Arrow table. docs/commands.md explains the columns, under `export`."""
 
+import json
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import islice
 
 import pyarrow as pa
 
 from .client import path_of
-from .types import Frame, Result, StreamCatalog
+from .types import Frame, Pass, Result, StreamCatalog
 
 Row = Mapping[str, object]
+
+_NAMES = pa.list_(pa.field("element", pa.string(), nullable=False))
 
 SCHEMA = pa.schema(
     [
@@ -26,6 +29,11 @@ SCHEMA = pa.schema(
         pa.field("committed", pa.timestamp("ms", "UTC")),
         pa.field("attempt", pa.string()),
         pa.field("program_id", pa.string()),
+        pa.field("program", pa.string()),
+        pa.field("parameters", pa.string()),
+        pa.field("files", pa.string()),
+        pa.field("inputs", _NAMES, nullable=False),
+        pa.field("missing_inputs", _NAMES, nullable=False),
     ]
 )
 
@@ -43,7 +51,12 @@ def table(parts: Iterable[Iterable[Row]]) -> pa.Table:
 
 def _row(run: int, pass_name: str | None, stream: str, frame: int, state: str | None, reason: str | None) -> dict[str, object]:
     name = path_of(run, stream, frame, pass_name)
-    return {"name": name, "run": run, "pass": pass_name, "stream": stream, "frame": frame, "state": state, "reason": reason}
+    row = {"name": name, "run": run, "pass": pass_name, "stream": stream, "frame": frame, "state": state, "reason": reason}
+    return {**row, "inputs": [], "missing_inputs": []}
+
+
+def _object(values: Mapping[str, object]) -> str | None:
+    return json.dumps(values, separators=(",", ":"), ensure_ascii=False) if values else None
 
 
 def frame_rows(run: int, part: StreamCatalog, frames: Mapping[int, Frame]) -> Iterator[Row]:
@@ -55,10 +68,14 @@ def frame_rows(run: int, part: StreamCatalog, frames: Mapping[int, Frame]) -> It
         yield row
 
 
-def result_rows(run: int, pass_name: str, results: Iterable[Result]) -> Iterator[Row]:
+def result_rows(of: Pass, results: Iterable[Result]) -> Iterator[Row]:
+    files = {name: {"path": path, "checksum": of.file_checksums[name]} for name, path in of.files.items()}
+    made_by = {"program": of.program, "parameters": _object(of.parameters), "files": _object(files)}
     for result in results:
-        row = _row(run, pass_name, result.stream, result.frame, "output_lost" if result.output_lost else result.status, result.error)
+        row = _row(of.run, of.name, result.stream, result.frame, "output_lost" if result.output_lost else result.status, result.error)
         row.update(closed=result.closed, committed=result.committed, attempt=result.attempt, program_id=result.program_id or None)
+        row.update(made_by, inputs=[i.path for i in result.inputs if not i.missing])
+        row.update(missing_inputs=[i.path for i in result.inputs if i.missing])
         if row["state"] == "ok":
             row.update(size=result.size, checksum=result.checksum, adler32=result.adler32)
         yield row

@@ -51,6 +51,13 @@ class Frame(Struct, frozen=True):
     closed: datetime | None = None
 
 
+class ResultInput(Struct, frozen=True):
+    """A frame or an output that a result was made from, or had to do without."""
+
+    path: str
+    missing: bool = False
+
+
 class Result(Struct, frozen=True):
     """The one committed outcome of a task. Its status is "ok" or "failed"."""
 
@@ -71,6 +78,7 @@ class Result(Struct, frozen=True):
     replaced_in: str | None = None
     closed: datetime | None = None
     committed: datetime | None = None
+    inputs: list[ResultInput] = []
 
 
 class Pass(Struct, frozen=True):
@@ -88,6 +96,8 @@ class Pass(Struct, frozen=True):
     program: str | None = None
     program_id: str | None = None
     parameters: dict[str, str] = {}
+    files: dict[str, str] = {}
+    file_checksums: dict[str, str] = {}
     incomplete: str | None = None
     stalled: str | None = None
     waiting: str | None = None

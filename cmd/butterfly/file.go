@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use: "file", Short: "Upload or fetch a file for passes to use, such as a calibration", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	put := &cobra.Command{Use: "put FILE", Short: "Upload a file to both sites, and print the path to give to --file", Args: cobra.ExactArgs(1)}
+	get := &cobra.Command{Use: "get PATH", Short: "Write the file, output or frame at a path to standard output", Args: cobra.ExactArgs(1)}
+	cmd.AddCommand(connected(put, func(ctx context.Context, s *session, args []string) error {
+		data, err := os.ReadFile(args[0])
+		if err != nil {
+			return cli.UsageError(err)
+		}
+		name, err := s.client.Upload(ctx, data)
+		if err != nil {
+			return err
+		}
+		return s.print(map[string]string{"path": name.String()}, func(w io.Writer) { fmt.Fprintln(w, name) })
+	}), connected(get, func(ctx context.Context, s *session, args []string) error {
+		name, err := client.ParseName(args[0])
+		if err != nil {
+			return err
+		}
+		return (&getter{session: s}).get(ctx, name)
+	}))
+	root.AddCommand(cmd)
+}
+
+// addFileFlag adds --file to a command that begins a pass. What it returns turns the flag's values into the pass's files.
+func addFileFlag(cmd *cobra.Command) func(ctx context.Context, s *session, run uint64) (map[string]string, error) {
+	pairs := cmd.Flags().StringArray("file", nil, "a `NAME=SOURCE` for the program: the path of an output or an uploaded file,\n"+
+		"or RUN:PASS or last:PASS for the one output of that pass; may be repeated")
+	return func(ctx context.Context, s *session, run uint64) (map[string]string, error) {
+		files, err := parsePairs("file", *pairs)
+		for name, source := range files {
+			if files[name], err = s.pathOf(ctx, source, run); err != nil {
+				return nil, fmt.Errorf("file %s: %w", name, err)
+			}
+		}
+		return files, err
+	}
+}
+
+// pathOf turns RUN:PASS into the path of that pass's one output. The run "last" is the one before the given run.
+func (s *session) pathOf(ctx context.Context, source string, before uint64) (string, error) {
+	number, pass, short := strings.Cut(source, ":")
+	if !short {
+		return source, nil
+	}
+	run, err := frame.ParseRun(number)
+	if number == "last" {
+		run, err = s.client.RunBefore(ctx, before)
+	} else if err != nil {
+		err = cli.UsageError(err)
+	}
+	if err != nil {
+		return "", err
+	}
+	name, err := s.client.OnlyOutput(ctx, run, pass)
+	return name.String(), err
+}

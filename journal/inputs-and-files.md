@@ -1,0 +1,58 @@
+# Inputs and files
+
+## The problem
+A program got one frame on standard input, from the worker's heap, and its constants as at most 64 KiB of parameters. A time slice at Halcyon is 12 GB, and a calibration
+can be a gigabyte. The calibration also has to reach both sites, and to outlive the run that made it, without a second way of replicating.
+Only the chosen options were built. The others were argued away, and have no numbers.
+
+## Inputs: scratch files
+Standard input cannot be read out of order, and programs that nobody will rewrite take paths. A `memfd` has a path only in the process that inherits it, and a task may have
+65,536 inputs. So each input is a file, verified as it is written, and an operator who wants shared memory points `$TMPDIR` at it.
+
+With 24 frames of 50 MB in one task, and a file of 1 GB, the worker's memory peaked at 48 MB; an idle one has 35 MB. A slice of 12 GB was not tried.
+
+A worker that is killed leaves its directory behind. Each therefore holds a lock on its own, and at its start removes those that nobody has locked.
+
+The command line takes variables such as `$BUTTERFLY_INPUT`, and not `{input}`. They need no quotes in YAML, and do not clash with a shell's `${input}`.
+Only paths that the worker chose are put in. A parameter put into a `sh -c` line would let a physicist's token run any command.
+
+## Files: where they live
+| Option | Against it |
+|---|---|
+| Read the output where it is, and refuse to delete its run | 432 TB would be kept for one file, and an upload has no run |
+| Keep some outputs when their run is purged | Deletion cannot be undone, and has had the worst faults. It should get no exceptions |
+| Copy the file into each run that uses it | An upload has no run yet, and each run would send it over the link again |
+| **Name it by its checksum, under a run number that nobody can use** | Nothing ever deletes it |
+
+The name proves the bytes, so an upload needs no ledger, can be repeated, and cannot conflict. Catalogs, repair, scrubbing and permits treat a file as a series with one member.
+Repair needed two rules, both because a site without the file can process nothing: it goes ahead of frames, and it is fetched again at once when its store is down, without the ten minutes' grace.
+
+**When "at both sites" is checked.** A gate on every lease would stop a live run whenever the other site came back without the file. So it is checked once, by the request
+that begins the pass, which goes on with two machines of one site if the other fails. After that a site asks only whether it has the file itself.
+Uploading 1 GB to both sites took 6 s on one machine, with no keeper above 51 MB of memory.
+
+## Standard error on success
+A result takes 40 bytes in a pack, and a day with a site dark has 20 million. These are the bytes that the text adds to each, in a pack of 8,192:
+
+| What is kept | Bytes |
+|---|---|
+| the same warning every time | 0.02 |
+| one line with four numbers that vary | 11 |
+| **such lines, up to 128 bytes** | **21** |
+| such lines, up to 400 bytes, as for a failure | 77 |
+| 128 random hexadecimal digits | 83 |
+
+So a prompt program that chatters takes a dark day from 0.8 GB to 1.25 GB, which is over the 1 GB that [the ledger was sized for](one-result.md). The ledger has no quota, so that costs disk and memory, not results.
+
+## Provenance
+No list of inputs is stored. It follows from the pass's definition and the result's set of missing inputs, and the checksums are looked up when someone asks.
+The price is that nobody knows whether a task read an output or its replacement.
+
+## A wrong guess
+Scratch first went to `$TMPDIR` always. Every worker that a test or a drill killed then left a directory outside its cluster's, so a worker that has a `dir` now uses that.
+
+## Left undone
+- Files cannot be listed or deleted.
+- A site has one copy of a file, so one store serves it to all of the site's workers when a pass begins.
+- Nothing limits a task's bytes when its pass begins, only its inputs and slots. One that is too large for scratch is found out by trying.
+- The simulation plays no pass with files. End-to-end tests cover a dark site, a dead store and a deleted run.
