@@ -1,24 +1,26 @@
 package main
 
 import (
+	"maps"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
-	"github.com/halcyon-daq/butterfly/examples/pedestals"
 	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/demo"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
 func init() {
-	opt := demo.Options{ProgramArgs: []string{"demo", "reconstruct"}}
+	opt := demo.Options{ProgramArgs: []string{"demo", "program"}}
 	cmd := &cobra.Command{
 		Use:   "demo",
-		Short: "See it all in a minute: two runs, a site that dies, a calibration",
+		Short: "See it all in a minute: two runs, a site that dies, a calibration, a signal",
 		Long: `Start a cluster on this machine, take two short runs from a simulated detector,
-kill one site during the first and start it again, verify both sites, and show the
-first run's calibration sharpening the second. The analysis is examples/pedestals.`,
+kill one site during the first and start it again, and verify both sites. Then show
+the first run's calibration sharpening the second, and a signal that only coincidences
+across streams can find. The analysis is examples/pedestals.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if opt.Binary, err = os.Executable(); err != nil {
@@ -30,10 +32,11 @@ first run's calibration sharpening the second. The analysis is examples/pedestal
 		},
 	}
 	cmd.Flags().BoolVar(&opt.Keep, "keep", false, "leave the cluster running afterwards, until Ctrl-C")
-	// The example's program is built in, so that the demo needs no second binary.
+	// The example's programs are built in, so that the demo needs no second binary.
 	cmd.AddCommand(&cobra.Command{
-		Use: "reconstruct", Short: "Be the demo's processing program", Hidden: true, Args: cobra.NoArgs,
-		Run: func(*cobra.Command, []string) { program.Serve(pedestals.Reconstruct) },
+		Use: "program NAME", Short: "Be one of the demo's processing programs", Hidden: true,
+		ValidArgs: slices.Collect(maps.Keys(demo.Programs)), Args: cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		Run: func(_ *cobra.Command, args []string) { program.Serve(demo.Programs[args[0]]) },
 	})
 	root.AddCommand(cmd)
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/program"
 )
 
 // A Calibration is the sum of a pass's outputs.
@@ -82,9 +83,15 @@ func (c *Calibration) add(stream string, output []byte) error {
 	return nil
 }
 
-// Parameters are the measured pedestals, in the form that Reconstruct takes.
-func (c *Calibration) Parameters() map[string]string {
-	parameters := map[string]string{}
+// Constants are a run's calibration, as a file for Reconstruct.
+type Constants struct {
+	Pedestals map[string][channels]float64 `json:"pedestals"`
+	// Spectrum is that of the run in which they were measured.
+	Spectrum Spectrum `json:"spectrum"`
+}
+
+func (c *Calibration) constants() Constants {
+	constants := Constants{Pedestals: map[string][channels]float64{}, Spectrum: c.Spectrum}
 	for stream, sum := range c.streams {
 		var pedestals [channels]float64
 		for channel, count := range sum.EmptyCount {
@@ -93,8 +100,26 @@ func (c *Calibration) Parameters() map[string]string {
 				pedestals[channel] = math.Round(10*float64(sum.EmptySum[channel])/float64(count)) / 10
 			}
 		}
+		constants.Pedestals[stream] = pedestals
+	}
+	return constants
+}
+
+// Parameters are the measured pedestals, as parameters for Reconstruct.
+func (c *Calibration) Parameters() map[string]string {
+	parameters := map[string]string{}
+	for stream, pedestals := range c.constants().Pedestals {
 		text, _ := json.Marshal(pedestals) // finite numbers always marshal
 		parameters[stream] = string(text)
 	}
 	return parameters
+}
+
+// MeasurePedestals is Calibrate as a program, for a pass whose one task reads all of Reconstruct's outputs. Its output is Constants.
+func MeasurePedestals(task program.Frame) ([]byte, error) {
+	var c Calibration
+	if err := eachOutput(task, c.add); err != nil {
+		return nil, err
+	}
+	return json.Marshal(c.constants())
 }

@@ -1,6 +1,7 @@
 package pedestals
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/program"
@@ -27,6 +28,32 @@ func TestOneRunCalibratesTheNext(t *testing.T) {
 	second := takeRun(t, d, first.Parameters())
 	if before, after := first.Spectrum.Width(), second.Spectrum.Width(); before < 3*noise || after > 1.2*noise {
 		t.Errorf("the line's width went from %.1f to %.1f; noise alone gives %d", before, after, noise)
+	}
+}
+
+func TestOnlyStreamsOfTheSameMomentCoincide(t *testing.T) {
+	for lag, want := range []int{20, 0} {
+		detectors := []*Detector{NewDetector(0), NewDetector(1), NewDetector(2), NewDetector(3)}
+		for range lag {
+			detectors[3].Frame()
+		}
+		found := 0
+		for range 20 {
+			var slice program.Frame
+			for _, d := range detectors {
+				slice.Inputs = append(slice.Inputs, program.Input{Data: d.Frame()})
+			}
+			var search Search
+			if output, err := Coincide(slice); err != nil || json.Unmarshal(output, &search) != nil {
+				t.Fatal(err)
+			}
+			for _, count := range search.Coincident {
+				found += count
+			}
+		}
+		if found < want || found > want+2 {
+			t.Errorf("with one stream %d frames ahead there are %d coincidences, and should be about %d", lag, found, want)
+		}
 	}
 }
 

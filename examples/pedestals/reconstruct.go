@@ -7,12 +7,17 @@
 // empty triggers to measure them well, but a run has enough. Uncalibrated, the
 // line is smeared by the spread of the pedestals; calibrated, only by noise and
 // by the drift since the last run.
+//
+// Each stream also times the pulses of a veto counter. Nearly all are noise, but
+// now and then a shower crosses every stream at once. No stream alone can show
+// those; a task that reads the same frame of all of them can (coincide.go).
 package pedestals
 
 import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"os"
 
 	"github.com/halcyon-daq/butterfly/program"
 )
@@ -25,6 +30,7 @@ const (
 
 	emptyTrigger = 0 // the channel was read with nothing in it
 	hitTrigger   = 1
+	pulseTrigger = 2 // the two bytes are not a count, but the tick at which the veto counter fired
 
 	// nominalPedestal is assumed of a channel that was never calibrated.
 	nominalPedestal = 400
@@ -38,17 +44,11 @@ type Output struct {
 	EmptyCount [channels]int `json:"empty_count"`
 }
 
-// Reconstruct processes one frame. The parameter named after the frame's
-// stream, if there is one, is a JSON list of that stream's pedestals.
+// Reconstruct processes one frame.
 func Reconstruct(f program.Frame) ([]byte, error) {
-	var pedestals [channels]float64
-	for i := range pedestals {
-		pedestals[i] = nominalPedestal
-	}
-	if text, ok := f.Parameters[f.Stream]; ok {
-		if err := json.Unmarshal([]byte(text), &pedestals); err != nil {
-			return nil, fmt.Errorf("parameter %s: %w", f.Stream, err)
-		}
+	pedestals, err := pedestalsFor(f)
+	if err != nil {
+		return nil, err
 	}
 	if len(f.Data)%sampleSize != 0 {
 		return nil, fmt.Errorf("%d bytes are not whole samples", len(f.Data))
@@ -63,9 +63,33 @@ func Reconstruct(f program.Frame) ([]byte, error) {
 		case trigger == emptyTrigger:
 			out.EmptySum[channel] += int(adc)
 			out.EmptyCount[channel]++
-		default:
+		case trigger == hitTrigger:
 			out.Spectrum.fill(float64(adc) - pedestals[channel])
 		}
 	}
 	return json.Marshal(out)
+}
+
+// pedestalsFor finds a stream's pedestals in the pass's file "calibration", which holds Constants,
+// or in the parameter that is named after the stream, as a JSON list. With neither they are nominal.
+func pedestalsFor(f program.Frame) (pedestals [channels]float64, _ error) {
+	for i := range pedestals {
+		pedestals[i] = nominalPedestal
+	}
+	if path := f.File("calibration"); path != "" {
+		var constants Constants
+		text, err := os.ReadFile(path)
+		if err == nil {
+			err = json.Unmarshal(text, &constants)
+		}
+		if measured, ok := constants.Pedestals[f.Stream]; ok || err != nil {
+			return measured, err
+		}
+	}
+	if text, ok := f.Parameters[f.Stream]; ok {
+		if err := json.Unmarshal([]byte(text), &pedestals); err != nil {
+			return pedestals, fmt.Errorf("parameter %s: %w", f.Stream, err)
+		}
+	}
+	return pedestals, nil
 }

@@ -1,10 +1,11 @@
 // Package demo tells Butterfly's story in a minute, on real processes: two runs
-// of a simulated detector, a site that dies during the first, and a calibration
-// that the first gives the second.
+// of a simulated detector, a site that dies during the first, a calibration that
+// the first gives the second, and a signal that only whole time slices can show.
 package demo
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -20,6 +21,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/program"
 )
 
 // The script, in frames of each stream.
@@ -36,9 +38,29 @@ const (
 	patience = 2 * time.Minute
 )
 
+// Programs are those that the demo's workers run. Each pass has the one of its own name.
+var Programs = map[string]func(program.Frame) ([]byte, error){
+	client.Prompt: pedestals.Reconstruct,
+	"calibration": pedestals.MeasurePedestals,
+	"slices":      pedestals.Coincide,
+	"showers":     pedestals.AddSearches,
+}
+
+// passes are what the cluster file gives every run, beside the prompt pass.
+var passes = map[string]cluster.Pass{
+	"calibration": {Program: "calibration", Input: client.Prompt, Groups: allStreams, Span: wholeRun},
+	"slices":      {Program: "slices", Groups: allStreams},
+	"showers":     {Program: "showers", Input: "slices", Span: wholeRun},
+}
+
+var (
+	allStreams = map[string][]string{"all": {"*"}}
+	wholeRun   = new(uint32(0))
+)
+
 // Options describe a demo.
 type Options struct {
-	// Binary is the butterfly executable, and ProgramArgs make it serve pedestals.Reconstruct.
+	// Binary is the butterfly executable. ProgramArgs, and then a name, make it serve one of the Programs.
 	Binary      string
 	ProgramArgs []string
 	Out         io.Writer
@@ -81,7 +103,8 @@ func Run(ctx context.Context, opt Options) (err error) {
 		return err
 	}
 	d.screen.print("", "The cluster stays up until Ctrl-C. In another terminal, try:",
-		"  export BUTTERFLY_CONNECT="+d.nodes.InfoPath(), "  go run ./cmd/butterfly status", "  go run ./cmd/butterfly where 1 s000 20")
+		"  export BUTTERFLY_CONNECT="+d.nodes.InfoPath(), "  go run ./cmd/butterfly status", "  go run ./cmd/butterfly where 1 s000 20",
+		"  go run ./cmd/butterfly provenance 2 prompt s000 3 --depth 2")
 	<-ctx.Done()
 	return nil
 }
@@ -90,9 +113,11 @@ func shape(opt Options) local.Shape {
 	s := local.DefaultShape()
 	framesAtOnce := len(s.Streams) / s.Buffers
 	s.Capacity = []cluster.Size{cluster.Size(bufferFrames * framesAtOnce * pedestals.FrameSize)}
-	s.Programs = map[string]cluster.Program{
-		client.Prompt: {Command: append([]string{opt.Binary}, opt.ProgramArgs...), Resident: true},
+	s.Programs = map[string]cluster.Program{}
+	for name := range Programs {
+		s.Programs[name] = cluster.Program{Command: slices.Concat([]string{opt.Binary}, opt.ProgramArgs, []string{name}), Resident: true}
 	}
+	s.Tune = func(c *cluster.Config) { c.Passes = passes }
 	return s
 }
 
@@ -119,17 +144,28 @@ func (d *demo) start(ctx context.Context) error {
 
 func (d *demo) story(ctx context.Context) error {
 	d.screen.say("Run 1 begins, uncalibrated. Each frame goes to both sites at once.")
-	first, err := d.takeRun(ctx, 1, firstFrames, nil, d.outage)
+	if err := d.takeRun(ctx, 1, firstFrames, nil, d.outage); err != nil {
+		return err
+	}
+	calibration, err := d.client.OnlyOutput(ctx, 1, "calibration")
 	if err != nil {
 		return err
 	}
-	d.screen.say("Run 2 begins, with the pedestals that run 1 measured as its parameters.")
-	second, err := d.takeRun(ctx, 2, secondFrames, first.Parameters(), func(uint32) error { return nil })
-	if err != nil {
+	d.screen.say("Run 2 begins, with the calibration that workers have made of run 1:")
+	d.screen.print(margin + d.screen.paint(faint, calibration.String()))
+	if err := d.takeRun(ctx, 2, secondFrames, map[string]string{"calibration": calibration.String()}, func(uint32) error { return nil }); err != nil {
 		return err
 	}
 	d.screen.say("Reading every byte back from each site's own disks:")
 	if err := errors.Join(d.verify(ctx, 1, firstFrames), d.verify(ctx, 2, secondFrames)); err != nil {
+		return err
+	}
+	return errors.Join(d.showLine(ctx), d.showShowers(ctx))
+}
+
+func (d *demo) showLine(ctx context.Context) error {
+	var first, second pedestals.Constants
+	if err := errors.Join(d.read(ctx, 1, "calibration", &first), d.read(ctx, 2, "calibration", &second)); err != nil {
 		return err
 	}
 	d.screen.say("The source's line, summed over each run's outputs:")
@@ -138,6 +174,32 @@ func (d *demo) story(ctx context.Context) error {
 		return errors.New("the calibration did not sharpen the line")
 	}
 	return nil
+}
+
+func (d *demo) showShowers(ctx context.Context) error {
+	var search pedestals.Search
+	if err := d.read(ctx, 1, "showers", &search); err != nil {
+		return err
+	}
+	d.screen.say("Showers in run 1, seen only by tasks that read all streams at once:")
+	d.screen.print(d.screen.search(&search)...)
+	if found := total(search.Coincident[:]); found < firstFrames {
+		return fmt.Errorf("each of the %d time slices had a shower, but %d were found", firstFrames, found)
+	}
+	return nil
+}
+
+// read decodes the output of a pass that has one task.
+func (d *demo) read(ctx context.Context, run uint64, pass string, into any) error {
+	name, err := d.client.OnlyOutput(ctx, run, pass)
+	if err != nil {
+		return err
+	}
+	output, err := d.client.Get(ctx, name)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(output, into)
 }
 
 // outage is called before each frame of the first run.
@@ -166,19 +228,19 @@ func (d *demo) outage(n uint32) error {
 }
 
 // takeRun returns once both sites have all of a run and its results.
-func (d *demo) takeRun(ctx context.Context, run uint64, frames uint32, parameters map[string]string, before func(uint32) error) (*pedestals.Calibration, error) {
-	if err := d.client.StartRun(ctx, run, client.RunSpec{Period: period.String(), Parameters: parameters}); err != nil {
-		return nil, err
+func (d *demo) takeRun(ctx context.Context, run uint64, frames uint32, files map[string]string, before func(uint32) error) error {
+	if err := d.client.StartRun(ctx, run, client.RunSpec{Period: period.String(), Files: files}); err != nil {
+		return err
 	}
 	group, taking := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.watch(taking, run, frames) })
 	group.Go(func() error { return d.emit(taking, run, frames, before) })
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return err
 	}
 	d.screen.snapshot()
 	d.screen.show(nil)
-	return pedestals.Calibrate(ctx, d.client, run, client.Prompt)
+	return nil
 }
 
 func (d *demo) emit(ctx context.Context, run uint64, frames uint32, before func(uint32) error) error {
@@ -211,10 +273,12 @@ func (d *demo) verify(ctx context.Context, number uint64, frames int) error {
 	if err != nil {
 		return err
 	}
-	if want := frames * len(d.detectors); len(v.Differences) > 0 || v.Frames != want || v.Outputs != want {
-		return fmt.Errorf("run %d should have %d frames and outputs at both sites, but: %+v", number, want, v)
+	want := frames * len(d.detectors)
+	outputs := want + frames + 2 // of each frame, each slice, and the run's two sums
+	if len(v.Differences) > 0 || v.Frames != want || v.Outputs != outputs {
+		return fmt.Errorf("run %d should have %d frames and %d outputs at both sites, but: %+v", number, want, outputs, v)
 	}
-	d.screen.print(fmt.Sprintf("       %s run %d: %d frames identical at both sites, each with one result",
-		d.screen.paint(green, "✓"), number, v.Frames))
+	d.screen.print(fmt.Sprintf("       %s run %d: %d frames identical at both sites, and %d results, one a task",
+		d.screen.paint(green, "✓"), number, v.Frames, v.Outputs))
 	return nil
 }

@@ -96,9 +96,23 @@ func markOf(stream client.StreamCatalog, n uint32) mark {
 
 // spectra draws both runs' lines side by side, on one scale.
 func (s *screen) spectra(first, second *pedestals.Spectrum) []string {
+	axis := fmt.Sprintf("%d%s ADC counts %[2]s%d", pedestals.SpectrumLow, strings.Repeat("─", (columnWidth-18)/2), pedestals.SpectrumHigh)
+	return s.histograms(first[:], second[:], axis,
+		fmt.Sprintf("run 1, uncalibrated: σ = %.1f", first.Width()), fmt.Sprintf("run 2, calibrated: σ = %.1f", second.Width()))
+}
+
+// search draws one stream's pulses beside those that all streams had.
+func (s *screen) search(found *pedestals.Search) []string {
+	axis := fmt.Sprintf("%s time in frame ─%[1]s", strings.Repeat("─", (columnWidth-16)/2))
+	return s.histograms(found.Single[:], found.Coincident[:], axis,
+		fmt.Sprintf("one stream: %d pulses", total(found.Single[:])), fmt.Sprintf("all streams at once: %d", total(found.Coincident[:])))
+}
+
+// histograms draws two side by side, with equal areas.
+func (s *screen) histograms(left, right []int, axis, leftCaption, rightCaption string) []string {
 	const rows = 6
 	eighths := []rune(" ▁▂▃▄▅▆▇█")
-	shares := [2][]float64{shares(first), shares(second)}
+	shares := [2][]float64{shares(left), shares(right)}
 	peak := max(slices.Max(shares[0]), slices.Max(shares[1]))
 
 	picture := []string{""}
@@ -113,21 +127,21 @@ func (s *screen) spectra(first, second *pedestals.Spectrum) []string {
 		}
 		picture = append(picture, line)
 	}
-	axis := fmt.Sprintf("%d%s ADC counts %[2]s%d", pedestals.SpectrumLow, strings.Repeat("─", (columnWidth-18)/2), pedestals.SpectrumHigh)
-	return append(picture, margin+s.paint(faint, axis+gutter+axis),
-		margin+column(fmt.Sprintf("run 1, uncalibrated: σ = %.1f", first.Width()))+gutter+
-			fmt.Sprintf("run 2, calibrated: σ = %.1f", second.Width()))
+	return append(picture, margin+s.paint(faint, axis+gutter+axis), margin+column(leftCaption)+gutter+rightCaption, "")
 }
 
-// shares is the share of a spectrum's hits in each character of a column.
-func shares(spectrum *pedestals.Spectrum) []float64 {
-	hits := 0
-	for _, count := range spectrum {
-		hits += count
-	}
+// shares is the share of a histogram's entries in each character of a column.
+func shares(bins []int) []float64 {
 	shares := make([]float64, columnWidth)
-	for bin, count := range spectrum {
-		shares[bin*columnWidth/len(spectrum)] += float64(count) / float64(max(hits, 1))
+	for bin, count := range bins {
+		shares[bin*columnWidth/len(bins)] += float64(count) / float64(max(total(bins), 1))
 	}
 	return shares
+}
+
+func total(bins []int) (entries int) {
+	for _, count := range bins {
+		entries += count
+	}
+	return entries
 }

@@ -3,6 +3,7 @@ package demo
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -81,5 +82,5 @@ func (v *view) finished() bool {
 			return false
 		}
 	}
-	return v.catalog.Settled && v.prompt().Complete
+	return v.catalog.Settled && !slices.ContainsFunc(v.run.Passes, func(p client.Pass) bool { return !p.Complete })
 }

@@ -33,7 +33,7 @@ func alone(t *testing.T, binary string, args ...string) outcome {
 
 func TestDemo(t *testing.T) {
 	o := alone(t, localtest.Binary(t), "demo")
-	if !o.says("/#token=", "Corbel: no answer", "run 1: 128 frames identical", "run 2: 64 frames identical", "run 2, calibrated") {
+	if !o.says("/#token=", "Corbel: no answer", "run 1: 128 frames identical", "run 2: 64 frames identical", "run 2, calibrated", "all streams at once: 32") {
 		t.Error(o)
 	}
 	for line := range strings.Lines(o.out) {
