@@ -2,7 +2,7 @@
 // cannot give a whole cluster. Buffers, stores and workers are stand-ins, which speak
 // the real protocol and have no bytes. It has only benchmarks, and each takes minutes:
 //
-//	go test ./lab/load -timeout 1h -bench Year   # or Tenfold, WholeRun or Share
+//	go test ./lab/load -timeout 1h -bench Year   # or Tenfold, WholeRun, Share or Slices
 //
-// Share alone has a real buffer and real stores. journal/first-version-at-scale.md has the figures.
+// Share has a real buffer and real stores, and Slices no stand-ins at all. journal/first-version-at-scale.md has the figures.
 package load

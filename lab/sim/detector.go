@@ -174,7 +174,9 @@ func (w *world) tellKeepers(method, path, body string, has func(*machine) bool) 
 // runProgram is the processing program. Every attempt makes another output.
 func (m *machine) runProgram(ctx context.Context, _ string, f program.Frame) (output []byte, err error) {
 	w, key := m.world, frame.Key{Run: f.Run, Stream: f.Stream, N: f.N}
-	if !w.isFrame(key, frame.SumOf(f.Data)) {
+	if len(f.Inputs) > 0 {
+		w.given[f.Attempt] = w.checkInputs(f)
+	} else if !w.isFrame(key, frame.SumOf(f.Data)) {
 		w.broken(4, "the program is given other bytes than %s", key)
 	}
 	key, work := key.InPass(f.Pass), w.Work

@@ -123,7 +123,10 @@ func (v *volume) step(step, _ string) error {
 func (v *volume) changed(s frame.Series, now frame.Holding, atStart bool) {
 	w, before := v.world, v.holdings[s]
 	if w.byName[s.Stream] == nil {
-		return // packed results
+		if s.Stream != frame.PackStream && w.Passes != nil { // a group's outputs, which are judged only in calm
+			v.holdings[s] = now
+		}
+		return
 	}
 	v.holdings[s], v.auditing = now, true
 	defer func() { v.auditing = false }()

@@ -51,6 +51,9 @@ type Command struct {
 	Frames int
 	Force  bool
 	Fails  string // the one parameter of a pass that it begins; see fails
+	// Groups and Span are those of the prompt pass of a run that it opens.
+	Groups map[string][]string
+	Span   *uint32
 }
 
 func (c Command) String() string {
@@ -83,15 +86,17 @@ func (c *call) overBy(t time.Duration) bool {
 
 // The operator plays Setup.Commands, and remembers what it was told.
 type operator struct {
-	runs     []*runHistory
-	attempts map[string]*attempt
+	runs        []*runHistory
+	attempts    map[string]*attempt
+	given       map[string][]givenInput     // by attempt
+	taskResults map[frame.Key]client.Result // as last judged
 }
 
 func (w *world) operate() {
 	if len(w.Commands) == 0 && w.Lie == "" {
 		return
 	}
-	w.attempts = map[string]*attempt{}
+	w.attempts, w.given, w.taskResults = map[string]*attempt{}, map[string][]givenInput{}, map[frame.Key]client.Result{}
 	w.runHistory(run).sent = w.Frames
 	for _, c := range w.Commands {
 		w.calmAt = max(w.calmAt, c.At+time.Duration(c.Frames)*period)
@@ -147,7 +152,7 @@ func (w *world) request(r *runHistory, c Command) (method, path string, body []b
 	parameters := map[string]string{"fails": c.Fails}
 	switch c.Verb {
 	case OpenRun:
-		return http.MethodPut, runPath, value(json.Marshal(client.RunSpec{Period: period.String(), Parameters: parameters}))
+		return http.MethodPut, runPath, value(json.Marshal(client.RunSpec{Period: period.String(), Parameters: parameters, Groups: c.Groups, Span: c.Span}))
 	case EndRun:
 		return http.MethodPost, runPath + "/end", value(json.Marshal(client.RunEnd{Frames: uint32(max(0, int(r.sent)+c.Frames)), Force: c.Force}))
 	case ReopenRun, UndeleteRun:

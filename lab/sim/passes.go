@@ -149,14 +149,14 @@ func (w *world) passesFinished(k *process, r *runHistory, passes []client.Pass) 
 	}
 	var v *Violation
 	for _, pass := range passes { // all of them, so that they are helped on together
-		if unfinished := w.passFinished(k, r, pass); v == nil {
+		if unfinished := w.passFinished(k, r, pass, passes); v == nil {
 			v = unfinished
 		}
 	}
 	return v
 }
 
-func (w *world) passFinished(k *process, r *runHistory, pass client.Pass) *Violation {
+func (w *world) passFinished(k *process, r *runHistory, pass client.Pass, passes []client.Pass) *Violation {
 	if !pass.Over() {
 		if cure := cureFor(pass); cure != "" {
 			w.call(r, k, Command{At: w.now(), Site: k.location, Verb: cure, Run: r.number, Pass: pass.Name})
@@ -174,6 +174,9 @@ func (w *world) passFinished(k *process, r *runHistory, pass client.Pass) *Viola
 	}
 	if pass.State == client.Cancelled || pass.Redoes != "" {
 		return nil
+	}
+	if pass.Gathers() {
+		return w.tasksFinished(k, r, pass, passes, listed)
 	}
 	for _, s := range w.streams {
 		raw := frame.Series{Run: r.number, Stream: s.name}

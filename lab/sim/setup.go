@@ -6,7 +6,7 @@
 // processing program (detector.go). Faults come first (faults.go), and then calm.
 // People give commands (operator.go), and a worker may lie (liar.go).
 // Meanwhile every keeper is asked what it shows (observer.go), and the checkers
-// (promises.go, calm.go, runs.go, passes.go, refusals.go) hold that against what is
+// (promises.go, calm.go, runs.go, passes.go, tasks.go, refusals.go) hold that against what is
 // on the disks (truth.go).
 //
 // Run plays one Setup in a process of its own, which package lockstep makes repeatable.
@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
@@ -68,6 +69,9 @@ type Setup struct {
 	// DeleteGrace, if set, is the cluster's delete_grace.
 	DeleteGrace time.Duration
 
+	// Passes are the cluster file's. See tasks.go.
+	Passes map[string]cluster.Pass
+
 	Faults   []Fault
 	Commands []Command
 	// Lie, if set, adds a worker that tells it.
@@ -101,6 +105,7 @@ func (s *Setup) weight() int64 {
 // An Outcome is what came of a simulation.
 type Outcome struct {
 	Figures
+	TaskFigures
 	// Violation is the first broken promise, which ends a simulation, or nil.
 	Violation *Violation
 	// Fingerprint is a hash of the time and the bytes of every message.

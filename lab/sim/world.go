@@ -89,7 +89,7 @@ func simulate(setup Setup) {
 }
 
 func (w *world) end(v *Violation) {
-	must(json.NewEncoder(os.Stdout).Encode(Outcome{w.sumUp(), v, w.fingerprint.Sum64()}))
+	must(json.NewEncoder(os.Stdout).Encode(Outcome{w.sumUp(), w.sumUpTasks(), v, w.fingerprint.Sum64()}))
 	os.Exit(0)
 }
 
@@ -150,6 +150,7 @@ func (w *world) writeCluster() {
 	}
 	// Neither the program nor the ledger's members are ever reached: see process and ledger.
 	c.Programs = map[string]cluster.Program{frame.Prompt: {Command: []string{"/bin/sh"}}}
+	c.Passes = w.Passes
 	for _, m := range w.machines {
 		c.Nodes = append(c.Nodes, m.Node)
 	}
