@@ -54,41 +54,27 @@ func (c *Core) From(run uint64, pass string, position uint64) (results []*Result
 	if s == nil {
 		return nil, PackSet{}, 0
 	}
-	if p := c.inMemory(s, position); p != nil {
-		results = p.results[position-p.first:]
-	}
-	return results, s.PackSet, s.count()
-}
-
-func (c *Core) inMemory(s *passState, position uint64) *pack {
 	if tail := (&pack{first: s.last().End, results: s.tail}); tail.holds(position) {
-		return tail
+		return tail.results[position-tail.first:], s.PackSet, s.count()
 	}
 	for _, p := range c.recent.packs {
 		if p.pass == s.pass && p.holds(position) {
-			return p
+			return p.results[position-p.first:], s.PackSet, s.count()
 		}
 	}
-	return nil
+	return nil, s.PackSet, s.count()
 }
 
 // Latest is up to n of a pass's newest results that are in memory, oldest first.
-func (c *Core) Latest(run uint64, pass string, n int) []Result {
-	s := c.passStates[passID{run, pass}]
-	if s == nil {
-		return nil
-	}
-	var newest []Result
-	for end := s.count(); end > 0 && len(newest) < n; {
-		p := c.inMemory(s, end-1)
-		if p == nil {
-			break
+func (c *Core) Latest(run uint64, pass string, n int) (newest []Result) {
+	_, _, count := c.From(run, pass, 0)
+	for position := count - min(count, uint64(n)); position < count; {
+		page, _, _ := c.From(run, pass, position)
+		for _, r := range page {
+			newest = append(newest, *r)
 		}
-		for ; end > p.first && len(newest) < n; end-- {
-			newest = append(newest, *p.results[end-1-p.first])
-		}
+		position += uint64(max(len(page), 1))
 	}
-	slices.Reverse(newest)
 	return newest
 }
 
