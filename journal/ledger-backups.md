@@ -23,7 +23,7 @@ Only the last was built. The fourth was tried as a two-line change to it, and ga
 and a new kind of key is restored with no new code. Stores keep backups as notes, so a wipe sets them aside with everything else. No file is left for an operator to mistake.
 
 The price is a wait for one synced write at two stores, and under load up to 50 ms more, between a commit and its being shown. We have not measured that on the testbed.
-If no store takes the backup, results are shown without it. Hiding them would turn full stores into an outage, to guard against the loss of two locations' disks at that same moment.
+At first, results were shown without a backup if no store took it, since hiding them would turn full stores into an outage. We [took that back](#a-failed-backup-no-longer-releases-readers).
 
 Packing a slow pass every five minutes served only the old restore, and went with it.
 
@@ -46,6 +46,51 @@ The thousand runs then passed under the race detector, in 200 s on a busy machin
 The change also shifted the simulation's random draws, and a story then showed a fault that has nothing to do with backups. In a new cluster, a keeper opened a run before it had heard the incarnation, and was cut off.
 The other site opened and ended the same run. When they met, that end was taken for one from before a wipe, and the pass stalled. A record that was opened *after* the other began on empty disks now counts as the same run.
 If the other site only saw frames and an end, and no opening, the false alarm remains.
+
+## The thousand runs, again
+CI then failed in that test after 291 s, when a store was silent for 4 s. We guessed at something quadratic. Profiles of each node found one such thing, and it was the smallest cost:
+
+| Cost, without the race detector | Mend, in `9c4beb99` |
+|---|---|
+| Each opening waited out the 50 ms between backups: 55 of the test's 85 s | A command does not wait for others to share its backup |
+| Every backup had each pass's parameters in full, so a store held up to 350 MB of notes. It copied them all at each checkpoint and at each look at one of them | A pass is deflated in the ledger, and notes are read without a copy |
+| Listing one run's passes walked all passes: 12% of a keeper's processor time | The mirror keeps them by run |
+
+Under the race detector one such copy runs for seconds, which fits the store's silence, though we did not catch it in the act. On a shared machine the test went from 101 s to 50 s, with some 15 s of building in each.
+With the race detector it took 219 s before the deflation and 143 s after it, and passed in 166 s on a machine loaded five times over, where no store stalled for more than 1.5 s once the cluster had started.
+
+The test's parameters are one repeated letter, so deflation does far more for them than for real ones, and the test no longer makes a backup of over 64 MiB. The rest of its time is linear: 71 MB of run records go to each node.
+Backups of hundreds of megabytes would still stall a store's checkpoints. They would have to leave its index for files of their own.
+
+## A failed backup no longer releases readers
+Five [seeds](seeds-that-fail.md) ended in a restore that refused for good. The ledger had been lost while keepers read a pack from it, which failed their backups, which released their readers, which made them doubt themselves.
+The same release could lose a shown result without any doubt, if the keeper restarted first.
+
+| Option | |
+|---|---|
+| Release readers only if the *stores* fail | Ends the stall, but keeps the wrong answer and the doubt |
+| Put the packs in the backup | A day with a site dark would put most of a gigabyte in every full backup |
+| **Never release them** | One rule, and no doubt. A keeper whose backups fail answers 503 |
+
+Only the last was built. It needed four things that we had not foreseen.
+
+- A backup that fails today may succeed just after a restore has read the stores, and would then show results that the new ledger lacks. So the restore's question to each keeper also stops it from showing more.
+- A reader that waits through a restore holds a result of the old ledger. It now gets 503.
+- Packs went only to the keeper's own site. With those stores dead, the keeper listed a result 37 s late. They now go to the other site if they must.
+- Only a deletion makes room in full stores, so it is made even when it cannot be acknowledged.
+
+The price is an outage of reading if every store of both sites has under 8 MiB free, for results that are new or were read afresh from the ledger. No output can be stored by then either.
+
+## A ledger that was begun twice
+An empty ledger was begun unless a store held an output or a pack. In seed 115675 the lost one had passes and no output yet. Now that nothing is shown without a backup, the test is whether a store has one, which also needs less code.
+Its direct test found that a pass could be acknowledged before a new ledger had its identity, and so before any backup. That waits too now.
+
+In that seed one keeper had never run, so no store had a backup by it, and the restore refuses. We thought of dropping that doubt when no backup names the keeper. But a site that worked alone and was then destroyed looks the same,
+so the doubt stays, and the simulated operator accepts this one where the keeper has truly never read a ledger.
+One window is left. If a new ledger is lost between its identity and the first backup, its keeper refuses the next one until its `ledger-seen` is deleted. It has shown nothing by then.
+
+Two known faults were left, since each needs two locations to lose or roll back their ledger disks, and [the promises](../docs/promises.md#the-fine-print) now name them. A rollback whose every witness is silent cannot be told from a dark site.
+And after `--accept-loss`, repair can take a first output for a copy of the second. Mending that would put checksums in every inventory.
 
 ## A majority that has lost its disks
 The guard used to go on once every member had answered. Now it does not if most are blank and one has committed something.

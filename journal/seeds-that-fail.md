@@ -1,7 +1,7 @@
 # Seeds that fail
 
 CI plays about a thousand fixed seeds. At `aabe809` we played 8,800 new ones of `AnySchedule`, between 103,200 and 132,110, and 14 failed. Another 660 were cut off by a time limit, with no verdict.
-Two of the 14 were faults of the checker. **The other twelve are not mended.** Any change to a role shifts a seed's timing, so replay them at that commit:
+Two of the 14 were faults of the checker. **The table says which of the other twelve are mended.** Any change to a role shifts a seed's timing, so replay them at that commit:
 
 ```sh
 go test ./lab/sim -run '^TestAnySchedule$' -v -log -seeds 1 -from SEED
@@ -9,12 +9,14 @@ go test ./lab/sim -run '^TestAnySchedule$' -v -log -seeds 1 -from SEED
 
 | Seeds | What happens | What we know |
 |---|---|---|
-| 114855, 104030, 105614, 128479, 131478 | `ledger recover` refuses for good, because "the stores did not take the last backup" | In 114855 the ledger is lost while each keeper reads a pack for a backup. That counts as a failed backup, after which results are shown without one, so the keeper must doubt itself. A failure to read the ledger should not release the readers |
+| 114855, 104030, 105614, 128479, 131478 | `ledger recover` refuses for good, because "the stores did not take the last backup" | In 114855 the ledger is lost while each keeper reads a pack for a backup. That counts as a failed backup, after which results are shown without one, so the keeper must doubt itself. **Mended** in `ea0036c5`: [no failed backup releases readers](ledger-backups.md#a-failed-backup-no-longer-releases-readers). `TestALedgerThatIsLostDuringABackupIsRestoredWithoutDoubt` keeps the cause. We traced only this seed; the other four gave the same refusal, which is gone |
 | 131616, 112811, 128304, 128638 | The prompt pass stalls, and blames "a site that missed a wipe" | One site was wiped, and no run's number was used twice. In 131616 the site is cut off as it starts empty. Its record of the run then looks like a new run's, and the other site's like an older one's |
 | 127405, 131443 | A store drops an extra copy while the other site has none | Each comes after a rollback or silent corruption, and a sound copy is left. We do not know whether the store or the checker is wrong |
-| 115675 | Some outputs never reach both sites, after a lost ledger, a rollback and corruption | Not traced |
+| 115675 | Some outputs never reach both sites, after a lost ledger, a rollback and corruption | The rollback and the corruption were innocent. The ledger was lost before its first output, so a keeper that had been dark began a new one, and the other site refused that for good. **Mended** in `ea0036c5`: [a backup proves that there has been a ledger](ledger-backups.md#a-ledger-that-was-begun-twice). `TestALedgerThatIsLostBeforeItsFirstResultIsNotBegunAgain` keeps the cause |
 
 The first two rows are both in machinery that was added to stop wrong answers. They give none, but they stop the results that a calibration waits for.
+
+With the mends of the first and last rows, those six seeds pass, which proves little since their timing has shifted. So do 150 new ones from 200,000, which is too few to show a fault of one in 2,000.
 
 **The checker's fault.** 130887 and 113847 reported that a store had deleted a frame's last copy. In each, the frame was only held, and both of its copies had been corrupted at once.
 The checker knew that it was destroyed, but took it for alive again when a corrupt copy changed its mark. It now asks that a sound copy exists.
