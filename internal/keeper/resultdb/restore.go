@@ -47,9 +47,7 @@ func (db *DB) Restore(ctx context.Context, gather func() (results.Evidence, erro
 }
 
 func (db *DB) restoreStep(ctx context.Context, t results.Txn, ifRefused error) (revision int64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, compactionTimeout)
-	defer cancel()
-	made, revision, err := db.ledger.Write(ctx, t)
+	made, revision, err := db.write(ctx, t, compactionTimeout)
 	switch {
 	case err != nil:
 		return 0, fmt.Errorf("cannot write to the ledger, which starts only once every member runs and is empty: %w", err)

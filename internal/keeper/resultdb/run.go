@@ -121,9 +121,7 @@ func (f follower) Apply(records []results.Record) error {
 }
 
 func (f follower) Behind() bool {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
-	return f.core.Revision() < f.written
+	return read(f.DB, func(c *results.Core) bool { return c.Revision() < f.written })
 }
 
 // update changes the mirror, and tells those who wait for news of it.
