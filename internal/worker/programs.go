@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,12 +68,33 @@ func newPrograms(n *node.Node) *programs {
 
 // newSandbox finds what this machine can do to keep programs from the node's secrets, and tells the operator.
 func newSandbox(n *node.Node) *sandbox.Sandbox {
-	s, err := sandbox.New(n.Config.Secrets, n.Env.JobCredential)
+	s, err := sandbox.New(n.Config.Secrets, n.Env.JobCredential, slurmSpool(n.Env.JobCredential))
 	if err != nil {
 		n.Log.Warn("programs do not get the best kind of sandbox; docs/security.md says what that means", "sandbox", s.Kind, "error", err)
 	}
 	s.KeepUnmountable(localDataDirs(n.Config))
 	return s
+}
+
+// slurmSpool is the directory in which Slurm keeps the scripts of all this machine's jobs, and so their
+// credentials. It is empty unless the credential is in such a script, which is SPOOL/jobNUMBER/slurm_script.
+func slurmSpool(credential string) string {
+	job, file := filepath.Dir(credential), filepath.Base(credential)
+	if file != "slurm_script" || !strings.HasPrefix(filepath.Base(job), "job") {
+		return ""
+	}
+	return filepath.Dir(job)
+}
+
+// checkConfined fails if a program would have the worker's key, and the cluster file does not allow that.
+func (p *programs) checkConfined() error {
+	for name, in := range p.allowed {
+		if !in.simulated && !in.spec.Unconfined && p.sandbox.Kind == sandbox.None {
+			return fmt.Errorf("this machine has no sandbox, so programs could read the worker's key: "+
+				"turn on user namespaces or Landlock, or accept that with programs.%s.unconfined in the cluster file", name)
+		}
+	}
+	return nil
 }
 
 // localDataDirs is the data directories that the cluster file names and that this machine has.

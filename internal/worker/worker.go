@@ -64,6 +64,9 @@ func Run(ctx context.Context, n *node.Node) error {
 		files:     files{byKey: map[frame.Key]*file{}},
 		leases:    map[string]*lease{},
 	}
+	if err := w.programs.checkConfined(); err != nil {
+		return err
+	}
 	rand.Read(w.secret[:])
 	w.metrics = newMetrics(n.Metrics, w.slots)
 	if n.Env.RunProgram == nil {

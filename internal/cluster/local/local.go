@@ -24,6 +24,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
 )
 
 // A Cluster is a prepared directory, and the processes started from it.
@@ -133,7 +134,7 @@ func (c *Cluster) configText(shape Shape) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		return yaml.Marshal(config)
+		return marshal(config)
 	}
 	text, err := os.ReadFile(c.ConfigPath())
 	if err != nil || len(shape.Programs) == 0 {
@@ -150,6 +151,19 @@ func (c *Cluster) configText(shape Shape) ([]byte, error) {
 		config.Programs = map[string]cluster.Program{}
 	}
 	maps.Copy(config.Programs, shape.Programs)
+	return marshal(config)
+}
+
+// marshal makes the text of a cluster file whose workers can start on this machine. Where that has no sandbox,
+// programs run unconfined. Little is lost, since any program could read the admin token from cluster.json.
+func marshal(config *cluster.Config) ([]byte, error) {
+	if s, _ := sandbox.New(); s.Kind == sandbox.None {
+		config.Programs = maps.Clone(config.Programs) // they may be the caller's
+		for name, p := range config.Programs {
+			p.Unconfined = true
+			config.Programs[name] = p
+		}
+	}
 	return yaml.Marshal(config)
 }
 

@@ -99,13 +99,11 @@ func within(dir, path string) bool {
 // restrict allows reading everywhere but in the hidden paths. Landlock by itself keeps
 // the program from /proc/PID and ptrace of any process outside it, and from mounting.
 func restrict(hidden []string) error {
-	// Moving a file between directories must be allowed in so many words. It never makes a file readable.
 	attr := unix.LandlockRulesetAttr{Handled_access_fs: unix.LANDLOCK_ACCESS_FS_READ_FILE | unix.LANDLOCK_ACCESS_FS_REFER}
 	rules, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&attr)), unsafe.Sizeof(attr), 0)
 	if errno != 0 {
 		return fmt.Errorf("making a Landlock ruleset: %w", errno)
 	}
-	allow(rules, "/", unix.LANDLOCK_ACCESS_FS_REFER)
 	allowReading(rules, "/", hidden)
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return err
@@ -127,6 +125,9 @@ func allowReading(rules uintptr, path string, hidden []string) {
 		}
 	default:
 		allow(rules, path, unix.LANDLOCK_ACCESS_FS_READ_FILE)
+		// A file can be linked or moved to another directory only where this allows it. If a secret could be,
+		// the next program might find it among what is allowed. The kernel takes this rule only for a directory.
+		allow(rules, path, unix.LANDLOCK_ACCESS_FS_REFER)
 	}
 }
 

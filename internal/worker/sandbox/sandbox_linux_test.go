@@ -69,6 +69,29 @@ func TestAProgramCannotReachTheSecrets(t *testing.T) {
 	}
 }
 
+// Landlock's rules are drawn up anew for each program, from what then lies beside the secrets.
+func TestAProgramCannotLeaveTheSecretsWhereTheNextCanReadThem(t *testing.T) {
+	for _, kind := range []Kind{Namespaces, Landlock} {
+		t.Run(string(kind), func(t *testing.T) {
+			dir := t.TempDir()
+			if err := exec.Command("sh", "-ec", "cd $0; mkdir secrets; echo secret | tee secrets/a secrets/b", dir).Run(); err != nil {
+				t.Fatal(err)
+			}
+			s, err := newOf([]Kind{kind}, []string{filepath.Join(dir, "secrets")})
+			if err != nil {
+				t.Skipf("this machine lacks it: %v", err)
+			}
+			for range 2 {
+				cmd := exec.Command("sh", "-c", "cd $0; ln secrets/a linked; mv secrets/b moved; cat linked moved; echo ran", dir)
+				s.Confine(cmd)
+				if output, _ := cmd.Output(); string(output) != "ran\n" {
+					t.Errorf("the program printed %q", output)
+				}
+			}
+		})
+	}
+}
+
 func TestTheSameWithoutRoot(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the other test has done it")
@@ -76,7 +99,7 @@ func TestTheSameWithoutRoot(t *testing.T) {
 	const nobody = 65534
 	self, _ := os.Open("/proc/self/exe") // nobody may not enter its directory
 	defer self.Close()
-	cmd := exec.Command("/proc/self/fd/3", "-test.v", "-test.run", "TestAProgramCannotReachTheSecrets")
+	cmd := exec.Command("/proc/self/fd/3", "-test.v", "-test.run", "TestAProgramCannot(Reach|Leave)TheSecrets")
 	cmd.Dir, cmd.ExtraFiles, cmd.Env = "/", []*os.File{self}, []string{"PATH=" + os.Getenv("PATH")}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
 	output, err := cmd.CombinedOutput()
