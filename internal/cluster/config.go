@@ -114,7 +114,7 @@ type Program struct {
 	Command []string `yaml:"command,flow"`
 	// Dir is where the program runs; if empty, where the worker was started.
 	Dir string `yaml:"dir,omitempty"`
-	// Build, if set, lists all the files that identify the program's build, in place of those found in Command.
+	// Build, if set, lists all the files, directories and digests that identify the program's build, in place of those found in Command.
 	Build []string `yaml:"build,flow,omitempty"`
 	// Resident programs start once and are fed frame after frame.
 	Resident bool `yaml:"resident,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -95,8 +96,11 @@ func stampFiles(spec cluster.Program) (stamps []stamp, arguments []string, err e
 	if command, err = exec.LookPath(command); err != nil {
 		return nil, nil, err
 	}
-	files := spec.Build
-	if len(files) == 0 {
+	files, arguments, err := listed(spec)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(spec.Build) == 0 {
 		files, arguments = codeIn(spec)
 		// An interpreter belongs to the machine, like the C library, and may differ between sites.
 		if !isInterpreter(spec.Command[0]) {
@@ -112,6 +116,35 @@ func stampFiles(spec cluster.Program) (stamps []stamp, arguments []string, err e
 		stamps = append(stamps, stamp{path, info.Ino, info.Size, info.Mtim, info.Ctim})
 	}
 	return stamps, arguments, nil
+}
+
+// listed gives the files that a program's Build names, and the text that goes with them: digests, and the names of the files in directories.
+func listed(spec cluster.Program) (files, text []string, err error) {
+	for _, entry := range spec.Build {
+		dir := within(spec.Dir, entry)
+		if strings.HasPrefix(entry, "sha256:") {
+			text = append(text, entry)
+			continue
+		}
+		if info, err := os.Stat(dir); err != nil || !info.IsDir() {
+			files = append(files, entry)
+			continue
+		}
+		tree := os.DirFS(dir)
+		err := fs.WalkDir(tree, ".", func(name string, d fs.DirEntry, err error) error {
+			if err == nil && d.IsDir() && (d.Name() == "__pycache__" || d.Name() == ".git") {
+				return fs.SkipDir // they differ between machines that have the same code
+			}
+			if info, err := fs.Stat(tree, name); err == nil && info.Mode().IsRegular() {
+				files, text = append(files, filepath.Join(entry, name)), append(text, name)
+			}
+			return err
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	return files, text, nil
 }
 
 // codeIn sorts a program's arguments into files of code and the rest. A file that does

@@ -11,7 +11,7 @@ import (
 
 func write(t *testing.T, path, text string, mode os.FileMode) {
 	t.Helper()
-	if err := os.WriteFile(path, []byte(text), mode); err != nil {
+	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(text), mode)); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -30,6 +30,9 @@ func TestWhichFilesMakeABuild(t *testing.T) {
 		{"a program in a shell's line", cluster.Program{Command: []string{"sh", "-c", "cd .; exec ./reco --fast"}}, "reco", 0o700, true},
 		{"a file that a shell's line reads", cluster.Program{Command: []string{"sh", "-c", ". ./setup.sh; cat"}}, "setup.sh", 0o600, true},
 		{"a file named in build", cluster.Program{Command: []string{"cat"}, Build: []string{"libreco.so"}}, "libreco.so", 0o600, true},
+		{"a module in a directory named in build", cluster.Program{Command: []string{"cat"}, Build: []string{"lib"}}, "lib/reco/fit.py", 0o600, true},
+		{"what Python writes there as it runs", cluster.Program{Command: []string{"cat"}, Build: []string{"lib"}}, "lib/__pycache__/fit.pyc", 0o600, false},
+		{"a checkout's own files", cluster.Program{Command: []string{"cat"}, Build: []string{"."}}, ".git/index", 0o600, false},
 		{"a log", cluster.Program{Command: []string{"sh", "-c", "echo >>$0", "log"}}, "log", 0o600, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -48,6 +51,19 @@ func TestWhichFilesMakeABuild(t *testing.T) {
 				t.Errorf("first %s, edited %s, restored %s, elsewhere %s", first, edited, restored, elsewhere)
 			}
 		})
+	}
+}
+
+func TestAModulesNameAndAnImagesDigestArePartOfABuild(t *testing.T) {
+	ids := map[string]bool{}
+	for _, c := range [][2]string{{"a.py", "sha256:aa"}, {"b.py", "sha256:aa"}, {"a.py", "sha256:bb"}} {
+		dir := t.TempDir()
+		write(t, filepath.Join(dir, c[0]), "the same", 0o600)
+		b, err := (&installation{spec: cluster.Program{Command: []string{"cat"}, Build: []string{dir, c[1]}}}).look()
+		if err != nil || ids[b.id] {
+			t.Fatalf("%v gave %v, %v, after %v", c, b, err, ids)
+		}
+		ids[b.id] = true
 	}
 }
 
