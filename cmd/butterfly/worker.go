@@ -22,7 +22,7 @@ func init() {
 		}
 		return worker.Run(ctx, n)
 	})
-	cmd.Flags().Uint16Var(&slots, "slots", 0, "process `N` frames at once, whatever the cluster file says")
+	cmd.Flags().Uint16Var(&slots, "slots", 0, "process `N` frames at once, as far as the cluster file allows")
 }
 
 // stopAhead is how long before its credential expires a job stops, so that it can still hand its leases back.

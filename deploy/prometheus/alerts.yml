@@ -245,6 +245,16 @@ groups:
         annotations:
           summary: 'A worker does what no sound one would; the log of {{ $labels.node }} names it'
           runbook: docs/runbook.md#workermisbehaves
+      - record: worker:work_seconds:mean10m
+        expr: >
+          sum by (worker) (increase(butterfly_dispatch_worker_work_seconds_sum[10m]))
+          / (sum by (worker) (increase(butterfly_dispatch_worker_work_seconds_count[10m])) > 20)
+      - alert: WorkerTooQuick
+        expr: worker:work_seconds:mean10m < scalar(quantile(0.5, worker:work_seconds:mean10m)) / 10
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $labels.worker }} makes its results more than ten times as quickly as most workers'
+          runbook: docs/runbook.md#workertooquick
       - alert: SlotsRefused
         expr: butterfly_dispatch_refused_slots > 0
         for: 10m

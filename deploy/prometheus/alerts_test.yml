@@ -207,6 +207,12 @@ tests:
     input_series:
       - {series: 'butterfly_store_forbidden_total{node="s"}', values: '0x9 0+1x20'}
       - {series: 'butterfly_dispatch_refused_slots{node="r"}', values: '0 8 0x7 500x20'}
+      - {series: 'butterfly_dispatch_worker_work_seconds_count{node="r", worker="batch/slow"}', values: '0+6x30'}
+      - {series: 'butterfly_dispatch_worker_work_seconds_sum{node="r", worker="batch/slow"}', values: '0+60x30'}
+      - {series: 'butterfly_dispatch_worker_work_seconds_count{node="r", worker="batch/fast"}', values: '0+20x30'}
+      - {series: 'butterfly_dispatch_worker_work_seconds_sum{node="r", worker="batch/fast"}', values: '0+60x30'}
+      - {series: 'butterfly_dispatch_worker_work_seconds_count{node="r", worker="batch/thief"}', values: '0x9 0+600x20'}
+      - {series: 'butterfly_dispatch_worker_work_seconds_sum{node="r", worker="batch/thief"}', values: '0x9 0+6x20'}
     promql_expr_test:
       - expr: *firing
         eval_time: 9m
@@ -216,6 +222,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="WorkerMisbehaves"}', value: 1}
           - {labels: '{alertname="SlotsRefused"}', value: 1}
+          - {labels: '{alertname="WorkerTooQuick"}', value: 1}
 
   - name: A store's disk hangs for a moment and later dies, and then a buffer's
     interval: 1m

@@ -2,7 +2,7 @@
 # One opportunistic worker. Do not give this to sbatch yourself: `submit`, beside it, adds
 # a credential to its end for each job.
 #
-# All its jobs together get no more than that node's max_slots.
+# One job gets no more than its worker node's slots, and all together no more than its max_slots.
 #
 # When the job is cancelled, preempted or out of time, the worker hears SIGTERM and hands
 # its leases back. If it is killed unwarned, they expire within seconds.

@@ -109,8 +109,9 @@ func TestACancelledSlurmJobHandsItsLeasesBack(t *testing.T) {
 	}
 	const batch = "corbel-worker-0"
 	shape := leanShape()
-	shape.Programs[client.Prompt] = cluster.Program{Command: []string{"sh", "-c", `sleep "$WORK"; cat`}}
-	shape.Tune = func(c *cluster.Config) { c.Node(batch).Dir, c.Node(batch).MaxSlots = "", 6 }
+	// The program fails if it can read any job's credential in Slurm's spool.
+	shape.Programs[client.Prompt] = cluster.Program{Command: []string{"sh", "-c", `sleep "$WORK"; ! grep -qs "PRIVATE KEY" "${SLURM_CONF%/*}"/spool/job*/slurm_script && cat`}}
+	shape.Tune = func(c *cluster.Config) { c.Node(batch).Dir, c.Node(batch).Slots, c.Node(batch).MaxSlots = "", 3, 6 }
 	u := newUser(t, shape)
 	u.each("", cluster.Worker, u.Kill)
 	u.expect(0, "run start 1")

@@ -1,21 +1,44 @@
 package dispatch
 
-import "github.com/halcyon-daq/butterfly/internal/work"
+import (
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/work"
+)
 
 // Any number of processes may run under one worker node's name, and each says
-// for itself how many slots it has. The cluster file bounds their sum. First come
+// for itself how many slots it has. The cluster file bounds their sum, and that of each job's. First come
 // is first served, and a process that finds none left asks again with each heartbeat.
 
-// allot returns how many of the slots that a process offers it may have.
-func (t *Table) allot(w *worker, offered int) int {
-	others := t.allotted[w.id.Node] - w.allotted
-	return max(0, min(offered, t.config.MaxSlots(w.id.Node)-others))
+// room returns how many slots the other processes of its node, and of its job, leave for a process.
+func (t *Table) room(w *worker) int {
+	free := t.config.MaxSlots(w.id.Node) - t.allotted[w.id.Node]
+	if w.id.Job != "" {
+		free = min(free, t.config.JobSlots(w.id.Node)-t.allotted[w.id.Name()])
+	}
+	return max(0, free+w.allotted)
 }
 
-// charge sets how many of its node's slots a process uses up.
+// charge sets how many of its node's and its job's slots a process uses up.
 func (t *Table) charge(w *worker, slots int) {
-	t.allotted[w.id.Node] += slots - w.allotted
+	for _, name := range slices.Compact([]string{w.id.Node, w.id.Name()}) {
+		if t.allotted[name] += slots - w.allotted; t.allotted[name] == 0 {
+			delete(t.allotted, name) // jobs come and go without end
+		}
+	}
 	w.allotted = slots
+}
+
+// stopExcess stops the youngest attempts of a process until the rest fit its room, and names them. Otherwise one key could
+// gather any number of leases, by bringing them from other keepers, or by falling silent until its slots are given away.
+func (t *Table) stopExcess(w *worker) (stopped []string) {
+	for _, a := range slices.Backward(slices.Clone(w.attempts)) {
+		if a.running() && w.busy > t.room(w) {
+			t.stop(a, work.Returned, "the worker holds more leases than the cluster file allows")
+			stopped = append(stopped, a.Attempt)
+		}
+	}
+	return stopped
 }
 
 // Holds returns the lease of an attempt, if the worker is running it.

@@ -80,3 +80,84 @@ func TestAnAttemptCanTakeSeveralSlots(t *testing.T) {
 		t.Errorf("seven slots ran %d attempts of three slots at once", most)
 	}
 }
+
+// poseAs adds processes that all have one job's credential.
+func (w *world) poseAs(job string, processes, slots int) (thieves []*process) {
+	for range processes {
+		p := w.hire(w.keepers[0], slots)
+		p.id.Node, p.id.Job = "batch", job
+		thieves = append(thieves, p)
+	}
+	return thieves
+}
+
+func held(processes []*process) (leases int) {
+	for _, p := range processes {
+		leases += len(p.held)
+	}
+	return leases
+}
+
+func TestOneJobHoldsNoMoreThanAJobsSlots(t *testing.T) {
+	const slots = 4
+	begin := func() (*world, []*process) {
+		w := newWorld(t, 1, 1, 0)
+		w.program = func(*process, work.Lease) (time.Duration, work.State) { return time.Hour, work.Finished }
+		for _, k := range w.keepers {
+			k.config.JobSlots = func(string) int { return slots }
+		}
+		w.emit(100)
+		return w, w.poseAs("thief", 5, 1000)
+	}
+	t.Run("it asks for more", func(t *testing.T) {
+		w, thieves := begin()
+		other := w.poseAs("honest", 1, slots)
+		w.wait(3 * time.Second)
+		if held(thieves) != slots || held(other) != slots {
+			t.Errorf("it holds %d leases, and another job %d", held(thieves), held(other))
+		}
+	})
+	t.Run("its processes fall silent, and come back before their leases expire", func(t *testing.T) {
+		w, thieves := begin()
+		for range 5 {
+			w.wait(2 * time.Second)
+			for _, p := range thieves {
+				w.poll(p)
+				p.silent = len(p.held) > 0
+			}
+			w.wait(lateAfter + 2*sweepEvery)
+			for _, p := range thieves {
+				w.poll(p)
+			}
+			w.wait(2 * patience)
+			for _, p := range thieves {
+				p.silent = false
+				w.poll(p)
+			}
+		}
+		if got := held(thieves); got != slots {
+			t.Errorf("it holds %d leases", got)
+		}
+	})
+	t.Run("it carries leases to another keeper", func(t *testing.T) {
+		w, thieves := begin()
+		for _, p := range thieves {
+			w.wait(10 * time.Second)
+			p.keeper = w.keepers[1]
+		}
+		w.wait(3 * time.Second)
+		if got := held(thieves); got != slots {
+			t.Errorf("it holds %d leases", got)
+		}
+	})
+}
+
+func TestOneJobCannotFailAFrameThatAnotherWorkerCouldTry(t *testing.T) {
+	w := newWorld(t, 4, 1, 0)
+	w.program = logNormal(200*time.Millisecond, 0)
+	w.poseAs("thief", 8, 1)
+	w.hire(w.keepers[0], 1)
+	w.failWhen(work.Failed, func(p *process, key frame.Key) bool { return p.id.Job == "thief" && key.N%3 == 1 })
+	w.detect(20)
+	w.settle(30 * time.Second)
+}

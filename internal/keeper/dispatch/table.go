@@ -68,6 +68,8 @@ type Config struct {
 	LeaseKey []byte
 	// MaxSlots bounds the slots of all the processes of one worker node.
 	MaxSlots func(node string) int
+	// JobSlots bounds those of all the processes of one of its jobs.
+	JobSlots func(node string) int
 	// Widths has the slots that one attempt of a program takes, if that is more than one.
 	Widths map[string]int
 	// Streams is every stream, in the same order at every keeper.
@@ -115,7 +117,7 @@ type Table struct {
 	workers map[WorkerID]*worker
 	roster  []*worker // the same, in order of arrival
 	ready   list.List // those with a free slot; the longest without a grant first
-	// allotted is the slots that each worker node's processes use up; see slots.go.
+	// allotted is the slots that the processes of each worker node, and of each NODE/JOB, use up; see slots.go.
 	allotted map[string]int
 
 	lost int // workers that died on no suspect; see blame.go

@@ -54,7 +54,7 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat work.Heartbeat) bool {
 		return false
 	}
 	w.seq, w.heard, w.programs = beat.Seq, now, beat.Programs
-	t.resize(w, t.allot(w, beat.Slots), w.busy)
+	t.resize(w, min(beat.Slots, t.room(w)), w.busy)
 	w.refused = beat.Slots - w.slots
 
 	var unwanted []string
@@ -87,6 +87,7 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat work.Heartbeat) bool {
 			t.endAs(a, work.Returned, "the worker had no slot for it")
 		}
 	}
+	unwanted = append(unwanted, t.stopExcess(w)...)
 	t.charge(w, max(w.slots, w.busy))
 	clear(w.revoked) // what it still reports is put back
 	for _, name := range unwanted {
@@ -268,9 +269,13 @@ func (t *Table) hasNewWorker(it *item) bool {
 	return slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(it.pass) && !it.knows(w) })
 }
 
-// knows reports whether a worker has tried the frame, or is trying it.
+// knows reports whether a worker has tried the frame, or is trying it. All processes
+// of one job count as one worker, or one credential could give a frame all its strikes.
 func (it *item) knows(w *worker) bool {
-	return slices.Contains(it.tried, w) || slices.ContainsFunc(it.attempts, func(a *attempt) bool { return a.worker == w })
+	same := func(o *worker) bool {
+		return o == w || w.id.Job != "" && o.id.Job == w.id.Job && o.id.Node == w.id.Node
+	}
+	return slices.ContainsFunc(it.tried, same) || slices.ContainsFunc(it.attempts, func(a *attempt) bool { return same(a.worker) })
 }
 
 // avoid notes a worker that could not process the frame.

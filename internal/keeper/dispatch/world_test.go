@@ -100,6 +100,7 @@ func newWorld(t testing.TB, streams, keepersASite, workersAKeeper int) *world {
 		k.Table = New(Config{
 			Name: fmt.Sprint("k", i), Streams: w.streams, Deadline: time.Minute,
 			MaxSlots: func(string) int { return work.MaxSlots },
+			JobSlots: func(string) int { return work.MaxSlots },
 			Facts: func(s frame.Series) Facts {
 				f := w.facts(k, s)
 				f.Due, f.Coming = f.Due.Minus(k.lacking), k.coming

@@ -138,6 +138,7 @@ func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
 		Workers: cluster.Names(n.Config.Select("", cluster.Worker)), Programs: slices.Collect(maps.Keys(n.Config.Programs)),
 		Name: strings.ToLower(rand.Text()[:6]), LeaseKey: key, Streams: n.Config.Streams(), Deadline: n.Config.Deadline, Facts: d.facts,
 		MaxSlots: func(node string) int { return d.workers[node].SlotsInAll() }, Widths: widths,
+		JobSlots: func(node string) int { return d.workers[node].Slots },
 	})
 	d.summary.Store(&summary{})
 	d.metrics = newMetrics(n.Metrics, d.summary.Load)
@@ -309,7 +310,7 @@ func (d *Dispatcher) publish(next *summary) {
 		}
 	}
 	if next.counts.Refused > 0 && last.counts.Refused == 0 {
-		d.node.Log.Info("a worker offers more slots than its max_slots leaves", "worker", next.counts.LastRefused.String())
+		d.node.Log.Info("a worker offers more slots than the cluster file leaves it", "worker", next.counts.LastRefused.String())
 	}
 	if next.counts.Quarantined > last.counts.Quarantined {
 		d.node.Log.Warn("worker quarantined: it failed on a frame that others process", "quarantined", next.counts.Quarantined)

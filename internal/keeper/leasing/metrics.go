@@ -17,6 +17,7 @@ import (
 type metrics struct {
 	commits              *prometheus.CounterVec
 	results, outputBytes *prometheus.CounterVec // by worker node
+	workSeconds          *prometheus.SummaryVec
 	commitSeconds        prometheus.Histogram
 	addedWait            prometheus.Histogram
 	commitLog            rate.Sometimes // in an outage, every slot has the same complaint
@@ -33,7 +34,7 @@ func newMetrics(registry prometheus.Registerer, latest func() *summary) *metrics
 	gauge("workers", "Worker processes that talk to this keeper.", func(s *summary) int { return s.counts.Workers })
 	gauge("quarantined_workers", "Workers that fail on frames which others process.", func(s *summary) int { return s.counts.Quarantined })
 	gauge("slots", "Slots of this keeper's workers.", func(s *summary) int { return s.counts.Slots })
-	gauge("refused_slots", "Slots that workers offer beyond their max_slots.", func(s *summary) int { return s.counts.Refused })
+	gauge("refused_slots", "Slots that workers offer beyond what the cluster file allows.", func(s *summary) int { return s.counts.Refused })
 	gauge("busy_slots", "Slots with an attempt.", func(s *summary) int { return s.counts.Busy })
 	gauge("uncommitted_outputs", "Finished outputs that wait for their commit.", func(s *summary) int { return s.counts.Uncommitted })
 	gauge("stalled_passes", "Passes that none of this keeper's workers can process.", func(s *summary) int { return len(s.stalled) })
@@ -57,6 +58,9 @@ func newMetrics(registry prometheus.Registerer, latest func() *summary) *metrics
 		}, []string{"worker"}),
 		outputBytes: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "worker_output_bytes_total", Help: "Bytes of committed outputs, by the worker node that made them.",
+		}, []string{"worker"}),
+		workSeconds: with.NewSummaryVec(prometheus.SummaryOpts{
+			Name: "worker_work_seconds", Help: "Work time of prompt results, by the worker node or job that made them.",
 		}, []string{"worker"}),
 		commitSeconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "commit_seconds", Help: "Time to copy an output to a second machine and commit it.",
@@ -82,6 +86,7 @@ func (m *metrics) committed(r results.Result, won bool) {
 		m.outputBytes.WithLabelValues(r.Worker).Add(float64(r.Size))
 	}
 	if won && r.Key.Pass == frame.Prompt && r.Closed != 0 {
+		m.workSeconds.WithLabelValues(r.Worker).Observe(r.Work.Seconds())
 		m.addedWait.Observe(float64(clock.Now().UnixMilli()-r.Closed)/1000 - r.Work.Seconds())
 	}
 }
