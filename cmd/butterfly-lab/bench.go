@@ -38,6 +38,7 @@ It needs Linux and 8 GB of free disk, and removes what it writes.`,
 	total := cmd.Flags().String("bytes", "5GB", "the `size` of all frames together")
 	cmd.Flags().Float64Var(&opt.SizeSigma, "size-sigma", 0, "make sizes log-normal, with this sigma")
 	cmd.Flags().StringVar(&opt.Dir, "dir", os.TempDir(), "a directory on the disk to measure")
+	cmd.Flags().StringSliceVar(&opt.Disks, "disks", nil, "absolute `PATHS` on several disks, which one site's store then uses; the floor does not")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		each, err1 := cluster.ParseSize(*frameSize)

@@ -29,7 +29,9 @@ type Options struct {
 	Lab       string
 	FloorArgs []string
 	// Dir is on the disk to measure. What is written there is removed.
-	Dir       string
+	Dir string
+	// Disks, if any, are directories on the disks that the second site's store is to use in place of Dir.
+	Disks     []string
 	FrameSize int64
 	// SizeSigma, if not zero, makes sizes log-normal around FrameSize.
 	SizeSigma float64

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"time"
 
@@ -31,10 +32,24 @@ const (
 func (r *round) butterfly(ctx context.Context, dir string) (cost, error) {
 	largest := cluster.Size(slices.Max(r.sizes))
 	site := local.SiteShape{Stores: 1, Keepers: 1}
+	var disks []string
+	for _, on := range r.Disks {
+		disk, err := os.MkdirTemp(on, "butterfly-bench-")
+		if err != nil {
+			return cost{}, err
+		}
+		defer os.RemoveAll(disk)
+		disks = append(disks, disk)
+	}
 	nodes, err := local.Prepare(dir, local.Shape{
 		Buffers: 1, Streams: []string{stream}, Sites: [2]local.SiteShape{site, site}, Ledgers: 1,
 		Capacity: []cluster.Size{max(bufferCapacity, 2*largest*cluster.Size(len(r.sources)))},
-		Tune:     func(c *cluster.Config) { c.MaxFrame = max(c.MaxFrame, largest) },
+		Tune: func(c *cluster.Config) {
+			c.MaxFrame = max(c.MaxFrame, largest)
+			if store := c.Select(c.Sites[1], cluster.Store)[0]; len(disks) > 0 {
+				store.Dir, store.Disks = "", disks
+			}
+		},
 	}, r.Binary)
 	if err != nil {
 		return cost{}, err
