@@ -404,3 +404,16 @@ func TestRoomThatIsPromisedAndAllocatedCountsOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestABusyDiskIsPassedOver(t *testing.T) {
+	disks := []candidate{{volume: &Volume{Dir: "a"}, free: 1 << 40}, {volume: &Volume{Dir: "b"}, free: 1 << 40}, {volume: &Volume{Dir: "c"}, free: 1 << 40}}
+	for n := range uint32(6) {
+		chosen := choose(disks, raw.At(n), 50e6)
+		disks[chosen.Dir[0]-'a'].unfinished += 50e6
+	}
+	for _, d := range disks {
+		if d.unfinished != 100e6 {
+			t.Errorf("of six frames of one stream that came at once, disk %s got %d bytes", d.volume.Dir, d.unfinished)
+		}
+	}
+}

@@ -458,3 +458,15 @@ func TestAnOldCopyThatHoldsTheMemoryNeedsNoCreditToFreeIt(t *testing.T) {
 		t.Fatalf("a frame that no site has is waiting for memory, and the store asked for %+v", again)
 	}
 }
+
+func TestNoMoreIsAskedOfACopyThatItsDiskHoldsUp(t *testing.T) {
+	var q Queue[string]
+	now := time.Now()
+	slow := q.Add(now, "slow", buffer, Live, frame.Key{N: 0}, 0, 50*megabyte)
+	q.Add(now, "sound", buffer, Live, frame.Key{N: 1}, 0, 50*megabyte)
+	slow.Queued(maxQueued)
+	q.Grant(now, Grant{Credit: 1, Window: megabyte})
+	if asked := q.Next(now); len(asked) != 1 || asked[0].Transfer.Owner != "sound" {
+		t.Fatalf("it asked for %+v; want a piece of the copy whose disk keeps up", asked)
+	}
+}

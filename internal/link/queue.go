@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	// maxEarly bounds a store's memory for pieces that have overtaken an earlier one of their copy.
-	maxEarly = 64 * frame.MiB
+	// maxEarly bounds a store's memory for pieces that are not yet written: they have overtaken an earlier one of their
+	// copy, or wait for its disk. A store has that much for each of up to earlyDisks disks, so that a slow one leaves some to the rest.
+	maxEarly, earlyDisks = 64 * frame.MiB, 4
+	// maxQueued is how much of a copy may wait for its disk before no more of it is asked for.
+	maxQueued = 4 * frame.MiB
 	// maxBreaks is how many new connections to a source may break in a row before it is taken to be gone.
 	maxBreaks = 3
 	// wantsInWindow is about how many wants make a window, when copies are small.
@@ -21,6 +24,8 @@ const (
 
 // A Queue is the copies that one store is fetching over the link. The zero Queue is ready for use.
 type Queue[T any] struct {
+	Disks int // how many the store has
+
 	transfers []*Transfer[T] // in the link's order
 	sources   []*source[T]
 	byNode    map[*cluster.Node]*source[T]
@@ -41,6 +46,7 @@ type Transfer[T any] struct {
 	// Bytes below asked have been requested. The size is a guess until a piece has arrived.
 	asked, size int64
 	inFlight    int64
+	queued      int64 // for its disk
 	// again are pieces whose connection broke, in their order.
 	again []Piece[T]
 }
@@ -144,7 +150,11 @@ func (q *Queue[T]) wanted(yield func(*Transfer[T], int64) bool) {
 // mayAsk reports whether a transfer has a piece that there is memory for.
 // Pieces are written in their order, so only a broken one can free the memory of those behind it.
 func (q *Queue[T]) mayAsk(t *Transfer[T]) bool {
-	return len(t.again) > 0 || t.asked < t.size && q.early < maxEarly
+	return len(t.again) > 0 || t.asked < t.size && t.queued < maxQueued && !q.memoryFull()
+}
+
+func (q *Queue[T]) memoryFull() bool {
+	return q.early >= maxEarly*int64(min(max(q.Disks, 1), earlyDisks))
 }
 
 // inFlight is the bytes that have been asked for and may be on the link. Most of a slow or dead source's are not.
@@ -158,7 +168,7 @@ func (q *Queue[T]) inFlight() (bytes int64) {
 // Next returns the pieces to ask for now. The caller opens any connection that is new to it,
 // and reports on each connection's oldest piece with Answered and Arrived, until it calls Closed.
 func (q *Queue[T]) Next(now time.Time) (pieces []Piece[T]) {
-	if q.early >= maxEarly {
+	if q.memoryFull() {
 		pieces = q.askAgain(now)
 	}
 	credit, inFlight, reordered := q.grant.Credit, q.inFlight(), false
@@ -259,8 +269,11 @@ func (q *Queue[T]) Arrived(now time.Time, c *Connection[T], bytes, size int64) {
 	q.report.Arrived[s.node.Name] += bytes
 }
 
-// Early says that the memory of pieces that wait for an earlier one has changed by so many bytes.
+// Early says that the memory of pieces that are not yet written has changed by so many bytes.
 func (q *Queue[T]) Early(bytes int64) { q.early += bytes }
+
+// Queued says how many of the copy's bytes have arrived in their order, and wait only for its disk.
+func (t *Transfer[T]) Queued(bytes int64) { t.queued = bytes }
 
 // Closed says that a connection has ended, perhaps because its peer was silent, and has its pieces asked for again. With several
 // connections to each copy, one that breaks must not cost the whole. If the source itself seems to be gone, it returns all its transfers.

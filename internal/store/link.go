@@ -41,27 +41,26 @@ type receiver struct {
 	connections map[*link.Connection[*incoming]]*connection
 }
 
-// An incoming copy is one that is crossing the link. Its pieces arrive in any order, and are written in theirs, since
-// the checksum of the whole needs that. The connection that brings the next piece writes it, and any that had overtaken it.
+// An incoming copy is one that is crossing the link. Its pieces arrive in any order, and are written in theirs, since the
+// checksum of the whole needs that. Connections only hand them over: they also carry copies for other disks, and must not wait for this one.
 type incoming struct {
-	key   frame.Key
-	write func(frame.Copy, disk.Piece) error // it takes over the piece's memory
-	ended chan struct{}                      // closed once it is over, and nothing more will be written
+	key     frame.Key
+	changed chan struct{} // there is a piece to write, or it is over
 
 	// The rest is guarded by receiver.mu.
 	transfer *link.Transfer[*incoming]
 	source   frame.Copy           // only its Sum is set until a piece has arrived, and that may be zero
-	next     int64                // the offset to be written next
-	early    map[int64]disk.Piece // by offset
-	writing  bool
-	over     bool
-	err      error // why it is over, unless it is whole
+	pieces   map[int64]disk.Piece // those not yet written, by offset
+	// The bytes below next have been taken for writing, and those below inOrder have all arrived.
+	next, inOrder int64
+	over          bool
+	err           error // why it is over, unless it is whole
 }
 
 func newReceiver(life context.Context, n *node.Node) *receiver {
 	return &receiver{
 		Node: n, life: life, wake: make(chan struct{}, 1), connections: map[*link.Connection[*incoming]]*connection{},
-		keepers: n.Config.Select(n.Self.Location, cluster.Keeper),
+		keepers: n.Config.Select(n.Self.Location, cluster.Keeper), queue: link.Queue[*incoming]{Disks: len(n.Self.Disks)},
 	}
 }
 
@@ -76,9 +75,12 @@ func (r *receiver) change(apply func()) {
 	}
 }
 
-// begin queues a copy from an offset on. The caller must await it.
-func (r *receiver) begin(from *cluster.Node, rank link.Rank, wanted frame.Copy, offset int64, write func(frame.Copy, disk.Piece) error) *incoming {
-	in := &incoming{key: wanted.Key, write: write, ended: make(chan struct{}), source: frame.Copy{Sum: wanted.Sum}, next: offset, early: map[int64]disk.Piece{}}
+// begin queues a copy from an offset on. The caller must then receive it.
+func (r *receiver) begin(from *cluster.Node, rank link.Rank, wanted frame.Copy, offset int64) *incoming {
+	in := &incoming{
+		key: wanted.Key, changed: make(chan struct{}, 1), source: frame.Copy{Sum: wanted.Sum},
+		pieces: map[int64]disk.Piece{}, next: offset, inOrder: offset,
+	}
 	r.change(func() { in.transfer = r.queue.Add(time.Now(), in, from, rank, wanted.Key, offset, wanted.Size) })
 	clock.Wake(r.wake)
 	return in
@@ -89,21 +91,46 @@ func (r *receiver) rerank(in *incoming, rank link.Rank) {
 	r.change(func() { r.queue.Rerank(in.transfer, rank) })
 }
 
-// await waits until all of a copy is written, or it has failed. Once the link
-// has been spent on a copy, it goes on even if ctx ends because its asker has left.
-func (r *receiver) await(ctx context.Context, in *incoming) error {
-	if !clock.Await(ctx, in.ended) {
+// receive gives a copy's pieces to write, in their order, until it is whole or has failed. write takes over each piece's memory.
+// Once the link has been spent on a copy, it goes on even if ctx ends because its asker has left.
+func (r *receiver) receive(ctx context.Context, in *incoming, write func(frame.Copy, disk.Piece) error) error {
+	end := func(err error) { r.change(func() { r.end(in, err) }) }
+	defer context.AfterFunc(r.life, func() { end(r.life.Err()) })()
+	defer context.AfterFunc(ctx, func() {
 		r.change(func() {
 			if !in.transfer.Begun() {
 				r.end(in, ctx.Err())
 			}
 		})
+	})()
+	for {
+		source, piece, err := r.nextPiece(in)
+		if err != nil {
+			return err
+		}
+		if err := write(source, piece); err != nil || in.next >= source.Size {
+			end(err)
+			return err
+		}
 	}
-	if !clock.Await(r.life, in.ended) {
-		r.change(func() { r.end(in, r.life.Err()) })
+}
+
+// nextPiece waits for the piece that is to be written next, or for the copy to fail.
+func (r *receiver) nextPiece(in *incoming) (source frame.Copy, piece disk.Piece, err error) {
+	for here := false; ; <-in.changed {
+		r.change(func() {
+			source, err = in.source, in.err
+			if piece, here = in.pieces[in.next]; here {
+				delete(in.pieces, in.next)
+				in.next += int64(len(piece.Bytes))
+				r.queue.Early(-int64(len(piece.Bytes)))
+				in.transfer.Queued(in.inOrder - in.next)
+			}
+		})
+		if here || err != nil {
+			return source, piece, err
+		}
 	}
-	<-in.ended
-	return in.err
 }
 
 // end asks for no more of a copy. The caller holds mu.
@@ -113,19 +140,16 @@ func (r *receiver) end(in *incoming, err error) {
 	}
 	in.over, in.err = true, err
 	r.queue.Remove(in.transfer)
-	for _, piece := range in.early {
+	for _, piece := range in.pieces {
 		r.queue.Early(-int64(len(piece.Bytes)))
 		piece.Free()
 	}
-	clear(in.early)
-	if !in.writing {
-		close(in.ended)
-	}
+	clear(in.pieces)
+	clock.Wake(in.changed)
 }
 
 // arrived takes in a connection's oldest piece, or the reason why its source did not give it.
 func (r *receiver) arrived(on *link.Connection[*incoming], source frame.Copy, piece disk.Piece, refusal error) {
-	var writeFor *incoming
 	r.change(func() {
 		asked := on.Oldest()
 		in := asked.Transfer.Owner
@@ -142,39 +166,16 @@ func (r *receiver) arrived(on *link.Connection[*incoming], source frame.Copy, pi
 			piece.Free()
 			return
 		}
-		in.source, in.early[asked.Offset] = source, piece
+		in.source, in.pieces[asked.Offset] = source, piece
 		r.queue.Early(int64(len(piece.Bytes)))
-		if asked.Offset == in.next && !in.writing {
-			in.writing, writeFor = true, in
+		for len(in.pieces[in.inOrder].Bytes) > 0 {
+			in.inOrder += int64(len(in.pieces[in.inOrder].Bytes))
+		}
+		in.transfer.Queued(in.inOrder - in.next)
+		if asked.Offset == in.next {
+			clock.Wake(in.changed)
 		}
 	})
-	if writeFor != nil {
-		r.writeInOrder(writeFor)
-	}
-}
-
-// writeInOrder writes a copy's pieces until one is lacking. A slow disk thus slows the connection, which is then asked for less.
-func (r *receiver) writeInOrder(in *incoming) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	var err error
-	whole := false
-	for piece, here := in.early[in.next]; here && err == nil && !whole; piece, here = in.early[in.next] {
-		delete(in.early, in.next)
-		r.queue.Early(-int64(len(piece.Bytes)))
-		in.next += int64(len(piece.Bytes))
-		source := in.source
-		r.mu.Unlock()
-		err = in.write(source, piece)
-		r.mu.Lock()
-		whole = in.next >= source.Size
-	}
-	if err != nil || whole {
-		r.end(in, err)
-	}
-	if in.writing = false; in.over {
-		close(in.ended)
-	}
 }
 
 func (r *receiver) count(rank link.Rank, bytes int64) {

@@ -5,7 +5,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -18,10 +17,15 @@ func TestACopyFailsIfItsSourceChangesItsSize(t *testing.T) {
 		r := &receiver{life: t.Context()}
 		whole := frame.Copy{Key: frame.Key{Run: 1, Stream: "s"}, Sum: frame.Sum{1}, Size: frame.MiB}
 		diskIsReady := make(chan struct{})
-		in := r.begin(&cluster.Node{}, link.Backfill, whole, 0, func(frame.Copy, disk.Piece) error {
-			<-diskIsReady
-			return nil
-		})
+		in := r.begin(&cluster.Node{}, link.Backfill, whole, 0)
+		var err error
+		go func() {
+			err = r.receive(t.Context(), in, func(frame.Copy, disk.Piece) error {
+				<-diskIsReady
+				return nil
+			})
+		}()
+		synctest.Wait()
 		r.queue.Grant(time.Now(), link.Grant{Credit: frame.MiB, Window: frame.MiB})
 		asked := r.queue.Next(time.Now())
 		r.queue.Grant(time.Now(), link.Grant{}) // so that the receiver opens no connection
@@ -33,8 +37,43 @@ func TestACopyFailsIfItsSourceChangesItsSize(t *testing.T) {
 			synctest.Wait()
 		}
 		close(diskIsReady)
-		if synctest.Wait(); !clock.Signalled(in.ended) || in.err == nil {
+		if synctest.Wait(); err == nil {
 			t.Fatalf("the copy has not failed, and waits for byte %d", in.next)
 		}
+	})
+}
+
+// One connection carries the pieces of copies for several disks. It once wrote them itself, and so went at the pace of the slowest.
+func TestACopyThatWaitsForItsDiskHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, from := &receiver{life: t.Context()}, &cluster.Node{}
+		slowDisk, written := make(chan struct{}), map[uint32]bool{}
+		var copies []frame.Copy
+		for n := range uint32(2) {
+			c := frame.Copy{Key: frame.Key{Run: 1, Stream: "s", N: n}, Sum: frame.Sum{1}, Size: frame.KiB}
+			in := r.begin(from, link.Live, c, 0)
+			copies = append(copies, c)
+			go func() {
+				_ = r.receive(t.Context(), in, func(frame.Copy, disk.Piece) error {
+					if n == 0 {
+						<-slowDisk
+					}
+					written[n] = true
+					return nil
+				})
+			}()
+			synctest.Wait()
+		}
+		r.queue.Grant(time.Now(), link.Grant{Credit: frame.MiB, Window: frame.MiB})
+		asked := r.queue.Next(time.Now())
+		go func() {
+			for i, p := range asked {
+				r.arrived(p.On, copies[i], disk.NewPiece(frame.KiB), nil)
+			}
+		}()
+		if synctest.Wait(); asked[0].On != asked[1].On || !written[1] {
+			t.Error("the second copy on the connection was not written while the first waited for its disk")
+		}
+		close(slowDisk)
 	})
 }

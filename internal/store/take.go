@@ -194,10 +194,10 @@ func (s *store) fetchOverLink(ctx context.Context, t *turn, from *cluster.Node, 
 		return p.diskErr
 	}
 	s.mu.Lock()
-	in := s.receiver.begin(from, t.rank(), frame.Copy{Key: req.Key, Sum: p.source.Sum, Size: cmp.Or(p.source.Size, req.Size)}, p.size(), write)
+	in := s.receiver.begin(from, t.rank(), frame.Copy{Key: req.Key, Sum: p.source.Sum, Size: cmp.Or(p.source.Size, req.Size)}, p.size())
 	t.incoming = in
 	s.mu.Unlock()
-	return s.receiver.await(ctx, in)
+	return s.receiver.receive(ctx, in, write)
 }
 
 // create gives a partial copy its writer, once its source has described it.
