@@ -409,11 +409,30 @@ func TestABusyDiskIsPassedOver(t *testing.T) {
 	disks := []candidate{{volume: &Volume{Dir: "a"}, free: 1 << 40}, {volume: &Volume{Dir: "b"}, free: 1 << 40}, {volume: &Volume{Dir: "c"}, free: 1 << 40}}
 	for n := range uint32(6) {
 		chosen := choose(disks, raw.At(n), 50e6)
-		disks[chosen.Dir[0]-'a'].unfinished += 50e6
+		disks[chosen.Dir[0]-'a'].needs += time.Second / 3
 	}
 	for _, d := range disks {
-		if d.unfinished != 100e6 {
-			t.Errorf("of six frames of one stream that came at once, disk %s got %d bytes", d.volume.Dir, d.unfinished)
+		if d.needs != 2*(time.Second/3) {
+			t.Errorf("of six frames of one stream that came at once, disk %s got %s of writing", d.volume.Dir, d.needs)
 		}
 	}
+}
+
+func TestASlowDiskIsKnownByItsWritesAndLaterTriedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p pace
+		for range 25 { // two at a time, at 10 chunks a second
+			first, second := p.time(chunkSize), p.time(chunkSize)
+			time.Sleep(200 * time.Millisecond)
+			first()
+			second()
+		}
+		if got := p.timeFor(50 * chunkSize); got < 4500*time.Millisecond || got > 5500*time.Millisecond {
+			t.Errorf("50 chunks have just taken 5s, and the next are expected to take %s", got)
+		}
+		time.Sleep(2 * time.Minute)
+		if got := p.timeFor(50 * chunkSize); got > 400*time.Millisecond {
+			t.Errorf("two minutes later they are still expected to take %s", got)
+		}
+	})
 }

@@ -81,6 +81,7 @@ type Disk struct {
 	// free is what the filesystem has. promised is the size of the unfinished copies, and
 	// allocated is the part of that which the filesystem has already given them.
 	free, promised, allocated atomic.Int64
+	pace                      pace
 
 	recomputing ioLock // the block checksums of a copy whose trailer is damaged
 

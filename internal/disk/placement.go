@@ -19,17 +19,16 @@ import (
 // SlowAt is the lag from which a disk is passed over, if there is any other.
 const SlowAt = time.Second
 
-// busyAt is how many more bytes of unfinished copies than another a disk must have to be passed over.
-// It is about one large frame, and a quarter of a second of a spinning disk.
-const busyAt = 32 * frame.MiB
+// busyAt is how much later than another a disk must be expected to finish a copy, to be passed over.
+const busyAt = 250 * time.Millisecond
 
 // A candidate is what placement knows of a disk in service.
 type candidate struct {
-	volume     *Volume
-	free       int64
-	unfinished int64 // the bytes of the copies that it is taking
-	lag        time.Duration
-	hasKey     bool
+	volume *Volume
+	free   int64
+	needs  time.Duration // to write its unfinished copies, and the new one
+	lag    time.Duration
+	hasKey bool
 }
 
 // choose picks the disk for a copy. It prefers one with room, then one that is not slow, then one that has other bytes
@@ -43,14 +42,14 @@ func choose(candidates []candidate, key frame.Key, size int64) *Volume {
 		hash := xxh3.HashString(fmt.Sprint(c.volume.Dir, page.series, page.number))
 		return float64(c.free) / -math.Log((float64(hash>>12)+0.5)/(1<<52))
 	}
-	idlest := int64(math.MaxInt64)
+	soonest := time.Duration(math.MaxInt64)
 	for _, c := range candidates {
 		if c.free > size && c.lag <= SlowAt {
-			idlest = min(idlest, c.unfinished)
+			soonest = min(soonest, c.needs)
 		}
 	}
 	merit := func(c candidate) (merit int) {
-		for _, good := range []bool{c.free > size, c.lag <= SlowAt, c.hasKey, c.unfinished-idlest < busyAt} {
+		for _, good := range []bool{c.free > size, c.lag <= SlowAt, c.hasKey, c.needs-soonest < busyAt} {
 			merit *= 2
 			if good {
 				merit++
@@ -69,7 +68,7 @@ func (a *Array) Create(key frame.Key, size int64) (*ArrayWriter, error) {
 	var candidates []candidate
 	for _, v := range a.inService() {
 		_, room := v.Usage()
-		candidates = append(candidates, candidate{v, room, v.disk.promised.Load(), v.disk.Lag(), v.has(key)})
+		candidates = append(candidates, candidate{v, room, v.disk.pace.timeFor(v.disk.promised.Load() + size), v.disk.Lag(), v.has(key)})
 	}
 	if len(candidates) == 0 {
 		return nil, cmp.Or(a.Problem(), ErrOutOfService)

@@ -104,7 +104,9 @@ func (w *Writer) spill() (err error) {
 	file, done, kept := w.own.file, make(chan error, 1), w.recent.keep(full, offset)
 	w.writing = done
 	go func() {
+		written := w.disk.pace.time(len(data))
 		_, err := file.WriteAt(data, offset)
+		written()
 		if !kept {
 			full.giveBack()
 		}

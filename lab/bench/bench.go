@@ -57,7 +57,7 @@ type Report struct {
 // Run measures both, in alternating rounds so that they meet the same disk and the same neighbours.
 func Run(ctx context.Context, opt Options) (Report, error) {
 	var butterfly, floor cost
-	perRound := max(1, int(roundBytes/opt.FrameSize))
+	perRound := max(1, int(roundBytes/opt.FrameSize)) * max(1, len(opt.Disks))
 	for left := opt.Frames; left > 0; left -= perRound {
 		r := newRound(opt, min(left, perRound))
 		if err := r.play(ctx, &floor, r.floor); err != nil {
