@@ -109,6 +109,22 @@ func (f osFile) WriteAt(p []byte, offset int64) (int, error) {
 	return n, classify(err)
 }
 
+func (f osFile) WriteRun(parts [][]byte, offset int64) error {
+	written, err := unix.Pwritev(int(f.Fd()), parts, offset)
+	if err != nil && !errors.Is(err, unix.EINTR) {
+		return classify(&os.PathError{Op: "write", Path: f.Name(), Err: err})
+	}
+	// If it stopped short, the rest is written plainly, which also tells why.
+	for _, part := range parts {
+		done := min(max(written, 0), len(part))
+		if _, err := f.WriteAt(part[done:], offset+int64(done)); err != nil {
+			return err
+		}
+		written, offset = written-done, offset+int64(len(part))
+	}
+	return nil
+}
+
 func (f osFile) Size() (int64, error) { return f.Seek(0, io.SeekEnd) }
 
 func classify(err error) error {

@@ -106,6 +106,12 @@ func (f timedFile) WriteAt(p []byte, offset int64) (int, error) {
 	return f.file.WriteAt(p, offset)
 }
 
+func (f timedFile) WriteRun(parts [][]byte, offset int64) error {
+	defer f.lag.time()()
+	defer f.lag.progress.Add(1)
+	return f.file.WriteRun(parts, offset)
+}
+
 func (f timedFile) Sync() error {
 	defer f.lag.time()()
 	defer f.lag.progress.Add(1)

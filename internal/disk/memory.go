@@ -17,6 +17,8 @@ const (
 	// 320 MiB and a block each, to which a store adds its allowance. Nobody waits for
 	// a chunk, for its user may be a stalled sender: latecomers work a block at a time until one is free.
 	maxChunks = 320
+	// Each disk beyond the first adds chunksForADisk: a run that is being written, the next, and the pieces that wait for those.
+	chunksForADisk = 32
 )
 
 func alignUp(n int64) int64   { return alignDown(n + alignment - 1) }

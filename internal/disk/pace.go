@@ -24,13 +24,13 @@ type pace struct {
 }
 
 // time measures one write, from its call to the call of what it returns.
-func (p *pace) time(bytes int) func() {
+func (p *pace) time(bytes int64) func() {
 	p.count(1, 0)
 	return func() { p.count(-1, bytes) }
 }
 
 // count notes that writes have begun or ended, and returns the rate in bytes a second.
-func (p *pace) count(begun, written int) float64 {
+func (p *pace) count(begun int, written int64) float64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()

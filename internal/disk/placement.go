@@ -73,6 +73,7 @@ func (a *Array) Create(key frame.Key, size int64) (*ArrayWriter, error) {
 	if len(candidates) == 0 {
 		return nil, cmp.Or(a.Problem(), ErrOutOfService)
 	}
+	growChunks(maxChunks + chunksForADisk*(len(candidates)-1))
 	v := choose(candidates, key, size)
 	w, err := v.disk.Create(key, size)
 	if err != nil {

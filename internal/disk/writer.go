@@ -15,8 +15,8 @@ const WriteBehind = 2*chunkSize + 1
 var errFinished = errors.New("the copy was already committed or aborted")
 
 // A Writer takes the bytes of one copy. A copy that fits its window joins a
-// shared segment at Commit. A larger one spills into a file of its own, one
-// window being written while the next fills.
+// shared segment at Commit. A larger one spills into a file of its own,
+// whose windows are written in the background while the next ones fill.
 //
 // It is for one goroutine, which must end it with Commit or Abort.
 type Writer struct {
@@ -30,7 +30,7 @@ type Writer struct {
 	filled  int
 	own     *segment
 	spilled int64
-	writing chan error // of the window before this one
+	behind  *writeBehind // nil unless windows are being written
 	recent  *recent
 
 	err error // what ended the writer; never its source's error
@@ -94,30 +94,29 @@ func (w *Writer) spill() (err error) {
 	}
 	full, data, offset := w.window, w.window[:w.window.room()], w.spilled
 	w.blocks = w.blocks.add(data)
-	if err := w.wait(); err != nil {
-		return err
+	if offset <= chunkSize || w.behind.failed() {
+		if err := w.wait(); err != nil {
+			return err
+		}
 	}
 	w.spilled += int64(len(data))
 	w.window = w.nextWindow()
 	w.filled = copy(w.window, full[len(data):w.filled])
 
-	file, done, kept := w.own.file, make(chan error, 1), w.recent.keep(full, offset)
-	w.writing = done
-	go func() {
-		written := w.disk.pace.time(len(data))
-		_, err := file.WriteAt(data, offset)
-		written()
-		if !kept {
-			full.giveBack()
-		}
-		done <- err
-	}()
+	if w.behind == nil {
+		w.behind = w.disk.writeBehind(w.own.file, offset)
+	}
+	if w.recent.keep(full, offset) {
+		full = nil
+	}
+	w.behind.queue <- part{data, full}
 	return nil
 }
 
+// wait returns once all that was spilled is written.
 func (w *Writer) wait() (err error) {
-	if w.writing != nil {
-		err, w.writing = <-w.writing, nil
+	if w.behind != nil {
+		err, w.behind = w.behind.finish(), nil
 	}
 	return err
 }

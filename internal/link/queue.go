@@ -12,8 +12,8 @@ import (
 
 const (
 	// maxEarly bounds a store's memory for pieces that are not yet written: they have overtaken an earlier one of their
-	// copy, or wait for its disk. A store has that much for each of up to earlyDisks disks, so that a slow one leaves some to the rest.
-	maxEarly, earlyDisks = 64 * frame.MiB, 4
+	// copy, or wait for its disk. Each further disk adds earlyForADisk, so that a slow one leaves some to the rest.
+	maxEarly, earlyForADisk = 64 * frame.MiB, 16 * frame.MiB
 	// maxQueued is how much of a copy may wait for its disk before no more of it is asked for.
 	maxQueued = 4 * frame.MiB
 	// maxBreaks is how many new connections to a source may break in a row before it is taken to be gone.
@@ -24,7 +24,7 @@ const (
 
 // A Queue is the copies that one store is fetching over the link. The zero Queue is ready for use.
 type Queue[T any] struct {
-	Disks int // how many the store has
+	FurtherDisks int // how many the store has beyond one
 
 	transfers []*Transfer[T] // in the link's order
 	sources   []*source[T]
@@ -129,7 +129,14 @@ func (q *Queue[T]) wanted(yield func(*Transfer[T], int64) bool) {
 	for _, s := range q.sources {
 		s.wanted, s.width = 0, 0
 	}
+	heldUp := 0
 	for _, t := range q.transfers {
+		// Once more copies wait for a disk than there are disks, the rest would only take memory and the disks' time from better ones.
+		if t.queued >= maxQueued {
+			if heldUp++; heldUp > q.FurtherDisks+1 {
+				return
+			}
+		}
 		s, want := t.source, t.inFlight
 		if q.mayAsk(t) {
 			want = t.size
@@ -153,9 +160,7 @@ func (q *Queue[T]) mayAsk(t *Transfer[T]) bool {
 	return len(t.again) > 0 || t.asked < t.size && t.queued < maxQueued && !q.memoryFull()
 }
 
-func (q *Queue[T]) memoryFull() bool {
-	return q.early >= maxEarly*int64(min(max(q.Disks, 1), earlyDisks))
-}
+func (q *Queue[T]) memoryFull() bool { return q.early >= maxEarly+earlyForADisk*int64(q.FurtherDisks) }
 
 // inFlight is the bytes that have been asked for and may be on the link. Most of a slow or dead source's are not.
 func (q *Queue[T]) inFlight() (bytes int64) {

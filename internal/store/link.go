@@ -60,7 +60,7 @@ type incoming struct {
 func newReceiver(life context.Context, n *node.Node) *receiver {
 	return &receiver{
 		Node: n, life: life, wake: make(chan struct{}, 1), connections: map[*link.Connection[*incoming]]*connection{},
-		keepers: n.Config.Select(n.Self.Location, cluster.Keeper), queue: link.Queue[*incoming]{Disks: len(n.Self.Disks)},
+		keepers: n.Config.Select(n.Self.Location, cluster.Keeper), queue: link.Queue[*incoming]{FurtherDisks: max(len(n.Self.Disks)-1, 0)},
 	}
 }
 

@@ -307,6 +307,17 @@ func (f *memFile) WriteAt(p []byte, offset int64) (int, error) {
 	return len(p), err
 }
 
+// WriteRun is a step for each part, so that a fault may strike between them.
+func (f *memFile) WriteRun(parts [][]byte, offset int64) error {
+	for _, part := range parts {
+		if _, err := f.WriteAt(part, offset); err != nil {
+			return err
+		}
+		offset += int64(len(part))
+	}
+	return nil
+}
+
 func (f *memFile) Sync() error {
 	return f.fs.step("sync", f.name, func(fault error) error {
 		if fault == nil {

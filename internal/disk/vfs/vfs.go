@@ -31,6 +31,8 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	// WriteRun writes several parts, one after the other, as one operation.
+	WriteRun(parts [][]byte, offset int64) error
 	Size() (int64, error)
 	Sync() error
 	// Allocate takes room for a range, and Punch gives it back. Both do nothing

@@ -1,0 +1,66 @@
+package disk
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A run is at most runParts, and about runTime of its disk. A spinning disk then spends a tenth of its time
+// on moving between copies, and a slow one still finishes a write often enough not to be taken for hung.
+const runParts, runTime = 10, 100 * time.Millisecond
+
+// A writeBehind writes the parts of one copy in the background. Those that arrive during
+// one write make the next, so the busier a disk is, the larger its operations. Nothing waits for a timer.
+type writeBehind struct {
+	queue  chan part
+	broken atomic.Bool
+	result chan error
+}
+
+// A part is bytes to write, and the window to give back afterwards, if any.
+type part struct {
+	bytes  []byte
+	window window
+}
+
+func (d *Disk) writeBehind(f file, offset int64) *writeBehind {
+	b := &writeBehind{queue: make(chan part, runParts-1), result: make(chan error, 1)}
+	go func() {
+		var err error
+		for first := range b.queue {
+			run, size := []part{first}, int64(len(first.bytes))
+			for len(b.queue) > 0 && len(run) < runParts && d.pace.timeFor(size) < runTime {
+				next := <-b.queue
+				run, size = append(run, next), size+int64(len(next.bytes))
+			}
+			if err == nil {
+				written := d.pace.time(size)
+				err = f.WriteRun(bytesOf(run), offset)
+				written()
+				b.broken.Store(err != nil)
+			}
+			for _, p := range run {
+				p.window.giveBack()
+			}
+			offset += size
+		}
+		b.result <- err
+	}()
+	return b
+}
+
+func bytesOf(run []part) (all [][]byte) {
+	for _, p := range run {
+		all = append(all, p.bytes)
+	}
+	return all
+}
+
+// failed reports whether a write has failed already. The parts after it are dropped.
+func (b *writeBehind) failed() bool { return b != nil && b.broken.Load() }
+
+// finish waits for the last part, and returns the first error.
+func (b *writeBehind) finish() error {
+	close(b.queue)
+	return <-b.result
+}
