@@ -16,8 +16,8 @@ const (
 	// PeerSilence is how long a peer may send no byte at all. Its calls then fail, and it is shown as down.
 	// Any byte counts, since the answer to a ping may be queued behind a large message.
 	PeerSilence = 4 * time.Second
-	// DiskHang is how long a disk may finish no write before it is out of service. The longest single
-	// write is a megabyte, so a disk that manages a thousandth of its speed is only slow.
+	// DiskHang is how long a disk may finish no write before it is out of service. A single
+	// write is sized to take a tenth of a second, so a disk that falls to a fiftieth of its speed is only slow.
 	DiskHang = 7 * time.Second
 )
 
