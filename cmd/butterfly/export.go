@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,10 +18,12 @@ import (
 func init() {
 	cmd := &cobra.Command{
 		Use:   "export RUN FILE",
-		Short: "Write a run's manifest as Parquet",
+		Short: "Write a run's manifest as Parquet or CSV",
 		Long: `Write a run's manifest as Parquet: a row for each frame and each result, with its
 name, state, size and checksums, and the reason for a loss or a failure. A result's row
-also has what made it: the program and its build, the parameters, the files and the inputs.`,
+also has what made it: the program and its build, the parameters, the files and the inputs.
+
+If FILE ends in .csv, it is written as CSV. Any extension but that and .parquet is refused.`,
 		Args: cobra.ExactArgs(2),
 	}
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
@@ -30,6 +34,10 @@ also has what made it: the program and its build, the parameters, the files and 
 func (s *session) export(ctx context.Context, number uint64, path string) error {
 	if err := checkReplaceable(path); err != nil {
 		return err
+	}
+	extension := strings.ToLower(filepath.Ext(path))
+	if extension != ".csv" && extension != ".parquet" && extension != "" {
+		return cli.UsageError(fmt.Errorf("a manifest is not written as %s: end its name in .parquet or .csv", extension))
 	}
 	run, err := s.client.Run(ctx, number)
 	if err != nil {
@@ -45,7 +53,12 @@ func (s *session) export(ctx context.Context, number uint64, path string) error 
 	progress := cli.NewBar(s.notes, "exporting", int64(total), cli.Counting())
 	frames, results := 0, 0
 	err = writeWhole(path, func(file io.Writer) error {
-		manifest := audit.Parquet(file)
+		var manifest audit.Writer
+		if extension == ".csv" {
+			manifest = audit.CSV(file)
+		} else {
+			manifest = audit.Parquet(file)
+		}
 		err := audit.Manifest(ctx, s.client, run, func(row audit.Row) error {
 			progress.Increment()
 			if row.Pass == "" {
@@ -77,11 +90,11 @@ func checkReplaceable(path string) error {
 		return err
 	}
 	defer file.Close()
-	head, err := io.ReadAll(io.LimitReader(file, 4))
+	head, err := io.ReadAll(io.LimitReader(file, 64))
 	if err != nil {
 		return err
 	}
-	if len(head) == 0 || string(head) == "PAR1" {
+	if len(head) == 0 || strings.HasPrefix(string(head), "PAR1") || strings.HasPrefix(string(head), "name,run,pass,stream,frame,") {
 		return nil
 	}
 	return fmt.Errorf("%s is not a manifest, and is left as it is: choose another name", path)

@@ -1,43 +1,55 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/audit"
 	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 func init() {
 	cmd := &cobra.Command{
-		Use:   "get RUN STREAM FRAMES",
+		Use:   "get RUN [STREAM [FRAMES]]",
 		Short: "Fetch frames, or a pass's outputs for them",
 		Long: `Fetch frames, or with --pass that pass's outputs for them. FRAMES is like 7 or 0-4,9.
 
 They go to standard output one after another, or with --dir each to its own file,
-which appears only once its checksum has been checked.`,
-		Args: cobra.ExactArgs(3),
+which appears only once its checksum has been checked.
+
+Without FRAMES it fetches all that the run or the stream has, and needs --dir. It says how many
+frames are lost or have failed, and exits 3 if more are still to come.`,
+		Args: cobra.RangeArgs(1, 3),
 	}
 	pass := cmd.Flags().String("pass", "", "fetch this pass's outputs")
 	dir := cmd.Flags().String("dir", "", "write files named RUN.STREAM.FRAME[.PASS] here")
 	local := cmd.Flags().Bool("local", false, "read --site's own copy or fail")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
+		if *local && s.site == "" || (s.json || len(args) < 2) && *dir == "" {
+			return cli.UsageError(errors.New("--local needs --site; --json, or a whole run or stream, needs --dir"))
+		}
+		g := getter{session: s, dir: *dir, local: *local}
+		if len(args) < 2 {
+			return g.getAll(ctx, run, *pass, strings.Join(args, ""))
+		}
 		frames, err := frame.ParseSet(args[1])
 		if err != nil {
 			return cli.UsageError(err)
 		}
-		if *local && s.site == "" || s.json && *dir == "" {
-			return cli.UsageError(errors.New("--local needs --site, and --json needs --dir"))
-		}
-		g := getter{session: s, dir: *dir, local: *local}
 		for n := range frames.All() {
 			name := client.Name{Run: run, Pass: *pass, Stream: args[0], Frame: n}
 			if err := g.get(ctx, name); err != nil {
@@ -50,14 +62,66 @@ which appears only once its checksum has been checked.`,
 
 type getter struct {
 	*session
-	dir   string
-	local bool
+	dir      string
+	local    bool
+	printing sync.Mutex
 }
 
 type fetched struct {
 	File     string `json:"file"`
 	Size     int64  `json:"size"`
 	Checksum string `json:"checksum"`
+}
+
+// getsAtOnce hides the round trips to a keeper and a store.
+const getsAtOnce = 4
+
+// getAll fetches a run's frames or a pass's outputs: those of one stream, or of all if that is empty.
+// It goes by the manifest, and not by what a site can serve now, so that it leaves nothing out unsaid.
+func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string) error {
+	run, err := g.client.Run(ctx, number)
+	if err != nil {
+		return err
+	}
+	run.Passes = slices.DeleteFunc(run.Passes, func(p client.Pass) bool { return p.Name != pass })
+	if pass != "" && len(run.Passes) == 0 {
+		return cli.Exit(exitNotFound, fmt.Errorf("run %d has no pass %s", number, pass))
+	}
+	states := map[string]int{}
+	group, getting := errgroup.WithContext(ctx)
+	group.SetLimit(getsAtOnce)
+	err = audit.Manifest(getting, g.client, run, func(row audit.Row) error {
+		if row.Pass != pass || stream != "" && row.Stream != stream {
+			return nil
+		}
+		if states[row.State]++; slices.Contains([]string{client.Saved, client.Held, client.OK}, row.State) {
+			name := client.Name{Run: number, Pass: pass, Stream: row.Stream, Frame: uint32(row.Frame)}
+			group.Go(func() error {
+				if err := g.get(getting, name); err != nil {
+					return fmt.Errorf("%s: %w", name, err)
+				}
+				return nil
+			})
+		}
+		return getting.Err()
+	})
+	if err := cmp.Or(group.Wait(), err); err != nil {
+		return err
+	}
+	for _, state := range []string{client.Lost, client.Failed, audit.OutputLost} {
+		if states[state] > 0 {
+			fmt.Fprintf(g.notes, "Note: %d have no file, since their state is %s. `butterfly export` lists them.\n", states[state], state)
+		}
+	}
+	switch {
+	case pass != "" && !run.Passes[0].Complete:
+		return run.Passes[0].Check()
+	case pass == "" && (!run.Settled || states[client.Buffered]+states[client.Unknown] > 0):
+		return fmt.Errorf("run %d is %w: it is open, or has frames that are neither saved nor lost", number, client.ErrIncomplete)
+	case len(states) == 0 && stream != "":
+		return cli.Exit(exitNotFound, fmt.Errorf("run %d has nothing of stream %s", number, stream))
+	}
+	return nil
 }
 
 // get fetches one frame or output. With --dir it names the file as soon as that is whole.
@@ -84,6 +148,8 @@ func (g *getter) get(ctx context.Context, name client.Name) (err error) {
 	if err := writeWhole(path, func(w io.Writer) error { _, err := io.Copy(w, r); return err }); err != nil {
 		return err
 	}
+	g.printing.Lock()
+	defer g.printing.Unlock()
 	return g.print(fetched{path, r.Size, r.Checksum}, func(w io.Writer) { cli.Row(w, r.Checksum, path) })
 }
 

@@ -8,7 +8,6 @@ import (
 	"io"
 	"iter"
 	"net/http"
-	"os"
 	"sync"
 	"time"
 
@@ -32,9 +31,16 @@ const adviceWait = time.Second
 func init() {
 	cmd := &cobra.Command{
 		Use:   "send RUN STREAM [FILE...]",
-		Short: "Send each file as a frame, or cut standard input into frames",
+		Short: "Send files, records from a pipe, or a growing directory as frames",
 		Long: `Send each file as a frame, or with no file cut standard input into frames, of
 which the last may be shorter.
+
+With --records, standard input is records, each a length in 4 big-endian bytes and
+then that many bytes. Each is sent as one frame as soon as it is whole.
+
+With --follow DIR, each file in DIR whose name has a number is sent as the frame of
+that number, such as tpc-000012.raw as frame 12, until the command is interrupted. Write
+a file under a name that begins with a dot or ends in .tmp or .part, and then rename it.
 
 It ends once every frame is durable in the stream's buffer; "butterfly gaps" says
 when they are saved. Sending the same bytes again is harmless, so after an
@@ -44,6 +50,10 @@ interruption run the same command again.`,
 	first := cmd.Flags().Uint32("first", 0, "the first frame's number")
 	frameSize := cmd.Flags().String("frame-size", "50MB", "the `size` to cut standard input into")
 	wait := cmd.Flags().Duration("wait", 30*time.Second, "how long a frame may wait for room before it is recorded as lost")
+	records := cmd.Flags().Bool("records", false, "read length-prefixed records from standard input")
+	follow := cmd.Flags().String("follow", "", "send the files in this `directory`, and each new one")
+	cmd.MarkFlagsMutuallyExclusive("records", "follow", "frame-size")
+	cmd.MarkFlagsMutuallyExclusive("follow", "first")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
 		cutAt, err := cluster.ParseSize(*frameSize)
 		if err != nil || cutAt <= 0 {
@@ -55,11 +65,20 @@ interruption run the same command again.`,
 		if err != nil {
 			return cli.UsageError(err)
 		}
-		frames := readFiles(files)
-		if len(files) == 0 {
-			frames = cut(interruptible(ctx, s.in), int64(cutAt))
+		if len(files) > 0 && (*records || *follow != "") {
+			return cli.UsageError(errors.New("--records and --follow take no FILE"))
 		}
-		return s.send(ctx, client.Name{Run: run, Stream: args[0], Frame: *first}, frames, total, *wait)
+		return s.send(ctx, client.Name{Run: run, Stream: args[0]}, total, *wait, func(ctx context.Context) iter.Seq2[numbered, error] {
+			switch {
+			case *follow != "":
+				return followDirectory(ctx, *follow)
+			case *records:
+				return number(*first, readRecords(interruptible(ctx, s.in)))
+			case len(files) == 0:
+				return number(*first, cut(interruptible(ctx, s.in), int64(cutAt)))
+			}
+			return number(*first, readFiles(files))
+		})
 	}))
 }
 
@@ -73,7 +92,7 @@ type sendReport struct {
 }
 
 // send goes on after a refusal, as a detector would, and stops at any other failure.
-func (s *session) send(ctx context.Context, next client.Name, frames iter.Seq2[[]byte, error], total int64, wait time.Duration) error {
+func (s *session) send(ctx context.Context, to client.Name, total int64, wait time.Duration, frames func(context.Context) iter.Seq2[numbered, error]) error {
 	progress := cli.NewBar(s.notes, "sending", total, decor.Current(decor.SizeB1000(0), "% .1f"))
 	var mu sync.Mutex
 	var sent, refused frame.Set
@@ -96,19 +115,16 @@ func (s *session) send(ctx context.Context, next client.Name, frames iter.Seq2[[
 
 	group, sending := errgroup.WithContext(ctx)
 	group.SetLimit(sendWindow)
-	first := next.Frame
+	first := true
 	var stopped error
-	for data, err := range frames {
-		name := next
-		next.Frame++
-		switch stopped = errors.Join(err, sending.Err()); {
+	for f, err := range frames(sending) {
+		name, data := client.Name{Run: to.Run, Stream: to.Stream, Frame: f.n}, f.data
+		switch stopped = cmp.Or(err, sending.Err()); {
 		case stopped != nil:
-		case name.Frame > frame.MaxN:
-			stopped = fmt.Errorf("there are more frames than numbers: the highest is %d", uint32(frame.MaxN))
-		case name.Frame == first:
+		case first:
 			// It goes alone. If its name has other bytes, the run, stream or frame size is
 			// wrong, and the frames after it must not take names, which they would keep for good.
-			stopped = sendOne(sending, name, data)
+			first, stopped = false, sendOne(sending, name, data)
 		default:
 			group.Go(func() error { return sendOne(sending, name, data) })
 		}
@@ -119,16 +135,16 @@ func (s *session) send(ctx context.Context, next client.Name, frames iter.Seq2[[
 	err := cmp.Or(group.Wait(), stopped)
 	progress.Close()
 	if !sent.Empty() {
-		s.adviseOnRun(ctx, next.Run, sent)
+		s.adviseOnRun(ctx, to.Run, sent)
 	} else if err == nil && refused.Empty() {
 		fmt.Fprintln(s.notes, "Nothing was sent: standard input was empty.")
 	}
 	if err == nil && !refused.Empty() {
 		err = fmt.Errorf("%w: the buffer had no room for frames %s, and they are recorded as lost", client.ErrRefused, refused)
 	}
-	return errors.Join(err, s.print(sendReport{next.Run, next.Stream, sent.String(), refused.String(), bytes}, func(w io.Writer) {
+	return errors.Join(err, s.print(sendReport{to.Run, to.Stream, sent.String(), refused.String(), bytes}, func(w io.Writer) {
 		if !sent.Empty() {
-			fmt.Fprintf(w, "Frames %s of %s (%s) are durable in its buffer.\n", sent, next.Stream, cli.Size(bytes))
+			fmt.Fprintf(w, "Frames %s of %s (%s) are durable in its buffer.\n", sent, to.Stream, cli.Size(bytes))
 		}
 	}))
 }
@@ -144,52 +160,5 @@ func (s *session) adviseOnRun(ctx context.Context, number uint64, sent frame.Set
 		fmt.Fprintf(s.notes, "Note: run %d has ended with %d frames a stream. Those beyond its end are kept, but not processed: `butterfly gaps %[1]d`\n", number, run.Frames)
 	case err == nil && !run.Ended && run.Opened.IsZero(), client.StatusOf(err) == http.StatusNotFound:
 		fmt.Fprintf(s.notes, "Note: nobody has opened run %d. If the number is right: `butterfly run start %[1]d`\n", number)
-	}
-}
-
-func totalSize(files []string) (total int64, err error) {
-	for _, file := range files {
-		info, err := os.Stat(file)
-		if err != nil {
-			return 0, err
-		}
-		if info.IsDir() {
-			return 0, fmt.Errorf("%s is a directory", file)
-		}
-		total += info.Size()
-	}
-	return total, nil
-}
-
-func readFiles(files []string) iter.Seq2[[]byte, error] {
-	return func(yield func([]byte, error) bool) {
-		for _, file := range files {
-			if !yield(os.ReadFile(file)) {
-				return
-			}
-		}
-	}
-}
-
-// interruptible lets Ctrl-C end a read of a pipe that has gone quiet.
-func interruptible(ctx context.Context, in io.Reader) io.Reader {
-	r, w := io.Pipe()
-	context.AfterFunc(ctx, func() { w.CloseWithError(context.Cause(ctx)) })
-	go func() {
-		_, err := io.Copy(w, in)
-		w.CloseWithError(err)
-	}()
-	return r
-}
-
-// cut yields frames of the given size. The last may be shorter.
-func cut(r io.Reader, size int64) iter.Seq2[[]byte, error] {
-	return func(yield func([]byte, error) bool) {
-		for {
-			data, err := io.ReadAll(io.LimitReader(r, size))
-			if len(data) == 0 && err == nil || !yield(data, err) {
-				return
-			}
-		}
 	}
 }

@@ -2,8 +2,12 @@ package audit
 
 import (
 	"context"
+	"encoding/csv"
 	"encoding/json"
+	"fmt"
 	"io"
+	"reflect"
+	"strings"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -12,8 +16,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/assert"
 )
 
-// outputLost is the state of a result whose output was destroyed.
-const outputLost = "output_lost"
+// OutputLost is the state of a result whose output was destroyed.
+const OutputLost = "output_lost"
 
 // A Row of a manifest is one frame or, if Pass is set, one result.
 type Row struct {
@@ -135,7 +139,7 @@ func resultRow(run uint64, pass string, r client.Result) Row {
 		}
 	}
 	if r.OutputLost {
-		row.State = outputLost
+		row.State = OutputLost
 	} else if r.Status == client.OK {
 		row.Size, row.Checksum, row.Adler32 = &r.Size, r.Checksum, r.Adler32
 	}
@@ -148,4 +152,54 @@ const rowsPerGroup = 1 << 18
 // Parquet writes rows as a manifest, which is not whole until Close.
 func Parquet(w io.Writer) *parquet.GenericWriter[Row] {
 	return parquet.NewGenericWriter[Row](w, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowsPerGroup))
+}
+
+// A Writer writes a manifest in one format.
+type Writer interface {
+	Write([]Row) (int, error)
+	Close() error
+}
+
+// CSV writes rows under the names of Parquet's columns. A null is empty, a time is in RFC 3339, and a list has spaces between its items.
+func CSV(w io.Writer) Writer {
+	var names []string
+	for _, column := range parquet.SchemaOf(Row{}).Fields() {
+		names = append(names, column.Name())
+	}
+	c := csvWriter{csv.NewWriter(w)}
+	_ = c.csv.Write(names) // Close reports it
+	return c
+}
+
+type csvWriter struct{ csv *csv.Writer }
+
+func (c csvWriter) Write(rows []Row) (int, error) {
+	for i, row := range rows {
+		var cells []string
+		for _, field := range reflect.ValueOf(row).Fields() {
+			cells = append(cells, cell(field))
+		}
+		if err := c.csv.Write(cells); err != nil {
+			return i, err
+		}
+	}
+	return len(rows), nil
+}
+
+func cell(v reflect.Value) string {
+	t, isTime := v.Interface().(time.Time)
+	switch {
+	case isTime && t.IsZero(), v.Kind() == reflect.Pointer && v.IsNil():
+		return ""
+	case v.Kind() == reflect.Slice:
+		return strings.Join(v.Interface().([]string), " ")
+	case isTime:
+		return t.UTC().Format("2006-01-02T15:04:05.000Z")
+	}
+	return fmt.Sprint(reflect.Indirect(v))
+}
+
+func (c csvWriter) Close() error {
+	c.csv.Flush()
+	return c.csv.Error()
 }
