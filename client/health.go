@@ -14,6 +14,9 @@ type Verdict struct {
 	Level    string   `json:"level"`
 	Headline string   `json:"headline"`
 	Details  []string `json:"details"`
+	// Action is the first thing to do, unless all is fine. Runbook is the entry with the rest, as a path in the repository and at a keeper.
+	Action  string `json:"action,omitempty"`
+	Runbook string `json:"runbook,omitempty"`
 	// Seconds is how long this keeper has had this headline.
 	Seconds float64 `json:"for_s"`
 }
@@ -38,9 +41,18 @@ type Health struct {
 	Unprocessed              int     `json:"unprocessed"`
 	OldestUnprocessedSeconds float64 `json:"oldest_unprocessed_s"`
 	DeadlineSeconds          float64 `json:"deadline_s"`
+	// Stuck is the oldest of them, if frames have waited 10 s for a slot while some are idle. Its Story says why.
+	Stuck *StuckFrame `json:"stuck,omitempty"`
 	// The waits run from a frame's close to its prompt result, over the latest results.
 	MedianWaitSeconds  float64 `json:"median_wait_s,omitempty"`
 	LongestWaitSeconds float64 `json:"longest_wait_s,omitempty"`
+}
+
+// A StuckFrame names a frame that waits for its prompt result while slots are idle.
+type StuckFrame struct {
+	Run    uint64 `json:"run"`
+	Stream string `json:"stream"`
+	Frame  uint32 `json:"frame"`
 }
 
 // Silence is the streams of the open, live run that have sent nothing for three periods, and at least 10 s.

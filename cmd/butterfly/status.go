@@ -112,5 +112,8 @@ func printVerdicts(w io.Writer, verdicts []client.Verdict) {
 		for _, detail := range v.Details {
 			fmt.Fprintln(w, "   ", firstLine(detail))
 		}
+		if v.Action != "" {
+			fmt.Fprintf(w, "    What to do: %s See %s\n", v.Action, v.Runbook)
+		}
 	}
 }

@@ -42,13 +42,13 @@ func (m *Monitor) findSilentStreams(now time.Time, s Sample) (silence client.Sil
 func (f facts) detector(d *draft) {
 	switch s := f.Silence; {
 	case s.All:
-		d.raise(client.Warning, "The detector is silent", "Run %d is open, and no frame has come for up to %s. If it is over, end it: `butterfly run end %[1]d --frames N`", s.Run, span(s.Seconds))
+		d.raise(client.Warning, "The detector is silent", streamsSilent, "Run %d is open, and no frame has come for up to %s. If it is over, end it: `butterfly run end %[1]d --frames N`", s.Run, span(s.Seconds))
 	case len(s.Streams) > 0:
 		names := strings.Join(s.Streams[:min(len(s.Streams), maxListed)], ", ")
 		if more := len(s.Streams) - maxListed; more > 0 {
 			names += " and " + count(more, "other")
 		}
-		d.raise(client.Warning, "Some streams are silent", "In run %d, no frame has come from %s for up to %s.", s.Run, names, span(s.Seconds))
+		d.raise(client.Warning, "Some streams are silent", streamsSilent, "In run %d, no frame has come from %s for up to %s.", s.Run, names, span(s.Seconds))
 	}
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return !r.Live && !r.Ended && !r.Opened.IsZero() }) {
 		d.say("Run %d has not ended, so its last frames may be missing unnoticed: `butterfly run end %[1]d --frames N`", r.Run)
@@ -57,11 +57,11 @@ func (f facts) detector(d *draft) {
 		d.say("Run %d has frames, but was never opened.", r.Run)
 	}
 	for _, r := range first(f.status.Deleted, func(client.Run) bool { return true }) {
-		d.raise(client.Alarm, "A deleted run has new frames", "Run %d was deleted, but has %s that the deletion did not see. "+
+		d.raise(client.Alarm, "A deleted run has new frames", lateFrames, "Run %d was deleted, but has %s that the deletion did not see. "+
 			"They are kept, but not processed: `butterfly run list --json` lists them.", r.Run, count(r.Late, "frame"))
 	}
 	if f.overrunning {
-		d.raise(client.Alarm, "Frames are being sent to a run that has ended", "Either the detector has the wrong run number, or the run was ended by mistake.")
+		d.raise(client.Alarm, "Frames are being sent to a run that has ended", afterEnd, "Either the detector has the wrong run number, or the run was ended by mistake.")
 	}
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return r.BeyondEnd+r.Rejected > 0 }) {
 		d.say("Since run %d ended it has kept %s beyond its end, and rejected %s: `butterfly gaps %[1]d`", r.Run, count(r.BeyondEnd, "frame"), count(r.Rejected, "frame"))

@@ -158,6 +158,9 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 	m.read(now, s)
 	h := client.Health{DeadlineSeconds: m.config.Deadline.Seconds()}
 	m.age(now, s.Streams, &h)
+	if !m.waitBesideIdleSlots(h.Unprocessed, s.Status.Workers) {
+		h.Stuck = nil
+	}
 	h.Silence = m.findSilentStreams(now, s)
 	for _, site := range m.config.Sites {
 		h.Sites = append(h.Sites, m.site(site))
@@ -223,10 +226,25 @@ func (m *Monitor) age(now time.Time, streams []Stream, h *client.Health) {
 		a.note(now, s.Known)
 		h.OldestUnsavedSeconds = max(h.OldestUnsavedSeconds, a.oldest(now, s, s.Unsaved).Seconds())
 		h.OldestExposedSeconds = max(h.OldestExposedSeconds, a.oldest(now, s, a.stillExposed(s.Exposed)).Seconds())
-		h.OldestUnprocessedSeconds = max(h.OldestUnprocessedSeconds, a.oldest(now, s, s.Unprocessed).Seconds())
+		if waited := a.oldest(now, s, s.Unprocessed); waited.Seconds() > h.OldestUnprocessedSeconds {
+			h.OldestUnprocessedSeconds = waited.Seconds()
+			if waited > timing.UnsavedAlarm {
+				h.Stuck = &client.StuckFrame{Run: s.Series.Run, Stream: s.Series.Stream, Frame: s.Unprocessed[0].From}
+			}
+		}
 		h.Unprocessed += s.Unprocessed.Len()
 	}
 	m.streams = kept
+}
+
+// waitBesideIdleSlots reports whether slots are free while frames wait that have neither only just closed nor got a slot.
+func (m *Monitor) waitBesideIdleSlots(unprocessed int, workers map[string]client.Workers) bool {
+	slots, busy := 0, 0
+	for _, w := range workers {
+		slots, busy = slots+w.Slots, busy+w.Busy
+	}
+	justClosed := m.last(timing.UnsavedAlarm).rise(func(r reading) int64 { return int64(r.total.Known) })
+	return busy < slots && int64(unprocessed-busy) > justClosed
 }
 
 func (m *Monitor) site(name string) client.SiteHealth {

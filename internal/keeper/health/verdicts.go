@@ -30,10 +30,11 @@ func begin(topic, ifFine string) *draft {
 	return &draft{client.Verdict{Topic: topic, Level: client.Fine, Headline: ifFine, Details: []string{}}}
 }
 
-// raise reports trouble. The first of the worst level gives the headline.
-func (d *draft) raise(level, headline, detail string, args ...any) {
+// raise reports trouble. The first of the worst level gives the headline, and says what to do.
+func (d *draft) raise(level, headline string, todo advice, detail string, args ...any) {
 	if d.Level == client.Fine || d.Level == client.Warning && level == client.Alarm {
 		d.Level, d.Headline = level, headline
+		d.Action, d.Runbook = todo.action, "docs/runbook.md#"+strings.ToLower(todo.entry)
 	}
 	d.say(detail, args...)
 }
@@ -46,23 +47,23 @@ func (d *draft) say(detail string, args ...any) {
 func (f facts) data() client.Verdict {
 	d := begin("data", "Data is safe")
 	if f.losing {
-		d.raise(client.Alarm, "Frames have just been lost", "A loss record was written in the last minute.")
+		d.raise(client.Alarm, "Frames have just been lost", framesLost, "A loss record was written in the last minute.")
 	}
 	if f.cutOff() {
-		d.raise(client.Warning, "This keeper cannot tell", "It hears no buffer, so it knows nothing of new frames. Ask the other site.")
+		d.raise(client.Warning, "This keeper cannot tell", cannotTell, "It hears no buffer, so it knows nothing of new frames. Ask the other site.")
 	}
 	if age := span(f.OldestExposedSeconds); f.OldestExposedSeconds > 0 {
 		if f.total.Buffered > 0 && !f.cutOff() && f.total.Buffered >= f.total.Unknown {
-			d.raise(client.Alarm, "Frames are not being saved", "Only a buffer has %s. The oldest has waited %s.", count(f.total.Buffered, "frame"), age)
+			d.raise(client.Alarm, "Frames are not being saved", notSaved, "Only a buffer has %s. The oldest has waited %s.", count(f.total.Buffered, "frame"), age)
 		} else {
-			d.raise(client.Warning, "Some frames are unaccounted for", "Nothing shows %s to be safe. The oldest closed %s ago.", count(f.total.Unknown+f.total.Buffered, "frame"), age)
+			d.raise(client.Warning, "Some frames are unaccounted for", unaccounted, "Nothing shows %s to be safe. The oldest closed %s ago.", count(f.total.Unknown+f.total.Buffered, "frame"), age)
 		}
 	}
 	if f.neitherSiteAnswers() {
-		d.raise(client.Warning, "This keeper cannot tell", "It hears no store at either site, so it cannot know that they still have what they had.")
+		d.raise(client.Warning, "This keeper cannot tell", cannotTell, "It hears no store at either site, so it cannot know that they still have what they had.")
 	}
 	if f.total.Held > 0 && f.OldestUnsavedSeconds > timing.UnsavedAlarm.Seconds() {
-		d.raise(client.Warning, "Frames are at one site only", "%s held, the oldest for %s. They would survive a machine's loss, but not that site's.",
+		d.raise(client.Warning, "Frames are at one site only", atOneSite, "%s held, the oldest for %s. They would survive a machine's loss, but not that site's.",
 			count(f.total.Held, "frame"), span(f.OldestUnsavedSeconds))
 	}
 	f.disks(d)
@@ -80,22 +81,22 @@ func (f facts) data() client.Verdict {
 // oldDisks names the disks that are, or were, from before the cluster was wiped.
 func (f facts) oldDisks(d *draft) {
 	for _, n := range first(f.status.Nodes, func(n client.NodeStatus) bool { return n.Foreign }) {
-		d.raise(client.Warning, "A disk is from before the cluster was wiped", "%s is out of service until most machines in two locations answer, and it can be set aside.", n.Name)
+		d.raise(client.Warning, "A disk is from before the cluster was wiped", oldDisk, "%s is out of service until most machines in two locations answer, and it can be set aside.", n.Name)
 	}
 	for _, n := range first(f.status.Nodes, func(n client.NodeStatus) bool { return len(n.SetAside) > 0 }) {
-		d.raise(client.Warning, "A disk's contents were set aside", "%s had a disk from before the cluster was wiped. Archive or remove %s.", n.Name, n.SetAside[0])
+		d.raise(client.Warning, "A disk's contents were set aside", oldDisk, "%s had a disk from before the cluster was wiped. Archive or remove %s.", n.Name, n.SetAside[0])
 	}
 }
 
 // disks names those that are out of service.
 func (f facts) disks(d *draft) {
 	for _, n := range first(f.status.Nodes, func(n client.NodeStatus) bool { return len(n.DisksOut) > 0 }) {
-		level := client.Warning
+		level, todo := client.Warning, storeDiskOut
 		if n.Role == string(cluster.Buffer) { // its frames now depend on the sites' answering at once
-			level = client.Alarm
+			level, todo = client.Alarm, bufferDiskOut
 		}
 		out := n.DisksOut[0]
-		d.raise(level, "A disk is out of service", "%s has %d of %s in service. %s: %s.",
+		d.raise(level, "A disk is out of service", todo, "%s has %d of %s in service. %s: %s.",
 			n.Name, n.Disks-len(n.DisksOut), count(n.Disks, "disk"), out.Dir, clause(out.Problem))
 	}
 }
@@ -105,37 +106,40 @@ func (f facts) processing() client.Verdict {
 	d := begin("processing", "Processing is on time")
 	// A pause comes first, since it is the cause of the backlog that follows it.
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return promptIs(r, client.Paused) }) {
-		d.raise(client.Warning, "A prompt pass is paused", "The prompt pass of run %d is paused, so its frames get no results until `butterfly pass resume %[1]d prompt`.", r.Run)
+		d.raise(client.Warning, "A prompt pass is paused", promptStopped, "The prompt pass of run %d is paused, so its frames get no results until `butterfly pass resume %[1]d prompt`.", r.Run)
 	}
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return !r.Ended && promptIs(r, client.Cancelled) }) {
-		d.raise(client.Warning, "A prompt pass is cancelled", "Run %d is still open, but its frames get no prompt results. To process them: `butterfly reprocess %[1]d NEW-PASS`", r.Run)
+		d.raise(client.Warning, "A prompt pass is cancelled", promptStopped, "Run %d is still open, but its frames get no prompt results. To process them: `butterfly reprocess %[1]d NEW-PASS`", r.Run)
 	}
 	backlog := fmt.Sprintf("%s without a result, the oldest for %s of the %s allowed.",
 		count(f.Unprocessed, "frame"), span(f.OldestUnprocessedSeconds), span(f.DeadlineSeconds))
 	switch {
 	case f.OldestUnprocessedSeconds > f.DeadlineSeconds:
-		d.raise(client.Alarm, "Results are late", "%s", backlog)
+		d.raise(client.Alarm, "Results are late", resultsLate, "%s", backlog)
 	case f.OldestUnprocessedSeconds > f.DeadlineSeconds/2:
-		d.raise(client.Warning, "Processing is falling behind", "%s", backlog)
+		d.raise(client.Warning, "Processing is falling behind", fallingBehind, "%s", backlog)
 	case f.Unprocessed > 0:
 		d.say("%s", backlog)
 	case f.status.Ledger == "":
 		d.say("No frame is waiting for a result.")
 	}
+	if w := f.Stuck; w != nil {
+		d.say("Slots are idle all the same. To see what the oldest frame waits for: `butterfly where %d %s %d`", w.Run, w.Stream, w.Frame)
+	}
 	if f.status.Ledger != "" {
-		d.raise(client.Warning, "Results cannot be committed here", "This keeper cannot use the ledger: %s.", clause(f.status.Ledger))
+		d.raise(client.Warning, "Results cannot be committed here", noCommits, "This keeper cannot use the ledger: %s.", clause(f.status.Ledger))
 	} else {
 		f.workers(d)
 	}
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return slices.ContainsFunc(r.Passes, stalled) }) {
 		p := r.Passes[slices.IndexFunc(r.Passes, stalled)]
-		d.raise(client.Warning, "A pass is stalled", "Pass %s of run %d is stalled: %s.", p.Name, r.Run, clause(p.Stalled))
+		d.raise(client.Warning, "A pass is stalled", passStalled, "Pass %s of run %d is stalled: %s.", p.Name, r.Run, clause(p.Stalled))
 	}
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return r.Opened.IsZero() && slices.ContainsFunc(r.Passes, waiting) }) {
-		d.raise(client.Warning, "A run has not been opened", "Run %d has frames, but its prompt pass waits for parameters: `butterfly pass show %[1]d prompt`", r.Run)
+		d.raise(client.Warning, "A run has not been opened", notOpened, "Run %d has frames, but its prompt pass waits for parameters: `butterfly pass show %[1]d prompt`", r.Run)
 	}
 	if f.status.LedgerBackup != "" {
-		d.raise(client.Warning, "The ledger is not being backed up", "This keeper's last backup failed: %s. It shows only results that are backed up.", clause(f.status.LedgerBackup))
+		d.raise(client.Warning, "The ledger is not being backed up", noBackup, "This keeper's last backup failed: %s. It shows only results that are backed up.", clause(f.status.LedgerBackup))
 	}
 	if f.total.Failed > 0 {
 		d.say("The %s program has failed on %s.", frame.Prompt, count(f.total.Failed, "frame"))
@@ -155,7 +159,7 @@ func promptIs(r client.Run, state string) bool {
 
 func (f facts) workers(d *draft) {
 	if f.status.Workers[f.Sites[0].Name].Slots+f.status.Workers[f.Sites[1].Name].Slots == 0 && f.Unprocessed > 0 {
-		d.raise(client.Warning, "There are no workers", "Neither site has a worker.")
+		d.raise(client.Warning, "There are no workers", noWorkers, "Neither site has a worker.")
 		return
 	}
 	for _, site := range f.Sites {
@@ -171,10 +175,10 @@ func (f facts) workers(d *draft) {
 func (f facts) readout() client.Verdict {
 	d := begin("readout", "The readout has room")
 	if f.refusing {
-		d.raise(client.Alarm, "The readout is throttled", "Buffers are refusing frames, each with a loss record.")
+		d.raise(client.Alarm, "The readout is throttled", throttled, "Buffers are refusing frames, each with a loss record.")
 	}
 	if b := f.turningAway; b.Name != "" {
-		d.raise(client.Warning, "Frames are being turned away", "A frame was turned away when %s answered: %s.", b.Name, clause(b.LastRefusal))
+		d.raise(client.Warning, "Frames are being turned away", turnedAway, "A frame was turned away when %s answered: %s.", b.Name, clause(b.LastRefusal))
 	}
 	var soonest, tightest, fullest client.BufferHealth
 	for _, b := range f.Buffers {
@@ -189,14 +193,14 @@ func (f facts) readout() client.Verdict {
 		}
 	}
 	if soonest.Name != "" && !f.refusing {
-		d.raise(client.Alarm, "Buffers are filling up", "At this rate %s will refuse frames in %s.", soonest.Name, span(soonest.ThrottleSeconds))
+		d.raise(client.Alarm, "Buffers are filling up", bufferFilling, "At this rate %s will refuse frames in %s.", soonest.Name, span(soonest.ThrottleSeconds))
 	}
 	if silent := f.silent(cluster.Readout); len(silent) > 0 {
-		d.raise(client.Warning, "A buffer is silent", "%s", silence(silent))
+		d.raise(client.Warning, "A buffer is silent", bufferDown, "%s", silence(silent))
 	}
 	f.detector(d)
 	if fullest.Fill > nearlyFull {
-		d.raise(client.Warning, "A buffer is nearly full", "%s is %.0f%% full.", fullest.Name, 100*fullest.Fill)
+		d.raise(client.Warning, "A buffer is nearly full", bufferFilling, "%s is %.0f%% full.", fullest.Name, 100*fullest.Fill)
 	} else if fullest.Name != "" {
 		d.say("The fullest buffer is %.0f%% full.", 100*fullest.Fill)
 	}
@@ -210,14 +214,14 @@ func (f facts) readout() client.Verdict {
 func (f facts) sites() client.Verdict {
 	d := begin("sites", "Both sites are up to date")
 	if f.neitherSiteAnswers() {
-		d.raise(client.Alarm, "Neither site answers", "Frames have nowhere to go.")
+		d.raise(client.Alarm, "Neither site answers", notSaved, "Frames have nowhere to go.")
 	}
 	for _, site := range f.Sites {
 		if silent := f.silent(site.Name); site.Silent {
 			latest := slices.MinFunc(silent, bySilence)
-			d.raise(client.Warning, title(site.Name)+" does not answer", "No store at %s has answered for %s.", title(site.Name), span(latest.SilentSeconds))
+			d.raise(client.Warning, title(site.Name)+" does not answer", siteSilent, "No store at %s has answered for %s.", title(site.Name), span(latest.SilentSeconds))
 		} else if len(silent) > 0 {
-			d.raise(client.Warning, "A store is silent", "%s", silence(silent))
+			d.raise(client.Warning, "A store is silent", nodeDown, "%s", silence(silent))
 		}
 	}
 	for _, site := range f.Sites {
@@ -226,18 +230,18 @@ func (f facts) sites() client.Verdict {
 		case site.Behind && site.Name == f.status.Site && len(f.silent(site.Name)) > 0:
 			d.say("%s lacks or cannot read %s.", title(site.Name), count(site.DebtFrames, "frame")) // its own silent stores' copies do not count
 		case site.RepaySeconds > 0:
-			d.raise(client.Warning, title(site.Name)+" is catching up", "%s, and will have them in about %s.", debt, span(site.RepaySeconds))
+			d.raise(client.Warning, title(site.Name)+" is catching up", catchingUp, "%s, and will have them in about %s.", debt, span(site.RepaySeconds))
 		case site.Behind:
-			d.raise(client.Warning, title(site.Name)+" is behind", "%s, and the debt is not shrinking.", debt)
+			d.raise(client.Warning, title(site.Name)+" is behind", behind, "%s, and the debt is not shrinking.", debt)
 		}
 	}
 	for _, n := range first(f.status.Nodes, func(n client.NodeStatus) bool {
 		return n.Role == string(cluster.Store) && float64(n.UsedBytes) > nearlyFull*float64(n.CapacityBytes)
 	}) {
-		d.raise(client.Warning, "A store is nearly full", "%s has only %s free.", n.Name, size(n.CapacityBytes-n.UsedBytes))
+		d.raise(client.Warning, "A store is nearly full", storeFull, "%s has only %s free.", n.Name, size(n.CapacityBytes-n.UsedBytes))
 	}
 	for _, m := range first(f.status.LedgerMembers, func(m client.LedgerMember) bool { return m.OutSeconds > timing.UnsavedAlarm.Seconds() }) {
-		d.raise(client.Warning, "A ledger member is out of service", "%s %s, and has not served for %s.", m.Name, m.Problem, span(m.OutSeconds))
+		d.raise(client.Warning, "A ledger member is out of service", memberOut, "%s %s, and has not served for %s.", m.Name, m.Problem, span(m.OutSeconds))
 	}
 	if d.Level == client.Fine {
 		d.say("Every store answers, and neither site is in debt.")

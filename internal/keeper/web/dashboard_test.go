@@ -72,6 +72,8 @@ func TestAShiftWithAnOutage(t *testing.T) {
 	b.sees("#sites", "Corbel does not answer", "Corbel is owed 20 frames (1.0 MB)")
 	b.sees("#data", "Frames are at one site only", "frames held")
 	b.sees("#machines", "0 of 1 stores up")
+	b.sees("#sites .action", "What to do: Find out whether it is the site or its link")
+	runbook := evaluate[string](b, `document.querySelector('#sites a').href`)
 	b.sees("#passes", "30 of 30")
 	b.find("owed", 1)
 	x, y := b.find("held", 0)
@@ -87,11 +89,22 @@ func TestAShiftWithAnOutage(t *testing.T) {
 	b.sees("#data", "30 of 34", "Run 1 has lost 4 frames")
 	b.sees("#losses", "s000 and 1 more", "15–16", "never received")
 
+	// Frames wait beside idle slots.
+	check(t, detector.StartRun(t.Context(), 2, client.RunSpec{Period: "1s"}))
+	_, err = detector.PausePass(t.Context(), 2, client.Prompt)
+	check(t, err)
+	check(t, detector.Send(t.Context(), client.Name{Run: 2, Stream: "s001"}, nil, hangLimit))
+	b.sees("#workers", "0 of 2 slots busy", "frame 0 of s001", "paused")
+	b.sees("#processing", "butterfly where 2 s001 0")
+
 	// A paused keeper closes no connection.
 	check(t, c.Signal("ridgeway-keeper-0", syscall.SIGSTOP))
 	b.sees("#stale", "does not answer", "old")
 	check(t, c.Signal("ridgeway-keeper-0", syscall.SIGCONT))
-	b.sees("body:not(.stale) #data", "30 of 34")
+	b.sees("body:not(.stale) #data", "31 of 35")
+
+	b.do(chromedp.Navigate(runbook))
+	b.sees(":target", "SiteSilent")
 }
 
 // fullScale is a ten-hour run of 240 streams, in which one frame is lost.

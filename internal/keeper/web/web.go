@@ -4,12 +4,21 @@
 package web
 
 import (
+	"bytes"
 	"cmp"
 	"embed"
+	"fmt"
 	"net/http"
 	"path"
+	"sync"
+
+	"github.com/yuin/goldmark"
+	"github.com/yuin/goldmark/extension"
+	"github.com/yuin/goldmark/parser"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/docs"
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/keeper/health"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -34,6 +43,7 @@ type Overview struct {
 func Serve(s *wire.Server) {
 	s.Public("GET /{$}", auth.None, serveFile)
 	s.Public("GET /static/{file}", auth.None, serveFile)
+	s.Public("GET /docs/{page}", auth.None, servePage)
 }
 
 func serveFile(w http.ResponseWriter, r *http.Request) error {
@@ -43,4 +53,28 @@ func serveFile(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Cache-Control", "no-cache")
 	http.ServeFileFS(w, r, static, path.Join("static", path.Base(name)))
 	return nil
+}
+
+// pages are the documents as HTML, by the names under which they link to each other. They are made once, since anyone may ask.
+var pages = sync.OnceValue(func() map[string][]byte {
+	markdown := goldmark.New(goldmark.WithExtensions(extension.Table), goldmark.WithParserOptions(parser.WithAutoHeadingID()))
+	pages := map[string][]byte{}
+	for _, file := range assert.Must(docs.Pages.ReadDir(".")) {
+		var page bytes.Buffer
+		fmt.Fprintf(&page, `<!doctype html><meta charset="utf-8"><title>%s</title><link rel="stylesheet" href="/static/style.css"><body class="document">`, file.Name())
+		_ = markdown.Convert(assert.Must(docs.Pages.ReadFile(file.Name())), &page) // only writing can fail
+		pages[file.Name()] = page.Bytes()
+	}
+	return pages
+})
+
+func servePage(w http.ResponseWriter, r *http.Request) error {
+	page, ok := pages()[r.PathValue("page")]
+	if !ok {
+		return wire.Errorf(http.StatusNotFound, "a keeper has only the pages of docs/; the rest is in Butterfly's repository")
+	}
+	w.Header().Set("Content-Security-Policy", policy)
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	_, err := w.Write(page)
+	return err
 }

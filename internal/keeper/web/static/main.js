@@ -22,6 +22,18 @@ async function ask(path) {
   return body;
 }
 
+// explainStuck adds why a frame waits beside idle slots. Only its story says, which asks every keeper and may
+// take seconds when some are down. So the page does not wait for it, and shows the last answer.
+let stuck, askingWhy;
+function explainStuck(overview) {
+  const frame = overview.status.health.stuck;
+  if (!frame) stuck = undefined;
+  else askingWhy ??= ask(`/v1/runs/${frame.run}/streams/${frame.stream}/frames/${frame.frame}/story`)
+    .then(story => stuck = {...frame, because: story.passes.find(p => p.pass === 'prompt')?.waiting}, () => stuck = undefined)
+    .finally(() => askingWhy = undefined);
+  return {...overview, stuck};
+}
+
 function query() {
   const known = overview?.map?.known ?? 0;
   const range = choice.last ? {from: Math.max(known + 2 - choice.last, 0), to: Math.max(known + 2, choice.last)} : choice.range;
@@ -32,7 +44,7 @@ async function refresh() {
   clearTimeout(timer);
   const turn = ++asked;
   if (!sessionStorage.token) return askForToken('');
-  const answer = await ask('/v1/overview?' + query()).catch(error => error);
+  const answer = await ask('/v1/overview?' + query()).then(explainStuck).catch(error => error);
   if (turn !== asked) return; // the reader has chosen something else meanwhile
   if (answer.status === 401 || answer.status === 403) return askForToken(`That token was refused: ${answer.message}.`);
 

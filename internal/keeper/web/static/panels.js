@@ -10,7 +10,7 @@ export function drawVerdicts(verdicts) {
   verdicts.forEach((v, i) => {
     const card = Object.assign($('verdicts').children[i], {id: v.topic, className: 'card verdict ' + v.level});
     show(card.firstChild, v.topic, el('span', {}, `for ${span(Math.round(v.for_s))}`));
-    show(card.lastChild, el('h3', {}, `${SIGNS[v.level]} ${v.headline}`), ...v.details.map(sentence));
+    show(card.lastChild, el('h3', {}, `${SIGNS[v.level]} ${v.headline}`), ...v.details.map(sentence), v.action && action(v));
   });
   const worst = verdicts.find(v => v.level === 'alarm') ?? verdicts.find(v => v.level === 'warning');
   document.title = `${worst ? SIGNS[worst.level] + ' ' + worst.headline : SIGNS.fine + ' All is well'} · Butterfly`;
@@ -18,7 +18,14 @@ export function drawVerdicts(verdicts) {
 
 const sentence = text => el('p', {}, ...text.split('`').map((part, i) => i % 2 ? el('code', {}, part) : part));
 
-export function drawLists({status, map}) {
+function action(verdict) {
+  const text = Object.assign(sentence(verdict.action), {className: 'action'});
+  text.prepend(el('b', {}, 'What to do: '));
+  text.append(' ', el('a', {href: '/' + verdict.runbook, target: 'runbook'}, 'Runbook'));
+  return text;
+}
+
+export function drawLists({status, map, stuck}) {
   const locations = [...new Set(status.nodes.map(n => n.location))].sort((a, b) => (b === 'readout') - (a === 'readout'));
   show($('machines'), ...locations.map(location => {
     const nodes = status.nodes.filter(n => n.location === location);
@@ -28,7 +35,7 @@ export function drawLists({status, map}) {
     const {workers, quarantined, busy, slots} = status.workers[name];
     const text = workers ? `${number(busy)} of ${number(slots)} slots busy${quarantined ? `, ${quarantined} quarantined` : ''}` : 'no workers';
     return row(title(name), bar(busy / slots), text);
-  }));
+  }), stuck?.because && el('p', {id: 'stuck'}, `Slots are idle while frames wait. The oldest is frame ${number(stuck.frame)} of ${stuck.stream}: ${stuck.because}.`));
   const passes = status.runs.flatMap(r => r.passes).sort((a, b) => a.complete - b.complete).slice(0, MAX_PASSES);
   show($('passes'), ...passes.map(p =>
     row(`Run ${p.run}, ${p.name}`, bar(p.done / p.due), el('span', {title: p.incomplete ?? ''}, passText(p)))));

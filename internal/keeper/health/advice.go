@@ -1,0 +1,39 @@
+package health
+
+// An advice is the first thing to do about some trouble, and the entry in docs/runbook.md that has the rest.
+type advice struct{ entry, action string }
+
+var (
+	framesLost    = advice{"FramesLost", "Find the reason with `butterfly gaps`, and put the loss in the logbook. Wipe nothing."}
+	cannotTell    = advice{"SiteSilent", "Open the other site's dashboard, and believe the one that hears the buffers."}
+	notSaved      = advice{"FramesNotSaved", "Get either site back: one is enough. Look at the readout's uplink first."}
+	unaccounted   = advice{"FramesNotSaved", "Bring back the machines that are silent, with their disks."}
+	atOneSite     = advice{"FramesAtOneSite", "Put off any work on the site that has them, and restore the other site or its link."}
+	oldDisk       = advice{"DiskFromBeforeAWipe", "Have an operator look at the old data, and then remove it."}
+	storeDiskOut  = advice{"StoreDiskOutOfService", "Repair is replacing its copies. If the disk does not return by itself, have it replaced."}
+	bufferDiskOut = advice{"BufferDiskOutOfService", "Warn the shift leader, have the disk mended, and keep the old one."}
+
+	promptStopped = advice{"PromptPassStopped", "Find out who stopped it, and why, before you run that command."}
+	resultsLate   = advice{"ResultsLate", "Tell those who steer by the results. If all slots are busy, start more workers."}
+	fallingBehind = advice{"ResultsFallingBehind", "If all slots are busy, start more workers, at either site."}
+	noWorkers     = advice{"ResultsFallingBehind", "Start workers at either site, or look at the batch system."}
+	noCommits     = advice{"NoCommits", "Look at the other site's dashboard. If it says the same, start the ledger members that are down."}
+	passStalled   = advice{"PassStalled", "Call the program's author, or whoever began the pass."}
+	notOpened     = advice{"RunNotOpened", "If the number is right, open it with `butterfly run start`. If not, stop the sender."}
+	noBackup      = advice{"LedgerBackupFailing", "See that the stores answer and have room. Replace no ledger member's disk meanwhile."}
+
+	throttled     = advice{"ReadoutThrottled", "Data is being lost. Tell the shift leader, and get either site back."}
+	turnedAway    = advice{"FramesTurnedAway", "Call those who look after the detector's sender, and have them send those frames again."}
+	bufferFilling = advice{"BufferFilling", "Warn the shift leader, and look at the readout's uplink and both sites' stores."}
+	bufferDown    = advice{"BufferDown", "Start it again at once, with its disk."}
+	streamsSilent = advice{"StreamsSilent", "Call those who look after that part of the detector, unless the run is over."}
+	lateFrames    = advice{"LateFrames", "Stop the sender if it has the wrong run number. Undelete the run if that was the mistake."}
+	afterEnd      = advice{"FramesAfterEnd", "Reopen the run if it was ended by mistake. Otherwise restart the detector under a new number."}
+
+	siteSilent = advice{"SiteSilent", "Find out whether it is the site or its link. Nothing needs switching over."}
+	nodeDown   = advice{"NodeDown", "Start it again, and restart no other node meanwhile."}
+	catchingUp = advice{"DebtNotShrinking", "Nothing, while the debt shrinks. Put off work on the other site."}
+	behind     = advice{"DebtNotShrinking", "If its link is full, call the network's operators. If it is idle, look at that site's keepers."}
+	storeFull  = advice{"DiskNearlyFull", "Delete a run that has been archived, or add a store."}
+	memberOut  = advice{"LedgerMemberNotServing", "Start it again, and restart no other member meanwhile."}
+)
