@@ -200,6 +200,20 @@ func TestASlowReaderIsNotAStalledNode(t *testing.T) {
 	}
 }
 
+func TestInterimAnswersAreProgress(t *testing.T) {
+	const stall = 2 * time.Second
+	c := twoSites(t, func(w http.ResponseWriter, _ *http.Request) {
+		for began := time.Now(); time.Since(began) < stall*3/2; time.Sleep(stall / 20) {
+			w.WriteHeader(http.StatusContinue)
+		}
+		fmt.Fprint(w, `{"archive": "checked"}`)
+	}, unasked(t))
+	c.stall = stall
+	if run, err := c.DeleteRun(t.Context(), 1, DeleteOptions{}); err != nil || run.Archive != "checked" {
+		t.Errorf("got %+v and %v", run, err)
+	}
+}
+
 // TestFollowGivesEachResultOnce has both keepers end every listing after three results.
 func TestFollowGivesEachResultOnce(t *testing.T) {
 	const results = 10

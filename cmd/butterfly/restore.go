@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"net/http"
@@ -36,7 +37,7 @@ The frames go through the readout's buffers, so this refuses while another run i
 After an interruption, run the same command again.`,
 		Args: cobra.MinimumNArgs(2),
 	}
-	program := cmd.Flags().String("program", "", "the prompt pass's program (default: the one that the run had)")
+	program := cmd.Flags().String("program", "", "another program for the prompt pass, which then gets none of the old files, groups or span")
 	partial := cmd.Flags().Bool("partial", false, "take only some of the run's bundles, and leave the new run open for more")
 	return onRun(cmd, func(ctx context.Context, s *session, run uint64, files []string) error {
 		old, err := checkBundles(files, *partial)
@@ -119,10 +120,20 @@ func (s *session) openRestored(ctx context.Context, run uint64, old bundle.Run, 
 	if slices.ContainsFunc(runs, func(r client.Run) bool { return r.Run == run && r.Opened.IsZero() }) {
 		return &client.Error{Status: http.StatusConflict, Detail: fmt.Sprintf("run %d is in use: choose a new number", run)}
 	}
-	parameters := map[string]string{}
-	maps.Copy(parameters, old.Parameters)
-	parameters["restored_from"] = fmt.Sprint(old.Number)
-	return s.client.StartRun(ctx, run, client.RunSpec{Period: cmp.Or(old.Period, "1s"), Program: cmp.Or(program, old.Program), Parameters: parameters})
+	spec := client.RunSpec{Period: cmp.Or(old.Period, "1s"), Program: cmp.Or(program, old.Program), Parameters: map[string]string{}}
+	maps.Copy(spec.Parameters, old.Parameters)
+	spec.Parameters["restored_from"] = fmt.Sprint(old.Number)
+	if len(old.OtherKeys) > 0 && program == "" {
+		var keys client.PassSpec
+		if err := json.Unmarshal(old.OtherKeys, &keys); err != nil {
+			return err
+		}
+		spec.Groups, spec.Span, spec.Files = keys.Groups, keys.Span, keys.Files
+		for name, checksum := range keys.FileChecksums { // their old paths may have gone with a run
+			spec.Files[name] = "files/" + checksum
+		}
+	}
+	return s.client.StartRun(ctx, run, spec)
 }
 
 func (s *session) sendBundle(ctx context.Context, run uint64, r *bundle.Reader) error {

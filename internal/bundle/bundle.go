@@ -37,9 +37,10 @@ type Run struct {
 	Number  uint64    `json:"number"`
 	Opened  time.Time `json:"opened,omitzero"`
 	Period  string    `json:"period,omitempty"`
-	// Program and Parameters are the prompt pass's.
+	// Program, Parameters and OtherKeys are the prompt pass's. The last is the JSON of a client.PassSpec, as the run's record has it.
 	Program    string            `json:"program,omitempty"`
 	Parameters map[string]string `json:"parameters,omitempty"`
+	OtherKeys  json.RawMessage   `json:"other_keys,omitempty"`
 	Streams    []string          `json:"streams"`
 	// Frames is the length of every stream. A frame from there on was sent beyond the run's end.
 	Frames uint32 `json:"frames"`

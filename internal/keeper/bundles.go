@@ -65,7 +65,8 @@ func (k *keeper) bundledRun(id uint64) (bundle.Run, error) {
 	record := k.runRecord(id)
 	return bundle.Run{
 		Cluster: k.Config.Name, Number: id, Opened: summary.Opened, Period: summary.Period,
-		Program: record.Program, Parameters: record.Parameters, Streams: k.streamsOf(id), Frames: summary.Frames,
+		Program: record.Program, Parameters: record.Parameters, OtherKeys: []byte(record.Keys),
+		Streams: k.streamsOf(id), Frames: summary.Frames,
 	}, nil
 }
 

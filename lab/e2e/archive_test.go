@@ -48,7 +48,8 @@ func newArchivist(t *testing.T) archivist {
 	must(0, os.WriteFile(filepath.Join(a.certificates, "butterfly.pem"), must(os.ReadFile(auth.CAPath(u.Config))), 0o644))
 	a.works("openssl", "rehash", a.certificates)
 
-	u.expect(0, "run start 7 --param gain=3")
+	must(0, os.WriteFile(u.dir+"/gains", []byte("3"), 0o600))
+	u.expect(0, "run start 7 --param gain=3 --file gains="+strings.TrimSpace(u.expect(0, "file put gains")))
 	a.sent = map[string][]byte{
 		"s000": bytes.Join([][]byte{u.send(7, "s000", 0, 3), make([]byte, frameSize), u.send(7, "s000", 4, 2)}, nil),
 		"s001": u.send(7, "s001", 0, archivedFrames),
@@ -156,6 +157,9 @@ func (a archivist) tapeStandIn(host string, locality *atomic.Value) cluster.Arch
 		}
 		var question struct{ Paths []string }
 		must(0, json.NewDecoder(r.Body).Decode(&question))
+		if locality.Load() == "TAPE" {
+			time.Sleep(4 * time.Second) // so long that the keeper must show that it is alive
+		}
 		var answer []map[string]any
 		for _, file := range question.Paths {
 			answer = append(answer, map[string]any{"path": file, "locality": locality.Load()})
@@ -277,7 +281,7 @@ func (a archivist) checkRestore(files []string) {
 	flip(files[0], frameSize)
 	a.expect(0, "run restore 8"+all, "Run 8 is restored")
 	a.expect(0, "wait 8", "12 results")
-	a.expect(0, "pass show 8 prompt", "gain=3", "restored_from=7")
+	a.expect(0, "pass show 8 prompt", "gain=3", "restored_from=7", "files/")
 	a.expect(0, "reprocess 8 again")
 	a.expect(0, "wait 8 --pass again", "12 results")
 	for stream, sent := range a.sent {
