@@ -8,7 +8,7 @@ Each got the simplest bound that would do, or else lost its claim. Only the chos
 | Passes that cover no frame | 10,000 took a keeper from 49 to 397 MiB | 100 for each run. A keeper begins clients' passes one at a time, so that each counts the last | Counting only unfinished passes: a cancelled one takes as much memory. The price is that a token can use a run's passes up, so the admin is exempt |
 | Many ranges | 2,000 sent 0.3 MB and read 3 GB | 400 in a GET, each counted as 1 MiB before it is read | Counting what the disk really read: a thousand requests would all be admitted before the first was counted |
 | A false revocation | One store's answer shut a node out everywhere | A node believes a keeper, or two other machines | Entries that a keeper signs need a new file and wire format, and would not stop a keeper's key either. The price is that a node with an empty disk learns nothing from a lone store |
-| A neighbouring job's credential | Read under both kinds of sandbox | Slurm's whole spool is hidden | Nothing keeps a program from asking Slurm for the script, and the document now says so |
+| A neighbouring job's credential | Read under both kinds of sandbox | Slurm's whole spool is hidden | Nothing keeps a program from asking Slurm for the script. Under a real Slurm, as root, the spool gave it none and `scontrol` gave it its own job's. The document now says so |
 | A job's own credential, under Landlock | One program linked it beside a hidden file, and the next read it | Files move between directories only where they can be read | Drawing the rules up once would make every later file in `/tmp` unreadable for good |
 | No sandbox | A warning | The worker refuses to start | |
 | One job's slots | It held 96 leases, where a job has 4 slots | A job gets `slots`, and a keeper stops what does not fit | A count over all keepers needs agreement, and would gain only a factor of the keepers' number |
