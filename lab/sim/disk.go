@@ -147,7 +147,9 @@ func (v *volume) changed(s frame.Series, now frame.Holding, atStart bool) {
 		for _, c := range old {
 			if !v.has(key, c.Sum) {
 				w.erased(v, c, atStart)
-				delete(v.rotten, key)
+				if c.Mark != frame.Pending { // a rival's output has the same key, and the corrupt copy outlasts it
+					delete(v.rotten, key)
+				}
 			}
 		}
 	}

@@ -126,7 +126,14 @@ func (w *world) checkDrop(store *machine, key frame.Key) {
 	if w.damage.silent {
 		asked = 0
 	}
-	if at := w.copies(key, asked); min(at[0], at[1]) == 0 {
+	at := w.copies(key, asked)
+	// An old disk can bring back a corrupt copy. Its store lists that until it reads it, as it does after silent damage.
+	for m := range w.damage.disks {
+		if slices.ContainsFunc(m.disks, func(v *volume) bool { return v.rotten[key] }) {
+			at[m.location]++
+		}
+	}
+	if min(at[0], at[1]) == 0 {
 		w.broken(2, "%s drops %s, leaving %d and %d copies at the sites", store.Name, key, at[0], at[1])
 	}
 }
