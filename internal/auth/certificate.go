@@ -110,8 +110,12 @@ func parseCertificates(text []byte) (certs []*x509.Certificate) {
 	return certs
 }
 
-// verifyNode checks that the authority issued a node's certificate, and that it is valid at a time.
-func verifyNode(cert *x509.Certificate, roots *x509.CertPool, at time.Time) error {
+// verifyNode checks that the authority issued a certificate to a node of this cluster, and that it is valid at a time.
+// A wipe gives the cluster a new name and keeps its authority, so only the name keeps out a machine that missed it.
+func verifyNode(cert *x509.Certificate, c *cluster.Config, roots *x509.CertPool, at time.Time) error {
+	if !slices.Equal(cert.Subject.Organization, []string{c.Name}) {
+		return fmt.Errorf("it is for cluster %v, not %s", cert.Subject.Organization, c.Name)
+	}
 	_, err := cert.Verify(x509.VerifyOptions{Roots: roots, CurrentTime: at, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
 	if err == nil && !cert.SerialNumber.IsInt64() {
 		return errors.New("it has a random serial number, so it could not be revoked")
@@ -122,11 +126,8 @@ func verifyNode(cert *x509.Certificate, roots *x509.CertPool, at time.Time) erro
 // checkFit says why a certificate cannot serve a node as the cluster file now
 // describes it. It leaves expiry aside, which is for peers to judge.
 func checkFit(cert *x509.Certificate, c *cluster.Config, n *cluster.Node, roots *x509.CertPool) error {
-	if err := verifyNode(cert, roots, cert.NotBefore.Add(backdate)); err != nil {
+	if err := verifyNode(cert, c, roots, cert.NotBefore.Add(backdate)); err != nil {
 		return err
-	}
-	if !slices.Equal(cert.Subject.Organization, []string{c.Name}) {
-		return fmt.Errorf("it is for cluster %v, not %s", cert.Subject.Organization, c.Name)
 	}
 	if peer, _ := peerIn(cert); peer != peerFor(n) {
 		return fmt.Errorf("it is for %s, a %s at %s", peer.Name, peer.Role, peer.Location)

@@ -52,7 +52,7 @@ func (id *Identity) checkCaller(chain []*x509.Certificate, roles []cluster.Role)
 	if !ok {
 		return errors.New("the caller showed neither a node's certificate nor a job's")
 	}
-	if err := verifyNode(chain[len(chain)-1], id.roots, clock.Now()); err != nil {
+	if err := verifyNode(chain[len(chain)-1], id.config, id.roots, clock.Now()); err != nil {
 		return fmt.Errorf("the certificate of %s: %w", peer, err)
 	}
 	if peer.Job != "" {

@@ -187,7 +187,7 @@ func (id *Identity) Identify(text string) (Credential, error) {
 	if len(chain) != 1 {
 		return verifyToken(strings.TrimSpace(text), id.authority)
 	}
-	return credentialsIn(chain)[0], verifyNode(chain[0], id.roots, clock.Now())
+	return credentialsIn(chain)[0], verifyNode(chain[0], id.config, id.roots, clock.Now())
 }
 
 // Issued reads the serial of each credential that Init last issued. Only keepers have the list.

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -128,6 +129,20 @@ func TestANodeRefusesACertificateThatIsNotItsOwn(t *testing.T) {
 		if _, err := LoadIdentity(c, c.Nodes[1]); err == nil {
 			t.Errorf("another %s was accepted", name)
 		}
+	}
+}
+
+func TestANodeRefusesACallerFromBeforeTheClusterWasRenamed(t *testing.T) {
+	c := newConfig(t)
+	old := must(LoadIdentity(c, c.Nodes[1])).Leaf()
+	c.Name = "halcyon-2"
+	must(Init(c, false))
+	store, today := must(LoadIdentity(c, c.Nodes[0])), must(LoadIdentity(c, c.Nodes[1])).Leaf()
+	if err := store.checkCaller([]*x509.Certificate{today}, nil); err != nil {
+		t.Error(err)
+	}
+	if store.checkCaller([]*x509.Certificate{old}, nil) == nil {
+		t.Error("a node of the old cluster is let in")
 	}
 }
 

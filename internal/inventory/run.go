@@ -13,11 +13,9 @@ import (
 type RunRecord struct {
 	// Sequence orders runs by when they began. Their numbers cannot, since those are typed. It is 0 until a keeper begins the run.
 	Sequence uint64 `cbor:"10,keyasint,omitempty"`
-	// BeganEmpty is when the run began, if most of the cluster's disks were then empty, as after a wipe. A site that
-	// missed the wipe may know an older run of this number, whose end and deletion must not apply to this one.
-	BeganEmpty int64 `cbor:"14,keyasint,omitempty"`
-	// Mixed says that such an older run has turned up. Its frames and results cannot be told from this one's.
-	Mixed bool `cbor:"16,keyasint,omitempty"`
+	// Early says that a keeper began the run before it knew of any incarnation, and so could not know
+	// whether the number had been used. All that follows is that the run's copies are compared even once it has settled.
+	Early bool `cbor:"16,keyasint,omitempty"`
 	// Streams are those that the cluster had when the run began, in order.
 	Streams []string `cbor:"6,keyasint,omitempty"`
 	// Layouts are digests of which buffer took which stream when the run began: several, if keepers that were apart differed.
@@ -49,44 +47,25 @@ type RunRecord struct {
 func (r RunRecord) Merge(o RunRecord) RunRecord {
 	r.Streams = union(r.Streams, o.Streams)
 	r.Layouts = union(r.Layouts, o.Layouts)
-	r.Sequence = max(r.Sequence, o.Sequence)
-	if r.openedSince(o) || o.openedSince(r) {
-		began := max(r.BeganEmpty, o.BeganEmpty)
-		r.BeganEmpty, o.BeganEmpty = began, began
-	}
-	newer := cmp.Compare(o.BeganEmpty, r.BeganEmpty)
-	r.Mixed = r.Mixed || o.Mixed || r.reuses(o) || o.reuses(r)
+	r.Sequence, r.Early = max(r.Sequence, o.Sequence), r.Early || o.Early
 	differ := r.Program != o.Program || r.Keys != o.Keys || !maps.Equal(r.Parameters, o.Parameters)
 	r.Disputed = r.Disputed || o.Disputed || r.Opened != 0 && o.Opened != 0 && differ
 	if o.Opened != 0 && (r.Opened == 0 || compareOpenings(o, r) < 0) {
 		r.Opened, r.Period, r.Program, r.Parameters, r.Keys = o.Opened, o.Period, o.Program, o.Parameters, o.Keys
 	}
-	r.BeganEmpty = max(r.BeganEmpty, o.BeganEmpty)
-	if cmp.Or(newer, compareEnds(o, r)) > 0 {
+	if compareEnds(o, r) > 0 {
 		r.Corrections, r.Ended, r.Frames, r.Settled = o.Corrections, o.Ended, o.Frames, o.Settled
 	}
-	if cmp.Or(newer, o.Deletion.compare(r.Deletion)) > 0 {
+	if o.Deletion.compare(r.Deletion) > 0 {
 		r.Deletion = o.Deletion
 	}
 	return r
 }
 
-// openedSince reports whether r was opened after o began on empty disks, so that r is no run from before the wipe.
-// The two are one run of a new cluster, which keepers that were apart have each begun.
-func (r RunRecord) openedSince(o RunRecord) bool {
-	return r.BeganEmpty < o.BeganEmpty && o.BeganEmpty < r.Opened
-}
-
-// reuses reports whether r began on empty disks under a number that had been ended before. An older
-// opening proves nothing: while a new cluster starts, one keeper may open a run as another sees its first frame.
-func (r RunRecord) reuses(older RunRecord) bool {
-	return r.BeganEmpty > older.BeganEmpty && (older.Ended || older.Corrections > 0)
-}
-
 // Equal reports whether two records say the same.
 func (r RunRecord) Equal(o RunRecord) bool {
 	return slices.Equal(r.Streams, o.Streams) && slices.Equal(r.Layouts, o.Layouts) &&
-		r.BeganEmpty == o.BeganEmpty && r.Mixed == o.Mixed && r.Sequence == o.Sequence && r.Disputed == o.Disputed &&
+		r.Early == o.Early && r.Sequence == o.Sequence && r.Disputed == o.Disputed &&
 		compareOpenings(r, o) == 0 && compareEnds(r, o) == 0 && r.Deletion.compare(o.Deletion) == 0
 }
 

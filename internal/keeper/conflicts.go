@@ -43,11 +43,11 @@ func (k *keeper) audit(ctx context.Context) {
 
 // mayDiffer reports whether a series is worth an audit. One of a settled run is so only
 // if a buffer has taken a frame anew, or if it has a conflict, of which repair copies just one side,
-// or if the run began on empty disks: it may then be two runs of one number, of which only the older has settled.
+// or if the run is Early: what settled may then be an earlier use of its number, on disks that have come back since.
 // The caller holds mu.
 func (k *keeper) mayDiffer(name frame.Series) bool {
 	run, _ := k.view.Run(name.Run)
-	return name.Raw() && (!run.Settled || run.BeganEmpty != 0 || slices.ContainsFunc(k.view.Holders(name), func(h catalog.Holder) bool {
+	return name.Raw() && (!run.Settled || run.Early || slices.ContainsFunc(k.view.Holders(name), func(h catalog.Holder) bool {
 		return !h.Doubled.Empty() || h.Role == cluster.Buffer && !h.Good().Empty()
 	}))
 }

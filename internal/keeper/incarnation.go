@@ -44,14 +44,6 @@ func fromCensus[T any](k *keeper, ask func(*catalog.Census) T) T {
 // incarnation is the one that this keeper goes by.
 func (k *keeper) incarnation() inventory.Incarnation { return fromCensus(k, (*catalog.Census).Chosen) }
 
-// beganEmpty is the BeganEmpty of a run that begins now.
-func (k *keeper) beganEmpty() int64 {
-	if fromCensus(k, (*catalog.Census).Empty) {
-		return clock.Now().UnixMilli()
-	}
-	return 0
-}
-
 func (k *keeper) foreign(source *cluster.Node) bool {
 	return fromCensus(k, func(c *catalog.Census) bool { return c.Foreign(source) })
 }

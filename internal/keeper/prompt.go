@@ -87,12 +87,7 @@ func describe(p results.Pass) string {
 // conflict says how a pass differs from what someone was told that it would be, or is empty.
 func (k *keeper) conflict(run uint64, pass string, record inventory.RunRecord) string {
 	running, begun := k.resultDB.Pass(run, pass)
-	switch {
-	case !begun || k.resultDB.Control(run, pass).AcceptConflict:
-		return ""
-	case record.Mixed:
-		return "a site that missed a wipe has brought back an older run of this number, so any frame or result may be that run's"
-	case pass != frame.Prompt || record.Opened == 0:
+	if !begun || pass != frame.Prompt || record.Opened == 0 || k.resultDB.Control(run, pass).AcceptConflict {
 		return ""
 	}
 	if asked := k.promptOf(run, record); !sameSpec(running, asked) {

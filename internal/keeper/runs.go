@@ -31,7 +31,7 @@ func (k *keeper) runRecord(run uint64) inventory.RunRecord {
 func (k *keeper) begunRecord(run uint64) inventory.RunRecord {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.view.Begun(run, k.beganEmpty())
+	return k.view.Begun(run, k.incarnation() == inventory.NoIncarnation)
 }
 
 func (k *keeper) nextSequence() uint64 {

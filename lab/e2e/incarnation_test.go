@@ -1,14 +1,17 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/client"
+	"go.yaml.in/yaml/v3"
+
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 )
@@ -119,8 +122,8 @@ func TestDisksFromBeforeAWipeAreSetAside(t *testing.T) {
 	})
 }
 
-// With a whole site left out of the wipe, the cluster cannot tell it from the loss of
-// the other two locations, and takes that site's runs back. Its deletions must still do no harm.
+// Under its old name, a cluster of which one site has its disks is repairing the loss of the
+// other two locations, and takes that site's runs back. Their deletions must still destroy nothing new.
 func TestAnOldDeletionSparesTodaysRun(t *testing.T) {
 	w := newWipedCluster(t, leanShape())
 	store := w.Config.Node("corbel-store-0")
@@ -158,18 +161,54 @@ func TestAnOldSitesFramesDoNotPassForTodays(t *testing.T) {
 	w.start(store)
 	w.atBothSites(exitUnfinished, "gaps 2", "s000 conflict yes 2 0-1")
 
-	// Nor does its end apply to today's.
-	w.atBothSites(0, "run list", "2 open")
-	w.send(2, "s000", 5, 1)
-	w.expect(0, "run end 2 --frames 6")
+	// It is the old run that goes on, so frames beyond its end are kept and reported.
+	beyond := w.send(2, "s000", 5, 1)
+	w.atBothSites(exitUnfinished, "gaps 2", "s000 beyond_end yes 1 5")
+	if w.eventually(0, "get 2 s000 5") != string(beyond) {
+		t.Error("the frame beyond the old end is not served")
+	}
 
-	// The old store's backups bring the old run's results. No pass may call those today's unless a person says so.
-	w.eventually(0, "ledger recover --accept-loss", "10 results")
-	w.eventually(0, "pass show 2 prompt")
-	w.awaitPass("2 prompt", func(p client.Pass) bool { return p.Complete || p.Conflict })
-	w.expect(exitUnfinished, "wait 2 --timeout 1s", "an older run")
-	w.eventually(0, "pass accept-parameters 2 prompt")
-	w.expect(0, "wait 2")
+	// The old store's backups have the old run's results. Only a person can bring those back.
+	w.atBothSites(0, "status", "ledger recover")
+	if o := w.pipe(nil, "results 2 --json --patience 1s"); o.out != "" {
+		t.Errorf("the run has the results %s", o)
+	}
+}
+
+// The wipe of docs/operations.md. The site that misses it keeps its disks, and at first its cluster file and secrets too.
+func TestANewNameKeepsOutASiteThatMissedTheWipe(t *testing.T) {
+	w := newWipedCluster(t, leanShape())
+	store, old := w.Config.Node("corbel-store-0"), *w.Config
+	old.Secrets = filepath.Join(w.old, "secrets")
+	must(0, os.CopyFS(old.Secrets, os.DirFS(w.Config.Secrets)))
+	oldFile := filepath.Join(w.old, "cluster.yaml")
+	must(0, os.WriteFile(oldFile, must(yaml.Marshal(&old)), 0o600))
+
+	w.edit(func(c *cluster.Config) { c.Name += "-2" })
+	w.startAllBut(store)
+	w.eventually(0, "run list --site ridgeway", "No runs yet")
+	today := w.takeToday()
+
+	w.putBack(store, store.Dir)
+	w.Wrap = func(_ *cluster.Node, cmd *exec.Cmd) { cmd.Args[slices.Index(cmd.Args, w.ConfigPath())] = oldFile }
+	must(0, w.StartNode(store.Name))
+	w.awaitLog(store, "it is for cluster")
+	w.kill(store)
+
+	w.Wrap = nil
+	must(0, w.StartNode(store.Name))
+	w.awaitLog(store, "of cluster "+old.Name+", not to")
+
+	w.destroy(store)
+	w.start(store)
+	w.checkToday(today)
+}
+
+func (w wipedCluster) awaitLog(n *cluster.Node, text string) {
+	w.t.Helper()
+	until(w.t, func() error {
+		return check(bytes.Contains(must(os.ReadFile(w.LogPath(n.Name))), []byte(text)), n.Name+" has not logged: "+text)
+	})
 }
 
 // startAllBut waits for no node. Keepers are never ready, since a new ledger waits for every store.

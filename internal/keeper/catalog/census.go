@@ -112,15 +112,10 @@ func (c *Census) Bootstrap(random uint64) {
 			sites[n.Location] = true
 		}
 	}
-	if c.Empty() && c.allTried() && len(sites) == 2 {
+	if c.chosen == inventory.NoIncarnation && c.quorum(inventory.NoIncarnation) && c.allTried() && len(sites) == 2 {
 		c.chosen = max(inventory.Incarnation(random), inventory.MixedIncarnations+1)
 		c.count()
 	}
-}
-
-// Empty reports whether most of the cluster has empty disks, and no incarnation has been found or begun.
-func (c *Census) Empty() bool {
-	return c.chosen == inventory.NoIncarnation && c.quorum(inventory.NoIncarnation)
 }
 
 // Chosen is the incarnation that this keeper goes by, if it has one yet.

@@ -46,13 +46,13 @@ func (v *View) Live(now time.Time) (id uint64, ok bool) {
 }
 
 // Begun is a run's record with a place among the runs, and its streams. If it has none
-// yet, they are the last place and the cluster's streams of today, and it gets the given BeganEmpty.
-func (v *View) Begun(id uint64, beganEmpty int64) inventory.RunRecord {
+// yet, they are the last place and the cluster's streams of today, and it gets the given Early.
+func (v *View) Begun(id uint64, early bool) inventory.RunRecord {
 	record, _ := v.Run(id)
 	if record.Sequence != 0 {
 		return record
 	}
-	record.Sequence, record.BeganEmpty = v.NextSequence(), beganEmpty
+	record.Sequence, record.Early = v.NextSequence(), early
 	record.Layouts = []uint64{v.layout}
 	if len(record.Streams) == 0 {
 		record.Streams = slices.Sorted(slices.Values(v.config.Streams()))
@@ -77,9 +77,9 @@ func (v *View) Longest(id uint64) (frames uint32) {
 }
 
 // BeginAndSettleRuns begins the runs whose first frames have been seen, and marks those that have settled.
-func (v *View) BeginAndSettleRuns(beganEmpty int64) {
+func (v *View) BeginAndSettleRuns(early bool) {
 	for _, id := range v.Runs() {
-		if record := v.Begun(id, beganEmpty); !record.Settled {
+		if record := v.Begun(id, early); !record.Settled {
 			record.Settled = v.Settled(id)
 			v.MergeRun(id, record)
 		}

@@ -23,9 +23,9 @@ func TestRunRecordsMergeAlikeInAnyOrder(t *testing.T) {
 			site, n := rapid.IntRange(0, 1).Draw(t, "site"), rapid.Uint32Range(1, 3).Draw(t, "n")
 			r := sites[site]
 			next := []inventory.RunRecord{
-				{BeganEmpty: int64(n - 1), Opened: int64(n), Period: time.Duration(site + 1), Streams: []string{fmt.Sprint("s", site)}},
+				{Early: n == 1, Opened: int64(n), Period: time.Duration(site + 1), Streams: []string{fmt.Sprint("s", site)}},
 				r.WithEnd(n), r.WithoutEnd(), sites[1-site],
-				{BeganEmpty: r.BeganEmpty, Deletion: inventory.Deletion{Step: n, InGrace: site == 0, Purged: n == 2}},
+				{Deletion: inventory.Deletion{Step: n, InGrace: site == 0, Purged: n == 2}},
 			}
 			sites[site] = r.Merge(rapid.SampledFrom(next).Draw(t, "change"))
 			all = append(all, sites[site])
@@ -54,14 +54,12 @@ func TestACorrectionOutranksTheEndThatItCorrects(t *testing.T) {
 	}
 }
 
-func TestAnOlderRunsEndAndDeletionSpareOneThatBeganOnEmptyDisks(t *testing.T) {
-	for _, began := range []int64{0, 1} {
-		old := inventory.RunRecord{BeganEmpty: began, Deletion: inventory.Deletion{Step: 2, Purged: true}}.WithEnd(3).WithEnd(5)
-		today := inventory.RunRecord{BeganEmpty: 2}
-		for _, both := range []inventory.RunRecord{old.Merge(today), today.Merge(old)} {
-			if both.Ended || both.Deleted() || both.Merge(both.WithEnd(1)).Merge(old).Frames != 1 {
-				t.Errorf("merged, the record is %+v", both)
-			}
+// A site that is cut off in a new cluster, or was emptied, may begin a run long after the other has ended it.
+func TestARunThatTwoSitesBeganApartIsOneRun(t *testing.T) {
+	ended := inventory.RunRecord{Sequence: 1, Early: true, Opened: 100}.WithEnd(3)
+	for _, late := range []inventory.RunRecord{{Sequence: 1, Early: true}, {Sequence: 1, Early: true, Opened: 200}} {
+		if !ended.Merge(late).Equal(ended) || !late.Merge(ended).Equal(ended) {
+			t.Errorf("merged, the record is %+v", ended.Merge(late))
 		}
 	}
 }
@@ -78,7 +76,7 @@ func newRunScene(t *testing.T) *runScene {
 
 // pass lets time go by in ticks, and begins and settles runs after each.
 func (s *runScene) pass(while, tick time.Duration) {
-	for end := s.now.Add(while); s.now.Before(end); s.BeginAndSettleRuns(0) {
+	for end := s.now.Add(while); s.now.Before(end); s.BeginAndSettleRuns(false) {
 		s.now = s.now.Add(tick)
 		for _, source := range s.Sources() {
 			s.Hear(s.now, source, inventory.Update{Boot: 1})
@@ -136,7 +134,7 @@ func TestAStrayFrameDoesNotMakeItsRunTheLiveOne(t *testing.T) {
 		}
 	}
 	open := func(run uint64) {
-		record := s.Begun(run, 0)
+		record := s.Begun(run, false)
 		record.Opened = 1
 		s.MergeRun(run, record)
 	}
