@@ -99,6 +99,10 @@ func Run(ctx context.Context, n *node.Node) error {
 	h.Told = b.keepLater
 	h.Serve(n.Server, b.gauges)
 	protocol.ServePieces(n.Server, b.read)
+	protocol.Stat.Serve(n.Server, func(_ context.Context, _ wire.Peer, req protocol.StatRequest) (protocol.Stated, error) {
+		copies, err := h.Disk.Stat(req.Key)
+		return protocol.Stated{Copies: copies}, errors.Join(err, h.Disk.Problem()) // with no disk, it relays frames and cannot say which
+	})
 	n.Server.Public(putFrame, auth.Write, b.put)
 	n.Server.Refused = b.turnAway
 	return h.Serving(ctx, n)

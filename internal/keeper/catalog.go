@@ -14,6 +14,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -84,7 +85,7 @@ func (k *keeper) catchUpWithPeers(ctx context.Context, run uint64) error {
 	return await(ctx, func() error {
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		if !k.view.TriedStoresSince(unheard) || !k.view.TriedStoresSince(k.peerLost) || !heardAll && !k.view.HearsRecords() {
+		if !k.view.TriedStoresSince(unheard) || !k.view.TriedStoresSince(k.peerLost) || !heardAll && !k.view.HearsRecords(asked.Add(-timing.KeeperLag)) {
 			return errCatchingUp
 		}
 		return nil

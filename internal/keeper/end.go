@@ -1,6 +1,8 @@
 package keeper
 
 import (
+	"context"
+	"errors"
 	"net/http"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -74,6 +76,21 @@ func (k *keeper) reopenRun(w http.ResponseWriter, r *http.Request, t target) err
 	return k.changeRun(w, r, t.Run, record.WithoutEnd(), http.StatusOK)
 }
 
+var errNoRun = errors.New("has not heard of run")
+
 func (k *keeper) unheardOf(run uint64) error {
-	return wire.Errorf(http.StatusNotFound, "%s has not heard of run %d", k.Self.Location, run)
+	return wire.Errorf(http.StatusNotFound, "%s %w %d", k.Self.Location, errNoRun, run)
+}
+
+// confirmUnheard passes an answer on. If it is unheardOf, it stands only if two locations and the site's other keepers do not know the run either.
+func (k *keeper) confirmUnheard(ctx context.Context, run uint64, answer error) error {
+	if !errors.Is(answer, errNoRun) {
+		return answer
+	}
+	if k.readRun(ctx, run) >= 2 && k.catchUpWithPeers(ctx, run) == nil {
+		if _, err := k.summary(run); err != nil {
+			return answer
+		}
+	}
+	return wire.Errorf(http.StatusServiceUnavailable, "this keeper had not heard of run %d, but it is behind or cut off: ask again, or ask another", run)
 }

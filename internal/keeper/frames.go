@@ -27,10 +27,10 @@ type found struct {
 	ticket string
 }
 
-// find asks a site's holders for a key's copies, and puts the one to serve first.
-// The error is that of a holder that did not answer, if any.
-func (k *keeper) find(ctx context.Context, req protocol.StatRequest, site string) (copies []found, silent error) {
-	for _, store := range k.holders(req.Key, site) {
+// find asks stores for a key's copies, and puts the one to serve first.
+// The error is that of a store that did not answer, if any.
+func (k *keeper) find(ctx context.Context, req protocol.StatRequest, stores []*cluster.Node) (copies []found, silent error) {
+	for _, store := range stores {
 		stated, err := protocol.Stat.Call(ctx, k.Client, store, req)
 		if err != nil {
 			silent = fmt.Errorf("%s: %v", store.Name, err) //nolint:errorlint // the store's status is not our answer's
@@ -58,7 +58,7 @@ func (f found) compare(o found) int {
 // redirect sends a client to a store with a copy of a frame or an output.
 func (k *keeper) redirect(w http.ResponseWriter, r *http.Request, key target) error {
 	c, err := k.locate(r, key)
-	for began := time.Now(); time.Since(began) < worthWaiting(err) && clock.Sleep(r.Context(), tick/2); {
+	for began := time.Now(); errors.Is(err, errUnderWay) && time.Since(began) < catchUpWait && clock.Sleep(r.Context(), tick/2); {
 		c, err = k.locate(r, key)
 	}
 	if err != nil {
@@ -82,22 +82,9 @@ func (k *keeper) redirect(w http.ResponseWriter, r *http.Request, key target) er
 	return nil
 }
 
-// A reader may have had its 201, or seen a result listed elsewhere, a moment before
-// this keeper hears of it or a store has it. These mark answers that may soon change.
-var (
-	errUnheard  = errors.New("as far as this keeper has heard")
-	errUnderWay = errors.New("no store that has it can be reached yet")
-)
-
-func worthWaiting(err error) time.Duration {
-	switch {
-	case errors.Is(err, errUnheard):
-		return 2 * farPause
-	case errors.Is(err, errUnderWay):
-		return catchUpWait
-	}
-	return 0
-}
+// errUnderWay is worth waiting out: a reader may have had its 201, or seen a
+// result listed elsewhere, a moment before this keeper hears of it or a store has it.
+var errUnderWay = errors.New("no store that has it can be reached yet")
 
 // locate finds the copy to serve. Of outputs it is the one that the ledger names, so a losing one is never seen.
 // The key is the public one, which has a task's first frame. The copy's has the task's number.
@@ -162,12 +149,16 @@ func (k *keeper) sitesToRead(r *http.Request) []string {
 func (k *keeper) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy) bool) (found, error) {
 	local := r.URL.Query().Get("local") == "true"
 	for _, site := range k.sitesToRead(r) {
-		copies, silent := k.find(r.Context(), protocol.StatRequest{Key: key, Reader: wire.Bearer(r)}, site)
+		stores := k.holders(key, site)
+		if local && len(stores) == 0 && key.Pass == "" { // a store may have it, and be late to say so
+			stores = k.homes(key, site)
+		}
+		copies, silent := k.find(r.Context(), protocol.StatRequest{Key: key, Reader: wire.Bearer(r)}, stores)
 		if i := slices.IndexFunc(copies, func(c found) bool { return wanted(c.Copy) }); i >= 0 {
 			return copies[i], nil
 		}
 		if silent != nil && local {
-			return found{}, wire.Errorf(http.StatusServiceUnavailable, "the store that has %s did not answer: %w", key, silent)
+			return found{}, wire.Errorf(http.StatusServiceUnavailable, "a store that may have %s did not answer: %w", key, silent)
 		}
 	}
 
@@ -175,10 +166,31 @@ func (k *keeper) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy)
 	seen, lost := k.view.Record(key.Series()).Seen.Has(key.N), k.view.Summary(key.Series()).Lost.Has(key.N)
 	informed := k.view.Informed()
 	k.mu.Unlock()
-	if !informed && !local {
+	switch {
+	case !informed && !local:
 		return found{}, wire.Errorf(http.StatusServiceUnavailable, "%s is not at %s, which has heard from no other location since it restarted", key, k.Self.Location)
+	case key.Pass == "" && !local && !seen && !lost && k.mayHaveMissed(r.Context(), key):
+		return found{}, wire.Errorf(http.StatusServiceUnavailable, "%s may exist, but %w", key, errUnderWay)
 	}
 	return found{}, whyAbsent(k.public(key), k.Self.Location, local, seen, lost)
+}
+
+// mayHaveMissed asks those who would know of a frame that this keeper has not heard of: the site's
+// other keepers, and its buffer. Silence is no denial, but a settled run does not depend on its buffers.
+func (k *keeper) mayHaveMissed(ctx context.Context, key frame.Key) bool {
+	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+	defer cancel()
+	if k.catchUpWithPeers(ctx, key.Run) != nil {
+		return true
+	}
+	k.mu.Lock()
+	saved, buffer := k.view.Record(key.Series()).Saved.Has(key.N), k.view.Buffer(key.Stream)
+	k.mu.Unlock()
+	if saved || buffer == nil {
+		return saved
+	}
+	stated, err := protocol.Stat.Call(ctx, k.Client, buffer.Node, protocol.StatRequest{Key: key})
+	return len(stated.Copies) > 0 || err != nil && !k.runRecord(key.Run).Settled
 }
 
 // whyAbsent is the answer when no copy was found. It is judged after the search, during which a loss may be recorded.
@@ -192,7 +204,7 @@ func whyAbsent(key frame.Key, site string, local, seen, lost bool) error {
 	case seen || output:
 		return wire.Errorf(http.StatusServiceUnavailable, "%s exists, but %w", key, errUnderWay)
 	}
-	return wire.Errorf(http.StatusNotFound, "%s was never sent, %w; `butterfly where` says more", key, errUnheard)
+	return wire.Errorf(http.StatusNotFound, "%s was never sent; `butterfly where` says more", key)
 }
 
 // lookup tells a buffer the checksums under a name that it has forgotten.
@@ -201,7 +213,7 @@ func (k *keeper) lookup(ctx context.Context, _ wire.Peer, key frame.Key) ([]fram
 		return nil, err
 	}
 	var copies []frame.Copy
-	atSite, _ := k.find(ctx, protocol.StatRequest{Key: key}, k.Self.Location)
+	atSite, _ := k.find(ctx, protocol.StatRequest{Key: key}, k.holders(key, k.Self.Location))
 	for _, c := range atSite {
 		copies = append(copies, c.Copy)
 	}

@@ -57,7 +57,7 @@ func (k *keeper) checksumOf(ctx context.Context, key frame.Key) string {
 		return ""
 	}
 	for _, site := range []string{k.Self.Location, k.Config.OtherSite(k.Self.Location)} {
-		if copies, _ := k.find(ctx, protocol.StatRequest{Key: key}, site); len(copies) > 0 {
+		if copies, _ := k.find(ctx, protocol.StatRequest{Key: key}, k.holders(key, site)); len(copies) > 0 {
 			return copies[0].Sum.String()
 		}
 	}

@@ -138,19 +138,24 @@ func (k *keeper) recordRun(ctx context.Context, run uint64, record inventory.Run
 // they answer. So it builds on a change that another keeper has just acknowledged, and this one has not yet heard of.
 func (k *keeper) refreshed(answer handler) handler {
 	return func(w http.ResponseWriter, r *http.Request, t target) error {
-		req := protocol.RunRequest{Run: t.Run, Incarnation: k.incarnation()}
-		k.inTwoLocations(r.Context(), k.upSources(), func(n *cluster.Node) error {
-			record, err := protocol.ReadRun.Call(r.Context(), k.Client, n, req)
-			if !record.Equal(inventory.RunRecord{}) {
-				k.change(func() { k.view.MergeRun(t.Run, record) })
-			}
-			return err
-		})
+		k.readRun(r.Context(), t.Run)
 		if err := k.refuseDeleted(r, t); err != nil {
 			return err
 		}
 		return answer(w, r, t)
 	}
+}
+
+// readRun merges a run's record from two locations into the view. It returns the number of locations that answered.
+func (k *keeper) readRun(ctx context.Context, run uint64) int {
+	req := protocol.RunRequest{Run: run, Incarnation: k.incarnation()}
+	return k.inTwoLocations(ctx, k.upSources(), func(n *cluster.Node) error {
+		record, err := protocol.ReadRun.Call(ctx, k.Client, n, req)
+		if !record.Equal(inventory.RunRecord{}) {
+			k.change(func() { k.view.MergeRun(run, record) })
+		}
+		return err
+	})
 }
 
 // upSources lists the buffers and stores that answer.

@@ -65,7 +65,7 @@ func (k *keeper) handle(pattern string, scope auth.Scope, ready func() error, an
 		if err := k.refuseDeleted(r, t); err != nil {
 			return err
 		}
-		return answer(w, r, t)
+		return k.confirmUnheard(r.Context(), t.Run, answer(w, r, t))
 	})
 }
 

@@ -8,7 +8,7 @@
 //	keeper         buffer store   Watch    what has changed in your inventory
 //	keeper         buffer store   Note     merge these records into yours
 //	keeper         buffer store   ReadRun  your record of one run, which I am about to change
-//	keeper         store          Stat     the copies of one key, and a ticket to read them
+//	keeper         buffer store   Stat     the copies of one key, and from a store a ticket to read them
 //	keeper store   store          List     the copies of many keys
 //	keeper         store          Digest   a checksum of what List would say
 //	keeper         store          Decide   the ledger has named these outputs' winners

@@ -41,6 +41,9 @@ const (
 	// KeeperStart is how long a new keeper waits to hear from every buffer and store. Its own
 	// stores may be empty or old, and whoever remembers more may be starting too.
 	KeeperStart = 5 * time.Second
+	// KeeperLag is how old a store's last word may be, for a keeper that cannot ask its site's other keepers what they
+	// have shown. It then waits, or answers 503. A store with no news is heard within two Heartbeats.
+	KeeperLag = 3 * time.Second
 	// No answer can say that a frame is not about to arrive, so the machines must go on lacking it for a while
 	// before it gets a loss record. That is UnseenLoss for a frame that nobody has seen, while its run is open:
 	// after four lost packets in a row, TCP's next try comes at 15 s. For any other it is Loss.

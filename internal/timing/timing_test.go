@@ -34,6 +34,7 @@ func TestTheConstantsFitTogether(t *testing.T) {
 	need("Relay", timing.Relay, timing.SecondSite+timing.PeerSilence, "one dead store fails a relayed frame")
 	need("UnsavedAlarm", timing.UnsavedAlarm, timing.SecondSite+timing.Heartbeat, "a frame on its way to being held raises an alarm")
 	need("KeeperStart", timing.KeeperStart, timing.PeerSilence, "a new keeper gives up on a machine that may yet answer")
+	need("KeeperLag", timing.KeeperLag, 3*timing.Heartbeat, "a keeper whose peer is down waits for stores that have no news")
 	need("Loss", timing.Loss, 2*timing.Heartbeat, "a frame is lost on one answer from each machine")
 	need("UnseenLoss", timing.UnseenLoss, timing.Loss, "a frame that is still being sent is lost sooner than any other")
 	need("LeaseExpiry", timing.LeaseExpiry, 3*timing.WorkerBeat, "one lost heartbeat ends a worker's leases")

@@ -19,6 +19,7 @@ const (
 	PowerLoss  Kind = "power-loss" // they hear nothing
 	Pause      Kind = "pause"
 	Isolate    Kind = "isolate"
+	Estrange   Kind = "estrange" // the machines cannot reach each other, and reach all the rest
 	FillDisk   Kind = "fill-disk"
 	SlowDisk   Kind = "slow-disk"
 	HangDisk   Kind = "hang-disk" // one Disk of each machine
@@ -176,6 +177,8 @@ func (m *machine) apply(f Fault, by int) {
 		}
 	case Isolate:
 		m.isolated += by
+	case Estrange:
+		m.estranged += by
 	case FillDisk:
 		m.full += by
 		for _, v := range m.disks {

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -79,6 +80,13 @@ func (p *process) observe() {
 			p.noCatalog = p.askCatalog()
 		}
 	}()
+	if w.Reads {
+		go func() {
+			for clock.Sleep(p.alive, about(w.Poll)) {
+				p.readSaved()
+			}
+		}()
+	}
 	go func() {
 		for cursor := ""; clock.Sleep(p.alive, w.Poll); {
 			_ = p.listResults("?follow=true&after="+url.QueryEscape(cursor), func(s *stream, r client.Result) { // it goes on from the cursor
@@ -92,10 +100,40 @@ func (p *process) observe() {
 	}()
 }
 
+// readSaved is the check of Setup.Reads. It follows no redirect.
+func (p *process) readSaved() {
+	var paths []string
+	if s := p.world.streams[0]; !s.saved.Empty() {
+		paths = []string{fmt.Sprint("runs/", run), s.raw().At(s.saved.End() - 1).String()}
+	}
+	for _, r := range p.world.runs {
+		if slices.ContainsFunc(r.calls, func(c *call) bool { return c.Verb == OpenRun && c.succeeded() }) {
+			paths = append(paths, fmt.Sprint("runs/", r.number))
+		}
+	}
+	for _, path := range paths {
+		request := value(http.NewRequestWithContext(p.alive, http.MethodGet, "https://"+p.Addr+"/v1/"+path, nil))
+		request.Header.Set("Authorization", "Bearer "+p.world.token)
+		response, err := p.client.Transport.RoundTrip(request)
+		if err != nil {
+			return
+		}
+		body, _ := io.ReadAll(response.Body)
+		response.Body.Close()
+		if response.StatusCode == http.StatusNotFound {
+			p.world.broken(3, "%s denies %s, which a keeper has confirmed: %s", p.Name, path, body)
+		}
+	}
+}
+
 func (p *process) askCatalog() error {
 	if p.world.ChangesKeepers {
 		for _, s := range p.world.streams {
-			p.shown[s.index].saved = s.savedAt[p.location]
+			if p.world.MayLag == 0 {
+				p.shown[s.index].saved = s.savedAt[p.location]
+			} else {
+				p.shown[s.index].saved = p.shown[s.index].saved.Union(s.savedEarlier[p.location])
+			}
 		}
 	}
 	var catalog client.Catalog

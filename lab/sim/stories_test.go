@@ -197,3 +197,37 @@ func TestAKeeperThatIsCutOffWithdrawsNothing(t *testing.T) {
 	setup.Faults = []Fault{{At: 5 * time.Second, For: 30 * time.Second, Kind: Isolate, Location: Sites[0], Role: cluster.Keeper, Index: []int{0}}}
 	measure(t, setup)
 }
+
+// A keeper used to answer 404 for whatever it had not heard of within 400 ms.
+func TestAKeeperThatIsBehindDeniesNoSavedFrame(t *testing.T) {
+	t.Parallel()
+	for name, behind := range map[string]func(*Setup){
+		"its news is late": func(s *Setup) { s.Stores, s.Frames, s.Lag = 1, 90, 3*time.Second },
+		"its site is cut off": func(s *Setup) {
+			s.Faults = []Fault{{At: 5 * time.Second, For: 15 * time.Second, Kind: Cut, Location: Sites[1]}}
+		},
+		"it has never heard of the run": func(s *Setup) {
+			s.Faults = []Fault{{At: 35 * time.Second, For: 20 * time.Second, Kind: Cut, Location: Sites[1]}}
+			s.Commands = []Command{{At: 36 * time.Second, Verb: OpenRun, Run: 2}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			setup := Halcyon(2.5, 30*time.Second).Part(10)
+			setup.Buffers, setup.Streams, setup.Keepers, setup.Settle = 1, 1, 2, 10*time.Minute
+			setup.Poll, setup.Reads = 200*time.Millisecond, true
+			behind(&setup)
+			measure(t, setup)
+		})
+	}
+}
+
+// Once a keeper had given its peer up, it used to go by a store's last word, however old that was.
+func TestKeepersThatCannotReachEachOtherDifferByThreeSecondsAtMost(t *testing.T) {
+	t.Parallel()
+	setup := Halcyon(2.5, 2*time.Minute).Part(10)
+	setup.Buffers, setup.Streams, setup.Stores, setup.Keepers, setup.Settle = 1, 1, 1, 2, 10*time.Minute
+	setup.Lag, setup.Poll, setup.ChangesKeepers, setup.MayLag = 3500*time.Millisecond, 200*time.Millisecond, true, 3*time.Second
+	setup.Faults = []Fault{{At: 2 * time.Second, For: 2 * time.Minute, Kind: Estrange, Role: cluster.Keeper}}
+	measure(t, setup)
+}

@@ -33,7 +33,7 @@ func (v *View) Shown(id uint64, own inventory.Incarnation) Shown {
 // Adopt shows what another keeper of the site shows. It reports false, and adopts
 // nothing, if that keeper may be speaking of another run that has had the same number.
 func (v *View) Adopt(other Shown, own inventory.Incarnation) bool {
-	if other.Incarnation != own || v.runs[other.Run] == nil {
+	if other.Incarnation != own {
 		return len(other.Saved) == 0
 	}
 	for _, stream := range slices.Sorted(maps.Keys(other.Saved)) {
@@ -46,10 +46,11 @@ func (v *View) Adopt(other Shown, own inventory.Incarnation) bool {
 	return true
 }
 
-// HearsRecords reports whether each record that another keeper may act on is also on a store that answers this one.
-func (v *View) HearsRecords() bool {
+// HearsRecords reports whether each record that another keeper may have acted on by the given time is also on a store that has answered this one since.
+func (v *View) HearsRecords(since time.Time) bool {
+	late := slices.ContainsFunc(v.sources, func(s *Source) bool { return v.isOwnStore(s) && s.Up && s.Asked.Before(since) })
 	anyUp := slices.ContainsFunc(v.sources, func(s *Source) bool { return v.isOwnStore(s) && s.Up })
-	return anyUp && v.coversRecords(v.site, func(s *Source) bool { return s.Up || s.Gone })
+	return anyUp && !late && v.coversRecords(v.site, func(s *Source) bool { return s.Up || s.Gone })
 }
 
 // TriedStoresSince reports whether each of the site's stores has answered, or failed to answer, a question sent since the given time.

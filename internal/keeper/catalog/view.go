@@ -125,6 +125,9 @@ func (v *View) Sources() []*Source { return v.sources }
 // Source finds a buffer or a store.
 func (v *View) Source(n *cluster.Node) *Source { return v.byNode[n] }
 
+// Buffer finds a stream's buffer, if it has one.
+func (v *View) Buffer(stream string) *Source { return v.buffers[stream] }
+
 // holder is a source's place among the holders, or -1.
 func (s *series) holder(source *Source) int {
 	return slices.IndexFunc(s.holders, func(h Holder) bool { return h.Source == source })
