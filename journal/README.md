@@ -26,7 +26,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A review of builds, blame, catalogs and disks](review-of-workers-and-disks.md) | A build must lead for the whole wait; a keeper that hears nobody gives no catalog | A stale worker made 20 of 20 results, and now none |
 | [The smaller holes](smaller-holes.md) | A simple bound for each attack, or no claim | A job with 4 slots held 96 leases, and now 4. Nothing bounds its share of the results |
 | [A review of the link](review-of-the-link.md) | Broken pieces need no credit while memory is full; small ranges share a block | A disk of 1 MB/s gives 40 MB within 50 s, where it gave 6 MB in 90 s |
-| [Which run 1](run-identity.md) | An incarnation on every disk, and random IDs in every run's record | An old disk erased today's run in 6 s; now its contents are set aside |
+| [Which run 1](run-identity.md) | A wipe gives the cluster a new name, and every disk has an incarnation | An old disk erased today's run in 6 s; now its contents are set aside |
 | [Deleting a run](deletion.md) | The ledger orders deletions, and each names the frames that it saw | 120 of 120 frames under a deleted number were turned away unseen; now they are kept, with an alarm |
 | [A run's life](run-life.md) | An end is checked and can be corrected; a deletion waits a day, counted in steps | A typo recorded 1,863 false losses for good; now it is refused, or withdrawn |
 | [Losses and memory rest on answers](answers-not-timers.md) | The buffer has the last word on a loss; a restarted site needs another location's word | Both faults became unit tests that failed, and seed 11723 passes |

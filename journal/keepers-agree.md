@@ -27,3 +27,12 @@ We have not measured the 900 readers of [the load test](first-version-at-scale.m
 |---|---|---|
 | crawling-stores.yaml, on a busy machine | failed its one play, with 43,074 cases | passed with asking alone, and again with telling; an added wait of 0.63 s at the median (0.62 before) |
 | `TestAClientThatChangesKeepersSeesNothingWithdrawn`, which allows no lag, and kills and pauses keepers | failed after 3.9 s | passes |
+
+## The same rule for 404
+
+Only the catalog had followed this rule. A keeper answered 404 for a frame that it had not heard of within 400 ms, and at once for a run. It now asks those who would know: the frame's buffer, or two locations for a run, and in both cases its site's other keepers.
+Waiting for the next word of every store would have needed no new call, but a store with no news takes up to two seconds to say so. The price of asking is that a site which is cut off answers 503 for a frame that was never sent.
+`TestAKeeperThatIsBehindDeniesNoSavedFrame` failed first in each of its three cases: late news, a cut, and an unknown run.
+
+A keeper that had given its peer up asked the stores once more, and then went by their last word, however old. If the peer was only cut off from it, the two could differ by more than three seconds (`TestKeepersThatCannotReachEachOtherDifferByThreeSecondsAtMost` failed after 35 s).
+It now waits for a store whose word is older than that. Allowing no lag at all would add up to two seconds to every catalog for as long as a keeper is down.

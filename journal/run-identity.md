@@ -34,3 +34,26 @@ The IDs were [later removed](deletion.md).
 
 **Checked by** `TestDisksFromBeforeAWipeAreSetAside` (a whole store that is first up after a power cut, one disk of two, and a buffer), `TestAnOldDeletionSparesTodaysRun`, and fourteen stories of the census.
 With the check of the incarnation taken out, the first of these fails: the old disk's end gives today's run 1 two false losses.
+
+## A wipe is now the operator's step
+
+**Problem.** For the case that the incarnation cannot tell, a run's record noted *when* it had begun on empty disks. An ended record with an earlier time was taken for an older run: its end did not apply, and the passes stalled.
+That guess was wrong in [four of 8,800 schedules](seeds-that-fail.md). In 131616 no disk was old: a new cluster's sites were apart from the start, and each began the same run. `fd53b2d` had narrowed the guess by comparing one keeper's time of opening
+with another's time of beginning. That needs clocks that agree, covers only runs that somebody opened, and makes the merge depend on its order. And when the guess was right, the old frames still joined today's run.
+
+No rule can do better from the disks alone. Two empty locations and one that returns with data are the same bytes after a careless wipe as after a disaster. These options were reasoned about, and only the last was built.
+
+| Option | |
+|---|---|
+| Found a new incarnation as soon as two locations are empty | Keeps the old site out. But after a real disaster, a survivor that boots a second late would have all its saved data set aside |
+| Keep the guess, with a flag in place of the times | No clocks, but two keepers of a new cluster can still begin a run on either side of the founding |
+| Stall only if such a run has two frames under one name | Misses old frames that only fill gaps, and stalls an honest run that has a conflict |
+| Drop the incarnation, and go by the name alone | Much less code. But emptying every directory is what people do, and one old disk would then end or overrule today's runs |
+| **A wipe changes the cluster's `name`. Empty disks under the old name are a disaster, unless all that answer at both sites are empty** | The one fact that tells the two apart is what the operator meant, so the operator states it |
+
+The documents had offered the new name as the way "to be certain", and **it was not**: a node checked the name in its own certificate and on its disks, but not in a peer's. A site that had missed the new cluster file too would have been let in. Now it is refused.
+
+**What it costs.** If the name is kept and a site is missed, a number that is used again is one run with the old one, as it would be with no wipe. The old end now applies to it, which the guess had prevented, and `ledger recover` brings back the old results with no stall.
+Nothing is destroyed, and conflicts and frames beyond the end are reported. For that, one flag is left: a run that began before its keeper knew an incarnation has its copies compared even when it has settled.
+
+**Checked by** `TestANewNameKeepsOutASiteThatMissedTheWipe`, `TestAnOldSitesFramesDoNotPassForTodays`, and the kept schedule `any-131616.json`.
