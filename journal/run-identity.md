@@ -38,7 +38,7 @@ With the check of the incarnation taken out, the first of these fails: the old d
 ## A wipe is now the operator's step
 
 **Problem.** For the case that the incarnation cannot tell, a run's record noted *when* it had begun on empty disks. An ended record with an earlier time was taken for an older run: its end did not apply, and the passes stalled.
-That guess was wrong in [four of 8,800 schedules](seeds-that-fail.md). In 131616 no disk was old: a new cluster's sites were apart from the start, and each began the same run. `fd53b2d` had narrowed the guess by comparing one keeper's time of opening
+That guess was wrong in [four of 8,800 schedules](seeds-that-fail.md). In 131616 no disk was old: a site that was emptied while cut off heard only of the run's end, and that record passed for an older run. `fd53b2d` had narrowed the guess by comparing one keeper's time of opening
 with another's time of beginning. That needs clocks that agree, covers only runs that somebody opened, and makes the merge depend on its order. And when the guess was right, the old frames still joined today's run.
 
 No rule can do better from the disks alone. Two empty locations and one that returns with data are the same bytes after a careless wipe as after a disaster. These options were reasoned about, and only the last was built.
@@ -46,7 +46,7 @@ No rule can do better from the disks alone. Two empty locations and one that ret
 | Option | |
 |---|---|
 | Found a new incarnation as soon as two locations are empty | Keeps the old site out. But after a real disaster, a survivor that boots a second late would have all its saved data set aside |
-| Keep the guess, with a flag in place of the times | No clocks, but two keepers of a new cluster can still begin a run on either side of the founding |
+| Keep the guess, with a flag in place of the times | No clocks, but wrong in the same four schedules |
 | Stall only if such a run has two frames under one name | Misses old frames that only fill gaps, and stalls an honest run that has a conflict |
 | Drop the incarnation, and go by the name alone | Much less code. But emptying every directory is what people do, and one old disk would then end or overrule today's runs |
 | **A wipe changes the cluster's `name`. Empty disks under the old name are a disaster, unless all that answer at both sites are empty** | The one fact that tells the two apart is what the operator meant, so the operator states it |

@@ -54,12 +54,12 @@ func TestACorrectionOutranksTheEndThatItCorrects(t *testing.T) {
 	}
 }
 
-// A site that is cut off in a new cluster, or was emptied, may begin a run long after the other has ended it.
-func TestARunThatTwoSitesBeganApartIsOneRun(t *testing.T) {
-	ended := inventory.RunRecord{Sequence: 1, Early: true, Opened: 100}.WithEnd(3)
-	for _, late := range []inventory.RunRecord{{Sequence: 1, Early: true}, {Sequence: 1, Early: true, Opened: 200}} {
-		if !ended.Merge(late).Equal(ended) || !late.Merge(ended).Equal(ended) {
-			t.Errorf("merged, the record is %+v", ended.Merge(late))
+// A site that is emptied while it is cut off may hear only of a run's end. That used to pass for an older run of the same number.
+func TestAnEmptiedSitesEndAppliesToARunThatBeganEarly(t *testing.T) {
+	opened, ended := inventory.RunRecord{Sequence: 1, Early: true, Opened: 100}, inventory.RunRecord{Sequence: 1}.WithEnd(3)
+	for _, merged := range []inventory.RunRecord{opened.Merge(ended), ended.Merge(opened)} {
+		if !merged.Equal(opened.WithEnd(3)) {
+			t.Errorf("merged, the record is %+v", merged)
 		}
 	}
 }
