@@ -10,6 +10,7 @@ Standard input cannot be read out of order, and programs that nobody will rewrit
 65,536 inputs. So each input is a file, verified as it is written, and an operator who wants shared memory points `$TMPDIR` at it.
 
 With 24 frames of 50 MB in one task, and a file of 1 GB, the worker's memory peaked at 48 MB; an idle one has 35 MB. A slice of 12 GB was not tried.
+One frame on standard input takes the same path as before. Over 800 frames of 1 MB, on a busy machine, the workers used 17.9, 22.7 and 19.2 ms of CPU a frame before, and 18.5, 19.5 and 17.4 after.
 
 A worker that is killed leaves its directory behind. Each therefore holds a lock on its own, and at its start removes those that nobody has locked.
 
@@ -48,11 +49,13 @@ So a prompt program that chatters takes a dark day from 0.8 GB to 1.25 GB, which
 No list of inputs is stored. It follows from the pass's definition and the result's set of missing inputs, and the checksums are looked up when someone asks.
 The price is that nobody knows whether a task read an output or its replacement.
 
-## A wrong guess
+## Wrong guesses
 Scratch first went to `$TMPDIR` always. Every worker that a test or a drill killed then left a directory outside its cluster's, so a worker that has a `dir` now uses that.
+
+The first test of a dead store passed without repair's rule for it. It killed the store and then began a pass, which made the copy itself.
 
 ## Left undone
 - Files cannot be listed or deleted.
 - A site has one copy of a file, so one store serves it to all of the site's workers when a pass begins.
-- Nothing limits a task's bytes when its pass begins, only its inputs and slots. One that is too large for scratch is found out by trying.
+- Nothing limits a task's bytes when its pass begins, only its inputs and slots. One that is too large for scratch is found out by trying, which was checked only by hand.
 - The simulation plays no pass with files. End-to-end tests cover a dark site, a dead store and a deleted run.

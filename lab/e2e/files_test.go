@@ -170,22 +170,26 @@ func TestAnUploadedFileServesThroughADarkSiteAndADeadStore(t *testing.T) {
 	u.expect(0, "reprocess 1 again --file gain="+path+" "+physicist)
 	u.expect(0, "wait 1 --pass again")
 	u.each(local.Ridgeway, cluster.Worker, u.Kill)
+	u.expect(0, "run start 2 --file gain="+path) // first, since beginning a pass would itself make the copy
 	must(0, u.Kill(u.storesWith(local.Corbel, "second")[0]))
-	u.takeNamedRun(2, "--file gain="+path)
+	u.sendThree(2)
 	u.eventually(0, "get 2 s001 2 --pass prompt", "seconds001.2")
 }
 
 func TestProgramsThatTakePathsWorkUnchanged(t *testing.T) {
 	u := withFiles(t)
-	u.takeNamedRun(1, "--program copy")
+	u.expect(0, "run start 1 --program copy")
+	u.sendThree(1)
+	u.expect(0, "run end 1 --frames 4 --force")
 	u.expect(0, "reprocess 1 pairs --program join-list --span 2")
 	u.expect(0, "wait 1")
 	u.expect(0, "wait 1 --pass pairs")
-	for line, want := range map[string]string{"get 1 s001 2 --pass prompt": "s001.2", "get 1 s001 0 --pass pairs": "s001.0s001.1"} {
+	for line, want := range map[string]string{"get 1 s001 2 --pass prompt": "s001.2", "get 1 s001 0 --pass pairs": "s001.0s001.1", "get 1 s001 2 --pass pairs": "s001.2"} {
 		if got := u.expect(0, line); got != want {
 			t.Errorf("%s gave %q", line, got)
 		}
 	}
+	u.expect(0, "provenance 1 pairs s001 2", "input: runs/1/streams/s001/frames/3 MISSING")
 	u.expect(0, "where 1 s001 2", "stderr: 6 bytes copied")
 	until(t, func() error {
 		if left := must(filepath.Glob(filepath.Join(u.Config.Select("", cluster.Worker)[0].Dir, "../*-worker-*/butterfly-scratch-*/*"))); len(left) > 0 {
