@@ -238,6 +238,9 @@ func (k *keeper) sumUp(id uint64) *client.Run {
 	if record.Deleted() {
 		run.Deleted, run.Purged = milliTime(record.Deletion.At), record.Purged()
 		run.Archive, run.LateFrames = record.Deletion.Archive, map[string]string{}
+		if record.Deletion.InGrace && !k.mayPurge(record.Deletion) {
+			run.Archive = "not checked, so the run's room is not freed until it is deleted again"
+		}
 		for stream, frames := range k.view.Late(id) {
 			run.Late, run.LateFrames[stream] = run.Late+frames.Len(), frames.String()
 		}

@@ -197,6 +197,7 @@ func TestArchive(t *testing.T) {
 	locality.Store("DISK")
 	archive := a.tapeStandIn(host, &locality)
 	a.name(archive)
+	a.eventually(0, "run list", "run 5: not checked")
 	a.eventually(exitRefused, "run delete 5 --now", "without a look at the archive")
 	a.eventually(exitRefused, "run delete 5", "not safe in the archive", "404")
 	a.expect(0, "run delete 5 --skip-archive-check", "check skipped by token:admin")
