@@ -1,0 +1,25 @@
+cmake_minimum_required(VERSION 3.21)
+project(butterfly LANGUAGES CXX)
+
+if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+
+find_package(CURL 7.61 REQUIRED)
+find_package(nlohmann_json 3 REQUIRED)
+find_package(Threads REQUIRED)
+find_path(XXHASH_INCLUDE_DIR xxhash.h REQUIRED)
+find_library(XXHASH_LIBRARY xxhash REQUIRED)
+
+add_library(butterfly_sender src/sender.cpp)
+add_library(butterfly::sender ALIAS butterfly_sender)
+target_compile_features(butterfly_sender PUBLIC cxx_std_17)
+target_include_directories(butterfly_sender PUBLIC include PRIVATE ${XXHASH_INCLUDE_DIR})
+target_link_libraries(butterfly_sender PUBLIC Threads::Threads PRIVATE CURL::libcurl nlohmann_json::nlohmann_json ${XXHASH_LIBRARY})
+
+if(PROJECT_IS_TOP_LEVEL)
+  add_executable(readout examples/readout.cpp)
+  target_link_libraries(readout butterfly::sender)
+  add_executable(outcomes tests/outcomes.cpp)
+  target_link_libraries(outcomes butterfly::sender)
+endif()

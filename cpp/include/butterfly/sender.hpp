@@ -1,0 +1,79 @@
+// Sends a detector's frames to Butterfly. docs/readout.md is the guide.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+namespace butterfly {
+
+// The XXH3-128 of some bytes, as `xxhsum -H2` prints it.
+std::string checksum(const std::vector<std::uint8_t>& data);
+
+struct Frame {
+  // Takes the checksum, so make the Frame as soon as its bytes are final. The buffer keeps no other bytes under it.
+  Frame(std::uint64_t run, std::uint32_t number, std::vector<std::uint8_t> data);
+
+  std::uint64_t run;
+  std::uint32_t number;
+  std::vector<std::uint8_t> data;
+  std::string checksum;
+};
+
+// What became of a frame. Unless it is durable, the sender's copy may be the only one.
+enum class Outcome {
+  durable,    // It is on the buffer's disk, with the checksum from the source.
+  refused,    // The buffer had no room, and has recorded the frame as lost.
+  rejected,   // Sending it again cannot help: the token is wrong, it is too large, or other bytes have its name.
+  damaged,    // Its bytes have changed in this machine's memory since the checksum was taken.
+  abandoned,  // The Sender was destroyed first. The frame may or may not be durable.
+};
+
+const char* to_string(Outcome outcome);
+
+struct Options {
+  // Reads the addresses and the token from a connection file. Throws std::runtime_error if that fails.
+  static Options load(const std::string& connection_file, const std::string& stream);
+
+  std::string stream;
+  std::string buffer_url;
+  std::string ca_file;
+  std::string token;
+
+  // While the frames that are kept take this many bytes, Sender::send waits.
+  std::size_t memory = std::size_t{2} << 30;
+  // How many frames may be on their way at once.
+  unsigned connections = 4;
+  // How long a full buffer may wait for room before it refuses a frame for good.
+  std::chrono::seconds wait_for_room{30};
+
+  // Both are called on the sender's threads, one call at a time. They must not throw, or call the Sender.
+  // on_outcome is required. It gets every frame back exactly once, though not in order, so that its memory can be used again.
+  std::function<void(Frame, Outcome, const std::string& detail)> on_outcome;
+  // on_retry is told why a frame is about to be sent again.
+  std::function<void(const Frame&, const std::string& why)> on_retry;
+};
+
+// A Sender keeps each frame of one stream in memory, and sends it again for as long as its buffer gives no final answer.
+// Any thread may call it.
+class Sender {
+ public:
+  explicit Sender(Options options);
+  // Hands back the frames that it still has as abandoned. Call flush first.
+  ~Sender();
+
+  // Takes a frame, and returns at once unless Options::memory is used up.
+  void send(Frame frame);
+  // Returns when every frame has had its outcome.
+  void flush();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace butterfly

@@ -1,0 +1,254 @@
+#include "butterfly/sender.hpp"
+
+#include <curl/curl.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <filesystem>
+#include <fstream>
+#include <mutex>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <stdexcept>
+#include <thread>
+#include <utility>
+
+namespace butterfly {
+namespace {
+
+using namespace std::chrono_literals;
+
+// There is no limit on a whole upload: a buffer is given up when it moves no byte, never because it is slow.
+constexpr std::chrono::seconds connect_timeout = 3s, stall_timeout = 12s;
+constexpr std::chrono::milliseconds first_pause = 50ms, longest_pause = 1s;
+
+// The highest numbers that a buffer takes.
+constexpr std::uint64_t max_run = (std::uint64_t{1} << 53) - 1;
+constexpr std::uint32_t max_frame = 0xfffffffe;
+
+// An Answer's status is 0 if there was none.
+struct Answer {
+  long status;
+  std::string detail;
+};
+
+// Gives a frame's outcome after one attempt, or nothing if it must be sent again.
+std::optional<Outcome> judge(const Frame& frame, long status) {
+  switch (status) {
+    case 200:
+    case 201:
+      return Outcome::durable;
+    case 410:
+      return Outcome::refused;
+    case 400:
+      // The name is well-formed, so the upload broke off or the bytes did not match. If ours still do, they were harmed on the way.
+      return checksum(frame.data) == frame.checksum ? std::nullopt : std::optional(Outcome::damaged);
+    case 408:
+    case 429:
+      return std::nullopt;
+    default:
+      // A 503 is repeated too. If it was the buffer's refusal and not some proxy's, the next answer is 410.
+      return status == 0 || status >= 500 ? std::nullopt : std::optional(Outcome::rejected);
+  }
+}
+
+// A Connection makes one attempt at a time, and keeps its socket between them.
+class Connection {
+ public:
+  Connection(const Options& options, const std::atomic<bool>& stopping) : options_(options), curl_(curl_easy_init(), curl_easy_cleanup) {
+    if (!curl_) throw std::runtime_error("libcurl cannot start");
+    set(CURLOPT_CUSTOMREQUEST, "PUT");
+    set(CURLOPT_CAINFO, options.ca_file.c_str());
+    set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));  // trust the cluster's authority alone
+    set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+    set(CURLOPT_NOSIGNAL, 1L);
+    set(CURLOPT_UPLOAD_BUFFERSIZE, 1L << 20);
+    set(CURLOPT_CONNECTTIMEOUT, long{connect_timeout.count()});
+    set(CURLOPT_LOW_SPEED_LIMIT, 1L);
+    set(CURLOPT_LOW_SPEED_TIME, long{(options.wait_for_room + stall_timeout).count()});
+    // A machine that has lost power closes no socket. These find that out while we wait for its answer.
+    set(CURLOPT_TCP_KEEPALIVE, 1L);
+    set(CURLOPT_TCP_KEEPIDLE, 1L);
+    set(CURLOPT_TCP_KEEPINTVL, 1L);
+    set(CURLOPT_ERRORBUFFER, error_);
+    set(CURLOPT_WRITEFUNCTION, &append);
+    set(CURLOPT_NOPROGRESS, 0L);
+    set(CURLOPT_XFERINFOFUNCTION, &is_stopping);
+    set(CURLOPT_XFERINFODATA, &stopping);
+  }
+
+  Answer put(const Frame& frame) {
+    const std::string url = options_.buffer_url + "/v1/runs/" + std::to_string(frame.run) + "/streams/" + options_.stream + "/frames/" +
+                            std::to_string(frame.number) + "?wait=" + std::to_string(options_.wait_for_room.count()) + "s";
+    const std::string lines[] = {"Authorization: Bearer " + options_.token, "Butterfly-Checksum: " + frame.checksum,
+                                 "Content-Type: application/octet-stream", "Expect:"};
+    std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, curl_slist_free_all);
+    for (const std::string& line : lines) headers.reset(curl_slist_append(headers.release(), line.c_str()));
+    std::string body;
+    set(CURLOPT_URL, url.c_str());
+    set(CURLOPT_HTTPHEADER, headers.get());
+    set(CURLOPT_WRITEDATA, &body);
+    set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(frame.data.size()));
+    set(CURLOPT_POSTFIELDS, frame.data.empty() ? "" : reinterpret_cast<const char*>(frame.data.data()));  // null would mean standard input
+
+    const CURLcode result = curl_easy_perform(curl_.get());
+    long status = 0;
+    curl_easy_getinfo(curl_.get(), CURLINFO_RESPONSE_CODE, &status);
+    if (status == 0) return {0, error_[0] ? error_ : curl_easy_strerror(result)};
+    const auto problem = nlohmann::json::parse(body, nullptr, false);
+    if (problem.contains("detail") && problem["detail"].is_string()) body = problem["detail"];
+    return {status, "HTTP " + std::to_string(status) + (body.empty() ? "" : ": " + body)};
+  }
+
+ private:
+  template <typename Value>
+  void set(CURLoption option, Value value) {
+    curl_easy_setopt(curl_.get(), option, value);
+  }
+
+  static std::size_t append(char* bytes, std::size_t, std::size_t count, void* body) {
+    static_cast<std::string*>(body)->append(bytes, count);
+    return count;
+  }
+
+  static int is_stopping(void* stopping, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
+    return static_cast<const std::atomic<bool>*>(stopping)->load();
+  }
+
+  const Options& options_;
+  char error_[CURL_ERROR_SIZE] = {};
+  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_;
+};
+
+}  // namespace
+
+std::string checksum(const std::vector<std::uint8_t>& data) {
+  XXH128_canonical_t sum;
+  XXH128_canonicalFromHash(&sum, XXH3_128bits(data.data(), data.size()));
+  std::string digits;
+  for (const unsigned char byte : sum.digest) digits += {"0123456789abcdef"[byte >> 4], "0123456789abcdef"[byte & 15]};
+  return digits;
+}
+
+Frame::Frame(std::uint64_t run, std::uint32_t number, std::vector<std::uint8_t> bytes)
+    : run(run), number(number), data(std::move(bytes)), checksum(butterfly::checksum(data)) {}
+
+const char* to_string(Outcome outcome) {
+  constexpr const char* names[] = {"durable", "refused", "rejected", "damaged", "abandoned"};
+  return names[static_cast<int>(outcome)];
+}
+
+Options Options::load(const std::string& connection_file, const std::string& stream) {
+  try {
+    const auto file = nlohmann::json::parse(std::ifstream(connection_file));
+    Options options;
+    options.stream = stream;
+    options.buffer_url = file.at("streams").at(stream);
+    options.ca_file = std::filesystem::path(connection_file).parent_path() / file.at("ca").get<std::string>();
+    options.token = file.value("token", "");
+    return options;
+  } catch (const nlohmann::json::exception& error) {
+    throw std::runtime_error(connection_file + " is not a connection file with the stream " + stream + ": " + error.what());
+  }
+}
+
+class Sender::State {
+ public:
+  explicit State(Options options) : options_(std::move(options)) {
+    if (!options_.on_outcome || options_.connections == 0 || options_.token.empty() || options_.wait_for_room < 0s) {
+      throw std::invalid_argument("a Sender needs on_outcome, a token, at least one connection, and a wait that is not negative");
+    }
+    if (!std::ifstream(options_.ca_file)) throw std::invalid_argument("cannot read the cluster's CA, " + options_.ca_file);
+    [[maybe_unused]] static const CURLcode once = curl_global_init(CURL_GLOBAL_DEFAULT);
+    for (unsigned i = 0; i < options_.connections; ++i) connections_.emplace_back(options_, stopping_);
+  }
+
+  void start() {
+    for (Connection& connection : connections_) threads_.emplace_back([this, &connection] { work(connection); });
+  }
+
+  ~State() {
+    {
+      const std::lock_guard lock(mutex_);
+      stopping_ = true;
+    }
+    changed_.notify_all();
+    for (std::thread& thread : threads_) thread.join();
+  }
+
+  void send(Frame frame) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return kept_frames_ == 0 || kept_bytes_ + frame.data.size() <= options_.memory; });
+    queue_.push_back(std::move(frame));
+    kept_bytes_ += queue_.back().data.size();
+    ++kept_frames_;
+    changed_.notify_all();
+  }
+
+  void flush() {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return kept_frames_ == 0; });
+  }
+
+ private:
+  // Gives the oldest frame that waits, or nothing once the Sender is stopping and none is left.
+  std::optional<Frame> next() {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return stopping_ || !queue_.empty(); });
+    if (queue_.empty()) return std::nullopt;
+    std::optional<Frame> frame = std::move(queue_.front());
+    queue_.pop_front();
+    return frame;
+  }
+
+  void work(Connection& connection) {
+    while (std::optional<Frame> frame = next()) {
+      const std::size_t size = frame->data.size();
+      const auto [outcome, detail] = deliver(connection, *frame);
+      {
+        const std::lock_guard lock(calling_);
+        options_.on_outcome(std::move(*frame), outcome, detail);
+      }
+      const std::lock_guard lock(mutex_);
+      kept_bytes_ -= size;
+      --kept_frames_;
+      changed_.notify_all();
+    }
+  }
+
+  std::pair<Outcome, std::string> deliver(Connection& connection, const Frame& frame) {
+    if (frame.run > max_run || frame.number > max_frame) return {Outcome::rejected, "its run or its number is too high"};
+    for (auto pause = first_pause; !stopping_; pause = std::min(2 * pause, longest_pause)) {
+      const Answer answer = connection.put(frame);
+      if (const std::optional<Outcome> outcome = judge(frame, answer.status)) return {*outcome, answer.detail};
+      if (options_.on_retry && !stopping_) {
+        const std::lock_guard lock(calling_);
+        options_.on_retry(frame, answer.detail);
+      }
+      std::unique_lock lock(mutex_);
+      changed_.wait_for(lock, pause, [&] { return stopping_.load(); });
+    }
+    return {Outcome::abandoned, "the sender was destroyed before its buffer gave a final answer"};
+  }
+
+  const Options options_;
+  std::deque<Connection> connections_;
+  std::vector<std::thread> threads_;
+  std::mutex calling_;  // held during a callback
+
+  std::mutex mutex_;  // guards the rest
+  std::condition_variable changed_;
+  std::deque<Frame> queue_;
+  std::size_t kept_frames_ = 0, kept_bytes_ = 0;  // in the queue or on their way
+  std::atomic<bool> stopping_ = false;
+};
+
+Sender::Sender(Options options) : state_(std::make_unique<State>(std::move(options))) { state_->start(); }
+Sender::~Sender() = default;
+void Sender::send(Frame frame) { state_->send(std::move(frame)); }
+void Sender::flush() { state_->flush(); }
+
+}  // namespace butterfly
