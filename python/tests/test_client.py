@@ -93,12 +93,18 @@ def test_a_listing_says_what_it_lacks(client, fs):
 
 
 def test_the_manifest_is_the_one_that_export_writes(cluster, client, tmp_path):
-    cluster.command("wait", 2)
+    client.begin_pass(2, "slices", program="plain", groups={"all": ["*"]}, span=2, parameters={"a": "1"}, files={"b": client.upload(b"")})
+    for name in ("prompt", "slices"):
+        cluster.command("wait", 2, "--pass", name)
     cluster.command("export", 2, tmp_path / "run.parquet")
     exported, manifest = pyarrow.parquet.read_table(tmp_path / "run.parquet"), client.manifest(2)
     assert manifest.sort_by("name").to_pylist() == exported.sort_by("name").to_pylist()
     assert manifest.schema.equals(exported.schema)
-    assert sorted(manifest["state"].to_pylist()) == ["lost"] + ["ok"] * 11 + ["saved"] * 11
+    assert sorted(manifest["state"].to_pylist()) == ["lost"] + ["ok"] * 13 + ["saved"] * 11
+
+
+def test_bundles_are_listed(client):
+    assert [(bundle.stream, bundle.start, bundle.stop) for bundle in client.bundles(1)] == [(stream, 0, 3) for stream in client.streams]
 
 
 def test_the_tree(fs, tmp_path):

@@ -4,15 +4,18 @@ import re
 import subprocess
 import sys
 
+import fsspec
 import pytest
 from cluster import REPOSITORY, data_of, take_run
+
+import butterfly
 
 CONVENTIONS = ["plain", "resident", "shared"]
 
 
 @pytest.fixture(scope="module", autouse=True)
 def run_10(cluster):
-    take_run(cluster.client(), 10, 3)
+    take_run(cluster.client(), 10, 3, leave_out=[("s003", 1)])
 
 
 @pytest.mark.parametrize("program", CONVENTIONS)
@@ -27,6 +30,30 @@ def test_one_function_serves_every_convention(client, program):
             "inputs": [],
             "files": {},
         }
+
+
+@pytest.mark.parametrize("program", CONVENTIONS)
+def test_a_task_with_inputs_and_files(client, program):
+    name, gains, fs = f"slices-{program}", client.upload(b"1 2 3"), fsspec.filesystem("butterfly")
+    client.begin_pass(
+        10, name, program=program, groups={"end": ["s002", "s003"]}, span=2, files={"new-gains": gains}, parameters={"files": "new-gains"}
+    )
+    assert client.wait(10, name).failed == 0
+    with pytest.warns(butterfly.GapWarning, match="lack inputs"):
+        first, second = fs.glob(f"runs/10/passes/{name}/streams/*/frames/*")
+    output = json.loads(fs.cat(first))
+    assert (output["task"], output["data"], output["files"]) == ([10, name, "end", 0], "", {"new-gains": "1 2 3"})
+    present = [[stream, frame, data_of(10, stream, frame).decode()] for stream, frame in [("s002", 0), ("s002", 1), ("s003", 0)]]
+    assert output["inputs"] == [*present, ["s003", 1, "lost"]]
+    assert [i.path for i in client.result(10, "end", 0, name).inputs if i.missing] == ["runs/10/streams/s003/frames/1"]
+    assert fs.cat(gains) == b"1 2 3"
+
+    client.begin_pass(10, f"sum-{program}", program=program, input=name, span=0)
+    client.wait(10, f"sum-{program}")
+    assert json.loads(client.get(10, "end", 0, f"sum-{program}"))["inputs"] == [
+        ["end", 0, fs.read_text(first)],
+        ["end", 2, fs.read_text(second)],
+    ]
 
 
 def test_an_exception_fails_its_task_alone(client):

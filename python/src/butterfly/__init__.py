@@ -3,9 +3,10 @@
 from .client import Client
 from .errors import ChecksumError, Error, GapWarning, IncompleteError, NotFoundError, RefusedError, StatusError, UnreachableError
 from .program import Input, Task, serve
-from .types import Catalog, Frame, Gap, Pass, Result, Run, StreamCatalog
+from .types import Bundle, Catalog, Frame, Gap, Pass, PassKeys, Result, ResultInput, Run, StreamCatalog
 
 __all__ = [
+    "Bundle",
     "Catalog",
     "ChecksumError",
     "Client",
@@ -17,8 +18,10 @@ __all__ = [
     "Input",
     "NotFoundError",
     "Pass",
+    "PassKeys",
     "RefusedError",
     "Result",
+    "ResultInput",
     "Run",
     "StatusError",
     "StreamCatalog",

@@ -6,7 +6,7 @@ import re
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from typing import TYPE_CHECKING, Any, Literal, TypeVar
+from typing import TYPE_CHECKING, Literal, TypeVar, Unpack
 from urllib.parse import urlencode
 
 import msgspec
@@ -15,7 +15,7 @@ from urllib3 import BaseHTTPResponse
 
 from .connection import Backoff, Connection, Transient, chunks, lines
 from .errors import ChecksumError, GapWarning, IncompleteError, NotFoundError, RefusedError, StatusError, UnreachableError
-from .types import Catalog, Frame, Pass, Result, Run, StreamCatalog
+from .types import Bundle, Catalog, Frame, Pass, PassKeys, Result, Run, StreamCatalog
 
 if TYPE_CHECKING:
     import pyarrow
@@ -104,15 +104,25 @@ class Client:
             self.run(run)  # a mistyped number has an empty catalog too, and must raise NotFoundError
         return catalog
 
-    def start_run(self, run: int, period: str = "1s", *, program: str | None = None, parameters: Mapping[str, str] | None = None) -> Run:
+    def start_run(self, run: int, period: str = "1s", **prompt: Unpack[PassKeys]) -> Run:
         """Opens a run, and fixes its prompt pass."""
-        return self._call("PUT", _run_path(run), Run, {"period": period, "program": program, "parameters": parameters})
+        return self._call("PUT", _run_path(run), Run, {"period": period, **prompt})
 
     def end_run(self, run: int, frames: int) -> Run:
         """Says that every stream should have the frames from 0 to `frames` - 1."""
         return self._call("POST", f"{_run_path(run)}/end", Run, {"frames": frames})
 
-    # Frames
+    def bundles(self, run: int) -> list[Bundle]:
+        """The bundles of a settled run. They are gigabytes each, so leave copying them to the tools of docs/archive.md."""
+        return self._call("GET", f"{_run_path(run)}/bundles", list[Bundle])
+
+    # Frames and files
+
+    def upload(self, data: bytes) -> str:
+        """Stores a file at both sites, and returns the path by which passes can name it among their `files`."""
+        path = f"files/{_checksum('files', data)}"
+        self._connection.ask(lambda keeper: self._connection.request("PUT", f"{keeper}/v1/{path}", data).drain_conn())
+        return path
 
     def send(self, run: int, stream: str, frame: int, data: bytes, *, wait: float = 4) -> None:
         """Returns once a frame is durable in its buffer. Raises RefusedError if that has no room for `wait` seconds."""
@@ -243,27 +253,23 @@ class Client:
     # Passes
 
     def begin_pass(
-        self,
-        run: int,
-        name: str,
-        *,
-        program: str | None = None,
-        parameters: Mapping[str, str] | None = None,
-        streams: Sequence[str] | None = None,
-        frames: Iterable[int] | None = None,
+        self, run: int, name: str, *, streams: Sequence[str] | None = None, frames: Iterable[int] | None = None, **keys: Unpack[PassKeys]
     ) -> Pass:
         """Processes a run again, or only some `streams` and `frames` of it. Beginning the same pass twice is a success."""
         ranges = None if frames is None else _ranges(frames)
         if ranges == [] or (streams is not None and not streams):
             raise ValueError("the pass would have no frame")  # the cluster takes an empty list for the whole run
-        keys: dict[str, Any] = {"program": program, "parameters": parameters, "streams": streams, "frames": ranges}
-        return self._call("PUT", _run_path(run, name), Pass, keys)
+        return self._call("PUT", _run_path(run, name), Pass, {"streams": streams, "frames": ranges, **keys})
 
     def get_pass(self, run: int, name: str = PROMPT) -> Pass:
         return self._call("GET", _run_path(run, name), Pass)
 
     def control_pass(self, run: int, name: str, action: Literal["pause", "resume", "cancel", "accept-failures"]) -> Pass:
         return self._call("POST", f"{_run_path(run, name)}/{_checked(action)}", Pass)
+
+    def result(self, run: int, stream: str, frame: int, pass_name: str = PROMPT) -> Result:
+        """One result, with its inputs and their checksums."""
+        return self._call("GET", f"{path_of(run, stream, frame, pass_name)}/result", Result)
 
     def results(self, run: int, name: str = PROMPT, *, after: str | None = None, inputs: bool = False) -> Iterator[Result]:
         """The results that are committed so far, each once: from the first, or behind the one whose cursor is `after`.

@@ -16,7 +16,7 @@ from .types import Result
 
 Entry = dict[str, Any]
 
-FILE = re.compile(rf"runs/\d+(/passes/{NAME})?/streams/{NAME}/frames/\d+")
+FILE = re.compile(rf"runs/\d+(/passes/{NAME})?/streams/{NAME}/frames/\d+|files/[0-9a-f]{{32}}")
 
 
 def _file(path: str, size: int, checksum: str | None) -> Entry:
@@ -73,6 +73,9 @@ class ButterflyFileSystem(AbstractFileSystem):
                 names = sorted(self._results(int(run), name))
             case ["runs", run, "passes", name, "streams", stream, "frames"]:
                 results = sorted(self._results(int(run), name).get(stream, []), key=lambda result: result.frame)
+                if partial := [r.frame for r in results if r.missing or r.incomplete or r.replaced_in]:
+                    message = f"{len(partial)} outputs in {path} lack inputs or were replaced: see the result of frame {partial[0]}"
+                    warnings.warn(message, GapWarning, stacklevel=2)
                 return [_file(f"{path}/{r.frame}", r.size, r.checksum) for r in results if r.status == "ok"]
             case _:
                 names = ["frames"]  # info has found that it is a stream

@@ -1,8 +1,21 @@
 """The cluster's answers. The keys are those of /v1/openapi.json, which explains each; any that a newer cluster adds are ignored."""
 
+from collections.abc import Mapping, Sequence
 from datetime import datetime
+from typing import TypedDict
 
 from msgspec import Struct, field
+
+
+class PassKeys(TypedDict, total=False):
+    """What defines a pass. The schema PassSpec in /v1/openapi.json explains each key."""
+
+    program: str
+    parameters: Mapping[str, str]
+    files: Mapping[str, str]
+    groups: Mapping[str, Sequence[str]]
+    span: int
+    input: str
 
 
 class Gap(Struct, frozen=True):
@@ -51,15 +64,28 @@ class Frame(Struct, frozen=True):
     closed: datetime | None = None
 
 
+class Bundle(Struct, frozen=True):
+    """A tar file with the frames from start to stop - 1 of one stream, for an archive."""
+
+    path: str
+    archive_path: str
+    stream: str
+    start: int = field(name="from")
+    stop: int = field(name="to")
+    size: int
+    adler32: str
+
+
 class ResultInput(Struct, frozen=True):
-    """A frame or an output that a result was made from, or had to do without."""
+    """A frame or an output that a result was made from or, if it is `missing`, had to do without."""
 
     path: str
     missing: bool = False
+    checksum: str | None = None
 
 
 class Result(Struct, frozen=True):
-    """The one committed outcome of a task. Its status is "ok" or "failed"."""
+    """The one committed outcome of a task, which is "ok" or "failed". `stream` is the task's group, and `frame` the first of its span."""
 
     stream: str
     frame: int
@@ -69,16 +95,20 @@ class Result(Struct, frozen=True):
     program_id: str
     size: int
     work_s: float
-    cursor: str
+    missing: int
+    cursor: str = ""
+    inputs: list[ResultInput] = []
+    incomplete: bool = False
+    redo: str | None = None
     worker: str | None = None
     error: str | None = None
+    stderr: str | None = None
     checksum: str | None = None
     adler32: str | None = None
     output_lost: bool = False
     replaced_in: str | None = None
     closed: datetime | None = None
     committed: datetime | None = None
-    inputs: list[ResultInput] = []
 
 
 class Pass(Struct, frozen=True):
@@ -98,6 +128,9 @@ class Pass(Struct, frozen=True):
     parameters: dict[str, str] = {}
     files: dict[str, str] = {}
     file_checksums: dict[str, str] = {}
+    groups: dict[str, list[str]] = {}
+    span: int | None = None
+    input: str | None = None
     incomplete: str | None = None
     stalled: str | None = None
     waiting: str | None = None
