@@ -70,6 +70,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Inputs and files](inputs-and-files.md) | Inputs in scratch files; a file is named by its checksum, and belongs to no run | A task of 1.2 GB with a 1 GB file took its worker to 48 MB of memory |
 | [Reads that yield](reads-that-yield.md) | Read when the redirect is followed, a piece at a time | With 32 readers, the median wait fell from 11.1 s to 1.5 s |
 | [Client failover](client-failover.md) | A 404 stands only when every keeper that answers says it | A 5 s grace was outlasted under load |
+| [Python, C++ and OpenAPI](other-languages.md) | Listings are held to the catalog; a sender stops only at a final answer; the description is written by hand, and checked twice | 150 MB/s through a restart of the buffer, with a worst wait of 4.3 s |
 | [The dashboard](dashboard.md) | One judgement, in Go; the page only draws | The map of a whole run is 21 kB |
 | [WebDAV](webdav.md) | Sixty lines, not the library | davix and gfal2 could list nothing through the library |
 | [The archive](archive.md) | Bundles are worked out, never stored; a deletion names only the frames in those that the archive has | A bundle is laid out in 2.7 ms, with no frame read. Tape was only a stand-in |

@@ -1,11 +1,16 @@
 package keeper
 
 import (
+	"cmp"
+	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/openapi"
 	"github.com/halcyon-daq/butterfly/internal/keeper/web"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -25,6 +30,7 @@ func (k *keeper) route() {
 		one    = frames + "/{frame}"
 	)
 	web.Serve(k.Server)
+	openapi.Serve(k.Server)
 	k.handle("GET /v1/status", auth.Read, k.viewReady, k.getStatus)
 	k.handle("GET /v1/overview", auth.Read, k.viewReady, k.getOverview)
 	k.handle("GET /v1/runs", auth.Read, k.viewReady, k.getRuns)
@@ -56,7 +62,7 @@ func (k *keeper) route() {
 func (k *keeper) handle(pattern string, scope auth.Scope, ready func() error, answer handler) {
 	k.Server.Public(pattern, scope, func(w http.ResponseWriter, r *http.Request) error {
 		t, err := parseTarget(r)
-		if err != nil {
+		if err := cmp.Or(err, checkFlags(r.URL.Query())); err != nil {
 			return wire.Errorf(http.StatusBadRequest, "%w", err)
 		}
 		if err := await(r.Context(), ready); err != nil {
@@ -89,6 +95,16 @@ func (k *keeper) vouched(answer handler) handler {
 		}
 		return answer(w, r, t)
 	}
+}
+
+// checkFlags refuses a flag that is neither true nor false. Handlers would take `local=1`, or Python's `follow=True`, for false.
+func checkFlags(query url.Values) error {
+	for _, name := range []string{"accept_loss", "follow", "force", "inputs", "local", "now", "skip_archive_check"} {
+		if values := query[name]; len(values) > 1 || len(values) == 1 && values[0] != "true" && values[0] != "false" {
+			return fmt.Errorf("give %s once, as true or false, and not as %.40q", name, strings.Join(values, ","))
+		}
+	}
+	return nil
 }
 
 func parseTarget(r *http.Request) (t target, err error) {

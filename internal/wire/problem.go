@@ -96,7 +96,28 @@ func ReadJSON(r *http.Request, v any) error {
 	if err := cmp.Or(json.Unmarshal(text, new(json.RawMessage)), decoder.Decode(v)); err != nil { // a Decoder ignores what follows a value
 		return Errorf(http.StatusBadRequest, "the body is not JSON, or has a key or a value that is not supported: %.200s", err.Error())
 	}
+	if hasStrayNull(text) {
+		return Errorf(http.StatusBadRequest, "the body is null, or has a null inside one of its values")
+	}
 	return nil
+}
+
+// hasStrayNull finds a null anywhere but as the value of one of the body's own keys, where it means that
+// the key is absent. Elsewhere it would be decoded as a zero, and a parameter that is null would pass for an empty one.
+func hasStrayNull(text []byte) bool {
+	tokens := json.NewDecoder(bytes.NewReader(text))
+	for depth := 0; ; {
+		switch token, err := tokens.Token(); {
+		case err != nil:
+			return false
+		case token == nil && depth != 1:
+			return true
+		case token == json.Delim('{') || token == json.Delim('['):
+			depth++
+		case token == json.Delim('}') || token == json.Delim(']'):
+			depth--
+		}
+	}
 }
 
 func readBounded(body io.Reader, limit int64) ([]byte, error) {

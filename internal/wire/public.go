@@ -12,6 +12,7 @@ import (
 
 // Public serves a ServeMux pattern to clients whose bearer token has the scope.
 func (s *Server) Public(pattern string, scope auth.Scope, fn func(http.ResponseWriter, *http.Request) error) {
+	s.public[pattern] = scope
 	if scope == auth.None {
 		s.handle(pattern, fn)
 		return
@@ -41,6 +42,9 @@ func (s *Server) Public(pattern string, scope auth.Scope, fn func(http.ResponseW
 		return fn(w, r.WithContext(context.WithValue(r.Context(), bearerKey{}, bearer.Name)))
 	})
 }
+
+// PublicRoutes gives the patterns that Public has been called with, and their scopes.
+func (s *Server) PublicRoutes() map[string]auth.Scope { return s.public }
 
 type bearerKey struct{}
 

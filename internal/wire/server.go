@@ -40,6 +40,7 @@ type Server struct {
 	tokens     *auth.Tokens
 	log        *slog.Logger
 	mux        *http.ServeMux
+	public     map[string]auth.Scope
 	versionLog rate.Sometimes
 	limiter    limiter
 	places     places
@@ -48,7 +49,7 @@ type Server struct {
 // NewServer makes a server with no handlers.
 func NewServer(config *cluster.Config, identity *auth.Identity, tokens *auth.Tokens, log *slog.Logger) *Server {
 	return &Server{
-		config: config, identity: identity, tokens: tokens, log: log, mux: http.NewServeMux(),
+		config: config, identity: identity, tokens: tokens, log: log, mux: http.NewServeMux(), public: map[string]auth.Scope{},
 		versionLog: rate.Sometimes{Interval: time.Minute}, limiter: limiter{limitOf: config.Limit}, places: places{taken: map[account]int{}},
 	}
 }

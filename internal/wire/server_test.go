@@ -117,8 +117,13 @@ func TestListenWhereTheAddressIsNotThisMachines(t *testing.T) {
 func TestReadJSON(t *testing.T) {
 	for body, status := range map[string]int{
 		`{"frames": 1}`: 0, ``: 0, `{"frames": "1"}`: 400, `{} {}`: 400, `{"frames": 1`: 400, strings.Repeat(" ", maxJSON+1): 413,
+		`null`: 400, `{"frames": null}`: 0, `{"parameters": {"gain": null}}`: 400, `{"streams": ["a", null]}`: 400,
 	} {
-		var v struct{ Frames int }
+		var v struct {
+			Frames     int
+			Parameters map[string]string
+			Streams    []string
+		}
 		if err := ReadJSON(httptest.NewRequest("POST", "/", strings.NewReader(body)), &v); Status(err) != status {
 			t.Errorf("%.20q: %v, want status %d", body, err, status)
 		}

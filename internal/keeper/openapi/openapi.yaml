@@ -1,0 +1,744 @@
+openapi: 3.1.0
+info:
+  title: Butterfly
+  version: "1"
+  description: |
+    Frames are sent to their stream's buffer. All else is asked of any keeper, at either site. The connection file has the addresses.
+
+    Every request is safe to repeat. After no answer or a 5xx, ask the site's other keepers, and then the other site.
+    A 404 stands only when every keeper that answers has said it. Answers may gain keys. A request with an unknown key is refused, and a key that is null counts as absent.
+
+    Keepers also show the paths of frames and outputs as a read-only WebDAV tree (RFC 4918), which is not described here.
+servers: [{url: /, description: This keeper}]
+security: [{token: []}]
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: A static token of the cluster or a WLCG token. Each operation names the scope that it needs.}
+
+  parameters:
+    run: {name: run, in: path, required: true, schema: {$ref: "#/components/schemas/RunNumber"}, example: 1}
+    pass: {name: pass, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}, example: prompt}
+    stream: {name: stream, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}, example: s000}
+    frame: {name: frame, in: path, required: true, schema: {$ref: "#/components/schemas/FrameNumber"}, example: 0}
+    local: {name: local, in: query, schema: {type: boolean}, description: "Serve this site's own copy, or answer 404"}
+    range: {name: Range, in: header, schema: {type: string}, example: bytes=0-3, description: One byte range or several}
+
+  headers:
+    Checksum: {required: true, schema: {$ref: "#/components/schemas/Checksum"}, description: "Of all the bytes, also in the answer to a range"}
+
+  responses:
+    Malformed: {description: The request is malformed, content: &problem {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
+    NoToken: {description: "The token is absent, unknown, expired or revoked", content: *problem}
+    OutOfScope: {description: The token does not allow this, content: *problem}
+    NotFound: {description: "This node knows of no such run, pass, stream or frame", content: *problem}
+    Conflict: {description: It contradicts what was done before. The detail says what to do, content: *problem}
+    Gone: {description: "The run was deleted, or the bytes were destroyed", content: *problem}
+    TooLarge: {description: The body is too large, content: *problem}
+    OverLimit:
+      description: The token is over its limit at this node. Ask the same node again later
+      headers: {Retry-After: {required: true, schema: {type: integer}, description: In seconds}}
+      content: *problem
+    Unavailable: {description: This node cannot answer now. Ask another, content: *problem}
+    Run: {description: The run as it now stands, content: {application/json: {schema: {$ref: "#/components/schemas/Run"}}}}
+    Pass: {description: The pass as it now stands, content: {application/json: {schema: {$ref: "#/components/schemas/Pass"}}}}
+    Text: {description: Plain text, content: {text/plain: {schema: {type: string}}}}
+
+  x-answers: # sets of answers, for the operations below to share
+    - &refusals
+      "400": {$ref: "#/components/responses/Malformed"}
+      "401": {$ref: "#/components/responses/NoToken"}
+      "403": {$ref: "#/components/responses/OutOfScope"}
+      "429": {$ref: "#/components/responses/OverLimit"}
+      "503": {$ref: "#/components/responses/Unavailable"}
+    - &ofRun
+      <<: *refusals
+      "404": {$ref: "#/components/responses/NotFound"}
+      "410": {$ref: "#/components/responses/Gone"}
+    - &ofChange
+      <<: *ofRun
+      "409": {$ref: "#/components/responses/Conflict"}
+      "413": {$ref: "#/components/responses/TooLarge"}
+    - &ofRunChange {<<: *ofChange, "200": {$ref: "#/components/responses/Run"}}
+    - &ofPassChange {<<: *ofChange, "200": {$ref: "#/components/responses/Pass"}}
+    - &ofRead
+      <<: *ofRun
+      "307": &toStore
+        description: Go to a store. Its address is good for a minute, and needs no token. The answers 200, 206 and 416 are the store's
+        headers: {Location: {required: true, schema: {type: string}}}
+      "200":
+        description: The bytes. A store verifies each block before it sends it, and breaks the answer off if it finds no good copy
+        headers:
+          Butterfly-Checksum: {$ref: "#/components/headers/Checksum"}
+          Digest: {required: true, schema: {type: string, pattern: "^adler32=[0-9a-f]{8}$"}}
+        content: {application/octet-stream: {}}
+      "206":
+        description: The ranges that were asked for
+        headers: {Butterfly-Checksum: {$ref: "#/components/headers/Checksum"}}
+        content: {application/octet-stream: {}, multipart/byteranges: {}}
+      "416": &badRange {description: The range is malformed or beyond the end, content: {text/plain: {}}}
+
+  schemas:
+    RunNumber: {type: integer, minimum: 0, maximum: 9007199254740991}
+    FrameNumber: {type: integer, minimum: 0, maximum: 4294967294, description: Frames count from 0 in each run and stream}
+    FrameCount: {type: integer, minimum: 0, maximum: 4294967295}
+    Count: {type: integer, minimum: 0}
+    Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$"}
+    Time: {type: string, format: date-time}
+    Duration: {type: string, pattern: "^([-+]?(0|([0-9]*\\.?[0-9]*(ns|us|µs|μs|ms|s|m|h))+))?$", description: "As in Go: 30s, 1.5s or 1m30s", examples: [1s]}
+    Checksum: {type: string, pattern: "^[0-9a-f]{32}$", description: "A frame's XXH3-128, as `xxhsum -H2` prints it, or the first half of an output's SHA-256"}
+    Adler32: {type: string, pattern: "^[0-9a-f]{8}$"}
+    FrameState: {enum: [unknown, buffered, held, saved, lost], description: Only a frame that is saved would survive the loss of a site}
+    Ranges: {type: array, items: {$ref: "#/components/schemas/Range"}}
+    Parameters:
+      type: object
+      description: For the program. At most 64 KiB in all
+      propertyNames: {$ref: "#/components/schemas/Name"}
+      additionalProperties: {type: string}
+    Files:
+      type: object
+      description: Paths below /v1/ of outputs or uploaded files. The program finds each at $BUTTERFLY_FILE_NAME
+      propertyNames: {$ref: "#/components/schemas/Name"}
+      additionalProperties: {type: string}
+    Groups:
+      type: object
+      description: "Lists of streams, in which * matches as in a shell. A task is one group over one span. By default each stream is a group"
+      additionalProperties: {type: array, items: {type: string}}
+    Span: {$ref: "#/components/schemas/FrameCount", description: "The frames of each stream in a task, from a multiple of this on. It is 1 by default, and 0 is the whole run"}
+
+    Problem:
+      type: object
+      description: A problem document of RFC 9457
+      required: [title, status, detail]
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string, description: "For a person: what is wrong, and often what to do"}
+
+    Range:
+      type: object
+      description: "{from: 4, to: 7} is the frames 4, 5 and 6"
+      additionalProperties: false
+      required: [to]
+      properties:
+        from: {$ref: "#/components/schemas/FrameNumber", default: 0}
+        to: {$ref: "#/components/schemas/FrameCount"}
+
+    RunSpec:
+      type: object
+      additionalProperties: false
+      required: [period]
+      examples: [{period: 1s}]
+      properties:
+        period: {$ref: "#/components/schemas/Duration", description: The time between a stream's frames}
+        program: {type: string, description: This and the keys below are the prompt pass's}
+        parameters: {$ref: "#/components/schemas/Parameters"}
+        files: {$ref: "#/components/schemas/Files"}
+        groups: {$ref: "#/components/schemas/Groups"}
+        span: {$ref: "#/components/schemas/Span"}
+        input: {const: "", description: The prompt pass always reads the raw frames}
+
+    RunEnd:
+      type: object
+      additionalProperties: false
+      required: [frames]
+      properties:
+        frames: {$ref: "#/components/schemas/FrameCount", description: The length of every stream}
+        check: {type: boolean, description: "Refuse a length that is not that of the longest stream. If it is, correct an earlier end"}
+        force: {type: boolean, description: Take the length whatever has been seen. Frames that never arrive are recorded as lost}
+
+    Run:
+      type: object
+      required: [run, ended, settled, known, saved, held, buffered, lost, owed, owed_bytes, passes]
+      properties:
+        run: {$ref: "#/components/schemas/RunNumber"}
+        period: {type: string}
+        opened: {$ref: "#/components/schemas/Time"}
+        live: {type: boolean, description: "The detector is taking this run, or else took it last"}
+        ended: {type: boolean}
+        frames: {$ref: "#/components/schemas/FrameCount", description: "The length of each stream, once the run has ended"}
+        settled: {type: boolean, description: "The run has ended, and every frame is saved or lost"}
+        deleted: {$ref: "#/components/schemas/Time"}
+        grace_s: {type: number, description: For about how much longer the deletion can be undone}
+        purged: {type: boolean, description: It can no longer be undone}
+        archive: {type: string, description: "Of a deleted run, whether the archive was checked or the check was skipped, and by whom"}
+        late: {$ref: "#/components/schemas/Count", description: "Frames that the deletion did not see, which are kept"}
+        late_frames: {type: object, additionalProperties: {type: string}, description: "Those frames by stream, in the form 0-4,9"}
+        known: {$ref: "#/components/schemas/Count", description: The frames that should exist. The next four count them by state}
+        saved: {$ref: "#/components/schemas/Count"}
+        held: {$ref: "#/components/schemas/Count"}
+        buffered: {$ref: "#/components/schemas/Count"}
+        lost: {$ref: "#/components/schemas/Count"}
+        beyond_end: {$ref: "#/components/schemas/Count", description: See the catalog}
+        rejected: {$ref: "#/components/schemas/Count", description: See the catalog}
+        owed: {type: object, additionalProperties: {type: integer}, description: "For each site, the frames that exist and that it does not have"}
+        owed_bytes: {type: object, additionalProperties: {type: integer}}
+        passes: {type: array, items: {$ref: "#/components/schemas/Pass"}}
+
+    Catalog:
+      type: object
+      required: [site, run, as_of, ended, settled, streams]
+      properties:
+        site: {$ref: "#/components/schemas/Name"}
+        run: {$ref: "#/components/schemas/RunNumber"}
+        as_of: {$ref: "#/components/schemas/Time", description: When the site last heard from the node that has been silent for longest}
+        ended: {type: boolean}
+        settled: {type: boolean}
+        streams: {type: array, items: {$ref: "#/components/schemas/StreamCatalog"}}
+
+    StreamCatalog:
+      type: object
+      required: [stream, known, saved_prefix, settled_prefix, unsaved, missing]
+      properties:
+        stream: {$ref: "#/components/schemas/Name"}
+        known: {$ref: "#/components/schemas/FrameCount", description: "The frames below it should exist, as far as the site has heard"}
+        saved_prefix: {$ref: "#/components/schemas/FrameCount", description: The first frame that is not saved}
+        settled_prefix: {$ref: "#/components/schemas/FrameCount", description: The first frame that is neither saved nor lost}
+        unsaved: {type: array, items: {$ref: "#/components/schemas/Gap"}, description: Every frame below `known` that is not known to be saved}
+        missing: {type: array, items: {$ref: "#/components/schemas/Gap"}, description: Every frame below `known` of which this site has no good copy}
+        conflicts: {$ref: "#/components/schemas/Ranges", description: Frames under whose name different bytes were sent. All are kept}
+        beyond_end: {$ref: "#/components/schemas/Ranges", description: "Frames past the run's end. They are kept, but not counted or processed"}
+        rejected: {$ref: "#/components/schemas/Ranges", description: Frames under whose name other bytes were sent after the end. Those were not kept}
+
+    Gap:
+      type: object
+      required: [from, to]
+      properties:
+        from: {$ref: "#/components/schemas/FrameNumber"}
+        to: {$ref: "#/components/schemas/FrameCount"}
+        state: {$ref: "#/components/schemas/FrameState"}
+        reason: {type: string, description: "Why they were lost. Under `missing` it is at_other_site, in_buffer, lost or unknown"}
+        lost_at: {$ref: "#/components/schemas/Time"}
+
+    Frame:
+      type: object
+      required: [frame, size, checksum, adler32]
+      properties:
+        frame: {$ref: "#/components/schemas/FrameNumber"}
+        size: {$ref: "#/components/schemas/Count"}
+        checksum: {$ref: "#/components/schemas/Checksum"}
+        adler32: {$ref: "#/components/schemas/Adler32"}
+        closed: {$ref: "#/components/schemas/Time", description: When it reached its buffer}
+
+    PassSpec:
+      type: object
+      additionalProperties: false
+      examples: [{parameters: {gain: "2"}, streams: [s000], frames: [{from: 0, to: 2}], span: 2}]
+      properties: &passKeys
+        program: {type: string, default: prompt, description: One of the cluster file's programs}
+        parameters: {$ref: "#/components/schemas/Parameters"}
+        files: {$ref: "#/components/schemas/Files"}
+        groups: {$ref: "#/components/schemas/Groups"}
+        span: {$ref: "#/components/schemas/Span"}
+        input: {type: string, description: "Another pass of the run, whose outputs are read in place of the frames. Its groups are then the streams"}
+        file_checksums: {type: object, additionalProperties: {type: string}, description: The cluster fills these in. Each file is then also at files/CHECKSUM}
+        redoes: {type: string, description: "Another pass of the run, whose program, build and parameters this one takes, and whose lost outputs it replaces"}
+        streams: {type: array, items: {$ref: "#/components/schemas/Name"}, description: Only these streams or groups}
+        frames: {$ref: "#/components/schemas/Ranges", description: Only the tasks that have any of these frames}
+        only: {type: object, additionalProperties: {$ref: "#/components/schemas/Ranges"}, description: Only these frames of these streams}
+
+    Pass:
+      type: object
+      required: [run, name, state, due, done, failed, lost, outputs_lost, outputs_unreadable, complete]
+      properties:
+        <<: *passKeys
+        run: {$ref: "#/components/schemas/RunNumber"}
+        name: {$ref: "#/components/schemas/Name"}
+        state: {enum: [running, paused, stalled, cancelled, complete]}
+        program_id: {type: string, description: The build of the program that the pass keeps to}
+        builds: {type: object, additionalProperties: {type: integer}, description: How many workers have each build}
+        accept_failures: {type: boolean}
+        due: {$ref: "#/components/schemas/Count", description: "The results that it should have, for the frames known so far"}
+        done: {$ref: "#/components/schemas/Count", description: "The results that it has, with the failures"}
+        failed: {$ref: "#/components/schemas/Count"}
+        lost: {$ref: "#/components/schemas/Count", description: Frames that get no result because they are lost}
+        outputs_lost: {$ref: "#/components/schemas/Count"}
+        outputs_unreadable: {$ref: "#/components/schemas/Count", description: "Outputs that no store can serve now, and that have no replacement"}
+        complete: {type: boolean, description: "The run has ended, every frame has a result or is lost, and no output is unreadable"}
+        incomplete: {type: string, description: Why it is not complete}
+        stalled: {type: string, description: Why it cannot go on}
+        conflict: {type: boolean, description: It is stalled because it began otherwise than its run was opened}
+        waiting: {type: string, description: Why a prompt pass has not begun}
+
+    BuildSwitch:
+      type: object
+      additionalProperties: false
+      required: [program_id]
+      properties:
+        program_id: {type: string, minLength: 1}
+
+    Result:
+      type: object
+      description: The one committed outcome of a task. `stream` is the task's group, and `frame` the first of its span
+      required: [stream, frame, status, attempt, site, program_id, missing, size, work_s]
+      properties:
+        stream: {$ref: "#/components/schemas/Name"}
+        frame: {$ref: "#/components/schemas/FrameNumber"}
+        status: {enum: [ok, failed]}
+        attempt: {type: string, description: The attempt that won}
+        site: {type: string}
+        worker: {type: string}
+        program_id: {type: string, description: The build of the program that made it}
+        error: {type: string, description: Why it failed}
+        stderr: {type: string, description: The end of the standard error of a program that succeeded}
+        missing: {$ref: "#/components/schemas/Count", description: The inputs that the task had to do without}
+        incomplete: {type: boolean, description: "One of those has turned up since, or the run turned out to be longer"}
+        redo: {type: string, description: The command that processes an incomplete task again}
+        inputs: {type: array, items: {$ref: "#/components/schemas/Input"}, description: Only where they are asked for}
+        size: {$ref: "#/components/schemas/Count", description: The output's}
+        checksum: {$ref: "#/components/schemas/Checksum"}
+        adler32: {$ref: "#/components/schemas/Adler32"}
+        output_lost: {type: boolean, description: Every copy of the output was destroyed}
+        replaced_in: {$ref: "#/components/schemas/Name", description: The pass to read the same stream and frame from while this output cannot be read or is incomplete}
+        closed: {$ref: "#/components/schemas/Time", description: When the task's last frame reached its buffer}
+        committed: {$ref: "#/components/schemas/Time"}
+        work_s: {type: number, description: For how long the attempt ran}
+        cursor: {type: string, description: "Given as `after` to either site, it resumes a listing behind this result"}
+
+    Input:
+      type: object
+      required: [path]
+      properties:
+        path: {type: string, description: "Below /v1/, of a frame or an output"}
+        missing: {type: boolean, description: The task had to do without it}
+        checksum: {$ref: "#/components/schemas/Checksum", description: "Not in listings, and of a frame only if a store that has it answers"}
+
+    Bundle:
+      type: object
+      description: A tar file with a range of one stream's frames, for an archive
+      required: [path, archive_path, stream, from, to, size, adler32]
+      properties:
+        path: {type: string, description: "Where either site serves it, below /v1/"}
+        archive_path: {type: string, description: "Where it belongs, below the archive's address"}
+        stream: {$ref: "#/components/schemas/Name"}
+        from: {$ref: "#/components/schemas/FrameNumber"}
+        to: {$ref: "#/components/schemas/FrameCount"}
+        size: {$ref: "#/components/schemas/Count"}
+        adler32: {$ref: "#/components/schemas/Adler32"}
+
+    Story:
+      type: object
+      required: [run, stream, frame, state, copies, passes]
+      properties:
+        run: {$ref: "#/components/schemas/RunNumber"}
+        stream: {$ref: "#/components/schemas/Name"}
+        frame: {$ref: "#/components/schemas/FrameNumber"}
+        state: {$ref: "#/components/schemas/FrameState"}
+        why: {type: string, description: Explains any state but saved at both sites}
+        copies: {type: array, items: {$ref: "#/components/schemas/Copy"}}
+        passes: {type: array, items: {$ref: "#/components/schemas/Processing"}}
+
+    Copy:
+      type: object
+      required: [node, location, mark]
+      properties:
+        node: {type: string}
+        location: {type: string}
+        mark: {type: string, description: Why the machine keeps it}
+        size: {$ref: "#/components/schemas/Count"}
+        checksum: {$ref: "#/components/schemas/Checksum"}
+        adler32: {$ref: "#/components/schemas/Adler32"}
+        closed: {$ref: "#/components/schemas/Time"}
+        unreachable: {type: boolean, description: "The machine did not answer, and this is what it last said"}
+
+    Processing:
+      type: object
+      required: [pass]
+      properties:
+        pass: {$ref: "#/components/schemas/Name"}
+        result: {$ref: "#/components/schemas/Result"}
+        attempts: {type: array, items: {$ref: "#/components/schemas/Attempt"}}
+        waiting: {type: string, description: Why there is no result yet}
+
+    Attempt:
+      type: object
+      required: [attempt, worker, state]
+      properties:
+        attempt: {type: string}
+        worker: {type: string}
+        state: {type: string, description: "running, failed, expired, returned or finished"}
+        error: {type: string}
+
+    Status:
+      type: object
+      description: The other keys are figures for the dashboard and for `butterfly status`, and may change. For monitoring, use /metrics
+      required: [site, keeper, as_of, nodes, runs, health]
+      properties:
+        site: {type: string}
+        keeper: {type: string}
+        as_of: {$ref: "#/components/schemas/Time"}
+        ledger_problem: {type: string, description: Why no result can be committed}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, location, role, up]
+            properties: {name: {type: string}, location: {type: string}, role: {type: string}, up: {type: boolean}}
+        runs: {type: array, items: {$ref: "#/components/schemas/Run"}, description: "The newest few, and all that are unfinished"}
+        health:
+          type: object
+          properties:
+            verdicts:
+              type: [array, "null"]
+              items:
+                type: object
+                required: [topic, level, headline]
+                properties: {topic: {type: string}, level: {enum: [fine, warning, alarm]}, headline: {type: string}}
+
+    RevokeRequest:
+      type: object
+      additionalProperties: false
+      required: [name]
+      examples: [{name: "token:reader", dry_run: true}]
+      properties:
+        name: {type: string, minLength: 1, description: "NODE, NODE/JOB or token:NAME. Its present credential and all earlier ones are revoked"}
+        keep: {type: string, description: "A newer token, or a newer certificate in PEM. Only those that were issued before it are revoked"}
+        dry_run: {type: boolean}
+
+    Revoked:
+      type: object
+      required: [name, serial]
+      properties: &revokedKeys
+        name: {type: string}
+        serial: {type: integer, description: Credentials up to and including this one are shut out}
+        issued: {$ref: "#/components/schemas/Time"}
+
+    Revocation:
+      type: object
+      required: [name, serial, already, sites, unreached]
+      properties:
+        <<: *revokedKeys
+        already: {type: boolean, description: It was revoked before}
+        warning: {type: string, description: What the cluster lacks without that credential}
+        sites: {type: [array, "null"], items: {type: string}, description: Those at which a keeper has heard of it}
+        unreached: {type: [array, "null"], items: {type: string}, description: The nodes that will hear of it when they are back}
+
+    Restored:
+      type: object
+      required: [passes, results]
+      properties:
+        passes: {$ref: "#/components/schemas/Count"}
+        results: {$ref: "#/components/schemas/Count"}
+        doubts: {type: array, items: {type: string}, description: Why results may have been lost}
+
+paths:
+  /v1/runs:
+    get:
+      operationId: listRuns
+      summary: One page of the runs, the highest number first. The page after the last is empty
+      security: &read [{token: [read]}]
+      parameters: [{name: before, in: query, schema: {$ref: "#/components/schemas/RunNumber"}, description: Only runs with lower numbers}]
+      responses:
+        <<: *refusals
+        "200":
+          description: The runs
+          headers: {Link: {schema: {type: string}, description: "The next page, if there is one"}}
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Run"}}}}
+
+  /v1/runs/{run}:
+    parameters: &run [{$ref: "#/components/parameters/run"}]
+    get:
+      operationId: getRun
+      summary: A run, with its frames counted by state. A run that was deleted says so
+      security: *read
+      responses: {<<: *ofRun, "200": {$ref: "#/components/responses/Run"}}
+    put:
+      operationId: startRun
+      summary: Open a run, and fix its prompt pass. The answer is 202 if the ledger could not confirm that pass
+      security: &control [{token: [control]}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RunSpec"}}}}
+      responses: {<<: *ofRunChange, "201": {$ref: "#/components/responses/Run"}, "202": {$ref: "#/components/responses/Run"}}
+    delete:
+      operationId: deleteRun
+      summary: Hide a run at both sites. It is removed for good after the cluster's delete_grace
+      security: &admin [{token: [admin]}]
+      parameters:
+        - {name: force, in: query, schema: {type: boolean}, description: "Also if it has not ended, settled or been processed"}
+        - {name: now, in: query, schema: {type: boolean}, description: Cut short the grace of a run that is already deleted}
+        - {name: skip_archive_check, in: query, schema: {type: boolean}, description: Also if the archive may lack frames. The run's record says who did so}
+      responses: *ofRunChange
+
+  /v1/runs/{run}/end:
+    parameters: *run
+    post:
+      operationId: endRun
+      summary: Say how many frames every stream should have
+      security: *control
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RunEnd"}}}}
+      responses: *ofRunChange
+
+  /v1/runs/{run}/reopen:
+    parameters: *run
+    post: {operationId: reopenRun, summary: Withdraw a run's end, security: *control, responses: *ofRunChange}
+
+  /v1/runs/{run}/undelete:
+    parameters: *run
+    post: {operationId: undeleteRun, summary: Undo a deletion while its grace lasts, security: *admin, responses: *ofRunChange}
+
+  /v1/runs/{run}/catalog:
+    parameters: *run
+    get:
+      operationId: getCatalog
+      summary: Every gap of a run, as this site knows them. For a run that it has not heard of, it knows of no frame
+      security: *read
+      responses:
+        <<: *ofRun
+        "200": {description: The catalog, content: {application/json: {schema: {$ref: "#/components/schemas/Catalog"}}}}
+
+  /v1/runs/{run}/streams/{stream}/frames:
+    parameters: [{$ref: "#/components/parameters/run"}, {$ref: "#/components/parameters/stream"}]
+    get:
+      operationId: listFrames
+      summary: The frames of a stream that this site can serve now, in order. Only the catalog says which it leaves out
+      security: *read
+      responses:
+        <<: *ofRun
+        "200": {description: A JSON line for each frame, content: {application/jsonl: {schema: {type: array, items: {$ref: "#/components/schemas/Frame"}}}}}
+
+  /v1/runs/{run}/streams/{stream}/frames/{frame}:
+    parameters: &frame [{$ref: "#/components/parameters/run"}, {$ref: "#/components/parameters/stream"}, {$ref: "#/components/parameters/frame"}]
+    get:
+      operationId: getFrame
+      summary: A frame's bytes, from the other site if need be
+      security: *read
+      parameters: &ofBytes [{$ref: "#/components/parameters/local"}, {$ref: "#/components/parameters/range"}]
+      responses: *ofRead
+    put:
+      operationId: sendFrame
+      summary: Hand a frame to its stream's buffer. Keep it, and send it again, until the answer is 200 or 201
+      servers: [{url: "https://{buffer}", description: The stream's buffer, variables: {buffer: {default: "localhost:7001"}}}]
+      security: [{token: [write]}]
+      parameters:
+        - {name: wait, in: query, schema: {$ref: "#/components/schemas/Duration"}, description: How long a full buffer may wait for room}
+        - {name: Butterfly-Checksum, in: header, schema: {type: string, pattern: "^([0-9a-fA-F]{32})?$"}, description: The XXH3-128. Other bytes get 400}
+        - {name: Digest, in: header, schema: {type: string}, description: "If it has `adler32=` and 8 hexadecimal digits, other bytes get 400"}
+      requestBody: {content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+      responses:
+        <<: *refusals
+        "200": {description: The same bytes were sent before, headers: {Butterfly-Checksum: {$ref: "#/components/headers/Checksum"}}}
+        "201": {description: It is durable in the buffer. The catalog says when it is saved, headers: {Butterfly-Checksum: {$ref: "#/components/headers/Checksum"}}}
+        "404": {description: This buffer does not take the stream, content: *problem}
+        "409": {description: Other bytes were sent under this name, content: *problem}
+        "410": {description: "It was refused before, and has a loss record", content: *problem}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "500": {description: The buffer's disk failed. Send it again, content: *problem}
+        "503": {description: "There was no room. It is refused for good, with a loss record", content: *problem}
+
+  /v1/runs/{run}/streams/{stream}/frames/{frame}/story:
+    parameters: *frame
+    get:
+      operationId: getStory
+      summary: All that this site knows of one frame
+      security: *read
+      responses:
+        <<: *ofRun
+        "200": {description: Its copies and its results, content: {application/json: {schema: {$ref: "#/components/schemas/Story"}}}}
+
+  /v1/runs/{run}/passes/{pass}:
+    parameters: &pass [{$ref: "#/components/parameters/run"}, {$ref: "#/components/parameters/pass"}]
+    get:
+      operationId: getPass
+      summary: A pass, and how far it has got
+      security: *read
+      responses: {<<: *ofRun, "200": {$ref: "#/components/responses/Pass"}}
+    put:
+      operationId: beginPass
+      summary: Begin a pass. The answer is 200 if the same pass was begun before. Changing the pass `prompt` needs the control scope, here and below
+      security: &process [{token: [process]}]
+      parameters: [{name: pass, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}, example: calibrated}]
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/PassSpec"}}}}
+      responses: {<<: *ofPassChange, "201": {$ref: "#/components/responses/Pass"}}
+
+  /v1/runs/{run}/passes/{pass}/pause:
+    parameters: *pass
+    post: {operationId: pausePass, summary: Stop a pass's attempts until it is resumed, security: *process, responses: *ofPassChange}
+
+  /v1/runs/{run}/passes/{pass}/resume:
+    parameters: *pass
+    post: {operationId: resumePass, summary: Let a paused pass go on, security: *process, responses: *ofPassChange}
+
+  /v1/runs/{run}/passes/{pass}/cancel:
+    parameters: *pass
+    post: {operationId: cancelPass, summary: Stop a pass for good. Its results stay, security: *process, responses: *ofPassChange}
+
+  /v1/runs/{run}/passes/{pass}/accept-failures:
+    parameters: *pass
+    post: {operationId: acceptFailures, summary: Commit failures even if most frames fail, security: *process, responses: *ofPassChange}
+
+  /v1/runs/{run}/passes/{pass}/accept-parameters:
+    parameters: *pass
+    post: {operationId: acceptParameters, summary: Let a pass with a conflict go on as it began, security: *process, responses: *ofPassChange}
+
+  /v1/runs/{run}/passes/{pass}/switch-build:
+    parameters: *pass
+    post:
+      operationId: switchBuild
+      summary: Have the rest of a pass processed by another of its `builds`
+      security: *process
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/BuildSwitch"}}}}
+      responses: *ofPassChange
+
+  /v1/runs/{run}/passes/{pass}/results:
+    parameters: *pass
+    get:
+      operationId: listResults
+      summary: The committed results of a pass, each once
+      security: *read
+      parameters:
+        - {name: after, in: query, schema: {type: string}, description: The cursor of the last result that the reader has}
+        - {name: follow, in: query, schema: {type: boolean}, description: "Go on until the pass is complete or cancelled, with a blank line each quiet second"}
+        - {name: inputs, in: query, schema: {type: boolean}, description: Give the paths of each result's inputs}
+      responses:
+        <<: *ofRun
+        "200":
+          description: A JSON line for each result. A listing that is not whole breaks off, and never ends in good order
+          content: {application/jsonl: {schema: {type: array, items: {$ref: "#/components/schemas/Result"}}}}
+
+  /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}:
+    parameters: &output
+      - {$ref: "#/components/parameters/run"}
+      - {$ref: "#/components/parameters/pass"}
+      - {$ref: "#/components/parameters/stream"}
+      - {$ref: "#/components/parameters/frame"}
+    get: {operationId: getOutput, summary: The bytes of a committed output, security: *read, parameters: *ofBytes, responses: *ofRead}
+
+  /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}/result:
+    parameters: *output
+    get:
+      operationId: getResult
+      summary: One result, with its inputs and their checksums
+      security: *read
+      responses:
+        <<: *ofRun
+        "200": {description: The result, content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}}
+
+  /v1/files/{checksum}:
+    parameters:
+      - name: checksum
+        in: path
+        required: true
+        description: The first 32 digits of the file's SHA-256
+        schema: {type: string, pattern: "^[0-9a-fA-F]{32}$"}
+        example: 2cf24dba5fb0a30e26e83b2ac5b9e29e
+    get: {operationId: getFile, summary: The bytes of a file, security: *read, parameters: *ofBytes, responses: *ofRead}
+    put:
+      operationId: putFile
+      summary: Upload a file, such as a calibration, for passes to name among their `files`
+      security: *process
+      requestBody: {content: {application/octet-stream: {schema: {type: string, format: binary}, example: hello}}}
+      responses:
+        <<: *refusals
+        "201":
+          description: It is at both sites, or on two machines while one site is dark
+          content: {application/json: {schema: {type: object, required: [path], properties: {path: {type: string}}}}}
+        "411": {description: The request has no Content-Length, content: *problem}
+        "413": {$ref: "#/components/responses/TooLarge"}
+
+  /v1/runs/{run}/bundles:
+    parameters: *run
+    get:
+      operationId: listBundles
+      summary: All the bundles of a run. The answer is 409 until the run is settled
+      security: *read
+      responses:
+        <<: *ofRun
+        "200": {description: The bundles, content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Bundle"}}}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+
+  /v1/runs/{run}/bundles/{stream}/{bundle}:
+    parameters:
+      - {$ref: "#/components/parameters/run"}
+      - {$ref: "#/components/parameters/stream"}
+      - {name: bundle, in: path, required: true, schema: {type: string, minLength: 1}, description: The last part of its `path`}
+    get:
+      operationId: getBundle
+      summary: The bytes of a bundle, which are the same at both sites
+      security: *read
+      parameters: [{$ref: "#/components/parameters/range"}]
+      responses:
+        <<: *ofRun
+        "307": *toStore
+        "200":
+          description: The tar file. If a frame cannot be read, it breaks off short of its Content-Length
+          headers: {Digest: {required: true, schema: {type: string, pattern: "^adler32=[0-9a-f]{8}$"}}}
+          content: {application/x-tar: {}}
+        "206": {description: The ranges that were asked for, content: {application/x-tar: {}, multipart/byteranges: {}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "416": *badRange
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: The whole cluster as this keeper sees it
+      security: *read
+      responses:
+        <<: *refusals
+        "200": {description: The status, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+
+  /v1/overview:
+    get:
+      operationId: getOverview
+      summary: What the dashboard draws. Its form changes with the dashboard
+      security: *read
+      parameters:
+        - {name: run, in: query, schema: {type: integer, minimum: 0}, description: "The run to map, if not the newest"}
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/FrameCount"}}
+        - {name: to, in: query, schema: {$ref: "#/components/schemas/FrameCount"}}
+        - {name: history, in: query, schema: {type: string}, description: "`long` gives four hours, and anything else five minutes"}
+      responses:
+        <<: *refusals
+        "200":
+          description: The status, its history and a map of one run
+          content: {application/json: {schema: {type: object, required: [status], properties: {status: {$ref: "#/components/schemas/Status"}}}}}
+
+  /v1/revocations:
+    get:
+      operationId: listRevocations
+      summary: All that has been revoked
+      security: *admin
+      responses:
+        <<: *refusals
+        "200": {description: One for each name, content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Revoked"}}}}}
+    post:
+      operationId: revoke
+      summary: Shut credentials out at every node, for good
+      security: *admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RevokeRequest"}}}}
+      responses:
+        <<: *ofChange
+        "200": {description: Who has heard of it, content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}}
+
+  /v1/ledger/restore:
+    post:
+      operationId: restoreLedger
+      summary: Fill an empty ledger from its backups in the stores
+      security: *admin
+      parameters: [{name: accept_loss, in: query, schema: {type: boolean}, description: Go on although the backups may lack a result that was shown}]
+      responses:
+        <<: *refusals
+        "200": {description: What was taken back, content: {application/json: {schema: {$ref: "#/components/schemas/Restored"}}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+
+  /v1/openapi.json:
+    get:
+      operationId: getDescription
+      summary: This description
+      security: []
+      responses: {"200": {description: OpenAPI 3.1, content: {application/json: {schema: {type: object, required: [openapi]}}}}}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: The node's metrics, for Prometheus. Buffers, stores and the ledger's members serve this and the next two as well
+      security: *read
+      responses: {<<: *refusals, "200": {$ref: "#/components/responses/Text"}}
+
+  /healthz:
+    get: {operationId: checkAlive, summary: Whether the process answers, security: [], responses: {"200": {$ref: "#/components/responses/Text"}}}
+
+  /readyz:
+    get:
+      operationId: checkReady
+      summary: Whether the node can do its job
+      security: []
+      responses: {"200": {$ref: "#/components/responses/Text"}, "503": {$ref: "#/components/responses/Unavailable"}}
