@@ -7,10 +7,11 @@ The choices below were argued, and only the winners were built.
 
 **A listing comes from the catalog and the results, not from WebDAV.** A site's listing leaves out frames that are lost, on their way or on a store that is down, and does not say so.
 An analysis over such a `glob` would be wrong by an unknown amount. So the package works out from the catalog which frames exist, asks the other site for those that the first lacks, and raises if any are left.
-Lost frames give a warning and not an error, because a run that has lost one frame must still be usable. The cost is two more requests for a catalog for each stream listed.
+Lost frames give a warning and not an error, because a run that has lost one frame must still be usable. The cost is a request for the catalog for each stream listed.
 
 **fsspec hides errors in three ways,** which we found by reading it. `walk`, and so `glob`, take any `OSError` for an empty directory. `exists`, `isfile` and `isdir` take errors for "no".
 `cat_ranges`, which uproot calls, puts the exception in the place of the bytes. So only "not found" is an `OSError`, and the four methods are replaced.
+So is `glob`, which for `runs/*/streams/s000/frames/*` would list every stream of every run.
 
 **Ranges are verified by the store, and whole files also by the client.** Fetching the whole file for every range would check everything end to end, but takes from uproot the point of reading one branch.
 Sending the blocks' checksums would make the disk format public. `simplecache::` gives the first to whoever wants it.

@@ -92,6 +92,14 @@ def test_a_listing_says_what_it_lacks(client, fs):
         assert [f.frame for f in client.frames(5, "s000")] == [0]
 
 
+def test_a_glob_lists_only_what_can_match(fs):
+    assert len(fs.glob("runs/[12]/streams/s000/frames/*")) == 6  # and no warning about the other stream's lost frame
+    with pytest.warns(butterfly.GapWarning):
+        assert len(fs.glob("runs/2/streams/*/frames/1")) == 3
+    for pattern in ("runs/1/*", "runs/1/streams/*/", "runs/1/*/*/frames/[02]", "runs/1/streams/**/1", "runs/99/*", "runs/1/*/typo/*"):
+        assert fs.glob(pattern, detail=True) == fsspec.AbstractFileSystem.glob(fs, pattern, detail=True)
+
+
 def test_the_manifest_is_the_one_that_export_writes(cluster, client, tmp_path):
     client.begin_pass(2, "slices", program="plain", groups={"all": ["*"]}, span=2, parameters={"a": "1"}, files={"b": client.upload(b"")})
     for name in ("prompt", "slices"):

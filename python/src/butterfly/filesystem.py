@@ -3,7 +3,11 @@
 import os
 import re
 import warnings
+from collections.abc import Iterator
+from contextlib import suppress
+from fnmatch import fnmatchcase
 from functools import lru_cache
+from glob import has_magic
 from pathlib import Path
 from typing import Any
 
@@ -51,8 +55,31 @@ class ButterflyFileSystem(AbstractFileSystem):
         entries = [self.info(path)] if FILE.fullmatch(path) else self._members(path)
         return entries if detail else [entry["name"] for entry in entries]
 
+    def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
+        """Lists only the directories that can hold a match. fsspec's own lists all below the first `*`, which may be every run's frames."""
+        pattern = self._strip_protocol(path)
+        if "**" in pattern or not has_magic(pattern):
+            return super().glob(path, maxdepth, **options)
+        *parents, last = pattern.split("/")
+        directories = [""]
+        for part in parents:
+            if has_magic(part):
+                directories = [entry["name"] for entry in self._matches(directories, part) if entry["type"] == "directory"]
+            else:
+                directories = [f"{directory}/{part}".lstrip("/") for directory in directories]
+        found = {entry["name"]: entry for entry in self._matches(directories, last)}
+        return dict(sorted(found.items())) if options.get("detail") else sorted(found)
+
+    def _matches(self, directories: list[str], pattern: str) -> Iterator[Entry]:
+        for directory in directories:
+            with suppress(NotFoundError):
+                yield from (entry for entry in self._members(directory) if fnmatchcase(entry["name"].rpartition("/")[2], pattern))
+
     def _members(self, path: str) -> list[Entry]:
-        self.info(path)
+        if frames := re.fullmatch(rf"runs/(\d+)/streams/({NAME})/frames", path):
+            return [_file(f"{path}/{f.frame}", f.size, f.checksum) for f in self.client.frames(int(frames[1]), frames[2])]
+        if not self._is_directory(path):
+            raise NotFoundError(404, f"there is no directory {path}")
         names: list[str]
         match path.split("/"):
             case [""]:
@@ -63,8 +90,6 @@ class ButterflyFileSystem(AbstractFileSystem):
                 names = ["passes", "streams"]
             case ["runs", run, "streams"]:
                 names = [part.stream for part in self.client.catalog(int(run)).streams]
-            case ["runs", run, "streams", stream, "frames"]:
-                return [_file(f"{path}/{f.frame}", f.size, f.checksum) for f in self.client.frames(int(run), stream)]
             case ["runs", run, "passes"]:
                 names = [state.name for state in self.client.run(int(run)).passes]
             case ["runs", _, "passes", _]:
@@ -78,7 +103,7 @@ class ButterflyFileSystem(AbstractFileSystem):
                     warnings.warn(message, GapWarning, stacklevel=2)
                 return [_file(f"{path}/{r.frame}", r.size, r.checksum) for r in results if r.status == "ok"]
             case _:
-                names = ["frames"]  # info has found that it is a stream
+                names = ["frames"]  # all that is left is a stream
         return [_directory(f"{path}/{name}".lstrip("/")) for name in names]
 
     def _results(self, run: int, name: str) -> dict[str, list[Result]]:
