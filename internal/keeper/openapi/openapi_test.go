@@ -32,8 +32,8 @@ const (
 	andThen = "Then run `scripts/test clients`, which holds the description to a running cluster."
 )
 
-// notDescribed matches the routes that are WebDAV's, the dashboard's files or Go's profiles.
-var notDescribed = regexp.MustCompile(`^(OPTIONS|PROPFIND|HEAD) |^GET /(\{\$\}$|static/|debug/pprof/)`)
+// notDescribed matches the routes that are WebDAV's, the dashboard's files and documents, or Go's profiles.
+var notDescribed = regexp.MustCompile(`^(OPTIONS|PROPFIND|HEAD) |^GET /(\{\$\}$|static/|docs/|debug/pprof/)`)
 
 // exchanged has the types that are sent or answered whole. The types of their fields are found from them.
 var exchanged = []any{
@@ -143,7 +143,7 @@ func operationToAdd(method, path string, scope auth.Scope) string {
         <<: *ofChange # the usual errors
         "200": {description: WHAT COMES, content: {application/json: {schema: {$ref: "#/components/schemas/TYPE"}}}}
 
-Add each new TYPE of package client to the list "exchanged" in openapi_test.go. The tests will then print its schema.`,
+If it is only for the dashboard, add it to notDescribed in openapi_test.go instead. Add each new TYPE of package client to the list "exchanged" in openapi_test.go. The tests will then print its schema.`,
 		path, strings.Join(parameters, ", "), method, scope)
 }
 
