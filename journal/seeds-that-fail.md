@@ -20,3 +20,8 @@ With the mends of the first and last rows, those six seeds pass, which proves li
 
 **The checker's fault.** 130887 and 113847 reported that a store had deleted a frame's last copy. In each, the frame was only held, and both of its copies had been corrupted at once.
 The checker knew that it was destroyed, but took it for alive again when a corrupt copy changed its mark. It now asks that a sound copy exists.
+
+**After the mends.** At `81c589e0`, 150 new seeds from 201,000 all passed. That is too few to show a change from one failure in 700. The schedules of 131616, 127405 and 131443 are kept in `lab/sim/testdata`.
+
+**One old fault is still there.** The kept schedule `random-21.json` broke promise 6 at two commits on the way, and passed again when other changes shifted its timing. With 30 seeds its faults broke the promise twice without the
+changes to the wipe and to 404, and four times with them. Those changes touch no link, and [the fault is older](pruning.md#a-schedule-that-failed-on-the-way). It is not mended.
