@@ -9,6 +9,7 @@ import urllib3
 from cluster import data_of, take_run, until
 
 import butterfly
+from butterfly.client import path_of
 
 FRAMES = "runs/1/streams/*/frames/*"
 
@@ -95,6 +96,11 @@ def test_a_keeper_that_hangs_is_given_up(cluster, monkeypatch):
     cluster.resume()
 
 
+def is_at_ridgeway(cluster, path):
+    url, headers = f"{cluster.info['sites']['ridgeway'][0]}/v1/{path}?local=true", {"Authorization": f"Bearer {cluster.info['token']}"}
+    return urllib3.PoolManager(ca_certs=cluster.info["ca"]).request("GET", url, headers=headers).status == 200
+
+
 def test_a_follower_gets_each_result_once_although_its_site_dies(cluster):
     until(lambda: cluster.client(site="corbel").catalog(1).site == "corbel")
     client = cluster.client(site="corbel")
@@ -107,6 +113,8 @@ def test_a_follower_gets_each_result_once_although_its_site_dies(cluster):
     send(range(2))
     follower = client.follow(3)
     results = list(itertools.islice(follower, 8))
+    # An output that only the dead site had would be made again after store_grace, which is ten minutes.
+    until(lambda: all(is_at_ridgeway(cluster, path_of(3, r.stream, r.frame, "prompt")) for r in results))
     cluster.kill(cluster.nodes("corbel"))
     send(range(2, 4))
     client.end_run(3, 4)
