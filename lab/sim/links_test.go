@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -105,4 +106,28 @@ func TestLinksInAnEvenContest(t *testing.T) {
 		s.Wait = 4 * time.Second
 		return s
 	}, 100)
+}
+
+// TestLinksSweep prints the table in docs/links.md. It goes beyond where the link works well, so it demands only the promises.
+func TestLinksSweep(t *testing.T) {
+	needs(t, long, "it takes a quarter of an hour: use -long")
+	for _, c := range []struct {
+		frame      int64
+		oneWay     time.Duration
+		connection float64
+	}{
+		{100e3, wanDelay, 0}, {100e3, 150 * time.Millisecond, 0}, {4e6, wanDelay, 0}, {4e6, 150 * time.Millisecond, 0},
+		{50e6, 100 * time.Millisecond, 0}, {50e6, 150 * time.Millisecond, 0}, {50e6, wanDelay, 10e6}, {50e6, wanDelay, 5e6},
+	} {
+		for _, drops := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d B, %s, %.0f B a second, drops %v", c.frame, c.oneWay, c.connection, drops), func(t *testing.T) {
+				t.Parallel()
+				s := shortOutage()
+				s.FrameSize, s.Connection, s.Drops = c.frame, c.connection, drops
+				s.Faults = append(s.Faults, Fault{At: time.Second, For: 2 * time.Minute, Kind: Reroute, Location: Sites[1], Delay: c.oneWay})
+				f := play(t, s).Figures
+				t.Logf("use %.2f; live transit p50 %s, and p99 %s while catching up", f.Links.Use, f.Links.MedianTransit, f.Links.CatchUpTransit)
+			})
+		}
+	}
 }
