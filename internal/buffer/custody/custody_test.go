@@ -397,16 +397,3 @@ func TestACrowdedBufferSendsItsBacklogToOneSiteOnly(t *testing.T) {
 		t.Errorf("%d copies are on order; want only the first copies of the two frames that are not pinned", len(s.open))
 	}
 }
-
-func TestACrowdedBufferHurriesAFrameThatItsFirstSiteCannotHold(t *testing.T) {
-	s := newStory(t)
-	s.siteIs("corbel", 0)
-	s.StoreIs(s.config.Node("ridgeway1"), 0)
-	s.frame(0, 60)
-	s.lands(0, "ridgeway", frame.Primary)
-	s.siteIs("corbel", 1)
-	s.wait(time.Minute)
-	if rank := s.order(0, "corbel", frame.Primary).Rank(); rank != link.First {
-		t.Errorf("the only copy that can free its room has rank %d", rank)
-	}
-}

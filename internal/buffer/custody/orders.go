@@ -84,7 +84,6 @@ func (o *Order) Rank() link.Rank {
 // A route is how the way to one site is doing.
 type route struct {
 	known, up  bool          // any of its stores has been tried; any answers
-	stores     int           // how many answer
 	lag        time.Duration // the age of the oldest first copy in flight
 	firstBytes int64
 	direct     int64      // the bytes lately ordered from the buffer itself; older ones are waiting for the site's link, and not for ours
@@ -128,7 +127,6 @@ func (c *Custody) survey(now time.Time) {
 		c.links[c.siteOf(n)].known = true
 		if s.boot != 0 {
 			c.links[c.siteOf(n)].up = true
-			c.links[c.siteOf(n)].stores++
 		}
 	}
 	for site, l := range c.links {
@@ -209,7 +207,7 @@ func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 			if !c.held(e, site) && (c.crowded() || !c.links[1-site].up || e.delay(now) > timing.FrameLate) {
 				c.send(now, e, site, &e.extra[site], extraCopy, actions)
 			}
-		case first && (site == e.first || c.needsRescue(now, e, site)), c.stuckAt(e, 1-site):
+		case first && (site == e.first || c.needsRescue(now, e, site)):
 			c.send(now, e, site, &e.primary[site], firstCopy, actions)
 		case first && backlog && c.crowded() && e.primary[site].order == nil:
 			// A second copy would free no more room, and would take its share of the link from the first copies that do.
@@ -254,12 +252,6 @@ func (c *Custody) chooseFirst(now time.Time, e *entry) bool {
 func (c *Custody) needsRescue(now time.Time, e *entry, site int) bool {
 	slow := e.primary[1-site].order
 	return slow != nil && now.Sub(slow.sent) > rescueAfter && c.hasRoom[site] && c.links[site].lag < lagMargin
-}
-
-// stuckAt reports whether a crowded buffer's frame is at a site that has no second store for it.
-// Only the other site can then free its room, so that site's copy is as urgent as a first one.
-func (c *Custody) stuckAt(e *entry, site int) bool {
-	return c.at(e, site) && c.links[site].stores < 2 && e.Mark != frame.Pinned && c.crowded()
 }
 
 // send orders a slot's copy, or orders it again if its rank has changed.
