@@ -470,3 +470,20 @@ func TestNoMoreIsAskedOfACopyThatItsDiskHoldsUp(t *testing.T) {
 		t.Fatalf("it asked for %+v; want a piece of the copy whose disk keeps up", asked)
 	}
 }
+
+// One buffer that drains after an outage has nearly all of the link, and needs it. Each probe lets old copies take some.
+func TestASourceThatFillsTheLinkIsSeldomProbed(t *testing.T) {
+	var w window
+	now, probing := time.Now(), time.Duration(0)
+	for range time.Minute / beat {
+		now = now.Add(beat)
+		w.count(now, "a store", map[string]int64{otherSite.Name: megabyte}, true)
+		w.count(now, "another", map[string]int64{buffer.Name: 19 * megabyte}, true)
+		if float64(w.size()) > 2*w.best*horizon.Seconds() {
+			probing += beat
+		}
+	}
+	if probing > 2*time.Second {
+		t.Errorf("the window was enlarged for %v of a minute", probing)
+	}
+}

@@ -2,7 +2,9 @@ package link
 
 import (
 	"cmp"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -22,6 +24,8 @@ const (
 	// A probe makes the window probeGain times as large, which is more than any one machine can want, until probeBeats have brought
 	// no more. There is one at the start, and one after each roundBeats in which one machine had most of the bytes: it may just be slow.
 	probeGain, probeBeats, roundBeats = 8, 2, 16
+	// A probe lets old copies take the link from new ones. So if that machine still has most of the bytes, the next waits for restRounds.
+	restRounds = 8
 )
 
 // A window finds out how many bytes of copies should be crossing the link at once.
@@ -40,6 +44,7 @@ type window struct {
 	probed int
 
 	beats     int
+	rest      int              // the rounds to pass before the next probe
 	byMachine map[string]int64 // the bytes that each has sent or received in this round
 	inRound   int64
 }
@@ -82,11 +87,20 @@ func (w *window) endBeat(took time.Duration) {
 	w.best = max(w.latest, w.best*math.Exp2(-min(took.Seconds()/rateHalfLife.Seconds(), 1)))
 
 	if w.beats++; w.beats%roundBeats == 0 {
-		for _, bytes := range w.byMachine {
-			if bytes > w.inRound*3/4 {
-				w.probed = 0
-			}
-		}
-		w.byMachine, w.inRound = nil, 0
+		w.endRound()
 	}
+}
+
+func (w *window) endRound() {
+	most := slices.Max(slices.Collect(maps.Values(w.byMachine)))
+	lastProbeFoundNobody := w.rest == restRounds && most == w.inRound
+	switch {
+	case most <= w.inRound*3/4:
+		w.rest = 0
+	case w.rest == 0 || lastProbeFoundNobody:
+		w.probed, w.rest = 0, restRounds
+	default:
+		w.rest--
+	}
+	w.byMachine, w.inRound = nil, 0
 }

@@ -126,7 +126,7 @@ func TestLinksSweep(t *testing.T) {
 				s.FrameSize, s.Connection, s.Drops = c.frame, c.connection, drops
 				s.Faults = append(s.Faults, Fault{At: time.Second, For: 2 * time.Minute, Kind: Reroute, Location: Sites[1], Delay: c.oneWay})
 				f := play(t, s).Figures
-				t.Logf("use %.2f; live transit p50 %s, and p99 %s while catching up", f.Links.Use, f.Links.MedianTransit, f.Links.CatchUpTransit)
+				t.Logf("%s: use %.2f; live transit p50 %s, and p99 %s while catching up", t.Name(), f.Links.Use, f.Links.MedianTransit, f.Links.CatchUpTransit)
 			})
 		}
 	}
