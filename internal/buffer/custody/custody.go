@@ -89,6 +89,7 @@ type slot struct {
 type store struct {
 	boot  uint64    // 0 while it does not answer
 	avoid time.Time // it has just refused a copy
+	heard time.Time // when it was last known to answer
 	took  time.Time // when it last acknowledged one
 }
 

@@ -397,3 +397,17 @@ func TestACrowdedBufferSendsItsBacklogToOneSiteOnly(t *testing.T) {
 		t.Errorf("%d copies are on order; want only the first copies of the two frames that are not pinned", len(s.open))
 	}
 }
+
+func TestOneBrokenConnectionMakesNoFrameCrossAgain(t *testing.T) {
+	s := newStory(t)
+	s.siteIs("corbel", 0)
+	s.frame(0, 10)
+	s.lands(0, "ridgeway", frame.Primary)
+	s.lands(0, "ridgeway", frame.Extra)
+	s.StoreIs(s.placement.Homes("ridgeway", frame.Key{Stream: "s"})[0], 0)
+	if s.wait(time.Second); len(s.open) > 0 {
+		t.Fatalf("it was ordered again at %s, a second after its store fell silent", s.open[0].To.Name)
+	}
+	s.wait(avoidFor)
+	s.order(0, "ridgeway", frame.Primary)
+}

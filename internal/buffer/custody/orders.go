@@ -126,7 +126,7 @@ func (c *Custody) survey(now time.Time) {
 	for n, s := range c.stores {
 		c.links[c.siteOf(n)].known = true
 		if s.boot != 0 {
-			c.links[c.siteOf(n)].up = true
+			c.links[c.siteOf(n)].up, s.heard = true, now
 		}
 	}
 	for site, l := range c.links {
@@ -262,6 +262,9 @@ func (c *Custody) send(now time.Time, e *entry, site int, s *slot, why kind, act
 	if s.order == nil && !c.links[site].up && !c.crowded() {
 		return
 	}
+	if why != extraCopy && c.mayReconnect(now, s.store) {
+		return
+	}
 	o := &Order{Copy: e.Copy, kind: why, slot: s, sent: now}
 	if why == secondCopy || why == lateCopy {
 		var ok bool
@@ -296,6 +299,13 @@ func (c *Custody) secondSource(e *entry, site int) (from *cluster.Node, ok bool)
 	default:
 		return e.primary[1-site].store, c.at(e, 1-site) && s.tries == 0
 	}
+}
+
+// mayReconnect reports whether a store has only just stopped answering. One broken connection looks
+// like that, and all the frames that the store has would otherwise cross the link again, to another.
+func (c *Custody) mayReconnect(now time.Time, n *cluster.Node) bool {
+	known := c.stores[n]
+	return known != nil && known.boot == 0 && now.Sub(known.heard) < avoidFor
 }
 
 // awaitsHome reports whether a site has only just come back, and the frame's first home there has yet to answer. The site's
