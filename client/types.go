@@ -320,7 +320,7 @@ type Processing struct {
 	Waiting string `json:"waiting,omitempty"`
 }
 
-// A Story is all that a site knows of one frame.
+// A Story is all that a site knows of one frame. If Stream is a group's name, it has no State and no Copies.
 type Story struct {
 	Run    uint64 `json:"run"`
 	Stream string `json:"stream"`

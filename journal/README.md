@@ -38,6 +38,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [The waits around the links](waits.md) | Claim in transit; commit once a neighbour has the output; take over from a site after 1.5 s of silence | The median added wait fell from 1.08 s to 0.73; a worst own wait of 4 s is missed |
 | [Stopping a pass, and one build](pass-control.md) | Every commit is conditional on the pass's control key | Without it, a commit in transit lands after a cancel |
 | [Outputs are made again, and a pass is whole or not](whole-passes.md) | A keeper begins an ordinary pass that redoes the first; `complete` includes that every output can be read | With a site destroyed, `wait` exited 0 and the printed cure used the wrong gain |
+| [A task is a group over a span](tasks.md) | Tasks are numbered without gaps; the keeper fixes an attempt's inputs with its lease, and the result keeps them | Slices of 240 streams add 0.2 s at p50 |
 | [Broken programs](broken-programs.md) | The live run goes first; a failure is committed only among successes | 11 of 600 failures committed, where all were (simulated) |
 | [Blame and builds](blame.md) | A frame fails at its third strike, once the program has got past it; most workers choose the build | 0 of 600 failures committed in a breakdown, and a burst needs nobody at 240 streams (simulated) |
 | [One result](one-result.md) | The first entry in a log, not a key for each frame | 86 kB/s against 120, at 240 results a second; a year is 0.4 MB |

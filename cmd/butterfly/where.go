@@ -34,7 +34,11 @@ func init() {
 }
 
 func printStory(w io.Writer, story client.Story) {
-	fmt.Fprintf(w, "Frame %d of %s in run %d is %s.\n", story.Frame, story.Stream, story.Run, story.State)
+	if story.State == "" {
+		fmt.Fprintf(w, "%s is a group in run %d. These are its tasks that have frame %d.\n", story.Stream, story.Run, story.Frame)
+	} else {
+		fmt.Fprintf(w, "Frame %d of %s in run %d is %s.\n", story.Frame, story.Stream, story.Run, story.State)
+	}
 	if story.Why != "" {
 		fmt.Fprintln(w, "Why:", story.Why)
 	}

@@ -32,6 +32,9 @@ func (k *keeper) attempts(_ context.Context, _ wire.Peer, key frame.Key) (p clie
 // getStory tells all that this site can find out about one frame.
 func (k *keeper) getStory(w http.ResponseWriter, r *http.Request, key target) error {
 	if err := k.exists(r, key); err != nil {
+		if story := k.groupStory(r.Context(), key); len(story.Passes) > 0 {
+			return wire.WriteJSON(w, http.StatusOK, story)
+		}
 		return err
 	}
 	if err := k.catchUpWithPeers(r.Context(), key.Run); err != nil {
@@ -47,6 +50,18 @@ func (k *keeper) getStory(w http.ResponseWriter, r *http.Request, key target) er
 		}
 	}
 	return wire.WriteJSON(w, http.StatusOK, story)
+}
+
+// groupStory is for a name that is no stream's. It has only the tasks of the groups of that name whose spans have the frame.
+func (k *keeper) groupStory(ctx context.Context, key frame.Key) client.Story {
+	story := client.Story{Run: key.Run, Stream: key.Stream, Frame: key.N, Copies: []client.Copy{}}
+	for _, pass := range k.resultDB.Passes(key.Run) {
+		if slices.Contains(k.groupsOf(key.Run, pass.Name), key.Stream) {
+			n, _ := k.planOf(pass).Task(key.N)
+			story.Passes = append(story.Passes, k.processingOf(ctx, key.Series().InPass(pass.Name).At(n), false))
+		}
+	}
+	return story
 }
 
 // state says a frame's state, and explains it.

@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/task"
@@ -159,38 +160,65 @@ func (k *keeper) overdue(raw frame.Series, awaited frame.Set) (overdue frame.Set
 }
 
 // Inputs says where a worker finds each input of an attempt, or why it has to do without.
+//
+// A store gives out only an output that the ledger has named the winner, so its checksum is just a second guard.
+// It is left out once ctx has ended: the results of a long span of an old pass may lie in thousands of packs.
 func (s site) Inputs(ctx context.Context, plan task.Plan, lease work.Lease) (inputs []protocol.Input) {
-	ctx, cancel := context.WithTimeout(ctx, promptly)
-	defer cancel()
+	var from source
 	for in := range plan.Inputs(lease.Key, lease.Scope) {
-		input := protocol.Input{Stream: in.Key.Stream, N: in.Frame}
-		switch {
-		case in.Missing:
-			input.Missing = s.whyMissing(in.Key)
-		case in.Key.Pass == "":
-			input.Key, input.Holders = in.Key, cluster.Names(s.Holders(in.Key))
-		default:
-			input.Key = in.Key.InPass(cmp.Or(s.replacedIn(in.Key), in.Key.Pass))
-			// Without its checksum a rival output might be read. With no holders the worker gives the lease back.
-			if result, found, _ := s.resultDB.Lookup(ctx, input.Key); found {
-				input.Sum, input.Holders = result.Sum, cluster.Names(s.holders(input.Key, s.Self.Location))
-			}
+		key := in.Key.InPass(cmp.Or(s.replacedIn(in.Key), in.Key.Pass))
+		if from.Series != key.Series() {
+			from = s.source(key.Series())
+		}
+		input := protocol.Input{Stream: key.Stream, N: in.Frame}
+		if in.Missing {
+			input.Missing = from.whyMissing(key.N)
+		} else {
+			input.Key, input.Holders = key, from.holders(key.N)
+		}
+		if !in.Missing && key.Pass != "" && ctx.Err() == nil {
+			result, _, _ := s.resultDB.Lookup(ctx, key)
+			input.Sum = result.Sum
 		}
 		inputs = append(inputs, input)
 	}
 	return inputs
 }
 
-func (k *keeper) whyMissing(input frame.Key) string {
-	if _, failed := k.resultDB.Done(input.Series()); failed.Has(input.N) {
-		return client.Failed
-	}
+// A source is what the keeper knew of a series of inputs, so that thousands of them need not each take its lock.
+type source struct {
+	frame.Series
+	stores       []catalog.Holder // this site's that are up
+	lost, failed frame.Set
+}
+
+func (k *keeper) source(name frame.Series) source {
+	s := source{Series: name}
+	_, s.failed = k.resultDB.Done(name)
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if input.Pass != "" || k.view.Summary(input.Series()).Lost.Has(input.N) {
-		return client.Lost
+	s.lost = k.view.Summary(name).Lost
+	s.stores = slices.DeleteFunc(slices.Clone(k.view.Holders(name)), func(h catalog.Holder) bool { return h.Location != k.Self.Location || !h.Up })
+	return s
+}
+
+func (s source) holders(n uint32) (names []string) {
+	for _, h := range s.stores {
+		if h.Marked[frame.Primary].Has(n) || h.Marked[frame.Extra].Has(n) {
+			names = append(names, h.Name)
+		}
 	}
-	return client.Unknown
+	return names
+}
+
+func (s source) whyMissing(n uint32) string {
+	switch {
+	case s.failed.Has(n):
+		return client.Failed
+	case s.Raw() && !s.lost.Has(n):
+		return client.Unknown
+	}
+	return client.Lost
 }
 
 // lacksAnInput reports whether a result was made without an input that has turned up since.

@@ -203,8 +203,8 @@ func (p Plan) Sources(group string) (sources []frame.Series) {
 // First is the first frame of a task's span.
 func (p Plan) First(task uint32) uint32 { return task * p.span }
 
-// Task is the number of the task that begins at a frame, if one can.
-func (p Plan) Task(first uint32) (n uint32, ok bool) { return first / p.span, first%p.span == 0 }
+// Task is the number of the task whose span has a frame, and whether that frame is its first.
+func (p Plan) Task(frame uint32) (n uint32, first bool) { return frame / p.span, frame%p.span == 0 }
 
 // Spans is all the frames in some tasks' spans.
 func (p Plan) Spans(tasks frame.Set) frame.Set {

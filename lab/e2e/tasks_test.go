@@ -79,6 +79,7 @@ func TestEveryRunGetsTheChainInTheClusterFile(t *testing.T) {
 	u.expect(0, "get 1 b 4 --pass pairs", "b0/4=(b0.4)")
 	u.expect(exitNotFound, "get 1 b 1 --pass pairs")
 	u.expect(0, "where 1 a1 4", "pairs", "whole")
+	u.expect(0, "where 1 a 2", "Pass pairs: ok", "without 1 inputs")
 	u.eventually(0, "verify 1")
 
 	// A task that fails is named to the next pass, like a lost frame.

@@ -25,6 +25,9 @@ import (
 // homesOffered bounds the stores named for an output. A worker that needs more has the cluster file.
 const homesOffered = 3
 
+// briefWithin bounds the look-ups for an answer, so that its worker does not give up on this keeper.
+const briefWithin = timing.KeeperAnswer / 4
+
 // poll takes a worker's heartbeat, and answers as soon as there is something to say.
 func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.PollRequest) (protocol.PollAnswer, error) {
 	if err := d.admit(from, req.Heartbeat.Reports); err != nil {
@@ -60,6 +63,8 @@ func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.Poll
 	if wait {
 		orders = d.await(ctx, id, woken)
 	}
+	ctx, cancel := context.WithTimeout(ctx, briefWithin)
+	defer cancel()
 	answer := d.brief(ctx, from, orders)
 	answer.Permits = d.renew(ctx, from, renewed)
 	return answer, nil
