@@ -325,7 +325,7 @@ type Story struct {
 	Run    uint64 `json:"run"`
 	Stream string `json:"stream"`
 	Frame  uint32 `json:"frame"`
-	State  string `json:"state"`
+	State  string `json:"state,omitempty"`
 	// Why explains any state but saved at both sites.
 	Why    string       `json:"why,omitempty"`
 	Copies []Copy       `json:"copies"`

@@ -32,7 +32,7 @@ All are from one shared machine of 32 cores, with a load above 50.
 | One frame a task, before and after, simulated with 60 streams | Median added wait 0.631 s and 0.632 s. On real processes keepers used 5 to 10% more CPU in two noisy pairs of plays, but a profile puts the new code below 1% |
 
 Of 200 random schedules, with 21,097 tasks, one failed. In seed 113 a lost ledger's restore was refused for good, because its keepers had failed to back up a pack that was lost with it.
-That refusal went in ea0036c5, and the seed passes since. Three planted bugs were each caught: a missing input that is left out of the list, one that is not counted, and a wait that is too short.
+That refusal went in ea0036c5, and the seed passes since, as do 60 further ones. Three planted bugs were each caught: a missing input that is left out of the list, one that is not counted, and a wait that is too short.
 
 ## A wrong guess
 A lease first named the committed checksum of every output that it reads, and was given back if one could not be looked up in half a second. But a pack holds 17 frames of each of Halcyon's streams,

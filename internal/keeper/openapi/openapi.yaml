@@ -317,8 +317,9 @@ components:
         adler32: {$ref: "#/components/schemas/Adler32"}
 
     Story:
+      description: If `stream` is a group's name, it has only that group's tasks, and no `state`
       type: object
-      required: [run, stream, frame, state, copies, passes]
+      required: [run, stream, frame, copies, passes]
       properties:
         run: {$ref: "#/components/schemas/RunNumber"}
         stream: {$ref: "#/components/schemas/Name"}
