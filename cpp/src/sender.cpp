@@ -33,14 +33,16 @@ constexpr std::uint32_t max_frame = 0xfffffffe;
 struct Answer {
   long status;
   std::string detail;
+  std::string headers;
 };
 
 // Gives a frame's outcome after one attempt, or nothing if it must be sent again.
-std::optional<Outcome> judge(const Frame& frame, long status) {
-  switch (status) {
+std::optional<Outcome> judge(const Frame& frame, const Answer& answer) {
+  switch (const long status = answer.status) {
     case 200:
     case 201:
-      return Outcome::durable;
+      // The buffer names the checksum of what it has kept. If the request was mangled, that may be other bytes.
+      return answer.headers.find(": " + frame.checksum + "\r\n") != std::string::npos ? Outcome::durable : Outcome::rejected;
     case 410:
       return Outcome::refused;
     case 400:
@@ -53,6 +55,13 @@ std::optional<Outcome> judge(const Frame& frame, long status) {
       // A 503 is repeated too. If it was the buffer's refusal and not some proxy's, the next answer is 410.
       return status == 0 || status >= 500 ? std::nullopt : std::optional(Outcome::rejected);
   }
+}
+
+// libcurl sends a header as it is given. A newline in it would end the request there, and the buffer would keep an empty frame.
+Options checked(Options options) {
+  options.token.erase(options.token.find_last_not_of(" \t\r\n") + 1);  // a token's file ends in one
+  if (options.token.find_first_of("\r\n") != std::string::npos) throw std::invalid_argument("the token has more than one line");
+  return options;
 }
 
 // A Connection makes one attempt at a time, and keeps its socket between them.
@@ -75,6 +84,7 @@ class Connection {
     set(CURLOPT_TCP_KEEPINTVL, 1L);
     set(CURLOPT_ERRORBUFFER, error_);
     set(CURLOPT_WRITEFUNCTION, &append);
+    set(CURLOPT_HEADERFUNCTION, &append);
     set(CURLOPT_NOPROGRESS, 0L);
     set(CURLOPT_XFERINFOFUNCTION, &is_stopping);
     set(CURLOPT_XFERINFODATA, &stopping);
@@ -87,20 +97,21 @@ class Connection {
                                  "Content-Type: application/octet-stream", "Expect:"};
     std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, curl_slist_free_all);
     for (const std::string& line : lines) headers.reset(curl_slist_append(headers.release(), line.c_str()));
-    std::string body;
+    std::string body, answered;
     set(CURLOPT_URL, url.c_str());
     set(CURLOPT_HTTPHEADER, headers.get());
     set(CURLOPT_WRITEDATA, &body);
+    set(CURLOPT_HEADERDATA, &answered);
     set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(frame.data.size()));
     set(CURLOPT_POSTFIELDS, frame.data.empty() ? "" : reinterpret_cast<const char*>(frame.data.data()));  // null would mean standard input
 
     const CURLcode result = curl_easy_perform(curl_.get());
     long status = 0;
     curl_easy_getinfo(curl_.get(), CURLINFO_RESPONSE_CODE, &status);
-    if (status == 0) return {0, error_[0] ? error_ : curl_easy_strerror(result)};
+    if (status == 0) return {0, error_[0] ? error_ : curl_easy_strerror(result), ""};
     const auto problem = nlohmann::json::parse(body, nullptr, false);
     if (problem.contains("detail") && problem["detail"].is_string()) body = problem["detail"];
-    return {status, "HTTP " + std::to_string(status) + (body.empty() ? "" : ": " + body)};
+    return {status, "HTTP " + std::to_string(status) + (body.empty() ? "" : ": " + body), answered};
   }
 
  private:
@@ -157,7 +168,7 @@ Options Options::load(const std::string& connection_file, const std::string& str
 
 class Sender::State {
  public:
-  explicit State(Options options) : options_(std::move(options)) {
+  explicit State(Options options) : options_(checked(std::move(options))) {
     if (!options_.on_outcome || options_.connections == 0 || options_.token.empty() || options_.wait_for_room < 0s) {
       throw std::invalid_argument("a Sender needs on_outcome, a token, at least one connection, and a wait that is not negative");
     }
@@ -223,7 +234,7 @@ class Sender::State {
     if (frame.run > max_run || frame.number > max_frame) return {Outcome::rejected, "its run or its number is too high"};
     for (auto pause = first_pause; !stopping_; pause = std::min(2 * pause, longest_pause)) {
       const Answer answer = connection.put(frame);
-      if (const std::optional<Outcome> outcome = judge(frame, answer.status)) return {*outcome, answer.detail};
+      if (const std::optional<Outcome> outcome = judge(frame, answer)) return {*outcome, answer.detail};
       if (options_.on_retry && !stopping_) {
         const std::lock_guard lock(calling_);
         options_.on_retry(frame, answer.detail);

@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <future>
 #include <iostream>
+#include <stdexcept>
 
 namespace {
 
@@ -82,6 +83,22 @@ int main(int, char** argv) {
   flipped.data[54'321] ^= 1;
   expect(Outcome::damaged, options, flipped);
   expect(Outcome::durable, options, {run, 2, Bytes(100'000, 7)});  // this would be rejected, had the buffer kept the other bytes
+
+  // A token that was read from its file ends in a newline. In a request that would end the headers, and leave an empty frame.
+  Options from_file = options;
+  from_file.token += '\n';
+  expect(Outcome::durable, from_file, {run, 6, {1, 2, 3}});
+  expect(Outcome::durable, options, {run, 6, {1, 2, 3}});
+  from_file.token += options.token;
+  try {
+    expect(Outcome::rejected, from_file, {run, 7, {1, 2, 3}});
+    require(false, "a token of two lines was sent");
+  } catch (const std::invalid_argument&) {
+  }
+  // Whatever else takes the checksum out of a request, a success that does not name it is none.
+  Frame unchecked(run, 8, {1, 2, 3});
+  unchecked.checksum.clear();
+  expect(Outcome::rejected, options, unchecked);
 
   expect_frames_to_be_kept(options);
   expect_memory_to_be_bounded(options);
