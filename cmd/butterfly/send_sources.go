@@ -116,7 +116,8 @@ const followEvery = 250 * time.Millisecond
 
 var (
 	unfinishedName = regexp.MustCompile(`^\.|\.(tmp|part)$`)
-	extensions     = regexp.MustCompile(`(\.[A-Za-z][A-Za-z0-9]{0,4})+$`) // the 5 of 12.h5 is no frame's number
+	extensions     = regexp.MustCompile(`(?i)(\.([a-z]+|h5|hdf5|bz2|lz4))+$`) // the 5 of 12.h5 is no frame's number
+	doubtfulEnd    = regexp.MustCompile(`(?i)\.[a-z][a-z0-9]{0,4}$`)          // 12.f32 is frame 12, and so is run7.f12
 	lastNumber     = regexp.MustCompile(`(\d+)\D*$`)
 )
 
@@ -157,9 +158,13 @@ func (f *follower) look() (due []uint32, _ error) {
 	}
 	now := map[uint32]fs.FileInfo{}
 	for _, entry := range entries {
-		match := lastNumber.FindStringSubmatch(extensions.ReplaceAllString(entry.Name(), ""))
+		stem := extensions.ReplaceAllString(entry.Name(), "")
+		match := lastNumber.FindStringSubmatch(stem)
 		if match == nil || entry.IsDir() || unfinishedName.MatchString(entry.Name()) {
 			continue
+		}
+		if end := doubtfulEnd.FindString(stem); end != "" {
+			return nil, fmt.Errorf("cannot tell whether the %s of %s is its frame's number or an extension: name the files like run7-000012.raw", end, entry.Name())
 		}
 		n, err := strconv.ParseUint(match[1], 10, 32)
 		if err != nil {

@@ -48,3 +48,16 @@ func TestOnlyWholeFilesAreFollowed(t *testing.T) {
 	write("09.log", "a")
 	expect("would both be frame 9")
 }
+
+func TestAFileIsNotSentUnderAGuessedNumber(t *testing.T) {
+	for name, want := range map[string]string{
+		"run7.f0012.raw": "cannot tell", "12.f32": "cannot tell", "tpc.f12.raw": "cannot tell", "run7.frame0012.raw": "[12]",
+	} {
+		f := follower{dir: t.TempDir(), sent: map[uint32]fs.FileInfo{}}
+		os.WriteFile(filepath.Join(f.dir, name), []byte("a"), 0o600)
+		f.look()
+		if due, err := f.look(); !strings.Contains(fmt.Sprint(due, err), want) {
+			t.Errorf("%s gives %v and %v, not %s", name, due, err, want)
+		}
+	}
+}
