@@ -113,6 +113,9 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 			fmt.Fprintf(g.notes, "Note: %d have no file, since their state is %s. `butterfly export` lists them.\n", states[state], state)
 		}
 	}
+	if run.BeyondEnd > 0 {
+		fmt.Fprintf(g.notes, "Note: this leaves out run %d's %d frames that were sent beyond its end. `butterfly gaps %[1]d` lists them.\n", number, run.BeyondEnd)
+	}
 	switch {
 	case pass != "" && !run.Passes[0].Complete:
 		return run.Passes[0].Check()

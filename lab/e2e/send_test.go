@@ -62,6 +62,11 @@ func TestARunIsSentAsItComesAndFetchedWhole(t *testing.T) {
 	u.expect(exitNotFound, "get 1 s999 --dir one")
 	u.expect(exitNotFound, "get 1 --pass absent --dir one")
 
+	u.expect(0, "run start 2")
+	u.send(2, "s000", 0, 1)
+	u.expect(0, "run end 2 --frames 0 --force")
+	u.eventually(0, "get 2 --dir none", "1 frames that were sent beyond its end")
+
 	u.expect(exitUsage, "export 1 run.json", ".parquet or .csv")
 	u.expect(0, "export 1 run.csv")
 	u.expect(0, "export 1 run.csv") // it replaces a manifest

@@ -92,6 +92,16 @@ def test_a_listing_says_what_it_lacks(client, fs):
         assert [f.frame for f in client.frames(5, "s000")] == [0]
 
 
+def test_frames_beyond_a_runs_end_are_not_left_out_unsaid(cluster, client):
+    take_run(client, 16, 3)
+    cluster.command("run", "end", 16, "--frames", 2, "--force")
+    for site in cluster.info["sites"]:
+        at_site = cluster.client(site=site)
+        until(lambda at_site=at_site: (run := at_site.run(16)).frames == 2 and run.settled)
+    with pytest.warns(butterfly.GapWarning, match="without frames 2, which were sent beyond"):
+        assert [f.frame for f in client.frames(16, "s000")] == [0, 1]
+
+
 def test_a_glob_lists_only_what_can_match(fs):
     assert len(fs.glob("runs/[12]/streams/s000/frames/*")) == 6  # and no warning about the other stream's lost frame
     with pytest.warns(butterfly.GapWarning):

@@ -146,7 +146,8 @@ class Client:
     def frames(self, run: int, stream: str) -> list[Frame]:
         """The frames of a stream, in order, from both sites if one lacks any.
 
-        Raises IncompleteError if a frame exists that no site can list. Gives a GapWarning if frames are lost, or the run has not ended.
+        Raises IncompleteError if a frame exists that no site can list. Gives a GapWarning if frames are lost or beyond the end,
+        or the run has not ended.
         """
         catalog = self.catalog(run)
         part = next((part for part in catalog.streams if part.stream == stream), None)
@@ -155,6 +156,9 @@ class Client:
         listed = self._describe_frames(run, part)
         if absent := set(range(part.known)) - listed.keys():
             message = f"stream {stream} of run {run} is listed without frames {_some(absent)}, which are lost or have not arrived"
+            warnings.warn(message, GapWarning, stacklevel=2)
+        if beyond := [n for gap in part.beyond_end for n in gap.frames]:
+            message = f"stream {stream} of run {run} is listed without frames {_some(beyond)}, which were sent beyond the run's end"
             warnings.warn(message, GapWarning, stacklevel=2)
         if not catalog.ended:
             warnings.warn(f"run {run} has not ended, as far as {catalog.site} has heard, so more frames may come", GapWarning, stacklevel=2)

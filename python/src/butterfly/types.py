@@ -41,6 +41,7 @@ class StreamCatalog(Struct, frozen=True):
     settled_prefix: int
     unsaved: list[Gap]
     missing: list[Gap]
+    beyond_end: list[Gap] = []
 
 
 class Catalog(Struct, frozen=True):
