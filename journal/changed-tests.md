@@ -37,6 +37,7 @@ changed or deleted some hundred tests, checkers and models. This is an independe
 | `TestPausingResumingAndCancelling` accepts the headline `Results are late` | Yes. It now demands the sentence that names the paused pass | Read | Kept |
 | The link's unit tests, ported to pipelined connections | Yes. Every limit on use and transit is as it was. A new keeper must now keep the link busy, where it had only to copy a number | Read | Kept |
 | The planner's test of taking over a share counts only plain fetches, in an open run | Yes: the share must still be the same, and not zero | Read | Kept |
+| `TestACancelledSlurmJobHandsItsLeasesBack` gives its node `slots: 3`, and its program looks for credentials (e6c41949) | Stricter. A job now gets at most `slots`, so the node needs the three that the jobs ask for. Every demand is as it was. It no longer shows that `--slots` beats the cluster file, which is no longer so | Yes: with the program `unconfined`, it finds a credential and both jobs are quarantined | Kept |
 | Tests of `min_work`, mixed builds in the status, the list for Rucio, an external etcd and announcements in the ledger | They went with their features | | |
 
 ## Open: schedule 21
