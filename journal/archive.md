@@ -45,6 +45,12 @@ the archive's word, and the documents say so. Reading back would be stronger, bu
 Under its old number it would have to undo a purge. Every store keeps that record for good, so that old disks cannot bring the frames back, and a purged run has no catalog and no results.
 A new number needs no change in any node: the frames are sent as the detector sends them. The cost is that they pass through the readout's buffers, so a restore waits until no run is being taken.
 
+## What an independent review found
+
+It found no way to pass the check wrongly. It did find that a reader's token could use up a keeper's memory: 60 listings at once, of a stream with 6,000 frames, took a keeper from 100 to 900 MB,
+and an identity may have 1,512 requests in progress. A keeper now lays out 40,000 frames at a time. In the test, 80 listings take 11 MB where they took 229.
+Counting such a request as many places would have kept identities apart, but would answer an honest copy with 429.
+
 ## Surprises
 
 - `xrdcp` cannot send a bearer token in a header at all. Keepers now take XRootD's `?authz=`, for reading only.

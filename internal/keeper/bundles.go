@@ -20,6 +20,10 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
+// maxGathered bounds the frames whose bundles are being laid out at once, since each takes a keeper 2.5 kB.
+// It is a stream of a full run, and twenty bundles besides.
+const maxGathered = 40_000
+
 var everyFrame = frame.Range{To: frame.MaxN + 1}
 
 // routeBundles serves a run's bundles. The run's own collection does not list them, or a tool that copies it would get each frame twice.
@@ -31,20 +35,22 @@ func (k *keeper) routeBundles() {
 		return collections(run.Streams), err
 	})
 	k.collection(bundles+"/{stream}", k.viewReady, func(ctx context.Context, t target) (entries []entry, err error) {
-		s, err := k.gather(ctx, t.Series(), everyFrame)
-		for _, c := range s.Cut(int64(k.Config.BundleSize)) {
-			entries = append(entries, bundleEntry(c))
-		}
+		err = k.gather(ctx, t.Series(), everyFrame, func(g gathered) error {
+			for _, c := range g.Cut(int64(k.Config.BundleSize)) {
+				entries = append(entries, bundleEntry(c))
+			}
+			return nil
+		})
 		return entries, err
 	})
 	k.handle("GET "+one, auth.Read, k.viewReady, k.redirectToBundle)
 	k.handle("OPTIONS "+one, auth.Read, k.viewReady, writeOptions)
 	k.handle("PROPFIND "+one, auth.Read, k.viewReady, func(w http.ResponseWriter, r *http.Request, t target) error {
-		s, err := k.namedBundle(r, t)
-		if err != nil {
+		var e entry
+		if err := k.namedBundle(r, t, func(g gathered) error { e = bundleEntry(g.Contents); return nil }); err != nil {
 			return err
 		}
-		return writeProperties(w, r, bundleEntry(s.Contents), nil)
+		return writeProperties(w, r, e, nil)
 	})
 }
 
@@ -80,14 +86,15 @@ type gathered struct {
 }
 
 // gather lists a range of a settled stream. It asks both sites' stores, so that it does not matter which site was
-// asked, and it fails rather than leave out a frame that has no loss record.
-func (k *keeper) gather(ctx context.Context, name frame.Series, r frame.Range) (gathered, error) {
+// asked, and it fails rather than leave out a frame that has no loss record. Others may be waiting for `use` to return,
+// so that must not wait for a client.
+func (k *keeper) gather(ctx context.Context, name frame.Series, r frame.Range, use func(gathered) error) error {
 	run, err := k.bundledRun(name.Run)
 	if err != nil {
-		return gathered{}, err
+		return err
 	}
 	if !slices.Contains(run.Streams, name.Stream) {
-		return gathered{}, wire.Errorf(http.StatusNotFound, "run %d has no stream %s", name.Run, name.Stream)
+		return wire.Errorf(http.StatusNotFound, "run %d has no stream %s", name.Run, name.Stream)
 	}
 	type holding struct {
 		store  *cluster.Node
@@ -106,6 +113,11 @@ func (k *keeper) gather(ctx context.Context, name frame.Series, r frame.Range) (
 	k.mu.Unlock()
 
 	r.To = min(r.To, max(summary.Known, summary.BeyondEnd.End()))
+	frames := min(int64(max(r.To, r.From)-r.From), maxGathered)
+	if err := k.gathering.Acquire(ctx, frames); err != nil {
+		return err
+	}
+	defer k.gathering.Release(frames)
 	g := gathered{Contents: bundle.Contents{Run: run, Stream: name.Stream, Range: r, Lost: losses(summary, r)}, holders: map[uint32][]string{}}
 	wanted := frame.Span(0, summary.Known).Union(summary.BeyondEnd).Minus(summary.Lost).Intersect(frame.Span(r.From, r.To))
 	for _, h := range holdings {
@@ -114,7 +126,7 @@ func (k *keeper) gather(ctx context.Context, name frame.Series, r frame.Range) (
 			left = left.Minus(page)
 			listed, err := protocol.List.Call(ctx, k.Client, h.store, protocol.Selection{Series: name, Frames: page})
 			if err != nil {
-				return gathered{}, wire.Errorf(http.StatusServiceUnavailable, "%s did not list its frames: %v", h.store.Name, err)
+				return wire.Errorf(http.StatusServiceUnavailable, "%s did not list its frames: %v", h.store.Name, err)
 			}
 			for _, c := range listed {
 				g.Copies, g.holders[c.Key.N] = append(g.Copies, c), append(g.holders[c.Key.N], h.store.Name)
@@ -123,9 +135,9 @@ func (k *keeper) gather(ctx context.Context, name frame.Series, r frame.Range) (
 	}
 	g.Copies, g.extent = distinct(name.Stream, g.Copies)
 	if absent := wanted.Minus(g.extent.Frames).Union(summary.Doubled.Intersect(wanted).Minus(g.extent.Doubled)); !absent.Empty() {
-		return gathered{}, wire.Errorf(http.StatusServiceUnavailable, "frames %.200s of %s are not lost, but no store that answers has them, so their bundles cannot be made now", absent, name)
+		return wire.Errorf(http.StatusServiceUnavailable, "frames %.200s of %s are not lost, but no store that answers has them, so their bundles cannot be made now", absent, name)
 	}
-	return g, nil
+	return use(g)
 }
 
 // distinct keeps one copy of each frame's different bytes, the served ones first. Its extent covers all the copies.
@@ -170,19 +182,20 @@ func (k *keeper) bundles(ctx context.Context, id uint64) (bundles []client.Bundl
 		return nil, nil, err
 	}
 	for _, stream := range run.Streams {
-		g, err := k.gather(ctx, frame.Series{Run: id, Stream: stream}, everyFrame)
-		if err != nil {
+		if err := k.gather(ctx, frame.Series{Run: id, Stream: stream}, everyFrame, func(g gathered) error {
+			for _, c := range g.Cut(int64(k.Config.BundleSize)) {
+				b := c.Lay()
+				bundles = append(bundles, client.Bundle{
+					Path: fmt.Sprintf("runs/%d/bundles/%s/%s", id, stream, b.Name), ArchivePath: fmt.Sprintf("%d/%s/%s", id, stream, b.Name),
+					Stream: stream, Range: c.Range, Size: b.Size, Adler32: frame.FormatAdler(b.Adler),
+				})
+			}
+			if !g.extent.Frames.Empty() {
+				frames = append(frames, g.extent)
+			}
+			return nil
+		}); err != nil {
 			return nil, nil, err
-		}
-		for _, c := range g.Cut(int64(k.Config.BundleSize)) {
-			b := c.Lay()
-			bundles = append(bundles, client.Bundle{
-				Path: fmt.Sprintf("runs/%d/bundles/%s/%s", id, stream, b.Name), ArchivePath: fmt.Sprintf("%d/%s/%s", id, stream, b.Name),
-				Stream: stream, Range: c.Range, Size: b.Size, Adler32: frame.FormatAdler(b.Adler),
-			})
-		}
-		if !g.extent.Frames.Empty() {
-			frames = append(frames, g.extent)
 		}
 	}
 	return bundles, frames, nil
@@ -198,39 +211,43 @@ func (k *keeper) listBundles(w http.ResponseWriter, r *http.Request, t target) (
 }
 
 // namedBundle gathers the range that a bundle's name gives, and checks that it still has that name.
-func (k *keeper) namedBundle(r *http.Request, t target) (gathered, error) {
+func (k *keeper) namedBundle(r *http.Request, t target, use func(gathered) error) error {
 	name := r.PathValue("bundle")
-	g, err := k.gather(r.Context(), t.Series(), bundle.RangeOf(name))
-	if err == nil && (g.From >= g.To || len(g.holders) > bundle.MaxFrames || g.Lay().Name != name) {
-		err = wire.Errorf(http.StatusNotFound, "run %d has no bundle %.200s; if it had, its frames have changed since: list the bundles again", t.Run, name)
-	}
-	return g, err
+	return k.gather(r.Context(), t.Series(), bundle.RangeOf(name), func(g gathered) error {
+		if g.From >= g.To || len(g.holders) > bundle.MaxFrames || g.Lay().Name != name {
+			return wire.Errorf(http.StatusNotFound, "run %d has no bundle %.200s; if it had, its frames have changed since: list the bundles again", t.Run, name)
+		}
+		return use(g)
+	})
 }
 
-// redirectToBundle sends a client to the store of this site that has most of a bundle's frames.
 func (k *keeper) redirectToBundle(w http.ResponseWriter, r *http.Request, t target) error {
-	g, err := k.namedBundle(r, t)
-	if err != nil {
+	var to url.URL
+	if err := k.namedBundle(r, t, func(g gathered) (err error) { to, err = k.offerBundle(r, g); return err }); err != nil {
 		return err
 	}
+	w.Header().Set("Cache-Control", "no-store")
+	http.Redirect(w, r, to.String(), http.StatusTemporaryRedirect)
+	return nil
+}
+
+// offerBundle returns a bundle's address at the store of this site that has most of its frames.
+func (k *keeper) offerBundle(r *http.Request, g gathered) (to url.URL, _ error) {
 	has := map[string]int{}
 	for _, stores := range g.holders {
 		has[stores[0]]++
 	}
 	stores := k.mailbox.upStores(k.Config.Select(k.Self.Location, cluster.Store))
 	if len(stores) == 0 {
-		return wire.Errorf(http.StatusServiceUnavailable, "no store of %s answers: ask the other site", k.Self.Location)
+		return to, wire.Errorf(http.StatusServiceUnavailable, "no store of %s answers: ask the other site", k.Self.Location)
 	}
 	store := slices.MaxFunc(stores, func(a, b *cluster.Node) int { return cmp.Compare(has[a.Name], has[b.Name]) })
 	offer := protocol.BundleOffer{Name: r.PathValue("bundle"), Contents: g.Contents, Holders: g.holders, Reader: wire.Bearer(r)}
 	ticket, err := protocol.Offer.Call(r.Context(), k.Client, store, offer)
 	if err != nil {
-		return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
+		return to, wire.Errorf(http.StatusServiceUnavailable, "%v", err)
 	}
-	to := url.URL{Scheme: "https", Host: store.Addr, Path: r.URL.Path, RawQuery: url.Values{"reader": {offer.Reader}, "ticket": {ticket}}.Encode()}
-	w.Header().Set("Cache-Control", "no-store")
-	http.Redirect(w, r, to.String(), http.StatusTemporaryRedirect)
-	return nil
+	return url.URL{Scheme: "https", Host: store.Addr, Path: r.URL.Path, RawQuery: url.Values{"reader": {offer.Reader}, "ticket": {ticket}}.Encode()}, nil
 }
 
 // archivedFrames checks that the archive has every bundle of a run, and returns the frames in them.

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -59,8 +60,9 @@ type keeper struct {
 	resultDB     *resultdb.DB
 	dispatcher   *leasing.Dispatcher
 	replan       chan struct{}
-	paging       chan struct{} // a semaphore; see maxPaging
-	beginning    chan struct{} // clients' passes begin one at a time, so that each counts those before it
+	paging       chan struct{}       // a semaphore; see maxPaging
+	beginning    chan struct{}       // clients' passes begin one at a time, so that each counts those before it
+	gathering    *semaphore.Weighted // see maxGathered
 	mailbox      *mailbox
 	keepers      atomic.Pointer[[]*cluster.Node] // those of the site that are up; changed under mu
 	outputLosses atomic.Pointer[[]uint64]        // the view's, so that listing results seldom needs mu
@@ -110,7 +112,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 		peers: map[*cluster.Node]bool{n.Self: true}, mailbox: newMailbox(), census: catalog.NewCensus(n.Config),
 		recorder: newRecorder(), unposted: map[frame.Series]struct{}{}, audits: map[frame.Series]time.Time{},
 		runSummaries: map[uint64]runSummary{}, catalogs: map[uint64]*catalogSnapshot{}, graces: map[uint64]grace{},
-		beginning:   make(chan struct{}, 1),
+		beginning: make(chan struct{}, 1), gathering: semaphore.NewWeighted(maxGathered),
 		changedRuns: map[uint64]struct{}{}, unknown: map[frame.Series]task.Wait{},
 	}
 	k.keepers.Store(&[]*cluster.Node{n.Self})

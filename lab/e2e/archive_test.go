@@ -321,3 +321,32 @@ func TestABundleIsWholeOrRefused(t *testing.T) {
 	a.eventually(exitUnreachable, "bundles 7 --site corbel --patience 0s", "are not lost, but no store that answers has them")
 	a.fails("503", "curl", a.root+bundles[0].Path)
 }
+
+func TestListingBundlesTakesBoundedMemory(t *testing.T) {
+	need(t, "curl")
+	u := newUser(t, leanShape())
+	u.each("", cluster.Worker, u.Kill)
+	u.expect(0, "run start 7")
+	if o := u.pipe(noise(1500), "send 7 s000 --frame-size 1B"); o.code != 0 {
+		t.Fatal(o)
+	}
+	u.expect(0, "run end 7 --frames 36000 --force")
+	u.eventually(0, "bundles 7 --site corbel")
+
+	curl := func(args ...string) string {
+		args = append([]string{"--silent", "--fail", "--noproxy", "*", "--cacert", auth.CAPath(u.Config), "--oauth2-bearer", u.Info().Token}, args...)
+		return string(must(exec.Command("curl", args...).Output()))
+	}
+	keeper := u.Info().Sites[local.Corbel][0]
+	heap := func() (size float64) {
+		_, line, _ := strings.Cut(curl(keeper+"/metrics"), "\ngo_memstats_heap_sys_bytes ")
+		must(fmt.Sscan(line, &size))
+		return size
+	}
+	before := heap()
+	curl("--parallel", "--parallel-immediate", "--parallel-max", "80", keeper+"/v1/runs/7/bundles?[1-80]")
+	grown := heap() - before
+	if t.Logf("80 listings at once took %.0f MB", grown/1e6); grown > 80e6 {
+		t.Error("that is too much")
+	}
+}
