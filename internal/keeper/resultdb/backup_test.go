@@ -2,6 +2,7 @@ package resultdb_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -137,4 +138,29 @@ func TestARunCanBeDeletedWhileBackupsFail(t *testing.T) {
 		t.Error("a deletion was acknowledged that is in no backup")
 	}
 	eventually(t, "the run is purged", func() bool { return k.Deletions()[1].Purged })
+}
+
+// To make room, a run must first be read and archived. A keeper that had restarted beside full stores used to show none of it.
+func TestResultsThatTheStoresHaveBackedUpNeedNoNewBackup(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	k.fill(t, frame.Span(0, 12))
+	shown, _ := k.list(t, "")
+	check(t, k.begin(t.Context(), 2))
+	b.archive.Full.Store(true)
+	unshown := attempt(0, "first")
+	unshown.Key.Run = 2
+	k.commit(t, unshown)
+	b.drained()
+	k.stop()
+
+	k = b.loaded("a")
+	if listed, _ := k.list(t, ""); !slices.Equal(listed, shown) {
+		t.Errorf("%d of %d results are listed", len(listed), len(shown))
+	}
+	eventually(t, "a backup has failed", func() bool { return k.BackupProblem() != nil })
+	if _, ok, err := k.Lookup(t.Context(), unshown.Key); ok || err == nil {
+		t.Errorf("looking up a result that is in no backup gave %t and %v", ok, err)
+	}
 }

@@ -108,6 +108,7 @@ func (f follower) Load(revision int64, records []results.Record) error {
 		f.core.Incarnation = incarnation
 		changed, err := f.core.Load(revision, records)
 		if err == nil {
+			f.core.BackupsFound(shown)
 			f.lost, f.written = nil, 0
 			f.metrics.loads.Inc()
 			f.log.Info("following the ledger", "revision", revision, "keys", len(records))

@@ -141,6 +141,14 @@ func (c *Core) BackupStored(b *Backup) {
 	}
 }
 
+// BackupsFound tells a Core that has just been loaded of the marks of the backups in the stores.
+// What those have may be shown at once, so stores that are full hide no run that was finished before.
+func (c *Core) BackupsFound(shown []Marks) {
+	for _, revision := range newestOf(shown, c.Identity()) {
+		c.backups.showable = max(c.backups.showable, revision)
+	}
+}
+
 // Seal lets nothing more be shown until the next Load. A restore is about to read the backups, and would miss one that is stored later.
 func (c *Core) Seal() { c.backups.sealed = true }
 
@@ -153,6 +161,11 @@ func (c *Core) BackedUp(revision int64) bool {
 }
 
 // ResultBackedUp reports whether a frame's result may be shown.
+// One that came with the load has no revision of its own, and goes by the newest in its pass.
 func (c *Core) ResultBackedUp(k frame.Key) bool {
-	return c.BackedUp(max(c.backups.loaded, c.backups.waiting[k]))
+	loaded := c.backups.loaded
+	if s := c.passStates[passID{k.Run, k.Pass}]; s != nil {
+		loaded = min(loaded, s.newest())
+	}
+	return c.BackedUp(max(loaded, c.backups.waiting[k]))
 }

@@ -71,7 +71,13 @@ func (e RolledBack) Close() Txn {
 // CheckShown is a transaction that changes nothing, and is refused if the ledger with these keys has lost
 // writes that backups have. The keys alone cannot say, since a backup may have been made after they were read.
 func CheckShown(records []Record, shown []Marks) (check Txn, ifRefused RolledBack) {
-	newest, identity := Marks{}, identityIn(records)
+	identity := identityIn(records)
+	return Txn{If: newestOf(shown, identity).conditions("")}, RolledBack{identity, "the keepers' backups in the stores have writes that it lacks"}
+}
+
+// newestOf joins those marks that are of one ledger.
+func newestOf(shown []Marks, identity string) Marks {
+	newest := Marks{}
 	for _, seen := range shown {
 		for name, revision := range seen {
 			if seen.identity() == identity {
@@ -79,7 +85,7 @@ func CheckShown(records []Record, shown []Marks) (check Txn, ifRefused RolledBac
 			}
 		}
 	}
-	return Txn{If: newest.conditions("")}, RolledBack{identity, "the keepers' backups in the stores have writes that it lacks"}
+	return newest
 }
 
 func identityIn(records []Record) string {

@@ -113,3 +113,11 @@ func (s *passState) addIndex(number uint32, t rollup) {
 
 // count is how many results the pass has.
 func (s *passState) count() uint64 { return s.last().End + uint64(len(s.tail)) }
+
+// newest is the revision of the pass's newest result.
+func (s *passState) newest() int64 {
+	if len(s.live) > 0 {
+		return s.live[len(s.live)-1].revision
+	}
+	return s.last().Through
+}
