@@ -6,9 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
@@ -106,6 +108,38 @@ func TestAnEmptyLedgerIsRefusedThoughItNeverHadAResult(t *testing.T) {
 	eventually(t, "the ledger is judged", func() bool { return dark.Loaded() || errors.Is(dark.Problem(), results.ErrBackwards) })
 	if dark.Loaded() {
 		t.Fatal("a keeper began a new ledger beside the backups of a lost one")
+	}
+}
+
+// slowStores is an archive that answers its first question about backups only after something else has happened.
+type slowStores struct {
+	results.Archive
+	asked           atomic.Int32
+	waiting, answer chan struct{}
+}
+
+func (s *slowStores) Shown(ctx context.Context) ([]results.Marks, []string) {
+	if s.asked.Add(1) == 1 {
+		close(s.waiting)
+		clock.Await(ctx, s.answer)
+		return s.Archive.Shown(ctx)
+	}
+	<-ctx.Done() // so that the keeper stays with what it made of the first answer
+	return nil, nil
+}
+
+// At a cluster's first start, one keeper may begin the ledger and back it up just after another has found it empty.
+func TestALedgerThatHasJustBeenBegunIsNotCalledLost(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	stores := &slowStores{Archive: &b.archive, waiting: make(chan struct{}), answer: make(chan struct{})}
+	late := openResultDB(b, filepath.Join(b.dir, "late"), b.client(), stores, tiny)
+	<-stores.waiting
+	b.keeper("a")
+	close(stores.answer)
+	eventually(t, "the keeper reads the ledger again", func() bool { return stores.asked.Load() > 1 })
+	if err := late.Problem(); errors.Is(err, results.ErrBackwards) {
+		t.Error(err)
 	}
 }
 

@@ -91,7 +91,7 @@ type follower struct {
 func (f follower) Load(revision int64, records []results.Record) error {
 	shown, silent := f.archive.Shown(f.ctx)
 	if results.IsEmpty(records) {
-		if err := f.seen().MayBootstrap(shown, silent); err != nil {
+		if err := f.mayBootstrap(shown, silent); err != nil {
 			return err
 		}
 	}
@@ -115,6 +115,16 @@ func (f follower) Load(revision int64, records []results.Record) error {
 		}
 		return changed, err
 	})
+}
+
+// mayBootstrap judges a ledger that was empty when it was read. Backups prove a loss only if it still is, since another keeper may have begun it meanwhile.
+func (f follower) mayBootstrap(shown []results.Marks, silent []string) error {
+	if len(shown) > 0 {
+		if empty, _, err := f.write(f.ctx, results.CheckEmpty(), writeTimeout); !empty {
+			return cmp.Or(err, errors.New("another keeper has just begun the ledger"))
+		}
+	}
+	return f.seen().MayBootstrap(shown, silent)
 }
 
 func (f follower) Apply(records []results.Record) error {
