@@ -100,6 +100,9 @@ type ArrayWriter struct {
 	writer *Writer
 }
 
+// Dir is the directory of the copy's disk.
+func (w *ArrayWriter) Dir() string { return w.volume.Dir }
+
 // Size counts the bytes taken so far.
 func (w *ArrayWriter) Size() int64 { return w.size }
 

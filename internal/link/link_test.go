@@ -487,3 +487,20 @@ func TestASourceThatFillsTheLinkIsSeldomProbed(t *testing.T) {
 		t.Errorf("the window was enlarged for %v of a minute", probing)
 	}
 }
+
+// Three copies on a disk that had turned slow once stopped all that came after them, and the other disk stood idle.
+func TestCopiesThatWaitForOneDiskLeaveTheOtherItsWork(t *testing.T) {
+	for disks, more := range map[[3]string]bool{{"slow", "slow", "slow"}: true, {"slow", "slow", "sound"}: false} {
+		q, now := Queue[string]{FurtherDisks: 1}, time.Now()
+		for n, disk := range disks {
+			waiting := q.Add(now, "waiting", buffer, Live, frame.Key{N: uint32(n)}, 0, 50*megabyte)
+			waiting.Disk = disk
+			waiting.Queued(maxQueued)
+		}
+		q.Add(now, "next", buffer, Live, frame.Key{N: 3}, 0, 50*megabyte)
+		q.Grant(now, Grant{Credit: 1, Window: megabyte})
+		if asked := q.Next(now); (len(asked) > 0) != more {
+			t.Errorf("with copies that wait for the disks %v, it asked for %d pieces of the next", disks, len(asked))
+		}
+	}
+}

@@ -40,6 +40,7 @@ type Queue[T any] struct {
 // A Transfer is one copy on its way. The Owner is for the caller's use.
 type Transfer[T any] struct {
 	Owner  T
+	Disk   string // the caller sets it once the copy has one
 	place  Place
 	source *source[T]
 	added  time.Time
@@ -129,10 +130,12 @@ func (q *Queue[T]) wanted(yield func(*Transfer[T], int64) bool) {
 	for _, s := range q.sources {
 		s.wanted, s.width = 0, 0
 	}
-	heldUp := 0
+	heldUp, onDisk := 0, map[string]int{}
 	for _, t := range q.transfers {
 		// Once more copies wait for a disk than there are disks, the rest would only take memory and the disks' time from better ones.
-		if t.queued >= maxQueued {
+		// A disk counts for the copy that it writes and the next, and no more, or a slow one would leave the others idle.
+		if t.queued >= maxQueued && onDisk[t.Disk] < 2 {
+			onDisk[t.Disk]++
 			if heldUp++; heldUp > q.FurtherDisks+1 {
 				return
 			}

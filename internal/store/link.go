@@ -91,6 +91,13 @@ func (r *receiver) rerank(in *incoming, rank link.Rank) {
 	r.change(func() { r.queue.Rerank(in.transfer, rank) })
 }
 
+// placed says which disk a copy is written to.
+func (r *receiver) placed(in *incoming, disk string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	in.transfer.Disk = disk
+}
+
 // receive gives a copy's pieces to write, in their order, until it is whole or has failed. write takes over each piece's memory.
 // Once the link has been spent on a copy, it goes on even if ctx ends because its asker has left.
 func (r *receiver) receive(ctx context.Context, in *incoming, write func(frame.Copy, disk.Piece) error) error {

@@ -185,19 +185,19 @@ func (s *store) fetchNearby(from *cluster.Node, key frame.Key, p *partial) error
 
 // fetchOverLink reads the rest of a copy from another location, in pieces.
 func (s *store) fetchOverLink(ctx context.Context, t *turn, from *cluster.Node, req protocol.TakeRequest, p *partial) error {
-	write := func(source frame.Copy, piece disk.Piece) error {
-		if err := s.create(p, source); err != nil {
-			piece.Free()
-			return err
-		}
-		p.diskErr = p.writer.Append(piece)
-		return p.diskErr
-	}
 	s.mu.Lock()
 	in := s.receiver.begin(from, t.rank(), frame.Copy{Key: req.Key, Sum: p.source.Sum, Size: cmp.Or(p.source.Size, req.Size)}, p.size())
 	t.incoming = in
 	s.mu.Unlock()
-	return s.receiver.receive(ctx, in, write)
+	return s.receiver.receive(ctx, in, func(source frame.Copy, piece disk.Piece) error {
+		if err := s.create(p, source); err != nil {
+			piece.Free()
+			return err
+		}
+		s.receiver.placed(in, p.writer.Dir())
+		p.diskErr = p.writer.Append(piece)
+		return p.diskErr
+	})
 }
 
 // create gives a partial copy its writer, once its source has described it.
