@@ -22,9 +22,12 @@ const fullBackupGap = time.Minute
 // backUp puts each change of the mirror in the stores, until ctx ends. Readers wait for that, so every result
 // that has been shown, be it a failure, outlives the loss of the ledger and of every keeper, as an output does.
 func (db *DB) backUp(ctx context.Context) {
-	kept := map[frame.Key]bool{} // the unarchived packs that this site's stores have
+	kept, keptOf := map[frame.Key]bool{}, "" // the unarchived packs that the stores have, and their ledger's identity
 	for ctx.Err() == nil {
 		db.mu.Lock()
+		if identity := db.core.Identity(); identity != keptOf { // a restored ledger may use a pack's number again
+			kept, keptOf = map[frame.Key]bool{}, identity
+		}
 		b, unarchived := db.core.NextBackup()
 		news := db.news
 		db.mu.Unlock()

@@ -2,6 +2,7 @@ package resultdb_test
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -163,4 +164,41 @@ func TestResultsThatTheStoresHaveBackedUpNeedNoNewBackup(t *testing.T) {
 	if _, ok, err := k.Lookup(t.Context(), unshown.Key); ok || err == nil {
 		t.Errorf("looking up a result that is in no backup gave %t and %v", ok, err)
 	}
+}
+
+// noPacks is an archive that takes none.
+type noPacks struct{ results.Archive }
+
+func (noPacks) PutHere(context.Context, frame.Key, []byte) error { return errCut }
+
+// A restored ledger uses again the numbers of packs that no backup named. A keeper used to take the new pack for the one that it had stored.
+func TestAPackWhoseNumberIsUsedAgainIsBackedUp(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	before := b.archive.Backups()
+	b.archive.Dark.Store(true)
+	b.archive.Full.Store(true)
+	k.fill(t, frame.SetOf(0))
+	eventually(t, "the pack and its index are stored", func() bool { return len(b.archive.Copies()) == 2 })
+	k.link.cut.Store(true)
+	b.lose()
+
+	other := openResultDB(b, filepath.Join(b.dir, "other"), b.client(), noPacks{&b.archive}, tiny)
+	_, err := b.restore(t, other, results.Evidence{Backups: before})
+	check(t, err)
+	b.archive.Forked.Store(true)
+	other.fill(t, frame.SetOf(1))
+	eventually(t, "the result is packed and indexed", func() bool { return b.keys("packs/") == 2 })
+	other.stop()
+	k.link.cut.Store(false)
+	eventually(t, "the keeper follows the restored ledger", func() bool { return k.done().Has(1) })
+	b.archive.Full.Store(false)
+	eventually(t, "the backup is stored", func() bool { return k.BackupProblem() == nil })
+	shown, _ := k.list(t, "")
+
+	b.lose()
+	_, err = b.restore(t, k, results.Evidence{})
+	check(t, err)
+	b.loaded("one that remembers nothing").holds(t, shown)
 }
