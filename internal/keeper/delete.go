@@ -186,7 +186,7 @@ func (k *keeper) changeDeletion(ctx context.Context, run uint64, by string, step
 		step(d)
 	})
 	if err != nil {
-		return wire.Errorf(http.StatusServiceUnavailable, "deleting and undeleting need the ledger's majority, which has not confirmed this request: %v", err)
+		return wire.Errorf(http.StatusServiceUnavailable, "this request is not confirmed, and may have been carried out all the same. It needs the ledger's majority, and then a backup: %v", err)
 	}
 	record.Deletion = k.resultDB.Deletions()[run].Deletion
 	k.Log.Warn("a run's deletion has changed", "run", run, "in_grace", record.Deletion.InGrace, "purged", record.Deletion.Purged, "archive", record.Deletion.Archive, "by", by)
