@@ -39,6 +39,14 @@ changed or deleted some hundred tests, checkers and models. This is an independe
 | The planner's test of taking over a share counts only plain fetches, in an open run | Yes: the share must still be the same, and not zero | Read | Kept |
 | `TestACancelledSlurmJobHandsItsLeasesBack` gives its node `slots: 3`, and its program looks for credentials (e6c41949) | Stricter. A job now gets at most `slots`, so the node needs the three that the jobs ask for. Every demand is as it was. It no longer shows that `--slots` beats the cluster file, which is no longer so | Yes: with the program `unconfined`, it finds a credential and both jobs are quarantined | Kept |
 | Tests of `min_work`, mixed builds in the status, the list for Rucio, an external etcd and announcements in the ledger | They went with their features | | |
+| **With `9c4beb99` and `ea0036c5`, in a later review** | | | |
+| The simulated operator accepts a loss if the only doubts are about keepers that never read a ledger | **No:** one refusal that used to fail a schedule no longer does. It hides no wrong answer, since no checker knows of the acceptance, and a second result still fails. The refusal's whole text must match, so any other doubt still stalls it | Read | Kept. A real operator cannot see that a keeper never ran, and must take that on trust |
+| `TestNothingIsShownBeforeItIsBackedUp` | Stricter: the excuse for a failed backup is gone | Yes: releasing readers after a failure is caught | Kept |
+| `TestASlowFullBackupEnds` lost a wait | Yes: its listing now is that wait | Yes: a time limit on the backup is caught | Kept |
+| `TestAFailedIncrementalBackupNeedsNoFullOne` lists after the stores have room, and not before | Yes. It now also makes sure that a backup has failed | Yes: a full backup after a failure is caught | Kept |
+| The helper for restores calls `PrepareRestore` | Yes: the keeper does the same | Yes: a keeper that goes on showing is caught | Kept |
+| `TestDiskAgreesWithModel`: a mark raises the closing time | Yes. The disk has done that on purpose since `ed077e1f`, and the model was behind | Yes: with 1,000 checks, never raising it is caught at the 226th and lowering it at the 15th | Kept |
+| `TestAThousandRunsWithLargeParameters` is the same, but its parameters now deflate | **No.** Nothing made a backup of over 64 MiB any more | Its successor catches a limit of 64 MiB | `TestABackupThatIsLargerThanOtherMessagesOutlastsARestart` gives one to a real store, and reads it after a restart. No keeper makes or restores one of that size in a test |
 
 ## Open: schedule 21
 

@@ -92,6 +92,13 @@ One window is left. If a new ledger is lost between its identity and the first b
 Two known faults were left, since each needs two locations to lose or roll back their ledger disks, and [the promises](../docs/promises.md#the-fine-print) now name them. A rollback whose every witness is silent cannot be told from a dark site.
 And after `--accept-loss`, repair can take a first output for a copy of the second. Mending that would put checksums in every inventory.
 
+## What an independent review found
+- With every store full and the keepers restarted, a finished run's results all got 503, though the stores had their backups. A run must be read before it is archived and deleted, so the cure needed what had run out.
+  A keeper now goes by the marks of the backups that it finds. Its own next backup would prove no more.
+- A restored ledger uses again the number of a pack that no backup named. A keeper took the new pack for the one that it had stored, and after a second restore, results that it had shown could not be read.
+- At a first start, a keeper that had read the ledger just before another began it found that one's backup, and for 5 s called the ledger lost.
+- `run delete` beside full stores works, but tried for 73 s and then blamed the ledger's majority. Only the message is mended.
+
 ## A majority that has lost its disks
 The guard used to go on once every member had answered. Now it does not if most are blank and one has committed something.
 

@@ -30,9 +30,13 @@ On a plain disk nothing was gained. CPU seconds a GB, in the same alternating ru
 
 The host was short of CPU during the run that gave 11.5.
 
+An independent review found that three copies on one slow disk of two stopped all copies behind them, since the limit on waiting copies did not ask whose disk they waited for.
+A disk now counts for at most two. That was shown on the queue alone, and the figures above are from before it.
+
 **What it misses.**
 
 - The second column is no better than a lucky draw was. Those runs last about 15 s, and we think that the copies which the slow disk was given before it had shown its rate decide them.
+- The memory for pieces is shared. Those that were in flight when a disk turned slow can fill it, and all copies then wait for that disk to take some.
 - The caps are on writes, and no head has to move. No real spinning disk was tried, and no more than four disks.
 - Reads are still of 1 MiB, and a store still reads more than the 0.1 bytes for each byte written that was the aim ([recent copies](recent-copies.md)).
 - Under load a disk's frames are no longer a few ranges, which costs memory in its index. That was not measured over a whole run.
