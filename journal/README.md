@@ -60,6 +60,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A full buffer behind a short link](full-buffers.md) | A frame waits a moment for room, while room is being made | Late refusals fell from 61 to 23. A plain sender has 31, or 7 if it waits too, but refuses more in all |
 | [The link as one queue of pieces](link-in-pieces.md) | Stores ask for pieces; a keeper divides one window, which follows the link's queue. It replaces the gate of the entries above | Slow connections use 0.96 of the link, from 0.71. big-frames.yaml is hardly better, and a gigabyte costs half as much CPU again |
 | [Seeds that fail](seeds-that-fail.md) | No decision: what a wider search found | 12 of 8,800 failed, and their causes are mended |
+| [Where the link's time went](where-the-link-went.md) | Mend the frames that crossed twice and the probes, and leave the window as it is | Link use rose from 0.89 to 0.97 where packets are dropped (simulated) |
 | [Three tenths of the rate](three-tenths-of-the-rate.md) | Trials of a larger window were built and removed | 3.6 GB/s failed in three plays: extra copies saturate slow hosts, and go on after the outage |
 | [The first version at scale](first-version-at-scale.md) | No decision: the record of its large runs | 260 machines with small frames; 2.4 GB/s with no faults |
 | [The link at true size](link-at-true-size.md) | A window of 0.6 s of the best rate, less if a queue shows; few connections, kept busy | Live p99 while catching up was 68 s by delay alone, and 4.2 s with both |

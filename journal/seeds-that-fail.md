@@ -24,4 +24,4 @@ The checker knew that it was destroyed, but took it for alive again when a corru
 **After the mends.** At `81c589e0`, 150 new seeds from 201,000 all passed. That is too few to show a change from one failure in 700. The schedules of 131616, 127405 and 131443 are kept in `lab/sim/testdata`.
 
 **One old fault is still there.** The kept schedule `random-21.json` broke promise 6 at two commits on the way, and passed again when other changes shifted its timing. With 30 seeds its faults broke the promise twice without the
-changes to the wipe and to 404, and four times with them. Those changes touch no link, and [the fault is older](pruning.md#a-schedule-that-failed-on-the-way). It is not mended.
+changes to the wipe and to 404, and four times with them. Those changes touch no link, and [the fault is older](pruning.md#a-schedule-that-failed-on-the-way). Its causes were [found later](where-the-link-went.md#a-full-buffer-that-drains-late).

@@ -48,4 +48,4 @@ The next thing to try is to put all that a store receives into that one order, a
 
 `TestLinksThatDropPacketsAndShowNoDelay` demands a link use of 0.90. Both of its cases get 0.888. We believed that it had passed earlier, but replays show that it also fails at `08b4984`, which put it in CI (0.863 and 0.918), and at `850ba7a` (0.888 and 0.900).
 So the link itself falls short there, and no later mend is to blame. We blamed the trials in `dbe7f7c`, wrongly: it fails without them too.
-The cause was not traced. `f39b286` took it out of CI, which only hid the fault. It is back with its limits unchanged, so CI failed until the link was mended.
+The cause was not traced. `f39b286` took it out of CI, which only hid the fault. It is back with its limits unchanged, so CI failed until [the link was mended](where-the-link-went.md).
