@@ -12,7 +12,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/program"
@@ -25,6 +26,15 @@ func (p *programs) runOnce(ctx context.Context, spec cluster.Program, t *task, m
 	delete(paths, cluster.InputVariable) // it may be too long for the environment
 	if !toFile {
 		delete(paths, cluster.OutputVariable)
+	}
+	// It is opened first, since the program could put a link to another directory in its place.
+	var dir *os.File
+	if toFile {
+		var err error
+		if dir, err = os.Open(t.dir); err != nil {
+			return nil, fmt.Errorf("%w: %w", errEnvironment, err)
+		}
+		defer dir.Close()
 	}
 	proc, err := start(p.command(spec, environment(t.Frame, paths)...))
 	if err != nil {
@@ -53,14 +63,25 @@ func (p *programs) runOnce(ctx context.Context, spec cluster.Program, t *task, m
 	if !toFile {
 		return output, nil
 	}
-	// A link could lead to the worker's secrets, and a pipe could keep it waiting.
-	file, err := os.OpenFile(filepath.Join(t.dir, outputFile), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	file, err := openOutput(dir)
 	if err != nil {
-		return nil, proc.explain(fmt.Errorf("the program left no file at $%s: %w", cluster.OutputVariable, errors.Unwrap(err)))
+		return nil, proc.explain(fmt.Errorf("the program left no file at $%s: %w", cluster.OutputVariable, err))
 	}
 	defer file.Close()
-	defer context.AfterFunc(ctx, func() { file.Close() })()
 	return readOutput(file, maxOutput)
+}
+
+// openOutput takes only a plain file. A link could lead to the worker's secrets, and a pipe could keep it waiting.
+func openOutput(dir *os.File) (*os.File, error) {
+	fd, err := unix.Openat(int(dir.Fd()), outputFile, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	file := os.NewFile(uintptr(fd), outputFile)
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return nil, errors.Join(errors.New("it is not a plain file"), err, file.Close())
+	}
+	return file, nil
 }
 
 var errLargeOutput = errors.New("the output is larger than max_frame or the program's max_output")

@@ -286,6 +286,7 @@ func TestAnOutputAtAPath(t *testing.T) {
 		`echo chatter; printf made >$BUTTERFLY_OUTPUT`: "made",
 		`echo chatter # $BUTTERFLY_OUTPUT`:             "left no file",
 		`ln -s /etc/passwd ${BUTTERFLY_OUTPUT}`:        "left no file",
+		`mkfifo $BUTTERFLY_OUTPUT`:                     "left no file",
 		`head -c 5000000 /dev/zero >$BUTTERFLY_OUTPUT`: "larger than max_frame",
 	} {
 		task := frameOf("")
@@ -294,6 +295,19 @@ func TestAnOutputAtAPath(t *testing.T) {
 		if err == nil && (string(output) != want || task.stderr != "chatter") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%s gave %.40q, %v", text, output, err)
 		}
+	}
+}
+
+// Under Landlock a program can give a secret a second name in its own directory, though it cannot read it.
+func TestAProgramCannotRedirectItsOutput(t *testing.T) {
+	secrets, task := t.TempDir(), frameOf("")
+	if err := os.WriteFile(filepath.Join(secrets, outputFile), []byte("key"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	task.dir = t.TempDir()
+	swap := script(fmt.Sprintf(`rmdir %[1]s && ln -s %[2]s %[1]s # $BUTTERFLY_OUTPUT`, task.dir, secrets))
+	if output, err := allowing(t, swap).run(t.Context(), "p", task); err == nil || !strings.Contains(err.Error(), "left no file") {
+		t.Errorf("it gave %q, %v", output, err)
 	}
 }
 
