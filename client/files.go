@@ -59,7 +59,7 @@ func (c *Client) RunBefore(ctx context.Context, run uint64) (uint64, error) {
 	return last.Run, nil
 }
 
-// OnlyOutput names the output of a pass that has one task, such as a run's calibration. The error is an ErrIncomplete while it is not ready.
+// OnlyOutput names the output of a pass that has one task, such as a run's calibration. The error is an ErrIncomplete while it is not ready, or awaits a redo.
 func (c *Client) OnlyOutput(ctx context.Context, run uint64, pass string) (Name, error) {
 	state, err := c.Pass(ctx, run, pass)
 	if err != nil {
@@ -70,8 +70,12 @@ func (c *Client) OnlyOutput(ctx context.Context, run uint64, pass string) (Name,
 	}
 	detail := fmt.Sprintf("pass %s of run %d has %d results, not one: give the path of one of its outputs", pass, run, state.Done)
 	for r, err := range c.Results(ctx, run, pass, "") {
+		name := Name{Run: run, Pass: cmp.Or(r.ReplacedIn, pass), Stream: r.Stream, Frame: r.Frame}
+		if state.Done == 1 && r.Redo != "" {
+			return Name{}, fmt.Errorf("it is %w, since it was made without an input that has turned up since: run `%s`, or name %s to use it as it is", ErrIncomplete, r.Redo, name)
+		}
 		if err != nil || state.Done == 1 && r.Status == OK {
-			return Name{Run: run, Pass: cmp.Or(r.ReplacedIn, pass), Stream: r.Stream, Frame: r.Frame}, err
+			return name, err
 		}
 		if state.Done == 1 {
 			detail = fmt.Sprintf("pass %s of run %d failed: %s", pass, run, r.Error)

@@ -78,6 +78,7 @@ func (c checker) settings() {
 	c.must(config.Secrets != "", "secrets", "must not be empty")
 	c.must(config.MaxFrame > 0, "max_frame", "must be more than 0")
 	c.must(config.PinShare >= 0 && config.PinShare <= 1, "pin_share", "must be from 0 to 1")
+	c.must(config.FileShare >= 0 && config.FileShare <= 1, "file_share", "must be from 0 to 1")
 	c.must(config.Deadline > 0, "deadline", "must be more than 0")
 	c.must(config.ScrubPeriod > 0, "scrub_period", "must be more than 0")
 	c.must(config.StoreGrace > 0, "store_grace", "must be more than 0")

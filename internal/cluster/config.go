@@ -39,6 +39,8 @@ type Config struct {
 	MaxFrame Size `yaml:"max_frame,omitempty"`
 	// PinShare is the share of a buffer that pinned frames may fill.
 	PinShare float64 `yaml:"pin_share"`
+	// FileShare is the share of a store at which it takes no new files.
+	FileShare float64 `yaml:"file_share"`
 	// MountCheck makes buffers and stores use only data directories that are mount points.
 	MountCheck bool `yaml:"mount_check"`
 	// Deadline is how long after its close a frame's prompt result is due.
@@ -160,6 +162,7 @@ func Defaults() *Config {
 		Secrets:     "secrets",
 		MaxFrame:    1e9,
 		PinShare:    0.25,
+		FileShare:   0.02,
 		MountCheck:  true,
 		Deadline:    15 * time.Minute,
 		ScrubPeriod: 30 * 24 * time.Hour,

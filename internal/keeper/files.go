@@ -14,6 +14,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -52,9 +53,12 @@ func (k *keeper) putFile(w http.ResponseWriter, r *http.Request, key target) err
 		return wire.Errorf(http.StatusServiceUnavailable, "%v", protocol.ErrNoStore)
 	}
 	file.store = stores[rand.N(len(stores))]
-	if err := protocol.Put(r.Context(), k.Client, file.store, file.Copy, r.Body); wire.Status(err) == http.StatusBadRequest {
+	switch err := protocol.Put(r.Context(), k.Client, file.store, file.Copy, r.Body); {
+	case wire.Status(err) == http.StatusBadRequest:
 		return wire.Errorf(http.StatusBadRequest, "a file's name is the first 32 digits of its SHA-256: %v", err)
-	} else if err != nil {
+	case wire.Status(err) == http.StatusConflict: // the store has no room for files
+		return err
+	case err != nil:
 		return wire.Errorf(http.StatusServiceUnavailable, "%s did not take the file: %v", file.store.Name, err)
 	}
 	if err := k.secure(r.Context(), file); err != nil {
@@ -64,7 +68,11 @@ func (k *keeper) putFile(w http.ResponseWriter, r *http.Request, key target) err
 }
 
 // fixFiles makes sure of each file that a new pass names, and notes its checksum in the spec.
-func (k *keeper) fixFiles(r *http.Request, spec *client.PassSpec) error {
+// A file is kept for ever, so callers first check all else that could refuse the pass.
+func (k *keeper) fixFiles(r *http.Request, spec *results.Pass) error {
+	if first, begun := k.resultDB.Pass(spec.Run, spec.Name); begun && !maps.Equal(first.Files, spec.Files) {
+		return nil // it will be refused for naming others
+	}
 	if len(spec.Files) > maxFiles {
 		return wire.Errorf(http.StatusBadRequest, "a pass may have at most %d files", maxFiles)
 	}
@@ -171,10 +179,10 @@ func (k *keeper) secure(ctx context.Context, source found) error {
 	done := k.securing.DoChan(source.Sum.String(), func() (any, error) { return nil, k.copyFile(k.life, source) })
 	select {
 	case result := <-done:
-		if result.Err != nil {
+		if result.Err != nil && wire.Status(result.Err) != http.StatusConflict { // asking again makes no room for files
 			return wire.Errorf(http.StatusServiceUnavailable, "it cannot be copied to two machines: %v", result.Err)
 		}
-		return nil
+		return result.Err
 	case <-time.After(fileWait):
 	case <-ctx.Done():
 	}

@@ -110,12 +110,27 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 		pass.State, pass.Stalled = client.Stalled, "outputs cannot be read, and their redo failed or was cancelled; to try again: `"+cure+"`"
 	case record.Ended && plan.TooLarge(record.Frames) != nil:
 		pass.State, pass.Stalled = client.Stalled, plan.TooLarge(record.Frames).Error()
-	case p.Input != "" && k.resultDB.Control(p.Run, p.Input).Cancelled:
-		pass.State, pass.Stalled = client.Stalled, fmt.Sprintf("its input, pass %s, was cancelled, so only tasks that have their inputs will get a result", p.Input)
+	case k.whyNoInput(p, record) != "":
+		pass.State, pass.Stalled = client.Stalled, k.whyNoInput(p, record)
 	default:
 		pass.State, pass.Waiting = client.Running, waiting
 	}
 	return pass
+}
+
+// whyNoInput says which pass further up a chain will get no more results, or is empty.
+func (k *keeper) whyNoInput(p results.Pass, run inventory.RunRecord) string {
+	if p.Input == "" {
+		return ""
+	}
+	switch input := k.plan(p.Run, p.Input); {
+	case k.resultDB.Control(p.Run, p.Input).Cancelled:
+		return fmt.Sprintf("it depends on pass %s, which was cancelled, so only tasks that have their inputs will get a result", p.Input)
+	case run.Ended && input.TooLarge(run.Frames) != nil:
+		return fmt.Sprintf("it depends on pass %s, in which %v", p.Input, input.TooLarge(run.Frames))
+	default:
+		return k.whyNoInput(input.Pass, run)
+	}
 }
 
 // whyIncomplete says why a pass is not whole, or is empty. Nothing else decides that:
@@ -204,8 +219,11 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 	if err := await(r.Context(), func() error { _, err := k.summary(t.Run); return err }); err != nil {
 		return err
 	}
+	if err := k.checkPassLimit(wire.Bearer(r), wanted); err != nil {
+		return err
+	}
 	if wanted.Redoes == "" {
-		if err := k.fixFiles(r, &wanted.PassSpec); err != nil {
+		if err := k.fixFiles(r, &wanted); err != nil {
 			return err
 		}
 	}
@@ -229,7 +247,17 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 	return wire.WriteJSON(w, http.StatusOK, pass)
 }
 
-// beginFor is begin, within a client's limit. Every keeper remembers each pass for as long as its run exists.
+// checkPassLimit refuses a new pass beyond a client's limit. Every keeper remembers each pass for as long as its run exists.
+func (k *keeper) checkPassLimit(identity string, p results.Pass) error {
+	_, known := k.resultDB.Pass(p.Run, p.Name)
+	if count := len(k.passes(p.Run)); !known && p.Name != frame.Prompt && count >= k.Config.Limit(identity).Passes {
+		return wire.Errorf(http.StatusConflict, "run %d has %d passes, so %s may begin no more: "+
+			"ask an admin to begin this one, or to raise `passes` under `limits` in the cluster file", p.Run, count, identity)
+	}
+	return nil
+}
+
+// beginFor is begin, within a client's limit. New passes take turns, so that each sees the others.
 func (k *keeper) beginFor(ctx context.Context, identity string, p results.Pass) (begun results.Pass, fresh bool, err error) {
 	if _, known := k.resultDB.Pass(p.Run, p.Name); !known && p.Name != frame.Prompt {
 		select {
@@ -238,9 +266,8 @@ func (k *keeper) beginFor(ctx context.Context, identity string, p results.Pass) 
 		case <-ctx.Done():
 			return p, false, ctx.Err()
 		}
-		if count := len(k.passes(p.Run)); count >= k.Config.Limit(identity).Passes {
-			return p, false, wire.Errorf(http.StatusConflict, "run %d has %d passes, so %s may begin no more: "+
-				"ask an admin to begin this one, or to raise `passes` under `limits` in the cluster file", p.Run, count, identity)
+		if err := k.checkPassLimit(identity, p); err != nil {
+			return p, false, err
 		}
 	}
 	if begun, fresh, err = k.begin(ctx, p); err != nil {

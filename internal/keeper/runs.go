@@ -75,7 +75,7 @@ func (k *keeper) openRun(w http.ResponseWriter, r *http.Request, t target) error
 	if err != nil {
 		return err
 	}
-	if err := k.fixFiles(r, &prompt.PassSpec); err != nil {
+	if err := k.fixFiles(r, &prompt); err != nil {
 		return err
 	}
 	record, status := k.begunRecord(t.Run), http.StatusOK

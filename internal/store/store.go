@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -49,6 +50,7 @@ type store struct {
 	outputs       outputs
 	readScheduler *readScheduler
 	metrics       *metrics
+	filesArriving atomic.Int64 // see putFile
 
 	mu       sync.Mutex
 	taking   map[frame.Key]*turn
@@ -112,10 +114,13 @@ func (s *store) putFromKeeper(from wire.Peer, c frame.Copy, body io.Reader) erro
 	pack := c.Key.Stream == frame.PackStream && c.Mark == frame.Primary
 	file := c.Key == frame.FileKey(c.Sum) && c.Mark == frame.Primary
 	output := c.Key.Stream != frame.PackStream && c.Key.Pass != "" && c.Mark == frame.Pending
-	if !pack && !file && !output {
-		return wire.Errorf(http.StatusForbidden, "a %s may not store %s as %s", from.Role, c.Key, c.Mark)
+	switch {
+	case file:
+		return s.putFile(c, body)
+	case pack || output:
+		return s.keep(c, body)
 	}
-	return s.keep(c, body)
+	return wire.Errorf(http.StatusForbidden, "a %s may not store %s as %s", from.Role, c.Key, c.Mark)
 }
 
 // keep makes a new copy of the bytes that a peer sends. It checks the peer's sum and size, and takes its word for nothing else.

@@ -174,6 +174,11 @@ func TestAnUploadedFileServesThroughADarkSiteAndADeadStore(t *testing.T) {
 	must(0, u.Kill(u.storesWith(local.Corbel, "second")[0]))
 	u.sendThree(2)
 	u.eventually(0, "get 2 s001 2 --pass prompt", "seconds001.2")
+
+	// A pass can also begin just after a store that has its file has died.
+	must(0, u.Kill(u.storesWith(local.Ridgeway, "second")[0]))
+	u.takeNamedRun(3, "--file gain="+path)
+	u.eventually(0, "get 3 s001 2 --pass prompt", "seconds001.2")
 }
 
 func TestProgramsThatTakePathsWorkUnchanged(t *testing.T) {
@@ -197,4 +202,55 @@ func TestProgramsThatTakePathsWorkUnchanged(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestFilesCannotFillTheStores(t *testing.T) {
+	shape := leanShape()
+	shape.Tune = func(c *cluster.Config) {
+		c.FileShare = 1e-15 // the first file uses it up
+		c.Limits = map[string]cluster.Limit{"token:physicist": {Passes: 1}}
+	}
+	u := newUser(t, shape).outsider()
+	u.takeNamedRun(1, "")
+	u.expect(0, "wait 1")
+	const output = " --file gain=runs/1/passes/prompt/streams/s000/frames/0"
+
+	// A pass that is refused makes no file, so there is still room for one afterwards.
+	u.expect(exitRefused, "reprocess 1 more"+output+" --token "+must(auth.ReadToken(u.Config, auth.PhysicistToken)), "may begin no more")
+	u.expect(exitRefused, "reprocess 1 prompt"+output, "choose a new name")
+	path := u.upload("first", "")
+
+	must(0, os.WriteFile(filepath.Join(u.dir, "large"), make([]byte, 16<<20), 0o600))
+	u.expect(exitRefused, "file put large", "file_share")
+	u.expect(exitRefused, "reprocess 1 more"+output, "file_share")
+	u.upload("first", "")
+	u.takeNamedRun(2, "--file gain="+path)
+	u.expect(0, "wait 2")
+}
+
+func TestAChainOverARunThatWasEndedTooSoon(t *testing.T) {
+	u := withFiles(t)
+	u.takeNamedRun(1, "")
+	u.expect(0, "reprocess 1 calibration --program join --input prompt --group all=s000 --span 0")
+	u.expect(0, "wait 1 --pass calibration")
+	u.expect(0, "run reopen 1")
+	u.expect(0, "reprocess 1 first")
+	u.expect(0, "reprocess 1 second --program join --input first --span 0")
+	u.expect(0, "reprocess 1 third --program join --input second")
+	u.expect(0, "pass cancel 1 first")
+	u.eventually(0, "pass show 1 third", "stalled", "pass first")
+
+	for _, stream := range u.Config.Streams() {
+		if o := u.pipe([]byte(stream+".3"), "send 1 "+stream+" --first 3 --frame-size 6B"); o.code != 0 {
+			t.Fatal(o)
+		}
+	}
+	u.eventually(0, "run end 1 --frames 4")
+	const redo = "reprocess 1 NEW-PASS --redoes calibration --streams all --frames 0"
+	u.eventually(0, "results 1 --pass calibration", redo)
+	u.expect(exitUnfinished, "run start 2 --file gain=1:calibration", redo)
+	u.expect(0, strings.Replace(redo, "NEW-PASS", "again", 1))
+	u.expect(0, "wait 1 --pass again")
+	u.takeNamedRun(2, "--file gain=1:calibration")
+	u.eventually(0, "get 2 s001 0 --pass prompt", "s000.0s000.1s000.2s000.3s001.0")
 }

@@ -1,0 +1,34 @@
+package store
+
+import (
+	"io"
+	"net/http"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// maxFiles is how many small files fill a store's share for them. Every keeper remembers each, however small it is.
+const maxFiles = 10_000
+
+// putFile keeps a new file, unless others fill the share that files may have: nothing ever deletes them.
+// Its further copies are taken from this one and are never refused, since a site without them could not process.
+func (s *store) putFile(c frame.Copy, body io.Reader) error {
+	used, free := s.storage.Disk.Usage()
+	share := s.Config.FileShare * float64(used+free)
+	cost := func(size int64) int64 { return max(size, int64(share/maxFiles)) }
+
+	// Those that are arriving are counted first, so that one which ends meanwhile is not missed.
+	taken := s.filesArriving.Add(cost(c.Size)) - cost(c.Size)
+	defer s.filesArriving.Add(-cost(c.Size))
+	holdings := s.storage.Disk.Holdings()
+	for series, holding := range holdings {
+		if series.File() {
+			taken += cost(holding.Bytes)
+		}
+	}
+	if _, known := holdings[c.Key.Series()]; !known && float64(taken) >= share {
+		return wire.Errorf(http.StatusConflict, "files fill their share of %s: ask an admin to raise `file_share` in the cluster file", s.Self.Name)
+	}
+	return s.keep(c, body)
+}
