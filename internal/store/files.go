@@ -14,6 +14,9 @@ const maxFiles = 10_000
 // putFile keeps a new file, unless others fill the share that files may have: nothing ever deletes them.
 // Its further copies are taken from this one and are never refused, since a site without them could not process.
 func (s *store) putFile(c frame.Copy, body io.Reader) error {
+	if _, err := s.storage.Find(c.Key, c.Sum); err == nil {
+		return checkBytes(c, body) // writing it again would take room that is not counted
+	}
 	used, free := s.storage.Disk.Usage()
 	share := s.Config.FileShare * float64(used+free)
 	cost := func(size int64) int64 { return max(size, int64(share/maxFiles)) }
@@ -21,14 +24,25 @@ func (s *store) putFile(c frame.Copy, body io.Reader) error {
 	// Those that are arriving are counted first, so that one which ends meanwhile is not missed.
 	taken := s.filesArriving.Add(cost(c.Size)) - cost(c.Size)
 	defer s.filesArriving.Add(-cost(c.Size))
-	holdings := s.storage.Disk.Holdings()
-	for series, holding := range holdings {
+	for series, holding := range s.storage.Disk.Holdings() {
 		if series.File() {
 			taken += cost(holding.Bytes)
 		}
 	}
-	if _, known := holdings[c.Key.Series()]; !known && float64(taken) >= share {
+	if float64(taken) >= share {
 		return wire.Errorf(http.StatusConflict, "files fill their share of %s: ask an admin to raise `file_share` in the cluster file", s.Self.Name)
 	}
 	return s.keep(c, body)
+}
+
+// checkBytes reads an upload to its end, and says whether it is what it was described as.
+func checkBytes(c frame.Copy, body io.Reader) error {
+	hasher := c.Key.Hasher()
+	if _, err := io.Copy(hasher, body); err != nil {
+		return err
+	}
+	if hasher.Sum() != c.Sum {
+		return wire.Errorf(http.StatusBadRequest, "%s arrived with checksum %s", c.Key, hasher.Sum())
+	}
+	return nil
 }
