@@ -81,7 +81,7 @@ func (t *Table) begin(w *worker, p *pass, r work.Report) *attempt {
 	a := &attempt{Report: r, worker: w, pass: p, started: t.now}
 	w.attempts, w.byName[a.Attempt] = append(w.attempts, a), a
 	p.running = append(p.running, a)
-	p.slots += p.width
+	p.slots, p.granted = p.slots+p.width, t.now
 	t.resize(w, w.slots, w.busy+p.width)
 	return a
 }

@@ -34,6 +34,8 @@ type pass struct {
 	slots    int       // those that its attempts fill
 	claiming int       // the attempts that wait for its claims to come back, in this Step
 	claimed  time.Time // when it last had its share
+	granted  time.Time // and when its last attempt began
+	saving   *worker   // see saveUp
 
 	running []*attempt // in order of start; some have ended
 	overdue []*attempt

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/work"
@@ -39,6 +40,31 @@ func (t *Table) stopExcess(w *worker) (stopped []string) {
 		}
 	}
 	return stopped
+}
+
+// saveUp gives each background pass that waits for several slots the worker that has the most free.
+// Slots come free one at a time, so a pass that takes them singly would otherwise get them all.
+func (t *Table) saveUp() {
+	t.savers = t.savers[:0]
+	for _, p := range t.passes {
+		if p.width == 1 || p.priority != background || p.restrained() || len(p.backlog) == 0 && !slices.ContainsFunc(p.waiting, (*item).needsAttempt) {
+			continue
+		}
+		p.saving = nil
+		for e := t.ready.Front(); e != nil; e = e.Next() {
+			if w := e.Value.(*worker); t.available(w) && w.suits(p) && (p.saving == nil || w.slots-w.busy > p.saving.slots-p.saving.busy) {
+				p.saving = w
+			}
+		}
+		t.savers = append(t.savers, p)
+	}
+}
+
+// savedFrom reports whether a worker is being saved up by a pass whose turn comes before this one's.
+func (t *Table) savedFrom(w *worker, p *pass) bool {
+	return p.priority == background && slices.ContainsFunc(t.savers, func(saver *pass) bool {
+		return saver.saving == w && cmp.Or(cmp.Compare(saver.slots, p.slots), saver.granted.Compare(p.granted)) < 0
+	})
 }
 
 // Holds returns the lease of an attempt, if the worker is running it.

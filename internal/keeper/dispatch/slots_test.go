@@ -161,3 +161,43 @@ func TestOneJobCannotFailAFrameThatAnotherWorkerCouldTry(t *testing.T) {
 	w.detect(20)
 	w.settle(30 * time.Second)
 }
+
+// besideOneSlot has workers of four slots, which a later pass that takes one at a time has filled. The program "wide" takes all four.
+func besideOneSlot(t *testing.T, workers int) *world {
+	w := newWorld(t, 1, 1, 0)
+	for _, k := range w.keepers {
+		k.config.Widths = map[string]int{"wide": 4}
+		for range workers {
+			w.hire(k, 4).programs["wide"] = "v1"
+		}
+	}
+	w.program = logNormal(2*time.Second, 0.5)
+	w.programs = map[string]string{"narrow": "prompt"}
+	w.emit(100000)
+	w.wait(20 * time.Second)
+	return w
+}
+
+func (w *world) resultsOf(pass string) (count int) {
+	for key := range w.results {
+		if key.Pass == pass {
+			count++
+		}
+	}
+	return count
+}
+
+func TestAPassThatTakesSeveralSlotsGetsItsShare(t *testing.T) {
+	for _, workers := range []int{1, 2, 5} {
+		w := besideOneSlot(t, workers)
+		before := w.resultsOf("narrow")
+		w.programs["wide"] = "wide"
+		w.emit(0)
+		w.wait(2 * time.Minute)
+		all := 2 * workers * 4 * 60 // the attempts of one slot for which there was time
+		narrow, wide := w.resultsOf("narrow")-before, 4*w.resultsOf("wide")
+		if narrow < all/8 || wide < all/8 {
+			t.Errorf("with %d workers at each keeper and room for %d, the narrow pass had %d and the wide one %d", workers, all, narrow, wide)
+		}
+	}
+}

@@ -112,6 +112,7 @@ type Table struct {
 
 	passes []*pass // by run and name
 	order  []*pass // the same, as of the last Step, by priority
+	savers []*pass // those that are saving up a worker's slots
 	series map[frame.Series]*series
 
 	workers map[WorkerID]*worker
@@ -162,6 +163,7 @@ func (t *Table) Step(now time.Time, self KeeperState) Actions {
 		t.swept = now
 		t.sweep()
 	}
+	t.saveUp()
 	var slots budget
 	var later []*pass
 	for _, p := range t.order {

@@ -218,7 +218,7 @@ func (w *worker) suits(p *pass) bool {
 // readyFor reports whether a worker can be given one of a pass's frames now.
 func (t *Table) readyFor(w *worker, p *pass) bool {
 	d := w.probations[p]
-	return t.available(w) && w.busy+p.width <= w.slots && w.runs(p) && (d == nil || !d.onlyCanaries())
+	return t.available(w) && w.busy+p.width <= w.slots && w.runs(p) && (d == nil || !d.onlyCanaries()) && !t.savedFrom(w, p)
 }
 
 // runs reports whether a worker has a build of a pass's program that the pass takes.
