@@ -89,6 +89,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Tests that were changed](changed-tests.md) | Someone who changed none reads each beside what it replaced, and plants bugs | Most of the looser ones are strict again, which found three small faults, and one of the link that is open. CI still plays fewer seeds |
 | [Reading the shells](review.md) | Read what the simulation does not run, and ask with no retries | Six bugs; the drills had met one of them |
 | [Operators' mistakes](operators-mistakes.md) | Make each slip on a real cluster | Nine did harm, and each has a test |
+| [A review of tasks and files](review-of-tasks.md) | Files get a share of each store; a pass that takes several slots saves up one worker | Beside a pass that takes one slot, such a pass got 38 to 52% of the slots, where it got none |
 | [A review of deletion, the restore and whole passes](review-of-runs.md) | Attack each promise on a running cluster | Four faults, among them 29 second results from a ledger that was rolled back |
 | [The drill's rig](drill-rig.md) | A namespace for each node; the packet mover is a real-time process | 99.9% of the link's cap under load, where a thread gave 9 to 85% |
 | [Disks that die in a drill](drill-bad-disks.md) | A frozen filesystem, held by a guard process; listed frames are read back | The old store was caught by 11 reads in 10 s |

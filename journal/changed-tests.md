@@ -38,6 +38,7 @@ changed or deleted some hundred tests, checkers and models. This is an independe
 | The link's unit tests, ported to pipelined connections | Yes. Every limit on use and transit is as it was. A new keeper must now keep the link busy, where it had only to copy a number | Read | Kept |
 | The planner's test of taking over a share counts only plain fetches, in an open run | Yes: the share must still be the same, and not zero | Read | Kept |
 | `TestACancelledSlurmJobHandsItsLeasesBack` gives its node `slots: 3`, and its program looks for credentials (e6c41949) | Stricter. A job now gets at most `slots`, so the node needs the three that the jobs ask for. Every demand is as it was. It no longer shows that `--slots` beats the cluster file, which is no longer so | Yes: with the program `unconfined`, it finds a credential and both jobs are quarantined | Kept |
+| `TestAnUploadedFileServesThroughADarkSiteAndADeadStore` begins its pass before it kills the store (f440fe00) | Stricter about repair, which the old order never needed. **But** no pass then began just after a store with its file had died | Yes: it fails without repair's rule for files | Kept, and the lost case is back as a further step |
 | Tests of `min_work`, mixed builds in the status, the list for Rucio, an external etcd and announcements in the ledger | They went with their features | | |
 | **With `9c4beb99` and `ea0036c5`, in a later review** | | | |
 | The simulated operator accepts a loss if the only doubts are about keepers that never read a ledger | **No:** one refusal that used to fail a schedule no longer does. It hides no wrong answer, since no checker knows of the acceptance, and a second result still fails. The refusal's whole text must match, so any other doubt still stalls it | Read | Kept. A real operator cannot see that a keeper never ran, and must take that on trust |

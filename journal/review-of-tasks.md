@@ -1,0 +1,46 @@
+# A review of tasks and files
+
+An independent review read what the documents promise of groups, spans, chains and files, and tried to make it false on running clusters.
+Each fault in the code has a test that fails without its mend, unless it says otherwise.
+
+| Fault | The rule now |
+|---|---|
+| A physicist's token could fill the stores to 95% with files, which nothing deletes | A store takes no new file once files fill `file_share` of it |
+| A pass that was refused, for the limit of passes or for naming other files, had already made its files | Those checks come first |
+| Twelve uploads at once of a file of 10 MB, which the store had, took 90 MB more of its disk. A second round took no more | Such an upload is checked, and not written. This was measured by hand |
+| A run was ended too soon, and its calibration was listed as incomplete. `--file gains=1:calibration` gave it to the next run without a word | It is refused, with the redo's command and the path that takes it anyway |
+| A pass two steps below a cancelled one said `running` for ever | It stalls, and names that pass |
+| The documents said to run a chain again over a redo. That has only the redone tasks, so a calibration would lack the rest | They say to reprocess the input pass |
+| A program could swap its task's directory for a link, and have the worker read `_output` in any directory. A pipe counted as an empty output | The worker opens the directory first, and takes only a plain file |
+| A later pass that takes several slots got none beside one that takes one | It saves up one worker's slots |
+
+## The share for files
+It is checked only where a file enters. If copies for the other site or for repair were refused too, a site could be left unable to process a pass that has begun.
+The price is that a store can pass its share, by the files that entered elsewhere. A file is let in while the others are below the share, so a small store still takes one of `max_frame`.
+A quota for each token would need a record of who sent what, and files have no ledger. So a physicist can still use up the share that the next run's calibration needs.
+
+## Saving up slots
+Letting all later passes wait for the one whose turn it is would be shorter. But a live run may never leave a whole worker free, and they would then all stop. That was not built.
+These are the slots' shares over two minutes in the dispatcher's model, with workers of four slots, and passes that take one and four:
+
+| Workers at each keeper | Before | After |
+|---|---|---|
+| 1 | 96% and 0 | 14% and 52% |
+| 2 | 94% and 0 | 48% and 45% |
+| 5 | 94% and 0 | 48% and 38% |
+
+The rest is idle, mostly while a worker drains. A prompt pass that takes four slots did not starve, since it stops other attempts.
+
+## What held
+- The list of inputs and `missing`, with lost frames, a last short span, a task whose only input is lost, and a group with a stream's name.
+- A lost frame that turned up marked each result that had done without it, also through a pass of single frames.
+- Nineteen malformed groups, spans, inputs and files began nothing.
+- With one site dark, the other's stores were wiped. The chain then read the replacements, once each.
+- After every ledger member was wiped, the results were the same, and a new pass could read them.
+
+A stolen worker key was only read for: a lease's MAC covers its inputs, and a permit only those and the pass's files. A moved stream was not tried.
+
+## What is left
+- A result that has read an incomplete one is not marked, so `last:PASS` takes it. Marking it needs a cure, and so a record of whether a task read an output or its replacement.
+- After a run's end is forced to an earlier frame, a result that was made before may have inputs beyond it, and is not marked.
+- A program that writes to a pass's file spoils it for the tasks that are running on that worker. Later ones fetch it again.
