@@ -37,7 +37,8 @@ func (l lease) report(build string, state int, output []any, store string) []any
 	if output != nil {
 		sum, size = output[1], output[3]
 	}
-	return []any{l.Attempt, l.Key, false, l.MAC, state, "", build, store, sum, size}
+	oneFrame := []any{0, ""} // the scope of a task that gathers no inputs
+	return []any{l.Attempt, l.Key, oneFrame, false, l.MAC, state, "", build, store, sum, size}
 }
 
 // A rogue is a worker's certificate in other hands. Its secret makes it a process.
