@@ -2,6 +2,24 @@
 
 [docs/verification.md](../docs/verification.md) describes the check as it is. This file has every run, what each found, and each change that was made to the check after it had failed.
 
+## Tasks, files and bundles
+
+**Problem.** The documents had gained grouped and chained passes, files, bundles and their restore, results that are backed up before they are shown, 503 in place of a guessed 404, a wipe by name, and two limits. The check knew none of them.
+
+**What was added.** The part `tasks` puts four gathering passes over the load's own run, so that their inputs are skipped, late, poisoned and lost like any frames. The judge works out each task's inputs for itself.
+What must be known exactly, such as a frame that only a dead buffer has, is sent in a run of its own. `disasters` and `ledger` each got one more act, at their ends, so that the seed draws the same order as before.
+All of it was written from the documents. Code was read for the types of a result's new fields, and after the failures C8 and C9.
+
+| | What the record showed | Change to the check |
+|---|---|---|
+| C8 | `worker-commits` failed in 242 of 1,134 cases, since keepers could not read its reports. A report had gained a field, the task's scope | The probe sends that field, empty |
+| C9 | The new `costly-requests` began a 101st pass. It used the admin token, which cluster-file.md exempts | It uses the physicist's, and demands that the admin may go beyond |
+| C10 | The new `incomplete` ran two results' `redo` commands as they stood, and the second was refused. Both call the pass `NEW-PASS` | It puts a name there |
+
+**That they can fail.** Butterfly at b64de13 showed all 12 results of `backed-up-first` while no store was up, where it now shows 6. That check, `4-one-result`, `4-listings` and `4-outputs` then failed.
+Five values were changed in a real record of `tasks`: an input's sum, a file's sum, a present input to `lost`, an attempt and a bundle's member. Each broke the check that it should, and no other.
+No bug was planted for the acts' own demands in `tasks`, or for the wipe by name.
+
 ## The second version
 
 **Problem.** The promises had grown: bad disks, stores with several, a ledger that can be restored, runs and passes with a life, revocation and limits. The check knew none of them, loaded

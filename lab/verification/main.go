@@ -35,6 +35,7 @@ const usage = `usage: verification [COMMAND] [flags]
   judge     judge the record in -out
   program   be the workers' resident or shared program
   once      be their program for one frame
+  gather    be their program for one task of several inputs
 The exit code is 0 if all held, 1 if something did not, and 2 if the check could not be made.
 `
 
@@ -67,6 +68,7 @@ func main() {
 		"probe":   probeDeployed,
 		"judge":   func(context.Context) error { return judgeRecord() },
 		"once":    func(context.Context) error { return load.Once(os.Stdin, os.Stdout) },
+		"gather":  func(context.Context) error { return load.Gather(os.Stdout) },
 		"program": func(context.Context) error { return load.Program() },
 	}
 	flag.Usage = func() { fmt.Fprint(os.Stderr, usage); flag.PrintDefaults() }
@@ -159,7 +161,7 @@ func inLab(ctx context.Context) error {
 			return err
 		}
 		clients := newLoad(cluster.Client, w)
-		clients.Heavy, clients.Capacity = part.Heavy, part.Capacity()
+		clients.Heavy, clients.Tasks, clients.Capacity = part.Heavy, part.Tasks, part.Capacity()
 		var others sync.WaitGroup
 		var breakErr, probeErr error
 		played := make(chan struct{})

@@ -17,6 +17,7 @@ type history struct {
 	end                                              record.Event
 	catalogs, listings, reads, faults, probes, loads []record.Event
 	controls, knocks, replacements                   []record.Event
+	taskListings, taskReads, bundles                 []record.Event
 	began                                            time.Time
 	keepers, sites                                   []string
 	before                                           map[*record.Catalog]record.Event // each catalog's predecessor from the same keeper
@@ -73,6 +74,12 @@ func (h *history) add(e record.Event) {
 		f.puts = append(f.puts, e)
 	case e.Catalog != nil && e.Catalog.Status == http.StatusOK:
 		h.addCatalog(e)
+	case e.Listing != nil && h.gathers(e.Listing.Pass):
+		h.taskListings = append(h.taskListings, e)
+	case e.Read != nil && h.gathers(e.Read.Pass):
+		h.taskReads = append(h.taskReads, e)
+	case e.Bundle != nil:
+		h.bundles = append(h.bundles, e)
 	case e.Listing != nil:
 		h.listings = append(h.listings, e)
 		for _, r := range e.Listing.Results {

@@ -43,6 +43,11 @@ var checks = []struct {
 	{"5-no-false-word", noFalseWord},
 	{"6-refusals", refusals},
 	{"6-answered", answered},
+	{"task-results", taskResults},
+	{"task-inputs", taskInputs},
+	{"task-missing", taskMissing},
+	{"task-files", taskFiles},
+	{"bundles", bundles},
 	{"revoked-key", revokedKey},
 }
 

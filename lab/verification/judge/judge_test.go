@@ -83,6 +83,7 @@ func sound() *story {
 			s.add(80, record.Event{Read: &record.Read{Key: r.Key, Keeper: keeper, Pass: "prompt", Final: true, Status: 200, Sum: "output", Output: output}})
 		}
 	}
+	s.gather()
 	return s
 }
 
@@ -164,10 +165,12 @@ var ridgewayStore = record.Node{Role: "store", Location: "ridgeway"}
 
 var bufferWiped = record.Fault{Kind: record.Wipe, Nodes: []record.Node{{Role: "buffer", Addr: "buffer"}}}
 
-var breaches = []struct {
+type breach struct {
 	check, what string
 	make        func(s *story)
-}{
+}
+
+var breaches = []breach{
 	{"1-right-bytes", "other bytes are read", func(s *story) { s.audit(cb, "", 1).Sum = "rotten" }},
 	{"1-right-bytes", "later bytes are served", func(s *story) { s.offer(3).Sum, s.audit(cb, "", 0).Sum = "later", "later" }},
 	{"1-both-sites", "a site lacks a frame", func(s *story) { s.lose(1, cb) }},
@@ -261,7 +264,7 @@ var breaches = []struct {
 
 func TestEveryCheckCanFail(t *testing.T) {
 	tried := map[string]bool{}
-	for _, breach := range breaches {
+	for _, breach := range slices.Concat(breaches, taskBreaches) {
 		s := sound()
 		breach.make(s)
 		tried[breach.check] = true

@@ -1,11 +1,14 @@
 package lab
 
 import (
+	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/lab/verification/api"
+	"github.com/halcyon-daq/butterfly/lab/verification/load"
 	"github.com/halcyon-daq/butterfly/lab/verification/record"
 )
 
@@ -41,6 +44,42 @@ func loseLedgerMajority(s *stage, a, b string) {
 	s.requireCommand(check, "ledger", "recover")
 	s.requireOK(check, "prompt", append(frames, s.send(check, 1000)...))
 	s.everywhere(check, "the results are as they were", func(keeper string) bool { return includes(s.results(keeper, "prompt"), shown) })
+}
+
+// commitWithoutBackup holds up the ledger while some outputs are stored, and kills every store before it lets their commits through.
+// Whatever a keeper shows then must outlive it and the ledger.
+func commitWithoutBackup(s *stage, _, _ string) {
+	const check = "backed-up-first"
+	defer s.newRun()()
+	s.open(check, `{"period":"1s"}`)
+	frames := s.send(check, 1000)
+	shown := s.awaitResults(check, "prompt", frames)
+	frames = append(frames, s.send(check, 1000, load.SlowMark)...)
+	s.wait(3)
+	resume := s.pause(s.all("ledger"))
+	s.wait(2)
+	revive := s.kill(s.all("store"))
+	s.hold(0, resume)
+	s.wait(4)
+	var mu sync.Mutex
+	done := 0
+	s.try(each(s.all("keeper"), func(n *node) error {
+		pass, results := s.pass(n.URL(), "prompt"), s.results(n.URL(), "prompt")
+		mu.Lock()
+		defer mu.Unlock()
+		if maps.Copy(shown, results); pass.Done != nil {
+			done = max(done, *pass.Done)
+		}
+		return nil
+	}))
+	slog.Info("without stores", "frames", len(frames), "counted_as_done", done, "shown", len(shown))
+	s.hold(0, s.wipe(s.all("ledger", "keeper")), revive)
+	s.wait(10)
+	s.requireCommand(check, "ledger", "recover")
+	s.requireOK(check, "prompt", frames)
+	for _, keeper := range s.Client.Keepers() {
+		s.require(check, includes(s.results(keeper, "prompt"), shown), "%s has the %d results that were shown", keeper, len(shown))
+	}
 }
 
 // loseOutputs sends its frames as the cut begins, while their buffers still have pins, so that they outlive the site.

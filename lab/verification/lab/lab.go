@@ -34,6 +34,7 @@ var locations = []string{readout, ridgeway, corbel}
 type Lab struct {
 	Part
 	Client   *api.Client
+	name     string // of the cluster
 	binary   string
 	out      string
 	record   *record.Writer
@@ -61,7 +62,7 @@ func Isolate(argv ...string) *exec.Cmd {
 
 // Start lays out a cluster below out, starts it, and waits until it is ready. The lab uses runs from the given one on for frames of its own.
 func Start(ctx context.Context, part Part, binary, out string, run int64, w *record.Writer) (*Lab, error) {
-	l := &Lab{Part: part, binary: binary, out: out, record: w, lastRun: run - 1, visitors: map[string]*node{}}
+	l := &Lab{Part: part, name: "verification", binary: binary, out: out, record: w, lastRun: run - 1, visitors: map[string]*node{}}
 	l.layOut()
 	if err := errors.Join(buildNetwork(), os.Mkdir(filepath.Join(out, "logs"), 0o755), l.writeClusterFile(), installBuild("first")); err != nil {
 		return nil, err
@@ -119,10 +120,11 @@ func (l *Lab) writeClusterFile() error {
 		return err
 	}
 	var b strings.Builder
-	fmt.Fprintf(&b, "name: verification\nsites: [%s, %s]\nmount_check: false\n%s\n", ridgeway, corbel, l.settings)
+	fmt.Fprintf(&b, "name: %s\nsites: [%s, %s]\nmount_check: false\n%s\n", l.name, ridgeway, corbel, l.settings)
 	fmt.Fprintf(&b, "limits: {token:physicist: {requests: %d, bytes: %dB}}\n", physicistRequests, physicistBytes)
 	fmt.Fprintf(&b, "programs:\n  prompt: {command: [%q, program], resident: true}\n  once: {command: [%[1]q, once]}\n", self)
 	fmt.Fprintf(&b, "  versioned: {command: [%q, once], build: [%q]}\n", self, filepath.Join(buildDir, "program"))
+	fmt.Fprintf(&b, "  gather: {command: [%q, gather]}\n", self)
 	fmt.Fprintf(&b, "  shared: {command: [%q, program], shared: true}\nnodes:\n", self)
 	for i, n := range l.nodes {
 		fmt.Fprintf(&b, "  - {name: %s, location: %s, role: %s, addr: %q", n.Name, n.Location, n.Role, n.Addr)

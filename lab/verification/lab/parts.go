@@ -7,6 +7,7 @@ type Part struct {
 	Name   string
 	Heavy  bool // it takes the heavy load, and each store has two disks
 	Probed bool // it gets the probes, during its audit
+	Tasks  bool // its load has grouped and chained passes, and ends as bundles
 
 	stores   int    // at each site
 	settings string // lines of the cluster file
@@ -36,6 +37,7 @@ var Parts = []Part{
 	{Name: "ledger", Heavy: true, stores: 3, settings: heavy, acts: ledgerActs, idle: []act{
 		{"the ledger is lost with every keeper's memory, and is recovered", loseLedgerAndKeepers},
 		{"the same befalls the recovered ledger", loseLedgerAndKeepers},
+		{"the cluster is wiped under a new name, and a store's disks are missed", wipeUnderNewName},
 	}},
 	{Name: "runs", stores: 4, settings: light + fmt.Sprintf("deadline: %v\ndelete_grace: %v\n", shortDeadline, deleteGrace), acts: runActs, idle: []act{
 		{"a disk from before the cluster was wiped returns", returnFromBeforeTheWipe},
@@ -43,7 +45,9 @@ var Parts = []Part{
 	{Name: "mistakes", stores: 4, settings: light + fmt.Sprintf("delete_grace: %v\n", deleteGrace), acts: mistakeActs, idle: []act{
 		{"a buffer can neither keep nor relay a frame", failToKeep},
 	}},
-	{Name: "disasters", stores: 4, settings: light, acts: disasterActs},
+	{Name: "disasters", stores: 4, settings: light, acts: disasterActs, last: []act{
+		{"results are committed while no store can back them up, and the ledger and keepers are then lost", commitWithoutBackup},
+	}},
 	{Name: "passes", stores: 4, settings: light, acts: passActs, idle: []act{
 		{"two later passes share the workers", sharePasses},
 	}},
@@ -57,5 +61,10 @@ var Parts = []Part{
 	}},
 	{Name: "killer", stores: 4, settings: light, acts: []act{
 		{"a frame kills every worker that takes it", func(s *stage, _, _ string) { s.sendKiller() }},
+	}},
+	{Name: "tasks", Tasks: true, stores: 4, settings: light + fmt.Sprintf("deadline: %v\nbundle_size: 5MB\n", shortDeadline), acts: taskActs, idle: []act{
+		{"a lost frame turns up after its tasks have their results", turnUp},
+		{"a run is brought back from its bundles", restoreRun},
+		{"a physicist asks for too many passes and ranges", askTooMuch},
 	}},
 }

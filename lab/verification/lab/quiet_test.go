@@ -45,6 +45,11 @@ func TestTheActsNoticeWrongAnswers(t *testing.T) {
 		{"a frame that is not saved", func(s *stage) { s.awaitSaved("", done) }, false},
 		{"a frame with other bytes", func(s *stage) { s.awaitAtBothSites("", done) }, false},
 		{"a deleted run that is served", func(s *stage) { s.throughout("", 1, "", s.answers("", http.StatusGone)) }, false},
+		{"a right task", func(s *stage) { s.requireTask("", server.URL, "prompt", done[0].Key, nil, nil) }, true},
+		{"a task without its inputs", func(s *stage) { s.requireTask("", server.URL, "prompt", done[0].Key, given(done), nil) }, false},
+		{"a task without its file", func(s *stage) {
+			s.requireTask("", server.URL, "prompt", done[0].Key, nil, map[string]string{"gains": "sum"})
+		}, false},
 		{"a command that fails", func(s *stage) { s.requireCommand("") }, false},
 	} {
 		dir := t.TempDir()

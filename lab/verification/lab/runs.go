@@ -236,3 +236,39 @@ func returnFromBeforeTheWipe(s *stage, a, _ string) {
 	kept, _ := filepath.Glob(filepath.Join(old[0].volume.dir(), "set-aside-1", "data", "*")) // the pattern is sound
 	s.require(check, len(kept) > 0, "%s has set its old data aside", old[0].Name)
 }
+
+// wipeUnderNewName follows docs/operations.md but for one store, and uses a run's number again.
+func wipeUnderNewName(s *stage, a, _ string) {
+	const check = "wiped-cluster"
+	s.newRun()
+	s.takeRun(check)
+	missed := s.oneEach(a, "store")[0]
+	s.try(missed.kill())
+	before := missed.volume.dataSums()
+	restart := s.wipe(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n == missed }))
+	s.name = "second"
+	s.try(s.writeClusterFile())
+	s.requireCommand(check, "init", "--cluster", s.ClusterFile())
+	restart()
+	s.try(s.start(missed))
+	missed.doomed.Store(true)
+	s.eventually(check, missed.Name+" refuses to start on a directory with the old name", func() bool {
+		select {
+		case <-missed.exited:
+			return true
+		default:
+			return false
+		}
+	})
+
+	s.awaitBuffers()
+	s.quiet.next = 0
+	s.expect(check, s.keeper(a), http.MethodPut, "", `{"period":"1s"}`, http.StatusCreated, http.StatusOK, http.StatusAccepted)
+	frames := s.sendRows(check, 2, 200_000)
+	s.awaitAtBothSites(check, frames)
+	s.require(check, maps.Equal(missed.volume.dataSums(), before), "the %d data files that missed the wipe are as they were", len(before))
+	s.hold(0, s.wipe([]*node{missed}))
+	s.requireOK(check, "prompt", frames)
+	s.end(check)
+	s.awaitState(check, "prompt", "complete")
+}

@@ -71,7 +71,7 @@ func (l *Load) Sweep(ctx context.Context) {
 
 func (l *Load) processed(ctx context.Context) bool {
 	for _, keeper := range l.Client.Keepers() {
-		for _, pass := range passes {
+		for _, pass := range l.passes() {
 			var state struct{ Complete bool }
 			if json.Unmarshal(l.Client.Get(ctx, l.url(keeper, "/passes/"+pass)).Body, &state) != nil || !state.Complete {
 				return false
@@ -120,7 +120,7 @@ func (l *Load) audit(ctx context.Context, frames int) {
 	giveUp = time.Now().Add(30 * time.Second)
 	for _, keeper := range l.Client.Keepers() {
 		insist(func() bool { return l.catalog(ctx, keeper, true).Status == http.StatusOK })
-		for _, pass := range passes {
+		for _, pass := range l.passes() {
 			insist(func() bool {
 				_, ok := l.list(ctx, record.Listing{Keeper: keeper, Pass: pass, Final: true}, "")
 				return ok
@@ -136,7 +136,7 @@ func (l *Load) auditReads(ctx context.Context, keeper string, frames int, insist
 			reads = append(reads, record.Read{Key: record.Key{Stream: stream, Frame: n}, Local: true})
 		}
 	}
-	for _, pass := range passes {
+	for _, pass := range l.passes() {
 		insist(func() bool {
 			results, ok := l.list(ctx, record.Listing{Keeper: keeper, Pass: pass}, "")
 			for _, r := range results {

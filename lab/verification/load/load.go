@@ -29,9 +29,11 @@ type Load struct {
 	Run      int64
 	Seed     uint64
 	Heavy    bool          // over 20 MB/s with some frames of 50 MB, in place of 2 MB/s
+	Tasks    bool          // the run also gets the passes of tasks.go, and its bundles are fetched
 	Capacity int           // of each buffer, for the judge
 	Settle   time.Duration // the longest wait for the ended run to be whole and processed
 
+	gathers   []record.Gather
 	firstSent sync.Map // of each record.Key, the time.Time at which its first offer began
 }
 
@@ -39,10 +41,15 @@ var passes = []string{"prompt", secondPass}
 
 // Play emits frames until stop is closed, ends the run, and audits it. It calls settled before the audit.
 func (l *Load) Play(ctx context.Context, stop <-chan struct{}, settled func()) error {
-	l.recordPlan()
 	if err := l.control(ctx, http.MethodPut, "", fmt.Sprintf(`{"period":%q}`, period)); err != nil {
 		return err
 	}
+	if l.Tasks {
+		if err := l.beginGathers(ctx); err != nil {
+			return err
+		}
+	}
+	l.recordPlan()
 	ctx, cancel := context.WithCancel(ctx)
 	var observers sync.WaitGroup
 	defer observers.Wait()
@@ -69,6 +76,9 @@ func (l *Load) Play(ctx context.Context, stop <-chan struct{}, settled func()) e
 	slog.Info("auditing", "frames", frames*len(l.Client.Streams), "settling_took", time.Since(from).Round(time.Second))
 	settled()
 	l.audit(ctx, frames)
+	if l.Tasks {
+		l.fetchBundles(ctx)
+	}
 	close(audited)
 	observers.Wait()
 	return ctx.Err()
@@ -105,7 +115,7 @@ func (l *Load) steerSecondPass(ctx context.Context, stop <-chan struct{}) error 
 }
 
 func (l *Load) recordPlan() {
-	plan := record.Plan{Run: l.Run, Seed: l.Seed, Streams: l.Client.Streams, Keepers: map[string]string{}, Passes: passes, Capacity: l.Capacity, Cores: runtime.NumCPU()}
+	plan := record.Plan{Run: l.Run, Seed: l.Seed, Streams: l.Client.Streams, Keepers: map[string]string{}, Passes: passes, Gathers: l.gathers, Capacity: l.Capacity, Cores: runtime.NumCPU()}
 	for site, keepers := range l.Client.Sites {
 		for _, keeper := range keepers {
 			plan.Keepers[keeper] = site

@@ -37,7 +37,7 @@ func (l *Load) observe(ctx context.Context, observers *sync.WaitGroup, audited <
 		every(200*time.Millisecond, func() { l.spotCheck(ctx, keeper) })
 		every(30*time.Second, func() { l.list(ctx, record.Listing{Keeper: keeper, Pass: "prompt"}, "") })
 	}
-	for _, pass := range passes {
+	for _, pass := range l.passes() {
 		every(300*time.Millisecond, l.follower(ctx, "roaming", pass, keepers...))
 		for _, keeper := range keepers {
 			every(300*time.Millisecond, l.follower(ctx, keeper, pass, keeper))

@@ -77,6 +77,9 @@ func serve(in io.Reader, out io.Writer) error {
 		if _, err := io.ReadFull(frames, data); err != nil {
 			return err
 		}
+		if err := sumInputs(&job.Output); err != nil {
+			return err
+		}
 		if err := answer(out, job.Output, data); err != nil {
 			return err
 		}
@@ -128,4 +131,53 @@ func Once(in io.Reader, out io.Writer) error {
 		Pass: os.Getenv("BUTTERFLY_PASS"), Attempt: os.Getenv("BUTTERFLY_ATTEMPT"), Input: record.Sum(data), Nonce: crand.Text(),
 		Build: string(build),
 	})
+}
+
+// Gather is a program that is started for each task of several inputs. It takes long enough for a fault to find it running.
+func Gather(out io.Writer) error {
+	frame, frameErr := strconv.Atoi(os.Getenv("BUTTERFLY_FRAME"))
+	list, listErr := os.ReadFile(os.Getenv("BUTTERFLY_INPUTS"))
+	if err := errors.Join(frameErr, listErr); err != nil {
+		return err
+	}
+	output := record.Output{
+		Key:  record.Key{Stream: os.Getenv("BUTTERFLY_STREAM"), Frame: frame},
+		Pass: os.Getenv("BUTTERFLY_PASS"), Attempt: os.Getenv("BUTTERFLY_ATTEMPT"), Nonce: crand.Text(),
+	}
+	for line := range bytes.Lines(list) {
+		var input record.Input
+		if err := json.Unmarshal(line, &input); err != nil {
+			return err
+		}
+		output.Inputs = append(output.Inputs, input)
+	}
+	if path := os.Getenv("BUTTERFLY_FILE_GAINS"); path != "" {
+		output.Files = map[string]string{"gains": path}
+	}
+	if err := sumInputs(&output); err != nil {
+		return err
+	}
+	time.Sleep(rand.N(2 * time.Second))
+	return json.NewEncoder(out).Encode(output)
+}
+
+// sumInputs replaces the path of each of a task's inputs and files by the sum of what is there.
+func sumInputs(o *record.Output) (err error) {
+	sum := func(path string) string {
+		data, failure := os.ReadFile(path)
+		err = errors.Join(err, failure)
+		return record.Sum(data)
+	}
+	if len(o.Inputs) > 0 {
+		o.Started = time.Now()
+	}
+	for i, input := range o.Inputs {
+		if input.Path != "" {
+			o.Inputs[i].Path, o.Inputs[i].Sum = "", sum(input.Path)
+		}
+	}
+	for name, path := range o.Files {
+		o.Files[name] = sum(path)
+	}
+	return err
 }

@@ -35,6 +35,16 @@ func (p prober) tokens() {
 		try(post(p.at(keeper, "/end"), []byte(`{"frames":2}`)), p.reader)
 		try(put(p.at(keeper, "/passes/intruder"), []byte(`{}`)), p.reader, p.detector)
 		try(remove(p.at(keeper, "")), p.reader, p.detector)
+		file := keeper + "/v1/files/" + strings.Repeat("0", 32)
+		try(put(file, random(10)), p.reader, p.detector)
+		for _, url := range []string{file, p.at(keeper, "/bundles"), p.at(keeper, "/bundles/"+p.stream+"/any.tar"), p.at(keeper, "/passes/prompt"+p.frame(0)+"/result")} {
+			try(get(url), p.detector)
+		}
+		// A token in the address may only read.
+		inAddress := "?authz=" + url.QueryEscape("Bearer "+token)
+		p.expect("a token in the address", p.nobody, get(p.at(keeper, "/catalog")+inAddress), http.StatusOK)
+		p.expect("a false token in the address", p.nobody, get(p.at(keeper, "/catalog")+inAddress+"A"), http.StatusUnauthorized)
+		p.expect("a token in the address", p.nobody, put(p.at(keeper, "/passes/intruder")+inAddress, []byte(`{}`)), http.StatusUnauthorized)
 		listing := request{"PROPFIND", p.at(keeper, "/streams/"+p.stream+"/frames"), nil, []string{"Depth", "1"}}
 		p.expect("reader", p.reader, listing, http.StatusMultiStatus)
 		try(listing, p.detector)

@@ -3,6 +3,7 @@
 package record
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"sort"
@@ -18,6 +19,7 @@ type Event struct {
 	Catalog *Catalog `json:"catalog,omitempty"`
 	Listing *Listing `json:"listing,omitempty"`
 	Read    *Read    `json:"read,omitempty"`
+	Bundle  *Bundle  `json:"bundle,omitempty"`
 	Control *Control `json:"control,omitempty"`
 	Knock   *Knock   `json:"knock,omitempty"`
 	Fault   *Fault   `json:"fault,omitempty"`
@@ -53,11 +55,21 @@ type Plan struct {
 	Streams  map[string]string `json:"streams"` // each one's buffer
 	Keepers  map[string]string `json:"keepers"` // each one's site
 	Passes   []string          `json:"passes"`
+	Gathers  []Gather          `json:"gathers,omitempty"`
 	Capacity int               `json:"capacity"` // of each buffer
 	Cores    int               `json:"cores"`    // of the clients' machine
 }
 
-// A Key names a frame of the run.
+// A Gather is a further pass of the run, whose tasks have several inputs.
+type Gather struct {
+	Name   string              `json:"name"`
+	Groups map[string][]string `json:"groups,omitempty"`
+	Span   int                 `json:"span"`
+	Input  string              `json:"input,omitempty"`
+	Files  map[string]string   `json:"files,omitempty"` // the sum of each
+}
+
+// A Key names a frame of the run, or a task.
 type Key struct {
 	Stream string `json:"stream"`
 	Frame  int    `json:"frame"`
@@ -158,6 +170,8 @@ type Result struct {
 	Committed  time.Time `json:"committed"` // by a keeper's clock
 	OutputLost bool      `json:"output_lost,omitempty"`
 	ReplacedIn string    `json:"replaced_in,omitempty"`
+	Missing    int       `json:"missing,omitempty"`
+	Incomplete bool      `json:"incomplete,omitempty"`
 }
 
 // A Read is a fetch of a frame or, if it has a pass, of an output.
@@ -181,7 +195,39 @@ type Output struct {
 	Input      string            `json:"input"` // the sum of the bytes that it was given
 	Nonce      string            `json:"nonce"`
 	Parameters map[string]string `json:"parameters,omitempty"`
-	Build      string            `json:"build,omitempty"` // what its build's file held, for a program that has one
+	Build      string            `json:"build,omitempty"`  // what its build's file held, for a program that has one
+	Inputs     []Input           `json:"inputs,omitempty"` // of a task that has several
+	Files      map[string]string `json:"files,omitempty"`  // the sum of each
+	Started    time.Time         `json:"started,omitzero"` // of a task that has several inputs
+}
+
+// An Input is one of a task's, as its program was told of it. The program puts the sum of the bytes in place of their path.
+type Input struct {
+	Key
+	Path    string `json:"path,omitempty"`
+	Sum     string `json:"sum,omitempty"`
+	Missing string `json:"missing,omitempty"`
+}
+
+// String gives every field, where the embedded Key would give only itself. So do the next two.
+func (r Result) String() string { return asJSON(r) }
+func (o Output) String() string { return asJSON(o) }
+func (i Input) String() string  { return asJSON(i) }
+
+func asJSON(v any) string {
+	text, _ := json.Marshal(v) // all of a record can be written
+	return string(text)
+}
+
+// A Bundle is a fetch of one that a keeper has listed, and what was in it.
+type Bundle struct {
+	Keeper  string         `json:"keeper"`
+	Path    string         `json:"path"`
+	Stream  string         `json:"stream"`
+	Sum     string         `json:"sum,omitempty"`
+	Members map[int]string `json:"members,omitempty"` // the sum of each frame
+	Lost    Ranges         `json:"lost,omitempty"`
+	Flaw    string         `json:"flaw,omitempty"` // why it could not be had, or how it differs from its listing or its index
 }
 
 // A Control is one request to pause or resume a pass.
