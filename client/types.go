@@ -287,6 +287,8 @@ type Run struct {
 	OwedBytes map[string]int64 `json:"owed_bytes"`
 
 	Passes []Pass `json:"passes"`
+	// PassesStale says that the keeper is not following the ledger, so that it may lack whole passes, and results of the others.
+	PassesStale bool `json:"passes_stale,omitempty"`
 }
 
 // A Copy is a frame or an output on one machine.

@@ -83,9 +83,12 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 	if err != nil {
 		return err
 	}
-	run.Passes = slices.DeleteFunc(run.Passes, func(p client.Pass) bool { return p.Name != pass })
-	if pass != "" && len(run.Passes) == 0 {
-		return cli.Exit(exitNotFound, fmt.Errorf("run %d has no pass %s", number, pass))
+	if run.Passes = nil; pass != "" { // asked for by name, since a keeper without the ledger leaves passes out of the run
+		p, err := g.client.Pass(ctx, number, pass)
+		if err != nil {
+			return err
+		}
+		run.Passes = []client.Pass{p}
 	}
 	states := map[string]int{}
 	group, getting := errgroup.WithContext(ctx)

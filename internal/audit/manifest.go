@@ -73,8 +73,9 @@ func Manifest(ctx context.Context, c *client.Client, run client.Run, each func(R
 			files[name] = client.Input{Path: path, Checksum: pass.FileChecksums[name]}
 		}
 		parametersText, filesText := object(pass.Parameters), object(files)
+		listed := 0
 		for result, err := range c.ResultsWithInputs(ctx, run.Run, pass.Name, "") {
-			if err == nil {
+			if listed++; err == nil {
 				row := resultRow(run.Run, pass.Name, result)
 				row.Program, row.Parameters, row.Files = pass.Program, parametersText, filesText
 				err = each(row)
@@ -82,6 +83,9 @@ func Manifest(ctx context.Context, c *client.Client, run client.Run, each func(R
 			if err != nil {
 				return err
 			}
+		}
+		if listed < pass.Done { // the keeper that listed them is behind the one that counted them
+			return fmt.Errorf("the listing is %w: pass %s has %d results, but only %d came; try again", client.ErrIncomplete, pass.Name, pass.Done, listed)
 		}
 	}
 	return nil

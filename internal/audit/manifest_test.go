@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"errors"
 	"reflect"
 	"strings"
 	"testing"
@@ -48,5 +49,15 @@ func TestParquetAccountsForEveryFrame(t *testing.T) {
 	}
 	if got := strings.Join(states, " "); got != "saved lostthrottled held ok output_lost" {
 		t.Errorf("the states are %s", got)
+	}
+}
+
+func TestAManifestHasEveryResultThatWasCounted(t *testing.T) {
+	c := clientOf(t, map[string]*site{"east": healthySite()})
+	for counted, want := range []error{nil, nil, client.ErrIncomplete} {
+		run := client.Run{Run: 1, Passes: []client.Pass{{Name: client.Prompt, Done: counted}}}
+		if err := Manifest(t.Context(), c, run, func(Row) error { return nil }); !errors.Is(err, want) {
+			t.Errorf("with one result listed of %d: %v", counted, err)
+		}
 	}
 }

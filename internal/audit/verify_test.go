@@ -43,6 +43,7 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch data, ok := s.bytes[r.URL.Path]; {
 	case strings.HasSuffix(r.URL.Path, "/catalog"):
 		json.NewEncoder(w).Encode(client.Catalog{Streams: []client.StreamCatalog{s.stream}})
+	case strings.HasSuffix(r.URL.Path, "/frames"):
 	case strings.HasSuffix(r.URL.Path, "/results"):
 		for _, result := range s.results {
 			json.NewEncoder(w).Encode(result)
@@ -59,11 +60,11 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func verify(t *testing.T, sites map[string]*site) Verdict {
+func clientOf(t *testing.T, sites map[string]*site) *client.Client {
 	conn := client.Connection{CA: filepath.Join(t.TempDir(), "ca.pem"), Sites: map[string][]string{}}
 	for name, s := range sites {
 		server := httptest.NewTLSServer(s)
-		defer server.Close()
+		t.Cleanup(server.Close)
 		conn.Sites[name] = []string{server.URL}
 		os.WriteFile(conn.CA, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600)
 	}
@@ -71,7 +72,11 @@ func verify(t *testing.T, sites map[string]*site) Verdict {
 	if err != nil {
 		t.Fatal(err)
 	}
-	verdict, err := Verify(t.Context(), c, client.Run{Run: 1, Passes: []client.Pass{sites["east"].pass}}, func() {})
+	return c
+}
+
+func verify(t *testing.T, sites map[string]*site) Verdict {
+	verdict, err := Verify(t.Context(), clientOf(t, sites), client.Run{Run: 1, Passes: []client.Pass{sites["east"].pass}}, func() {})
 	if err != nil {
 		t.Fatal(err)
 	}

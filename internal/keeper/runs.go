@@ -140,10 +140,12 @@ func milliTime(ms int64) time.Time {
 }
 
 func (k *keeper) getRun(w http.ResponseWriter, _ *http.Request, t target) error {
+	stale := !k.resultDB.Loaded() || k.resultDB.Problem() != nil
 	run, err := k.summary(t.Run)
 	if err != nil {
 		return err
 	}
+	run.PassesStale = stale
 	return wire.WriteJSON(w, http.StatusOK, run)
 }
 

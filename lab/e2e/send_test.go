@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
 func TestARunIsSentAsItComesAndFetchedWhole(t *testing.T) {
@@ -78,4 +80,7 @@ func TestARunIsSentAsItComesAndFetchedWhole(t *testing.T) {
 	if len(rows) != 12 || lost["name"] != "runs/1/streams/s001/frames/1" || lost["reason"] != "never_received" || lost["size"]+lost["closed"] != "" {
 		t.Errorf("the manifest is %q", rows)
 	}
+
+	u.each("", cluster.Ledger, u.Kill)
+	u.eventually(0, "export 1 run.csv", "may lack passes")
 }

@@ -1,6 +1,7 @@
 """Nodes fail, and answers are damaged on their way. Each test but the last leaves the cluster as it found it."""
 
 import itertools
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
@@ -39,6 +40,22 @@ def test_damaged_bytes_are_never_returned(client, monkeypatch, tmp_path):
             with pytest.raises(butterfly.ChecksumError):
                 read(path)
     assert not list(tmp_path.iterdir())
+
+
+def test_a_keeper_without_the_ledger_says_that_it_may_lack_passes(cluster, client):
+    cluster.pause(cluster.nodes(role="ledger"))
+    try:
+        for listing in (lambda: client.manifest(1), lambda: fsspec.filesystem("butterfly").glob("runs/1/passes/*")):
+            until(lambda listing=listing: any("may have more passes" in str(warning.message) for warning in warnings_of(listing)))
+    finally:
+        cluster.resume()
+    cluster.command("wait", 1)
+
+
+def warnings_of(call):
+    with warnings.catch_warnings(record=True, action="always") as caught:
+        call()
+    return caught
 
 
 def test_answers_that_break_off_are_resumed(client, monkeypatch):

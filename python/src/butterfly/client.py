@@ -249,7 +249,7 @@ class Client:
         def batches() -> Iterator[Iterable[Mapping[str, object]]]:
             for part in self.catalog(run).streams:
                 yield frame_rows(run, part, self._describe_frames(run, part))
-            for state in self.run(run).passes:
+            for state in self.passes(run):
                 yield result_rows(state, self.results(run, state.name, inputs=True))
 
         return table(batches())
@@ -264,6 +264,14 @@ class Client:
         if ranges == [] or (streams is not None and not streams):
             raise ValueError("the pass would have no frame")  # the cluster takes an empty list for the whole run
         return self._call("PUT", _run_path(run, name), Pass, {"streams": streams, "frames": ranges, **keys})
+
+    def passes(self, run: int) -> list[Pass]:
+        """A run's passes. Gives a GapWarning if the keeper that answers is cut off from the ledger, and so may lack some."""
+        state = self.run(run)
+        if state.passes_stale:
+            message = f"run {run} may have more passes and results: the keeper that was asked cannot reach the ledger"
+            warnings.warn(message, GapWarning, stacklevel=2)
+        return state.passes
 
     def get_pass(self, run: int, name: str = PROMPT) -> Pass:
         return self._call("GET", _run_path(run, name), Pass)

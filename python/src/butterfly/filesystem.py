@@ -91,7 +91,7 @@ class ButterflyFileSystem(AbstractFileSystem):
             case ["runs", run, "streams"]:
                 names = [part.stream for part in self.client.catalog(int(run)).streams]
             case ["runs", run, "passes"]:
-                names = [state.name for state in self.client.run(int(run)).passes]
+                names = [state.name for state in self.client.passes(int(run))]
             case ["runs", _, "passes", _]:
                 names = ["streams"]
             case ["runs", run, "passes", name, "streams"]:

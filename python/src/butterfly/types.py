@@ -149,6 +149,7 @@ class Run(Struct, frozen=True):
     buffered: int
     lost: int
     passes: list[Pass]
+    passes_stale: bool = False
     frames: int = 0
     period: str | None = None
     opened: datetime | None = None
