@@ -36,9 +36,10 @@ The rest is idle, mostly while a worker drains. A prompt pass that takes four sl
 - A lost frame that turned up marked each result that had done without it, also through a pass of single frames.
 - Nineteen malformed groups, spans, inputs and files began nothing.
 - With one site dark, the other's stores were wiped. The chain then read the replacements, once each.
+- A stream moved to another buffer in the middle of a span, and another stream was added. The tasks kept their streams, and named the frame that was not delivered as lost.
 - After every ledger member was wiped, the results were the same, and a new pass could read them.
 
-A stolen worker key was only read for: a lease's MAC covers its inputs, and a permit only those and the pass's files. A moved stream was not tried.
+A stolen worker key was only read for: a lease's MAC covers its inputs, and a permit only those and the pass's files.
 
 ## What is left
 - A result that has read an incomplete one is not marked, so `last:PASS` takes it. Marking it needs a cure, and so a record of whether a task read an output or its replacement.
