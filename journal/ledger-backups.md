@@ -96,6 +96,7 @@ And after `--accept-loss`, repair can take a first output for a copy of the seco
 - With every store full and the keepers restarted, a finished run's results all got 503, though the stores had their backups. A run must be read before it is archived and deleted, so the cure needed what had run out.
   A keeper now goes by the marks of the backups that it finds. Its own next backup would prove no more.
 - A restored ledger uses again the number of a pack that no backup named. A keeper took the new pack for the one that it had stored, and after a second restore, results that it had shown could not be read.
+- Only two stores of a site have its backups. With those, the keepers and the ledger wiped, a new ledger was begun unasked, and all 10 frames that were left got a second result. Outputs count as proof of a ledger again.
 - At a first start, a keeper that had read the ledger just before another began it found that one's backup, and for 5 s called the ledger lost.
 - `run delete` beside full stores works, but tried for 73 s and then blamed the ledger's majority. Only the message is mended.
 

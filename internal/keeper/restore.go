@@ -112,9 +112,8 @@ func (a archive) Shown(ctx context.Context) (all []results.Marks, silent []strin
 			continue
 		}
 		for _, note := range notes {
-			if marks, err := results.ParseMarks(note); err == nil {
-				all = append(all, marks)
-			}
+			marks, _ := results.ParseMarks(note) // one with no marks still says that there has been a ledger
+			all = append(all, marks)
 		}
 	}
 	return all, silent

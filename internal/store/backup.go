@@ -33,9 +33,17 @@ func (s *store) backups(_ context.Context, _ wire.Peer, keeper string) ([][]byte
 	return s.notesUnder(backupPrefix(keeper)), s.storage.Disk.Problem()
 }
 
-// shown returns the marks of each keeper's last backup.
+// shown returns the marks of each keeper's last backup. Few stores have those, so one
+// with outputs adds an empty note: they too prove that there has been a ledger.
 func (s *store) shown(context.Context, wire.Peer, protocol.Done) ([][]byte, error) {
-	return s.notesUnder(marksPrefix), s.storage.Disk.Problem()
+	notes := s.notesUnder(marksPrefix)
+	for series := range s.storage.Disk.Holdings() {
+		if !series.Raw() && !series.File() {
+			notes = append(notes, nil)
+			break
+		}
+	}
+	return notes, s.storage.Disk.Problem()
 }
 
 // notesUnder returns the notes whose names have a prefix. The disks may have different ones of a name.

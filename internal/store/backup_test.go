@@ -18,48 +18,80 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
-// Other messages end at 64 MiB. A full backup is as large as the ledger, and no result is shown without it.
-func TestABackupThatIsLargerThanOtherMessagesOutlastsARestart(t *testing.T) {
+// A bed is a real store, and a keeper's means to call it.
+type bed struct {
+	*testing.T
+	config *cluster.Config
+	keeper *node.Node
+}
+
+func newBed(t *testing.T) bed {
 	c := assert.Must(local.Prepare(t.TempDir(), local.DefaultShape(), "unused"))
 	t.Cleanup(c.Stop)
-	open := func(role cluster.Role) *node.Node {
-		n := assert.Must(node.New(node.System, c.Config, c.Config.Select("", role)[0].Name, slog.New(slog.DiscardHandler)))
-		t.Cleanup(n.Client.Close)
-		return n
-	}
-	keeper := open(cluster.Keeper)
-	// withStore runs the store until a call to it succeeds.
-	withStore := func(call func(context.Context, *cluster.Node) error) {
-		t.Helper()
-		var running sync.WaitGroup
-		defer running.Wait()
-		ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
-		defer stop()
-		n := open(cluster.Store)
-		running.Go(func() {
-			if err := Run(ctx, n); err != nil {
-				t.Error(err)
-			}
-		})
-		for err := call(ctx, n.Self); err != nil; err = call(ctx, n.Self) {
-			if !clock.Sleep(ctx, protocol.Redial) {
-				t.Fatal(err)
-			}
+	b := bed{T: t, config: c.Config}
+	b.keeper = b.open(cluster.Keeper)
+	return b
+}
+
+func (b bed) open(role cluster.Role) *node.Node {
+	n := assert.Must(node.New(node.System, b.config, b.config.Select("", role)[0].Name, slog.New(slog.DiscardHandler)))
+	b.Cleanup(n.Client.Close)
+	return n
+}
+
+// withStore runs the store until a call to it succeeds.
+func (b bed) withStore(call func(context.Context, *cluster.Node) error) {
+	b.Helper()
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithTimeout(b.Context(), 2*time.Minute)
+	defer stop()
+	n := b.open(cluster.Store)
+	running.Go(func() {
+		if err := Run(ctx, n); err != nil {
+			b.Error(err)
+		}
+	})
+	for err := call(ctx, n.Self); err != nil; err = call(ctx, n.Self) {
+		if !clock.Sleep(ctx, protocol.Redial) {
+			b.Fatal(err)
 		}
 	}
+}
 
-	data := make([]byte, 65*frame.MiB)
+// Other messages end at 64 MiB. A full backup is as large as the ledger, and no result is shown without it.
+func TestABackupThatIsLargerThanOtherMessagesOutlastsARestart(t *testing.T) {
+	b, data := newBed(t), make([]byte, 65*frame.MiB)
 	rand.Read(data)
-	withStore(func(ctx context.Context, store *cluster.Node) error {
-		_, err := protocol.BackUp.Call(ctx, keeper.Client, store, protocol.Backup{Data: data})
+	b.withStore(func(ctx context.Context, store *cluster.Node) error {
+		_, err := protocol.BackUp.Call(ctx, b.keeper.Client, store, protocol.Backup{Data: data})
 		return err
 	})
 	var kept [][]byte
-	withStore(func(ctx context.Context, store *cluster.Node) (err error) {
-		kept, err = protocol.Backups.Call(ctx, keeper.Client, store, keeper.Self.Name)
+	b.withStore(func(ctx context.Context, store *cluster.Node) (err error) {
+		kept, err = protocol.Backups.Call(ctx, b.keeper.Client, store, b.keeper.Self.Name)
 		return err
 	})
 	if len(kept) != 1 || !bytes.Equal(kept[0], data) {
 		t.Errorf("the store has %d backups, and should have just the one that it was given", len(kept))
+	}
+}
+
+// Only two stores of a site have its backups. When those were lost with the ledger, a new one was begun unasked, and gave second results.
+func TestAnOutputShowsThatThereHasBeenALedgerAndAFileDoesNot(t *testing.T) {
+	b, data := newBed(t), []byte("some bytes")
+	file, output := frame.Describe(frame.FileKey(frame.Sum{}), data), frame.Describe(frame.Key{Run: 1, Pass: frame.Prompt, Stream: "s000"}, data)
+	file.Key, file.Mark, output.Mark = frame.FileKey(file.Sum), frame.Primary, frame.Pending
+	for _, c := range []frame.Copy{file, output} {
+		var notes [][]byte
+		b.withStore(func(ctx context.Context, store *cluster.Node) (err error) {
+			if err = protocol.Put(ctx, b.keeper.Client, store, c, bytes.NewReader(data)); err == nil {
+				notes, err = protocol.Shown.Call(ctx, b.keeper.Client, store, protocol.Done{})
+			}
+			return err
+		})
+		if (len(notes) > 0) != (c == output) {
+			t.Errorf("with %s, the store gives %d signs of a ledger", c.Key, len(notes))
+		}
 	}
 }

@@ -148,13 +148,13 @@ func IsEmpty(records []Record) bool {
 }
 
 // MayBootstrap says why a keeper that has seen these marks must not begin a new ledger in an empty one.
-// Nothing is shown before it is backed up, so there has been a ledger that matters exactly if some store has a backup.
+// Nothing is shown before it is backed up, so there has been a ledger that matters only if some store has a backup or, should those be lost, an output.
 func (seen Marks) MayBootstrap(shown []Marks, silent []string) error {
 	switch {
 	case len(seen) > 0:
 		return seen.missingFrom(Marks{})
 	case len(shown) > 0:
-		return fmt.Errorf("%w: it is empty, and the stores have backups of it; %s", ErrBackwards, howToRestore)
+		return fmt.Errorf("%w: it is empty, and the stores have backups of it or outputs; %s", ErrBackwards, howToRestore)
 	case len(silent) > 0:
 		return fmt.Errorf("it is empty, and is begun only once every store has said that it has no backup of one; silent stores: %v", silent)
 	}
