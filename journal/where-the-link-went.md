@@ -46,7 +46,8 @@ Nor did ranking a second copy as a first one when the frame's site has only one 
 ## On a real network
 
 One play of odd-links.yaml on a heavily loaded machine kept every promise, with a link use of 0.94 and a live p99 of 4.6 s while catching up. The aims are 0.9 and 3.5 s. In an earlier play, the slow frames had pieces on connections
-that carried 0.2 MB/s for a second or two. Asking for such pieces again on another connection might help, and was not built. Nothing here was played on the testbed.
+that carried 0.2 MB/s for a second or two. Asking for such pieces again on another connection might help, and was not built.
+One play of site-dark.yaml, on the same machine, had a link use of 0.93 as before, where the aim is 0.97. That was not traced. Nothing here was played on the testbed.
 
 In the bench, three alternating runs of 50 MB frames cost 8.9, 9.5 and 9.1 CPU seconds a GB at `34c0ed24`, and 9.5, 9.3 and 8.5 at `b64de13a`.
 
