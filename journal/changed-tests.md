@@ -48,6 +48,11 @@ changed or deleted some hundred tests, checkers and models. This is an independe
 | The helper for restores calls `PrepareRestore` | Yes: the keeper does the same | Yes: a keeper that goes on showing is caught | Kept |
 | `TestDiskAgreesWithModel`: a mark raises the closing time | Yes. The disk has done that on purpose since `ed077e1f`, and the model was behind | Yes: with 1,000 checks, never raising it is caught at the 226th and lowering it at the 15th | Kept |
 | `TestAThousandRunsWithLargeParameters` is the same, but its parameters now deflate | **No.** Nothing made a backup of over 64 MiB any more | Its successor catches a limit of 64 MiB | `TestABackupThatIsLargerThanOtherMessagesOutlastsARestart` gives one to a real store, and reads it after a restart. No keeper makes or restores one of that size in a test |
+| **With `747507d1` and `f4a256ed`, in another review** | | | |
+| `TestAnOldSitesFramesDoNotPassForTodays` accepted the old end, and no stall (`747507d1`) | **No.** It hid [a wrong answer](run-identity.md#a-mixed-run-must-not-pass-in-silence): `wait` exited 0 with an older run's results | Yes: in its strict form it fails on that code | The system is mended. The test has all its old demands and its new ones, but for frames beyond the old end, which no longer stands |
+| Two unit tests of merging an older run's record were deleted with it | **No.** One tested the guess, and went rightly. The other demanded that an old end and an old deletion spare today's run | Read | `TestOnlyAnEndMadeSinceARunWasFoundMixedStands` has the end. **An old deletion does apply,** and `TestAnOldDeletionSparesTodaysRun` demands only that today's frames are kept and served |
+| The checker of drops counts a corrupt copy that an old disk brought back (`f4a256ed`) | Looser, and rightly: only for a copy that its store has not yet read. The trace of 127405 shows just that, and the store had asked both witnesses | Yes. A store that drops without the other site's word was caught in 22 of 22 schedules, both kept ones among them | Kept. No planted bug in CI tries this checker |
+| It no longer forgets a corrupt output when a rival's is deleted (`f4a256ed`) | Yes. Every other checker counts one sound copy fewer | Read | Kept. But `any-131443.json` passes under the old checker too, at that very commit, so it guards nothing, and we could not trace that seed again |
 
 ## Open: schedule 21
 

@@ -57,3 +57,24 @@ The documents had offered the new name as the way "to be certain", and **it was 
 Nothing is destroyed, and conflicts and frames beyond the end are reported. For that, one flag is left: a run that began before its keeper knew an incarnation has its copies compared even when it has settled.
 
 **Checked by** `TestANewNameKeepsOutASiteThatMissedTheWipe`, `TestAnOldSitesFramesDoNotPassForTodays`, and the kept schedule `any-131616.json`.
+
+## A mixed run must not pass in silence
+
+**Problem.** An independent review played what the last section calls its cost. The old run 2 had 5 frames a stream, today's had 8, and then the missed site came back. The run became `settled`, and 6 of today's frames were never processed.
+`butterfly status` asked for `ledger recover`. After that, **`wait` exited 0 with the old run's ten results, and every verdict was green.** Only `gaps` and `verify` objected.
+
+| Option | |
+|---|---|
+| Each opening draws a random identity, and an end applies only to those that it saw | Reasoned only. A run that is opened at both sites while they are apart, and ended at one, would lose an acknowledged end. It does nothing for a run that nobody opened |
+| Stall any run that has a conflict | Reasoned only. One frame that is sent twice to a buffer with a new disk would stop a live run |
+| **A run that began before its keeper knew an incarnation, and has two frames under one name, is mixed** | Both are facts, and no clock is read. Frames count from 0, so two runs that both have frames collide. The false stalls had no conflict |
+
+The last section rejected this since it stalls an honest run that has a conflict. That takes a run that began on empty disks as well, and one command ends the stall.
+A mixed run's end is withdrawn once, since we cannot tell whose it is. An end that is given afterwards outranks all before it, also at a site that finds the conflict later.
+
+**Still open.** We played the first two of these, and read the third from the code.
+
+- If the old site is back after `run start` but before today's first frame, there is no conflict. The old end applies, the detector gets 409 and is told to take a new number, and status reports the rejected frames. But after `ledger recover`, `wait` exits 0 with the old run's results.
+  Counting a rejected frame as a conflict would catch it, but one stray frame would then take the end from a sound run.
+- An old deletion applies. Today's frames are kept as late frames, with an alarm, and `wait` fails.
+- A conflict takes some seconds to find, in which a very quick `ledger recover` would let `wait` pass.

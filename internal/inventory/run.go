@@ -14,7 +14,7 @@ type RunRecord struct {
 	// Sequence orders runs by when they began. Their numbers cannot, since those are typed. It is 0 until a keeper begins the run.
 	Sequence uint64 `cbor:"10,keyasint,omitempty"`
 	// Early says that a keeper began the run before it knew of any incarnation, and so could not know
-	// whether the number had been used. All that follows is that the run's copies are compared even once it has settled.
+	// whether the number had been used. So the run's copies are compared even once it has settled.
 	Early bool `cbor:"16,keyasint,omitempty"`
 	// Streams are those that the cluster had when the run began, in order.
 	Streams []string `cbor:"6,keyasint,omitempty"`
@@ -33,11 +33,13 @@ type RunRecord struct {
 	Disputed bool `cbor:"21,keyasint,omitempty"`
 
 	// The end. Frames is the length of every stream, and Settled lets buffers forget names and
-	// checksums. Of two ends, that with more Corrections stands, and then the longer, which hides no gap.
+	// checksums. Of two ends, one made since the run was found Mixed stands, then that with more Corrections, and then the longer, which hides no gap.
 	Corrections uint32 `cbor:"11,keyasint,omitempty"`
 	Ended       bool   `cbor:"4,keyasint,omitempty"`
 	Frames      uint32 `cbor:"5,keyasint,omitempty"`
 	Settled     bool   `cbor:"7,keyasint,omitempty"`
+	// Mixed says that an Early run has different bytes under one name: two runs have had its number, and are now one.
+	Mixed bool `cbor:"23,keyasint,omitempty"`
 
 	// Deletion is a copy of the ledger's. Of two, the later stands.
 	Deletion Deletion `cbor:"15,keyasint,omitzero"`
@@ -54,7 +56,7 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 		r.Opened, r.Period, r.Program, r.Parameters, r.Keys = o.Opened, o.Period, o.Program, o.Parameters, o.Keys
 	}
 	if compareEnds(o, r) > 0 {
-		r.Corrections, r.Ended, r.Frames, r.Settled = o.Corrections, o.Ended, o.Frames, o.Settled
+		r.Mixed, r.Corrections, r.Ended, r.Frames, r.Settled = o.Mixed, o.Corrections, o.Ended, o.Frames, o.Settled
 	}
 	if o.Deletion.compare(r.Deletion) > 0 {
 		r.Deletion = o.Deletion
@@ -81,7 +83,8 @@ func compareOpenings(a, b RunRecord) int {
 }
 
 func compareEnds(a, b RunRecord) int {
-	return cmp.Or(cmp.Compare(a.Corrections, b.Corrections), CompareBools(a.Ended, b.Ended), cmp.Compare(a.Frames, b.Frames), CompareBools(a.Settled, b.Settled))
+	return cmp.Or(CompareBools(a.Mixed, b.Mixed), cmp.Compare(a.Corrections, b.Corrections),
+		CompareBools(a.Ended, b.Ended), cmp.Compare(a.Frames, b.Frames), CompareBools(a.Settled, b.Settled))
 }
 
 // WithEnd is the record of the run ended with the given length, in place of any earlier end.
@@ -100,6 +103,14 @@ func (r RunRecord) WithoutEnd() RunRecord {
 		r.Corrections++
 		r.Ended, r.Frames, r.Settled = false, 0, false
 	}
+	return r
+}
+
+// AsMixed is the record of a run that has been found Mixed. Its end is withdrawn, since that may be the
+// other run's. Corrections count anew, so that a site which finds out late does not withdraw a new end.
+func (r RunRecord) AsMixed() RunRecord {
+	r = r.WithoutEnd()
+	r.Mixed, r.Corrections = true, 0
 	return r
 }
 

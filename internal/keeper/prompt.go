@@ -87,7 +87,12 @@ func describe(p results.Pass) string {
 // conflict says how a pass differs from what someone was told that it would be, or is empty.
 func (k *keeper) conflict(run uint64, pass string, record inventory.RunRecord) string {
 	running, begun := k.resultDB.Pass(run, pass)
-	if !begun || pass != frame.Prompt || record.Opened == 0 || k.resultDB.Control(run, pass).AcceptConflict {
+	switch {
+	case !begun || k.resultDB.Control(run, pass).AcceptConflict:
+		return ""
+	case record.Mixed:
+		return fmt.Sprintf("the run began on empty disks and has different frames under one name, so any frame or result may be from an older run of this number: see `butterfly gaps %d`", run)
+	case pass != frame.Prompt || record.Opened == 0:
 		return ""
 	}
 	if asked := k.promptOf(run, record); !sameSpec(running, asked) {

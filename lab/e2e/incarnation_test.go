@@ -12,6 +12,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 )
@@ -161,18 +162,25 @@ func TestAnOldSitesFramesDoNotPassForTodays(t *testing.T) {
 	w.start(store)
 	w.atBothSites(exitUnfinished, "gaps 2", "s000 conflict yes 2 0-1")
 
-	// It is the old run that goes on, so frames beyond its end are kept and reported.
-	beyond := w.send(2, "s000", 5, 1)
-	w.atBothSites(exitUnfinished, "gaps 2", "s000 beyond_end yes 1 5")
-	if w.eventually(0, "get 2 s000 5") != string(beyond) {
-		t.Error("the frame beyond the old end is not served")
-	}
+	// Nor does its end apply to today's.
+	w.atBothSites(0, "run list", "2 open")
+	w.send(2, "s000", 5, 1)
+	w.expect(0, "run end 2 --frames 6")
 
 	// The old store's backups have the old run's results. Only a person can bring those back.
 	w.atBothSites(0, "status", "ledger recover")
 	if o := w.pipe(nil, "results 2 --json --patience 1s"); o.out != "" {
 		t.Errorf("the run has the results %s", o)
 	}
+
+	// No pass may call those today's unless a person says so.
+	w.eventually(0, "ledger recover --accept-loss", "10 results")
+	w.eventually(0, "pass show 2 prompt")
+	w.awaitPass("2 prompt", func(p client.Pass) bool { return p.Complete || p.Conflict })
+	w.expect(exitUnfinished, "wait 2 --timeout 1s", "an older run")
+	w.atBothSites(0, "status", "an older run", "STALLED")
+	w.eventually(0, "pass accept-parameters 2 prompt")
+	w.expect(0, "wait 2", "11 results")
 }
 
 // The wipe of docs/operations.md. The site that misses it keeps its disks, and at first its cluster file and secrets too.

@@ -76,10 +76,14 @@ func (v *View) Longest(id uint64) (frames uint32) {
 	return frames
 }
 
-// BeginAndSettleRuns begins the runs whose first frames have been seen, and marks those that have settled.
+// BeginAndSettleRuns begins the runs whose first frames have been seen, and marks those that have settled or are Mixed.
 func (v *View) BeginAndSettleRuns(early bool) {
 	for _, id := range v.Runs() {
-		if record := v.Begun(id, early); !record.Settled {
+		doubled := func(name frame.Series) bool { return !v.Summary(name).Doubled.Empty() }
+		switch record := v.Begun(id, early); {
+		case record.Early && !record.Mixed && slices.ContainsFunc(v.Series(id, ""), doubled):
+			v.MergeRun(id, record.AsMixed())
+		case !record.Settled:
 			record.Settled = v.Settled(id)
 			v.MergeRun(id, record)
 		}

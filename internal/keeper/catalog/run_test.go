@@ -24,7 +24,7 @@ func TestRunRecordsMergeAlikeInAnyOrder(t *testing.T) {
 			r := sites[site]
 			next := []inventory.RunRecord{
 				{Early: n == 1, Opened: int64(n), Period: time.Duration(site + 1), Streams: []string{fmt.Sprint("s", site)}},
-				r.WithEnd(n), r.WithoutEnd(), sites[1-site],
+				r.WithEnd(n), r.WithoutEnd(), r.AsMixed(), sites[1-site],
 				{Deletion: inventory.Deletion{Step: n, InGrace: site == 0, Purged: n == 2}},
 			}
 			sites[site] = r.Merge(rapid.SampledFrom(next).Draw(t, "change"))
@@ -51,6 +51,17 @@ func TestACorrectionOutranksTheEndThatItCorrects(t *testing.T) {
 	}
 	if r := typo.Merge(inventory.RunRecord{}.WithEnd(3)); r.Frames != 30 {
 		t.Errorf("of two ends given apart the longer should stand, but the record is %+v", r)
+	}
+}
+
+func TestOnlyAnEndMadeSinceARunWasFoundMixedStands(t *testing.T) {
+	old := inventory.RunRecord{Early: true}.WithEnd(3).WithEnd(5)
+	if both := old.Merge(old.AsMixed()); both.Ended || !both.Mixed {
+		t.Errorf("the older end stands: %+v", both)
+	}
+	ended, foundLate := inventory.RunRecord{Early: true}.AsMixed().WithEnd(2), old.AsMixed()
+	if both := foundLate.Merge(old).Merge(ended); !both.Ended || both.Frames != 2 {
+		t.Errorf("the new end does not stand: %+v", both)
 	}
 }
 
