@@ -16,6 +16,10 @@ All of it was written from the documents. Code was read for the types of a resul
 | C9 | The new `costly-requests` began a 101st pass. It used the admin token, which cluster-file.md exempts | It uses the physicist's, and demands that the admin may go beyond |
 | C10 | The new `incomplete` ran two results' `redo` commands as they stood, and the second was refused. Both call the pass `NEW-PASS` | It puts a name there |
 
+**One fault was found in Butterfly.** In `links`, a buffer refused three frames for good, as `disk is full`, 0.1 s after its disk had room again. It went by a figure that is measured every 200 ms.
+The judge put that down to the busy machine, but it can happen on any. A disk now measures again before it refuses a copy. The check is unchanged.
+`TestCopiesLeaveRoomForRecordsAndForEachOther` had a drive that still reported 100 MiB free after taking 50. It now reports 50, and the demands are the same.
+
 **That they can fail.** Butterfly at b64de13 showed all 12 results of `backed-up-first` while no store was up, where it now shows 6. That check, `4-one-result`, `4-listings` and `4-outputs` then failed.
 Five values were changed in a real record of `tasks`: an input's sum, a file's sum, a present input to `lost`, an attempt and a bundle's member. Each broke the check that it should, and no other.
 No bug was planted for the acts' own demands in `tasks`, or for the wipe by name.

@@ -380,9 +380,23 @@ func TestCopiesLeaveRoomForRecordsAndForEachOther(t *testing.T) {
 			t.Errorf("room that a checkpoint needs: %v", err)
 		}
 		must(t, m.put(newCopy(raw.At(1), 0, 50<<20, frame.Primary)))
+		m.drives["a"].free.Store(50 << 20)
 		if _, err := m.Create(raw.At(2), 50<<20); !errors.Is(err, ErrFull) {
 			t.Errorf("room that was taken since it was last measured: %v", err)
 		}
+	})
+}
+
+func TestADiskTakesCopiesAsSoonAsWhatFilledItHasGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, "a")
+		m.drives["a"].free.Store(0)
+		time.Sleep(time.Second + reclaimPeriod/2)
+		if _, err := m.Create(raw.At(0), 100); !errors.Is(err, ErrFull) {
+			t.Errorf("a full disk: %v", err)
+		}
+		m.drives["a"].free.Store(100 << 20)
+		must(t, m.put(newCopy(raw.At(0), 0, 100, frame.Primary)))
 	})
 }
 

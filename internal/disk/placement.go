@@ -82,6 +82,10 @@ func (a *Array) Create(key frame.Key, size int64) (*ArrayWriter, error) {
 	writer := &ArrayWriter{volume: v, writer: w, sum: w.Sum(), promised: max(size, 0)}
 	v.disk.promised.Add(writer.promised)
 	if _, room := v.disk.room(); room < 0 {
+		// A buffer's refusal is for good, so it must not rest on an old figure. If the disk hangs, the figure stays.
+		_ = v.change(func(d *Disk) error { d.measureRoom(); return nil })
+	}
+	if _, room := v.disk.room(); room < 0 {
 		writer.Abort()
 		return nil, cmp.Or(v.disk.failure(), ErrFull)
 	}
