@@ -72,7 +72,7 @@ func (c *Client) OnlyOutput(ctx context.Context, run uint64, pass string) (Name,
 	for r, err := range c.Results(ctx, run, pass, "") {
 		name := Name{Run: run, Pass: cmp.Or(r.ReplacedIn, pass), Stream: r.Stream, Frame: r.Frame}
 		if state.Done == 1 && r.Redo != "" {
-			return Name{}, fmt.Errorf("it is %w, since it was made without an input that has turned up since: run `%s`, or name %s to use it as it is", ErrIncomplete, r.Redo, name)
+			return Name{}, fmt.Errorf("it is %w, since its inputs, or those further up its chain, have changed: run `%s`, or name %s to use it as it is", ErrIncomplete, r.Redo, name)
 		}
 		if err != nil || state.Done == 1 && r.Status == OK {
 			return name, err

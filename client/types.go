@@ -110,8 +110,8 @@ type Result struct {
 	Stderr string `json:"stderr,omitempty"`
 	// Missing counts the inputs that the task had to do without.
 	Missing int `json:"missing"`
-	// Incomplete says that one of those has turned up since, or that the run turned out to be longer.
-	// Redo is the command that processes the task again. Once that is done, ReplacedIn is set instead.
+	// Incomplete says that one of those has turned up since, that the run's end has moved, or that an input is Incomplete.
+	// Redo is the next command to run, which redoes such an input or else the task. Once the task is redone, ReplacedIn is set instead.
 	Incomplete bool   `json:"incomplete,omitempty"`
 	Redo       string `json:"redo,omitempty"`
 

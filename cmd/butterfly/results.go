@@ -64,7 +64,7 @@ resumes the listing behind that result.`,
 func outcome(r client.Result) string {
 	switch {
 	case r.Redo != "":
-		return "incomplete, since an input has turned up: " + r.Redo
+		return "incomplete, since its inputs have changed: " + r.Redo
 	case r.Status == client.Failed && !r.Incomplete:
 		return firstLine(r.Error)
 	case r.ReplacedIn != "":

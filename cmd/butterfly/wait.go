@@ -22,7 +22,8 @@ func init() {
 		Short: "Wait until a pass is complete",
 		Long: `Wait until a pass is complete: the run has ended, every frame has a result or a
 loss record, and every output or its replacement can be read. Then exit 0, even if
-some of those results are failures. If the pass is cancelled, exit 3.`,
+some of those results are failures. If the pass is cancelled, or has an
+incomplete result that has not been redone, exit 3.`,
 		Args: cobra.ExactArgs(1),
 	}
 	name := cmd.Flags().String("pass", client.Prompt, "the pass")
@@ -37,6 +38,9 @@ some of those results are failures. If the pass is cancelled, exit 3.`,
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) && err != nil {
 			return cli.Exit(exitUnfinished, fmt.Errorf("pass %s is not complete after %s: %s", *name, *timeout, pass.Incomplete))
 		}
+		if err == nil && pass.Gathers() {
+			err = s.checkWhole(ctx, pass)
+		}
 		if err != nil {
 			return err
 		}
@@ -48,6 +52,19 @@ some of those results are failures. If the pass is cancelled, exit 3.`,
 			}
 		})
 	}))
+}
+
+// checkWhole fails if one of a pass's results awaits a redo.
+func (s *session) checkWhole(ctx context.Context, pass client.Pass) error {
+	for r, err := range s.client.Results(ctx, pass.Run, pass.Name, "") {
+		if err != nil {
+			return err
+		}
+		if r.Redo != "" {
+			return cli.Exit(exitUnfinished, fmt.Errorf("pass %s has all its results, but that of %s/%d is incomplete: run `%s`", pass.Name, r.Stream, r.Frame, r.Redo))
+		}
+	}
+	return nil
 }
 
 // waitFor returns the last that it heard of the pass, even with an error.

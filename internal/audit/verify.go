@@ -196,7 +196,7 @@ func (v *verifier) output(ctx context.Context, name client.Name, result client.R
 		v.differ(name, "the output was destroyed, and has no replacement", fmt.Sprintf("verify again after `butterfly wait %d --pass %s`", name.Run, name.Pass))
 	}
 	if result.Redo != "" {
-		v.differ(name, "the result is incomplete: it was made without an input that has turned up since", "redo it in a new pass: `"+result.Redo+"`")
+		v.differ(name, "the result is incomplete: its inputs, or those further up its chain, have changed since it was made", "redo it in a new pass: `"+result.Redo+"`")
 	}
 	if result.Status == client.OK && !result.OutputLost {
 		return v.compare(ctx, name, result.Checksum)

@@ -226,6 +226,8 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 		if err := k.fixFiles(r, &wanted); err != nil {
 			return err
 		}
+	} else if wanted.Instead, err = k.redoneInputs(r.Context(), wanted); err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell which inputs have been redone: %v", err)
 	}
 	if err := k.checkAgainstRun(wanted); err != nil {
 		return err
@@ -401,7 +403,7 @@ func (k *keeper) outputLost(key frame.Key) bool {
 	return k.view.Summary(key.Series()).Lost.Has(key.N)
 }
 
-func (k *keeper) publicResult(r results.Result) client.Result {
+func (k *keeper) publicResult(ctx context.Context, r results.Result) (client.Result, error) {
 	plan := k.plan(r.Key.Run, r.Key.Pass)
 	result := client.Result{
 		Stream: r.Key.Stream, Frame: plan.First(r.Key.N), Missing: r.Scope.Missing().Len(), Status: client.Failed, Attempt: r.Attempt, Site: r.Site, Worker: r.Worker, ProgramID: r.ProgramID, Error: r.Error,
@@ -412,14 +414,12 @@ func (k *keeper) publicResult(r results.Result) client.Result {
 		result.Status, result.OutputLost, result.ReplacedIn = client.OK, k.outputLost(r.Key), k.replacedIn(r.Key)
 		result.Size, result.Checksum, result.Adler32 = r.Size, r.Sum.String(), frame.FormatAdler(r.Adler)
 	}
-	if result.Incomplete = k.lacksAnInput(plan, r); result.Incomplete {
-		if redo := k.completedIn(r.Key); redo != "" {
-			result.ReplacedIn = redo
-		} else {
-			result.Redo = redoCommand(plan.Run, plan.Name, result.Stream, frame.SetOf(result.Frame))
-		}
+	w, err := k.wholenessOf(ctx, plan, r)
+	if err != nil {
+		return result, wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether the result of %s is incomplete: %v", r.Key, err)
 	}
-	return result
+	result.Incomplete, result.Redo, result.ReplacedIn = w.incomplete, k.nextRedo(w.next), cmp.Or(w.redoneIn, result.ReplacedIn)
+	return result, nil
 }
 
 // listResults writes a line for each result, but for those beyond the run's end. With follow, it goes on until the pass is over.
@@ -468,7 +468,10 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 		if l.beyondEnd(l.plan(r.Key.Run, r.Key.Pass).First(r.Key.N)) {
 			return nil
 		}
-		result := l.publicResult(r)
+		result, err := l.publicResult(ctx, r)
+		if err != nil {
+			return err
+		}
 		if l.inputs {
 			result.Inputs, _ = l.inputsOf(r)
 		}

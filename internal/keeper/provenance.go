@@ -34,7 +34,10 @@ func (k *keeper) getResult(w http.ResponseWriter, r *http.Request, key target) e
 	} else if !found {
 		return wire.Errorf(http.StatusNotFound, "%s has no committed result", key)
 	}
-	result := k.publicResult(committed)
+	result, err := k.publicResult(r.Context(), committed)
+	if err != nil {
+		return err
+	}
 	var keys []frame.Key
 	result.Inputs, keys = k.inputsOf(committed)
 	var lookups errgroup.Group

@@ -148,11 +148,16 @@ func (k *keeper) processingOf(ctx context.Context, key frame.Key, lost bool) cli
 		}
 	}
 
-	switch result, committed, err := k.resultDB.Lookup(ctx, key); {
+	var public client.Result
+	result, committed, err := k.resultDB.Lookup(ctx, key)
+	if committed {
+		public, err = k.publicResult(ctx, result)
+	}
+	switch {
 	case err != nil:
 		p.Waiting = fmt.Sprintf("its result cannot be read: %v", err)
 	case committed:
-		p.Result, p.Waiting = new(k.publicResult(result)), ""
+		p.Result, p.Waiting = &public, ""
 	case lost:
 		p.Waiting = "the frame is lost, and will get no result"
 	case p.Waiting == "":

@@ -96,6 +96,10 @@ func (k *keeper) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
 		groups[outputs] = plan.Group(group, lengthOf(record), func(s frame.Series) task.Supply {
 			_, failed := k.resultDB.Done(s)
 			supply := task.Supply{Here: k.readableHere(s), Missing: k.lostForGood(s).Union(failed)}
+			for redo, redone := range plan.Instead[s.Stream] {
+				supply.Here = supply.Here.Minus(redone).Union(redone.Intersect(k.readableHere(s.InPass(redo))))
+				supply.Missing = supply.Missing.Minus(redone)
+			}
 			if plan.Name == frame.Prompt { // no other pass has a deadline
 				supply.Unknown = k.overdue(s, awaited.Minus(supply.Missing))
 			}
@@ -219,32 +223,6 @@ func (s source) whyMissing(n uint32) string {
 		return client.Unknown
 	}
 	return client.Lost
-}
-
-// lacksAnInput reports whether a result was made without an input that has turned up since.
-func (k *keeper) lacksAnInput(plan task.Plan, r results.Result) bool {
-	return plan.Lacks(r.Key, r.Scope, lengthOf(k.mailbox.runRecord(plan.Run)), func(s frame.Series) frame.Set {
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		summary := k.view.Summary(s)
-		if s.Raw() {
-			return summary.Here.Union(summary.There)
-		}
-		done, failed := k.resultDB.Done(s)
-		return done.Minus(failed).Minus(k.lostForGood(s))
-	})
-}
-
-// completedIn names a redo that has made an incomplete result again with all its inputs, or is empty.
-func (k *keeper) completedIn(key frame.Key) string {
-	ctx, cancel := context.WithTimeout(k.life, promptly)
-	defer cancel()
-	for _, redo := range redosOf(key.Pass, k.resultDB.Passes(key.Run)) {
-		if r, found, _ := k.resultDB.Lookup(ctx, key.InPass(redo.Name)); found && !r.Failed && !k.lacksAnInput(k.planOf(redo), r) {
-			return redo.Name
-		}
-	}
-	return ""
 }
 
 // redoCommand is what a person types to have one task processed again.

@@ -79,6 +79,20 @@ func (p Plan) Lacks(task frame.Key, scope work.Scope, length Length, exists func
 	return false
 }
 
+// Overruns reports whether a task's result was made with an input that lies beyond the run's end, which has been moved since.
+func (p Plan) Overruns(task frame.Key, scope work.Scope, length Length) bool {
+	end := length(task.Stream)
+	if !p.Gathers() || task.N < end/p.span {
+		return false
+	}
+	for in := range p.Inputs(task, scope) {
+		if !in.Missing && in.Frame >= end {
+			return true
+		}
+	}
+	return false
+}
+
 // A Wait is for how long each of a stream's unknown frames has been so, oldest first. The zero value has none.
 type Wait []waiting
 

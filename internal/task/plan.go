@@ -41,6 +41,9 @@ type Pass struct {
 	client.PassSpec
 	// Members is what the patterns in Groups matched when the pass began: each group's streams, in order.
 	Members map[string][]string `cbor:",omitempty"`
+	// Instead is the inputs that were incomplete and had been redone when the pass began, by their group and the redo's name.
+	// The pass reads those from the redo. Only a redo has any.
+	Instead map[string]map[string]frame.Set `cbor:",omitempty"`
 }
 
 // A Plan is a pass together with those that it reads from.
@@ -300,6 +303,11 @@ func (p Plan) Inputs(task frame.Key, scope work.Scope) iter.Seq[Input] {
 				in := Input{Key: source.At(n), Frame: n, Missing: missing.Has(uint32(i)*scope.Length + n - from)}
 				if p.input != nil {
 					in.Frame = p.input.First(n)
+				}
+				for redo, redone := range p.Instead[source.Stream] {
+					if redone.Has(n) {
+						in.Key.Pass = redo
+					}
 				}
 				if !yield(in) {
 					return

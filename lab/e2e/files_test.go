@@ -254,3 +254,50 @@ func TestAChainOverARunThatWasEndedTooSoon(t *testing.T) {
 	u.takeNamedRun(2, "--file gain=1:calibration")
 	u.eventually(0, "get 2 s001 0 --pass prompt", "s000.0s000.1s000.2s000.3s001.0")
 }
+
+// redo runs the command that a pass's one result gives, once it is the expected one, and waits for the new pass.
+func (u user) redo(pass, command, name string) {
+	u.t.Helper()
+	u.eventually(0, "results 1 --pass "+pass, command)
+	u.expect(0, strings.Replace(command, "NEW-PASS", name, 1))
+	u.expect(0, "wait 1 --pass "+name)
+}
+
+func TestAResultIsIncompleteIfOneThatItReadIs(t *testing.T) {
+	u := withFiles(t)
+	u.takeNamedRun(1, "")
+	u.expect(0, "reprocess 1 pairs --program join --group all=s000 --span 2")
+	u.expect(0, "reprocess 1 calibration --program join --input pairs --span 0")
+	u.expect(0, "wait 1 --pass calibration")
+	u.expect(0, "run reopen 1")
+	for _, stream := range u.Config.Streams() {
+		if o := u.pipe([]byte(stream+".3"), "send 1 "+stream+" --first 3 --frame-size 6B"); o.code != 0 {
+			t.Fatal(o)
+		}
+	}
+	u.eventually(0, "run end 1 --frames 4")
+
+	const first, second = "reprocess 1 NEW-PASS --redoes pairs --streams all --frames 2", "reprocess 1 NEW-PASS --redoes calibration --streams all --frames 0"
+	u.eventually(0, "results 1 --pass calibration", "incomplete", first)
+	u.expect(exitUnfinished, "run start 2 --file gain=last:calibration", first)
+	u.eventually(exitUnfinished, "wait 1 --pass calibration", first)
+	u.redo("calibration", first, "pairs-again")
+	u.eventually(exitUnfinished, "verify 1", second)
+	u.redo("calibration", second, "again")
+	u.eventually(0, "verify 1")
+	u.takeNamedRun(2, "--file gain=last:calibration")
+	u.eventually(0, "get 2 s001 0 --pass prompt", "s000.0s000.1s000.2s000.3s001.0")
+	u.expect(0, "provenance 1 again all 0", "input: runs/1/passes/pairs/streams/all/frames/0", "input: runs/1/passes/pairs-again/streams/all/frames/2")
+}
+
+func TestAResultThatReachesBeyondTheEndIsIncomplete(t *testing.T) {
+	u := withFiles(t)
+	u.takeNamedRun(1, "")
+	u.expect(0, "reprocess 1 calibration --program join --group all=s000 --span 0")
+	u.expect(0, "wait 1 --pass calibration")
+	u.expect(0, "run reopen 1")
+	u.eventually(0, "run end 1 --frames 2 --force")
+	u.redo("calibration", "reprocess 1 NEW-PASS --redoes calibration --streams all --frames 0", "again")
+	u.takeNamedRun(2, "--file gain=1:calibration")
+	u.eventually(0, "get 2 s001 0 --pass prompt", "s000.0s000.1s001.0")
+}

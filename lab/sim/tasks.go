@@ -169,6 +169,8 @@ func (w *world) misrepresents(r *runHistory, result client.Result, inputs []fram
 			missing, turnedUp = missing+1, turnedUp || w.survives(key, made)
 		case key.Pass != "" && !r.committed(key, in.sum):
 			return fmt.Sprint("was given an output that is not committed, as ", key)
+		default:
+			turnedUp = turnedUp || w.lacksASurvivor(r, key)
 		}
 	}
 	switch {
@@ -178,6 +180,17 @@ func (w *world) misrepresents(r *runHistory, result client.Result, inputs []fram
 		return "is wrongly called incomplete, or not called so"
 	}
 	return ""
+}
+
+// lacksASurvivor reports whether an output was made without an input that survives, or from another output that was.
+func (w *world) lacksASurvivor(r *runHistory, output frame.Key) bool {
+	return slices.ContainsFunc(w.given[r.results[output].Attempt], func(in givenInput) bool {
+		key := frame.Key{Run: output.Run, Pass: w.Passes[output.Pass].Input, Stream: in.stream, N: in.n}
+		if in.missing != "" {
+			return w.survives(key, r.results[key])
+		}
+		return w.lacksASurvivor(r, key)
+	})
 }
 
 // survives reports whether an input can be had in calm. An output can, unless it has gone with the one frame that it was made of.

@@ -283,8 +283,8 @@ components:
         error: {type: string, description: Why it failed}
         stderr: {type: string, description: The end of the standard error of a program that succeeded}
         missing: {$ref: "#/components/schemas/Count", description: The inputs that the task had to do without}
-        incomplete: {type: boolean, description: "One of those has turned up since, or the run turned out to be longer"}
-        redo: {type: string, description: The command that processes an incomplete task again}
+        incomplete: {type: boolean, description: "One of those has turned up since, the run's end has moved, or an input is incomplete"}
+        redo: {type: string, description: "The next command to run for an incomplete result, which redoes an incomplete input or else the task"}
         inputs: {type: array, items: {$ref: "#/components/schemas/Input"}, description: Only where they are asked for}
         size: {$ref: "#/components/schemas/Count", description: The output's}
         checksum: {$ref: "#/components/schemas/Checksum"}

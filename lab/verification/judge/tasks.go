@@ -159,9 +159,10 @@ func taskInputs(h *history, v *Verdict) {
 }
 
 // taskMissing: a task does without an input only if that has failed or was lost. Its result counts those,
-// and in the end is marked as incomplete if, and only if, one of them has turned up.
+// and in the end is marked as incomplete if, and only if, one of them has turned up, or it read a result of which that is true.
 func taskMissing(h *history, v *Verdict) {
 	tasks, first, turnedUp := h.tasks(), h.firstResults(), map[task]bool{}
+	readers := map[task][]task{}
 	h.eachTaskOutput(func(e record.Event, t task, o *record.Output) {
 		if e.Read.Redo != "" || len(o.Inputs) != len(tasks[t]) {
 			return
@@ -169,6 +170,7 @@ func taskMissing(h *history, v *Verdict) {
 		missing := 0
 		for i, got := range o.Inputs {
 			if got.Missing == "" {
+				readers[tasks[t][i]] = append(readers[tasks[t][i]], t)
 				continue
 			}
 			missing++
@@ -180,6 +182,13 @@ func taskMissing(h *history, v *Verdict) {
 		}
 		v.require(first[t].Missing == missing, e.To, "%s did without %d inputs, and its result counts %d", t, missing, first[t].Missing)
 	})
+	for range h.Gathers { // no chain is longer
+		for input, of := range readers {
+			for _, t := range of {
+				turnedUp[t] = turnedUp[t] || turnedUp[input]
+			}
+		}
+	}
 	for _, e := range h.taskListings {
 		for _, r := range e.Listing.Results {
 			t := task{e.Listing.Pass, r.Key}
