@@ -144,6 +144,9 @@ type Input struct {
 	Missing bool `json:"missing,omitempty"`
 	// Checksum is given only by Client.Result, and of a frame only if a store that has it answers.
 	Checksum string `json:"checksum,omitempty"`
+	// Replacements are the paths of other bytes that redos made of this output. A task reads one
+	// of those if the output itself cannot be read, and nothing records whether it did.
+	Replacements []string `json:"replacements,omitempty"`
 }
 
 // A PassSpec is fixed when its pass begins.

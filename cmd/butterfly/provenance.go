@@ -60,6 +60,9 @@ func printOrigin(w io.Writer, o audit.Origin) {
 		state += " (replaced in pass " + o.Result.ReplacedIn + ")"
 	}
 	fmt.Fprintf(w, "%s%s%s  %s\n", indent, role, o.Path, state)
+	for _, path := range o.Replacements {
+		fmt.Fprintf(w, "%s    UNCERTAIN: the task may have read its replacement, %s; nothing records which\n", indent, path)
+	}
 	if o.Result == nil {
 		return
 	}

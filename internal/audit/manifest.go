@@ -49,6 +49,8 @@ type Row struct {
 	// Inputs are the names of the rows that a result was made from, and MissingInputs of those that it had to do without.
 	Inputs        []string `parquet:"inputs,list"`
 	MissingInputs []string `parquet:"missing_inputs,list"`
+	// PossibleInputs name replacements of Inputs, which the task may have read in their place.
+	PossibleInputs []string `parquet:"possible_inputs,list"`
 }
 
 // Manifest calls each with a Row for every frame that the run should have, then
@@ -102,7 +104,7 @@ func object[V any](m map[string]V) string {
 func newRow(name client.Name, state string) Row {
 	return Row{
 		Name: name.String(), Run: int64(name.Run), Pass: name.Pass, Stream: name.Stream, Frame: int64(name.Frame), State: state,
-		Inputs: []string{}, MissingInputs: []string{},
+		Inputs: []string{}, MissingInputs: []string{}, PossibleInputs: []string{},
 	}
 }
 
@@ -136,6 +138,7 @@ func resultRow(run uint64, pass string, r client.Result) Row {
 	row.ProgramID = r.ProgramID
 	row.Reason, row.Attempt, row.Closed, row.Committed = r.Error, r.Attempt, r.Closed, r.Committed
 	for _, in := range r.Inputs {
+		row.PossibleInputs = append(row.PossibleInputs, in.Replacements...)
 		if in.Missing {
 			row.MissingInputs = append(row.MissingInputs, in.Path)
 		} else {

@@ -473,7 +473,7 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 			return err
 		}
 		if l.inputs {
-			result.Inputs, _ = l.inputsOf(r)
+			result.Inputs, _ = l.inputsOf(ctx, r)
 		}
 		result.Cursor, l.cursor = cursor, cursor
 		l.writing.Lock()

@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/task"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -18,12 +20,32 @@ const describedAtOnce = 16
 
 // inputsOf lists what a result was made from, and the key under which the stores have each. No list
 // is kept: it follows from the pass's definition, and from the result's note of what was missing.
-func (k *keeper) inputsOf(r results.Result) (inputs []client.Input, keys []frame.Key) {
+func (k *keeper) inputsOf(ctx context.Context, r results.Result) (inputs []client.Input, keys []frame.Key) {
+	redos := slices.DeleteFunc(slices.Clone(k.resultDB.Passes(r.Key.Run)), func(p results.Pass) bool { return p.Redoes == "" })
 	for in := range k.plan(r.Key.Run, r.Key.Pass).Inputs(r.Key, r.Scope) {
-		inputs = append(inputs, client.Input{Path: in.Key.Series().At(in.Frame).String(), Missing: in.Missing})
-		keys = append(keys, in.Key)
+		input := client.Input{Path: in.Key.Series().At(in.Frame).String(), Missing: in.Missing}
+		if !in.Missing {
+			input.Replacements = k.replacementsOf(ctx, in, redos)
+		}
+		inputs, keys = append(inputs, input), append(keys, in.Key)
 	}
 	return inputs, keys
+}
+
+// replacementsOf lists the outputs that a task may have been given in an input's place. It goes by the ledger,
+// and not by what can be read now, since an output that was out of reach may have come back.
+func (k *keeper) replacementsOf(ctx context.Context, in task.Input, redos []results.Pass) (paths []string) {
+	for _, redo := range redosOf(in.Key.Pass, redos) {
+		again := task.Input{Key: in.Key.InPass(redo.Name), Frame: in.Frame}
+		if done, failed := k.resultDB.Done(again.Key.Series()); !done.Has(in.Key.N) || failed.Has(in.Key.N) {
+			continue
+		}
+		if sum := k.checksumOf(ctx, in.Key); sum == "" || sum != k.checksumOf(ctx, again.Key) {
+			paths = append(paths, again.Key.Series().At(in.Frame).String())
+		}
+		paths = append(paths, k.replacementsOf(ctx, again, redos)...)
+	}
+	return paths
 }
 
 // getResult answers with one result, its inputs, and their checksums.
@@ -39,7 +61,7 @@ func (k *keeper) getResult(w http.ResponseWriter, r *http.Request, key target) e
 		return err
 	}
 	var keys []frame.Key
-	result.Inputs, keys = k.inputsOf(committed)
+	result.Inputs, keys = k.inputsOf(r.Context(), committed)
 	var lookups errgroup.Group
 	lookups.SetLimit(describedAtOnce)
 	for i, key := range keys {

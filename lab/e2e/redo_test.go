@@ -5,11 +5,16 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/parquet-go/parquet-go"
+
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/examples/pedestals"
+	"github.com/halcyon-daq/butterfly/internal/audit"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 )
@@ -65,6 +70,23 @@ func (u user) requireMadeAgain(destroyed bool) {
 	}
 }
 
+// requireProvenanceNamesReplacements has a pass read the outputs of runs 1 and 2. Only run 2's were made again with other bytes.
+func (u user) requireProvenanceNamesReplacements() {
+	u.t.Helper()
+	for run, replacements := range map[string]int{"1": 0, "2": 1} {
+		u.expect(0, "reprocess "+run+" reader --input prompt --streams s000")
+		u.expect(0, "wait "+run+" --pass reader")
+		if told := u.expect(0, "provenance "+run+" reader s000 0"); strings.Count(told, "may have read its replacement, runs/"+run+"/passes/prompt-redo-") != replacements {
+			u.t.Errorf("the provenance should name %d replacements: %s", replacements, told)
+		}
+		u.expect(0, "export "+run+" run.parquet")
+		rows := must(parquet.ReadFile[audit.Row](filepath.Join(u.dir, "run.parquet")))
+		if row := rows[slices.IndexFunc(rows, func(r audit.Row) bool { return r.Pass == "reader" })]; len(row.PossibleInputs) != replacements {
+			u.t.Errorf("the export should name %d replacements: %+v", replacements, row)
+		}
+	}
+}
+
 func TestDestroyedOutputsAreMadeAgainUnasked(t *testing.T) {
 	u, breaksRun3 := withOutputsAtRidgewayAlone(t, time.Hour)
 	must(0, os.WriteFile(breaksRun3, nil, 0o600))
@@ -80,6 +102,7 @@ func TestDestroyedOutputsAreMadeAgainUnasked(t *testing.T) {
 	u.outsider().expectStatus(http.StatusGone, http.MethodGet, "2/passes/prompt/streams/s000/frames/0", "")
 	u.eventually(0, "verify 1")
 	u.eventually(0, "verify 2")
+	u.requireProvenanceNamesReplacements()
 	if sum := must(u.calibrate(2)).Spectrum[0]; sum != 2 {
 		t.Errorf("the calibration has added up %v outputs, not 2", sum)
 	}

@@ -303,6 +303,7 @@ components:
         path: {type: string, description: "Below /v1/, of a frame or an output"}
         missing: {type: boolean, description: The task had to do without it}
         checksum: {$ref: "#/components/schemas/Checksum", description: "Not in listings, and of a frame only if a store that has it answers"}
+        replacements: {type: array, items: {type: string}, description: "The paths of other bytes that redos made of this output. The task may have read one instead, and nothing records whether it did"}
 
     Bundle:
       type: object

@@ -34,6 +34,7 @@ SCHEMA = pa.schema(
         pa.field("files", pa.string()),
         pa.field("inputs", _NAMES, nullable=False),
         pa.field("missing_inputs", _NAMES, nullable=False),
+        pa.field("possible_inputs", _NAMES, nullable=False),
     ]
 )
 
@@ -52,7 +53,7 @@ def table(parts: Iterable[Iterable[Row]]) -> pa.Table:
 def _row(run: int, pass_name: str | None, stream: str, frame: int, state: str | None, reason: str | None) -> dict[str, object]:
     name = path_of(run, stream, frame, pass_name)
     row = {"name": name, "run": run, "pass": pass_name, "stream": stream, "frame": frame, "state": state, "reason": reason}
-    return {**row, "inputs": [], "missing_inputs": []}
+    return {**row, "inputs": [], "missing_inputs": [], "possible_inputs": []}
 
 
 def _object(values: Mapping[str, object]) -> str | None:
@@ -76,6 +77,7 @@ def result_rows(of: Pass, results: Iterable[Result]) -> Iterator[Row]:
         row.update(closed=result.closed, committed=result.committed, attempt=result.attempt, program_id=result.program_id or None)
         row.update(made_by, inputs=[i.path for i in result.inputs if not i.missing])
         row.update(missing_inputs=[i.path for i in result.inputs if i.missing])
+        row.update(possible_inputs=[path for i in result.inputs for path in i.replacements])
         if row["state"] == "ok":
             row.update(size=result.size, checksum=result.checksum, adler32=result.adler32)
         yield row

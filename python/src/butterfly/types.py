@@ -83,6 +83,7 @@ class ResultInput(Struct, frozen=True):
     path: str
     missing: bool = False
     checksum: str | None = None
+    replacements: list[str] = []
 
 
 class Result(Struct, frozen=True):
