@@ -17,7 +17,8 @@ Each fault in the code has a test that fails without its mend, unless it says ot
 ## The share for files
 It is checked only where a file enters. If copies for the other site or for repair were refused too, a site could be left unable to process a pass that has begun.
 The price is that a store can pass its share, by the files that entered elsewhere. A file is let in while the others are below the share, so a small store still takes one of `max_frame`.
-A quota for each token would need a record of who sent what, and files have no ledger. So a physicist can still use up the share that the next run's calibration needs.
+A quota for each token would need a record of who sent what, and files have no ledger. So a physicist can still use up the share, and it therefore does not bind an admin or a prompt pass.
+Keeping half of it for those was not built: a store passes its share by the copies that it is sent, so the other half could be used up too.
 
 ## Saving up slots
 Letting all later passes wait for the one whose turn it is would be shorter. But a live run may never leave a whole worker free, and they would then all stop. That was not built.
@@ -31,6 +32,13 @@ These are the slots' shares over two minutes in the dispatcher's model, with wor
 
 The rest is idle, mostly while a worker drains. A prompt pass that takes four slots did not starve, since it stops other attempts.
 
+## Incompleteness in a chain
+A calibration that had read an incomplete result was unmarked, and so was a result that reached beyond a run's shortened end. Both are now worked out whenever a result is shown.
+A pass's state could not carry the mark: it is counted under the keeper's lock from sets of numbers, and the scopes that say what was missing lie in packs. So `wait` lists the results.
+
+A mark needs a cure, or `verify` would fail on that run for ever. A redo now notes, as it begins, which of its inputs have been redone, and reads those from their redos.
+That is one more field of a pass. Noting it in each lease would cover destroyed outputs too, but would change the format of leases and packs, and was not built.
+
 ## What held
 - The list of inputs and `missing`, with lost frames, a last short span, a task whose only input is lost, and a group with a stream's name.
 - A lost frame that turned up marked each result that had done without it, also through a pass of single frames.
@@ -42,6 +50,6 @@ The rest is idle, mostly while a worker drains. A prompt pass that takes four sl
 A stolen worker key was only read for: a lease's MAC covers its inputs, and a permit only those and the pass's files.
 
 ## What is left
-- A result that has read an incomplete one is not marked, so `last:PASS` takes it. Marking it needs a cure, and so a record of whether a task read an output or its replacement.
-- After a run's end is forced to an earlier frame, a result that was made before may have inputs beyond it, and is not marked.
+- Nothing records whether a task read an output or its replacement. Provenance names both. A result is incomplete or not by the output, even if it read the replacement.
+- Showing a result looks up every result above it in its chain, but for those of single frames. That has not been measured at Halcyon's counts.
 - A program that writes to a pass's file spoils it for the tasks that are running on that worker. Later ones fetch it again.

@@ -39,8 +39,7 @@ A lease first named the committed checksum of every output that it reads, and wa
 so one stream of an old run lies in 2,100 packs, and its task would have been given back for ever. Stores give out only winners anyway. The checksum is now a second guard, for as many inputs as time allows.
 
 ## What is left
-- A pass that has read an incomplete result's output is not marked in turn.
-- A result does not record that it read an output's replacement. Its provenance names the checksum of the output that was destroyed.
+- A result does not record that it read an output's replacement. Its provenance names both, and says that it cannot tell.
 - With a store down at each site, a task whose inputs lie on both waits until one is back or `store_grace` is over. Single frames would not.
 - While the sites cannot reach each other, the one that lacks some inputs may give up on them, although the other has them all and is merely busy.
 - No drill plays such passes yet.

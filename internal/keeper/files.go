@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
@@ -34,6 +36,18 @@ const (
 	filePatience = time.Minute
 )
 
+// A putter is protocol.Put or protocol.PutWithinShare.
+type putter func(context.Context, *wire.Client, *cluster.Node, frame.Copy, io.Reader) error
+
+// putterFor holds a file to the share for files, unless an admin or a prompt pass brings it.
+// So nobody who may only process can keep the next run from its calibration.
+func putterFor(r *http.Request, pass string) putter {
+	if pass == frame.Prompt || wire.Bearer(r) == auth.TokenPrefix+auth.AdminToken {
+		return protocol.Put
+	}
+	return protocol.PutWithinShare
+}
+
 // putFile stores an upload, under a name that only those bytes can have.
 func (k *keeper) putFile(w http.ResponseWriter, r *http.Request, key target) error {
 	switch {
@@ -53,7 +67,8 @@ func (k *keeper) putFile(w http.ResponseWriter, r *http.Request, key target) err
 		return wire.Errorf(http.StatusServiceUnavailable, "%v", protocol.ErrNoStore)
 	}
 	file.store = stores[rand.N(len(stores))]
-	switch err := protocol.Put(r.Context(), k.Client, file.store, file.Copy, r.Body); {
+	put := putterFor(r, "")
+	switch err := put(r.Context(), k.Client, file.store, file.Copy, r.Body); {
 	case wire.Status(err) == http.StatusBadRequest:
 		return wire.Errorf(http.StatusBadRequest, "a file's name is the first 32 digits of its SHA-256: %v", err)
 	case wire.Status(err) == http.StatusConflict: // the store has no room for files
@@ -61,7 +76,7 @@ func (k *keeper) putFile(w http.ResponseWriter, r *http.Request, key target) err
 	case err != nil:
 		return wire.Errorf(http.StatusServiceUnavailable, "%s did not take the file: %v", file.store.Name, err)
 	}
-	if err := k.secure(r.Context(), file); err != nil {
+	if err := k.secure(r.Context(), file, put); err != nil {
 		return err
 	}
 	return wire.WriteJSON(w, http.StatusCreated, map[string]string{"path": key.String()})
@@ -88,7 +103,7 @@ func (k *keeper) fixFiles(r *http.Request, spec *results.Pass) error {
 		}
 		source, err := k.findFile(r, spec.Files[name])
 		if err == nil {
-			err = k.secure(r.Context(), source)
+			err = k.secure(r.Context(), source, putterFor(r, spec.Name))
 		}
 		if err != nil {
 			return wire.Errorf(wire.Status(err), "file %s: %v", name, err)
@@ -175,8 +190,8 @@ func (k *keeper) whyNoFile(spec client.PassSpec) string {
 
 // secure returns once some bytes are a file at both sites, or else on two machines of the one that can take it.
 // A large file may take longer than a client waits, so the copying goes on, and the client's next try joins it.
-func (k *keeper) secure(ctx context.Context, source found) error {
-	done := k.securing.DoChan(source.Sum.String(), func() (any, error) { return nil, k.copyFile(k.life, source) })
+func (k *keeper) secure(ctx context.Context, source found, put putter) error {
+	done := k.securing.DoChan(source.Sum.String(), func() (any, error) { return nil, k.copyFile(k.life, source, put) })
 	select {
 	case result := <-done:
 		if result.Err != nil && wire.Status(result.Err) != http.StatusConflict { // asking again makes no room for files
@@ -189,10 +204,10 @@ func (k *keeper) secure(ctx context.Context, source found) error {
 	return wire.Errorf(http.StatusServiceUnavailable, "it is still being copied to both sites: ask again")
 }
 
-func (k *keeper) copyFile(ctx context.Context, source found) (err error) {
+func (k *keeper) copyFile(ctx context.Context, source found, put putter) (err error) {
 	key, first := frame.FileKey(source.Sum), source.store
 	if source.Key != key {
-		if first, err = k.copyAs(ctx, source, key, frame.Primary, filePatience); err != nil {
+		if first, err = k.copyAs(ctx, source, key, frame.Primary, filePatience, put); err != nil {
 			return err
 		}
 	}
@@ -222,7 +237,7 @@ func (k *keeper) copyFile(ctx context.Context, source found) (err error) {
 }
 
 // copyAs has a store of this site keep a copy's bytes under another key, and names that store.
-func (k *keeper) copyAs(ctx context.Context, source found, key frame.Key, mark frame.Mark, patience time.Duration) (*cluster.Node, error) {
+func (k *keeper) copyAs(ctx context.Context, source found, key frame.Key, mark frame.Mark, patience time.Duration, put putter) (*cluster.Node, error) {
 	return protocol.Hedge(ctx, k.homes(key, k.Self.Location), patience, func(ctx context.Context, home *cluster.Node) (*cluster.Node, error) {
 		described, body, err := protocol.Get(ctx, k.Client, source.store, source.Key, source.Sum, 0)
 		if err != nil {
@@ -230,6 +245,6 @@ func (k *keeper) copyAs(ctx context.Context, source found, key frame.Key, mark f
 		}
 		defer body.Close()
 		described.Key, described.Mark = key, mark
-		return home, protocol.Put(ctx, k.Client, home, described, body)
+		return home, put(ctx, k.Client, home, described, body)
 	})
 }

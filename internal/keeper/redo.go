@@ -12,6 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
 // An output can be computed again, so nobody waits long for one that cannot be read. A keeper begins
@@ -190,6 +191,6 @@ func (k *keeper) restoreIfSame(ctx context.Context, key frame.Key, redo string) 
 	if len(holders) == 0 || !k.mine(key.Series()) {
 		return true, nil
 	}
-	_, err = k.copyAs(ctx, found{Copy: frame.Copy{Key: redone.Key, Sum: redone.Sum}, store: holders[0]}, key, frame.Pending, promptly)
+	_, err = k.copyAs(ctx, found{Copy: frame.Copy{Key: redone.Key, Sum: redone.Sum}, store: holders[0]}, key, frame.Pending, promptly, protocol.Put)
 	return true, err
 }

@@ -67,6 +67,13 @@ func Put(ctx context.Context, c *wire.Client, to *cluster.Node, described frame.
 	return put(ctx, c, to, bytesPath+"?", described, body)
 }
 
+// PutWithinShare is a Put of a file, which the store refuses if files fill their share of it.
+func PutWithinShare(ctx context.Context, c *wire.Client, to *cluster.Node, described frame.Copy, body io.Reader) error {
+	return put(ctx, c, to, bytesPath+withinShare+"?", described, body)
+}
+
+const withinShare = "/within-share"
+
 // PutOutput is a worker's Put, of the output of its lease.
 func PutOutput(ctx context.Context, c *wire.Client, to *cluster.Node, token permit.Token, described frame.Copy, body io.Reader) error {
 	return put(ctx, c, to, leased(token), described, body)
@@ -132,6 +139,13 @@ func serveGet(s *wire.Server, path string, callers []cluster.Role, open func(*ht
 // ServePut hands the bytes of each Put to keep.
 func ServePut(s *wire.Server, callers []cluster.Role, keep func(wire.Peer, frame.Copy, io.Reader) error) {
 	servePut(s, bytesPath, callers, func(from wire.Peer, _ permit.Token, c frame.Copy, body io.Reader) error {
+		return keep(from, c, body)
+	})
+}
+
+// ServePutWithinShare hands the bytes of each keeper's PutWithinShare to keep.
+func ServePutWithinShare(s *wire.Server, keep func(wire.Peer, frame.Copy, io.Reader) error) {
+	servePut(s, bytesPath+withinShare, []cluster.Role{cluster.Keeper}, func(from wire.Peer, _ permit.Token, c frame.Copy, body io.Reader) error {
 		return keep(from, c, body)
 	})
 }

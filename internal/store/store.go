@@ -50,7 +50,7 @@ type store struct {
 	outputs       outputs
 	readScheduler *readScheduler
 	metrics       *metrics
-	filesArriving atomic.Int64 // see putFile
+	filesArriving atomic.Int64 // see putWithinShare
 
 	mu       sync.Mutex
 	taking   map[frame.Key]*turn
@@ -89,6 +89,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.ServeGet(n.Server, []cluster.Role{cluster.Store, cluster.Keeper}, h.Read)
 	protocol.ServePieces(n.Server, h.ReadPiece)
 	protocol.ServePut(n.Server, []cluster.Role{cluster.Keeper}, s.putFromKeeper)
+	protocol.ServePutWithinShare(n.Server, s.putWithinShare)
 	protocol.ServeGetInput(n.Server, s.readInput)
 	protocol.ServePutOutput(n.Server, s.putOutput)
 	protocol.Take.Serve(n.Server, s.take)

@@ -208,24 +208,32 @@ func TestFilesCannotFillTheStores(t *testing.T) {
 	shape := leanShape()
 	shape.Tune = func(c *cluster.Config) {
 		c.FileShare = 1e-15 // the first file uses it up
-		c.Limits = map[string]cluster.Limit{"token:physicist": {Passes: 1}}
+		c.Limits = map[string]cluster.Limit{"token:physicist": {Passes: 2}}
 	}
 	u := newUser(t, shape).outsider()
 	u.takeNamedRun(1, "")
 	u.expect(0, "wait 1")
 	const output = " --file gain=runs/1/passes/prompt/streams/s000/frames/0"
 
+	physicist := " --token " + must(auth.ReadToken(u.Config, auth.PhysicistToken))
+	u.takeNamedRun(2, "")
+	u.expect(0, "reprocess 2 second")
+
 	// A pass that is refused makes no file, so there is still room for one afterwards.
-	u.expect(exitRefused, "reprocess 1 more"+output+" --token "+must(auth.ReadToken(u.Config, auth.PhysicistToken)), "may begin no more")
+	u.expect(exitRefused, "reprocess 2 more"+output+physicist, "may begin no more")
 	u.expect(exitRefused, "reprocess 1 prompt"+output, "choose a new name")
-	path := u.upload("first", "")
+	path := u.upload("first", physicist)
 
 	must(0, os.WriteFile(filepath.Join(u.dir, "large"), make([]byte, 16<<20), 0o600))
-	u.expect(exitRefused, "file put large", "file_share")
-	u.expect(exitRefused, "reprocess 1 more"+output, "file_share")
-	u.upload("first", "")
-	u.takeNamedRun(2, "--file gain="+path)
-	u.expect(0, "wait 2")
+	u.expect(exitRefused, "file put large"+physicist, "file_share")
+	u.expect(exitRefused, "reprocess 1 more"+output+physicist, "file_share")
+	u.upload("first", physicist)
+	u.expect(0, "reprocess 1 more --file gain="+path+physicist)
+	u.expect(0, "wait 1 --pass more")
+
+	// The next run still gets its calibration, and an admin can upload one.
+	u.expect(0, "run start 3"+output+" --token "+must(auth.ReadToken(u.Config, auth.DetectorToken)))
+	u.expect(0, "file put large")
 }
 
 func TestAChainOverARunThatWasEndedTooSoon(t *testing.T) {
