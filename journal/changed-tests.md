@@ -53,6 +53,19 @@ changed or deleted some hundred tests, checkers and models. This is an independe
 | Two unit tests of merging an older run's record were deleted with it | **No.** One tested the guess, and went rightly. The other demanded that an old end and an old deletion spare today's run | Read | `TestOnlyAnEndMadeSinceARunWasFoundMixedStands` has the end. **An old deletion does apply,** and `TestAnOldDeletionSparesTodaysRun` demands only that today's frames are kept and served |
 | The checker of drops counts a corrupt copy that an old disk brought back (`f4a256ed`) | Looser, and rightly: only for a copy that its store has not yet read. The trace of 127405 shows just that, and the store had asked both witnesses | Yes. A store that drops without the other site's word was caught in 22 of 22 schedules, both kept ones among them | Kept. No planted bug in CI tries this checker |
 | It no longer forgets a corrupt output when a rival's is deleted (`f4a256ed`) | Yes. Every other checker counts one sound copy fewer | Read | Kept. But `any-131443.json` passes under the old checker too, at that very commit, so it guards nothing, and we could not trace that seed again |
+| **From b64de13 to `e5449a8d`, in a last review** | | | |
+| The step that `795551a7` added for a file's dead store | **Not quite the lost case.** That killed the only copy at the site with the workers, and then began a pass. This kills a copy at the other site, so the workers' own is alive. It shows that a pass can begin, and the step before it that workers outlive their copy, but nothing shows both at once | Read. The old order was played once more, and passes | Kept |
+| `TestAnOldSitesFramesDoNotPassForTodays` (`0b7f00f8`), beside its text at b64de13 | Stricter. Every old line is back, with no new wait before the old demands of the end and the stall. It also demands no results before the restore, `STALLED` at both sites, and 11 results | Read | Kept. Promise 4 called for it, and the system changed to meet it |
+| The simulation's branches for tasks (`d2a0c887`) | Yes: a pass of single frames takes the same code as before, and no random schedule draws otherwise. But the branch is chosen by what the keeper and the worker say, and not by what was asked for. A group's outputs are judged only in calm | Read | Kept |
+| `TestFirstPassWins` reads `Frames`, since `Select` is gone, and the worker's stand-in site has new methods (`50091a89`) | Yes. A pass that loses its frames still fails, and `internal/task` tests the selecting. No demand on the worker changed | Read | Kept |
+| The Python follower's test kills its site only once the other has the first eight outputs (`eb70f7e8`) | **No.** The demands are the same, but the kill can no longer strand one of those outputs. The old test was wrong to expect a quick end then, since the documents allow `store_grace` for the redo | Read | Kept, with a gap: **no test has a Python follower wait through a redo.** A short `store_grace` would have kept the case. The act `redone-outputs` checks the cluster's side |
+| A forged report has a scope (`f34f294d`) | Yes. Without it keepers could not read the report, so their checks of it were never reached | It failed in 242 cases before | Kept |
+| The independent check gains tasks, files and bundles (`9600d388`) | Stricter. Only the listings and reads of the new passes bypass the old checks, no allowance grew, and the new acts come last. The plan is recorded a little later, which changes only a printed rate | Read | Kept |
+| `TestCopiesLeaveRoomForRecordsAndForEachOther` lowers its drive's free room after a write (`e5449a8d`) | Yes. The old drive never filled, and promise 6 calls for measuring again | Yes: both forms fail if a copy's room is not subtracted until the next measurement. It is subtracted in two places, and neither form notices the loss of only one | Kept |
+| `TestACopyFailsIfItsSourceChangesItsSize` asks `receive` for the error (`4408ea72`) | Yes: the same pieces in the same order, and the copy must have ended with an error | Yes: it fails once sizes are not compared | Kept |
+| `slow-disk.yaml` became [many-disks.yaml](many-disks.yaml) on the day that it was written (`74b4729d`) | **No.** CI does not play it there, and it did more than measure: it demands that no frame is refused or left unsaved | Read | Kept. Play it by hand after a change to how disks are chosen |
+| `TestARunThatTwoSitesBeganApartIsOneRun` gave way to a test of an emptied site's end (`81c589e0`) | **No.** The new one merges other records. Two that both began early, at different times, are no longer shown to keep the end | The old one was run once more, and passes | Kept |
+| `TestRecoveringFromTheStoresAlone` expects other words, and the revocation tests give each node its own machine | Yes | Read | Kept |
 
 ## Open: schedule 21
 
