@@ -53,7 +53,7 @@ changed or deleted some hundred tests, checkers and models. This is an independe
 | Two unit tests of merging an older run's record were deleted with it | **No.** One tested the guess, and went rightly. The other demanded that an old end and an old deletion spare today's run | Read | `TestOnlyAnEndMadeSinceARunWasFoundMixedStands` has the end. **An old deletion does apply,** and `TestAnOldDeletionSparesTodaysRun` demands only that today's frames are kept and served |
 | The checker of drops counts a corrupt copy that an old disk brought back (`f4a256ed`) | Looser, and rightly: only for a copy that its store has not yet read. The trace of 127405 shows just that, and the store had asked both witnesses | Yes. A store that drops without the other site's word was caught in 22 of 22 schedules, both kept ones among them | Kept. No planted bug in CI tries this checker |
 | It no longer forgets a corrupt output when a rival's is deleted (`f4a256ed`) | Yes. Every other checker counts one sound copy fewer | Read | Kept. But `any-131443.json` passes under the old checker too, at that very commit, so it guards nothing, and we could not trace that seed again |
-| **From b64de13 to `e5449a8d`, in a last review** | | | |
+| **From b64de13 to `498f8426`, in a last review** | | | |
 | The step that `795551a7` added for a file's dead store | **Not quite the lost case.** That killed the only copy at the site with the workers, and then began a pass. This kills a copy at the other site, so the workers' own is alive. It shows that a pass can begin, and the step before it that workers outlive their copy, but nothing shows both at once | Read. The old order was played once more, and passes | Kept |
 | `TestAnOldSitesFramesDoNotPassForTodays` (`0b7f00f8`), beside its text at b64de13 | Stricter. Every old line is back, with no new wait before the old demands of the end and the stall. It also demands no results before the restore, `STALLED` at both sites, and 11 results | Read | Kept. Promise 4 called for it, and the system changed to meet it |
 | The simulation's branches for tasks (`d2a0c887`) | Yes: a pass of single frames takes the same code as before, and no random schedule draws otherwise. But the branch is chosen by what the keeper and the worker say, and not by what was asked for. A group's outputs are judged only in calm | Read | Kept |
@@ -66,6 +66,8 @@ changed or deleted some hundred tests, checkers and models. This is an independe
 | `slow-disk.yaml` became [many-disks.yaml](many-disks.yaml) on the day that it was written (`74b4729d`) | **No.** CI does not play it there, and it did more than measure: it demands that no frame is refused or left unsaved | Read | Kept. Play it by hand after a change to how disks are chosen |
 | `TestARunThatTwoSitesBeganApartIsOneRun` gave way to a test of an emptied site's end (`81c589e0`) | **No.** The new one merges other records. Two that both began early, at different times, are no longer shown to keep the end | The old one was run once more, and passes | Kept |
 | `TestRecoveringFromTheStoresAlone` expects other words, and the revocation tests give each node its own machine | Yes | Read | Kept |
+| Both checkers of tasks demand the mark `incomplete` of a result that read an incomplete one (`f7500e32`) | Yes. Each still demands the mark exactly when it is due, and the documents now promise it in more cases | Read. The judge's own test has no case for an inherited mark | Kept |
+| `TestFilesCannotFillTheStores` is refused as a physicist, and no longer as an admin (`498f8426`) | The behaviour has changed, on purpose and in the documents: the share no longer binds an admin or a prompt pass. Every refusal is still demanded of a physicist | Read | Kept |
 
 ## Open: schedule 21
 
