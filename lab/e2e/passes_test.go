@@ -99,7 +99,7 @@ func TestARunThatIsOpenedLateGetsItsParametersOrARefusal(t *testing.T) {
 
 	p.expect(exitUsage, "run start 3 --program cpoy", "not one of the cluster's programs")
 	p.expect(exitUsage, "run start 3 --param gain=2 --param gain=3", "twice")
-	for _, key := range []string{`"files": {"a": "b"}`, `"groups": {"all": ["*"]}`, `"span": 0`, `"input": "prompt"`, `"paramters": {}`} {
+	for _, key := range []string{`"files": {"a": "b"}`, `"groups": {"all": ["nothing*"]}`, `"span": -1`, `"input": "no such pass"`, `"paramters": {}`} {
 		p.expectStatus(http.StatusBadRequest, http.MethodPut, "3", `{"period": "1s", `+key+`}`)
 		p.expectStatus(http.StatusBadRequest, http.MethodPut, "1/passes/again", "{"+key+"}")
 	}
