@@ -25,3 +25,12 @@ The checker knew that it was destroyed, but took it for alive again when a corru
 
 **One old fault is still there.** The kept schedule `random-21.json` broke promise 6 at two commits on the way, and passed again when other changes shifted its timing. With 30 seeds its faults broke the promise twice without the
 changes to the wipe and to 404, and four times with them. Those changes touch no link, and [the fault is older](pruning.md#a-schedule-that-failed-on-the-way). Its causes were [found later](where-the-link-went.md#a-full-buffer-that-drains-late).
+
+## The second search
+
+After those mends we played 5,750 new seeds between 300,000 and 310,000 at `e5449a8d`, and 1,500 between 310,000 and 316,000 at `498f8426`. Two failed, both at `e5449a8d`. **Neither is mended.** We stopped short of the 10,000 that we had aimed for, since the search had failed already.
+
+| Seed | What happens | What we know |
+|---|---|---|
+| 302217 | Promise 6: a frame is refused 10.3 s after a site came back, where 8 s are allowed | Ridgeway's link had sagged to a tenth and was then cut, while Corbel was dark. Afterwards the full buffer let go of only about one frame a second, and a second run was being sent to it too. Why the link opened so slowly was not traced |
+| 305929 | A pass stays stalled, with "fails on every worker", though `accept-failures` was given | The program fails on both frames that are left, and the workers are only ever given those two. We think that the one frame on which it had succeeded was destroyed. A failure counts only once its worker has succeeded on another frame, and accepting failures does not lift that. Cancelling the pass is the only way out |

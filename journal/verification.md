@@ -24,6 +24,9 @@ The judge put that down to the busy machine, but it can happen on any. A disk no
 Five values were changed in a real record of `tasks`: an input's sum, a file's sum, a present input to `lost`, an attempt and a bundle's member. Each broke the check that it should, and no other.
 No bug was planted for the acts' own demands in `tasks`, or for the wipe by name.
 
+**The whole run, at `498f8426`.** All 82 checks held, over 62,670 frames and 204 faults on eight machines. Seven parts were played twice: `xfs_io` was missing from the machines, so their first plays stopped at the first disk fault.
+Two of those void records had a broken check, `bad-disks` and `no-silent-refusal`, each about a disk that the check believed it had failed and had not. Nothing but the tool changed between the plays.
+
 ## The second version
 
 **Problem.** The promises had grown: bad disks, stores with several, a ledger that can be restored, runs and passes with a life, revocation and limits. The check knew none of them, loaded
