@@ -34,6 +34,11 @@ All are from one shared machine of 32 cores, with a load above 50.
 Of 200 random schedules, with 21,097 tasks, one failed. In seed 113 a lost ledger's restore was refused for good, because its keepers had failed to back up a pack that was lost with it.
 That refusal went in ea0036c5, and the seed passes since, as do 60 further ones. Three planted bugs were each caught: a missing input that is left out of the list, one that is not counted, and a wait that is too short.
 
+## Under faults, in CI
+The independent check's part `tasks` already judged such passes on real processes, so `scripts/drills` plays it beside the scenarios. Teaching the drills would have meant a second judge of the same promises.
+Its filesystems are in memory, so the drills' use of the disk cannot stall it. It allows 15 s for a catalog or a failover, 60 s for a prompt task that waits 27 s, and two minutes for a recovery.
+The tightest allowance is 5 s, for a frame to be copied or heard of. It held in 3 min 39 s with 3.3 cores, under `nice`, at a load of up to 50 on 32 cores.
+
 ## A wrong guess
 A lease first named the committed checksum of every output that it reads, and was given back if one could not be looked up in half a second. But a pack holds 17 frames of each of Halcyon's streams,
 so one stream of an old run lies in 2,100 packs, and its task would have been given back for ever. Stores give out only winners anyway. The checksum is now a second guard, for as many inputs as time allows.
@@ -42,4 +47,4 @@ so one stream of an old run lies in 2,100 packs, and its task would have been gi
 - A result does not record that it read an output's replacement. Its provenance names both, and says that it cannot tell.
 - With a store down at each site, a task whose inputs lie on both waits until one is back or `store_grace` is over. Single frames would not.
 - While the sites cannot reach each other, the one that lacks some inputs may give up on them, although the other has them all and is merely busy.
-- No drill plays such passes yet.
+- No scenario can have such passes.
