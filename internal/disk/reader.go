@@ -11,6 +11,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
+// BlockSize is the least that a read takes from a large copy, since a block is verified whole.
+const BlockSize = blockSize
+
 // cachedTrailers is more than the copies that one disk serves at a time. That of a 50 MB copy takes 6 kB.
 const cachedTrailers = 256
 
@@ -285,6 +288,21 @@ func (r *Reader) Read(p []byte) (int, error) {
 	data, err := r.next()
 	n := copy(p, data)
 	r.offset += int64(n)
+	return n, err
+}
+
+// ReadAt takes from the disk only the blocks that p needs, whereas Read reads ahead. It leaves the offset alone.
+func (r *Reader) ReadAt(p []byte, offset int64) (n int, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	defer func(offset, end int64) { r.offset, r.end = offset, end }(r.offset, r.end)
+	r.offset, r.end = offset, min(r.end, offset+int64(len(p)))
+	for n < len(p) && err == nil {
+		var data []byte
+		data, err = r.next()
+		n += copy(p[n:], data)
+		r.offset = offset + int64(n)
+	}
 	return n, err
 }
 

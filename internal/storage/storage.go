@@ -282,6 +282,15 @@ func (h *Host) Find(key frame.Key, sum frame.Sum) (frame.Copy, error) {
 
 // Read opens the copy that Find picks.
 func (h *Host) Read(key frame.Key, sum frame.Sum) (protocol.Source, error) {
+	reader, err := h.Reader(key, sum)
+	if err != nil {
+		return nil, err
+	}
+	return reader, nil
+}
+
+// Reader is Read for a caller that needs more than a Source.
+func (h *Host) Reader(key frame.Key, sum frame.Sum) (*disk.Reader, error) {
 	c, err := h.Find(key, sum)
 	if err != nil {
 		return nil, Explain(key, err)

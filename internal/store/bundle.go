@@ -96,7 +96,7 @@ func (b *bundleReader) seek(c frame.Copy, offset int64) (err error) {
 		b.open = nil
 	}
 	if b.open == nil {
-		b.open, err = b.store.openFailover(b.ctx, c.Key, c.Sum, b.holders[c.Key.N])
+		b.open, err = b.store.openFailover(b.ctx, c.Key, c.Sum, b.holders[c.Key.N], false)
 	}
 	if err == nil && b.open.offset != offset {
 		_, err = b.open.Seek(offset, io.SeekStart)

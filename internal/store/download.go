@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/storage"
@@ -71,23 +72,23 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 
 // limit refuses a reader who is over its limit, or asks for too many ranges.
 func (s *store) limit(w http.ResponseWriter, r *http.Request, reader string) error {
-	// A range of any length makes the disk read at least a piece. Each range has one dash.
+	// A range of any length makes the disk read at least a block. Each range has one dash.
 	ranges := strings.Count(r.Header.Get("Range"), "-")
 	if ranges > maxRanges {
 		return wire.Errorf(http.StatusBadRequest, "this request has %d ranges, and the most is %d: join them, or read the whole file", ranges, maxRanges)
 	}
-	return s.Server.Limit(w, reader, ranges*pieceSize)
+	return s.Server.Limit(w, reader, ranges*disk.BlockSize)
 }
 
 // openFailover opens this store's copy or else another's, and notes the stores that a keeper has named to fall back on.
-func (s *store) openFailover(ctx context.Context, key frame.Key, sum frame.Sum, fallbacks []string) (*failover, error) {
+func (s *store) openFailover(ctx context.Context, key frame.Key, sum frame.Sum, fallbacks []string, ranged bool) (*failover, error) {
 	f := &failover{ctx: ctx, client: s.Client, described: frame.Copy{Key: key, Sum: sum}}
 	for _, name := range fallbacks {
 		if n := s.Config.Node(name); n != nil && n.Role == cluster.Store && n != s.Self && !slices.Contains(f.others, n) {
 			f.others = append(f.others, n)
 		}
 	}
-	own, err := s.readInBackground(ctx, key, sum)
+	own, err := s.readInBackground(ctx, key, sum, ranged)
 	if err != nil {
 		return f, f.turnElsewhere(err)
 	}
@@ -97,11 +98,12 @@ func (s *store) openFailover(ctx context.Context, key frame.Key, sum frame.Sum, 
 
 // openDownload opens the copy that a request asks for.
 func (s *store) openDownload(r *http.Request, key frame.Key, sum frame.Sum) (*failover, error) {
-	f, err := s.openFailover(r.Context(), key, sum, r.URL.Query()["fallback"])
+	ranged := r.Header.Get("Range") != ""
+	f, err := s.openFailover(r.Context(), key, sum, r.URL.Query()["fallback"], ranged)
 	if err != nil {
 		return nil, err
 	}
-	if len(f.others) > 0 || r.Method != http.MethodGet || r.Header.Get("Range") != "" {
+	if len(f.others) > 0 || r.Method != http.MethodGet || ranged {
 		return f, nil
 	}
 	// With nothing to fall back on, a corrupt block would break the answer off. Reading twice

@@ -66,7 +66,7 @@ func (s *store) readInput(ctx context.Context, from wire.Peer, token permit.Toke
 	if isUrgent(p.Output) {
 		return s.readUrgently(key, sum)
 	}
-	return s.readInBackground(ctx, key, sum)
+	return s.readInBackground(ctx, key, sum, false)
 }
 
 // putOutput keeps the output of a worker's lease.

@@ -94,12 +94,12 @@ func (u urgentSource) Close() error {
 	return u.Source.Close()
 }
 
-// readInBackground opens a copy for a user or a later pass.
-func (s *store) readInBackground(ctx context.Context, key frame.Key, sum frame.Sum) (protocol.Source, error) {
-	b, volume := &backgroundSource{}, s.storage.Disk.VolumeOf(key)
+// readInBackground opens a copy for a user or a later pass. Ranged says that only parts of it may be wanted.
+func (s *store) readInBackground(ctx context.Context, key frame.Key, sum frame.Sum, ranged bool) (protocol.Source, error) {
+	b, volume := &backgroundSource{ranged: ranged}, s.storage.Disk.VolumeOf(key)
 	b.inTurn = func(read func() error) error { return s.readScheduler.inTurn(ctx, volume, read) }
 	err := b.inTurn(func() (err error) {
-		b.Source, err = s.storage.Read(key, sum)
+		b.Reader, err = s.storage.Reader(key, sum)
 		return err
 	})
 	if err != nil {
@@ -110,8 +110,10 @@ func (s *store) readInBackground(ctx context.Context, key frame.Key, sum frame.S
 
 // A backgroundSource reads a piece in its turn, and hands it on outside it. So a slow reader holds up nobody.
 type backgroundSource struct {
-	protocol.Source
+	*disk.Reader
 	inTurn func(read func() error) error
+	ranged bool
+	sought int64 // where the present range began
 	offset int64
 	buffer []byte
 	unread []byte // in buffer, from offset on
@@ -129,8 +131,13 @@ func (b *backgroundSource) next() ([]byte, error) {
 		b.buffer = make([]byte, min(b.Copy().Size, pieceSize))
 	}
 	piece := b.buffer[:min(left, pieceSize)]
+	if b.ranged {
+		// net/http does not say how long a range is. So read ahead only as far as it has already come, and to the end of that block.
+		ahead := b.offset + (b.offset - b.sought)
+		piece = piece[:min(int64(len(piece)), ahead-ahead%disk.BlockSize+disk.BlockSize-b.offset)]
+	}
 	err := b.inTurn(func() error {
-		_, err := io.ReadFull(b.Source, piece)
+		_, err := b.ReadAt(piece, b.offset)
 		return err
 	})
 	if err != nil {
@@ -166,9 +173,9 @@ func (b *backgroundSource) Seek(offset int64, whence int) (int64, error) {
 	if whence == io.SeekCurrent {
 		offset, whence = b.offset+offset, io.SeekStart
 	}
-	offset, err := b.Source.Seek(offset, whence)
+	offset, err := b.Reader.Seek(offset, whence)
 	if err == nil {
-		b.offset, b.unread = offset, nil
+		b.offset, b.sought, b.unread = offset, offset, nil
 	}
 	return offset, err
 }

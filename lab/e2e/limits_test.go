@@ -116,8 +116,10 @@ func TestARequestCannotCostFarMoreThanItsSenderPays(t *testing.T) {
 		return resp.StatusCode
 	}
 
-	// Each range of one byte makes a store read a MiB, so 400 of them use up minutes of this limit.
+	// Each range of one byte makes a store read 64 KiB. So two modest vector reads fit
+	// the ten seconds that a reader may run ahead, and 400 ranges use up 26 s of this limit.
 	for i, c := range []struct{ ranges, want int }{
+		{60, http.StatusPartialContent}, {60, http.StatusPartialContent},
 		{2000, http.StatusBadRequest}, {400, http.StatusPartialContent}, {1, http.StatusTooManyRequests},
 	} {
 		if got := as(auth.ReaderToken, http.MethodGet, first, "", "bytes=0-0"+strings.Repeat(",0-0", c.ranges-1)); got != c.want {
