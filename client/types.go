@@ -402,6 +402,10 @@ type Status struct {
 	Health  Health `json:"health"`
 	// OddWorkers are those whose build of a program is not the commonest, which is the one that a new pass takes.
 	OddWorkers []OddWorkers `json:"odd_workers,omitempty"`
+	// QuickWorkers have lately made prompt results more than ten times as quickly as most workers, and may be making them up.
+	QuickWorkers []string `json:"quick_workers,omitempty"`
+	// SittingWorkers keep taking frames of a prompt pass, and finish none of them in time.
+	SittingWorkers []string `json:"sitting_workers,omitempty"`
 }
 
 // OddWorkers offer one build of a program, while most workers offer another.

@@ -30,14 +30,17 @@ type farm struct {
 	Workers map[string]client.Workers // by site
 	Stalled map[string]string         // why a pass cannot go on, by stallKey
 	Census  dispatch.Census
+	Conduct dispatch.Conduct
 
-	votes map[string]dispatch.Vote // by program
+	votes          map[string]dispatch.Vote // by program
+	quick, sitting []string                 // see Conduct.Named
 }
 
 func stallKey(run uint64, pass string) string { return fmt.Sprint(run, "/", pass) }
 
 func (k *keeper) ownFarm() farm {
 	own := farm{Workers: map[string]client.Workers{k.Self.Location: k.dispatcher.Workers()}, Stalled: map[string]string{}, Census: k.dispatcher.Census()}
+	own.Conduct = k.dispatcher.Conduct()
 	for _, run := range slices.Backward(k.resultDB.Runs()) {
 		for _, pass := range k.resultDB.Passes(run) {
 			fits := len(own.Stalled) < maxStalled || pass.Name == frame.Prompt
@@ -68,6 +71,7 @@ func (f *farm) add(other farm) {
 		f.Stalled[pass] = max(f.Stalled[pass], why)
 	}
 	f.Census.Merge(other.Census)
+	f.Conduct.Merge(other.Conduct)
 }
 
 // takeCensus keeps the sum of all keepers' farms up to date.
@@ -84,6 +88,7 @@ func (k *keeper) takeCensus(ctx context.Context) {
 		for program := range all.Census.Builds {
 			all.votes[program] = all.Census.Vote(time.Now(), program, last.votes[program], listed)
 		}
+		all.quick, all.sitting = all.Conduct.Named()
 		k.farm.Store(all)
 	}
 }

@@ -22,6 +22,7 @@ func (k *keeper) getStatus(w http.ResponseWriter, _ *http.Request, _ target) err
 func (k *keeper) status() client.Status {
 	status := client.Status{Site: k.Self.Location, Keeper: k.Self.Name, AsOf: clock.Now().UTC(), Workers: k.farm.Load().Workers, Runs: []client.Run{}}
 	status.OddWorkers = k.oddWorkers()
+	status.QuickWorkers, status.SittingWorkers = k.farm.Load().quick, k.farm.Load().sitting
 	if err := k.resultDB.Problem(); err != nil {
 		status.Ledger = err.Error()
 	}

@@ -145,7 +145,8 @@ func (t *Table) finish(a *attempt, r work.Report) {
 		a.pass.took.add(t.since(a.started))
 		a.worker.succeededIn, a.worker.succeededAt = a.pass, a.started
 	}
-	a.worker.returns = 0
+	t.notePace(a)
+	a.worker.returns, a.worker.overdue = 0, 0
 	if a.Canary {
 		t.end(a, r)
 	} else {
@@ -236,6 +237,10 @@ func (t *Table) findHung(p *pass) {
 	for len(p.running) > 0 && (!p.running[0].running() || t.since(p.running[0].started) > limit) {
 		if a := p.running[0]; a.running() {
 			a.overdue, p.overdue = true, append(p.overdue, a)
+			if p.prompt() && p.took.count >= timesTrusted {
+				a.worker.overdue++
+				t.notePace(a) // it takes at least so long, and a quick worker may never let it finish
+			}
 			if a.item != nil {
 				a.item.wake()
 			}

@@ -124,6 +124,7 @@ type Table struct {
 	lost int // workers that died on no suspect; see blame.go
 
 	counts  Counts
+	conduct Conduct       // but for Sitting
 	history []pastAttempt // the latest, oldest first
 	actions Actions
 }
@@ -206,6 +207,7 @@ func (t *Table) since(then time.Time) time.Duration {
 // sweep does what only the passing of time calls for.
 func (t *Table) sweep() {
 	t.expireWorkers()
+	t.conduct.forget(t.now)
 	for _, p := range t.passes {
 		t.findHung(p)
 		t.dropStaleFailures(p)

@@ -32,6 +32,7 @@ type worker struct {
 	revoked map[string]bool
 
 	returns     int // attempts returned in a row
+	overdue     int // prompt attempts that have become overdue since it last finished one
 	pausedUntil time.Time
 	probations  map[*pass]*probation
 	// succeededAt is when it began the attempt that last succeeded, and succeededIn in which pass.

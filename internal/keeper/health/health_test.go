@@ -293,3 +293,14 @@ func TestDataIsNotCalledSafeWhileNeitherSiteAnswers(t *testing.T) {
 		t.Fatalf("%+v", data)
 	}
 }
+
+func TestWorkersThatStandOutAreNamedButAreNoTrouble(t *testing.T) {
+	w := newWorld(t)
+	w.pass(30)
+	s := w.sample()
+	s.Status.QuickWorkers, s.Status.SittingWorkers = []string{"batch/7"}, []string{"a", "b", "c", "d", "e"}
+	w.health = w.monitor.Observe(w.now, s)
+	w.troubles()
+	w.says("may be made up. They are from batch/7.")
+	w.says("a, b, c and 2 more.")
+}

@@ -169,6 +169,13 @@ func (f facts) workers(d *draft) {
 			d.say("No workers are heard from at %s.", title(site.Name))
 		}
 	}
+	// Either may have an honest cause, and results still come, so neither raises the level.
+	if names := f.status.QuickWorkers; len(names) > 0 {
+		d.say("Some results come over ten times as quickly as most workers make them, and may be made up. They are from %s. See WorkerTooQuick in the runbook.", some(names))
+	}
+	if names := f.status.SittingWorkers; len(names) > 0 {
+		d.say("Frames keep being taken and not finished in time by %s. See WorkerSitsOnLeases in the runbook.", some(names))
+	}
 }
 
 // readout is promises 5 and 6.

@@ -25,6 +25,14 @@ func first[T any](all []T, match func(T) bool) (some []T) {
 	return some
 }
 
+// some lists the first few names, and counts the rest.
+func some(names []string) string {
+	if len(names) > maxListed {
+		return fmt.Sprintf("%s and %s more", strings.Join(names[:maxListed], ", "), number(len(names)-maxListed))
+	}
+	return strings.Join(names, ", ")
+}
+
 func bySilence(a, b client.NodeStatus) int { return cmp.Compare(a.SilentSeconds, b.SilentSeconds) }
 
 func number(n int) string { return humanize.Comma(int64(n)) }

@@ -330,6 +330,13 @@ func (d *Dispatcher) Census() dispatch.Census {
 	return d.table.Census()
 }
 
+// Conduct says how this keeper's workers have lately treated their leases.
+func (d *Dispatcher) Conduct() dispatch.Conduct {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.table.Conduct()
+}
+
 // Stalled says why a pass cannot go on, or is empty. A keeper without workers cannot tell.
 func (d *Dispatcher) Stalled(run uint64, pass string) string {
 	return d.summary.Load().stalled[dispatch.PassID{Run: run, Name: pass}]
