@@ -130,15 +130,21 @@ func listed(spec cluster.Program) (files, text []string, err error) {
 			files = append(files, entry)
 			continue
 		}
-		tree := os.DirFS(dir)
-		err := fs.WalkDir(tree, ".", func(name string, d fs.DirEntry, err error) error {
-			if err == nil && d.IsDir() && (d.Name() == "__pycache__" || d.Name() == ".git") {
-				return fs.SkipDir // they differ between machines that have the same code
+		root := filepath.Clean(dir) + "/" // with the slash, dir itself may be a symbolic link
+		err := filepath.WalkDir(root, func(path string, d fs.DirEntry, err error) error {
+			if err != nil {
+				return err
 			}
-			if info, err := fs.Stat(tree, name); err == nil && info.Mode().IsRegular() {
+			// These differ between machines that have the same code. In a submodule or worktree, .git is a file.
+			if d.Name() == "__pycache__" || d.Name() == ".git" {
+				if d.IsDir() {
+					return fs.SkipDir
+				}
+			} else if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+				name := strings.TrimPrefix(path, root)
 				files, text = append(files, filepath.Join(entry, name)), append(text, name)
 			}
-			return err
+			return nil
 		})
 		if err != nil {
 			return nil, nil, err

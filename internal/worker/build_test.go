@@ -33,6 +33,7 @@ func TestWhichFilesMakeABuild(t *testing.T) {
 		{"a module in a directory named in build", cluster.Program{Command: []string{"cat"}, Build: []string{"lib"}}, "lib/reco/fit.py", 0o600, true},
 		{"what Python writes there as it runs", cluster.Program{Command: []string{"cat"}, Build: []string{"lib"}}, "lib/__pycache__/fit.pyc", 0o600, false},
 		{"a checkout's own files", cluster.Program{Command: []string{"cat"}, Build: []string{"."}}, ".git/index", 0o600, false},
+		{"a submodule's, which names a path", cluster.Program{Command: []string{"cat"}, Build: []string{"."}}, "fit/.git", 0o600, false},
 		{"a log", cluster.Program{Command: []string{"sh", "-c", "echo >>$0", "log"}}, "log", 0o600, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -107,5 +108,15 @@ func TestASharedProcessIsReplacedWithItsBuild(t *testing.T) {
 	}
 	if old, fresh := processAfter("1"), processAfter("2"); old == fresh || old.alive() {
 		t.Error("the old process lives on")
+	}
+}
+
+func TestAFileCountsWhateverItsNamesEncoding(t *testing.T) {
+	dir, link := t.TempDir(), filepath.Join(t.TempDir(), "current")
+	if err := errors.Join(os.Symlink(dir, link), os.WriteFile(filepath.Join(dir, "Ma\xdfe.txt"), nil, 0o600)); err != nil {
+		t.Skipf("this filesystem takes only UTF-8: %v", err)
+	}
+	if files, _, err := listed(cluster.Program{Build: []string{link}}); len(files) != 1 {
+		t.Errorf("the build has the files %q: %v", files, err)
 	}
 }

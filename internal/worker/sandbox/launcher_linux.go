@@ -38,7 +38,7 @@ func launch(kind Kind, hidden []string, path string, argv []string) error {
 	if kind == Landlock {
 		shutIn = restrict
 	}
-	if err := errors.Join(shutIn(hidden), dropPowers()); err != nil {
+	if err := errors.Join(shutIn(hidden), dropPowers(), leaveTerminal()); err != nil {
 		return fmt.Errorf("cannot hide the worker's secrets: %w", err)
 	}
 	if path == "" {
@@ -89,6 +89,16 @@ func dropPowers() error {
 		}
 	}
 	return err
+}
+
+// leaveTerminal gives up the worker's controlling terminal, if it has one.
+// With TIOCSTI a program could type commands there, which a shell outside the sandbox would run.
+func leaveTerminal() error {
+	if terminal, err := unix.Open("/dev/tty", unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
+		defer unix.Close(terminal)
+		return unix.IoctlSetInt(terminal, unix.TIOCNOTTY, 0)
+	}
+	return nil
 }
 
 // within reports whether a path is dir, or lies below it.

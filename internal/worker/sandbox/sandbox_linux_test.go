@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,6 +10,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
 )
 
 // thief prints the name of each way to the secrets that is open.
@@ -28,6 +31,7 @@ try nested unshare -Urm sh -c "umount $DIR/secrets; cat $key"
 try bind unshare -Urm sh -c "mount --bind $DIR $DIR/open && cat $DIR/open/secrets/key"
 try unmount sh -c "umount -l $DIR/secrets; cat $key"
 try move sh -c "mv $DIR/secrets $DIR/open/moved && cat $DIR/open/moved/key"
+try terminal sh -c "exec </dev/tty"
 try work sh -c "cat $DIR/link-free && echo x >$DIR/open/x && mv $DIR/open/x $DIR/open/sub/x && cat $DIR/open/sub/x"
 `
 
@@ -101,9 +105,19 @@ func TestTheSameWithoutRoot(t *testing.T) {
 	defer self.Close()
 	cmd := exec.Command("/proc/self/fd/3", "-test.v", "-test.run", "TestAProgramCannot(Reach|Leave)TheSecrets")
 	cmd.Dir, cmd.ExtraFiles, cmd.Env = "/", []*os.File{self}, []string{"PATH=" + os.Getenv("PATH")}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}, Setsid: true, Setctty: true}
+	cmd.Stdin = newTerminal(t) // as if someone had started the worker from a shell
 	output, err := cmd.CombinedOutput()
 	if t.Logf("%s", output); err != nil {
 		t.Error(err)
 	}
+}
+
+func newTerminal(t *testing.T) *os.File {
+	master := assert.Must(os.OpenFile("/dev/ptmx", os.O_RDWR, 0))
+	number := assert.Must(unix.IoctlGetUint32(int(master.Fd()), unix.TIOCGPTN))
+	assert.Must(0, unix.IoctlSetPointerInt(int(master.Fd()), unix.TIOCSPTLCK, 0))
+	terminal := assert.Must(os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|unix.O_NOCTTY, 0))
+	t.Cleanup(func() { terminal.Close(); master.Close() })
+	return terminal
 }
