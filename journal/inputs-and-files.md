@@ -9,8 +9,22 @@ Only the chosen options were built. The others were argued away, and have no num
 Standard input cannot be read out of order, and programs that nobody will rewrite take paths. A `memfd` has a path only in the process that inherits it, and a task may have
 65,536 inputs. So each input is a file, verified as it is written, and an operator who wants shared memory points `$TMPDIR` at it.
 
-With 24 frames of 50 MB in one task, and a file of 1 GB, the worker's memory peaked at 48 MB; an idle one has 35 MB. A slice of 12 GB was not tried.
+With 24 frames of 50 MB in one task, and a file of 1 GB, the worker's memory peaked at 48 MB; an idle one has 35 MB.
 One frame on standard input takes the same path as before. Over 800 frames of 1 MB, on a busy machine, the workers used 17.9, 22.7 and 19.2 ms of CPU a frame before, and 18.5, 19.5 and 17.4 after.
+
+A whole slice was then tried on `butterfly up`: one group of 240 streams, with a frame of 50 MB each. The stores and the scratch directory were in a tmpfs, so this says nothing about disks or networks.
+The program was `cksum`, and all 240 sums were right. The machine had 32 cores and a load of 45.
+
+| Task | Its result came | Of that, the attempt | The worker's peak memory, from 37 MB |
+|---|---|---|---|
+| The slice, in the prompt pass | 10.7 s after its last frame closed | 10.4 s | 52 MB |
+| The same, in a later pass | 11.7 s after the command | 11.2 s | 56 MB |
+| A chained task over 1,200 small outputs | 0.6 s after the command | 0.2 s | not measured |
+
+The 12 GB of scratch come on top of that memory. The attempt includes the fetching.
+
+**A task that is too large for scratch is not refused when its pass begins.** Keepers are not told how much room a worker has, and workers come and go. A prompt pass also begins before any frame
+has a size, and a chain before any output has. So the worker finds out, and a test checks that the pass stalls with that reason, commits no failure, and ends once there is room.
 
 A worker that is killed leaves its directory behind. Each therefore holds a lock on its own, and at its start removes those that nobody has locked.
 
@@ -57,5 +71,5 @@ The first test of a dead store passed without repair's rule for it. It killed th
 ## Left undone
 - Files cannot be listed or deleted.
 - A site has one copy of a file, so one store serves it to all of the site's workers when a pass begins.
-- Nothing limits a task's bytes when its pass begins, only its inputs and slots. One that is too large for scratch is found out by trying, which was checked only by hand.
+- Nothing limits a task's bytes when its pass begins, only its inputs and slots. One that is too large for scratch is found out by trying.
 - The simulation plays no pass with files. End-to-end tests cover a dark site, a dead store and a deleted run.
