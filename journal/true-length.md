@@ -1,0 +1,27 @@
+# The failures at their true length
+
+**Problem.** Butterfly had never run for longer than a quarter of an hour, and Halcyon's sag lasts 20 minutes and its outage two hours. Whatever grows with time would not have shown.
+
+We played both on ten small hosts of the testbed, with 240 streams, 90 s buffers, 10 s of work a frame, and a new run every 11 minutes. [The plot](../docs/scale/true-length.png) has both.
+**Neither play has a verdict,** because each time the testbed lost the host with the detector's record. The figures are the nodes' own metrics.
+
+| | [true-sag.yaml](../scenarios/testbed/true-sag.yaml), at `0b7f00f8` | [true-length.yaml](../scenarios/testbed/true-length.yaml), at `b64de13` |
+|---|---|---|
+| Frames | 648,000 of 50 kB | 682,560 of 2 kB |
+| How far it got | To its end. The host was lost a minute or two later | 46 minutes of the 120 of darkness, when three hosts were lost. Nothing was repaid |
+| Frames listed as lost | none | none |
+| Results | Both sites' observers saw 648,000 | The oldest frame without one was at most 45 s old |
+| Owed to Corbel | 133,681 frames at the peak, and 17,353 when the detector stopped 24 minutes later | 667,237 |
+| A keeper's memory | Rises for 20 minutes, and stays at 400 to 440 MB | Rises for 20 minutes, and stays at about 360 MB |
+| Descriptors | Level | Level, until a store's doubled in the last three minutes. We do not know why |
+| A ledger member's disk | Level at 21 MB | **Grows by about 0.7 MB a minute,** since packs stay in the ledger until both sites have them |
+
+## What they found
+
+- **A sag leaves many short gaps.** The design is to shed a site's frames in long spans. But the newest late frame goes first, so single frames get through among the held ones. One stream had 20 gaps in its first 230 frames,
+  and one catalog's changes took 1 MB in the observer's record. Nothing failed by it, but an hour's sag in a run of ten hours has not been tried. It is not mended.
+- **The sag's debt was repaid at 0.34 of the data rate,** where a link of 1.5 leaves at most 0.5. We did not measure plain TCP there, so we cannot say how much of the rest went on headers and the sites' own messages.
+
+## What we got wrong
+
+A rehearsal with stores of one core had them 80% busy on 2 kB frames, so the layout gives them two. And we kept every record on its host until the end. A long play should copy its records away as it goes.
