@@ -40,3 +40,15 @@ A disk now counts for at most two. That was shown on the queue alone, and the fi
 - The caps are on writes, and no head has to move. No real spinning disk was tried, and no more than four disks.
 - Reads are still of 1 MiB, and a store still reads more than the 0.1 bytes for each byte written that was the aim ([recent copies](recent-copies.md)).
 - Under load a disk's frames are no longer a few ranges, which costs memory in its index. That was not measured over a whole run.
+
+## Beside earlier versions
+
+CPU seconds a GB on a plain disk, with frames of uneven size. Each pair is three alternating runs on one quiet machine, of the version named and of the code with these changes, tasks and the archive.
+
+| Against | 50 MB: then | now | 1 MB: then | now |
+|---|---|---|---|---|
+| the baseline, `9644c20` | 9.4, 9.4, 9.1 | 8.5, 8.3, 8.9 | 16.2, 16.6, 16.4 | 12.5, 13.3, 11.9 |
+| `58c55f6`, the cheapest | 7.7, 7.6, 7.4 | **9.1, 8.6, 8.6** | 11.6, 11.6, 11.5 | **13.0, 12.4, 12.0** |
+| `04ddb46` | 13.0, 11.1, 11.2 | 8.4, 8.6, 9.2 | 17.9, 16.4, 19.2 | 13.0, 13.0, 14.6 |
+
+The aim was to cost no more than `58c55f6`. It is missed by 14% and 7%. With 50 MB frames the difference is in the buffer, at 3.9 s against 3.1.

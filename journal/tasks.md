@@ -48,3 +48,10 @@ so one stream of an old run lies in 2,100 packs, and its task would have been gi
 - With a store down at each site, a task whose inputs lie on both waits until one is back or `store_grace` is over. Single frames would not.
 - While the sites cannot reach each other, the one that lacks some inputs may give up on them, although the other has them all and is merely busy.
 - No scenario can have such passes.
+
+## On a quiet machine
+
+`BenchmarkSlices`, three plays: the added wait of a slice of all 240 streams was 0.11, 0.12 and 0.13 s at p50, and 0.30 s at worst.
+
+Whether one frame got slower is not settled. `butterfly-lab bench overload`, offered 300 frames a second on two cores, finished 84, 173 and 127 a second before tasks, and 190, 121 and 187 after, which is too noisy to tell.
+Offered 1,200, it finished 76, 53 and 111 before, and 95, 74 and 66 after. So Butterfly still does not bear overload: the aim there is 0.9 of its best.

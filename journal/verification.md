@@ -27,6 +27,8 @@ No bug was planted for the acts' own demands in `tasks`, or for the wipe by name
 **The whole run, at `498f8426`.** All 82 checks held, over 62,670 frames and 204 faults on eight machines. Seven parts were played twice: `xfs_io` was missing from the machines, so their first plays stopped at the first disk fault.
 Two of those void records had a broken check, `bad-disks` and `no-silent-refusal`, each about a disk that the check believed it had failed and had not. Nothing but the tool changed between the plays.
 
+**Again at `f1fede56`,** after the last changes to the product: all fifteen parts were played once, and all 82 checks held, over 61,878 frames and 204 faults.
+
 ## The second version
 
 **Problem.** The promises had grown: bad disks, stores with several, a ledger that can be restored, runs and passes with a life, revocation and limits. The check knew none of them, loaded
