@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/lab/sim/lockstep"
 )
@@ -142,16 +144,28 @@ func TestRandomSchedulesFindThePlantedBugs(t *testing.T) {
 			t.Parallel()
 			planted := New(t.TempDir(), append(bug.edits, noAssertions)...)
 			count := cmp.Or(*seeds, 400)
-			for seed := *from; seed < *from+count; seed++ {
-				setup := Any(seed)
-				outcome, err := planted.Run(setup)
-				if err != nil {
+			// A rare bug takes a hundred schedules. Played one by one, they would keep CI waiting on one core.
+			for played, batch := uint64(0), uint64(1); played < count; played, batch = played+batch, min(2*batch, 16) {
+				found := make([]*Violation, min(batch, count-played))
+				var plays errgroup.Group
+				for i := range found {
+					plays.Go(func() error {
+						outcome, err := planted.Run(Any(*from + played + uint64(i)))
+						if err == nil {
+							found[i] = outcome.Violation
+						}
+						return err
+					})
+				}
+				if err := plays.Wait(); err != nil {
 					t.Fatal(err)
 				}
-				if v := outcome.Violation; v != nil && v.Promise == bug.promise {
-					t.Logf("schedule %d of %d: %v", seed-*from+1, count, v)
-					play(t, setup) // without the bug, the same setup breaks nothing
-					return
+				for i, v := range found {
+					if v != nil && v.Promise == bug.promise {
+						t.Logf("schedule %d of %d: %v", played+uint64(i)+1, count, v)
+						play(t, Any(*from+played+uint64(i))) // without the bug, the same setup breaks nothing
+						return
+					}
 				}
 			}
 			t.Errorf("%d schedules did not find it", count)
