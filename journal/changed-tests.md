@@ -105,3 +105,5 @@ Eight bugs were then planted in one binary.
 | `mount_check` does nothing | `mounts` |
 | A 400 is not counted | **Missed at first:** the act waited, and the load's own conflicts made up the count. It now reads the count after a second, and `no-silent-refusal` catches it |
 | A ledger starts with most of its disks blank | **Missed at first:** the cut lasted 0.7 s, and the dark site lost no commit, we think because TCP sent them again. The cut is now 8 s longer, and `ledger-restore` catches it |
+
+`TestARunThatTwoSitesBeganApartIsOneRun` was later put back unchanged, beside the test that had replaced it.

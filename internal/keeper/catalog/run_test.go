@@ -219,3 +219,12 @@ func TestEveryListOfRunsComesInPages(t *testing.T) {
 		t.Errorf("of %d runs, %d were heard, %d noted and %d recalled", runs, heard, noted, recalled)
 	}
 }
+
+func TestARunThatTwoSitesBeganApartIsOneRun(t *testing.T) {
+	ended := inventory.RunRecord{Sequence: 1, Early: true, Opened: 100}.WithEnd(3)
+	for _, late := range []inventory.RunRecord{{Sequence: 1, Early: true}, {Sequence: 1, Early: true, Opened: 200}} {
+		if !ended.Merge(late).Equal(ended) || !late.Merge(ended).Equal(ended) {
+			t.Errorf("merged, the record is %+v", ended.Merge(late))
+		}
+	}
+}
