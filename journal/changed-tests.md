@@ -107,3 +107,5 @@ Eight bugs were then planted in one binary.
 | A ledger starts with most of its disks blank | **Missed at first:** the cut lasted 0.7 s, and the dark site lost no commit, we think because TCP sent them again. The cut is now 8 s longer, and `ledger-restore` catches it |
 
 `TestARunThatTwoSitesBeganApartIsOneRun` was later put back unchanged, beside the test that had replaced it.
+
+**`TestOnlyAPositiveAnswerCounts`, bug 109.** Its case "on disk and tape" demanded that a file on disk pass on its remembered checksum, with no bytes to read. `TestWhatIsOnDiskIsReadBack` now has that answer, with sound and with rotten bytes. The case's other point, a path in another form, stays.

@@ -33,7 +33,12 @@ const (
 	tapeBatch = 200
 	// answerWait allows for an archive that works out a checksum only when it is asked.
 	answerWait = 5 * time.Minute
+
+	diskAndTape = "DISK_AND_TAPE"
 )
+
+// stallWait is how long an answer that has begun may go without a byte. Tests shorten it.
+var stallWait = time.Minute
 
 // A File is what an archive should have of one bundle.
 type File struct {
@@ -96,36 +101,61 @@ func (t httpsOnly) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 // Check returns nil if the archive has all the files, and otherwise the first thing that it finds wrong.
-// An S3 server cannot vouch for a checksum that Butterfly knows, so its files are given to readBack.
-func (a *Archive) Check(ctx context.Context, files []File, readBack func(context.Context, ReadBack) error) error {
-	group, checking := errgroup.WithContext(ctx)
+// An archive may only remember a checksum, so every file that can be read without a recall from tape is given to readBack.
+func (a *Archive) Check(ctx context.Context, files []File, readBack func(context.Context, ReadBack) error) (err error) {
+	if a.config.S3Region == "" { // S3 knows no checksum that Butterfly does
+		if err := checkEach(ctx, files, a.checkDigest); err != nil {
+			return err
+		}
+	}
+	onDisk := files
+	if !a.config.DiskOnly {
+		if onDisk, err = a.checkTape(ctx, files); err != nil {
+			return err
+		}
+	}
+	err = checkEach(ctx, onDisk, func(ctx context.Context, f File) (err error) {
+		r := ReadBack{File: f, URL: a.address(f), CA: a.ca, Token: a.secret}
+		if a.config.S3Region != "" {
+			r.Token = ""
+			if r.URL, err = a.presign(ctx, f); err != nil {
+				return err
+			}
+		}
+		return readBack(ctx, r)
+	})
+	if err != nil || a.config.DiskOnly || len(onDisk) == 0 {
+		return err
+	}
+	// Tape comes last too. Otherwise a bad file on tape could be replaced by a good one on disk in between.
+	_, err = a.checkTape(ctx, onDisk)
+	return err
+}
+
+func checkEach(ctx context.Context, files []File, check func(context.Context, File) error) error {
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(checksAtOnce)
 	for _, f := range files {
-		group.Go(func() (err error) {
-			if a.config.S3Region == "" {
-				err = a.checkDigest(checking, f)
-			} else if address, unsigned := a.presign(checking, f); unsigned != nil {
-				err = unsigned
-			} else {
-				err = readBack(checking, ReadBack{File: f, URL: address, CA: a.ca})
-			}
-			if err != nil {
+		group.Go(func() error {
+			if err := check(ctx, f); err != nil {
 				return fmt.Errorf("%s: %w", f.Path, err)
 			}
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil || a.config.DiskOnly {
-		return err
-	}
-	// Tape comes second. In the other order, a bad file on tape could be replaced by a good one on disk in between.
-	return a.checkTape(ctx, files)
+	return group.Wait()
 }
 
 func (a *Archive) address(f File) string { return strings.TrimSuffix(a.config.URL, "/") + "/" + f.Path }
 
 // ask makes a request that must be answered with 200, by something other than Butterfly.
-func ask(ctx context.Context, c *http.Client, method, address, token string, body []byte) (*http.Response, error) {
+func ask(ctx context.Context, c *http.Client, method, address, token string, body []byte) (_ *http.Response, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer func() {
+		if err != nil {
+			cancel(nil)
+		}
+	}()
 	req, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -150,10 +180,27 @@ func ask(ctx context.Context, c *http.Client, method, address, token string, bod
 	case resp.Header.Get(Header) != "":
 		err = errors.New("the archive's address leads back to Butterfly")
 	default:
+		resp.Body = watchedBody{resp.Body, cancel}
 		return resp, nil
 	}
 	resp.Body.Close()
 	return nil, err
+}
+
+// A watchedBody gives up on an answer that has stalled.
+type watchedBody struct {
+	io.ReadCloser
+	cancel context.CancelCauseFunc
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	defer time.AfterFunc(stallWait, func() { b.cancel(fmt.Errorf("the archive has sent nothing for %v", stallWait)) }).Stop()
+	return b.ReadCloser.Read(p)
+}
+
+func (b watchedBody) Close() error {
+	defer b.cancel(nil)
+	return b.ReadCloser.Close()
 }
 
 // checkDigest asks for a file's size and checksum (RFC 3230), which does not recall it from tape.
@@ -189,11 +236,11 @@ func (a *Archive) askJSON(ctx context.Context, method, address string, body []by
 }
 
 // checkTape asks WLCG's Tape REST API. An archive that does not answer is never taken to have no
-// tape, since it looks the same when its API is down: the cluster file must say so.
-func (a *Archive) checkTape(ctx context.Context, files []File) error {
+// tape, since it looks the same when its API is down: the cluster file must say so. It returns the files that are on disk as well.
+func (a *Archive) checkTape(ctx context.Context, files []File) (onDisk []File, _ error) {
 	base, err := url.Parse(a.config.URL)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	type endpoint struct{ URI, Version string }
 	var discovery struct{ Endpoints []endpoint }
@@ -203,37 +250,43 @@ func (a *Archive) checkTape(ctx context.Context, files []File) error {
 		err = errors.New("it lists no endpoint of version v1")
 	}
 	if err != nil {
-		return fmt.Errorf("its Tape REST API cannot be found (if it has no tape, set archive.disk_only): %w", err)
+		return nil, fmt.Errorf("its Tape REST API cannot be found (if it has no tape, set archive.disk_only): %w", err)
 	}
 	for batch := range slices.Chunk(files, tapeBatch) {
 		var paths []string
 		for _, f := range batch {
 			paths = append(paths, path.Join("/", base.Path, f.Path))
 		}
-		if err := a.checkLocality(ctx, strings.TrimSuffix(discovery.Endpoints[v1].URI, "/"), paths); err != nil {
-			return err
+		locality, err := a.checkLocality(ctx, strings.TrimSuffix(discovery.Endpoints[v1].URI, "/"), paths)
+		if err != nil {
+			return nil, err
+		}
+		for i, f := range batch {
+			if locality[paths[i]] == diskAndTape {
+				onDisk = append(onDisk, f)
+			}
 		}
 	}
-	return nil
+	return onDisk, nil
 }
 
-func (a *Archive) checkLocality(ctx context.Context, api string, paths []string) error {
+func (a *Archive) checkLocality(ctx context.Context, api string, paths []string) (locality map[string]string, _ error) {
 	question, _ := json.Marshal(map[string][]string{"paths": paths}) // it is only strings
 	var answers []struct{ Path, Locality, Error string }
 	if err := a.askJSON(ctx, http.MethodPost, api+"/archiveinfo", question, &answers); err != nil {
-		return fmt.Errorf("its Tape REST API: %w", err)
+		return nil, fmt.Errorf("its Tape REST API: %w", err)
 	}
-	onTape := map[string]bool{}
+	locality = map[string]string{}
 	for _, f := range answers {
-		if f.Error != "" || f.Locality != "TAPE" && f.Locality != "DISK_AND_TAPE" {
-			return fmt.Errorf("%s is not on tape: the archive says %q", f.Path, strings.TrimSpace(f.Locality+" "+f.Error))
+		if f.Error != "" || f.Locality != "TAPE" && f.Locality != diskAndTape {
+			return nil, fmt.Errorf("%s is not on tape: the archive says %q", f.Path, strings.TrimSpace(f.Locality+" "+f.Error))
 		}
-		onTape[path.Clean(f.Path)] = true
+		locality[path.Clean(f.Path)] = f.Locality
 	}
-	if i := slices.IndexFunc(paths, func(p string) bool { return !onTape[p] }); i >= 0 {
-		return fmt.Errorf("the archive does not say whether %s is on tape", paths[i])
+	if i := slices.IndexFunc(paths, func(p string) bool { return locality[p] == "" }); i >= 0 {
+		return nil, fmt.Errorf("the archive does not say whether %s is on tape", paths[i])
 	}
-	return nil
+	return locality, nil
 }
 
 // presign makes an address at which a store can read a file from S3 without the archive's credential.
@@ -254,15 +307,16 @@ func (a *Archive) presign(ctx context.Context, f File) (string, error) {
 // A ReadBack asks a store to read a whole file from an archive, so that its bytes pass through no keeper.
 type ReadBack struct {
 	File
-	URL string
-	CA  []byte
+	URL   string
+	CA    []byte
+	Token string // the archive's, unless the address is signed
 }
 
 // Do returns nil if the file is the bundle that its name says, and has every frame intact.
 func (r ReadBack) Do(ctx context.Context) error {
 	c := newClient(r.CA)
 	defer c.CloseIdleConnections()
-	resp, err := ask(ctx, c, http.MethodGet, r.URL, "", nil)
+	resp, err := ask(ctx, c, http.MethodGet, r.URL, r.Token, nil)
 	if err != nil {
 		return err
 	}

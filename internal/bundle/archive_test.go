@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -24,6 +25,7 @@ type answers struct {
 	header           http.Header
 	body             []byte
 	discovery, where string
+	stall            bool // after the body
 }
 
 func check(t *testing.T, config cluster.Archive, a answers, f File) error {
@@ -42,6 +44,10 @@ func check(t *testing.T, config cluster.Archive, a answers, f File) error {
 			}
 			w.WriteHeader(max(a.status, http.StatusOK))
 			w.Write(a.body)
+			if a.stall {
+				w.(http.Flusher).Flush()
+				<-r.Context().Done()
+			}
 		default:
 			http.NotFound(w, r)
 		}
@@ -73,7 +79,7 @@ func TestOnlyAPositiveAnswerCounts(t *testing.T) {
 		want   string
 	}{
 		"on tape":              {func(*answers) {}, ""},
-		"on disk and tape":     {where(`[{"path": "//raw/7/b.tar", "locality": "DISK_AND_TAPE"}]`), ""},
+		"a path in other form": {where(`[{"path": "//raw/7/b.tar", "locality": "TAPE"}]`), ""},
 		"several digests":      {header("Digest", "md5=AAAA, ADLER32=ABC123"), ""},
 		"absent":               {func(a *answers) { a.status = 404 }, "404"},
 		"still being staged":   {func(a *answers) { a.status = 202 }, "202"},
@@ -125,4 +131,26 @@ func TestS3IsReadBack(t *testing.T) {
 		f := File{Path: "7/tpc-0/" + b.Name, Size: b.Size, Adler32: frame.FormatAdler(b.Adler)}
 		expect(t, check(t, cluster.Archive{S3Region: "default", DiskOnly: true}, a, f), want)
 	}
+}
+
+// The archive gives the checksum that the file had when it was written.
+func TestWhatIsOnDiskIsReadBack(t *testing.T) {
+	b, file := example()
+	f := File{Path: "7/tpc-0/" + b.Name, Size: b.Size, Adler32: frame.FormatAdler(b.Adler)}
+	for want, body := range map[string][]byte{"": file, "is damaged": bytes.Replace(file, []byte("xxx"), []byte("xyx"), 1)} {
+		for _, diskOnly := range []bool{true, false} {
+			expect(t, check(t, cluster.Archive{DiskOnly: diskOnly}, answers{
+				body: body, header: http.Header{"Content-Length": {fmt.Sprint(len(body))}, "Digest": {"adler32=" + f.Adler32}},
+				discovery: `{"endpoints": [{"uri": "https://HOST/api/", "version": "v1"}]}`, where: `[{"path": "//raw/` + f.Path + `", "locality": "DISK_AND_TAPE"}]`,
+			}, f), want)
+		}
+	}
+}
+
+func TestAnArchiveThatStallsFailsTheCheck(t *testing.T) {
+	defer func(before time.Duration) { stallWait = before }(stallWait)
+	stallWait = 100 * time.Millisecond
+	b, file := example()
+	a := answers{body: file[:100], stall: true, header: http.Header{"Content-Length": {fmt.Sprint(b.Size)}}}
+	expect(t, check(t, cluster.Archive{S3Region: "default", DiskOnly: true}, a, File{Path: "7/tpc-0/" + b.Name}), "has sent nothing")
 }
