@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -35,6 +36,16 @@ func (n Name) path() (string, error) { return "/v1/" + n.String(), malformed(n.k
 // bytes again is a success. If the buffer has no room within `wait`, the frame
 // is recorded as lost and the error is ErrRefused.
 func (c *Client) Send(ctx context.Context, name Name, data []byte, wait time.Duration) error {
+	return c.send(ctx, name, data, wait, url.Values{})
+}
+
+// SendSpare is Send for a frame that can be sent again at any time, such as a restored one. It waits
+// until the buffer is nearly idle, so that it costs the detector no room, and is never recorded as lost for want of any.
+func (c *Client) SendSpare(ctx context.Context, name Name, data []byte, wait time.Duration) error {
+	return c.send(ctx, name, data, wait, url.Values{"spare": {"true"}})
+}
+
+func (c *Client) send(ctx context.Context, name Name, data []byte, wait time.Duration, query url.Values) error {
 	path, err := name.path()
 	if err != nil {
 		return err
@@ -46,7 +57,10 @@ func (c *Client) Send(ctx context.Context, name Name, data []byte, wait time.Dur
 	req := request{method: http.MethodPut, url: buffer + path, body: data, wait: wait,
 		header: http.Header{checksumHeader: {frame.SumOf(data).String()}}}
 	if wait > 0 {
-		req.url += "?wait=" + wait.String()
+		query.Set("wait", wait.String())
+	}
+	if len(query) > 0 {
+		req.url += "?" + query.Encode()
 	}
 	for b := new(backoff); ; {
 		resp, err := c.do(ctx, req)

@@ -30,6 +30,7 @@ type upload struct {
 	key      frame.Key
 	size     int64 // -1 if the sender did not say
 	wait     time.Duration
+	spare    bool // the sender can send it again at any time, so it gives way to the detector's frames and is never lost
 	closed   time.Time
 	reserved int64 // room that must be given back, unless the frame takes it
 
@@ -197,7 +198,10 @@ func (b *buffer) write(ctx context.Context, u *upload, head io.Writer, earlier [
 func (b *buffer) commit(u *upload, writer *disk.ArrayWriter) (frame.Sum, error) {
 	size := writer.Size()
 	b.mu.Lock()
-	mark := b.custody.Pin(size)
+	mark := frame.Unpinned
+	if !u.spare {
+		mark = b.custody.Pin(size)
+	}
 	b.mu.Unlock()
 	closed := u.closed.UnixMilli()
 	copy, err := writer.Commit(frame.Copy{Adler: u.adler.Sum32(), Closed: closed, Mark: mark})
@@ -237,9 +241,13 @@ func (b *buffer) reserve(ctx context.Context, u *upload, size int64) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	deadline := time.After(max(u.wait, b.custody.Patience(time.Now())))
-	claim := b.custody.Claim(size)
-	defer b.custody.Withdraw(claim)
-	for lastTry := false; !b.custody.Grant(claim, lastTry); {
+	grant := func(bool) bool { return b.custody.ReserveSpare(size) }
+	if !u.spare {
+		claim := b.custody.Claim(size)
+		defer b.custody.Withdraw(claim)
+		grant = func(lastTry bool) bool { return b.custody.Grant(claim, lastTry) }
+	}
+	for lastTry := false; !grant(lastTry); {
 		if lastTry || ctx.Err() != nil {
 			b.offerRoom() // to those that waited behind it
 			return cmp.Or(ctx.Err(), errNoRoom)
@@ -262,6 +270,9 @@ func (b *buffer) reserve(ctx context.Context, u *upload, size int64) error {
 func (b *buffer) refuse(u *upload, cause error) error {
 	if _, err := io.Copy(io.Discard, u); err != nil {
 		return u.judge(err, frame.Sum{}, nil) // it was never a whole frame, and may be sent again
+	}
+	if u.spare {
+		return wire.Errorf(http.StatusInsufficientStorage, "there is no room to spare for %s, so send it again later: %w", u.key, cause)
 	}
 	if err := b.recordLoss(u.key, inventory.Throttled); err != nil {
 		return fmt.Errorf("%w, and the loss record could not be written: %w", cause, err)
@@ -329,6 +340,7 @@ func parseUpload(r *http.Request, body io.Reader) (*upload, error) {
 	}
 	u := &upload{key: key, size: r.ContentLength, closed: clock.Now(), body: body, adler: frame.NewAdler()}
 
+	u.spare = r.URL.Query().Get("spare") == "true"
 	if text := r.URL.Query().Get("wait"); text != "" {
 		if u.wait, err = time.ParseDuration(text); err != nil || u.wait < 0 {
 			return malformed(fmt.Errorf("wait=%.40s is not a duration such as 30s", text))

@@ -119,6 +119,15 @@ func (c *Custody) Reserve(size int64) bool {
 	return true
 }
 
+// spareShare is the part of a buffer, beyond its pins, that may be in use when a spare frame is let in.
+const spareShare = 32
+
+// ReserveSpare makes room for a frame that can wait, such as a restored one, but only in a buffer
+// that is nearly idle. The rest of the room is what lets the detector outlast an outage.
+func (c *Custody) ReserveSpare(size int64) bool {
+	return len(c.claims) == 0 && c.used-c.pinned <= c.capacity/spareShare && c.Reserve(size)
+}
+
 // A Claim is a frame's place in the queue for room.
 type Claim struct{ size int64 }
 

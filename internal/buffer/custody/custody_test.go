@@ -411,3 +411,15 @@ func TestOneBrokenConnectionMakesNoFrameCrossAgain(t *testing.T) {
 	s.wait(avoidFor)
 	s.order(0, "ridgeway", frame.Primary)
 }
+
+func TestSpareFramesLeaveTheRoomToTheDetector(t *testing.T) {
+	s := newStory(t)
+	s.frame(0, 20) // a pin, which may stay for hours
+	taken := 0
+	for s.ReserveSpare(2) {
+		taken += 2
+	}
+	if taken != 4 {
+		t.Errorf("spare frames took %d of 100 bytes", taken)
+	}
+}

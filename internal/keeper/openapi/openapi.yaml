@@ -513,6 +513,7 @@ paths:
       security: [{token: [write]}]
       parameters:
         - {name: wait, in: query, schema: {$ref: "#/components/schemas/Duration"}, description: How long a full buffer may wait for room}
+        - {name: spare, in: query, schema: {type: string}, description: "With `true`, the frame gives way to the detector's, and waits until the buffer is nearly idle"}
         - {name: Butterfly-Checksum, in: header, schema: {type: string, pattern: "^([0-9a-fA-F]{32})?$"}, description: The XXH3-128. Other bytes get 400}
         - {name: Digest, in: header, schema: {type: string}, description: "If it has `adler32=` and 8 hexadecimal digits, other bytes get 400"}
       requestBody: {content: {application/octet-stream: {schema: {type: string, format: binary}}}}
@@ -526,6 +527,7 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         "500": {description: The buffer's disk failed. Send it again, content: *problem}
         "503": {description: "There was no room. It is refused for good, with a loss record", content: *problem}
+        "507": {description: There was no room for a spare frame. Send it again later, content: *problem}
 
   /v1/runs/{run}/streams/{stream}/frames/{frame}/story:
     parameters: *frame
