@@ -77,6 +77,9 @@ type Frame struct {
 	Closed   time.Time `json:"closed,omitzero"`
 }
 
+// RestoredFrom is the parameter of a restored run's prompt pass that has the number of the run in the archive.
+const RestoredFrom = "restored_from"
+
 // A Bundle is a tar file with a range of one stream's frames, for an archive.
 type Bundle struct {
 	// Path is where either site serves it, below /v1/. ArchivePath is where it belongs, below the archive's address.

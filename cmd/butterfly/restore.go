@@ -22,7 +22,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// restoreWait is how long a restored frame may wait for room. A frame that a buffer refuses is lost to that run for good.
+// restoreWait is how long a restored frame may wait for room that the detector can spare.
 const restoreWait = 10 * time.Minute
 
 func runRestoreCommand() *cobra.Command {
@@ -33,8 +33,8 @@ func runRestoreCommand() *cobra.Command {
 bundle's index, and sent as the detector would send it. The run then gets a prompt pass with the
 parameters that it had and restored_from=OLD_RUN, and can be reprocessed like any other.
 
-The frames go through the readout's buffers, so this refuses while another run is being taken.
-After an interruption, run the same command again.`,
+The frames go through the readout's buffers, so this refuses while another run is being taken,
+and gives way to one that starts meanwhile. After an interruption, run the same command again.`,
 		Args: cobra.MinimumNArgs(2),
 	}
 	program := cmd.Flags().String("program", "", "another program for the prompt pass, which then gets none of the old files, groups or span")
@@ -85,16 +85,24 @@ func withBundle(path string, use func(*bundle.Reader) error) error {
 	return nil
 }
 
-// checkBundles returns the run that all the bundles are of. Unless they may be a part, they must be all of it.
+// checkBundles returns the run that all the bundles are of, with its newest end. Unless they may be a part,
+// those with that end must be all of it: an older one may list as lost a frame that has turned up since.
 func checkBundles(files []string, partial bool) (run bundle.Run, _ error) {
-	covered := map[string]frame.Set{}
+	var covered map[string]frame.Set
 	for i, file := range files {
 		if err := withBundle(file, func(r *bundle.Reader) error {
-			if i > 0 && !reflect.DeepEqual(r.Index.Run, run) {
-				return fmt.Errorf("it is of another run than %s, or from before that run's end was corrected", files[0])
+			other := r.Index.Run
+			if i > 0 && !reflect.DeepEqual(withoutEnd(other), withoutEnd(run)) {
+				return fmt.Errorf("it and %s are of different runs", files[0])
 			}
-			run = r.Index.Run
-			covered[r.Index.Stream] = covered[r.Index.Stream].Union(frame.Span(r.Index.From, r.Index.To))
+			// Of two ends that were not corrections of each other, the longer stands, as in the cluster.
+			newer := cmp.Or(cmp.Compare(other.Corrections, run.Corrections), cmp.Compare(other.Frames, run.Frames), cmp.Compare(len(other.Streams), len(run.Streams)))
+			if i == 0 || newer > 0 {
+				run, covered = other, map[string]frame.Set{}
+			}
+			if i == 0 || newer >= 0 {
+				covered[r.Index.Stream] = covered[r.Index.Stream].Union(frame.Span(r.Index.From, r.Index.To))
+			}
 			return nil
 		}); err != nil {
 			return run, err
@@ -102,10 +110,16 @@ func checkBundles(files []string, partial bool) (run bundle.Run, _ error) {
 	}
 	for _, stream := range run.Streams {
 		if absent := frame.Span(0, run.Frames).Minus(covered[stream]); !absent.Empty() && !partial {
-			return run, fmt.Errorf("the bundles with frames %s of %s are missing: give them too, or give --partial", absent, stream)
+			return run, fmt.Errorf("the bundles with frames %s of %s are missing, of those in which the run has its last length of %d frames: give them too, or give --partial", absent, stream, run.Frames)
 		}
 	}
 	return run, nil
+}
+
+// withoutEnd is what stays the same of a run when its end is corrected.
+func withoutEnd(run bundle.Run) bundle.Run {
+	run.Frames, run.Corrections, run.Streams = 0, 0, nil
+	return run
 }
 
 // openRestored opens the new run. Its parameter restored_from makes the cluster refuse a run that was opened for anything else.
@@ -122,7 +136,7 @@ func (s *session) openRestored(ctx context.Context, run uint64, old bundle.Run, 
 	}
 	spec := client.RunSpec{Period: cmp.Or(old.Period, "1s"), Program: cmp.Or(program, old.Program), Parameters: map[string]string{}}
 	maps.Copy(spec.Parameters, old.Parameters)
-	spec.Parameters["restored_from"] = fmt.Sprint(old.Number)
+	spec.Parameters[client.RestoredFrom] = fmt.Sprint(old.Number)
 	if len(old.OtherKeys) > 0 && program == "" {
 		var keys client.PassSpec
 		if err := json.Unmarshal(old.OtherKeys, &keys); err != nil {
@@ -144,6 +158,6 @@ func (s *session) sendBundle(ctx context.Context, run uint64, r *bundle.Reader) 
 			fmt.Fprintf(s.notes, "Note: %s is not restored. It has other bytes that were sent under its frame's name.\n", m.File)
 			return nil
 		}
-		return s.client.Send(ctx, client.Name{Run: run, Stream: r.Index.Stream, Frame: m.Frame}, data.Bytes(), restoreWait)
+		return s.client.SendSpare(ctx, client.Name{Run: run, Stream: r.Index.Stream, Frame: m.Frame}, data.Bytes(), restoreWait)
 	})
 }

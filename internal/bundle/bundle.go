@@ -44,6 +44,8 @@ type Run struct {
 	Streams    []string          `json:"streams"`
 	// Frames is the length of every stream. A frame from there on was sent beyond the run's end.
 	Frames uint32 `json:"frames"`
+	// Corrections counts the changes of the run's end. Of two bundles that differ in it, the greater is the newer.
+	Corrections uint32 `json:"corrections,omitempty"`
 }
 
 // An Index is the first file in a bundle. Each of the run's frames From, From+1, ... To-1 is in Members or in Lost.

@@ -72,7 +72,7 @@ func (k *keeper) bundledRun(id uint64) (bundle.Run, error) {
 	return bundle.Run{
 		Cluster: k.Config.Name, Number: id, Opened: summary.Opened, Period: summary.Period,
 		Program: record.Program, Parameters: record.Parameters, OtherKeys: []byte(record.Keys),
-		Streams: k.streamsOf(id), Frames: summary.Frames,
+		Streams: k.streamsOf(id), Frames: summary.Frames, Corrections: record.Corrections,
 	}, nil
 }
 

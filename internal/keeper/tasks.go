@@ -85,6 +85,9 @@ func (k *keeper) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
 	if record.Ended && plan.TooLarge(record.Frames) != nil {
 		return
 	}
+	if _, restored := record.Parameters[client.RestoredFrom]; restored && !record.Ended {
+		return // its frames come a stream at a time, for as long as the restore takes, so none is overdue
+	}
 	var due frame.Set // the frames that may be given up on
 	if plan.Name == frame.Prompt && !k.resultDB.Control(plan.Run, plan.Name).Cancelled {
 		due = k.reached(plan.Run)
