@@ -12,6 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -27,12 +28,12 @@ func (k *keeper) deleteRun(w http.ResponseWriter, r *http.Request, t target) err
 	}
 	force := r.URL.Query().Get("force") == "true"
 	// A repeat changes nothing, but is answered by the ledger all the same.
-	step := func(*inventory.Deletion) {}
-	inLedger := k.resultDB.Deletions()[t.Run].Deletion
-	switch deleted := run.Purged && !inLedger.InGrace || !run.Deleted.IsZero() && k.mayPurge(inLedger); {
+	step := func(*inventory.Deletion, results.Guardians) {}
+	inLedger, guardians := k.resultDB.Deletions()[t.Run].Deletion, k.resultDB.Guardians()
+	switch deleted := run.Purged && !inLedger.InGrace || !run.Deleted.IsZero() && k.mayPurge(inLedger, guardians); {
 	case r.URL.Query().Get("now") == "true":
 		// It takes two requests, so that no single mistyped number destroys a run.
-		if inLedger.InGrace && !k.mayPurge(inLedger) {
+		if inLedger.InGrace && !k.mayPurge(inLedger, guardians) {
 			return wire.Errorf(http.StatusConflict, "run %d was deleted without a look at the archive: delete it again first", t.Run)
 		}
 		step = k.purge
@@ -44,7 +45,7 @@ func (k *keeper) deleteRun(w http.ResponseWriter, r *http.Request, t target) err
 		if err != nil {
 			return err
 		}
-		step = func(d *inventory.Deletion) {
+		step = func(d *inventory.Deletion, _ results.Guardians) {
 			d.Delete(clock.Now().UnixMilli(), frames)
 			d.Archive = archive
 		}
@@ -62,11 +63,13 @@ func (k *keeper) deleteRun(w http.ResponseWriter, r *http.Request, t target) err
 // is checked they are the very frames in its bundles, so any other that turns up is kept as a late frame.
 func (k *keeper) deletable(w http.ResponseWriter, r *http.Request, run client.Run, force bool) (frames []inventory.Extent, archive string, err error) {
 	by := fmt.Sprintf("%s from %s", wire.Bearer(r), r.RemoteAddr)
-	switch {
-	case k.Config.Archive == nil:
+	switch guardian := k.guardian(k.resultDB.Guardians()); {
+	case guardian == "":
 		return k.survey(r.Context(), run.Run), "", nil
 	case r.URL.Query().Get("skip_archive_check") == "true":
 		return k.survey(r.Context(), run.Run), "check skipped by " + by, nil
+	case k.Config.Archive == nil:
+		return nil, "", wire.Errorf(http.StatusConflict, "the cluster file of %s names an archive, and that of %s does not: restart every keeper with the same file", guardian, k.Self.Name)
 	case run.Purged:
 		return nil, "", wire.Errorf(http.StatusConflict, "the late frames of run %d are in no bundle: to delete them, skip the archive's check", run.Run)
 	}
@@ -101,14 +104,51 @@ func showingLife(w http.ResponseWriter, work func()) {
 
 // mayPurge reports whether a deletion is in a grace that may end. That of one which was made without knowing
 // of the archive may not, be it from before the archive was named, or by a keeper with an old cluster file.
-func (k *keeper) mayPurge(d inventory.Deletion) bool {
-	return d.InGrace && (k.Config.Archive == nil || d.Archive != "")
+func (k *keeper) mayPurge(d inventory.Deletion, guardians results.Guardians) bool {
+	return d.InGrace && (d.Archive != "" || k.guardian(guardians) == "")
 }
 
-func (k *keeper) purge(d *inventory.Deletion) {
-	if k.mayPurge(*d) {
+func (k *keeper) purge(d *inventory.Deletion, guardians results.Guardians) {
+	if k.mayPurge(*d, guardians) {
 		d.Purge()
 	}
+}
+
+// guardian names one of the cluster's keepers whose cluster file names an archive, or is empty if none does.
+func (k *keeper) guardian(guardians results.Guardians) string {
+	if k.Config.Archive != nil {
+		return k.Self.Name
+	}
+	for _, other := range k.Config.Select("", cluster.Keeper) {
+		if other != k.Self && guardians[other.Name] {
+			return other.Name
+		}
+	}
+	return ""
+}
+
+// declareArchive keeps the ledger told of whether this keeper's cluster file names an archive.
+func (k *keeper) declareArchive(ctx context.Context) {
+	for clock.Sleep(ctx, choreEvery) {
+		if k.resultDB.Problem() == nil && !k.archiveDeclared() {
+			attempt, cancel := context.WithTimeout(ctx, deletionWait)
+			_ = k.resultDB.SetGuardian(attempt, k.Config.Archive != nil) // a failure is tried again
+			cancel()
+		}
+	}
+}
+
+func (k *keeper) archiveDeclared() bool {
+	return k.resultDB.Guardians()[k.Self.Name] == (k.Config.Archive != nil)
+}
+
+// started is what an operator waits for after a restart, so by then the other keepers must be bound by this one's archive.
+func (k *keeper) started() error {
+	err := k.ready()
+	if err == nil && !k.archiveDeclared() {
+		return wire.Errorf(http.StatusServiceUnavailable, "this keeper has not yet told the ledger whether there is an archive")
+	}
+	return err
 }
 
 // checkDeletion refuses to delete a run that is unfinished, unless forced, and one that is receiving frames even then.
@@ -158,7 +198,7 @@ func (k *keeper) undeleteRun(w http.ResponseWriter, r *http.Request, t target) e
 		return err
 	}
 	wasInGrace := false
-	if err := k.changeDeletion(r.Context(), t.Run, r.RemoteAddr, func(d *inventory.Deletion) {
+	if err := k.changeDeletion(r.Context(), t.Run, r.RemoteAddr, func(d *inventory.Deletion, _ results.Guardians) {
 		wasInGrace = d.InGrace
 		d.Undelete()
 	}); err != nil {
@@ -171,19 +211,19 @@ func (k *keeper) undeleteRun(w http.ResponseWriter, r *http.Request, t target) e
 }
 
 // changeDeletion has the ledger's majority take one step in a run's deletion, and then tells buffers and stores.
-func (k *keeper) changeDeletion(ctx context.Context, run uint64, by string, step func(*inventory.Deletion)) error {
+func (k *keeper) changeDeletion(ctx context.Context, run uint64, by string, step func(*inventory.Deletion, results.Guardians)) error {
 	ctx, cancel := context.WithTimeout(ctx, deletionWait)
 	defer cancel()
 	record := k.begunRecord(run)
 	known := record.Deletion
-	err := k.resultDB.ChangeDeletion(ctx, run, func(d *inventory.Deletion) {
+	err := k.resultDB.ChangeDeletion(ctx, run, func(d *inventory.Deletion, guardians results.Guardians) {
 		// A restored ledger may lack the last steps. It goes on from what stores know to be purged,
 		// but not from a grace, which may have been withdrawn.
 		if d.Step < known.Step || known.Purged && !d.Purged {
 			*d = known
 			d.Undelete()
 		}
-		step(d)
+		step(d, guardians)
 	})
 	if err != nil {
 		return wire.Errorf(http.StatusServiceUnavailable, "this request is not confirmed, and may have been carried out all the same. It needs the ledger's majority, and then a backup: %v", err)
@@ -203,7 +243,7 @@ type grace struct {
 // followDeletions copies deletions from the ledger to the view, and purges those whose grace is over.
 func (k *keeper) followDeletions(ctx context.Context) {
 	for clock.Sleep(ctx, choreEvery) {
-		deletions, reachable := k.resultDB.Deletions(), k.resultDB.Problem() == nil
+		deletions, guardians, reachable := k.resultDB.Deletions(), k.resultDB.Guardians(), k.resultDB.Problem() == nil
 		var due []uint64
 		k.change(func() {
 			for _, run := range slices.Sorted(maps.Keys(deletions)) {
@@ -213,7 +253,7 @@ func (k *keeper) followDeletions(ctx context.Context) {
 				g := k.graces[run]
 				if g.step != record.Deletion.Step {
 					g = grace{step: record.Deletion.Step}
-				} else if k.mayPurge(record.Deletion) && reachable {
+				} else if k.mayPurge(record.Deletion, guardians) && reachable {
 					g.waited += choreEvery
 				}
 				k.graces[run] = g
@@ -224,9 +264,9 @@ func (k *keeper) followDeletions(ctx context.Context) {
 			}
 		})
 		for _, run := range due {
-			_ = k.changeDeletion(ctx, run, "the end of its grace", func(d *inventory.Deletion) { // a failure is tried again
+			_ = k.changeDeletion(ctx, run, "the end of its grace", func(d *inventory.Deletion, guardians results.Guardians) { // a failure is tried again
 				if d.Step == deletions[run].Step {
-					k.purge(d)
+					k.purge(d, guardians)
 				}
 			})
 		}

@@ -149,7 +149,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 			k.tasks.Go(func() { protocol.Follow(ctx, n.Client, peer, func(boot uint64) { k.peerIs(peer, boot != 0) }) })
 		}
 	}
-	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.spreadRuns, k.followDeletions, k.findUrgent, k.redoOutputs, k.takeCensus, k.checkHealth, k.watchMembers} {
+	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.spreadRuns, k.followDeletions, k.declareArchive, k.findUrgent, k.redoOutputs, k.takeCensus, k.checkHealth, k.watchMembers} {
 		k.tasks.Go(func() { loop(ctx) })
 	}
 	defer k.tasks.Wait()
@@ -162,7 +162,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	})
 	group.Go(func() error { return k.dispatcher.Run(ctx) })
 	group.Go(func() error { return k.keepCensus(ctx) })
-	group.Go(func() error { return n.Serve(ctx, k.ready) })
+	group.Go(func() error { return n.Serve(ctx, k.started) })
 	return group.Wait()
 }
 

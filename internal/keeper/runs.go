@@ -219,6 +219,9 @@ func (k *keeper) summary(id uint64) (client.Run, error) {
 	run := *k.runSummaries[id].run
 	if record.Deletion.InGrace {
 		run.GraceSeconds = max(k.Config.DeleteGrace-k.graces[id].waited, choreEvery).Seconds()
+		if !k.mayPurge(record.Deletion, k.resultDB.Guardians()) {
+			run.Archive = "not checked, so the run's room is not freed until it is deleted again"
+		}
 	}
 	k.mu.Unlock()
 
@@ -240,9 +243,6 @@ func (k *keeper) sumUp(id uint64) *client.Run {
 	if record.Deleted() {
 		run.Deleted, run.Purged = milliTime(record.Deletion.At), record.Purged()
 		run.Archive, run.LateFrames = record.Deletion.Archive, map[string]string{}
-		if record.Deletion.InGrace && !k.mayPurge(record.Deletion) {
-			run.Archive = "not checked, so the run's room is not freed until it is deleted again"
-		}
 		for stream, frames := range k.view.Late(id) {
 			run.Late, run.LateFrames[stream] = run.Late+frames.Len(), frames.String()
 		}

@@ -192,13 +192,19 @@ func (db *DB) ChangeControl(ctx context.Context, run uint64, pass string, change
 }
 
 // ChangeDeletion is ChangeControl for a run's deletion. Once it is purged, no pass can begin in the run again, and commits fail.
-func (db *DB) ChangeDeletion(ctx context.Context, run uint64, step func(*inventory.Deletion)) error {
+func (db *DB) ChangeDeletion(ctx context.Context, run uint64, step func(*inventory.Deletion, results.Guardians)) error {
 	// A write that fails for want of a majority may be made once that is back. So one that is harmless goes first.
 	_, err := db.change(ctx, func() (*results.Txn, error) { return db.core.EmptyWrite(), nil })
 	// A deletion may be all that can make room for a backup.
 	if err == nil || errors.Is(err, errNotBackedUp) && ctx.Err() == nil {
 		_, err = db.change(ctx, func() (*results.Txn, error) { return db.core.SetDeletion(run, step), nil })
 	}
+	return err
+}
+
+// SetGuardian has the ledger say whether this keeper's cluster file names an archive.
+func (db *DB) SetGuardian(ctx context.Context, is bool) error {
+	_, err := db.change(ctx, func() (*results.Txn, error) { return db.core.SetGuardian(is), nil })
 	return err
 }
 

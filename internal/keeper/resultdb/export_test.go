@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
 var (
@@ -14,5 +15,5 @@ const MemoryFile = memoryFile
 
 // Forget purges a run in one step.
 func (db *DB) Forget(ctx context.Context, run uint64) error {
-	return db.ChangeDeletion(ctx, run, func(d *inventory.Deletion) { d.Purged = true })
+	return db.ChangeDeletion(ctx, run, func(d *inventory.Deletion, _ results.Guardians) { d.Purged = true })
 }

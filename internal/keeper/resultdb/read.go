@@ -172,6 +172,9 @@ func (db *DB) Deletions() map[uint64]results.StoredDeletion {
 	return read(db, (*results.Core).Deletions)
 }
 
+// Guardians lists the keepers whose cluster file names an archive.
+func (db *DB) Guardians() results.Guardians { return read(db, (*results.Core).Guardians) }
+
 // Control is a pass's Control. A prompt pass can have one before it has begun.
 func (db *DB) Control(run uint64, pass string) results.Control {
 	return read(db, func(c *results.Core) results.Control { return c.Control(run, pass) })

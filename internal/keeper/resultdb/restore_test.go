@@ -180,7 +180,7 @@ func TestARestoreInDoubtWithdrawsDeletionsInTheirGrace(t *testing.T) {
 	k := b.keeper("a")
 	k.fill(t, frame.SetOf(0))
 	check(t, k.Forget(t.Context(), 7))
-	check(t, k.ChangeDeletion(t.Context(), 1, func(d *inventory.Deletion) { d.Delete(1, nil) }))
+	check(t, k.ChangeDeletion(t.Context(), 1, func(d *inventory.Deletion, _ results.Guardians) { d.Delete(1, nil) }))
 	for _, doubts := range [][]string{nil, {"b does not answer"}} {
 		k.list(t, "") // so the restored ledger has a backup
 		b.lose()

@@ -16,15 +16,30 @@ type StoredDeletion struct {
 // Deletions is the state of every run that was ever deleted in this ledger.
 func (c *Core) Deletions() map[uint64]StoredDeletion { return maps.Clone(c.deletions) }
 
+// Guardians are the keepers whose cluster file names an archive. The ledger lists them, so that a keeper
+// with an older file knows that there is one.
+type Guardians map[string]bool
+
+// Guardians is the ledger's list.
+func (c *Core) Guardians() Guardians { return maps.Clone(c.guardians) }
+
+// SetGuardian returns the transaction that puts this keeper on the list or takes it off, or nil if the list is right.
+func (c *Core) SetGuardian(is bool) *Txn {
+	if c.guardians[c.keeper] == is {
+		return nil
+	}
+	return c.guarded(Txn{Then: []Op{{Key: nodeKey(kindGuardian, c.keeper), Delete: !is}}})
+}
+
 // EmptyWrite returns a transaction that changes nothing, and so only shows that the ledger has a majority.
 func (c *Core) EmptyWrite() *Txn { return c.guarded(Txn{}) }
 
 // SetDeletion returns the transaction that takes a run's deletion one step on, unless the ledger's is no
 // longer the one in the mirror. A purge also deletes the run's passes and results. Every other write
 // to a run is conditional on its pass, which then cannot begin again.
-func (c *Core) SetDeletion(run uint64, step func(*inventory.Deletion)) *Txn {
+func (c *Core) SetDeletion(run uint64, step func(*inventory.Deletion, Guardians)) *Txn {
 	key, next := nodeKey(kindDeletion, strconv.FormatUint(run, 10)), c.deletions[run]
-	step(&next.Deletion)
+	step(&next.Deletion, c.guardians)
 	next.Step++
 	t := Txn{If: []Condition{writtenAt(key, next.revision)}, Then: []Op{{Key: key, Value: encode(next.Deletion)}}}
 	if next.Purged {

@@ -19,6 +19,7 @@ const (
 	kindGone  = "gone"  // m/gone/RUN
 
 	kindDeletion = "deletion" // m/deletion/RUN
+	kindGuardian = "guardian" // m/guardian/KEEPER
 
 	kindBegun    = "begun"    // m/run/RUN/PASS/begun
 	kindControl  = "control"  // m/run/RUN/PASS/control
@@ -80,7 +81,7 @@ type path struct {
 func parsePath(key string) (p path, err error) {
 	parts := strings.Split(strings.TrimPrefix(key, Mirrored), "/")
 	switch {
-	case len(parts) == 2 && (parts[0] == kindHead || parts[0] == kindLive), len(parts) == 3 && parts[0] == kindClaim:
+	case len(parts) == 2 && (parts[0] == kindHead || parts[0] == kindLive || parts[0] == kindGuardian), len(parts) == 3 && parts[0] == kindClaim:
 		return path{kind: parts[0], keeper: parts[1]}, nil
 	case len(parts) == 2 && (parts[0] == kindGone || parts[0] == kindDeletion):
 		p.kind = parts[0]

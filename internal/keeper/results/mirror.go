@@ -23,6 +23,7 @@ type mirror struct {
 	controls   map[passID]storedControl
 	gone       map[uint64]bool
 	deletions  map[uint64]StoredDeletion
+	guardians  Guardians
 }
 
 // An effect is what one record did to a mirror.
@@ -35,7 +36,7 @@ type effect struct {
 
 func newMirror() *mirror {
 	return &mirror{
-		marks: Marks{}, live: map[string]Record{}, claims: newClaimTable(), deletions: map[uint64]StoredDeletion{},
+		marks: Marks{}, live: map[string]Record{}, claims: newClaimTable(), deletions: map[uint64]StoredDeletion{}, guardians: Guardians{},
 		passStates: map[passID]*passState{}, begun: map[uint64][]Pass{}, controls: map[passID]storedControl{}, gone: map[uint64]bool{},
 	}
 }
@@ -111,6 +112,8 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 		deletion, err := decode[inventory.Deletion](r.Value)
 		m.deletions[p.pass.run] = StoredDeletion{deletion, r.Revision}
 		return e, err
+	case kindGuardian:
+		m.guardians[p.keeper] = true
 	case kindGone:
 		m.gone[p.pass.run] = true
 		maps.DeleteFunc(m.controls, func(id passID, _ storedControl) bool { return id.run == p.pass.run })
@@ -201,6 +204,8 @@ func (m *mirror) delete(p path, r Record) (e effect, err error) {
 		return e, ErrBackwards
 	case p.kind == kindLive:
 		delete(m.live, p.keeper)
+	case p.kind == kindGuardian:
+		delete(m.guardians, p.keeper)
 	case p.kind == kindClaim:
 		e.changed = m.claims.remove(r.Key)
 	case p.kind == kindLog && s != nil:

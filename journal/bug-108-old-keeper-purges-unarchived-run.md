@@ -1,0 +1,12 @@
+# Bug 108: a keeper with an old cluster file purged a run that the archive lacked
+
+**How it showed.** An archive was named, and one keeper of six was not restarted. A script that repeated `run delete` reached that keeper, which deleted the run unchecked and purged it after the grace, while `run list` at the others said that it would not be freed.
+
+**The cause.** Only each keeper's own file said whether there was an archive.
+
+**The fix.** A keeper whose file names an archive puts itself on a list in the ledger (`m/guardian/KEEPER`), and takes itself off if its file no longer does. While any keeper of the cluster is on the list, every keeper refuses an unchecked deletion and purges none.
+The purge is decided from the same state of the ledger on which it is written, so a keeper that was paused cannot act on an old list. The list is in the backups. One key for the whole cluster was considered, but nothing could then have withdrawn it.
+
+**The test.** `TestAKeeperWithAnOldFileKnowsOfTheArchive` in lab/e2e.
+
+**The cost.** The ledger has a new kind of key, at which a keeper of an earlier version stops. It is written only where an archive is named. A keeper is ready only once the list is right about it, which takes up to a second longer after a change.

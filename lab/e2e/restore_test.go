@@ -1,0 +1,121 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+)
+
+// fetchBundles copies a run's bundles into the user's directory, and returns their names.
+func (u user) fetchBundles(run int) (files []string) {
+	for _, b := range decode[[]client.Bundle](u.t, u.eventually(0, fmt.Sprint("bundles ", run, " --json --site corbel")))[0] {
+		until(u.t, func() error {
+			status, data := u.outsider().ask(http.MethodGet, u.Info().Sites[local.Corbel][0]+"/v1/"+b.Path, nil)
+			must(0, os.WriteFile(filepath.Join(u.dir, filepath.Base(b.Path)), data, 0o600))
+			return check(status == http.StatusOK, string(data[:min(len(data), 300)]))
+		})
+		files = append(files, filepath.Base(b.Path))
+	}
+	return files
+}
+
+func TestAKeeperWithAnOldFileKnowsOfTheArchive(t *testing.T) {
+	u := newUser(t, leanShape())
+	for _, run := range []int{6, 7} {
+		u.expect(0, fmt.Sprint("run start ", run))
+		u.send(run, "s000", 0, 1)
+		u.expect(0, fmt.Sprint("run end ", run, " --frames 1"))
+		u.expect(0, fmt.Sprint("wait ", run))
+	}
+	u.eventually(0, "run delete 6 --site corbel")
+	restartRidgeway := func(archive *cluster.Archive) {
+		u.Config.Archive = archive
+		must(0, os.WriteFile(u.ConfigPath(), must(yaml.Marshal(u.Config)), 0o600))
+		u.each(local.Ridgeway, cluster.Keeper, u.StopNode)
+		u.each(local.Ridgeway, cluster.Keeper, u.StartNode)
+	}
+	restartRidgeway(&cluster.Archive{URL: "https://127.0.0.1:1/raw", DiskOnly: true})
+	u.eventually(0, "run list --site corbel", "run 6: not checked")
+	u.expect(exitRefused, "run delete 6 --now --site corbel", "without a look at the archive")
+	u.eventually(exitRefused, "run delete 7 --site corbel", "names an archive")
+	u.expect(exitRefused, "run delete 7 --force --site corbel", "names an archive")
+
+	restartRidgeway(nil)
+	u.eventually(0, "run delete 7 --site corbel")
+}
+
+// The end is made longer, and then shorter than it first was. Only the newest says how long the run is.
+func TestARestoreTakesTheNewestEnd(t *testing.T) {
+	u := newUser(t, leanShape())
+	u.expect(0, "run start 7")
+	var files []string
+	sent := 0
+	for _, frames := range []int{3, 5, 2} {
+		if frames > sent {
+			u.send(7, "s000", sent, frames-sent)
+			u.send(7, "s001", sent, frames-sent)
+			sent = frames
+		}
+		u.eventually(0, fmt.Sprint("run end 7 --force --site corbel --frames ", frames))
+		files = append(files, u.fetchBundles(7)...)
+	}
+	u.expect(exitUsage, "run restore 8 "+strings.Join(files[:3], " "), "of s001 are missing")
+	u.expect(0, "run restore 8 "+strings.Join(files[:4], " "))
+	u.expect(0, "wait 8", "10 results")
+	u.expect(0, "run restore 9 "+strings.Join(files, " "))
+	u.eventually(0, "run list --json", `"beyond_end":6`)
+}
+
+func TestARestoredRunsTasksWaitForTheRestore(t *testing.T) {
+	const deadline = 6 * time.Second
+	u := withTasks(t, func(c *cluster.Config) { c.Deadline = deadline })
+	u.expect(0, "run start 7 --group all=*")
+	u.expect(0, "pass pause 7 prompt")
+	for stream := range u.Info().Streams {
+		u.send(7, stream, 0, 1)
+	}
+	u.expect(0, "run end 7 --frames 1")
+	files := u.fetchBundles(7)
+	u.expect(0, "run restore 8 --partial "+files[0])
+	time.Sleep(deadline) // a live run's task does without its other inputs after half of that
+	u.expect(0, "run restore 8 "+strings.Join(files, " "))
+	u.expect(0, "wait 8")
+	if results := decode[client.Result](t, u.expect(0, "results 8 --json")); len(results) != 1 || results[0].Missing != 0 {
+		t.Errorf("the results are %+v", results)
+	}
+}
+
+func TestARestoreLeavesTheBuffersToTheDetector(t *testing.T) {
+	shape := leanShape()
+	shape.Tune = func(c *cluster.Config) {
+		for _, buffer := range c.Select("", cluster.Buffer) {
+			buffer.Capacity = 8 * frameSize
+		}
+	}
+	u := newUser(t, shape)
+	u.expect(0, "run start 7")
+	u.send(7, "s000", 0, 10)
+	u.expect(0, "run end 7 --frames 10")
+	files := u.fetchBundles(7)
+	// With one store left, no frame can leave the buffer.
+	u.each(local.Corbel, cluster.Store, u.StopNode)
+	restore := u.command("run restore 8 --site ridgeway " + strings.Join(files, " "))
+	must(0, restore.Start())
+	u.eventually(0, "get 8 s000 0 --site ridgeway")
+	time.Sleep(time.Second) // in which it could send all the rest
+	u.send(9, "s000", 0, 7)
+	u.each(local.Corbel, cluster.Store, u.StartNode)
+	if err := restore.Wait(); err != nil {
+		t.Errorf("the restore: %v", err)
+	}
+}
