@@ -68,6 +68,7 @@ func (p *programs) runOnce(ctx context.Context, spec cluster.Program, t *task, m
 		return nil, proc.explain(fmt.Errorf("the program left no file at $%s: %w", cluster.OutputVariable, err))
 	}
 	defer file.Close()
+	await(ctx, func() bool { return !beingWritten(file) })
 	return readOutput(file, maxOutput)
 }
 

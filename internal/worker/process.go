@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -163,4 +164,11 @@ func (t *tail) String() string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return strings.TrimSpace(string(t.last))
+}
+
+// await waits, until ctx ends, for something of which the kernel gives no notice. Mostly it has happened, or is just about to.
+func await(ctx context.Context, happened func() bool) {
+	for pause := 50 * time.Microsecond; !happened() && clock.Sleep(ctx, pause); {
+		pause = min(2*pause, 20*time.Millisecond)
+	}
 }

@@ -208,10 +208,18 @@ func (p *programs) runInTime(ctx context.Context, name string, t *task) ([]byte,
 	return output, err
 }
 
-// run gives a task to a program, and returns its output.
+// run gives a task to a program, and returns its output. A program that was stopped has not
+// succeeded, whatever its first process said: another may have been writing the output still.
 func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error) {
-	in := p.allowed[name]
+	output, err := p.runByConvention(ctx, name, t)
+	if err == nil && ctx.Err() != nil {
+		return nil, errors.New("its output was not finished")
+	}
+	return output, err
+}
 
+func (p *programs) runByConvention(ctx context.Context, name string, t *task) ([]byte, error) {
+	in := p.allowed[name]
 	spec, current := in.spec, in.last.Load()
 	if t.Parameters == nil {
 		t.Parameters = map[string]string{} // so that programs see {}, not null

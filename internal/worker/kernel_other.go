@@ -1,0 +1,7 @@
+//go:build !linux
+
+package worker
+
+import "os"
+
+func beingWritten(*os.File) bool { return false }
