@@ -41,8 +41,10 @@ type Frame struct {
 // An Answer is the line with which a resident program answers a frame: an
 // Error, or else the Size of the output that follows.
 type Answer struct {
-	Size  *int64 `json:"size,omitempty"`
-	Error string `json:"error,omitempty"`
+	// Attempt repeats the frame's, so that the answer cannot be taken for another's.
+	Attempt string `json:"attempt,omitempty"`
+	Size    *int64 `json:"size,omitempty"`
+	Error   string `json:"error,omitempty"`
 }
 
 // Serve calls process for each frame that the worker gives this program, and
@@ -124,9 +126,9 @@ func serveResident(in io.Reader, out io.Writer, process func(Frame) ([]byte, err
 			return fmt.Errorf("reading a frame: %w", err)
 		}
 		output, err := process(f)
-		answer := Answer{Size: new(int64(len(output)))}
+		answer := Answer{Attempt: f.Attempt, Size: new(int64(len(output)))}
 		if err != nil {
-			answer, output = Answer{Error: err.Error()}, nil
+			answer, output = Answer{Attempt: f.Attempt, Error: err.Error()}, nil
 		}
 		if err := json.NewEncoder(out).Encode(answer); err != nil {
 			return err

@@ -15,3 +15,14 @@ func beingWritten(file *os.File) bool {
 	}
 	return errors.Is(err, unix.EAGAIN)
 }
+
+// unread counts the bytes that wait in a pipe, asked at either end, or in a socket. A closed one has none.
+func unread(file *os.File) (bytes int) {
+	if conn, err := file.SyscallConn(); err == nil {
+		_ = conn.Control(func(fd uintptr) {
+			count, _ := unix.IoctlGetUint32(int(fd), unix.TIOCINQ)
+			bytes = int(count)
+		})
+	}
+	return bytes
+}

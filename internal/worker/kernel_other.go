@@ -5,3 +5,5 @@ package worker
 import "os"
 
 func beingWritten(*os.File) bool { return false }
+
+func unread(*os.File) int { return 0 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"slices"
@@ -28,7 +27,7 @@ var errEnvironment = errors.New("not the program's fault")
 // A process is a program and whatever it starts, in a process group of their own.
 type process struct {
 	cmd    *exec.Cmd
-	stdin  io.WriteCloser
+	stdin  *os.File
 	stdout *os.File
 	stderr tail
 	exited chan struct{}
@@ -65,10 +64,14 @@ func start(cmd *exec.Cmd, extra ...*os.File) (*process, error) {
 	}
 	defer theirs.Close()
 	p.stdout, p.cmd.Stdout = stdout, theirs
-	if p.stdin, err = p.cmd.StdinPipe(); err == nil {
+	frames, stdin, err := os.Pipe()
+	if err == nil {
+		defer frames.Close()
+		p.stdin, p.cmd.Stdin = stdin, frames
 		err = p.cmd.Start()
 	}
 	if err != nil {
+		stdin.Close()
 		stdout.Close()
 		for _, shortage := range []error{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE} {
 			if errors.Is(err, shortage) {
@@ -88,6 +91,7 @@ func start(cmd *exec.Cmd, extra ...*os.File) (*process, error) {
 	})
 	go func() {
 		_ = p.cmd.Wait() // ProcessState says more
+		stdin.Close()
 		close(p.exited)
 		if !p.cmd.ProcessState.Success() {
 			kill() // its children must not keep the output open

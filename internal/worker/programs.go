@@ -253,14 +253,14 @@ func (p *programs) runByConvention(ctx context.Context, name string, t *task) ([
 }
 
 // takeIdle returns nil if the program has no idle process. One that died while
-// idle is passed over, so that its death is not held against a frame. So is one of an older build.
+// idle is passed over, so that its death is not held against a frame. So is one that spoke unasked, or of an older build.
 func (p *programs) takeIdle(name string, current *build) *resident {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for idle := p.idle[name]; len(idle) > 0; idle = p.idle[name] {
 		r := idle[len(idle)-1]
 		p.idle[name] = idle[:len(idle)-1]
-		if r.alive() && r.build == current {
+		if r.alive() && r.build == current && !hasSurplus(r.answers, r.stdout) {
 			return r
 		}
 		r.stop()

@@ -238,7 +238,7 @@ func FuzzReadAnswer(f *testing.F) {
 	f.Add([]byte("{\"size\":2}\nok"))
 	f.Add([]byte("{\"error\":\"why\"}\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		output, err := readAnswer(bufio.NewReader(bytes.NewReader(data)), 100)
+		output, _, err := readAnswerTo("a-1", bufio.NewReader(bytes.NewReader(data)), 100)
 		_, rest, _ := bytes.Cut(data, []byte("\n"))
 		if err == nil && (len(output) > 100 || !bytes.HasPrefix(rest, output)) {
 			t.Errorf("read %q", output)

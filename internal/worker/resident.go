@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -25,7 +26,10 @@ type resident struct {
 	*process
 	answers   *bufio.Reader
 	idleSince time.Time
+	opened    bool // the next frame's line has been begun; see awaitTurn
 }
+
+var errSurplus = errors.New("the program wrote more than its answer to a frame")
 
 // A refusal is a program's own answer that a frame failed. The process stays in step.
 type refusal string
@@ -40,17 +44,25 @@ func (p *programs) startResident(spec cluster.Program) (*resident, error) {
 	return &resident{process: proc, answers: bufio.NewReader(proc.stdout)}, nil
 }
 
-// feed has the process work on one frame. After anything but an answer, the process is dead.
+// feed has the process work on one frame. After anything but exactly one answer, the process is dead.
 func (r *resident) feed(ctx context.Context, f program.Frame, maxOutput int64) ([]byte, error) {
 	spared := context.AfterFunc(ctx, r.stop)
 	r.stderr.reset()
 	written := make(chan error, 1)
-	go func() { written <- writeFrame(r.stdin, f) }()
+	go func(opened bool) { written <- writeFrame(r.stdin, f, opened) }(r.opened)
 
-	output, err := readAnswer(r.answers, maxOutput)
+	output, named, err := readAnswerTo(f.Attempt, r.answers, maxOutput)
 	if _, refused := errors.AsType[refusal](err); err == nil || refused {
-		if failure := <-written; !spared() || failure != nil {
+		failure := <-written
+		if r.opened = !named; r.opened && failure == nil {
+			failure = r.awaitTurn(ctx)
+		}
+		surplus := hasSurplus(r.answers, r.stdout)
+		if !spared() || failure != nil || surplus {
 			r.stop()
+		}
+		if surplus && err == nil {
+			return nil, r.explain(errSurplus)
 		}
 		return output, err
 	}
@@ -65,15 +77,36 @@ func (r *resident) feed(ctx context.Context, f program.Frame, maxOutput int64) (
 	return nil, r.explain(err)
 }
 
-func writeFrame(to io.Writer, f program.Frame) error {
-	if err := json.NewEncoder(to).Encode(f); err != nil {
+// awaitTurn waits until a process has said all that it will of a frame. Nothing else ties an answer that names no attempt
+// to its frame. So the process is sent the brace with which every frame's line opens, and has finished when it reads that.
+func (r *resident) awaitTurn(ctx context.Context) error {
+	if _, err := r.stdin.Write([]byte("{")); err != nil {
+		return err
+	}
+	await(ctx, func() bool { return unread(r.stdin) == 0 || !r.alive() || hasSurplus(r.answers, r.stdout) })
+	return nil
+}
+
+// hasSurplus reports whether a program has written more than has been asked of it and read.
+func hasSurplus(answers *bufio.Reader, from *os.File) bool {
+	return answers.Buffered() > 0 || unread(from) > 0
+}
+
+// writeFrame leaves out the line's opening brace, if that was sent ahead.
+func writeFrame(to io.Writer, f program.Frame, opened bool) error {
+	line, _ := json.Marshal(f) // it is strings and numbers
+	if opened {
+		line = line[1:]
+	}
+	if _, err := to.Write(append(line, '\n')); err != nil {
 		return err
 	}
 	_, err := to.Write(f.Data)
 	return err
 }
 
-func readAnswer(from *bufio.Reader, maxOutput int64) ([]byte, error) {
+// readAnswerTo reads an attempt's answer, and also reports whether that named the attempt.
+func readAnswerTo(attempt string, from *bufio.Reader, maxOutput int64) (output []byte, named bool, _ error) {
 	var line []byte
 	err := bufio.ErrBufferFull
 	for errors.Is(err, bufio.ErrBufferFull) && len(line) < maxAnswerLine {
@@ -82,22 +115,25 @@ func readAnswer(from *bufio.Reader, maxOutput int64) ([]byte, error) {
 		line = append(line, part...)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("reading the answer: %w", err)
+		return nil, named, fmt.Errorf("reading the answer: %w", err)
 	}
 	var answer program.Answer
-	switch err := json.Unmarshal(line, &answer); {
+	err = json.Unmarshal(line, &answer)
+	switch named = answer.Attempt != ""; {
+	case named && answer.Attempt != attempt:
+		return nil, named, fmt.Errorf("the answer is for attempt %.96q, and this is %q", answer.Attempt, attempt)
 	case err == nil && answer.Error != "":
-		return nil, refusal(answer.Error)
+		return nil, named, refusal(answer.Error)
 	case err != nil || answer.Size == nil:
-		return nil, fmt.Errorf(`the answer %.80q is neither {"size":N} nor {"error":"why"}`, line)
+		return nil, named, fmt.Errorf(`the answer %.80q is neither {"size":N} nor {"error":"why"}`, line)
 	case *answer.Size < 0 || *answer.Size > maxOutput:
-		return nil, fmt.Errorf("the output's size, %d, is not from 0 to %d, which max_output or max_frame allows", *answer.Size, maxOutput)
+		return nil, named, fmt.Errorf("the output's size, %d, is not from 0 to %d, which max_output or max_frame allows", *answer.Size, maxOutput)
 	}
-	output := make([]byte, *answer.Size)
+	output = make([]byte, *answer.Size)
 	if _, err := io.ReadFull(from, output); err != nil {
-		return nil, fmt.Errorf("reading the output: %w", err)
+		return nil, named, fmt.Errorf("reading the output: %w", err)
 	}
-	return output, nil
+	return output, named, nil
 }
 
 // dismiss tells an idle process that there are no more frames.

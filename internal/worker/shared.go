@@ -120,11 +120,15 @@ func (h *sharedProcess) feed(ctx context.Context, f program.Frame, maxOutput int
 		_, _, err := h.control.WriteMsgUnix([]byte{0}, syscall.UnixRights(int(theirs.Fd())), nil)
 		theirs.Close()
 		if err == nil {
-			_ = writeFrame(line, f)
+			_ = writeFrame(line, f, false)
 		}
 	}()
 
-	output, err := readAnswer(bufio.NewReader(line), maxOutput)
+	answers := bufio.NewReader(line)
+	output, _, err := readAnswerTo(f.Attempt, answers, maxOutput)
+	if err == nil && hasSurplus(answers, line) {
+		return nil, errSurplus
+	}
 	if _, refused := errors.AsType[refusal](err); err == nil || refused || ctx.Err() != nil {
 		return output, err
 	}

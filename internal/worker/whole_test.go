@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
 func TestAnOutputThatWasCutShortIsNoSuccess(t *testing.T) {
@@ -30,5 +32,51 @@ func TestAnOutputAtAPathIsReadOnlyOnceItIsClosed(t *testing.T) {
 	spec := script("exec >$BUTTERFLY_OUTPUT 2>&1; printf half; (sleep 0.3; printf ' and half') &")
 	if output, err := allowing(t, spec).run(t.Context(), "p", task); err != nil || string(output) != "half and half" {
 		t.Errorf("got %q, %v", output, err)
+	}
+}
+
+// Each program echoes its frames, but says too much about the frame "bad".
+func TestAResidentProgramsAnswersCannotShift(t *testing.T) {
+	const loop = `
+import json, sys, time
+frames, answers = sys.stdin.buffer, sys.stdout.buffer
+def answer(data, **more): answers.write(json.dumps(dict(size=len(data), **more)).encode() + b"\n" + data)
+for line in frames:
+    frame = json.loads(line)
+    data = frames.read(frame["size"])
+    if data == b"bad":
+        `
+	const refuse = `answers.write(b'{"error":"no"}\n'); answers.flush(); `
+	for name, mistake := range map[string]string{
+		"answers twice":                refuse + "answer(data)",
+		"answers again later":          refuse + "time.sleep(0.2); answer(data)",
+		"leaves its second in buffers": refuse + "answer(data); continue",
+		"prints within its output":     `answers.write(b'{"size":3}\nwarning\n' + data)`,
+		"names another attempt":        `answer(b"old", attempt="a-0")`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			text := loop + mistake + "\n    else:\n        answer(data)\n    answers.flush()"
+			p := allowing(t, cluster.Program{Command: []string{"python3", "-c", text}, Resident: true})
+			for _, data := range []string{"first", "bad", "next", "last", strings.Repeat("x", 1<<20)} {
+				output, err := p.run(t.Context(), "p", frameOf(data))
+				// What was left in the program's buffers comes out with the next answer, which is lost with it.
+				mayFail := data == "bad" || data == "next" && strings.HasSuffix(mistake, "continue")
+				if err == nil && string(output) != data || err != nil && !mayFail {
+					t.Errorf("%.9q gave %.9q, %v", data, output, err)
+				}
+			}
+		})
+	}
+}
+
+func TestAResidentProgramMayExitAfterAnAnswer(t *testing.T) {
+	spec := script(`read -r line; printf '{"size":2}\nok'`)
+	spec.Resident = true
+	p := allowing(t, spec)
+	for range 3 {
+		if output, err := p.run(t.Context(), "p", frameOf("")); err != nil || string(output) != "ok" {
+			t.Errorf("got %q, %v", output, err)
+		}
 	}
 }

@@ -127,7 +127,7 @@ def _serve_resident(process: Process, tasks: BinaryIO, answers: BinaryIO) -> Non
             traceback.print_exc()
             where = traceback.extract_tb(error.__traceback__)[-1]
             output, answer = b"", {"error": f"{type(error).__name__}: {error} ({where.filename}, line {where.lineno})"}
-        answers.writelines([json.dumps(answer).encode(), b"\n", output])
+        answers.writelines([json.dumps({"attempt": line["attempt"], **answer}).encode(), b"\n", output])
         answers.flush()
 
 
