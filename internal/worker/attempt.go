@@ -2,6 +2,7 @@ package worker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,7 +70,7 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 
 	start := time.Now()
 	output, build, err := w.programs.runBuild(ctx, job.Program, job.ProgramID, t)
-	report.ProgramID = build
+	report.ProgramID, err = build, cmp.Or(w.files.checkUnchanged(t.files), err)
 	if errors.Is(err, errEnvironment) {
 		return ended(work.Returned, err)
 	} else if err != nil {

@@ -48,6 +48,14 @@ type stamp struct {
 	changed  unix.Timespec // unlike modified, no tool can set it back
 }
 
+func stampOf(path string) (stamp, error) {
+	var info unix.Stat_t
+	if err := unix.Stat(path, &info); err != nil {
+		return stamp{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return stamp{path, info.Ino, info.Size, info.Mtim, info.Ctim}, nil
+}
+
 // An installation is one program on this machine.
 type installation struct {
 	spec cluster.Program
@@ -108,12 +116,11 @@ func stampFiles(spec cluster.Program) (stamps []stamp, arguments []string, err e
 		}
 	}
 	for _, path := range files {
-		path = within(spec.Dir, path)
-		var info unix.Stat_t
-		if err := unix.Stat(path, &info); err != nil {
-			return nil, nil, fmt.Errorf("%s: %w", path, err)
+		s, err := stampOf(within(spec.Dir, path))
+		if err != nil {
+			return nil, nil, err
 		}
-		stamps = append(stamps, stamp{path, info.Ino, info.Size, info.Mtim, info.Ctim})
+		stamps = append(stamps, s)
 	}
 	return stamps, arguments, nil
 }

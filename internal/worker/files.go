@@ -2,6 +2,8 @@ package worker
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -12,19 +14,38 @@ import (
 )
 
 // files is the passes' files that a worker has in scratch. Each is fetched once, whatever the number of slots and tasks.
+//
+// Not every machine can keep a program from writing to them. So whatever was made while a shared copy changed is thrown away,
+// and those who shared it are parted: each pass gets a copy of its own, and if that changes too, each of its attempts.
 type files struct {
-	mu    sync.Mutex
-	byKey map[frame.Key]*file
+	mu     sync.Mutex
+	copies map[fileID]*file
+}
+
+// A fileID names a copy by those who share it: everybody, one pass, or one attempt.
+type fileID struct {
+	key           frame.Key
+	run           uint64
+	pass, attempt string
 }
 
 type file struct {
-	// turn is held by the attempt that looks at the file or fetches it, and guards path and verified.
+	id fileID
+	// turn is held by the attempt that looks at the file or fetches it, and guards verified.
 	turn     chan struct{}
-	path     string
-	verified os.FileInfo
+	verified stamp
 
+	// Guarded by files.mu.
 	users    int
 	lastUsed time.Time
+	spoiled  bool
+}
+
+// A givenFile is a copy as it was when a task was given it.
+type givenFile struct {
+	*file
+	name  string
+	given stamp
 }
 
 // fetchFiles gives a task the path of each of its pass's files. A simulated worker fetches them and keeps nothing.
@@ -34,9 +55,9 @@ func (w *worker) fetchFiles(ctx context.Context, l *lease, inputs map[string]pro
 		if w.scratch == nil {
 			_, err = w.fetchToMemory(ctx, l, in)
 		} else {
-			f := w.files.use(in.Key)
-			t.files = append(t.files, f)
-			t.Files[name], err = w.fetchFile(ctx, l, in, f)
+			f := givenFile{file: w.files.use(in.Key, t), name: name}
+			f.given, err = w.fetchFile(ctx, l, in, f.file)
+			t.files, t.Files[name] = append(t.files, f), f.given.path
 		}
 		if err != nil {
 			return err
@@ -45,61 +66,91 @@ func (w *worker) fetchFiles(ctx context.Context, l *lease, inputs map[string]pro
 	return nil
 }
 
-func (w *worker) fetchFile(ctx context.Context, l *lease, in protocol.Input, f *file) (path string, _ error) {
+func (w *worker) fetchFile(ctx context.Context, l *lease, in protocol.Input, f *file) (stamp, error) {
 	select {
 	case f.turn <- struct{}{}:
 		defer func() { <-f.turn }()
 	case <-ctx.Done():
-		return "", ctx.Err()
+		return stamp{}, ctx.Err()
 	}
-	if f.intact() {
-		return f.path, nil
+	if f.verified.holds() {
+		return f.verified, nil
 	}
-	if err := w.scratch.prepare(); err != nil {
-		return "", err
+	f.remove()
+	// No path is used twice, since a resident program may remember what it read there.
+	dir, err := w.scratch.newDir()
+	if err != nil {
+		return stamp{}, err
 	}
-	// It appears whole or not at all, since other tasks may have been given this path.
-	f.path = filepath.Join(w.scratch.dir, in.Sum.String())
-	partial := f.path + ".partial"
-	defer os.Remove(partial)
-	err := w.fetchToFile(ctx, l, in, partial)
-	if err == nil {
-		err = os.Rename(partial, f.path)
+	path := filepath.Join(dir, in.Sum.String())
+	if err = w.fetchToFile(ctx, l, in, path); err == nil {
+		f.verified, err = stampOf(path)
 	}
-	if err == nil {
-		f.verified, err = os.Stat(f.path)
+	if err != nil {
+		return stamp{}, errors.Join(err, os.RemoveAll(dir))
 	}
-	return f.path, err
+	time.Sleep(stampTick)
+	return f.verified, nil
 }
 
-// intact reports whether the file is as it was when it was verified. A program may have written to it, or a cleaner of old files removed it.
-func (f *file) intact() bool {
-	now, err := os.Stat(f.path)
-	return err == nil && f.verified != nil && os.SameFile(now, f.verified) && now.Size() == f.verified.Size() && now.ModTime().Equal(f.verified.ModTime())
+// holds reports whether a file is still as it was. A program may have written to it, or a cleaner of old files removed it.
+func (s stamp) holds() bool {
+	now, err := stampOf(s.path)
+	return err == nil && now == s
 }
 
-// use keeps a file from being removed, until release.
-func (fs *files) use(key frame.Key) *file {
+// remove frees a copy's room. The caller has its turn, or knows that nobody uses it.
+func (f *file) remove() {
+	if f.verified.path != "" {
+		_ = os.RemoveAll(filepath.Dir(f.verified.path)) // what is left goes with the scratch directory
+	}
+	f.verified = stamp{}
+}
+
+// use picks the most widely shared copy that has not been spoiled, and keeps it from being removed until release.
+func (fs *files) use(key frame.Key, t *task) (f *file) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	if fs.byKey[key] == nil {
-		fs.byKey[key] = &file{turn: make(chan struct{}, 1)}
+	for _, id := range []fileID{{key: key}, {key, t.Run, t.Pass, ""}, {key, t.Run, t.Pass, t.Attempt}} {
+		if fs.copies[id] == nil {
+			fs.copies[id] = &file{id: id, turn: make(chan struct{}, 1)}
+		}
+		f = fs.copies[id]
+		if f.lastUsed = time.Now(); !f.spoiled {
+			break
+		}
 	}
-	fs.byKey[key].users++
-	return fs.byKey[key]
+	f.users++
+	return f
 }
 
-// release is called after every task, and also removes the files that none has used for long.
-func (fs *files) release(used []*file) {
+// checkUnchanged fails if a task that has run may have read other bytes than its files', through no doing of its own.
+func (fs *files) checkUnchanged(used []givenFile) (err error) {
+	for _, f := range used {
+		if shared := f.id.attempt == ""; shared && !f.given.holds() {
+			fs.mu.Lock()
+			f.spoiled = true
+			fs.mu.Unlock()
+			err = fmt.Errorf("%w: the pass's file %s was changed while the program ran", errEnvironment, f.name)
+		}
+	}
+	return err
+}
+
+// release is called after every task, and also removes the copies that none will use again, or has used for long.
+func (fs *files) release(used []givenFile) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	for _, f := range used {
 		f.users, f.lastUsed = f.users-1, time.Now()
 	}
-	for key, f := range fs.byKey {
-		if f.users == 0 && time.Since(f.lastUsed) > retireAfter {
-			_ = os.Remove(f.path) // it may never have been fetched
-			delete(fs.byKey, key)
+	for id, f := range fs.copies {
+		forgotten := id.attempt != "" || time.Since(f.lastUsed) > retireAfter
+		if f.users == 0 && (forgotten || f.spoiled) {
+			f.remove()
+		}
+		if f.users == 0 && forgotten {
+			delete(fs.copies, id)
 		}
 	}
 }

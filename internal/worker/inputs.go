@@ -35,7 +35,7 @@ type task struct {
 	// dir is its own directory in scratch, if it has inputs or an output there.
 	dir string
 	// files are those of its pass that it is using.
-	files []*file
+	files []givenFile
 	// stderr is the end of what the program wrote there, once it has run.
 	stderr string
 }

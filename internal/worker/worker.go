@@ -20,7 +20,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/work"
@@ -52,8 +51,7 @@ type lease struct {
 	permit heldPermit
 }
 
-// Run processes frames until ctx ends, and then hands its leases back.
-func Run(ctx context.Context, n *node.Node) error {
+func newWorker(n *node.Node) *worker {
 	w := &worker{
 		node:      n,
 		programs:  newPrograms(n),
@@ -61,14 +59,20 @@ func Run(ctx context.Context, n *node.Node) error {
 		transfers: make(chan struct{}, maxTransfers),
 		filling:   make(chan struct{}, 1),
 		news:      make(chan struct{}, 1),
-		files:     files{byKey: map[frame.Key]*file{}},
+		files:     files{copies: map[fileID]*file{}},
 		leases:    map[string]*lease{},
-	}
-	if err := w.programs.checkConfined(); err != nil {
-		return err
 	}
 	rand.Read(w.secret[:])
 	w.metrics = newMetrics(n.Metrics, w.slots)
+	return w
+}
+
+// Run processes frames until ctx ends, and then hands its leases back.
+func Run(ctx context.Context, n *node.Node) error {
+	w := newWorker(n)
+	if err := w.programs.checkConfined(); err != nil {
+		return err
+	}
 	if n.Env.RunProgram == nil {
 		w.scratch = openScratch(cmp.Or(n.Self.Dir, os.TempDir()))
 		defer w.scratch.close()

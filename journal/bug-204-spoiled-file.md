@@ -1,0 +1,17 @@
+# Bug 204: one pass's program changed a calibration file for another
+
+**How it showed.** A study ran `sed -i` on its file. The prompt pass had the same file, and 23 of 40 of its outputs were made from the edited bytes.
+
+**Cause.** All tasks share a worker's copy, which was checked only before each task, and only by times that a tool can set back.
+
+**Fix.** The copy's stamp, with its change time, is compared again after the program has run, as a build's is. If it differs, the attempt is handed back, whether it succeeded or failed.
+Those who shared the copy are then parted: first each pass gets its own, and then each attempt of a pass that spoils that too. So the study cannot starve the prompt pass, and still gets its own results.
+A path is never used twice, since a resident program may have kept what it read there.
+
+**Rejected.** File modes do not bind root. A read-only mount needs namespaces, which not every worker has. A copy for every task would cost every sound pass its size each time.
+
+**Test.** `TestAProgramCannotChangeAPassesFileForOthers`, with three kinds of edit. It failed first.
+
+**Cost.** One `stat` for each file and task, and 20 ms for each fetch. A spoiled copy costs the attempts that were using it.
+
+**Left.** This finds accidents. Programs on one worker run as one user, so one that sets out to can still reach into another task's directory.
