@@ -200,8 +200,6 @@ func cureFor(pass client.Pass) Verb {
 		return AcceptParameters
 	case pass.State != client.Stalled || pass.Parameters["fails"] == "" || pass.Parameters["fails"] == "never":
 		return ""
-	case pass.Done == pass.Failed && pass.AcceptFailures:
-		return CancelPass
 	case pass.Done == pass.Failed || pass.Parameters["fails"] == "on-most":
 		return AcceptFailures
 	}

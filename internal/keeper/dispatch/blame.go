@@ -17,6 +17,7 @@ import (
 // A worker that reports a failure is shown to be sound when it then succeeds on another frame
 // (probation.go). One that dies can show nothing afterwards, so it must have done so before (fitForTrial).
 // The program is shown to be sound when it has got past the frame (breakdown.go).
+// In a pass that has no success to show either, a person's word stands in for both (accept.go).
 const (
 	strikesToFail = 3
 

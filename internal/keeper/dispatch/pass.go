@@ -48,6 +48,7 @@ type pass struct {
 	cutShort int
 
 	probations []*probation
+	onTrust    bool // its failures need no proof; see accept.go
 	canaries   uint64
 	starved    time.Time // since when frames have wanted a slot, if they do
 	stalled    string
@@ -113,14 +114,8 @@ func (t *Table) updatePass(p *pass, s *series, before Facts) {
 
 // startAfresh forgets what is known against a pass's program, which has been stopped or replaced.
 func (t *Table) startAfresh(p *pass) {
-	for _, d := range p.probations {
-		d.dropFailures()
-		delete(d.worker.probations, p)
-		if d.hasCanary() {
-			t.revoke(d.canary)
-		}
-	}
-	p.probations, p.hung, p.moved = nil, false, t.now
+	t.endProbations(p)
+	p.onTrust, p.hung, p.moved = false, false, t.now
 	t.endBreakdown(p)
 }
 
@@ -198,7 +193,11 @@ func (t *Table) whyStalled(p *pass) string {
 	}
 	if i := slices.IndexFunc(p.probations, func(d *probation) bool { return d.quarantined() && d.worker.runs(p) }); i >= 0 {
 		d := p.probations[i]
-		return fmt.Sprintf("program %q fails on every worker; on %s: %s", p.program, d.worker.id.Name(), d.lastErr)
+		cure := ""
+		if !t.hasGoodFrame(p) {
+			cure = ", and has succeeded on no frame that is here, so mend it or, if the frames are bad, run `butterfly pass accept-failures`"
+		}
+		return fmt.Sprintf("program %q fails on every worker%s; on %s: %s", p.program, cure, d.worker.id.Name(), d.lastErr)
 	}
 	if t.claimedElsewhere(p) {
 		return "" // another keeper has a worker for it

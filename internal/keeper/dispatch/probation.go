@@ -54,9 +54,27 @@ func (t *Table) beginProbation(w *worker, p *pass) *probation {
 	return d
 }
 
+// endProbations lets all of a pass's workers off, and forgets the failures that were not confirmed.
+func (t *Table) endProbations(p *pass) {
+	for _, d := range p.probations {
+		d.dropFailures()
+		delete(d.worker.probations, p)
+		if d.hasCanary() {
+			t.revoke(d.canary)
+		}
+	}
+	p.probations = nil
+}
+
 // recordFailure puts the worker of a failed attempt on probation. A failed canary quarantines it.
 func (t *Table) recordFailure(a *attempt) {
 	w, it := a.worker, a.item
+	if a.pass.onTrust && !a.Canary {
+		if it.avoid(w); it.counts(a) {
+			t.strike(a)
+		}
+		return
+	}
 	d := w.probations[a.pass]
 	if d == nil {
 		if a.Canary {

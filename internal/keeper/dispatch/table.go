@@ -211,6 +211,7 @@ func (t *Table) sweep() {
 	for _, p := range t.passes {
 		t.findHung(p)
 		t.dropStaleFailures(p)
+		t.reviewProof(p)
 		t.reviewSuspects(p)
 		t.evictFor(p)
 		t.reviewBreakdown(p)
