@@ -86,7 +86,7 @@ func (a archive) PutBackup(ctx context.Context, b *results.Backup) error {
 	for i, store := range stores {
 		lists[i%2] = append(lists[i%2], store)
 	}
-	backup, outcomes := protocol.Backup{Number: b.Number, Data: b.Bytes(), Marks: b.Marks.Bytes()}, make(chan error, len(lists))
+	backup, outcomes := protocol.Backup{Number: b.Number, Data: b.Bytes(), Marks: b.Shown().Bytes()}, make(chan error, len(lists))
 	for _, list := range lists {
 		go func() {
 			_, err := protocol.Hedge(ctx, list, promptly, func(ctx context.Context, store *cluster.Node) (protocol.Done, error) {

@@ -90,3 +90,29 @@ func TestALedgerWhoseMajorityLostItsDisksWaits(t *testing.T) {
 	b.start(b.at(ridgeway)...)
 	b.verify()
 }
+
+// The old disk has the longer log, and has seen more elections. It used to win the next one, or make the leader panic.
+func TestADiskFromBeforeARestoreIsSetAside(t *testing.T) {
+	b := newBench(t, "guarded", 1)
+	for range 2 {
+		b.ready(b.at("")...)
+		b.write(50)
+		b.kill(b.at("")...)
+		b.start(b.at("")...)
+	}
+	b.verify()
+	b.kill(b.at("")...)
+	bringBack := b.backUp(b.at(corbel)...)
+	b.wipe(b.at("")...)
+	clear(b.acked)
+	b.start(b.at("")...)
+	b.verify()
+
+	b.kill(b.at("")...)
+	bringBack()
+	b.start(b.at("")...)
+	b.verify()
+	if !wal.Exist(datadir.ToWALDir(b.data("corbel-ledger-0") + ".replaced")) {
+		t.Error("the old data was not kept")
+	}
+}

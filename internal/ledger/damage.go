@@ -18,8 +18,8 @@ import (
 )
 
 // errDamaged marks proof that a member's files are wrong: bytes that were read
-// without an error, and that fail a checksum or contradict each other. It is the only
-// reason to set data aside. An error that merely arises while etcd opens them proves nothing.
+// without an error, and that fail a checksum or contradict each other. An error
+// that merely arises while etcd opens them proves nothing.
 var errDamaged = errors.New("the member's data is damaged")
 
 func damaged(proof error) error { return fmt.Errorf("%w: %w", errDamaged, proof) }

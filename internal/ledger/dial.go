@@ -15,6 +15,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/ledger/guard"
 	"github.com/halcyon-daq/butterfly/internal/node"
 )
 
@@ -110,7 +111,7 @@ func (r *router) route(member int, reports []*report) {
 	if member == r.member && term == r.term {
 		return
 	}
-	r.node.Log.Info("using a ledger member", "member", name, "term", term)
+	r.node.Log.Info("using a ledger member", "member", name, "term", guard.Elections(term))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	close(r.changed)

@@ -78,10 +78,23 @@ func probeDisk(dir string) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// setAside moves damaged data away, so that the member starts empty and the guard has it catch up. The data
+var errReplaced = errors.New("the member's data is of another founding of the ledger than most members', as from before a restore")
+
+// whySetAside is the word for data that cannot be used after the given failure, or empty if it can.
+func whySetAside(failure error) string {
+	switch {
+	case errors.Is(failure, errDamaged):
+		return "damaged"
+	case errors.Is(failure, errReplaced):
+		return "replaced"
+	}
+	return ""
+}
+
+// setAside moves such data away, so that the member starts empty and the guard has it catch up. The data
 // gets a name that was never used, and only an operator deletes it: it may be all that is left of the ledger.
-func setAside(dir string) (aside string, err error) {
-	aside = dir + ".damaged"
+func setAside(dir, why string) (aside string, err error) {
+	aside = dir + "." + why
 	for n := 2; ; n++ {
 		_, err := os.Lstat(aside)
 		if errors.Is(err, fs.ErrNotExist) {
@@ -90,6 +103,6 @@ func setAside(dir string) (aside string, err error) {
 		if err != nil {
 			return "", err
 		}
-		aside = fmt.Sprint(dir, ".damaged-", n)
+		aside = fmt.Sprint(dir, ".", why, "-", n)
 	}
 }

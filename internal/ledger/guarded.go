@@ -140,10 +140,10 @@ func (n *guardedNode) probe(dir string) error {
 	return probeDisk(dir)
 }
 
-// learn shows the guard a survey, and returns the fence for the next.
-func (n *guardedNode) learn(s guard.Survey, began time.Time) (fence uint64) {
+// learn shows the guard a survey. It returns the fence for the next, and whether this member's data is of a ledger that was replaced.
+func (n *guardedNode) learn(s guard.Survey, began time.Time) (fence uint64, replaced bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.guard.Learn(s, began, time.Now())
-	return n.guard.Fence()
+	return n.guard.Fence(), n.guard.Replaced(s)
 }

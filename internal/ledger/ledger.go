@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/ledger/guard"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -64,12 +65,12 @@ func (f etcdFailure) Unwrap() error { return f.error }
 func restart(n *node.Node, cause error) error {
 	n.Log.Error("etcd failed; starting again", "error", cause)
 	time.Sleep(time.Second) // a failure that repeats must not spin
-	if errors.Is(cause, errDamaged) {
-		aside, err := setAside(dataDir(n.Self))
+	if why := whySetAside(cause); why != "" {
+		aside, err := setAside(dataDir(n.Self), why)
 		if err != nil {
 			return fmt.Errorf("%w, and cannot be set aside: %w", cause, err)
 		}
-		n.Log.Error("the damaged data was set aside; this member starts blank", "path", aside)
+		n.Log.Error("the "+why+" data was set aside; this member starts blank", "path", aside)
 	}
 	binary, err := os.Executable()
 	if err != nil {
@@ -100,7 +101,7 @@ func (m *member) expose() {
 	gauge("is_leader", "1 if this member leads.", func(r report) float64 { return one[r.Leads] })
 	gauge("is_current", "1 once this member is known to have forgotten nothing.", func(r report) float64 { return one[r.Current] })
 	gauge("is_serving", "1 if this member is current and in touch with a leader.", func(r report) float64 { return one[r.Serving] })
-	gauge("term", "This member's raft term.", func(r report) float64 { return float64(r.Term) })
+	gauge("term", "This member's raft term, counted from the ledger's founding.", func(r report) float64 { return float64(guard.Elections(r.Term)) })
 	gauge("members_heard", "Members that answered this one's last survey, itself included.", func(r report) float64 { return float64(r.Reach) })
 	gauge("size_bytes", "The size of this member's database file.", func(report) float64 {
 		if e := m.etcd.Load(); e != nil {

@@ -187,7 +187,10 @@ func (m *member) watch(ctx context.Context, e *running) error {
 	for pause := guard.Quiet; clock.Sleep(ctx, pause); {
 		began := time.Now()
 		reports := survey(ctx, m.node.Client, m.members, question{Fence: fence}, func(report) bool { return false })
-		fence = e.raft.learn(forGuard(reports), began)
+		var replaced bool
+		if fence, replaced = e.raft.learn(forGuard(reports), began); replaced {
+			return errReplaced
+		}
 		m.noteSilent(reports)
 		m.majorityLost.Store(forGuard(reports).MajorityLost())
 		if outvoted(reports, m.self) {
@@ -205,7 +208,7 @@ func (m *member) watch(ctx context.Context, e *running) error {
 		r := m.report()
 		if state := fmt.Sprint(r.Current, r.Serving, r.Leads, r.MajorityLost, *m.silent.Load()); state != said && ctx.Err() == nil {
 			said = state
-			m.node.Log.Info("ledger member", "current", r.Current, "serving", r.Serving, "leads", r.Leads, "term", r.Term, "problem", r.problem(), "silent", *m.silent.Load())
+			m.node.Log.Info("ledger member", "current", r.Current, "serving", r.Serving, "leads", r.Leads, "term", guard.Elections(r.Term), "problem", r.problem(), "silent", *m.silent.Load())
 		}
 		switch {
 		case !r.Current:

@@ -3,7 +3,7 @@ package ledger
 import (
 	"encoding/json"
 	"fmt"
-	"math"
+	"math/rand/v2"
 	"net/http"
 	"reflect"
 	"slices"
@@ -62,7 +62,11 @@ func patchEtcd(n *node.Node, server *etcdserver.EtcdServer) (*guardedNode, error
 	for _, member := range n.Config.Select("", cluster.Ledger) {
 		locations = append(locations, member.Location)
 	}
-	guarded := newGuardedNode(inner, guard.New(locations, state, last, time.Now()))
+	g := guard.New(locations, state, last, time.Now())
+	if n.Config.Select("", cluster.Ledger)[0] == n.Self {
+		g.MayFound(rand.Uint32())
+	}
+	guarded := newGuardedNode(inner, g)
 
 	(*slot).Stop()
 	members.Lock() // a message takes this lock on its way to the slot
@@ -95,6 +99,9 @@ func field[T any](pointer any, path ...string) *T {
 }
 
 func stored(storage *raft.MemoryStorage) (state *raftpb.HardState, last guard.Position, err error) {
+	if state, _, err = storage.InitialState(); err != nil {
+		return nil, last, err
+	}
 	first, _ := storage.FirstIndex() // only Term can fail
 	end, _ := storage.LastIndex()
 	for index := first - 1; index <= end; index++ {
@@ -104,13 +111,12 @@ func stored(storage *raft.MemoryStorage) (state *raftpb.HardState, last guard.Po
 		}
 		// The log's checksums leave out a record's type. A vote that is read as an
 		// entry has a member's ID for a term, or none, and could win any election.
-		if term < last.Term || term > math.MaxUint32 {
+		if term < last.Term || guard.FoundingOf(term).Conflicts(guard.FoundingOf(max(last.Term, state.GetTerm()))) {
 			return nil, last, damaged(fmt.Errorf("entry %d has term %d, after %d", index, term, last.Term))
 		}
 		last = guard.Position{Index: index, Term: term}
 	}
-	state, _, err = storage.InitialState()
-	return state, last, err
+	return state, last, nil
 }
 
 // startRaft does what etcd's bootstrap does. A blank member writes the same first

@@ -67,7 +67,7 @@ func TestWhatWasSetAsideStays(t *testing.T) {
 	for _, content := range []string{"first", "second", "third"} {
 		check(t, os.Mkdir(dir, 0o700))
 		check(t, os.WriteFile(filepath.Join(dir, "db"), []byte(content), 0o600))
-		_, err := setAside(dir)
+		_, err := setAside(dir, "damaged")
 		check(t, err)
 	}
 	if kept := filesIn(t, filepath.Dir(dir)); len(kept) != 3 {

@@ -59,7 +59,7 @@ func (a *Archive) PutBackup(ctx context.Context, b *results.Backup) error {
 		return errors.New("no store took it")
 	}
 	a.backups.Store(backupName{b.Keeper, b.Number}, b.Bytes())
-	a.shown.Store(backupName{b.Keeper, min(b.Number, 1)}, b.Marks)
+	a.shown.Store(backupName{b.Keeper, min(b.Number, 1)}, b.Shown())
 	return nil
 }
 

@@ -31,6 +31,7 @@ const (
 	Lossy      Kind = "lossy"     // messages are held up and connections broken, everywhere
 	NoLedger   Kind = "no-ledger"
 	LoseLedger Kind = "lose-ledger" // every member is emptied; at the end an operator restores it
+	OldLedger  Kind = "old-ledger"  // after a restore, every member has the disk that it lost; at the end the restored ones are back
 )
 
 // Faults that destroy copies. The promises cover one at a time, so one that
@@ -132,6 +133,8 @@ func (w *world) apply(f Fault, hit []*machine, by int) {
 		w.lossy += by
 	case NoLedger:
 		w.ledger.outages += by
+	case OldLedger:
+		w.ledger.swapDisks()
 	case LoseLedger:
 		if by > 0 {
 			w.loseLedger()

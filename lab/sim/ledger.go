@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -29,8 +30,9 @@ var errNoLedger = errors.New("the ledger does not answer")
 // of locations. Its members and their guard have a model of their own, in package guard.
 type ledger struct {
 	resultstest.Ledger
+	shelved  resultstest.Ledger // the disks that are not in the members
 	outages  int
-	losses   int  // how often it has been emptied
+	losses   int  // how often it has been emptied, or given other disks
 	lost     bool // and not yet restored
 	lostAt   time.Duration
 	sessions map[int64]time.Duration // when each was last renewed
@@ -58,10 +60,20 @@ func (l *ledger) expire(session int64) {
 
 // loseLedger empties the ledger.
 func (w *world) loseLedger() {
+	w.ledger.shelved = *w.ledger.Clone()
 	w.ledger.Empty()
 	clear(w.ledger.sessions)
 	w.ledger.losses, w.ledger.lost, w.ledger.lostAt = w.ledger.losses+1, true, w.now()
 	w.ledger.announce()
+}
+
+// swapDisks gives the members the disks from the shelf. No session outlives that.
+func (l *ledger) swapDisks() {
+	for _, session := range slices.Sorted(maps.Keys(l.sessions)) {
+		l.expire(session)
+	}
+	l.Ledger, l.shelved, l.losses = l.shelved, l.Ledger, l.losses+1
+	l.announce()
 }
 
 // recoverLedger is the operator, who tries again for as long as the restore is refused.

@@ -147,6 +147,19 @@ func TestALostLedgerComesBackFromTheStores(t *testing.T) {
 	}
 }
 
+// Keepers that remembered nothing used to take up the old ledger, and give second results to the frames that the restored one had.
+func TestALedgerFromBeforeARestoreIsNotTakenUp(t *testing.T) {
+	t.Parallel()
+	setup := Random(1)
+	setup.Frames, setup.FrameSize, setup.RealBytes = 50, 1e6, false
+	setup.Faults = []Fault{
+		{At: 10 * time.Second, For: 3 * time.Second, Kind: LoseLedger},
+		{At: 35 * time.Second, For: time.Second, Kind: Wipe, Role: cluster.Keeper},
+		{At: 35 * time.Second, For: 15 * time.Second, Kind: OldLedger},
+	}
+	measure(t, setup)
+}
+
 // The site that had been dark used to begin a new ledger, since the stores had no output yet, and the other site refused that one for good.
 func TestALedgerThatIsLostBeforeItsFirstResultIsNotBegunAgain(t *testing.T) {
 	t.Parallel()

@@ -86,6 +86,31 @@ func TestARolledBackLedgerIsRefusedThoughNoKeeperRemembers(t *testing.T) {
 	eventually(t, "the ledger is closed to all", func() bool { return b.keys(results.Mirrored+"closed") == 1 })
 }
 
+// The old ledger lacks nothing that was ever shown of it, so only the restored one's backups speak against it.
+func TestALedgerThatWasReplacedIsRefused(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	k.fill(t, frame.Span(0, 2))
+	k.list(t, "")
+	old := filepath.Join(b.dir, "old")
+	b.offline(func(dir string) { check(t, os.Rename(dir, old)) })
+	_, err := b.restore(t, k, results.Evidence{})
+	check(t, err)
+	retry(t, k.Problem)
+	k.fill(t, frame.Span(2, 5))
+	k.list(t, "")
+	k.stop()
+	b.offline(func(dir string) { check(t, errors.Join(os.RemoveAll(dir), os.Rename(old, dir))) })
+
+	dark := b.open("dark meanwhile")
+	eventually(t, "the ledger is judged", func() bool { return dark.Loaded() || errors.Is(dark.Problem(), results.ErrBackwards) })
+	if dark.Loaded() {
+		t.Fatal("a keeper took up a ledger that another was restored in place of")
+	}
+	eventually(t, "the ledger is closed to all", func() bool { return b.keys(results.Mirrored+"closed") == 1 })
+}
+
 func TestEmptyLedgerIsRefused(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)

@@ -27,6 +27,15 @@ type Backup struct {
 // Bytes is the backup as a store keeps it.
 func (b *Backup) Bytes() []byte { return encode(b) }
 
+// Shown is what a store keeps beside the backup, for keepers to judge a ledger by: its marks, and the ledgers that its own has replaced.
+func (b *Backup) Shown() Marks {
+	shown := maps.Clone(b.Marks)
+	for _, identity := range b.Origin.Replaces {
+		shown[replacedMark+identity] = 0
+	}
+	return shown
+}
+
 // A backupLog is what the stores' backups lack of one load of the mirror.
 type backupLog struct {
 	keys    map[string]Record // as of last, or of the first full backup while that is not stored

@@ -70,9 +70,21 @@ func (e RolledBack) Close() Txn {
 
 // CheckShown is a transaction that changes nothing, and is refused if the ledger with these keys has lost
 // writes that backups have. The keys alone cannot say, since a backup may have been made after they were read.
+// It is refused too if a backup is of a ledger that was restored in this one's place.
 func CheckShown(records []Record, shown []Marks) (check Txn, ifRefused RolledBack) {
 	identity := identityIn(records)
+	if slices.ContainsFunc(shown, func(seen Marks) bool { return seen.replaces(identity) }) {
+		return CheckEmpty(), RolledBack{identity, "the keepers' backups in the stores say that another ledger was restored in its place"}
+	}
 	return Txn{If: newestOf(shown, identity).conditions("")}, RolledBack{identity, "the keepers' backups in the stores have writes that it lacks"}
+}
+
+// replacedMark, before an identity, names a ledger that was replaced. Only the marks beside a backup have such names, and with no revision.
+const replacedMark = "replaces "
+
+func (seen Marks) replaces(identity string) bool {
+	_, named := seen[replacedMark+identity]
+	return named
 }
 
 // newestOf joins those marks that are of one ledger.

@@ -12,6 +12,7 @@
 //
 // From then on it acts as if it had voted in every term up to the horizon and
 // had the floor on its disk. It is current once its disk has caught up with both.
+// A disk may also be from before the ledger was restored: see Founding.
 // docs/ledger.md has the argument. Nothing here does I/O or reads a clock.
 package guard
 
@@ -34,6 +35,8 @@ const (
 type Guard struct {
 	locations []string // of every member
 	started   time.Time
+	firstTerm uint64 // of the founding that this member may begin, or zero
+	founding  Founding
 
 	// What raft has handed over to be stored.
 	term      uint64
@@ -53,7 +56,8 @@ type Guard struct {
 // New guards a member whose disk has the given state and last entry. The
 // locations are those of all members, in the order in which surveys list them.
 func New(locations []string, state *raftpb.HardState, last Position, now time.Time) *Guard {
-	return &Guard{locations: locations, started: now, term: state.GetTerm(), commit: state.GetCommit(), last: last}
+	term := max(state.GetTerm(), last.Term) // a crash may fall between an entry and its term
+	return &Guard{locations: locations, started: now, founding: FoundingOf(term), term: term, commit: state.GetCommit(), last: last}
 }
 
 // Report is this member's answer to a survey. The caller must hold it back
@@ -92,7 +96,7 @@ func (g *Guard) checkCurrent() {
 // heartbeat's commit index. Raft takes a refusal for a lost packet.
 func (g *Guard) Admit(m *raftpb.Message, now time.Time) bool {
 	term := m.GetTerm() // zero on forwarded proposals and reads
-	if !g.vouched || (term != 0 && term < g.horizon) {
+	if !g.vouched || (term != 0 && (term < g.horizon || FoundingOf(term) != g.founding)) {
 		return false
 	}
 	switch m.GetType() {
@@ -120,9 +124,9 @@ func (g *Guard) mayElect(term uint64, log Position) bool {
 }
 
 // Raise is the message that moves this member up to a surveyor's fence, or nil
-// if it is there already. It goes straight to raft, not through Admit.
+// if it is there already, or of another founding. It goes straight to raft, not through Admit.
 func (g *Guard) Raise(fence uint64) *raftpb.Message {
-	if fence <= g.term {
+	if fence <= g.term || !g.join(fence) {
 		return nil
 	}
 	return &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &fence}

@@ -153,6 +153,35 @@ func TestModel(t *testing.T) {
 	}
 }
 
+// A ledger is used and then restored, and the faults go on with the disks of both foundings.
+func TestModelWithDisksFromBeforeARestore(t *testing.T) {
+	for _, perLocation := range []int{1, 3} {
+		t.Run(fmt.Sprint(3*perLocation, " members"), func(t *testing.T) {
+			t.Parallel()
+			for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
+				w := restored(t, seed, perLocation)
+				if problem := play(w); problem != nil {
+					t.Fatalf("%v; replay with: go test ./internal/ledger/guard -run BeforeARestore -seed %d -seeds 2", problem, seed)
+				}
+			}
+		})
+	}
+}
+
+// restored is a ledger in its second founding, whose members each have a disk of the first in their past. That has the longer log, and has seen more elections.
+func restored(t *testing.T, seed uint64, perLocation int) *world {
+	w := newWorld(seed, perLocation, true)
+	for i := range 10 {
+		w.run(30)
+		w.campaign(w.members[i%len(w.members)])
+	}
+	w.restore()
+	if !w.recovers() {
+		t.Fatal("the ledger was not founded anew")
+	}
+	return w
+}
+
 func TestModelCatchesPlainRaft(t *testing.T) {
 	for _, perLocation := range []int{1, 3} {
 		caught := false

@@ -94,3 +94,42 @@ func TestForgottenVote(t *testing.T) {
 		t.Fatal("no recovery")
 	}
 }
+
+// putBack gives members the disks that they had when the ledger was restored.
+func (w *world) putBack(members []*member) {
+	for _, m := range members {
+		m.life, m.disk = nil, m.past[0]
+		w.start(m)
+	}
+}
+
+func TestDisksFromBeforeARestoreHaveNoVote(t *testing.T) {
+	for seed := range uint64(8) { // either founding may have the higher terms
+		for _, old := range [][]int{{0}, {8}, {0, 1, 2}, {6, 7, 8}} {
+			w := restored(t, seed, 3)
+			w.putBack(w.some(old...))
+			if seed%2 == 0 { // and all the others lose power
+				for _, m := range w.members {
+					m.life = nil
+					w.start(m)
+				}
+			}
+			w.run(40)
+			w.campaign(w.members[old[0]])
+			if !w.recovers() {
+				t.Fatalf("seed %d: no recovery after members %v came back with old disks", seed, old)
+			}
+		}
+	}
+}
+
+func TestMostDisksFromBeforeARestoreDoNotOutvoteAMemberThatKnowsBetter(t *testing.T) {
+	w := restored(t, 1, 3)
+	w.putBack(w.members[1:])
+	w.run(100)
+	for _, m := range w.members[1:] {
+		if m.guard.Report().Current || len(m.disk.entries) == 0 {
+			t.Fatalf("member %d did not wait for an operator, with its data in place", m.id)
+		}
+	}
+}

@@ -21,6 +21,8 @@ type Report struct {
 	Current   bool   // it is known to have forgotten nothing
 	HasLeader bool   // in Term
 	Leads     bool
+
+	foreign bool // see Survey.within
 }
 
 // blank reports whether the log has nothing but the list of members, which each
@@ -39,11 +41,20 @@ func (g *Guard) Learn(s Survey, began, now time.Time) {
 	if g.current || began.Sub(g.started) < Quiet || now.Sub(began) >= Quiet {
 		return
 	}
+	founding := s.founding()
+	if g.founding.Conflicts(founding) {
+		return
+	}
+	s = s.within(founding)
 	if g.horizon == 0 {
-		if !g.enough(s) {
+		horizon := s.highestTerm()
+		if founding == NoFounding {
+			horizon = g.firstTerm
+		}
+		if horizon == 0 || !g.enough(s) || !g.join(horizon) {
 			return
 		}
-		g.horizon = s.highestTerm()
+		g.horizon = horizon
 	}
 	if floor, ok := g.floorIn(s); ok {
 		// Any floor is safe. The first may be an entry that died with its only
@@ -77,7 +88,7 @@ func (g *Guard) floorIn(s Survey) (floor Position, ok bool) {
 		if r.Leads && r.Term >= g.horizon {
 			return r.Last, true
 		}
-		if r.Term > g.horizon {
+		if r.Term > g.horizon || r.foreign {
 			fenced[i] = r
 		}
 		if floor.Before(r.Last) {
@@ -113,18 +124,21 @@ func (g *Guard) enough(s Survey) bool {
 // may have been the only ones to hold its last commits, so no log that is left can be trusted to be whole.
 func (s Survey) MajorityLost() bool {
 	emptied, used := 0, false
-	for _, r := range s {
+	for _, r := range s.within(s.founding()) {
 		if r == nil {
 			continue
 		}
 		if r.blank() && !r.Current {
 			emptied++
 		}
-		// The log begins with an entry for each member. Until a later one is committed, this is still the first start.
-		used = used || r.Commit > uint64(len(s))
+		used = used || s.usedBy(r)
 	}
 	return used && emptied > len(s)/2
 }
+
+// usedBy reports whether a member knows of a commit. The log begins with an entry
+// for each member, and until a later one is committed, this is still the first start.
+func (s Survey) usedBy(r *Report) bool { return r.Commit > uint64(len(s)) }
 
 func (s Survey) highestTerm() uint64 {
 	term := uint64(1)

@@ -18,6 +18,8 @@ const step = 100 * time.Millisecond
 // A world is real raft nodes behind real guards, on simulated disks and links, in simulated time.
 type world struct {
 	rng       *rand.Rand
+	lots      *rand.Rand // for foundings
+	restores  int
 	now       time.Time
 	guarded   bool
 	locations []string
@@ -36,8 +38,9 @@ type link struct {
 }
 
 type disk struct {
-	state   *raftpb.HardState
-	entries []*raftpb.Entry
+	state    *raftpb.HardState
+	entries  []*raftpb.Entry
+	restores int // how many there had been when it was new
 }
 
 type member struct {
@@ -68,7 +71,7 @@ func must(err error) {
 
 func newWorld(seed uint64, perLocation int, guarded bool) *world {
 	w := &world{
-		rng: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(0, 0), guarded: guarded,
+		rng: rand.New(rand.NewPCG(seed, 0)), lots: rand.New(rand.NewPCG(seed, 1)), now: time.Unix(0, 0), guarded: guarded,
 		leaders: map[uint64]*life{}, committed: make([]*raftpb.Entry, 2),
 	}
 	for _, location := range []string{"readout", "ridgeway", "corbel"} {
@@ -96,7 +99,7 @@ func (w *world) start(m *member) {
 	storage := raft.NewMemoryStorage()
 	must(storage.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: &one, Index: &one, ConfState: &raftpb.ConfState{Voters: voters}}}))
 	if m.disk.state == nil {
-		m.disk.state = &raftpb.HardState{Term: &one, Commit: &one}
+		m.disk.state, m.disk.restores = &raftpb.HardState{Term: &one, Commit: &one}, w.restores
 	}
 	must(storage.SetHardState(m.disk.state))
 	must(storage.Append(m.disk.entries))
@@ -113,6 +116,19 @@ func (w *world) start(m *member) {
 		last = Position{m.disk.entries[n-1].GetTerm(), m.disk.entries[n-1].GetIndex()}
 	}
 	m.life = &life{raft: node, storage: storage, guard: New(w.locations, m.disk.state, last, w.now)}
+	if m.id == 0 {
+		m.guard.MayFound(w.lots.Uint32())
+	}
+}
+
+// restore is the operator, who stops every member and takes its disk away. Those disks may come back.
+func (w *world) restore() {
+	for _, m := range w.members {
+		m.life, m.past, m.disk, m.forgetful = nil, append(m.past, m.disk), disk{}, false
+	}
+	w.eachLink(w.members, w.members, func(l *link) { l.queue = nil })
+	w.restores++
+	w.leaders, w.committed = map[uint64]*life{}, make([]*raftpb.Entry, 2)
 }
 
 // forget gives a member an old disk or an empty one, unless another location is still forgetful.
@@ -177,6 +193,9 @@ func (w *world) drain(m *member) {
 }
 
 func (w *world) judge(m *member, rd raft.Ready) {
+	if m.disk.restores < w.restores && !m.guard.vouched {
+		return // it reads its own old log again, and nobody hears of that
+	}
 	if r := m.guard.Report(); r.Leads {
 		if first := w.leaders[r.Term]; first != nil && first != m.life {
 			panic(violation(fmt.Sprintf("two leaders in term %d", r.Term)))
@@ -200,9 +219,14 @@ func (w *world) poll(m *member) {
 			return
 		}
 		m.guard.Learn(m.survey, m.began, w.now)
+		if m.guard.Replaced(m.survey) {
+			m.life, m.disk = nil, disk{}
+			w.start(m)
+			return
+		}
 		m.survey = nil
 	}
-	if m.guard.Report().Current {
+	if m.guard.Report().Current && m.guard.Report().HasLeader {
 		return
 	}
 	survey, fence := make(Survey, len(w.members)), m.guard.Fence()
