@@ -95,6 +95,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	b.tasks.Go(func() { b.recall(ctx) })
 	b.tasks.Go(func() { b.keepSaved(ctx) })
 	b.tasks.Go(func() { b.tidy(ctx) })
+	b.tasks.Go(func() { b.carryOver(ctx) })
 
 	h.Told = b.keepLater
 	h.Serve(n.Server, b.gauges)
@@ -115,6 +116,14 @@ func (b *buffer) followDisk(ctx context.Context, changed <-chan struct{}) {
 		for err := b.recover(); err != nil && clock.Sleep(ctx, time.Second); err = b.recover() {
 			b.Log.Error("cannot take charge of the frames on the disk", "error", err)
 		}
+	}
+}
+
+// carryOver takes charge again of the frames that this buffer took before it learned that its disk was from before a wipe.
+func (b *buffer) carryOver(ctx context.Context) {
+	takeCharge := func(kept frame.Copy) { b.tell(func(c *custody.Custody) { c.Recover(time.Now(), kept) }) }
+	for err := b.storage.CarryOver(ctx, takeCharge); err != nil && clock.Sleep(ctx, tidyEvery); err = b.storage.CarryOver(ctx, takeCharge) {
+		b.Log.Error("cannot yet look for today's frames in what was set aside, so do not remove that", "error", err)
 	}
 }
 

@@ -8,8 +8,8 @@ import (
 	"strings"
 )
 
-// All that a directory holds can be set aside: moved into a subdirectory, where nothing reads or
-// removes it. A Disk in use only makes asideMarker. The next Open moves the files into that, and
+// All that a directory holds can be set aside: moved into a subdirectory, where it is out of use and
+// nothing removes it. A Disk in use only makes asideMarker. The next Open moves the files into that, and
 // then gives it a number, so a crash at any point leaves either all in use or none.
 const (
 	asidePrefix = "set-aside-"

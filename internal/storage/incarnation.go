@@ -34,6 +34,7 @@ type membership struct {
 	mu      sync.Mutex
 	own     inventory.Incarnation
 	certain inventory.Incarnation // the cluster's, by a keeper that is sure
+	vouched bool                  // a keeper that is sure has named own, since keepIncarnation last looked
 	asides  []string
 }
 
@@ -77,7 +78,7 @@ func (h *Host) hearOffer(offer inventory.Offer) {
 		m.own = offer.Incarnation
 	}
 	if offer.Certain {
-		m.certain = offer.Incarnation
+		m.certain, m.vouched = offer.Incarnation, offer.Incarnation == m.own
 	}
 	if m.own != own || m.certain != certain {
 		clock.Wake(m.news)
@@ -114,7 +115,8 @@ func (h *Host) keepIncarnation(ctx context.Context) error {
 	for {
 		own := h.Incarnation()
 		m.mu.Lock()
-		certain := m.certain
+		certain, vouched := m.certain, m.vouched
+		m.vouched = false
 		m.mu.Unlock()
 		if own.Conflicts(certain) {
 			err := h.setAsideAllBut(certain)
@@ -123,6 +125,7 @@ func (h *Host) keepIncarnation(ctx context.Context) error {
 			}
 			h.log.Error("cannot set aside a disk from before the cluster was wiped", "error", err)
 		} else {
+			_ = h.keepHeritage(vouched) // a failure is tried again, and is reported as the disk's
 			h.stamp(own)
 		}
 		if !clock.SleepUntil(ctx, m.news, stampEvery) {
@@ -132,6 +135,9 @@ func (h *Host) keepIncarnation(ctx context.Context) error {
 }
 
 func (h *Host) setAsideAllBut(today inventory.Incarnation) (failures error) {
+	if err := h.noteHeritage(); err != nil {
+		return err
+	}
 	for _, v := range h.Disk.Volumes() {
 		if i, err := incarnationOf(v); err == nil && i.Conflicts(today) {
 			h.log.Error("this disk is from before the cluster was wiped: all that it holds is set aside, and it begins empty", "disk", v.Dir)

@@ -4,7 +4,7 @@
 // Package disk keeps the bytes. A Host adds all that keepers need to know of them. It publishes
 // every change in its inventory, which keepers watch, and makes durable the records that keepers
 // send (storage.go). It tells them when a disk leaves service (service.go), sets aside a disk that is
-// from an earlier incarnation of the cluster (incarnation.go), and removes deleted copies (deletion.go).
+// from an earlier incarnation of the cluster (incarnation.go, carry.go), and removes deleted copies (deletion.go).
 package storage
 
 import (
@@ -60,6 +60,8 @@ type Host struct {
 	ballast []byte
 
 	membership membership
+	heritage   heritage // for keepIncarnation alone, once the node serves
+	openDisk   func(string, disk.Options) (*disk.Disk, error)
 
 	noting sync.Mutex // held from reading the records to publishing them, across the sync
 
@@ -75,7 +77,7 @@ type Host struct {
 func Open(ctx context.Context, n *node.Node) (*Host, error) {
 	dirs := n.Self.DataDirs()
 	h := &Host{
-		role: n.Self.Role, log: n.Log, ballast: make([]byte, ballastSize), inventory: inventory.New(), news: make(chan struct{}),
+		openDisk: n.Env.OpenDisk, role: n.Self.Role, log: n.Log, ballast: make([]byte, ballastSize), inventory: inventory.New(), news: make(chan struct{}),
 		service: service{boot: protocol.NewBoot(), disks: len(dirs), changed: make(chan struct{})},
 	}
 	h.membership.news = make(chan struct{}, 1)
@@ -96,7 +98,8 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 		}
 	}
 	h.readRecords()
-	_ = h.Purge() // now, before news of a newer run of the same number can replace the deletion; a failure is tried again
+	_ = h.Purge()             // now, before news of a newer run of the same number can replace the deletion; a failure is tried again
+	_ = h.keepHeritage(false) // before any frame is taken; likewise
 	exposeDisks(n.Metrics, h.Disk)
 	return h, nil
 }

@@ -123,6 +123,29 @@ func TestDisksFromBeforeAWipeAreSetAside(t *testing.T) {
 	})
 }
 
+// The buffer cannot know that its disk is old until a keeper tells it, and it restarts once before that.
+func TestFramesTakenOnADiskFromBeforeAWipeAreKept(t *testing.T) {
+	w := newWipedCluster(t, leanShape())
+	buffer, keepers := w.Config.Node("readout-buffer-0"), w.Config.Select("", cluster.Keeper)
+	w.start(w.Config.Nodes...)
+	w.kill(keepers...)
+	w.putBack(buffer, buffer.Dir)
+	w.start(buffer)
+	first := w.send(3, "s000", 0, 2)
+	w.kill(buffer)
+	w.start(buffer)
+	second := w.send(3, "s001", 0, 2)
+	w.start(keepers...)
+	w.atBothSites(0, "status", filepath.Join(buffer.Dir, "set-aside-1"))
+	for _, site := range w.Config.Sites {
+		for stream, data := range map[string][]byte{"s000": first, "s001": second} {
+			if w.eventually(0, "get 3 "+stream+" 0-1 --local --site "+site) != string(data) {
+				t.Errorf("%s does not serve today's frames of %s", site, stream)
+			}
+		}
+	}
+}
+
 // Under its old name, a cluster of which one site has its disks is repairing the loss of the
 // other two locations, and takes that site's runs back. Their deletions must still destroy nothing new.
 func TestAnOldDeletionSparesTodaysRun(t *testing.T) {
