@@ -40,7 +40,7 @@ func finishSettingAside(fs filesystem) error {
 		return err
 	}
 	for _, name := range names {
-		if name == dataDir || name == damagedDir || strings.HasPrefix(name, logName) {
+		if name == dataDir || name == damagedDir || strings.HasPrefix(name, logName) || slices.Contains(secretNames, name) {
 			if err := fs.Rename(name, asideMarker+"/"+name); err != nil {
 				return err
 			}

@@ -33,6 +33,7 @@ type snapshot struct {
 	Notes    map[string][]byte `cbor:"6,keyasint"`
 	Open     accounts          `cbor:"7,keyasint"` // the data files that were still being written
 	Missing  []uint64          `cbor:"8,keyasint"`
+	Secret   secret            `cbor:"9,keyasint"`
 }
 
 type seriesSnapshot struct {
@@ -111,7 +112,9 @@ func (d *Disk) checkpoint() error {
 	lastFile, open, abandoned := d.space.lastFile, d.space.openFiles(), d.space.abandoned
 	d.space.abandoned = false
 	d.mu.Unlock()
-	err = d.replaceLog(encode(d.index.snapshot(lastFile, open)))
+	snapshot := d.index.snapshot(lastFile, open)
+	snapshot.Secret = d.secret
+	err = d.replaceLog(encode(snapshot))
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if err != nil {
@@ -137,7 +140,7 @@ func (d *Disk) writePages() (map[pageID]extent, *segment, error) {
 			payload.Reset()
 			err = cbor.MarshalToBuffer(page, &payload)
 			at := s.take(envelopeSize(payload.Len(), mirrored))
-			places[ids[i]], pending = at, appendEnvelope(pending, payload.Bytes(), at.start(), mirrored)
+			places[ids[i]], pending = at, d.secret.appendEnvelope(pending, payload.Bytes(), at.start(), mirrored)
 		}
 		if err == nil && (len(pending) >= chunkSize || i == len(ids)-1) {
 			_, err = s.file.WriteAt(pending, s.end-int64(len(pending)))
@@ -162,7 +165,7 @@ func (d *Disk) replaceLog(snapshot []byte) error {
 		return err
 	}
 	size := envelopeSize(len(snapshot), mirrored)
-	l := &logFile{file: f, due: d.limits.due(size)}
+	l := &logFile{file: f, secret: d.secret, due: d.limits.due(size)}
 	if err = l.makeRoom(size, reserve); err == nil {
 		err = l.append(snapshot)
 	}

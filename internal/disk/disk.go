@@ -78,6 +78,10 @@ type Disk struct {
 	failed    atomic.Pointer[error]
 	release   func() error // gives up the directory
 
+	secret        secret
+	secretKept    atomic.Bool
+	keepingSecret ioLock
+
 	// free is what the filesystem has. promised is the size of the unfinished copies, and
 	// allocated is the part of that which the filesystem has already given them.
 	free, promised, allocated atomic.Int64

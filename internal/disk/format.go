@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,12 +20,12 @@ import (
 // All that describes copies is CBOR in an envelope, a header and a payload:
 //
 //	+-------+------------+------------------+-----------------------------+
-//	| magic | length (4) | payload XXH3 (8) | header XXH3, and place, (8) |
+//	| magic | length (4) | payload XXH3 (8) | header checksum (8)         |
 //	+-------+------------+------------------+-----------------------------+
 //
-// The magic's last byte is the format's version. The last field also covers the
-// file's number and the envelope's offset. So an envelope is valid only where it was
-// written, and not, say, inside a frame that holds the image of another disk.
+// The magic's last byte is the format's version. The last field is keyed with the disk's
+// secret, and also covers the file's number and the envelope's offset. So an envelope
+// is valid only where this disk wrote it, and never inside the bytes of a copy.
 //
 // The log and the index pages are mirrored (header, header, payload, payload):
 // a flipped bit there would cost many copies, or a loss record.
@@ -36,7 +37,7 @@ const (
 	single   = 1
 	mirrored = 2
 
-	formatVersion = 2
+	formatVersion = 3
 )
 
 // A place is an offset in a data file, or in the log if file is 0.
@@ -47,22 +48,39 @@ type place struct {
 
 func (p place) plus(n int64) place { return place{p.file, p.offset + n} }
 
-func (p place) checksum(header []byte) uint64 {
-	var b [32]byte
+// checked is what a header's checksum covers.
+func (p place) checked(header []byte) (b [32]byte) {
 	copy(b[:16], header)
 	binary.LittleEndian.PutUint64(b[16:], p.file)
 	binary.LittleEndian.PutUint64(b[24:], uint64(p.offset))
+	return b
+}
+
+// plainChecksum needs no secret. Formats 1 and 2 had it in every header.
+func (p place) plainChecksum(header []byte) uint64 {
+	b := p.checked(header)
 	return xxh3.Hash(b[:])
+}
+
+// checksum is the last field of a header at p. It is plain at the very start of the log, where
+// no user's byte can lie, so that any build can read the format there, and this one the secret.
+func (k secret) checksum(header []byte, p place) uint64 {
+	if p == (place{}) {
+		return p.plainChecksum(header)
+	}
+	b := p.checked(header)
+	sum := sha256.Sum256(append(append(make([]byte, 0, sha256.BlockSize), k[:]...), b[:]...))
+	return binary.LittleEndian.Uint64(sum[:])
 }
 
 func envelopeSize(payload, times int) int64 { return int64(times) * (headerSize + int64(payload)) }
 
 // appendEnvelope wraps a payload that will be written at p.
-func appendEnvelope(out, payload []byte, p place, times int) []byte {
+func (k secret) appendEnvelope(out, payload []byte, p place, times int) []byte {
 	header := append(make([]byte, 0, headerSize), magic...)
 	header = binary.LittleEndian.AppendUint32(header, uint32(len(payload)))
 	header = binary.LittleEndian.AppendUint64(header, xxh3.Hash(payload))
-	header = binary.LittleEndian.AppendUint64(header, p.checksum(header))
+	header = binary.LittleEndian.AppendUint64(header, k.checksum(header, p))
 	out = slices.Grow(out, int(envelopeSize(len(payload), times)))
 	for range times {
 		out = append(out, header...)
@@ -74,14 +92,14 @@ func appendEnvelope(out, payload []byte, p place, times int) []byte {
 }
 
 // openEnvelope finds an intact header and payload at the start of data, which was read from p.
-func openEnvelope(data []byte, p place, times int) (payload []byte, ok bool) {
+func (k secret) openEnvelope(data []byte, p place, times int) (payload []byte, ok bool) {
 	if len(data) < times*headerSize {
 		return nil, false
 	}
 	for header := range slices.Chunk(data[:times*headerSize], headerSize) {
 		length := int64(binary.LittleEndian.Uint32(header[4:]))
-		if string(header[:len(magic)]) != magic || binary.LittleEndian.Uint64(header[16:]) != p.checksum(header) ||
-			int64(times)*(headerSize+length) > int64(len(data)) {
+		if string(header[:len(magic)]) != magic || int64(times)*(headerSize+length) > int64(len(data)) ||
+			binary.LittleEndian.Uint64(header[16:]) != k.checksum(header, p) {
 			continue
 		}
 		for i := range int64(times) {
@@ -96,10 +114,10 @@ func openEnvelope(data []byte, p place, times int) (payload []byte, ok bool) {
 
 // envelopes yields the offset and payload of every intact envelope in data,
 // which was read from p. It steps over anything else.
-func envelopes(data []byte, p place, times int) iter.Seq2[int64, []byte] {
+func (k secret) envelopes(data []byte, p place, times int) iter.Seq2[int64, []byte] {
 	return func(yield func(int64, []byte) bool) {
 		for at := int64(0); at < int64(len(data)); {
-			if payload, ok := openEnvelope(data[at:], p.plus(at), times); ok {
+			if payload, ok := k.openEnvelope(data[at:], p.plus(at), times); ok {
 				if !yield(p.offset+at, payload) {
 					return
 				}
@@ -179,8 +197,8 @@ func decodeTrailer(payload []byte) (trailer, bool) {
 
 var errMalformed = errors.New("a mark, number or size is out of range")
 
-func decodePage(data []byte, at extent) ([]entry, error) {
-	payload, ok := openEnvelope(data, at.start(), mirrored)
+func (k secret) decodePage(data []byte, at extent) ([]entry, error) {
+	payload, ok := k.openEnvelope(data, at.start(), mirrored)
 	var entries []entry
 	if !ok || decoder.Unmarshal(payload, &entries) != nil ||
 		!slices.IsSortedFunc(entries, entry.compare) || slices.ContainsFunc(entries, entry.malformed) {

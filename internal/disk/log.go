@@ -20,6 +20,7 @@ const (
 // mirrored envelope.
 type logFile struct {
 	file      file
+	secret    secret
 	end       int64
 	allocated int64
 	due       int64 // the end at which to try a checkpoint
@@ -45,7 +46,7 @@ func (l *logFile) makeRoom(n, spare int64) error {
 // the next batch overwrites this one, and so no sync is asked to vouch for
 // bytes that an earlier sync failed to write.
 func (l *logFile) append(payload []byte) error {
-	data := appendEnvelope(nil, payload, place{offset: l.end}, mirrored)
+	data := l.secret.appendEnvelope(nil, payload, place{offset: l.end}, mirrored)
 	if _, err := l.file.WriteAt(data, l.end); err != nil {
 		return err
 	}

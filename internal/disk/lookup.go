@@ -66,7 +66,7 @@ func (d *Disk) readPage(at extent) ([]entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	return decodePage(data, at)
+	return d.secret.decodePage(data, at)
 }
 
 // load brings a page into memory, so that it can be changed. It needs the turn of commits.

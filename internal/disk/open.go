@@ -97,6 +97,9 @@ func (d *Disk) recover() error {
 	if len(files) > 0 {
 		d.space.lastFile = files[len(files)-1]
 	}
+	if err := d.findSecret(len(files) > 0); err != nil {
+		return err
+	}
 	past, err := d.replay(len(files) > 0)
 	if err != nil {
 		return err
@@ -134,7 +137,7 @@ func (d *Disk) replay(expected bool) (past replayed, err error) {
 	} else if err != nil {
 		return past, err
 	}
-	d.log = &logFile{file: f}
+	d.log = &logFile{file: f, secret: d.secret}
 	size, err := f.Size()
 	if err != nil {
 		return past, err
@@ -144,7 +147,7 @@ func (d *Disk) replay(expected bool) (past replayed, err error) {
 		return past, err
 	}
 	var last []byte
-	for offset, payload := range envelopes(data, place{}, mirrored) {
+	for offset, payload := range d.secret.envelopes(data, place{}, mirrored) {
 		// A crash tears only the last batch. Anything else that is missing was damaged.
 		holes = holes || offset != d.log.end
 		d.log.end = offset + envelopeSize(len(payload), mirrored)
@@ -288,6 +291,6 @@ func (d *Disk) hasTrailer(e entry) bool {
 		return false
 	}
 	defer f.Close()
-	_, err = readBlockSums(f, e)
+	_, err = d.secret.readBlockSums(f, e)
 	return err == nil
 }

@@ -128,7 +128,7 @@ func (r *Reader) open() (err error) {
 	if r.recallBlockSums() {
 		return nil
 	}
-	if r.blocks, err = readBlockSums(r.file, r.entry); errors.Is(err, ErrCorrupt) {
+	if r.blocks, err = r.disk.secret.readBlockSums(r.file, r.entry); errors.Is(err, ErrCorrupt) {
 		return r.recomputeBlockSums()
 	}
 	r.rememberBlockSums()
@@ -152,14 +152,14 @@ func (r *Reader) rememberBlockSums() {
 }
 
 // readBlockSums reads a copy's trailer.
-func readBlockSums(f file, e entry) (blockSums, error) {
+func (k secret) readBlockSums(f file, e entry) (blockSums, error) {
 	at := e.At.start().plus(e.Size)
 	from := alignDown(at.offset)
 	data := makeAligned(int(e.At.end() - from))
 	if _, err := f.ReadAt(data, from); err != nil {
 		return nil, unreadable(err)
 	}
-	if payload, ok := openEnvelope(data[at.offset-from:], at, single); ok {
+	if payload, ok := k.openEnvelope(data[at.offset-from:], at, single); ok {
 		if t, ok := decodeTrailer(payload); ok && t.Copy.Sum == e.Sum && t.Copy.Size == e.Size {
 			return t.Blocks, nil
 		}

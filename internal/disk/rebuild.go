@@ -134,7 +134,7 @@ func (d *Disk) scan(id uint64) ([]change, error) {
 	if err != nil {
 		return nil, err
 	}
-	if puts := records(data, from); len(puts) > 0 {
+	if puts := d.secret.records(data, from); len(puts) > 0 {
 		// The writer may have been killed before its sync.
 		return puts, errors.Join(f.Sync(), d.fs.SyncDir(dataDir))
 	}
@@ -145,8 +145,8 @@ func (d *Disk) scan(id uint64) ([]change, error) {
 func longFileTail(size int64) int64 { return size - blockSumsSize(size) - 2*alignment }
 
 // records lists a put for each intact record whose trailer is in data, which was read from p.
-func records(data []byte, p place) (puts []change) {
-	for offset, payload := range envelopes(data, p, single) {
+func (k secret) records(data []byte, p place) (puts []change) {
+	for offset, payload := range k.envelopes(data, p, single) {
 		t, ok := decodeTrailer(payload)
 		c := t.Copy
 		if !ok || c.Size > offset {

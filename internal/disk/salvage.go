@@ -79,7 +79,7 @@ func (d *Disk) salvageFile(id uint64, gaps frame.Set) (puts []change, err error)
 		} else if holes {
 			return nil, ErrCorrupt
 		}
-		for _, c := range records(data, place{id, from}) {
+		for _, c := range d.secret.records(data, place{id, from}) {
 			if intact, err := rewriteIfIntact(f, c.Series.At(c.Entry.N), c.Entry); err != nil {
 				return nil, err
 			} else if intact {

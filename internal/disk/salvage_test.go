@@ -97,17 +97,20 @@ func TestBadCopyStaysUntilItCanBeSetAside(t *testing.T) {
 	}
 }
 
-func TestFormat1IsRefusedUntouched(t *testing.T) {
+func TestFormat1IsRefusedUntouched(t *testing.T) { refusesFormat(t, "1") }
+func TestFormat2IsRefusedUntouched(t *testing.T) { refusesFormat(t, "2") }
+
+func refusesFormat(t *testing.T, format string) {
 	for _, without := range []string{"nothing", logName, dataDir} {
 		dir := t.TempDir()
-		must(t, os.CopyFS(dir, os.DirFS("testdata/format-1")))
+		must(t, os.CopyFS(dir, os.DirFS("testdata/format-"+format)))
 		must(t, os.RemoveAll(filepath.Join(dir, without)))
 		before := contents(t, dir)
 		d, err := Open(dir, Options{})
 		if err == nil {
 			d.Close()
 		}
-		if err == nil || !strings.Contains(err.Error(), "format 1") {
+		if err == nil || !strings.Contains(err.Error(), "in format "+format) {
 			t.Errorf("without %s: got %v", without, err)
 		}
 		if after := contents(t, dir); after != before {

@@ -29,6 +29,9 @@ type segment struct {
 // newSegment makes a data file with one user. Direct writes to room that was
 // allocated before can run side by side, and beside reads.
 func (d *Disk) newSegment(allocate int64, direct bool) (*segment, error) {
+	if err := d.keepSecret(); err != nil {
+		return nil, err
+	}
 	d.mu.Lock()
 	if d.closed {
 		d.mu.Unlock()

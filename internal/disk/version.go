@@ -18,14 +18,25 @@ func formatError(version int) error {
 		"Use the build that wrote them, or give this node another directory", ErrFormat, version, formatVersion)
 }
 
-// checkFormat refuses another format. It goes by the first intact header: in the log, or failing that in a data file.
+// checkFormat refuses another format. It goes by the start of the log or of a secret's file. Only if those are all
+// lost does it search the log and the data files for a header of an older format, which a user could have imitated.
 func checkFormat(fs filesystem) error {
-	version, err := formatOf(fs, logName, 0)
+	var version int
+	var err error
+	look := func(name string, id uint64, length int64) {
+		if version == 0 && err == nil {
+			version, err = formatOf(fs, name, id, length)
+		}
+	}
+	for _, name := range append([]string{logName}, secretNames...) {
+		look(name, 0, headerSize)
+	}
+	look(logName, 0, maxSegment)
 	if version == 0 && err == nil {
 		var files []uint64
 		files, err = listData(fs)
-		for i := 0; i < len(files) && version == 0 && err == nil; i++ {
-			version, err = formatOf(fs, dataName(files[i]), files[i])
+		for _, id := range files {
+			look(dataName(id), id, maxSegment)
 		}
 	}
 	if version != 0 && version != formatVersion {
@@ -37,8 +48,8 @@ func checkFormat(fs filesystem) error {
 	return err
 }
 
-// formatOf gives the format of a file, or 0 if it is absent or has no intact header.
-func formatOf(fs filesystem, name string, id uint64) (version int, err error) {
+// formatOf gives the format of a file, or 0 if it is absent or has no plain header within some length.
+func formatOf(fs filesystem, name string, id uint64, length int64) (version int, err error) {
 	f, err := fs.Open(name, false)
 	if errors.Is(err, os.ErrNotExist) {
 		return 0, nil
@@ -54,10 +65,10 @@ func formatOf(fs filesystem, name string, id uint64) (version int, err error) {
 	if id != 0 && size > maxSegment {
 		from.offset = longFileTail(size)
 	}
-	data, _, err := readAround(f, from.offset, min(size, from.offset+maxSegment))
+	data, _, err := readAround(f, from.offset, min(size, from.offset+length))
 	for at := 0; at+headerSize <= len(data); at++ {
 		header := data[at : at+headerSize]
-		if string(header[:len(magicPrefix)]) != magicPrefix || binary.LittleEndian.Uint64(header[16:]) != from.plus(int64(at)).checksum(header) {
+		if string(header[:len(magicPrefix)]) != magicPrefix || binary.LittleEndian.Uint64(header[16:]) != from.plus(int64(at)).plainChecksum(header) {
 			continue
 		}
 		if tag := header[len(magicPrefix)]; tag != firstFormatTag {

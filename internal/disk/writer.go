@@ -213,7 +213,7 @@ func (w *Writer) writeEnd(s *segment, at extent, trailerPayload []byte) error {
 		end = makeAligned(length)
 		copy(end, w.window[:w.filled])
 	}
-	used := len(appendEnvelope(end[:w.filled], trailerPayload, at.start().plus(w.Size()), single))
+	used := len(w.disk.secret.appendEnvelope(end[:w.filled], trailerPayload, at.start().plus(w.Size()), single))
 	clear(end[used:length])
 	_, err := s.file.WriteAt(end[:length], at.Offset+w.spilled)
 	if w.Size() >= minRecent && w.recent.keep(w.window, w.spilled) {
