@@ -34,6 +34,7 @@ type snapshot struct {
 	Open     accounts          `cbor:"7,keyasint"` // the data files that were still being written
 	Missing  []uint64          `cbor:"8,keyasint"`
 	Secret   secret            `cbor:"9,keyasint"`
+	Suspects []suspect         `cbor:"10,keyasint"`
 }
 
 type seriesSnapshot struct {
@@ -46,6 +47,7 @@ type seriesSnapshot struct {
 // snapshot describes the index, all of whose pages must have been stored.
 func (x *index) snapshot(lastFile uint64, open accounts) snapshot {
 	s := snapshot{Version: formatVersion, LastFile: lastFile, Damaged: x.damaged, Files: maps.Clone(x.files), Notes: x.notes, Open: open, Missing: x.missing}
+	s.Suspects = x.listSuspects()
 	for _, at := range x.retired {
 		decrement(s.Files, at.File)
 	}
@@ -66,6 +68,9 @@ func decodeSnapshot(payload []byte) (x *index, s snapshot, err error) {
 	x.damaged, x.missing = s.Damaged, s.Missing
 	maps.Copy(x.files, s.Files)
 	maps.Copy(x.notes, s.Notes)
+	for _, suspect := range s.Suspects {
+		x.suspects[suspect.id()] = suspect
+	}
 	for _, series := range s.Series {
 		x.hold(series.Series, series.Holding)
 		x.stored[series.Series] = series.Pages

@@ -134,15 +134,21 @@ func classify(err error) error {
 	return err
 }
 
-// unreadable turns an error that speaks against the stored bytes into
-// ErrCorrupt. Others, such as running out of descriptors, must not cost a copy.
+// unreadable turns the error of a read into ErrCorrupt. Devices report a bad sector in many ways, so
+// every error speaks against the stored bytes but a shortage, such as running out of descriptors.
 func unreadable(err error) error {
-	for _, cause := range []error{os.ErrNotExist, io.EOF, unix.EIO, unix.EBADMSG, errBadMetadata} {
-		if errors.Is(err, cause) {
-			return fmt.Errorf("%w: %v", ErrCorrupt, err) //nolint:errorlint // a wrapped io.EOF could pass for the copy's end
-		}
+	if err == nil || shortage(err) {
+		return err
 	}
-	return err
+	return fmt.Errorf("%w: %v", ErrCorrupt, err) //nolint:errorlint // a wrapped io.EOF could pass for the copy's end
+}
+
+// twice repeats a read that finds its bytes corrupt. One failure may be the cable's or the controller's.
+func twice[T any](read func() (T, error)) (T, error) {
+	if result, err := read(); !errors.Is(err, ErrCorrupt) {
+		return result, err
+	}
+	return read()
 }
 
 // readRange reads part of a file through the page cache.

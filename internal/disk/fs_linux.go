@@ -7,9 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// errBadMetadata is how ext4 and XFS report damage to their own structures.
-const errBadMetadata = unix.EUCLEAN
-
 // tune asks for what saves time; a file that refuses works all the same. With
 // access times, a read would have to wait for the filesystem's journal.
 func tune(f *os.File, direct bool) {

@@ -2,16 +2,10 @@
 
 package disk
 
-import (
-	"os"
-
-	"golang.org/x/sys/unix"
-)
+import "os"
 
 // Away from Linux a Disk is as durable, but it goes through the page cache,
 // keeps no reserve, and frees a segment only when all of it is garbage.
-
-const errBadMetadata = unix.EBADMSG
 
 func tune(*os.File, bool)    {}
 func preferHugePages([]byte) {}

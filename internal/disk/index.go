@@ -10,13 +10,15 @@ import (
 type operation uint8
 
 const (
-	opPut    operation = iota // add the entry, unless its bytes are here already
-	opMark                    // give the entry's copy the entry's mark, and its Closed if that is later
-	opDelete                  // remove the copy, if it has the entry's mark
-	opDrop                    // remove the copy, if it is at the entry's place: it is corrupt
-	opForget                  // the same, but its record could not be set aside, and so is never freed
-	opLoad                    // only load the entry's page, to find out whether it is lost
-	opNotes                   // set or delete notes
+	opPut      operation = iota // add the entry, unless its bytes are here already
+	opMark                      // give the entry's copy the entry's mark, and its Closed if that is later
+	opDelete                    // remove the copy, if it has the entry's mark
+	opDrop                      // remove the copy, if it is at the entry's place: its file is gone
+	opSuspect                   // the same, but keep its record as a suspect's
+	opLoad                      // only load the entry's page, to find out whether it is lost
+	opNotes                     // set or delete notes
+	opTakeBack                  // put the entry, if it is still a suspect
+	opDismiss                   // free its record, if it is still a suspect's
 )
 
 // A change is a line of the log. It records what was asked, conditions and
@@ -32,7 +34,7 @@ type change struct {
 func (c change) page() pageID { return pageOf(c.Series.At(c.Entry.N)) }
 
 func (c change) check() error {
-	if c.Op > opNotes || c.Entry.malformed() {
+	if c.Op > opDismiss || c.Entry.malformed() {
 		return errMalformed
 	}
 	return nil
@@ -45,7 +47,8 @@ type index struct {
 	used     int64                              // the Bytes of all holdings
 	stored   map[frame.Series]map[uint32]extent // where each page was last written
 	loaded   map[pageID][]entry                 // these override what is stored
-	files    map[uint64]int                     // the copies and pages in each data file
+	files    map[uint64]int                     // the copies, suspects and pages in each data file
+	suspects map[copyID]suspect
 	notes    map[string][]byte
 
 	// damaged means that data files may have good copies that the index has
@@ -70,6 +73,7 @@ func newIndex() *index {
 		loaded:   map[pageID][]entry{},
 		files:    map[uint64]int{},
 		notes:    map[string][]byte{},
+		suspects: map[copyID]suspect{},
 		touched:  map[pageID]bool{},
 		bytes:    map[frame.Series]int64{},
 	}
@@ -100,9 +104,12 @@ func (x *index) apply(c change) entry {
 	id, e := c.page(), c.Entry
 	page := x.loaded[id]
 	i := slices.IndexFunc(page, func(o entry) bool { return o.N == e.N && o.Sum == e.Sum })
-	switch {
-	case c.Op == opPut:
+	switch s := (suspect{Series: c.Series, Entry: e}); {
+	case c.Op == opPut, c.Op == opTakeBack && x.isSuspect(s):
+		x.dismiss(s.id(), e.At)
 		return x.put(id, i, e)
+	case c.Op == opDismiss && x.isSuspect(s):
+		x.dismiss(s.id(), extent{})
 	case i < 0:
 	case c.Op == opMark && page[i].hasBytes():
 		x.mark(id, i, e.Mark)
@@ -112,7 +119,9 @@ func (x *index) apply(c change) entry {
 		}
 	case c.Op == opDelete && page[i].Mark == e.Mark, c.Op == opDrop && page[i].At == e.At:
 		x.remove(id, i)
-	case c.Op == opForget && page[i].At == e.At:
+	case c.Op == opSuspect && page[i].At == e.At:
+		s.Entry = page[i] // its mark may be newer
+		x.suspects[s.id()] = s
 		x.bytes[id.series] -= page[i].Size
 		page[i].At = extent{}
 		x.remove(id, i)

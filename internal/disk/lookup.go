@@ -62,11 +62,13 @@ func (d *Disk) tryEntries(id pageID, frames frame.Range) ([]entry, error) {
 }
 
 func (d *Disk) readPage(at extent) ([]entry, error) {
-	data, err := readRange(d.fs, dataName(at.File), at.Offset, at.Length)
-	if err != nil {
-		return nil, err
-	}
-	return d.secret.decodePage(data, at)
+	return twice(func() ([]entry, error) {
+		data, err := readRange(d.fs, dataName(at.File), at.Offset, at.Length)
+		if err != nil {
+			return nil, err
+		}
+		return d.secret.decodePage(data, at)
+	})
 }
 
 // load brings a page into memory, so that it can be changed. It needs the turn of commits.

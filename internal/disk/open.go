@@ -214,9 +214,12 @@ func (d *Disk) redo(batch []byte, puts []change) ([]change, error) {
 func readAround(f file, from, to int64) (data []byte, holes bool, err error) {
 	data = make([]byte, max(to-from, 0))
 	for done := 0; done < len(data); {
-		n, err := f.ReadAt(data[done:], from+int64(done))
+		n, err := twice(func() (int, error) {
+			n, err := f.ReadAt(data[done:], from+int64(done))
+			return n, unreadable(err)
+		})
 		done += n
-		if errors.Is(unreadable(err), ErrCorrupt) {
+		if errors.Is(err, ErrCorrupt) {
 			done, holes = done+alignment, true
 		} else if err != nil {
 			return nil, false, err

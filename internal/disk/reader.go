@@ -114,10 +114,17 @@ func (d *Disk) useCopy(key frame.Key, sum frame.Sum) (entry, error) {
 }
 
 // open verifies a copy that is wanted whole and fits the window, and gets the block checksums of any other.
-func (r *Reader) open() (err error) {
+func (r *Reader) open() error {
 	r.window = takeWindow(r.copy.Size)
-	if r.file, err = r.disk.fs.Open(dataName(r.entry.At.File), direct(r.copy.Size)); err != nil {
-		return unreadable(err)
+	_, err := twice(func() (none struct{}, _ error) { return none, r.tryOpen() })
+	return err
+}
+
+func (r *Reader) tryOpen() (err error) {
+	if r.file == nil {
+		if r.file, err = r.disk.fs.Open(dataName(r.entry.At.File), direct(r.copy.Size)); err != nil {
+			return unreadable(err)
+		}
 	}
 	if whole := r.offset == 0 && r.end == r.copy.Size; r.copy.Size <= blockSize || whole && r.copy.Size <= int64(r.window.room()) {
 		if r.verified, err = r.fetch(0, r.copy.Size); err == nil && r.copy.Key.SumOf(r.verified) != r.copy.Sum {
@@ -175,6 +182,15 @@ func (r *Reader) recomputeBlockSums() error {
 	if r.recallBlockSums() {
 		return nil
 	}
+	if err := r.verifyAll(func(data []byte) { r.blocks = r.blocks.add(data) }); err != nil {
+		return err
+	}
+	r.rememberBlockSums()
+	return nil
+}
+
+// verifyAll reads the whole copy, shows each part to see, and compares the copy's own checksum.
+func (r *Reader) verifyAll(see func([]byte)) error {
 	hash := r.copy.Key.Hasher()
 	for offset := int64(0); offset < r.copy.Size; offset += int64(r.window.room()) {
 		data, err := r.fetch(offset, r.copy.Size)
@@ -182,12 +198,11 @@ func (r *Reader) recomputeBlockSums() error {
 			return err
 		}
 		_, _ = hash.Write(data)
-		r.blocks = r.blocks.add(data)
+		see(data)
 	}
 	if hash.Sum() != r.copy.Sum {
-		return fmt.Errorf("%w: bad trailer and wrong checksum", ErrCorrupt)
+		return fmt.Errorf("%w: wrong checksum", ErrCorrupt)
 	}
-	r.rememberBlockSums()
 	return nil
 }
 
@@ -261,7 +276,7 @@ func (r *Reader) next() ([]byte, error) {
 		if r.small {
 			fetch = r.fetchShared
 		}
-		data, err := fetch(start, r.end)
+		data, err := twice(func() ([]byte, error) { return fetch(start, r.end) })
 		if err != nil {
 			return nil, r.fail(err)
 		}
@@ -274,7 +289,7 @@ func (r *Reader) fail(err error) error {
 	err = r.disk.explainReadError(err)
 	r.err = fmt.Errorf("reading %s: %w", r.copy.Key, err)
 	if errors.Is(err, ErrCorrupt) {
-		r.disk.setAside(r.copy.Key.Series(), r.entry, err)
+		r.disk.setAside(suspect{Series: r.copy.Key.Series(), Entry: r.entry}, err)
 	}
 	return r.err
 }

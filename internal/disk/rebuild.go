@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"os"
+	"path"
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -38,6 +39,13 @@ func (d *Disk) recount(files []uint64) error {
 			if !listed(files, e.At.File) {
 				gone = append(gone, change{Op: opDrop, Series: id.series, Entry: e})
 			}
+		}
+	}
+	for id, s := range x.suspects {
+		if listed(files, s.Entry.At.File) {
+			counts[s.Entry.At.File]++
+		} else {
+			delete(x.suspects, id)
 		}
 	}
 	x.files = counts
@@ -81,12 +89,20 @@ func (d *Disk) commitAll(changes []change) error {
 func (d *Disk) rebuild(files []uint64) error {
 	d.logger.Warn("the index is damaged; rebuilding it from the data files", "files", len(files))
 	var found []change
+	aside, err := d.fs.List(damagedDir)
+	if err != nil {
+		return err
+	}
 	for i, id := range files {
 		puts, err := d.scan(id)
 		if err != nil {
 			return err
 		}
 		for _, c := range puts {
+			// A scan does not verify a long copy, and must not bring back one that is known to be bad.
+			if s := (suspect{Series: c.Series, Entry: c.Entry}); slices.Contains(aside, path.Base(s.name())) && !d.verifies(s) {
+				continue
+			}
 			if known, err := d.find(c.Series.At(c.Entry.N), c.Entry.Sum); err != nil {
 				return err
 			} else if known == (entry{}) {

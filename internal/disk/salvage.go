@@ -6,7 +6,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -104,43 +103,6 @@ func rewriteIfIntact(f file, key frame.Key, e entry) (bool, error) {
 	return err == nil, err
 }
 
-// setAside takes a corrupt copy out of the index, and keeps its bytes for a person: it
-// may have been the last, and most of it is probably right. The caller has the record in use.
-func (d *Disk) setAside(s frame.Series, e entry, cause error) {
-	name := fmt.Sprintf("%s/%d.%s.%s.%d.%s.%d", damagedDir, s.Run, s.Pass, s.Stream, e.N, e.Sum, e.At.File)
-	var err error
-	if e.Size > chunkSize { // it has a file of its own
-		err = d.fs.Rename(dataName(e.At.File), name)
-	} else {
-		err = d.copyOut(e.At, name)
-	}
-	if err == nil {
-		err = d.fs.SyncDir(damagedDir)
-	}
-	op := opDrop
-	if err != nil {
-		op, name = opForget, dataName(e.At.File)
-	}
-	err = errors.Join(err, d.commit(change{Op: op, Series: s, Entry: e}))
-	d.corrupt.Add(1)
-	d.logger.Error("corrupt copy set aside", "key", s.At(e.N), "cause", cause, "in", name, "error", err)
-}
-
-func (d *Disk) copyOut(at extent, name string) error {
-	data, err := readRange(d.fs, dataName(at.File), at.Offset, at.Length)
-	if err != nil {
-		return err
-	}
-	f, err := d.fs.Create(name, false)
-	if err != nil {
-		return err
-	}
-	if _, err = f.WriteAt(data, 0); err == nil {
-		err = f.Sync()
-	}
-	return errors.Join(err, f.Close())
-}
-
 // setAsideLog keeps a damaged log, which the next checkpoint replaces.
 func (d *Disk) setAsideLog() {
 	name := fmt.Sprintf("%s/log.%d", damagedDir, d.space.lastFile)
@@ -160,15 +122,4 @@ func (d *Disk) setAsideUnused(files []uint64) error {
 		}
 	}
 	return errors.Join(d.fs.SyncDir(damagedDir), d.fs.SyncDir(dataDir))
-}
-
-// removeDamaged removes a run's copies that were set aside.
-func (d *Disk) removeDamaged(run uint64) error {
-	names, err := d.fs.List(damagedDir)
-	for _, name := range names {
-		if strings.HasPrefix(name, fmt.Sprint(run, ".")) {
-			err = errors.Join(err, d.fs.Remove(damagedDir+"/"+name))
-		}
-	}
-	return err
 }

@@ -32,7 +32,7 @@ type ArrayOptions struct {
 	ServiceChanged func(ServiceChange)
 }
 
-// A ServiceChange is a disk's entering or leaving service.
+// A ServiceChange is a disk's entering or leaving service, or its taking back copies that it had set aside.
 type ServiceChange struct {
 	// Left says that copies have left the array, so that what it acknowledged before no longer holds.
 	Left bool
@@ -109,6 +109,9 @@ func (a *Array) run(ctx context.Context, v *Volume, opened chan<- error) {
 	defer v.disk.Close() // also after a failure, so that the disk can be unmounted
 	a.setService(v, nil)
 	opened <- nil
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go a.retrySuspects(ctx, v)
 	a.watch(ctx, v)
 }
 
@@ -181,7 +184,7 @@ func (a *Array) changed(s frame.Series, _ frame.Holding) {
 func (a *Array) setService(v *Volume, problem error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	change := ServiceChange{Left: problem != nil && v.Problem() == nil, Holdings: map[frame.Series]frame.Holding{}, Problems: map[string]error{}}
+	change := ServiceChange{Left: problem != nil && v.Problem() == nil, Holdings: map[frame.Series]frame.Holding{}}
 	if problem != nil {
 		v.leaveService(problem)
 	} else {
@@ -193,6 +196,17 @@ func (a *Array) setService(v *Volume, problem error) {
 			change.Holdings[s] = a.refresh(s)
 		}
 	}
+	a.announce(change)
+	if problem != nil {
+		a.options.Log.Error("a disk is out of service", "disk", v.Dir, "error", problem)
+	} else {
+		a.options.Log.Info("a disk is in service", "disk", v.Dir)
+	}
+}
+
+// announce tells the owner of a change, and of the disks that are out of service. The caller holds mu.
+func (a *Array) announce(change ServiceChange) {
+	change.Problems = map[string]error{}
 	for _, v := range a.volumes {
 		if problem := v.Problem(); problem != nil {
 			change.Problems[v.Dir] = problem
@@ -201,11 +215,6 @@ func (a *Array) setService(v *Volume, problem error) {
 	}
 	if a.options.ServiceChanged != nil {
 		a.options.ServiceChanged(change)
-	}
-	if problem != nil {
-		a.options.Log.Error("a disk is out of service", "disk", v.Dir, "error", problem)
-	} else {
-		a.options.Log.Info("a disk is in service", "disk", v.Dir)
 	}
 }
 

@@ -1,0 +1,179 @@
+package disk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A suspect is a copy that failed verification. It has left the holding, so that repair replaces it. But the fault may
+// have been the cable's, and the copy may be the last. So its record stays where it is, and is read again from time
+// to time, until it verifies and is taken back, or the disk has the copy anew, or its run is deleted.
+type suspect struct {
+	_      struct{} `cbor:",toarray"`
+	Series frame.Series
+	Entry  entry
+}
+
+func (s suspect) change(op operation) change { return change{Op: op, Series: s.Series, Entry: s.Entry} }
+
+// name is where a person finds the suspect's bytes.
+func (s suspect) name() string {
+	return fmt.Sprintf("%s/%d.%s.%s.%d.%s.%d", damagedDir, s.Series.Run, s.Series.Pass, s.Series.Stream, s.Entry.N, s.Entry.Sum, s.Entry.At.File)
+}
+
+// A copyID names a copy, wherever its record is.
+type copyID struct {
+	key frame.Key
+	sum frame.Sum
+}
+
+func (s suspect) id() copyID { return copyID{s.Series.At(s.Entry.N), s.Entry.Sum} }
+
+// listSuspects gives them in the order of their records.
+func (x *index) listSuspects() (all []suspect) {
+	for _, s := range x.suspects {
+		all = append(all, s)
+	}
+	slices.SortFunc(all, func(a, b suspect) int {
+		return cmp.Or(cmp.Compare(a.Entry.At.File, b.Entry.At.File), cmp.Compare(a.Entry.At.Offset, b.Entry.At.Offset))
+	})
+	return all
+}
+
+// isSuspect reports whether this very record is a suspect's.
+func (x *index) isSuspect(s suspect) bool {
+	known, ok := x.suspects[s.id()]
+	return ok && known.Entry.At == s.Entry.At
+}
+
+// dismiss forgets a copy's suspect, if it has one, and frees that record unless it is the one to be kept.
+func (x *index) dismiss(id copyID, kept extent) {
+	s, ok := x.suspects[id]
+	delete(x.suspects, id)
+	if ok && s.Entry.At == kept {
+		decrement(x.files, kept.File) // the put counts it again
+	} else if ok {
+		x.free(s.Entry.At)
+	}
+}
+
+func (d *Disk) suspects() []suspect {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.index.listSuspects()
+}
+
+// setAside makes a copy a suspect, and shows its bytes to a person: most of them are probably right. The caller has the record in use.
+func (d *Disk) setAside(s suspect, cause error) {
+	var err error
+	if s.Entry.Size > chunkSize { // it has a file of its own
+		err = d.fs.Link(dataName(s.Entry.At.File), s.name())
+	} else {
+		err = d.copyOut(s.Entry.At, s.name())
+	}
+	if err == nil || errors.Is(err, os.ErrExist) {
+		err = d.fs.SyncDir(damagedDir)
+	}
+	err = errors.Join(err, d.commit(s.change(opSuspect)))
+	d.corrupt.Add(1)
+	d.logger.Error("corrupt copy set aside", "key", s.id().key, "cause", cause, "in", s.name(), "error", err)
+}
+
+// copyOut copies what can be read of a record to a file.
+func (d *Disk) copyOut(at extent, name string) error {
+	f, err := d.fs.Open(dataName(at.File), false)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	data, _, err := readAround(f, at.Offset, at.end())
+	if err != nil {
+		return err
+	}
+	return overwrite(d.fs, name, data)
+}
+
+// verifies reads a record's copy from the device, and reports whether it is right.
+func (d *Disk) verifies(s suspect) bool {
+	f, err := d.fs.Open(dataName(s.Entry.At.File), direct(s.Entry.Size))
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	r := Reader{copy: s.Entry.copy(s.Series), entry: s.Entry, file: f, window: takeWindow(s.Entry.Size)}
+	defer r.window.giveBack()
+	return r.verifyAll(func([]byte) {}) == nil
+}
+
+// takeBack returns a suspect to the holding if it verifies now, and reports whether it did.
+func (d *Disk) takeBack(s suspect) (bool, error) {
+	if !d.verifies(s) {
+		return false, nil
+	}
+	if err := d.commit(s.change(opTakeBack)); err != nil {
+		return false, err
+	}
+	d.logger.Warn("a copy that was set aside verifies, and is taken back", "key", s.id().key)
+	_ = d.fs.Remove(s.name()) // or else it goes with its run
+	return true, nil
+}
+
+// firstRetrial is how soon a suspect is read again, which is well before keepers call its frame
+// destroyed (timing.Loss). Each wait is twice the last, so that a bad sector is seldom disturbed.
+const firstRetrial = time.Second
+
+// retrySuspects takes back a volume's suspects as they verify, until ctx ends.
+func (a *Array) retrySuspects(ctx context.Context, v *Volume) {
+	type retrial struct {
+		due  time.Time
+		wait time.Duration
+	}
+	var retrials map[extent]retrial
+	for clock.Sleep(ctx, firstRetrial) {
+		next, returned := map[extent]retrial{}, false
+		for _, s := range v.disk.suspects() {
+			r := retrials[s.Entry.At]
+			if ctx.Err() == nil && v.Problem() == nil && !time.Now().Before(r.due) {
+				back, _ := call(v, func() (bool, error) {
+					back, err := v.disk.takeBack(s)
+					return back, v.disk.explainChangeError(err)
+				}, nil)
+				returned = returned || back
+				r.wait = max(firstRetrial, 2*r.wait)
+				r.due = time.Now().Add(r.wait)
+			}
+			next[s.Entry.At] = r
+		}
+		if retrials = next; returned {
+			a.mu.Lock()
+			a.announce(ServiceChange{}) // a buffer must take charge of them again
+			a.mu.Unlock()
+		}
+	}
+}
+
+// removeDamaged gives up a run's copies that were set aside.
+func (d *Disk) removeDamaged(run uint64) error {
+	var dismissals []change
+	for _, s := range d.suspects() {
+		if s.Series.Run == run {
+			dismissals = append(dismissals, s.change(opDismiss))
+		}
+	}
+	names, err := d.fs.List(damagedDir)
+	for _, name := range names {
+		if strings.HasPrefix(name, fmt.Sprint(run, ".")) {
+			err = errors.Join(err, d.fs.Remove(damagedDir+"/"+name))
+		}
+	}
+	return errors.Join(err, d.commitAll(dismissals))
+}
