@@ -2,39 +2,54 @@ package disk
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
 const lagMemory = time.Second
 
-// A lagMeter knows how long writes take. It remembers the longest of the
-// present period and of the one before, so for one to two lagMemory.
+// A lagMeter knows which calls to a filesystem are unfinished, and how long writes take. It remembers
+// the longest write of the present period and of the one before, so for one to two lagMemory.
 type lagMeter struct {
 	mu            sync.Mutex
-	running       map[*time.Time]struct{}
+	calls         uint64               // ever begun; each has its number
+	running       map[uint64]struct{}  // all that are unfinished
+	writing       map[uint64]time.Time // when the writes and syncs among them began
 	period        time.Time
 	worst, before time.Duration
-
-	// progress counts the writes and syncs that the device has finished. A write to the page cache is none.
-	progress atomic.Uint64
 }
 
-func newLagMeter() *lagMeter { return &lagMeter{running: map[*time.Time]struct{}{}} }
-
-func (m *lagMeter) begin(now time.Time) *time.Time {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.running[&now] = struct{}{}
-	return &now
+func newLagMeter() *lagMeter {
+	return &lagMeter{running: map[uint64]struct{}{}, writing: map[uint64]time.Time{}}
 }
 
-func (m *lagMeter) end(began *time.Time, now time.Time) {
+// begin numbers a write or a sync.
+func (m *lagMeter) begin(now time.Time) (call uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	delete(m.running, began)
+	m.calls++
+	m.running[m.calls], m.writing[m.calls] = struct{}{}, now
+	return m.calls
+}
+
+func (m *lagMeter) end(call uint64, now time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.advance(now)
-	m.worst = max(m.worst, now.Sub(*began))
+	m.worst = max(m.worst, now.Sub(m.writing[call]))
+	delete(m.running, call)
+	delete(m.writing, call)
+}
+
+// oldest is the number of the oldest unfinished call, or 0.
+func (m *lagMeter) oldest() (oldest uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for call := range m.running {
+		if oldest == 0 || call < oldest {
+			oldest = call
+		}
+	}
+	return oldest
 }
 
 func (m *lagMeter) read(now time.Time) time.Duration {
@@ -42,8 +57,8 @@ func (m *lagMeter) read(now time.Time) time.Duration {
 	defer m.mu.Unlock()
 	m.advance(now)
 	lag := max(m.worst, m.before)
-	for began := range m.running {
-		lag = max(lag, now.Sub(*began))
+	for _, began := range m.writing {
+		lag = max(lag, now.Sub(began))
 	}
 	return lag
 }
@@ -57,13 +72,27 @@ func (m *lagMeter) advance(now time.Time) {
 	}
 }
 
-// time measures from its call to the call of what it returns.
+// time measures a write or a sync, from its call to the call of what it returns.
 func (m *lagMeter) time() func() {
-	began := m.begin(time.Now())
-	return func() { m.end(began, time.Now()) }
+	call := m.begin(time.Now())
+	return func() { m.end(call, time.Now()) }
 }
 
-// A timedFS tells a lagMeter of every write and sync.
+// track is time for any other call. That may hang too, but is no part of the lag.
+func (m *lagMeter) track() func() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.calls++
+	call := m.calls
+	m.running[call] = struct{}{}
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		delete(m.running, call)
+	}
+}
+
+// A timedFS tells a lagMeter of every call that may wait for the device.
 type timedFS struct {
 	filesystem
 	lag *lagMeter
@@ -71,20 +100,19 @@ type timedFS struct {
 
 func (fs timedFS) Create(name string, direct bool) (file, error) {
 	defer fs.lag.time()()
-	f, err := fs.filesystem.Create(name, direct)
-	return fs.timed(f, direct, err)
+	return fs.timed(fs.filesystem.Create(name, direct))
 }
 
 func (fs timedFS) Open(name string, direct bool) (file, error) {
-	f, err := fs.filesystem.Open(name, direct)
-	return fs.timed(f, direct, err)
+	defer fs.lag.track()()
+	return fs.timed(fs.filesystem.Open(name, direct))
 }
 
-func (fs timedFS) timed(f file, direct bool, err error) (file, error) {
+func (fs timedFS) timed(f file, err error) (file, error) {
 	if err != nil {
 		return nil, err
 	}
-	return timedFile{f, direct, fs.lag}, nil
+	return timedFile{f, fs.lag}, nil
 }
 
 func (fs timedFS) SyncDir(dir string) error {
@@ -92,28 +120,57 @@ func (fs timedFS) SyncDir(dir string) error {
 	return fs.filesystem.SyncDir(dir)
 }
 
+func (fs timedFS) Rename(from, to string) error {
+	defer fs.lag.track()()
+	return fs.filesystem.Rename(from, to)
+}
+
+func (fs timedFS) Link(from, to string) error {
+	defer fs.lag.track()()
+	return fs.filesystem.Link(from, to)
+}
+
+func (fs timedFS) Remove(name string) error {
+	defer fs.lag.track()()
+	return fs.filesystem.Remove(name)
+}
+
+func (fs timedFS) List(dir string) ([]string, error) {
+	defer fs.lag.track()()
+	return fs.filesystem.List(dir)
+}
+
 type timedFile struct {
 	file
-	direct bool
-	lag    *lagMeter
+	lag *lagMeter
 }
 
 func (f timedFile) WriteAt(p []byte, offset int64) (int, error) {
 	defer f.lag.time()()
-	if f.direct {
-		defer f.lag.progress.Add(1)
-	}
 	return f.file.WriteAt(p, offset)
 }
 
 func (f timedFile) WriteRun(parts [][]byte, offset int64) error {
 	defer f.lag.time()()
-	defer f.lag.progress.Add(1)
 	return f.file.WriteRun(parts, offset)
 }
 
 func (f timedFile) Sync() error {
 	defer f.lag.time()()
-	defer f.lag.progress.Add(1)
 	return f.file.Sync()
+}
+
+func (f timedFile) ReadAt(p []byte, offset int64) (int, error) {
+	defer f.lag.track()()
+	return f.file.ReadAt(p, offset)
+}
+
+func (f timedFile) Allocate(offset, length int64) error {
+	defer f.lag.track()()
+	return f.file.Allocate(offset, length)
+}
+
+func (f timedFile) Punch(offset, length int64) error {
+	defer f.lag.track()()
+	return f.file.Punch(offset, length)
 }

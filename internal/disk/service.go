@@ -19,7 +19,7 @@ const (
 	watchTick  = 250 * time.Millisecond
 	probeTicks = 4
 
-	// A disk hangs if it finishes no write or sync in hungTicks while a probe waits.
+	// A disk hangs if its oldest unfinished call stays the same for hungTicks. A probe sees to it that an idle disk has calls.
 	hungTicks = int(timing.DiskHang / watchTick)
 )
 
@@ -128,12 +128,12 @@ func (a *Array) watch(ctx context.Context, v *Volume) {
 		case <-probed:
 			probed = nil
 			// Abandoned calls must have ended, so that the owner hears of all that they did.
-			if v.Problem() != nil && v.disk.failure() == nil && v.abandoned.Load() == 0 {
+			if v.Problem() != nil && v.disk.failure() == nil && v.abandoned.Load() == 0 && !dog.waitsFor(v.disk.lag.oldest()) {
 				a.setService(v, nil)
 			}
 		case <-ticker.C:
-			if dog.tick(probed != nil, v.disk.lag.progress.Load()) {
-				a.setService(v, fmt.Errorf("%w: it hangs, and has finished no write in %s", ErrOutOfService, timing.DiskHang))
+			if dog.tick(v.disk.lag.oldest()) {
+				a.setService(v, fmt.Errorf("%w: it hangs, and has not finished its oldest read or write in %s", ErrOutOfService, timing.DiskHang))
 			}
 			if probed == nil && dog.ticks%probeTicks == 0 {
 				probed = make(chan struct{})
@@ -154,22 +154,25 @@ func (v *Volume) probe(done chan<- struct{}) {
 	v.disk.commits.turn.Unlock() //nolint:staticcheck // having the turn shows that the log is not stuck
 }
 
-// A watchdog tells a hung disk from a slow one.
+// A watchdog tells a hung disk from a slow one. On a slow one, however long
+// its queue, the oldest call soon finishes. What younger calls do says nothing.
 type watchdog struct {
 	ticks, stalled int
-	progress       uint64
+	oldest         uint64
 }
 
-// tick is told whether a probe is waiting, and how many writes the disk has ever finished.
-// It returns true at the moment when the disk begins to count as hung.
-func (w *watchdog) tick(probing bool, progress uint64) bool {
+// tick is told the disk's oldest unfinished call, or 0. It returns true at the moment when the disk begins to count as hung.
+func (w *watchdog) tick(oldest uint64) bool {
 	w.ticks++
 	w.stalled++
-	if !probing || progress != w.progress {
-		w.stalled, w.progress = 0, progress
+	if oldest == 0 || oldest != w.oldest {
+		w.stalled, w.oldest = 0, oldest
 	}
 	return w.stalled == hungTicks
 }
+
+// waitsFor reports whether a call is the one by which the disk counts as hung.
+func (w *watchdog) waitsFor(call uint64) bool { return w.stalled >= hungTicks && call == w.oldest }
 
 func (a *Array) changed(s frame.Series, _ frame.Holding) {
 	a.mu.Lock()

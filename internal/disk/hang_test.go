@@ -1,0 +1,63 @@
+package disk
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// The device goes on finishing other writes all the while.
+func TestOneStuckOperationIsAHang(t *testing.T) {
+	for _, stuck := range []struct{ step, name string }{
+		{"write", newLogName}, {"sync", newLogName}, {"allocate", newLogName}, // the name that the log was created under
+		{"write", dataName(2)}, {"sync", dataName(2)},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m, freed := newMachine(t, "a"), make(chan struct{})
+			var met atomic.Bool
+			m.volumes[0].disk.log.allocated = 0
+			m.drives["a"].Before = func(step, name string) error {
+				if step == stuck.step && name == stuck.name && !met.Swap(true) {
+					<-freed
+				}
+				return nil
+			}
+			var writers sync.WaitGroup
+			for n := range uint32(8) {
+				writers.Go(func() { _ = m.put(newCopy(raw.At(n), n, 2*chunkSize, frame.Pinned)) })
+				time.Sleep(time.Second)
+			}
+			for range 20 {
+				if !errors.Is(m.Problem(), ErrOutOfService) {
+					t.Errorf("with a stuck %s of %s, the disk is in service", stuck.step, stuck.name)
+					break
+				}
+				time.Sleep(watchTick)
+			}
+			close(freed)
+			writers.Wait()
+			time.Sleep(2 * time.Second)
+			must(t, m.Problem())
+		})
+	}
+}
+
+// Each write waits 20 s for those before it, but the oldest is never the same for long.
+func TestLongQueueIsNoHang(t *testing.T) {
+	m, dog := newLagMeter(), watchdog{}
+	var queue []uint64
+	for range 200 {
+		if queue = append(queue, m.begin(time.Time{})); len(queue) > 80 {
+			m.end(queue[0], time.Time{})
+			queue = queue[1:]
+			if dog.tick(m.oldest()) {
+				t.Fatal("it counts as hung")
+			}
+		}
+	}
+}
