@@ -36,6 +36,9 @@ type Health struct {
 	// lost. OldestExposedSeconds is that of the oldest which for 10 s has not been held either.
 	OldestUnsavedSeconds float64 `json:"oldest_unsaved_s"`
 	OldestExposedSeconds float64 `json:"oldest_exposed_s"`
+	// SavedAlone counts the saved frames, of all runs, that only one location is known to have. SavedUnreachable counts those that no answering machine has.
+	SavedAlone       int `json:"saved_alone,omitempty"`
+	SavedUnreachable int `json:"saved_unreachable,omitempty"`
 
 	// Unprocessed frames exist, and have no prompt result yet.
 	Unprocessed              int     `json:"unprocessed"`
@@ -84,8 +87,9 @@ type SiteHealth struct {
 	Silent       bool    `json:"silent"`
 	LiveRate     float64 `json:"live_rate"`
 	BackfillRate float64 `json:"backfill_rate"`
-	// The debt is the frames that exist and that the site does not have. It is
-	// Behind if they are more than those that have only just closed.
+	// The debt is the frames that exist and that the site does not have. DebtOthers counts the outputs, files, packs and frames of
+	// deleted runs that it lacks, and DebtBytes is the size of both. It is Behind if it lacks anything that is not on its way for the first time.
+	DebtOthers   int     `json:"debt_others,omitempty"`
 	DebtFrames   int     `json:"debt_frames"`
 	DebtBytes    int64   `json:"debt_bytes"`
 	Behind       bool    `json:"behind"`

@@ -285,6 +285,8 @@ type Run struct {
 	Held     int `json:"held"`
 	Buffered int `json:"buffered"`
 	Lost     int `json:"lost"`
+	// Destroyed counts those of the lost frames that had been saved.
+	Destroyed int `json:"destroyed,omitempty"`
 	// BeyondEnd and Rejected count what the catalog lists under those names, apart from the counts above.
 	BeyondEnd int `json:"beyond_end,omitempty"`
 	Rejected  int `json:"rejected,omitempty"`
@@ -347,7 +349,10 @@ type NodeStatus struct {
 	Role          string  `json:"role"`
 	Up            bool    `json:"up"`
 	SilentSeconds float64 `json:"silent_s"`
-	Draining      bool    `json:"draining,omitempty"`
+	// Draining says that the node is given nothing new: it is a store that is marked so, or a buffer without a stream.
+	// It must stay while it has CopiesLeft.
+	Draining   bool `json:"draining,omitempty"`
+	CopiesLeft int  `json:"copies_left,omitempty"`
 	// Foreign says that the node has a disk from before the cluster was wiped, and is ignored until that is
 	// set aside. SetAside lists the directories to which that was done, until somebody removes them.
 	Foreign  bool     `json:"foreign,omitempty"`
@@ -398,7 +403,7 @@ type Status struct {
 	LedgerMembers []LedgerMember     `json:"ledger_members,omitempty"`
 	Nodes         []NodeStatus       `json:"nodes"`
 	Workers       map[string]Workers `json:"workers"`
-	// Runs are the newest few, and every one that is unfinished; newest first.
+	// Runs are the newest few, and every one that is unfinished or has had saved frames destroyed; newest first.
 	Runs []Run `json:"runs"`
 	// Deleted are the deleted runs that have late frames.
 	Deleted []Run  `json:"deleted,omitempty"`

@@ -112,3 +112,4 @@ Eight bugs were then planted in one binary.
 ## The simulated operator cancels no stuck pass (bugs 501 and 602)
 
 `cureFor` in lab/sim cancelled a pass that had no success and stayed stalled after `accept-failures`, which hid bug 501. It no longer does, so the simulation demands that such a pass ends. This is stricter.
+Bugs 106 and 216: the `world` of internal/keeper/health/health_test.go fills in two new parts of a sample, `Runs` and `Debt`. No test there demands anything else than before.

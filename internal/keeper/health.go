@@ -28,11 +28,12 @@ const (
 
 // A healthState is the keeper's latest judgement of the cluster.
 type healthState struct {
-	mu      sync.Mutex // taken before the keeper's
-	monitor *health.Monitor
-	at      time.Time
-	status  client.Status // with its Health
-	lossLog rate.Sometimes
+	mu        sync.Mutex // taken before the keeper's
+	monitor   *health.Monitor
+	at        time.Time
+	status    client.Status // with its Health
+	upheavals uint64        // the view's, when it was judged
+	lossLog   rate.Sometimes
 }
 
 // checkHealth keeps the history going while nobody asks.
@@ -44,14 +45,17 @@ func (k *keeper) checkHealth(ctx context.Context) {
 	}
 }
 
-// judged is the status as it was last judged, at most a second ago. The view must be current.
+// judged is the status as it was last judged, at most a second ago, and since a machine last came or went. The view must be current.
 func (k *keeper) judged() client.Status {
 	c := &k.healthState
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Since(c.at) >= health.Every {
+	k.mu.Lock()
+	upheavals := k.view.Upheavals()
+	k.mu.Unlock()
+	if time.Since(c.at) >= health.Every || upheavals != c.upheavals {
 		sample := k.sample()
-		c.at = time.Now()
+		c.at, c.upheavals = time.Now(), upheavals
 		sample.Status.Health = c.monitor.Observe(c.at, sample)
 		k.logNews(c.status, sample.Status)
 		c.status = sample.Status
@@ -60,7 +64,8 @@ func (k *keeper) judged() client.Status {
 }
 
 func (k *keeper) sample() health.Sample {
-	s := health.Sample{Status: k.status()}
+	runs, debt := k.summaries(), k.debt()
+	s := health.Sample{Status: k.statusOf(runs, debt), Debt: debt, Runs: append(runs, k.deletedRuns()...)}
 	for i, run := range s.Status.Runs {
 		// With a store away, every run that it has a part of is in the status, for its debt alone.
 		if i < recentRuns || !run.Settled || slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return p.Name == frame.Prompt && !p.Over() }) {
@@ -120,7 +125,7 @@ func (k *keeper) logNews(before, now client.Status) {
 			k.Log.Log(k.life, levels[v.Level], "a verdict changed", "topic", v.Topic, "verdict", v.Headline, "details", strings.Join(v.Details, " "))
 		}
 	}
-	if runs := health.NewLosses(before.Runs, now.Runs); before.Nodes != nil && len(runs) > 0 {
+	if runs := k.healthState.monitor.NewLosses(); len(runs) > 0 {
 		k.healthState.lossLog.Do(func() { k.Log.Error("a loss was recorded", "run", runs[0].Run, "lost_frames", runs[0].Lost) })
 	}
 }

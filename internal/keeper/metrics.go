@@ -110,7 +110,7 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 		site := prometheus.Labels{"site": s.Name}
 		gauge("debt_frames", "Frames that exist and that the site does not have.", float64(s.DebtFrames), site)
 		gauge("debt_bytes", "The size of the site's debt.", float64(s.DebtBytes), site)
-		gauge("site_behind", "1 if the site lacks more than the frames that have only just closed.", map[bool]float64{true: 1}[s.Behind], site)
+		gauge("site_behind", "1 if the site lacks a frame, output or file that is not on its way for the first time.", map[bool]float64{true: 1}[s.Behind], site)
 	}
 	for _, m := range status.LedgerMembers {
 		gauge("ledger_member_serving", "1 if the ledger member tells this keeper that it serves.", map[bool]float64{true: 1}[m.Serving], prometheus.Labels{"member": m.Name})

@@ -257,6 +257,7 @@ func (k *keeper) sumUp(id uint64) *client.Run {
 		run.Held += s.Held.Minus(s.BeyondEnd).Len()
 		run.Buffered += s.Buffered.Minus(s.BeyondEnd).Len()
 		run.Lost += s.Lost.Minus(s.BeyondEnd).Len()
+		run.Destroyed += s.Lost.Intersect(k.view.Record(name).Saved).Len()
 		run.BeyondEnd += s.BeyondEnd.Len()
 		run.Rejected += s.Rejected.Len()
 		exists := k.view.Record(name).Seen.Minus(s.Lost)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -19,7 +20,29 @@ func (k *keeper) getStatus(w http.ResponseWriter, _ *http.Request, _ target) err
 	return wire.WriteJSON(w, http.StatusOK, status)
 }
 
-func (k *keeper) status() client.Status {
+func (k *keeper) status() client.Status { return k.statusOf(k.summaries(), k.debt()) }
+
+// debt adds up the debts of all runs. It lets go of the lock between them, since there may be a year's.
+func (k *keeper) debt() (total catalog.Debt) {
+	k.mu.Lock()
+	ids := k.view.Debtors()
+	k.mu.Unlock()
+	for _, id := range ids {
+		k.mu.Lock()
+		total.Add(k.view.Debt(id))
+		k.mu.Unlock()
+	}
+	return total
+}
+
+func (k *keeper) deletedRuns() []client.Run {
+	k.mu.Lock()
+	deleted := slices.DeleteFunc(k.view.Runs(), func(id uint64) bool { record, _ := k.view.Run(id); return !record.Deleted() })
+	k.mu.Unlock()
+	return k.summariesOf(deleted)
+}
+
+func (k *keeper) statusOf(runs []client.Run, debt catalog.Debt) client.Status {
 	status := client.Status{Site: k.Self.Location, Keeper: k.Self.Name, AsOf: clock.Now().UTC(), Workers: k.farm.Load().Workers, Runs: []client.Run{}}
 	status.OddWorkers = k.oddWorkers()
 	status.QuickWorkers, status.SittingWorkers = k.farm.Load().quick, k.farm.Load().sitting
@@ -29,25 +52,22 @@ func (k *keeper) status() client.Status {
 	if err := k.resultDB.BackupProblem(); err != nil {
 		status.LedgerBackup = err.Error()
 	}
-	for i, run := range k.summaries() {
+	for i, run := range runs {
 		owed := run.Owed[k.Config.Sites[0]] + run.Owed[k.Config.Sites[1]]
 		unfinished := !run.Settled || owed > 0 || run.BeyondEnd+run.Rejected > 0 || slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return !p.Over() })
-		if i < recentRuns || unfinished {
+		if i < recentRuns || unfinished || run.Destroyed > 0 {
 			status.Runs = append(status.Runs, run)
 		}
 	}
 
-	k.mu.Lock()
-	deleted := slices.DeleteFunc(k.view.Runs(), func(id uint64) bool { record, _ := k.view.Run(id); return !record.Deleted() })
-	k.mu.Unlock()
-	status.Deleted = slices.DeleteFunc(k.summariesOf(deleted), func(r client.Run) bool { return r.Late == 0 })
+	status.Deleted = slices.DeleteFunc(k.deletedRuns(), func(r client.Run) bool { return r.Late == 0 })
 
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	status.LedgerMembers = slices.Clone(k.members)
 	for _, s := range k.view.Sources() {
 		n := client.NodeStatus{
-			Name: s.Name, Location: s.Location, Role: string(s.Role), Up: s.Up, Draining: s.Draining, CaughtUp: s.CaughtUp,
+			Name: s.Name, Location: s.Location, Role: string(s.Role), Up: s.Up, Draining: s.Leaving(), CopiesLeft: debt.Left[s.Name], CaughtUp: s.CaughtUp,
 			UsedBytes: s.Gauges.Used, CapacityBytes: s.Gauges.Capacity, PinnedBytes: s.Gauges.Pinned,
 			LiveBytes: s.Gauges.Live, BackfillBytes: s.Gauges.Backfill, Disks: s.Gauges.Disks,
 			Foreign: k.foreign(s.Node), SetAside: s.Gauges.Asides, TurnedAway: s.Gauges.TurnedAway, LastRefusal: s.Gauges.LastRefusal,

@@ -98,6 +98,7 @@ func earlier(a, b time.Time) time.Time {
 // now, and only stamps loss records with the wall clock.
 func (v *View) Conclude(now, wall time.Time) {
 	v.review()
+	v.passTime(now)
 	stores := v.storesAnswered(now)
 	catchingUp := slices.ContainsFunc(v.sources, func(s *Source) bool { return v.isOwnStore(s) && s.Up && !s.CaughtUp })
 	v.recorded = catchingUp && len(v.queue) == 0

@@ -56,6 +56,7 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 			v.ChangeAll()
 		}
 		v.recorded = false
+		v.upheaval()
 		from.boot, from.stale, from.recordVersions = u.Boot, from.held, map[uint64]uint64{}
 	}
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(u.Runs))) { // the newest is reviewed first
@@ -140,6 +141,7 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {
 // forgetStale drops what a source said in an earlier life and has not said again.
 func (v *View) forgetStale(from *Source) {
 	v.ChangeAll()
+	v.upheaval()
 	from.held, from.stale = 0, 0
 	for _, r := range v.runs {
 		for _, s := range r.series {

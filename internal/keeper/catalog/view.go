@@ -5,7 +5,7 @@
 // out the state of each frame (summary.go). It concludes that a frame is saved or lost only once the
 // machines have confirmed it in answer to later questions (conclude.go). After a restart it says
 // when it has heard enough to answer clients (current.go). life.go takes a run from its first frame to its
-// end, and census.go finds out which incarnation of the cluster is today's.
+// end, debt.go counts what is not yet at both sites, and census.go finds out which incarnation of the cluster is today's.
 package catalog
 
 import (
@@ -41,6 +41,9 @@ type View struct {
 	// epoch rises when a source's coming or going may have changed every summary.
 	epoch        uint64
 	outputLosses []uint64 // see OutputLosses
+
+	moments   []moment // the last few, oldest first; see arrived
+	upheavals uint64
 }
 
 // A Source is a buffer or a store, as last heard.
@@ -78,6 +81,9 @@ type run struct {
 	inherited uint32
 	// grew is when a frame was last heard of that is beyond all earlier ones of its stream.
 	grew time.Time
+	// debt is as it was last worked out; see Debt.
+	debt        Debt
+	debtVersion uint64
 
 	holdings interner[frame.Holding]
 	records  interner[inventory.Record]
@@ -157,6 +163,7 @@ func (v *View) setState(s *Source, up, gone bool) {
 		v.epoch++
 	}
 	s.Up, s.Gone = up, gone
+	v.upheaval()
 	v.ChangeAll()
 }
 
@@ -273,6 +280,7 @@ func (v *View) touch(name frame.Series) *series {
 		s = &series{name: name}
 		r.series[name] = s
 	}
+	v.noteChange(s)
 	r.version++
 	s.summary = nil
 	if !r.queued {

@@ -14,11 +14,12 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
-	// Every is how often the Monitor expects a Sample.
+	// Every is how often the Monitor expects a Sample. One that comes sooner takes the place of the last.
 	Every = time.Second
 
 	// Rates span several frame periods, because frames arrive in bursts. A debt is
@@ -38,6 +39,9 @@ const (
 type Sample struct {
 	Status  client.Status
 	Streams []Stream
+	// Runs and Debt cover every run, where the Status has only the recent and the unfinished.
+	Runs []client.Run
+	Debt catalog.Debt
 	// Waits are those of the latest prompt results.
 	Waits []time.Duration
 }
@@ -61,6 +65,10 @@ type Monitor struct {
 	readings []reading // those of the last debtWindow, oldest first
 	streams  map[frame.Series]*memory
 	history  history
+	next     time.Time // until then a sample takes the place of the last
+
+	lost      map[uint64]int // by run, in the latest sample
+	newLosses []client.Run
 
 	lastLoss, lastRefusal, lastOverrun time.Time
 	streaks                            map[string]streak // by topic
@@ -70,7 +78,7 @@ type Monitor struct {
 type reading struct {
 	at        time.Time
 	nodes     []client.NodeStatus
-	runs      []client.Run
+	debt      catalog.Debt
 	total     Totals
 	throttled int
 }
@@ -137,15 +145,24 @@ func Total(runs []client.Run) Totals {
 	return t
 }
 
-// NewLosses is the runs that have lost frames between two statuses. An old run that
-// is listed again, because a store is away, has not.
-func NewLosses(before, now []client.Run) []client.Run {
-	return slices.DeleteFunc(slices.Clone(now), func(r client.Run) bool {
-		if i := slices.IndexFunc(before, func(old client.Run) bool { return old.Run == r.Run }); i >= 0 {
-			return r.Lost <= before[i].Lost
+// NewLosses is the runs that have lost frames since the sample before the latest.
+func (m *Monitor) NewLosses() []client.Run { return m.newLosses }
+
+// findNewLosses compares each run's losses with the last sample's. Those in the first sample are
+// history, not news, and so are those of a run that is older than the newest in the last sample, and has only now been heard of.
+func (m *Monitor) findNewLosses(runs []client.Run) {
+	before := m.lost
+	var newest uint64
+	for run := range before {
+		newest = max(newest, run)
+	}
+	m.lost, m.newLosses = make(map[uint64]int, len(runs)), nil
+	for _, r := range runs {
+		m.lost[r.Run] = r.Lost
+		if lost, known := before[r.Run]; before != nil && r.Lost > lost && (known || r.Run > newest) {
+			m.newLosses = append(m.newLosses, r)
 		}
-		return r.Lost == 0 || len(before) > 0 && r.Run < before[0].Run
-	})
+	}
 }
 
 // New makes a Monitor that has seen nothing.
@@ -155,15 +172,19 @@ func New(config *cluster.Config) *Monitor {
 
 // Observe takes in a sample, and judges it in the light of the earlier ones.
 func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
-	m.read(now, s)
-	h := client.Health{DeadlineSeconds: m.config.Deadline.Seconds()}
-	m.age(now, s.Streams, &h)
+	early := now.Before(m.next)
+	if !early {
+		m.next = now.Add(Every)
+	}
+	m.read(now, s, early)
+	h := client.Health{DeadlineSeconds: m.config.Deadline.Seconds(), SavedAlone: s.Debt.Alone, SavedUnreachable: s.Debt.Unreachable}
+	m.age(now, s.Streams, early, &h)
 	if !m.waitBesideIdleSlots(h.Unprocessed, s.Status.Workers) {
 		h.Stuck = nil
 	}
 	h.Silence = m.findSilentStreams(now, s)
-	for _, site := range m.config.Sites {
-		h.Sites = append(h.Sites, m.site(site))
+	for i := range m.config.Sites {
+		h.Sites = append(h.Sites, m.site(i))
 	}
 	m.buffers(&h)
 
@@ -189,20 +210,21 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 		v.Seconds = now.Sub(m.streaks[v.Topic].since).Seconds()
 		h.Verdicts = append(h.Verdicts, v)
 	}
-	m.history.add(now, pointOf(s.Status.AsOf, h))
+	if !early {
+		m.history.add(now, pointOf(s.Status.AsOf, h))
+	}
 	return h
 }
 
-func (m *Monitor) read(now time.Time, s Sample) {
-	r := reading{at: now, nodes: s.Status.Nodes, runs: s.Status.Runs, total: Total(s.Status.Runs)}
+func (m *Monitor) read(now time.Time, s Sample, early bool) {
+	r := reading{at: now, nodes: s.Status.Nodes, debt: s.Debt, total: Total(s.Status.Runs)}
 	for _, stream := range s.Streams {
 		r.throttled += stream.Throttled
 	}
-	// The losses in the first sample are history, not news.
+	if m.findNewLosses(s.Runs); len(m.newLosses) > 0 {
+		m.lastLoss = now
+	}
 	if len(m.readings) > 0 {
-		if len(NewLosses(m.latest().runs, r.runs)) > 0 {
-			m.lastLoss = now
-		}
 		if r.throttled > m.latest().throttled {
 			m.lastRefusal = now
 		}
@@ -210,12 +232,15 @@ func (m *Monitor) read(now time.Time, s Sample) {
 			m.lastOverrun = now
 		}
 	}
+	if early {
+		m.readings = m.readings[:len(m.readings)-1]
+	}
 	m.readings = append(m.readings, r)
 	m.readings = m.last(debtWindow)
 }
 
 // age finds the oldest frames that still wait for something.
-func (m *Monitor) age(now time.Time, streams []Stream, h *client.Health) {
+func (m *Monitor) age(now time.Time, streams []Stream, early bool, h *client.Health) {
 	kept := make(map[frame.Series]*memory, len(streams))
 	for _, s := range streams {
 		a := m.streams[s.Series]
@@ -224,6 +249,9 @@ func (m *Monitor) age(now time.Time, streams []Stream, h *client.Health) {
 		}
 		kept[s.Series] = a
 		a.note(now, s.Known)
+		if early && len(a.exposed) > 0 {
+			a.exposed = a.exposed[:len(a.exposed)-1]
+		}
 		h.OldestUnsavedSeconds = max(h.OldestUnsavedSeconds, a.oldest(now, s, s.Unsaved).Seconds())
 		h.OldestExposedSeconds = max(h.OldestExposedSeconds, a.oldest(now, s, a.stillExposed(s.Exposed)).Seconds())
 		if waited := a.oldest(now, s, s.Unprocessed); waited.Seconds() > h.OldestUnprocessedSeconds {
@@ -247,22 +275,24 @@ func (m *Monitor) waitBesideIdleSlots(unprocessed int, workers map[string]client
 	return busy < slots && int64(unprocessed-busy) > justClosed
 }
 
-func (m *Monitor) site(name string) client.SiteHealth {
-	now := m.latest()
-	site := client.SiteHealth{Name: name, Silent: now.silent(name), DebtFrames: now.total.owed[name], DebtBytes: now.total.owedBytes[name]}
+func (m *Monitor) site(index int) client.SiteHealth {
+	name, now := m.config.Sites[index], m.latest()
+	debt := now.debt.Sites[index]
+	debtBytes := func(r reading) int64 { return r.total.owedBytes[name] + r.debt.Sites[index].OtherBytes }
+	site := client.SiteHealth{
+		Name: name, Silent: now.silent(name), Behind: debt.Frames+debt.Others > 0,
+		DebtFrames: now.total.owed[name], DebtOthers: debt.Others, DebtBytes: debtBytes(now),
+	}
 	for i, n := range now.nodes {
 		if n.Location == name {
 			site.LiveRate += m.last(rateWindow).rate(i, func(n client.NodeStatus) int64 { return n.LiveBytes })
 			site.BackfillRate += m.last(rateWindow).rate(i, func(n client.NodeStatus) int64 { return n.BackfillBytes })
 		}
 	}
-	window := m.last(timing.UnsavedAlarm)
-	justClosed := window.rise(func(r reading) int64 { return int64(r.total.Known) })
-	site.Behind = int64(site.DebtFrames) > justClosed && window[0].total.owed[name] > 0 && now.at.Sub(m.readings[0].at) >= timing.UnsavedAlarm
 
 	// How the debt grew while the site was away says nothing of how it shrinks now.
 	back := m.last(debtWindow).since(func(r reading) bool { return r.silent(name) })
-	if slope := back.slope(func(r reading) int64 { return r.total.owedBytes[name] }); site.Behind && slope < 0 {
+	if slope := back.slope(debtBytes); site.Behind && slope < 0 {
 		site.RepaySeconds = float64(site.DebtBytes) / -slope
 	}
 	return site

@@ -10,6 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 )
 
 const (
@@ -32,7 +33,8 @@ type world struct {
 	refused                            int
 	turnedAway                         int64
 	backupProblem                      string
-	olderRuns                          []client.Run
+	olderRuns, unlistedRuns            []client.Run
+	olderDebt                          catalog.Debt
 }
 
 func newWorld(t *testing.T) *world {
@@ -72,7 +74,12 @@ func (w *world) sample() Sample {
 		OwedBytes: map[string]int64{"ridgeway": int64(w.closed-w.ridgeway) * frameSize, "corbel": int64(w.closed-w.corbel) * frameSize},
 		Passes:    []client.Pass{{Name: frame.Prompt, Done: int(w.done)}},
 	}
+	// A frame is on its way for ten seconds.
+	overdue := func(has uint32) catalog.SiteDebt { return catalog.SiteDebt{Frames: max(int(w.closed-has)-10, 0)} }
+	debt := catalog.Debt{Sites: [2]catalog.SiteDebt{overdue(w.ridgeway), overdue(w.corbel)}}
+	debt.Add(w.olderDebt)
 	return Sample{
+		Runs: slices.Concat([]client.Run{run}, w.olderRuns, w.unlistedRuns), Debt: debt,
 		Status: client.Status{
 			LedgerBackup: w.backupProblem,
 			AsOf:         w.now, Runs: append([]client.Run{run}, w.olderRuns...), Workers: map[string]client.Workers{"ridgeway": {Slots: 1}, "corbel": {Slots: 1}},
@@ -196,6 +203,40 @@ func TestOldLossesAreNotNews(t *testing.T) {
 	w.olderRuns = []client.Run{{Run: 2, Known: 7, Lost: 7}}
 	w.pass(1)
 	w.troubles()
+}
+
+func TestALossInARunThatIsNotListedIsAnAlarm(t *testing.T) {
+	w := newWorld(t)
+	w.unlistedRuns = []client.Run{{Run: 2, Known: 7}}
+	w.pass(3)
+	w.unlistedRuns = []client.Run{{Run: 2, Known: 7, Lost: 1}}
+	w.pass(1)
+	w.troubles("alarm: Frames have just been lost")
+}
+
+func TestTheSmallestDebtIsSeenAtOnceBesideLiveFrames(t *testing.T) {
+	for want, debt := range map[string]catalog.Debt{
+		"warning: Ridgeway is behind":                    {Sites: [2]catalog.SiteDebt{{Frames: 1}, {}}},
+		"warning: Corbel is behind":                      {Sites: [2]catalog.SiteDebt{{}, {Others: 1}}},
+		"warning: Saved frames are in one location only": {Alone: 1},
+		"warning: Some frames are unaccounted for":       {Unreachable: 1},
+	} {
+		w := newWorld(t)
+		w.pass(60)
+		w.olderDebt = debt
+		w.pass(1)
+		w.troubles(want)
+	}
+}
+
+func TestSamplesThatComeEarlyHurryNoAlarm(t *testing.T) {
+	w := newWorld(t)
+	w.pass(60)
+	for range 20 {
+		w.now = w.now.Add(time.Millisecond)
+		w.health = w.monitor.Observe(w.now, w.sample())
+		w.troubles()
+	}
 }
 
 func TestTheDeadlineIsSeenComing(t *testing.T) {

@@ -62,12 +62,18 @@ func (f facts) data() client.Verdict {
 	if f.neitherSiteAnswers() {
 		d.raise(client.Warning, "This keeper cannot tell", cannotTell, "It hears no store at either site, so it cannot know that they still have what they had.")
 	}
+	if f.SavedUnreachable > 0 {
+		d.raise(client.Warning, "Some frames are unaccounted for", unaccounted, "No machine that answers has %s.", count(f.SavedUnreachable, "saved frame"))
+	}
 	if f.total.Held > 0 && f.OldestUnsavedSeconds > timing.UnsavedAlarm.Seconds() {
 		d.raise(client.Warning, "Frames are at one site only", atOneSite, "%s held, the oldest for %s. They would survive a machine's loss, but not that site's.",
 			count(f.total.Held, "frame"), span(f.OldestUnsavedSeconds))
 	}
 	f.disks(d)
 	f.oldDisks(d)
+	if f.SavedAlone > 0 {
+		d.raise(client.Warning, "Saved frames are in one location only", inOneLocation, "Only one location is known to have %s, which might not survive its loss.", count(f.SavedAlone, "saved frame"))
+	}
 	if f.total.Lost > 0 && d.Level == client.Fine {
 		d.Headline = "Data is safe now"
 	}
@@ -232,7 +238,10 @@ func (f facts) sites() client.Verdict {
 		}
 	}
 	for _, site := range f.Sites {
-		debt := fmt.Sprintf("%s is owed %s (%s)", title(site.Name), count(site.DebtFrames, "frame"), size(site.DebtBytes))
+		debt := fmt.Sprintf("%s is owed %s (%s)", title(site.Name), count(site.DebtFrames, "frame"), size(f.total.owedBytes[site.Name]))
+		if site.DebtOthers > 0 {
+			debt += fmt.Sprintf(" and %s (%s)", count(site.DebtOthers, "other item"), size(site.DebtBytes-f.total.owedBytes[site.Name]))
+		}
 		switch {
 		case site.Behind && site.Name == f.status.Site && len(f.silent(site.Name)) > 0:
 			d.say("%s lacks or cannot read %s.", title(site.Name), count(site.DebtFrames, "frame")) // its own silent stores' copies do not count
@@ -251,7 +260,7 @@ func (f facts) sites() client.Verdict {
 		d.raise(client.Warning, "A ledger member is out of service", memberOut, "%s %s, and has not served for %s.", m.Name, m.Problem, span(m.OutSeconds))
 	}
 	if d.Level == client.Fine {
-		d.say("Every store answers, and neither site is in debt.")
+		d.say("Every store answers. Each site has every frame, output and file, but for those that have only just been made and are on their way.")
 	}
 	return d.Verdict
 }

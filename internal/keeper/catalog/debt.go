@@ -1,0 +1,180 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+)
+
+// A Debt is all that stands between what the machines have and "everything is at both sites". Operators wait for
+// it to be nothing before they take a disk away, so it leaves out only what is on its way for the first time.
+type Debt struct {
+	// Sites are in the order of the cluster file.
+	Sites [2]SiteDebt
+	// Alone counts the saved frames that only one location is known to have, and Unreachable those that no answering machine has.
+	Alone, Unreachable int
+	// Left counts the copies on each machine that is Leaving, by its name.
+	Left map[string]int
+}
+
+// A SiteDebt is what one site lacks.
+type SiteDebt struct {
+	// Frames are those of runs that are not deleted. Others are all the rest: outputs, files,
+	// packs of results, and the frames that a deleted run still has.
+	Frames, Others int
+	OtherBytes     int64
+}
+
+// Add adds another debt to this one.
+func (d *Debt) Add(o Debt) {
+	for i, site := range o.Sites {
+		d.Sites[i].Frames += site.Frames
+		d.Sites[i].Others += site.Others
+		d.Sites[i].OtherBytes += site.OtherBytes
+	}
+	d.Alone, d.Unreachable = d.Alone+o.Alone, d.Unreachable+o.Unreachable
+	for name, copies := range o.Left {
+		d.leave(name, copies)
+	}
+}
+
+func (d *Debt) leave(name string, copies int) {
+	if d.Left == nil {
+		d.Left = map[string]int{}
+	}
+	d.Left[name] += copies
+}
+
+// Leaving reports whether the cluster file gives the machine nothing new: it is a draining store, or a buffer without a stream.
+func (s *Source) Leaving() bool {
+	return s.Draining || s.Role == cluster.Buffer && len(s.Streams) == 0
+}
+
+// Debtors lists every run that can have a Debt, in no order. That includes the deleted ones, and frame.FileRun.
+func (v *View) Debtors() []uint64 { return slices.Collect(maps.Keys(v.runs)) }
+
+// Debt is that of one run. The result is shared, and must not be changed.
+func (v *View) Debt(id uint64) Debt {
+	r := v.run(id)
+	if version := r.version + v.epoch + v.upheavals; r.debtVersion != version {
+		r.debt, r.debtVersion = Debt{}, version
+		var late map[string]frame.Set
+		if r.record.Purged() {
+			late = v.Late(id)
+		}
+		for name, s := range r.series {
+			switch {
+			case !r.record.Purged():
+				v.addDebt(r, s, s.record.Seen)
+			case name.Raw():
+				v.addDebt(r, s, late[name.Stream])
+			}
+		}
+	}
+	return r.debt
+}
+
+// addDebt adds one series to its run's debt, given those of its members that have existed and are to be kept.
+func (v *View) addDebt(r *run, s *series, kept frame.Set) {
+	sum := v.summary(s.name, s)
+	// A buffer that has let a frame go as held has given up bringing it to the other site.
+	due := kept.Intersect(v.arrived(s).Union(sum.Held.Minus(sum.InBuffer))).Minus(sum.Lost)
+	for i, site := range v.config.Sites {
+		has := sum.There
+		if site == v.site {
+			has = sum.Here
+		}
+		if lacks, debt := due.Minus(has).Len(), &r.debt.Sites[i]; s.name.Raw() && !r.record.Deleted() {
+			debt.Frames += lacks
+		} else {
+			debt.Others, debt.OtherBytes = debt.Others+lacks, debt.OtherBytes+int64(lacks)*sum.MeanSize
+		}
+	}
+	for _, h := range s.holders {
+		if h.Leaving() {
+			r.debt.leave(h.Name, h.Good().Len()+h.Marked[frame.Pending].Len())
+		}
+	}
+	if s.name.Raw() {
+		alone, unreachable := v.exposed(s, due.Intersect(sum.Saved))
+		r.debt.Alone, r.debt.Unreachable = r.debt.Alone+alone.Len(), r.debt.Unreachable+unreachable.Len()
+	}
+}
+
+// exposed picks out the saved frames that are in fewer than two locations, and those that no answering machine has.
+// A silent store is taken to have what it had until it is Gone. A buffer has no such grace, since nothing replaces its copies.
+func (v *View) exposed(s *series, saved frame.Set) (alone, unreachable frame.Set) {
+	var here, there, buffered frame.Set
+	unreachable = saved
+	for _, h := range s.holders {
+		if h.Holding == &noCopies {
+			continue
+		}
+		good := h.Good()
+		if h.Up {
+			unreachable = unreachable.Minus(good)
+		}
+		switch {
+		case h.Gone, h.Role == cluster.Buffer && !h.Up:
+		case h.Role == cluster.Buffer:
+			buffered = buffered.Union(good)
+		case h.Location == v.site:
+			here = here.Union(good)
+		default:
+			there = there.Union(good)
+		}
+	}
+	inTwo := here.Intersect(there).Union(buffered.Intersect(here.Union(there)))
+	return saved.Minus(inTwo).Minus(unreachable), unreachable
+}
+
+// A moment has the series that changed within about a second, and what had been seen of each before that.
+type moment struct {
+	ended time.Time // zero for the present one
+	seen  map[*series]frame.Set
+}
+
+// noteChange is called before a series changes.
+func (v *View) noteChange(s *series) {
+	if n := len(v.moments); n == 0 || !v.moments[n-1].ended.IsZero() {
+		v.moments = append(v.moments, moment{seen: map[*series]frame.Set{}})
+	}
+	present := v.moments[len(v.moments)-1].seen
+	if _, noted := present[s]; !noted {
+		present[s] = s.record.Seen
+	}
+}
+
+// arrived is the members of a series that are no longer on their way for the first time. They were
+// heard of more than timing.UnsavedAlarm ago, or before the last upheaval.
+func (v *View) arrived(s *series) frame.Set {
+	for _, m := range v.moments {
+		if seen, changed := m.seen[s]; changed {
+			return seen
+		}
+	}
+	return s.record.Seen
+}
+
+// passTime ends the present moment if it is time, and forgets those that are long enough ago.
+func (v *View) passTime(now time.Time) {
+	if n := len(v.moments); n > 0 && v.moments[n-1].ended.IsZero() && (n == 1 || now.Sub(v.moments[n-2].ended) >= time.Second) {
+		v.moments[n-1].ended = now
+	}
+	for len(v.moments) > 0 && !v.moments[0].ended.IsZero() && now.Sub(v.moments[0].ended) >= timing.UnsavedAlarm {
+		for s := range v.moments[0].seen {
+			v.runs[s.name.Run].debtVersion = 0
+		}
+		v.moments = slices.Delete(v.moments, 0, 1)
+	}
+}
+
+// upheaval notes that a machine has come, gone or restarted. It may have lost what had only just reached it, so nothing is on its way any more.
+func (v *View) upheaval() { v.moments, v.upheavals = nil, v.upheavals+1 }
+
+// Upheavals rises whenever a machine comes, goes or restarts. What was judged before that may no longer be so.
+func (v *View) Upheavals() uint64 { return v.upheavals }
