@@ -113,3 +113,6 @@ Eight bugs were then planted in one binary.
 
 `cureFor` in lab/sim cancelled a pass that had no success and stayed stalled after `accept-failures`, which hid bug 501. It no longer does, so the simulation demands that such a pass ends. This is stricter.
 Bugs 106 and 216: the `world` of internal/keeper/health/health_test.go fills in two new parts of a sample, `Runs` and `Debt`. No test there demands anything else than before.
+
+Bug 110: the first `send` of lab/e2e/commands_test.go, whose pipe ends with a frame of one byte, now gives `--short-last`, and demands the same. `TestOnlyWholeFilesAreFollowed` and
+`TestAFileIsNotSentUnderAGuessedNumber` now rename their files into place, and demand the same. They wrote them under their own names, and such a file is no longer sent.

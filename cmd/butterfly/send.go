@@ -32,8 +32,9 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "send RUN STREAM [FILE...]",
 		Short: "Send files, records from a pipe, or a growing directory as frames",
-		Long: `Send each file as a frame, or with no file cut standard input into frames, of
-which the last may be shorter.
+		Long: `Send each file as a frame, or with no file cut standard input into frames. A pipe
+that ends in the middle of a frame may have lost its writer, so those bytes are sent
+only with --short-last. Without --frame-size, an input below 50 MB is one frame.
 
 With --records, standard input is records, each a length in 4 big-endian bytes and
 then that many bytes. Each is sent as one frame as soon as it is whole.
@@ -41,6 +42,7 @@ then that many bytes. Each is sent as one frame as soon as it is whole.
 With --follow DIR, each file in DIR whose name has a number is sent as the frame of
 that number, such as tpc-000012.raw as frame 12, until the command is interrupted. Write
 a file under a name that begins with a dot or ends in .tmp or .part, and then rename it.
+One that is written under its own name is not sent.
 
 It ends once every frame is durable in the stream's buffer; "butterfly gaps" says
 when they are saved. Sending the same bytes again is harmless, so after an
@@ -49,10 +51,12 @@ interruption run the same command again.`,
 	}
 	first := cmd.Flags().Uint32("first", 0, "the first frame's number")
 	frameSize := cmd.Flags().String("frame-size", "50MB", "the `size` to cut standard input into")
+	vouched := cmd.Flags().Bool("short-last", false, "send the end of a pipe as a frame, even if it is shorter than the others")
 	wait := cmd.Flags().Duration("wait", 30*time.Second, "how long a frame may wait for room before it is recorded as lost")
 	records := cmd.Flags().Bool("records", false, "read length-prefixed records from standard input")
 	follow := cmd.Flags().String("follow", "", "send the files in this `directory`, and each new one")
 	cmd.MarkFlagsMutuallyExclusive("records", "follow", "frame-size")
+	cmd.MarkFlagsMutuallyExclusive("records", "follow", "short-last")
 	cmd.MarkFlagsMutuallyExclusive("follow", "first")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
 		cutAt, err := cluster.ParseSize(*frameSize)
@@ -71,13 +75,13 @@ interruption run the same command again.`,
 		return s.send(ctx, client.Name{Run: run, Stream: args[0]}, total, *wait, func(ctx context.Context) iter.Seq2[numbered, error] {
 			switch {
 			case *follow != "":
-				return followDirectory(ctx, *follow)
+				return followDirectory(ctx, *follow, s.notes)
 			case *records:
 				return number(*first, readRecords(interruptible(ctx, s.in)))
 			case len(files) == 0:
-				return number(*first, cut(interruptible(ctx, s.in), int64(cutAt)))
+				return number(*first, cut(ctx, interruptible(ctx, s.in), int64(cutAt), endingOf(s.in, cmd.Flags().Changed("frame-size"), *vouched)))
 			}
-			return number(*first, readFiles(files))
+			return number(*first, readFiles(ctx, files))
 		})
 	}))
 }

@@ -55,10 +55,40 @@ func totalSize(files []string) (total int64, err error) {
 	return total, nil
 }
 
-func readFiles(files []string) iter.Seq2[[]byte, error] {
+// readWhole reads a file, unless it changes meanwhile. A FIFO has no length, so its end is all there is to go by.
+func readWhole(ctx context.Context, path string) ([]byte, error) {
+	before, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if !before.Mode().IsRegular() {
+		return data, interrupted(ctx)
+	}
+	if after, err := os.Stat(path); err == nil && !unchanged(before, after) {
+		return nil, fmt.Errorf("%s is still being written, and was not sent", path)
+	}
+	return data, nil
+}
+
+func unchanged(before, now fs.FileInfo) bool {
+	return before != nil && before.Size() == now.Size() && before.ModTime().Equal(now.ModTime())
+}
+
+// interrupted says whether the end of a pipe came of Ctrl-C. That reaches the whole pipeline, so the writer may be gone a moment before this process hears of it.
+func interrupted(ctx context.Context) error {
+	const moment = 250 * time.Millisecond
+	clock.Sleep(ctx, moment)
+	return context.Cause(ctx)
+}
+
+func readFiles(ctx context.Context, files []string) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for _, file := range files {
-			if !yield(os.ReadFile(file)) {
+			if !yield(readWhole(ctx, file)) {
 				return
 			}
 		}
@@ -76,12 +106,47 @@ func interruptible(ctx context.Context, in io.Reader) io.Reader {
 	return r
 }
 
-// cut yields frames of the given size. The last may be shorter.
-func cut(r io.Reader, size int64) iter.Seq2[[]byte, error] {
+// An ending says when the bytes at the end of standard input are a frame, though they are fewer than the frame size.
+// A pipe ends in the same way whether its writer has finished or died, and a frame cannot be put right afterwards.
+type ending int
+
+const (
+	neverShort  ending = iota // the user has said how long a frame is
+	shortIfOnly               // no length was given, and the whole input is to be one frame
+	shortLast                 // the user vouches for it
+	endOfFile                 // the input is a file, whose length is known
+)
+
+func endingOf(in io.Reader, sizeGiven, vouched bool) ending {
+	if file, ok := in.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return endOfFile
+		}
+	}
+	switch {
+	case vouched:
+		return shortLast
+	case sizeGiven:
+		return neverShort
+	}
+	return shortIfOnly
+}
+
+// cut yields frames of the given size, and a shorter last one if the ending allows.
+func cut(ctx context.Context, r io.Reader, size int64, end ending) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		for {
+		for first := true; ; first = false {
 			data, err := io.ReadAll(io.LimitReader(r, size))
-			if len(data) == 0 && err == nil || !yield(data, err) {
+			switch {
+			case err != nil || int64(len(data)) == size:
+			case len(data) == 0:
+				return
+			case end == neverShort || end == shortIfOnly && !first:
+				err = fmt.Errorf("standard input ends after %d of a frame's %d bytes, which were not sent: if the last frame is meant to be shorter, send again with --short-last", len(data), size)
+			case end != endOfFile:
+				err = interrupted(ctx)
+			}
+			if !yield(data, err) || int64(len(data)) < size {
 				return
 			}
 		}
@@ -125,16 +190,41 @@ var (
 type follower struct {
 	dir        string
 	seen, sent map[uint32]fs.FileInfo
+	// inPlace has the names that were written to, and not renamed to since. Nothing says when such a file is whole.
+	// A name is true once the user has been told.
+	inPlace map[string]bool
+	writes  *writeWatch
+	notes   io.Writer
+}
+
+func newFollower(dir string, notes io.Writer) (*follower, error) {
+	writes, err := watchWrites(dir)
+	return &follower{dir: dir, sent: map[uint32]fs.FileInfo{}, inPlace: map[string]bool{}, writes: writes, notes: notes}, err
+}
+
+// read reads a file that is due, which may have waited long for its turn.
+func (f *follower) read(ctx context.Context, n uint32) ([]byte, error) {
+	path := filepath.Join(f.dir, f.sent[n].Name())
+	data, err := readWhole(ctx, path)
+	if now, statErr := os.Stat(path); err == nil && statErr == nil && !unchanged(f.sent[n], now) {
+		err = fmt.Errorf("%s is still being written, and was not sent", path)
+	}
+	return data, err
 }
 
 // followDirectory yields each file once. Numbers come from the files' names, so a command that is run again gives each the same.
-func followDirectory(ctx context.Context, dir string) iter.Seq2[numbered, error] {
+func followDirectory(ctx context.Context, dir string, notes io.Writer) iter.Seq2[numbered, error] {
 	return func(yield func(numbered, error) bool) {
-		f := follower{dir: dir, sent: map[uint32]fs.FileInfo{}}
+		f, err := newFollower(dir, notes)
+		if err != nil {
+			yield(numbered{}, err)
+			return
+		}
+		defer f.writes.close()
 		for {
 			due, err := f.look()
 			for _, n := range due {
-				data, err := os.ReadFile(filepath.Join(dir, f.sent[n].Name()))
+				data, err := f.read(ctx, n)
 				if !yield(numbered{n, data}, err) {
 					return
 				}
@@ -150,7 +240,8 @@ func followDirectory(ctx context.Context, dir string) iter.Seq2[numbered, error]
 	}
 }
 
-// look lists the frames that are due: those not yet sent whose files have not changed since the last look.
+// look lists the frames that are due. Their files were renamed into place, or were there from the start, and nobody is writing them.
+// Writes from another machine show only as a change between two looks, so a file must also be as it was at the last.
 func (f *follower) look() (due []uint32, _ error) {
 	entries, err := os.ReadDir(f.dir)
 	if err != nil {
@@ -179,15 +270,34 @@ func (f *follower) look() (due []uint32, _ error) {
 			return nil, err
 		}
 	}
-	same := func(a, b fs.FileInfo) bool { return a != nil && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime()) }
+	for n, info := range now {
+		if seen := f.seen[n]; seen != nil && os.SameFile(seen, info) && seen.Size() != info.Size() {
+			f.written(info.Name())
+		}
+	}
+	if err := f.writes.since(f.written, func(name string) { delete(f.inPlace, name) }); err != nil {
+		return nil, err
+	}
 	for _, n := range slices.Sorted(maps.Keys(now)) {
+		name := now[n].Name()
+		told, inPlace := f.inPlace[name]
 		switch sent := f.sent[n]; {
-		case sent != nil && !same(sent, now[n]):
+		case sent != nil && !unchanged(sent, now[n]):
 			return nil, fmt.Errorf("%s has changed since it was sent as frame %d, which cannot be changed: write each file under another name, and rename it when it is whole", now[n].Name(), n)
-		case sent == nil && same(f.seen[n], now[n]):
+		case sent != nil || told:
+		case inPlace:
+			f.inPlace[name] = true
+			fmt.Fprintf(f.notes, "Note: %s is not sent, since it is written under its own name, and nothing says when it is whole. When it is, rename it to %[1]s.tmp and back.\n", name)
+		case unchanged(f.seen[n], now[n]) && !openForWriting(filepath.Join(f.dir, name)):
 			f.sent[n], due = now[n], append(due, n)
 		}
 	}
 	f.seen = now
 	return due, nil
+}
+
+func (f *follower) written(name string) {
+	if _, known := f.inPlace[name]; !known {
+		f.inPlace[name] = false
+	}
 }

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"context"
 	"fmt"
-	"io/fs"
+	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestRecordsThatAreCutShortAreNotSent(t *testing.T) {
@@ -26,9 +30,100 @@ func TestRecordsThatAreCutShortAreNotSent(t *testing.T) {
 	}
 }
 
+func TestTheEndOfAPipeIsAFrameOnlyOnTheUsersWord(t *testing.T) {
+	for _, c := range []struct {
+		input string
+		end   ending
+		ctrlC bool
+		want  string
+	}{
+		{input: "aabb", end: neverShort, want: "aa bb "},
+		{input: "aab", end: neverShort, want: "aa error"},
+		{input: "a", end: neverShort, want: "error"},
+		{input: "aab", end: shortIfOnly, want: "aa error"},
+		{input: "a", end: shortIfOnly, want: "a "},
+		{input: "a", end: shortIfOnly, ctrlC: true, want: "error"},
+		{input: "aab", end: shortLast, want: "aa b "},
+		{input: "aab", end: shortLast, ctrlC: true, want: "aa error"},
+		{input: "aab", end: endOfFile, want: "aa b "},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			if c.ctrlC { // the writer has heard of it first
+				time.AfterFunc(10*time.Millisecond, cancel)
+			}
+			got := ""
+			for data, err := range cut(ctx, strings.NewReader(c.input), 2, c.end) {
+				if err != nil {
+					got += "error"
+					break
+				}
+				got += string(data) + " "
+			}
+			if got != c.want {
+				t.Errorf("%+v gives %q", c, got)
+			}
+		})
+	}
+}
+
+func following(t *testing.T, dir string) *follower {
+	f, err := newFollower(dir, io.Discard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(f.writes.close)
+	return f
+}
+
+func renameInto(dir, name, data string) {
+	os.WriteFile(filepath.Join(dir, ".new"), []byte(data), 0o600)
+	os.Rename(filepath.Join(dir, ".new"), filepath.Join(dir, name))
+}
+
+func TestAWritersPauseIsNotTheEndOfItsFile(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells of writes")
+	}
+	dir := t.TempDir()
+	begunBefore, err := os.Create(filepath.Join(dir, "0.raw"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	begunBefore.WriteString("half")
+	f := following(t, dir)
+	expect := func(want string) {
+		t.Helper()
+		var all []uint32
+		for range 3 {
+			due, err := f.look()
+			if all = append(all, due...); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if fmt.Sprint(all) != want {
+			t.Fatalf("%v are due, not %s", all, want)
+		}
+	}
+	os.WriteFile(filepath.Join(dir, "1.raw"), []byte("half"), 0o600)
+	os.WriteFile(filepath.Join(dir, "2.raw"), nil, 0o600)
+	expect("[]")
+	begunBefore.WriteString(" and half")
+	begunBefore.Close()
+	expect("[]")
+
+	os.Rename(filepath.Join(dir, "0.raw"), filepath.Join(dir, "0.raw.tmp"))
+	os.Rename(filepath.Join(dir, "0.raw.tmp"), filepath.Join(dir, "0.raw"))
+	renameInto(dir, "1.raw", "whole")
+	os.WriteFile(filepath.Join(dir, ".3"), []byte("whole"), 0o600)
+	os.Link(filepath.Join(dir, ".3"), filepath.Join(dir, "3.raw"))
+	expect("[0 1 3]")
+}
+
 func TestOnlyWholeFilesAreFollowed(t *testing.T) {
-	f := follower{dir: t.TempDir(), sent: map[uint32]fs.FileInfo{}}
-	write := func(name, data string) { os.WriteFile(filepath.Join(f.dir, name), []byte(data), 0o600) }
+	f := following(t, t.TempDir())
+	write := func(name, data string) { renameInto(f.dir, name, data) }
 	expect := func(want string) {
 		t.Helper()
 		if due, err := f.look(); !strings.Contains(fmt.Sprint(due, err), want) {
@@ -53,8 +148,8 @@ func TestAFileIsNotSentUnderAGuessedNumber(t *testing.T) {
 	for name, want := range map[string]string{
 		"run7.f0012.raw": "cannot tell", "12.f32": "cannot tell", "tpc.f12.raw": "cannot tell", "run7.frame0012.raw": "[12]",
 	} {
-		f := follower{dir: t.TempDir(), sent: map[uint32]fs.FileInfo{}}
-		os.WriteFile(filepath.Join(f.dir, name), []byte("a"), 0o600)
+		f := following(t, t.TempDir())
+		renameInto(f.dir, name, "a")
 		f.look()
 		if due, err := f.look(); !strings.Contains(fmt.Sprint(due, err), want) {
 			t.Errorf("%s gives %v and %v, not %s", name, due, err, want)

@@ -338,6 +338,9 @@ func parseUpload(r *http.Request, body io.Reader) (*upload, error) {
 	if err != nil {
 		return malformed(err)
 	}
+	if r.Header.Get("Content-Range") != "" {
+		return malformed(errors.New("a frame is sent whole, with no Content-Range; nothing was kept"))
+	}
 	u := &upload{key: key, size: r.ContentLength, closed: clock.Now(), body: body, adler: frame.NewAdler()}
 
 	u.spare = r.URL.Query().Get("spare") == "true"

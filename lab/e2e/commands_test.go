@@ -33,7 +33,7 @@ func TestARunFromStartToDeletion(t *testing.T) {
 	u.expect(0, "run start 7 --period 2s", "Run 7 is open")
 
 	piped := noise(3*frameSize + 1)
-	if o := u.pipe(piped, "send 7 s000 --frame-size 100KB"); o.code != 0 || !o.says("Frames 0-3 of s000") {
+	if o := u.pipe(piped, "send 7 s000 --frame-size 100KB --short-last"); o.code != 0 || !o.says("Frames 0-3 of s000") {
 		t.Fatal(o)
 	}
 	files := [][]byte{noise(1), noise(3_000_001), noise(4096)}

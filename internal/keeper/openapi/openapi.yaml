@@ -510,6 +510,7 @@ paths:
     put:
       operationId: sendFrame
       summary: Hand a frame to its stream's buffer. Keep it, and send it again, until the answer is 200 or 201
+      description: A frame is sent whole. A request with `Content-Range` gets 400.
       servers: [{url: "https://{buffer}", description: The stream's buffer, variables: {buffer: {default: "localhost:7001"}}}]
       security: [{token: [write]}]
       parameters:

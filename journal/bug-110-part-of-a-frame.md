@@ -1,0 +1,18 @@
+# Bug 110: part of a frame was saved as the frame
+
+**How it showed.** An independent review pressed Ctrl-C on a pipe into `send`, had a writer pause under `--follow`, and sent a PUT with `Content-Range`. Each time a part was saved, and the whole frame then got 409.
+
+**The cause.** The end of a pipe, a quarter of a second without a change, and the end of a request's body were each taken for the end of a frame.
+
+**The fix.**
+- Bytes at the end of a pipe that do not fill a frame are an error, unless the user gives `--short-last`. Without `--frame-size`, an input below 50 MB is still one frame. In those two cases, and for a FIFO, `send` waits a quarter of a second for a Ctrl-C that its writer heard first.
+- `--follow` hears from inotify which names were written to, and sends those only after a rename. It also waits while a file is open for writing. No file is sent that changes while it is read.
+- A PUT with `Content-Range` gets 400.
+
+The C++ and Python senders take a whole frame from memory, and send its length and checksum, so they have no such fault. A file's upload is named by its checksum.
+
+**The tests.** `TestTheEndOfAPipeIsAFrameOnlyOnTheUsersWord`, `TestAWritersPauseIsNotTheEndOfItsFile`, and the step "a part of a frame" in lab/e2e/input_test.go.
+
+**The cost.** A short last frame from a pipe needs the flag, and takes a quarter of a second longer. Files that are copied straight into a followed directory are no longer sent.
+
+**What is left.** A pipe cannot say that its writer failed, so one whose length nobody gave can still be cut short by that. `--follow` cannot see how a file was written before it started, or from another machine.
