@@ -25,6 +25,10 @@ const (
 	// because the run's number was used again. Those bytes were lost. The frame itself is not.
 	Rejected Reason = "rejected"
 
+	// Conflicted records that stores have had different bytes under a frame's name. Nothing need be lost,
+	// but the record outlasts the copies, so that losing one content cannot make the other pass for the only one.
+	Conflicted Reason = "conflicted"
+
 	// DestroyedSaved is Destroyed for a frame that was already saved, and is shown as that. Records have
 	// no order, so this is what tells it from a frame that was destroyed, sent again, and then saved.
 	DestroyedSaved Reason = "destroyed_saved"

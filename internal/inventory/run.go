@@ -40,6 +40,8 @@ type RunRecord struct {
 	Settled     bool   `cbor:"7,keyasint,omitempty"`
 	// Mixed says that an Early run has different bytes under one name: two runs have had its number, and are now one.
 	Mixed bool `cbor:"23,keyasint,omitempty"`
+	// Unheard are the stores that were silent when the run settled, in order. Their copies may never have been compared with the others.
+	Unheard []string `cbor:"31,keyasint,omitempty"`
 
 	// Deletion is a copy of the ledger's. Of two, the later stands.
 	Deletion Deletion `cbor:"15,keyasint,omitzero"`
@@ -49,6 +51,7 @@ type RunRecord struct {
 func (r RunRecord) Merge(o RunRecord) RunRecord {
 	r.Streams = union(r.Streams, o.Streams)
 	r.Layouts = union(r.Layouts, o.Layouts)
+	r.Unheard = union(r.Unheard, o.Unheard)
 	r.Sequence, r.Early = max(r.Sequence, o.Sequence), r.Early || o.Early
 	differ := r.Program != o.Program || r.Keys != o.Keys || !maps.Equal(r.Parameters, o.Parameters)
 	r.Disputed = r.Disputed || o.Disputed || r.Opened != 0 && o.Opened != 0 && differ
@@ -66,7 +69,7 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 
 // Equal reports whether two records say the same.
 func (r RunRecord) Equal(o RunRecord) bool {
-	return slices.Equal(r.Streams, o.Streams) && slices.Equal(r.Layouts, o.Layouts) &&
+	return slices.Equal(r.Streams, o.Streams) && slices.Equal(r.Layouts, o.Layouts) && slices.Equal(r.Unheard, o.Unheard) &&
 		r.Early == o.Early && r.Sequence == o.Sequence && r.Disputed == o.Disputed &&
 		compareOpenings(r, o) == 0 && compareEnds(r, o) == 0 && r.Deletion.compare(o.Deletion) == 0
 }

@@ -20,8 +20,8 @@ func (r RunRecord) Size() int {
 	for _, e := range slices.Concat(r.Deletion.Hidden, r.Deletion.Removed) {
 		size += 6*numberBytes + len(e.Stream) + rangeBytes*(len(e.Frames)+len(e.Doubled))
 	}
-	for _, stream := range r.Streams {
-		size += numberBytes + len(stream)
+	for _, name := range slices.Concat(r.Streams, r.Unheard) {
+		size += numberBytes + len(name)
 	}
 	for name, value := range r.Parameters {
 		size += 2*numberBytes + len(name) + len(value)

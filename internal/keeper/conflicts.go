@@ -2,94 +2,99 @@ package keeper
 
 import (
 	"context"
+	"maps"
+	"net/http"
 	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-// auditAfter is how long a series must have been still before its copies are compared.
-const auditAfter = 2 * time.Second
+// auditEvery lets new frames gather, so that two stores compare those of many streams in one message each.
+const auditEvery = 2 * time.Second
 
-// audit looks for different bytes under one name. Inventories name frames and not
-// their checksums, so a buffer that had forgotten a name, and took it a second time,
-// can leave two stores that seem to agree. Once a series is still, they compare digests.
+// audit carries out the auditor's comparisons.
 func (k *keeper) audit(ctx context.Context) {
-	for clock.Sleep(ctx, choreEvery) {
-		due := map[frame.Series][]catalog.Holder{}
+	for clock.Sleep(ctx, auditEvery) {
 		k.mu.Lock()
-		for name, changed := range k.audits {
-			if time.Since(changed) > auditAfter {
-				delete(k.audits, name)
-				due[name] = slices.DeleteFunc(slices.Clone(k.view.Holders(name)), func(h catalog.Holder) bool { return h.Role != cluster.Store })
-			}
-		}
+		comparisons := k.auditor.Plan()
 		k.mu.Unlock()
-
-		for name, holders := range due {
-			if err := k.compareAll(ctx, name, holders); err != nil {
+		for _, c := range comparisons {
+			k.tasks.Go(func() {
+				undone := k.compare(ctx, c)
 				k.mu.Lock()
-				k.audits[name] = time.Now()
-				k.mu.Unlock()
-			}
+				defer k.mu.Unlock()
+				k.auditor.Finished(c, undone)
+			})
 		}
 	}
 }
 
-// mayDiffer reports whether a series is worth an audit. One of a settled run is so only
-// if a buffer has taken a frame anew, or if it has a conflict, of which repair copies just one side,
-// or if the run is Early: what settled may then be an earlier use of its number, on disks that have come back since.
-// The caller holds mu.
-func (k *keeper) mayDiffer(name frame.Series) bool {
-	run, _ := k.view.Run(name.Run)
-	return name.Raw() && (!run.Settled || run.Early || slices.ContainsFunc(k.view.Holders(name), func(h catalog.Holder) bool {
-		return !h.Doubled.Empty() || h.Role == cluster.Buffer && !h.Good().Empty()
-	}))
-}
-
-// compareAll makes each of this site's holders compare with every other holder.
-func (k *keeper) compareAll(ctx context.Context, name frame.Series, holders []catalog.Holder) error {
-	for _, ours := range holders {
-		for _, other := range holders {
-			if ours.Location != k.Self.Location || ours.Draining || ours.Node == other.Node {
-				continue
-			}
-			for both := ours.Marked[frame.Primary].Intersect(other.Good()); !both.Empty(); {
-				page := both.Lowest(protocol.MaxSelection)
-				if err := k.compare(ctx, protocol.Selection{Series: name, Frames: page}, ours.Node, other.Node); err != nil {
-					return err
-				}
-				both = both.Minus(page)
-			}
+// compare has our store take whatever bytes the other has under the same names. It returns the frames that it could not finish.
+// Every conflict is recorded before any bytes are fetched, since that may take long.
+func (k *keeper) compare(ctx context.Context, c *repair.Comparison) (undone map[frame.Series]frame.Set) {
+	undone = map[frame.Series]frame.Set{}
+	var owed []frame.Copy
+	for _, batch := range protocol.Batch(c.Frames) {
+		copies, err := k.owed(ctx, c.Pair, batch)
+		if owed = append(owed, copies...); err != nil {
+			maps.Copy(undone, c.Frames)
+			break
 		}
 	}
-	return nil
+	for _, copy := range owed {
+		if name := copy.Key.Series(); k.takeOwed(ctx, c.Pair, copy) != nil {
+			undone[name] = undone[name].With(copy.Key.N)
+		}
+	}
+	return undone
 }
 
-// compare has one store take whatever bytes another has under the same names.
-// The store then has both, and reports the frame as doubled.
-func (k *keeper) compare(ctx context.Context, frames protocol.Selection, ours, other *cluster.Node) error {
-	mine, err := protocol.Digest.Call(ctx, k.Client, ours, frames)
+// owed finds the copies that the other store has and ours lacks, and records the conflicts among them.
+func (k *keeper) owed(ctx context.Context, pair repair.Pair, batch protocol.Selections) (owed []frame.Copy, _ error) {
+	mine, err := protocol.Digests.Call(ctx, k.Client, pair.Ours, batch)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if theirs, err := protocol.Digest.Call(ctx, k.Client, other, frames); err != nil || theirs == mine {
-		return err
-	}
-	copies, err := protocol.List.Call(ctx, k.Client, other, frames)
+	theirs, err := protocol.Digests.Call(ctx, k.Client, pair.Other, batch)
 	if err != nil {
+		return nil, err
+	}
+	for i, frames := range batch {
+		if i < min(len(mine), len(theirs)) && mine[i] == theirs[i] {
+			continue
+		}
+		ours, err := protocol.List.Call(ctx, k.Client, pair.Ours, frames)
+		if err != nil {
+			return owed, err
+		}
+		other, err := protocol.List.Call(ctx, k.Client, pair.Other, frames)
+		if err != nil {
+			return owed, err
+		}
+		lacking, conflicts := repair.Differences(ours, other)
+		k.change(func() { k.view.RecordConflicts(frames.Series, conflicts, clock.Now()) })
+		owed = append(owed, lacking...)
+	}
+	return owed, nil
+}
+
+// takeOwed has our store take a copy from the other. If it is full, any store of the site will do.
+func (k *keeper) takeOwed(ctx context.Context, pair repair.Pair, c frame.Copy) error {
+	take := protocol.TakeRequest{Key: c.Key, Sum: c.Sum, Size: c.Size, From: pair.Other.Name, Mark: frame.Primary, Rank: link.Late, Insist: true}
+	_, err := protocol.Take.Call(ctx, k.Client, pair.Ours, take)
+	if wire.Status(err) != http.StatusInsufficientStorage {
 		return err
 	}
-	for _, c := range copies {
-		take := protocol.TakeRequest{Key: c.Key, Sum: c.Sum, Size: c.Size, From: other.Name, Mark: frame.Primary, Rank: link.Backfill}
-		if _, err := protocol.Take.Call(ctx, k.Client, ours, take); err != nil {
-			return err
+	for _, store := range k.mailbox.upStores(slices.Clone(k.placement.Homes(k.Self.Location, c.Key))) {
+		if store != pair.Ours && err != nil {
+			_, err = protocol.Take.Call(ctx, k.Client, store, take)
 		}
 	}
-	return nil
+	return err
 }

@@ -155,7 +155,7 @@ func (k *keeper) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy)
 		}
 		copies, silent := k.find(r.Context(), protocol.StatRequest{Key: key, Reader: wire.Bearer(r)}, stores)
 		if i := slices.IndexFunc(copies, func(c found) bool { return wanted(c.Copy) }); i >= 0 {
-			return copies[i], nil
+			return copies[i], k.checkServed(r.Context(), copies[i], wanted)
 		}
 		if silent != nil && local {
 			return found{}, wire.Errorf(http.StatusServiceUnavailable, "a store that may have %s did not answer: %w", key, silent)
@@ -173,6 +173,23 @@ func (k *keeper) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy)
 		return found{}, wire.Errorf(http.StatusServiceUnavailable, "%s may exist, but %w", key, errUnderWay)
 	}
 	return found{}, whyAbsent(k.public(key), k.Self.Location, local, seen, lost)
+}
+
+// checkServed refuses a site's first copy of a conflict, if the other site has the bytes that are to be served instead. The audit is bringing them.
+func (k *keeper) checkServed(ctx context.Context, c found, wanted func(frame.Copy) bool) error {
+	k.mu.Lock()
+	conflict := k.view.Summary(c.Key.Series()).Conflicts.Has(c.Key.N)
+	k.mu.Unlock()
+	if !conflict {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+	defer cancel()
+	there, _ := k.find(ctx, protocol.StatRequest{Key: c.Key}, k.holders(c.Key, k.Config.OtherSite(c.store.Location)))
+	if i := slices.IndexFunc(there, func(o found) bool { return wanted(o.Copy) }); i >= 0 && there[i].Sum != c.Sum && there[i].Compare(c.Copy) < 0 {
+		return wire.Errorf(http.StatusServiceUnavailable, "%s has only the later of the contents that were sent as %s, and of the earlier, %w", c.store.Location, c.Key, errUnderWay)
+	}
+	return nil
 }
 
 // mayHaveMissed asks those who would know of a frame that this keeper has not heard of: the site's

@@ -82,6 +82,7 @@ type keeper struct {
 	mu      sync.Mutex
 	view    *catalog.View
 	planner *repair.Planner
+	auditor *repair.Auditor
 	peers   map[*cluster.Node]bool // whether each of the site's keepers is up
 	// peerLost is when one of them last went down.
 	peerLost time.Time
@@ -93,7 +94,6 @@ type keeper struct {
 	postAfter     time.Time
 	changedRuns   map[uint64]struct{}        // see postTasks
 	unknown       map[frame.Series]task.Wait // see overdue
-	audits        map[frame.Series]time.Time // when each series still to be audited last changed
 	graces        map[uint64]grace
 	members       []client.LedgerMember // as each was when last asked
 	runSummaries  map[uint64]runSummary
@@ -110,7 +110,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 		Node: n, life: ctx, placement: n.Config.Placement(), replan: make(chan struct{}, 1), paging: make(chan struct{}, maxPaging),
 		view: catalog.NewView(n.Config, n.Self.Location), awake: time.Now(), ticked: time.Now(),
 		peers: map[*cluster.Node]bool{n.Self: true}, mailbox: newMailbox(), census: catalog.NewCensus(n.Config),
-		recorder: newRecorder(), unposted: map[frame.Series]struct{}{}, audits: map[frame.Series]time.Time{},
+		recorder: newRecorder(), unposted: map[frame.Series]struct{}{},
 		runSummaries: map[uint64]runSummary{}, catalogs: map[uint64]*catalogSnapshot{}, graces: map[uint64]grace{},
 		beginning: make(chan struct{}, 1), gathering: semaphore.NewWeighted(maxGathered),
 		changedRuns: map[uint64]struct{}{}, unknown: map[frame.Series]task.Wait{},
@@ -128,6 +128,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 		return err
 	}
 	k.planner = repair.NewPlanner(k.view, k.Config, processing{k})
+	k.auditor = repair.NewAuditor(k.view)
 
 	boot := protocol.NewBoot()
 	protocol.ServeHello(ctx, n.Server, func() (uint64, <-chan struct{}) { return boot, nil })
@@ -179,9 +180,7 @@ func (k *keeper) change(apply func()) {
 		if k.mine(name) {
 			k.planner.Changed(name)
 			k.mustRecord(name)
-			if k.mayDiffer(name) {
-				k.audits[name] = time.Now()
-			}
+			k.auditor.Changed(name)
 		}
 	}
 	news := k.post()

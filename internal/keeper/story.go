@@ -81,7 +81,7 @@ func (k *keeper) state(key frame.Key) (state, why string) {
 	switch {
 	case s.BeyondEnd.Has(key.N) && s.Saved.Has(key.N):
 		return client.Saved, fmt.Sprintf("beyond the run's end at %d frames, so it is kept but not processed", s.Known)
-	case s.Doubled.Has(key.N) && s.Saved.Has(key.N):
+	case s.Conflicts.Has(key.N) && s.Saved.Has(key.N):
 		return client.Saved, "different bytes were sent under this name: all are kept, and the earliest are served"
 	case s.Saved.Has(key.N) && owed == "":
 		return client.Saved, ""

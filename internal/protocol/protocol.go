@@ -10,7 +10,7 @@
 //	keeper         buffer store   ReadRun  your record of one run, which I am about to change
 //	keeper         buffer store   Stat     the copies of one key, and from a store a ticket to read them
 //	keeper store   store          List     the copies of many keys
-//	keeper         store          Digest   a checksum of what List would say
+//	keeper         store          Digests  checksums of what List would say, for several selections
 //	keeper         store          Decide   the ledger has named these outputs' winners
 //	keeper         store          Drop     these extra copies may have become needless
 //	keeper         store          BackUp   keep this backup of the ledger
@@ -27,6 +27,8 @@ package protocol
 
 import (
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -47,7 +49,7 @@ var (
 	Survey  = method[uint64, []inventory.Extent]("survey", cluster.Keeper)
 	Stat    = method[StatRequest, Stated]("stat", cluster.Keeper)
 	List    = method[Selection, []frame.Copy]("list", cluster.Keeper, cluster.Store)
-	Digest  = method[Selection, frame.Sum]("digest", cluster.Keeper)
+	Digests = method[Selections, []frame.Sum]("digests", cluster.Keeper)
 	Decide  = method[[]frame.Copy, Done]("decide", cluster.Keeper)
 	Drop    = method[DropRequest, Done]("drop", cluster.Keeper)
 	BackUp  = wire.Method[Backup, Done]{Name: "back-up", Callers: []cluster.Role{cluster.Keeper}, Limit: maxBackups}
@@ -184,6 +186,40 @@ func (s Selection) Check() error {
 		return errors.New("too many frames in one selection")
 	}
 	return s.Series.Check()
+}
+
+// Selections are several, which together are no larger than one may be.
+type Selections []Selection
+
+// Check refuses malformed or oversized selections.
+func (all Selections) Check() error {
+	frames := 0
+	for _, s := range all {
+		if err := s.Check(); err != nil {
+			return err
+		}
+		frames += max(s.Frames.Len(), 1)
+	}
+	if frames > MaxSelection {
+		return errors.New("too many frames in the selections")
+	}
+	return nil
+}
+
+// Batch cuts frames of several series into as few messages as their size allows.
+func Batch(frames map[frame.Series]frame.Set) (batches []Selections) {
+	room := 0
+	for _, name := range slices.SortedFunc(maps.Keys(frames), frame.Series.Compare) {
+		for left := frames[name]; !left.Empty(); {
+			if room == 0 {
+				batches, room = append(batches, nil), MaxSelection
+			}
+			page, last := left.Lowest(room), &batches[len(batches)-1]
+			*last = append(*last, Selection{Series: name, Frames: page})
+			left, room = left.Minus(page), room-page.Len()
+		}
+	}
+	return batches
 }
 
 // A DropRequest suggests that a store drop copies. The store asks the two

@@ -95,7 +95,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.Take.Serve(n.Server, s.take)
 	protocol.Stat.Serve(n.Server, s.stat)
 	protocol.List.Serve(n.Server, s.list)
-	protocol.Digest.Serve(n.Server, s.digest)
+	protocol.Digests.Serve(n.Server, s.digests)
 	protocol.Decide.Serve(n.Server, s.decide)
 	protocol.Drop.Serve(n.Server, s.drop)
 	protocol.BackUp.Serve(n.Server, s.putBackup)
@@ -216,13 +216,19 @@ func (s *store) list(_ context.Context, _ wire.Peer, req protocol.Selection) ([]
 	return copies, err
 }
 
-func (s *store) digest(_ context.Context, _ wire.Peer, req protocol.Selection) (frame.Sum, error) {
-	copies, err := s.storage.Disk.Select(req.Series, req.Frames)
-	sums := make([]byte, 0, len(copies)*len(frame.Sum{}))
-	for _, c := range copies {
-		sums = append(sums, c.Sum[:]...)
+func (s *store) digests(_ context.Context, _ wire.Peer, req protocol.Selections) (digests []frame.Sum, _ error) {
+	for _, selection := range req {
+		copies, err := s.storage.Disk.Select(selection.Series, selection.Frames)
+		if err != nil {
+			return nil, err
+		}
+		sums := make([]byte, 0, len(copies)*len(frame.Sum{}))
+		for _, c := range copies {
+			sums = append(sums, c.Sum[:]...)
+		}
+		digests = append(digests, frame.SumOf(sums))
 	}
-	return frame.SumOf(sums), err
+	return digests, nil
 }
 
 func (s *store) gauges() inventory.Gauges {

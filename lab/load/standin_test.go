@@ -116,7 +116,9 @@ func (s *standIn) start(b *testing.B, config *cluster.Config) {
 	protocol.Stat.Serve(n.Server, func(_ context.Context, _ wire.Peer, req protocol.StatRequest) (protocol.Stated, error) {
 		return protocol.Stated{Copies: []frame.Copy{{Key: req.Key, Mark: frame.Primary}}}, nil
 	})
-	protocol.Digest.Serve(n.Server, func(context.Context, wire.Peer, protocol.Selection) (frame.Sum, error) { return frame.Sum{}, nil })
+	protocol.Digests.Serve(n.Server, func(_ context.Context, _ wire.Peer, req protocol.Selections) ([]frame.Sum, error) {
+		return make([]frame.Sum, len(req)), nil
+	})
 	protocol.Take.Serve(n.Server, s.take)
 	protocol.Decide.Serve(n.Server, func(_ context.Context, _ wire.Peer, winners []frame.Copy) (protocol.Done, error) {
 		for _, c := range winners {

@@ -110,6 +110,7 @@ func (v *View) Conclude(now, wall time.Time) {
 		if s.tentative == nil {
 			s.tentative = &tentative{}
 		}
+		v.RecordConflicts(s.name, v.summary(s.name, s).Doubled, wall)
 		v.concludeSaved(now, stores, s)
 		v.concludeLost(now, wall, stores, s)
 		if catchingUp && !v.storesRecall(s) {
@@ -119,6 +120,16 @@ func (v *View) Conclude(now, wall time.Time) {
 		}
 		return !s.toConfirm
 	})
+}
+
+// RecordConflicts records that different bytes have been found under some frames' names.
+func (v *View) RecordConflicts(name frame.Series, frames frame.Set, wall time.Time) {
+	if frames.Empty() || !name.Raw() {
+		return
+	}
+	if frames = frames.Minus(v.series(name).record.Lost(inventory.Conflicted)); !frames.Empty() {
+		v.merge(name, inventory.Record{Losses: inventory.Losses(frames, inventory.Conflicted, wall)})
+	}
 }
 
 // concludeSaved records as saved the frames that stores of both sites have listed a second time.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/timing"
@@ -79,15 +80,28 @@ func (v *View) Longest(id uint64) (frames uint32) {
 // BeginAndSettleRuns begins the runs whose first frames have been seen, and marks those that have settled or are Mixed.
 func (v *View) BeginAndSettleRuns(early bool) {
 	for _, id := range v.Runs() {
-		doubled := func(name frame.Series) bool { return !v.Summary(name).Doubled.Empty() }
+		doubled := func(name frame.Series) bool { return !v.Summary(name).Conflicts.Empty() }
 		switch record := v.Begun(id, early); {
 		case record.Early && !record.Mixed && slices.ContainsFunc(v.Series(id, ""), doubled):
 			v.MergeRun(id, record.AsMixed())
 		case !record.Settled:
-			record.Settled = v.Settled(id)
+			if record.Settled = v.Settled(id); record.Settled {
+				record.Unheard = v.unheardStores()
+			}
 			v.MergeRun(id, record)
 		}
 	}
+}
+
+// unheardStores names, in order, the stores that cannot now say all that they have.
+func (v *View) unheardStores() (names []string) {
+	for _, s := range v.sources {
+		if s.Role == cluster.Store && (!s.Up || len(s.Gauges.DisksOut) > 0) {
+			names = append(names, s.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // Late is, by stream, the frames of a deleted run that its deletion does not name.

@@ -21,7 +21,10 @@ type Summary struct {
 	Here     frame.Set // at a store of this site that is answering
 	There    frame.Set // at the other site, when last heard
 	InBuffer frame.Set // in the buffer, when last heard
-	Doubled  frame.Set // with different bytes under one name
+	Twice    frame.Set // at two stores of one site
+	Doubled  frame.Set // with different bytes under one name on one machine, when last heard
+	// Conflicts is the frames that are Doubled, or have ever been found with different bytes.
+	Conflicts frame.Set
 	// BeyondEnd is the frames from Known on that were sent all the same. They are kept like any other,
 	// and may be in the sets above, but are no part of the run unless its end is corrected.
 	BeyondEnd frame.Set
@@ -71,6 +74,7 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 		}
 	}
 	exists = sum.Here.Union(sum.There).Union(sum.InBuffer).Union(exists)
+	sum.Twice, sum.Conflicts = twice, sum.Doubled.Union(v.Record(name).Lost(inventory.Conflicted))
 	sum.MeanSize = bytes / max(copies, 1)
 
 	if v.purged(name.Run) { // nothing more is owed to it, and nothing is said of its late frames but where they are
@@ -182,7 +186,7 @@ func (s *Summary) Catalog(name string) client.StreamCatalog {
 		Stream: name, Known: s.Known,
 		SavedPrefix: min(s.Saved.Prefix(), s.Known), SettledPrefix: min(s.Saved.Union(s.Lost).Prefix(), s.Known),
 		Unsaved: unsaved.sorted(), Missing: missing.sorted(),
-		Conflicts: s.Doubled, BeyondEnd: s.BeyondEnd, Rejected: s.Rejected,
+		Conflicts: s.Conflicts, BeyondEnd: s.BeyondEnd, Rejected: s.Rejected,
 	}
 }
 

@@ -71,6 +71,9 @@ type Source struct {
 	held, stale int
 }
 
+// Boot names the life in which the source last spoke.
+func (s *Source) Boot() uint64 { return s.boot }
+
 type run struct {
 	record        inventory.RunRecord
 	recordVersion uint64 // rises when the record changes

@@ -6,7 +6,7 @@
 //
 // A Planner turns those needs into requests, within a budget for each kind (planner.go), and chooses
 // each request's source and target (requests.go). rules.go has the checks that a store makes for itself
-// before it changes or deletes a copy.
+// before it changes or deletes a copy. All that goes by frames' names, and an Auditor (audit.go) sees to it that the bytes agree too.
 package repair
 
 import (

@@ -1,0 +1,23 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// Bug 102: a conflict was listed only while one store had both contents, so it went with that store's disk.
+func TestAConflictOutlastsItsCopies(t *testing.T) {
+	s := newScene(t)
+	both := frame.Holding{Doubled: frame.SetOf(0)}
+	both.Marked[frame.Primary] = frame.SetOf(0)
+	s.nodes["r0"].Hold(stream, both)
+	s.has("c0", frame.Primary, 0)
+	s.after(3, "known 1")
+	s.wipe("r0")
+	s.View = NewView(s.config, s.site)
+	s.after(3, "known 1")
+	if conflicts := s.Stream(stream).Conflicts; len(conflicts) != 1 {
+		t.Errorf("the catalog lists the conflicts %v", conflicts)
+	}
+}

@@ -1,0 +1,89 @@
+package repair
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
+
+// taken is a stream of a run that can settle.
+var taken = frame.Series{Run: 1, Stream: "s"}
+
+// compares expects these comparisons and no others to begin now.
+func (s *story) compares(a *Auditor, want ...string) []*Comparison {
+	s.Helper()
+	for _, name := range s.view.Changed() {
+		a.Changed(name)
+	}
+	var got []string
+	comparisons := a.Plan()
+	for _, c := range comparisons {
+		got = append(got, fmt.Sprint(c.Ours.Name, " ", c.Other.Name, " ", c.Frames[taken]))
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		s.Fatalf("the comparisons are %q, want %q", got, want)
+	}
+	return comparisons
+}
+
+func TestEachCopyOfALiveStreamIsComparedOnce(t *testing.T) {
+	s := newStory(t)
+	a := NewAuditor(s.view)
+	s.has("r0", taken, frame.Primary, 0)
+	s.has("c0", taken, frame.Primary, 0)
+	first := s.compares(a, "r0 c0 0")[0]
+	s.has("r0", taken, frame.Primary, 0, 1)
+	s.has("c0", taken, frame.Primary, 0, 1)
+	s.compares(a)
+	a.Finished(first, nil)
+	failed := s.compares(a, "r0 c0 1")[0]
+	a.Finished(failed, failed.Frames)
+	a.Finished(s.compares(a, "r0 c0 1")[0], nil)
+	s.compares(a)
+
+	// A store that has restarted may have another disk.
+	s.view.Hear(s.now, s.source("c0"), inventory.Update{Boot: 2, Entries: []inventory.Entry{{Series: taken, Holding: *s.view.Holders(taken)[0].Holding}}})
+	s.compares(a, "r0 c0 0-1")
+}
+
+func TestASilentStoreHoldsUpOnlyItsOwnComparisons(t *testing.T) {
+	s := newStory(t)
+	a := NewAuditor(s.view)
+	s.has("r0", taken, frame.Primary, 0, 1)
+	s.has("c0", taken, frame.Primary, 0)
+	s.has("c1", taken, frame.Extra, 1)
+	s.view.Miss(s.now, s.source("c0"))
+	s.compares(a, "r0 c1 1")
+	s.has("c0", taken, frame.Primary, 0)
+	s.compares(a, "r0 c0 0")
+}
+
+func TestANewKeeperComparesASettledRunOnlyIfItMayNotHaveBeen(t *testing.T) {
+	for name, test := range map[string]struct {
+		before func(*story)
+		want   []string
+	}{
+		"all was compared":    {func(*story) {}, nil},
+		"a store was silent":  {func(s *story) { s.view.Miss(s.now, s.source("c0")) }, []string{"r0 c0 0"}},
+		"a site has it twice": {func(s *story) { s.has("r1", taken, frame.Extra, 0) }, []string{"r0 c0 0", "r0 r1 0"}},
+		"it has a conflict":   {func(s *story) { s.view.RecordConflicts(taken, frame.SetOf(0), s.now) }, []string{"r0 c0 0"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			s.view.Hear(s.now, s.source("r0"), inventory.Update{Boot: 1, Entries: []inventory.Entry{{Series: taken, Record: inventory.Record{Saved: frame.SetOf(0)}}}})
+			s.view.MergeRun(taken.Run, inventory.RunRecord{Ended: true, Frames: 1})
+			test.before(s)
+			s.view.BeginAndSettleRuns(false)
+			if run, _ := s.view.Run(taken.Run); !run.Settled {
+				t.Fatal("the run has not settled")
+			}
+			s.has("r0", taken, frame.Primary, 0)
+			s.has("c0", taken, frame.Primary, 0)
+			s.view.Conclude(s.now, s.now)
+			s.compares(NewAuditor(s.view), test.want...)
+		})
+	}
+}
