@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
@@ -52,6 +53,8 @@ type buffer struct {
 
 	// recalled is closed once a keeper has said what became of earlier frames, or has had its chance.
 	recalled chan struct{}
+	// informed is set once a keeper at each site has said so. A name that the buffer has not heard of is then new.
+	informed atomic.Bool
 
 	mu       sync.Mutex
 	custody  *custody.Custody

@@ -104,6 +104,7 @@ func (b *buffer) recall(ctx context.Context) {
 		})
 	}
 	sites.Wait()
+	b.informed.Store(ctx.Err() == nil)
 	done()
 }
 
@@ -113,21 +114,27 @@ type past struct {
 	// kept says that their bytes are here or at a store, and lost that they have a
 	// loss record. With a site or its keepers away, it may be neither.
 	kept, lost bool
+	// doubt is the flags for the origin of a frame that is now taken under the name.
+	doubt frame.Origin
 }
 
 func (b *buffer) earlier(ctx context.Context, key frame.Key) (past, error) {
 	copies, err := b.storage.Disk.Stat(key)
 	if err != nil || slices.ContainsFunc(copies, func(c frame.Copy) bool { return c.Mark != frame.Released }) {
-		return past{copies: copies, kept: true}, err
+		return past{copies: copies, kept: true, doubt: frame.Unvouched | frame.Again}, err
 	}
 	if !clock.Await(ctx, b.recalled) {
 		return past{}, ctx.Err()
 	}
+	var doubt frame.Origin
+	if !b.informed.Load() { // read first, since the records come before it
+		doubt = frame.Unvouched
+	}
 	if len(copies) == 0 && !b.storage.Record(key.Series()).Seen.Has(key.N) {
-		return past{}, nil
+		return past{doubt: doubt}, nil
 	}
 	atSites, lost := b.lookup(ctx, key)
-	return past{copies: append(copies, atSites...), kept: len(atSites) > 0, lost: lost}, nil
+	return past{copies: append(copies, atSites...), kept: len(atSites) > 0, lost: lost, doubt: frame.Unvouched | frame.Again}, nil
 }
 
 // lookup asks every keeper for a frame's copies, and goes by the first that knows.

@@ -32,6 +32,7 @@ type upload struct {
 	wait     time.Duration
 	spare    bool // the sender can send it again at any time, so it gives way to the detector's frames and is never lost
 	closed   time.Time
+	origin   frame.Origin
 	reserved int64 // room that must be given back, unless the frame takes it
 
 	body    io.Reader
@@ -128,6 +129,7 @@ func (b *buffer) enter(ctx context.Context, key frame.Key) (leave func(), err er
 // receive makes a new frame durable, or compares a repeat with what came before.
 func (b *buffer) receive(ctx context.Context, u *upload) (status int, sum frame.Sum, err error) {
 	past, err := b.earlier(ctx, u.key)
+	u.origin = frame.OriginIn(b.storage.Boot()) | past.doubt
 	// The names of a deleted run are free again. The new frame must not pass for the old, whatever the clock has done.
 	run := b.storage.Run(u.key.Run)
 	past.copies = slices.DeleteFunc(past.copies, run.Deletion.Names)
@@ -204,7 +206,7 @@ func (b *buffer) commit(u *upload, writer *disk.ArrayWriter) (frame.Sum, error) 
 	}
 	b.mu.Unlock()
 	closed := u.closed.UnixMilli()
-	copy, err := writer.Commit(frame.Copy{Adler: u.adler.Sum32(), Closed: closed, Mark: mark})
+	copy, err := writer.Commit(frame.Copy{Adler: u.adler.Sum32(), Closed: closed, Mark: mark, Origin: u.origin})
 	// The disk may have had these very bytes, from a run that is deleted. They are now the new frame's.
 	again := err == nil && copy.Closed != closed
 	if again {

@@ -63,7 +63,7 @@ func (b *buffer) relay(ctx context.Context, u *upload, head []byte, earlier []fr
 	r := &relayed{data: data.Bytes(), released: make(chan struct{})}
 	r.copy = frame.Copy{
 		Key: u.key, Sum: frame.SumOf(r.data), Adler: u.adler.Sum32(), Size: int64(len(r.data)),
-		Closed: u.closed.UnixMilli(), Mark: frame.Unpinned,
+		Closed: u.closed.UnixMilli(), Mark: frame.Unpinned, Origin: u.origin,
 	}
 	if err := u.judge(err, r.copy.Sum, earlier); err != nil {
 		return r.copy.Sum, err

@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/optional"
 )
 
 // pageFrames weighs the cost of reading one page, some 6 kB, against the
@@ -57,14 +58,24 @@ type entry struct {
 	Closed int64
 	Mark   frame.Mark
 	At     extent // zero once Released
+	Origin frame.Origin
+}
+
+type plainEntry entry
+
+func (e entry) MarshalCBOR() ([]byte, error) { return optional.Marshal(plainEntry(e), e.Origin == 0) }
+
+func (e *entry) UnmarshalCBOR(data []byte) error {
+	*e = entry{}
+	return optional.Unmarshal(data, (*plainEntry)(e), 8)
 }
 
 func entryOf(c frame.Copy, at extent) entry {
-	return entry{N: c.Key.N, Sum: c.Sum, Adler: c.Adler, Size: c.Size, Closed: c.Closed, Mark: c.Mark, At: at}
+	return entry{N: c.Key.N, Sum: c.Sum, Adler: c.Adler, Size: c.Size, Closed: c.Closed, Mark: c.Mark, At: at, Origin: c.Origin}
 }
 
 func (e entry) copy(s frame.Series) frame.Copy {
-	return frame.Copy{Key: s.At(e.N), Sum: e.Sum, Adler: e.Adler, Size: e.Size, Closed: e.Closed, Mark: e.Mark}
+	return frame.Copy{Key: s.At(e.N), Sum: e.Sum, Adler: e.Adler, Size: e.Size, Closed: e.Closed, Mark: e.Mark, Origin: e.Origin}
 }
 
 func (e entry) hasBytes() bool { return e.At.File != 0 }
@@ -78,7 +89,7 @@ func (e entry) compare(o entry) int {
 	if e.N != o.N {
 		return cmp.Compare(e.N, o.N)
 	}
-	return cmp.Or(cmp.Compare(e.Closed, o.Closed), bytes.Compare(e.Sum[:], o.Sum[:]))
+	return cmp.Or(e.Origin.Compare(o.Origin), cmp.Compare(e.Closed, o.Closed), bytes.Compare(e.Sum[:], o.Sum[:]))
 }
 
 // within copies out the entries of some frames.

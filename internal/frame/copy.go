@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/halcyon-daq/butterfly/internal/optional"
 )
 
 // A Sum is the checksum of a frame or an output. Key.Hasher says of which kind.
@@ -95,12 +97,34 @@ type Copy struct {
 	Size   int64
 	Closed int64 // when the bytes entered, in Unix milliseconds
 	Mark   Mark
+	Origin Origin
+}
+
+type plainCopy Copy
+
+// MarshalCBOR leaves out an origin of 0.
+func (c Copy) MarshalCBOR() ([]byte, error) { return optional.Marshal(plainCopy(c), c.Origin == 0) }
+
+// UnmarshalCBOR reads a copy with an origin or without.
+func (c *Copy) UnmarshalCBOR(data []byte) error {
+	*c = Copy{}
+	return optional.Unmarshal(data, (*plainCopy)(c), 7)
 }
 
 // Compare puts first the bytes that entered first. Those are the ones served
-// when a frame's name was used twice.
+// when a frame's name was used twice. The times decide only between contents
+// that their origins do not tell apart, and that no store has put in order with After.
 func (c Copy) Compare(o Copy) int {
-	return cmp.Or(cmp.Compare(c.Closed, o.Closed), bytes.Compare(c.Sum[:], o.Sum[:]))
+	return cmp.Or(c.Origin.Compare(o.Origin), cmp.Compare(c.Closed, o.Closed), bytes.Compare(c.Sum[:], o.Sum[:]))
+}
+
+// After is the copy, changed as little as it must be to come after another.
+func (c Copy) After(o Copy) Copy {
+	c.Origin |= o.Origin & Unvouched
+	if c.Compare(o) < 0 {
+		c.Closed = o.Closed + 1
+	}
+	return c
 }
 
 // A Holding is what one machine has of one series.

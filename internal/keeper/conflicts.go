@@ -55,7 +55,7 @@ func (k *keeper) compare(ctx context.Context, c *repair.Comparison) (undone map[
 	return undone
 }
 
-// owed finds the copies that the other store has and ours lacks, and records the conflicts among them.
+// owed finds the copies that our store is to take, and records the conflicts among them.
 func (k *keeper) owed(ctx context.Context, pair repair.Pair, batch protocol.Selections) (owed []frame.Copy, _ error) {
 	mine, err := protocol.Digests.Call(ctx, k.Client, pair.Ours, batch)
 	if err != nil {
@@ -86,7 +86,7 @@ func (k *keeper) owed(ctx context.Context, pair repair.Pair, batch protocol.Sele
 
 // takeOwed has our store take a copy from the other. If it is full, any store of the site will do.
 func (k *keeper) takeOwed(ctx context.Context, pair repair.Pair, c frame.Copy) error {
-	take := protocol.TakeRequest{Key: c.Key, Sum: c.Sum, Size: c.Size, From: pair.Other.Name, Mark: frame.Primary, Rank: link.Late, Insist: true}
+	take := protocol.TakeRequest{Key: c.Key, Sum: c.Sum, Size: c.Size, From: pair.Other.Name, Mark: frame.Primary, Rank: link.Late, Insist: true, Closed: c.Closed}
 	_, err := protocol.Take.Call(ctx, k.Client, pair.Ours, take)
 	if wire.Status(err) != http.StatusInsufficientStorage {
 		return err

@@ -139,7 +139,7 @@ func (s *store) keep(c frame.Copy, body io.Reader) error {
 	if _, err := writer.ReadFrom(io.TeeReader(body, adler)); err != nil {
 		return storage.Explain(c.Key, err)
 	}
-	c.Adler, c.Closed = adler.Sum32(), clock.Now().UnixMilli()
+	c.Adler, c.Closed, c.Origin = adler.Sum32(), clock.Now().UnixMilli(), 0
 	_, err = commit(writer, c)
 	return err
 }

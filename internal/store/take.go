@@ -163,7 +163,23 @@ func (s *store) fetch(ctx context.Context, t *turn, from *cluster.Node, req prot
 	}
 	defer p.writer.Abort()
 	p.source.Mark = req.Mark
+	if from.Role == cluster.Buffer {
+		if p.source, err = s.last(p.source); err != nil {
+			return frame.Copy{}, err
+		}
+	}
 	return commit(p.writer, p.source)
+}
+
+// last puts bytes that come from their buffer after any others that the store has under their name, whatever the buffer's clock said.
+func (s *store) last(c frame.Copy) (frame.Copy, error) {
+	others, err := s.storage.Disk.Stat(c.Key)
+	for _, other := range others {
+		if !s.storage.Run(c.Key.Run).Deletion.Names(other) {
+			c = c.After(other)
+		}
+	}
+	return c, err
 }
 
 // fetchNearby reads the rest of a copy from a store of this site, in one request.

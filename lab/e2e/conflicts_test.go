@@ -3,9 +3,13 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -18,25 +22,49 @@ func (s *shift) dataNodes(site string) []*cluster.Node {
 	return slices.Concat(s.Config.Select(site, cluster.Store), s.Config.Select(site, cluster.Keeper))
 }
 
+// replaceBuffer gives the buffer an empty disk, and a clock that is off by the given time.
+func (s *shift) replaceBuffer(skew time.Duration) {
+	buffer, offset := s.Config.Select("", cluster.Buffer)[0], filepath.Join(s.t.TempDir(), "clock")
+	must(0, os.WriteFile(offset, []byte(skew.String()), 0o600))
+	s.destroy(buffer)
+	s.Wrap = func(_ *cluster.Node, cmd *exec.Cmd) { cmd.Env = append(cmd.Environ(), clock.OffsetFileEnv+"="+offset) }
+	s.start(buffer)
+	s.Wrap = nil
+}
+
+// awaitServed waits until both sites list frame 0 of s000 in run 2 as a conflict, and serve the given bytes.
+func (s *shift) awaitServed(first []byte) {
+	for _, site := range s.Config.Sites {
+		s.eventually(0, "where 2 s000 0 --site "+site, "all are kept")
+		until(s.t, func() error {
+			if s.pipe(nil, "get 2 s000 0 --local --site "+site).out != string(first) {
+				return fmt.Errorf("%s does not serve the bytes that were saved first", site)
+			}
+			return nil
+		})
+	}
+}
+
 // sendApart leaves each site with other bytes as frame 0 of s000 in run 2. Ridgeway has those that were saved first, and is down.
-func (s *shift) sendApart() (first, second []byte) {
-	buffer := s.Config.Select("", cluster.Buffer)[0]
+// The buffer's machine is replaced in between, by one whose clock is off by the given time.
+func (s *shift) sendApart(skew time.Duration) (first, second []byte) {
 	s.expect(0, "run start 2")
 	s.kill(s.dataNodes(local.Corbel)...)
 	first = s.send(2, "s000", 0, 1)
 	s.eventually(0, "where 2 s000 0 --site ridgeway", "is saved")
 	s.kill(s.dataNodes(local.Ridgeway)...)
-	s.destroy(buffer)
-	s.start(append(s.dataNodes(local.Corbel), buffer)...)
+	s.replaceBuffer(skew)
+	s.start(s.dataNodes(local.Corbel)...)
 	second = s.send(2, "s000", 0, 1)
 	s.eventually(0, "get 2 s000 0 --local --site corbel")
 	return first, second
 }
 
 // Bug 102: checksums were compared only once a stream had been still for two seconds.
+// Bug 103: the bytes with the earlier time were served, whichever were saved first.
 func TestBothContentsOfANameReachBothSitesWhileTheRunIsLive(t *testing.T) {
 	s := newShift(t, leanShape())
-	first, second := s.sendApart()
+	first, second := s.sendApart(-5 * time.Minute)
 
 	var detector sync.WaitGroup
 	live, stop := context.WithCancel(t.Context())
@@ -50,13 +78,19 @@ func TestBothContentsOfANameReachBothSitesWhileTheRunIsLive(t *testing.T) {
 	s.start(s.dataNodes(local.Ridgeway)...)
 	s.awaitAtBothSites(2, "s000", 0, first)
 	s.awaitAtBothSites(2, "s000", 0, second)
-	for _, site := range s.Config.Sites {
-		s.eventually(0, "where 2 s000 0 --site "+site, "all are kept")
-		until(t, func() error {
-			if s.pipe(nil, "get 2 s000 0 --local --site "+site).out != string(first) {
-				return fmt.Errorf("%s does not serve the bytes that were saved first", site)
-			}
-			return nil
-		})
-	}
+	s.awaitServed(first)
+}
+
+// Bug 103. Neither life of the buffer can vouch for the name, so only the stores know which bytes came first.
+func TestBytesFromASlowClockDoNotDisplaceWhatAStoreHas(t *testing.T) {
+	s := newShift(t, leanShape())
+	keepers := s.Config.Select("", cluster.Keeper)
+	s.kill(keepers...)
+	s.replaceBuffer(0)
+	first := s.send(2, "s000", 0, 1)
+	s.awaitAtBothSites(2, "s000", 0, first)
+	s.replaceBuffer(-5 * time.Minute)
+	s.awaitAtBothSites(2, "s000", 0, s.send(2, "s000", 0, 1))
+	s.start(keepers...)
+	s.awaitServed(first)
 }

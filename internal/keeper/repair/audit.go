@@ -134,22 +134,31 @@ func (a *Auditor) Finished(c *Comparison, undone map[frame.Series]frame.Set) {
 	}
 }
 
-// Differences compares two stores' lists of the same frames. It returns the copies that
-// the other has and ours lacks, and the frames under which the two have more than one content.
-func Differences(ours, other []frame.Copy) (lacking []frame.Copy, conflicts frame.Set) {
+// Differences compares two stores' lists of the same frames, each in its order. It returns the frames under which
+// the two have more than one content, and the copies that ours is to take: those that it lacks, and those that it must put later
+// than it has them. The same bytes can enter twice, so two stores can have the same contents in different orders.
+func Differences(ours, other []frame.Copy) (owed []frame.Copy, conflicts frame.Set) {
 	has := map[uint32][]frame.Copy{}
 	for _, c := range ours {
 		has[c.Key.N] = append(has[c.Key.N], c)
 	}
-	for _, c := range other {
+	for i, c := range other {
 		own := has[c.Key.N]
-		if slices.ContainsFunc(own, func(o frame.Copy) bool { return o.Sum != c.Sum }) {
-			conflicts = conflicts.With(c.Key.N)
-		}
 		// A store that has just lost a frame gets it back by repair, which may choose another home.
-		if len(own) > 0 && !slices.ContainsFunc(own, func(o frame.Copy) bool { return o.Sum == c.Sum }) {
-			lacking = append(lacking, c)
+		if !slices.ContainsFunc(own, func(o frame.Copy) bool { return o.Sum != c.Sum }) {
+			continue
+		}
+		conflicts = conflicts.With(c.Key.N)
+		same := slices.IndexFunc(own, func(o frame.Copy) bool { return o.Sum == c.Sum })
+		served := i == 0 || other[i-1].Key != c.Key
+		switch {
+		case same < 0:
+			owed = append(owed, c)
+		case served && c.Compare(own[0]) < 0:
+			for _, later := range own[:same] {
+				owed = append(owed, later.After(own[same]))
+			}
 		}
 	}
-	return lacking, conflicts
+	return owed, conflicts
 }

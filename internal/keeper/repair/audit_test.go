@@ -87,3 +87,17 @@ func TestANewKeeperComparesASettledRunOnlyIfItMayNotHaveBeen(t *testing.T) {
 		})
 	}
 }
+
+// The first bytes were sent once more after the second, so one store has them with a later time.
+func TestStoresWithTheSameContentsComeToServeTheSame(t *testing.T) {
+	at := func(data string, closed int64) frame.Copy {
+		return frame.Copy{Key: taken.At(0), Sum: frame.SumOf([]byte(data)), Closed: closed, Origin: frame.Unvouched}
+	}
+	right, wrong := []frame.Copy{at("first", 1), at("second", 2)}, []frame.Copy{at("second", 2), at("first", 3)}
+	if owed, _ := Differences(wrong, right); !slices.Equal(owed, []frame.Copy{at("second", 4)}) {
+		t.Errorf("the store that serves the second bytes is to take %v", owed)
+	}
+	if owed, conflicts := Differences(right, wrong); len(owed) > 0 || !conflicts.Has(0) {
+		t.Errorf("the store that serves the first bytes is to take %v, and has the conflicts %s", owed, conflicts)
+	}
+}
