@@ -2,9 +2,11 @@ package inventory
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/optional"
 )
 
 // A Deletion is the state of a run's deletion. Only the ledger changes it, one step at a time.
@@ -28,7 +30,7 @@ type Deletion struct {
 }
 
 // An Extent names the frames of a stream that machines had when they were asked. A name can be used
-// again, and a checksum for each frame would not fit the ledger, so it also says when they closed.
+// again, and a checksum for each frame would not fit the ledger, so it also says in which life of their buffer they entered, and when.
 type Extent struct {
 	_      struct{} `cbor:",toarray"`
 	Stream string
@@ -37,6 +39,59 @@ type Extent struct {
 	Doubled frame.Set
 	// First and Last are the least and the greatest Closed of the copies.
 	First, Last int64
+	// Intakes divides the frames by their origins, in order. It is nil in a deletion from before copies had any.
+	Intakes []Intake
+}
+
+// An Intake is the frames of which a copy with one frame.Origin.Intake was seen.
+type Intake struct {
+	_      struct{} `cbor:",toarray"`
+	Origin frame.Origin
+	Frames frame.Set
+}
+
+type plainExtent Extent
+
+// MarshalCBOR leaves out Intakes that are nil.
+func (e Extent) MarshalCBOR() ([]byte, error) {
+	return optional.Marshal(plainExtent(e), e.Intakes == nil)
+}
+
+// UnmarshalCBOR reads an extent with Intakes or without.
+func (e *Extent) UnmarshalCBOR(data []byte) error {
+	*e = Extent{}
+	return optional.Unmarshal(data, (*plainExtent)(e), 6)
+}
+
+// ExtentOf names exactly some copies of one stream, which are in the order of their frames.
+func ExtentOf(stream string, copies []frame.Copy) Extent {
+	e, intakes := Extent{Stream: stream}, map[frame.Origin]frame.Set{}
+	for i, c := range copies {
+		if i == 0 {
+			e.First, e.Last = c.Closed, c.Closed
+		} else if before := copies[i-1]; before.Key == c.Key && before.Sum != c.Sum {
+			e.Doubled = extend(e.Doubled, c.Key.N)
+		}
+		e.Frames, e.First, e.Last = extend(e.Frames, c.Key.N), min(e.First, c.Closed), max(e.Last, c.Closed)
+		intakes[c.Origin.Intake()] = extend(intakes[c.Origin.Intake()], c.Key.N)
+	}
+	e.Intakes = sortedIntakes(intakes)
+	return e
+}
+
+// extend adds a frame to a set that has no later one, and that nobody else has.
+func extend(s frame.Set, n uint32) frame.Set {
+	if s.End() > n {
+		return s
+	}
+	return frame.Extend(s, frame.Range{From: n, To: n + 1})
+}
+
+func sortedIntakes(byOrigin map[frame.Origin]frame.Set) (intakes []Intake) {
+	for _, origin := range slices.Sorted(maps.Keys(byOrigin)) {
+		intakes = append(intakes, Intake{Origin: origin, Frames: byOrigin[origin]})
+	}
+	return intakes
 }
 
 // Join is the extent of both, which are of the same stream.
@@ -46,12 +101,23 @@ func (e Extent) Join(o Extent) Extent {
 	}
 	e.Frames, e.Doubled = e.Frames.Union(o.Frames), e.Doubled.Union(o.Doubled)
 	e.First, e.Last = min(e.First, o.First), max(e.Last, o.Last)
+	intakes := map[frame.Origin]frame.Set{}
+	for _, in := range slices.Concat(e.Intakes, o.Intakes) {
+		intakes[in.Origin] = intakes[in.Origin].Union(in.Frames)
+	}
+	e.Intakes = sortedIntakes(intakes)
 	return e
 }
 
+// spans reports whether the extent has a frame's name, and the time at which it closed.
+func (e Extent) spans(key frame.Key, closed int64) bool {
+	return e.Stream == key.Stream && e.Frames.Has(key.N) && e.First <= closed && closed <= e.Last
+}
+
 func named(extents []Extent, c frame.Copy) bool {
+	seen := func(in Intake) bool { return in.Origin == c.Origin.Intake() && in.Frames.Has(c.Key.N) }
 	return slices.ContainsFunc(extents, func(e Extent) bool {
-		return e.Stream == c.Key.Stream && e.Frames.Has(c.Key.N) && e.First <= c.Closed && c.Closed <= e.Last
+		return e.spans(c.Key, c.Closed) && (e.Intakes == nil || slices.ContainsFunc(e.Intakes, seen))
 	})
 }
 
@@ -78,9 +144,11 @@ func (d Deletion) Removes(c frame.Copy) bool {
 func (d Deletion) Names(c frame.Copy) bool { return named(d.Hidden, c) || named(d.Removed, c) }
 
 // ClosedApart is the time at which a new frame closes, or the first after it at which the deletion does not name the frame.
+// Its origin is not enough: a disk that has the same bytes from before keeps them with the origin that they had.
 func (d Deletion) ClosedApart(key frame.Key, closed int64) int64 {
-	for _, e := range slices.Concat(d.Removed, d.Hidden) {
-		if e.Stream == key.Stream && d.Names(frame.Copy{Key: key, Closed: closed}) {
+	extents := slices.Concat(d.Removed, d.Hidden)
+	for _, e := range extents {
+		if e.Stream == key.Stream && slices.ContainsFunc(extents, func(o Extent) bool { return o.spans(key, closed) }) {
 			closed = max(closed, e.Last+1)
 		}
 	}

@@ -19,6 +19,9 @@ func (r RunRecord) Size() int {
 	size := fixedBytes + len(r.Program) + numberBytes*len(r.Layouts)
 	for _, e := range slices.Concat(r.Deletion.Hidden, r.Deletion.Removed) {
 		size += 6*numberBytes + len(e.Stream) + rangeBytes*(len(e.Frames)+len(e.Doubled))
+		for _, in := range e.Intakes {
+			size += 3*numberBytes + rangeBytes*len(in.Frames)
+		}
 	}
 	for _, name := range slices.Concat(r.Streams, r.Unheard) {
 		size += numberBytes + len(name)

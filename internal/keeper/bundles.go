@@ -141,23 +141,18 @@ func (k *keeper) gather(ctx context.Context, name frame.Series, r frame.Range, u
 }
 
 // distinct keeps one copy of each frame's different bytes, the served ones first. Its extent covers all the copies.
-func distinct(stream string, copies []frame.Copy) (kept []frame.Copy, e inventory.Extent) {
+func distinct(stream string, copies []frame.Copy) (kept []frame.Copy, _ inventory.Extent) {
 	slices.SortFunc(copies, func(a, b frame.Copy) int { return cmp.Or(cmp.Compare(a.Key.N, b.Key.N), a.Compare(b)) })
-	e.Stream = stream
 	first := 0 // in kept, of the present frame
 	for i, c := range copies {
-		if i == 0 {
-			e.First = c.Closed
+		if i == 0 || copies[i-1].Key != c.Key {
+			first = len(kept)
 		}
-		e.First, e.Last = min(e.First, c.Closed), max(e.Last, c.Closed)
-		switch one := (frame.Range{From: c.Key.N, To: c.Key.N + 1}); {
-		case i == 0 || copies[i-1].Key != c.Key:
-			first, kept, e.Frames = len(kept), append(kept, c), frame.Extend(e.Frames, one)
-		case !slices.ContainsFunc(kept[first:], func(o frame.Copy) bool { return o.Sum == c.Sum }):
-			kept, e.Doubled = append(kept, c), e.Doubled.With(c.Key.N)
+		if !slices.ContainsFunc(kept[first:], func(o frame.Copy) bool { return o.Sum == c.Sum }) {
+			kept = append(kept, c)
 		}
 	}
-	return kept, e
+	return kept, inventory.ExtentOf(stream, copies)
 }
 
 // losses lists the lost frames in a range. Neighbours with one reason are joined, since two sites may have recorded them in different pieces.

@@ -11,7 +11,6 @@ import (
 
 // survey says which frames of a run the disks have, for a deletion to name.
 func (h *Host) survey(run uint64) (extents []inventory.Extent, _ error) {
-	byClose := func(a, b frame.Copy) int { return cmp.Compare(a.Closed, b.Closed) }
 	for s, holding := range h.Disk.Holdings() {
 		if s.Run != run || !s.Raw() {
 			continue
@@ -21,10 +20,7 @@ func (h *Host) survey(run uint64) (extents []inventory.Extent, _ error) {
 			return nil, err
 		}
 		if len(copies) > 0 {
-			extents = append(extents, inventory.Extent{
-				Stream: s.Stream, Frames: holding.All(), Doubled: holding.Doubled,
-				First: slices.MinFunc(copies, byClose).Closed, Last: slices.MaxFunc(copies, byClose).Closed,
-			})
+			extents = append(extents, inventory.ExtentOf(s.Stream, copies))
 		}
 	}
 	return extents, nil

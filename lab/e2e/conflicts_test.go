@@ -94,3 +94,23 @@ func TestBytesFromASlowClockDoNotDisplaceWhatAStoreHas(t *testing.T) {
 	s.start(keepers...)
 	s.awaitServed(first)
 }
+
+// Bug 115: a deletion knew frames only by their names, and by a span of closing times.
+func TestADeletionSparesOtherBytesUnderANameThatItSaw(t *testing.T) {
+	s := newShift(t, leanShape())
+	s.expect(0, "run start 2")
+	s.awaitAtBothSites(2, "s000", 1, s.send(2, "s000", 1, 1)) // so that the span begins before both contents
+	first, _ := s.sendApart(0)
+	s.eventually(0, "run end 2 --frames 2 --site corbel")
+	s.eventually(0, "run delete 2 --force --site corbel")
+	s.expect(0, "run delete 2 --now --site corbel")
+
+	s.start(s.dataNodes(local.Ridgeway)...)
+	until(t, func() error {
+		if run, err := s.client.At(local.Ridgeway).Run(t.Context(), 2); err != nil || !run.Purged {
+			return fmt.Errorf("the purge has not reached ridgeway: %+v, %v", run, err)
+		}
+		return nil
+	})
+	s.awaitAtBothSites(2, "s000", 0, first)
+}
