@@ -31,6 +31,9 @@ type farm struct {
 	Stalled map[string]string         // why a pass cannot go on, by stallKey
 	Census  dispatch.Census
 	Conduct dispatch.Conduct
+	// Keeper says whose answer this is, and Misses what it cannot reach.
+	Keeper string
+	Misses []string
 
 	votes          map[string]dispatch.Vote // by program
 	quick, sitting []string                 // see Conduct.Named
@@ -41,6 +44,7 @@ func stallKey(run uint64, pass string) string { return fmt.Sprint(run, "/", pass
 func (k *keeper) ownFarm() farm {
 	own := farm{Workers: map[string]client.Workers{k.Self.Location: k.dispatcher.Workers()}, Stalled: map[string]string{}, Census: k.dispatcher.Census()}
 	own.Conduct = k.dispatcher.Conduct()
+	own.Keeper, own.Misses = k.Self.Name, k.ownMisses()
 	for _, run := range slices.Backward(k.resultDB.Runs()) {
 		for _, pass := range k.resultDB.Passes(run) {
 			fits := len(own.Stalled) < maxStalled || pass.Name == frame.Prompt
@@ -81,7 +85,8 @@ func (k *keeper) takeCensus(ctx context.Context) {
 	for clock.Sleep(ctx, choreEvery) {
 		last, all := k.farm.Load(), k.noFarm()
 		asking, cancel := context.WithTimeout(ctx, censusWait)
-		for _, f := range append(askAll(asking, k.Client, census, others, struct{}{}), k.ownFarm()) {
+		farms := append(askAll(asking, k.Client, census, others, struct{}{}), k.ownFarm())
+		for _, f := range farms {
 			all.add(f)
 		}
 		cancel()
@@ -90,6 +95,7 @@ func (k *keeper) takeCensus(ctx context.Context) {
 		}
 		all.quick, all.sitting = all.Conduct.Named()
 		k.farm.Store(all)
+		k.compareMisses(farms)
 	}
 }
 

@@ -8,7 +8,7 @@
 // cannot be read are made again (redo.go). Package health sums it all up for people.
 // routes.go lists the requests that clients can make.
 //
-// A site's keepers are equals. They share out the streams to save effort, but all that they do is
+// A site's keepers are equals. They share out the streams to save effort (share.go), but all that they do is
 // safe to do twice. A keeper needs no disk: after a restart it hears everything again from the
 // stores and the ledger, and answers nobody until it has.
 package keeper
@@ -65,6 +65,7 @@ type keeper struct {
 	gathering    *semaphore.Weighted // see maxGathered
 	mailbox      *mailbox
 	keepers      atomic.Pointer[[]*cluster.Node] // those of the site that are up; changed under mu
+	shares       atomic.Pointer[[]bool]          // see misses.shares; changed under mu
 	outputLosses atomic.Pointer[[]uint64]        // the view's, so that listing results seldom needs mu
 	replacements atomic.Pointer[replacements]
 	urgent       atomic.Pointer[[]uint64] // runs; see dispatch.Urgent
@@ -86,6 +87,9 @@ type keeper struct {
 	peers   map[*cluster.Node]bool // whether each of the site's keepers is up
 	// peerLost is when one of them last went down.
 	peerLost time.Time
+	// Only takeCensus changes these. reachedAlike is when the site's keepers last all reached the same machines.
+	misses       misses
+	reachedAlike time.Time
 	// awake is when the keeper started, or woke from a pause. It answers nobody
 	// until it has asked every buffer and store since.
 	awake, ticked time.Time
@@ -108,7 +112,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	group, ctx := errgroup.WithContext(ctx)
 	k := &keeper{
 		Node: n, life: ctx, placement: n.Config.Placement(), replan: make(chan struct{}, 1), paging: make(chan struct{}, maxPaging),
-		view: catalog.NewView(n.Config, n.Self.Location), awake: time.Now(), ticked: time.Now(),
+		view: catalog.NewView(n.Config, n.Self.Location), reachedAlike: time.Now(), awake: time.Now(), ticked: time.Now(),
 		peers: map[*cluster.Node]bool{n.Self: true}, mailbox: newMailbox(), census: catalog.NewCensus(n.Config),
 		recorder: newRecorder(), unposted: map[frame.Series]struct{}{},
 		runSummaries: map[uint64]runSummary{}, catalogs: map[uint64]*catalogSnapshot{}, graces: map[uint64]grace{},
@@ -116,6 +120,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 		changedRuns: map[uint64]struct{}{}, unknown: map[frame.Series]task.Wait{},
 	}
 	k.keepers.Store(&[]*cluster.Node{n.Self})
+	k.shares.Store(&[]bool{true})
 	k.outputLosses.Store(new([]uint64))
 	k.replacements.Store(&replacements{})
 	k.urgent.Store(new([]uint64))
@@ -190,12 +195,6 @@ func (k *keeper) change(apply func()) {
 	}
 }
 
-// mine reports whether this keeper looks after a series.
-func (k *keeper) mine(name frame.Series) bool {
-	keepers := *k.keepers.Load()
-	return keepers[k.placement.Index(name.Stream)%len(keepers)] == k.Self
-}
-
 // peerIs notes whether another of the site's keepers is up, and shares the streams out again if that has changed.
 func (k *keeper) peerIs(peer *cluster.Node, up bool) {
 	k.change(func() {
@@ -206,8 +205,7 @@ func (k *keeper) peerIs(peer *cluster.Node, up bool) {
 			}
 			keepers := slices.DeleteFunc(k.Config.Select(k.Self.Location, cluster.Keeper), func(n *cluster.Node) bool { return !k.peers[n] })
 			k.keepers.Store(&keepers)
-			k.planner.Keepers(len(keepers))
-			k.view.ChangeAll()
+			k.shareOut()
 		}
 	})
 }

@@ -103,7 +103,7 @@ func (k *keeper) note(ctx context.Context, to *cluster.Node, records inventory.R
 func (k *keeper) spreadRuns(ctx context.Context) {
 	for clock.Sleep(ctx, choreEvery) {
 		k.change(func() {
-			if !k.current() || (*k.keepers.Load())[0] != k.Self {
+			if !k.current() || !k.mindsRuns() {
 				return
 			}
 			k.view.BeginAndSettleRuns(k.incarnation() == inventory.NoIncarnation)

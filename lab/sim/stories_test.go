@@ -244,3 +244,18 @@ func TestKeepersThatCannotReachEachOtherDifferByThreeSecondsAtMost(t *testing.T)
 	setup.Faults = []Fault{{At: 2 * time.Second, For: 2 * time.Minute, Kind: Estrange, Role: cluster.Keeper}}
 	measure(t, setup)
 }
+
+// The keeper used to keep its share of the streams, and nobody else had their frames fetched.
+func TestAKeeperWithoutARouteHoldsUpNoRepair(t *testing.T) {
+	t.Parallel()
+	setup := Halcyon(2.5, 45*time.Second).Part(10)
+	setup.Buffers, setup.Streams, setup.Stores, setup.Keepers, setup.Settle = 1, 2, 2, 2, 10*time.Minute
+	setup.Faults = []Fault{
+		{At: 2 * time.Second, For: 48 * time.Second, Kind: Cut, Location: Sites[1]},
+		{At: 49 * time.Second, For: 2 * time.Minute, Kind: Estrange, Location: Sites[0], Role: cluster.Store},
+		{At: 49 * time.Second, For: 2 * time.Minute, Kind: Estrange, Location: Sites[1], Role: cluster.Keeper, Index: []int{1}},
+	}
+	if f := measure(t, setup); f.PeakHeld == 0 || f.CatchUp == 0 || f.CatchUp > time.Minute {
+		t.Errorf("with %d frames held, Corbel took %s to catch up", f.PeakHeld, f.CatchUp)
+	}
+}
