@@ -52,6 +52,48 @@ func TestABufferDeliversTheFramesOfAStreamThatHasMovedAway(t *testing.T) {
 	s.eventually(0, "status", "2 of 2 buffers 0 B")
 }
 
+// The buffer is the second location of frames that are saved, and so not buffered.
+func TestABufferIsDrainedOnlyOnceBothSitesHaveItsPins(t *testing.T) {
+	shape := leanShape()
+	shape.Buffers = 2
+	s := newOperator(t, shape)
+	buffers, corbel := s.Config.Select("", cluster.Buffer), s.Config.Select("corbel", cluster.Store)
+	const status = "status --site ridgeway"
+	s.kill(corbel...)
+	s.take(1, 3)
+	s.eventually(0, status, "6 of 6 recent frames saved")
+
+	s.edit(func(*cluster.Config) { buffers[0].Streams, buffers[1].Streams = nil, []string{"s000", "s001"} })
+	keepers := s.Config.Select("ridgeway", cluster.Keeper)
+	s.kill(append(keepers, buffers...)...)
+	s.start(append(keepers, buffers...)...)
+	s.eventually(0, status, buffers[0].Name+" is draining")
+	s.kill(buffers[0])
+	s.eventually(0, status, "WARNING: Saved frames are in one location only", "3 saved frames")
+	s.start(append(corbel, buffers[0])...)
+	s.eventually(0, status, buffers[0].Name+" is drained, and may be removed", "Data is safe", "Both sites are up to date")
+}
+
+func TestTheVerdictsCoverARunThatIsNoLongerRecent(t *testing.T) {
+	s := newOperator(t, leanShape())
+	ridgeway, corbel := s.Config.Select("ridgeway", cluster.Store), s.Config.Select("corbel", cluster.Store)
+	const status = "status --site ridgeway"
+	s.take(1, 2)
+	s.expect(0, "run end 1 --frames 2")
+	s.eventually(0, "verify 1", "4 frames and 4 outputs")
+	for _, run := range []string{"2", "3", "4"} {
+		s.expect(0, "run start "+run)
+		s.expect(0, "run end "+run+" --frames 0")
+	}
+	s.eventually(0, status, "1 of 1 buffers 0 B", "Both sites are up to date")
+
+	s.destroy(append(corbel, ridgeway...)...)
+	s.start(ridgeway...)
+	s.eventually(0, status, "No machine that answers has 4 saved frames")
+	s.start(corbel...)
+	s.eventually(0, status, "ALARM: Frames have just been lost", "Run 1 has lost 4 frames")
+}
+
 func TestAnEmptiedSiteGivesNoCatalogUntilItHearsAnotherLocation(t *testing.T) {
 	s := &shift{user: newUser(t, leanShape())}
 	o, corbel := s.outsider(), s.Info().Sites["corbel"][0]
