@@ -41,7 +41,7 @@ type Config struct {
 	PinShare float64 `yaml:"pin_share"`
 	// FileShare is the share of a store at which it takes no new files.
 	FileShare float64 `yaml:"file_share"`
-	// MountCheck makes buffers and stores use only data directories that are mount points.
+	// MountCheck makes buffers and stores use only data directories that are mount points, and keeps ledger members off the root filesystem.
 	MountCheck bool `yaml:"mount_check"`
 	// Deadline is how long after its close a frame's prompt result is due.
 	Deadline time.Duration `yaml:"deadline,omitempty"`

@@ -70,6 +70,23 @@ func checkMounted(root *os.Root) error {
 	return err
 }
 
+// checkOffRoot is checkMounted for a ledger member, whose directory may lie inside a mount point and need not exist yet.
+// On the root filesystem it would begin empty, and its votes and commits would be hidden when the disk is mounted.
+func checkOffRoot(path string) error {
+	root, err := os.Stat("/")
+	if err != nil {
+		return err
+	}
+	dir, err := os.Stat(path)
+	if above := filepath.Dir(path); errors.Is(err, fs.ErrNotExist) && above != path {
+		return checkOffRoot(above)
+	}
+	if err == nil && dir.Sys().(*syscall.Stat_t).Dev == root.Sys().(*syscall.Stat_t).Dev {
+		return fmt.Errorf("%s is on the root filesystem: %w; mount the disk and restart the node, or set `mount_check: false`", path, disk.ErrNotMounted)
+	}
+	return err
+}
+
 // lock takes the directory itself, since a lock file could be deleted under its holder.
 func lock(dir *os.File) error {
 	for start := time.Now(); time.Since(start) < lockWait; time.Sleep(lockWait / 100) {

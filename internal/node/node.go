@@ -72,6 +72,11 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 	if n.Self.Role == cluster.Buffer || n.Self.Role == cluster.Store {
 		n.ClaimDisk = revocations.OnDisk(n.claimDisk)
 	} else if n.Self.Dir != "" {
+		if n.Self.Role == cluster.Ledger && config.MountCheck {
+			if err := checkOffRoot(n.Self.Dir); err != nil {
+				return err
+			}
+		}
 		dir, err := statefile.OpenDir(n.Self.Dir)
 		if err != nil {
 			return err

@@ -6,12 +6,16 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/disk"
 )
 
 func TestWhatEveryNodeServes(t *testing.T) {
@@ -64,5 +68,23 @@ func TestWhatEveryNodeServes(t *testing.T) {
 	stop()
 	if err := <-done; err != nil {
 		t.Errorf("being told to stop is no failure: %v", err)
+	}
+}
+
+func TestALedgerMemberDoesNotBeginWhereItsDiskShouldBe(t *testing.T) {
+	c, err := local.Prepare(t.TempDir(), local.DefaultShape(), "unused")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Stop()
+	member := c.Config.Select("", cluster.Ledger)[0]
+	member.Dir, c.Config.MountCheck = "/"+filepath.Base(filepath.Dir(t.TempDir())), true
+	defer os.RemoveAll(member.Dir)
+	err = Run(t.Context(), System, c.Config, member.Name, func(context.Context, *Node) error { return nil })
+	if _, made := os.Stat(member.Dir); !errors.Is(err, disk.ErrNotMounted) || made == nil {
+		t.Errorf("got %v, and made its directory: %t", err, made == nil)
+	}
+	if err := checkOffRoot("/dev/ledger/not-yet-made"); err != nil {
+		t.Errorf("inside a mount point: %v", err)
 	}
 }

@@ -1,0 +1,14 @@
+# Bug 703: a store at the wrong site, and a ledger member whose disk is not mounted
+
+**The ledger member is mended.** It made its directory on the root filesystem and began empty, and what it wrote there was hidden when the disk was mounted. With `mount_check`, a member now refuses a
+directory on the root filesystem, and writes nothing. `TestALedgerMemberDoesNotBeginWhereItsDiskShouldBe` failed before. The cost is that a member which is meant to live on the root filesystem needs `mount_check: false`.
+A disk that should be mounted inside another disk is not checked.
+
+**The store is still open.** lab/known/frames/store_listed_at_the_wrong_site.py loses saved frames with one location. That script runs exactly as it would if the store stood at Corbel, up to the moment of the loss: every file and every
+message is the same. So nothing that Butterfly has can tell the two apart. We considered these:
+
+- The certificate and the data directory name a location, but for a new store both come from the same line of the cluster file.
+- Round trips would tell sites that are far apart. But sites may be close, as they are in every rehearsal, and a busy store is as slow as a far one. Refusing stores on that guess would cost frames.
+- A second statement of the location, such as each site's networks in the cluster file, would catch a single slip. That is a new key which every site must fill in, and it was not built.
+
+The procedure for adding a store now asks for its location to be checked. That is no fix.
