@@ -100,19 +100,22 @@ func (c *Census) quorum(of ...inventory.Incarnation) bool {
 }
 
 // Bootstrap begins a new incarnation, named by the random number, if the cluster is new. It is if a quorum
-// has none, nobody is known to have one, and both sites have answered: a site that is silent may have the
+// has none, nobody is known to have one, and half of each site's stores have answered: a site that is mostly silent may have the
 // only copy of all that the others have lost. Only one keeper may call it, so that only one incarnation is begun.
 func (c *Census) Bootstrap(random uint64) {
-	sites := map[string]bool{}
-	for n, i := range c.said {
-		if i != inventory.NoIncarnation {
+	silentLead := map[string]int{} // by site: its silent stores, less those that have answered
+	for _, n := range c.sources {
+		switch i, answered := c.said[n]; {
+		case i != inventory.NoIncarnation:
 			return
-		}
-		if n.Role == cluster.Store {
-			sites[n.Location] = true
+		case n.Role == cluster.Store && answered:
+			silentLead[n.Location]--
+		case n.Role == cluster.Store:
+			silentLead[n.Location]++
 		}
 	}
-	if c.chosen == inventory.NoIncarnation && c.quorum(inventory.NoIncarnation) && c.allTried() && len(sites) == 2 {
+	maps.DeleteFunc(silentLead, func(_ string, by int) bool { return by <= 0 })
+	if c.chosen == inventory.NoIncarnation && c.quorum(inventory.NoIncarnation) && c.allTried() && len(silentLead) == 0 {
 		c.chosen = max(inventory.Incarnation(random), inventory.MixedIncarnations+1)
 		c.count()
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
@@ -51,6 +52,25 @@ func TestTheCensusFindsTodaysIncarnation(t *testing.T) {
 		}
 		if got != story.want {
 			t.Errorf("%s: the census %s, want: %s", story.name, got, story.want)
+		}
+	}
+}
+
+// The readout and Ridgeway have lost their disks, and so has one store of three at Corbel. The other two, which have all that is left, start last.
+func TestASitesSurvivorsAreWaitedFor(t *testing.T) {
+	config := newScene(t).config
+	config.Nodes = append(config.Nodes, &cluster.Node{Name: "c2", Role: cluster.Store, Location: config.Node("c0").Location})
+	c, survivors := NewCensus(config), config.Select(config.Node("c0").Location, cluster.Store)[1:]
+	for _, name := range []string{"buffer", "r0", "r1", "c0"} {
+		c.Hear(config.Node(name), inventory.NoIncarnation)
+	}
+	for _, n := range survivors {
+		c.Miss(n)
+	}
+	c.Bootstrap(9)
+	for _, n := range survivors {
+		if c.Hear(n, 5); c.Foreign(n) {
+			t.Errorf("%s is taken for a store from before a wipe", n.Name)
 		}
 	}
 }

@@ -1,0 +1,15 @@
+# Bug 704: a disaster is taken for a wipe, or a wipe for a disaster
+
+**How it showed.** It was read from the documents, and has two halves.
+
+**Survivors are set aside.** A new incarnation was drawn once most machines of two locations, and any one store of each site, had answered with empty disks.
+So if the readout, Ridgeway and one store at Corbel were lost, and Corbel's other stores started last, all that was left was set aside.
+Now half of each site's stores must have answered. `TestASitesSurvivorsAreWaitedFor` shows it. It costs no availability, since frames are saved without an incarnation, and a new ledger waits for every store anyway.
+
+That leaves the case in which half the stores of both sites are empty. To wait for every store would only move the harm: a wipe that missed one machine would then bring all the old runs back.
+The survivor of such a disaster and the machine that missed a wipe have the same bytes, and so have all the others, so no rule on the disks can serve both. The data is kept, and [operations](../docs/operations.md) says how to put it back.
+
+**An old run joins today's.** If a whole site missed a wipe that kept the name, its frames fill the gaps of today's run of that number, and its deletion applies.
+Where the two runs have a name in common, the run is found mixed or [reused](bug-215-old-results-pass-for-todays.md), and its passes stall. Under an old deletion, today's frames are kept as late, with an alarm.
+Where they have none, the disks are exactly those of one run whose first frames are at one site, and whose later ones were taken after the other two locations were lost. Those frames must be joined, so we found no mend.
+A wipe that changes the cluster's name has neither fault.
