@@ -64,7 +64,7 @@ type StreamCatalog struct {
 	// BeyondEnd are frames that were sent although the run ended before them. They are kept and can be
 	// read, but are not counted or processed unless the run's end is corrected.
 	BeyondEnd Ranges `json:"beyond_end,omitempty"`
-	// Rejected are frames under whose name other bytes were sent after the run had ended. Those were not kept.
+	// Rejected are frames under whose name other bytes were sent after the run had ended, or in a run that began on empty disks. Those were not kept.
 	Rejected Ranges `json:"rejected,omitempty"`
 }
 

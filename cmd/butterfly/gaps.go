@@ -176,7 +176,7 @@ func advice(g gap) string {
 	case g.state == beyondEnd:
 		return "beyond_end: sent although the run ended before them. They are kept, but not processed.\n  If they belong to it, end it again with its true length, or `butterfly run reopen RUN`."
 	case g.state == rejected:
-		return "rejected: other bytes were sent under these names after the run had ended, and were\n  turned away. The run's own frames are unchanged. Did the detector use its number again?"
+		return "rejected: other bytes were sent under these names after the run had ended, or had begun on\n  empty disks, and were turned away. The run's own frames are unchanged.\n  Did the detector use its number again?"
 	case g.state == conflict:
 		return "conflict: different bytes were sent under one name. All are kept; the first are served."
 	}

@@ -33,7 +33,7 @@ func init() {
 		passCommand("accept-failures", "Commit a pass's failures even though most of its frames fail",
 			"This holds for the rest of the pass, or until it is switched to another build.",
 			(*client.Client).AcceptFailures),
-		passCommand("accept-parameters", "Let a prompt pass go on although its run was opened with other parameters",
+		passCommand("accept-parameters", "Let a pass go on although its run was opened with other parameters, or its number was used twice",
 			"The pass keeps the program and parameters that it began with. To use the others, reprocess the run.",
 			(*client.Client).AcceptParameters),
 		switchBuildCommand(),

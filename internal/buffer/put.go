@@ -74,8 +74,8 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	if errors.Is(err, errNoRoom) || errors.Is(err, disk.ErrFull) {
 		return b.refuse(u, err)
 	}
-	if wire.Status(err) == http.StatusConflict && b.storage.Run(u.key.Run).Ended {
-		return b.reject(u.key, err)
+	if run := b.storage.Run(u.key.Run); wire.Status(err) == http.StatusConflict && (run.Ended || run.Early) {
+		return b.reject(u.key, run, err)
 	}
 	if err != nil {
 		return err
@@ -283,11 +283,14 @@ func (b *buffer) refuse(u *upload, cause error) error {
 	return wire.Errorf(http.StatusServiceUnavailable, "%s is refused, with a loss record: %w", u.key, cause)
 }
 
-// reject answers other bytes under a name that an ended run has used. They are likely to be a new
-// run's under an old number, so the catalog must show that they were turned away.
-func (b *buffer) reject(key frame.Key, cause error) error {
+// reject answers other bytes under a name that an ended run has used, or one that began on empty disks. They are likely
+// to be a new run's under an old number, so the catalog must show that they were turned away.
+func (b *buffer) reject(key frame.Key, run inventory.RunRecord, cause error) error {
 	if err := b.recordLoss(key, inventory.Rejected); err != nil {
 		b.Log.Error("cannot record that a frame was rejected", "frame", key.String(), "error", err)
+	}
+	if !run.Ended {
+		return cause
 	}
 	return wire.Errorf(http.StatusConflict, "run %d has ended, so send new frames under a new number: %w", key.Run, cause)
 }

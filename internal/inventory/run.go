@@ -16,6 +16,8 @@ type RunRecord struct {
 	// Early says that a keeper began the run before it knew of any incarnation, and so could not know
 	// whether the number had been used. So the run's copies are compared even once it has settled.
 	Early bool `cbor:"16,keyasint,omitempty"`
+	// Reused says that the frames which buffers rejected look like another run's under this number. It is never taken back.
+	Reused bool `cbor:"41,keyasint,omitempty"`
 	// Streams are those that the cluster had when the run began, in order.
 	Streams []string `cbor:"6,keyasint,omitempty"`
 	// Layouts are digests of which buffer took which stream when the run began: several, if keepers that were apart differed.
@@ -52,7 +54,7 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 	r.Streams = union(r.Streams, o.Streams)
 	r.Layouts = union(r.Layouts, o.Layouts)
 	r.Unheard = union(r.Unheard, o.Unheard)
-	r.Sequence, r.Early = max(r.Sequence, o.Sequence), r.Early || o.Early
+	r.Sequence, r.Early, r.Reused = max(r.Sequence, o.Sequence), r.Early || o.Early, r.Reused || o.Reused
 	differ := r.Program != o.Program || r.Keys != o.Keys || !maps.Equal(r.Parameters, o.Parameters)
 	r.Disputed = r.Disputed || o.Disputed || r.Opened != 0 && o.Opened != 0 && differ
 	if o.Opened != 0 && (r.Opened == 0 || compareOpenings(o, r) < 0) {
@@ -70,7 +72,7 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 // Equal reports whether two records say the same.
 func (r RunRecord) Equal(o RunRecord) bool {
 	return slices.Equal(r.Streams, o.Streams) && slices.Equal(r.Layouts, o.Layouts) && slices.Equal(r.Unheard, o.Unheard) &&
-		r.Early == o.Early && r.Sequence == o.Sequence && r.Disputed == o.Disputed &&
+		r.Early == o.Early && r.Reused == o.Reused && r.Sequence == o.Sequence && r.Disputed == o.Disputed &&
 		compareOpenings(r, o) == 0 && compareEnds(r, o) == 0 && r.Deletion.compare(o.Deletion) == 0
 }
 

@@ -206,6 +206,30 @@ func TestAnOldSitesFramesDoNotPassForTodays(t *testing.T) {
 	w.expect(0, "wait 2", "11 results")
 }
 
+// The old site is back between the opening of today's run and its first frame, so the two runs have no conflict.
+func TestAnOldRunsResultsDoNotPassForTodays(t *testing.T) {
+	w := newWipedCluster(t, leanShape())
+	store := w.Config.Node("corbel-store-0")
+	w.startAllBut(store)
+	w.eventually(0, "run start 2 --site ridgeway")
+	w.putBack(store, store.Dir)
+	w.start(store)
+	w.atBothSites(0, "run list", "2 settled")
+	buffer := w.Config.Node("readout-buffer-0")
+	w.kill(buffer)
+	w.start(buffer) // so that it is sure to know the old names
+	if o := w.pipe(noise(frameSize), "send 2 s000"); o.code != exitRefused {
+		t.Fatal(o)
+	}
+
+	w.eventually(0, "ledger recover --accept-loss", "10 results")
+	w.eventually(0, "pass show 2 prompt")
+	w.atBothSites(exitUnfinished, "wait 2 --timeout 1s", "an older run")
+	w.expect(exitUnfinished, "verify 2", "an older run")
+	w.eventually(0, "pass accept-parameters 2 prompt")
+	w.expect(0, "wait 2", "10 results")
+}
+
 // The wipe of docs/operations.md. The site that misses it keeps its disks, and at first its cluster file and secrets too.
 func TestANewNameKeepsOutASiteThatMissedTheWipe(t *testing.T) {
 	w := newWipedCluster(t, leanShape())

@@ -77,13 +77,16 @@ func (v *View) Longest(id uint64) (frames uint32) {
 	return frames
 }
 
-// BeginAndSettleRuns begins the runs whose first frames have been seen, and marks those that have settled or are Mixed.
+// BeginAndSettleRuns begins the runs whose first frames have been seen, and marks those that have settled, or are Mixed or Reused.
 func (v *View) BeginAndSettleRuns(early bool) {
 	for _, id := range v.Runs() {
 		doubled := func(name frame.Series) bool { return !v.Summary(name).Conflicts.Empty() }
 		switch record := v.Begun(id, early); {
 		case record.Early && !record.Mixed && slices.ContainsFunc(v.Series(id, ""), doubled):
 			v.MergeRun(id, record.AsMixed())
+		case !record.Reused && v.reused(id, record):
+			record.Reused = true
+			v.MergeRun(id, record)
 		case !record.Settled:
 			if record.Settled = v.Settled(id); record.Settled {
 				record.Unheard = v.unheardStores()
@@ -102,6 +105,18 @@ func (v *View) unheardStores() (names []string) {
 	}
 	slices.Sort(names)
 	return names
+}
+
+// reused reports whether a run's rejected frames are another run's. A detector that uses a number again does so on every stream, and a stray
+// frame must not stop a sound run. But nobody could tell whoever began an Early run that its number was taken, so there one frame is enough.
+func (v *View) reused(id uint64, record inventory.RunRecord) bool {
+	rejected := func(stream string) bool {
+		return !v.Record(frame.Series{Run: id, Stream: stream}).Lost(inventory.Rejected).Empty()
+	}
+	if record.Early {
+		return slices.ContainsFunc(record.Streams, rejected)
+	}
+	return len(record.Streams) > 0 && !slices.ContainsFunc(record.Streams, func(stream string) bool { return !rejected(stream) })
 }
 
 // Late is, by stream, the frames of a deleted run that its deletion does not name.

@@ -228,3 +228,21 @@ func TestARunThatTwoSitesBeganApartIsOneRun(t *testing.T) {
 		}
 	}
 }
+
+func TestRejectedFramesShowThatARunsNumberWasUsedAgain(t *testing.T) {
+	for _, c := range []struct {
+		early    bool
+		rejected []string
+		want     bool
+	}{{false, []string{"a"}, false}, {false, []string{"a", "b"}, true}, {true, nil, false}, {true, []string{"b"}, true}} {
+		s := newRunScene(t)
+		s.MergeRun(1, inventory.RunRecord{Sequence: 1, Early: c.early, Streams: []string{"a", "b"}}.WithEnd(1))
+		for _, stream := range c.rejected {
+			record := inventory.Record{Losses: inventory.Losses(frame.SetOf(0), inventory.Rejected, s.now)}
+			s.Hear(s.now, s.Sources()[0], inventory.Update{Boot: 1, Entries: []inventory.Entry{{Series: frame.Series{Run: 1, Stream: stream}, Record: record}}})
+		}
+		if s.pass(time.Second, time.Second); s.record(1).Reused != c.want {
+			t.Errorf("%+v: the record is %+v", c, s.record(1))
+		}
+	}
+}

@@ -64,6 +64,10 @@ func (f facts) detector(d *draft) {
 		d.raise(client.Alarm, "Frames are being sent to a run that has ended", afterEnd, "Either the detector has the wrong run number, or the run was ended by mistake.")
 	}
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return r.BeyondEnd+r.Rejected > 0 }) {
+		if !r.Ended {
+			d.say("Run %d has rejected %s under names that were taken: `butterfly gaps %[1]d`", r.Run, count(r.Rejected, "frame"))
+			continue
+		}
 		d.say("Since run %d ended it has kept %s beyond its end, and rejected %s: `butterfly gaps %[1]d`", r.Run, count(r.BeyondEnd, "frame"), count(r.Rejected, "frame"))
 	}
 }

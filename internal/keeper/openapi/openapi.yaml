@@ -200,7 +200,7 @@ components:
         missing: {type: array, items: {$ref: "#/components/schemas/Gap"}, description: Every frame below `known` of which this site has no good copy}
         conflicts: {$ref: "#/components/schemas/Ranges", description: Frames under whose name different bytes were sent. All are kept}
         beyond_end: {$ref: "#/components/schemas/Ranges", description: "Frames past the run's end. They are kept, but not counted or processed"}
-        rejected: {$ref: "#/components/schemas/Ranges", description: Frames under whose name other bytes were sent after the end. Those were not kept}
+        rejected: {$ref: "#/components/schemas/Ranges", description: Frames under whose name other bytes were sent after the end or in a run that began on empty disks. Those were not kept}
 
     Gap:
       type: object
@@ -259,7 +259,7 @@ components:
         complete: {type: boolean, description: "The run has ended, every frame has a result or is lost, and no output is unreadable"}
         incomplete: {type: string, description: Why it is not complete}
         stalled: {type: string, description: Why it cannot go on}
-        conflict: {type: boolean, description: It is stalled because it began otherwise than its run was opened}
+        conflict: {type: boolean, description: It is stalled because it began otherwise than its run was opened or because two runs share its number}
         waiting: {type: string, description: Why a prompt pass has not begun}
 
     BuildSwitch:
