@@ -32,6 +32,10 @@ const (
 	// DestroyedSaved is Destroyed for a frame that was already saved, and is shown as that. Records have
 	// no order, so this is what tells it from a frame that was destroyed, sent again, and then saved.
 	DestroyedSaved Reason = "destroyed_saved"
+
+	// SavedAgain records that a frame which was DestroyedSaved has since been found in two locations.
+	// The two take turns, so from the second time on they are numbered: see forfeit.go.
+	SavedAgain Reason = "saved_again"
 )
 
 // A Loss is a loss record.

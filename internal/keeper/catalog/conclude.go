@@ -111,7 +111,7 @@ func (v *View) Conclude(now, wall time.Time) {
 			s.tentative = &tentative{}
 		}
 		v.RecordConflicts(s.name, v.summary(s.name, s).Doubled, wall)
-		v.concludeSaved(now, stores, s)
+		v.concludeSaved(now, wall, stores, s)
 		v.concludeLost(now, wall, stores, s)
 		if catchingUp && !v.storesRecall(s) {
 			v.recorded = false
@@ -132,24 +132,44 @@ func (v *View) RecordConflicts(name frame.Series, frames frame.Set, wall time.Ti
 	}
 }
 
-// concludeSaved records as saved the frames that stores of both sites have listed a second time.
-func (v *View) concludeSaved(now time.Time, stores answers, s *series) {
+// concludeSaved records as saved the frames that two locations have listed a second time.
+func (v *View) concludeSaved(now, wall time.Time, stores answers, s *series) {
 	d := s.tentative
-	d.saved = d.saved.Minus(s.record.Saved)
+	d.saved = d.saved.Minus(s.record.Saved.Minus(s.record.Forfeited()))
 	if !d.saved.Empty() {
-		if saved := d.saved.Intersect(v.atBoth(s, d.savedSince)); !saved.Empty() {
-			v.merge(s.name, inventory.Record{Saved: saved})
+		if saved := d.saved.Intersect(v.newlySaved(s, d.savedSince)); !saved.Empty() {
+			v.merge(s.name, s.record.Saving(saved, wall))
 			d.saved = d.saved.Minus(saved)
 		}
 	}
 	// What is still unconfirmed when every store has answered again was not so.
 	if d.saved.Empty() || stores.up.After(d.savedSince) {
-		d.saved, d.savedSince = v.atBoth(s, time.Time{}).Minus(s.record.Saved), now
+		d.saved, d.savedSince = v.newlySaved(s, time.Time{}), now
 	}
 	// With no store to record it, what is saved is still saved.
 	if !s.shown.Equal(s.record.Saved) && !slices.ContainsFunc(v.sources, func(s *Source) bool { return v.isOwnStore(s) && s.Up }) {
 		v.touch(s.name).shown = s.record.Saved
 	}
+}
+
+// newlySaved is the frames that are in two locations and not recorded as saved, by answers to questions sent after a time. Of a pinned
+// frame that one site has, it is the buffer that says so. But its word has no rounds, so it is not enough for one that was forfeited.
+func (v *View) newlySaved(s *series, askedAfter time.Time) frame.Set {
+	both, forfeited := v.atBoth(s, askedAfter), s.record.Forfeited()
+	if forfeited.Empty() {
+		return both.Minus(s.record.Saved)
+	}
+	var pinned, stored frame.Set
+	for _, h := range s.holders {
+		switch {
+		case !h.Up || !h.Asked.After(askedAfter):
+		case h.Role == cluster.Buffer:
+			pinned = pinned.Union(h.Marked[frame.Pinned])
+		default:
+			stored = stored.Union(h.Good())
+		}
+	}
+	return both.Minus(s.record.Saved).Union(forfeited.Intersect(both.Union(pinned.Intersect(stored))))
 }
 
 // atBoth is what stores of both sites have, by answers to questions sent after a time.
@@ -218,8 +238,7 @@ func (v *View) advance(now, wall time.Time, stores answers, s *series, q *search
 	at := wall.Add(lastWord.Sub(now))
 	losses := inventory.Losses(unseen, inventory.NeverReceived, at)
 	if heard.all.After(q.began) {
-		gone := q.frames.Minus(unseen)
-		losses = slices.Concat(losses, inventory.Losses(gone.Minus(s.record.Saved), inventory.Destroyed, at), inventory.Losses(gone.Intersect(s.record.Saved), inventory.DestroyedSaved, at))
+		losses = append(losses, s.record.Destroying(q.frames.Minus(unseen), at)...)
 	}
 	if len(losses) > 0 {
 		v.merge(s.name, inventory.Record{Losses: losses})

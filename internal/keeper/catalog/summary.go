@@ -100,16 +100,19 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	throttled := s.record.Lost(inventory.Throttled).Minus(seen)
 	if len(s.record.Losses) > 0 {
 		sum.losses = map[inventory.Reason]frame.Set{
-			inventory.Throttled:      throttled,
-			inventory.NeverReceived:  s.record.Lost(inventory.NeverReceived).Minus(seen).Minus(throttled).Intersect(should),
-			inventory.Destroyed:      s.record.Lost(inventory.Destroyed).Minus(exists).Minus(s.record.Saved),
-			inventory.DestroyedSaved: s.record.Lost(inventory.DestroyedSaved).Minus(exists),
+			inventory.Throttled:     throttled,
+			inventory.NeverReceived: s.record.Lost(inventory.NeverReceived).Minus(seen).Minus(throttled).Intersect(should),
+			inventory.Destroyed:     s.record.Lost(inventory.Destroyed).Minus(exists).Minus(s.record.Saved),
+		}
+		for reason, frames := range s.record.Forfeits() {
+			sum.losses[reason] = frames.Minus(exists)
 		}
 		// The catalog gives the first reason that fits, and this one sorts before NeverReceived.
 		sum.losses[inventory.BufferFailed] = sum.losses[inventory.NeverReceived]
 	}
-	sum.Lost = throttled.Union(sum.losses[inventory.NeverReceived]).Union(sum.losses[inventory.Destroyed]).Union(sum.losses[inventory.DestroyedSaved])
-	sum.Saved = s.shown.Minus(sum.Lost)
+	forfeited := s.record.Forfeited()
+	sum.Lost = throttled.Union(sum.losses[inventory.NeverReceived]).Union(sum.losses[inventory.Destroyed]).Union(forfeited.Minus(exists))
+	sum.Saved = s.shown.Minus(sum.Lost).Minus(forfeited)
 	if unsaved := sum.Here.Minus(sum.Saved).Minus(sum.InBuffer); !unsaved.Empty() {
 		// Backfill has landed these, and their extra copies may go before "saved" is recorded.
 		twice = twice.Union(unsaved.Intersect(v.atBoth(s, time.Time{})))
@@ -167,10 +170,7 @@ func (s *Summary) Catalog(name string) client.StreamCatalog {
 	unsaved := gaps{rest: all.Minus(s.Saved)}
 	for _, l := range s.records {
 		lost := frame.Span(l.From, l.To).Intersect(s.losses[l.Reason])
-		if l.Reason == inventory.DestroyedSaved {
-			l.Reason = inventory.Destroyed
-		}
-		unsaved.explain(lost, client.Gap{State: client.Lost, Reason: string(l.Reason), LostAt: time.UnixMilli(l.At).UTC()})
+		unsaved.explain(lost, client.Gap{State: client.Lost, Reason: string(l.Reason.Public()), LostAt: time.UnixMilli(l.At).UTC()})
 	}
 	unsaved.explain(s.Held, client.Gap{State: client.Held})
 	unsaved.explain(s.Buffered, client.Gap{State: client.Buffered})

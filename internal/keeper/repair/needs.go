@@ -109,7 +109,8 @@ func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs
 	// A keeper that starts while the other site is dark has only the record to go
 	// by. Without it, it would make an extra copy of every frame it has.
 	if otherSiteUnheard {
-		there.down = there.down.Union(view.Record(name).Saved)
+		record := view.Record(name)
+		there.down = there.down.Union(record.Saved.Minus(record.Forfeited()))
 	}
 
 	// A site processes nothing of a pass without its files, so it does not wait for a store that is down.
