@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 )
@@ -47,10 +48,18 @@ func (c *Client) Catalog(ctx context.Context, run uint64) (Catalog, error) {
 
 // StartRun opens a run, and fixes its prompt pass's program and parameters. It is a 409 if that
 // pass has begun otherwise. It succeeds without the ledger too, but the pass is then Waiting, and
-// stalls with a Conflict if it turns out to have begun otherwise.
+// stalls with a Conflict if it turns out to have begun otherwise. At a site that is cut off it may be ErrUnheard.
 func (c *Client) StartRun(ctx context.Context, run uint64, spec RunSpec) error {
-	return c.call(ctx, http.MethodPut, runPath(run), spec, nil)
+	var opened Run
+	if err := c.call(ctx, http.MethodPut, runPath(run), spec, &opened); err != nil || !opened.Unheard {
+		return err
+	}
+	return ErrUnheard
 }
+
+// ErrUnheard says that a run is open, but that its prompt pass may not be the one that was asked for.
+var ErrUnheard = errors.New("the run is open, but only this site has heard of it, so the other may process it " +
+	"without this program and these parameters: open it there too, in the same way")
 
 // EndRun says that every stream should have frames 0 to frames-1. It is for the detector, which
 // knows: it fails only if a later frame has been seen, or the run has ended with another length.

@@ -297,6 +297,8 @@ type Run struct {
 	Passes []Pass `json:"passes"`
 	// PassesStale says that the keeper is not following the ledger, so that it may lack whole passes, and results of the others.
 	PassesStale bool `json:"passes_stale,omitempty"`
+	// Unheard, in the answer to an opening, is ErrUnheard.
+	Unheard bool `json:"unheard,omitempty"`
 }
 
 // A Copy is a frame or an output on one machine.

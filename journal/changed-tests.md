@@ -116,3 +116,7 @@ Bugs 106 and 216: the `world` of internal/keeper/health/health_test.go fills in 
 
 Bug 110: the first `send` of lab/e2e/commands_test.go, whose pipe ends with a frame of one byte, now gives `--short-last`, and demands the same. `TestOnlyWholeFilesAreFollowed` and
 `TestAFileIsNotSentUnderAGuessedNumber` now rename their files into place, and demand the same. They wrote them under their own names, and such a file is no longer sent.
+
+## A worker that lacks the program may yet vote (bug 214)
+
+The row "the only one with the program" of `TestWhenAVoteIsFirm` demanded that one worker of eight chooses the build at once, which is the bug. It now demands that this vote is not firm. A new row has two such workers, whose vote is firm after 5 s. The table has lost its column of workers without the program, which count like absent ones.

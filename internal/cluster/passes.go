@@ -2,12 +2,15 @@ package cluster
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/task"
+	"github.com/halcyon-daq/butterfly/program"
 )
 
 // A Pass is one that every run gets. Its keys are those of a client.PassSpec.
@@ -31,6 +34,29 @@ func (p Pass) Fill(spec client.PassSpec) client.PassSpec {
 	return spec
 }
 
+// maxParameters bounds a pass's parameters, which travel with its leases and must fit a process's environment.
+const maxParameters = 64 << 10
+
+// CheckParameters refuses parameters that a program could not be given, each in a variable of its own.
+func CheckParameters(parameters map[string]string) error {
+	size, names := 0, map[string]string{}
+	for _, name := range slices.Sorted(maps.Keys(parameters)) {
+		if err := frame.CheckName(name); err != nil {
+			return fmt.Errorf("parameter: %w", err)
+		}
+		size += len(name) + len(parameters[name])
+		if size > maxParameters || strings.ContainsRune(parameters[name], 0) {
+			return fmt.Errorf("parameters must be text, and at most %d bytes in all", maxParameters)
+		}
+		variable := program.Variable("PARAM", name)
+		if other, taken := names[variable]; taken {
+			return fmt.Errorf("the parameters %s and %s would both be $%s", other, name, variable)
+		}
+		names[variable] = name
+	}
+	return nil
+}
+
 // Chain is the passes that a run begins with: the given prompt pass, and the file's others. See task.Chain.
 func (c *Config) Chain(run uint64, prompt client.PassSpec, streams []string) ([]task.Pass, error) {
 	specs := map[string]client.PassSpec{}
@@ -49,9 +75,8 @@ func (c checker) passes() {
 		_, known := c.config.Programs[cmp.Or(pass.Program, frame.Prompt)]
 		c.must(known, key, "its program %q is not among the programs", cmp.Or(pass.Program, frame.Prompt))
 		c.must(name != frame.Prompt || pass.Input == "", key+".input", "the prompt pass reads the raw frames")
-		for parameter := range pass.Parameters {
-			c.name(key+".parameters."+parameter, parameter)
-		}
+		err := CheckParameters(pass.Parameters)
+		c.must(err == nil, key+".parameters", "%v", err)
 	}
 	_, err := c.config.Chain(0, c.config.Passes[frame.Prompt].Fill(client.PassSpec{}), c.config.Streams())
 	c.must(err == nil, "passes", "%v", err)

@@ -36,7 +36,7 @@ func (k *keeper) endRun(w http.ResponseWriter, r *http.Request, t target) error 
 	if record.Ended && record.Frames != end.Frames {
 		k.Log.Warn("correcting the length of a run", "run", t.Run, "from", record.Frames, "to", end.Frames, "client", r.RemoteAddr)
 	}
-	return k.changeRun(w, r, t.Run, record.WithEnd(end.Frames), http.StatusOK)
+	return k.changeRun(w, r, t.Run, record.WithEnd(end.Frames))
 }
 
 // checkEnd compares an end with what the site has seen. One that is too short is certainly wrong.
@@ -73,7 +73,7 @@ func (k *keeper) reopenRun(w http.ResponseWriter, r *http.Request, t target) err
 	if record.Ended {
 		k.Log.Warn("reopening a run", "run", t.Run, "frames", record.Frames, "client", r.RemoteAddr)
 	}
-	return k.changeRun(w, r, t.Run, record.WithoutEnd(), http.StatusOK)
+	return k.changeRun(w, r, t.Run, record.WithoutEnd())
 }
 
 var errNoRun = errors.New("has not heard of run")

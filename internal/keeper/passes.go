@@ -9,12 +9,12 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
@@ -23,10 +23,6 @@ import (
 )
 
 const (
-	// maxParameters bounds a pass's parameters, which travel with its leases and
-	// must fit a process's environment.
-	maxParameters = 64 << 10
-
 	// A followed listing is flushed every flushEvery, and gets a blank line every
 	// keepAlive, so that its reader can tell a quiet pass from a dead keeper.
 	flushEvery = 20 * time.Millisecond
@@ -34,15 +30,8 @@ const (
 )
 
 func checkParameters(parameters map[string]string) error {
-	size := 0
-	for name, value := range parameters {
-		if err := frame.CheckName(name); err != nil {
-			return wire.Errorf(http.StatusBadRequest, "parameter: %w", err)
-		}
-		size += len(name) + len(value)
-		if size > maxParameters || strings.ContainsRune(value, 0) {
-			return wire.Errorf(http.StatusBadRequest, "parameters must be text, and at most %d bytes in all", maxParameters)
-		}
+	if err := cluster.CheckParameters(parameters); err != nil {
+		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
 	return nil
 }

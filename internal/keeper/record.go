@@ -121,6 +121,12 @@ func (k *keeper) spreadRuns(ctx context.Context) {
 // recordRun makes a run's record durable: in two locations if they can be reached,
 // and in any case on one machine. It needs no ledger, so a run can begin in an outage.
 func (k *keeper) recordRun(ctx context.Context, run uint64, record inventory.RunRecord) error {
+	_, err := k.spreadRun(ctx, run, record)
+	return err
+}
+
+// spreadRun is recordRun, and also reports whether a second location has the record.
+func (k *keeper) spreadRun(ctx context.Context, run uint64, record inventory.RunRecord) (heardElsewhere bool, _ error) {
 	records := inventory.Records{Runs: map[uint64]inventory.RunRecord{run: record}}
 	sources := slices.DeleteFunc(slices.Clone(k.view.Sources()), func(s *catalog.Source) bool { return k.foreign(s.Node) })
 	locations := k.inTwoLocations(ctx, sources, func(n *cluster.Node) error {
@@ -128,10 +134,10 @@ func (k *keeper) recordRun(ctx context.Context, run uint64, record inventory.Run
 		return err
 	})
 	if locations == 0 {
-		return wire.Errorf(http.StatusServiceUnavailable, "no store or buffer could record run %d", run)
+		return false, wire.Errorf(http.StatusServiceUnavailable, "no store or buffer could record run %d", run)
 	}
 	k.change(func() { k.view.MergeRun(run, record) })
-	return nil
+	return locations > 1, nil
 }
 
 // refreshed guards a request that changes a run's record. It first reads the record from two locations, if

@@ -98,10 +98,20 @@ func (k *keeper) openRun(w http.ResponseWriter, r *http.Request, t target) error
 	if !confirmed {
 		status = http.StatusAccepted
 	}
-	return k.changeRun(w, r, t.Run, record, status)
+	heardElsewhere, err := k.spreadRun(r.Context(), t.Run, record)
+	if err != nil {
+		return err
+	}
+	run, err := k.summary(t.Run)
+	if err != nil {
+		return err
+	}
+	// The other site begins the pass bare, unless the ledger or the run's record tells it otherwise.
+	run.Unheard = !confirmed && !heardElsewhere && !sameSpec(prompt, k.promptOf(t.Run, inventory.RunRecord{}))
+	return wire.WriteJSON(w, status, run)
 }
 
-func (k *keeper) changeRun(w http.ResponseWriter, r *http.Request, id uint64, record inventory.RunRecord, status int) error {
+func (k *keeper) changeRun(w http.ResponseWriter, r *http.Request, id uint64, record inventory.RunRecord) error {
 	if err := k.recordRun(r.Context(), id, record); err != nil {
 		return err
 	}
@@ -109,7 +119,7 @@ func (k *keeper) changeRun(w http.ResponseWriter, r *http.Request, id uint64, re
 	if err != nil {
 		return err
 	}
-	return wire.WriteJSON(w, status, run)
+	return wire.WriteJSON(w, http.StatusOK, run)
 }
 
 // rawSeries lists a run's streams: the cluster's, until the run has recorded its own. The caller holds mu.

@@ -64,17 +64,18 @@ func TestANameCountsOnceAtAnyNumberOfKeepers(t *testing.T) {
 
 func TestWhenAVoteIsFirm(t *testing.T) {
 	for name, c := range map[string]struct {
-		listed, votes, rivals, without uint32
-		atOnce, soon                   bool
+		listed, votes, rivals uint32
+		atOnce, soon          bool
 	}{
-		"most of those listed":              {8, 5, 0, 0, true, true},
-		"the only one with the program":     {8, 1, 0, 7, true, true},
-		"a site is dark":                    {8, 3, 1, 0, false, true},
-		"a site of one name is dark":        {2, 1, 0, 0, false, true},
-		"one worker is there before others": {8, 1, 0, 0, false, false},
-		"a tie":                             {8, 4, 4, 0, false, false},
+		"most of those listed":              {8, 5, 0, true, true},
+		"the only one with the program":     {8, 1, 0, false, false},
+		"the only two with the program":     {8, 2, 0, false, true},
+		"a site is dark":                    {8, 3, 1, false, true},
+		"a site of one name is dark":        {2, 1, 0, false, true},
+		"one worker is there before others": {8, 1, 0, false, false},
+		"a tie":                             {8, 4, 4, false, false},
 	} {
-		census, now := Census{Present: frame.Span(0, c.votes+c.rivals+c.without)}, time.Unix(1e9, 0)
+		census, now := Census{}, time.Unix(1e9, 0)
 		census.Add("prompt", "a", frame.Span(0, c.votes), 1)
 		census.Add("prompt", "b", frame.Span(c.votes, c.votes+c.rivals), 1)
 		first := census.Vote(now, "prompt", Vote{}, int(c.listed))
@@ -124,4 +125,16 @@ func (w *world) expectBuild(build string) {
 			w.Fatalf("%s is from build %s", key, r.ProgramID)
 		}
 	}
+}
+
+func TestAStaleWorkerDoesNotChooseTheBuildWhileTheOthersInstallTheirs(t *testing.T) {
+	w := newWorld(t, 1, 1, 0)
+	for range 7 {
+		w.hire(w.keepers[1], 1).programs = map[string]string{}
+	}
+	w.install("old", w.hire(w.keepers[0], 1))
+	w.detect(4)
+	w.install("v1", w.workers[:7]...)
+	w.settle(time.Minute)
+	w.expectBuild("v1")
 }

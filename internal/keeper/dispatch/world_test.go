@@ -190,7 +190,7 @@ func (w *world) wait(d time.Duration) {
 
 // countBuilds tells every keeper what the workers offer, as if the cluster file listed those and the absent ones.
 func (w *world) countBuilds() {
-	census, votes := Census{Present: frame.Span(0, uint32(len(w.workers)))}, map[string]Vote{}
+	census, votes := Census{}, map[string]Vote{}
 	for i, p := range w.workers {
 		for program, build := range p.programs {
 			census.Add(program, build, frame.SetOf(uint32(i)), p.slots)

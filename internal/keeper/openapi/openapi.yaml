@@ -175,6 +175,7 @@ components:
         owed: {type: object, additionalProperties: {type: integer}, description: "For each site, the frames that exist and that it does not have"}
         owed_bytes: {type: object, additionalProperties: {type: integer}}
         passes: {type: array, items: {$ref: "#/components/schemas/Pass"}}
+        unheard: {type: boolean, description: "In the answer to an opening: only this site has heard of it, so the other may begin the prompt pass without its keys"}
         passes_stale: {type: boolean, description: "The keeper is not following the ledger, so it may lack whole passes, and results of the others"}
 
     Catalog:

@@ -105,8 +105,11 @@ class Client:
         return catalog
 
     def start_run(self, run: int, period: str = "1s", **prompt: Unpack[PassKeys]) -> Run:
-        """Opens a run, and fixes its prompt pass."""
-        return self._call("PUT", _run_path(run), Run, {"period": period, **prompt})
+        """Opens a run, and fixes its prompt pass. Raises UnreachableError if a site that is cut off cannot see to that."""
+        opened = self._call("PUT", _run_path(run), Run, {"period": period, **prompt})
+        if opened.unheard:
+            raise UnreachableError(f"run {run} is open, but the other site may process it without these keys: open it there too")
+        return opened
 
     def end_run(self, run: int, frames: int) -> Run:
         """Says that every stream should have the frames from 0 to `frames` - 1."""

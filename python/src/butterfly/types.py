@@ -151,6 +151,7 @@ class Run(Struct, frozen=True):
     lost: int
     passes: list[Pass]
     passes_stale: bool = False
+    unheard: bool = False
     frames: int = 0
     period: str | None = None
     opened: datetime | None = None

@@ -1,0 +1,15 @@
+# Bug 214: results were made with the wrong program or parameters
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| One stale worker of eight made 60 of 60 results, because the others lacked the program for 4 s | A worker without the program counted as having abstained for good | It counts as absent, since it may yet vote |
+| `run start --param` at a cut-off site exited 0, and the other site processed the run bare | Nothing told an opening that had reached another location from one that had not | If neither the ledger nor a second location has it, and it asks for more than the bare pass, the answer has `unheard`. The command and both clients then fail |
+| `max-gain` and `max_gain` shared a variable | Only files' names were compared | `cluster.CheckParameters` refuses them, in a request and in the cluster file |
+
+The other site cannot wait for a dark one instead, since a run that nobody opens is promised its results too. The unheard opening is kept, so that the pass stalls if it did begin otherwise.
+
+**Tests.** `TestAStaleWorkerDoesNotChooseTheBuildWhileTheOthersInstallTheirs` and `TestParametersThatMayNotBeHonouredAreNoSuccess`. Both failed first.
+
+**Cost.** A pass whose program is on one worker of many waits a third of `deadline`, unless its build is named. With a few more it waits 5 s. The answer to an opening has a new key.
+
+**Left.** Plain HTTP still gets 202 for an unheard opening, because either site must be able to open a run, so such a caller must read `unheard`. Two stale workers still win if all the others lack the program for over 5 s.

@@ -1,0 +1,25 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+)
+
+func TestParametersThatMayNotBeHonouredAreNoSuccess(t *testing.T) {
+	p := newProgrammer(t, printGain)
+	p.eventually(0, "run start 1")
+	p.expect(1, "reprocess 1 two --param max-gain=1 --param MAX_gain=2", "$BUTTERFLY_PARAM_MAX_GAIN")
+	p.expect(1, "run start 2 --param max-gain=1 --param max_gain=2", "$BUTTERFLY_PARAM_MAX_GAIN")
+
+	// To Corbel, this is a cut.
+	p.each("", cluster.Ledger, p.Kill)
+	p.each("", cluster.Buffer, p.Kill)
+	p.each(local.Ridgeway, cluster.Store, p.Kill)
+	p.expect(1, "run start 3 --param gain=2 --site corbel", "only this site has heard")
+	p.expect(0, "run start 4 --site corbel")
+
+	p.each("", cluster.Buffer, p.StartNode)
+	p.eventually(0, "run start 3 --param gain=2 --site corbel")
+}
