@@ -2,6 +2,7 @@ import io
 import multiprocessing
 import pickle
 import re
+import resource
 
 import fsspec
 import numpy as np
@@ -100,6 +101,22 @@ def test_frames_beyond_a_runs_end_are_not_left_out_unsaid(cluster, client):
         until(lambda at_site=at_site: (run := at_site.run(16)).frames == 2 and run.settled)
     with pytest.warns(butterfly.GapWarning, match="without frames 2, which were sent beyond"):
         assert [f.frame for f in client.frames(16, "s000")] == [0, 1]
+
+
+def test_a_write_that_fails_leaves_nothing_in_the_cache(client, tmp_path):
+    def read():
+        with fsspec.open("simplecache::butterfly://runs/1/streams/s000/frames/0", simplecache={"cache_storage": str(tmp_path)}) as file:
+            return file.read()
+
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (3, limits[1]))  # as a quota does
+    try:
+        with pytest.raises(OSError, match="too large"):
+            read()
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert not list(tmp_path.iterdir())
+    assert read() == data_of(1, "s000", 0)
 
 
 def test_a_glob_lists_only_what_can_match(fs):

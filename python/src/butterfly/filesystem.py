@@ -2,6 +2,7 @@
 
 import os
 import re
+import secrets
 import warnings
 from collections.abc import Iterator
 from contextlib import suppress
@@ -29,6 +30,24 @@ def _file(path: str, size: int, checksum: str | None) -> Entry:
 
 def _directory(path: str) -> Entry:
     return {"name": path, "type": "directory", "size": 0}
+
+
+def _write_whole(path: Path, data: bytes) -> None:
+    """Makes a file that appears whole or not at all, since fsspec's caches take any file under its name for the copy."""
+    if path.exists() and not path.is_file():  # a pipe or a device cannot be replaced
+        path.write_bytes(data)
+        return
+    path = path.resolve()
+    path.parent.mkdir(parents=True, exist_ok=True)
+    partial = path.with_name(f".butterfly-{secrets.token_hex(8)}")
+    try:
+        with partial.open("xb") as file:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+        partial.replace(path)
+    finally:
+        partial.unlink(missing_ok=True)
 
 
 class ButterflyFileSystem(AbstractFileSystem):
@@ -178,8 +197,7 @@ class ButterflyFileSystem(AbstractFileSystem):
             super().get_file(rpath, lpath, **options)
             return
         data = self.cat_file(rpath)
-        Path(lpath).parent.mkdir(parents=True, exist_ok=True)
-        Path(lpath).write_bytes(data)
+        _write_whole(Path(lpath), data)
 
     def _file_info(self, path: str) -> Entry:
         entry = self.info(path)
