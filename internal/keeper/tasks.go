@@ -144,13 +144,13 @@ func (k *keeper) framesLost(outputs frame.Series) frame.Set {
 }
 
 // reached is the frame numbers that any of a run's streams has had, or that its end calls for.
-// It is a set, so that one stray frame with a high number stands for no others. The caller holds mu.
+// It leaves out numbers that may be strays, since the other streams have yet to close those frames. The caller holds mu.
 func (k *keeper) reached(run uint64) (numbers frame.Set) {
 	if record, _ := k.view.Run(run); record.Ended {
 		return frame.Span(0, record.Frames)
 	}
 	for _, s := range k.view.Series(run, "") {
-		numbers = numbers.Union(k.view.Record(s).Offered())
+		numbers = numbers.Union(k.view.Record(s).Offered().Intersect(frame.Span(0, k.view.Summary(s).Closed)))
 	}
 	return numbers
 }

@@ -209,7 +209,13 @@ func (v *View) concludeLost(now, wall time.Time, stores answers, s *series) {
 func (v *View) advance(now, wall time.Time, stores answers, s *series, q *search) (over bool) {
 	// A frame that has turned up since is on its way somewhere, and earlier answers say nothing of it.
 	turnedUp := s.record.Seen.Minus(q.before.Seen).Union(s.record.Saved.Minus(q.before.Saved))
-	if q.frames = q.frames.Intersect(v.summary(s.name, s).unexplained).Minus(turnedUp); q.frames.Empty() {
+	q.frames = q.frames.Intersect(v.summary(s.name, s).unexplained).Minus(turnedUp)
+	run, _ := v.Run(s.name.Run)
+	if !run.Ended && !turnedUp.Empty() { // a stream that is still filling a gap from its start may not have closed the rest, so that gets a new search
+		ahead := slices.DeleteFunc(slices.Clone(q.frames.Minus(s.record.Offered())), func(r frame.Range) bool { return r.From == 0 || !turnedUp.Has(r.From-1) })
+		q.frames = q.frames.Minus(ahead)
+	}
+	if q.frames.Empty() {
 		return true
 	}
 
@@ -226,7 +232,7 @@ func (v *View) advance(now, wall time.Time, stores answers, s *series, q *search
 		}
 	}
 	unseen, wait := q.frames.Minus(s.record.Seen), timing.Loss
-	if run, _ := v.Run(s.name.Run); !run.Ended && !unseen.Empty() {
+	if !run.Ended && !unseen.Empty() {
 		wait = timing.UnseenLoss
 	}
 	if !q.finished(now, heard.present, lastWord, wait) {

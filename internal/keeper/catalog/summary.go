@@ -9,12 +9,15 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // A Summary is the state of every frame of one series, as this site sees it.
 type Summary struct {
 	// Known is how many frames should exist.
 	Known uint32
+	// Closed is how many must have closed by now. It is less than Known while an open run's highest numbers may be strays.
+	Closed uint32
 	// Each frame is in at most one of these four. The rest below Known are unknown.
 	Saved, Held, Buffered, Lost frame.Set
 
@@ -87,12 +90,14 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	offered := s.record.Offered()
 	sum.Known = max(offered.End(), s.record.Saved.End())
 	if name.Raw() {
-		if run, _ := v.Run(name.Run); run.Ended {
+		run, _ := v.Run(name.Run)
+		sum.Closed = closedBy(offered.Union(s.record.Saved), run.Period)
+		if run.Ended {
 			beyond := frame.Span(run.Frames, sum.Known)
 			sum.BeyondEnd = beyond.Intersect(offered).Union(beyond.Intersect(s.record.Saved))
-			sum.Known = run.Frames
+			sum.Known, sum.Closed = run.Frames, run.Frames
 		}
-		should = should.Union(frame.Span(0, sum.Known))
+		should = should.Union(frame.Span(0, sum.Closed))
 	}
 
 	// Last, their states. A verified copy supersedes a loss record, so no frame is both lost and saved. So does
@@ -122,6 +127,21 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 
 	sum.unexplained = should.Minus(exists).Minus(sum.Lost)
 	return sum
+}
+
+// closedBy is how many frames a stream has closed, going by the numbers that it has offered. A wrong number must not
+// condemn the frames below it, so each frame vouches only for as many missing ones as close while a search for them lasts.
+// The count ends at the first gap that is longer than all the frames beyond it can vouch for.
+func closedBy(offered frame.Set, period time.Duration) uint32 {
+	each := uint64(min(max(timing.UnseenLoss/cmp.Or(period, time.Second), 1), frame.MaxN))
+	closed, beyond := uint32(0), uint64(offered.Len())
+	for _, r := range offered {
+		if uint64(r.From-closed) > each*beyond {
+			break
+		}
+		closed, beyond = r.To, beyond-uint64(r.To-r.From)
+	}
+	return closed
 }
 
 // Unreadable is those of some outputs that no store which is answering has.

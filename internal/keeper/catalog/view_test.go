@@ -376,3 +376,27 @@ func TestABufferThatWakesGetsTimeToReadItsFrames(t *testing.T) {
 		})
 	}
 }
+
+func TestAStrayNumberCostsNoOtherFrame(t *testing.T) {
+	s := newScene(t)
+	s.has("buffer", frame.Pinned, 0, 1, 4000, 4002)
+	s.after(60, "known 4003, 0-1 buffered, 2-3999 unknown, 4000 buffered, 4001 unknown, 4002 buffered")
+	s.MergeRun(1, inventory.RunRecord{Ended: true, Frames: 3, Streams: []string{"s"}})
+	s.after(9, "known 3, 0-1 buffered, 2 lost never_received")
+}
+
+func TestNothingIsLostAheadOfAStreamThatGoesOnInOrder(t *testing.T) {
+	s := newScene(t)
+	sent := []uint32{30, 31, 32}
+	for n := range uint32(28) {
+		sent = append(sent, n)
+		s.has("buffer", frame.Pinned, sent...)
+		s.after(3, fmt.Sprintf("known 33, %s buffered, %d-29 unknown, 30-32 buffered", frame.Span(0, n+1), n+1))
+	}
+}
+
+func TestALongGapIsLostOnceItsStreamHasGoneOnBehindIt(t *testing.T) {
+	s := newScene(t)
+	s.has("buffer", frame.Pinned, 0, 100, 101, 102, 103, 104)
+	s.after(24, "known 105, 0 buffered, 1-99 lost never_received, 100-104 buffered")
+}
