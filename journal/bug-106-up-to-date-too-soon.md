@@ -4,9 +4,11 @@
 
 **The cause.** A site was behind only if its debt had lasted 10 s and was larger than 10 s of new frames. That compared two counts, so old frames hid among live ones. Only the raw frames of runs that were not deleted were counted at all.
 
-**The fix.** `catalog.View.Debt` goes by names. A site is behind if it lacks any frame, output, file or pack, in any run, also one in its grace, or a late frame of a purged one. Only what is on its way for the
+**The fix.** `catalog.View.Debt` goes by names. A site is behind if it lacks any frame, output, file or pack, in any run, also one in its grace, or a late frame of a purged one, or the second content of a name that some store has twice. Only what is on its way for the
 first time is left out: it was first heard of in the last 10 s, its buffer has not let it go as held, and no machine has come, gone or restarted since. Such an event also has the status judged anew, where it could be a second old.
 
-**The tests.** `TestWhatAReplacedDiskHadIsOwedAtOnce`, `TestAFrameIsOwedOnceItIsNoLongerOnItsWay` and `TestTheSmallestDebtIsSeenAtOnceBesideLiveFrames`.
+**The tests.** `TestASiteIsNotUpToDateWithoutARunInItsGrace` failed before, on a real cluster. The rules are in `TestWhatAReplacedDiskHadIsOwedAtOnce`, `TestAFrameIsOwedOnceItIsNoLongerOnItsWay`, `TestASiteIsOwedEachContentOfAName` and `TestTheSmallestDebtIsSeenAtOnceBesideLiveFrames`.
 
 **The cost.** For a moment after a machine comes or goes, live frames count as owed, and the verdict may warn. `debt_bytes` now includes outputs and files.
+
+**What is left.** If each site has another content under one name, the sentence is said until one of them has fetched the other's.

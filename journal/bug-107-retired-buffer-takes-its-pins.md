@@ -7,6 +7,6 @@
 **The fix.** A buffer without a stream is shown like a draining store, and the procedure waits for the same sentence, `is drained, and may be removed`. For both, that now needs the machine to list no copy, as well as no bytes.
 The data verdict warns of any saved frame that only one location is known to have. A buffer counts as a location only while it answers.
 
-**The tests.** `TestABufferWithoutAStreamMustStayForItsPins`, `TestASavedFrameIsAloneWithoutItsPin` and `TestTheSmallestDebtIsSeenAtOnceBesideLiveFrames`.
+**The tests.** `TestABufferIsDrainedOnlyOnceBothSitesHaveItsPins` failed before, on a real cluster. The rules are in `TestABufferWithoutAStreamMustStayForItsPins`, `TestASavedFrameIsAloneWithoutItsPin` and `TestTheSmallestDebtIsSeenAtOnceBesideLiveFrames`.
 
 **The cost.** The data verdict warns while a replaced disk is refilled, and at a keeper that started while the other site was dark. While pins are being delivered it may warn for a second, since a keeper can hear of a release before it hears of the copy.

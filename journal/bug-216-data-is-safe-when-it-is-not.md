@@ -6,6 +6,6 @@
 
 **The fix.** Losses are compared over all runs, also those in their grace. A run whose saved frames were destroyed stays in the status, with its line in the verdict. The verdict warns of saved frames, in any run, that no answering machine has.
 
-**The tests.** `TestALossInARunThatIsNotListedIsAnAlarm`, `TestASavedFrameThatOnlyADarkSiteHasIsUnreachable` and `TestTheSmallestDebtIsSeenAtOnceBesideLiveFrames`.
+**The tests.** `TestTheVerdictsCoverARunThatIsNoLongerRecent` failed before, on a real cluster. The rules are in `TestALossInARunThatIsNotListedIsAnAlarm`, `TestASavedFrameThatOnlyADarkSiteHasIsUnreachable` and `TestTheSmallestDebtIsSeenAtOnceBesideLiveFrames`.
 
 **The cost.** A run has the new key `destroyed`. A keeper adds up one cached figure a run every second, and works them all out again when a machine comes or goes.

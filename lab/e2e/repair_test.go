@@ -131,3 +131,23 @@ func TestAnEmptiedSiteGivesNoCatalogUntilItHearsAnotherLocation(t *testing.T) {
 	s.each("corbel", cluster.Keeper, s.StartNode)
 	until(t, catalogOrNone)
 }
+
+func TestASiteIsNotUpToDateWithoutARunInItsGrace(t *testing.T) {
+	s := newOperator(t, leanShape())
+	store := s.Config.Select("corbel", cluster.Store)[0]
+	const status = "status --site ridgeway"
+	s.take(1, 2)
+	s.expect(0, "run end 1 --frames 2")
+	s.eventually(0, "verify 1", "4 frames and 4 outputs")
+	s.eventually(0, status, "1 of 1 buffers 0 B", "Both sites are up to date")
+	s.eventually(0, "run delete 1", "deleted")
+
+	// Repair stands still without Corbel's keepers.
+	keepers := s.Config.Select("corbel", cluster.Keeper)
+	s.kill(keepers...)
+	s.destroy(store)
+	s.start(store)
+	s.eventually(0, status, "corbel 1 of 1 stores", "WARNING: Corbel is behind", "other items")
+	s.start(keepers...)
+	s.eventually(0, status, "Both sites are up to date")
+}

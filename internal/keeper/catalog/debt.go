@@ -24,7 +24,7 @@ type Debt struct {
 // A SiteDebt is what one site lacks.
 type SiteDebt struct {
 	// Frames are those of runs that are not deleted. Others are all the rest: outputs, files,
-	// packs of results, and the frames that a deleted run still has.
+	// packs of results, the frames that a deleted run still has, and the second content of a name that was used twice.
 	Frames, Others int
 	OtherBytes     int64
 }
@@ -88,11 +88,16 @@ func (v *View) addDebt(r *run, s *series, kept frame.Set) {
 		if site == v.site {
 			has = sum.Here
 		}
-		if lacks, debt := due.Minus(has).Len(), &r.debt.Sites[i]; s.name.Raw() && !r.record.Deleted() {
+		debt, lacks, others := &r.debt.Sites[i], due.Minus(has).Len(), 0
+		if s.name.Raw() {
+			others = sum.Doubled.Intersect(kept).Intersect(has).Minus(s.doubledAt(site)).Len()
+		}
+		if s.name.Raw() && !r.record.Deleted() {
 			debt.Frames += lacks
 		} else {
-			debt.Others, debt.OtherBytes = debt.Others+lacks, debt.OtherBytes+int64(lacks)*sum.MeanSize
+			others += lacks
 		}
+		debt.Others, debt.OtherBytes = debt.Others+others, debt.OtherBytes+int64(others)*sum.MeanSize
 	}
 	for _, h := range s.holders {
 		if h.Leaving() {
@@ -103,6 +108,16 @@ func (v *View) addDebt(r *run, s *series, kept frame.Set) {
 		alone, unreachable := v.exposed(s, due.Intersect(sum.Saved))
 		r.debt.Alone, r.debt.Unreachable = r.debt.Alone+alone.Len(), r.debt.Unreachable+unreachable.Len()
 	}
+}
+
+// doubledAt is the frames of which one of a site's stores has more than one content.
+func (s *series) doubledAt(site string) (doubled frame.Set) {
+	for _, h := range s.holders {
+		if h.Location == site {
+			doubled = doubled.Union(h.Doubled)
+		}
+	}
+	return doubled
 }
 
 // exposed picks out the saved frames that are in fewer than two locations, and those that no answering machine has.

@@ -106,3 +106,14 @@ func TestASavedFrameThatOnlyADarkSiteHasIsUnreachable(t *testing.T) {
 	s.wipe("r0")
 	s.owes(1, Debt{Sites: [2]SiteDebt{{Frames: 1}}, Unreachable: 1})
 }
+
+func TestASiteIsOwedEachContentOfAName(t *testing.T) {
+	s := newScene(t)
+	both := frame.Holding{Doubled: frame.SetOf(0)}
+	both.Marked[frame.Primary] = frame.SetOf(0)
+	s.nodes["r0"].Hold(stream, both)
+	s.has("c0", frame.Primary, 0)
+	s.owes(4, Debt{Sites: atCorbel(SiteDebt{Others: 1})})
+	s.nodes["c0"].Hold(stream, both)
+	s.owes(1, Debt{})
+}
