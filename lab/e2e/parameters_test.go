@@ -10,8 +10,8 @@ import (
 func TestParametersThatMayNotBeHonouredAreNoSuccess(t *testing.T) {
 	p := newProgrammer(t, printGain)
 	p.eventually(0, "run start 1")
-	p.expect(1, "reprocess 1 two --param max-gain=1 --param MAX_gain=2", "$BUTTERFLY_PARAM_MAX_GAIN")
-	p.expect(1, "run start 2 --param max-gain=1 --param max_gain=2", "$BUTTERFLY_PARAM_MAX_GAIN")
+	p.expect(2, "reprocess 1 two --param max-gain=1 --param MAX_gain=2", "$BUTTERFLY_PARAM_MAX_GAIN")
+	p.expect(2, "run start 2 --param max-gain=1 --param max_gain=2", "$BUTTERFLY_PARAM_MAX_GAIN")
 
 	// To Corbel, this is a cut.
 	p.each("", cluster.Ledger, p.Kill)
