@@ -20,9 +20,17 @@ var (
 	ErrRefused = errors.New("frame refused")
 	// ErrIncomplete says that a pass's results are not, or not yet, all those of its run.
 	ErrIncomplete = errors.New("not complete")
+	// ErrBehind says that every keeper that answered is cut off from the other locations, or from the ledger's majority.
+	// It is an ErrIncomplete. What such a keeper knows is returned with it, but the cluster may have more.
+	ErrBehind error = behind{}
 	// ErrChecksum says that the bytes read are not the bytes stored. Discard them.
 	ErrChecksum = errors.New("checksum mismatch")
 )
+
+type behind struct{}
+
+func (behind) Error() string { return "the answer may be short or out of date" }
+func (behind) Unwrap() error { return ErrIncomplete }
 
 // An Error is a node's answer, when that is not a success.
 type Error struct {

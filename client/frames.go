@@ -86,7 +86,7 @@ func (c *Client) Frames(ctx context.Context, run uint64, stream string) ([]Frame
 	var frames []Frame
 	err := c.ask(ctx, new(backoff), func(k *keeper) error {
 		frames = nil // each attempt starts over, so a line is no progress
-		return lines(ctx, c, k.url+"/v1/"+series.String()+"/frames", new(backoff), func(f Frame) bool {
+		return lines(ctx, c, k.at("/v1/"+series.String()+"/frames", request{method: http.MethodGet}), new(backoff), func(f Frame) bool {
 			frames = append(frames, f)
 			return true
 		})

@@ -11,6 +11,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -122,15 +123,24 @@ func (c *Client) results(ctx context.Context, run uint64, pass, after, option st
 			if option != "" {
 				query.Set(option, "true")
 			}
-			err := lines(ctx, c, k.url+path+"/results?"+query.Encode(), &b, func(r Result) bool {
+			if option == "follow" && k.lastResort { // it would never end
+				query.Del(option)
+			}
+			err := lines(ctx, c, k.at(path+"/results?"+query.Encode(), request{method: http.MethodGet}), &b, func(r Result) bool {
 				cursor, yielded = r.Cursor, yielded+1
 				return yield(r, nil)
 			})
-			if err != nil || option != "follow" {
+			if option != "follow" || k.lastResort {
 				return err
 			}
-			state, err := c.Pass(ctx, run, pass)
+			var state Pass
+			if err == nil {
+				state, err = c.Pass(ctx, run, pass)
+			}
 			switch {
+			case errors.Is(err, ErrBehind): // a follower waits out an outage of the ledger, for as long as a keeper answers
+				b.first = time.Time{}
+				return transient{err}
 			case err != nil:
 				return err
 			case !state.Over(): // it was, for the keeper that ended the listing
@@ -149,8 +159,8 @@ func (c *Client) results(ctx context.Context, run uint64, pass, after, option st
 
 // lines makes one attempt at a listing with a JSON value on each line. Every
 // whole line, even the blank ones that keep it alive, restores b's patience.
-func lines[T any](ctx context.Context, c *Client, url string, b *backoff, each func(T) bool) error {
-	resp, err := c.do(ctx, request{method: http.MethodGet, url: url})
+func lines[T any](ctx context.Context, c *Client, req request, b *backoff, each func(T) bool) error {
+	resp, err := c.do(ctx, req)
 	if err != nil {
 		return err
 	}

@@ -21,11 +21,30 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/wire/batch"
 )
 
+// BehindHeader is in every answer of a keeper that may be behind, and says why it may be.
+const BehindHeader = "Butterfly-Behind"
+
 // A keeper is one address at which a site answers.
 type keeper struct {
 	site, url string
 	failed    atomic.Pointer[time.Time]
+	// lastResort says that its answer is taken although it may be behind.
+	lastResort bool
 }
+
+// at addresses a request to the keeper.
+func (k *keeper) at(path string, r request) request {
+	r.url, r.lastResort = k.url+path, k.lastResort
+	return r
+}
+
+// A behindAt is the error of a keeper that may be behind.
+type behindAt struct {
+	keeper *keeper
+	error
+}
+
+func (b behindAt) Unwrap() error { return b.error }
 
 // shunFor is how long a keeper that failed is tried last, so that a dark site
 // costs a timeout now and then, not on every request.
@@ -62,6 +81,9 @@ func (b *backoff) wait(ctx context.Context, patience time.Duration, err error) e
 		b.first = time.Now()
 	}
 	if time.Since(b.first) >= patience {
+		if errors.Is(err, ErrBehind) {
+			return err
+		}
 		return fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
 	b.pause = min(max(2*b.pause, 50*time.Millisecond), time.Second)
@@ -69,7 +91,8 @@ func (b *backoff) wait(ctx context.Context, patience time.Duration, err error) e
 	return context.Cause(ctx)
 }
 
-// ask calls try with one keeper after another, and round again, until one has the last word.
+// ask calls try with one keeper after another, and round again, until one has the last word. A keeper that
+// may be behind never has it. If no other answers, that one is tried once more for what it knows, and the error is ErrBehind.
 func (c *Client) ask(ctx context.Context, b *backoff, try func(*keeper) error) error {
 	for {
 		err := c.round(ctx, try)
@@ -77,6 +100,10 @@ func (c *Client) ask(ctx context.Context, b *backoff, try func(*keeper) error) e
 			return nil
 		}
 		if err := b.wait(ctx, c.Patience, err); err != nil {
+			if behind, ok := errors.AsType[behindAt](err); ok {
+				_ = try(&keeper{site: behind.keeper.site, url: behind.keeper.url, lastResort: true}) // err says more
+				return behind.error
+			}
 			return err
 		}
 	}
@@ -84,13 +111,17 @@ func (c *Client) ask(ctx context.Context, b *backoff, try func(*keeper) error) e
 
 // round asks each keeper at most once. A 404 stands only if no other keeper knows
 // better: what one of them has just acknowledged, another may not have heard yet.
+// One that is cut off may know of a run that was opened there alone.
 func (c *Client) round(ctx context.Context, try func(*keeper) error) error {
-	var notFound error
+	var notFound, behind error
 	err := errors.New("the connection names no keeper there")
 	for _, k := range c.order() {
 		switch err = try(k); {
 		case ctx.Err() != nil:
 			return err
+		case errors.Is(err, ErrBehind):
+			k.failed.Store(new(time.Now()))
+			behind = cmp.Or(behind, error(behindAt{k, err}))
 		case isTransient(err):
 			k.failed.Store(new(time.Now()))
 		case StatusOf(err) == http.StatusNotFound:
@@ -99,7 +130,7 @@ func (c *Client) round(ctx context.Context, try func(*keeper) error) error {
 			return err
 		}
 	}
-	return cmp.Or(notFound, err)
+	return cmp.Or(behind, notFound, err)
 }
 
 // call sends a keeper `in` as JSON and reads its answer into `out`. Either may be nil.
@@ -113,17 +144,17 @@ func (c *Client) call(ctx context.Context, method, path string, in, out any) err
 		req.header = http.Header{"Content-Type": {"application/json"}}
 	}
 	answer, err := c.exchange(ctx, path, req)
-	if err != nil || out == nil {
+	if out == nil || err != nil && (answer == nil || !errors.Is(err, ErrBehind)) {
 		return err
 	}
-	return json.Unmarshal(answer, out)
+	return cmp.Or(err, json.Unmarshal(answer, out))
 }
 
 // exchange makes a request of one keeper after another, and returns the first whole answer.
 func (c *Client) exchange(ctx context.Context, path string, req request) (answer []byte, err error) {
 	err = c.ask(ctx, new(backoff), func(k *keeper) error {
-		req.url = k.url + path
-		resp, err := c.do(ctx, req)
+		answer = nil
+		resp, err := c.do(ctx, k.at(path, req))
 		if err != nil {
 			return err
 		}
@@ -140,6 +171,8 @@ type request struct {
 	body        []byte
 	// wait is how long the node was asked to hold its answer back.
 	wait time.Duration
+	// lastResort is the keeper's.
+	lastResort bool
 }
 
 var errStalled = errors.New("the node stopped making progress")
@@ -183,6 +216,9 @@ func (c *Client) doOnce(ctx context.Context, r request) (*http.Response, error) 
 	if r.header != nil {
 		req.Header = r.header.Clone()
 	}
+	if r.method == http.MethodGet {
+		req.Header.Set("Cache-Control", "no-cache") // a keeper then confirms even a catalog
+	}
 	if c.conn.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.conn.Token)
 	}
@@ -198,10 +234,15 @@ func (c *Client) doOnce(ctx context.Context, r request) (*http.Response, error) 
 		return nil, noAnswer(req, err)
 	}
 	resp.Body = &download{resp.Body, dog, c.stall, cancel}
-	if resp.StatusCode/100 == 2 {
+	behind := resp.Header.Get(BehindHeader)
+	if resp.StatusCode/100 == 2 && (behind == "" || r.lastResort) {
 		return resp, nil
 	}
 	defer resp.Body.Close()
+	// Even its refusals are in doubt. With a 5xx it has said nothing.
+	if behind != "" && resp.StatusCode < 500 {
+		return nil, transient{fmt.Errorf("%w, since no keeper could confirm it (%s)", ErrBehind, behind)}
+	}
 	// A store that no longer has what a keeper redirected to is no last word:
 	// the keeper will name another.
 	if redirected := resp.Request.Response != nil; redirected || resp.StatusCode >= 500 {

@@ -24,21 +24,30 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 }
 
 // Runs sums up every run, the highest number first.
-func (c *Client) Runs(ctx context.Context) ([]Run, error) {
-	runs := []Run{}
-	for path := "/v1/runs"; ; {
+func (c *Client) Runs(ctx context.Context) ([]Run, error) { return c.runs(ctx, true) }
+
+// RunsWithoutPasses is Runs for those who want only their frames. It does not need the ledger.
+func (c *Client) RunsWithoutPasses(ctx context.Context) ([]Run, error) { return c.runs(ctx, false) }
+
+func (c *Client) runs(ctx context.Context, passes bool) ([]Run, error) {
+	runs, first := []Run{}, fmt.Sprint("/v1/runs?passes=", passes)
+	for path := first; ; {
 		page, err := get[[]Run](ctx, c, path)
-		if err != nil || len(page) == 0 {
+		if runs = append(runs, page...); err != nil || len(page) == 0 {
 			return runs, err
 		}
-		runs = append(runs, page...)
-		path = fmt.Sprint("/v1/runs?before=", page[len(page)-1].Run)
+		path = fmt.Sprint(first, "&before=", page[len(page)-1].Run)
 	}
 }
 
 // Run sums up one run.
 func (c *Client) Run(ctx context.Context, run uint64) (Run, error) {
 	return get[Run](ctx, c, runPath(run))
+}
+
+// RunWithoutPasses is Run for those who want only its frames. It does not need the ledger.
+func (c *Client) RunWithoutPasses(ctx context.Context, run uint64) (Run, error) {
+	return get[Run](ctx, c, runPath(run)+"?passes=false")
 }
 
 // Catalog is a site's catalog of a run. Use At to choose the site.

@@ -295,7 +295,7 @@ type Run struct {
 	OwedBytes map[string]int64 `json:"owed_bytes"`
 
 	Passes []Pass `json:"passes"`
-	// PassesStale says that the keeper is not following the ledger, so that it may lack whole passes, and results of the others.
+	// PassesStale says that the passes were left out, or that the keeper is not following the ledger, and so may lack passes and results.
 	PassesStale bool `json:"passes_stale,omitempty"`
 	// Unheard, in the answer to an opening, is ErrUnheard.
 	Unheard bool `json:"unheard,omitempty"`

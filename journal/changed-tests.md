@@ -120,3 +120,13 @@ Bug 110: the first `send` of lab/e2e/commands_test.go, whose pipe ends with a fr
 ## A worker that lacks the program may yet vote (bug 214)
 
 The row "the only one with the program" of `TestWhenAVoteIsFirm` demanded that one worker of eight chooses the build at once, which is the bug. It now demands that this vote is not firm. A new row has two such workers, whose vote is firm after 5 s. The table has lost its column of workers without the program, which count like absent ones.
+## Bug 207
+
+- lab/e2e/send_test.go demanded that `export` exits 0 with a warning while the ledger is down. It now demands exit 3, and that the old manifest is unchanged.
+- python/tests/test_faults.py, `test_a_keeper_without_the_ledger_says_that_it_may_lack_passes`, demanded a warning from two listings. Its replacement,
+  `test_no_listing_of_results_passes_for_whole_without_the_ledger`, demands an error from those two and five more, and that frames are still listed.
+- `TestAGraceEndsByItselfAndRunsOnlyWithTheLedger` reads the grace with `RunWithoutPasses` while the ledger is down, since `Run` now fails then. It demands the same.
+
+## Bug 208
+
+- The made-up site of internal/audit's tests called its frame saved, and listed none. It now lists that frame. No test's demand has changed.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"reflect"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -70,14 +71,6 @@ func (s *session) connect(path, token string) (err error) {
 	return err
 }
 
-// sites are those that a question about each site goes to: the chosen one, or both.
-func (s *session) sites() []string {
-	if s.site != "" {
-		return []string{s.site}
-	}
-	return s.client.Sites()
-}
-
 func withExitCode(err error) error {
 	switch status := client.StatusOf(err); {
 	case errors.Is(err, client.ErrUnreachable):
@@ -130,6 +123,14 @@ func parsePairs(what string, pairs []string) (map[string]string, error) {
 // print writes a value as one line of JSON if that was asked for, and otherwise as forPeople does.
 func (s *session) print(value any, forPeople func(w io.Writer)) error {
 	return cli.Print(s.out, s.json, value, forPeople)
+}
+
+// printAnswer is print for what a keeper has answered. What one that may be behind knows is printed too, and the error stands.
+func (s *session) printAnswer(value any, err error, forPeople func(w io.Writer)) error {
+	if err != nil && (!errors.Is(err, client.ErrBehind) || reflect.ValueOf(value).IsZero()) {
+		return err
+	}
+	return cmp.Or(s.print(value, forPeople), err)
 }
 
 // firstLine keeps a program's error, which may be a whole stack trace, inside its cell.

@@ -46,9 +46,6 @@ func (s *session) export(ctx context.Context, number uint64, path string) error 
 	if !run.Settled {
 		fmt.Fprintf(s.notes, "Run %d has not settled, so this manifest is not its last.\n", number)
 	}
-	if run.PassesStale {
-		fmt.Fprintln(s.notes, "The keeper that was asked cannot reach the ledger, so this manifest may lack passes and results. Export again later, or with the other --site.")
-	}
 	total := run.Known
 	for _, pass := range run.Passes {
 		total += pass.Done

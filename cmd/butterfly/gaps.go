@@ -22,12 +22,16 @@ func init() {
 		Short: "List the frames that are not saved or not at a site, why, and what to do",
 		Long: `List the frames that are not saved or not at a site, why, and what to do.
 
-It asks both sites, or with --site that one alone, and exits 3 if there is a gap.
+It asks both sites, or with --site that one alone, and exits 3 if there is a gap,
+or if a site is cut off and so may not know of one.
 With --json it prints each site's catalog on a line.`,
 		Args: cobra.ExactArgs(1),
 	}
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
-		sites := s.sites()
+		sites := s.client.Sites()
+		if cmd.Flags().Changed("site") && s.site != "" { // $BUTTERFLY_SITE says only which is nearer
+			sites = []string{s.site}
+		}
 		catalogs, errs := make([]client.Catalog, len(sites)), make([]error, len(sites))
 		var asking sync.WaitGroup
 		for i, site := range sites {
@@ -40,11 +44,9 @@ With --json it prints each site's catalog on a line.`,
 		asking.Wait()
 		found := false
 		for i, catalog := range catalogs {
-			if errs[i] == nil {
-				gaps := gapsOf(catalog)
-				found = found || len(gaps) > 0
-				errs[i] = s.print(catalog, func(w io.Writer) { printGaps(w, catalog, gaps) })
-			}
+			gaps := gapsOf(catalog)
+			found = found || len(gaps) > 0
+			errs[i] = s.printAnswer(catalog, errs[i], func(w io.Writer) { printGaps(w, catalog, gaps) })
 		}
 		if err := errors.Join(errs...); err != nil || !found {
 			return err
@@ -57,7 +59,9 @@ func (s *session) catalogAt(ctx context.Context, site string, run uint64) (clien
 	at := s.client.At(site)
 	at.Patience = min(at.Patience, 2*time.Second) // gaps is most wanted when a site is away
 	// A site has an empty catalog of any run. A mistyped number must not read as "no gaps".
-	if _, err := at.Run(ctx, run); err != nil {
+	if known, err := at.RunWithoutPasses(ctx, run); errors.Is(err, client.ErrBehind) && known.Run == run {
+		at.Patience = 0
+	} else if err != nil {
 		return client.Catalog{}, err
 	}
 	return at.Catalog(ctx, run)

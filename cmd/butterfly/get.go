@@ -79,7 +79,7 @@ const getsAtOnce = 4
 // getAll fetches a run's frames or a pass's outputs: those of one stream, or of all if that is empty.
 // It goes by the manifest, and not by what a site can serve now, so that it leaves nothing out unsaid.
 func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string) error {
-	run, err := g.client.Run(ctx, number)
+	run, err := g.client.RunWithoutPasses(ctx, number)
 	if err != nil {
 		return err
 	}

@@ -67,14 +67,11 @@ workers have. Each result says which build made it.`,
 }
 
 func (s *session) printPass(p client.Pass, err error) error {
-	if err != nil {
-		return err
-	}
 	unit := "frames"
 	if p.Gathers() {
 		unit = "tasks"
 	}
-	return s.print(p, func(w io.Writer) {
+	return s.printAnswer(p, err, func(w io.Writer) {
 		fmt.Fprintf(w, "Pass %s of run %d is %s: %d of %d %s have a result, %d of them a failure.\n", p.Name, p.Run, p.State, p.Done, p.Due, unit, p.Failed)
 		if note := passNote(p); note != "" {
 			fmt.Fprintln(w, note)

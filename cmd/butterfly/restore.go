@@ -124,7 +124,7 @@ func withoutEnd(run bundle.Run) bundle.Run {
 
 // openRestored opens the new run. Its parameter restored_from makes the cluster refuse a run that was opened for anything else.
 func (s *session) openRestored(ctx context.Context, run uint64, old bundle.Run, program string) error {
-	runs, err := s.client.Runs(ctx)
+	runs, err := s.client.RunsWithoutPasses(ctx)
 	if err != nil {
 		return err
 	}

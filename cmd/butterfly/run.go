@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cli"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 func init() {
@@ -49,7 +51,9 @@ func runStartCommand() *cobra.Command {
 			return err
 		}
 		// Run, unlike Pass, is answered without the ledger.
-		if opened, err := s.client.Run(ctx, run); err == nil && slices.ContainsFunc(opened.Passes, func(p client.Pass) bool { return p.Waiting != "" }) {
+		once := *s.client
+		once.Patience = 0
+		if opened, _ := once.Run(ctx, run); slices.ContainsFunc(opened.Passes, func(p client.Pass) bool { return p.Waiting != "" }) {
 			fmt.Fprintf(s.notes, "Warning: the ledger has not confirmed the prompt pass's program and parameters. If the pass turns out\n"+
 				"to have begun otherwise, it will stall. Check later, with: butterfly pass show %d prompt\n", run)
 		}
@@ -140,11 +144,18 @@ func (s *session) printRunState(run uint64, state string) error {
 func runListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List every run", Args: cobra.NoArgs}
 	return connected(cmd, func(ctx context.Context, s *session, _ []string) error {
-		runs, err := s.client.Runs(ctx)
-		if err != nil {
+		hurried := *s.client
+		hurried.Patience = min(hurried.Patience, timing.LedgerSession) // the list is most wanted when something is away
+		runs, err := hurried.Runs(ctx)
+		if errors.Is(err, client.ErrBehind) || errors.Is(err, client.ErrUnreachable) {
+			if runs, err = s.client.RunsWithoutPasses(ctx); len(runs) > 0 {
+				fmt.Fprintln(s.notes, "Note: the passes are left out, since no keeper that answered can reach the ledger.")
+			}
+		}
+		if err != nil && len(runs) == 0 {
 			return err
 		}
-		return s.print(runs, func(w io.Writer) { printRuns(w, runs) })
+		return s.printAnswer(runs, err, func(w io.Writer) { printRuns(w, runs) })
 	})
 }
 

@@ -159,7 +159,7 @@ func (s *session) adviseOnRun(ctx context.Context, number uint64, sent frame.Set
 	defer cancel()
 	once := *s.client
 	once.Patience = 0
-	switch run, err := once.Run(ctx, number); {
+	switch run, err := once.RunWithoutPasses(ctx, number); {
 	case err == nil && run.Ended && sent.End() > run.Frames:
 		fmt.Fprintf(s.notes, "Note: run %d has ended with %d frames a stream. Those beyond its end are kept, but not processed: `butterfly gaps %[1]d`\n", number, run.Frames)
 	case err == nil && !run.Ended && run.Opened.IsZero(), client.StatusOf(err) == http.StatusNotFound:

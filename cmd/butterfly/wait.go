@@ -74,6 +74,11 @@ func (s *session) waitFor(ctx context.Context, run uint64, name string) (last cl
 	for {
 		pass, err := s.client.Pass(ctx, run, name)
 		switch {
+		case errors.Is(err, client.ErrBehind): // the ledger or the link may come back
+			if pass = last; pass.Incomplete != err.Error() {
+				fmt.Fprintf(s.notes, "Still waiting: %v.\n", err)
+			}
+			pass.Incomplete = err.Error()
 		case err != nil:
 			return last, err
 		case pass.Over():

@@ -26,10 +26,7 @@ func init() {
 			return cli.UsageError(err)
 		}
 		story, err := s.client.Story(ctx, client.Name{Run: key.Run, Stream: key.Stream, Frame: key.N})
-		if err != nil {
-			return err
-		}
-		return s.print(story, func(w io.Writer) { printStory(w, story) })
+		return s.printAnswer(story, err, func(w io.Writer) { printStory(w, story) })
 	}))
 }
 

@@ -2,6 +2,7 @@ package demo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -57,10 +58,10 @@ func (v *view) look(ctx context.Context, c *client.Client, number uint64) {
 	at.Patience = 0
 	catalog, err := at.Catalog(ctx, number)
 	var run client.Run
-	if err == nil {
+	if err == nil || errors.Is(err, client.ErrBehind) {
 		run, err = at.Run(ctx, number)
 	}
-	if err == nil {
+	if err == nil || errors.Is(err, client.ErrBehind) && run.Run == number { // each site is shown as it sees itself
 		v.catalog, v.run, v.silent = catalog, run, time.Time{}
 	} else if v.silent.IsZero() {
 		v.silent = time.Now()

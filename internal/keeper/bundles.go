@@ -29,12 +29,12 @@ var everyFrame = frame.Range{To: frame.MaxN + 1}
 // routeBundles serves a run's bundles. The run's own collection does not list them, or a tool that copies it would get each frame twice.
 func (k *keeper) routeBundles() {
 	const bundles, one = "/v1/runs/{run}/bundles", "/v1/runs/{run}/bundles/{stream}/{bundle}"
-	k.handle("GET "+bundles, auth.Read, k.viewReady, k.listBundles)
-	k.collection(bundles, k.viewReady, func(_ context.Context, t target) ([]entry, error) {
+	k.report("GET "+bundles, k.viewReady, k.confirming(onFrames), k.listBundles)
+	k.collection(bundles, onFrames, func(_ context.Context, t target) ([]entry, error) {
 		run, err := k.bundledRun(t.Run)
 		return collections(run.Streams), err
 	})
-	k.collection(bundles+"/{stream}", k.viewReady, func(ctx context.Context, t target) (entries []entry, err error) {
+	k.collection(bundles+"/{stream}", onFrames, func(ctx context.Context, t target) (entries []entry, err error) {
 		err = k.gather(ctx, t.Series(), everyFrame, func(g gathered) error {
 			for _, c := range g.Cut(int64(k.Config.BundleSize)) {
 				entries = append(entries, bundleEntry(c))

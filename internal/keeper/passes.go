@@ -491,13 +491,18 @@ func (l *listing) beyondEnd(n uint32) bool {
 	return n >= l.end
 }
 
-// flushUntilOver flushes a followed listing until its pass is over or its reader has gone.
+// flushUntilOver flushes a followed listing until its pass is over, its reader has gone, or the keeper has fallen behind.
 func (l *listing) flushUntilOver(ctx context.Context) {
 	var checked time.Time
+	marked := l.w.Header().Get(client.BehindHeader) != ""
 	for ok := true; ok && !l.over; ok = clock.Sleep(ctx, flushEvery) {
 		due := time.Since(checked) > keepAlive
 		if due {
 			pass, _ := l.pass(ctx, l.target)
+			// The header has gone, so breaking off is the only way left to say that the keeper has fallen behind.
+			if !marked && (l.knownBehind(onResults) != nil || pass.Over() && l.confirm(ctx, l.target.Run, onResults) != nil) {
+				return
+			}
 			l.over, checked = pass.Over(), time.Now()
 		}
 		if l.flush(due) != nil {

@@ -154,8 +154,12 @@ func (k *keeper) refreshed(answer handler) handler {
 
 // readRun merges a run's record from two locations into the view. It returns the number of locations that answered.
 func (k *keeper) readRun(ctx context.Context, run uint64) int {
+	return k.readRunFrom(ctx, run, k.upSources())
+}
+
+func (k *keeper) readRunFrom(ctx context.Context, run uint64, sources []*catalog.Source) int {
 	req := protocol.RunRequest{Run: run, Incarnation: k.incarnation()}
-	return k.inTwoLocations(ctx, k.upSources(), func(n *cluster.Node) error {
+	return k.inTwoLocations(ctx, sources, func(n *cluster.Node) error {
 		record, err := protocol.ReadRun.Call(ctx, k.Client, n, req)
 		if !record.Equal(inventory.RunRecord{}) {
 			k.change(func() { k.view.MergeRun(run, record) })

@@ -33,25 +33,25 @@ func (k *keeper) route() {
 	openapi.Serve(k.Server)
 	k.handle("GET /v1/status", auth.Read, k.viewReady, k.getStatus)
 	k.handle("GET /v1/overview", auth.Read, k.viewReady, k.getOverview)
-	k.handle("GET /v1/runs", auth.Read, k.viewReady, k.getRuns)
-	k.handle("GET "+run, auth.Read, k.viewReady, k.vouched(k.getRun))
+	k.report("GET /v1/runs", k.viewReady, k.checkSummary, k.getRuns)
+	k.report("GET "+run, k.viewReady, k.checkSummary, k.vouched(k.getRun))
 	k.handle("PUT "+run, auth.Control, k.viewReady, k.refreshed(k.openRun))
 	k.handle("POST "+run+"/end", auth.Control, k.viewReady, k.refreshed(k.endRun))
 	k.handle("POST "+run+"/reopen", auth.Control, k.viewReady, k.refreshed(k.reopenRun))
 	k.handle("DELETE "+run, auth.Admin, k.ready, k.refreshed(k.deleteRun))
 	k.handle("POST "+run+"/undelete", auth.Admin, k.ready, k.refreshed(k.undeleteRun))
-	k.handle("GET "+run+"/catalog", auth.Read, k.viewReady, k.vouched(k.getCatalog))
-	k.handle("GET "+run+frames, auth.Read, k.viewReady, k.listFrames)
+	k.report("GET "+run+"/catalog", k.viewReady, k.checkCatalog, k.vouched(k.getCatalog))
+	k.report("GET "+run+frames, k.viewReady, k.confirming(onFrames), k.listFrames)
 	k.handle("GET "+run+one, auth.Read, k.viewReady, k.redirect)
-	k.handle("GET "+run+one+"/story", auth.Read, k.viewReady, k.vouched(k.getStory))
+	k.report("GET "+run+one+"/story", k.viewReady, k.confirming(onResults), k.vouched(k.getStory))
 	k.handle("PUT "+pass, auth.Process, k.ready, k.beginPass)
 	for name := range actions {
 		k.handle("POST "+pass+"/"+name, auth.Process, k.ready, k.controlPass(name))
 	}
-	k.handle("GET "+pass, auth.Read, k.ready, k.getPass)
-	k.handle("GET "+pass+"/results", auth.Read, k.ready, k.listResults)
+	k.report("GET "+pass, k.ready, k.confirming(onResults), k.getPass)
+	k.report("GET "+pass+"/results", k.ready, k.confirming(onResults), k.listResults)
 	k.handle("GET "+pass+one, auth.Read, k.ready, k.redirect)
-	k.handle("GET "+pass+one+"/result", auth.Read, k.ready, k.getResult)
+	k.report("GET "+pass+one+"/result", k.ready, k.confirming(onResults), k.getResult)
 	k.handle("PUT /v1/files/{checksum}", auth.Process, k.viewReady, k.putFile)
 	k.handle("GET /v1/files/{checksum}", auth.Read, k.viewReady, k.redirect)
 	k.routeTree()
@@ -59,13 +59,26 @@ func (k *keeper) route() {
 	k.routeLedger()
 }
 
+// handle serves a request that changes something, or whose answer cannot be short: it is right, or it fails.
 func (k *keeper) handle(pattern string, scope auth.Scope, ready func() error, answer handler) {
+	k.serve(pattern, scope, ready, func(*http.Request, target) error { return nil }, answer)
+}
+
+// report serves a request whose answer says what the cluster has, and so would be short or out of date if this keeper were behind.
+func (k *keeper) report(pattern string, ready func() error, behind check, answer handler) {
+	k.serve(pattern, auth.Read, ready, behind, answer)
+}
+
+func (k *keeper) serve(pattern string, scope auth.Scope, ready func() error, behind check, answer handler) {
 	k.Server.Public(pattern, scope, func(w http.ResponseWriter, r *http.Request) error {
 		t, err := parseTarget(r)
 		if err := cmp.Or(err, checkFlags(r.URL.Query())); err != nil {
 			return wire.Errorf(http.StatusBadRequest, "%w", err)
 		}
 		if err := await(r.Context(), ready); err != nil {
+			return err
+		}
+		if err := k.markIfBehind(w, r, t, behind); err != nil {
 			return err
 		}
 		if err := k.refuseDeleted(r, t); err != nil {
@@ -99,7 +112,7 @@ func (k *keeper) vouched(answer handler) handler {
 
 // checkFlags refuses a flag that is neither true nor false. Handlers would take `local=1`, or Python's `follow=True`, for false.
 func checkFlags(query url.Values) error {
-	for _, name := range []string{"accept_loss", "follow", "force", "inputs", "local", "now", "skip_archive_check"} {
+	for _, name := range []string{"accept_loss", "follow", "force", "inputs", "local", "now", "passes", "skip_archive_check"} {
 		if values := query[name]; len(values) > 1 || len(values) == 1 && values[0] != "true" && values[0] != "false" {
 			return fmt.Errorf("give %s once, as true or false, and not as %.40q", name, strings.Join(values, ","))
 		}

@@ -149,13 +149,16 @@ func milliTime(ms int64) time.Time {
 	return time.UnixMilli(ms).UTC()
 }
 
-func (k *keeper) getRun(w http.ResponseWriter, _ *http.Request, t target) error {
+func (k *keeper) getRun(w http.ResponseWriter, r *http.Request, t target) error {
 	stale := !k.resultDB.Loaded() || k.resultDB.Problem() != nil
 	run, err := k.summary(t.Run)
 	if err != nil {
 		return err
 	}
 	run.PassesStale = stale
+	if withoutPasses(r) {
+		run.Passes, run.PassesStale = []client.Pass{}, true
+	}
 	return wire.WriteJSON(w, http.StatusOK, run)
 }
 
@@ -174,7 +177,13 @@ func (k *keeper) getRuns(w http.ResponseWriter, r *http.Request, _ target) error
 		ids = ids[:below]
 	}
 	slices.Reverse(ids)
-	page := firstPage(k.summariesOf(ids))
+	runs := k.summariesOf(ids)
+	if withoutPasses(r) {
+		for i := range runs {
+			runs[i].Passes, runs[i].PassesStale = []client.Pass{}, true
+		}
+	}
+	page := firstPage(runs)
 	if len(page) < len(ids) {
 		w.Header().Set("Link", fmt.Sprintf(`</v1/runs?before=%d>; rel="next"`, page[len(page)-1].Run))
 	}

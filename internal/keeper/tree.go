@@ -17,25 +17,39 @@ type lister func(context.Context, target) ([]entry, error)
 // routeTree shows the paths of frames and outputs as a read-only WebDAV tree.
 func (k *keeper) routeTree() {
 	const run = "/v1/runs/{run}"
-	k.collection("/v1", k.viewReady, always("runs"))
-	k.collection("/v1/runs", k.viewReady, k.runEntries)
-	k.collection(run, k.viewReady, always("passes", "streams"))
-	k.collection(run+"/passes", k.ready, k.passEntries)
-	k.collection(run+"/passes/{pass}", k.ready, always("streams"))
-	for parent, ready := range map[string]func() error{run: k.viewReady, run + "/passes/{pass}": k.ready} {
-		k.collection(parent+"/streams", ready, k.streamEntries)
-		k.collection(parent+"/streams/{stream}", ready, always("frames"))
-		k.collection(parent+"/streams/{stream}/frames", ready, k.copyEntries)
-		k.handle("OPTIONS "+parent+"/streams/{stream}/frames/{frame}", auth.Read, ready, writeOptions)
-		k.handle("PROPFIND "+parent+"/streams/{stream}/frames/{frame}", auth.Read, ready, k.statFile)
+	k.collection("/v1", onFrames, always("runs"))
+	k.collection("/v1/runs", onFrames, k.runEntries)
+	k.collection(run, onFrames, always("passes", "streams"))
+	k.collection(run+"/passes", onResults, k.passEntries)
+	k.collection(run+"/passes/{pass}", onResults, always("streams"))
+	for parent, b := range map[string]basis{run: onFrames, run + "/passes/{pass}": onResults} {
+		k.collection(parent+"/streams", b, k.streamEntries)
+		k.collection(parent+"/streams/{stream}", b, always("frames"))
+		k.collection(parent+"/streams/{stream}/frames", b, k.copyEntries)
+		k.handle("OPTIONS "+parent+"/streams/{stream}/frames/{frame}", auth.Read, k.readyFor(b), writeOptions)
+		k.handle("PROPFIND "+parent+"/streams/{stream}/frames/{frame}", auth.Read, k.readyFor(b), k.statFile)
 	}
 }
 
+func (k *keeper) readyFor(b basis) func() error {
+	if b == onResults {
+		return k.ready
+	}
+	return k.viewReady
+}
+
 // collection serves one level of the tree. Tools write its path with and without a final slash.
-func (k *keeper) collection(pattern string, ready func() error, list lister) {
+func (k *keeper) collection(pattern string, b basis, list lister) {
+	ready := k.readyFor(b)
+	behind := func(r *http.Request, t target) error {
+		if r.Header.Get("Depth") != "1" { // it lists nothing
+			return nil
+		}
+		return k.confirming(b)(r, t)
+	}
 	for _, p := range []string{pattern, pattern + "/{$}"} {
 		k.handle("OPTIONS "+p, auth.Read, ready, writeOptions)
-		k.handle("PROPFIND "+p, auth.Read, ready, k.statCollection(list))
+		k.report("PROPFIND "+p, ready, behind, k.statCollection(list))
 		// When a PROPFIND fails, gfal2 tries a HEAD, and believes that.
 		k.handle("HEAD "+p, auth.Read, ready, func(_ http.ResponseWriter, r *http.Request, t target) error { return k.exists(r, t) })
 	}

@@ -156,9 +156,9 @@ func TestAGraceEndsByItselfAndRunsOnlyWithTheLedger(t *testing.T) {
 			return check(bytes.Contains(metrics, []byte("_ledger_usable 0")), keeper+" has not missed the ledger")
 		})
 	}
-	before := must(s.client.Run(t.Context(), 1)).GraceSeconds
+	before := must(s.client.RunWithoutPasses(t.Context(), 1)).GraceSeconds
 	time.Sleep(away)
-	if after := must(s.client.Run(t.Context(), 1)).GraceSeconds; after < before-1 { // a keeper's last count may have been under way
+	if after := must(s.client.RunWithoutPasses(t.Context(), 1)).GraceSeconds; after < before-1 { // a keeper's last count may have been under way
 		t.Errorf("without the ledger, the grace that is left went from %v s to %v", before, after)
 	}
 	s.start(s.members()...)

@@ -82,5 +82,9 @@ func TestARunIsSentAsItComesAndFetchedWhole(t *testing.T) {
 	}
 
 	u.each("", cluster.Ledger, u.Kill)
-	u.eventually(0, "export 1 run.csv", "may lack passes")
+	whole := must(os.ReadFile(filepath.Join(u.dir, "run.csv")))
+	u.expect(exitUnfinished, "export 1 run.csv --patience 0s", "may be short or out of date")
+	if !bytes.Equal(must(os.ReadFile(filepath.Join(u.dir, "run.csv"))), whole) {
+		t.Error("a keeper without the ledger had the manifest replaced")
+	}
 }

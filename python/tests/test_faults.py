@@ -42,20 +42,56 @@ def test_damaged_bytes_are_never_returned(client, monkeypatch, tmp_path):
     assert not list(tmp_path.iterdir())
 
 
-def test_a_keeper_without_the_ledger_says_that_it_may_lack_passes(cluster, client):
+def test_no_listing_of_results_passes_for_whole_without_the_ledger(cluster):
+    client, fs = cluster.client(patience=0), fsspec.filesystem("butterfly", connect=cluster.connect, patience=0)
     cluster.pause(cluster.nodes(role="ledger"))
     try:
-        for listing in (lambda: client.manifest(1), lambda: fsspec.filesystem("butterfly").glob("runs/1/passes/*")):
-            until(lambda listing=listing: any("may have more passes" in str(warning.message) for warning in warnings_of(listing)))
+        with pytest.raises(butterfly.BehindError):
+            client.passes(1)
+        until(lambda: all(has_lost_the_ledger(cluster, keeper) for keepers in cluster.info["sites"].values() for keeper in keepers))
+        for listing in (
+            client.runs,
+            lambda: client.manifest(1),
+            lambda: client.get_pass(1),
+            lambda: list(client.results(1)),
+            lambda: fs.glob("runs/1/passes/*"),
+            lambda: fs.glob("runs/1/passes/prompt/streams/*/frames/*"),
+        ):
+            with pytest.raises(butterfly.BehindError):
+                listing()
+        assert len(fsspec.filesystem("butterfly", connect=cluster.connect).glob("runs/*/streams/*/frames/*")) == 12
     finally:
         cluster.resume()
     cluster.command("wait", 1)
 
 
-def warnings_of(call):
-    with warnings.catch_warnings(record=True, action="always") as caught:
-        call()
-    return caught
+def ask(cluster, url):
+    headers = {"Authorization": f"Bearer {cluster.info['token']}"}
+    return urllib3.PoolManager(ca_certs=cluster.info["ca"]).request("GET", url, headers=headers)
+
+
+def has_lost_the_ledger(cluster, keeper):
+    return ask(cluster, f"{keeper}/v1/runs/1?passes=true").json().get("passes_stale")
+
+
+def test_a_site_that_may_be_behind_does_not_answer_for_both(cluster, monkeypatch):
+    behind, urlopen = list(cluster.info["sites"]["corbel"]), urllib3.PoolManager.urlopen
+
+    def mark(pool, method, url, **options):
+        answer = urlopen(pool, method, url, **options)
+        if url.startswith(tuple(behind)):
+            answer.headers["Butterfly-Behind"] = "it is cut off"
+        return answer
+
+    monkeypatch.setattr(urllib3.PoolManager, "urlopen", mark)
+    assert cluster.client(site="corbel").catalog(1).site == "ridgeway"
+    behind += cluster.info["sites"]["ridgeway"]
+    client, fs = cluster.client(patience=0), fsspec.filesystem("butterfly", connect=cluster.connect, patience=0)
+    with pytest.warns(butterfly.GapWarning, match="as of"):
+        assert client.catalog(1).streams
+    for listing in (lambda: client.frames(1, "s000"), lambda: client.bundles(1), lambda: fs.glob("runs/*"), lambda: fs.glob(FRAMES)):
+        with pytest.raises(butterfly.BehindError), warnings.catch_warnings(action="ignore"):
+            listing()
 
 
 def test_answers_that_break_off_are_resumed(client, monkeypatch):
@@ -114,8 +150,7 @@ def test_a_keeper_that_hangs_is_given_up(cluster, monkeypatch):
 
 
 def is_at_ridgeway(cluster, path):
-    url, headers = f"{cluster.info['sites']['ridgeway'][0]}/v1/{path}?local=true", {"Authorization": f"Bearer {cluster.info['token']}"}
-    return urllib3.PoolManager(ca_certs=cluster.info["ca"]).request("GET", url, headers=headers).status == 200
+    return ask(cluster, f"{cluster.info['sites']['ridgeway'][0]}/v1/{path}?local=true").status == 200
 
 
 def test_a_follower_gets_each_result_once_although_its_site_dies(cluster):

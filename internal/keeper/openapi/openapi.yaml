@@ -8,6 +8,11 @@ info:
     Every request is safe to repeat. After no answer or a 5xx, ask the site's other keepers, and then the other site.
     A 404 stands only when every keeper that answers has said it. Answers may gain keys. A request with an unknown key is refused, and a key that is null counts as absent.
 
+    A keeper that is cut off, or cannot reach the ledger's majority, may be behind. Its answers about runs, catalogs, frames, bundles, passes and results
+    then have the header Butterfly-Behind, which says why. Such an answer may be short or out of date: ask another keeper, and otherwise do not take it for the whole.
+    A keeper confirms each of these answers with other machines first, but a catalog only if the request has Cache-Control: no-cache.
+    A followed listing that began without the header breaks off when its keeper falls behind.
+
     Keepers also show the paths of frames and outputs as a read-only WebDAV tree (RFC 4918), which is not described here.
 servers: [{url: /, description: This keeper}]
 security: [{token: []}]
@@ -22,6 +27,7 @@ components:
     stream: {name: stream, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}, example: s000}
     frame: {name: frame, in: path, required: true, schema: {$ref: "#/components/schemas/FrameNumber"}, example: 0}
     local: {name: local, in: query, schema: {type: boolean}, description: "Serve this site's own copy, or answer 404"}
+    passes: {name: passes, in: query, schema: {type: boolean, default: true}, description: "If false the passes are left out, and the answer does not need the ledger"}
     range: {name: Range, in: header, schema: {type: string}, example: bytes=0-3, description: One byte range or several}
 
   headers:
@@ -176,7 +182,7 @@ components:
         owed_bytes: {type: object, additionalProperties: {type: integer}}
         passes: {type: array, items: {$ref: "#/components/schemas/Pass"}}
         unheard: {type: boolean, description: "In the answer to an opening: only this site has heard of it, so the other may begin the prompt pass without its keys"}
-        passes_stale: {type: boolean, description: "The keeper is not following the ledger, so it may lack whole passes, and results of the others"}
+        passes_stale: {type: boolean, description: "The passes were left out, or the keeper is not following the ledger, and so may lack passes and results"}
 
     Catalog:
       type: object
@@ -432,7 +438,7 @@ paths:
       operationId: listRuns
       summary: One page of the runs, the highest number first. The page after the last is empty
       security: &read [{token: [read]}]
-      parameters: [{name: before, in: query, schema: {$ref: "#/components/schemas/RunNumber"}, description: Only runs with lower numbers}]
+      parameters: [{name: before, in: query, schema: {$ref: "#/components/schemas/RunNumber"}, description: Only runs with lower numbers}, {$ref: "#/components/parameters/passes"}]
       responses:
         <<: *refusals
         "200":
@@ -446,6 +452,7 @@ paths:
       operationId: getRun
       summary: A run, with its frames counted by state. A run that was deleted says so
       security: *read
+      parameters: [{$ref: "#/components/parameters/passes"}]
       responses: {<<: *ofRun, "200": {$ref: "#/components/responses/Run"}}
     put:
       operationId: startRun

@@ -1,11 +1,22 @@
 """Send, find, read and process a Butterfly cluster's frames. docs/python.md is the guide."""
 
 from .client import Client
-from .errors import ChecksumError, Error, GapWarning, IncompleteError, NotFoundError, RefusedError, StatusError, UnreachableError
+from .errors import (
+    BehindError,
+    ChecksumError,
+    Error,
+    GapWarning,
+    IncompleteError,
+    NotFoundError,
+    RefusedError,
+    StatusError,
+    UnreachableError,
+)
 from .program import Input, Task, serve
 from .types import Bundle, Catalog, Frame, Gap, Pass, PassKeys, Result, ResultInput, Run, StreamCatalog
 
 __all__ = [
+    "BehindError",
     "Bundle",
     "Catalog",
     "ChecksumError",

@@ -14,7 +14,7 @@ import xxhash
 from urllib3 import BaseHTTPResponse
 
 from .connection import Backoff, Connection, Transient, chunks, lines
-from .errors import ChecksumError, GapWarning, IncompleteError, NotFoundError, RefusedError, StatusError, UnreachableError
+from .errors import BehindError, ChecksumError, GapWarning, IncompleteError, NotFoundError, RefusedError, StatusError, UnreachableError
 from .types import Bundle, Catalog, Frame, Pass, PassKeys, Result, Run, StreamCatalog
 
 if TYPE_CHECKING:
@@ -79,29 +79,40 @@ class Client:
         """The streams that the cluster takes now. A run's own are in its catalog."""
         return sorted(self._connection.buffers)
 
-    def _call(self, method: str, path: str, answer_type: type[T], body: Mapping[str, object] | None = None) -> T:
+    def _call(
+        self, method: str, path: str, answer_type: type[T], body: Mapping[str, object] | None = None, *, even_behind: bool = False
+    ) -> T:
         encoded = None if body is None else msgspec.json.encode({key: value for key, value in body.items() if value is not None})
         headers = {"Content-Type": "application/json", "Accept-Encoding": "gzip"}
-        text = self._connection.ask(lambda url: b"".join(chunks(self._connection.request(method, f"{url}/v1/{path}", encoded, headers))))
-        return msgspec.json.decode(text, type=answer_type)
+
+        def read(keeper: str) -> bytes:
+            return b"".join(chunks(self._connection.request(method, f"{keeper}/v1/{path}", encoded, headers, even_behind=even_behind)))
+
+        return msgspec.json.decode(self._connection.ask(read), type=answer_type)
 
     # Runs
 
-    def runs(self) -> list[Run]:
-        """Every run, the highest number first. Those that were deleted have `deleted` set."""
+    def runs(self, *, passes: bool = True) -> list[Run]:
+        """Every run, the highest number first. Those that were deleted have `deleted` set. Without `passes` it needs no ledger."""
         runs: list[Run] = []
-        while page := self._call("GET", f"runs?before={runs[-1].run}" if runs else "runs", list[Run]):
+        path = f"runs?passes={str(passes).lower()}"
+        while page := self._call("GET", f"{path}&before={runs[-1].run}" if runs else path, list[Run]):
             runs += page
         return runs
 
-    def run(self, run: int) -> Run:
-        return self._call("GET", _run_path(run), Run)
+    def run(self, run: int, *, passes: bool = True) -> Run:
+        """One run. Without `passes` it needs no ledger."""
+        return self._call("GET", f"{_run_path(run)}?passes={str(passes).lower()}", Run)
 
     def catalog(self, run: int) -> Catalog:
-        """The gaps of a run, as the first site that answers knows them."""
-        catalog = self._call("GET", f"{_run_path(run)}/catalog", Catalog)
+        """The gaps of a run, as the first site that answers knows them. Gives a GapWarning if only a site that is cut off answers."""
+        try:
+            catalog = self._call("GET", f"{_run_path(run)}/catalog", Catalog)
+        except BehindError as error:
+            catalog = self._call("GET", f"{_run_path(run)}/catalog", Catalog, even_behind=True)
+            warnings.warn(f"this is {catalog.site}'s catalog as of {catalog.as_of}: {error}", GapWarning, stacklevel=2)
         if not any(stream.known for stream in catalog.streams):
-            self.run(run)  # a mistyped number has an empty catalog too, and must raise NotFoundError
+            self.run(run, passes=False)  # a mistyped number has an empty catalog too, and must raise NotFoundError
         return catalog
 
     def start_run(self, run: int, period: str = "1s", **prompt: Unpack[PassKeys]) -> Run:
@@ -269,12 +280,7 @@ class Client:
         return self._call("PUT", _run_path(run, name), Pass, {"streams": streams, "frames": ranges, **keys})
 
     def passes(self, run: int) -> list[Pass]:
-        """A run's passes. Gives a GapWarning if the keeper that answers is cut off from the ledger, and so may lack some."""
-        state = self.run(run)
-        if state.passes_stale:
-            message = f"run {run} may have more passes and results: the keeper that was asked cannot reach the ledger"
-            warnings.warn(message, GapWarning, stacklevel=2)
-        return state.passes
+        return self.run(run).passes
 
     def get_pass(self, run: int, name: str = PROMPT) -> Pass:
         return self._call("GET", _run_path(run, name), Pass)
@@ -339,7 +345,7 @@ class Client:
 
         backoff = Backoff(self._connection.patience)
         while True:
-            keeper, answer = self._connection.ask(begin)
+            keeper, answer = self._connection.ask(begin, outwait=follow)
             try:
                 for line in lines(answer):
                     backoff.reset()

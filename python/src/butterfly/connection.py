@@ -13,7 +13,7 @@ from typing import TypeVar
 import urllib3
 from urllib3 import BaseHTTPResponse
 
-from .errors import Error, NotFoundError, StatusError, UnreachableError
+from .errors import BehindError, Error, NotFoundError, StatusError, UnreachableError
 
 T = TypeVar("T")
 
@@ -23,9 +23,15 @@ STALL_TIMEOUT = 12
 # A keeper that has failed is tried last for this long, so that a dark site costs a timeout only now and then.
 SHUN_FOR = 30
 
+BEHIND_HEADER = "Butterfly-Behind"
+
 
 class Transient(Error):
     """A failure that may not happen again, at another node or a moment later. Callers of the package never see it."""
+
+
+class Behind(Transient):
+    """The answer of a keeper that may be behind."""
 
 
 def discover_token() -> str | None:
@@ -47,10 +53,10 @@ class Backoff:
         self._patience = patience
         self.reset()
 
-    def reset(self) -> None:
+    def reset(self, pause: float = 0.05) -> None:
         """Restores all the patience, after progress."""
         self._first_failure: float | None = None
-        self._pause = 0.05
+        self._pause = pause
 
     def wait(self, give_up: Exception) -> None:
         """Returns when it is time to try again, or raises `give_up`."""
@@ -97,18 +103,26 @@ class Connection:
             self._pools[os.getpid()] = urllib3.PoolManager(num_pools=256, maxsize=32, ssl_context=self._tls)
         return self._pools[os.getpid()]
 
-    def ask(self, attempt: Callable[[str], T]) -> T:
-        """Calls `attempt` with the address of one keeper after another, and round again, until one has the last word."""
+    def ask(self, attempt: Callable[[str], T], outwait: bool = False) -> T:
+        """Calls `attempt` with the address of one keeper after another, and round again, until one has the last word.
+
+        One that may be behind never has it. With `outwait` they are asked for as long as such a one answers.
+        """
         backoff = Backoff(self.patience)
         while True:
             try:
                 return self.ask_each_once(attempt)
+            except Behind as error:
+                if outwait:
+                    backoff.reset(pause=1)
+                backoff.wait(BehindError(f"the answer may be short or out of date, since no keeper could confirm it ({error})"))
             except Transient as error:
                 backoff.wait(UnreachableError(f"no answer: {error}"))
 
     def ask_each_once(self, attempt: Callable[[str], T], site: str | None = None) -> T:
         """A 404 stands only if no other keeper knows better: what one has just acknowledged, another may not have heard yet."""
         not_found: Error | None = None
+        behind: Error | None = None  # it may know of a run that was opened at its site alone
         failure: Error = Error(f"the connection file names no keeper at {site}")
         now = time.monotonic()
         for keeper in sorted(self._site_of, key=lambda url: self._shunned_until.get(url, 0) > now):
@@ -119,18 +133,27 @@ class Connection:
             except Transient as error:
                 self.shun(keeper)
                 failure = error
+                if isinstance(error, Behind):
+                    behind = error
             except NotFoundError as error:
                 not_found = not_found or error
-        raise not_found or failure
+        raise behind or not_found or failure
 
     def shun(self, keeper: str) -> None:
         self._shunned_until[keeper] = time.monotonic() + SHUN_FOR
 
     def request(
-        self, method: str, url: str, body: bytes | None = None, headers: Mapping[str, str] | None = None, wait: float = 0
+        self,
+        method: str,
+        url: str,
+        body: bytes | None = None,
+        headers: Mapping[str, str] | None = None,
+        wait: float = 0,
+        even_behind: bool = False,
     ) -> BaseHTTPResponse:
         """Makes one attempt, and returns a success whose body is unread. `wait` is how long the node may hold its answer back."""
         headers = {**(headers or {}), **({"Authorization": f"Bearer {self._token}"} if self._token else {})}
+        headers["Cache-Control"] = "no-cache"  # a keeper then confirms even a catalog
         # urllib3 sends the body under its timeout for connecting, and a node may be slow to take one that no socket buffer holds.
         is_large = len(body or b"") > 1 << 16
         timeout = urllib3.Timeout(connect=STALL_TIMEOUT + wait if is_large else CONNECT_TIMEOUT, read=STALL_TIMEOUT + wait)
@@ -140,6 +163,9 @@ class Connection:
                 answer = self._pool().urlopen(
                     method, url, body=body, headers=headers, timeout=timeout, retries=False, redirect=False, preload_content=False
                 )
+                if BEHIND_HEADER in answer.headers and answer.status < 500 and not even_behind:
+                    answer.close()
+                    raise Behind(answer.headers[BEHIND_HEADER])
                 if answer.status < 300:
                     return answer
                 text = answer.read()

@@ -33,6 +33,10 @@ class IncompleteError(Error):
     """A listing would lack something that exists, or a pass will never be complete."""
 
 
+class BehindError(IncompleteError):
+    """Every keeper that answered is cut off from the other locations or from the ledger's majority, so its answer may be short."""
+
+
 class ChecksumError(Error):
     """The bytes that were read are not the bytes that were stored."""
 

@@ -104,7 +104,7 @@ class ButterflyFileSystem(AbstractFileSystem):
             case [""]:
                 names = ["runs"]
             case ["runs"]:
-                names = [str(run.run) for run in reversed(self.client.runs()) if not run.deleted]
+                names = [str(run.run) for run in reversed(self.client.runs(passes=False)) if not run.deleted]
             case ["runs", _]:
                 names = ["passes", "streams"]
             case ["runs", run, "streams"]:
@@ -162,7 +162,7 @@ class ButterflyFileSystem(AbstractFileSystem):
                 return True
         if stream:
             return any(part.stream == stream for part in self.client.catalog(run).streams)
-        return not self.client.run(run).deleted
+        return not self.client.run(run, passes=False).deleted
 
     # fsspec's own versions of the next three take any error for "no", and so would hide a cluster that does not answer.
 

@@ -1,0 +1,94 @@
+package client
+
+import (
+	"errors"
+	"iter"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// knowing is a keeper that knows of n of everything.
+func knowing(n int) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		body := `{"run": 1, "complete": true, "done": 2, "passes": [{}` + strings.Repeat(", {}", n-1) + "]}"
+		switch path := r.URL.Path; {
+		case r.URL.Query().Has("before"):
+			body = "[]"
+		case strings.HasSuffix(path, "/results"), strings.HasSuffix(path, "/frames"):
+			body = strings.Repeat("{}\n", n)
+		case strings.HasSuffix(path, "/runs"), strings.HasSuffix(path, "/bundles"):
+			body = "[{}" + strings.Repeat(", {}", n-1) + "]"
+		case strings.HasSuffix(path, "/catalog"):
+			body = `{"streams": [{}` + strings.Repeat(", {}", n-1) + "]}"
+		}
+		answer(http.StatusOK, body)(w, r)
+	}
+}
+
+func cutOff(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(BehindHeader, "it is cut off")
+		handler(w, r)
+	}
+}
+
+func countResults(results iter.Seq2[Result, error]) (n int, _ error) {
+	for _, err := range results {
+		if err != nil {
+			return n, err
+		}
+		n++
+	}
+	return n, nil
+}
+
+func TestAKeeperThatMayBeBehindNeverHasTheLastWord(t *testing.T) {
+	ctx := t.Context()
+	listings := map[string]func(*Client) (int, error){
+		"Runs":    func(c *Client) (int, error) { all, err := c.Runs(ctx); return len(all), err },
+		"Run":     func(c *Client) (int, error) { run, err := c.Run(ctx, 1); return len(run.Passes), err },
+		"Catalog": func(c *Client) (int, error) { all, err := c.Catalog(ctx, 1); return len(all.Streams), err },
+		"Frames":  func(c *Client) (int, error) { all, err := c.Frames(ctx, 1, "s000"); return len(all), err },
+		"Bundles": func(c *Client) (int, error) { all, err := c.Bundles(ctx, 1); return len(all), err },
+		"Story":   func(c *Client) (int, error) { story, err := c.Story(ctx, name); return len(story.Passes), err },
+		"Results": func(c *Client) (int, error) { return countResults(c.Results(ctx, 1, Prompt, "")) },
+		"Follow":  func(c *Client) (int, error) { return countResults(c.Follow(ctx, 1, Prompt, "")) },
+	}
+	for situation, s := range map[string]struct {
+		near, far http.HandlerFunc
+		want      int
+		err       error
+	}{
+		"the other site knows better":      {cutOff(knowing(1)), knowing(2), 2, nil},
+		"its refusal is out of date":       {cutOff(answer(http.StatusGone, "")), knowing(2), 2, nil},
+		"the other site is dark":           {cutOff(knowing(1)), hangUp, 1, ErrBehind},
+		"the other site has not heard":     {cutOff(knowing(1)), answer(http.StatusNotFound, ""), 1, ErrBehind},
+		"it is the other that is cut off":  {knowing(2), cutOff(knowing(1)), 2, nil},
+		"neither has the ledger's support": {cutOff(knowing(1)), cutOff(knowing(1)), 1, ErrIncomplete},
+	} {
+		for listing, list := range listings {
+			c := twoSites(t, s.near, s.far)
+			c.Patience = 0
+			if got, err := list(c); got != s.want || !errors.Is(err, s.err) {
+				t.Errorf("%s, when %s: got %d and %v, not %d and %v", listing, situation, got, err, s.want, s.err)
+			}
+		}
+	}
+}
+
+func TestAFollowerOutwaitsAnOutageOfTheLedger(t *testing.T) {
+	var asked atomic.Int32
+	c := twoSites(t, func(w http.ResponseWriter, r *http.Request) {
+		if asked.Add(1) <= 4 {
+			w.Header().Set(BehindHeader, "it cannot reach the ledger")
+		}
+		knowing(2)(w, r)
+	}, hangUp)
+	c.Patience = 100 * time.Millisecond
+	if got, err := countResults(c.Follow(t.Context(), 1, Prompt, "")); got != 2 || err != nil {
+		t.Errorf("got %d results and %v", got, err)
+	}
+}

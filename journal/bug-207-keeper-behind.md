@@ -1,0 +1,20 @@
+# Bug 207: a keeper that was behind answered for the cluster
+
+**How it showed.** With Corbel cut off, `results` listed 0 of 12, `verify`, `gaps`, `wait` and `get` exited 0 on part of a run,
+`export` replaced a whole manifest by a short one, and Python's listings were short. A keeper that had been paused did the same for a moment.
+
+**Cause.** A keeper answered from its view and its mirror however old they were, and a client took the first answer. Only 404s were confirmed.
+Apart from that, `$BUTTERFLY_SITE` made `gaps` ask one site alone.
+
+**Fix.** `keeper/behind.go` confirms each answer that could be short: it reads the run's record from two locations and, for passes and results,
+catches up with the ledger's majority. If it cannot, the answer has the header `Butterfly-Behind`. A WebDAV listing is a 503 instead, and a followed listing breaks off.
+`Client.round` in Go and `Connection.ask_each_once` in Python pass over such an answer, and end with `ErrBehind` (exit 3) or `BehindError`.
+`?passes=false` asks for a run without its passes, so that what concerns frames alone still needs no ledger.
+
+**Tests.** `TestNoCommandTakesAKeeperThatIsBehindForTheCluster` and `TestAKeeperThatFallsBehindBreaksAFollowedListingOff` in lab/e2e,
+`TestAKeeperThatMayBeBehindNeverHasTheLastWord` in client, and two in python/tests/test_faults.py.
+
+**Cost.** Each such answer takes up to six small calls and one read of the ledger, which is one or two round trips between locations.
+A catalog is confirmed only for a reader that sends `Cache-Control: no-cache`, as both clients do. Others get the header once the keeper has noticed the cut, within about five seconds.
+While the ledger has no majority, `results`, `export`, `verify`, `where` and `pass show` exit 3 after their patience, and `wait` waits, even for a pass that was complete.
+A site that hears neither the other site nor any buffer counts as cut off.

@@ -1,0 +1,157 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+)
+
+// lengthen gives run 1 one frame more in each stream, and ends it there. Only Ridgeway is asked.
+func (u user) lengthen(frames int) {
+	u.t.Helper()
+	u.send(1, "s000", frames-1, 1)
+	u.send(1, "s001", frames-1, 1)
+	u.eventually(0, fmt.Sprintf("run end 1 --frames %d --site ridgeway", frames))
+	u.eventually(0, "wait 1 --site ridgeway", fmt.Sprint(2*frames, " results"))
+	u.eventually(0, "gaps 1 --site ridgeway")
+}
+
+// wholeAnswers has, for each command that reads, what it says of run 1 when that has so many frames a stream.
+func wholeAnswers(frames int) map[string]string {
+	last := frames - 1
+	return map[string]string{
+		"results 1":                            fmt.Sprintf("s001 %d ok", last),
+		"wait 1 --timeout 5s":                  fmt.Sprint(2*frames, " results"),
+		"pass show 1 prompt":                   fmt.Sprintf("%d of %[1]d frames", 2*frames),
+		"run list":                             fmt.Sprint(" ", 2*frames, " "),
+		"get 1 --dir frames":                   fmt.Sprintf("1.s001.%06d", last),
+		"get 1 --pass prompt --dir outputs":    fmt.Sprintf("1.s001.%06d.prompt", last),
+		"export 1 run.csv":                     fmt.Sprintf("%d frames and %[1]d results", 2*frames),
+		"bundles 1 --json":                     fmt.Sprintf(`"to":%d`, frames),
+		fmt.Sprint("where 1 s001 ", last):      "Pass prompt: ok",
+		"results 1 --follow --patience 0s":     fmt.Sprintf("s001 %d ok", last),
+		"provenance 1 prompt s000 0 --depth 0": "runs/1/passes/prompt/streams/s000/frames/0",
+	}
+}
+
+// propfind lists a collection at a site. It returns the status, and the number of members.
+func (o outsider) propfind(site, path string) (status, members int) {
+	req := must(http.NewRequest("PROPFIND", o.Info().Sites[site][0]+"/v1/"+path, nil))
+	req.Header.Set("Authorization", "Bearer "+o.Info().Token)
+	req.Header.Set("Depth", "1")
+	resp := must(o.http.Do(req))
+	defer resp.Body.Close()
+	return resp.StatusCode, bytes.Count(must(io.ReadAll(resp.Body)), []byte("<D:href>")) - 1
+}
+
+var frameFolders = []string{"runs/1/streams/s001/frames", "runs/1/passes/prompt/streams/s001/frames"}
+
+// expectWholeOrFailure runs every command once, asking a site first, and lists that site's tree.
+func (o outsider) expectWholeOrFailure(situation, site string, frames int) {
+	o.t.Helper()
+	for line, whole := range wholeAnswers(frames) {
+		if got := o.pipe(nil, line+" --patience 0s --site "+site); got.code == 0 && !got.says(whole) {
+			o.t.Errorf("with %s, butterfly %s should fail or say %q, but: %s", situation, line, whole, got)
+		}
+	}
+	for _, folder := range frameFolders {
+		if status, members := o.propfind(site, folder); status != http.StatusServiceUnavailable && members != frames {
+			o.t.Errorf("with %s, %s is answered %d, with %d members of %d", situation, folder, status, members, frames)
+		}
+	}
+}
+
+// expectWhole is expectWholeOrFailure where the site has no excuse to go on failing.
+func (o outsider) expectWhole(situation, site string, frames int) {
+	o.t.Helper()
+	o.expectWholeOrFailure(situation, site, frames)
+	for line, whole := range wholeAnswers(frames) {
+		o.eventually(0, line+" --site "+site, whole)
+	}
+	for _, folder := range frameFolders {
+		until(o.t, func() error {
+			_, members := o.propfind(site, folder)
+			return check(members == frames, fmt.Sprintf("with %s, %s has %d members of %d", situation, folder, members, frames))
+		})
+	}
+}
+
+func TestNoCommandTakesAKeeperThatIsBehindForTheCluster(t *testing.T) {
+	shape := leanShape()
+	shape.Sites[0].Stores, shape.Sites[1].Stores = 2, 2
+	o := newUser(t, shape).outsider()
+	signal := func(s syscall.Signal, nodes []*cluster.Node) {
+		for _, n := range nodes {
+			must(0, o.Signal(n.Name, s))
+		}
+	}
+	var corbel, others []*cluster.Node
+	for _, n := range o.Config.Nodes {
+		switch {
+		case n.Location != local.Corbel:
+			others = append(others, n)
+		case n.Role == cluster.Worker: // or Ridgeway might wait for outputs that only Corbel has
+			must(0, o.Kill(n.Name))
+		default:
+			corbel = append(corbel, n)
+		}
+	}
+	o.expect(0, "run start 1")
+	o.lengthen(1)
+
+	keeper := o.Config.Select(local.Corbel, cluster.Keeper)
+	signal(syscall.SIGSTOP, keeper)
+	o.lengthen(2)
+	signal(syscall.SIGCONT, keeper)
+	o.expectWhole("a keeper that was paused", local.Corbel, 2)
+	o.eventually(0, "verify 1")
+
+	signal(syscall.SIGSTOP, corbel)
+	o.lengthen(3)
+	o.expectWhole("the other site dark", local.Ridgeway, 3)
+	manifest := must(os.ReadFile(filepath.Join(o.dir, "run.csv")))
+
+	// Corbel wakes alone, and so is cut off from all that has happened.
+	for _, n := range others {
+		must(0, o.Kill(n.Name))
+	}
+	signal(syscall.SIGCONT, corbel)
+	o.eventually(exitUnfinished, "gaps 1 --site corbel --patience 0s", "Run 1 at corbel, as of", "may be short or out of date")
+	o.expectWholeOrFailure("a site that is cut off", local.Corbel, 3)
+	for _, line := range []string{"verify 1", "gaps 1", "run list", "redo ridgeway-worker-0"} {
+		if got := o.pipe(nil, line+" --patience 0s"); got.code == 0 || !strings.Contains(got.err, "may be short") {
+			t.Errorf("at a site that is cut off, butterfly %s: %s", line, got)
+		}
+	}
+	if !bytes.Equal(must(os.ReadFile(filepath.Join(o.dir, "run.csv"))), manifest) {
+		t.Error("a site that is cut off had the manifest replaced")
+	}
+}
+
+// A follower would otherwise stay with it for as long as the cut lasts, while the other site commits.
+func TestAKeeperThatFallsBehindBreaksAFollowedListingOff(t *testing.T) {
+	o := newUser(t, leanShape()).outsider()
+	o.expect(0, "run start 1")
+	var resp *http.Response
+	until(t, func() error {
+		req := must(http.NewRequest(http.MethodGet, o.keepers()[0]+"/v1/runs/1/passes/prompt/results?follow=true", nil))
+		req.Header.Set("Authorization", "Bearer "+o.Info().Token)
+		resp = must(o.http.Do(req)) //nolint:bodyclose // it is closed when the test ends
+		body := resp.Body
+		t.Cleanup(func() { _ = body.Close() })
+		return check(resp.StatusCode == http.StatusOK && resp.Header.Get("Butterfly-Behind") == "", "the keeper is behind")
+	})
+	o.each("", cluster.Ledger, o.Kill)
+	if _, err := io.ReadAll(resp.Body); err == nil || os.IsTimeout(err) {
+		t.Errorf("the listing ended with %v", err)
+	}
+}
