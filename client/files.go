@@ -36,27 +36,14 @@ func (c *Client) Upload(ctx context.Context, data []byte) (Name, error) {
 	return nameOf(key), err
 }
 
-// RunBefore finds the run that was opened last before the given one, which need not have been opened yet. It passes over deleted runs.
+// RunBefore finds the run that was opened last before the given one, which need not have been opened yet.
+// It goes by the ledger, and passes over deleted and restored runs. If the order is not certain, the status is 409.
 func (c *Client) RunBefore(ctx context.Context, run uint64) (uint64, error) {
-	runs, err := c.Runs(ctx)
+	before, err := get[Run](ctx, c, runPath(run)+"/before")
 	if err != nil {
 		return 0, err
 	}
-	var own, last Run
-	for _, r := range runs {
-		if r.Run == run {
-			own = r
-		}
-	}
-	for _, r := range runs {
-		if r.Deleted.IsZero() && r.Opened.After(last.Opened) && (own.Opened.IsZero() || r.Opened.Before(own.Opened)) {
-			last = r
-		}
-	}
-	if last.Opened.IsZero() {
-		return 0, &Error{Status: http.StatusNotFound, Detail: fmt.Sprintf("no run was opened before run %d", run)}
-	}
-	return last.Run, nil
+	return before.Run, nil
 }
 
 // OnlyOutput names the output of a pass that has one task, such as a run's calibration. The error is an ErrIncomplete while it is not ready, or awaits a redo.

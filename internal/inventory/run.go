@@ -33,6 +33,8 @@ type RunRecord struct {
 	Keys string `cbor:"22,keyasint,omitempty"`
 	// Disputed says that the run was opened twice, with different prompt passes.
 	Disputed bool `cbor:"21,keyasint,omitempty"`
+	// Unconfirmed says that the run was opened without the ledger, which may therefore have it after runs that were opened later.
+	Unconfirmed bool `cbor:"36,keyasint,omitempty"`
 
 	// The end. Frames is the length of every stream, and Settled lets buffers forget names and
 	// checksums. Of two ends, one made since the run was found Mixed stands, then that with more Corrections, and then the longer, which hides no gap.
@@ -57,6 +59,7 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 	r.Sequence, r.Early, r.Reused = max(r.Sequence, o.Sequence), r.Early || o.Early, r.Reused || o.Reused
 	differ := r.Program != o.Program || r.Keys != o.Keys || !maps.Equal(r.Parameters, o.Parameters)
 	r.Disputed = r.Disputed || o.Disputed || r.Opened != 0 && o.Opened != 0 && differ
+	r.Unconfirmed = r.Unconfirmed || o.Unconfirmed
 	if o.Opened != 0 && (r.Opened == 0 || compareOpenings(o, r) < 0) {
 		r.Opened, r.Period, r.Program, r.Parameters, r.Keys = o.Opened, o.Period, o.Program, o.Parameters, o.Keys
 	}
@@ -72,7 +75,7 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 // Equal reports whether two records say the same.
 func (r RunRecord) Equal(o RunRecord) bool {
 	return slices.Equal(r.Streams, o.Streams) && slices.Equal(r.Layouts, o.Layouts) && slices.Equal(r.Unheard, o.Unheard) &&
-		r.Early == o.Early && r.Reused == o.Reused && r.Sequence == o.Sequence && r.Disputed == o.Disputed &&
+		r.Early == o.Early && r.Reused == o.Reused && r.Sequence == o.Sequence && r.Disputed == o.Disputed && r.Unconfirmed == o.Unconfirmed &&
 		compareOpenings(r, o) == 0 && compareEnds(r, o) == 0 && r.Deletion.compare(o.Deletion) == 0
 }
 

@@ -67,7 +67,7 @@ func (k *keeper) confirmRuns(ctx context.Context, b basis) error {
 		return err
 	}
 	for _, run := range k.resultDB.Runs() {
-		if k.runRecord(run).Sequence == 0 && k.readRun(ctx, run) < 2 {
+		if record := k.runRecord(run); record.Opened == 0 && !record.Ended && !record.Deleted() && k.readRun(ctx, run) < 2 {
 			return errCutOff
 		}
 	}

@@ -35,6 +35,7 @@ func (k *keeper) route() {
 	k.handle("GET /v1/overview", auth.Read, k.viewReady, k.getOverview)
 	k.report("GET /v1/runs", k.viewReady, k.checkSummary, k.getRuns)
 	k.report("GET "+run, k.viewReady, k.checkSummary, k.vouched(k.getRun))
+	k.report("GET "+run+"/before", k.ready, k.checkOrder, k.getRunBefore)
 	k.handle("PUT "+run, auth.Control, k.viewReady, k.refreshed(k.openRun))
 	k.handle("POST "+run+"/end", auth.Control, k.viewReady, k.refreshed(k.endRun))
 	k.handle("POST "+run+"/reopen", auth.Control, k.viewReady, k.refreshed(k.reopenRun))

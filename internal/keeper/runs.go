@@ -96,6 +96,7 @@ func (k *keeper) openRun(w http.ResponseWriter, r *http.Request, t target) error
 		return err
 	}
 	if !confirmed {
+		record.Unconfirmed = record.Unconfirmed || status == http.StatusCreated
 		status = http.StatusAccepted
 	}
 	heardElsewhere, err := k.spreadRun(r.Context(), t.Run, record)

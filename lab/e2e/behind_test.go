@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 )
@@ -154,4 +155,22 @@ func TestAKeeperThatFallsBehindBreaksAFollowedListingOff(t *testing.T) {
 	if _, err := io.ReadAll(resp.Body); err == nil || os.IsTimeout(err) {
 		t.Errorf("the listing ended with %v", err)
 	}
+}
+
+func TestTheLastRunIsTheLedgersAndNeverARestoredOne(t *testing.T) {
+	u := withFiles(t)
+	for run, flags := range []string{"", "--site ridgeway", "--param " + client.RestoredFrom + "=7"} {
+		u.takeNamedRun(run+1, flags)
+		u.expect(0, fmt.Sprint("reprocess ", run+1, " calibration --program join --group all=* --span 0"))
+	}
+	u.expect(0, "wait 2 --pass calibration")
+	u.expect(0, "wait 3 --pass calibration")
+	u.expect(0, "run start 4 --file gain=last:calibration")
+	u.expect(0, "pass show 4 prompt", "gain=runs/2/passes/calibration")
+
+	u.each("", cluster.Ledger, u.Kill)
+	u.expect(exitUnfinished, "run start 5 --file gain=last:calibration --patience 0s", "may be short or out of date")
+	u.expect(0, "run start 5")
+	u.each("", cluster.Ledger, u.StartNode)
+	u.eventually(exitRefused, "run start 6 --file gain=last:calibration", "run 5 was opened without the ledger")
 }

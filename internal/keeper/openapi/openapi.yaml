@@ -470,6 +470,14 @@ paths:
         - {name: skip_archive_check, in: query, schema: {type: boolean}, description: Also if the archive may lack frames. The run's record says who did so}
       responses: *ofRunChange
 
+  /v1/runs/{run}/before:
+    parameters: *run
+    get:
+      operationId: getRunBefore
+      summary: The run that was opened last before this one, which need not exist yet. Deleted and restored runs are passed over. It is 409 if the order is not certain
+      security: *read
+      responses: {<<: *ofChange, "200": {$ref: "#/components/responses/Run"}}
+
   /v1/runs/{run}/end:
     parameters: *run
     post:

@@ -159,6 +159,11 @@ func (db *DB) Pass(run uint64, name string) (_ results.Pass, begun bool) {
 	return db.core.Pass(run, name)
 }
 
+// BegunAt is the revision at which a pass began, or 0.
+func (db *DB) BegunAt(run uint64, name string) int64 {
+	return read(db, func(c *results.Core) int64 { return c.BegunAt(run, name) })
+}
+
 // Passes lists a run's passes by name. Callers must not change them.
 func (db *DB) Passes(run uint64) []results.Pass {
 	return read(db, func(c *results.Core) []results.Pass { return c.Passes(run) })

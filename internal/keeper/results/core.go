@@ -334,6 +334,14 @@ func (c *Core) Pass(run uint64, name string) (_ Pass, begun bool) {
 	return Pass{}, false
 }
 
+// BegunAt is the revision at which a pass began, or 0. A restore changes the revisions, but not their order.
+func (c *Core) BegunAt(run uint64, name string) int64 {
+	if s := c.passStates[passID{run, name}]; s != nil {
+		return s.begunAt
+	}
+	return 0
+}
+
 // Passes lists a run's passes by name.
 func (c *Core) Passes(run uint64) []Pass { return slices.Clone(c.begun[run]) }
 

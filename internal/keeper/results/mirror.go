@@ -139,6 +139,7 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 			return e, err
 		}
 		m.passStates[p.pass] = newPassState(p.pass, spec)
+		m.passStates[p.pass].begunAt = r.Revision
 		m.begun[p.pass.run] = append(m.begun[p.pass.run], spec)
 		slices.SortFunc(m.begun[p.pass.run], func(a, b Pass) int { return cmp.Compare(a.Name, b.Name) })
 		e.changed = []frame.Series{p.pass.series("")}

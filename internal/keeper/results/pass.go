@@ -12,8 +12,9 @@ import (
 // in packs and then the tail: those that are still only in the log.
 type passState struct {
 	PackSet
-	spec Pass
-	done doneSet // of the PackSet and the tail
+	spec    Pass
+	begunAt int64   // a revision
+	done    doneSet // of the PackSet and the tail
 
 	tail   []*Result
 	inTail map[frame.Key]*Result
