@@ -63,6 +63,7 @@ type Client struct {
 	http    *http.Client
 	keepers []*keeper // in order of preference
 	stall   time.Duration
+	oneSite bool // see At
 }
 
 const (
@@ -124,6 +125,7 @@ func (c *Client) Streams() []string { return slices.Sorted(maps.Keys(c.conn.Stre
 // such as what that site has. It shares c's connections.
 func (c *Client) At(site string) *Client {
 	at := *c
+	at.oneSite = true
 	at.keepers = slices.DeleteFunc(slices.Clone(c.keepers), func(k *keeper) bool { return k.site != site })
 	return &at
 }

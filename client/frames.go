@@ -77,16 +77,18 @@ func (c *Client) send(ctx context.Context, name Name, data []byte, wait time.Dur
 	}
 }
 
-// Frames lists the frames of a stream that a site has, in order. Use At to choose the site.
+// Frames lists the frames of a stream that the stores have, in order, and fails rather than leave one out.
+// After At, it lists just those that the site can serve from its own disks now.
 func (c *Client) Frames(ctx context.Context, run uint64, stream string) ([]Frame, error) {
 	series := frame.Series{Run: run, Stream: stream}
 	if err := series.Check(); err != nil {
 		return nil, malformed(err)
 	}
+	path := fmt.Sprintf("/v1/%s/frames?local=%t", series, c.oneSite)
 	var frames []Frame
 	err := c.ask(ctx, new(backoff), func(k *keeper) error {
 		frames = nil // each attempt starts over, so a line is no progress
-		return lines(ctx, c, k.at("/v1/"+series.String()+"/frames", request{method: http.MethodGet}), new(backoff), func(f Frame) bool {
+		return lines(ctx, c, k.at(path, request{method: http.MethodGet}), new(backoff), func(f Frame) bool {
 			frames = append(frames, f)
 			return true
 		})

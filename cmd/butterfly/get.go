@@ -93,7 +93,8 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 	states := map[string]int{}
 	group, getting := errgroup.WithContext(ctx)
 	group.SetLimit(getsAtOnce)
-	err = audit.Manifest(getting, g.client, run, func(row audit.Row) error {
+	rawOf := func(name string) bool { return pass == "" && (stream == "" || name == stream) }
+	err = audit.Rows(getting, g.client, run, rawOf, func(row audit.Row) error {
 		if row.Pass != pass || stream != "" && row.Stream != stream {
 			return nil
 		}

@@ -32,7 +32,7 @@ type Row struct {
 	// Reason is why a frame was lost, or why its processing failed.
 	Reason string `parquet:"reason,dict,optional"`
 
-	// Size, Checksum and Adler32 are null if the site has no bytes to describe.
+	// Size, Checksum and Adler32 are null if no store has bytes to describe.
 	Size     *int64 `parquet:"size,optional"`
 	Checksum string `parquet:"checksum,optional"`
 	Adler32  string `parquet:"adler32,optional"`
@@ -56,11 +56,19 @@ type Row struct {
 // Manifest calls each with a Row for every frame that the run should have, then
 // for every result, as the site that c asks knows them.
 func Manifest(ctx context.Context, c *client.Client, run client.Run, each func(Row) error) error {
+	return Rows(ctx, c, run, func(string) bool { return true }, each)
+}
+
+// Rows is Manifest with the frames of only some streams. The others' stores then need not answer.
+func Rows(ctx context.Context, c *client.Client, run client.Run, wanted func(stream string) bool, each func(Row) error) error {
 	catalog, err := c.Catalog(ctx, run.Run)
 	if err != nil {
 		return err
 	}
 	for _, stream := range catalog.Streams {
+		if !wanted(stream.Stream) {
+			continue
+		}
 		frames, err := c.Frames(ctx, run.Run, stream.Stream)
 		if err != nil {
 			return err
@@ -125,6 +133,8 @@ func frameRows(run uint64, stream client.StreamCatalog, frames []client.Frame, e
 		if len(frames) > 0 && frames[0].Frame == n {
 			f := frames[0]
 			row.Size, row.Checksum, row.Adler32, row.Closed = &f.Size, f.Checksum, f.Adler32, f.Closed
+		} else if row.State == client.Saved { // the keeper that listed them is behind the one that gave the catalog
+			return fmt.Errorf("the listing is %w: %s is saved, but was not listed; try again", client.ErrIncomplete, row.Name)
 		}
 		if err := each(row); err != nil {
 			return err

@@ -52,6 +52,15 @@ func TestParquetAccountsForEveryFrame(t *testing.T) {
 	}
 }
 
+func TestAManifestDescribesEverySavedFrame(t *testing.T) {
+	east := healthySite()
+	delete(east.bytes, theFrame)
+	err := Manifest(t.Context(), clientOf(t, map[string]*site{"east": east}), client.Run{Run: 1}, func(Row) error { return nil })
+	if !errors.Is(err, client.ErrIncomplete) {
+		t.Errorf("with a saved frame that is not listed: %v", err)
+	}
+}
+
 func TestAManifestHasEveryResultThatWasCounted(t *testing.T) {
 	c := clientOf(t, map[string]*site{"east": healthySite()})
 	for counted, want := range []error{nil, nil, client.ErrIncomplete} {

@@ -44,6 +44,9 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case strings.HasSuffix(r.URL.Path, "/catalog"):
 		json.NewEncoder(w).Encode(client.Catalog{Streams: []client.StreamCatalog{s.stream}})
 	case strings.HasSuffix(r.URL.Path, "/frames"):
+		if _, has := s.bytes[theFrame]; has {
+			json.NewEncoder(w).Encode(client.Frame{})
+		}
 	case strings.HasSuffix(r.URL.Path, "/results"):
 		for _, result := range s.results {
 			json.NewEncoder(w).Encode(result)

@@ -3,7 +3,6 @@ package keeper
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -11,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -243,49 +241,4 @@ func (k *keeper) lookup(ctx context.Context, _ wire.Peer, key frame.Key) ([]fram
 		return nil, wire.Errorf(http.StatusGone, "%s is lost", key)
 	}
 	return nil, wire.Errorf(http.StatusNotFound, "%s is not at %s", key, k.Self.Location)
-}
-
-// listFrames writes a line for each frame of a stream that this site has.
-func (k *keeper) listFrames(w http.ResponseWriter, r *http.Request, t target) error {
-	w.Header().Set("Content-Type", "application/jsonl")
-	lines := json.NewEncoder(w)
-	return k.eachCopy(r.Context(), t.Series(), func(c frame.Copy) error {
-		return lines.Encode(client.Frame{
-			Frame: c.Key.N, Size: c.Size, Checksum: c.Sum.String(), Adler32: frame.FormatAdler(c.Adler), Closed: milliTime(c.Closed),
-		})
-	})
-}
-
-// eachCopy yields, in order, the served copy of each member of a series that this site has.
-func (k *keeper) eachCopy(ctx context.Context, name frame.Series, yield func(frame.Copy) error) error {
-	has := map[*cluster.Node]frame.Set{}
-	k.mu.Lock()
-	left := k.view.Summary(name).Here
-	for _, h := range k.view.Holders(name) {
-		if h.Location == k.Self.Location && h.Up {
-			has[h.Node] = h.Good()
-		}
-	}
-	k.mu.Unlock()
-
-	for !left.Empty() {
-		page := left.Lowest(protocol.MaxSelection)
-		left = left.Minus(page)
-		var copies []frame.Copy
-		for store, frames := range has {
-			listed, err := protocol.List.Call(ctx, k.Client, store, protocol.Selection{Series: name, Frames: frames.Intersect(page)})
-			if err != nil {
-				return wire.Errorf(http.StatusServiceUnavailable, "%s did not list its frames: %v", store.Name, err)
-			}
-			copies = append(copies, slices.DeleteFunc(listed, func(c frame.Copy) bool { return c.Mark == frame.Pending })...)
-		}
-		slices.SortFunc(copies, frame.Copy.Compare)
-		slices.SortStableFunc(copies, func(a, b frame.Copy) int { return a.Key.Compare(b.Key) })
-		for _, c := range slices.CompactFunc(copies, func(a, b frame.Copy) bool { return a.Key == b.Key }) {
-			if err := yield(c); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

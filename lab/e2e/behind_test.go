@@ -174,3 +174,30 @@ func TestTheLastRunIsTheLedgersAndNeverARestoredOne(t *testing.T) {
 	u.each("", cluster.Ledger, u.StartNode)
 	u.eventually(exitRefused, "run start 6 --file gain=last:calibration", "run 5 was opened without the ledger")
 }
+
+func TestAListingIsWholeOrFailsWhileStoresAreDown(t *testing.T) {
+	o := newUser(t, leanShape()).outsider()
+	o.expect(0, "run start 1")
+	o.lengthen(1)
+	o.eventually(0, "verify 1")
+	o.expect(0, "export 1 run.csv")
+	manifest := must(os.ReadFile(filepath.Join(o.dir, "run.csv")))
+	unchanged := func() {
+		t.Helper()
+		if now := must(os.ReadFile(filepath.Join(o.dir, "run.csv"))); !bytes.Equal(now, manifest) {
+			t.Errorf("the manifest was\n%s\nand is\n%s", manifest, now)
+		}
+	}
+	kill := func(site string) {
+		o.each(site, cluster.Store, o.Kill)
+		o.eventually(exitUnfinished, "gaps 1 --site "+site+" --patience 0s", "HERE")
+	}
+
+	kill(local.Corbel)
+	o.expectWhole("its stores down", local.Corbel, 1)
+	unchanged()
+
+	kill(local.Ridgeway)
+	o.expectWholeOrFailure("all stores down", local.Corbel, 1)
+	unchanged()
+}

@@ -509,8 +509,9 @@ paths:
     parameters: [{$ref: "#/components/parameters/run"}, {$ref: "#/components/parameters/stream"}]
     get:
       operationId: listFrames
-      summary: The frames of a stream that this site can serve now, in order. Only the catalog says which it leaves out
+      summary: The frames of a stream that the stores of either site have, in order. It is 503, or breaks off, if one of them cannot be reached
       security: *read
+      parameters: [{name: local, in: query, schema: {type: boolean}, description: List just those that this site can serve from its own disks now}]
       responses:
         <<: *ofRun
         "200": {description: A JSON line for each frame, content: {application/jsonl: {schema: {type: array, items: {$ref: "#/components/schemas/Frame"}}}}}

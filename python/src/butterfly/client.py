@@ -179,7 +179,7 @@ class Client:
         return [listed[n] for n in sorted(listed) if n < part.known]
 
     def _describe_frames(self, run: int, part: StreamCatalog) -> dict[int, Frame]:
-        """A site lists only what it can serve now, and does not say what it leaves out. So this holds the listings to the catalog."""
+        """A keeper lists what the stores have. This also waits for the frames that the catalog shows on their way there."""
 
         def list_at(keeper: str) -> list[Frame]:
             answer = self._connection.request("GET", f"{keeper}/v1/{_run_path(run)}/streams/{part.stream}/frames")

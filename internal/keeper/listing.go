@@ -1,0 +1,123 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// listFrames writes a line for each frame of a stream that the stores have, and fails rather than leave one out.
+// With `local` it lists just those that this site's stores can serve now.
+func (k *keeper) listFrames(w http.ResponseWriter, r *http.Request, t target) error {
+	var due frame.Set
+	if r.URL.Query().Get("local") != "true" {
+		due = k.stored(t.Series())
+	}
+	w.Header().Set("Content-Type", "application/jsonl")
+	lines := json.NewEncoder(w)
+	return k.eachCopy(r.Context(), t.Series(), k.sitesToRead(r), due, func(c frame.Copy) error {
+		return lines.Encode(client.Frame{
+			Frame: c.Key.N, Size: c.Size, Checksum: c.Sum.String(), Adler32: frame.FormatAdler(c.Adler), Closed: milliTime(c.Closed),
+		})
+	})
+}
+
+// stored is the frames of a stream that are saved, or that only stores have, whether or not those answer.
+func (k *keeper) stored(name frame.Series) (stored frame.Set) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	s := k.view.Summary(name)
+	for _, h := range k.view.Holders(name) {
+		stored = stored.Union(h.Good()).Union(h.Offline)
+	}
+	return stored.Minus(s.InBuffer).Union(s.Saved).Minus(s.Lost)
+}
+
+// dueInTree is what a collection of the WebDAV tree must list. Its readers have no catalog to hold it to, so that is
+// every committed output, and every frame of a run that has ended, unless it is lost.
+func (k *keeper) dueInTree(name frame.Series) frame.Set {
+	var due frame.Set
+	if name.Raw() {
+		due = k.stored(name)
+	} else {
+		done, failed := k.resultDB.Done(name)
+		due = done.Minus(failed)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if run, _ := k.view.Run(name.Run); run.Ended && name.Raw() {
+		due = due.Union(frame.Span(0, run.Frames))
+	}
+	return due.Minus(k.view.Summary(name).Lost)
+}
+
+// eachCopy yields, in order, the served copy of each member of a series that the given sites have. A store is asked
+// only for those that no store of an earlier site has listed. It fails if one that is due is left out.
+func (k *keeper) eachCopy(ctx context.Context, name frame.Series, sites []string, due frame.Set, yield func(frame.Copy) error) error {
+	type holding struct {
+		store  *cluster.Node
+		frames frame.Set
+	}
+	holdings := map[string][]holding{}
+	var left frame.Set
+	k.mu.Lock()
+	for _, h := range k.view.Holders(name) {
+		if slices.Contains(sites, h.Location) && h.Up {
+			holdings[h.Location], left = append(holdings[h.Location], holding{h.Node, h.Good()}), left.Union(h.Good())
+		}
+	}
+	k.mu.Unlock()
+	if absent := due.Minus(left); !absent.Empty() {
+		return k.unlisted(name, absent)
+	}
+
+	for !left.Empty() {
+		page := left.Lowest(protocol.MaxSelection)
+		left = left.Minus(page)
+		var copies []frame.Copy
+		var silent frame.Set // what stores that failed would have listed
+		for _, site := range sites {
+			var found []frame.Range
+			for _, h := range holdings[site] {
+				wanted := h.frames.Intersect(page)
+				if wanted.Empty() {
+					continue
+				}
+				listed, err := protocol.List.Call(ctx, k.Client, h.store, protocol.Selection{Series: name, Frames: wanted})
+				if err != nil {
+					silent = silent.Union(wanted)
+				}
+				for _, c := range listed {
+					if c.Mark != frame.Pending {
+						copies, found = append(copies, c), append(found, frame.Range{From: c.Key.N, To: c.Key.N + 1})
+					}
+				}
+			}
+			slices.SortFunc(found, func(a, b frame.Range) int { return cmp.Compare(a.From, b.From) })
+			page = page.Minus(frame.Join(found))
+		}
+		if absent := page.Intersect(due.Union(silent)); !absent.Empty() {
+			return k.unlisted(name, absent)
+		}
+		slices.SortFunc(copies, frame.Copy.Compare)
+		slices.SortStableFunc(copies, func(a, b frame.Copy) int { return a.Key.Compare(b.Key) })
+		for _, c := range slices.CompactFunc(copies, func(a, b frame.Copy) bool { return a.Key == b.Key }) {
+			if err := yield(c); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (k *keeper) unlisted(name frame.Series, absent frame.Set) error {
+	return wire.Errorf(http.StatusServiceUnavailable, "the listing would be short: no store that answers has %s, or %d others", k.public(name.At(absent[0].From)), absent.Len()-1)
+}
