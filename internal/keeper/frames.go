@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -191,7 +193,7 @@ func (k *keeper) checkServed(ctx context.Context, c found, wanted func(frame.Cop
 }
 
 // mayHaveMissed asks those who would know of a frame that this keeper has not heard of: the site's
-// other keepers, and its buffer. Silence is no denial, but a settled run does not depend on its buffers.
+// other keepers, and each buffer that may have taken it. Silence is no denial, but a settled run does not depend on its buffers.
 func (k *keeper) mayHaveMissed(ctx context.Context, key frame.Key) bool {
 	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
 	defer cancel()
@@ -199,13 +201,22 @@ func (k *keeper) mayHaveMissed(ctx context.Context, key frame.Key) bool {
 		return true
 	}
 	k.mu.Lock()
-	saved, buffer := k.view.Record(key.Series()).Saved.Has(key.N), k.view.Buffer(key.Stream)
+	saved, buffers := k.view.Record(key.Series()).Saved.Has(key.N), k.view.MayHaveTaken(key.Series())
 	k.mu.Unlock()
-	if saved || buffer == nil {
-		return saved
+	if saved {
+		return true
 	}
-	stated, err := protocol.Stat.Call(ctx, k.Client, buffer.Node, protocol.StatRequest{Key: key})
-	return len(stated.Copies) > 0 || err != nil && !k.runRecord(key.Run).Settled
+	var asking errgroup.Group
+	for _, buffer := range buffers {
+		asking.Go(func() error {
+			stated, err := protocol.Stat.Call(ctx, k.Client, buffer.Node, protocol.StatRequest{Key: key})
+			if len(stated.Copies) > 0 || err != nil && !k.runRecord(key.Run).Settled {
+				return errUnderWay
+			}
+			return nil
+		})
+	}
+	return asking.Wait() != nil
 }
 
 // whyAbsent is the answer when no copy was found. It is judged after the search, during which a loss may be recorded.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -200,4 +201,29 @@ func TestAListingIsWholeOrFailsWhileStoresAreDown(t *testing.T) {
 	kill(local.Ridgeway)
 	o.expectWholeOrFailure("all stores down", local.Corbel, 1)
 	unchanged()
+}
+
+func TestAFrameInTheSilentBufferThatAStreamHasLeftIsNotDenied(t *testing.T) {
+	shape := leanShape()
+	shape.Buffers = 2
+	s := &shift{user: newUser(t, shape)}
+	o, buffers := s.outsider(), s.Config.Select("", cluster.Buffer)
+	sites := slices.Concat(s.Config.Select("", cluster.Store), s.Config.Select("", cluster.Keeper))
+	s.expect(0, "run start 1")
+	s.kill(sites...)
+	s.user.send(1, "s000", 0, 1)
+	s.user.send(2, "s000", 0, 1) // no keeper has begun this run
+	s.kill(buffers...)
+	s.edit(func(*cluster.Config) { buffers[0].Streams, buffers[1].Streams = nil, []string{"s000", "s001"} })
+	s.start(append(sites, buffers[1])...)
+
+	for run := 1; run <= 2; run++ {
+		s.eventually(0, fmt.Sprint("run start ", run))
+		if status, answer := o.ask(http.MethodGet, fmt.Sprintf("%s/v1/runs/%d/streams/s000/frames/0", o.keepers()[0], run), nil); status != http.StatusServiceUnavailable {
+			t.Errorf("the frame of run %d is answered %d: %s", run, status, answer)
+		}
+	}
+	s.start(buffers[0])
+	s.eventually(0, "get 1 s000 0")
+	s.eventually(exitNotFound, "get 1 s000 1", "never sent")
 }

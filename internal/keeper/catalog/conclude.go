@@ -266,6 +266,18 @@ func (v *View) buffersOf(name frame.Series) []*Source {
 	return nil
 }
 
+// MayHaveTaken lists the buffers that must deny a frame before it is said never to have been sent. Beside buffersOf, they are
+// those that this keeper has never heard: one may have taken a run's first frames, and lost its stream before any keeper began the run.
+func (v *View) MayHaveTaken(name frame.Series) []*Source {
+	buffers := v.buffersOf(name)
+	for _, s := range v.sources {
+		if s.Role == cluster.Buffer && s.Asked.IsZero() && !slices.Contains(buffers, s) {
+			buffers = append(buffers, s)
+		}
+	}
+	return buffers
+}
+
 // layoutOf is a digest of which buffer takes which stream.
 func layoutOf(buffers map[string]*Source) uint64 {
 	digest := fnv.New64a()
