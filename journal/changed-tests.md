@@ -130,3 +130,7 @@ The row "the only one with the program" of `TestWhenAVoteIsFirm` demanded that o
 ## Bug 208
 
 - The made-up site of internal/audit's tests called its frame saved, and listed none. It now lists that frame. No test's demand has changed.
+
+## Bug 705
+
+- `TestKeepersThatCannotReachEachOtherDifferByThreeSecondsAtMost` allowed a keeper to be three seconds behind. As `TestKeepersThatCannotReachEachOtherWithdrawNothing` it has the same faults and seed, and allows nothing.

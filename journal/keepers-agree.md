@@ -34,5 +34,5 @@ Only the catalog had followed this rule. A keeper answered 404 for a frame that 
 Waiting for the next word of every store would have needed no new call, but a store with no news takes up to two seconds to say so. The price of asking is that a site which is cut off answers 503 for a frame that was never sent.
 `TestAKeeperThatIsBehindDeniesNoSavedFrame` failed first in each of its three cases: late news, a cut, and an unknown run.
 
-A keeper that had given its peer up asked the stores once more, and then went by their last word, however old. If the peer was only cut off from it, the two could differ by more than three seconds (`TestKeepersThatCannotReachEachOtherDifferByThreeSecondsAtMost` failed after 35 s).
-It now waits for a store whose word is older than that. Allowing no lag at all would add up to two seconds to every catalog for as long as a keeper is down.
+A keeper that had given its peer up asked the stores once more, and then went by their last word, however old. If the peer was only cut off from it, the two could differ by more than three seconds (its test failed after 35 s).
+It now waits for a store whose word is older than that. Allowing no lag at all would add up to two seconds to every catalog for as long as a keeper is down. [Asking the stores outright](bug-705-saved-withdrawn.md) later did it without that wait.

@@ -14,6 +14,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -82,6 +83,11 @@ func (k *keeper) catchUpWithPeers(ctx context.Context, run uint64) error {
 		}
 	})
 	heardAll := unheard.IsZero() && 1+len(peers) == len(k.Config.Select(k.Self.Location, cluster.Keeper))
+	if !heardAll {
+		if err := k.adoptFromStores(ctx, run); err != nil {
+			return err
+		}
+	}
 	return await(ctx, func() error {
 		k.mu.Lock()
 		defer k.mu.Unlock()
@@ -90,6 +96,24 @@ func (k *keeper) catchUpWithPeers(ctx context.Context, run uint64) error {
 		}
 		return nil
 	})
+}
+
+// adoptFromStores shows all of a run that the site's stores have recorded as saved by now. A keeper that cannot be
+// asked may be running, and may have heard it from them first. A store that fails is passed over, but not one that is slow.
+func (k *keeper) adoptFromStores(ctx context.Context, run uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, timing.PeerSilence+timing.Ping)
+	defer cancel()
+	req := protocol.SavedRequest{RunRequest: protocol.RunRequest{Run: run, Incarnation: k.incarnation()}, Streams: k.streamsOf(run)}
+	answers := askAll(ctx, k.Client, protocol.Saved, k.mailbox.upStores(k.Config.Select(k.Self.Location, cluster.Store)), req)
+	if ctx.Err() != nil {
+		return errCatchingUp
+	}
+	k.change(func() {
+		for _, saved := range answers {
+			k.view.Adopt(catalog.Shown{Run: run, Incarnation: req.Incarnation, Saved: saved}, k.incarnation())
+		}
+	})
+	return nil
 }
 
 // getCatalog answers for a run that the site has not heard of, too: it knows of no frame, as of then.

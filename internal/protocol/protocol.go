@@ -8,6 +8,7 @@
 //	keeper         buffer store   Watch    what has changed in your inventory
 //	keeper         buffer store   Note     merge these records into yours
 //	keeper         buffer store   ReadRun  your record of one run, which I am about to change
+//	keeper         buffer store   Saved    the frames of one run that you have recorded as saved
 //	keeper         buffer store   Stat     the copies of one key, and from a store a ticket to read them
 //	keeper store   store          List     the copies of many keys
 //	keeper         store          Digests  checksums of what List would say, for several selections
@@ -46,6 +47,7 @@ var (
 	Watch   = method[WatchRequest, inventory.Update]("watch", cluster.Keeper)
 	Note    = method[inventory.Records, Done]("note", cluster.Keeper)
 	ReadRun = method[RunRequest, inventory.RunRecord]("read-run", cluster.Keeper)
+	Saved   = method[SavedRequest, map[string]frame.Set]("saved", cluster.Keeper)
 	Survey  = method[uint64, []inventory.Extent]("survey", cluster.Keeper)
 	Stat    = method[StatRequest, Stated]("stat", cluster.Keeper)
 	List    = method[Selection, []frame.Copy]("list", cluster.Keeper, cluster.Store)
@@ -130,6 +132,12 @@ type WatchRequest struct {
 type RunRequest struct {
 	Run         uint64                `cbor:"1,keyasint"`
 	Incarnation inventory.Incarnation `cbor:"2,keyasint,omitempty"`
+}
+
+// A SavedRequest asks which frames of a run's streams are on record as saved. The answer is by stream.
+type SavedRequest struct {
+	RunRequest
+	Streams []string `cbor:"3,keyasint,omitempty"`
 }
 
 // A RecallRequest asks for a page of the history of the caller's streams.

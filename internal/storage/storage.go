@@ -124,7 +124,7 @@ func (h *Host) readRecords() {
 	h.Remember(inventory.Records{Runs: runs})
 }
 
-// Serve answers keepers' Watch, Note, Survey and ReadRun.
+// Serve answers keepers' Watch, Note, Survey, ReadRun and Saved.
 func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 	protocol.Note.Serve(s, func(_ context.Context, _ wire.Peer, records inventory.Records) (protocol.Done, error) {
 		if h.Told != nil {
@@ -154,6 +154,20 @@ func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 			return inventory.RunRecord{}, ErrForeign
 		}
 		return record, nil
+	})
+	protocol.Saved.Serve(s, func(_ context.Context, _ wire.Peer, req protocol.SavedRequest) (map[string]frame.Set, error) {
+		saved := map[string]frame.Set{}
+		h.mu.Lock()
+		for _, stream := range req.Streams {
+			if frames := h.inventory.Entry(frame.Series{Run: req.Run, Stream: stream}).Record.Saved; !frames.Empty() {
+				saved[stream] = frames
+			}
+		}
+		h.mu.Unlock()
+		if own := h.Incarnation(); own != inventory.NoIncarnation && own != req.Incarnation {
+			return nil, ErrForeign
+		}
+		return saved, nil
 	})
 }
 

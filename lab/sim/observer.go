@@ -129,11 +129,7 @@ func (p *process) readSaved() {
 func (p *process) askCatalog() error {
 	if p.world.ChangesKeepers {
 		for _, s := range p.world.streams {
-			if p.world.MayLag == 0 {
-				p.shown[s.index].saved = s.savedAt[p.location]
-			} else {
-				p.shown[s.index].saved = p.shown[s.index].saved.Union(s.savedEarlier[p.location])
-			}
+			p.shown[s.index].saved = s.savedAt[p.location]
 		}
 	}
 	var catalog client.Catalog

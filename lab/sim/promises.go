@@ -82,9 +82,6 @@ func (w *world) checkSaved(k *process, s *stream, said shown) {
 	}
 	s.savedAt[k.location] = s.savedAt[k.location].Union(said.saved)
 	s.saved = s.saved.Union(said.saved)
-	if w.MayLag > 0 {
-		time.AfterFunc(w.MayLag, func() { s.savedEarlier[k.location] = s.savedEarlier[k.location].Union(said.saved) })
-	}
 }
 
 // checkRelease is promise 2 as a buffer lets go: both sites have the frame, or it is

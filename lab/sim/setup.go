@@ -85,8 +85,6 @@ type Setup struct {
 	Relearns bool
 	// ChangesKeepers holds each catalog to all that any keeper of its site had shown as saved when it was asked for.
 	ChangesKeepers bool
-	// MayLag, if set, has it count only what was shown at least so long before.
-	MayLag time.Duration
 	// Reads asks each keeper for the runs that have been opened, and for the newest frame that any keeper has shown as saved. It must not answer 404.
 	Reads bool
 	// AgreeAt, if set, is a moment at which the first site's keepers must call the same frames saved.

@@ -236,11 +236,11 @@ func TestAKeeperThatIsBehindDeniesNoSavedFrame(t *testing.T) {
 }
 
 // Once a keeper had given its peer up, it used to go by a store's last word, however old that was.
-func TestKeepersThatCannotReachEachOtherDifferByThreeSecondsAtMost(t *testing.T) {
+func TestKeepersThatCannotReachEachOtherWithdrawNothing(t *testing.T) {
 	t.Parallel()
 	setup := Halcyon(2.5, 2*time.Minute).Part(10)
 	setup.Buffers, setup.Streams, setup.Stores, setup.Keepers, setup.Settle = 1, 1, 1, 2, 10*time.Minute
-	setup.Lag, setup.Poll, setup.ChangesKeepers, setup.MayLag = 3500*time.Millisecond, 200*time.Millisecond, true, 3*time.Second
+	setup.Lag, setup.Poll, setup.ChangesKeepers = 3500*time.Millisecond, 200*time.Millisecond, true
 	setup.Faults = []Fault{{At: 2 * time.Second, For: 2 * time.Minute, Kind: Estrange, Role: cluster.Keeper}}
 	measure(t, setup)
 }

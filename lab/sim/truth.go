@@ -36,7 +36,6 @@ type history struct {
 
 	saved, lost  frame.Set    // as any catalog has shown them
 	savedAt      [2]frame.Set // as each site's has, since the site was last destroyed
-	savedEarlier [2]frame.Set // and as it had, Setup.MayLag ago
 	done, listed frame.Set    // have a winner, and have been listed with it
 
 	// sums are those of the frames as sent, and of the outputs as first listed or kept.

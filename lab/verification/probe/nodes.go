@@ -31,6 +31,7 @@ var (
 		{"watch", holders, keepers},
 		{"note", holders, keepers},
 		{"read-run", holders, keepers},
+		{"saved", holders, keepers},
 		{"survey", holders, keepers},
 		{"back-up", stores, keepers},
 		{"backups", stores, keepers},
