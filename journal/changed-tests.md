@@ -134,3 +134,5 @@ The row "the only one with the program" of `TestWhenAVoteIsFirm` demanded that o
 ## Bug 705
 
 - `TestKeepersThatCannotReachEachOtherDifferByThreeSecondsAtMost` allowed a keeper to be three seconds behind. As `TestKeepersThatCannotReachEachOtherWithdrawNothing` it has the same faults and seed, and allows nothing.
+**Bug 112.** The independent check's `6-refusals` excused every refusal by a buffer whose own disk was full. It now excuses one only while both sites are out of reach,
+which is stricter. Its own test has a new case for that.

@@ -7,7 +7,7 @@
 //
 // A buffer remembers the names and checksums of frames that it has freed, so that it can tell a
 // repeat from a conflict (memory.go). When it is full, it refuses frames and records each loss.
-// While its disk is out of service, it relays frames from memory (relay.go).
+// While its disk is full or out of service, it relays frames from memory (relay.go).
 package buffer
 
 import (
@@ -105,6 +105,11 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.ServePieces(n.Server, b.read)
 	protocol.Stat.Serve(n.Server, func(_ context.Context, _ wire.Peer, req protocol.StatRequest) (protocol.Stated, error) {
 		copies, err := h.Disk.Stat(req.Key)
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if r := b.relaying[req.Key]; r != nil {
+			copies = append(copies, r.copy)
+		}
 		return protocol.Stated{Copies: copies}, errors.Join(err, h.Disk.Problem()) // with no disk, it relays frames and cannot say which
 	})
 	n.Server.Public(putFrame, auth.Write, b.put)
@@ -116,6 +121,7 @@ func Run(ctx context.Context, n *node.Node) error {
 func (b *buffer) followDisk(ctx context.Context, changed <-chan struct{}) {
 	for clock.Await(ctx, changed) {
 		_, changed = b.storage.Hello()
+		b.storage.ReadRecords() // the disk may have only now been opened
 		for err := b.recover(); err != nil && clock.Sleep(ctx, time.Second); err = b.recover() {
 			b.Log.Error("cannot take charge of the frames on the disk", "error", err)
 		}
@@ -126,7 +132,9 @@ func (b *buffer) followDisk(ctx context.Context, changed <-chan struct{}) {
 func (b *buffer) carryOver(ctx context.Context) {
 	takeCharge := func(kept frame.Copy) { b.tell(func(c *custody.Custody) { c.Recover(time.Now(), kept) }) }
 	for err := b.storage.CarryOver(ctx, takeCharge); err != nil && clock.Sleep(ctx, tidyEvery); err = b.storage.CarryOver(ctx, takeCharge) {
-		b.Log.Error("cannot yet look for today's frames in what was set aside, so do not remove that", "error", err)
+		if b.storage.Disk.Problem() == nil { // or else that has been logged
+			b.Log.Error("cannot yet look for today's frames in what was set aside, so do not remove that", "error", err)
+		}
 	}
 }
 
@@ -299,6 +307,9 @@ func (b *buffer) read(p protocol.Piece) (protocol.PieceSource, error) {
 	key, sum := p.Key, p.Sum
 	b.mu.Lock()
 	r := b.relaying[key]
+	if r != nil {
+		r.read = true
+	}
 	b.custody.Read(time.Now())
 	b.mu.Unlock()
 	if r != nil && r.copy.Sum == sum {

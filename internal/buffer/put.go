@@ -166,11 +166,16 @@ func (b *buffer) keep(ctx context.Context, u *upload, earlier []frame.Copy) (sum
 	if err := b.reserve(ctx, u, max(u.size, 0)); err != nil {
 		return sum, err
 	}
-	head := newHead()
+	// A frame of unknown size may run out of room at any point.
+	_, free := b.storage.Disk.Usage()
+	head := newHead(u.size < 0 && free < int64(b.Self.Capacity))
 	defer head.free()
 	sum, err = b.write(ctx, u, head, earlier)
-	if errors.Is(err, disk.ErrOutOfService) && head.whole() {
+	switch full := errors.Is(err, disk.ErrFull); {
+	case head.whole() && (full || errors.Is(err, disk.ErrOutOfService)):
 		return b.relay(ctx, u, head.data, earlier)
+	case full:
+		return sum, fmt.Errorf("%s: %w", u.key, errFilledMeanwhile)
 	}
 	return sum, err
 }

@@ -16,17 +16,21 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
-// While its disk is out of service, a buffer relays: it keeps each frame in memory, and
+// While its disk is full or out of service, a buffer relays: it keeps each frame in memory, and
 // answers the detector only once custody lets the frame go. The frame is then
 // durable on two stores, which is more than the buffer's disk would have given.
 
-var errNotRelayed = errors.New("the buffer's disk is out of service, and the sites did not confirm the frame; send it again")
+var (
+	errNotRelayed      = errors.New("the buffer's disk is full or out of service, and the sites did not confirm the frame; send it again")
+	errFilledMeanwhile = errors.New("the buffer's disk filled up during the upload; send the frame again")
+)
 
 // A relayed frame is one that the buffer has only in memory.
 type relayed struct {
 	copy     frame.Copy
 	data     []byte
 	released chan struct{}
+	read     bool // by a store, which may therefore have it
 }
 
 // A head is the first bytes of an upload. A disk that has just failed is
@@ -34,15 +38,21 @@ type relayed struct {
 type head struct {
 	data []byte
 	read int
+	all  bool // it keeps every byte
 }
 
 var heads = sync.Pool{New: func() any { return &head{} }}
 
-func newHead() *head { return heads.Get().(*head) }
+func newHead(all bool) *head {
+	if all {
+		return &head{all: true}
+	}
+	return heads.Get().(*head)
+}
 
 func (h *head) Write(p []byte) (int, error) {
 	h.read += len(p)
-	if h.read <= disk.WriteBehind {
+	if h.all || h.read <= disk.WriteBehind {
 		h.data = append(h.data, p...)
 	}
 	return len(p), nil
@@ -52,8 +62,10 @@ func (h *head) Write(p []byte) (int, error) {
 func (h *head) whole() bool { return h.read == len(h.data) }
 
 func (h *head) free() {
-	h.data, h.read = h.data[:0], 0
-	heads.Put(h)
+	if !h.all {
+		h.data, h.read = h.data[:0], 0
+		heads.Put(h)
+	}
 }
 
 // relay takes a frame without the disk, unless it differs from the earlier copies. Some of it may have been read already.
@@ -77,27 +89,48 @@ func (b *buffer) relay(ctx context.Context, u *upload, head []byte, earlier []fr
 		u.reserved = 0 // the room is the frame's now
 	})
 
-	timeout := time.NewTimer(timing.Relay + custody.Crossing(r.copy.Size))
-	defer timeout.Stop()
-	select {
-	case <-r.released:
+	if b.awaitRelease(ctx, r, u.wait) {
 		b.storage.Remember(inventory.Records{Series: []inventory.SeriesRecord{{Series: u.key.Series(), Record: inventory.Record{Seen: frame.SetOf(u.key.N)}}}})
 		b.metrics.relayed.Inc()
 		return r.copy.Sum, nil
-	case <-timeout.C:
-	case <-ctx.Done():
 	}
+	var read bool
 	b.tell(func(c *custody.Custody) {
+		read = r.read
 		delete(b.relaying, u.key)
 		b.cancel(c.Discard(func(kept frame.Copy) bool { return kept == r.copy }))
 	})
 	// The disk may be back by now. The detector may never send the frame again.
 	u.body = bytes.NewReader(r.data)
 	u.adler.Reset()
-	if sum, err := b.write(ctx, u, io.Discard, earlier); err == nil {
-		return sum, nil
+	sum, err := b.write(ctx, u, io.Discard, earlier)
+	if nowhere := !read && len(earlier) == 0; err == nil || nowhere && errors.Is(err, disk.ErrFull) {
+		return sum, err // a full disk has room for the record of a refusal
 	}
 	return r.copy.Sum, fmt.Errorf("%s: %w", u.key, errNotRelayed) // no refusal, since a store may have it
+}
+
+// awaitRelease reports whether the sites took a relayed frame in time. The sender may have asked to wait longer.
+// While no site answers, a frame that finds the disk full waits no longer than one that finds the buffer full.
+func (b *buffer) awaitRelease(ctx context.Context, r *relayed, wait time.Duration) bool {
+	timeout, roomless := time.After(max(wait, timing.Relay+custody.Crossing(r.copy.Size))), time.After(max(wait, custody.RoomWait))
+	for {
+		select {
+		case <-r.released:
+			return true
+		case <-timeout:
+			return false
+		case <-ctx.Done():
+			return false
+		case <-roomless:
+			b.mu.Lock()
+			hopeless := !r.read && !b.custody.HearsAStore()
+			b.mu.Unlock()
+			if hopeless && b.storage.Disk.Problem() == nil {
+				return false
+			}
+		}
+	}
 }
 
 // endRelays answers the uploads of the released frames that were relayed, and returns the others. The caller holds mu.

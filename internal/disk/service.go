@@ -30,6 +30,8 @@ type ArrayOptions struct {
 	Open func(dir string, opt Options) (*Disk, error)
 	// ServiceChanged, if set, is called when a disk enters or leaves service, in order with Changed. It must not wait for the Array.
 	ServiceChanged func(ServiceChange)
+	// Optional says that the owner can work with no disk at all.
+	Optional bool
 }
 
 // A ServiceChange is a disk's entering or leaving service, or its taking back copies that it had set aside.
@@ -45,7 +47,7 @@ type ServiceChange struct {
 }
 
 // OpenArray begins to use some directories, each on a disk of its own. It goes on without the disks that
-// fail, unless all do, and without those that take long, which join later. But it refuses them all if one is
+// fail, unless all do and they are not Optional, and without those that take long, which join later. But it refuses them all if one is
 // of another format or cannot be claimed: that is an operator's mistake, and somebody should look.
 func OpenArray(ctx context.Context, dirs []string, opt ArrayOptions) (*Array, error) {
 	opt.Log = cmp.Or(opt.Log, slog.New(slog.DiscardHandler))
@@ -69,9 +71,12 @@ func OpenArray(ctx context.Context, dirs []string, opt ArrayOptions) (*Array, er
 	return a, nil
 }
 
-// awaitOpening waits for every disk, or for a while after the first that works.
+// awaitOpening waits for every disk, or for a while after it has one that works, or needs none.
 func (a *Array) awaitOpening(ctx context.Context, opened <-chan error) error {
 	var enough <-chan time.Time
+	if a.options.Optional {
+		enough = time.After(timing.DiskHang)
+	}
 	for range a.volumes {
 		select {
 		case err := <-opened:
@@ -82,10 +87,16 @@ func (a *Array) awaitOpening(ctx context.Context, opened <-chan error) error {
 				enough = time.After(timing.DiskHang)
 			}
 		case <-enough:
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			a.announce(ServiceChange{}) // the disks that are still being opened
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+	if a.options.Optional {
+		return nil
 	}
 	return a.Problem()
 }

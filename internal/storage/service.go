@@ -81,7 +81,7 @@ func (h *Host) spread() {
 	if len(h.Disk.Volumes()) == 1 || h.Disk.Problem() != nil {
 		return
 	}
-	h.readRecords()
+	h.ReadRecords()
 	for version, more := uint64(0), true; more; {
 		var err error
 		if version, more, err = h.spreadPage(version); err != nil {

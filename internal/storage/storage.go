@@ -87,6 +87,7 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 			h.change(func(inv *inventory.Inventory) { inv.Hold(s, holding) })
 		}},
 		Open: n.Env.OpenDisk, ServiceChanged: h.serviceChanged,
+		Optional: n.Self.Role == cluster.Buffer, // it can relay
 	})
 	if err != nil {
 		return nil, err
@@ -97,15 +98,15 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 			return nil, err
 		}
 	}
-	h.readRecords()
+	h.ReadRecords()
 	_ = h.Purge()             // now, before news of a newer run of the same number can replace the deletion; a failure is tried again
 	_ = h.keepHeritage(false) // before any frame is taken; likewise
 	exposeDisks(n.Metrics, h.Disk)
 	return h, nil
 }
 
-// readRecords publishes the records on the disks in service. They only grow, so old ones do no harm.
-func (h *Host) readRecords() {
+// ReadRecords publishes the records on the disks in service. They only grow, so old ones do no harm.
+func (h *Host) ReadRecords() {
 	runs := map[uint64]inventory.RunRecord{} // merged first, since one disk's alone may look purged
 	for name, note := range h.Disk.Notes() {
 		var records inventory.Records

@@ -18,8 +18,10 @@ import (
 const (
 
 	// A full buffer is draining if a store has read from it, or taken a copy, within drainingFor. Frames cross a few at a
-	// time and so leave in lumps, and a new one may wait for the next lump for roomWait.
-	drainingFor, roomWait = 5 * time.Second, 4 * time.Second
+	// time and so leave in lumps, and a new one may wait for the next lump for RoomWait.
+	drainingFor = 5 * time.Second
+	// RoomWait is the longest that a frame waits for room, unless its sender asks for more.
+	RoomWait = 4 * time.Second
 
 	// modestSpeed is what one connection across a busy link manages, in bytes a second.
 	modestSpeed = 24 * frame.MiB
@@ -161,18 +163,21 @@ func (c *Custody) Read(now time.Time) { c.read = now }
 func (c *Custody) Patience(now time.Time) time.Duration {
 	for _, s := range c.stores {
 		if now.Sub(s.took) <= drainingFor {
-			return roomWait
+			return RoomWait
 		}
 	}
 	if now.Sub(c.returned) <= drainingFor {
 		// Room is about to be made. A full wait now would leave none to spare for the frames behind.
-		return roomWait / 2
+		return RoomWait / 2
 	}
 	if now.Sub(c.read) <= drainingFor {
-		return roomWait
+		return RoomWait
 	}
 	return 0
 }
+
+// HearsAStore reports whether any store of either site answers.
+func (c *Custody) HearsAStore() bool { return c.links[0].up || c.links[1].up }
 
 // DiskHas says how many bytes the disk has free. On one that is smaller than it should be,
 // or that something else is filling, pins must still leave room for frames to pass through.

@@ -281,7 +281,7 @@ func TestAFrameWaitsForRoomOnlyWhileRoomIsBeingMade(t *testing.T) {
 	before := s.Patience(s.now)
 	s.lands(0, "ridgeway", frame.Primary)
 	s.lands(0, "corbel", frame.Primary)
-	if soon, later := s.Patience(s.now), s.Patience(s.now.Add(2*drainingFor)); before != 0 || soon != roomWait || later != 0 {
+	if soon, later := s.Patience(s.now), s.Patience(s.now.Add(2*drainingFor)); before != 0 || soon != RoomWait || later != 0 {
 		t.Fatalf("it waits %v before any release, %v just after one, and %v long after", before, soon, later)
 	}
 }
@@ -297,7 +297,7 @@ func TestAFrameWaitsALittleOnceASiteIsBack(t *testing.T) {
 	setAll(0)
 	away := s.Patience(s.now)
 	setAll(1)
-	if back, later := s.Patience(s.now), s.Patience(s.now.Add(2*drainingFor)); away != 0 || back != roomWait/2 || later != 0 {
+	if back, later := s.Patience(s.now), s.Patience(s.now.Add(2*drainingFor)); away != 0 || back != RoomWait/2 || later != 0 {
 		t.Fatalf("it waits %v while the sites are away, %v when they are back, and %v if they then take nothing", away, back, later)
 	}
 }
@@ -338,7 +338,7 @@ func TestAFrameWaitsForRoomWhileStoresAreTakingCopies(t *testing.T) {
 		t.Errorf("with no copy taken, a frame waits %v", patience)
 	}
 	s.lands(0, "ridgeway", frame.Primary)
-	if patience := s.Patience(s.now); patience != roomWait {
+	if patience := s.Patience(s.now); patience != RoomWait {
 		t.Errorf("with a copy just taken, a frame waits %v", patience)
 	}
 }
@@ -349,7 +349,7 @@ func TestAFrameWaitsForRoomWhileStoresAreReading(t *testing.T) {
 	s.frame(0, 90)
 	s.wait(time.Minute)
 	s.Read(s.now)
-	if soon, later := s.Patience(s.now), s.Patience(s.now.Add(2*drainingFor)); soon != roomWait || later != 0 {
+	if soon, later := s.Patience(s.now), s.Patience(s.now.Add(2*drainingFor)); soon != RoomWait || later != 0 {
 		t.Errorf("a frame waits %v just after a store has read, and %v long after", soon, later)
 	}
 }

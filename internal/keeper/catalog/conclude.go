@@ -225,7 +225,8 @@ func (v *View) advance(now, wall time.Time, stores answers, s *series, q *search
 		lastWord = buffers[0].answered()
 	}
 	for _, buffer := range buffers {
-		lastWord = earlier(lastWord, buffer.answered())
+		// A disk that its buffer could not open may have frames that nobody else has heard of.
+		lastWord = earlier(lastWord, buffer.answeredForAllDisks())
 		heard.present, heard.all = earlier(heard.present, lastWord), earlier(heard.all, buffer.answeredForAllDisks())
 		if slices.ContainsFunc(buffer.Gauges.Arriving, func(key frame.Key) bool { return key.Series() == s.name && q.frames.Has(key.N) }) {
 			return true // and a new one begins

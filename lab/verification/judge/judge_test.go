@@ -237,6 +237,10 @@ var breaches = []breach{
 		s.fault(8, 10, record.Fault{Kind: record.Full, Nodes: bufferWiped.Nodes})
 		s.offer(11).Status = 503
 	}},
+	{"6-refusals", "a buffer with a full disk does not relay", func(s *story) {
+		s.fault(0, 20, record.Fault{Kind: record.Full, Nodes: bufferWiped.Nodes})
+		s.offer(11).Status = 503
+	}},
 	{"6-answered", "a running buffer does not answer", func(s *story) { s.offer(11).Status = 0 }},
 	{"6-answered", "a buffer with a sound disk answers 500", func(s *story) { s.offer(11).Status = 500 }},
 	{"6-answered", "a buffer without its disk does not relay", func(s *story) {

@@ -76,11 +76,11 @@ func (h *history) sentLate(f *frame) bool {
 }
 
 // refusals: a frame is refused only when neither site can take data, and its buffer has taken half its capacity since.
-// docs/promises.md makes one exception: a buffer whose own disk is full.
+// One whose own disk is full need not have taken any.
 func refusals(h *history, v *Verdict) {
 	for _, f := range h.frames {
 		for _, put := range f.puts {
-			if !refused(put) || h.faulty(put.Span, fills(h.Streams[f.Stream])) {
+			if !refused(put) {
 				continue
 			}
 			since, out := h.outageAt(put.Span)
@@ -89,7 +89,7 @@ func refusals(h *history, v *Verdict) {
 				continue
 			}
 			taken := h.takenBy(h.Streams[f.Stream], record.Span{From: since, To: put.To})
-			v.require(taken >= h.Capacity/2, put.To, "%s was refused only %d bytes into an outage: %s", f.Key, taken, put.Put.Error)
+			v.require(taken >= h.Capacity/2 || h.faulty(put.Span, fills(h.Streams[f.Stream])), put.To, "%s was refused only %d bytes into an outage: %s", f.Key, taken, put.Put.Error)
 		}
 	}
 }

@@ -1,0 +1,19 @@
+# Bug 112: a buffer with a full disk refused frames, and one with a dead disk could not restart
+
+**How it showed.** An independent review filled a buffer's disk, and 20 of 20 frames were refused beside idle sites. A buffer whose disk
+had died relayed frames until it was restarted, and then exited.
+
+**Cause.** Only a disk that was out of service led to relaying, and a node needed one working disk to start.
+
+**Fix.** Whenever the disk cannot take a frame, the buffer relays it. It starts with a disk that is dead, hung or not mounted, and its systemd unit no
+longer requires the mount. On a full disk a frame is refused, on record, only if no store has read any of it by the end of its wait, so a refused frame is never at a site.
+
+The first attempt made a new bug, which the simulation caught: keepers called a frame `never_received` that lay on the disk which the buffer could not open.
+They now wait for that disk, as they did while such a buffer was down.
+
+**Tests.** `TestABufferRelaysWhateverAilsItsDisk` failed before the fix, in all four stories. `TestAFullDiskRefusesOnRecordWhileNoSiteAnswers` guards the refusal.
+The independent check no longer excuses these refusals.
+
+**Cost.** With a full disk and no site, a refusal takes four seconds, where it came at once. An upload of unknown size is also kept in memory while the disk has less room than the buffer's capacity.
+
+**Left.** If the disk fails or fills after more than 2 MiB of a frame of known size has been read, that frame gets 500 and must be sent again. Relaying it would need a second copy of every frame in memory.
