@@ -8,14 +8,14 @@ A conflict was known only from a store that had both contents, so the knowledge 
 
 **Fix.** `repair.Auditor` compares each primary copy with every other store's copy of that name, extra and draining ones too, once in each life of the two stores. It remembers what each pair has compared, so a live stream costs only its new frames,
 and a silent store holds up only its own pairs. A conflict is recorded with the series as soon as it is found. A full store's place is taken by another of its site.
-A site that knows that the other has the earlier bytes answers 503 until it has them too.
+A site that knows that the other has the earlier bytes answers 503 until it has them too, and a site that has one content is not up to date while the other has both.
 
 A keeper does not go through settled runs again, so a run's record now names the stores that were silent when it settled. Their copies are compared whenever they return.
 
-**Tests.** `TestBothContentsOfANameReachBothSitesWhileTheRunIsLive`, `TestAConflictOutlastsItsCopies`, and `repair/audit_test.go`.
+**Tests.** `TestBothContentsOfANameReachBothSitesWhileTheRunIsLive`, `TestAConflictOutlastsItsCopies`, `TestASiteIsInDebtWhileOnlyADrainingStoreHasAContent`, and `repair/audit_test.go`. The last act of the verification's part `nodes` provokes it every time.
 
 **Cost.** Every two seconds, two small messages for each pair of stores that have new frames in common. The message `digest` became `digests`, so nothing is compared between an old build and a new one.
 
 **An attempt that failed.** At first a site that lacked the earlier bytes sent readers to the other site. It then looked whole while the saved bytes were still in one location.
 
-**What is left.** The states in the catalog are those of names. Between a partition's end and the next comparison, a name counts as being at both sites although each has another content.
+**What is left.** The states in the catalog are those of names. Between a partition's end and the first content's crossing, a name counts as being at both sites although each has another content.

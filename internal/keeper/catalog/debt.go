@@ -110,10 +110,10 @@ func (v *View) addDebt(r *run, s *series, kept frame.Set) {
 	}
 }
 
-// doubledAt is the frames of which one of a site's stores has more than one content.
+// doubledAt is the frames of which a store that stays at a site has more than one content.
 func (s *series) doubledAt(site string) (doubled frame.Set) {
 	for _, h := range s.holders {
-		if h.Location == site {
+		if h.Location == site && !h.Gone && !h.Draining {
 			doubled = doubled.Union(h.Doubled)
 		}
 	}

@@ -53,7 +53,9 @@ var Parts = []Part{
 	}},
 	{Name: "access", stores: 4, settings: light, acts: accessActs, Probed: true},
 	{Name: "overlaps", stores: 4, settings: light, acts: overlapActs, last: []act{rot}},
-	{Name: "nodes", stores: 4, settings: light, acts: nodeActs},
+	{Name: "nodes", stores: 4, settings: light, acts: nodeActs, last: []act{
+		{"each site is given other bytes under one name, in a run that goes on", sendApart},
+	}},
 	{Name: "links", stores: 4, settings: light, acts: linkActs},
 	{Name: "workers", stores: 4, settings: light, acts: workerActs, idle: []act{
 		{"a full buffer keeps frames waiting", fillBuffer},
