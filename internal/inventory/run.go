@@ -18,6 +18,8 @@ type RunRecord struct {
 	Early bool `cbor:"16,keyasint,omitempty"`
 	// Reused says that the frames which buffers rejected look like another run's under this number. It is never taken back.
 	Reused bool `cbor:"41,keyasint,omitempty"`
+	// Forked says that the ledger was restored with a loss while the run existed. An output or a pack may then have a namesake from before.
+	Forked bool `cbor:"42,keyasint,omitempty"`
 	// Streams are those that the cluster had when the run began, in order.
 	Streams []string `cbor:"6,keyasint,omitempty"`
 	// Layouts are digests of which buffer took which stream when the run began: several, if keepers that were apart differed.
@@ -57,6 +59,7 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 	r.Layouts = union(r.Layouts, o.Layouts)
 	r.Unheard = union(r.Unheard, o.Unheard)
 	r.Sequence, r.Early, r.Reused = max(r.Sequence, o.Sequence), r.Early || o.Early, r.Reused || o.Reused
+	r.Forked = r.Forked || o.Forked
 	differ := r.Program != o.Program || r.Keys != o.Keys || !maps.Equal(r.Parameters, o.Parameters)
 	r.Disputed = r.Disputed || o.Disputed || r.Opened != 0 && o.Opened != 0 && differ
 	r.Unconfirmed = r.Unconfirmed || o.Unconfirmed
@@ -75,7 +78,7 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 // Equal reports whether two records say the same.
 func (r RunRecord) Equal(o RunRecord) bool {
 	return slices.Equal(r.Streams, o.Streams) && slices.Equal(r.Layouts, o.Layouts) && slices.Equal(r.Unheard, o.Unheard) &&
-		r.Early == o.Early && r.Reused == o.Reused && r.Sequence == o.Sequence && r.Disputed == o.Disputed && r.Unconfirmed == o.Unconfirmed &&
+		r.Early == o.Early && r.Reused == o.Reused && r.Forked == o.Forked && r.Sequence == o.Sequence && r.Disputed == o.Disputed && r.Unconfirmed == o.Unconfirmed &&
 		compareOpenings(r, o) == 0 && compareEnds(r, o) == 0 && r.Deletion.compare(o.Deletion) == 0
 }
 

@@ -41,6 +41,9 @@ func (k *keeper) restoreLedger(w http.ResponseWriter, r *http.Request, _ target)
 	case err != nil:
 		return wire.Errorf(http.StatusServiceUnavailable, "the ledger's restore did not finish: %v", err)
 	}
+	if len(restored.Doubts) > 0 {
+		k.change(k.view.ForkRuns)
+	}
 	k.Log.Warn("restored the ledger", "found", restored, "client", r.RemoteAddr)
 	return wire.WriteJSON(w, http.StatusOK, restored)
 }

@@ -127,3 +127,40 @@ func TestRecoveringFromTheStoresAlone(t *testing.T) {
 	}
 	u.eventually(0, "verify 1", fmt.Sprintf("%d frames and %d outputs", 2*frames, 2*frames+9))
 }
+
+// Ridgeway is away with the only outputs, and the only backups of their results. It comes back once Corbel has made others.
+func TestSecondOutputsReachTheSiteThatHasTheFirst(t *testing.T) {
+	shape := leanShape()
+	shape.Sites[0].Stores, shape.Sites[1].Stores = 2, 2
+	shape.Programs = map[string]cluster.Program{client.Prompt: {Command: []string{"sh", "-c", "cat; head -c 16 /dev/urandom"}}}
+	s := newOperator(t, shape)
+	site := func(name string) []*cluster.Node {
+		return slices.Concat(s.Config.Select(name, cluster.Store), s.Config.Select(name, cluster.Keeper), s.Config.Select(name, cluster.Worker))
+	}
+	startAll := func(nodes []*cluster.Node) {
+		for _, n := range nodes {
+			must(0, s.StartNode(n.Name))
+		}
+	}
+	s.kill(site(local.Corbel)...)
+	s.take(1, 2)
+	s.eventually(0, "run end 1 --frames 2 --site ridgeway")
+	first := s.eventually(0, "get 1 s000 0-1 --pass prompt --site ridgeway")
+	s.eventually(0, "run list --site ridgeway", "prompt 4/4")
+	s.kill(site(local.Ridgeway)...)
+	s.destroy(s.Config.Select(local.Ridgeway, cluster.Keeper)...) // or it may remember a ledger that the restore has not heard of
+	s.destroy(s.members()...)
+	s.start(s.members()...)
+	startAll(site(local.Corbel))
+	s.eventually(0, "ledger recover --accept-loss --site corbel", "0 results")
+	second := s.eventually(0, "get 1 s000 0-1 --pass prompt --site corbel")
+	if second == first {
+		t.Fatal("the frames got no second outputs")
+	}
+
+	startAll(site(local.Ridgeway))
+	if s.eventually(0, "get 1 s000 0-1 --pass prompt --local --site ridgeway") != second {
+		t.Error("ridgeway serves the first outputs")
+	}
+	s.eventually(0, "verify 1", "4 frames and 4 outputs")
+}

@@ -119,6 +119,13 @@ func (v *View) reused(id uint64, record inventory.RunRecord) bool {
 	return len(record.Streams) > 0 && !slices.ContainsFunc(record.Streams, func(stream string) bool { return !rejected(stream) })
 }
 
+// ForkRuns marks every run as Forked.
+func (v *View) ForkRuns() {
+	for _, id := range v.Runs() {
+		v.MergeRun(id, inventory.RunRecord{Forked: true})
+	}
+}
+
 // Late is, by stream, the frames of a deleted run that its deletion does not name.
 func (v *View) Late(id uint64) map[string]frame.Set {
 	late := map[string]frame.Set{}

@@ -177,6 +177,7 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 	if merged.Equal(r.record) {
 		return
 	}
+	forked := merged.Forked != r.record.Forked
 	r.record = merged
 	r.recordVersion++
 	r.version++
@@ -187,7 +188,7 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 		v.touch(frame.Series{Run: id, Stream: stream})
 	}
 	for name := range r.series {
-		if name.Raw() { // the run's end bears on each, also on one that it did not begin with
+		if name.Raw() || forked { // the run's end bears on each, also on one that it did not begin with
 			v.touch(name)
 		}
 	}

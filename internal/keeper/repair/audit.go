@@ -60,8 +60,11 @@ func (a *Auditor) Changed(name frame.Series) {
 // Early. And a name that has been taken anew since then shows in a buffer, as a conflict, or as a site's second copy.
 func (a *Auditor) mayDiffer(name frame.Series) bool {
 	run, _ := a.view.Run(name.Run)
-	if !name.Raw() || !run.Settled || run.Early {
-		return name.Raw()
+	if !name.Raw() {
+		return run.Forked // or else the ledger has named one content for each output and each pack
+	}
+	if !run.Settled || run.Early {
+		return true
 	}
 	summary := a.view.Summary(name)
 	return !summary.Conflicts.Empty() || !summary.InBuffer.Empty() || !summary.Twice.Empty() ||
@@ -138,6 +141,8 @@ func (a *Auditor) Finished(c *Comparison, undone map[frame.Series]frame.Set) {
 // the two have more than one content, and the copies that ours is to take: those that it lacks, and those that it must put later
 // than it has them. The same bytes can enter twice, so two stores can have the same contents in different orders.
 func Differences(ours, other []frame.Copy) (owed []frame.Copy, conflicts frame.Set) {
+	pending := func(c frame.Copy) bool { return c.Mark == frame.Pending } // such an output may yet lose
+	ours, other = slices.DeleteFunc(ours, pending), slices.DeleteFunc(other, pending)
 	has := map[uint32][]frame.Copy{}
 	for _, c := range ours {
 		has[c.Key.N] = append(has[c.Key.N], c)
