@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -57,9 +56,12 @@ func (c *Client) OnlyOutput(ctx context.Context, run uint64, pass string) (Name,
 	}
 	detail := fmt.Sprintf("pass %s of run %d has %d results, not one: give the path of one of its outputs", pass, run, state.Done)
 	for r, err := range c.Results(ctx, run, pass, "") {
-		name := Name{Run: run, Pass: cmp.Or(r.ReplacedIn, pass), Stream: r.Stream, Frame: r.Frame}
+		name := r.Output(run, pass)
 		if state.Done == 1 && r.Redo != "" {
 			return Name{}, fmt.Errorf("it is %w, since its inputs, or those further up its chain, have changed: run `%s`, or name %s to use it as it is", ErrIncomplete, r.Redo, name)
+		}
+		if err == nil && state.Done == 1 && r.Status == Failed && r.ReplacedIn != "" {
+			r, err = c.Outcome(ctx, name)
 		}
 		if err != nil || state.Done == 1 && r.Status == OK {
 			return name, err

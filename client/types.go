@@ -113,8 +113,9 @@ type Result struct {
 	Stderr string `json:"stderr,omitempty"`
 	// Missing counts the inputs that the task had to do without.
 	Missing int `json:"missing"`
-	// Incomplete says that one of those has turned up since, that the run's end has moved, or that an input is Incomplete.
-	// Redo is the next command to run, which redoes such an input or else the task. Once the task is redone, ReplacedIn is set instead.
+	// Incomplete says that one of those has turned up since, that the run's end has moved, that an input or the output's
+	// replacement is Incomplete, or that the worker is distrusted.
+	// Redo is the next command to run, which redoes such an input or else the task. Once the task is redone, it is empty and ReplacedIn is set.
 	Incomplete bool   `json:"incomplete,omitempty"`
 	Redo       string `json:"redo,omitempty"`
 
@@ -123,7 +124,7 @@ type Result struct {
 	Checksum   string `json:"checksum,omitempty"`
 	Adler32    string `json:"adler32,omitempty"`
 	OutputLost bool   `json:"output_lost,omitempty"`
-	// ReplacedIn is set while the output cannot be read or is Incomplete, if the task was processed again
+	// ReplacedIn is set while the output cannot be read, or the result is Incomplete or Failed, if the task was processed again
 	// and gave other bytes. It names the pass to read this stream and frame from instead.
 	ReplacedIn string `json:"replaced_in,omitempty"`
 
@@ -148,7 +149,7 @@ type Input struct {
 	// Checksum is given only by Client.Result, and of a frame only if a store that has it answers.
 	Checksum string `json:"checksum,omitempty"`
 	// Replacements are the paths of other bytes that redos made of this output. A task reads one
-	// of those if the output itself cannot be read, and nothing records whether it did.
+	// of those if the output itself cannot be read, and this does not say whether it did.
 	Replacements []string `json:"replacements,omitempty"`
 }
 
@@ -171,6 +172,9 @@ type PassSpec struct {
 	// Redoes, if set, is another pass of the run, whose program, build, parameters and tasks this one
 	// takes. Its outputs restore or replace those of the other that cannot be read.
 	Redoes string `json:"redoes,omitempty"`
+	// Distrusts, if set in a redo, names a worker or a job. Its results among the tasks that are redone
+	// are Incomplete from then on, unless another attempt has the same outcome.
+	Distrusts string `json:"distrusts,omitempty"`
 	// Streams and Frames, if set, limit the pass to the tasks of these groups that have any of these frames.
 	Streams []string `json:"streams,omitempty"`
 	Frames  Ranges   `json:"frames,omitempty"`
@@ -198,7 +202,7 @@ type Pass struct {
 	Builds map[string]int `json:"builds,omitempty"`
 	// AcceptFailures says that failures are committed even if most frames fail.
 	AcceptFailures bool `json:"accept_failures,omitempty"`
-	// Tasks that should get a result are Due: those known so far. Lost is the frames that get none, in a pass that has a task for each.
+	// Tasks that should get a result are Due: those known so far. Lost is the lost frames that get none, or that its tasks do without.
 	Due         int `json:"due"`
 	Done        int `json:"done"`
 	Failed      int `json:"failed"`
@@ -207,10 +211,12 @@ type Pass struct {
 	// OutputsUnreadable counts the outputs that no store can serve now, and that have no replacement.
 	// It leaves out those whose frames are lost too.
 	OutputsUnreadable int `json:"outputs_unreadable"`
-	// Complete says that the pass is whole: the run has ended, every frame has a result or is lost,
-	// and no output is unreadable. Otherwise Incomplete says why not.
+	// Complete says that the run has ended, every frame has a result or is lost, and no output is unreadable.
+	// Otherwise Incomplete says why not. Client.Whole also asks whether any result awaits a redo.
 	Complete   bool   `json:"complete"`
 	Incomplete string `json:"incomplete,omitempty"`
+	// Distrusted says that a redo Distrusts a worker, so that even the result of one frame may be incomplete.
+	Distrusted bool `json:"distrusted,omitempty"`
 	// Stalled, if set, says why the pass cannot go on.
 	Stalled string `json:"stalled,omitempty"`
 	// Conflict says that the pass is stalled because it began otherwise than its run was opened, or because two runs share its number.

@@ -136,3 +136,8 @@ The row "the only one with the program" of `TestWhenAVoteIsFirm` demanded that o
 - `TestKeepersThatCannotReachEachOtherDifferByThreeSecondsAtMost` allowed a keeper to be three seconds behind. As `TestKeepersThatCannotReachEachOtherWithdrawNothing` it has the same faults and seed, and allows nothing.
 **Bug 112.** The independent check's `6-refusals` excused every refusal by a buffer whose own disk was full. It now excuses one only while both sites are out of reach,
 which is stricter. Its own test has a new case for that.
+## A failure or a replacement that lacks an input (bug 205)
+
+The judges of the simulation (`lacksASurvivor`) and of the independent check (`taskMissing`) demanded that a result is *not* incomplete if all that is wrong is a failed input which itself
+lacked a frame that survives. They now demand that it is. The simulation's also goes by the replacement that an attempt was really given, and demands `incomplete` of a result whose replacement lacks a survivor.
+The sample results in codec_test.go have a scope with the two new fields.

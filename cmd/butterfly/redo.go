@@ -25,8 +25,10 @@ func init() {
 		Long: `Process again the frames whose results a worker made, as after "butterfly revoke".
 A worker's results include its jobs'. With no RUN it reads the results of every run.
 
-A committed result is never replaced. For each pass in which the worker has results,
+A committed result never changes. For each pass in which the worker has results,
 this begins a new one over just those frames, with the same program, build and parameters.
+From then on the worker's results, and all that were made of them, count as incomplete,
+unless the new pass gives the same bytes. "butterfly verify" names what is left to redo.
 Revoke the worker first, or it may be given them again.
 "butterfly results --json" names the worker of each result.`,
 		Args: cobra.MinimumNArgs(1),
@@ -94,7 +96,7 @@ func (r *redoer) redo(ctx context.Context, pass client.Pass) error {
 		return nil
 	}
 
-	spec := client.PassSpec{Redoes: pass.Name, Only: rangesOf(made, client.MaxRanges)}
+	spec := client.PassSpec{Redoes: pass.Name, Distrusts: r.worker, Only: rangesOf(made, client.MaxRanges)}
 	name := redoName(pass.Name, spec)
 	if err := r.client.BeginPass(ctx, pass.Run, name, spec); err != nil {
 		return err

@@ -38,8 +38,8 @@ incomplete result that has not been redone, exit 3.`,
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) && err != nil {
 			return cli.Exit(exitUnfinished, fmt.Errorf("pass %s is not complete after %s: %s", *name, *timeout, pass.Incomplete))
 		}
-		if err == nil && pass.Gathers() {
-			err = s.checkWhole(ctx, pass)
+		if err == nil {
+			err = s.client.Whole(ctx, pass)
 		}
 		if err != nil {
 			return err
@@ -52,19 +52,6 @@ incomplete result that has not been redone, exit 3.`,
 			}
 		})
 	}))
-}
-
-// checkWhole fails if one of a pass's results awaits a redo.
-func (s *session) checkWhole(ctx context.Context, pass client.Pass) error {
-	for r, err := range s.client.Results(ctx, pass.Run, pass.Name, "") {
-		if err != nil {
-			return err
-		}
-		if r.Redo != "" {
-			return cli.Exit(exitUnfinished, fmt.Errorf("pass %s has all its results, but that of %s/%d is incomplete: run `%s`", pass.Name, r.Stream, r.Frame, r.Redo))
-		}
-	}
-	return nil
 }
 
 // waitFor returns the last that it heard of the pass, even with an error.

@@ -3,80 +3,263 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/task"
 )
 
-// A result is incomplete if its inputs are not those that its task has by now, or if one that it read is incomplete.
-// Nothing records that: it is worked out whenever a result is shown. The cure is a redo of each pass, from the top
-// of the chain down, since a redo reads the redos of its incomplete inputs.
+// This is the one test of whether a result is whole. Every command and client goes by its answer.
+//
+// A task has a result in its pass, and may have more in that pass's redos. Such passes are a family.
+// A result is sound if it was made of all the inputs that its task has by now, if each result that it
+// read is sound, and if nobody has distrusted its worker. A task is whole if one of its results is sound
+// and can be read, and all its other results then point to that one.
+//
+// Nothing records any of this: it is worked out whenever a result is shown. The cure is a redo of each
+// pass, from the top of the chain down, since a redo reads the replacements of its inputs.
 
-// A wholeness says whether a result is incomplete. If so, it has either the redo that is whole, or the tasks to redo next.
+// A wholeness is what a reader has to know of a result before using it.
 type wholeness struct {
+	// incomplete says that the result is not sound, or that it cannot be read and has no replacement that is.
 	incomplete bool
-	redoneIn   string
-	next       frameSets
+	replacedIn string
+	// next is the tasks to redo next. It is empty if the task is whole.
+	next frameSets
 }
 
-// wholenessOf fails if a result further up the chain cannot be read, and so never calls a result whole in doubt.
-func (k *keeper) wholenessOf(ctx context.Context, plan task.Plan, r results.Result) (w wholeness, _ error) {
+// An inquiry works out the wholeness of one result of a run, and of those that it rests on.
+// It fails if one of them cannot be looked up, and so never calls a result whole in doubt.
+type inquiry struct {
+	*keeper
+	run    uint64
+	passes []results.Pass
+	plans  map[string]task.Plan
+	judged map[frame.Key]soundness
+}
+
+// A soundness has, if the result is not sound, the tasks further up its chain that must be redone before it is.
+type soundness struct {
+	sound bool
+	above frameSets
+}
+
+func (k *keeper) inquiry(run uint64) *inquiry {
+	return &inquiry{keeper: k, run: run, passes: k.resultDB.Passes(run), plans: map[string]task.Plan{}, judged: map[frame.Key]soundness{}}
+}
+
+func (q *inquiry) wholenessOf(ctx context.Context, r results.Result) (wholeness, error) {
+	s, err := q.soundnessOf(ctx, r)
+	if err != nil {
+		return wholeness{}, err
+	}
+	standIn := q.replacedIn(r.Key)
+	if s.sound && !r.Failed && standIn == "" {
+		return wholeness{}, nil
+	}
+	others, err := q.othersOf(ctx, r)
+	if err != nil {
+		return wholeness{}, err
+	}
+	var soundFailure string
+	for _, other := range others {
+		switch of, err := q.soundnessOf(ctx, other); {
+		case err != nil:
+			return wholeness{}, err
+		case !of.sound:
+			s.above = joinSets(s.above, of.above)
+		case other.Failed:
+			soundFailure = other.Key.Pass
+		case other.Key.Pass == standIn || q.canRead(other.Key):
+			return wholeness{incomplete: !s.sound, replacedIn: other.Key.Pass}, nil
+		}
+	}
+	switch {
+	case r.Failed && s.sound:
+		return wholeness{}, nil
+	case r.Failed && soundFailure != "": // it fails whatever it is given
+		return wholeness{incomplete: true, replacedIn: soundFailure}, nil
+	case len(s.above) == 0:
+		s.above = frameSets{r.Key.Series().InPass(firstOf(r.Key.Pass, q.passes)): frame.SetOf(r.Key.N)}
+	}
+	return wholeness{incomplete: true, replacedIn: standIn, next: s.above}, nil
+}
+
+func (q *inquiry) soundnessOf(ctx context.Context, r results.Result) (s soundness, err error) {
+	if s, known := q.judged[r.Key]; known {
+		return s, nil
+	}
+	if s.sound, err = q.trusted(ctx, r); err != nil {
+		return s, err
+	}
+	plan := q.planNow(r.Key.Pass)
 	if !plan.Gathers() {
-		return w, nil
+		return s, nil
 	}
-	length := lengthOf(k.mailbox.runRecord(plan.Run))
-	w.incomplete = plan.Lacks(r.Key, r.Scope, length, k.existing) || plan.Overruns(r.Key, r.Scope, length)
-	w.next = frameSets{}
-	if input, _ := k.resultDB.Pass(plan.Run, plan.Input); input.Gathers() { // the result of one frame is always whole
-		// Packs hold results in the order of time, so this order opens each once.
-		for _, in := range slices.SortedFunc(plan.Inputs(r.Key, r.Scope), func(a, b task.Input) int { return cmp.Compare(a.Frame, b.Frame) }) {
-			if in.Missing {
-				continue
-			}
-			_, of, err := k.lookUpWholeness(ctx, in.Key)
-			if err != nil {
-				return w, err
-			}
-			w.incomplete = w.incomplete || of.incomplete
-			for outputs, tasks := range of.next {
-				w.next[outputs] = w.next[outputs].Union(tasks)
-			}
+	record := q.runRecord(q.run)
+	length := lengthOf(record)
+	if plan.Lacks(r.Key, r.Scope, length, q.existing) || plan.Overruns(r.Key, r.Scope, length) || record.Ended && plan.FallsShort(r.Key, r.Scope, length) {
+		s.sound = false
+	}
+	for _, in := range q.doubtfulInputs(plan, r, length) {
+		good, next, err := q.judgeInput(ctx, in)
+		if err != nil {
+			return s, err
+		}
+		if s.sound = s.sound && good; len(next) > 0 {
+			s.above = joinSets(s.above, next)
 		}
 	}
-	if !w.incomplete {
-		return w, nil
+	q.judged[r.Key] = s
+	return s, nil
+}
+
+// doubtfulInputs lists the inputs whose results have to be looked up. The result of one frame is sound unless a redo covers it.
+// They are in the order of frames, which opens each pack of results once. Those beyond the run's end are left out.
+func (q *inquiry) doubtfulInputs(plan task.Plan, r results.Result, length task.Length) (inputs []task.Input) {
+	if plan.Input == "" {
+		return nil
 	}
-	for _, redo := range redosOf(plan.Name, k.resultDB.Passes(plan.Run)) {
-		if ok, of, err := k.lookUpWholeness(ctx, r.Key.InPass(redo.Name)); err != nil || ok && !of.incomplete {
-			return wholeness{incomplete: true, redoneIn: redo.Name}, err
+	gathers, family := q.planNow(plan.Input).Gathers(), familyOf(plan.Input, q.passes)
+	if !gathers && len(family) <= 1 {
+		return nil
+	}
+	for in := range plan.Inputs(r.Key, r.Scope) {
+		redone := func(p results.Pass) bool { return p.Redoes != "" && q.covers(p, in.Key) }
+		if in.Frame < length(in.Key.Stream) && (gathers || slices.ContainsFunc(family, redone)) {
+			inputs = append(inputs, in)
 		}
 	}
-	if len(w.next) == 0 {
-		w.next[r.Key.Series()] = frame.SetOf(r.Key.N)
-	}
-	return w, nil
+	slices.SortStableFunc(inputs, func(a, b task.Input) int { return cmp.Compare(a.Frame, b.Frame) })
+	return inputs
 }
 
-// lookUpWholeness also reports whether the task has an output.
-func (k *keeper) lookUpWholeness(ctx context.Context, key frame.Key) (ok bool, w wholeness, _ error) {
-	r, found, err := k.resultDB.Lookup(ctx, key)
-	if found {
-		w, err = k.wholenessOf(ctx, k.plan(key.Run, key.Pass), r)
+// judgeInput reports whether what an attempt was given as an input still stands. It also gives the tasks to redo before that input is whole.
+func (q *inquiry) judgeInput(ctx context.Context, in task.Input) (good bool, next frameSets, _ error) {
+	given, found, err := q.lookUp(ctx, in.Read)
+	if err != nil {
+		return false, nil, err
 	}
-	return found && !r.Failed, w, cmp.Or(err, ctx.Err())
+	if !found && !in.Missing {
+		return false, nil, fmt.Errorf("this keeper has no result of its input %s", in.Read)
+	}
+	if !found || in.Missing && !given.Failed { // its frame was lost, and Lacks knows whether it has turned up
+		return true, nil, nil
+	}
+	s, err := q.soundnessOf(ctx, given)
+	if err != nil || s.sound && !in.Missing {
+		return true, nil, err
+	}
+	w, err := q.wholenessOf(ctx, given)
+	_, failed := q.resultDB.Done(in.Read.Series().InPass(cmp.Or(w.replacedIn, in.Read.Pass)))
+	return in.Missing && len(w.next) == 0 && failed.Has(in.Read.N), w.next, err
 }
 
-// existing is the frames or outputs of a series that a task could be given by now.
+// trusted is false for a result that a redo distrusts, until a trusted attempt has had the same outcome.
+func (q *inquiry) trusted(ctx context.Context, r results.Result) (bool, error) {
+	if !q.distrusted(r) {
+		return true, nil
+	}
+	others, err := q.othersOf(ctx, r)
+	return slices.ContainsFunc(others, func(o results.Result) bool { return o.Failed == r.Failed && o.Sum == r.Sum && !q.distrusted(o) }), err
+}
+
+func (q *inquiry) distrusted(r results.Result) bool {
+	return slices.ContainsFunc(q.passes, func(p results.Pass) bool {
+		return p.Redoes == r.Key.Pass && p.Distrusts != "" && strings.HasPrefix(r.Worker+"/", p.Distrusts+"/") && q.covers(p, r.Key)
+	})
+}
+
+// covers reports whether a redo takes up a task.
+func (q *inquiry) covers(redo results.Pass, key frame.Key) bool {
+	return !q.planNow(redo.Name).Select(key.Stream, frame.SetOf(key.N)).Empty()
+}
+
+// othersOf lists the other results that a result's task has in its family.
+func (q *inquiry) othersOf(ctx context.Context, r results.Result) (others []results.Result, _ error) {
+	for _, p := range familyOf(r.Key.Pass, q.passes) {
+		if p.Name == r.Key.Pass {
+			continue
+		}
+		if other, found, err := q.lookUp(ctx, r.Key.InPass(p.Name)); err != nil {
+			return nil, err
+		} else if found {
+			others = append(others, other)
+		}
+	}
+	return others, nil
+}
+
+func (q *inquiry) lookUp(ctx context.Context, key frame.Key) (_ results.Result, found bool, _ error) {
+	r, found, err := q.resultDB.Lookup(ctx, key)
+	return r, found, cmp.Or(err, ctx.Err())
+}
+
+// planNow is a pass's plan, with the streams that its run has now.
+func (q *inquiry) planNow(pass string) task.Plan {
+	plan, known := q.plans[pass]
+	if !known {
+		if plan = q.plan(q.run, pass); plan.Members != nil {
+			plan = plan.WithStreams(q.streamsOf(q.run))
+		}
+		q.plans[pass] = plan
+	}
+	return plan
+}
+
+func (k *keeper) canRead(output frame.Key) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.view.Unreadable(output.Series(), frame.SetOf(output.N)).Empty()
+}
+
+// firstOf names the pass that a redo goes back to, or else the pass itself.
+func firstOf(pass string, passes []results.Pass) string {
+	if i := slices.IndexFunc(passes, func(p results.Pass) bool { return p.Name == pass }); i >= 0 && passes[i].Redoes != "" {
+		return firstOf(passes[i].Redoes, passes)
+	}
+	return pass
+}
+
+// familyOf picks the passes that go back to the same first pass as the given one.
+func familyOf(pass string, passes []results.Pass) (family []results.Pass) {
+	first := firstOf(pass, passes)
+	for _, p := range passes {
+		if p.Name == first || p.Redoes != "" && firstOf(p.Redoes, passes) == first {
+			family = append(family, p)
+		}
+	}
+	return family
+}
+
+// joinSets leaves both unchanged.
+func joinSets(a, b frameSets) frameSets {
+	joined := frameSets{}
+	maps.Copy(joined, a)
+	for s, frames := range b {
+		joined[s] = joined[s].Union(frames)
+	}
+	return joined
+}
+
+// existing is the frames or outputs of a series that a task could be given by now, or as soon as they have been processed.
 func (k *keeper) existing(s frame.Series) frame.Set {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if summary := k.view.Summary(s); s.Raw() {
-		return summary.Here.Union(summary.There)
+	summary := k.view.Summary(s.InPass(""))
+	frames := summary.Here.Union(summary.There).Union(summary.Saved)
+	if s.Raw() {
+		return frames
 	}
 	done, failed := k.resultDB.Done(s)
+	plan := k.plan(s.Run, s.Pass)
+	if toCome, group := plan.Reads(s.Stream, frames); group == s.Stream {
+		done = done.Union(plan.TasksOf(toCome))
+	}
 	return done.Minus(failed).Minus(k.lostForGood(s))
 }
 
@@ -98,17 +281,24 @@ func (k *keeper) nextRedo(next frameSets) string {
 
 // redoneInputs finds the Instead of a redo that is about to begin.
 func (k *keeper) redoneInputs(ctx context.Context, p results.Pass) (map[string]map[string]frame.Set, error) {
-	instead := map[string]map[string]frame.Set{}
-	if input, _ := k.resultDB.Pass(p.Run, p.Input); !input.Gathers() {
+	if p.Input == "" {
 		return nil, nil
 	}
 	if err := k.resultDB.CatchUp(ctx); err != nil { // the input's redo may have just ended at another keeper
 		return nil, err
 	}
-	for _, redo := range redosOf(p.Input, k.resultDB.Passes(p.Run)) {
+	q, instead := k.inquiry(p.Run), map[string]map[string]frame.Set{}
+	for _, redo := range familyOf(p.Input, q.passes) {
+		if redo.Name == p.Input {
+			continue
+		}
 		err := k.resultDB.List(ctx, p.Run, redo.Name, "", false, func(r results.Result, _ string) error {
-			_, of, err := k.lookUpWholeness(ctx, r.Key.InPass(p.Input))
-			if group := r.Key.Stream; of.redoneIn == redo.Name {
+			input, found, err := q.lookUp(ctx, r.Key.InPass(p.Input))
+			if !found || r.Failed {
+				return err
+			}
+			w, err := q.wholenessOf(ctx, input)
+			if group := r.Key.Stream; w.replacedIn == redo.Name {
 				if instead[group] == nil {
 					instead[group] = map[string]frame.Set{}
 				}

@@ -23,6 +23,9 @@ import (
 )
 
 const (
+	// maxWorkerName is the length of NODE/JOB at its longest.
+	maxWorkerName = 64 + 1 + 64
+
 	// A followed listing is flushed every flushEvery, and gets a blank line every
 	// keepAlive, so that its reader can tell a quiet pass from a dead keeper.
 	flushEvery = 20 * time.Millisecond
@@ -58,7 +61,7 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 	}
 	pass.Only = nil // see getPass
 
-	plan, redos, cure := k.planOf(p), redosOf(p.Name, k.resultDB.Passes(p.Run)), ""
+	plan, redos, cure := k.planOf(p).WithStreams(k.streams(p.Run)), redosOf(p.Name, k.resultDB.Passes(p.Run)), ""
 	known := func(stream string) uint32 { return k.view.Summary(frame.Series{Run: p.Run, Stream: stream}).Known }
 	for _, group := range plan.GroupNames(k.streams(p.Run)) {
 		outputs := frame.Series{Run: p.Run, Pass: p.Name, Stream: group}
@@ -83,15 +86,24 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 			}
 		}
 	}
+	if p.Gathers() { // its tasks do without them
+		for _, raw := range k.view.Series(p.Run, "") {
+			summary := k.view.Summary(raw)
+			lost, _ := plan.Reads(raw.Stream, summary.Lost.Minus(summary.BeyondEnd))
+			pass.Lost += lost.Len()
+		}
+	}
+	pass.Distrusted = slices.ContainsFunc(familyOf(p.Name, k.resultDB.Passes(p.Run)), func(p results.Pass) bool { return p.Distrusts != "" })
 	pass.Stalled = k.conflict(p.Run, p.Name, record)
 	pass.Conflict = pass.Stalled != "" && !control.Cancelled
+	pass.Stalled = cmp.Or(pass.Stalled, k.conflictAbove(p, record))
 	pass.Incomplete = whyIncomplete(pass, control, record)
 	switch {
 	case pass.Incomplete == "":
 		pass.State, pass.Complete = client.Complete, true
 	case control.Cancelled:
 		pass.State, pass.Stalled = client.Cancelled, ""
-	case pass.Conflict:
+	case pass.Stalled != "":
 		pass.State = client.Stalled
 	case control.Paused:
 		pass.State, pass.Waiting = client.Paused, waiting
@@ -105,6 +117,17 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 		pass.State, pass.Waiting = client.Running, waiting
 	}
 	return pass
+}
+
+// conflictAbove says which pass further up a chain has a conflict, or is empty.
+func (k *keeper) conflictAbove(p results.Pass, run inventory.RunRecord) string {
+	for p.Input != "" {
+		if why := k.conflict(p.Run, p.Input, run); why != "" {
+			return fmt.Sprintf("it depends on pass %s, whose results are in doubt: %s", p.Input, why)
+		}
+		p, _ = k.resultDB.Pass(p.Run, p.Input)
+	}
+	return ""
 }
 
 // whyNoInput says which pass further up a chain will get no more results, or is empty.
@@ -128,7 +151,7 @@ func whyIncomplete(pass client.Pass, control results.Control, run inventory.RunR
 	switch {
 	case control.Cancelled:
 		return fmt.Sprintf("it was cancelled, with %d of %d results", pass.Done, pass.Due)
-	case pass.Conflict: // even if it has all its results, since they may all be wrong
+	case pass.Stalled != "": // by a conflict, even if it has all its results, since they may all be wrong
 		return pass.Stalled
 	case !run.Ended:
 		return fmt.Sprintf("its run has not ended; it has %d of %d results so far", pass.Done, pass.Due)
@@ -308,13 +331,16 @@ func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error)
 	if t.Pass == frame.Prompt && len(spec.Streams)+len(spec.Frames)+len(spec.Only) > 0 {
 		return p, wire.Errorf(http.StatusBadRequest, "the prompt pass covers the whole run: give a pass over a part of it another name")
 	}
+	if spec.Distrusts != "" && (spec.Redoes == "" || len(spec.Distrusts) > maxWorkerName) {
+		return p, wire.Errorf(http.StatusBadRequest, "only a redo can distrust a worker, whose name has at most %d bytes", maxWorkerName)
+	}
 	if spec.Redoes != "" {
 		first, begun := k.resultDB.Pass(t.Run, spec.Redoes)
 		if !begun || t.Pass == frame.Prompt || spec.Program != "" || len(spec.Parameters)+len(spec.Files) > 0 || spec.Gathers() {
 			return p, wire.Errorf(http.StatusBadRequest, "a redo names a pass of its run that has begun, and gives no program, parameters, files, groups, span or input of its own")
 		}
 		p = redoOf(first, t.Pass)
-		p.Streams, p.Frames, p.Only = spec.Streams, spec.Frames, spec.Only
+		p.Streams, p.Frames, p.Only, p.Distrusts = spec.Streams, spec.Frames, spec.Only, spec.Distrusts
 	} else if err := k.resolve(&p); err != nil {
 		return p, wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
@@ -400,14 +426,14 @@ func (k *keeper) publicResult(ctx context.Context, r results.Result) (client.Res
 	}
 	if !r.Failed {
 		result.Error, result.Stderr = "", r.Error
-		result.Status, result.OutputLost, result.ReplacedIn = client.OK, k.outputLost(r.Key), k.replacedIn(r.Key)
+		result.Status, result.OutputLost = client.OK, k.outputLost(r.Key)
 		result.Size, result.Checksum, result.Adler32 = r.Size, r.Sum.String(), frame.FormatAdler(r.Adler)
 	}
-	w, err := k.wholenessOf(ctx, plan, r)
+	w, err := k.inquiry(r.Key.Run).wholenessOf(ctx, r)
 	if err != nil {
 		return result, wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether the result of %s is incomplete: %v", r.Key, err)
 	}
-	result.Incomplete, result.Redo, result.ReplacedIn = w.incomplete, k.nextRedo(w.next), cmp.Or(w.redoneIn, result.ReplacedIn)
+	result.Incomplete, result.Redo, result.ReplacedIn = w.incomplete, k.nextRedo(w.next), w.replacedIn
 	return result, nil
 }
 

@@ -61,7 +61,9 @@ func (k *keeper) getResult(w http.ResponseWriter, r *http.Request, key target) e
 		return err
 	}
 	var keys []frame.Key
-	result.Inputs, keys = k.inputsOf(r.Context(), committed)
+	if r.URL.Query().Get("inputs") != "false" {
+		result.Inputs, keys = k.inputsOf(r.Context(), committed)
+	}
 	var lookups errgroup.Group
 	lookups.SetLimit(describedAtOnce)
 	for i, key := range keys {

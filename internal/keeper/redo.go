@@ -67,7 +67,7 @@ func (k *keeper) replacedIn(key frame.Key) string {
 
 // redoOf is a pass that does all that another does again.
 func redoOf(first results.Pass, name string) results.Pass {
-	first.Name, first.Redoes = name, first.Name
+	first.Name, first.Redoes, first.Distrusts = name, first.Name, ""
 	return first
 }
 

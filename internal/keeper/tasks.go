@@ -1,9 +1,10 @@
 package keeper
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -61,7 +62,7 @@ func (k *keeper) postTasks() {
 		record, _ := k.view.Run(run)
 		for _, pass := range k.resultDB.Passes(run) {
 			if pass.Gathers() && !record.Deleted() {
-				k.findReady(k.planOf(pass), groups)
+				k.findReady(k.planOf(pass).WithStreams(k.streams(run)), groups)
 			}
 		}
 		before := k.mailbox.postGroups(run, groups)
@@ -98,11 +99,12 @@ func (k *keeper) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
 		awaited := due.Minus(plan.Spans(done))
 		groups[outputs] = plan.Group(group, lengthOf(record), func(s frame.Series) task.Supply {
 			_, failed := k.resultDB.Done(s)
-			supply := task.Supply{Here: k.readableHere(s), Missing: k.lostForGood(s).Union(failed)}
+			supply, own := task.Supply{Missing: k.lostForGood(s).Union(failed)}, frame.Span(0, math.MaxUint32)
 			for redo, redone := range plan.Instead[s.Stream] {
-				supply.Here = supply.Here.Minus(redone).Union(redone.Intersect(k.readableHere(s.InPass(redo))))
-				supply.Missing = supply.Missing.Minus(redone)
+				k.supplyFrom(&supply, s.InPass(redo), redone)
+				supply.Missing, own = supply.Missing.Minus(redone), own.Minus(redone)
 			}
+			k.supplyFrom(&supply, s, own)
 			if plan.Name == frame.Prompt { // no other pass has a deadline
 				supply.Unknown = k.overdue(s, awaited.Minus(supply.Missing))
 			}
@@ -111,16 +113,22 @@ func (k *keeper) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
 	}
 }
 
-// readableHere is the raw frames, or the committed outputs or their replacements, that this site can read. The caller holds mu.
-func (k *keeper) readableHere(s frame.Series) frame.Set {
-	here := k.view.Summary(s).Here
-	if s.Raw() {
-		return here
+// supplyFrom adds to a supply those of some frames or committed outputs that this site can read,
+// or whose replacements it can. It returns the ones that it can read themselves. The caller holds mu.
+func (k *keeper) supplyFrom(supply *task.Supply, s frame.Series, wanted frame.Set) (here frame.Set) {
+	here = k.view.Summary(s).Here.Intersect(wanted)
+	if !s.Raw() {
+		done, failed := k.resultDB.Done(s)
+		here = here.Intersect(done).Minus(failed)
 	}
-	done, failed := k.resultDB.Done(s)
-	here = here.Intersect(done).Minus(failed)
-	for redo, replaced := range (*k.replacements.Load())[s] {
-		here = here.Union(replaced.Intersect(k.unreadable(s)).Intersect(k.readableHere(s.InPass(redo))))
+	supply.Here = supply.Here.Union(here)
+	redos := (*k.replacements.Load())[s]
+	for _, redo := range slices.Sorted(maps.Keys(redos)) {
+		replaced := k.supplyFrom(supply, s.InPass(redo), redos[redo].Intersect(wanted).Intersect(k.unreadable(s)).Minus(supply.Here))
+		if supply.Replaced == nil {
+			supply.Replaced = map[string]frame.Set{}
+		}
+		supply.Replaced[redo] = supply.Replaced[redo].Union(replaced)
 	}
 	return here
 }
@@ -173,7 +181,7 @@ func (k *keeper) overdue(raw frame.Series, awaited frame.Set) (overdue frame.Set
 func (s site) Inputs(ctx context.Context, plan task.Plan, lease work.Lease) (inputs []protocol.Input) {
 	var from source
 	for in := range plan.Inputs(lease.Key, lease.Scope) {
-		key := in.Key.InPass(cmp.Or(s.replacedIn(in.Key), in.Key.Pass))
+		key := in.Read
 		if from.Series != key.Series() {
 			from = s.source(key.Series())
 		}

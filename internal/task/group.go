@@ -1,6 +1,8 @@
 package task
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -13,6 +15,8 @@ type Supply struct {
 	Here, Missing frame.Set
 	// Unknown is those that may yet turn up, but have been waited for long enough.
 	Unknown frame.Set
+	// Replaced is the part of Here that is to be read from a redo, by the redo's name.
+	Replaced map[string]frame.Set
 }
 
 // A Group is the state of one group's tasks at one site, at one moment. It is never changed.
@@ -20,18 +24,21 @@ type Group struct {
 	// Ready is the tasks whose every input is here or is missing. It includes those that have a result.
 	Ready frame.Set
 
-	width, end uint32      // the inputs of each member in a task, and in the run
-	missing    []frame.Set // of each member
+	width, end uint32                 // the inputs of each member in a task, and in the run
+	missing    []frame.Set            // of each member
+	replaced   []map[string]frame.Set // likewise
+	joined     []string
 }
 
 // Group works out which of a group's tasks are ready.
 func (p Plan) Group(group string, length Length, supply func(frame.Series) Supply) Group {
-	g := Group{width: p.width}
+	g := Group{width: p.width, joined: p.joined[group]}
 	var all, awaited, here, unknown frame.Set // each in numbers of tasks
 	for _, source := range p.Sources(group) {
 		expected, s := p.expected(source, length), supply(source)
 		missing := s.Missing.Union(s.Unknown).Minus(s.Here).Intersect(expected)
 		g.end, g.missing = max(g.end, expected.End()), append(g.missing, missing)
+		g.replaced = append(g.replaced, s.Replaced)
 
 		all = all.Union(touching(expected, p.width))
 		awaited = awaited.Union(touching(expected.Minus(s.Here).Minus(missing), p.width))
@@ -48,35 +55,55 @@ func (p Plan) Group(group string, length Length, supply func(frame.Series) Suppl
 func (g Group) Scope(task uint32) (scope work.Scope) {
 	from := task * g.width
 	scope.Length = min(g.width, g.end-from)
-	var places frame.Set
+	place := func(places frame.Set, member int, inputs frame.Set) frame.Set {
+		for _, r := range inputs.Intersect(frame.Span(from, from+scope.Length)) {
+			first := uint32(member)*scope.Length + r.From - from
+			places = frame.Extend(places, frame.Range{From: first, To: first + r.To - r.From})
+		}
+		return places
+	}
+	var without frame.Set
+	replaced := map[string]frame.Set{}
 	for i, missing := range g.missing {
-		for _, r := range missing.Intersect(frame.Span(from, from+scope.Length)) {
-			place := uint32(i)*scope.Length + r.From - from
-			places = frame.Extend(places, frame.Range{From: place, To: place + r.To - r.From})
+		without = place(without, i, missing)
+		for redo, inputs := range g.replaced[i] {
+			replaced[redo] = place(replaced[redo], i, inputs)
 		}
 	}
-	scope.Without = places.String()
+	scope.Without, scope.Joined, scope.Instead = without.String(), strings.Join(g.joined, " "), work.FormatReplaced(replaced)
 	return scope
 }
 
-// Lacks reports whether a task's result was made without an input that exists by now: one that
-// was missing, or that lay beyond what was then taken for the run's end.
+// Lacks reports whether a task's result was made without an input that exists by now: one that was
+// missing, that lay beyond what was then taken for the run's end, or whose stream had yet to join the run.
 func (p Plan) Lacks(task frame.Key, scope work.Scope, length Length, exists func(frame.Series) frame.Set) bool {
-	if !p.Gathers() || scope.Without == "" && scope.Length == p.width {
+	if !p.Gathers() || scope.Without == "" && scope.Length == p.width && len(p.joined[task.Stream]) == 0 {
 		return false
 	}
-	from, missing := task.N*p.width, scope.Missing()
-	for i, source := range p.Sources(task.Stream) {
-		without := frame.Span(from+scope.Length, from+min(p.width, wholeRun-from))
-		first := uint32(i) * scope.Length
-		for _, r := range missing.Intersect(frame.Span(first, first+scope.Length)) {
-			without = without.Union(frame.Span(from+r.From-first, from+r.To-first))
+	from, missing, had := task.N*p.width, scope.Missing(), p.sources(task.Stream, strings.Fields(scope.Joined))
+	for _, source := range p.Sources(task.Stream) {
+		without := frame.Span(from, from+min(p.width, wholeRun-from))
+		if i, given := slices.BinarySearchFunc(had, source, frame.Series.Compare); given {
+			without = without.Minus(frame.Span(from, from+scope.Length))
+			first := uint32(i) * scope.Length
+			for _, r := range missing.Intersect(frame.Span(first, first+scope.Length)) {
+				without = without.Union(frame.Span(from+r.From-first, from+r.To-first))
+			}
 		}
 		if without = without.Intersect(p.expected(source, length)); !without.Empty() && !without.Intersect(exists(source)).Empty() {
 			return true
 		}
 	}
 	return false
+}
+
+// FallsShort reports whether a task's result was cut short by an earlier end than that which its run has now.
+func (p Plan) FallsShort(task frame.Key, scope work.Scope, length Length) bool {
+	if !p.Gathers() || scope.Length == p.width {
+		return false
+	}
+	reached := task.N*p.width + scope.Length
+	return slices.ContainsFunc(p.sources(task.Stream, strings.Fields(scope.Joined)), func(source frame.Series) bool { return p.expected(source, length).End() > reached })
 }
 
 // Overruns reports whether a task's result was made with an input that lies beyond the run's end, which has been moved since.

@@ -41,7 +41,7 @@ type Pass struct {
 	client.PassSpec
 	// Members is what the patterns in Groups matched when the pass began: each group's streams, in order.
 	Members map[string][]string `cbor:",omitempty"`
-	// Instead is the inputs that were incomplete and had been redone when the pass began, by their group and the redo's name.
+	// Instead is the inputs that had a replacement when the pass began, by their group and the redo's name.
 	// The pass reads those from the redo. Only a redo has any.
 	Instead map[string]map[string]frame.Set `cbor:",omitempty"`
 }
@@ -52,6 +52,8 @@ type Plan struct {
 	input *Plan  // nil if the inputs are raw frames
 	span  uint32 // how many frames a task covers
 	width uint32 // and how many inputs that is, of each member
+	// joined is the streams that match each group, and have come to the run since the pass began. See WithStreams.
+	joined map[string][]string
 }
 
 // NewPlan makes a pass's plan. It calls find for the pass that this one reads from, and so on.
@@ -106,6 +108,21 @@ func (p *Plan) Resolve(streams []string) error {
 	return errors.Join(mistakes...)
 }
 
+// WithStreams is the plan for a run that has these streams by now. Each that came after the pass began joins the group that it matches.
+func (p Plan) WithStreams(streams []string) Plan {
+	if p.input != nil {
+		p.input = new(p.input.WithStreams(streams))
+		streams = p.input.GroupNames(streams)
+	}
+	p.joined = map[string][]string{}
+	for _, stream := range streams {
+		if group, late := p.groupOf(stream); late {
+			p.joined[group] = append(p.joined[group], stream)
+		}
+	}
+	return p
+}
+
 // match picks the streams that some patterns match. A pattern that matches none is most likely mistyped.
 func match(patterns, streams []string, what string) (matched []string, err error) {
 	if len(patterns) == 0 {
@@ -147,8 +164,8 @@ func tooLarge(members int, each uint32) error {
 // TooLarge says why the pass cannot process a run with so many frames a stream, or is nil.
 func (p Plan) TooLarge(frames uint32) error {
 	members := 1
-	for _, m := range p.Members {
-		members = max(members, len(m))
+	for group, m := range p.Members {
+		members = max(members, len(m)+len(p.joined[group]))
 	}
 	inputs := frame.Span(0, frames)
 	if p.input != nil {
@@ -170,15 +187,37 @@ func (p Plan) GroupNames(streams []string) []string {
 
 // GroupOf names the group that reads a stream, or a group of the input pass. It is empty if none does.
 func (p Plan) GroupOf(member string) string {
+	group, _ := p.groupOf(member)
+	return group
+}
+
+// groupOf also reports whether the stream came after the pass began. If it matches several groups, it is in the first by name.
+func (p Plan) groupOf(member string) (_ string, late bool) {
 	if p.Members == nil {
-		return member
+		return member, false
 	}
 	for group, members := range p.Members {
 		if _, found := slices.BinarySearch(members, member); found {
-			return group
+			return group, false
 		}
 	}
-	return ""
+	for _, group := range slices.Sorted(maps.Keys(p.Groups)) {
+		if slices.ContainsFunc(p.Groups[group], func(pattern string) bool { ok, _ := path.Match(pattern, member); return ok }) {
+			return group, true
+		}
+	}
+	return "", false
+}
+
+// Reads is those of some frames of a raw stream that go into the pass, directly or through others, and the group that they go into.
+func (p Plan) Reads(stream string, frames frame.Set) (_ frame.Set, group string) {
+	if p.input != nil {
+		frames, stream = p.input.Reads(stream, frames)
+	}
+	if group = p.GroupOf(stream); group == "" || frames.Empty() {
+		return nil, ""
+	}
+	return frames.Intersect(p.Spans(p.Select(group, touching(frames, p.span)))), group
 }
 
 // Reader finds the task that a raw frame goes into, directly or through other passes.
@@ -192,10 +231,15 @@ func (p Plan) Reader(raw frame.Key) (task frame.Key, ok bool) {
 }
 
 // Sources lists the series that a group reads.
-func (p Plan) Sources(group string) (sources []frame.Series) {
+func (p Plan) Sources(group string) []frame.Series { return p.sources(group, p.joined[group]) }
+
+func (p Plan) sources(group string, joined []string) (sources []frame.Series) {
 	members := p.Members[group]
 	if p.Members == nil {
 		members = []string{group}
+	}
+	if len(joined) > 0 {
+		members = slices.Sorted(slices.Values(slices.Concat(members, joined)))
 	}
 	for _, member := range members {
 		sources = append(sources, frame.Series{Run: p.Run, Pass: p.Input, Stream: member})
@@ -223,6 +267,9 @@ func (p Plan) Spans(tasks frame.Set) frame.Set {
 	}
 	return frames
 }
+
+// TasksOf is the tasks whose spans have any of some frames.
+func (p Plan) TasksOf(frames frame.Set) frame.Set { return touching(frames, p.span) }
 
 // touching is the spans of a given length that have any of some numbers.
 func touching(numbers frame.Set, length uint32) (spans frame.Set) {
@@ -287,6 +334,8 @@ type Input struct {
 	Key frame.Key
 	// Frame is the number by which users know it.
 	Frame uint32
+	// Read is Key, or else the replacement that the attempt was given because Key could not be read.
+	Read frame.Key
 	// Missing says that the attempt had to do without it.
 	Missing bool
 }
@@ -297,16 +346,23 @@ func (p Plan) Inputs(task frame.Key, scope work.Scope) iter.Seq[Input] {
 		scope.Length = 1
 	}
 	return func(yield func(Input) bool) {
-		from, missing := task.N*p.width, scope.Missing()
-		for i, source := range p.Sources(task.Stream) {
+		from, missing, replaced := task.N*p.width, scope.Missing(), scope.Replaced()
+		for i, source := range p.sources(task.Stream, strings.Fields(scope.Joined)) {
 			for n := range p.expected(source, Endless).Intersect(frame.Span(from, from+scope.Length)).All() {
-				in := Input{Key: source.At(n), Frame: n, Missing: missing.Has(uint32(i)*scope.Length + n - from)}
+				place := uint32(i)*scope.Length + n - from
+				in := Input{Key: source.At(n), Frame: n, Missing: missing.Has(place)}
 				if p.input != nil {
 					in.Frame = p.input.First(n)
 				}
 				for redo, redone := range p.Instead[source.Stream] {
 					if redone.Has(n) {
 						in.Key.Pass = redo
+					}
+				}
+				in.Read = in.Key
+				for redo, places := range replaced {
+					if places.Has(place) {
+						in.Read.Pass = redo
 					}
 				}
 				if !yield(in) {

@@ -163,3 +163,36 @@ func BenchmarkGroup(b *testing.B) {
 		plan.Group("all", Endless, func(frame.Series) Supply { return Supply{Here: here} })
 	}
 }
+
+func TestAStreamThatJoinsItsRunJoinsItsGroup(t *testing.T) {
+	plan, key := last(t, streams, client.PassSpec{Groups: groups{"a": {"a*"}}}), frame.Key{Stream: "a", N: 1}
+	supply := map[string]Supply{"a0": {Here: set("0-1")}, "a00": {Here: set("1")}, "a1": {Here: set("0-1")}}
+	scopeIn := func(p Plan) work.Scope {
+		return p.Group("a", Endless, func(s frame.Series) Supply { return supply[s.Stream] }).Scope(key.N)
+	}
+	exists := func(s frame.Series) frame.Set { return supply[s.Stream].Here }
+	now := plan.WithStreams([]string{"a0", "a00", "a1", "b0", "b1"})
+	if got, want := listed(now, "a", Endless, supply), "1: a0/1 a00/1 a1/1"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+	if !now.Lacks(key, scopeIn(plan), Endless, exists) || now.Lacks(key, scopeIn(now), Endless, exists) {
+		t.Error("a result lacks the new stream's frame if, and only if, it was made before the stream joined")
+	}
+	if plan.GroupOf("a00") != "a" || plan.GroupOf("b1") != "" {
+		t.Error("a new stream is in the group that it matches, and in no other")
+	}
+}
+
+func TestAScopeSaysWhichReplacementsWereRead(t *testing.T) {
+	plan := last(t, streams, client.PassSpec{}, client.PassSpec{Groups: groups{"a": {"a*"}}, Span: span(2)})
+	scope := plan.Group("a", Endless, func(s frame.Series) Supply {
+		return Supply{Here: set("0-3"), Replaced: map[string]map[string]frame.Set{"a1": {"again": set("1-2")}}[s.Stream]}
+	}).Scope(1)
+	var read []string
+	for in := range plan.Inputs(frame.Key{Stream: "a", N: 1}, scope) {
+		read = append(read, in.Read.Pass)
+	}
+	if got, want := strings.Join(read, " "), "p0 p0 again p0"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

@@ -41,24 +41,6 @@ type Lease struct {
 	MAC uint64
 }
 
-// A Scope says which of its task's inputs an attempt is given. The keeper fixes it with the lease, and the result keeps it.
-type Scope struct {
-	_ struct{} `cbor:",toarray"`
-	// Length is how many inputs the task has of each stream. The run's end cuts the last task short.
-	Length uint32
-	// Without is Missing as text, so that leases and results can be compared.
-	Without string
-}
-
-// Missing is the inputs that the attempt does without. They are numbered from 0, stream after stream.
-func (s Scope) Missing() frame.Set {
-	missing, _ := frame.ParseSet(s.Without) // a keeper wrote it
-	return missing
-}
-
-// IsZero reports whether the task is one frame, and so needs no Scope.
-func (s Scope) IsZero() bool { return s.Length == 0 }
-
 // A State is how far an attempt has got.
 type State uint8
 

@@ -139,7 +139,7 @@ func (w *world) tasksFinished(k *process, r *runHistory, pass client.Pass, passe
 					inputs = append(inputs, frame.Key{Run: r.number, Pass: pass.Input, Stream: stream, N: n})
 				}
 			}
-			if why := w.misrepresents(r, result, inputs); why != "" {
+			if why := w.misrepresents(r, key, result, inputs); why != "" {
 				return w.inCalm(4, "%s lists a result for %s that %s: %+v, made of %v", k.Name, key, why, result, w.given[result.Attempt])
 			}
 			tasks++
@@ -153,8 +153,8 @@ func (w *world) tasksFinished(k *process, r *runHistory, pass client.Pass, passe
 }
 
 // misrepresents says how a result differs from what its attempt was given, or that from the task's inputs. It is empty if all agree.
-func (w *world) misrepresents(r *runHistory, result client.Result, inputs []frame.Key) string {
-	given, missing, turnedUp := w.given[result.Attempt], 0, false
+func (w *world) misrepresents(r *runHistory, output frame.Key, result client.Result, inputs []frame.Key) string {
+	given, missing := w.given[result.Attempt], 0
 	if len(given) != len(inputs) {
 		return fmt.Sprintf("should have had %d inputs", len(inputs))
 	}
@@ -166,13 +166,12 @@ func (w *world) misrepresents(r *runHistory, result client.Result, inputs []fram
 		case (in.missing == client.Failed) != (made.Status == client.Failed) && in.missing != client.Lost:
 			return fmt.Sprint("was misled about the failure of ", key)
 		case in.missing != "":
-			missing, turnedUp = missing+1, turnedUp || w.survives(key, made)
-		case key.Pass != "" && !r.committed(key, in.sum):
+			missing++
+		case key.Pass != "" && r.committedAs(key, in.sum).Pass == "":
 			return fmt.Sprint("was given an output that is not committed, as ", key)
-		default:
-			turnedUp = turnedUp || w.lacksASurvivor(r, key)
 		}
 	}
+	turnedUp := w.lacksASurvivor(r, output) || result.ReplacedIn != "" && w.lacksASurvivor(r, output.InPass(result.ReplacedIn))
 	switch {
 	case result.Missing != missing:
 		return fmt.Sprintf("lacked %d inputs", missing)
@@ -182,14 +181,14 @@ func (w *world) misrepresents(r *runHistory, result client.Result, inputs []fram
 	return ""
 }
 
-// lacksASurvivor reports whether an output was made without an input that survives, or from another output that was.
+// lacksASurvivor reports whether an output was made without an input that survives, or from another output or a failure that was.
 func (w *world) lacksASurvivor(r *runHistory, output frame.Key) bool {
 	return slices.ContainsFunc(w.given[r.results[output].Attempt], func(in givenInput) bool {
-		key := frame.Key{Run: output.Run, Pass: w.Passes[output.Pass].Input, Stream: in.stream, N: in.n}
+		key := frame.Key{Run: output.Run, Pass: w.Passes[original(output).Pass].Input, Stream: in.stream, N: in.n}
 		if in.missing != "" {
-			return w.survives(key, r.results[key])
+			return w.survives(key, r.results[key]) || in.missing == client.Failed && w.lacksASurvivor(r, key)
 		}
-		return w.lacksASurvivor(r, key)
+		return w.lacksASurvivor(r, r.committedAs(key, in.sum))
 	})
 }
 
@@ -202,14 +201,17 @@ func (w *world) survives(input frame.Key, made client.Result) bool {
 	return made.Status == client.OK && (!ofOneFrame || w.storedAtBoth(input.Series()).Union(w.storedAtBoth(input.Series().InPass(""))).Has(input.N))
 }
 
-// committed reports whether a task's result, or that of a redo of it, has an output with this checksum.
-func (r *runHistory) committed(key frame.Key, sum frame.Sum) bool {
+// committedAs finds the result of a task, or else that of a redo of it, whose output has this checksum. It is the zero key if none has.
+func (r *runHistory) committedAs(key frame.Key, sum frame.Sum) frame.Key {
+	if key.Pass == "" || r.results[key].Checksum == sum.String() {
+		return key
+	}
 	for other, result := range r.results {
 		if original(other) == key && result.Checksum == sum.String() {
-			return true
+			return other
 		}
 	}
-	return false
+	return frame.Key{}
 }
 
 // TaskFigures sum up the results of passes with groups, a span or an input.

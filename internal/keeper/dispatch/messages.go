@@ -32,6 +32,9 @@ func (id WorkerID) Name() string {
 func macOf(l work.Lease, key []byte, to WorkerID) uint64 {
 	mac := hmac.New(sha256.New, key)
 	fmt.Fprintf(mac, "%q %q %q %t %d %q", to, l.Attempt, l.Key, l.Canary, l.Scope.Length, l.Scope.Without)
+	if l.Scope.Joined != "" || l.Scope.Instead != "" {
+		fmt.Fprintf(mac, " %q %q", l.Scope.Joined, l.Scope.Instead)
+	}
 	return binary.BigEndian.Uint64(mac.Sum(nil))
 }
 

@@ -242,6 +242,7 @@ components:
         input: {type: string, description: "Another pass of the run, whose outputs are read in place of the frames. Its groups are then the streams"}
         file_checksums: {type: object, additionalProperties: {type: string}, description: The cluster fills these in. Each file is then also at files/CHECKSUM}
         redoes: {type: string, description: "Another pass of the run, whose program, build and parameters this one takes, and whose lost outputs it replaces"}
+        distrusts: {type: string, description: "In a redo, a worker or a job. Its results among those that are redone are incomplete from then on, unless another attempt has the same outcome"}
         streams: {type: array, items: {$ref: "#/components/schemas/Name"}, description: Only these streams or groups}
         frames: {$ref: "#/components/schemas/Ranges", description: Only the tasks that have any of these frames}
         only: {type: object, additionalProperties: {$ref: "#/components/schemas/Ranges"}, description: Only these frames of these streams}
@@ -260,11 +261,12 @@ components:
         due: {$ref: "#/components/schemas/Count", description: "The results that it should have, for the frames known so far"}
         done: {$ref: "#/components/schemas/Count", description: "The results that it has, with the failures"}
         failed: {$ref: "#/components/schemas/Count"}
-        lost: {$ref: "#/components/schemas/Count", description: Frames that get no result because they are lost}
+        lost: {$ref: "#/components/schemas/Count", description: "Lost frames, which get no result, or which its tasks do without"}
         outputs_lost: {$ref: "#/components/schemas/Count"}
         outputs_unreadable: {$ref: "#/components/schemas/Count", description: "Outputs that no store can serve now, and that have no replacement"}
-        complete: {type: boolean, description: "The run has ended, every frame has a result or is lost, and no output is unreadable"}
+        complete: {type: boolean, description: "The run has ended, every frame has a result or is lost, and no output is unreadable. The pass is whole if, besides, no result has `redo`"}
         incomplete: {type: string, description: Why it is not complete}
+        distrusted: {type: boolean, description: "A redo distrusts a worker, so even the result of one frame may be incomplete"}
         stalled: {type: string, description: Why it cannot go on}
         conflict: {type: boolean, description: It is stalled because it began otherwise than its run was opened or because two runs share its number}
         waiting: {type: string, description: Why a prompt pass has not begun}
@@ -291,14 +293,14 @@ components:
         error: {type: string, description: Why it failed}
         stderr: {type: string, description: The end of the standard error of a program that succeeded}
         missing: {$ref: "#/components/schemas/Count", description: The inputs that the task had to do without}
-        incomplete: {type: boolean, description: "One of those has turned up since, the run's end has moved, or an input is incomplete"}
+        incomplete: {type: boolean, description: "One of those has turned up since, the run's end has moved, an input or the output's replacement is incomplete, or the worker is distrusted"}
         redo: {type: string, description: "The next command to run for an incomplete result, which redoes an incomplete input or else the task"}
         inputs: {type: array, items: {$ref: "#/components/schemas/Input"}, description: Only where they are asked for}
         size: {$ref: "#/components/schemas/Count", description: The output's}
         checksum: {$ref: "#/components/schemas/Checksum"}
         adler32: {$ref: "#/components/schemas/Adler32"}
         output_lost: {type: boolean, description: Every copy of the output was destroyed}
-        replaced_in: {$ref: "#/components/schemas/Name", description: The pass to read the same stream and frame from while this output cannot be read or is incomplete}
+        replaced_in: {$ref: "#/components/schemas/Name", description: "The pass to read the same stream and frame from, if this output cannot be read, or the result is incomplete or failed"}
         closed: {$ref: "#/components/schemas/Time", description: When the task's last frame reached its buffer}
         committed: {$ref: "#/components/schemas/Time"}
         work_s: {type: number, description: For how long the attempt ran}
@@ -311,7 +313,7 @@ components:
         path: {type: string, description: "Below /v1/, of a frame or an output"}
         missing: {type: boolean, description: The task had to do without it}
         checksum: {$ref: "#/components/schemas/Checksum", description: "Not in listings, and of a frame only if a store that has it answers"}
-        replacements: {type: array, items: {type: string}, description: "The paths of other bytes that redos made of this output. The task may have read one instead, and nothing records whether it did"}
+        replacements: {type: array, items: {type: string}, description: "The paths of other bytes that redos made of this output. The task may have read one instead, and this does not say whether it did"}
 
     Bundle:
       type: object
@@ -632,6 +634,8 @@ paths:
       operationId: getResult
       summary: One result, with its inputs and their checksums
       security: *read
+      parameters:
+        - {name: inputs, in: query, schema: {type: boolean, default: true}, description: With false the inputs are left out}
       responses:
         <<: *ofRun
         "200": {description: The result, content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}}

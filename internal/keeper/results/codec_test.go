@@ -26,7 +26,7 @@ func equalResults(a, b []*Result) bool {
 
 func TestScopesSurviveEncoding(t *testing.T) {
 	results := sample()
-	results[0].Scope, results[1].Scope = work.Scope{Length: 4, Without: "4-7"}, work.Scope{Length: 1}
+	results[0].Scope, results[1].Scope = work.Scope{Length: 4, Without: "4-7"}, work.Scope{Length: 1, Instead: "again=0", Joined: "s9"}
 	if got, err := decodeResults(testPass, encodeResults(results)); err != nil || !equalResults(got, results) {
 		t.Fatalf("got %v, %v", got, err)
 	}

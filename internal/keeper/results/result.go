@@ -82,7 +82,8 @@ func checkResultKey(k frame.Key) error {
 
 // weight is more than the bytes that the result adds to a table.
 func (r Result) weight() int {
-	return 80 + len(r.Key.Stream) + len(r.Error) + len(r.Attempt) + len(r.Site) + len(r.Worker) + len(r.ProgramID) + len(r.Scope.Without)
+	return 80 + len(r.Key.Stream) + len(r.Error) + len(r.Attempt) + len(r.Site) + len(r.Worker) + len(r.ProgramID) +
+		len(r.Scope.Without) + len(r.Scope.Joined) + len(r.Scope.Instead)
 }
 
 // A Pass is fixed when it begins; its Control is not.

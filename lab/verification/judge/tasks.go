@@ -159,7 +159,7 @@ func taskInputs(h *history, v *Verdict) {
 }
 
 // taskMissing: a task does without an input only if that has failed or was lost. Its result counts those,
-// and in the end is marked as incomplete if, and only if, one of them has turned up, or it read a result of which that is true.
+// and in the end is marked as incomplete if, and only if, one of them has turned up, or it read, or did without, a result of which that is true.
 func taskMissing(h *history, v *Verdict) {
 	tasks, first, turnedUp := h.tasks(), h.firstResults(), map[task]bool{}
 	readers := map[task][]task{}
@@ -169,8 +169,10 @@ func taskMissing(h *history, v *Verdict) {
 		}
 		missing := 0
 		for i, got := range o.Inputs {
-			if got.Missing == "" {
+			if got.Missing == "" || got.Missing == "failed" {
 				readers[tasks[t][i]] = append(readers[tasks[t][i]], t)
+			}
+			if got.Missing == "" {
 				continue
 			}
 			missing++

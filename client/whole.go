@@ -1,0 +1,70 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// Whole returns nil if a pass is complete and none of its results awaits a redo. Otherwise the
+// error is an ErrIncomplete that says what to do, unless the results could not be listed.
+func (c *Client) Whole(ctx context.Context, pass Pass) error {
+	return c.whole(ctx, pass, func(Result) {})
+}
+
+// whole shows each result that it looks at to the caller.
+func (c *Client) whole(ctx context.Context, pass Pass, each func(Result)) error {
+	if err := pass.Check(); err != nil || !pass.Gathers() && !pass.Distrusted {
+		return err
+	}
+	// One command redoes many tasks of a group, so the first is given the frames of all that differ from it only in those.
+	const flag = " --frames "
+	var first Result
+	var command string
+	var frames frame.Set
+	for r, err := range c.Results(ctx, pass.Run, pass.Name, "") {
+		if err != nil {
+			return err
+		}
+		each(r)
+		head, tail, _ := strings.Cut(r.Redo, flag)
+		if command == "" {
+			first, command = r, head
+		}
+		if more, _ := frame.ParseSet(tail); head == command && len(frames) < rangesInCommand {
+			frames = frames.Union(more)
+		}
+	}
+	if command != "" {
+		first.Redo = command + flag + frames.String()
+	}
+	return first.Check(pass.Name)
+}
+
+// rangesInCommand keeps a command short enough to be copied.
+const rangesInCommand = 100
+
+// Check returns an ErrIncomplete if the result, which is of the given pass, awaits a redo.
+func (r Result) Check(pass string) error {
+	if r.Redo == "" {
+		return nil
+	}
+	return fmt.Errorf("pass %s is %w, since its result of %s/%d is incomplete: run `%s`", pass, ErrIncomplete, r.Stream, r.Frame, r.Redo)
+}
+
+// Output names the bytes to read for a result of the given pass: its own output, or its replacement.
+func (r Result) Output(run uint64, pass string) Name {
+	return Name{Run: run, Pass: cmp.Or(r.ReplacedIn, pass), Stream: r.Stream, Frame: r.Frame}
+}
+
+// Outcome is Result without the Inputs, which can take long to describe.
+func (c *Client) Outcome(ctx context.Context, output Name) (Result, error) {
+	path, err := output.path()
+	if err != nil {
+		return Result{}, err
+	}
+	return get[Result](ctx, c, path+"/result?inputs=false")
+}

@@ -1,0 +1,17 @@
+# Bug 205: a calibration that rested on part of its run was called whole
+
+**How it showed.** An independent review had `wait` and `last:calibration` accept a calibration in five ways: after a longer end, before the prompt pass had caught up; after a failed
+input was redone; after `butterfly redo WORKER`; when it had read a replacement that lacked frames; and when the prompt pass was in conflict with its run's opening.
+
+**Cause.** The test of a result looked only at inputs that had been read under their own names, and at outputs that existed already. Nothing recorded which replacement an attempt was given.
+
+**Fix.** `keeper/incomplete.go` has one test. A result is sound if it has all the inputs that its task has now, if each result that it read or did without is sound, and if its worker is not
+distrusted. A task is whole if one of its results, in the pass or any redo of it, is sound and can be read. A lease's `Scope` now fixes which replacements are read, and the result keeps that.
+`redo WORKER` writes the worker's name into its redo as `distrusts`. A conflict stalls every pass below it.
+
+**Tests.** `TestEveryReaderAsksWhetherAPassIsWhole` in lab/e2e, and `TestAScopeSaysWhichReplacementsWereRead`.
+
+**Cost.** A `Scope` that names a replacement has four fields, which an earlier build cannot read; any other is written as before. A longer end needs a redo even if the added frames are all lost.
+A distrust is never taken back, so cancelling that redo does not clear the worker's results. A replacement now counts only while it can be read.
+
+**Left as it was.** A file that is named by its path is taken as it is, and a pass is not marked if its file turns out incomplete later. Results from before this change do not say which replacement they read.

@@ -1,0 +1,173 @@
+package e2e
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+)
+
+// joinInputs puts its inputs together. With the parameter `strict` it fails if one is missing.
+const joinInputs = `
+	[ -z "$BUTTERFLY_PARAM_STRICT" ] || ! grep -q missing "$BUTTERFLY_INPUTS" || exit 1
+	xargs -r cat < "$BUTTERFLY_INPUT_LIST"`
+
+// withCalibrations is a cluster in which every run gets the pass "calibration", which joins all its prompt outputs.
+// The program "forge" copies a frame, unless it finds the file `forge` in the user's directory.
+func withCalibrations(t *testing.T) user {
+	forge := filepath.Join(t.TempDir(), "forge")
+	shape := leanShape()
+	shape.Programs["join"] = cluster.Program{Command: []string{"sh", "-c", joinInputs}}
+	shape.Programs["forge"] = cluster.Program{Command: []string{"sh", "-c", "[ -e " + forge + " ] && printf FORGED || cat"}}
+	shape.Streams, shape.Sites[0].Stores = []string{"a0", "a1"}, 2
+	shape.Tune = func(c *cluster.Config) {
+		c.Passes = map[string]cluster.Pass{"calibration": {Program: "join", Input: client.Prompt, Span: new(uint32(0)), Groups: map[string][]string{"all": {"*"}}}}
+	}
+	u := newUser(t, shape)
+	u.dir = filepath.Dir(forge)
+	return u
+}
+
+// readersOfACalibration are the commands that must not exit 0 unless run 1's calibration is whole.
+var readersOfACalibration = []string{
+	"wait 1 --pass calibration",
+	"verify 1",
+	"run start 2 --file gain=1:calibration",
+}
+
+// Each case takes run 1, lets it get a whole calibration, and then changes what that rests on. Every reader
+// must refuse it. Once the commands that `wait` prints have been run, they must give the calibration of all the frames.
+func TestEveryReaderAsksWhetherAPassIsWhole(t *testing.T) {
+	calibrated := func(u user, frames string) {
+		u.eventually(0, "run end 1 --force --frames "+frames)
+		u.expect(0, "wait 1 --pass calibration")
+	}
+	for name, c := range map[string]struct {
+		spoil func(u user)
+		// mend, if set, lets the cure work.
+		mend func(u user)
+		want string
+	}{
+		"a longer end, before the prompt pass has caught up": {
+			spoil: func(u user) {
+				u.expect(0, "run start 1")
+				u.sendNamed(1, "a0 a1", 0)
+				calibrated(u, "1")
+				u.each("", cluster.Worker, u.Kill)
+				u.sendNamed(1, "a0 a1", 1)
+				u.eventually(0, "run end 1 --frames 2")
+			},
+			mend: func(u user) { u.each("", cluster.Worker, u.StartNode) },
+			want: "a0.0a0.1a1.0a1.1",
+		},
+		"a late frame, for want of which an input failed": {
+			spoil: func(u user) {
+				u.expect(0, "run start 1 --program join --group all=* --param strict=yes")
+				u.sendNamed(1, "a0", 0, 1, 2)
+				u.sendNamed(1, "a1", 1, 2)
+				calibrated(u, "3")
+				u.sendNamed(1, "a1", 0)
+			},
+			want: "a0.0a1.0a0.1a1.1a0.2a1.2",
+		},
+		"workers whose results are redone": {
+			spoil: func(u user) {
+				must(0, os.WriteFile(u.dir+"/forge", nil, 0o600))
+				u.expect(0, "run start 1 --program forge")
+				u.sendNamed(1, "a0 a1", 0)
+				calibrated(u, "1")
+				u.expect(0, "get 1 all 0 --pass calibration", "FORGED")
+				u.each("", cluster.Worker, u.Kill)
+				u.each("", cluster.Worker, func(name string) error { u.expect(0, "redo "+name+" 1"); return nil })
+				u.expect(exitUnfinished, "wait 1", "--redoes prompt")
+			},
+			mend: func(u user) {
+				must(0, os.Remove(u.dir+"/forge"))
+				u.each("", cluster.Worker, u.StartNode)
+			},
+			want: "a0.0a1.0",
+		},
+		"a replacement that is not as sound as the destroyed output": {
+			spoil: func(u user) {
+				u.each(local.Corbel, cluster.Store, u.Kill)
+				u.each(local.Corbel, cluster.Worker, u.Kill)
+				u.expect(0, "run start 1 --program forge")
+				u.sendNamed(1, "a0 a1", 0)
+				u.awaitPass("1 prompt", func(p client.Pass) bool { return p.Done == 2 })
+				u.each(local.Ridgeway, cluster.Worker, u.Kill)
+				u.each(local.Ridgeway, cluster.Store, u.Kill)
+				for _, n := range u.Config.Select(local.Ridgeway, cluster.Store) {
+					must(0, errors.Join(os.RemoveAll(n.Dir), os.Mkdir(n.Dir, 0o700), os.WriteFile(u.dir+"/forge", nil, 0o600)))
+				}
+				u.each("", cluster.Store, u.StartNode)
+				u.each(local.Corbel, cluster.Worker, u.StartNode)
+				calibrated(u, "1")
+				u.each(local.Corbel, cluster.Worker, u.Kill)
+				// The calibration's own result is left out, since it would be distrusted whatever it had read.
+				u.outsider().expectStatus(http.StatusCreated, http.MethodPut, "1/passes/doubted", `{"redoes": "prompt-redo-1", "distrusts": "corbel-worker-0"}`)
+			},
+			mend: func(u user) {
+				must(0, os.Remove(u.dir+"/forge"))
+				u.each("", cluster.Worker, u.StartNode)
+			},
+			want: "a0.0a1.0",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			u := withCalibrations(t)
+			c.spoil(u)
+			u.requireRefused()
+			if c.mend != nil {
+				c.mend(u)
+			}
+			u.cureCalibration()
+			u.requireCalibration(c.want)
+		})
+	}
+}
+
+func (u user) requireRefused() {
+	u.t.Helper()
+	for _, site := range u.Config.Sites {
+		u.eventually(0, "results 1 --pass calibration --site "+site, "incomplete")
+	}
+	for _, line := range readersOfACalibration {
+		u.expect(exitUnfinished, line, "--redoes")
+	}
+}
+
+// cureCalibration runs the commands that `wait` prints, until it has no more.
+func (u user) cureCalibration() {
+	u.t.Helper()
+	for _, name := range strings.Fields("first second third fourth fifth") {
+		o := u.pipe(nil, "wait 1 --pass calibration")
+		if o.code == 0 {
+			return
+		}
+		_, command, _ := strings.Cut(o.err, "`butterfly ")
+		command, _, _ = strings.Cut(command, "`")
+		u.expect(0, strings.Replace(command, "NEW-PASS", name, 1))
+		if o := u.pipe(nil, "wait 1 --pass "+name); !slices.Contains([]int{0, exitUnfinished}, o.code) {
+			u.t.Fatal(o)
+		}
+	}
+	u.t.Fatal("the commands do not cure the calibration")
+}
+
+func (u user) requireCalibration(want string) {
+	u.t.Helper()
+	for _, line := range readersOfACalibration {
+		u.eventually(0, line)
+	}
+	file := u.pass("2 prompt").FileChecksums["gain"]
+	if got := u.expect(0, "file get files/"+file); got != want {
+		u.t.Errorf("the next run was given the calibration %q, not %q", got, want)
+	}
+}
