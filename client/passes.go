@@ -96,8 +96,8 @@ func (c *Client) Result(ctx context.Context, output Name) (Result, error) {
 }
 
 // Follow is Results, and goes on with each new result until the pass is over. When its keeper fails
-// it resumes at another, and neither skips nor repeats one. It ends with ErrIncomplete if the pass was
-// cancelled, or if it began at the first result and has not yielded just those that the pass has in the end.
+// it resumes at another, and neither skips nor repeats one. It ends with ErrIncomplete unless the pass is
+// Whole, and the caller has been given just the results that it has in the end, each with its replacement.
 func (c *Client) Follow(ctx context.Context, run uint64, pass, after string) iter.Seq2[Result, error] {
 	return c.results(ctx, run, pass, after, "follow")
 }
@@ -113,7 +113,7 @@ func (c *Client) results(ctx context.Context, run uint64, pass, after, option st
 			yield(Result{}, err)
 			return
 		}
-		cursor, yielded := after, 0
+		cursor, yielded, given := after, 0, replacements{}
 		var b backoff
 		err = c.ask(ctx, &b, func(k *keeper) error {
 			query := url.Values{}
@@ -128,6 +128,7 @@ func (c *Client) results(ctx context.Context, run uint64, pass, after, option st
 			}
 			err := lines(ctx, c, k.at(path+"/results?"+query.Encode(), request{method: http.MethodGet}), &b, func(r Result) bool {
 				cursor, yielded = r.Cursor, yielded+1
+				given.note(r)
 				return yield(r, nil)
 			})
 			if option != "follow" || k.lastResort {
@@ -149,8 +150,11 @@ func (c *Client) results(ctx context.Context, run uint64, pass, after, option st
 				return fmt.Errorf("the listing is %w: it gave %d results, but the end of run %d was changed, and pass %s has %d; list them again",
 					ErrIncomplete, yielded, run, pass, state.Done)
 			}
-			return state.Check()
+			return c.whole(ctx, state, given.check)
 		})
+		if StatusOf(err) == http.StatusConflict {
+			err = fmt.Errorf("the listing is %w: %w", ErrIncomplete, err)
+		}
 		if err != nil && !errors.Is(err, errStopped) {
 			yield(Result{}, err)
 		}

@@ -12,16 +12,17 @@ import (
 // Whole returns nil if a pass is complete and none of its results awaits a redo. Otherwise the
 // error is an ErrIncomplete that says what to do, unless the results could not be listed.
 func (c *Client) Whole(ctx context.Context, pass Pass) error {
-	return c.whole(ctx, pass, func(Result) {})
+	return c.whole(ctx, pass, func(Result) error { return nil })
 }
 
-// whole shows each result that it looks at to the caller.
-func (c *Client) whole(ctx context.Context, pass Pass, each func(Result)) error {
+// whole has the caller check each result that it looks at, too.
+func (c *Client) whole(ctx context.Context, pass Pass, check func(Result) error) error {
 	if err := pass.Check(); err != nil || !pass.Gathers() && !pass.Distrusted {
 		return err
 	}
 	// One command redoes many tasks of a group, so the first is given the frames of all that differ from it only in those.
 	const flag = " --frames "
+	var objection error
 	var first Result
 	var command string
 	var frames frame.Set
@@ -29,7 +30,7 @@ func (c *Client) whole(ctx context.Context, pass Pass, each func(Result)) error 
 		if err != nil {
 			return err
 		}
-		each(r)
+		objection = cmp.Or(objection, check(r))
 		head, tail, _ := strings.Cut(r.Redo, flag)
 		if command == "" {
 			first, command = r, head
@@ -41,7 +42,24 @@ func (c *Client) whole(ctx context.Context, pass Pass, each func(Result)) error 
 	if command != "" {
 		first.Redo = command + flag + frames.String()
 	}
-	return first.Check(pass.Name)
+	return cmp.Or(first.Check(pass.Name), objection)
+}
+
+// replacements has the results that a follower was given with a ReplacedIn.
+type replacements map[Name]bool
+
+func (given replacements) note(r Result) {
+	if r.ReplacedIn != "" && r.Redo == "" {
+		given[Name{Stream: r.Stream, Frame: r.Frame}] = true
+	}
+}
+
+// check fails for a result that no longer stands, unless the follower was told so. An output that only cannot be read any more stands.
+func (given replacements) check(r Result) error {
+	if r.ReplacedIn == "" || r.Status == OK && !r.Incomplete || given[Name{Stream: r.Stream, Frame: r.Frame}] {
+		return nil
+	}
+	return fmt.Errorf("the listing is %w: the result of %s/%d has been replaced in pass %s; list them again from the first", ErrIncomplete, r.Stream, r.Frame, r.ReplacedIn)
 }
 
 // rangesInCommand keeps a command short enough to be copied.

@@ -51,7 +51,7 @@ func (s *session) export(ctx context.Context, number uint64, path string) error 
 		total += pass.Done
 	}
 	progress := cli.NewBar(s.notes, "exporting", int64(total), cli.Counting())
-	frames, results := 0, 0
+	frames, results, awaiting := 0, 0, 0
 	err = writeWhole(path, func(file io.Writer) error {
 		var manifest audit.Writer
 		if extension == ".csv" {
@@ -66,6 +66,9 @@ func (s *session) export(ctx context.Context, number uint64, path string) error 
 			} else {
 				results++
 			}
+			if row.Redo != "" {
+				awaiting++
+			}
 			_, err := manifest.Write([]audit.Row{row})
 			return err
 		})
@@ -74,6 +77,9 @@ func (s *session) export(ctx context.Context, number uint64, path string) error 
 	progress.Close()
 	if err != nil {
 		return err
+	}
+	if awaiting > 0 {
+		fmt.Fprintf(s.notes, "%d results are incomplete and await a redo, so this manifest is not the run's last. Its column `redo` has the commands.\n", awaiting)
 	}
 	return s.print(map[string]any{"file": path, "frames": frames, "results": results}, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote %s, from %d frames and %d results.\n", path, frames, results)

@@ -32,7 +32,10 @@ They go to standard output one after another, or with --dir each to its own file
 which appears only once its checksum has been checked.
 
 Without FRAMES it fetches all that the run or the stream has, and needs --dir. It says how many
-frames are lost or have failed, and exits 3 if more are still to come.`,
+frames are lost or have failed, and exits 3 if more are still to come.
+
+If an output has been replaced, it fetches the replacement. If it is incomplete and
+awaits a redo, it fetches it all the same, and exits 3. With FRAMES, --local does neither.`,
 		Args: cobra.RangeArgs(1, 3),
 	}
 	pass := cmd.Flags().String("pass", "", "fetch this pass's outputs")
@@ -50,13 +53,7 @@ frames are lost or have failed, and exits 3 if more are still to come.`,
 		if err != nil {
 			return cli.UsageError(err)
 		}
-		for n := range frames.All() {
-			name := client.Name{Run: run, Pass: *pass, Stream: args[0], Frame: n}
-			if err := g.get(ctx, name); err != nil {
-				return fmt.Errorf("%s: %w", name, err)
-			}
-		}
-		return nil
+		return g.getSome(ctx, client.Name{Run: run, Pass: *pass, Stream: args[0]}, frames)
 	}))
 }
 
@@ -71,6 +68,27 @@ type fetched struct {
 	File     string `json:"file"`
 	Size     int64  `json:"size"`
 	Checksum string `json:"checksum"`
+}
+
+// getSome fetches some frames or outputs of one stream.
+func (g *getter) getSome(ctx context.Context, name client.Name, frames frame.Set) error {
+	var doubt error
+	for name.Frame = range frames.All() {
+		var result client.Result
+		if name.Pass != "" && !g.local {
+			var err error
+			if result, err = g.client.Outcome(ctx, name); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+		}
+		if doubt = cmp.Or(doubt, result.Check(name.Pass)); result.ReplacedIn != "" {
+			fmt.Fprintf(g.notes, "Note: %s is replaced in pass %s, and is fetched from there.\n", name, result.ReplacedIn)
+		}
+		if err := g.getFrom(ctx, name, result.ReplacedIn); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return doubt
 }
 
 // getsAtOnce hides the round trips to a keeper and a store.
@@ -90,7 +108,8 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 		}
 		run.Passes = []client.Pass{p}
 	}
-	states := map[string]int{}
+	var doubt error
+	states, replaced := map[string]int{}, 0
 	group, getting := errgroup.WithContext(ctx)
 	group.SetLimit(getsAtOnce)
 	rawOf := func(name string) bool { return pass == "" && (stream == "" || name == stream) }
@@ -98,10 +117,18 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 		if row.Pass != pass || stream != "" && row.Stream != stream {
 			return nil
 		}
-		if states[row.State]++; slices.Contains([]string{client.Saved, client.Held, client.OK}, row.State) {
-			name := client.Name{Run: number, Pass: pass, Stream: row.Stream, Frame: uint32(row.Frame)}
+		name := client.Name{Run: number, Pass: pass, Stream: row.Stream, Frame: uint32(row.Frame)}
+		doubt = cmp.Or(doubt, client.Result{Stream: name.Stream, Frame: name.Frame, Redo: row.Redo}.Check(pass))
+		state, err := g.stateOf(getting, name, row)
+		if err != nil {
+			return err
+		}
+		if row.ReplacedIn != "" && state == client.OK {
+			replaced++
+		}
+		if states[state]++; slices.Contains([]string{client.Saved, client.Held, client.OK}, state) {
 			group.Go(func() error {
-				if err := g.get(getting, name); err != nil {
+				if err := g.getFrom(getting, name, row.ReplacedIn); err != nil {
 					return fmt.Errorf("%s: %w", name, err)
 				}
 				return nil
@@ -117,12 +144,17 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 			fmt.Fprintf(g.notes, "Note: %d have no file, since their state is %s. `butterfly export` lists them.\n", states[state], state)
 		}
 	}
+	if replaced > 0 {
+		fmt.Fprintf(g.notes, "Note: %d outputs have been replaced, and their files are the replacements. `butterfly export` lists them.\n", replaced)
+	}
 	if run.BeyondEnd > 0 {
 		fmt.Fprintf(g.notes, "Note: this leaves out run %d's %d frames that were sent beyond its end. `butterfly gaps %[1]d` lists them.\n", number, run.BeyondEnd)
 	}
 	switch {
 	case pass != "" && !run.Passes[0].Complete:
 		return run.Passes[0].Check()
+	case doubt != nil:
+		return doubt
 	case pass == "" && (!run.Settled || states[client.Buffered]+states[client.Unknown] > 0):
 		return fmt.Errorf("run %d is %w: it is open, or has frames that are neither saved nor lost", number, client.ErrIncomplete)
 	case len(states) == 0 && stream != "":
@@ -131,13 +163,30 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 	return nil
 }
 
-// get fetches one frame or output. With --dir it names the file as soon as that is whole.
-func (g *getter) get(ctx context.Context, name client.Name) (err error) {
+// stateOf is the state of what would be fetched for a row: a frame, an output even if it is incomplete, or its replacement.
+func (g *getter) stateOf(ctx context.Context, name client.Name, row audit.Row) (string, error) {
+	if row.ReplacedIn == "" && row.State != audit.Incomplete {
+		return row.State, nil
+	}
+	name.Pass = cmp.Or(row.ReplacedIn, name.Pass)
+	result, err := g.client.Outcome(ctx, name)
+	if result.OutputLost {
+		return audit.OutputLost, err
+	}
+	return result.Status, err
+}
+
+func (g *getter) get(ctx context.Context, name client.Name) error { return g.getFrom(ctx, name, "") }
+
+// getFrom fetches one frame or output, or else its replacement in a redo. With --dir it names the file as soon as that is whole.
+func (g *getter) getFrom(ctx context.Context, name client.Name, redo string) (err error) {
+	source := name
+	source.Pass = cmp.Or(redo, name.Pass)
 	var r *client.Reader
 	if g.local {
-		r, err = g.client.OpenAt(ctx, g.site, name)
+		r, err = g.client.OpenAt(ctx, g.site, source)
 	} else {
-		r, err = g.client.Open(ctx, name)
+		r, err = g.client.Open(ctx, source)
 	}
 	if err != nil {
 		return err

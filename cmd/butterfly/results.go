@@ -19,11 +19,12 @@ func init() {
 		Long: `List a pass's committed results, each once, in the order of their commits.
 
 Every result has a cursor (see --json). Given as --after, at either site, it
-resumes the listing behind that result.`,
+resumes the listing behind that result, unless the run's end has been corrected
+so that other results come before it.`,
 		Args: cobra.ExactArgs(1),
 	}
 	pass := cmd.Flags().String("pass", client.Prompt, "the pass")
-	follow := cmd.Flags().BoolP("follow", "f", false, "go on until the pass is complete; exit 3 if it is cancelled")
+	follow := cmd.Flags().BoolP("follow", "f", false, "go on until the pass is complete; exit 3 if it is cancelled, or a result is incomplete")
 	after := cmd.Flags().String("after", "", "resume behind the result with this `cursor`")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
 		results, cursor := s.client.Results, *after
@@ -65,7 +66,7 @@ func outcome(r client.Result) string {
 	switch {
 	case r.Redo != "":
 		return "incomplete, since its inputs have changed: " + r.Redo
-	case r.Status == client.Failed && !r.Incomplete:
+	case r.Status == client.Failed && r.ReplacedIn == "":
 		return firstLine(r.Error)
 	case r.ReplacedIn != "":
 		return "replaced in pass " + r.ReplacedIn

@@ -36,7 +36,7 @@ func Calibrate(ctx context.Context, c *client.Client, run uint64, pass string) (
 			return nil, err
 		}
 		name := client.Name{Run: run, Pass: pass, Stream: result.Stream, Frame: result.Frame}
-		if result.Status == client.OK && add(name) != nil {
+		if result.ReplacedIn != "" || result.Status == client.OK && add(name) != nil {
 			later[name] = true
 		}
 	}

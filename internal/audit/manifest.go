@@ -16,8 +16,11 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/assert"
 )
 
-// OutputLost is the state of a result whose output was destroyed.
-const OutputLost = "output_lost"
+// The states of a result that is not to be used as it is, whatever its status.
+const (
+	OutputLost = "output_lost" // its output was destroyed
+	Incomplete = "incomplete"  // see client.Result
+)
 
 // A Row of a manifest is one frame or, if Pass is set, one result.
 type Row struct {
@@ -27,7 +30,7 @@ type Row struct {
 	Pass   string `parquet:"pass,dict,optional"`
 	Stream string `parquet:"stream,dict"`
 	Frame  int64  `parquet:"frame"`
-	// State is a frame's saved, held, buffered, lost or unknown, or a result's ok, failed or output_lost.
+	// State is a frame's saved, held, buffered, lost or unknown, or a result's ok, failed, output_lost or incomplete.
 	State string `parquet:"state,dict"`
 	// Reason is why a frame was lost, or why its processing failed.
 	Reason string `parquet:"reason,dict,optional"`
@@ -51,6 +54,9 @@ type Row struct {
 	MissingInputs []string `parquet:"missing_inputs,list"`
 	// PossibleInputs name replacements of Inputs, which the task may have read in their place.
 	PossibleInputs []string `parquet:"possible_inputs,list"`
+	// ReplacedIn and Redo are the result's: the pass whose row to use instead, and the command that the result awaits.
+	ReplacedIn string `parquet:"replaced_in,dict,optional"`
+	Redo       string `parquet:"redo,optional"`
 }
 
 // Manifest calls each with a Row for every frame that the run should have, then
@@ -145,7 +151,7 @@ func frameRows(run uint64, stream client.StreamCatalog, frames []client.Frame, e
 
 func resultRow(run uint64, pass string, r client.Result) Row {
 	row := newRow(client.Name{Run: run, Pass: pass, Stream: r.Stream, Frame: r.Frame}, r.Status)
-	row.ProgramID = r.ProgramID
+	row.ProgramID, row.ReplacedIn, row.Redo = r.ProgramID, r.ReplacedIn, r.Redo
 	row.Reason, row.Attempt, row.Closed, row.Committed = r.Error, r.Attempt, r.Closed, r.Committed
 	for _, in := range r.Inputs {
 		row.PossibleInputs = append(row.PossibleInputs, in.Replacements...)
@@ -159,6 +165,9 @@ func resultRow(run uint64, pass string, r client.Result) Row {
 		row.State = OutputLost
 	} else if r.Status == client.OK {
 		row.Size, row.Checksum, row.Adler32 = &r.Size, r.Checksum, r.Adler32
+	}
+	if r.Incomplete {
+		row.State = Incomplete
 	}
 	return row
 }

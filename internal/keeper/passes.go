@@ -442,8 +442,12 @@ func (k *keeper) listResults(w http.ResponseWriter, r *http.Request, t target) e
 	if _, err := k.pass(r.Context(), t); err != nil && t.Pass != frame.Prompt {
 		return err
 	}
+	after, err := parseCursor(r.URL.Query().Get("after"))
+	if err != nil {
+		return wire.Errorf(http.StatusBadRequest, "after: %w", err)
+	}
 	w.Header().Set("Content-Type", "application/jsonl")
-	l := &listing{keeper: k, target: t, w: w, cursor: r.URL.Query().Get("after"), inputs: r.URL.Query().Get("inputs") == "true"}
+	l := &listing{keeper: k, target: t, w: w, cursor: after, inputs: r.URL.Query().Get("inputs") == "true"}
 	if err := l.list(r.Context(), false); err != nil || r.URL.Query().Get("follow") != "true" {
 		return err
 	}
@@ -454,7 +458,7 @@ func (k *keeper) listResults(w http.ResponseWriter, r *http.Request, t target) e
 		defer stop()
 		l.flushUntilOver(ctx)
 	})
-	err := l.list(ctx, true)
+	err = l.list(ctx, true)
 	stop()
 	flushing.Wait()
 	if !l.over {
@@ -467,10 +471,10 @@ func (k *keeper) listResults(w http.ResponseWriter, r *http.Request, t target) e
 type listing struct {
 	*keeper
 	target target
-	cursor string
+	cursor cursor
 	inputs bool // each result is to list them
 	over   bool
-	end    uint32 // see beyondEnd
+	end    uint32 // the run's, when it was last looked up
 
 	writing sync.Mutex
 	w       http.ResponseWriter
@@ -478,9 +482,20 @@ type listing struct {
 }
 
 func (l *listing) list(ctx context.Context, follow bool) error {
+	if err := l.checkEnd(); err != nil {
+		return err
+	}
 	lines := json.NewEncoder(l.w)
-	err := l.resultDB.List(ctx, l.target.Run, l.target.Pass, l.cursor, follow, func(r results.Result, cursor string) error {
-		if l.beyondEnd(l.plan(r.Key.Run, r.Key.Pass).First(r.Key.N)) {
+	err := l.resultDB.List(ctx, l.target.Run, l.target.Pass, l.cursor.position, follow, func(r results.Result, position string) error {
+		first := l.plan(r.Key.Run, r.Key.Pass).First(r.Key.N)
+		if first >= l.end { // which may have been corrected since
+			if err := l.checkEnd(); err != nil {
+				return err
+			}
+		}
+		next := l.cursor
+		if !next.pass(position, first, l.end) {
+			l.cursor = next
 			return nil
 		}
 		result, err := l.publicResult(ctx, r)
@@ -490,7 +505,7 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 		if l.inputs {
 			result.Inputs, _ = l.inputsOf(ctx, r)
 		}
-		result.Cursor, l.cursor = cursor, cursor
+		result.Cursor, l.cursor = next.String(), next
 		l.writing.Lock()
 		defer l.writing.Unlock()
 		l.unsent = true
@@ -499,22 +514,24 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 	switch {
 	case errors.Is(err, results.ErrCursor):
 		return wire.Errorf(http.StatusBadRequest, "after: %w", err)
+	case wire.Status(err) == http.StatusConflict:
+		return err
 	case err != nil:
 		return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
 	}
-	return nil
+	return l.checkEnd()
 }
 
-// beyondEnd reports whether the run has been ended before a frame. It takes the keeper's
-// lock only for a frame beyond the end that it last saw, which may have been corrected since.
-func (l *listing) beyondEnd(n uint32) bool {
-	if n >= l.end {
-		l.end = frame.MaxN + 1
-		if run := l.runRecord(l.target.Run); run.Ended {
-			l.end = run.Frames
-		}
+// checkEnd looks up the run's end, and fails if the reader has been given other results than that calls for. It takes the keeper's lock.
+func (l *listing) checkEnd() error {
+	l.end = noEnd
+	if run := l.runRecord(l.target.Run); run.Ended {
+		l.end = run.Frames
 	}
-	return n >= l.end
+	if err := l.cursor.check(l.end); err != nil {
+		return wire.Errorf(http.StatusConflict, "%w", err)
+	}
+	return nil
 }
 
 // flushUntilOver flushes a followed listing until its pass is over, its reader has gone, or the keeper has fallen behind.

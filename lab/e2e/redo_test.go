@@ -102,6 +102,7 @@ func TestDestroyedOutputsAreMadeAgainUnasked(t *testing.T) {
 	u.outsider().expectStatus(http.StatusGone, http.MethodGet, "2/passes/prompt/streams/s000/frames/0", "")
 	u.eventually(0, "verify 1")
 	u.eventually(0, "verify 2")
+	u.expect(0, "get 2 --pass prompt --dir replaced", "2 outputs have been replaced", "2.s000.000000.prompt", "2.s001.000000.prompt")
 	u.requireProvenanceNamesReplacements()
 	if sum := must(u.calibrate(2)).Spectrum[0]; sum != 2 {
 		t.Errorf("the calibration has added up %v outputs, not 2", sum)

@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -39,6 +41,9 @@ func withCalibrations(t *testing.T) user {
 var readersOfACalibration = []string{
 	"wait 1 --pass calibration",
 	"verify 1",
+	"results 1 --pass calibration --follow",
+	"get 1 all 0 --pass calibration",
+	"get 1 --pass calibration --dir outputs",
 	"run start 2 --file gain=1:calibration",
 }
 
@@ -73,6 +78,7 @@ func TestEveryReaderAsksWhetherAPassIsWhole(t *testing.T) {
 				u.sendNamed(1, "a0", 0, 1, 2)
 				u.sendNamed(1, "a1", 1, 2)
 				calibrated(u, "3")
+				u.expect(0, "wait 1", "1 frames lost")
 				u.sendNamed(1, "a1", 0)
 			},
 			want: "a0.0a1.0a0.1a1.1a0.2a1.2",
@@ -141,6 +147,10 @@ func (u user) requireRefused() {
 	for _, line := range readersOfACalibration {
 		u.expect(exitUnfinished, line, "--redoes")
 	}
+	u.expect(0, "export 1 run.csv", "await a redo")
+	if manifest := string(must(os.ReadFile(u.dir + "/run.csv"))); !strings.Contains(manifest, ",calibration,all,0,incomplete,") {
+		u.t.Errorf("the manifest does not call the calibration incomplete: %s", manifest)
+	}
 }
 
 // cureCalibration runs the commands that `wait` prints, until it has no more.
@@ -167,7 +177,44 @@ func (u user) requireCalibration(want string) {
 		u.eventually(0, line)
 	}
 	file := u.pass("2 prompt").FileChecksums["gain"]
-	if got := u.expect(0, "file get files/"+file); got != want {
-		u.t.Errorf("the next run was given the calibration %q, not %q", got, want)
+	for reader, got := range map[string]string{
+		"the next run": u.expect(0, "file get files/"+file),
+		"get":          u.expect(0, "get 1 all 0 --pass calibration"),
+		"get --dir":    string(must(os.ReadFile(u.dir + "/outputs/1.all.000000.calibration"))),
+	} {
+		if got != want {
+			u.t.Errorf("%s was given the calibration %q, not %q", reader, got, want)
+		}
 	}
+}
+
+func TestAFollowerIsToldWhenWhatItWasGivenNoLongerStands(t *testing.T) {
+	u := withCalibrations(t)
+	lastCursor := func(pass string) string {
+		results := decode[client.Result](t, u.expect(0, "results 1 --json --follow --pass "+pass))
+		return results[len(results)-1].Cursor
+	}
+	end := func(frames string) {
+		u.eventually(0, "run end 1 --force --frames "+frames)
+		for _, site := range u.Config.Sites {
+			u.eventually(0, "pass show 1 prompt --json --site "+site, `"complete":true`, fmt.Sprintf(`"due":%d`, 2*must(strconv.Atoi(frames))))
+		}
+	}
+	u.expect(0, "run start 1")
+	u.sendNamed(1, "a0 a1", 1)
+	u.awaitPass("1 prompt", func(p client.Pass) bool { return p.Done == 2 })
+	u.sendNamed(1, "a0 a1", 0)
+	end("1")
+	short, calibration := lastCursor(client.Prompt), lastCursor("calibration")
+
+	end("2")
+	u.expect(exitUnfinished, "results 1 --follow --after "+short, "list them again")
+	long := lastCursor(client.Prompt)
+	u.expect(0, "results 1 --follow --after "+long)
+	u.cureCalibration()
+	u.expect(exitUnfinished, "results 1 --pass calibration --follow --after "+calibration, "has been replaced")
+
+	end("1")
+	u.expect(exitUnfinished, "results 1 --follow --after "+long, "list them again")
+	u.expect(0, "results 1 --follow --after "+short)
 }

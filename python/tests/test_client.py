@@ -119,6 +119,34 @@ def test_a_write_that_fails_leaves_nothing_in_the_cache(client, tmp_path):
     assert read() == data_of(1, "s000", 0)
 
 
+def test_an_incomplete_result_does_not_pass_for_whole(cluster, client, fs):
+    take_run(client, 17, 3)
+    client.begin_pass(17, "all", program="plain", groups={"all": ["s000"]}, span=0)
+    client.wait(17, "all")
+    cursor = list(client.follow(17))[-1].cursor
+    (path,) = fs.glob("runs/17/passes/all/streams/*/frames/*")
+    cluster.command("run", "end", 17, "--frames", 2, "--force")
+    for site in cluster.info["sites"]:
+        until(lambda site=site: cluster.client(site=site).run(17).frames == 2)
+
+    for read in (lambda: client.wait(17, "all"), lambda: list(client.follow(17, "all"))):
+        with pytest.raises(butterfly.IncompleteError, match="--redoes all"):
+            read()
+    with pytest.raises(butterfly.IncompleteError, match="end has been changed"):
+        list(client.follow(17, after=cursor))
+    listing = "runs/17/passes/all/streams/all/frames"
+    for read in (lambda: fs.ls(listing), lambda: fs.cat(path), lambda: fs.open(path), lambda: client.get(17, "all", 0, "all")):
+        with pytest.warns(butterfly.GapWarning):
+            read()
+    assert "incomplete" in client.manifest(17)["state"].to_pylist()
+
+    cluster.command("reprocess", 17, "again", "--redoes", "all")
+    client.wait(17, "again")
+    until(lambda: client.result(17, "all", 0, "all").replaced_in)
+    assert client.wait(17, "all").complete
+    assert client.get(17, "all", 0, "all") == client.get(17, "all", 0, "again")
+
+
 def test_a_glob_lists_only_what_can_match(fs):
     assert len(fs.glob("runs/[12]/streams/s000/frames/*")) == 6  # and no warning about the other stream's lost frame
     with pytest.warns(butterfly.GapWarning):

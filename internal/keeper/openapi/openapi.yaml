@@ -619,6 +619,7 @@ paths:
         "200":
           description: A JSON line for each result. A listing that is not whole breaks off, and never ends in good order
           content: {application/jsonl: {schema: {type: array, items: {$ref: "#/components/schemas/Result"}}}}
+        "409": {description: "The run's end has been changed, so that other results come before the cursor than the reader was given. List them again from the first", content: *problem}
 
   /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}:
     parameters: &output

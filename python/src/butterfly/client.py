@@ -53,6 +53,10 @@ def _some(frames: Iterable[int]) -> str:
     return ", ".join(map(str, ordered[:10])) + (f" and {len(ordered) - 10} more" if len(ordered) > 10 else "")
 
 
+def _awaits_redo(name: str, result: Result) -> str:
+    return f"pass {name} is not complete, since its result of {result.stream}/{result.frame} is incomplete: run `{result.redo}`"
+
+
 class Client:
     """A client of one cluster. Threads and forked processes may share it.
 
@@ -200,8 +204,20 @@ class Client:
             backoff.wait(IncompleteError(f"frames {unlisted} of stream {part.stream} in run {run} exist, but no site can list them now"))
 
     def get(self, run: int, stream: str, frame: int, pass_name: str | None = None) -> bytes:
-        """A frame or, with a pass's name, its output, checked against its checksum."""
+        """A frame or, with a pass's name, its output, checked against its checksum.
+
+        An output that has been replaced is read from its replacement. One that awaits a redo gives a GapWarning.
+        """
+        if pass_name is not None:
+            result = self.outcome(path_of(run, stream, frame, pass_name))
+            if result.redo:
+                warnings.warn(_awaits_redo(pass_name, result), GapWarning, stacklevel=2)
+            pass_name = result.replaced_in or pass_name
         return self.read(path_of(run, stream, frame, pass_name))
+
+    def outcome(self, path: str) -> Result:
+        """The result of the output at a path below /v1/, without its inputs."""
+        return self._call("GET", f"{path}/result?inputs=false", Result)
 
     def stat(self, path: str) -> tuple[int, str]:
         """The size and the checksum of the bytes at a path below /v1/."""
@@ -310,7 +326,34 @@ class Client:
             backoff.wait(IncompleteError(f"pass {name} of run {run} has {counted} results, but only {yielded} were listed"))
 
     def follow(self, run: int, name: str = PROMPT, *, after: str | None = None) -> Iterator[Result]:
-        """`results`, and then each new result until the pass is complete. Raises IncompleteError if the pass is cancelled."""
+        """`results`, and then each new result until the pass is complete.
+
+        Raises IncompleteError if the pass is cancelled, if a result awaits a redo, or if those that were given no longer stand.
+        """
+        given_as_replaced = set()
+        for result in self._follow(run, name, after):
+            if result.replaced_in and not result.redo:
+                given_as_replaced.add((result.stream, result.frame))
+            yield result
+        for result in self._check_whole(self.get_pass(run, name)):
+            if (result.stream, result.frame) not in given_as_replaced:
+                replaced = f"the result of {result.stream}/{result.frame} has been replaced in pass {result.replaced_in}"
+                raise IncompleteError(f"{replaced}; list them again from the first")
+
+    def _check_whole(self, state: Pass) -> list[Result]:
+        """Raises IncompleteError unless a pass is whole. Returns the results that no longer stand, and have been replaced."""
+        if not state.complete:
+            raise IncompleteError(f"pass {state.name} of run {state.run} is not complete: {state.incomplete}")
+        replaced = []
+        if state.groups or state.span is not None or state.input or state.distrusted:
+            for result in self.results(state.run, state.name):
+                if result.redo:
+                    raise IncompleteError(_awaits_redo(state.name, result))
+                if result.replaced_in and (result.incomplete or result.status == "failed"):
+                    replaced.append(result)
+        return replaced
+
+    def _follow(self, run: int, name: str, after: str | None) -> Iterator[Result]:
         cursor, yielded = after, 0
         backoff = Backoff(self._connection.patience)
         while True:
@@ -331,17 +374,24 @@ class Client:
             backoff.wait(incomplete)  # it was complete for the keeper that ended the listing
 
     def wait(self, run: int, name: str = PROMPT) -> Pass:
-        """Returns when a pass is complete. Some of its results may be failures."""
-        for _ in self.follow(run, name):
+        """Returns when a pass is complete. Some of its results may be failures. Raises IncompleteError if one awaits a redo."""
+        for _ in self._follow(run, name, None):
             pass
-        return self.get_pass(run, name)
+        state = self.get_pass(run, name)
+        self._check_whole(state)
+        return state
 
     def _list_results(self, run: int, name: str, cursor: str | None, follow: bool, inputs: bool = False) -> Iterator[Result]:
         """Reads one listing to its end. If its keeper fails, it goes on behind the last result at another."""
 
         def begin(keeper: str) -> tuple[str, BaseHTTPResponse]:
             query = urlencode({"after": cursor or "", "follow": str(follow).lower(), "inputs": str(inputs).lower()})
-            return keeper, self._connection.request("GET", f"{keeper}/v1/{_run_path(run, name)}/results?{query}")
+            try:
+                return keeper, self._connection.request("GET", f"{keeper}/v1/{_run_path(run, name)}/results?{query}")
+            except StatusError as error:
+                if error.status == 409:  # the run's end was corrected
+                    raise IncompleteError(error.detail) from None
+                raise
 
         backoff = Backoff(self._connection.patience)
         while True:

@@ -130,12 +130,20 @@ class ButterflyFileSystem(AbstractFileSystem):
         if not state.complete:
             warnings.warn(f"pass {name} of run {run} is not complete: {state.incomplete}", GapWarning, stacklevel=2)
         if state.failed or state.lost:
-            message = f"pass {name} of run {run} has no output for {state.failed} failed and {state.lost} lost frames"
+            message = f"pass {name} of run {run} lacks {state.failed} failed and {state.lost} lost frames"
             warnings.warn(message, GapWarning, stacklevel=2)
-        return self._results_by_stream(run, name, state.done)
+        return self._results_by_stream(run, name, self._version(run, name))
 
-    def _list_results(self, run: int, name: str, _count: int) -> dict[str, list[Result]]:
-        """A pass has one listing for all its streams. Results never change, so the last one holds for as long as their count does."""
+    def _version(self, run: int, name: str) -> str:
+        """Whether a result is incomplete or replaced follows from its run's frames, the passes up its chain, and redos."""
+        state = self.client.run(run)
+        inputs, chain = {p.name: p.input for p in state.passes}, [name]
+        while above := inputs.get(chain[-1]):
+            chain.append(above)
+        return repr((state.ended, state.frames, state.saved, state.lost, [p for p in state.passes if p.redoes or p.name in chain]))
+
+    def _list_results(self, run: int, name: str, _version: str) -> dict[str, list[Result]]:
+        """A pass has one listing for all its streams. The last one holds for as long as its version does."""
         by_stream: dict[str, list[Result]] = {}
         for result in self.client.results(run, name):
             by_stream.setdefault(result.stream, []).append(result)
@@ -157,8 +165,8 @@ class ButterflyFileSystem(AbstractFileSystem):
             return False
         run, name, stream = int(parts[1]), parts[2], parts[3]
         if name:
-            done = self.client.get_pass(run, name).done
-            if not stream or stream in self._results_by_stream(run, name, done):
+            self.client.get_pass(run, name)  # it may not exist
+            if not stream or stream in self._results_by_stream(run, name, self._version(run, name)):
                 return True
         if stream:
             return any(part.stream == stream for part in self.client.catalog(run).streams)
@@ -183,6 +191,8 @@ class ButterflyFileSystem(AbstractFileSystem):
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
         path = self._strip_protocol(path)
+        if not start:
+            self._warn_unless_it_stands(path)
         if FILE.fullmatch(path) and not start and end is None:
             return self.client.read(path)
         return self._read(self._file_info(path), start, end)
@@ -199,6 +209,12 @@ class ButterflyFileSystem(AbstractFileSystem):
         data = self.cat_file(rpath)
         _write_whole(Path(lpath), data)
 
+    def _warn_unless_it_stands(self, path: str) -> None:
+        """A path always gives the same bytes, so all that can be done for an output that is incomplete is to say so."""
+        if FILE.fullmatch(path) and "/passes/" in path and (result := self.client.outcome(path)).incomplete:
+            cure = f"run `{result.redo}`" if result.redo else f"read it from pass {result.replaced_in}"
+            warnings.warn(f"{path} is incomplete: {cure}", GapWarning, stacklevel=3)
+
     def _file_info(self, path: str) -> Entry:
         entry = self.info(path)
         if entry["type"] != "file":
@@ -214,6 +230,7 @@ class ButterflyFileSystem(AbstractFileSystem):
     def _open(self, path: str, mode: str = "rb", **options: Any) -> "ButterflyFile":
         if mode != "rb":
             raise PermissionError("butterfly:// is read-only: frames enter through Client.send")
+        self._warn_unless_it_stands(path)
         return ButterflyFile(self, self._file_info(path), **options)
 
 

@@ -35,6 +35,8 @@ SCHEMA = pa.schema(
         pa.field("inputs", _NAMES, nullable=False),
         pa.field("missing_inputs", _NAMES, nullable=False),
         pa.field("possible_inputs", _NAMES, nullable=False),
+        pa.field("replaced_in", pa.string()),
+        pa.field("redo", pa.string()),
     ]
 )
 
@@ -80,4 +82,5 @@ def result_rows(of: Pass, results: Iterable[Result]) -> Iterator[Row]:
         row.update(possible_inputs=[path for i in result.inputs for path in i.replacements])
         if row["state"] == "ok":
             row.update(size=result.size, checksum=result.checksum, adler32=result.adler32)
+        row.update(state="incomplete" if result.incomplete else row["state"], replaced_in=result.replaced_in, redo=result.redo)
         yield row

@@ -133,7 +133,9 @@ class Pass(Struct, frozen=True):
     groups: dict[str, list[str]] = {}
     span: int | None = None
     input: str | None = None
+    redoes: str | None = None
     incomplete: str | None = None
+    distrusted: bool = False
     stalled: str | None = None
     waiting: str | None = None
 

@@ -1,0 +1,16 @@
+# Bug 209: commands and clients passed incomplete outputs as whole
+
+**How it showed.** An independent review had `get --pass --dir`, `results --follow` and fsspec succeed in silence on a result that `wait` refused. `get` left replaced outputs out and exited 0.
+`wait` counted no lost frames in a pass with groups.
+
+**Cause.** Each reader had its own test, and only `wait`, `verify` and `last:` looked at a result's `redo`. fsspec kept a listing for as long as the count of results stayed the same.
+
+**Fix.** The keeper decides (bug 205), and `client.Whole` and `Result.Check` act on it; Python's `_check_whole` does the same. `wait` and the followers ask it. `get` and `Client.get` fetch replacements.
+A follower fails if a result was replaced after it was given. The manifest has the state `incomplete`, and the columns `replaced_in` and `redo`. fsspec warns when such an output is read, and lists again
+when the run, the chain or a redo has changed. A pass with groups, a span or an input counts the lost frames that it selects.
+
+**Tests.** `TestEveryReaderAsksWhetherAPassIsWhole`, `TestDestroyedOutputsAreMadeAgainUnasked`, and `test_an_incomplete_result_does_not_pass_for_whole`.
+
+**Cost.** One more request for each output that is read by name. A follower of a pass with groups, a span, an input or a distrusted worker lists it once more at the end. The manifest has two more columns.
+
+**Left as it was.** A path always gives the same bytes. So plain HTTP, WebDAV and `file get` serve an incomplete output without a word; its result says so.
