@@ -7,8 +7,10 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/task"
 )
@@ -32,11 +34,12 @@ type wholeness struct {
 	next frameSets
 }
 
-// An inquiry works out the wholeness of one result of a run, and of those that it rests on.
+// An inquiry works out the wholeness of some results of a run, and of those that they rest on. It remembers what it finds, so it must not be kept for long.
 // It fails if one of them cannot be looked up, and so never calls a result whole in doubt.
 type inquiry struct {
 	*keeper
 	run    uint64
+	record func() inventory.RunRecord
 	passes []results.Pass
 	plans  map[string]task.Plan
 	judged map[frame.Key]soundness
@@ -49,7 +52,10 @@ type soundness struct {
 }
 
 func (k *keeper) inquiry(run uint64) *inquiry {
-	return &inquiry{keeper: k, run: run, passes: k.resultDB.Passes(run), plans: map[string]task.Plan{}, judged: map[frame.Key]soundness{}}
+	return &inquiry{
+		keeper: k, run: run, record: sync.OnceValue(func() inventory.RunRecord { return k.runRecord(run) }),
+		passes: k.resultDB.Passes(run), plans: map[string]task.Plan{}, judged: map[frame.Key]soundness{},
+	}
 }
 
 func (q *inquiry) wholenessOf(ctx context.Context, r results.Result) (wholeness, error) {
@@ -100,7 +106,7 @@ func (q *inquiry) soundnessOf(ctx context.Context, r results.Result) (s soundnes
 	if !plan.Gathers() {
 		return s, nil
 	}
-	record := q.runRecord(q.run)
+	record := q.record()
 	length := lengthOf(record)
 	if plan.Lacks(r.Key, r.Scope, length, q.existing) || plan.Overruns(r.Key, r.Scope, length) || record.Ended && plan.FallsShort(r.Key, r.Scope, length) {
 		s.sound = false

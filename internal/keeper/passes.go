@@ -18,6 +18,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/task"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -419,21 +420,25 @@ func (k *keeper) outputLost(key frame.Key) bool {
 }
 
 func (k *keeper) publicResult(ctx context.Context, r results.Result) (client.Result, error) {
-	plan := k.plan(r.Key.Run, r.Key.Pass)
+	return k.inquiry(r.Key.Run).public(ctx, r)
+}
+
+func (q *inquiry) public(ctx context.Context, r results.Result) (client.Result, error) {
+	plan := q.planNow(r.Key.Pass)
 	result := client.Result{
 		Stream: r.Key.Stream, Frame: plan.First(r.Key.N), Missing: r.Scope.Missing().Len(), Status: client.Failed, Attempt: r.Attempt, Site: r.Site, Worker: r.Worker, ProgramID: r.ProgramID, Error: r.Error,
 		Closed: milliTime(r.Closed), Committed: milliTime(r.Committed), WorkSeconds: r.Work.Seconds(),
 	}
 	if !r.Failed {
 		result.Error, result.Stderr = "", r.Error
-		result.Status, result.OutputLost = client.OK, k.outputLost(r.Key)
+		result.Status, result.OutputLost = client.OK, q.outputLost(r.Key)
 		result.Size, result.Checksum, result.Adler32 = r.Size, r.Sum.String(), frame.FormatAdler(r.Adler)
 	}
-	w, err := k.inquiry(r.Key.Run).wholenessOf(ctx, r)
+	w, err := q.wholenessOf(ctx, r)
 	if err != nil {
 		return result, wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether the result of %s is incomplete: %v", r.Key, err)
 	}
-	result.Incomplete, result.Redo, result.ReplacedIn = w.incomplete, k.nextRedo(w.next), w.replacedIn
+	result.Incomplete, result.Redo, result.ReplacedIn = w.incomplete, q.nextRedo(w.next), w.replacedIn
 	return result, nil
 }
 
@@ -485,7 +490,7 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 	if err := l.checkEnd(); err != nil {
 		return err
 	}
-	lines := json.NewEncoder(l.w)
+	lines, inquiry := json.NewEncoder(l.w), l.inquiry(l.target.Run)
 	err := l.resultDB.List(ctx, l.target.Run, l.target.Pass, l.cursor.position, follow, func(r results.Result, position string) error {
 		first := l.plan(r.Key.Run, r.Key.Pass).First(r.Key.N)
 		if first >= l.end { // which may have been corrected since
@@ -498,7 +503,10 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 			l.cursor = next
 			return nil
 		}
-		result, err := l.publicResult(ctx, r)
+		if follow || len(inquiry.judged) > task.MaxInputs { // a follower must not go by old news, nor a long listing remember all
+			inquiry = l.inquiry(l.target.Run)
+		}
+		result, err := inquiry.public(ctx, r)
 		if err != nil {
 			return err
 		}
