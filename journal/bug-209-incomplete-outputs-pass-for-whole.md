@@ -12,5 +12,7 @@ when the run, the chain or a redo has changed. A pass with groups, a span or an 
 **Tests.** `TestEveryReaderAsksWhetherAPassIsWhole`, `TestDestroyedOutputsAreMadeAgainUnasked`, and `test_an_incomplete_result_does_not_pass_for_whole`.
 
 **Cost.** One more request for each output that is read by name. A follower of a pass with groups, a span, an input or a distrusted worker lists it once more at the end. The manifest has two more columns.
+While no keeper can confirm it, the output of such a pass is given only after the client's patience, with exit 3 or a warning.
 
 **Left as it was.** A path always gives the same bytes. So plain HTTP, WebDAV and `file get` serve an incomplete output without a word; its result says so.
+A site that is cut off serves the output of one frame by name, though it cannot know whether its worker has been distrusted since.

@@ -75,9 +75,11 @@ func (g *getter) getSome(ctx context.Context, name client.Name, frames frame.Set
 	var doubt error
 	for name.Frame = range frames.All() {
 		var result client.Result
-		if name.Pass != "" && !g.local {
+		if name.Pass != "" && !g.local && !errors.Is(doubt, client.ErrBehind) {
 			var err error
-			if result, err = g.client.Outcome(ctx, name); err != nil {
+			if result, err = g.client.Outcome(ctx, name); errors.Is(err, client.ErrBehind) {
+				doubt = fmt.Errorf("cannot tell whether the outputs are whole: %w", err)
+			} else if err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
 		}

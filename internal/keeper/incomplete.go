@@ -223,6 +223,11 @@ func (k *keeper) canRead(output frame.Key) bool {
 	return k.view.Unreadable(output.Series(), frame.SetOf(output.N)).Empty()
 }
 
+// anyDistrust reports whether a redo in a pass's family distrusts a worker.
+func (k *keeper) anyDistrust(p results.Pass) bool {
+	return slices.ContainsFunc(familyOf(p.Name, k.resultDB.Passes(p.Run)), func(p results.Pass) bool { return p.Distrusts != "" })
+}
+
 // firstOf names the pass that a redo goes back to, or else the pass itself.
 func firstOf(pass string, passes []results.Pass) string {
 	if i := slices.IndexFunc(passes, func(p results.Pass) bool { return p.Name == pass }); i >= 0 && passes[i].Redoes != "" {

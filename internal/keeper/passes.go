@@ -94,7 +94,7 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 			pass.Lost += lost.Len()
 		}
 	}
-	pass.Distrusted = slices.ContainsFunc(familyOf(p.Name, k.resultDB.Passes(p.Run)), func(p results.Pass) bool { return p.Distrusts != "" })
+	pass.Distrusted = k.anyDistrust(p)
 	pass.Stalled = k.conflict(p.Run, p.Name, record)
 	pass.Conflict = pass.Stalled != "" && !control.Cancelled
 	pass.Stalled = cmp.Or(pass.Stalled, k.conflictAbove(p, record))

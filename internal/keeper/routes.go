@@ -52,7 +52,7 @@ func (k *keeper) route() {
 	k.report("GET "+pass, k.ready, k.confirming(onResults), k.getPass)
 	k.report("GET "+pass+"/results", k.ready, k.confirming(onResults), k.listResults)
 	k.handle("GET "+pass+one, auth.Read, k.ready, k.redirect)
-	k.report("GET "+pass+one+"/result", k.ready, k.confirming(onResults), k.getResult)
+	k.report("GET "+pass+one+"/result", k.ready, k.checkResult, k.getResult)
 	k.handle("PUT /v1/files/{checksum}", auth.Process, k.viewReady, k.putFile)
 	k.handle("GET /v1/files/{checksum}", auth.Read, k.viewReady, k.redirect)
 	k.routeTree()

@@ -216,8 +216,12 @@ class Client:
         return self.read(path_of(run, stream, frame, pass_name))
 
     def outcome(self, path: str) -> Result:
-        """The result of the output at a path below /v1/, without its inputs."""
-        return self._call("GET", f"{path}/result?inputs=false", Result)
+        """The result of the output at a path below /v1/, without its inputs. Gives a GapWarning if no keeper can confirm it."""
+        try:
+            return self._call("GET", f"{path}/result?inputs=false", Result)
+        except BehindError as error:
+            warnings.warn(f"cannot tell whether {path} is whole: {error}", GapWarning, stacklevel=2)
+            return self._call("GET", f"{path}/result?inputs=false", Result, even_behind=True)
 
     def stat(self, path: str) -> tuple[int, str]:
         """The size and the checksum of the bytes at a path below /v1/."""
