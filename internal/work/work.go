@@ -15,6 +15,9 @@ const MaxError = 512
 // MaxStderr bounds what is kept of a program's standard error when it succeeds. Every result may have it, so it is short.
 const MaxStderr = 128
 
+// NoRoom is in the Error of an attempt that was Returned because other things fill its worker's scratch disk.
+const NoRoom = "the worker's scratch disk is full"
+
 // MaxProgramID bounds the ID of a program's build.
 const MaxProgramID = 64
 

@@ -61,7 +61,9 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 
 	t := &task{Frame: program.Frame{Run: key.Run, Stream: key.Stream, N: job.First, Pass: job.Pass, Attempt: job.Lease.Attempt, Parameters: job.Parameters}}
 	defer w.clear(t)
-	if err := w.gather(ctx, l, job, t); errors.Is(err, errTooLarge) {
+	err := w.gather(ctx, l, job, t)
+	t.lackedRoom = isFull(err)
+	if err = w.whyUnfetched(ctx, l, job, t, err); errors.Is(err, errTooLarge) {
 		report.ProgramID = w.programs.offered()[job.Program]
 		return ended(work.Failed, err)
 	} else if err != nil {
@@ -74,6 +76,9 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 	if errors.Is(err, errEnvironment) {
 		return ended(work.Returned, err)
 	} else if err != nil {
+		if t.lackedRoom = w.crowdedOut(ctx, l, job, t); t.lackedRoom {
+			return ended(work.Returned, fmt.Errorf("%w: %w", errNoRoom, err))
+		}
 		return ended(work.Failed, err)
 	}
 	w.metrics.workSeconds.Observe(time.Since(start).Seconds())

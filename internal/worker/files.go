@@ -138,7 +138,8 @@ func (fs *files) checkUnchanged(used []givenFile) (err error) {
 }
 
 // release is called after every task, and also removes the copies that none will use again, or has used for long.
-func (fs *files) release(used []givenFile) {
+// If the task lacked room, all go that are not in use.
+func (fs *files) release(used []givenFile, makeRoom bool) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	for _, f := range used {
@@ -146,7 +147,7 @@ func (fs *files) release(used []givenFile) {
 	}
 	for id, f := range fs.copies {
 		forgotten := id.attempt != "" || time.Since(f.lastUsed) > retireAfter
-		if f.users == 0 && (forgotten || f.spoiled) {
+		if f.users == 0 && (forgotten || f.spoiled || makeRoom) {
 			f.remove()
 		}
 		if f.users == 0 && forgotten {

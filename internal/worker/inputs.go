@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,9 +25,6 @@ const (
 	outputFile    = "_output"
 )
 
-// errTooLarge is a task's failure, unlike other trouble in fetching. Trying it again on the same worker cannot help.
-var errTooLarge = errors.New("the task's inputs do not fit in the worker's scratch directory, which is its dir or else $TMPDIR")
-
 // A task is what a program is run on.
 type task struct {
 	program.Frame
@@ -36,6 +32,8 @@ type task struct {
 	dir string
 	// files are those of its pass that it is using.
 	files []givenFile
+	// lackedRoom says that scratch filled up during its attempt.
+	lackedRoom bool
 	// stderr is the end of what the program wrote there, once it has run.
 	stderr string
 }
@@ -47,13 +45,9 @@ func (w *worker) gather(ctx context.Context, l *lease, job protocol.Job, t *task
 	if err := w.fetchFiles(ctx, l, job.Files, t); err != nil {
 		return err
 	}
-	spec, inputs := w.node.Config.Programs[job.Program], job.Inputs
+	spec, inputs := w.node.Config.Programs[job.Program], w.inputsOnDisk(job)
 	if len(inputs) == 0 {
-		key := job.Lease.Key.InPass("")
-		only := protocol.Input{Stream: key.Stream, N: key.N, Key: key, Holders: job.Holders}
-		if spec.Mentions(cluster.InputVariable) || spec.Mentions(cluster.InputListVariable) {
-			inputs = []protocol.Input{only}
-		} else if t.Data, err = w.fetchToMemory(ctx, l, only); err != nil {
+		if t.Data, err = w.fetchToMemory(ctx, l, onlyInput(job)); err != nil {
 			return err
 		}
 		t.Size = int64(len(t.Data))
@@ -62,26 +56,35 @@ func (w *worker) gather(ctx context.Context, l *lease, job protocol.Job, t *task
 		if t.dir, err = w.scratch.newDir(); err != nil {
 			return err
 		}
-		w.scratch.tasks.Add(1)
 	}
 	if len(inputs) == 0 {
 		return nil
 	}
-	err = w.fetchInputs(ctx, l, inputs, t)
-	if full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); full && w.scratch.tasks.Load() == 1 {
-		return fmt.Errorf("%w: %w", errTooLarge, err)
+	return w.fetchInputs(ctx, l, inputs, t)
+}
+
+// onlyInput is that of a task of one frame.
+func onlyInput(job protocol.Job) protocol.Input {
+	key := job.Lease.Key.InPass("")
+	return protocol.Input{Stream: key.Stream, N: key.N, Key: key, Holders: job.Holders}
+}
+
+// inputsOnDisk is those that the program gets by their paths. With none, it gets its frame's bytes.
+func (w *worker) inputsOnDisk(job protocol.Job) []protocol.Input {
+	spec := w.node.Config.Programs[job.Program]
+	if len(job.Inputs) == 0 && (spec.Mentions(cluster.InputVariable) || spec.Mentions(cluster.InputListVariable)) {
+		return []protocol.Input{onlyInput(job)}
 	}
-	return err
+	return job.Inputs
 }
 
 // clear removes what gather made.
 func (w *worker) clear(t *task) {
-	w.files.release(t.files)
+	w.files.release(t.files, t.lackedRoom)
 	if t.dir != "" {
 		if err := os.RemoveAll(t.dir); err != nil {
 			w.node.Log.Warn("cannot remove a task's scratch files", "error", err)
 		}
-		w.scratch.tasks.Add(-1)
 	}
 }
 
@@ -158,6 +161,9 @@ func (w *worker) fetch(ctx context.Context, l *lease, in protocol.Input, keep si
 				return nil
 			}
 			err = fmt.Errorf("%s from %s: %w", in.Key, from.Name, failure)
+			if isFull(err) {
+				break // no other store can help
+			}
 		}
 		return err
 	})

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"syscall"
 )
 
@@ -19,8 +18,7 @@ type scratch struct {
 	// lock is held for as long as the process lives, which tells its directory from a killed worker's.
 	lock *os.File
 	// err says why there is no directory. Only the tasks that need one are refused.
-	err   error
-	tasks atomic.Int32 // those that have a directory in it
+	err error
 }
 
 // openScratch makes one within a directory that other workers may share. It is called before any
@@ -73,4 +71,15 @@ func (s *scratch) newDir() (string, error) {
 		return "", err
 	}
 	return os.MkdirTemp(s.dir, "")
+}
+
+// A capacity is a filesystem's size, and what is left of it, in blocks.
+type capacity struct{ blockSize, blocks, free int64 }
+
+func (c capacity) blocksFor(bytes int64) int64 { return (bytes + c.blockSize - 1) / c.blockSize }
+
+func (s *scratch) measure() (capacity, error) {
+	var info syscall.Statfs_t
+	err := syscall.Statfs(s.dir, &info)
+	return capacity{max(int64(info.Bsize), 1), int64(info.Blocks), int64(info.Bavail)}, err //nolint:unconvert // the types differ between systems
 }

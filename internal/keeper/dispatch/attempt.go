@@ -3,6 +3,7 @@ package dispatch
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/work"
@@ -143,6 +144,9 @@ func (t *Table) progress(a *attempt, r work.Report) {
 func (t *Table) finish(a *attempt, r work.Report) {
 	if !a.adopted {
 		a.pass.took.add(t.since(a.started))
+		if shape, differs := a.shape(); differs && a.Scope.Without == "" {
+			a.pass.longestOf[shape] = max(a.pass.longestOf[shape], t.since(a.started))
+		}
 		a.worker.succeededIn, a.worker.succeededAt = a.pass, a.started
 	}
 	t.notePace(a)
@@ -164,6 +168,9 @@ func (t *Table) finish(a *attempt, r work.Report) {
 func (t *Table) recordReturn(a *attempt) {
 	w := a.worker
 	w.returns++
+	if strings.Contains(a.Error, work.NoRoom) {
+		a.pass.crowding.note(a, t.now)
+	}
 	if w.returns > 1 {
 		w.pausedUntil = t.now.Add(backoff(w.returns - 1))
 	}
@@ -258,13 +265,34 @@ func (t *Table) findHung(p *pass) {
 		t.cutShort(p)
 		return
 	}
-	limit = max(t.config.Deadline, hungFactor*p.took.longest())
 	for _, a := range p.overdue {
-		if a.running() && t.since(a.started) > limit {
+		if limit, known := t.timeLimit(a); known && a.running() && t.since(a.started) > limit {
 			t.stop(a, work.Failed, "the program was stopped after "+limit.Round(time.Second).String()+" without an answer")
 			t.recordFailure(a)
 		}
 	}
+}
+
+// timeLimit is how long an attempt may run before it has failed. It goes by the tasks that are like its own, and with none
+// there is no telling. If the program has a timeout, this only backs that up: it leaves a deadline's time for the transfers.
+func (t *Table) timeLimit(a *attempt) (limit time.Duration, known bool) {
+	p := a.pass
+	timeout, longest, known := t.config.Timeouts[p.program], p.took.longest(), true
+	if shape, differs := a.shape(); differs && timeout == 0 && !t.accepted(p) {
+		longest, known = p.longestOf[shape]
+	}
+	return max(timeout+t.config.Deadline, hungFactor*longest), known
+}
+
+// A shape is what makes tasks alike, in a pass whose tasks may differ.
+type shape struct {
+	group  string
+	length uint32
+}
+
+// shape also reports whether the pass's tasks may differ. Those of a prompt pass have one deadline, whatever their size.
+func (a *attempt) shape() (_ shape, differs bool) {
+	return shape{a.Key.Stream, a.Scope.Length}, !a.pass.prompt() && !a.Scope.IsZero()
 }
 
 // hungAfter is how long a pass with overdue attempts may go without a result before it counts as hung.

@@ -20,6 +20,9 @@ import (
 // In a pass that has no success to show either, a person's word stands in for both (accept.go).
 const (
 	strikesToFail = 3
+	// A program that fails at random gives sound frames three strikes too. While it is seen to, a frame is spared
+	// its third so many times. If half of all attempts fail, that leaves one sound frame in a million.
+	reprieves = 17
 
 	// A death looks just like preemption, so a frame's first few only make it a suspect.
 	deathsToSuspect = 4
@@ -36,6 +39,8 @@ type evidence struct {
 	lastErr       string
 	programSound  bool     // the program has got past the frame
 	provenFailure *attempt // the third strike
+	reprieved     int
+	succeeded     bool // after all
 
 	deaths     int
 	diedAt     time.Time     // when the last was noticed
@@ -64,10 +69,27 @@ func (e *evidence) counts(a *attempt) bool {
 func (t *Table) strike(a *attempt) {
 	it := a.item
 	it.strikes, it.failedAt, it.lastErr = it.strikes+1, t.now, a.Error
+	t.noteFluke(it)
+	if it.strikes == strikesToFail && !a.trial && t.mayBeFluke(it) {
+		it.strikes, it.reprieved = it.strikes-1, it.reprieved+1
+	}
 	if it.strikes == strikesToFail {
 		it.provenFailure = a
 	}
 	it.wake()
+}
+
+// noteFluke notes if a frame has both a strike and a success, which shows that the pass's strikes may mean nothing.
+func (t *Table) noteFluke(it *item) {
+	if it.succeeded && it.strikes > 0 {
+		it.pass.flukeAt = t.now
+	}
+}
+
+// mayBeFluke reports whether a frame's strikes may be the program's bad luck, and there is time to find out.
+func (t *Table) mayBeFluke(it *item) bool {
+	lately := t.now.Add(-t.config.Deadline / 4)
+	return it.pass.flukeAt.After(lately) && it.created.After(lately) && it.reprieved < reprieves
 }
 
 // recordDeath notes that a worker has gone without a word, during these attempts.

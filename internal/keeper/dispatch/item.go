@@ -84,6 +84,8 @@ func (t *Table) review(it *item) {
 	it.exists = it.exists || facts.Due.Has(n)
 	switch {
 	case !facts.active() || facts.Done.Has(n):
+		it.succeeded = facts.Done.Has(n) && !facts.Failed.Has(n)
+		t.noteFluke(it)
 		t.close(it)
 		return
 	case it.claim == won && facts.Mine.Has(n):

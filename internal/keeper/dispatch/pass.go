@@ -37,9 +37,13 @@ type pass struct {
 	granted  time.Time // and when its last attempt began
 	saving   *worker   // see saveUp
 
-	running []*attempt // in order of start; some have ended
-	overdue []*attempt
-	took    workTimes
+	running   []*attempt // in order of start; some have ended
+	overdue   []*attempt
+	took      workTimes
+	longestOf map[shape]time.Duration
+	crowding  crowding
+	// flukeAt is when a frame last succeeded in spite of a strike.
+	flukeAt time.Time
 	// hung says that attempts are overdue, and that no keeper has had a result since long before.
 	hung bool
 	// yields says that it is hung, and that another pass could use the slots.
@@ -82,7 +86,7 @@ func (t *Table) pass(s *series) *pass {
 	if !found {
 		p := &pass{id: id, program: s.facts.Program, streams: slices.Clip(t.config.Streams), began: t.now, touched: t.now, moved: t.now}
 		p.build, p.fixedBuild = s.facts.ProgramID, s.facts.ProgramID
-		p.width = max(t.config.Widths[p.program], 1)
+		p.width, p.longestOf = max(t.config.Widths[p.program], 1), map[shape]time.Duration{}
 		t.passes = slices.Insert(t.passes, i, p)
 	}
 	p := t.passes[i]
@@ -103,7 +107,7 @@ func (t *Table) findPass(id PassID) *pass {
 func (t *Table) updatePass(p *pass, s *series, before Facts) {
 	p.touched = t.now
 	if before.Program != "" && s.facts.Done.Len() > before.Done.Len() {
-		p.moved, p.hung = t.now, false
+		p.moved, p.hung, p.crowding = t.now, false, crowding{}
 	}
 	if !s.facts.active() {
 		t.startAfresh(p)
@@ -188,6 +192,8 @@ func (t *Table) whyStalled(p *pass) string {
 			"its failures are deferred; the last was: %s", p.program, p.lastFailure)
 	case p.hung:
 		return fmt.Sprintf("program %q hangs, or is very slow: it has finished no frame in over %s", p.program, t.hungAfter(p).Round(time.Second))
+	case t.waitsForRoom(p):
+		return fmt.Sprintf("its tasks are handed back until there is room; on %s: %s", p.crowding.last.worker.id.Name(), p.crowding.last.Error)
 	case quiet < stallAfter || slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(p) }):
 		return ""
 	}

@@ -72,6 +72,8 @@ type Config struct {
 	JobSlots func(node string) int
 	// Widths has the slots that one attempt of a program takes, if that is more than one.
 	Widths map[string]int
+	// Timeouts has the time that a program's tasks are allowed, if it names one. Workers enforce it.
+	Timeouts map[string]time.Duration
 	// Streams is every stream, in the same order at every keeper.
 	Streams []string
 	// Workers and Programs are those that the cluster file lists. The workers are in the same order at every keeper.

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -42,10 +43,11 @@ type world struct {
 	results   map[frame.Key]result
 
 	// program says how long an attempt takes and how it ends.
-	program func(*process, work.Lease) (time.Duration, work.State)
-	copies  func(Commit) bool
-	deaf    bool // claims are made, but their answers are lost
-	starts  []start
+	program   func(*process, work.Lease) (time.Duration, work.State)
+	complaint string // what an attempt says that does not finish
+	copies    func(Commit) bool
+	deaf      bool // claims are made, but their answers are lost
+	starts    []start
 }
 
 type entries struct {
@@ -336,7 +338,7 @@ func (w *world) start(p *process, lease work.Lease) {
 		r.ProgramID = build
 		r.State, r.Sum, w.worked[lease.Attempt] = state, frame.Sum{1}, takes
 		if state != work.Finished {
-			r.Error = "it broke"
+			r.Error = cmp.Or(w.complaint, "it broke")
 		}
 		w.poll(p)
 	})

@@ -130,14 +130,14 @@ func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
 	for _, w := range n.Config.Select(n.Self.Location, cluster.Worker) {
 		d.workers[w.Name] = w
 	}
-	widths := map[string]int{}
+	widths, timeouts := map[string]int{}, map[string]time.Duration{}
 	for name, program := range n.Config.Programs {
-		widths[name] = program.Slots
+		widths[name], timeouts[name] = program.Slots, program.Timeout
 	}
 	d.table = dispatch.New(dispatch.Config{
 		Workers: cluster.Names(n.Config.Select("", cluster.Worker)), Programs: slices.Collect(maps.Keys(n.Config.Programs)),
 		Name: strings.ToLower(rand.Text()[:6]), LeaseKey: key, Streams: n.Config.Streams(), Deadline: n.Config.Deadline, Facts: d.facts,
-		MaxSlots: func(node string) int { return d.workers[node].SlotsInAll() }, Widths: widths,
+		MaxSlots: func(node string) int { return d.workers[node].SlotsInAll() }, Widths: widths, Timeouts: timeouts,
 		JobSlots: func(node string) int { return d.workers[node].Slots },
 	})
 	d.summary.Store(&summary{})

@@ -1,0 +1,84 @@
+package dispatch
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
+)
+
+// gather makes a pass's tasks ones of many inputs.
+func (w *world) gather(pass string) {
+	w.control(PassID{1, pass}, func(f *Facts) { f.Scope = func(uint32) work.Scope { return work.Scope{Length: 60} } })
+}
+
+func TestASlowTaskIsNotFailedWithinItsProgramsTimeout(t *testing.T) {
+	w := newWorld(t, 1, 1, 0)
+	for range 4 {
+		w.hire(w.keepers[0], 1)
+	}
+	w.keepers[0].config.Timeouts = map[string]time.Duration{"prompt": 10 * time.Minute}
+	w.program = func(_ *process, l work.Lease) (time.Duration, work.State) {
+		if l.Key.N == 5 {
+			return 5 * time.Minute, work.Finished
+		}
+		return time.Second, work.Finished
+	}
+	w.detect(10)
+	w.settle(6 * time.Minute)
+}
+
+func TestALaterPassesGroupIsTimedOnlyAgainstItself(t *testing.T) {
+	const large, hanging = "s000", "s001"
+	w := newWorld(t, 4, 1, 0)
+	for range 12 {
+		w.hire(w.keepers[0], 1)
+	}
+	w.programs = map[string]string{"fit": "prompt"}
+	w.gather("fit")
+	endless := frame.Key{Run: 1, Pass: "fit", Stream: hanging, N: 1}
+	w.program = func(_ *process, l work.Lease) (time.Duration, work.State) {
+		switch {
+		case l.Key.Stream == large:
+			return 5 * time.Minute, work.Finished
+		case l.Key == endless:
+			return forever, work.Finished
+		}
+		return time.Second, work.Finished
+	}
+	w.emit(2)
+	w.settle(8*time.Minute, endless)
+}
+
+func TestAProgramThatFailsAtRandomFailsNoSoundFrame(t *testing.T) {
+	for seed := range uint64(10) {
+		w, random := newWorld(t, 4, 1, 3), rand.New(rand.NewPCG(seed, 0))
+		for _, k := range w.keepers {
+			k.config.Deadline = 15 * time.Minute
+		}
+		w.program = logNormal(50*time.Millisecond, 0)
+		w.failWhen(work.Failed, func(*process, frame.Key) bool { return random.IntN(2) == 0 })
+		bad := prompt("s001", 20)
+		w.poison(bad)
+		w.detect(50)
+		w.wait(4 * time.Minute)
+		if r := w.results[bad]; w.failed() != 1 || r.State != work.Failed || len(w.results) != len(w.closed) {
+			t.Errorf("seed %d: %d of %d results are failures, and the one bad frame is %s", seed, w.failed(), len(w.results), r.State)
+		}
+	}
+}
+
+func TestAPassWhoseTasksFindNoRoomSaysSo(t *testing.T) {
+	w, full := newWorld(t, 1, 1, 2), true
+	w.complaint = "fetching the input: " + work.NoRoom
+	w.failWhen(work.Returned, func(*process, frame.Key) bool { return full })
+	w.emit(2)
+	for w.wait(20 * time.Second); w.now.Sub(w.closed[prompt("s000", 0).InPass("")]) < time.Minute; w.wait(time.Second) {
+		w.expectStalled(firstRun, work.NoRoom)
+	}
+	full = false
+	w.settle(20 * time.Second)
+	w.expectStalled(firstRun, "")
+}

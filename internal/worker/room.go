@@ -1,0 +1,85 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/work"
+)
+
+// Other tasks, workers and users share the scratch disk, so that it filled says nothing of a task.
+// Only one that needs more than the whole disk has failed. Any other is handed back.
+var (
+	errTooLarge = errors.New("the task's inputs do not fit in the worker's scratch directory, which is its dir or else $TMPDIR")
+	errNoRoom   = errors.New(work.NoRoom)
+)
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// fitsAlone reports whether a task that ran out of room would have had enough on an empty disk. In doubt it would.
+func (w *worker) fitsAlone(ctx context.Context, l *lease, job protocol.Job, t *task) bool {
+	disk, err := w.scratch.measure()
+	if err != nil || disk.blocks == 0 {
+		return true
+	}
+	needed := int64(0)
+	if t.dir != "" {
+		for _, name := range []string{outputFile, inputsFile, inputListFile} {
+			if info, err := os.Lstat(filepath.Join(t.dir, name)); err == nil {
+				needed += max(disk.blocksFor(info.Size()), 1)
+			}
+		}
+	}
+	counted := map[frame.Key]bool{}
+	for _, in := range slices.AppendSeq(slices.Clone(w.inputsOnDisk(job)), maps.Values(job.Files)) {
+		if in.Missing == "" && !counted[in.Key] && needed < disk.blocks {
+			needed, counted[in.Key] = needed+disk.blocksFor(w.sizeOf(ctx, l, in)), true
+		}
+	}
+	return needed < disk.blocks
+}
+
+// sizeOf asks a store for an input, and hangs up once it has the size. It is zero if none answers.
+func (w *worker) sizeOf(ctx context.Context, l *lease, in protocol.Input) (size int64) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	_ = w.fetch(ctx, l, in, func(described int64, _ io.Reader) (frame.Sum, error) {
+		size = described
+		hangUp()
+		return frame.Sum{}, ctx.Err()
+	})
+	return size
+}
+
+// whyUnfetched says whose fault it is that a task's inputs could not be fetched.
+func (w *worker) whyUnfetched(ctx context.Context, l *lease, job protocol.Job, t *task, err error) error {
+	switch {
+	case !isFull(err):
+		return err
+	case w.fitsAlone(ctx, l, job, t):
+		return fmt.Errorf("%w: %w", errNoRoom, err)
+	}
+	return fmt.Errorf("%w: %w", errTooLarge, err)
+}
+
+// crowdedOut reports whether a program that has failed may only have found no room for its output.
+func (w *worker) crowdedOut(ctx context.Context, l *lease, job protocol.Job, t *task) bool {
+	if t.dir == "" {
+		return false
+	}
+	output, err := os.Lstat(filepath.Join(t.dir, outputFile))
+	if err != nil || output.Size() > w.programs.maxOutput(job.Program) {
+		return false
+	}
+	disk, err := w.scratch.measure()
+	return err == nil && disk.blocks > 0 && disk.free == 0 && w.fitsAlone(ctx, l, job, t)
+}
