@@ -9,7 +9,8 @@ the next read gave, and the record itself was freed.
 **Fix.** Every read of a copy, a page or the log is repeated before it counts. A copy that is set aside becomes a suspect: the index keeps its
 record in place, across restarts. It is read again within a second, and then after waits that double, and is taken back if it verifies. The first
 tries come before keepers can call the frame destroyed. After a longer fault, the copy that returns supersedes the loss record.
+An index page that could not be read is tried again in the same way.
 
-**Tests.** `TestOneBadReadCostsNothing` and `TestCopyThatReadsRightAgainIsTakenBack` failed before the fix.
+**Tests.** `TestOneBadReadCostsNothing`, `TestCopyThatReadsRightAgainIsTakenBack` and `TestPageThatReadsRightAgainIsTakenBack` failed before the fix.
 
-**Cost.** A key in the snapshot and two operations in the log, as part of format 3. A corrupt copy is read about 17 more times in its first day.
+**Cost.** A key in the snapshot and three operations in the log, as part of format 3. A corrupt copy is read about 17 more times in its first day.

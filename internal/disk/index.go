@@ -19,6 +19,7 @@ const (
 	opNotes                     // set or delete notes
 	opTakeBack                  // put the entry, if it is still a suspect
 	opDismiss                   // free its record, if it is still a suspect's
+	opRecall                    // put the entry of a lost page, unless its copy is here
 )
 
 // A change is a line of the log. It records what was asked, conditions and
@@ -34,7 +35,7 @@ type change struct {
 func (c change) page() pageID { return pageOf(c.Series.At(c.Entry.N)) }
 
 func (c change) check() error {
-	if c.Op > opDismiss || c.Entry.malformed() {
+	if c.Op > opRecall || c.Entry.malformed() {
 		return errMalformed
 	}
 	return nil
@@ -106,6 +107,10 @@ func (x *index) apply(c change) entry {
 	i := slices.IndexFunc(page, func(o entry) bool { return o.N == e.N && o.Sum == e.Sum })
 	switch s := (suspect{Series: c.Series, Entry: e}); {
 	case c.Op == opPut, c.Op == opTakeBack && x.isSuspect(s):
+		x.dismiss(s.id(), e.At)
+		return x.put(id, i, e)
+	case c.Op == opRecall && i < 0:
+		x.damaged = true // the record is now counted twice
 		x.dismiss(s.id(), e.At)
 		return x.put(id, i, e)
 	case c.Op == opDismiss && x.isSuspect(s):

@@ -83,13 +83,15 @@ func (d *Disk) load(id pageID) error {
 		return err
 	}
 	if err != nil {
-		d.logger.Error("index page lost; its copies are missing until repair or the next start", "series", id.series, "from", id.frames().From, "error", err)
+		d.logger.Error("index page lost; its copies are missing until it reads right, repair, or the next start", "series", id.series, "from", id.frames().From, "error", err)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.index.loaded[id] = page
 	if err != nil {
 		d.index.lose(id)
+		d.lost[at] = id.series
+		d.space.use(at)
 	}
 	return nil
 }

@@ -63,12 +63,15 @@ func open(fs filesystem, opt Options, limits limits) (*Disk, error) {
 		logger:    cmp.Or(opt.Log, slog.New(slog.DiscardHandler)),
 		changed:   func(frame.Series, frame.Holding) {}, release: func() error { return nil },
 		index: newIndex(), space: newSpace(), cache: map[extent][]entry{}, recents: recents{}, trailers: map[extent]blockSums{},
-		blocks: map[blockID][]byte{},
-		stop:   make(chan struct{}), stopped: make(chan struct{}),
+		blocks: map[blockID][]byte{}, lost: map[extent]frame.Series{},
+		stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	d.packed.disk, d.aligned.disk, d.aligned.direct = d, d, true
 	if err := d.recover(); err != nil {
 		return nil, errors.Join(err, d.closeLog())
+	}
+	for at := range d.lost { // the rebuild has found their copies
+		d.forgetLostPage(at)
 	}
 	d.measureRoom()
 	if opt.Changed != nil {

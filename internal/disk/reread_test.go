@@ -153,3 +153,33 @@ func TestRecordThatWasSetAsideGoesWhenItIsOfNoMoreUse(t *testing.T) {
 		}
 	}
 }
+
+func TestPageThatReadsRightAgainIsTakenBack(t *testing.T) {
+	for _, checkpoint := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			mem := memfs.New()
+			fs := &misreading{filesystem: mem, err: syscall.EIO}
+			a, err := OpenArray(t.Context(), []string{"a"}, ArrayOptions{Open: Open, Options: Options{FS: fs}})
+			must(t, err)
+			defer a.Close()
+			d, repaired := a.volumes[0].disk, put(newCopy(raw.At(1), 1, blockSize, frame.Primary))
+			m := play(t, d, newModel(), put(newCopy(raw.At(0), 0, 100, frame.Primary)), repaired, deleteRun(later.Run))
+			fs.times.Store(1000)
+			if copies, err := d.Stat(raw.At(0)); len(copies) > 0 || err != nil {
+				t.Fatalf("got %v, %v", copies, err)
+			}
+			if play(t, d, m, repaired); checkpoint {
+				must(t, d.FinishDeletion(later.Run))
+			}
+			time.Sleep(10 * time.Second)
+			fs.times.Store(0)
+			time.Sleep(10 * time.Second)
+			for _, c := range m.copies {
+				if _, err := read(d, c); err != nil {
+					t.Error(err)
+				}
+			}
+			expect(t, openMem(t, mem.Kill(), defaultLimits, Options{}), m)
+		})
+	}
+}

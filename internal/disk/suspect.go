@@ -127,11 +127,57 @@ func (d *Disk) takeBack(s suspect) (bool, error) {
 	return true, nil
 }
 
+// recall returns the copies of a lost page to the holding if it can be read now, and reports whether it did.
+// Their records are where they were, since nothing frees what the index has forgotten.
+func (d *Disk) recall(at extent, s frame.Series) (bool, error) {
+	page, err := d.readPage(at)
+	if err != nil {
+		return false, nil
+	}
+	var changes []change
+	for _, e := range page {
+		if e.hasBytes() {
+			changes = append(changes, change{Op: opRecall, Series: s, Entry: e})
+		}
+	}
+	if err := d.commitAll(changes); err != nil {
+		return false, err
+	}
+	d.logger.Warn("a lost index page reads right, and its copies are taken back", "series", s, "copies", len(changes))
+	d.forgetLostPage(at)
+	return true, nil
+}
+
+func (d *Disk) forgetLostPage(at extent) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.lost, at)
+	d.space.letGo(at)
+}
+
+// A trial reads a suspect or a lost page again, and reports whether copies have come back.
+type trial struct {
+	at  extent
+	try func() (bool, error)
+}
+
+func (d *Disk) trials() (all []trial) {
+	for _, s := range d.suspects() {
+		all = append(all, trial{s.Entry.At, func() (bool, error) { return d.takeBack(s) }})
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for at, s := range d.lost {
+		all = append(all, trial{at, func() (bool, error) { return d.recall(at, s) }})
+	}
+	return all
+}
+
 // firstRetrial is how soon a suspect is read again, which is well before keepers call its frame
 // destroyed (timing.Loss). Each wait is twice the last, so that a bad sector is seldom disturbed.
 const firstRetrial = time.Second
 
-// retrySuspects takes back a volume's suspects as they verify, until ctx ends.
+// retrySuspects takes back a volume's suspects and lost pages as they verify, until ctx ends.
 func (a *Array) retrySuspects(ctx context.Context, v *Volume) {
 	type retrial struct {
 		due  time.Time
@@ -140,18 +186,18 @@ func (a *Array) retrySuspects(ctx context.Context, v *Volume) {
 	var retrials map[extent]retrial
 	for clock.Sleep(ctx, firstRetrial) {
 		next, returned := map[extent]retrial{}, false
-		for _, s := range v.disk.suspects() {
-			r := retrials[s.Entry.At]
+		for _, t := range v.disk.trials() {
+			r := retrials[t.at]
 			if ctx.Err() == nil && v.Problem() == nil && !time.Now().Before(r.due) {
 				back, _ := call(v, func() (bool, error) {
-					back, err := v.disk.takeBack(s)
+					back, err := t.try()
 					return back, v.disk.explainChangeError(err)
 				}, nil)
 				returned = returned || back
 				r.wait = max(firstRetrial, 2*r.wait)
 				r.due = time.Now().Add(r.wait)
 			}
-			next[s.Entry.At] = r
+			next[t.at] = r
 		}
 		if retrials = next; returned {
 			a.mu.Lock()
