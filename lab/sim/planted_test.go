@@ -2,7 +2,9 @@ package sim
 
 import (
 	"cmp"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,11 +27,10 @@ type plantedBug struct {
 // Each comes with the faults that show it at once.
 var plantedBugs = []plantedBug{{
 	"a store acknowledges before it syncs", 1,
-	[]lockstep.Edit{{
-		File: "internal/store/take.go",
-		Old:  "defer p.writer.Abort()\n\tp.source.Mark = req.Mark\n\treturn commit(p.writer, p.source)",
-		New:  "p.source.Mark = req.Mark\n go commit(p.writer, p.source)\n return p.source, nil",
-	}},
+	[]lockstep.Edit{
+		{File: "internal/store/take.go", Old: "defer p.writer.Abort()\n\tp.source.Mark = req.Mark", New: "p.source.Mark = req.Mark"},
+		{File: "internal/store/take.go", Old: "return commit(p.writer, p.source)", New: "go commit(p.writer, p.source)\n return p.source, nil"},
+	},
 	[]Fault{corbelDark, {At: 8 * time.Second, For: 10 * time.Second, Kind: SlowDisk, Role: cluster.Store}},
 }, {
 	"a disk does not sync a copy's bytes", 1,
@@ -109,6 +110,17 @@ var operatedBugs = []plantedBug{{
 
 // The checkers are on trial here, so a node must not notice its own bug first.
 var noAssertions = lockstep.Edit{File: "internal/assert/assert.go", Old: "if !holds {", New: "if false {"}
+
+// The tests that build the bugs are too slow for everyday work, which is when an edit stops fitting.
+func TestPlantedBugsStillFit(t *testing.T) {
+	for _, bug := range slices.Concat(plantedBugs, operatedBugs) {
+		for _, edit := range bug.edits {
+			if text, err := os.ReadFile("../../" + edit.File); err != nil || !strings.Contains(string(text), edit.Old) {
+				t.Errorf("%s: %s no longer has %q", bug.name, edit.File, edit.Old)
+			}
+		}
+	}
+}
 
 func TestPlantedBugsAreCaught(t *testing.T) {
 	needs(t, full, "each bug needs a build of its own: use -full")
