@@ -125,7 +125,7 @@ func (l *Lab) writeClusterFile() error {
 	fmt.Fprintf(&b, "programs:\n  prompt: {command: [%q, program], resident: true}\n  once: {command: [%[1]q, once]}\n", self)
 	fmt.Fprintf(&b, "  versioned: {command: [%q, once], build: [%q]}\n", self, filepath.Join(buildDir, "program"))
 	fmt.Fprintf(&b, "  gather: {command: [%q, gather]}\n", self)
-	fmt.Fprintf(&b, "  shared: {command: [%q, program], shared: true}\nnodes:\n", self)
+	fmt.Fprintf(&b, "  shared: {command: [%q, program], shared: true}\n%snodes:\n", self, l.programs)
 	for i, n := range l.nodes {
 		fmt.Fprintf(&b, "  - {name: %s, location: %s, role: %s, addr: %q", n.Name, n.Location, n.Role, n.Addr)
 		if len(n.disks) > 1 {

@@ -11,6 +11,7 @@ type Part struct {
 
 	stores   int    // at each site
 	settings string // lines of the cluster file
+	programs string // lines of its programs, beside those of every part
 	acts     []act  // under load, in an order that the seed draws
 	last     []act  // under load, after those
 	idle     []act  // after the audit
@@ -55,6 +56,7 @@ var Parts = []Part{
 	{Name: "overlaps", stores: 4, settings: light, acts: overlapActs, last: []act{rot}},
 	{Name: "nodes", stores: 4, settings: light, acts: nodeActs, last: []act{
 		{"each site is given other bytes under one name, in a run that goes on", sendApart},
+		{"a forgetful buffer takes other bytes under saved frames' names, and their stream goes on", reuseNames},
 	}},
 	{Name: "links", stores: 4, settings: light, acts: linkActs},
 	{Name: "workers", stores: 4, settings: light, acts: workerActs, idle: []act{
@@ -64,6 +66,7 @@ var Parts = []Part{
 	{Name: "killer", stores: 4, settings: light, acts: []act{
 		{"a frame kills every worker that takes it", func(s *stage, _, _ string) { s.sendKiller() }},
 	}},
+	{Name: "users", stores: 4, settings: light + standingPass, programs: limitedProgram, idle: userActs},
 	{Name: "tasks", Tasks: true, stores: 4, settings: light + fmt.Sprintf("deadline: %v\nbundle_size: 5MB\n", shortDeadline), acts: taskActs, idle: []act{
 		{"a lost frame turns up after its tasks have their results", turnUp},
 		{"a run is brought back from its bundles", restoreRun},
