@@ -79,6 +79,16 @@ func TestAKeeperThatMayBeBehindNeverHasTheLastWord(t *testing.T) {
 	}
 }
 
+func TestANotFoundStandsBesideThatOfAKeeperThatMayBeBehind(t *testing.T) {
+	for want, far := range map[int]http.HandlerFunc{http.StatusNotFound: answer(http.StatusNotFound, ""), 0: hangUp} {
+		c := twoSites(t, cutOff(answer(http.StatusNotFound, "")), far)
+		c.Patience = 0
+		if _, err := c.Story(t.Context(), name); StatusOf(err) != want || errors.Is(err, ErrBehind) != (want == 0) {
+			t.Errorf("got %v, and not the status %d", err, want)
+		}
+	}
+}
+
 func TestAFollowerOutwaitsAnOutageOfTheLedger(t *testing.T) {
 	var asked atomic.Int32
 	c := twoSites(t, func(w http.ResponseWriter, r *http.Request) {

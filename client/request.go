@@ -46,6 +46,9 @@ type behindAt struct {
 
 func (b behindAt) Unwrap() error { return b.error }
 
+// errAbsentBehind is the ErrBehind of a keeper that answered 404.
+var errAbsentBehind = fmt.Errorf("it was not found, but %w", ErrBehind)
+
 // shunFor is how long a keeper that failed is tried last, so that a dark site
 // costs a timeout now and then, not on every request.
 const shunFor = 30 * time.Second
@@ -113,12 +116,15 @@ func (c *Client) ask(ctx context.Context, b *backoff, try func(*keeper) error) e
 // better: what one of them has just acknowledged, another may not have heard yet.
 // One that is cut off may know of a run that was opened there alone.
 func (c *Client) round(ctx context.Context, try func(*keeper) error) error {
-	var notFound, behind error
+	var notFound, behind, absentBehind error
 	err := errors.New("the connection names no keeper there")
 	for _, k := range c.order() {
 		switch err = try(k); {
 		case ctx.Err() != nil:
 			return err
+		case errors.Is(err, errAbsentBehind):
+			k.failed.Store(new(time.Now()))
+			absentBehind = err
 		case errors.Is(err, ErrBehind):
 			k.failed.Store(new(time.Now()))
 			behind = cmp.Or(behind, error(behindAt{k, err}))
@@ -130,7 +136,7 @@ func (c *Client) round(ctx context.Context, try func(*keeper) error) error {
 			return err
 		}
 	}
-	return cmp.Or(behind, notFound, err)
+	return cmp.Or(behind, notFound, absentBehind, err)
 }
 
 // call sends a keeper `in` as JSON and reads its answer into `out`. Either may be nil.
@@ -241,7 +247,11 @@ func (c *Client) doOnce(ctx context.Context, r request) (*http.Response, error) 
 	defer resp.Body.Close()
 	// Even its refusals are in doubt. With a 5xx it has said nothing.
 	if behind != "" && resp.StatusCode < 500 {
-		return nil, transient{fmt.Errorf("%w, since no keeper could confirm it (%s)", ErrBehind, behind)}
+		doubt := ErrBehind
+		if resp.StatusCode == http.StatusNotFound {
+			doubt = errAbsentBehind
+		}
+		return nil, transient{fmt.Errorf("%w, since no keeper could confirm it (%s)", doubt, behind)}
 	}
 	// A store that no longer has what a keeper redirected to is no last word:
 	// the keeper will name another.

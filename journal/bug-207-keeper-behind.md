@@ -11,6 +11,8 @@ catches up with the ledger's majority. If it cannot, the answer has the header `
 `Client.round` in Go and `Connection.ask_each_once` in Python pass over such an answer, and end with `ErrBehind` (exit 3) or `BehindError`.
 `?passes=false` asks for a run without its passes, so that what concerns frames alone still needs no ledger.
 
+The first version let any answer of a cut-off keeper outweigh a confirmed 404, so a mistyped stream took all the patience and exited 3. Its own 404 no longer does.
+
 **Tests.** `TestNoCommandTakesAKeeperThatIsBehindForTheCluster` and `TestAKeeperThatFallsBehindBreaksAFollowedListingOff` in lab/e2e,
 `TestAKeeperThatMayBeBehindNeverHasTheLastWord` in client, and two in python/tests/test_faults.py.
 

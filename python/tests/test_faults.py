@@ -85,6 +85,8 @@ def test_a_site_that_may_be_behind_does_not_answer_for_both(cluster, monkeypatch
 
     monkeypatch.setattr(urllib3.PoolManager, "urlopen", mark)
     assert cluster.client(site="corbel").catalog(1).site == "ridgeway"
+    with pytest.raises(butterfly.NotFoundError):
+        cluster.client(patience=0).get_pass(1, "typo")
     behind += cluster.info["sites"]["ridgeway"]
     client, fs = cluster.client(patience=0), fsspec.filesystem("butterfly", connect=cluster.connect, patience=0)
     with pytest.warns(butterfly.GapWarning, match="as of"):

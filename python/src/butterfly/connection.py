@@ -34,6 +34,10 @@ class Behind(Transient):
     """The answer of a keeper that may be behind."""
 
 
+class AbsentBehind(Behind):
+    """Such a keeper's 404."""
+
+
 def discover_token() -> str | None:
     """Finds the user's token by WLCG bearer token discovery."""
     if token := os.environ.get("BEARER_TOKEN", "").strip():
@@ -122,6 +126,7 @@ class Connection:
     def ask_each_once(self, attempt: Callable[[str], T], site: str | None = None) -> T:
         """A 404 stands only if no other keeper knows better: what one has just acknowledged, another may not have heard yet."""
         not_found: Error | None = None
+        absent_behind: Error | None = None
         behind: Error | None = None  # it may know of a run that was opened at its site alone
         failure: Error = Error(f"the connection file names no keeper at {site}")
         now = time.monotonic()
@@ -133,11 +138,13 @@ class Connection:
             except Transient as error:
                 self.shun(keeper)
                 failure = error
-                if isinstance(error, Behind):
+                if isinstance(error, AbsentBehind):
+                    absent_behind = error
+                elif isinstance(error, Behind):
                     behind = error
             except NotFoundError as error:
                 not_found = not_found or error
-        raise behind or not_found or failure
+        raise behind or not_found or absent_behind or failure
 
     def shun(self, keeper: str) -> None:
         self._shunned_until[keeper] = time.monotonic() + SHUN_FOR
@@ -165,7 +172,7 @@ class Connection:
                 )
                 if BEHIND_HEADER in answer.headers and answer.status < 500 and not even_behind:
                     answer.close()
-                    raise Behind(answer.headers[BEHIND_HEADER])
+                    raise (AbsentBehind if answer.status == 404 else Behind)(answer.headers[BEHIND_HEADER])
                 if answer.status < 300:
                     return answer
                 text = answer.read()
