@@ -56,8 +56,10 @@ func (r *Revocations) List() (Serials, <-chan struct{}) {
 	return r.revoked, r.changed
 }
 
-// Add merges in more revocations, and cuts off whoever was admitted on one of them.
+// Add merges in more revocations, and returns once it has cut off whoever was admitted on one of them.
 func (r *Revocations) Add(more Serials) {
+	var cuts sync.WaitGroup
+	defer cuts.Wait() // after the unlock, since a cut releases its use
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.revoked.Covers(more) {
@@ -72,7 +74,7 @@ func (r *Revocations) Add(more Serials) {
 	for u := range r.inUse {
 		if r.check(u.credentials) != nil {
 			delete(r.inUse, u)
-			go u.cut()
+			cuts.Go(u.cut)
 		}
 	}
 }
