@@ -141,3 +141,5 @@ which is stricter. Its own test has a new case for that.
 The judges of the simulation (`lacksASurvivor`) and of the independent check (`taskMissing`) demanded that a result is *not* incomplete if all that is wrong is a failed input which itself
 lacked a frame that survives. They now demand that it is. The simulation's also goes by the replacement that an attempt was really given, and demands `incomplete` of a result whose replacement lacks a survivor.
 The sample results in codec_test.go have a scope with the two new fields. `TestDestroyedOutputsAreMadeAgainUnasked` also demands that `get` fetches replacements (bug 209).
+
+**`test_a_task_with_inputs_and_files`, bug 209.** A pass with groups now counts its lost frames, so its listing gives the warning that a plain pass's does. The test demands that warning as well as the old one.

@@ -39,7 +39,7 @@ def test_a_task_with_inputs_and_files(client, program):
         10, name, program=program, groups={"end": ["s002", "s003"]}, span=2, files={"new-gains": gains}, parameters={"files": "new-gains"}
     )
     assert client.wait(10, name).failed == 0
-    with pytest.warns(butterfly.GapWarning, match="lack inputs"):
+    with pytest.warns(butterfly.GapWarning, match="1 lost frames"), pytest.warns(butterfly.GapWarning, match="lack inputs"):
         first, second = fs.glob(f"runs/10/passes/{name}/streams/*/frames/*")
     output = json.loads(fs.cat(first))
     assert (output["task"], output["data"], output["files"]) == ([10, name, "end", 0], "", {"new-gains": "1 2 3"})
