@@ -236,7 +236,7 @@ func TestReadsDoNotWaitForWrites(t *testing.T) {
 func TestLagRisesWithAStallAndIsForgotten(t *testing.T) {
 	m, start := newLagMeter(), time.Unix(100, 0)
 	at := func(seconds time.Duration) time.Time { return start.Add(seconds * time.Second) }
-	write := m.begin(start)
+	write := m.begin(deviceWrite, start)
 	during := m.read(at(3))
 	m.end(write, at(5))
 	if soon, late := m.read(at(6)), m.read(at(7)); during != 3*time.Second || soon != 5*time.Second || late != 0 {

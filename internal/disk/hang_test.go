@@ -52,12 +52,36 @@ func TestLongQueueIsNoHang(t *testing.T) {
 	m, dog := newLagMeter(), watchdog{}
 	var queue []uint64
 	for range 200 {
-		if queue = append(queue, m.begin(time.Time{})); len(queue) > 80 {
+		if queue = append(queue, m.begin(deviceWrite, time.Time{})); len(queue) > 80 {
 			m.end(queue[0], time.Time{})
 			queue = queue[1:]
-			if dog.tick(m.oldest()) {
+			if dog.tick(true, m.look()); dog.hangs() {
 				t.Fatal("it counts as hung")
 			}
 		}
 	}
+}
+
+// A sync goes through a slow disk's queue several times, so it stays the oldest call while writes that came later finish.
+func TestSyncOnASlowDiskIsNoHang(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const queue = 3 * time.Second
+		m, mended := newMachine(t, "a"), time.Now().Add(20*time.Second)
+		m.drives["a"].Before = func(step, _ string) error {
+			switch {
+			case time.Now().After(mended):
+			case step == "write":
+				time.Sleep(queue)
+			case step == "sync":
+				time.Sleep(5 * queue)
+			}
+			return nil
+		}
+		var writers sync.WaitGroup
+		for n := range uint32(40) {
+			writers.Go(func() { must(t, m.put(newCopy(raw.At(n), n, 2*chunkSize, frame.Pinned))) })
+			time.Sleep(time.Second)
+		}
+		writers.Wait()
+	})
 }

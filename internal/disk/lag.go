@@ -11,45 +11,69 @@ const lagMemory = time.Second
 // the longest write of the present period and of the one before, so for one to two lagMemory.
 type lagMeter struct {
 	mu            sync.Mutex
-	calls         uint64               // ever begun; each has its number
-	running       map[uint64]struct{}  // all that are unfinished
-	writing       map[uint64]time.Time // when the writes and syncs among them began
+	calls         uint64 // ever begun; each has its number
+	running       map[uint64]runningCall
 	period        time.Time
 	worst, before time.Duration
+	seen          activity // since the last look
 }
 
-func newLagMeter() *lagMeter {
-	return &lagMeter{running: map[uint64]struct{}{}, writing: map[uint64]time.Time{}}
+type callKind int
+
+const (
+	otherCall   callKind = iota // it may hang too, but is no part of the lag
+	cachedWrite                 // its end says nothing of the device
+	deviceWrite                 // a direct write, or a sync
+)
+
+type runningCall struct {
+	kind  callKind
+	began time.Time
 }
 
-// begin numbers a write or a sync.
-func (m *lagMeter) begin(now time.Time) (call uint64) {
+// An activity is what a disk has done since the last look at it.
+type activity struct {
+	oldest  uint64        // the number of its oldest unfinished call, or 0
+	wrote   bool          // it has finished a deviceWrite
+	longest time.Duration // of the calls that it has finished
+}
+
+func newLagMeter() *lagMeter { return &lagMeter{running: map[uint64]runningCall{}} }
+
+// begin numbers a call.
+func (m *lagMeter) begin(kind callKind, now time.Time) (call uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.calls++
-	m.running[m.calls], m.writing[m.calls] = struct{}{}, now
+	m.running[m.calls] = runningCall{kind, now}
 	return m.calls
 }
 
 func (m *lagMeter) end(call uint64, now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.advance(now)
-	m.worst = max(m.worst, now.Sub(m.writing[call]))
+	c := m.running[call]
 	delete(m.running, call)
-	delete(m.writing, call)
+	took := now.Sub(c.began)
+	m.seen.wrote, m.seen.longest = m.seen.wrote || c.kind == deviceWrite, max(m.seen.longest, took)
+	if c.kind != otherCall {
+		m.advance(now)
+		m.worst = max(m.worst, took)
+	}
 }
 
-// oldest is the number of the oldest unfinished call, or 0.
-func (m *lagMeter) oldest() (oldest uint64) {
+// look is for the disk's watchdog alone.
+func (m *lagMeter) look() activity {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	seen := m.seen
+	m.seen = activity{}
 	for call := range m.running {
-		if oldest == 0 || call < oldest {
-			oldest = call
+		if seen.oldest == 0 || call < seen.oldest {
+			seen.oldest = call
 		}
 	}
-	return oldest
+	return seen
 }
 
 func (m *lagMeter) read(now time.Time) time.Duration {
@@ -57,8 +81,10 @@ func (m *lagMeter) read(now time.Time) time.Duration {
 	defer m.mu.Unlock()
 	m.advance(now)
 	lag := max(m.worst, m.before)
-	for _, began := range m.writing {
-		lag = max(lag, now.Sub(began))
+	for _, c := range m.running {
+		if c.kind != otherCall {
+			lag = max(lag, now.Sub(c.began))
+		}
 	}
 	return lag
 }
@@ -72,24 +98,10 @@ func (m *lagMeter) advance(now time.Time) {
 	}
 }
 
-// time measures a write or a sync, from its call to the call of what it returns.
-func (m *lagMeter) time() func() {
-	call := m.begin(time.Now())
+// time measures a call, until the call of what it returns.
+func (m *lagMeter) time(kind callKind) func() {
+	call := m.begin(kind, time.Now())
 	return func() { m.end(call, time.Now()) }
-}
-
-// track is time for any other call. That may hang too, but is no part of the lag.
-func (m *lagMeter) track() func() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.calls++
-	call := m.calls
-	m.running[call] = struct{}{}
-	return func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		delete(m.running, call)
-	}
 }
 
 // A timedFS tells a lagMeter of every call that may wait for the device.
@@ -99,78 +111,84 @@ type timedFS struct {
 }
 
 func (fs timedFS) Create(name string, direct bool) (file, error) {
-	defer fs.lag.time()()
-	return fs.timed(fs.filesystem.Create(name, direct))
+	defer fs.lag.time(cachedWrite)()
+	f, err := fs.filesystem.Create(name, direct)
+	return fs.timed(f, direct, err)
 }
 
 func (fs timedFS) Open(name string, direct bool) (file, error) {
-	defer fs.lag.track()()
-	return fs.timed(fs.filesystem.Open(name, direct))
+	defer fs.lag.time(otherCall)()
+	f, err := fs.filesystem.Open(name, direct)
+	return fs.timed(f, direct, err)
 }
 
-func (fs timedFS) timed(f file, err error) (file, error) {
+func (fs timedFS) timed(f file, direct bool, err error) (file, error) {
 	if err != nil {
 		return nil, err
 	}
-	return timedFile{f, fs.lag}, nil
+	if direct {
+		return timedFile{f, deviceWrite, fs.lag}, nil
+	}
+	return timedFile{f, cachedWrite, fs.lag}, nil
 }
 
 func (fs timedFS) SyncDir(dir string) error {
-	defer fs.lag.time()()
+	defer fs.lag.time(cachedWrite)() // that of a clean directory does nothing
 	return fs.filesystem.SyncDir(dir)
 }
 
 func (fs timedFS) Rename(from, to string) error {
-	defer fs.lag.track()()
+	defer fs.lag.time(otherCall)()
 	return fs.filesystem.Rename(from, to)
 }
 
 func (fs timedFS) Link(from, to string) error {
-	defer fs.lag.track()()
+	defer fs.lag.time(otherCall)()
 	return fs.filesystem.Link(from, to)
 }
 
 func (fs timedFS) Remove(name string) error {
-	defer fs.lag.track()()
+	defer fs.lag.time(otherCall)()
 	return fs.filesystem.Remove(name)
 }
 
 func (fs timedFS) List(dir string) ([]string, error) {
-	defer fs.lag.track()()
+	defer fs.lag.time(otherCall)()
 	return fs.filesystem.List(dir)
 }
 
 type timedFile struct {
 	file
-	lag *lagMeter
+	writes callKind
+	lag    *lagMeter
 }
 
 func (f timedFile) WriteAt(p []byte, offset int64) (int, error) {
-	defer f.lag.time()()
+	defer f.lag.time(f.writes)()
 	return f.file.WriteAt(p, offset)
 }
 
 func (f timedFile) WriteRun(parts [][]byte, offset int64) error {
-	defer f.lag.time()()
+	defer f.lag.time(deviceWrite)()
 	return f.file.WriteRun(parts, offset)
 }
 
 func (f timedFile) Sync() error {
-	defer f.lag.time()()
+	defer f.lag.time(deviceWrite)()
 	return f.file.Sync()
 }
 
 func (f timedFile) ReadAt(p []byte, offset int64) (int, error) {
-	defer f.lag.track()()
+	defer f.lag.time(otherCall)()
 	return f.file.ReadAt(p, offset)
 }
 
 func (f timedFile) Allocate(offset, length int64) error {
-	defer f.lag.track()()
+	defer f.lag.time(otherCall)()
 	return f.file.Allocate(offset, length)
 }
 
 func (f timedFile) Punch(offset, length int64) error {
-	defer f.lag.track()()
+	defer f.lag.time(otherCall)()
 	return f.file.Punch(offset, length)
 }

@@ -19,8 +19,9 @@ const (
 	watchTick  = 250 * time.Millisecond
 	probeTicks = 4
 
-	// A disk hangs if its oldest unfinished call stays the same for hungTicks. A probe sees to it that an idle disk has calls.
 	hungTicks = int(timing.DiskHang / watchTick)
+	// A sync passes through a disk's queue several times, so it may take that many times as long as the calls around it.
+	stuckFactor = 10
 )
 
 // ArrayOptions are an Array's links to its owner. Options.Changed is told of the array as a whole.
@@ -137,14 +138,14 @@ func (a *Array) watch(ctx context.Context, v *Volume) {
 		case <-ctx.Done():
 			return
 		case <-probed:
-			probed = nil
+			probed, dog.silent = nil, 0
 			// Abandoned calls must have ended, so that the owner hears of all that they did.
-			if v.Problem() != nil && v.disk.failure() == nil && v.abandoned.Load() == 0 && !dog.waitsFor(v.disk.lag.oldest()) {
+			if v.Problem() != nil && v.disk.failure() == nil && v.abandoned.Load() == 0 && !dog.stuck() {
 				a.setService(v, nil)
 			}
 		case <-ticker.C:
-			if dog.tick(v.disk.lag.oldest()) {
-				a.setService(v, fmt.Errorf("%w: it hangs, and has not finished its oldest read or write in %s", ErrOutOfService, timing.DiskHang))
+			if dog.tick(probed != nil, v.disk.lag.look()); dog.hangs() && v.Problem() == nil {
+				a.setService(v, fmt.Errorf("%w: it hangs, and has left a read or write unfinished for %s", ErrOutOfService, timing.DiskHang))
 			}
 			if probed == nil && dog.ticks%probeTicks == 0 {
 				probed = make(chan struct{})
@@ -165,25 +166,34 @@ func (v *Volume) probe(done chan<- struct{}) {
 	v.disk.commits.turn.Unlock() //nolint:staticcheck // having the turn shows that the log is not stuck
 }
 
-// A watchdog tells a hung disk from a slow one. On a slow one, however long
-// its queue, the oldest call soon finishes. What younger calls do says nothing.
+// A watchdog tells a hung disk from a slow one. A disk hangs if it finishes no write while a probe waits,
+// or if one call is stuck: it stays the oldest for far longer than the calls that finish meanwhile have taken.
 type watchdog struct {
-	ticks, stalled int
-	oldest         uint64
+	ticks   int
+	silent  int // ticks without a finished write
+	oldest  uint64
+	stalled int           // ticks for which that call has been the oldest
+	longest time.Duration // of the calls that have finished in those
 }
 
-// tick is told the disk's oldest unfinished call, or 0. It returns true at the moment when the disk begins to count as hung.
-func (w *watchdog) tick(oldest uint64) bool {
+// tick is told whether a probe is waiting, and what the disk has done since the last tick.
+func (w *watchdog) tick(probing bool, seen activity) {
 	w.ticks++
+	w.silent++
 	w.stalled++
-	if oldest == 0 || oldest != w.oldest {
-		w.stalled, w.oldest = 0, oldest
+	if !probing || seen.wrote {
+		w.silent = 0
 	}
-	return w.stalled == hungTicks
+	if seen.oldest == 0 || seen.oldest != w.oldest {
+		w.oldest, w.stalled, w.longest = seen.oldest, 0, 0
+	}
+	w.longest = max(w.longest, seen.longest)
 }
 
-// waitsFor reports whether a call is the one by which the disk counts as hung.
-func (w *watchdog) waitsFor(call uint64) bool { return w.stalled >= hungTicks && call == w.oldest }
+func (w *watchdog) stuck() bool {
+	return w.stalled >= max(hungTicks, int(stuckFactor*w.longest/watchTick))
+}
+func (w *watchdog) hangs() bool { return w.silent >= hungTicks || w.stuck() }
 
 func (a *Array) changed(s frame.Series, _ frame.Holding) {
 	a.mu.Lock()

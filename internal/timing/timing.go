@@ -16,7 +16,7 @@ const (
 	// PeerSilence is how long a peer may send no byte at all. Its calls then fail, and it is shown as down.
 	// Any byte counts, since the answer to a ping may be queued behind a large message.
 	PeerSilence = 4 * time.Second
-	// DiskHang is how long a disk may leave its oldest call unfinished before it is out of service. A single
+	// DiskHang is how long a disk may finish no write, or leave one call stuck, before it is out of service. A single
 	// write is sized to take a tenth of a second, so a disk that falls to a fiftieth of its speed is only slow.
 	DiskHang = 7 * time.Second
 )
