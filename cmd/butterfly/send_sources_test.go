@@ -156,3 +156,28 @@ func TestAFileIsNotSentUnderAGuessedNumber(t *testing.T) {
 		}
 	}
 }
+
+// Nobody looks while frames wait for a buffer that is down, and the kernel queues only 16,384 events.
+func TestAFollowerOutlastsBusyWriters(t *testing.T) {
+	f := following(t, t.TempDir())
+	var files [2]*os.File
+	for i := range files {
+		files[i], _ = os.Create(filepath.Join(f.dir, fmt.Sprint(i, ".tmp")))
+	}
+	for i := range 20_000 {
+		files[i%2].WriteString("a")
+		if i%500 == 0 {
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+	for i, file := range files {
+		file.Close()
+		os.Rename(file.Name(), filepath.Join(f.dir, fmt.Sprint(i, ".raw")))
+	}
+	if _, err := f.look(); err != nil {
+		t.Fatal(err)
+	}
+	if due, err := f.look(); fmt.Sprint(due, err) != "[0 1] <nil>" {
+		t.Fatalf("a look gives %v and %v", due, err)
+	}
+}

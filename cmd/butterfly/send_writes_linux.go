@@ -1,19 +1,29 @@
 package main
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
 )
 
 // A writeWatch hears how this machine's processes make a directory's files. A listing cannot tell a rename from a write.
+// The kernel's queue is short, so it is emptied all the time, and not only when a frame can be sent.
 type writeWatch struct {
-	dir string
-	fd  int
+	dir    string
+	events *os.File
+
+	mu       sync.Mutex
+	written  map[string]bool // since they were last replaced
+	replaced map[string]bool
+	err      error
 }
 
 func watchWrites(dir string) (*writeWatch, error) {
@@ -21,38 +31,60 @@ func watchWrites(dir string) (*writeWatch, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot watch %s (see fs.inotify.max_user_instances): %w", dir, err)
 	}
-	w := &writeWatch{dir, fd}
+	w := &writeWatch{dir: dir, events: os.NewFile(uintptr(fd), "inotify"), written: map[string]bool{}, replaced: map[string]bool{}}
 	if _, err := unix.InotifyAddWatch(fd, dir, unix.IN_CREATE|unix.IN_MODIFY|unix.IN_MOVED_TO|unix.IN_MOVED_FROM|unix.IN_DELETE|unix.IN_EXCL_UNLINK); err != nil {
 		w.close()
 		return nil, fmt.Errorf("cannot watch %s: %w", dir, err)
 	}
+	queue := assert.Must(w.events.SyscallConn())
+	go queue.Read(func(fd uintptr) (done bool) { w.drain(fd); return false }) //nolint:errcheck // it ends at close
 	return w, nil
 }
 
-func (w *writeWatch) close() { _ = unix.Close(w.fd) }
+func (w *writeWatch) close() { _ = w.events.Close() }
 
-// since tells, in order, of the names that have been written to since the last call, and of those that now mean another file or none.
+// since tells of the names that have come to mean another file or none since the last call, and then of those that have been written to.
 func (w *writeWatch) since(written, replaced func(name string)) error {
-	buffer := make([]byte, 1<<16)
+	err := assert.Must(w.events.SyscallConn()).Control(w.drain)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for name := range w.replaced {
+		replaced(name)
+	}
+	for name := range w.written {
+		written(name)
+	}
+	clear(w.replaced)
+	clear(w.written)
+	return cmp.Or(err, w.err)
+}
+
+// drain empties the kernel's queue.
+func (w *writeWatch) drain(fd uintptr) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var buffer [1 << 14]byte
 	for {
-		n, err := unix.Read(w.fd, buffer)
-		if errors.Is(err, unix.EAGAIN) {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("watching %s: %w", w.dir, err)
+		n, err := unix.Read(int(fd), buffer[:])
+		if err != nil {
+			if !errors.Is(err, unix.EAGAIN) {
+				w.err = fmt.Errorf("watching %s: %w", w.dir, err)
+			}
+			return
 		}
 		for events := buffer[:n]; len(events) > 0; {
 			mask, end := binary.NativeEndian.Uint32(events[4:]), unix.SizeofInotifyEvent+binary.NativeEndian.Uint32(events[12:])
 			name := unix.ByteSliceToString(events[unix.SizeofInotifyEvent:end])
 			switch events = events[end:]; {
 			case mask&unix.IN_Q_OVERFLOW != 0:
-				return fmt.Errorf("%s changed too much to follow while frames waited to be sent: run the command again", w.dir)
+				w.err = fmt.Errorf("%s changed too quickly to follow: run the command again", w.dir)
 			case mask&unix.IN_MODIFY != 0:
-				written(name)
+				w.written[name] = true
 			case mask&unix.IN_CREATE == 0:
-				replaced(name)
+				w.replaced[name] = true
+				delete(w.written, name)
 			case w.empty(name): // a link to a whole file is created too
-				written(name)
+				w.written[name] = true
 			}
 		}
 	}
