@@ -16,3 +16,6 @@ The C++ and Python senders take a whole frame from memory, and send its length a
 **The cost.** A short last frame from a pipe needs the flag, and takes a quarter of a second longer. Files that are copied straight into a followed directory are no longer sent.
 
 **What is left.** A pipe cannot say that its writer failed, so one whose length nobody gave can still be cut short by that. `--follow` cannot see how a file was written before it started, or from another machine.
+
+**The fix made a new bug.** An independent review had two writers fill temporary files while `--follow` waited for its buffer. The kernel's queue of events overflowed, and the command
+ended. The queue is now emptied all the time, and `TestAFollowerOutlastsBusyWriters` failed before that.
