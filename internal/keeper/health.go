@@ -91,7 +91,7 @@ func (k *keeper) sampleRun(run uint64) (streams []health.Stream) {
 	for _, name := range k.view.Series(run, "") {
 		summary, record := k.view.Summary(name), k.view.Record(name)
 		s := health.Stream{
-			Series: name, Known: summary.Known, Period: opening.Period,
+			Series: name, Known: summary.Known, Ahead: summary.Known - summary.InStep, Period: opening.Period,
 			Unsaved:   frame.Span(0, summary.Known).Minus(summary.Saved).Minus(summary.Lost),
 			Throttled: record.Lost(inventory.Throttled).Len(),
 		}

@@ -91,7 +91,7 @@ func (k *keeper) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
 	}
 	var due frame.Set // the frames that may be given up on
 	if plan.Name == frame.Prompt && !k.resultDB.Control(plan.Run, plan.Name).Cancelled {
-		due = k.reached(plan.Run)
+		due = k.reached(plan)
 	}
 	for _, group := range plan.GroupNames(k.streams(plan.Run)) {
 		outputs := frame.Series{Run: plan.Run, Pass: plan.Name, Stream: group}
@@ -151,16 +151,18 @@ func (k *keeper) framesLost(outputs frame.Series) frame.Set {
 	return k.view.Summary(outputs.InPass("")).Lost
 }
 
-// reached is the frame numbers that any of a run's streams has had, or that its end calls for.
-// It leaves out numbers that may be strays, since the other streams have yet to close those frames. The caller holds mu.
-func (k *keeper) reached(run uint64) (numbers frame.Set) {
-	if record, _ := k.view.Run(run); record.Ended {
+// reached is the frame numbers that a run's end calls for. In an open run it is those that any stream has had, and the rest
+// of their tasks' spans below the highest, which every stream may have skipped. It leaves out numbers that may be strays,
+// since the other streams have yet to close those frames. The caller holds mu.
+func (k *keeper) reached(plan task.Plan) frame.Set {
+	if record, _ := k.view.Run(plan.Run); record.Ended {
 		return frame.Span(0, record.Frames)
 	}
-	for _, s := range k.view.Series(run, "") {
-		numbers = numbers.Union(k.view.Record(s).Offered().Intersect(frame.Span(0, k.view.Summary(s).Closed)))
+	var numbers frame.Set
+	for _, s := range k.view.Series(plan.Run, "") {
+		numbers = numbers.Union(k.view.Record(s).Offered().Intersect(frame.Span(0, k.view.Summary(s).InStep)))
 	}
-	return numbers
+	return plan.Spans(plan.TasksOf(numbers)).Intersect(frame.Span(0, numbers.End()))
 }
 
 // overdue is those of some frames that no answering machine has had, for as long as a prompt task may wait. The caller holds mu.

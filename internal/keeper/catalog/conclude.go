@@ -211,9 +211,10 @@ func (v *View) advance(now, wall time.Time, stores answers, s *series, q *search
 	turnedUp := s.record.Seen.Minus(q.before.Seen).Union(s.record.Saved.Minus(q.before.Saved))
 	q.frames = q.frames.Intersect(v.summary(s.name, s).unexplained).Minus(turnedUp)
 	run, _ := v.Run(s.name.Run)
-	if !run.Ended && !turnedUp.Empty() { // a stream that is still filling a gap from its start may not have closed the rest, so that gets a new search
-		ahead := slices.DeleteFunc(slices.Clone(q.frames.Minus(s.record.Offered())), func(r frame.Range) bool { return r.From == 0 || !turnedUp.Has(r.From-1) })
-		q.frames = q.frames.Minus(ahead)
+	offered := s.record.Offered()
+	if since := offered.Minus(q.before.Offered()); !run.Ended && !since.Empty() {
+		// A stream that is still sending lower numbers may not have closed these frames, so they get a new search.
+		q.frames = q.frames.Minus(frame.Span(since[0].From, q.frames.End()).Minus(offered))
 	}
 	if q.frames.Empty() {
 		return true

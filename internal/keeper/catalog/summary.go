@@ -18,6 +18,8 @@ type Summary struct {
 	Known uint32
 	// Closed is how many must have closed by now. It is less than Known while an open run's highest numbers may be strays.
 	Closed uint32
+	// InStep is how many numbers can be taken for the detector's own count, so that the other streams owe those frames too.
+	InStep uint32
 	// Each frame is in at most one of these four. The rest below Known are unknown.
 	Saved, Held, Buffered, Lost frame.Set
 
@@ -91,11 +93,13 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	sum.Known = max(offered.End(), s.record.Saved.End())
 	if name.Raw() {
 		run, _ := v.Run(name.Run)
-		sum.Closed = closedBy(offered.Union(s.record.Saved), run.Period)
+		had, period := offered.Union(s.record.Saved), cmp.Or(run.Period, time.Second)
+		sum.Closed = closedBy(had, period)
+		sum.InStep = inStep(had.Union(s.record.Lost(inventory.NeverReceived).Intersect(frame.Span(0, sum.Closed))), period, v.config.Deadline)
 		if run.Ended {
 			beyond := frame.Span(run.Frames, sum.Known)
 			sum.BeyondEnd = beyond.Intersect(offered).Union(beyond.Intersect(s.record.Saved))
-			sum.Known, sum.Closed = run.Frames, run.Frames
+			sum.Known, sum.Closed, sum.InStep = run.Frames, run.Frames, run.Frames
 		}
 		should = should.Union(frame.Span(0, sum.Closed))
 	}
@@ -133,16 +137,33 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 // condemn the frames below it, so each frame vouches only for as many missing ones as close while a search for them lasts.
 // The count ends at the first gap that is longer than all the frames beyond it can vouch for.
 func closedBy(offered frame.Set, period time.Duration) uint32 {
-	each := uint64(min(max(timing.UnseenLoss/cmp.Or(period, time.Second), 1), frame.MaxN))
-	closed, beyond := uint32(0), uint64(offered.Len())
-	for _, r := range offered {
-		if uint64(r.From-closed) > each*beyond {
+	each := framesIn(timing.UnseenLoss, period)
+	return upToGap(offered, func(gap, beyond uint64) bool { return gap > each*beyond })
+}
+
+// inStep is how far a stream's numbers may start the wait of prompt tasks for other frames. A short gap does not end the count,
+// since the frames of a stray so near will close well within that wait. Nor does a gap of any length behind which the stream has
+// gone on for half of it, since the deadline leaves no time for more proof.
+func inStep(accountedFor frame.Set, period, deadline time.Duration) uint32 {
+	half := timing.UnknownWait(deadline) / 2
+	short, proof := framesIn(min(half, timing.UnseenLoss), period), framesIn(half, period)
+	return upToGap(accountedFor, func(gap, beyond uint64) bool { return gap > short && beyond < proof })
+}
+
+// upToGap is the end of some frames before their first gap that is too long, given the number of frames beyond it.
+func upToGap(frames frame.Set, tooLong func(gap, beyond uint64) bool) (end uint32) {
+	beyond := uint64(frames.Len())
+	for _, r := range frames {
+		if tooLong(uint64(r.From-end), beyond) {
 			break
 		}
-		closed, beyond = r.To, beyond-uint64(r.To-r.From)
+		end, beyond = r.To, beyond-uint64(r.To-r.From)
 	}
-	return closed
+	return end
 }
+
+// framesIn is how many frames of a stream close in some time, and at least one.
+func framesIn(d, period time.Duration) uint64 { return uint64(min(max(d/period, 1), frame.MaxN)) }
 
 // Unreadable is those of some outputs that no store which is answering has.
 func (v *View) Unreadable(name frame.Series, outputs frame.Set) frame.Set {

@@ -400,3 +400,14 @@ func TestALongGapIsLostOnceItsStreamHasGoneOnBehindIt(t *testing.T) {
 	s.has("buffer", frame.Pinned, 0, 100, 101, 102, 103, 104)
 	s.after(24, "known 105, 0 buffered, 1-99 lost never_received, 100-104 buffered")
 }
+
+func TestNothingIsLostBetweenStraysWhileTheirStreamComesOn(t *testing.T) {
+	s := newScene(t)
+	sent := []uint32{30, 32}
+	for n := range uint32(28) {
+		sent = append(sent, n)
+		s.has("buffer", frame.Pinned, sent...)
+		s.after(1, fmt.Sprintf("known 33, %s buffered, %d-29 unknown, 30 buffered, 31 unknown, 32 buffered", frame.Span(0, n+1), n+1))
+	}
+	s.after(24, "known 33, 0-27 buffered, 28-29 lost never_received, 30 buffered, 31 lost never_received, 32 buffered")
+}

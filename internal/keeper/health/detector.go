@@ -27,7 +27,7 @@ func (m *Monitor) findSilentStreams(now time.Time, s Sample) (silence client.Sil
 			continue
 		}
 		heard++
-		quiet := min(now.Sub(memory.latest()), now.Sub(memory.unheard))
+		quiet := min(memory.quiet(now), now.Sub(memory.unheard))
 		if quiet > catalog.QuietAfter(stream.Period) {
 			silence.Run = stream.Series.Run
 			silence.Streams = append(silence.Streams, stream.Series.Stream)

@@ -102,3 +102,15 @@ func TestACancelledPromptPassIsTroubleWhileItsRunIsOpen(t *testing.T) {
 	d.sends(1)
 	d.troubles()
 }
+
+func TestAStrayNumberMakesNoStreamSilentAndNoResultLate(t *testing.T) {
+	d := newDetector(t, time.Second)
+	const stray = 1_000_000
+	for n := range uint32(1000) {
+		for i := range d.streams {
+			d.streams[i].Known, d.streams[i].Ahead, d.streams[i].Unprocessed = stray+1, stray-n, frame.SetOf(n)
+		}
+		d.sends(1)
+	}
+	d.troubles()
+}

@@ -50,6 +50,8 @@ type Sample struct {
 type Stream struct {
 	Series frame.Series
 	Known  uint32
+	// Ahead is how many of those numbers are known only from frames that may be strays.
+	Ahead uint32
 	// Period, and the Age of the run, are zero for a run that was never opened.
 	Period, Age time.Duration
 	// Unsaved frames are neither saved nor lost. Exposed ones are not on two stores either.
@@ -85,9 +87,27 @@ type reading struct {
 
 // A memory is what earlier samples said of a stream.
 type memory struct {
-	arrivals
+	// A stray number must not date the frames that come below it, so those that are in step have their own record.
+	known, inStep arrivals
+
 	exposed []frame.Set // in the samples of the last grace
 	unheard time.Time   // when its buffer last did not answer
+}
+
+func (m *memory) note(now time.Time, s Stream) {
+	m.known.note(now, s.Known)
+	m.inStep.note(now, s.Known-s.Ahead)
+}
+
+// quiet is for how long the stream has not grown.
+func (m *memory) quiet(now time.Time) time.Duration {
+	return min(now.Sub(m.known.latest()), now.Sub(m.inStep.latest()))
+}
+
+// oldest is the age of the oldest of some frames.
+func (m *memory) oldest(now time.Time, s Stream, frames frame.Set) time.Duration {
+	inStep := frame.Span(0, s.Known-s.Ahead)
+	return max(m.inStep.oldest(now, s, frames.Intersect(inStep)), m.known.oldest(now, s, frames.Minus(inStep)))
 }
 
 // stillExposed leaves out frames that have not been exposed throughout the grace. An old
@@ -248,7 +268,7 @@ func (m *Monitor) age(now time.Time, streams []Stream, early bool, h *client.Hea
 			a = &memory{}
 		}
 		kept[s.Series] = a
-		a.note(now, s.Known)
+		a.note(now, s)
 		if early && len(a.exposed) > 0 {
 			a.exposed = a.exposed[:len(a.exposed)-1]
 		}

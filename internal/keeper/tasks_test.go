@@ -1,0 +1,43 @@
+package keeper
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/task"
+)
+
+// A prompt task has two frames of each stream, and waits 27 s for one that is due.
+func TestFramesAreDueAfterAnOutageAndNotForStrays(t *testing.T) {
+	config := &cluster.Config{Sites: [2]string{"ridgeway", "corbel"}, Deadline: time.Minute, Nodes: []*cluster.Node{
+		{Name: "buffer", Location: cluster.Readout, Role: cluster.Buffer, Streams: []string{"s"}},
+	}}
+	plan := task.NewPlan(results.Pass{Run: 1, Name: frame.Prompt, PassSpec: client.PassSpec{Span: new(uint32(2))}}, nil)
+	for name, c := range map[string]struct{ sent, due string }{
+		"no gap":                       {"0-4", "0-4"},
+		"a short outage":               {"0-1,7", "0-1,6-7"},
+		"one stray":                    {"0-1,4000000000", "0-1"},
+		"several strays":               {"0-1,50-51,53", "0-1"},
+		"a long outage, and then 13 s": {"0-1,5001-5013", "0-1,5000-5013"},
+		"the same, and a stray":        {"0-1,5001-5013,9000", "0-1,5000-5013"},
+	} {
+		sent, err := frame.ParseSet(c.sent)
+		if err != nil {
+			t.Fatal(err)
+		}
+		buffer, k := inventory.New(), &keeper{view: catalog.NewView(config, "ridgeway")}
+		buffer.Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: frame.Series{Run: 1, Stream: "s"}, Record: inventory.Record{Seen: sent}}}})
+		update := buffer.Since(0)
+		update.Boot = 1
+		k.view.Hear(time.Now(), k.view.Sources()[0], update)
+		if got := k.reached(plan).String(); got != c.due {
+			t.Errorf("%s: after the frames %s, those due are %s, not %s", name, c.sent, got, c.due)
+		}
+	}
+}
