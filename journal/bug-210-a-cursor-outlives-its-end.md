@@ -10,3 +10,5 @@ A listing checks that when it begins and before it ends.
 **Tests.** `TestACursorHoldsOnlyForTheEndsThatListTheSame` and `TestAFollowerIsToldWhenWhatItWasGivenNoLongerStands`.
 
 **Cost.** A cursor is no longer a plain number. One of the old form is still taken, unchecked.
+
+An independent review read the cursor against an end that is withdrawn, or that changes during a listing, and it held. Python's `wait` passed on the error, though it gives its caller no result; see bug 211.

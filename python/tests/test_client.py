@@ -231,3 +231,19 @@ def test_the_guide(client):
     names = {}
     exec("\n".join(blocks), names)
     assert (len(names["frames"]), len(names["outputs"]), names["header"]) == (12, 6, b"some")
+
+
+def test_a_wait_outlasts_an_end_that_leaves_out_a_stray(cluster, client, monkeypatch):
+    client.start_run(18)
+    for stream, frame in [*((stream, 0) for stream in client.streams), ("s000", 99)]:
+        client.send(18, stream, frame, data_of(18, stream, frame))
+    list_results = client._list_results
+
+    def ending_the_run(*args, **options):
+        for result in list_results(*args, **options):
+            yield result
+            if result.frame == 99:
+                cluster.command("run", "end", 18, "--frames", 1, "--force")
+
+    monkeypatch.setattr(client, "_list_results", ending_the_run)
+    assert client.wait(18).done == len(client.streams)

@@ -53,6 +53,10 @@ def _some(frames: Iterable[int]) -> str:
     return ", ".join(map(str, ordered[:10])) + (f" and {len(ordered) - 10} more" if len(ordered) > 10 else "")
 
 
+class _EndChangedError(IncompleteError):
+    """The run's end was corrected, and the results must be listed again from the first."""
+
+
 def _awaits_redo(name: str, result: Result) -> str:
     return f"pass {name} is not complete, since its result of {result.stream}/{result.frame} is incomplete: run `{result.redo}`"
 
@@ -369,7 +373,7 @@ class Client:
             if state.complete and (after or yielded == state.done):
                 return
             if state.complete:
-                raise IncompleteError(
+                raise _EndChangedError(
                     f"{yielded} results were listed, but run {run}'s end was changed, and it has {state.done}; list them again"
                 )
             incomplete = IncompleteError(f"pass {name} of run {run} is not complete: {state.incomplete}")
@@ -379,11 +383,13 @@ class Client:
 
     def wait(self, run: int, name: str = PROMPT) -> Pass:
         """Returns when a pass is complete. Some of its results may be failures. Raises IncompleteError if one awaits a redo."""
-        for _ in self._follow(run, name, None):
-            pass
-        state = self.get_pass(run, name)
-        self._check_whole(state)
-        return state
+        while True:
+            with suppress(_EndChangedError):  # the caller has been given no result, so it can begin again
+                for _ in self._follow(run, name, None):
+                    pass
+                state = self.get_pass(run, name)
+                self._check_whole(state)
+                return state
 
     def _list_results(self, run: int, name: str, cursor: str | None, follow: bool, inputs: bool = False) -> Iterator[Result]:
         """Reads one listing to its end. If its keeper fails, it goes on behind the last result at another."""
@@ -394,7 +400,7 @@ class Client:
                 return keeper, self._connection.request("GET", f"{keeper}/v1/{_run_path(run, name)}/results?{query}")
             except StatusError as error:
                 if error.status == 409:  # the run's end was corrected
-                    raise IncompleteError(error.detail) from None
+                    raise _EndChangedError(error.detail) from None
                 raise
 
         backoff = Backoff(self._connection.patience)
