@@ -16,3 +16,5 @@ While no keeper can confirm it, the output of such a pass is given only after th
 
 **Left as it was.** A path always gives the same bytes. So plain HTTP, WebDAV and `file get` serve an incomplete output without a word; its result says so.
 A site that is cut off serves the output of one frame by name, though it cannot know whether its worker has been distrusted since.
+
+An independent review read each reader for a way to exit 0 on a result that awaits a redo, and found only those named above, and `export`, which marks the row.

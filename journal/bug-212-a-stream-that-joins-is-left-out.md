@@ -10,3 +10,5 @@ A result that was made before the stream joined is incomplete if the stream has 
 **Test.** `TestAStreamThatJoinsItsRunJoinsItsGroup`.
 
 **Cost.** Such a `Scope` has four fields, which an earlier build cannot read. Tasks wait for a stream from the moment that it joins. One that matches two groups joins the first by name.
+
+An independent review followed a joined stream through a chain, a redo, and a keeper that has not yet heard of it, by reading, and found no hole.

@@ -9,3 +9,5 @@
 **Test.** `test_a_write_that_fails_leaves_nothing_in_the_cache`.
 
 **Cost.** One fsync for each file, and the directory must be writable.
+
+An independent review read fsspec's other ways into `get_file`, and found none that leaves a part under a frame's or an output's name.

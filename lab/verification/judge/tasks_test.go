@@ -74,6 +74,12 @@ var taskBreaches = []breach{
 		s.put(80, 4, 10, 201)
 		s.add(81, record.Event{Read: &record.Read{Key: key(4), Keeper: rw, Local: true, Final: true, Status: 200, Sum: sum(4)}})
 	}},
+	{"task-missing", "a result that read an incomplete one is not marked", func(s *story) {
+		s.put(56, 4, 10, 0)
+		s.put(80, 4, 10, 201)
+		s.add(81, record.Event{Read: &record.Read{Key: key(4), Keeper: rw, Local: true, Final: true, Status: 200, Sum: sum(4)}})
+		s.pairs(rw).Results[2].Incomplete, s.pairs(cb).Results[2].Incomplete = true, true
+	}},
 	{"task-files", "a file has other bytes", func(s *story) { s.audit(cb, "pairs", 2).Output.Files["gains"] = "older" }},
 	{"task-files", "a file is not there", func(s *story) { s.audit(cb, "pairs", 2).Output.Files = nil }},
 	{"bundles", "the sites' bundles differ", func(s *story) { s.bundle(cb).Sum = "other" }},
