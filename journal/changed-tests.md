@@ -143,7 +143,7 @@ lacked a frame that survives. They now demand that it is. The simulation's also 
 The sample results in codec_test.go have a scope with the two new fields. `TestDestroyedOutputsAreMadeAgainUnasked` also demands that `get` fetches replacements (bug 209).
 
 *Second reading: as strict.* Both judges still demand the mark exactly when it is due, and PASS5 calls for the new cases. The simulation's still refuses an input that was never committed, and goes by what attempts
-were given. It takes `replaced_in` from the keeper, but demands that output at both sites. The independent check's change has no effect yet: it learns a task's inputs from its output, and a failed task has none.
+were given. It takes `replaced_in` from the keeper, but demands that output at both sites. It caught a keeper that was changed to pass no mark down a chain. The independent check's change has no effect yet: it learns a task's inputs from its output, and a failed task has none.
 So it would still object to such a mark, and no act has that case. Its own test had no case for an inherited mark, and now has one. `test_a_task_with_inputs_and_files` gained a demand, for the warning of lost frames.
 
 **`test_a_task_with_inputs_and_files`, bug 209.** A pass with groups now counts its lost frames, so its listing gives the warning that a plain pass's does. The test demands that warning as well as the old one.
