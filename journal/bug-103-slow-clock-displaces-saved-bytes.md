@@ -11,7 +11,9 @@
 
 **Tests.** `TestBytesFromASlowClockDoNotDisplaceWhatAStoreHas`, `TestBothContentsOfANameReachBothSitesWhileTheRunIsLive`, whose second buffer now has a slow clock, and `TestStoresWithTheSameContentsComeToServeTheSame`.
 
-**Cost.** Five bytes more for each frame's copy, in messages, trailers and index pages. The item is optional, so older disks are read as they are. An older build cannot read it, so buffers must be upgraded last, as the procedure has it,
-and a machine cannot go back once it has a new frame. The `closed` of a losing content may be later than its buffer said.
+**Cost.** Nine bytes more for each frame's copy in messages and trailers, and five in index pages. The `closed` of a losing content may be later than its buffer said.
 
-**What is left.** If neither life of the buffer had heard from both sites, and the two contents went to different stores, then no machine saw both arrive, and the clocks still decide. Both are kept and the conflict is listed.
+**A bug in that fix.** The origin was at first a seventh item of a copy, which an older build refuses. An independent review started a new buffer beside old stores: no frame was saved, the buffer filled, and the alarm blamed the uplink.
+A new version of the protocol would have been clearer, but an upgraded store must be refilled from old ones. The origin is now a CBOR tag, which an older build passes over. `TestABuildWithoutOriginsReadsACopyThatHasOne` failed before.
+
+**What is left.** If neither life of the buffer had heard from both sites, and the two contents went to different stores, then no machine saw both arrive, and the clocks still decide. Both are kept and the conflict is listed. `scripts/known-bugs 103` shows it.

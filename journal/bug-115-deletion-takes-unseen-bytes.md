@@ -13,3 +13,6 @@ A deletion lists the frames that it saw for each such intake, and takes no other
 
 **What is left.** Frames and deletions from before this change have no origin, and are known as before. One life of a buffer that takes a name twice more, forgetting it in between with no keeper to ask, gives those two contents one intake.
 So does one that takes other bytes after it has failed to relay a frame, and has answered that with an error.
+
+An independent review deleted a run while half of the nodes were of the older build. The old keepers stopped committing and said why, and every frame had its copies and its result once they were upgraded. docs/versions.md now says so.
+It also read how intakes are joined and compared, and found only cases that keep too much.

@@ -10,8 +10,6 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/halcyon-daq/butterfly/internal/optional"
 )
 
 // A Sum is the checksum of a frame or an output. Key.Hasher says of which kind.
@@ -97,18 +95,7 @@ type Copy struct {
 	Size   int64
 	Closed int64 // when the bytes entered, in Unix milliseconds
 	Mark   Mark
-	Origin Origin
-}
-
-type plainCopy Copy
-
-// MarshalCBOR leaves out an origin of 0.
-func (c Copy) MarshalCBOR() ([]byte, error) { return optional.Marshal(plainCopy(c), c.Origin == 0) }
-
-// UnmarshalCBOR reads a copy with an origin or without.
-func (c *Copy) UnmarshalCBOR(data []byte) error {
-	*c = Copy{}
-	return optional.Unmarshal(data, (*plainCopy)(c), 7)
+	Origin Origin `cbor:"-"` // see MarshalCBOR
 }
 
 // Compare puts first the bytes that entered first. Those are the ones served
