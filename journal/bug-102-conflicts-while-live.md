@@ -19,3 +19,5 @@ A keeper does not go through settled runs again, so a run's record now names the
 **An attempt that failed.** At first a site that lacked the earlier bytes sent readers to the other site. It then looked whole while the saved bytes were still in one location.
 
 **What is left.** The states in the catalog are those of names. Between a partition's end and the first content's crossing, a name counts as being at both sites although each has another content.
+So a frame that was only `held` at each site is called `saved` too soon, which `scripts/known-bugs 102` shows. The mend would be to call no backfilled frame saved until its copies are compared, and we had no time to test that.
+`butterfly status` [no longer](bug-106-up-to-date-too-soon.md) calls the sites up to date meanwhile.

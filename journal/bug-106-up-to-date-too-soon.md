@@ -11,4 +11,6 @@ first time is left out: it was first heard of in the last 10 s, its buffer has n
 
 **The cost.** For a moment after a machine comes or goes, live frames count as owed, and the verdict may warn. `debt_bytes` now includes outputs and files.
 
-**What is left.** If each site has another content under one name, the sentence is said until one of them has fetched the other's.
+**A hole in that fix.** An independent review found the sentence said while each site had another content under one name, and the only copy of it. Names cannot show that, so the sentence now also waits until
+the keeper's own auditor has found each pair of copies to agree. `TestTheSitesAreNotUpToDateWhileEachHasAnotherContent` failed before, and `TestANameIsInDoubtUntilItsCopiesAreKnownToAgree` has the rule.
+The cost is that every keeper compares every stream, where each did only its share, and that the sentence comes two or three seconds later after a restart or a repair.

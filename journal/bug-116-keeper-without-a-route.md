@@ -12,3 +12,5 @@ We considered having any keeper take up a need that stands still. But backfill g
 **The tests.** `TestAKeeperWithoutARouteHoldsUpNoRepair`, in the simulation, took 125 s to catch up without the fix, and takes 20 s. `TestEveryShareHasAKeeperForEachMachineThatAnyReaches` tries all 512 cases of three keepers and three machines.
 
 **The cost.** Two more fields in the census. While two keepers each miss a different store of the other site, one may keep making extra copies that the other drops. That wastes work inside the site, and loses nothing.
+
+An independent review read the rule for a stream that nobody looks after, with keepers that are down or whose census is missing, and found none.

@@ -9,3 +9,5 @@
 **The tests.** `TestTheVerdictsCoverARunThatIsNoLongerRecent` failed before, on a real cluster. The rules are in `TestALossInARunThatIsNotListedIsAnAlarm`, `TestASavedFrameThatOnlyADarkSiteHasIsUnreachable` and `TestTheSmallestDebtIsSeenAtOnceBesideLiveFrames`.
 
 **The cost.** A run has the new key `destroyed`. A keeper adds up one cached figure a run every second, and works them all out again when a machine comes or goes.
+
+An independent review read how losses and copies are added up, and found no run that is left out. It did not play the case again.

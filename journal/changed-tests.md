@@ -113,9 +113,13 @@ Eight bugs were then planted in one binary.
 
 `cureFor` in lab/sim cancelled a pass that had no success and stayed stalled after `accept-failures`, which hid bug 501. It no longer does, so the simulation demands that such a pass ends. This is stricter.
 Bugs 106 and 216: the `world` of internal/keeper/health/health_test.go fills in two new parts of a sample, `Runs` and `Debt`. No test there demands anything else than before.
+A second reader found them as strict. The fixture now works out the debt that the monitor used to, and the catalog's own tests have that rule. The stand-in of lab/load only follows the message `digests`.
 
 Bug 110: the first `send` of lab/e2e/commands_test.go, whose pipe ends with a frame of one byte, now gives `--short-last`, and demands the same. `TestOnlyWholeFilesAreFollowed` and
 `TestAFileIsNotSentUnderAGuessedNumber` now rename their files into place, and demand the same. They wrote them under their own names, and such a file is no longer sent.
+A second reader found that all three demand what they did.
+
+Bug 103: `TestACopyIsReadWithItsOriginOrWithout`, which came with that fix, demanded seven items of a copy with an origin. That was the fault, so it now demands six, and the same round trip.
 
 ## A worker that lacks the program may yet vote (bug 214)
 

@@ -39,15 +39,14 @@ func (k *keeper) audit(ctx context.Context) {
 // Every conflict is recorded before any bytes are fetched, since that may take long.
 func (k *keeper) compare(ctx context.Context, c *repair.Comparison) (undone map[frame.Series]frame.Set) {
 	undone = map[frame.Series]frame.Set{}
-	var owed []frame.Copy
 	for _, batch := range protocol.Batch(c.Frames) {
 		copies, err := k.owed(ctx, c.Pair, batch)
-		if owed = append(owed, copies...); err != nil {
+		if c.Owed = append(c.Owed, copies...); err != nil {
 			maps.Copy(undone, c.Frames)
 			break
 		}
 	}
-	for _, copy := range owed {
+	for _, copy := range c.Owed {
 		if name := copy.Key.Series(); k.takeOwed(ctx, c.Pair, copy) != nil {
 			undone[name] = undone[name].With(copy.Key.N)
 		}

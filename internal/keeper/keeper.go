@@ -185,8 +185,8 @@ func (k *keeper) change(apply func()) {
 		if k.mine(name) {
 			k.planner.Changed(name)
 			k.mustRecord(name)
-			k.auditor.Changed(name)
 		}
+		k.auditor.Changed(name) // whoever's share it is, since each keeper must know for itself that the sites agree
 	}
 	news := k.post()
 	k.mu.Unlock()

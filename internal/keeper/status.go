@@ -32,6 +32,12 @@ func (k *keeper) debt() (total catalog.Debt) {
 		total.Add(k.view.Debt(id))
 		k.mu.Unlock()
 	}
+	if total.Sites == [2]catalog.SiteDebt{} { // by their names, so now the bytes matter
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		conflicts, uncompared := k.auditor.Doubts()
+		total.Sites[0].Others, total.Sites[1].Others, total.Uncompared = conflicts, conflicts, uncompared
+	}
 	return total
 }
 

@@ -114,3 +114,16 @@ func TestADeletionSparesOtherBytesUnderANameThatItSaw(t *testing.T) {
 	})
 	s.awaitAtBothSites(2, "s000", 0, first)
 }
+
+// Bug 106: the sentence went by names, and so was said while each site had another content, and the only copy of it.
+func TestTheSitesAreNotUpToDateWhileEachHasAnotherContent(t *testing.T) {
+	s := newShift(t, leanShape())
+	s.kill(s.Config.Select("", cluster.Worker)...) // an output that is owed would put the sentence off
+	first, second := s.sendApart(0)
+	s.replaceBuffer(0) // it would bring the second to Ridgeway
+	s.start(s.dataNodes(local.Ridgeway)...)
+	s.eventually(0, "status --site corbel", "Both sites are up to date")
+	s.kill(s.Config.Select("", cluster.Keeper)...)
+	s.awaitAtBothSites(2, "s000", 0, first)
+	s.awaitAtBothSites(2, "s000", 0, second)
+}

@@ -17,6 +17,8 @@ type Debt struct {
 	Sites [2]SiteDebt
 	// Alone counts the saved frames that only one location is known to have, and Unreachable those that no answering machine has.
 	Alone, Unreachable int
+	// Uncompared counts the names that both sites have, and whose checksums are still to be compared. The view cannot know them.
+	Uncompared int
 	// Left counts the copies on each machine that is Leaving, by its name.
 	Left map[string]int
 }
@@ -163,6 +165,9 @@ func (v *View) noteChange(s *series) {
 		present[s] = s.record.Seen
 	}
 }
+
+// Arrived is arrived, by the series' name.
+func (v *View) Arrived(name frame.Series) frame.Set { return v.arrived(v.series(name)) }
 
 // arrived is the members of a series that are no longer on their way for the first time. They were
 // heard of more than timing.UnsavedAlarm ago, or before the last upheaval.

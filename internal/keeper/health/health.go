@@ -214,7 +214,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 	}
 
 	f := facts{
-		Health: h, status: s.Status, total: m.latest().total,
+		Health: h, status: s.Status, total: m.latest().total, uncompared: s.Debt.Uncompared,
 		losing: now.Sub(m.lastLoss) < lossAlarm, refusing: now.Sub(m.lastRefusal) < rateWindow,
 		overrunning: now.Sub(m.lastOverrun) < lossAlarm,
 	}

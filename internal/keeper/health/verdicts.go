@@ -19,6 +19,7 @@ type facts struct {
 	client.Health
 	status                        client.Status
 	total                         Totals
+	uncompared                    int
 	losing, refusing, overrunning bool
 	turningAway                   client.NodeStatus // a buffer that has just done so, if any has
 }
@@ -259,7 +260,10 @@ func (f facts) sites() client.Verdict {
 	for _, m := range first(f.status.LedgerMembers, func(m client.LedgerMember) bool { return m.OutSeconds > timing.UnsavedAlarm.Seconds() }) {
 		d.raise(client.Warning, "A ledger member is out of service", memberOut, "%s %s, and has not served for %s.", m.Name, m.Problem, span(m.OutSeconds))
 	}
-	if d.Level == client.Fine {
+	if d.Level == client.Fine && f.uncompared > 0 {
+		d.Headline = "The sites are comparing checksums"
+		d.say("Every store answers, but nothing shows yet that both sites have the same bytes under %s. Take no disk away until it does.", count(f.uncompared, "name"))
+	} else if d.Level == client.Fine {
 		d.say("Every store answers. Each site has every frame, output and file, but for those that have only just been made and are on their way.")
 	}
 	return d.Verdict

@@ -22,6 +22,9 @@ type Auditor struct {
 	compared map[frame.Series]map[Pair]compared
 	due      map[frame.Series]struct{}
 	busy     map[Pair]bool
+	// sure is the frames on which all pairs were found to agree, since the view had so many upheavals. It only saves Doubts work.
+	sure      map[frame.Series]frame.Set
+	upheavals uint64
 }
 
 // A Pair is one of this site's stores, and another store whose bytes it must have.
@@ -30,18 +33,26 @@ type Pair struct{ Ours, Other *cluster.Node }
 type compared struct {
 	boots  [2]uint64
 	frames frame.Set
+	// agreed is those of the frames for which the comparison has ended, and our store lacked nothing.
+	agreed frame.Set
 }
 
 // A Comparison asks whether two stores have the same bytes under some names.
 type Comparison struct {
 	Pair
 	Frames map[frame.Series]frame.Set
-	size   int
+	// Owed is what our store was found to need. The caller fills it in.
+	Owed  []frame.Copy
+	boots [2]uint64
+	size  int
 }
 
 // NewAuditor makes an auditor for the view's site.
 func NewAuditor(view *catalog.View) *Auditor {
-	return &Auditor{view: view, compared: map[frame.Series]map[Pair]compared{}, due: map[frame.Series]struct{}{}, busy: map[Pair]bool{}}
+	return &Auditor{
+		view: view, compared: map[frame.Series]map[Pair]compared{}, due: map[frame.Series]struct{}{},
+		busy: map[Pair]bool{}, sure: map[frame.Series]frame.Set{},
+	}
 }
 
 // Changed says that the view of a series has changed.
@@ -80,19 +91,19 @@ func (a *Auditor) Plan() (comparisons []*Comparison) {
 		conflicts := a.view.Summary(name).Conflicts // a store can gain other bytes under these with no change in its sets
 		for pair, both := range a.shared(name) {
 			ours, other := a.view.Source(pair.Ours), a.view.Source(pair.Other)
-			done := compared{boots: [2]uint64{ours.Boot(), other.Boot()}}
+			done := compared{boots: a.boots(pair)}
 			if before[pair].boots == done.boots {
-				done.frames = before[pair].frames.Intersect(both).Minus(conflicts)
+				done.frames, done.agreed = before[pair].frames.Intersect(both).Minus(conflicts), before[pair].agreed.Intersect(both)
 			}
 			todo, c := both.Minus(done.frames), planned[pair]
-			left = left || !todo.Empty()
+			left = left || !todo.Empty() || !done.agreed.Equal(both)
 			switch {
 			case todo.Empty(), !ours.Up || !other.Up: // a store's return changes every series
 			case a.busy[pair], c != nil && c.size >= comparisonSize:
 				a.due[name] = struct{}{}
 			default:
 				if c == nil {
-					c = &Comparison{Pair: pair, Frames: map[frame.Series]frame.Set{}}
+					c = &Comparison{Pair: pair, Frames: map[frame.Series]frame.Set{}, boots: done.boots}
 					planned[pair], comparisons = c, append(comparisons, c)
 				}
 				c.Frames[name], c.size, done.frames = todo, c.size+todo.Len(), both
@@ -101,12 +112,17 @@ func (a *Auditor) Plan() (comparisons []*Comparison) {
 		}
 		if a.compared[name] = now; !left && !a.mayDiffer(name) {
 			delete(a.compared, name)
+			delete(a.sure, name)
 		}
 	}
 	for pair := range planned {
 		a.busy[pair] = true
 	}
 	return comparisons
+}
+
+func (a *Auditor) boots(pair Pair) [2]uint64 {
+	return [2]uint64{a.view.Source(pair.Ours).Boot(), a.view.Source(pair.Other).Boot()}
 }
 
 // shared is, for each pair, the names of a series that are primary at our store, and that the other has too.
@@ -128,13 +144,50 @@ func (a *Auditor) shared(name frame.Series) map[Pair]frame.Set {
 // Finished reports the end of a comparison. The frames that it left undone are compared again.
 func (a *Auditor) Finished(c *Comparison, undone map[frame.Series]frame.Set) {
 	delete(a.busy, c.Pair)
-	for name, frames := range undone {
-		if a.compared[name] == nil {
-			a.compared[name] = map[Pair]compared{}
-		}
-		done := a.compared[name][c.Pair]
-		a.compared[name][c.Pair], a.due[name] = compared{done.boots, done.frames.Minus(frames)}, struct{}{}
+	owed := map[frame.Series]frame.Set{}
+	for _, copy := range c.Owed {
+		owed[copy.Key.Series()] = owed[copy.Key.Series()].With(copy.Key.N)
 	}
+	for name, frames := range c.Frames {
+		done := a.compared[name][c.Pair]
+		if done.boots != c.boots {
+			continue // the pair has restarted, or shares nothing any more
+		}
+		done.frames, done.agreed = done.frames.Minus(undone[name]), done.agreed.Union(frames.Minus(undone[name])).Minus(owed[name])
+		if a.compared[name][c.Pair] = done; !undone[name].Empty() || !a.mayDiffer(name) {
+			a.due[name] = struct{}{} // to be compared again, or forgotten
+		}
+	}
+}
+
+// Doubts counts the names that both sites have, but perhaps not with the same bytes: those that are known to be
+// conflicts, and the rest. It leaves out what has only just been made, and what the view's Debt can judge, since a store has both contents.
+func (a *Auditor) Doubts() (conflicts, uncompared int) {
+	if upheavals := a.view.Upheavals(); upheavals != a.upheavals {
+		a.upheavals = upheavals
+		clear(a.sure)
+	}
+	for name, pairs := range a.compared {
+		sum := a.view.Summary(name)
+		atBoth := sum.Here.Intersect(sum.There).Minus(sum.Doubled)
+		due := atBoth.Intersect(a.view.Arrived(name))
+		if due.Minus(a.sure[name].Minus(sum.Conflicts)).Empty() {
+			continue
+		}
+		sure := atBoth
+		for pair, both := range a.shared(name) {
+			if done := pairs[pair]; done.boots == a.boots(pair) {
+				both = both.Minus(done.agreed)
+			}
+			if a.view.Source(pair.Ours).Up && a.view.Source(pair.Other).Up {
+				sure = sure.Minus(both)
+			}
+		}
+		a.sure[name] = sure
+		doubts := due.Minus(sure)
+		conflicts, uncompared = conflicts+doubts.Intersect(sum.Conflicts).Len(), uncompared+doubts.Minus(sum.Conflicts).Len()
+	}
+	return conflicts, uncompared
 }
 
 // Differences compares two stores' lists of the same frames, each in its order. It returns the frames under which

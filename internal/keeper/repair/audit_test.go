@@ -49,6 +49,33 @@ func TestEachCopyOfALiveStreamIsComparedOnce(t *testing.T) {
 	s.compares(a, "r0 c0 0-1")
 }
 
+func TestANameIsInDoubtUntilItsCopiesAreKnownToAgree(t *testing.T) {
+	s := newStory(t)
+	a := NewAuditor(s.view)
+	doubts := func(wantConflicts, wantUncompared int) {
+		t.Helper()
+		if conflicts, uncompared := a.Doubts(); conflicts != wantConflicts || uncompared != wantUncompared {
+			t.Fatalf("%d conflicts and %d other names are in doubt, want %d and %d", conflicts, uncompared, wantConflicts, wantUncompared)
+		}
+	}
+	s.has("r0", taken, frame.Primary, 0, 1)
+	s.has("c0", taken, frame.Primary, 0, 1)
+	s.view.Miss(s.now, s.source("c1")) // so the frames are no longer on their way
+	c := s.compares(a, "r0 c0 0-1")[0]
+	doubts(0, 2)
+	s.view.RecordConflicts(taken, frame.SetOf(1), s.now)
+	c.Owed = []frame.Copy{{Key: taken.At(1)}}
+	a.Finished(c, nil)
+	doubts(1, 0)
+
+	// One content has been destroyed, so nothing more can be owed.
+	a.Finished(s.compares(a, "r0 c0 1")[0], nil)
+	doubts(0, 0)
+
+	s.view.Hear(s.now, s.source("c0"), inventory.Update{Boot: 2, Entries: []inventory.Entry{{Series: taken, Holding: *s.view.Holders(taken)[0].Holding}}})
+	doubts(1, 1)
+}
+
 func TestASilentStoreHoldsUpOnlyItsOwnComparisons(t *testing.T) {
 	s := newStory(t)
 	a := NewAuditor(s.view)
