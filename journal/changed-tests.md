@@ -151,3 +151,7 @@ were given. It takes `replaced_in` from the keeper, but demands that output at b
 So it would still object to such a mark, and no act has that case. Its own test had no case for an inherited mark, and now has one. `test_a_task_with_inputs_and_files` gained a demand, for the warning of lost frames.
 
 **`test_a_task_with_inputs_and_files`, bug 209.** A pass with groups now counts its lost frames, so its listing gives the warning that a plain pass's does. The test demands that warning as well as the old one.
+
+## The independent check's probes, after bug 102
+
+The fix renamed the call `digest` to `digests`, and the probes `roles` and `garbage` still asked for the old name, which got 404. They now make the same demands of `digests`.

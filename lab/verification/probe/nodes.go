@@ -37,7 +37,7 @@ var (
 		{"backups", stores, keepers},
 		{"stat", stores, keepers},
 		{"list", stores, []string{"keeper", "store"}},
-		{"digest", stores, keepers},
+		{"digests", stores, keepers},
 		{"decide", stores, keepers},
 		{"drop", stores, keepers},
 		{"offer", stores, keepers},
