@@ -15,3 +15,8 @@ the three will do. The format is read from the start of those files, where no us
 **Cost.** The disk format is now 3. A format 2 directory is refused untouched, so an upgrade refills each store by repair. Converting in place was
 considered and not tried: it must either trust the old trailers or rewrite every one. A disk that loses all three files stays out of service.
 Each envelope costs one block of SHA-256, and each Open three more syncs.
+
+**Review.** An independent review played the upgrade from the last build with format 2, twice, on a cluster that was taking frames. Every frame, result, output and loss record survived, and so did a run in its grace.
+But in the usual order each store was emptied on the word of the old keepers, which have bug 106. docs/versions.md now has the keepers first, which was the second play, and the buffers between runs.
+A third play followed the final steps, under which new keepers say that the sites are comparing checksums for as long as a store is old. It lost nothing either.
+The review also searched the ledger's code for another scan among users' bytes, and found none.

@@ -11,3 +11,5 @@ because of the fix of bug 105: a read is repeated first, and a copy that later v
 **Test.** `TestEveryErrorButAShortageCountsAgainstACopy` failed before the fix.
 
 **Cost.** None that we know of.
+
+**Review.** An independent review read each place where a read's error is judged, and found none that now costs a sound copy: the probe and the later trials stand behind each. It played nothing new.

@@ -19,3 +19,5 @@ The C++ and Python senders take a whole frame from memory, and send its length a
 
 **The fix made a new bug.** An independent review had two writers fill temporary files while `--follow` waited for its buffer. The kernel's queue of events overflowed, and the command
 ended. The queue is now emptied all the time, and `TestAFollowerOutlastsBusyWriters` failed before that.
+
+The pipe whose writer dies is shown by lab/known/frames/pipe_of_a_dead_writer_is_a_frame.py.

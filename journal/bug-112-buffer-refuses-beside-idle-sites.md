@@ -17,3 +17,6 @@ The independent check no longer excuses these refusals.
 **Cost.** With a full disk and no site, a refusal takes four seconds, where it came at once. An upload of unknown size is also kept in memory while the disk has less room than the buffer's capacity.
 
 **Left.** If the disk fails or fills after more than 2 MiB of a frame of known size has been read, that frame gets 500 and must be sent again. Relaying it would need a second copy of every frame in memory.
+
+**Review.** An independent review restarted a buffer with nothing mounted. It wrote nothing there, relayed a 50 MB frame, and told a repeat from other bytes. A full disk relayed 50 MB frames, also with a site dark.
+What is left is shown by lab/known/frames/large_frame_is_not_relayed_from_a_failing_disk.py.

@@ -12,3 +12,5 @@ message is the same. So nothing that Butterfly has can tell the two apart. We co
 - A second statement of the location, such as each site's networks in the cluster file, would catch a single slip. That is a new key which every site must fill in, and it was not built.
 
 The procedure for adding a store now asks for its location to be checked. That is no fix.
+
+An independent review found no way to tell the two stores apart either. It read every cluster file that the tests and `up` write, and none starts a member that is now refused.

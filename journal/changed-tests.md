@@ -120,6 +120,7 @@ Bug 110: the first `send` of lab/e2e/commands_test.go, whose pipe ends with a fr
 A second reader found that all three demand what they did.
 
 Bug 103: `TestACopyIsReadWithItsOriginOrWithout`, which came with that fix, demanded seven items of a copy with an origin. That was the fault, so it now demands six, and the same round trip.
+A second reader found these three as strict as before. The refusal without the flag, and the file that is written in place, each have a test of their own.
 
 ## A worker that lacks the program may yet vote (bug 214)
 
@@ -139,7 +140,9 @@ The row "the only one with the program" of `TestWhenAVoteIsFirm` demanded that o
 
 - `TestKeepersThatCannotReachEachOtherDifferByThreeSecondsAtMost` allowed a keeper to be three seconds behind. As `TestKeepersThatCannotReachEachOtherWithdrawNothing` it has the same faults and seed, and allows nothing.
 **Bug 112.** The independent check's `6-refusals` excused every refusal by a buffer whose own disk was full. It now excuses one only while both sites are out of reach,
-which is stricter. Its own test has a new case for that.
+which is stricter. Its own test has a new case for that. A second reader agrees: every refusal that failed the check before still does. The edits to the tests of
+internal/disk and of custody for bugs 101, 111 and 112 change only names and arguments.
+
 ## A failure or a replacement that lacks an input (bug 205)
 
 The judges of the simulation (`lacksASurvivor`) and of the independent check (`taskMissing`) demanded that a result is *not* incomplete if all that is wrong is a failed input which itself
