@@ -114,8 +114,7 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 	states, replaced := map[string]int{}, 0
 	group, getting := errgroup.WithContext(ctx)
 	group.SetLimit(getsAtOnce)
-	rawOf := func(name string) bool { return pass == "" && (stream == "" || name == stream) }
-	err = audit.Rows(getting, g.client, run, rawOf, func(row audit.Row) error {
+	err = audit.Outline(getting, g.client, run, func(row audit.Row) error {
 		if row.Pass != pass || stream != "" && row.Stream != stream {
 			return nil
 		}

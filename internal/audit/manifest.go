@@ -62,20 +62,27 @@ type Row struct {
 // Manifest calls each with a Row for every frame that the run should have, then
 // for every result, as the site that c asks knows them.
 func Manifest(ctx context.Context, c *client.Client, run client.Run, each func(Row) error) error {
-	return Rows(ctx, c, run, func(string) bool { return true }, each)
+	list := func(stream string) ([]client.Frame, error) { return c.Frames(ctx, run.Run, stream) }
+	return allRows(ctx, c, run, list, func(row Row) error {
+		if row.State == client.Saved && row.Size == nil { // the keeper that listed them is behind the one that gave the catalog
+			return fmt.Errorf("the listing is %w: %s is saved, but was not listed; try again", client.ErrIncomplete, row.Name)
+		}
+		return each(row)
+	})
 }
 
-// Rows is Manifest with the frames of only some streams. The others' stores then need not answer.
-func Rows(ctx context.Context, c *client.Client, run client.Run, wanted func(stream string) bool, each func(Row) error) error {
+// Outline is Manifest without the frames' sizes, checksums and times. So a frame that is out of reach does not make it fail.
+func Outline(ctx context.Context, c *client.Client, run client.Run, each func(Row) error) error {
+	return allRows(ctx, c, run, func(string) ([]client.Frame, error) { return nil, nil }, each)
+}
+
+func allRows(ctx context.Context, c *client.Client, run client.Run, list func(stream string) ([]client.Frame, error), each func(Row) error) error {
 	catalog, err := c.Catalog(ctx, run.Run)
 	if err != nil {
 		return err
 	}
 	for _, stream := range catalog.Streams {
-		if !wanted(stream.Stream) {
-			continue
-		}
-		frames, err := c.Frames(ctx, run.Run, stream.Stream)
+		frames, err := list(stream.Stream)
 		if err != nil {
 			return err
 		}
@@ -139,8 +146,6 @@ func frameRows(run uint64, stream client.StreamCatalog, frames []client.Frame, e
 		if len(frames) > 0 && frames[0].Frame == n {
 			f := frames[0]
 			row.Size, row.Checksum, row.Adler32, row.Closed = &f.Size, f.Checksum, f.Adler32, f.Closed
-		} else if row.State == client.Saved { // the keeper that listed them is behind the one that gave the catalog
-			return fmt.Errorf("the listing is %w: %s is saved, but was not listed; try again", client.ErrIncomplete, row.Name)
 		}
 		if err := each(row); err != nil {
 			return err

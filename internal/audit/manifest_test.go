@@ -61,6 +61,16 @@ func TestAManifestDescribesEverySavedFrame(t *testing.T) {
 	}
 }
 
+// `get` goes by the outline, and must fetch the other frames.
+func TestAnOutlineHasAFrameThatCannotBeListed(t *testing.T) {
+	east, rows := healthySite(), 0
+	delete(east.bytes, theFrame)
+	err := Outline(t.Context(), clientOf(t, map[string]*site{"east": east}), client.Run{Run: 1}, func(Row) error { rows++; return nil })
+	if err != nil || rows != 1 {
+		t.Errorf("got %d rows and %v", rows, err)
+	}
+}
+
 func TestAManifestHasEveryResultThatWasCounted(t *testing.T) {
 	c := clientOf(t, map[string]*site{"east": healthySite()})
 	for counted, want := range []error{nil, nil, client.ErrIncomplete} {

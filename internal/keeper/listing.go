@@ -36,7 +36,9 @@ func (k *keeper) stored(name frame.Series) (stored frame.Set) {
 	defer k.mu.Unlock()
 	s := k.view.Summary(name)
 	for _, h := range k.view.Holders(name) {
-		stored = stored.Union(h.Good()).Union(h.Offline)
+		if h.Role == cluster.Store {
+			stored = stored.Union(h.Good()).Union(h.Offline)
+		}
 	}
 	return stored.Minus(s.InBuffer).Union(s.Saved).Minus(s.Lost)
 }
@@ -59,24 +61,37 @@ func (k *keeper) dueInTree(name frame.Series) frame.Set {
 	return due.Minus(k.view.Summary(name).Lost)
 }
 
+// A holding is what one store has of a series.
+type holding struct {
+	store  *cluster.Node
+	frames frame.Set
+}
+
+// holdingsAt is what the stores that answer have of a series, at each of the given sites and in all.
+func (k *keeper) holdingsAt(sites []string, name frame.Series) (bySite map[string][]holding, all frame.Set) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	bySite = map[string][]holding{}
+	for _, h := range k.view.Holders(name) {
+		if slices.Contains(sites, h.Location) && h.Up {
+			bySite[h.Location], all = append(bySite[h.Location], holding{h.Node, h.Good()}), all.Union(h.Good())
+		}
+	}
+	return bySite, all
+}
+
 // eachCopy yields, in order, the served copy of each member of a series that the given sites have. A store is asked
 // only for those that no store of an earlier site has listed. It fails if one that is due is left out.
 func (k *keeper) eachCopy(ctx context.Context, name frame.Series, sites []string, due frame.Set, yield func(frame.Copy) error) error {
-	type holding struct {
-		store  *cluster.Node
-		frames frame.Set
-	}
-	holdings := map[string][]holding{}
+	var holdings map[string][]holding
 	var left frame.Set
-	k.mu.Lock()
-	for _, h := range k.view.Holders(name) {
-		if slices.Contains(sites, h.Location) && h.Up {
-			holdings[h.Location], left = append(holdings[h.Location], holding{h.Node, h.Good()}), left.Union(h.Good())
-		}
-	}
-	k.mu.Unlock()
-	if absent := due.Minus(left); !absent.Empty() {
-		return k.unlisted(name, absent)
+	// A keeper may hear that a frame is saved, or an output committed, a moment before it hears of the copy.
+	err := await(ctx, func() error {
+		holdings, left = k.holdingsAt(sites, name)
+		return k.unlisted(name, due.Minus(left))
+	})
+	if err != nil {
+		return err
 	}
 
 	for !left.Empty() {
@@ -104,8 +119,8 @@ func (k *keeper) eachCopy(ctx context.Context, name frame.Series, sites []string
 			slices.SortFunc(found, func(a, b frame.Range) int { return cmp.Compare(a.From, b.From) })
 			page = page.Minus(frame.Join(found))
 		}
-		if absent := page.Intersect(due.Union(silent)); !absent.Empty() {
-			return k.unlisted(name, absent)
+		if err := k.unlisted(name, page.Intersect(due.Union(silent))); err != nil {
+			return err
 		}
 		slices.SortFunc(copies, frame.Copy.Compare)
 		slices.SortStableFunc(copies, func(a, b frame.Copy) int { return a.Key.Compare(b.Key) })
@@ -118,6 +133,10 @@ func (k *keeper) eachCopy(ctx context.Context, name frame.Series, sites []string
 	return nil
 }
 
+// unlisted is the error of a listing that would leave those frames out, or nil if there are none.
 func (k *keeper) unlisted(name frame.Series, absent frame.Set) error {
+	if absent.Empty() {
+		return nil
+	}
 	return wire.Errorf(http.StatusServiceUnavailable, "the listing would be short: no store that answers has %s, or %d others", k.public(name.At(absent[0].From)), absent.Len()-1)
 }

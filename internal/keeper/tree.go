@@ -142,12 +142,9 @@ func (k *keeper) streamEntries(_ context.Context, t target) ([]entry, error) {
 
 func (k *keeper) copyEntries(ctx context.Context, t target) (entries []entry, err error) {
 	due, sites := k.dueInTree(t.Series()), []string{k.Self.Location, k.Config.OtherSite(k.Self.Location)}
-	err = await(ctx, func() error { // a store hears of a commit a moment after the keeper
-		entries = nil
-		return k.eachCopy(ctx, t.Series(), sites, due, func(c frame.Copy) error {
-			entries = append(entries, k.fileEntry(c))
-			return nil
-		})
+	err = k.eachCopy(ctx, t.Series(), sites, due, func(c frame.Copy) error {
+		entries = append(entries, k.fileEntry(c))
+		return nil
 	})
 	return entries, err
 }

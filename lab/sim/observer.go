@@ -87,6 +87,13 @@ func (p *process) observe() {
 			}
 		}()
 	}
+	if w.ListsFrom > 0 {
+		go func() {
+			for wait := w.ListsFrom; clock.Sleep(p.alive, wait); wait = about(w.Poll) {
+				p.listSaved()
+			}
+		}()
+	}
 	go func() {
 		for cursor := ""; clock.Sleep(p.alive, w.Poll); {
 			_ = p.listResults("?follow=true&after="+url.QueryEscape(cursor), func(s *stream, r client.Result) { // it goes on from the cursor
@@ -123,6 +130,25 @@ func (p *process) readSaved() {
 		if response.StatusCode == http.StatusNotFound {
 			p.world.broken(3, "%s denies %s, which a keeper has confirmed: %s", p.Name, path, body)
 		}
+	}
+}
+
+// listSaved is the check of Setup.ListsFrom.
+func (p *process) listSaved() {
+	s := p.world.streams[0]
+	unlisted := p.shown[s.index].saved
+	status, err := p.ask(http.MethodGet, s.raw().String()+"/frames", nil, func(lines *json.Decoder) error {
+		for lines.More() {
+			var f client.Frame
+			if err := lines.Decode(&f); err != nil {
+				return err
+			}
+			unlisted = unlisted.Minus(frame.Span(f.Frame, f.Frame+1))
+		}
+		return nil
+	})
+	if status != 0 && p.alive.Err() == nil && (err != nil || !unlisted.Empty()) {
+		p.world.broken(3, "%s does not list the frames %v of %s: %v", p.Name, unlisted, s.name, err)
 	}
 }
 

@@ -87,6 +87,8 @@ type Setup struct {
 	ChangesKeepers bool
 	// Reads asks each keeper for the runs that have been opened, and for the newest frame that any keeper has shown as saved. It must not answer 404.
 	Reads bool
+	// ListsFrom, if set, is when each keeper begins to be asked for a stream's frames. It must list all that it has shown as saved.
+	ListsFrom time.Duration
 	// AgreeAt, if set, is a moment at which the first site's keepers must call the same frames saved.
 	AgreeAt time.Duration
 	// Rival measures refusals against a plain sender's, and allows a few late ones. See rival.go.

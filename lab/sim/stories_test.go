@@ -235,6 +235,33 @@ func TestAKeeperThatIsBehindDeniesNoSavedFrame(t *testing.T) {
 	}
 }
 
+// A listing used to fail whenever a keeper had heard that a frame was saved, but not yet where it was.
+func TestALiveRunCanAlwaysBeListed(t *testing.T) {
+	t.Parallel()
+	for name, trouble := range map[string]func(*Setup){
+		"calm": func(*Setup) {},
+		"the sites are apart": func(s *Setup) {
+			s.Faults = []Fault{{At: 5 * time.Second, For: 30 * time.Second, Kind: Cut, Location: Sites[1], Other: Sites[0]}}
+		},
+		"a buffer's disk has failed with frames on it": func(s *Setup) {
+			s.ListsFrom = 25 * time.Second
+			s.Faults = []Fault{
+				{At: 5 * time.Second, For: 8 * time.Second, Kind: Kill, Role: cluster.Store},
+				{At: 10 * time.Second, For: 25 * time.Second, Kind: FailDisk, Role: cluster.Buffer},
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			setup := Halcyon(2.5, 30*time.Second).Part(10)
+			setup.Buffers, setup.Streams, setup.Stores, setup.Keepers, setup.Settle = 1, 1, 2, 2, 10*time.Minute
+			setup.Poll, setup.ListsFrom = 200*time.Millisecond, 10*time.Second
+			trouble(&setup)
+			measure(t, setup)
+		})
+	}
+}
+
 // Once a keeper had given its peer up, it used to go by a store's last word, however old that was.
 func TestKeepersThatCannotReachEachOtherWithdrawNothing(t *testing.T) {
 	t.Parallel()
