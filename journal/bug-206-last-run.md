@@ -13,3 +13,5 @@ its Sequence contradicts the ledger, or it has frames but no opening while the o
 **Cost.** `last:` needs the ledger's majority, and the run after one that was opened without the ledger must name it by number. A run's record has a new field, `Unconfirmed`.
 
 **What was not enough.** The Sequence alone: two sites that are apart give out the same ones, and the site that opened more runs would win, though the other may have opened the last.
+
+**An independent review** asked for the run before while a store, a buffer, Corbel or the readout was away, and was answered each time. It read that a restore of the ledger keeps the order of the passes.

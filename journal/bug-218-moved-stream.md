@@ -9,3 +9,5 @@
 **Test.** `TestAFrameInTheSilentBufferThatAStreamHasLeftIsNotDenied` in lab/e2e, with one run of each kind.
 
 **Cost.** While such a buffer is silent, a frame of an unsettled run that was really never sent is answered 503, and not 404. Take a buffer that will not return out of the cluster file.
+
+**An independent review** asked for frames that were never sent. With a store, another stream's buffer or Corbel away, they were still denied with 404. With the readout away, that held for a settled run, and an open one's got 503.

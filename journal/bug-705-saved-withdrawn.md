@@ -14,3 +14,6 @@ The simulation's test allowed three seconds for that. Without the allowance it f
 **What remains, and was not attempted.** The keeper can still be behind if the only store with the record fails just then, or if its peer has just started and shows what only another location has recorded.
 And if a site is destroyed while a buffer is silent, that buffer's last few saved frames read `unknown` until it returns. Every machine that knew of them is then gone or silent, so no keeper can find out.
 To prevent that, a site would have to wait for a third location's record before it shows `saved`, and so could call nothing saved while the other site is dark.
+
+**An independent review** read the fix, and found no way for the stores' answers to show a frame that is not saved. It reproduced the case that remains:
+lab/known/frames/saved_reads_unknown.py has a destroyed site and a silent buffer, and is expected to fail.

@@ -132,13 +132,16 @@ The row "the only one with the program" of `TestWhenAVoteIsFirm` demanded that o
   `test_no_listing_of_results_passes_for_whole_without_the_ledger`, demands an error from those two and five more, and that frames are still listed.
 - `TestAGraceEndsByItselfAndRunsOnlyWithTheLedger` reads the grace with `RunWithoutPasses` while the ledger is down, since `Run` now fails then. It demands the same.
 
+A second reader found the first two stricter, and the third as strict. Nothing now demands a manifest without the ledger: that is the fix's cost.
+
 ## Bug 208
 
-- The made-up site of internal/audit's tests called its frame saved, and listed none. It now lists that frame. No test's demand has changed.
+- The made-up site of internal/audit's tests called its frame saved, and listed none. It now lists that frame. No test's demand has changed. A second reader agrees.
 
 ## Bug 705
 
-- `TestKeepersThatCannotReachEachOtherDifferByThreeSecondsAtMost` allowed a keeper to be three seconds behind. As `TestKeepersThatCannotReachEachOtherWithdrawNothing` it has the same faults and seed, and allows nothing.
+- `TestKeepersThatCannotReachEachOtherDifferByThreeSecondsAtMost` allowed a keeper to be three seconds behind. As `TestKeepersThatCannotReachEachOtherWithdrawNothing` it has the same faults and seed, and allows nothing. A second reader found it stricter.
+
 **Bug 112.** The independent check's `6-refusals` excused every refusal by a buffer whose own disk was full. It now excuses one only while both sites are out of reach,
 which is stricter. Its own test has a new case for that. A second reader agrees: every refusal that failed the check before still does. The edits to the tests of
 internal/disk and of custody for bugs 101, 111 and 112 change only names and arguments.
