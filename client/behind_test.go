@@ -102,3 +102,35 @@ func TestAFollowerOutwaitsAnOutageOfTheLedger(t *testing.T) {
 		t.Errorf("got %d results and %v", got, err)
 	}
 }
+
+// The other site would not hear of it, so that the prompt pass would begin late there, or never be complete.
+func TestARunIsOpenedAndEndedAtASiteThatIsConnected(t *testing.T) {
+	ctx := t.Context()
+	for change, do := range map[string]func(*Client) error{
+		"start":  func(c *Client) error { return c.StartRun(ctx, 1, RunSpec{}) },
+		"end":    func(c *Client) error { return c.EndRun(ctx, 1, 1) },
+		"reopen": func(c *Client) error { return c.ReopenRun(ctx, 1) },
+	} {
+		for _, s := range []struct{ chosen, cut, want string }{{"", "far", "near"}, {"", "near", "far"}, {"", "far near", "far"}, {"far", "far", "far"}} {
+			took := make(chan string, 2)
+			site := func(name string) http.HandlerFunc {
+				return func(w http.ResponseWriter, r *http.Request) {
+					if strings.Contains(s.cut, name) && r.URL.Query().Get("connected") == "true" {
+						w.WriteHeader(http.StatusServiceUnavailable)
+						return
+					}
+					took <- name
+					knowing(1)(w, r)
+				}
+			}
+			c, err := New(twoSites(t, site("near"), site("far")).conn, s.chosen)
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(c.Close)
+			if err := do(c); err != nil || len(took) != 1 || <-took != s.want {
+				t.Errorf("%s, with %q chosen and %s cut off, should go to %s alone (error: %v)", change, s.chosen, s.cut, s.want, err)
+			}
+		}
+	}
+}

@@ -64,6 +64,7 @@ type Client struct {
 	keepers []*keeper // in order of preference
 	stall   time.Duration
 	oneSite bool // see At
+	anySite bool // no site is preferred
 }
 
 const (
@@ -77,7 +78,7 @@ const (
 	stallTimeout = 12 * time.Second
 )
 
-// New makes a client that prefers the given site; if that is empty, the first by name.
+// New makes a client that prefers the given site; if that is empty, the first by name, unless it is cut off.
 func New(conn Connection, site string) (*Client, error) {
 	pem, err := os.ReadFile(conn.CA)
 	if err != nil {
@@ -87,7 +88,7 @@ func New(conn Connection, site string) (*Client, error) {
 	if !roots.AppendCertsFromPEM(pem) {
 		return nil, fmt.Errorf("the cluster's CA: no certificate in %s", conn.CA)
 	}
-	c := &Client{Patience: DefaultPatience, conn: conn, stall: stallTimeout}
+	c := &Client{Patience: DefaultPatience, conn: conn, stall: stallTimeout, anySite: site == ""}
 	// With its own TLS configuration a Transport speaks HTTP/1.1, which moves
 	// large bodies for much less CPU than HTTP/2.
 	c.http = &http.Client{Transport: &http.Transport{

@@ -55,12 +55,26 @@ func (c *Client) Catalog(ctx context.Context, run uint64) (Catalog, error) {
 	return get[Catalog](ctx, c, runPath(run)+"/catalog")
 }
 
+// changeRun is call for a request that even a site which is cut off would take, though the other would not hear of it.
+// Unless a site was chosen, each keeper is first asked to take it only if it is connected.
+func (c *Client) changeRun(ctx context.Context, method, path string, in, out any) error {
+	if c.anySite {
+		once := *c
+		once.Patience = 0
+		err := once.call(ctx, method, path+"?connected=true", in, out)
+		if !errors.Is(err, ErrUnreachable) && StatusOf(err) != http.StatusNotFound {
+			return err
+		}
+	}
+	return c.call(ctx, method, path, in, out)
+}
+
 // StartRun opens a run, and fixes its prompt pass's program and parameters. It is a 409 if that
 // pass has begun otherwise. It succeeds without the ledger too, but the pass is then Waiting, and
 // stalls with a Conflict if it turns out to have begun otherwise. At a site that is cut off it may be ErrUnheard.
 func (c *Client) StartRun(ctx context.Context, run uint64, spec RunSpec) error {
 	var opened Run
-	if err := c.call(ctx, http.MethodPut, runPath(run), spec, &opened); err != nil || !opened.Unheard {
+	if err := c.changeRun(ctx, http.MethodPut, runPath(run), spec, &opened); err != nil || !opened.Unheard {
 		return err
 	}
 	return ErrUnheard
@@ -89,12 +103,12 @@ type RunEnd struct {
 
 // EndRunWith ends a run, or corrects its length. Losses beyond the new end are withdrawn.
 func (c *Client) EndRunWith(ctx context.Context, run uint64, end RunEnd) error {
-	return c.call(ctx, http.MethodPost, runPath(run)+"/end", end, nil)
+	return c.changeRun(ctx, http.MethodPost, runPath(run)+"/end", end, nil)
 }
 
 // ReopenRun withdraws the end of a run.
 func (c *Client) ReopenRun(ctx context.Context, run uint64) error {
-	return c.call(ctx, http.MethodPost, runPath(run)+"/reopen", nil, nil)
+	return c.changeRun(ctx, http.MethodPost, runPath(run)+"/reopen", nil, nil)
 }
 
 // Bundles lists the bundles of a settled run.

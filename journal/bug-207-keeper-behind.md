@@ -20,3 +20,8 @@ The first version let any answer of a cut-off keeper outweigh a confirmed 404, s
 A catalog is confirmed only for a reader that sends `Cache-Control: no-cache`, as both clients do. Others get the header once the keeper has noticed the cut, within about five seconds.
 While the ledger has no majority, `results`, `export`, `verify`, `where` and `pass show` exit 3 after their patience, and `wait` waits, even for a pass that was complete.
 A site that hears neither the other site nor any buffer counts as cut off.
+
+**An independent review** played 18 commands and polled seven requests on a live run: in calm, with a store down, with a buffer down, with Corbel cut off and with the readout cut off. The connected site's answers held.
+It found that `run start` and `run end` without `--site` went to Corbel though that was cut off. They exited 0, Ridgeway never heard of them, and `wait` did not end.
+Both clients now first offer such a change with `?connected=true`, which a keeper refuses unless two locations answer. Only if none takes it does any keeper do.
+`TestARunIsOpenedAndEndedAtASiteThatIsConnected` and a Python test show it. It costs one more round of the keepers when none is connected. A site that was chosen still takes the change.

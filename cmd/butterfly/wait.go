@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,7 @@ incomplete result that has not been redone, exit 3.`,
 		}
 		pass, err := s.waitFor(ctx, run, *name)
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) && err != nil {
-			return cli.Exit(exitUnfinished, fmt.Errorf("pass %s is not complete after %s: %s", *name, *timeout, pass.Incomplete))
+			return cli.Exit(exitUnfinished, fmt.Errorf("pass %s is not complete after %s: %s", *name, *timeout, cmp.Or(pass.Incomplete, "no keeper has given an answer that could be confirmed")))
 		}
 		if err == nil {
 			err = s.client.Whole(ctx, pass)

@@ -142,9 +142,12 @@ func (k *keeper) spreadRun(ctx context.Context, run uint64, record inventory.Run
 
 // refreshed guards a request that changes a run's record. It first reads the record from two locations, if
 // they answer. So it builds on a change that another keeper has just acknowledged, and this one has not yet heard of.
+// With `connected` it refuses if they do not answer.
 func (k *keeper) refreshed(answer handler) handler {
 	return func(w http.ResponseWriter, r *http.Request, t target) error {
-		k.readRun(r.Context(), t.Run)
+		if k.readRun(r.Context(), t.Run) < 2 && r.URL.Query().Get("connected") == "true" {
+			return wire.Errorf(http.StatusServiceUnavailable, "the other site might not hear of it from this keeper: %v", errCutOff)
+		}
 		if err := k.refuseDeleted(r, t); err != nil {
 			return err
 		}

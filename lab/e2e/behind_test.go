@@ -137,6 +137,10 @@ func TestNoCommandTakesAKeeperThatIsBehindForTheCluster(t *testing.T) {
 	if !bytes.Equal(must(os.ReadFile(filepath.Join(o.dir, "run.csv"))), manifest) {
 		t.Error("a site that is cut off had the manifest replaced")
 	}
+	if status, answer := o.ask(http.MethodPost, o.Info().Sites[local.Corbel][0]+"/v1/runs/1/reopen?connected=true", nil); status != http.StatusServiceUnavailable {
+		t.Errorf("a site that is cut off answered %d to a change that was meant for a connected one: %s", status, answer)
+	}
+	o.expect(0, "run start 2") // there is no better site
 }
 
 // A follower would otherwise stay with it for as long as the cut lasts, while the other site commits.

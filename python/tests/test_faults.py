@@ -1,5 +1,6 @@
 """Nodes fail, and answers are damaged on their way. Each test but the last leaves the cluster as it found it."""
 
+import io
 import itertools
 import warnings
 from concurrent.futures import ThreadPoolExecutor
@@ -94,6 +95,21 @@ def test_a_site_that_may_be_behind_does_not_answer_for_both(cluster, monkeypatch
     for listing in (lambda: client.frames(1, "s000"), lambda: client.bundles(1), lambda: fs.glob("runs/*"), lambda: fs.glob(FRAMES)):
         with pytest.raises(butterfly.BehindError), warnings.catch_warnings(action="ignore"):
             listing()
+
+
+def test_a_run_is_ended_at_a_site_that_is_connected(cluster, client, monkeypatch):
+    corbel, urlopen, asked = tuple(cluster.info["sites"]["corbel"]), urllib3.PoolManager.urlopen, []
+    frames = client.run(1).frames
+
+    def cut_corbel_off(pool, method, url, **options):
+        asked.append(url)
+        if url.startswith(corbel) and "connected=true" in url:
+            return urllib3.HTTPResponse(io.BytesIO(b"it is cut off"), status=503, preload_content=False)
+        return urlopen(pool, method, url, **options)
+
+    monkeypatch.setattr(urllib3.PoolManager, "urlopen", cut_corbel_off)
+    cluster.client().end_run(1, frames)
+    assert not asked[-1].startswith(corbel)
 
 
 def test_answers_that_break_off_are_resumed(client, monkeypatch):

@@ -28,6 +28,7 @@ components:
     frame: {name: frame, in: path, required: true, schema: {$ref: "#/components/schemas/FrameNumber"}, example: 0}
     local: {name: local, in: query, schema: {type: boolean}, description: "Serve this site's own copy, or answer 404"}
     passes: {name: passes, in: query, schema: {type: boolean, default: true}, description: "If false the passes are left out, and the answer does not need the ledger"}
+    connected: {name: connected, in: query, schema: {type: boolean}, description: "Change nothing, and answer 503, if this keeper is cut off from the other locations"}
     range: {name: Range, in: header, schema: {type: string}, example: bytes=0-3, description: One byte range or several}
 
   headers:
@@ -460,6 +461,7 @@ paths:
       operationId: startRun
       summary: Open a run, and fix its prompt pass. The answer is 202 if the ledger could not confirm that pass
       security: &control [{token: [control]}]
+      parameters: &connected [{$ref: "#/components/parameters/connected"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RunSpec"}}}}
       responses: {<<: *ofRunChange, "201": {$ref: "#/components/responses/Run"}, "202": {$ref: "#/components/responses/Run"}}
     delete:
@@ -486,12 +488,13 @@ paths:
       operationId: endRun
       summary: Say how many frames every stream should have
       security: *control
+      parameters: *connected
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RunEnd"}}}}
       responses: *ofRunChange
 
   /v1/runs/{run}/reopen:
     parameters: *run
-    post: {operationId: reopenRun, summary: Withdraw a run's end, security: *control, responses: *ofRunChange}
+    post: {operationId: reopenRun, summary: Withdraw a run's end, security: *control, parameters: *connected, responses: *ofRunChange}
 
   /v1/runs/{run}/undelete:
     parameters: *run

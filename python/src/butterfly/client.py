@@ -4,7 +4,7 @@ import hashlib
 import os
 import re
 import warnings
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import TYPE_CHECKING, Literal, TypeVar, Unpack
 from urllib.parse import urlencode
@@ -90,13 +90,23 @@ class Client:
     def _call(
         self, method: str, path: str, answer_type: type[T], body: Mapping[str, object] | None = None, *, even_behind: bool = False
     ) -> T:
+        return msgspec.json.decode(self._connection.ask(self._attempt(method, path, body, even_behind)), type=answer_type)
+
+    def _attempt(self, method: str, path: str, body: Mapping[str, object] | None, even_behind: bool = False) -> Callable[[str], bytes]:
         encoded = None if body is None else msgspec.json.encode({key: value for key, value in body.items() if value is not None})
         headers = {"Content-Type": "application/json", "Accept-Encoding": "gzip"}
 
         def read(keeper: str) -> bytes:
             return b"".join(chunks(self._connection.request(method, f"{keeper}/v1/{path}", encoded, headers, even_behind=even_behind)))
 
-        return msgspec.json.decode(self._connection.ask(read), type=answer_type)
+        return read
+
+    def _change_run(self, method: str, path: str, body: Mapping[str, object]) -> Run:
+        """A site that is cut off would take it, and the other not hear of it. Unless a site was chosen, a connected one comes first."""
+        if self._connection.any_site:
+            with suppress(Transient, NotFoundError):
+                return msgspec.json.decode(self._connection.ask_each_once(self._attempt(method, f"{path}?connected=true", body)), type=Run)
+        return self._call(method, path, Run, body)
 
     # Runs
 
@@ -125,14 +135,14 @@ class Client:
 
     def start_run(self, run: int, period: str = "1s", **prompt: Unpack[PassKeys]) -> Run:
         """Opens a run, and fixes its prompt pass. Raises UnreachableError if a site that is cut off cannot see to that."""
-        opened = self._call("PUT", _run_path(run), Run, {"period": period, **prompt})
+        opened = self._change_run("PUT", _run_path(run), {"period": period, **prompt})
         if opened.unheard:
             raise UnreachableError(f"run {run} is open, but the other site may process it without these keys: open it there too")
         return opened
 
     def end_run(self, run: int, frames: int) -> Run:
         """Says that every stream should have the frames from 0 to `frames` - 1."""
-        return self._call("POST", f"{_run_path(run)}/end", Run, {"frames": frames})
+        return self._change_run("POST", f"{_run_path(run)}/end", {"frames": frames})
 
     def bundles(self, run: int) -> list[Bundle]:
         """The bundles of a settled run. They are gigabytes each, so leave copying them to the tools of docs/archive.md."""

@@ -91,6 +91,7 @@ class Connection:
         if site and site not in keepers:
             raise Error(f"there is no site {site!r}: the cluster has {' and '.join(keepers)}")
         self.patience = patience
+        self.any_site = not site
         self.sites = sorted(keepers, key=lambda name: (name != site, name))
         # Shuffled, so that many readers spread over a site's keepers. The user's seeded generator is left alone.
         self._random = random.SystemRandom()
