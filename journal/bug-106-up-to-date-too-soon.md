@@ -14,3 +14,5 @@ first time is left out: it was first heard of in the last 10 s, its buffer has n
 **A hole in that fix.** An independent review found the sentence said while each site had another content under one name, and the only copy of it. Names cannot show that, so the sentence now also waits until
 the keeper's own auditor has found each pair of copies to agree. `TestTheSitesAreNotUpToDateWhileEachHasAnotherContent` failed before, and `TestANameIsInDoubtUntilItsCopiesAreKnownToAgree` has the rule.
 The cost is that every keeper compares every stream, where each did only its share, and that the sentence comes two or three seconds later after a restart or a repair.
+
+The same review followed operations.md under load, with slow repair. It replaced a store's disks at each site in turn, drained and removed a store, retired a buffer, and then destroyed Ridgeway. Corbel had all 424 frames.

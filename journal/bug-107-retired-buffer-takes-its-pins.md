@@ -10,3 +10,5 @@ The data verdict warns of any saved frame that only one location is known to hav
 **The tests.** `TestABufferIsDrainedOnlyOnceBothSitesHaveItsPins` failed before, on a real cluster. The rules are in `TestABufferWithoutAStreamMustStayForItsPins`, `TestASavedFrameIsAloneWithoutItsPin` and `TestTheSmallestDebtIsSeenAtOnceBesideLiveFrames`.
 
 **The cost.** The data verdict warns while a replaced disk is refilled, and at a keeper that started while the other site was dark. While pins are being delivered it may warn for a second, since a keeper can hear of a release before it hears of the copy.
+
+An independent review retired a buffer under load, with both sites up and slow repair, and then destroyed a site. Nothing was lost.
