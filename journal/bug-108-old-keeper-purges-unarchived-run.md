@@ -9,4 +9,7 @@ The purge is decided from the same state of the ledger on which it is written, s
 
 **The test.** `TestAKeeperWithAnOldFileKnowsOfTheArchive` in lab/e2e.
 
+**Review.** An independent review found that a keeper whose old file named an earlier archive, or one that needed no tape, still checked against that. The list now says which archive each keeper names, and a keeper refuses unless its own is the one that was named last.
+The test has that case. The review also read the list's way through a restore of the ledger, and a dark site's keepers staying on it, and found no fault.
+
 **The cost.** The ledger has a new kind of key, at which a keeper of an earlier version stops. It is written only where an archive is named. A keeper is ready only once the list is right about it, which takes up to a second longer after a change.

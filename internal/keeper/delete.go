@@ -63,13 +63,13 @@ func (k *keeper) deleteRun(w http.ResponseWriter, r *http.Request, t target) err
 // is checked they are the very frames in its bundles, so any other that turns up is kept as a late frame.
 func (k *keeper) deletable(w http.ResponseWriter, r *http.Request, run client.Run, force bool) (frames []inventory.Extent, archive string, err error) {
 	by := fmt.Sprintf("%s from %s", wire.Bearer(r), r.RemoteAddr)
-	switch guardian := k.guardian(k.resultDB.Guardians()); {
+	switch guardian, named := k.guardian(k.resultDB.Guardians()); {
 	case guardian == "":
 		return k.survey(r.Context(), run.Run), "", nil
 	case r.URL.Query().Get("skip_archive_check") == "true":
 		return k.survey(r.Context(), run.Run), "check skipped by " + by, nil
-	case k.Config.Archive == nil:
-		return nil, "", wire.Errorf(http.StatusConflict, "the cluster file of %s names an archive, and that of %s does not: restart every keeper with the same file", guardian, k.Self.Name)
+	case k.ownArchive() != named:
+		return nil, "", wire.Errorf(http.StatusConflict, "the cluster file of %s names an archive %s, and that of %s does not: restart every keeper with the same file", guardian, named, k.Self.Name)
 	case run.Purged:
 		return nil, "", wire.Errorf(http.StatusConflict, "the late frames of run %d are in no bundle: to delete them, skip the archive's check", run.Run)
 	}
@@ -105,7 +105,8 @@ func showingLife(w http.ResponseWriter, work func()) {
 // mayPurge reports whether a deletion is in a grace that may end. That of one which was made without knowing
 // of the archive may not, be it from before the archive was named, or by a keeper with an old cluster file.
 func (k *keeper) mayPurge(d inventory.Deletion, guardians results.Guardians) bool {
-	return d.InGrace && (d.Archive != "" || k.guardian(guardians) == "")
+	guardian, _ := k.guardian(guardians)
+	return d.InGrace && (d.Archive != "" || guardian == "")
 }
 
 func (k *keeper) purge(d *inventory.Deletion, guardians results.Guardians) {
@@ -114,32 +115,45 @@ func (k *keeper) purge(d *inventory.Deletion, guardians results.Guardians) {
 	}
 }
 
-// guardian names one of the cluster's keepers whose cluster file names an archive, or is empty if none does.
-func (k *keeper) guardian(guardians results.Guardians) string {
-	if k.Config.Archive != nil {
-		return k.Self.Name
+// guardian is the cluster's archive, and a keeper whose cluster file names it. Both are empty if there is none.
+// Where the keepers' files differ, the archive that was named last stands.
+func (k *keeper) guardian(guardians results.Guardians) (name, archive string) {
+	if own := k.ownArchive(); own != "" && own != guardians[k.Self.Name].Archive {
+		return k.Self.Name, own // the ledger is about to hear of it
 	}
-	for _, other := range k.Config.Select("", cluster.Keeper) {
-		if other != k.Self && guardians[other.Name] {
-			return other.Name
+	for _, n := range k.Config.Select("", cluster.Keeper) {
+		if g := guardians[n.Name]; g.Since > guardians[name].Since && (n != k.Self || k.Config.Archive != nil) {
+			name, archive = n.Name, g.Archive
 		}
 	}
-	return ""
+	return name, archive
 }
 
-// declareArchive keeps the ledger told of whether this keeper's cluster file names an archive.
+// ownArchive is what this keeper's cluster file demands of a run before it is deleted, or is empty.
+func (k *keeper) ownArchive() string {
+	switch a := k.Config.Archive; {
+	case a == nil:
+		return ""
+	case a.DiskOnly:
+		return "on disk at " + a.URL
+	default:
+		return "on tape at " + a.URL
+	}
+}
+
+// declareArchive keeps the ledger told of the archive that this keeper's cluster file names.
 func (k *keeper) declareArchive(ctx context.Context) {
 	for clock.Sleep(ctx, choreEvery) {
 		if k.resultDB.Problem() == nil && !k.archiveDeclared() {
 			attempt, cancel := context.WithTimeout(ctx, deletionWait)
-			_ = k.resultDB.SetGuardian(attempt, k.Config.Archive != nil) // a failure is tried again
+			_ = k.resultDB.SetGuardian(attempt, k.ownArchive()) // a failure is tried again
 			cancel()
 		}
 	}
 }
 
 func (k *keeper) archiveDeclared() bool {
-	return k.resultDB.Guardians()[k.Self.Name] == (k.Config.Archive != nil)
+	return k.resultDB.Guardians()[k.Self.Name].Archive == k.ownArchive()
 }
 
 // started is what an operator waits for after a restart, so by then the other keepers must be bound by this one's archive.

@@ -52,6 +52,17 @@ func TestAKeeperWithAnOldFileKnowsOfTheArchive(t *testing.T) {
 
 	restartRidgeway(nil)
 	u.eventually(0, "run delete 7 --site corbel")
+	u.expect(0, "run undelete 7 --site corbel")
+
+	// Corbel's file names an archive that Ridgeway's has since replaced with a stricter one.
+	u.Config.Archive = &cluster.Archive{URL: "https://127.0.0.1:1/raw", DiskOnly: true}
+	must(0, os.WriteFile(u.ConfigPath(), must(yaml.Marshal(u.Config)), 0o600))
+	u.each(local.Corbel, cluster.Keeper, u.StopNode)
+	u.each(local.Corbel, cluster.Keeper, u.StartNode)
+	u.eventually(exitRefused, "run delete 7 --site ridgeway", "names an archive on disk")
+	restartRidgeway(&cluster.Archive{URL: "https://127.0.0.1:1/raw"})
+	u.eventually(exitRefused, "run delete 7 --site corbel", "names an archive on tape")
+	u.eventually(exitRefused, "run delete 7 --site ridgeway", "is not safe in the archive")
 }
 
 // The end is made longer, and then shorter than it first was. Only the newest says how long the run is.

@@ -202,9 +202,9 @@ func (db *DB) ChangeDeletion(ctx context.Context, run uint64, step func(*invento
 	return err
 }
 
-// SetGuardian has the ledger say whether this keeper's cluster file names an archive.
-func (db *DB) SetGuardian(ctx context.Context, is bool) error {
-	_, err := db.change(ctx, func() (*results.Txn, error) { return db.core.SetGuardian(is), nil })
+// SetGuardian has the ledger say which archive this keeper's cluster file names, if any.
+func (db *DB) SetGuardian(ctx context.Context, archive string) error {
+	_, err := db.change(ctx, func() (*results.Txn, error) { return db.core.SetGuardian(archive), nil })
 	return err
 }
 

@@ -17,18 +17,24 @@ type StoredDeletion struct {
 func (c *Core) Deletions() map[uint64]StoredDeletion { return maps.Clone(c.deletions) }
 
 // Guardians are the keepers whose cluster file names an archive. The ledger lists them, so that a keeper
-// with an older file knows that there is one.
-type Guardians map[string]bool
+// with an older file knows that there is one, or that it is another by now.
+type Guardians map[string]Guardian
+
+// A Guardian is the archive that one keeper's file names, and the revision at which that keeper first said so.
+type Guardian struct {
+	Archive string
+	Since   int64
+}
 
 // Guardians is the ledger's list.
 func (c *Core) Guardians() Guardians { return maps.Clone(c.guardians) }
 
-// SetGuardian returns the transaction that puts this keeper on the list or takes it off, or nil if the list is right.
-func (c *Core) SetGuardian(is bool) *Txn {
-	if c.guardians[c.keeper] == is {
+// SetGuardian returns the transaction that puts this keeper on the list, or with no archive takes it off. It is nil if the list is right.
+func (c *Core) SetGuardian(archive string) *Txn {
+	if c.guardians[c.keeper].Archive == archive {
 		return nil
 	}
-	return c.guarded(Txn{Then: []Op{{Key: nodeKey(kindGuardian, c.keeper), Delete: !is}}})
+	return c.guarded(Txn{Then: []Op{{Key: nodeKey(kindGuardian, c.keeper), Value: []byte(archive), Delete: archive == ""}}})
 }
 
 // EmptyWrite returns a transaction that changes nothing, and so only shows that the ledger has a majority.
