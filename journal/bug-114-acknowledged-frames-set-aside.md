@@ -12,6 +12,9 @@ We reasoned about two simpler rules. To answer nothing until a keeper is heard w
 
 **Tests.** `TestFramesTakenOnADiskFromBeforeAWipeAreKept`, and `TestOnlyTodaysFramesAreCarriedOver`.
 
+**Review.** An independent review found that a disk which opened too slowly for the buffer's start had no list, so the frames of its first two seconds were still set aside. The list is now made before the first frame is written.
+`TestFramesOnAnOldDiskThatOpenedLateAreCarriedOver` shows it. A crash at each step of the move, and a run that has an old run's number, were read and held.
+
 **Cost.** Two small synced writes at each start of a buffer. While a directory is set aside, the buffer opens it once at each start.
 
 **Still open.** All of these need a wipe that kept the cluster's name.

@@ -183,7 +183,7 @@ func (b *buffer) keep(ctx context.Context, u *upload, earlier []frame.Copy) (sum
 // write puts a frame on the disk, and copies what it reads to head.
 func (b *buffer) write(ctx context.Context, u *upload, head io.Writer, earlier []frame.Copy) (sum frame.Sum, err error) {
 	defer b.turns.take(ctx, u.size)()
-	writer, err := b.storage.Disk.Create(u.key, u.size)
+	writer, err := b.storage.Create(u.key, u.size)
 	if err != nil {
 		return sum, err
 	}

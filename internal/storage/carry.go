@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -28,6 +30,9 @@ type seriesFrames struct {
 
 // A heritage is a buffer's frames that are surely of its disk's incarnation, as the value of earlierNote.
 type heritage struct {
+	known atomic.Bool // earlier has been set
+
+	mu      sync.Mutex
 	earlier []byte // those that it had when it started, or when a keeper last vouched for it
 	next    []byte // those that it had a moment ago, which the next keeper to vouch will cover
 	vouched bool   // since the start
@@ -45,11 +50,22 @@ func (h *Host) listFrames() []byte {
 	return assert.Must(cbor.Marshal(list))
 }
 
+// Create begins a buffer's new frame. A disk may have entered service only a moment ago, so it first sees to it that the earlier frames are listed.
+func (h *Host) Create(key frame.Key, size int64) (*disk.ArrayWriter, error) {
+	w, err := h.Disk.Create(key, size)
+	if err == nil && !h.heritage.known.Load() {
+		_ = h.keepHeritage(false) // a failure is tried again, and is reported as the disk's
+	}
+	return w, err
+}
+
 // keepHeritage brings a buffer's earlierNote up to date. vouched says that a keeper has vouched for the disk since the last call.
 func (h *Host) keepHeritage(vouched bool) error {
 	if h.role != cluster.Buffer || h.Disk.Problem() != nil {
 		return nil
 	}
+	h.heritage.mu.Lock()
+	defer h.heritage.mu.Unlock()
 	var noted []byte
 	for _, v := range h.Disk.Volumes() {
 		if note := v.Note(earlierNote); note != nil {
@@ -66,16 +82,19 @@ func (h *Host) keepHeritage(vouched bool) error {
 		e.earlier, e.vouched = e.next, true
 	}
 	e.next = now
+	e.known.Store(true)
 	switch {
 	case e.vouched && noted != nil:
 		return h.Disk.PutNotes(map[string][]byte{earlierNote: nil})
 	case !e.vouched && noted == nil && h.Incarnation() != inventory.NoIncarnation:
-		return h.noteHeritage()
+		return h.Disk.PutNotes(map[string][]byte{earlierNote: e.earlier})
 	}
 	return nil
 }
 
 func (h *Host) noteHeritage() error {
+	h.heritage.mu.Lock()
+	defer h.heritage.mu.Unlock()
 	if h.heritage.earlier == nil {
 		return nil
 	}

@@ -60,7 +60,7 @@ type Host struct {
 	ballast []byte
 
 	membership membership
-	heritage   heritage // for keepIncarnation alone, once the node serves
+	heritage   heritage
 	openDisk   func(string, disk.Options) (*disk.Disk, error)
 
 	noting sync.Mutex // held from reading the records to publishing them, across the sync
