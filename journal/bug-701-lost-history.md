@@ -3,11 +3,14 @@
 **An output or a pack is taken for its namesake.** Ridgeway went away with the only outputs and backups, the ledger was restored with `--accept-loss`, and Corbel made second outputs.
 When Ridgeway came back, repair saw each name at both sites, and the committed bytes never reached it. A pack whose number is used again is the same case.
 
-A restore that accepts a loss now marks each run's record as `Forked`. The audit that compares frames by checksum then covers that run's outputs and packs, and gives each site both contents. Readers always asked by checksum.
+A restore that accepts a loss now marks each run's record as `Forked`. The audit that compares frames by checksum then covers that run's outputs and packs, and gives each site both contents. Readers ask by checksum.
 `TestSecondOutputsReachTheSiteThatHasTheFirst` shows it for outputs. Packs go the same way, and have no test of their own.
 
 It costs one more key in a run's record. Each keeper that starts compares the marked runs' outputs once, and the outputs that lost are kept at both sites until the run is deleted.
 A run that only silent machines knew of is not marked, and `butterfly verify` is still the check for it.
+
+An independent review found that a task's inputs were asked for by name alone if their checksums could not be looked up in time, and a store then gives the older content.
+Inputs that are known to have two contents are now looked up first, and cannot be fetched without a checksum. `TestAnOutputWithANamesakeIsNotFetchedByNameAlone` shows it.
 
 **Second results after a rollback that nobody sees.** This needs two locations with old ledger disks, while every keeper that saw the lost writes, and every store with their backups, is silent. We found no mend.
 Every machine that answers then has just the bytes that it would have if the lost writes had never been made, and the power had failed while those keepers and stores were down.

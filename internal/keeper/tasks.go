@@ -177,11 +177,9 @@ func (k *keeper) overdue(raw frame.Series, awaited frame.Set) (overdue frame.Set
 }
 
 // Inputs says where a worker finds each input of an attempt, or why it has to do without.
-//
-// A store gives out only an output that the ledger has named the winner, so its checksum is just a second guard.
-// It is left out once ctx has ended: the results of a long span of an old pass may lie in thousands of packs.
 func (s site) Inputs(ctx context.Context, plan task.Plan, lease work.Lease) (inputs []protocol.Input) {
 	var from source
+	var doubled []int
 	for in := range plan.Inputs(lease.Key, lease.Scope) {
 		key := in.Read
 		if from.Series != key.Series() {
@@ -193,20 +191,43 @@ func (s site) Inputs(ctx context.Context, plan task.Plan, lease work.Lease) (inp
 		} else {
 			input.Key, input.Holders = key, from.holders(key.N)
 		}
-		if !in.Missing && key.Pass != "" && ctx.Err() == nil {
-			result, _, _ := s.resultDB.Lookup(ctx, key)
-			input.Sum = result.Sum
+		if from.conflicts.Has(key.N) {
+			doubled = append(doubled, len(inputs))
 		}
 		inputs = append(inputs, input)
 	}
+	addChecksums(ctx, inputs, doubled, s.resultDB.Lookup)
 	return inputs
+}
+
+// addChecksums gives the inputs that are outputs their committed checksums, for as long as ctx lasts: the results of a long span may lie in thousands of packs.
+//
+// A store gives out only an output that a ledger has named the winner, so the checksum is mostly just a second guard. But after a restore with a loss,
+// a name can have two winners. So the inputs at the doubled places go first, and none of them can be fetched without its checksum.
+func addChecksums(ctx context.Context, inputs []protocol.Input, doubled []int, lookUp func(context.Context, frame.Key) (results.Result, bool, error)) {
+	add := func(in *protocol.Input) (lacking bool) {
+		lacks := func() bool { return in.Key.Pass != "" && in.Sum == frame.Sum{} }
+		if lacks() && ctx.Err() == nil {
+			result, _, _ := lookUp(ctx, in.Key)
+			in.Sum = result.Sum
+		}
+		return lacks()
+	}
+	for _, i := range doubled {
+		if add(&inputs[i]) {
+			inputs[i].Holders = nil
+		}
+	}
+	for i := range inputs {
+		add(&inputs[i])
+	}
 }
 
 // A source is what the keeper knew of a series of inputs, so that thousands of them need not each take its lock.
 type source struct {
 	frame.Series
-	stores       []catalog.Holder // this site's that are up
-	lost, failed frame.Set
+	stores                  []catalog.Holder // this site's that are up
+	lost, failed, conflicts frame.Set
 }
 
 func (k *keeper) source(name frame.Series) source {
@@ -214,7 +235,8 @@ func (k *keeper) source(name frame.Series) source {
 	_, s.failed = k.resultDB.Done(name)
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	s.lost = k.view.Summary(name).Lost
+	summary := k.view.Summary(name)
+	s.lost, s.conflicts = summary.Lost, summary.Conflicts
 	s.stores = slices.DeleteFunc(slices.Clone(k.view.Holders(name)), func(h catalog.Holder) bool { return h.Location != k.Self.Location || !h.Up })
 	return s
 }
