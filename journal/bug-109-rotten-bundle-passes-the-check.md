@@ -9,5 +9,7 @@ Since more is now read, an answer that stalls for a minute fails the check, whic
 
 **The tests.** `TestWhatIsOnDiskIsReadBack` and `TestAnArchiveThatStallsFailsTheCheck` in internal/bundle.
 
+**Review.** An independent review read the check for rot in a bundle's index or headers, a file that leaves the disk between two questions, and a site with no store. Each is a refusal.
+
 **The cost.** A deletion reads all that the archive has of the run on disk, which takes hours for a full run. The store that reads gets the archive's token.
 A bundle that is only on tape is still taken on the archive's word, since Butterfly may not recall it.

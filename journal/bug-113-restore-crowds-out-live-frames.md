@@ -9,4 +9,6 @@ That holds for any number of commands at once, which a look at the list of runs 
 
 **The tests.** `TestARestoreLeavesTheBuffersToTheDetector` in lab/e2e, and `TestSpareFramesLeaveTheRoomToTheDetector` in internal/buffer/custody.
 
+**Review.** An independent review restored a run with one site dark. Its frames, which take no pins, are then `held` and not `saved`, and its pass completes. It found no way for a spare frame to miss room that was freed.
+
 **The cost.** A restore is slower where buffers are small, and stands still while they are busy. A live run can still lack a thirty-second of a buffer and one frame.

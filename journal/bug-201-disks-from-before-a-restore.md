@@ -15,6 +15,8 @@ We first thought of etcd's cluster token. That must be agreed before etcd starts
 **Tests.** `TestModelWithDisksFromBeforeARestore` and two stories in `guard`, `TestADiskFromBeforeARestoreIsSetAside` on real processes, `TestALedgerThatWasReplacedIsRefused`,
 and `TestALedgerFromBeforeARestoreIsNotTakenUp` in the simulation.
 
+**Review.** An independent review read the guard for a blank member between two foundings, a founder that crashes, a member that is missed in a restore, and a restore that is repeated. It found no fault.
+
 **Cost.** A first start takes one more survey, 0.1 s. An existing ledger goes on as it is. An older build takes the large terms of a newly founded ledger for damage, so its members cannot go back to one.
 
 **Still open.** Two ledgers that were both founded by older builds cannot be told apart by their members.

@@ -13,6 +13,9 @@ We did not take the simpler rule that any rejected frame counts, since one stray
 
 **Tests.** `TestAnOldRunsResultsDoNotPassForTodays` and `TestRejectedFramesShowThatARunsNumberWasUsedAgain`.
 
+**Review.** An independent review found that two runs can often be told apart before any frame: one was opened on empty disks, and the other had been opened and ended. A keeper that knew of both would have refused the opening.
+The keeper at which the two records meet now sets `Reused`, which `TestOpeningARunThatHadEndedShowsThatItsNumberWasUsedAgain` shows. A sound run stalls so only if it was opened twice, once at an emptied site that stayed cut off until its end.
+
 **Cost.** One more key in a run's record. If a detector uses a number again, the older run's passes wait for `pass accept-parameters`.
 
-**Still open.** Until today's first frame has been sent, nothing tells the two runs apart, so `wait` answers for the old one if the old ledger has been restored by then.
+**Still open.** If the old run had not ended, or either was never opened, then until today's first frame nothing tells the two runs apart, so `wait` answers for the old one if the old ledger has been restored by then.

@@ -8,5 +8,7 @@
 
 **The tests.** `TestARestoreTakesTheNewestEnd` and `TestARestoredRunsTasksWaitForTheRestore` in lab/e2e.
 
+**Review.** An independent review restored a run with a grouped pass while one site was dark, and every task had all its inputs. The wait for an input begins only at the end, so the last frames are not overdue.
+
 **The cost.** The bundles of a run whose end was corrected get new names once, so such a run that is not yet deleted must be copied again. Other runs' bundles are unchanged. Between bundles from before this change, the longer end stands.
 A restore that is given only the older bundles cannot know that there are newer ones.

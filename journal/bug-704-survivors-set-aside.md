@@ -10,6 +10,9 @@ That leaves the case in which half the stores of both sites are empty. To wait f
 The survivor of such a disaster and the machine that missed a wipe have the same bytes, and so have all the others, so no rule on the disks can serve both. The data is kept, and [operations](../docs/operations.md) says how to put it back.
 
 **An old run joins today's.** If a whole site missed a wipe that kept the name, its frames fill the gaps of today's run of that number, and its deletion applies.
-Where the two runs have a name in common, the run is found mixed or [reused](bug-215-old-results-pass-for-todays.md), and its passes stall. Under an old deletion, today's frames are kept as late, with an alarm.
-Where they have none, the disks are exactly those of one run whose first frames are at one site, and whose later ones were taken after the other two locations were lost. Those frames must be joined, so we found no mend.
+Where the two runs have a name in common, or both were opened and the old one had ended, the run is found mixed or [reused](bug-215-old-results-pass-for-todays.md), and its passes stall. Under an old deletion, today's frames are kept as late, with an alarm.
+Otherwise the disks are exactly those of one run whose first frames are at one site, and whose later ones were taken after the other two locations were lost. Those frames must be joined, so we found no mend.
 A wipe that changes the cluster's name has neither fault.
+
+**Review.** An independent review added the rule on two openings, and found that the documented way back from a false new cluster could empty a buffer's only copies. It now says to fetch those first.
+The rule on half the stores held, but at a site of two stores it changes nothing.

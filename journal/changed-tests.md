@@ -109,6 +109,8 @@ Eight bugs were then planted in one binary.
 `TestARunThatTwoSitesBeganApartIsOneRun` was later put back unchanged, beside the test that had replaced it.
 
 **`TestOnlyAPositiveAnswerCounts`, bug 109.** Its case "on disk and tape" demanded that a file on disk pass on its remembered checksum, with no bytes to read. `TestWhatIsOnDiskIsReadBack` now has that answer, with sound and with rotten bytes. The case's other point, a path in another form, stays.
+An independent review read this change, and found it as strict. The other tests that were touched for bugs 108, 113, 114, 201, 215, 219, 701 and 704 only follow new signatures, or gain demands.
+
 ## The simulated operator cancels no stuck pass (bugs 501 and 602)
 
 `cureFor` in lab/sim cancelled a pass that had no success and stayed stalled after `accept-failures`, which hid bug 501. It no longer does, so the simulation demands that such a pass ends. This is stricter.

@@ -16,7 +16,7 @@ type RunRecord struct {
 	// Early says that a keeper began the run before it knew of any incarnation, and so could not know
 	// whether the number had been used. So the run's copies are compared even once it has settled.
 	Early bool `cbor:"16,keyasint,omitempty"`
-	// Reused says that the frames which buffers rejected look like another run's under this number. It is never taken back.
+	// Reused says that a second opening, or the frames which buffers rejected, look like another run's under this number. It is never taken back.
 	Reused bool `cbor:"41,keyasint,omitempty"`
 	// Forked says that the ledger was restored with a loss while the run existed. An output or a pack may then have a namesake from before.
 	Forked bool `cbor:"42,keyasint,omitempty"`

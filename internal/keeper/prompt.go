@@ -93,7 +93,7 @@ func (k *keeper) conflict(run uint64, pass string, record inventory.RunRecord) s
 	case record.Mixed:
 		return fmt.Sprintf("the run began on empty disks and has different frames under one name, so any frame or result may be from an older run of this number: see `butterfly gaps %d`", run)
 	case record.Reused:
-		return fmt.Sprintf("new frames were rejected because their names were taken, so its frames and results may be from an older run of this number: see `butterfly gaps %d`", run)
+		return fmt.Sprintf("the run was opened again after its end, or new frames were rejected because their names were taken, so its frames and results may be from an older run of this number: see `butterfly gaps %d`", run)
 	case pass != frame.Prompt || record.Opened == 0:
 		return ""
 	}

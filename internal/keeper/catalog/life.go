@@ -119,6 +119,12 @@ func (v *View) reused(id uint64, record inventory.RunRecord) bool {
 	return len(record.Streams) > 0 && !slices.ContainsFunc(record.Streams, func(stream string) bool { return !rejected(stream) })
 }
 
+// openedAnew reports whether somebody opened a run on empty disks, although one of that number had been opened and ended elsewhere.
+// A keeper that knew of the other would have refused.
+func openedAnew(today, old inventory.RunRecord) bool {
+	return today.Early && today.Opened != 0 && !old.Early && old.Ended && old.Opened != 0 && old.Opened != today.Opened
+}
+
 // ForkRuns marks every run as Forked.
 func (v *View) ForkRuns() {
 	for _, id := range v.Runs() {

@@ -246,3 +246,27 @@ func TestRejectedFramesShowThatARunsNumberWasUsedAgain(t *testing.T) {
 		}
 	}
 }
+
+// The old site is back before today's first frame, or today's frames have none of the old ones' names.
+func TestOpeningARunThatHadEndedShowsThatItsNumberWasUsedAgain(t *testing.T) {
+	today, old := inventory.RunRecord{Sequence: 1, Early: true, Opened: 200}, inventory.RunRecord{Sequence: 1, Opened: 100}
+	for _, c := range []struct {
+		first, second inventory.RunRecord
+		want          bool
+	}{
+		{today, old.WithEnd(3), true},
+		{old.WithEnd(3), today.WithEnd(5), true},
+		{today, old, false}, // it was opened again after a disaster, and goes on
+		{today, inventory.RunRecord{Sequence: 1}.WithEnd(3), false},
+		{inventory.RunRecord{Sequence: 1, Early: true}, old.WithEnd(3), false},
+		{today.Merge(old), old.WithEnd(3), false},
+	} {
+		s := newRunScene(t)
+		for _, record := range []inventory.RunRecord{c.first, c.second} {
+			s.Hear(s.now, s.Sources()[0], inventory.Update{Boot: 1, Runs: map[uint64]inventory.RunRecord{1: record}})
+		}
+		if s.record(1).Reused != c.want {
+			t.Errorf("%+v: the record is %+v", c, s.record(1))
+		}
+	}
+}

@@ -174,6 +174,7 @@ func (v *View) setState(s *Source, up, gone bool) {
 func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 	r := v.run(id)
 	merged := r.record.Merge(record)
+	merged.Reused = merged.Reused || openedAnew(r.record, record) || openedAnew(record, r.record)
 	if merged.Equal(r.record) {
 		return
 	}
