@@ -110,6 +110,7 @@ Eight bugs were then planted in one binary.
 
 **`TestOnlyAPositiveAnswerCounts`, bug 109.** Its case "on disk and tape" demanded that a file on disk pass on its remembered checksum, with no bytes to read. `TestWhatIsOnDiskIsReadBack` now has that answer, with sound and with rotten bytes. The case's other point, a path in another form, stays.
 An independent review read this change, and found it as strict. The other tests that were touched for bugs 108, 113, 114, 201, 215, 219, 701 and 704 only follow new signatures, or gain demands.
+In the guard's model a current member with no leader now goes on surveying, as a real one does, which changes no demand.
 
 ## The simulated operator cancels no stuck pass (bugs 501 and 602)
 
