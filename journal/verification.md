@@ -2,6 +2,30 @@
 
 [docs/verification.md](../docs/verification.md) describes the check as it is. This file has every run, what each found, and each change that was made to the check after it had failed.
 
+## Two contents, and the part `users`
+
+**Problem.** Seed 90417 had found bug 102 only by its timing. The check also left out the commands, the archive's check, WebDAV, a program's limits, the cluster file and the logs.
+
+**What was added.** `nodes` ends with an act that gives a name two contents while its stream goes on, and then empties stores. It comes after the drawn acts, so each seed keeps its order. The part `users` has seven new checks. CI does not play it.
+
+| Check | It failed with |
+|---|---|
+| `two-contents` | `09b0664`, on both seeds tried: a rebuilt site never had both contents. That demand is a wait of two minutes, so on a busy machine it is reported as too busy to judge, with exit 2 |
+| `cut-off-commands` | `09b0664`, in 11 cases. `results` listed 6 of 24 and exited 0 (bug 207) |
+| `webdav` | `09b0664`, whose listings were short (bug 208) |
+| `archive` | `09b0664`, which passed a rotten bundle (bug 109) |
+| `program-limits` | `09b0664`, which committed a cut output (bug 202). **It missed that at first,** since the program exited too long before its `timeout` |
+| `standing-passes`, `cluster-file`, `discreet-logs` | A build that left out the file's pass, let two stores share a machine, and logged addresses |
+
+**The runs** are in [the table](../docs/verification.md#the-last-runs). The one change to the check after a failure is the name of the call `digests`.
+
+**An independent recorded check of the commands** played seeds 510371, 510372 with wrong clocks, and 510373, at `b4c11ad`: 8,172 frames and 21 acts. The last two held. The first broke two rules.
+
+- Ten files of `get --pass --dir` were not the committed outputs. Since bug 209, `get` fetches an output's replacement, and says so. The rule now also allows the output that is committed for that frame in a redo of that pass, if the command spoke of replacements. The same record then held.
+  Eight of those originals could be read again after a cut, so `replaced_in` went away, and a later `get` gave other bytes than the earlier one.
+- Two `verify` commands were stopped after 150 s. They began as the readout was cut off, and a catalog's median time then rose from 0.03 s to 2 s at load averages of up to 700, and `verify` took as long after the last fault.
+  We put that down to the machine. In a shorter play with only that fault, twice, every `verify` ended within 40 s. That does not make the first play a pass.
+
 ## Tasks, files and bundles
 
 **Problem.** The documents had gained grouped and chained passes, files, bundles and their restore, results that are backed up before they are shown, 503 in place of a guessed 404, a wipe by name, and two limits. The check knew none of them.
