@@ -5,13 +5,18 @@
 **Cause.** Only their order tied answers to frames.
 
 **Fix.** An answer now names its attempt, as those of the Go and Python libraries do. Another name, or any byte beyond the answer, fails the frame and ends the process.
-Programs that name no attempt go on working. After such an answer the worker sends the first byte of the next line, which is always `{`, and waits until the program has read it.
-A program that reads, answers and reads again has by then written all that it will. Shared programs get the checks of the name and of surplus bytes.
+Programs that name no attempt go on working. The worker takes such an answer once the kernel shows the program blocked in reading its input again, or else after a second.
+One that was not seen so is sent the first byte of its next frame's line, and the rest only when it has read that and written nothing more.
+Shared programs get the checks of the name and of surplus bytes.
 
 **Rejected.** Looking for surplus bytes only before the next frame misses a second answer that comes late, or that stays in the program's buffers.
 
-**Test.** `TestAResidentProgramsAnswersCannotShift`, with five kinds of mistake. It failed first.
+The first fix sent that byte straight after every such answer. An independent review found that sound programs then met a lone `{` at the end of their input: the documented Python loop raised,
+C with `fgets` crashed, and C++ with `getline` aborted. What a program did between frames also ran into its `timeout`, and failed a frame that it had answered.
+The present rule held for those, and for sh, Perl and Node, in each kind of sandbox, with and without root.
 
-**Cost.** The answer has a new, optional key. Without it a task takes a little longer, up to 20 ms beyond the program's next read, and the program's input ends with a lone `{` when it is retired.
+**Tests.** `TestAResidentProgramsAnswersCannotShift`, `TestSoundResidentProgramsNeverFailAndEndCleanly` and `TestWhatAResidentProgramDoesAfterItsAnswerDoesNotFailTheFrame`. All failed first.
 
-**Left.** A program that names no attempt, reads ahead in another thread or process, and also answers twice with a pause between, can still be misread. So can one that names none on a worker that is not Linux.
+**Cost.** The answer has a new, optional key. Without it a task takes about 1 ms longer. A process that waits with `select` or the like loses one second, once.
+
+**Left.** A program that names no attempt and answers twice can still be misread if it reads ahead in another thread or process. So can one whose reading the worker cannot see, if it leaves the second answer unflushed, and any on a worker that is not Linux.

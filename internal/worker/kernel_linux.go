@@ -2,7 +2,10 @@ package worker
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,4 +28,29 @@ func unread(file *os.File) (bytes int) {
 		})
 	}
 	return bytes
+}
+
+// blockedOn reports whether a process, or one that it started, is seen to be blocked in reading a pipe.
+func blockedOn(pipe *os.File, pid int) bool {
+	ours, err := pipe.Stat()
+	if err != nil {
+		return false
+	}
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid)) // it may have gone
+	for _, thread := range threads {
+		dir, call, fd := fmt.Sprintf("/proc/%d/task/%s/", pid, thread.Name()), -1, 0
+		text, _ := os.ReadFile(dir + "syscall")
+		if _, err := fmt.Sscanf(string(text), "%d 0x%x", &call, &fd); err == nil && (call == unix.SYS_READ || call == unix.SYS_READV) {
+			if theirs, err := os.Stat(dir + "fd/" + strconv.Itoa(fd)); err == nil && os.SameFile(ours, theirs) {
+				return true
+			}
+		}
+		children, _ := os.ReadFile(dir + "children")
+		for child := range strings.FieldsSeq(string(children)) {
+			if pid, err := strconv.Atoi(child); err == nil && blockedOn(pipe, pid) {
+				return true
+			}
+		}
+	}
+	return false
 }

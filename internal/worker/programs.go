@@ -208,17 +208,8 @@ func (p *programs) runInTime(ctx context.Context, name string, t *task) ([]byte,
 	return output, err
 }
 
-// run gives a task to a program, and returns its output. A program that was stopped has not
-// succeeded, whatever its first process said: another may have been writing the output still.
+// run gives a task to a program, and returns its output.
 func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error) {
-	output, err := p.runByConvention(ctx, name, t)
-	if err == nil && ctx.Err() != nil {
-		return nil, errors.New("its output was not finished")
-	}
-	return output, err
-}
-
-func (p *programs) runByConvention(ctx context.Context, name string, t *task) ([]byte, error) {
 	in := p.allowed[name]
 	spec, current := in.spec, in.last.Load()
 	if t.Parameters == nil {
@@ -231,10 +222,18 @@ func (p *programs) runByConvention(ctx context.Context, name string, t *task) ([
 		return p.runShared(ctx, name, spec, t.Frame)
 	}
 	if !spec.Resident {
-		return p.runOnce(ctx, spec, t, p.maxOutput(name))
+		output, err := p.runOnce(ctx, spec, t, p.maxOutput(name))
+		if err == nil && ctx.Err() != nil { // whatever its first process said, another may have been writing still
+			return nil, errors.New("its output was not finished")
+		}
+		return output, err
 	}
 
+	// One that died or spoke while idle is passed over, so that this is not held against a frame.
 	r := p.takeIdle(name, current)
+	for ; r != nil && !r.ready(ctx); r = p.takeIdle(name, current) {
+		r.stop()
+	}
 	if r == nil {
 		var err error
 		if r, err = p.startResident(spec); err != nil {
@@ -252,15 +251,14 @@ func (p *programs) runByConvention(ctx context.Context, name string, t *task) ([
 	return output, err
 }
 
-// takeIdle returns nil if the program has no idle process. One that died while
-// idle is passed over, so that its death is not held against a frame. So is one that spoke unasked, or of an older build.
+// takeIdle returns nil if the program has no idle process. Those of an older build are stopped.
 func (p *programs) takeIdle(name string, current *build) *resident {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for idle := p.idle[name]; len(idle) > 0; idle = p.idle[name] {
 		r := idle[len(idle)-1]
 		p.idle[name] = idle[:len(idle)-1]
-		if r.alive() && r.build == current && !hasSurplus(r.answers, r.stdout) {
+		if r.build == current {
 			return r
 		}
 		r.stop()

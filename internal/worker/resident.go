@@ -19,6 +19,8 @@ const (
 	maxAnswerLine = 64 << 10
 	// exitWithin is how long a process whose pipe has closed gets to exit by itself.
 	exitWithin = time.Second
+	// turnWithin is how long an answer waits for its process to be seen reading again.
+	turnWithin = time.Second
 )
 
 // A resident is a process that is fed frame after frame. docs/programs.md has the protocol.
@@ -26,7 +28,13 @@ type resident struct {
 	*process
 	answers   *bufio.Reader
 	idleSince time.Time
-	opened    bool // the next frame's line has been begun; see awaitTurn
+
+	// Only their order ties answers that name no attempt to their frames. So such a
+	// process gets no frame until it has come back for one, having written nothing more.
+	mayGoOn bool // it has not come back since its last answer
+	opened  bool // the next frame's line has been begun; see ready
+	seen    bool // the kernel has shown it reading, at some time
+	unseen  bool // it was once waited for in vain
 }
 
 var errSurplus = errors.New("the program wrote more than its answer to a frame")
@@ -50,15 +58,15 @@ func (r *resident) feed(ctx context.Context, f program.Frame, maxOutput int64) (
 	r.stderr.reset()
 	written := make(chan error, 1)
 	go func(opened bool) { written <- writeFrame(r.stdin, f, opened) }(r.opened)
+	r.opened = false
 
 	output, named, err := readAnswerTo(f.Attempt, r.answers, maxOutput)
 	if _, refused := errors.AsType[refusal](err); err == nil || refused {
 		failure := <-written
-		if r.opened = !named; r.opened && failure == nil {
-			failure = r.awaitTurn(ctx)
-		}
+		inStep := spared() && failure == nil
+		r.mayGoOn = inStep && !named && !r.comesBack()
 		surplus := hasSurplus(r.answers, r.stdout)
-		if !spared() || failure != nil || surplus {
+		if !inStep || surplus {
 			r.stop()
 		}
 		if surplus && err == nil {
@@ -77,15 +85,36 @@ func (r *resident) feed(ctx context.Context, f program.Frame, maxOutput int64) (
 	return nil, r.explain(err)
 }
 
-// awaitTurn waits until a process has said all that it will of a frame. Nothing else ties an answer that names no attempt
-// to its frame. So the process is sent the brace with which every frame's line opens, and has finished when it reads that.
-func (r *resident) awaitTurn(ctx context.Context) error {
-	if _, err := r.stdin.Write([]byte("{")); err != nil {
-		return err
+// comesBack waits a moment for a process that has answered to block on reading its next frame. One
+// that waits in another way, as with select, is never seen to, and is not waited for a second time.
+func (r *resident) comesBack() (reading bool) {
+	if r.unseen && !r.seen {
+		return false
 	}
-	await(ctx, func() bool { return unread(r.stdin) == 0 || !r.alive() || hasSurplus(r.answers, r.stdout) })
-	return nil
+	ctx, cancel := context.WithTimeout(context.Background(), turnWithin)
+	defer cancel()
+	await(ctx, func() bool {
+		reading = blockedOn(r.stdin, r.cmd.Process.Pid)
+		return reading || !r.usable()
+	})
+	r.seen, r.unseen = r.seen || reading, r.unseen || !reading
+	return reading
 }
+
+// ready reports whether an idle process can be fed now. If it has not been seen to come back, it is
+// first sent the brace with which every frame's line opens, and has come back when it reads that.
+func (r *resident) ready(ctx context.Context) bool {
+	if r.mayGoOn {
+		if _, err := r.stdin.Write([]byte("{")); err != nil {
+			return false
+		}
+		r.opened = true
+		await(ctx, func() bool { return unread(r.stdin) == 0 || !r.usable() })
+	}
+	return r.usable()
+}
+
+func (r *resident) usable() bool { return r.alive() && !hasSurplus(r.answers, r.stdout) }
 
 // hasSurplus reports whether a program has written more than has been asked of it and read.
 func hasSurplus(answers *bufio.Reader, from *os.File) bool {
