@@ -11,5 +11,9 @@
 **Cost.** Beside a program that fails at random, a bad frame's result may come a quarter of `deadline` later, after up to twenty attempts.
 A task that fits its disk, but never the free part of it, now stalls its pass instead of failing. So does a hung task of a later pass that has no `timeout` and no task like it.
 
-**Left.** Each keeper must itself see a frame succeed after a strike, so the first frames on which a program fails at random can still get three. With half of all attempts failing, 200 seeds of the test had 8 such frames of 40,000, where 10 seeds had 45 of 2,000 before.
+**Review.** An independent review found that the first frames which a program fails at random still got three strikes, before any had shown that strikes may be luck. A third strike now waits 5 s for that sign,
+so a bad frame's result comes that much later. `TestTheFirstVictimOfAFlakyProgramIsNotFailed` failed first. Of 200 simulated runs of 120 frames, those with a sound frame failed went from 10 to 0 where half of all attempts fail,
+from 5 to 1 where a fifth do, and from 10 to 4 where four fifths do. Waiting only if other attempts had failed too, and taking a failed canary for the sign, each helped much less.
+
+**Left.** If too few frames pass in those 5 s, three failures by chance still look just like a bad frame: 6 of 200 runs of eight frames had one, as before. Only more attempts for every bad frame could tell them apart.
 A program that fails for lack of room anywhere but at `$BUTTERFLY_OUTPUT`, or whose neighbour frees the room at once, still counts as failing.

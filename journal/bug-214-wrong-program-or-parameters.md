@@ -10,6 +10,9 @@ The other site cannot wait for a dark one instead, since a run that nobody opens
 
 **Tests.** `TestAStaleWorkerDoesNotChooseTheBuildWhileTheOthersInstallTheirs` and `TestParametersThatMayNotBeHonouredAreNoSuccess`. Both failed first.
 
-**Cost.** A pass whose program is on one worker of many waits a third of `deadline`, unless its build is named. With a few more it waits 5 s. The answer to an opening has a new key.
+**Cost.** A pass whose program is on one worker of many waits a third of `deadline`, unless its build is named. So does one whose program is on fewer than half of those that are there. The answer to an opening has a new key.
 
-**Left.** Plain HTTP still gets 202 for an unheard opening, because either site must be able to open a run, so such a caller must read `unheard`. Two stale workers still win if all the others lack the program for over 5 s.
+**Review.** An independent review found that two stale workers still won if the others lacked the program for over 5 s. A lead of 5 s now counts only if the workers that are there without the program are too few to turn it.
+`TestTwoStaleWorkersDoNotChooseTheBuildEither` failed first. It also weighed an error for an unheard opening over plain HTTP, and kept 202, since the run is open and callers rely on that answer at a site that is alone.
+
+**Left.** A caller of plain HTTP must read `unheard`. Stale workers still choose the build if the others are down for over 5 s, which looks like a dark site, or lack the program for a third of `deadline`.

@@ -14,3 +14,5 @@ The simulated operator no longer cancels a pass that stays stalled after its fai
 **Cost.** None.
 
 **Left.** Such a pass still needs the command, since it looks just like one with a wrong parameter. A program that fails on frames that it has processed before stays stalled, accepted or not: mend it or cancel the pass.
+
+**Review.** An independent review read the rule for a restarted keeper, a cluster of one worker and a changed build, and found no hole. Each keeper takes the acceptance from the ledger.

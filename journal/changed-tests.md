@@ -128,6 +128,9 @@ A second reader found these three as strict as before. The refusal without the f
 ## A worker that lacks the program may yet vote (bug 214)
 
 The row "the only one with the program" of `TestWhenAVoteIsFirm` demanded that one worker of eight chooses the build at once, which is the bug. It now demands that this vote is not firm. A new row has two such workers, whose vote is firm after 5 s. The table has lost its column of workers without the program, which count like absent ones.
+Second reader: stricter for the lone worker, and the other rows demand what they did. Workers without the program no longer count quite like absent ones, so the new row is renamed for the absent ones that it has; a story now covers the others.
+The simulated operator's `cureFor`, which no longer cancels (bugs 501 and 602), is stricter too: the pass must now end by itself.
+
 ## Bug 207
 
 - lab/e2e/send_test.go demanded that `export` exits 0 with a warning while the ledger is down. It now demands exit 3, and that the old manifest is unchanged.

@@ -23,6 +23,8 @@ const (
 	// A program that fails at random gives sound frames three strikes too. While it is seen to, a frame is spared
 	// its third so many times. If half of all attempts fail, that leaves one sound frame in a million.
 	reprieves = 17
+	// appeal is how long a third strike waits for such a sign, unless the deadline is short.
+	appeal = 5 * time.Second
 
 	// A death looks just like preemption, so a frame's first few only make it a suspect.
 	deathsToSuspect = 4
@@ -41,6 +43,7 @@ type evidence struct {
 	provenFailure *attempt // the third strike
 	reprieved     int
 	succeeded     bool // after all
+	sentenced     bool // its failure may be in the ledger already
 
 	deaths     int
 	diedAt     time.Time     // when the last was noticed
@@ -70,13 +73,26 @@ func (t *Table) strike(a *attempt) {
 	it := a.item
 	it.strikes, it.failedAt, it.lastErr = it.strikes+1, t.now, a.Error
 	t.noteFluke(it)
-	if it.strikes == strikesToFail && !a.trial && t.mayBeFluke(it) {
-		it.strikes, it.reprieved = it.strikes-1, it.reprieved+1
-	}
 	if it.strikes == strikesToFail {
 		it.provenFailure = a
 	}
 	it.wake()
+}
+
+// condemned reports whether a frame's third strike stands, and takes it back if it may be a fluke.
+// The first frames that a program fails at random look like bad ones, so it waits to see how the next ones fare.
+func (t *Table) condemned(it *item) bool {
+	switch {
+	case it.provenFailure == nil:
+		return false
+	case it.sentenced || it.provenFailure.trial:
+		return true
+	case t.mayBeFluke(it):
+		it.provenFailure, it.strikes, it.reprieved = nil, strikesToFail-1, it.reprieved+1
+		return false
+	}
+	it.sentenced = t.since(it.failedAt) >= min(appeal, t.config.Deadline/60)
+	return it.sentenced
 }
 
 // noteFluke notes if a frame has both a strike and a success, which shows that the pass's strikes may mean nothing.

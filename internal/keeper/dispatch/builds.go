@@ -15,7 +15,8 @@ import (
 
 // A Census is what workers offer. Each is given by its place among the cluster file's workers.
 type Census struct {
-	Builds map[string]map[string]frame.Set // by program and build
+	Present frame.Set
+	Builds  map[string]map[string]frame.Set // by program and build
 	// Slots breaks ties, which one stale job in each batch pool is enough to make. Its keys are "program build".
 	Slots map[string]int
 }
@@ -34,6 +35,7 @@ func (c *Census) Add(program, build string, workers frame.Set, slots int) {
 
 // Merge counts another keeper's workers too.
 func (c *Census) Merge(other Census) {
+	c.Present = c.Present.Union(other.Present)
 	for program, builds := range other.Builds {
 		for build, workers := range builds {
 			c.Add(program, build, workers, other.Slots[program+" "+build])
@@ -78,7 +80,8 @@ func (c Census) Vote(now time.Time, program string, last Vote, listed int) Vote 
 	// A worker that lacks the program may be installing it, and so may yet vote, like one that is absent.
 	unbeatable := votes > rival+listed-voters.Len()
 	// A site may stay dark for days, and a cluster file may have just one name for each.
-	seconded := votes > rival && (votes > 1 || listed <= 2)
+	// But those that are there without the program must be too few to turn the vote.
+	seconded := votes > rival && (votes > 1 || listed <= 2) && votes >= rival+c.Present.Minus(voters).Len()
 	v.Firm = unbeatable || seconded && now.Sub(v.since) >= timing.BuildLead
 	return v
 }
@@ -90,6 +93,7 @@ func (t *Table) Census() (c Census) {
 			continue
 		}
 		place := t.places[w.id.Node]
+		c.Present = c.Present.With(place)
 		for _, program := range t.config.Programs {
 			if build, installed := w.programs[program]; installed {
 				c.Add(program, build, frame.SetOf(place), w.slots)

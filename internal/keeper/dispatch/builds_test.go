@@ -69,7 +69,7 @@ func TestWhenAVoteIsFirm(t *testing.T) {
 	}{
 		"most of those listed":              {8, 5, 0, true, true},
 		"the only one with the program":     {8, 1, 0, false, false},
-		"the only two with the program":     {8, 2, 0, false, true},
+		"two are there before the others":   {8, 2, 0, false, true},
 		"a site is dark":                    {8, 3, 1, false, true},
 		"a site of one name is dark":        {2, 1, 0, false, true},
 		"one worker is there before others": {8, 1, 0, false, false},
@@ -137,4 +137,27 @@ func TestAStaleWorkerDoesNotChooseTheBuildWhileTheOthersInstallTheirs(t *testing
 	w.install("v1", w.workers[:7]...)
 	w.settle(time.Minute)
 	w.expectBuild("v1")
+}
+
+func TestTwoStaleWorkersDoNotChooseTheBuildEither(t *testing.T) {
+	w := newWorld(t, 1, 1, 0)
+	for range 6 {
+		w.hire(w.keepers[1], 1).programs = map[string]string{}
+	}
+	w.install("old", w.hire(w.keepers[0], 1), w.hire(w.keepers[0], 1))
+	w.detect(15)
+	w.expectStalled(firstRun, "too few workers agree")
+	w.install("v1", w.workers[:6]...)
+	w.settle(time.Minute)
+	w.expectBuild("v1")
+}
+
+func TestAProgramThatOnlyOneSiteHasNeedsNoLongWait(t *testing.T) {
+	w := newWorld(t, 1, 1, 0)
+	for range 4 {
+		w.hire(w.keepers[0], 1)
+		w.hire(w.keepers[1], 1).programs = map[string]string{}
+	}
+	w.emit(1)
+	w.settle(10 * time.Second)
 }

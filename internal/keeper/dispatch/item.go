@@ -264,10 +264,10 @@ func (t *Table) giveBack(it *item) {
 
 // commit asks for the commits that are due, and reports whether any is still to be decided.
 func (t *Table) commit(it *item) (pending bool) {
-	if it.provenFailure != nil {
+	if t.condemned(it) {
 		t.askCommit(it.provenFailure)
-		pending = true
 	}
+	pending = it.provenFailure != nil
 	for _, a := range it.attempts {
 		if a.State == work.Finished {
 			t.askCommit(a)

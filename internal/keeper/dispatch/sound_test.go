@@ -82,3 +82,20 @@ func TestAPassWhoseTasksFindNoRoomSaysSo(t *testing.T) {
 	w.settle(20 * time.Second)
 	w.expectStalled(firstRun, "")
 }
+
+// The first frame that meets the trouble has the bad luck to fail three times, before any other has failed.
+func TestTheFirstVictimOfAFlakyProgramIsNotFailed(t *testing.T) {
+	w, tries := newWorld(t, 4, 1, 0), map[frame.Key]int{}
+	for range 4 {
+		w.hire(w.keepers[0], 1)
+	}
+	w.keepers[0].config.Deadline = 15 * time.Minute
+	w.program = logNormal(50*time.Millisecond, 0)
+	unlucky := map[frame.Key]int{prompt("s001", 3): 3, prompt("s002", 7): 1}
+	w.failWhen(work.Failed, func(_ *process, key frame.Key) bool {
+		tries[key]++
+		return tries[key] <= unlucky[key]
+	})
+	w.detect(10)
+	w.settle(time.Minute)
+}

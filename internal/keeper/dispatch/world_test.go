@@ -194,6 +194,7 @@ func (w *world) wait(d time.Duration) {
 func (w *world) countBuilds() {
 	census, votes := Census{}, map[string]Vote{}
 	for i, p := range w.workers {
+		census.Present = census.Present.With(uint32(i))
 		for program, build := range p.programs {
 			census.Add(program, build, frame.SetOf(uint32(i)), p.slots)
 		}
