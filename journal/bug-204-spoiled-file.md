@@ -8,6 +8,9 @@
 Those who shared the copy are then parted: first each pass gets its own, and then each attempt of a pass that spoils that too. So the study cannot starve the prompt pass, and still gets its own results.
 A path is never used twice, since a resident program may have kept what it read there.
 
+An independent review found that root's write through a mapping, as `numpy.memmap` makes by default, changes no time on a tmpfs, and the prompt pass read the edited bytes.
+A worker that runs as root now also counts a copy as changed once anything has opened it to write. `TestAProgramCannotChangeAPassesFileThroughAMapping` failed first.
+
 **Rejected.** File modes do not bind root. A read-only mount needs namespaces, which not every worker has. A copy for every task would cost every sound pass its size each time.
 
 **Test.** `TestAProgramCannotChangeAPassesFileForOthers`, with three kinds of edit. It failed first.

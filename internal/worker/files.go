@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -33,7 +34,7 @@ type file struct {
 	id fileID
 	// turn is held by the attempt that looks at the file or fetches it, and guards verified.
 	turn     chan struct{}
-	verified stamp
+	verified seal
 
 	// Guarded by files.mu.
 	users    int
@@ -45,7 +46,7 @@ type file struct {
 type givenFile struct {
 	*file
 	name  string
-	given stamp
+	given seal
 }
 
 // fetchFiles gives a task the path of each of its pass's files. A simulated worker fetches them and keeps nothing.
@@ -66,12 +67,12 @@ func (w *worker) fetchFiles(ctx context.Context, l *lease, inputs map[string]pro
 	return nil
 }
 
-func (w *worker) fetchFile(ctx context.Context, l *lease, in protocol.Input, f *file) (stamp, error) {
+func (w *worker) fetchFile(ctx context.Context, l *lease, in protocol.Input, f *file) (seal, error) {
 	select {
 	case f.turn <- struct{}{}:
 		defer func() { <-f.turn }()
 	case <-ctx.Done():
-		return stamp{}, ctx.Err()
+		return seal{}, ctx.Err()
 	}
 	if f.verified.holds() {
 		return f.verified, nil
@@ -80,23 +81,50 @@ func (w *worker) fetchFile(ctx context.Context, l *lease, in protocol.Input, f *
 	// No path is used twice, since a resident program may remember what it read there.
 	dir, err := w.scratch.newDir()
 	if err != nil {
-		return stamp{}, err
+		return seal{}, err
 	}
 	path := filepath.Join(dir, in.Sum.String())
 	if err = w.fetchToFile(ctx, l, in, path); err == nil {
-		f.verified, err = stampOf(path)
+		f.verified, err = sealOf(ctx, path)
 	}
 	if err != nil {
-		return stamp{}, errors.Join(err, os.RemoveAll(dir))
+		return seal{}, errors.Join(err, os.RemoveAll(dir))
 	}
-	time.Sleep(stampTick)
 	return f.verified, nil
 }
 
+// A seal shows whether a file has been touched. Its stamp is not enough, since on a tmpfs a write through a
+// mapping may change no time. Only root can do that to a read-only file, so root also watches who opens it to write.
+type seal struct {
+	stamp
+	writers *os.File // see watchWriters
+}
+
+func sealOf(ctx context.Context, path string) (s seal, err error) {
+	if s.stamp, err = stampOf(path); err != nil {
+		return s, err
+	}
+	time.Sleep(stampTick)
+	if os.Geteuid() == 0 {
+		await(ctx, func() bool { return !hasWriter(path) }) // a program that is just being started has our descriptors
+		s.writers = watchWriters(path)
+	}
+	return s, nil
+}
+
+func hasWriter(path string) bool {
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return beingWritten(file)
+}
+
 // holds reports whether a file is still as it was. A program may have written to it, or a cleaner of old files removed it.
-func (s stamp) holds() bool {
+func (s seal) holds() bool {
 	now, err := stampOf(s.path)
-	return err == nil && now == s
+	return err == nil && now == s.stamp && (s.writers == nil || !hasWriter(s.path) && unread(s.writers) == 0)
 }
 
 // remove frees a copy's room. The caller has its turn, or knows that nobody uses it.
@@ -104,7 +132,10 @@ func (f *file) remove() {
 	if f.verified.path != "" {
 		_ = os.RemoveAll(filepath.Dir(f.verified.path)) // what is left goes with the scratch directory
 	}
-	f.verified = stamp{}
+	if f.verified.writers != nil {
+		go f.verified.writers.Close() // which takes the kernel a while
+	}
+	f.verified = seal{}
 }
 
 // use picks the most widely shared copy that has not been spoiled, and keeps it from being removed until release.

@@ -19,6 +19,20 @@ func beingWritten(file *os.File) bool {
 	return errors.Is(err, unix.EAGAIN)
 }
 
+// watchWriters gives a queue that has something unread once a writer has closed the file. It is nil if the kernel has none to give.
+func watchWriters(path string) *os.File {
+	fd, err := unix.InotifyInit1(unix.IN_CLOEXEC)
+	if err != nil {
+		return nil
+	}
+	queue := os.NewFile(uintptr(fd), path)
+	if _, err := unix.InotifyAddWatch(fd, path, unix.IN_CLOSE_WRITE); err != nil {
+		queue.Close()
+		return nil
+	}
+	return queue
+}
+
 // unread counts the bytes that wait in a pipe, asked at either end, or in a socket. A closed one has none.
 func unread(file *os.File) (bytes int) {
 	if conn, err := file.SyscallConn(); err == nil {
