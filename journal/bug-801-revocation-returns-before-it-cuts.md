@@ -9,3 +9,6 @@
 **Test.** `TestARevocationReturnsOnlyOnceItHasCut`, in virtual time.
 
 **Cost.** A revocation is confirmed later by the time that closing takes, which is up to five seconds for a token's connection whose client does not read.
+
+**Review.** An independent review found no deadlock: no caller of `Add` holds a lock, and no cut calls it. But a node that heard of a revocation twice at once confirmed the second without waiting.
+Now every `Add` waits for the cuts that are under way. `TestARevocationThatIsHeardTwiceWaitsForTheFirstCut` failed first.

@@ -35,6 +35,7 @@ type Revocations struct {
 	mu      sync.Mutex
 	revoked Serials // replaced, never changed, so that List can hand it out
 	changed chan struct{}
+	allCut  chan struct{} // closed once all that the list shuts out has been cut off
 	inUse   map[*use]struct{}
 	newest  Serials // of the nodes and tokens that were ever admitted
 }
@@ -46,7 +47,9 @@ type use struct {
 }
 
 func newRevocations() *Revocations {
-	return &Revocations{revoked: Serials{}, changed: make(chan struct{}), inUse: map[*use]struct{}{}, newest: Serials{}}
+	r := &Revocations{revoked: Serials{}, changed: make(chan struct{}), allCut: make(chan struct{}), inUse: map[*use]struct{}{}, newest: Serials{}}
+	close(r.allCut)
+	return r
 }
 
 // List returns the revocations, and a channel that is closed once there are more.
@@ -57,14 +60,15 @@ func (r *Revocations) List() (Serials, <-chan struct{}) {
 }
 
 // Add merges in more revocations, and returns once it has cut off whoever was admitted on one of them.
-func (r *Revocations) Add(more Serials) {
-	var cuts sync.WaitGroup
-	defer cuts.Wait() // after the unlock, since a cut releases its use
+func (r *Revocations) Add(more Serials) { <-r.merge(more) } // not under the lock, since a cut releases its use
+
+func (r *Revocations) merge(more Serials) (allCut <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.revoked.Covers(more) {
-		return
+		return r.allCut
 	}
+	var cuts sync.WaitGroup
 	r.revoked = maps.Clone(r.revoked)
 	for name, serial := range more {
 		r.revoked[name] = max(r.revoked[name], serial)
@@ -77,6 +81,14 @@ func (r *Revocations) Add(more Serials) {
 			cuts.Go(u.cut)
 		}
 	}
+	earlier, done := r.allCut, make(chan struct{})
+	r.allCut = done
+	go func() {
+		cuts.Wait()
+		<-earlier
+		close(done)
+	}()
+	return done
 }
 
 // Check fails if a credential is revoked.
