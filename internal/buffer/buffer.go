@@ -156,6 +156,7 @@ func (b *buffer) recover() error {
 	slices.SortFunc(found, func(x, y frame.Copy) int { return x.Key.Compare(y.Key) })
 	b.tell(func(c *custody.Custody) {
 		for _, copy := range found {
+			b.foundOnDisk(copy)
 			c.Recover(time.Now(), copy)
 		}
 	})

@@ -98,7 +98,9 @@ func (b *buffer) relay(ctx context.Context, u *upload, head []byte, earlier []fr
 	b.tell(func(c *custody.Custody) {
 		read = r.read
 		delete(b.relaying, u.key)
-		b.cancel(c.Discard(func(kept frame.Copy) bool { return kept == r.copy }))
+		b.cancel(c.EndRelay(u.key))
+		c.Retake(r.copy.Size)
+		u.reserved = r.copy.Size
 	})
 	// The disk may be back by now. The detector may never send the frame again.
 	u.body = bytes.NewReader(r.data)
@@ -141,11 +143,23 @@ func (b *buffer) endRelays(released []frame.Copy) (onDisk []frame.Copy) {
 			onDisk = append(onDisk, c)
 			continue
 		}
-		delete(b.relaying, c.Key)
-		b.taken += c.Size
-		close(r.released)
+		b.acknowledge(r)
 	}
 	return onDisk
+}
+
+// foundOnDisk answers the upload of a frame that is being relayed, if the write that was given up has made it durable after all. The caller holds mu.
+func (b *buffer) foundOnDisk(c frame.Copy) {
+	if r := b.relaying[c.Key]; r != nil && r.copy.Sum == c.Sum && r.copy.Closed == c.Closed {
+		b.cancel(b.custody.EndRelay(c.Key))
+		b.acknowledge(r)
+	}
+}
+
+func (b *buffer) acknowledge(r *relayed) {
+	delete(b.relaying, r.copy.Key)
+	b.taken += r.copy.Size
+	close(r.released)
 }
 
 // A relayReader gives a store the bytes of a relayed frame.

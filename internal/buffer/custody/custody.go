@@ -183,6 +183,10 @@ func (c *Custody) HearsAStore() bool { return c.links[0].up || c.links[1].up }
 // or that something else is filling, pins must still leave room for frames to pass through.
 func (c *Custody) DiskHas(free int64) { c.short = max(c.capacity-c.used-free, 0) }
 
+// Retake keeps the room of a frame whose relay has just ended, for its write to the disk. A buffer that
+// has found frames on its disk may be over its capacity, and would not give that room again.
+func (c *Custody) Retake(size int64) { c.used += size }
+
 // Unreserve gives back room that no frame took.
 func (c *Custody) Unreserve(size int64) { c.used -= size }
 
@@ -231,9 +235,19 @@ func (c *Custody) Recover(now time.Time, copy frame.Copy) {
 // Discard gives up the frames that match: their bytes are corrupt, or their run
 // is deleted. It returns the orders to cancel.
 func (c *Custody) Discard(match func(frame.Copy) bool) []*Order {
+	return c.discard(func(e *entry) bool { return match(e.Copy) })
+}
+
+// EndRelay gives up a frame that is in memory. A write that was given up may have
+// put the same frame on the disk meanwhile, and that one stays in custody.
+func (c *Custody) EndRelay(key frame.Key) []*Order {
+	return c.discard(func(e *entry) bool { return e.relayed && e.Key == key })
+}
+
+func (c *Custody) discard(match func(*entry) bool) []*Order {
 	var actions Actions
 	c.frames = slices.DeleteFunc(c.frames, func(e *entry) bool {
-		if match(e.Copy) {
+		if match(e) {
 			c.forget(e, &actions)
 			return true
 		}

@@ -423,3 +423,17 @@ func TestSpareFramesLeaveTheRoomToTheDetector(t *testing.T) {
 		t.Errorf("spare frames took %d of 100 bytes", taken)
 	}
 }
+
+// A write that was given up on a hung disk may finish later, while the frame is being relayed. Both were once given up together.
+func TestAFrameOnTheDiskOutlastsItsRelay(t *testing.T) {
+	s := newStory(t)
+	copy := frame.Copy{Key: frame.Key{Stream: "s"}, Size: 10, Mark: frame.Unpinned}
+	s.Reserve(copy.Size)
+	s.Relay(s.now, copy)
+	s.Recover(s.now, copy)
+	s.EndRelay(copy.Key)
+	s.wait(0)
+	s.lands(0, "ridgeway", frame.Primary)
+	s.lands(0, "corbel", frame.Primary)
+	s.expect("0", "0")
+}
