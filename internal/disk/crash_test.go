@@ -30,6 +30,7 @@ func story() []action {
 		mark(marked(small[2], frame.Released), marked(small[3], frame.Released)), reclaim,
 		put(large), remove(medium), reclaim, deleteRun(later.Run), reclaim,
 		put(small[3]), note("lost", nil), deleteRun(raw.Run), reclaim, put(small[1]),
+		note("backup", make([]byte, largeNote)), note("backup", make([]byte, largeNote+1)), note("backup", []byte("small")),
 	)
 }
 

@@ -89,6 +89,8 @@ type Disk struct {
 
 	recomputing ioLock // the block checksums of a copy whose trailer is damaged
 
+	noting ioLock // one PutNotes at a time, so that each knows which files it replaces
+
 	packed, aligned lane
 
 	// Whoever has the turn of commits is the only one to touch these, and the
@@ -106,6 +108,8 @@ type Disk struct {
 	trailers map[extent]blockSums // lately read or recomputed, for the readers of a copy's other pieces
 	blocks   map[blockID][]byte   // lately read for a small range, and verified
 	closed   bool
+
+	largeNotes map[string][]byte // by the name of their file
 
 	stop, stopped chan struct{}
 }
@@ -171,22 +175,6 @@ func (d *Disk) FinishDeletion(run uint64) error {
 	}
 	d.commits.turn.Unlock()
 	return d.commit(change{Op: opNotes})
-}
-
-// PutNotes durably sets small values, all or none. A nil value deletes its note.
-// The disk keeps the values, so the caller must not change them afterwards.
-func (d *Disk) PutNotes(notes map[string][]byte) error {
-	if len(notes) == 0 {
-		return nil
-	}
-	return d.commit(change{Op: opNotes, Notes: notes})
-}
-
-// Notes is every note. The caller must not change the values.
-func (d *Disk) Notes() map[string][]byte {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return maps.Clone(d.index.notes)
 }
 
 // Lag is how slow the disk is now: the age of the oldest write or sync in

@@ -63,7 +63,7 @@ func open(fs filesystem, opt Options, limits limits) (*Disk, error) {
 		logger:    cmp.Or(opt.Log, slog.New(slog.DiscardHandler)),
 		changed:   func(frame.Series, frame.Holding) {}, release: func() error { return nil },
 		index: newIndex(), space: newSpace(), cache: map[extent][]entry{}, recents: recents{}, trailers: map[extent]blockSums{},
-		blocks: map[blockID][]byte{}, lost: map[extent]frame.Series{},
+		blocks: map[blockID][]byte{}, lost: map[extent]frame.Series{}, largeNotes: map[string][]byte{},
 		stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	d.packed.disk, d.aligned.disk, d.aligned.direct = d, d, true
@@ -105,6 +105,9 @@ func (d *Disk) recover() error {
 	}
 	past, err := d.replay(len(files) > 0)
 	if err != nil {
+		return err
+	}
+	if err := d.loadLargeNotes(); err != nil {
 		return err
 	}
 	if err := d.mend(files, past); errors.Is(err, ErrFull) {

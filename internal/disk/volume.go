@@ -170,7 +170,7 @@ func (v *Volume) Note(name string) []byte {
 	}
 	v.disk.mu.Lock()
 	defer v.disk.mu.Unlock()
-	return bytes.Clone(v.disk.index.notes[name])
+	return bytes.Clone(v.disk.note(name))
 }
 
 // PutNotes durably sets notes on this volume alone.
@@ -207,7 +207,7 @@ func (v *Volume) writeNotes() {
 		}
 		err := v.change(func(d *Disk) error {
 			d.mu.Lock()
-			maps.DeleteFunc(notes, func(name string, note []byte) bool { return len(note) > 0 && bytes.Equal(note, d.index.notes[name]) })
+			maps.DeleteFunc(notes, func(name string, note []byte) bool { return len(note) > 0 && bytes.Equal(note, d.note(name)) })
 			d.mu.Unlock()
 			return d.PutNotes(notes)
 		})
