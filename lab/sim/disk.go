@@ -83,7 +83,7 @@ func (m *machine) openDisk(dir string, opt disk.Options) (*disk.Disk, error) {
 	v.fs.Unreadable = func(string, int64) bool { return !v.auditing && v.step("read", "") != nil }
 	v.fs.SetFull(m.full > 0)
 	tell := opt.Changed
-	opt.FS, opt.Changed = v.fs, func(s frame.Series, h frame.Holding) {
+	opt.FS, opt.Changed = v.paced(), func(s frame.Series, h frame.Holding) {
 		v.changed(s, h, false)
 		tell(s, h)
 	}

@@ -39,6 +39,8 @@ type Figures struct {
 	CatchUp, Ideal time.Duration
 	WANPerByte     float64
 	Links          LinkFigures
+	// WritesPerByte is what the stores' disks wrote for each byte of a frame, with Setup.DiskSpeed. Two frames and three outputs make 2.15.
+	WritesPerByte float64
 
 	// Ours and Plain compare refusals, with Setup.Rival.
 	Ours, Plain Refusals
@@ -46,7 +48,7 @@ type Figures struct {
 	// CPU is what the simulation itself cost.
 	CPU time.Duration
 
-	wanBytes, takenBytes int64
+	wanBytes, diskBytes, takenBytes int64
 }
 
 // measure runs once a period.
@@ -115,6 +117,7 @@ func (w *world) sumUp() Figures {
 		f.Taken, f.Pinned = f.Taken+s.taken.Len(), f.Pinned+s.pinned.Len()
 	}
 	f.WANPerByte = float64(f.wanBytes) / float64(max(f.takenBytes, 1))
+	f.WritesPerByte = float64(f.diskBytes) / float64(max(f.takenBytes, 1))
 	f.MedianWait, f.P99Wait, f.WorstWait = percentile(w.waits, 50), percentile(w.waits, 99), percentile(w.waits, 100)
 	w.sumUpLinks(&f)
 	return f

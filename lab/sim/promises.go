@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -246,26 +247,28 @@ func (w *world) checkResult(keeper *machine, s *stream, r client.Result) {
 	s.listed = s.listed.With(key.N)
 	waited := w.now() - closeOf(key.N)
 	w.waits = append(w.waits, waited-w.worked[r.Attempt])
-	if waited > w.Deadline && !w.excused(key.N) {
+	if waited > w.Deadline && waited-w.excused(key.N) > w.Deadline {
 		w.broken(4, "the result of %s comes %s after its close", key, waited)
 	}
 }
 
-// excused reports whether faults may have kept a frame from a majority, workers or its copies.
-// It does not look closely: but for one sag, cut or preemption, any within the deadline will do.
-func (w *world) excused(n uint32) bool {
+// excused is for how long since a frame's close faults may have kept it from a majority, workers or its copies.
+// A fault excuses the time that it lasts and takes to be noticed, and no more. One sag, cut of a site or preemption excuses nothing.
+func (w *world) excused(n uint32) (total time.Duration) {
 	slight := func(f Fault) bool {
 		return f.Kind == Preempt && f.Index != nil || (f.Kind == Sag || f.Kind == Cut) && f.Location != cluster.Readout
 	}
-	count := 0
-	for _, f := range w.Faults {
-		if f.At < w.now() && f.At+f.For > closeOf(n)-w.Deadline {
-			if count++; !slight(f) {
-				return true
-			}
-		}
+	faults := slices.DeleteFunc(slices.Clone(w.Faults), func(f Fault) bool { return f.At >= w.now() || f.At+f.For <= closeOf(n)-w.Deadline })
+	if len(faults) == 1 && slight(faults[0]) {
+		return 0
 	}
-	return count > 1 && w.now() < w.calmAt+w.Deadline
+	slices.SortFunc(faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	counted := closeOf(n)
+	for _, f := range faults {
+		from, to := max(f.At, counted), min(f.At+f.For+noticeWithin, w.now())
+		total, counted = total+max(to-from, 0), max(counted, to)
+	}
+	return total
 }
 
 // refused is promise 5: a frame is refused only once its loss record is durable.
@@ -334,7 +337,7 @@ func (w *world) noteAbility() {
 		var offered [3]float64
 		for site := range Sites {
 			if stores[site] >= 2 && w.cut[readout][site] == 0 && b.running() && b.isolated == 0 && !b.unwell() {
-				offered[site] = w.capacity(site)
+				offered[site] = min(w.capacity(site), w.holdingRate(site, stores[site]))
 				offered[2] += offered[site]
 			}
 		}

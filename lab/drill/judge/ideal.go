@@ -47,7 +47,7 @@ func (c *Case) sagged(t moment, location string) float64 {
 }
 
 // intake is how many bytes a second the sites can surely take off the buffers
-// at t. A site can do so by itself if it has two stores that can write.
+// at t. A site can do so by itself if it has two stores that can write, or as far as its slow disks allow.
 func (c *Case) intake(t moment) float64 {
 	var links [2]float64
 	var alone float64
@@ -55,14 +55,41 @@ func (c *Case) intake(t moment) float64 {
 		blocked := c.anyAt(t, func(f *fault) bool {
 			return f.severs(s.Name, cluster.Readout) || f.Do == scenario.Lossy && f.To > tolerableLoss && f.ofSite(s.Name)
 		})
-		if stores := c.writable(t, site); !blocked && stores > 0 {
-			if links[site] = scaled(c.capacity(c.scenario.WAN.Link), c.sagged(t, s.Name)); stores >= 2 {
-				alone += links[site]
-			}
+		if blocked {
+			continue
 		}
+		link, stores := scaled(c.capacity(c.scenario.WAN.Link), c.sagged(t, s.Name)), c.writable(t, site)
+		if stores > 0 {
+			links[site] = link
+		}
+		if stores < 2 {
+			link = min(link, c.slowIntake(t, site))
+		}
+		alone += link
 	}
 	readout := scaled(c.capacity(c.scenario.WAN.ReadoutLink), c.sagged(t, cluster.Readout))
 	return min(max(alone, min(links[0], links[1])), readout)
+}
+
+// slowIntake is how many bytes a second a site can take off the buffers at t, if all its disks are as slow as its
+// slowest. Each frame needs two writes, here or one at each site, and the site may have to write every output twice.
+func (c *Case) slowIntake(t moment, site int) float64 {
+	s, load, slowest := c.scenario.Sites[site], c.scenario.Load, math.Inf(1)
+	stores := s.Stores - c.count(t, func(f *fault) int {
+		struck := f.strikes(s.Name, cluster.Store)
+		switch {
+		case struck == 0 || !f.hampers():
+		case f.Do == scenario.SlowDisk:
+			slowest = min(slowest, f.To)
+		default:
+			return struck
+		}
+		return 0
+	})
+	if stores < 2 {
+		return 0
+	}
+	return max(slowest*float64(stores*max(s.Disks, 1))-2*load.Work.Output*load.Rate, 0) / 2
 }
 
 // offered is the bytes that close at each tick, by buffer.

@@ -47,6 +47,10 @@ func throttle(w *world) {
 	}
 }
 
+func slowDisks(to string) string {
+	return "faults: [{at: 1s, for: 38s, do: slow_disk, target: [ridgeway/store, corbel/store], to: " + to + "}]"
+}
+
 func then(steps ...func(*world)) func(*world) {
 	return func(w *world) {
 		for _, step := range steps {
@@ -197,6 +201,8 @@ var stories = []story{
 
 	{"refused with nothing wrong", "", replace(5, nowhere(503, 7*sec, "throttled")), 6, "could have taken it"},
 	{"refused with one site away", cutCorbel, then(behind(2), replace(20, nowhere(503, 22*sec, "throttled"))), 6, "could have taken it"},
+	{"refused beside slow disks that are quick enough", slowDisks("1GB/s"), replace(30, nowhere(503, 32*sec, "throttled")), 6, "could have taken it"},
+	{"refused beside disks that are too slow", slowDisks("1kB/s"), replace(30, nowhere(503, 32*sec, "throttled")), 0, ""},
 	{"refused with room to spare", cutBoth, then(throttle, replace(11, nowhere(503, 32*sec, "throttled"))), 6, "could have taken it"},
 
 	{"too much is unsaved", cutBoth + "expect: {unsaved_at_most: 24%}", throttle, Expectation, "20 of 80"},

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"math"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/disk/vfs"
+)
+
+// With Setup.DiskSpeed, a store's disk writes frames and outputs at a fixed rate, in the order
+// in which it is given them. Its log, its syncs and its reads cost no more than they otherwise do.
+
+// diskRate is how many bytes a second one disk of a site's stores writes.
+func (w *world) diskRate(site int) float64 {
+	if w.DiskSpeed[site] == 0 {
+		return math.Inf(1)
+	}
+	return w.DiskSpeed[site] * w.rate / float64(w.Stores*max(w.Disks, 1))
+}
+
+// holdingRate is how many bytes of frames a second so many of a site's stores can take off the buffers. Each frame
+// needs two writes, at this site or one at each, and the site may have to write every output twice.
+func (w *world) holdingRate(site, stores int) float64 {
+	return (w.diskRate(site)*float64(stores*max(w.Disks, 1)) - 2*w.rate/outputShare) / 2
+}
+
+// paced is the volume's filesystem, at the disk's speed.
+func (v *volume) paced() vfs.FS {
+	if v.Role != cluster.Store || v.world.DiskSpeed[v.location] == 0 {
+		return v.fs
+	}
+	return &pacedDisk{FS: v.fs, volume: v}
+}
+
+type pacedDisk struct {
+	vfs.FS
+	volume *volume
+	idleAt time.Duration
+}
+
+func (d *pacedDisk) Create(name string, direct bool) (vfs.File, error) {
+	f, err := d.FS.Create(name, direct)
+	return fileOnPacedDisk{f, d}, err
+}
+
+func (d *pacedDisk) Open(name string, direct bool) (vfs.File, error) {
+	f, err := d.FS.Open(name, direct)
+	return fileOnPacedDisk{f, d}, err
+}
+
+// await returns once the disk has got through some more bytes.
+func (d *pacedDisk) await(parts ...[]byte) {
+	w, weight := d.volume.world, int64(0)
+	for _, part := range parts {
+		weight += w.weigh(part)
+	}
+	if weight > 0 {
+		w.figures.diskBytes += weight
+		d.idleAt = max(d.idleAt, w.now()) + time.Duration(float64(weight)/w.diskRate(d.volume.location)*float64(time.Second))
+		time.Sleep(d.idleAt - w.now())
+	}
+}
+
+type fileOnPacedDisk struct {
+	vfs.File
+	disk *pacedDisk
+}
+
+func (f fileOnPacedDisk) WriteAt(p []byte, offset int64) (int, error) {
+	f.disk.await(p)
+	return f.File.WriteAt(p, offset)
+}
+
+func (f fileOnPacedDisk) WriteRun(parts [][]byte, offset int64) error {
+	f.disk.await(parts...)
+	return f.File.WriteRun(parts, offset)
+}
