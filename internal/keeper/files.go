@@ -217,11 +217,12 @@ func (k *keeper) copyFile(ctx context.Context, source found, put putter) (err er
 			return nil
 		}
 		take := protocol.TakeRequest{Key: key, Sum: source.Sum, Size: source.Size, From: first.Name, Mark: mark, Rank: link.Output}
-		_, err := protocol.Hedge(ctx, slices.DeleteFunc(k.homes(key, site), isFirst), filePatience, func(ctx context.Context, store *cluster.Node) (protocol.Taken, error) {
+		stores := slices.DeleteFunc(k.homes(key, site), isFirst)
+		_, err := takeAtOne(ctx, stores, filePatience, take, func(ctx context.Context, store *cluster.Node, take protocol.TakeRequest) (frame.Copy, error) {
 			if !slices.Contains(k.homes(key, site), store) { // the site has gone dark meanwhile, and each of its stores would take seconds to fail
-				return protocol.Taken{}, protocol.ErrNoStore
+				return frame.Copy{}, protocol.ErrNoStore
 			}
-			return protocol.Take.Call(ctx, k.Client, store, take)
+			return k.take(ctx, store, take)
 		})
 		return err
 	}

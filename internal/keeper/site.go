@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -15,6 +17,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/task"
+	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // promptly is how long a store has to take an output's second copy before another is asked as well.
@@ -76,18 +79,41 @@ func (s site) CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Nod
 	near := slices.DeleteFunc(s.Homes(output.Key), func(n *cluster.Node) bool { return n == at })
 
 	request := protocol.TakeRequest{Key: output.Key, Sum: output.Sum, Size: output.Size, From: at.Name, Mark: frame.Pending, Rank: link.Output}
-	take := func(ctx context.Context, store *cluster.Node) (frame.Copy, error) {
-		taken, err := protocol.Take.Call(ctx, s.Client, store, request)
-		return taken.Copy, err
-	}
 	if len(far) > 0 && len(near) > 0 {
 		s.tasks.Go(func() {
 			ctx, cancel := context.WithTimeout(s.life, farCopyTimeout)
 			defer cancel()
-			_, _ = take(ctx, far[0]) // if it fails, repair makes the copy
+			_, _ = protocol.Take.Call(ctx, s.Client, far[0], request) // if it fails, repair makes the copy
 		})
 	}
-	return protocol.Hedge(ctx, slices.Concat(near, far), promptly, take)
+	return takeAtOne(ctx, slices.Concat(near, far), promptly, request, s.take)
+}
+
+func (k *keeper) take(ctx context.Context, store *cluster.Node, request protocol.TakeRequest) (frame.Copy, error) {
+	taken, err := protocol.Take.Call(ctx, k.Client, store, request)
+	return taken.Copy, err
+}
+
+// takeAtOne has one of some stores take a copy. A store whose disks are slow declines, so that
+// a quicker one is asked at once. If there is none, it is asked again and waited for.
+func takeAtOne(
+	ctx context.Context, stores []*cluster.Node, patience time.Duration, request protocol.TakeRequest,
+	take func(context.Context, *cluster.Node, protocol.TakeRequest) (frame.Copy, error),
+) (frame.Copy, error) {
+	var declined sync.Map
+	taken, err := protocol.Hedge(ctx, stores, patience, func(ctx context.Context, store *cluster.Node) (frame.Copy, error) {
+		taken, err := take(ctx, store, request)
+		if wire.Status(err) == http.StatusServiceUnavailable {
+			declined.Store(store, true)
+		}
+		return taken, err
+	})
+	slow := slices.DeleteFunc(slices.Clone(stores), func(n *cluster.Node) bool { _, is := declined.Load(n); return !is })
+	if err == nil || len(slow) == 0 {
+		return taken, err
+	}
+	request.Insist = true
+	return protocol.Hedge(ctx, slow, patience, func(ctx context.Context, store *cluster.Node) (frame.Copy, error) { return take(ctx, store, request) })
 }
 
 // Closed is only for people and for figures, so a result does not wait long for it.
@@ -137,9 +163,7 @@ func (a archive) Put(ctx context.Context, key frame.Key, data []byte) error {
 		return err
 	}
 	take := protocol.TakeRequest{Key: key, Sum: pack.Sum, Size: pack.Size, From: at.Name, Mark: frame.Primary, Rank: link.Output}
-	_, err = protocol.Hedge(ctx, a.homes(key, a.Config.OtherSite(at.Location)), promptly, func(ctx context.Context, store *cluster.Node) (protocol.Taken, error) {
-		return protocol.Take.Call(ctx, a.Client, store, take)
-	})
+	_, err = takeAtOne(ctx, a.homes(key, a.Config.OtherSite(at.Location)), promptly, take, a.take)
 	return err
 }
 

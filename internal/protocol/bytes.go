@@ -156,12 +156,12 @@ func ServePutOutput(s *wire.Server, keep func(wire.Peer, permit.Token, frame.Cop
 }
 
 func servePut(s *wire.Server, path string, callers []cluster.Role, keep func(wire.Peer, permit.Token, frame.Copy, io.Reader) error) {
-	s.Bulk("PUT "+path, callers, func(_ http.ResponseWriter, r *http.Request, from wire.Peer) error {
+	s.Bulk("PUT "+path, callers, func(w http.ResponseWriter, r *http.Request, from wire.Peer) error {
 		described, _, err := parseQuery(r.URL.Query())
 		if err != nil {
 			return err
 		}
-		return keep(from, tokenOf(r), described, io.LimitReader(r.Body, described.Size))
+		return wire.StillWorking(w, func() error { return keep(from, tokenOf(r), described, io.LimitReader(r.Body, described.Size)) })
 	})
 }
 

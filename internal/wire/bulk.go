@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"net/textproto"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -43,7 +44,10 @@ func (p *peer) transfer(ctx context.Context, method, pathAndQuery string, body i
 		cancel(ErrStalled)
 	})
 	finish := func() { dog.stop(); cancel(nil) }
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { dog.follow(info.Conn) }})
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn:        func(info httptrace.GotConnInfo) { dog.follow(info.Conn) },
+		Got1xxResponse: func(int, textproto.MIMEHeader) error { dog.add(0); return nil }, // see StillWorking
+	})
 	done := make(chan struct{})
 	defer close(done)
 	ctx = context.WithValue(ctx, answered{}, done)
@@ -66,6 +70,31 @@ func (p *peer) transfer(ctx context.Context, method, pathAndQuery string, body i
 	}
 	resp.Body = download{watchedBody{resp.Body, dog}, finish}
 	return resp, nil
+}
+
+// StillWorking runs work for the handler of a Bulk request. Whenever it is not the client that work waits for, the client
+// is told so each second, and does not take a slow disk for a stall. The work may read the request, and must leave w alone.
+func StillWorking(w http.ResponseWriter, work func() error) error {
+	done, stopped := make(chan struct{}), make(chan struct{})
+	timer := time.AfterFunc(clientPatience/looks, func() {
+		defer close(stopped)
+		for {
+			if !w.(*response).dog.waits() {
+				w.WriteHeader(http.StatusProcessing)
+			}
+			select {
+			case <-done:
+				return
+			case <-time.After(clientPatience / looks):
+			}
+		}
+	})
+	defer func() {
+		if close(done); !timer.Stop() {
+			<-stopped
+		}
+	}()
+	return work()
 }
 
 // An upload suspends the wait on the peer while the caller makes bytes.

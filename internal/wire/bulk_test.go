@@ -159,3 +159,22 @@ func TestASlowCallerIsNotAStall(t *testing.T) {
 		t.Errorf("a slow source: %v", err)
 	}
 }
+
+// A store whose sync took five seconds was once given up, and the worker's output with it.
+func TestASlowServerIsNotAStall(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	p.server.Bulk("PUT /bulk", keepers, func(w http.ResponseWriter, r *http.Request, _ Peer) error {
+		var n int64
+		err := StillWorking(w, func() (err error) {
+			n, err = io.Copy(io.Discard, r.Body)
+			time.Sleep(clientPatience * 3 / 2)
+			return err
+		})
+		return errors.Join(err, WriteJSON(w, http.StatusCreated, n))
+	})
+	p.serve()
+	if n, err := p.put(strings.NewReader("output"), 6); n != 6 || err != nil {
+		t.Errorf("%d bytes were taken: %v", n, err)
+	}
+}

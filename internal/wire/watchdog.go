@@ -51,6 +51,13 @@ func (w *watchdog) add(waiting int) {
 	w.steps++
 }
 
+// waits reports whether any operation is blocked on the peer.
+func (w *watchdog) waits() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.waiting > 0
+}
+
 // stop ends the watch. Once it returns, abort is not running and never will.
 func (w *watchdog) stop() {
 	w.mu.Lock()
