@@ -234,10 +234,13 @@ func (b *buffer) send(ctx context.Context, o *custody.Order) {
 		taken, err := protocol.Take.Call(ctx, b.Client, o.To, req)
 		b.tell(func(c *custody.Custody) {
 			delete(b.orders, o)
-			if err != nil {
-				c.Refused(time.Now(), o)
-			} else {
+			switch status := wire.Status(err); {
+			case err == nil:
 				c.Taken(time.Now(), o, taken.Boot)
+			case status == 0 || status == http.StatusBadGateway:
+				c.Broke(time.Now(), o)
+			default:
+				c.Refused(time.Now(), o)
 			}
 		})
 	})

@@ -42,6 +42,7 @@ func (d *Disk) writeBehind(f file, offset int64) *writeBehind {
 			for _, p := range run {
 				p.window.giveBack()
 			}
+			d.backlog.done(size)
 			offset += size
 		}
 		b.result <- err

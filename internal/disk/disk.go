@@ -86,6 +86,7 @@ type Disk struct {
 	// allocated is the part of that which the filesystem has already given them.
 	free, promised, allocated atomic.Int64
 	pace                      pace
+	backlog                   backlog
 
 	recomputing ioLock // the block checksums of a copy whose trailer is damaged
 

@@ -109,6 +109,7 @@ func (w *Writer) spill() (err error) {
 	if w.recent.keep(full, offset) {
 		full = nil
 	}
+	w.disk.backlog.give(int64(len(data)))
 	w.behind.queue <- part{data, full}
 	return nil
 }
@@ -170,9 +171,17 @@ func (w *Writer) commit(c frame.Copy) (entry, error) {
 		return entry{}, err
 	}
 	defer s.letGo()
-	if err = w.writeEnd(s, at, payload); err == nil {
+	// A small copy reaches the device only with its sync.
+	written, synced := int64(w.filled), int64(0)
+	if !direct(c.Size) {
+		written, synced = 0, written
+	}
+	d.backlog.give(written + synced)
+	err = w.writeEnd(s, at, payload)
+	if d.backlog.done(written); err == nil {
 		err = s.sync()
 	}
+	d.backlog.done(synced)
 	if err != nil {
 		d.abandon(at)
 		d.laneFor(c.Size).seal(func(open *segment) bool { return open == s })

@@ -7,6 +7,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
@@ -33,6 +34,9 @@ const (
 	// A source wants no more of the window than it delivers in wantTime, so a slow or dead machine leaves the link to others.
 	// That is well over one horizon, or the sources of a full link would want less than the window, which would then order nothing.
 	wantTime = 3 * horizon
+	// A copy whose connections cannot carry it in a horizon wants only what they carry in carryTime. If it wanted
+	// its size, it would take more of the window than its rate adds to it, and the window would shrink without end.
+	carryTime = horizon / 3
 	// However slow its source, a copy wants one part in leastWant of its size or of the window. That bounds the copies that a jammed link is given.
 	leastWant = 16
 )
@@ -56,12 +60,29 @@ type source[T any] struct {
 	// These are scratch for Queue.wanted and its callers.
 	wanted  int64
 	width   float64 // how many connections it should use
+	needs   float64 // how many its wanted copies would need at their best
 	waiting bool    // one of its copies has bytes yet to be asked for
 }
 
 // mayWant is how much of the window the source's copies may have together.
 func (s *source[T]) mayWant() int64 {
 	return max(int64(s.rate*wantTime.Seconds()), firstDepth)
+}
+
+// carry counts a copy among the source's wanted ones, and says how much of it to want.
+func (s *source[T]) carry(size int64) int64 {
+	rate := s.quickest.ever / s.depthTime().Seconds()
+	if rate == 0 {
+		return size
+	}
+	if s.needs >= maxConnections {
+		return 0
+	}
+	needs := float64(size) / (usualSpeed * rate * horizon.Seconds())
+	if s.needs += min(needs, copyConnections); needs <= copyConnections {
+		return size
+	}
+	return int64(copyConnections * rate * carryTime.Seconds())
 }
 
 // depthTime is how long a connection's depth should last it.
@@ -106,12 +127,19 @@ func (s *source[T]) choose() (best *Connection[T]) {
 // A bestDepth is the greatest depth that a connection has lately needed.
 type bestDepth struct {
 	bytes float64
-	at    time.Time
+	// ever is not forgotten with time. A full link slows every connection, and if that let more copies in, it would slow them
+	// further. But connections may have become slower for good, so it is doubted while first copies are late.
+	ever float64
+	at   time.Time
 }
 
-func (b *bestDepth) see(now time.Time, depth int64) {
+func (b *bestDepth) see(now time.Time, depth int64, doubt bool) {
 	used := min(now.Sub(b.at), time.Second) // an idle hour teaches nothing
-	b.bytes, b.at = max(float64(depth), b.bytes*math.Exp2(-used.Seconds()/quickestHalfLife.Seconds())), now
+	kept := math.Exp2(-used.Seconds() / quickestHalfLife.Seconds())
+	if doubt {
+		b.ever *= kept
+	}
+	b.bytes, b.ever, b.at = max(float64(depth), b.bytes*kept), max(float64(depth), b.ever), now
 }
 
 // A Connection carries pieces from one source, in the order in which they were asked for.
@@ -151,6 +179,6 @@ func (c *Connection[T]) learn(now time.Time, p Piece[T]) {
 		depth = max(depth, c.depth-p.expected)
 	}
 	c.depth = min(max(depth, piecesInDepth*minPiece), maxDepth)
-	c.source.quickest.see(now, depth)
+	c.source.quickest.see(now, depth, p.Transfer.place.Rank == First && now.Sub(p.Transfer.added) > timing.FrameLate)
 	c.source.rate = max(c.source.rate, rate)
 }

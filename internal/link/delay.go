@@ -62,6 +62,10 @@ func (r *route) least(now time.Time, took time.Duration) time.Duration {
 
 // sample takes in how long something took to go to a place and back. Each place has a route of its own, since one may be far nearer than another.
 func (w *window) sample(now time.Time, place string, took time.Duration) {
+	// What has waited out a cut tells nothing of the route or its queue.
+	if took > silence && (now.Sub(w.heard) > silence || now.Add(-took).Before(w.resumed)) {
+		return
+	}
 	l := &w.queue
 	if l.routes == nil {
 		l.routes = map[string]*route{}

@@ -504,3 +504,56 @@ func TestCopiesThatWaitForOneDiskLeaveTheOtherItsWork(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyDisksTakeCopiesInTheLinksOrder(t *testing.T) {
+	const rate = 10 * megabyte
+	now := time.Unix(1000, 0)
+	q := &Queue[string]{Disks: []Disk{{Backlog: rate, Rate: rate}}}
+	q.Grant(now, Grant{Credit: rate, Window: rate})
+	next := func() (owners []string) {
+		for _, n := range q.NextNearby(now) {
+			owners = append(owners, n.Owner)
+		}
+		for _, p := range q.Next(now) {
+			owners = append(owners, p.Transfer.Owner)
+		}
+		return slices.Compact(owners)
+	}
+	expect := func(when string, want ...string) {
+		t.Helper()
+		if got := next(); !slices.Equal(got, want) {
+			t.Fatalf("%s, %v begin; want %v", when, got, want)
+		}
+	}
+	q.Add(now, "backfill", otherSite, Backfill, frame.Key{}, 0, 1000)
+	second := q.Add(now, "second", buffer, Late, frame.Key{N: 2}, 0, 1000)
+	q.AddNearby("extra", Extra, frame.Key{N: 1}, 1000)
+	q.AddNearby("output", Output, frame.Key{N: 3}, 1000)
+	expect("with a second of work at the disk", "output")
+	q.Disks[0].Backlog = 0
+	expect("once it has room", "second")
+	q.Remove(second)
+	expect("with no better copy left", "extra", "backfill")
+}
+
+func TestSlowConnectionsFillTheLink(t *testing.T) {
+	m := newModel(40*megabyte, 200_000, 4)
+	for i := range 400 {
+		m.add(i%4, &cluster.Node{Name: fmt.Sprint(i), Location: cluster.Readout}, First, uint32(i), 4*megabyte)
+	}
+	m.run(20 * time.Second)
+	if use := m.run(5 * time.Second); use < 0.8 {
+		t.Errorf("with frames that take 1.7 s on their connections, %.2f of the link is used", use)
+	}
+}
+
+func TestAnAnswerThatWaitedOutACutIsNotTakenForTheRoute(t *testing.T) {
+	var w window
+	now := time.Unix(1000, 0)
+	w.count(now, "store", map[string]int64{"buffer": 1}, true)
+	now = now.Add(20 * time.Second)
+	w.count(now, "store", map[string]int64{"buffer": 1}, true)
+	if w.sample(now, "a keeper", 19*time.Second); w.queue.step.roundTrip > 0 {
+		t.Errorf("the window will not change for %v", w.queue.step.roundTrip)
+	}
+}

@@ -24,17 +24,21 @@ const (
 
 // A Queue is the copies that one store is fetching over the link. The zero Queue is ready for use.
 type Queue[T any] struct {
-	FurtherDisks int // how many the store has beyond one
+	FurtherDisks int    // how many the store has beyond one
+	Disks        []Disk // those in service, which the caller keeps up to date
 
 	transfers []*Transfer[T] // in the link's order
-	sources   []*source[T]
-	byNode    map[*cluster.Node]*source[T]
-	quickest  map[string]*bestDepth // by location
-	grant     Grant
-	granted   time.Time
-	early     int64
-	report    Report // what has happened since the last
-	reported  time.Time
+	// nearby wait for the disks, in the same order, and reading have just begun.
+	nearby, reading []*Nearby[T]
+	sources         []*source[T]
+	byNode          map[*cluster.Node]*source[T]
+	quickest        map[string]*bestDepth // by location
+	grant           Grant
+	granted         time.Time
+	roomless        time.Time // when the disks last had no room for another piece
+	early           int64
+	report          Report // what has happened since the last
+	reported        time.Time
 }
 
 // A Transfer is one copy on its way. The Owner is for the caller's use.
@@ -128,10 +132,13 @@ func (q *Queue[T]) Grant(now time.Time, g Grant) { q.grant, q.granted = g, now }
 // A copy wants its whole size until all of it has been asked for, so the window decides how many copies cross at once.
 func (q *Queue[T]) wanted(yield func(*Transfer[T], int64) bool) {
 	for _, s := range q.sources {
-		s.wanted, s.width = 0, 0
+		s.wanted, s.width, s.needs = 0, 0, 0
 	}
 	heldUp, onDisk := 0, map[string]int{}
 	for _, t := range q.transfers {
+		if q.behindNearby(t) {
+			return
+		}
 		// Once more copies wait for a disk than there are disks, the rest would only take memory and the disks' time from better ones.
 		// A disk counts for the copy that it writes and the next, and no more, or a slow one would leave the others idle.
 		if t.queued >= maxQueued && onDisk[t.Disk] < 2 {
@@ -142,7 +149,7 @@ func (q *Queue[T]) wanted(yield func(*Transfer[T], int64) bool) {
 		}
 		s, want := t.source, t.inFlight
 		if q.mayAsk(t) {
-			want = t.size
+			want = max(s.carry(t.size), want)
 		}
 		if s.wanted == 0 {
 			want = max(min(want, s.mayWant()), (min(want, q.window())+leastWant-1)/leastWant)
@@ -183,16 +190,22 @@ func (q *Queue[T]) Next(now time.Time) (pieces []Piece[T]) {
 	if credit == 0 && len(q.transfers) > 0 && q.transfers[0].place.Rank <= First && now.Sub(q.granted) > 2*ReportEvery {
 		credit = minWindow // a frame that no site has, or an output, does not wait for a keeper that is slow to answer
 	}
-	unspent := credit
+	unspent, limit, room := credit, credit, q.room(1)
+	if room <= inFlight {
+		q.roomless = now
+	}
 	lasts := min(float64(q.window())/max(q.grant.Rate, 1), horizon.Seconds())
 	for t, want := range q.wanted {
-		if unspent == 0 || inFlight >= credit {
+		if t.place.Rank > Output {
+			limit = min(credit, room)
+		}
+		if unspent == 0 || inFlight >= limit {
 			break
 		}
 		allowed := min(want, unspent)
 		unspent -= allowed
 		t.source.widen(float64(t.size)*float64(allowed)/float64(want), lasts)
-		for q.mayAsk(t) && t.inFlight < allowed && inFlight < credit {
+		for q.mayAsk(t) && t.inFlight < allowed && inFlight < limit {
 			c := t.source.choose()
 			if c == nil {
 				break
@@ -309,7 +322,9 @@ func newReport() Report {
 }
 
 // Idle reports whether the store has nothing to report.
-func (q *Queue[T]) Idle() bool { return len(q.transfers) == 0 && len(q.report.Arrived) == 0 }
+func (q *Queue[T]) Idle() bool {
+	return len(q.transfers)+len(q.nearby) == 0 && len(q.report.Arrived) == 0
+}
 
 // Report says what has happened since the last one, and what the store wants.
 func (q *Queue[T]) Report(now time.Time) Report {
@@ -346,7 +361,7 @@ func (q *Queue[T]) demote(now time.Time) {
 
 // wants lists the wants for a report. No store can be given more than the window, which may have grown.
 func (q *Queue[T]) wants() (wants []Want) {
-	room := 4 * q.window()
+	room := min(4*q.window(), 4*q.room(1))
 	for t, want := range q.wanted {
 		// Small copies are wanted together, to keep the report short.
 		if last := len(wants) - 1; last >= 0 && wants[last].Bytes < q.window()/wantsInWindow && wants[last].Place.Rank == t.place.Rank {
@@ -354,7 +369,7 @@ func (q *Queue[T]) wants() (wants []Want) {
 		} else {
 			wants = append(wants, Want{Place: t.place, Bytes: want})
 		}
-		if room -= want; room <= 0 {
+		if room -= want; room <= 0 && t.place.Rank > Output {
 			break
 		}
 	}

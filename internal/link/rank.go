@@ -29,9 +29,12 @@ type Rank uint8
 const (
 	Output   Rank = iota // an output whose result is waiting for it
 	First                // a frame that no site has yet
+	Freeing              // the second copy of a frame whose crowded buffer waits for the sites' disks
 	Stranded             // a frame that nobody has processed, for a site with free workers
 	Live                 // a new frame that the other site has, or is getting
 	Late                 // the same, once it has waited so long that a queue of such would make every frame late
+	Extra                // a neighbour's copy of a frame that the other site lacks, so that its buffer can let it go
+	Ahead                // a frame that no site has yet, from a crowded buffer that has older ones to finish
 	Backfill             // anything owed from earlier
 	Ranks    = iota
 )

@@ -21,6 +21,9 @@ const (
 	// The link's rate is measured in beats. The best is forgotten by half in each rateHalfLife for which copies were waiting.
 	beat, rateHalfLife = 200 * time.Millisecond, 2 * time.Second
 
+	// A link on which nothing arrives for so long is idle or cut.
+	silence = time.Second
+
 	// A probe makes the window probeGain times as large, which is more than any one machine can want, until probeBeats have brought
 	// no more. There is one at the start, and one after each roundBeats in which one machine had most of the bytes: it may just be slow.
 	probeGain, probeBeats, roundBeats = 8, 2, 16
@@ -37,6 +40,9 @@ type window struct {
 	// best and latest are in bytes a second. They change only while copies are waiting, so they are still known after an idle hour.
 	best, latest float64
 	queue        queueLimit
+
+	// heard is when bytes last arrived, and resumed when they last did so after a silence.
+	heard, resumed time.Time
 
 	beatBegan time.Time
 	arrived   int64 // in this beat
@@ -65,6 +71,10 @@ func (w *window) count(now time.Time, store string, arrived map[string]int64, wa
 		w.byMachine = map[string]int64{}
 	}
 	for source, bytes := range arrived {
+		if now.Sub(w.heard) > silence {
+			w.resumed = now
+		}
+		w.heard = now
 		w.byMachine[source] += bytes
 		w.byMachine[store] += bytes
 		w.arrived, w.inRound = w.arrived+bytes, w.inRound+bytes

@@ -31,6 +31,9 @@ type receiver struct {
 	wake           chan struct{} // there is something to report
 	live, backfill atomic.Int64  // the bytes that have arrived
 
+	// backlogs is disk.Array.Backlogs. It is nil only in tests.
+	backlogs func(tell func(dir string, bytes int64, rate float64))
+
 	own     link.Allocator
 	keepers []*cluster.Node
 	asking  sync.Map  // the keepers that have yet to answer
@@ -49,17 +52,18 @@ type incoming struct {
 
 	// The rest is guarded by receiver.mu.
 	transfer *link.Transfer[*incoming]
-	source   frame.Copy           // only its Sum is set until a piece has arrived, and that may be zero
-	pieces   map[int64]disk.Piece // those not yet written, by offset
+	nearby   *link.Nearby[*incoming] // in its place, if the copy comes from this site. It then has no pieces
+	source   frame.Copy              // only its Sum is set until a piece has arrived, and that may be zero
+	pieces   map[int64]disk.Piece    // those not yet written, by offset
 	// The bytes below next have been taken for writing, and those below inOrder have all arrived.
 	next, inOrder int64
 	over          bool
 	err           error // why it is over, unless it is whole
 }
 
-func newReceiver(life context.Context, n *node.Node) *receiver {
+func newReceiver(life context.Context, n *node.Node, disks *disk.Array) *receiver {
 	return &receiver{
-		Node: n, life: life, wake: make(chan struct{}, 1), connections: map[*link.Connection[*incoming]]*connection{},
+		Node: n, life: life, backlogs: disks.Backlogs, wake: make(chan struct{}, 1), connections: map[*link.Connection[*incoming]]*connection{},
 		keepers: n.Config.Select(n.Self.Location, cluster.Keeper), queue: link.Queue[*incoming]{FurtherDisks: max(len(n.Self.Disks)-1, 0)},
 	}
 }
@@ -69,6 +73,14 @@ func (r *receiver) change(apply func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	apply()
+	if r.queue.Disks = r.queue.Disks[:0]; r.backlogs != nil {
+		r.backlogs(func(dir string, bytes int64, rate float64) {
+			r.queue.Disks = append(r.queue.Disks, link.Disk{Name: dir, Backlog: bytes, Rate: rate})
+		})
+	}
+	for _, n := range r.queue.NextNearby(time.Now()) {
+		clock.Wake(n.Owner.changed)
+	}
 	for _, p := range r.queue.Next(time.Now()) {
 		in := p.Transfer.Owner
 		r.connection(p.On).ask(protocol.Piece{Key: in.key, Sum: in.source.Sum, Offset: p.Offset, Length: p.Length})
@@ -86,10 +98,29 @@ func (r *receiver) begin(from *cluster.Node, rank link.Rank, wanted frame.Copy, 
 	return in
 }
 
+// beginNearby queues a copy from a store of this site. It may be read once its changed is woken, and the caller must endNearby.
+func (r *receiver) beginNearby(rank link.Rank, key frame.Key, size int64) *incoming {
+	in := &incoming{key: key, changed: make(chan struct{}, 1)}
+	r.change(func() { in.nearby = r.queue.AddNearby(in, rank, key, size) })
+	clock.Wake(r.wake)
+	return in
+}
+
+func (r *receiver) endNearby(in *incoming) { r.change(func() { r.queue.RemoveNearby(in.nearby) }) }
+
 // rerank gives a copy another rank.
 func (r *receiver) rerank(in *incoming, rank link.Rank) {
-	r.change(func() { r.queue.Rerank(in.transfer, rank) })
+	r.change(func() {
+		if in.nearby != nil {
+			r.queue.RerankNearby(in.nearby, rank)
+		} else {
+			r.queue.Rerank(in.transfer, rank)
+		}
+	})
 }
+
+// stop makes a copy fail, unless it is over.
+func (r *receiver) stop(in *incoming, err error) { r.change(func() { r.end(in, err) }) }
 
 // placed says which disk a copy is written to.
 func (r *receiver) placed(in *incoming, disk string) {
@@ -101,8 +132,7 @@ func (r *receiver) placed(in *incoming, disk string) {
 // receive gives a copy's pieces to write, in their order, until it is whole or has failed. write takes over each piece's memory.
 // Once the link has been spent on a copy, it goes on even if ctx ends because its asker has left.
 func (r *receiver) receive(ctx context.Context, in *incoming, write func(frame.Copy, disk.Piece) error) error {
-	end := func(err error) { r.change(func() { r.end(in, err) }) }
-	defer context.AfterFunc(r.life, func() { end(r.life.Err()) })()
+	defer context.AfterFunc(r.life, func() { r.stop(in, r.life.Err()) })()
 	defer context.AfterFunc(ctx, func() {
 		r.change(func() {
 			if !in.transfer.Begun() {
@@ -116,7 +146,7 @@ func (r *receiver) receive(ctx context.Context, in *incoming, write func(frame.C
 			return err
 		}
 		if err := write(source, piece); err != nil || in.next >= source.Size {
-			end(err)
+			r.stop(in, err)
 			return err
 		}
 	}

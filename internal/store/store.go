@@ -70,7 +70,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer stop()
 
 	s := &store{
-		Node: n, life: ctx, storage: h, receiver: newReceiver(ctx, n), tickets: auth.NewTickets(), readScheduler: newReadScheduler(h.Disk.Volumes()),
+		Node: n, life: ctx, storage: h, receiver: newReceiver(ctx, n, h.Disk), tickets: auth.NewTickets(), readScheduler: newReadScheduler(h.Disk.Volumes()),
 		taking: map[frame.Key]*turn{}, partials: map[frame.Key]*partial{},
 	}
 	s.offers = assert.Must(lru.New[string, protocol.BundleOffer](maxOffers))

@@ -84,7 +84,7 @@ type turn struct {
 	done chan struct{}
 	// The rest is guarded by store.mu.
 	askers   [link.Ranks]int // how many are waiting for the copy, by the rank that they asked for
-	incoming *incoming       // nil unless the copy is crossing the link
+	incoming *incoming       // nil unless the copy is queued or being fetched
 }
 
 // rank is the best that anyone still wants the copy at. A request that was sent just before a cut arrives after it, and is given
@@ -107,7 +107,10 @@ func (s *store) countAsker(t *turn, rank link.Rank, change int) {
 	}
 }
 
+var errNearer = errors.New("a store of this site has it now")
+
 // awaitTurn waits until no other request is busy with the key, and meanwhile lends that one its rank.
+// But a copy that a neighbour can give does not wait for the link: it goes on from where that has got to.
 func (s *store) awaitTurn(ctx context.Context, req protocol.TakeRequest) (*turn, error) {
 	for ctx.Err() == nil {
 		s.mu.Lock()
@@ -115,6 +118,9 @@ func (s *store) awaitTurn(ctx context.Context, req protocol.TakeRequest) (*turn,
 		if !busy {
 			t = &turn{done: make(chan struct{})}
 			s.taking[req.Key] = t
+		}
+		if in := t.incoming; in != nil && in.nearby == nil && s.Config.Node(req.From).Location == s.Self.Location {
+			s.receiver.stop(in, errNearer)
 		}
 		s.mu.Unlock()
 		s.countAsker(t, req.Rank, 1)
@@ -150,7 +156,7 @@ func (s *store) fetch(ctx context.Context, t *turn, from *cluster.Node, req prot
 	p := s.resume(req.Key, req.Sum)
 	var err error
 	if from.Location == s.Self.Location {
-		err = s.fetchNearby(from, req.Key, p)
+		err = s.fetchNearby(ctx, t, from, req, p)
 	} else {
 		err = s.fetchOverLink(ctx, t, from, req, p)
 	}
@@ -182,9 +188,17 @@ func (s *store) last(c frame.Copy) (frame.Copy, error) {
 	return c, err
 }
 
-// fetchNearby reads the rest of a copy from a store of this site, in one request.
-func (s *store) fetchNearby(from *cluster.Node, key frame.Key, p *partial) error {
-	source, body, err := protocol.Get(s.life, s.Client, from, key, p.source.Sum, p.size())
+// fetchNearby reads the rest of a copy from a store of this site, in one request, once the disks have no better copy to write.
+func (s *store) fetchNearby(ctx context.Context, t *turn, from *cluster.Node, req protocol.TakeRequest, p *partial) error {
+	s.mu.Lock()
+	in := s.receiver.beginNearby(t.rank(), req.Key, req.Size)
+	t.incoming = in
+	s.mu.Unlock()
+	defer s.receiver.endNearby(in)
+	if !clock.Await(ctx, in.changed) {
+		return ctx.Err()
+	}
+	source, body, err := protocol.Get(s.life, s.Client, from, req.Key, p.source.Sum, p.size())
 	if err != nil {
 		return err
 	}

@@ -4,10 +4,13 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/link"
+	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
@@ -24,6 +27,27 @@ func TestARankIsLentOnlyWhileItsAskerWaits(t *testing.T) {
 		leave()
 		if synctest.Wait(); owed.rank() != link.Backfill {
 			t.Errorf("once it is no longer wanted, the rank is %d", owed.rank())
+		}
+	})
+}
+
+// A copy that was left half across before a cut kept its key's turn behind all first copies, and its frame could not become held.
+func TestACopyThatANeighbourHasDoesNotWaitForTheLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		far, near := &cluster.Node{Name: "far", Location: "corbel"}, &cluster.Node{Name: "near", Location: "ridgeway"}
+		config := &cluster.Config{Nodes: []*cluster.Node{far, near}}
+		s := &store{Node: &node.Node{Config: config, Self: near}, receiver: &receiver{life: t.Context()}, taking: map[frame.Key]*turn{}}
+		request := protocol.TakeRequest{From: far.Name, Rank: link.Late}
+		first, _ := s.awaitTurn(t.Context(), request)
+		go func() {
+			_ = s.fetchOverLink(t.Context(), first, far, request, &partial{})
+			s.endTurn(request.Key, first)
+		}()
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := s.awaitTurn(ctx, protocol.TakeRequest{From: near.Name, Rank: link.Extra}); err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -53,6 +53,7 @@ type Custody struct {
 	switched  time.Time
 	read      time.Time // when a store last read a piece of a frame
 	returned  time.Time // when a site last came back
+	disksBusy time.Time // when an extra copy was last late
 	withheld  time.Time // when a first copy last had to wait its turn
 }
 
@@ -85,6 +86,9 @@ type slot struct {
 	order *Order        // in flight
 	retry time.Time     // no new order before
 	tries int
+	// begun is the store that was last asked and did not refuse. It may have much of the copy, or be finishing it.
+	begun *cluster.Node
+	broke bool // an order has failed on the way
 }
 
 // A store is what the buffer knows of one.
@@ -289,6 +293,7 @@ func (c *Custody) Step(now time.Time) Actions {
 			return true
 		}
 		c.order(now, e, &actions)
+		c.countUnfinished(e)
 		return false
 	})
 	return actions

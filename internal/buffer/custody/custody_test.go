@@ -437,3 +437,51 @@ func TestAFrameOnTheDiskOutlastsItsRelay(t *testing.T) {
 	s.lands(0, "corbel", frame.Primary)
 	s.expect("0", "0")
 }
+
+func TestACopyThatBrokeGoesBackToItsStoreOnce(t *testing.T) {
+	s := newStory(t)
+	s.frame(0, 10)
+	o := s.order(0, "ridgeway", frame.Primary)
+	for _, same := range []bool{true, false} {
+		s.Broke(s.now, o)
+		s.wait(retryAfter)
+		before := o.To
+		if o = s.order(0, "ridgeway", frame.Primary); (o.To == before) != same {
+			t.Fatalf("after %s, %s is asked", before.Name, o.To.Name)
+		}
+	}
+}
+
+func TestAPinnedFrameGivesWayWhileAFrameWaitsForRoom(t *testing.T) {
+	s := newStory(t)
+	s.frame(0, 20)
+	s.frame(1, 80)
+	s.Claim(10)
+	s.wait(0)
+	if slices.ContainsFunc(s.open, func(o *Order) bool { return o.Copy.Key.N == 0 && o.Rank() == link.First }) {
+		t.Error("a copy that frees no room goes first")
+	}
+}
+
+func TestACrowdedBufferThatWaitsForDisksFinishesFramesBeforeItBeginsMore(t *testing.T) {
+	s := newStory(t)
+	s.pinShare = 0
+	for n := range uint32(20) {
+		s.frame(n, 3)
+	}
+	s.lands(0, "ridgeway", frame.Primary)
+	s.wait(timing.FrameLate + time.Millisecond)
+	for _, want := range []struct {
+		n    uint32
+		site string
+		mark frame.Mark
+		rank link.Rank
+	}{
+		{0, "corbel", frame.Primary, link.Freeing}, {0, "ridgeway", frame.Extra, link.Extra},
+		{1, "ridgeway", frame.Primary, link.First}, {5, "ridgeway", frame.Primary, link.Ahead},
+	} {
+		if rank := s.order(want.n, want.site, want.mark).Rank(); rank != want.rank {
+			t.Errorf("%+v has the rank %d", want, rank)
+		}
+	}
+}

@@ -27,6 +27,12 @@ const (
 	// overdueAfter is the age from which a frame counts as part of a backlog.
 	overdueAfter = 5 * time.Second
 
+	// While it waits for the disks, a buffer works on one part in unfinishedShare of itself at each site, and on at least leastUnfinished frames.
+	unfinishedShare, leastUnfinished = 16, 3
+
+	// busyFor is how long the sites' disks are taken to be busy after an extra copy was last late.
+	busyFor = 10 * time.Second
+
 	// lagMargin is how much later one site's first copies must be than the
 	// other's before a stream moves, and how often one may. Moving is rare, so that
 	// each site lacks long spans of a stream and not every other frame.
@@ -48,6 +54,8 @@ const (
 
 	retryAfter = 200 * time.Millisecond
 	avoidFor   = 2 * time.Second
+	// reconnectIn is how long a copy waits for the store that has begun it, if that has stopped answering.
+	reconnectIn = 600 * time.Millisecond
 )
 
 // An Order asks a store for a copy.
@@ -59,6 +67,7 @@ type Order struct {
 	Insist bool
 
 	kind   kind
+	rank   link.Rank
 	slot   *slot
 	source *slot // the copy at From
 	sent   time.Time
@@ -73,12 +82,24 @@ const (
 	// lateCopy is a second copy of a frame that was already late. They are counted apart, so that a backlog cannot keep new frames from being ordered.
 	lateCopy
 	extraCopy
+	// spareCopy is an extra copy of a pinned frame, which frees no room.
+	spareCopy
 	kinds
 )
 
 // Rank is the order's claim on the link.
-func (o *Order) Rank() link.Rank {
-	return [kinds]link.Rank{firstCopy: link.First, secondCopy: link.Live, lateCopy: link.Late, extraCopy: link.Live}[o.kind]
+func (o *Order) Rank() link.Rank { return o.rank }
+
+// rank is the claim that a copy has now.
+func (c *Custody) rank(now time.Time, e *entry, site int, why kind) link.Rank {
+	switch {
+	case why == firstCopy && c.ahead(now, site):
+		return link.Ahead
+	case (why == secondCopy || why == lateCopy) && c.at(e, 1-site) && c.waitsForDisks(now):
+		// It costs the same write as an extra copy, and saves the frame. It goes by age, so that the fullest buffer is served first.
+		return link.Freeing
+	}
+	return [kinds]link.Rank{firstCopy: link.First, secondCopy: link.Live, lateCopy: link.Late, extraCopy: link.Extra, spareCopy: link.Backfill}[why]
 }
 
 // A route is how the way to one site is doing.
@@ -88,6 +109,8 @@ type route struct {
 	firstBytes int64
 	direct     int64      // the bytes lately ordered from the buffer itself; older ones are waiting for the site's link, and not for ours
 	orders     [kinds]int // in flight
+	// unfinished are the frames, so far in this Step, whose room waits for the site to take their first or their extra copy.
+	unfinished struct{ frames, bytes int64 }
 }
 
 // Taken records that an order's copy is durable, in the given life of its store.
@@ -103,10 +126,20 @@ func (c *Custody) Taken(now time.Time, o *Order, boot uint64) {
 	}
 }
 
-// Refused records that an order failed, whatever the reason.
+// Broke records that an order failed on the way: the store did not answer, or lost its source.
+// The first time, that is not held against the store, since the copy would cross the link again to any other.
+func (c *Custody) Broke(now time.Time, o *Order) {
+	if s := o.slot; s.order == o && !s.broke && o.source == nil {
+		s.order, s.retry, s.broke = nil, now.Add(retryAfter), true
+		return
+	}
+	c.Refused(now, o)
+}
+
+// Refused records that an order failed in any other way.
 func (c *Custody) Refused(now time.Time, o *Order) {
 	if s := o.slot; s.order == o {
-		s.order, s.retry = nil, now.Add(retryAfter)
+		s.order, s.retry, s.begun = nil, now.Add(retryAfter), nil
 		// The copy to be doubled may have rotted. Asking for it again costs nothing if it has not.
 		if s.tries++; o.source != nil && o.source.store == o.From && s.tries%distrustAfter == 0 {
 			o.source.store = nil
@@ -147,6 +180,33 @@ func (c *Custody) survey(now time.Time) {
 				c.links[site].count(now, o)
 			}
 			c.links[site].count(now, e.extra[site].order)
+			if o := e.extra[site].order; o != nil && o.kind == extraCopy && now.Sub(o.sent) > timing.FrameLate {
+				c.disksBusy = now
+			}
+		}
+	}
+}
+
+// waitsForDisks reports whether the buffer is crowded, and it is the sites' disks that set the pace, and not their links.
+// An extra copy crosses no link, so only disks make it late.
+func (c *Custody) waitsForDisks(now time.Time) bool {
+	return c.crowded() && now.Sub(c.disksBusy) < busyFor
+}
+
+// ahead reports whether the next frame's first copy should give way. One copy frees no room, so a crowded
+// buffer whose first copies all went first would refuse frames for as long as those kept the disks busy.
+func (c *Custody) ahead(now time.Time, site int) bool {
+	older := c.links[site].unfinished
+	return c.waitsForDisks(now) && older.frames >= leastUnfinished && older.bytes > c.capacity/unfinishedShare
+}
+
+// countUnfinished is told of the frames in their order, once their copies are ordered.
+func (c *Custody) countUnfinished(e *entry) {
+	for site := range c.sites {
+		first, extra := e.primary[site].order, e.extra[site].order
+		if first != nil && first.kind == firstCopy || extra != nil && extra.kind == extraCopy {
+			c.links[site].unfinished.frames++
+			c.links[site].unfinished.bytes += e.Size
 		}
 	}
 }
@@ -181,7 +241,9 @@ func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 	at := [2]bool{c.at(e, 0), c.at(e, 1)}
 	// A pinned frame frees no room until both sites have it, so in a crowded
 	// buffer's backlog it gives way to the frames that one site's word will free.
-	first := !at[0] && !at[1] && (e.Mark != frame.Pinned || !c.crowded() || now.Sub(e.since) <= overdueAfter)
+	// That spares the links, and not the disks.
+	givesWay := e.Mark == frame.Pinned && c.crowded() && (now.Sub(e.since) > overdueAfter || len(c.claims) > 0) && !(c.waitsForDisks(now) && c.links[0].up && c.links[1].up)
+	first := !at[0] && !at[1] && !givesWay
 	if first && !c.chooseFirst(now, e) {
 		c.withheld = now
 		return
@@ -205,7 +267,11 @@ func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 				c.cancel(&e.extra[site], actions)
 			}
 			if !c.held(e, site) && (c.crowded() || !c.links[1-site].up || e.delay(now) > timing.FrameLate) {
-				c.send(now, e, site, &e.extra[site], extraCopy, actions)
+				why := extraCopy
+				if e.Mark == frame.Pinned {
+					why = spareCopy
+				}
+				c.send(now, e, site, &e.extra[site], why, actions)
 			}
 		case first && (site == e.first || c.needsRescue(now, e, site)):
 			c.send(now, e, site, &e.primary[site], firstCopy, actions)
@@ -256,16 +322,20 @@ func (c *Custody) needsRescue(now time.Time, e *entry, site int) bool {
 
 // send orders a slot's copy, or orders it again if its rank has changed.
 func (c *Custody) send(now time.Time, e *entry, site int, s *slot, why kind, actions *Actions) {
+	rank := c.rank(now, e, site, why)
+	if o := s.order; o != nil && (o.kind == firstCopy) == (why == firstCopy) && differ(o.rank, rank) {
+		c.rerank(s, rank, actions)
+	}
 	if s.order != nil && (s.order.kind == firstCopy) == (why == firstCopy) || now.Before(s.retry) || c.links[site].orders[why] >= maxOrders {
 		return
 	}
 	if s.order == nil && !c.links[site].up && !c.crowded() {
 		return
 	}
-	if why != extraCopy && c.mayReconnect(now, s.store) {
+	if s != &e.extra[site] && c.mayReconnect(now, s.store) {
 		return
 	}
-	o := &Order{Copy: e.Copy, kind: why, slot: s, sent: now}
+	o := &Order{Copy: e.Copy, kind: why, rank: rank, slot: s, sent: now}
 	if why == secondCopy || why == lateCopy {
 		var ok bool
 		if o.From, ok = c.secondSource(e, site); !ok || s.order == nil && c.awaitsHome(now, e, site) {
@@ -282,9 +352,22 @@ func (c *Custody) send(now time.Time, e *entry, site int, s *slot, why kind, act
 		o.Copy.Mark, o.From, o.source = frame.Extra, e.primary[site].store, &e.primary[site]
 	}
 	c.cancel(s, actions)
-	s.order = o
+	if s.order = o; o.source == nil {
+		s.begun = o.To
+	}
 	c.links[site].count(now, o)
 	actions.Order = append(actions.Order, o)
+}
+
+// differ reports whether a copy must be ordered again to change its rank. A store makes a Live one Late by itself.
+func differ(was, is link.Rank) bool { return was != is && (was != link.Live || is != link.Late) }
+
+// rerank orders a copy again from the same store, at another rank.
+func (c *Custody) rerank(s *slot, rank link.Rank, actions *Actions) {
+	o := *s.order
+	c.cancel(s, actions)
+	o.rank, s.order = rank, &o
+	actions.Order = append(actions.Order, &o)
 }
 
 // secondSource chooses where a site gets its second copy: a store of the other site, or nil for the
@@ -297,7 +380,7 @@ func (c *Custody) secondSource(e *entry, site int) (from *cluster.Node, ok bool)
 		// A crowded buffer needs its pins back, and the other site's link may be the one that sags.
 		return nil, true
 	default:
-		return e.primary[1-site].store, c.at(e, 1-site) && s.tries == 0
+		return e.primary[1-site].store, c.at(e, 1-site) && s.tries == 0 && !s.broke
 	}
 }
 
@@ -318,9 +401,14 @@ func (c *Custody) awaitsHome(now time.Time, e *entry, site int) bool {
 	return home != nil && (home.boot == 0 || now.Before(home.avoid))
 }
 
-// pick chooses the store for a slot: the first of the frame's homes that is up
+// pick chooses the store for a slot: the one that has begun the copy, or else the first of the frame's homes that is up
 // and has not just refused. If all have, it insists on each in turn.
 func (c *Custody) pick(now time.Time, e *entry, site int, s *slot) (to *cluster.Node, insist bool) {
+	if known := c.stores[s.begun]; known != nil && known.boot != 0 {
+		return s.begun, false
+	} else if known != nil && now.Sub(known.heard) < reconnectIn {
+		return nil, false
+	}
 	var reluctant []*cluster.Node
 	for _, n := range c.placement.Homes(c.sites[site], e.Key) {
 		known := c.stores[n]

@@ -1,0 +1,60 @@
+package disk
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// backlogMemory is for about how much of its busy time a disk's rate is remembered. An idle hour teaches nothing.
+const backlogMemory = time.Second
+
+// A backlog is the bytes of copies that a disk has been given and has yet to write, and how quickly it has lately got through such.
+type backlog struct {
+	mu            sync.Mutex
+	bytes         int64
+	at            time.Time // up to which busy is counted
+	written, busy float64
+}
+
+// give notes that some bytes now wait for the disk.
+func (b *backlog) give(bytes int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.bytes == 0 {
+		b.at = time.Now()
+	}
+	b.bytes += bytes
+}
+
+// done notes that they no longer do.
+func (b *backlog) done(bytes int64) {
+	if bytes == 0 {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := time.Now()
+	took := now.Sub(b.at).Seconds()
+	kept := math.Exp(-took / backlogMemory.Seconds())
+	b.bytes, b.at, b.written, b.busy = b.bytes-bytes, now, b.written*kept+float64(bytes), b.busy*kept+took
+}
+
+// read returns the waiting bytes, and the rate in bytes a second. The guess of usualRate weighs as much as a MiB.
+func (b *backlog) read() (bytes int64, rate float64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.bytes, (b.written + frame.MiB) / (b.busy + frame.MiB/float64(usualRate))
+}
+
+// Backlogs tells of each disk in service how many bytes wait to be written, and how many it writes in a second.
+func (a *Array) Backlogs(tell func(dir string, bytes int64, rate float64)) {
+	for _, v := range a.volumes {
+		if v.Problem() == nil {
+			bytes, rate := v.disk.backlog.read()
+			tell(v.Dir, bytes, rate)
+		}
+	}
+}

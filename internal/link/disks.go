@@ -1,0 +1,108 @@
+package link
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+// A disk knows nothing of ranks either. If the disks are slower than the link, copies would wait there in the order
+// in which they came. So a store asks for no more than keeps its disks busy, and the rest waits in the Queue.
+const (
+	// A disk is given what it writes in diskTime, and at least leastForADisk, so that small copies share their syncs.
+	diskTime, leastForADisk = 500 * time.Millisecond, 2 * frame.MiB
+	// Copies from a neighbour need no credit and are there at once, so they would always get in first. They wait
+	// until a disk is down to one part in nearbyShare of that, which it is not while better copies keep it busy.
+	nearbyShare = 2
+)
+
+// A Disk is what the Queue knows of one of the store's.
+type Disk struct {
+	Name    string
+	Backlog int64   // the bytes that it has been given and has yet to write
+	Rate    float64 // in bytes a second
+}
+
+// room is how many more bytes the disks should be given, if each is to have one part in so many of its fill.
+func (q *Queue[T]) room(share int64) (room int64) {
+	if len(q.Disks) == 0 {
+		return math.MaxInt32 * frame.MiB // every copy is about to fail, and should not wait for that
+	}
+	for _, d := range q.Disks {
+		left := max(int64(d.Rate*diskTime.Seconds()), leastForADisk)/share - d.Backlog
+		for _, t := range q.transfers {
+			if t.queued > 0 && t.Disk == d.Name {
+				left -= t.queued
+			}
+		}
+		room += max(left, 0)
+	}
+	return room
+}
+
+// A Nearby is a copy from a store of the same site. It crosses no link, and waits only for the disks.
+type Nearby[T any] struct {
+	Owner T
+	place Place
+	began time.Time
+}
+
+// AddNearby queues such a copy. It may begin when NextNearby returns it.
+func (q *Queue[T]) AddNearby(owner T, rank Rank, key frame.Key, size int64) *Nearby[T] {
+	n := &Nearby[T]{Owner: owner, place: placeOf(rank, key, size)}
+	q.insertNearby(n)
+	return n
+}
+
+func (q *Queue[T]) insertNearby(n *Nearby[T]) {
+	i, _ := slices.BinarySearchFunc(q.nearby, n, func(a, b *Nearby[T]) int { return a.place.Compare(b.place) })
+	q.nearby = slices.Insert(q.nearby, i, n)
+}
+
+// RerankNearby gives it another rank.
+func (q *Queue[T]) RerankNearby(n *Nearby[T], rank Rank) {
+	if i := slices.Index(q.nearby, n); i >= 0 {
+		q.nearby, n.place.Rank = slices.Delete(q.nearby, i, i+1), rank
+		q.insertNearby(n)
+	}
+}
+
+// RemoveNearby says that it has been read, or is no longer wanted.
+func (q *Queue[T]) RemoveNearby(n *Nearby[T]) {
+	is := func(o *Nearby[T]) bool { return o == n }
+	q.nearby, q.reading = slices.DeleteFunc(q.nearby, is), slices.DeleteFunc(q.reading, is)
+}
+
+// NextNearby returns the copies from neighbours that may begin now.
+func (q *Queue[T]) NextNearby(now time.Time) (begun []*Nearby[T]) {
+	if len(q.nearby) == 0 {
+		return nil
+	}
+	// After diskTime a copy shows in its disk's backlog, or else its source is stuck, and must hold up no other.
+	q.reading = slices.DeleteFunc(q.reading, func(n *Nearby[T]) bool { return now.Sub(n.began) > diskTime })
+	room := q.room(nearbyShare)
+	for _, n := range q.reading {
+		room -= n.place.Size
+	}
+	for len(q.nearby) > 0 && (q.nearby[0].place.Rank == Output || room > 0 && !q.owesRoom(now, q.nearby[0])) {
+		n := q.nearby[0]
+		n.began, room = now, room-n.place.Size
+		q.nearby, q.reading, begun = q.nearby[1:], append(q.reading, n), append(begun, n)
+	}
+	return begun
+}
+
+// owesRoom reports whether a better copy has just been kept waiting by the disks. Its bytes take
+// a moment to come, and a neighbour's would otherwise fill the room that has been made for them.
+func (q *Queue[T]) owesRoom(now time.Time, n *Nearby[T]) bool {
+	return now.Sub(q.roomless) < 2*diskTime && slices.ContainsFunc(q.transfers, func(t *Transfer[T]) bool {
+		return t.place.Compare(n.place) < 0 && !t.added.After(q.roomless)
+	})
+}
+
+// behindNearby reports whether a better copy from a neighbour is waiting for the disks.
+func (q *Queue[T]) behindNearby(t *Transfer[T]) bool {
+	return len(q.nearby) > 0 && q.nearby[0].place.Compare(t.place) < 0
+}

@@ -1,0 +1,22 @@
+# Bug 301: an overload outlasted its outage
+
+**How it showed.** With disks of 1.6 times the data rate, a cut of 16 s left the cluster refusing frames from 100 s on, until the detector stopped.
+
+**Cause.** A store wrote whatever reached it, and a neighbour's bytes reach it first. So a late frame's extra copy overtook the first and second copies, and backfill did not
+give way to either. Each frame then cost three writes, which the disks did not have, and the next frame was later still.
+
+**Fix.** The link's order now holds at the disks too (`internal/link/disks.go`). A disk is given half a second of work, and the rest waits in the queue.
+Extra copies rank below second copies, and backfill below both. A crowded buffer that waits for the disks finishes its oldest frames before it begins more. [The links](../docs/links.md#when-the-disks-are-slower-than-the-link) has the rules.
+
+**Tests.** `TestAnOutageOnBusyDisksPasses` failed before the fix in all three cases. `TestBusyDisks` has frames of 50 MB, and `TestBusyDisksSweep` other speeds and unequal sites.
+3.6 GB/s was not played again.
+
+**Cost.** There are three more ranks, and their numbers between nodes have changed, so this build must not run beside an older one. On busy disks a frame waits longer for its extra copy,
+and a crowded buffer's newest frames wait longer for their first. Where syncs take seconds, copies of under 64 KiB are limited to 2 MiB a sync on each disk.
+A buffer notices busy disks only after two seconds, so one that is nearly full when the sites return can still refuse a few frames in the first ten.
+
+**What failed.**
+- Letting a neighbour's copy in whenever the disk had room. It took the room that had just been made for a better copy, whose bytes were still on the link, and 95% of frames got an extra copy with no fault at all.
+- Leaving a crowded buffer's second copies Late, which is newest first. The buffers that had caught up then starved the full ones.
+- Ranking first copies Ahead in every crowded buffer. Where the link was the limit, second copies took it from them.
+- Measuring how far ahead a frame is from the oldest unfinished one. One stuck copy then put a whole buffer behind all the others.

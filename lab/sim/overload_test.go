@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+// busyDisks is six of Halcyon's streams on stores that can write each frame once, with room to spare, but not twice.
+func busyDisks(speed [2]float64, length time.Duration, faults ...Fault) Setup {
+	s := Halcyon(2.5, length).Part(40)
+	s.Seed, s.DiskSpeed, s.Faults = 1+*from, speed, faults
+	s.Work, s.Settle, s.Poll = 2*time.Second, 15*time.Minute, 2*time.Second
+	return s
+}
+
+// outages each leave a buffer of so many seconds about 60% full, if a site alone can hold 0.65 of the frames.
+func outages(buffer time.Duration) map[string]Fault {
+	return map[string]Fault{
+		"a cut":         {At: 10 * time.Second, For: buffer * 2 / 3, Kind: Cut, Location: Sites[1]},
+		"a sag":         {At: 10 * time.Second, For: buffer, Kind: Sag, Location: Sites[1], To: 0.16},
+		"a readout cut": {At: 10 * time.Second, For: buffer / 2, Kind: Cut, Location: cluster.Readout},
+	}
+}
+
+// expectRecovery demands that no frame is refused, that no work is thrown away, and that falling behind makes few frames dearer.
+func expectRecovery(t *testing.T, s Setup, writes float64) {
+	t.Helper()
+	f := play(t, s).Figures
+	t.Logf("the fullest buffer %.0f%%, %d results from %d attempts, %.2f writes a byte, caught up in %s", 100*f.PeakFill, f.Results, f.Attempts, f.WritesPerByte, f.CatchUp)
+	if f.Refused > 0 || f.Attempts > f.Results*21/20 || f.WritesPerByte > writes {
+		t.Errorf("%d frames were refused, %d results took %d attempts, and a byte took %.2f writes", f.Refused, f.Results, f.Attempts, f.WritesPerByte)
+	}
+}
+
+// Late frames got extra copies, which made the next frames later still, until the buffers were full.
+func TestBusyDisks(t *testing.T) {
+	needs(t, full, "minutes of CPU: use -full")
+	t.Parallel()
+	t.Run("control", func(t *testing.T) {
+		t.Parallel()
+		expectRecovery(t, busyDisks([2]float64{1.4, 1.4}, 2*time.Minute), 2.3)
+	})
+	t.Run("after a cut", func(t *testing.T) {
+		t.Parallel()
+		expectRecovery(t, busyDisks([2]float64{1.4, 1.4}, 8*time.Minute, outages(90 * time.Second)["a cut"]), 2.6)
+	})
+}
+
+// The same with small frames and buffers, which takes seconds.
+func TestAnOutageOnBusyDisksPasses(t *testing.T) {
+	t.Parallel()
+	for name, outage := range outages(15 * time.Second) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := busyDisks([2]float64{1.5, 1.5}, 80*time.Second, outage)
+			s.FrameSize, s.Buffer, s.Deadline = 2e6, 15*time.Second, 30*time.Second
+			expectRecovery(t, s, 2.5)
+		})
+	}
+}
+
+func TestBusyDisksSweep(t *testing.T) {
+	needs(t, long, "it takes an hour of CPU: use -long")
+	for _, size := range []int64{2e6, 50e6} {
+		for _, speed := range [][2]float64{{1.2, 1.2}, {1.4, 1.4}, {1.6, 1.6}, {2.2, 2.2}, {2.2, 1.2}, {1.2, 2.2}, {2, 0.7}} {
+			for name, outage := range outages(90 * time.Second) {
+				t.Run(fmt.Sprintf("%d B, %v, %s", size, speed, name), func(t *testing.T) {
+					t.Parallel()
+					s := busyDisks(speed, 5*time.Minute, outage)
+					s.FrameSize = size
+					expectRecovery(t, s, 3.2)
+				})
+			}
+		}
+	}
+}
+
+// With every store slow, none would take an output's second copy, and the frames were processed again and again.
+func TestOutputsWaitForStoresThatAreAllSlow(t *testing.T) {
+	t.Parallel()
+	s := busyDisks([2]float64{}, 40*time.Second, Fault{At: 5 * time.Second, For: 2 * time.Minute, Kind: SlowDisk, Location: Sites[0], Role: cluster.Store},
+		Fault{At: 5 * time.Second, For: 2 * time.Minute, Kind: SlowDisk, Location: Sites[1], Role: cluster.Store})
+	s.FrameSize = 1e6
+	f := play(t, s).Figures
+	t.Logf("%d results from %d attempts, the last after %s", f.Results, f.Attempts, f.WorstWait)
+	if f.Refused > 0 || f.Attempts > f.Results*21/20 || f.WorstWait > time.Minute {
+		t.Error("frames were refused, work was thrown away, or a result waited for the disks to be quick again")
+	}
+}
+
+// No fault at all, and connections of 3 MB/s. The control has the same bytes in frames of 10 MB.
+func TestSlowConnections(t *testing.T) {
+	needs(t, full, "minutes of CPU: use -full")
+	t.Parallel()
+	for name, cut := range map[string]int{"control": 5, "frames of 50 MB": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := Halcyon(1.5, 150*time.Second).Part(20)
+			s.Connection, s.Work, s.Settle = 3e6, 2*time.Second, 5*time.Minute
+			if s.Streams, s.FrameSize = s.Streams*cut, s.FrameSize/int64(cut); cut > 1 {
+				s.Frames = 40 // by then the other case has 30 s in its buffers
+			}
+			o := play(t, s)
+			t.Logf("the fullest buffer %.0f%%, median transit %s", 100*o.PeakFill, o.Links.MedianTransit)
+			if o.Links.MedianTransit > 5*time.Second {
+				t.Error("the links have room for every frame, and frames wait for them")
+			}
+		})
+	}
+}
+
+// TestFullBuffersAtTheEdge is expected to fail: see journal/bug-304-a-full-buffer-drains-late.md. About one seed in nine refuses a frame late.
+func TestFullBuffersAtTheEdge(t *testing.T) {
+	needs(t, full, takesAMinute)
+	t.Parallel()
+	for _, path := range value(filepath.Glob("testdata/open/*.json")) {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			var s Setup
+			must(json.Unmarshal(value(os.ReadFile(path)), &s))
+			for range 40 {
+				switch o := value(simulator.Run(s)); {
+				case o.Violation == nil:
+					s.Seed++
+				case o.Violation.Promise == 6 && strings.Contains(o.Violation.What, "is refused"):
+					t.Skipf("expected to fail, with seed %d: %v", s.Seed, o.Violation)
+				default:
+					t.Fatalf("seed %d: %v", s.Seed, o.Violation)
+				}
+			}
+		})
+	}
+}
