@@ -99,3 +99,61 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [The benchmark's floor](bench-floor.md) | A bare relay, with TLS records batched | 3.4 CPU s/GB for 50 MB frames |
 | [The cost of a gigabyte](cost-of-a-gigabyte.md) | Batched TLS records; large uploads take turns | 1.23 times the floor's CPU, from 1.55; 0.78 of its rate, short of 0.8 |
 | [What the control plane costs](control-plane-cost.md) | No change: two savings showed no gain | A keeper uses 0.4 cores at Halcyon's counts; overload still collapses |
+
+## Bugs
+
+A file for each bug that an independent review found and that was worked on: how it showed, its cause, the fix, the test, the cost, and what is left.
+The [known issues](../README.md#known-issues) list what is still open.
+
+With frames of 50 MB, `butterfly-lab bench` shows no cost of these fixes. Over three runs each, in turn on an idle machine, it took 7.9 CPU seconds a GB (7.8 to 8.3) with them and 8.2 (7.9 to 8.2) at 09b0664,
+and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a keeper at 240 streams, or with a year of runs, was not measured.
+
+- [101](bug-101-users-bytes-pass-for-records.md): users' bytes could pass for the disk's own records
+- [102](bug-102-conflicts-while-live.md): two contents under one name were not reconciled while a run was live
+- [103](bug-103-slow-clock-displaces-saved-bytes.md): bytes from a slow clock displaced a saved frame's
+- [104](bug-104-bad-sector-is-never-replaced.md): a copy with a real bad sector was never replaced
+- [105](bug-105-one-failed-read-loses-a-copy.md): one failed read condemned the last copy
+- [106](bug-106-up-to-date-too-soon.md): "Both sites are up to date" was said with frames still owed
+- [107](bug-107-retired-buffer-takes-its-pins.md): a buffer was retired with its pins
+- [108](bug-108-old-keeper-purges-unarchived-run.md): a keeper with an old cluster file purged a run that the archive lacked
+- [109](bug-109-rotten-bundle-passes-the-check.md): a rotten bundle passed the archive's check
+- [110](bug-110-part-of-a-frame.md): part of a frame was saved as the frame
+- [111](bug-111-stuck-log-is-not-a-hang.md): one stuck write was never called a hang
+- [112](bug-112-buffer-refuses-beside-idle-sites.md): a buffer with a full disk refused frames, and one with a dead disk could not restart
+- [113](bug-113-restore-crowds-out-live-frames.md): a restore filled the buffers that a live run needed
+- [114](bug-114-acknowledged-frames-set-aside.md): a buffer set aside frames that it had acknowledged
+- [115](bug-115-deletion-takes-unseen-bytes.md): a deletion took saved bytes that it never saw
+- [116](bug-116-keeper-without-a-route.md): a keeper with no route to the other site stopped the repair of its share
+- [201](bug-201-disks-from-before-a-restore.md): a disk from before a restore replaced the restored ledger
+- [202](bug-202-timeout-commits-cut-output.md): an output that was cut short at the timeout was committed
+- [203](bug-203-resident-answers-shift.md): a resident program's second answer became the next frame's
+- [204](bug-204-spoiled-file.md): one pass's program changed a calibration file for another
+- [205](bug-205-a-partial-calibration-is-called-whole.md): a calibration that rested on part of its run was called whole
+- [206](bug-206-last-run.md): `last:PASS` took the wrong run's output
+- [207](bug-207-keeper-behind.md): a keeper that was behind answered for the cluster
+- [208](bug-208-short-listing.md): a listing left out what a silent store had
+- [209](bug-209-incomplete-outputs-pass-for-whole.md): commands and clients passed incomplete outputs as whole
+- [210](bug-210-a-cursor-outlives-its-end.md): a follower that resumed after a corrected end had the wrong results
+- [211](bug-211-a-stray-number-spoils-its-run.md): one stray frame number had frames that were still to come recorded as lost
+- [212](bug-212-a-stream-that-joins-is-left-out.md): a stream that joined an open run was in no task
+- [213](bug-213-sound-tasks-failed.md): sound tasks were committed as failed
+- [214](bug-214-wrong-program-or-parameters.md): results were made with the wrong program or parameters
+- [215](bug-215-old-results-pass-for-todays.md): an old run's results passed for today's
+- [216](bug-216-data-is-safe-when-it-is-not.md): "Data is safe" while saved frames were destroyed or out of reach
+- [217](bug-217-resent-frame-saved-too-soon.md): a destroyed frame that was sent again was saved too soon
+- [218](bug-218-moved-stream.md): a frame in a moved stream's old buffer "was never sent"
+- [219](bug-219-restore-takes-the-wrong-end.md): a restore took the wrong end, and its tasks ran without their inputs
+- [220](bug-220-a-cache-keeps-half-a-frame.md): fsspec's cache served part of a frame
+- [301](bug-301-overload-outlasts-its-outage.md): an overload outlasted its outage
+- [302](bug-302-finished-work-thrown-away.md): finished work was thrown away on busy disks
+- [303](bug-303-the-window-starves-itself.md): the window starved itself on slow connections
+- [304](bug-304-a-full-buffer-drains-late.md): a full buffer drained too slowly after a cut
+- [305](bug-305-frames-stay-in-a-buffer.md): a buffer kept frames for good after its disk had hung
+- [306](bug-306-backups-hold-up-frames.md): large backups of the ledger held up frames
+- [501](bug-501-accept-failures-does-nothing.md): a pass whose tasks all fail never ended
+- [605](bug-605-checks-blind-to-overload.md): the checks could not see an overload
+- [701](bug-701-lost-history.md): what a lost part of the ledger's history leaves behind
+- [703](bug-703-wrong-site-and-unmounted-ledger.md): a store at the wrong site, and a ledger member whose disk is not mounted
+- [704](bug-704-survivors-set-aside.md): a disaster is taken for a wipe, or a wipe for a disaster
+- [705](bug-705-saved-withdrawn.md): `saved` could be withdrawn
+- [801](bug-801-revocation-returns-before-it-cuts.md): a revocation returned before it had closed the open connections
