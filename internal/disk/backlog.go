@@ -39,7 +39,9 @@ func (b *backlog) done(bytes int64) {
 	now := time.Now()
 	took := now.Sub(b.at).Seconds()
 	kept := math.Exp(-took / backlogMemory.Seconds())
-	b.bytes, b.at, b.written, b.busy = b.bytes-bytes, now, b.written*kept+float64(bytes), b.busy*kept+took
+	// A write weighs no more than the memory. A hang would otherwise outweigh the little that the disk is given after it, for minutes.
+	weight := backlogMemory.Seconds() / max(took, backlogMemory.Seconds())
+	b.bytes, b.at, b.written, b.busy = b.bytes-bytes, now, b.written*kept+weight*float64(bytes), b.busy*kept+weight*took
 }
 
 // read returns the waiting bytes, and the rate in bytes a second. The guess of usualRate weighs as much as a MiB.
