@@ -169,3 +169,4 @@ So it would still object to such a mark, and no act has that case. Its own test 
 The fix renamed the call `digest` to `digests`, and the probes `roles` and `garbage` still asked for the old name, which got 404. They now make the same demands of `digests`.
 **The judges, bug 605.** Both are stricter. The simulation's `excused` forgave a late result near any serious fault, and now forgives only the time for which faults lasted. The drill's `intake` counted nothing for
 stores with slow disks, and now counts what they can write. The story of the disk's crash tests has three more steps, with large notes (bug 306).
+*Second reader:* the drill's judge and the crash story are stricter. `excused` was weaker in one case: after several slight faults, it let a result come up to 5.5 s later than a deadline after the last. That limit is restored.

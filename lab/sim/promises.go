@@ -253,13 +253,15 @@ func (w *world) checkResult(keeper *machine, s *stream, r client.Result) {
 }
 
 // excused is for how long since a frame's close faults may have kept it from a majority, workers or its copies.
-// A fault excuses the time that it lasts and takes to be noticed, and no more. One sag, cut of a site or preemption excuses nothing.
+// A fault excuses the time that it lasts and takes to be noticed, and no more. One sag, cut of a site or preemption excuses nothing,
+// and nor do several, once the last has been over for a deadline.
 func (w *world) excused(n uint32) (total time.Duration) {
 	slight := func(f Fault) bool {
 		return f.Kind == Preempt && f.Index != nil || (f.Kind == Sag || f.Kind == Cut) && f.Location != cluster.Readout
 	}
 	faults := slices.DeleteFunc(slices.Clone(w.Faults), func(f Fault) bool { return f.At >= w.now() || f.At+f.For <= closeOf(n)-w.Deadline })
-	if len(faults) == 1 && slight(faults[0]) {
+	serious := slices.ContainsFunc(faults, func(f Fault) bool { return !slight(f) })
+	if !serious && (len(faults) == 1 || w.now() >= w.calmAt+w.Deadline) {
 		return 0
 	}
 	slices.SortFunc(faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
