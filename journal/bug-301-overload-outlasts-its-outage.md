@@ -20,3 +20,11 @@ A buffer notices busy disks only after two seconds, so one that is nearly full w
 - Leaving a crowded buffer's second copies Late, which is newest first. The buffers that had caught up then starved the full ones.
 - Ranking first copies Ahead in every crowded buffer. Where the link was the limit, second copies took it from them.
 - Measuring how far ahead a frame is from the oldest unfinished one. One stuck copy then put a whole buffer behind all the others.
+
+**An independent review** read the queue for deadlocks, lost copies and cancelled requests, and found none. It found two faults that the fix had made, and both are mended.
+- A store used to decline frames when its writes took a second, which a short queue prevents. So frames piled up at a store with half the speed that it needed, beside idle ones, and the worst took 43 s to arrive.
+  A store now declines new frames while one has waited two seconds for its disks. The worst then takes 10 s, where it took about 4 s before this bug's fix. `TestAWeakStoreLeavesNewFramesToOthers` failed first.
+- One write that had waited out a hang outweighed the few that followed, so the disk was taken for slow for 33 s after a hang of a minute. A write now weighs a second at most. `TestADisksRateRecoversFromAHang` failed first.
+
+It also played some 25 random schedules on disks of 1.3 to 2.5 times the data rate. None lost a frame that had been taken. Four, at 1.3 and 1.6 times, refused frames while the sites as a whole could write them.
+Those have only a few streams, so that one store may get more than it can write; their cause was not established.

@@ -11,3 +11,5 @@ A keeper whose stores have all declined an output, a pack or a file asks them ag
 **Tests.** `TestOutputsWaitForStoresThatAreAllSlow` failed before the fix. `TestASlowServerIsNotAStall` covers the upload.
 
 **Cost.** An upload to a store whose disk hangs is given up when the disk leaves service, after about eight seconds, and not after five. The next store is asked long before.
+
+An independent review read the status 102 for races and endless waits, and the insisting for draining and hung stores, and found no fault.

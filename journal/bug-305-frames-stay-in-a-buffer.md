@@ -11,3 +11,5 @@ A frame whose relay times out keeps its room for the write that follows. It had 
 **Tests.** `frames_stay_in_a_buffer.json` and `frames_stay_in_a_buffer_2.json` in `TestOldBugs` failed before the fix. `TestAFrameOnTheDiskOutlastsItsRelay` keeps the cause.
 
 **Cost.** None.
+
+An independent review read the orders in which a relay can time out, be found on the disk and be released. In none is a frame acknowledged that is not durable.

@@ -9,3 +9,6 @@
 **Tests.** `TestBackupsOfTheLedgerHangNoSoundDisk` failed before the fix. The crash tests' story has large notes now, and `TestALargeNoteOutlastsAFlippedBitAndLeavesNoFileBehind` is new.
 
 **Cost.** A directory may have files named `log.note.*`. A store's other notes still wait while a backup is written. Runs' records stay in the log, so a checkpoint still grows with their parameters: a thousand of 64 KiB take about a second.
+
+An independent review read the order of writes for crashes, a full disk, a directory that is set aside, a rebuilt index and a damaged log, and found no loss.
+A backup whose file is lost is absent from that disk, but its marks stay in the log. The file of a note whose commit fails stays until the next start.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // A disk knows nothing of ranks either. If the disks are slower than the link, copies would wait there in the order
@@ -40,6 +41,14 @@ func (q *Queue[T]) room(share int64) (room int64) {
 		room += max(left, 0)
 	}
 	return room
+}
+
+// Swamped reports whether the disks cannot keep up with new frames: they have no room, and one has waited until it is late.
+// Their own queues are kept too short to show that.
+func (q *Queue[T]) Swamped(now time.Time) bool {
+	return now.Sub(q.roomless) < diskTime && slices.ContainsFunc(q.transfers, func(t *Transfer[T]) bool {
+		return t.fresh && !t.Begun() && now.Sub(t.added) > timing.FrameLate
+	})
 }
 
 // A Nearby is a copy from a store of the same site. It crosses no link, and waits only for the disks.

@@ -48,6 +48,7 @@ type Transfer[T any] struct {
 	place  Place
 	source *source[T]
 	added  time.Time
+	fresh  bool // it was added as a new frame
 	// Bytes below asked have been requested. The size is a guess until a piece has arrived.
 	asked, size int64
 	inFlight    int64
@@ -89,7 +90,7 @@ func (t *Transfer[T]) Rank() Rank { return t.place.Rank }
 // Add begins a transfer at an offset. The size may be a guess.
 func (q *Queue[T]) Add(now time.Time, owner T, from *cluster.Node, rank Rank, key frame.Key, offset, size int64) *Transfer[T] {
 	t := &Transfer[T]{Owner: owner, place: placeOf(rank, key, size), source: q.sourceOf(from), added: now, asked: offset, size: max(size, offset+1)}
-	t.place.Begun = offset > 0
+	t.place.Begun, t.fresh = offset > 0, rank.Fresh()
 	i, _ := slices.BinarySearchFunc(q.transfers, t, (*Transfer[T]).compare)
 	q.transfers = slices.Insert(q.transfers, i, t)
 	return t

@@ -39,6 +39,9 @@ const (
 	Ranks    = iota
 )
 
+// Fresh reports whether the rank is that of a new frame's copy.
+func (r Rank) Fresh() bool { return r == First || r == Live }
+
 // A Place is a copy's position in the link's one order.
 type Place struct {
 	_     struct{} `cbor:",toarray"`

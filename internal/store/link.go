@@ -122,6 +122,13 @@ func (r *receiver) rerank(in *incoming, rank link.Rank) {
 // stop makes a copy fail, unless it is over.
 func (r *receiver) stop(in *incoming, err error) { r.change(func() { r.end(in, err) }) }
 
+// swamped is link.Queue.Swamped.
+func (r *receiver) swamped() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.queue.Swamped(time.Now())
+}
+
 // placed says which disk a copy is written to.
 func (r *receiver) placed(in *incoming, disk string) {
 	r.mu.Lock()

@@ -142,7 +142,8 @@ func (s *store) endTurn(key frame.Key, t *turn) {
 
 // fetch reads, verifies and syncs a copy.
 func (s *store) fetch(ctx context.Context, t *turn, from *cluster.Node, req protocol.TakeRequest) (frame.Copy, error) {
-	if s.Self.Draining || !req.Insist && s.storage.Disk.Lag() > disk.SlowAt {
+	slow := s.storage.Disk.Lag() > disk.SlowAt || req.Rank.Fresh() && s.receiver.swamped()
+	if s.Self.Draining || slow && !req.Insist {
 		return frame.Copy{}, wire.Errorf(http.StatusServiceUnavailable, "%s is draining, or its disks are slow", s.Self.Name)
 	}
 	if err := s.storage.Disk.Problem(); err != nil { // before any of the link is spent

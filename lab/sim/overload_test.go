@@ -66,6 +66,19 @@ func TestAnOutageOnBusyDisksPasses(t *testing.T) {
 	}
 }
 
+// One store of each site can write half of its share, and the others have time to spare. Its disk's queue is short, so no write is slow.
+func TestAWeakStoreLeavesNewFramesToOthers(t *testing.T) {
+	t.Parallel()
+	s := Halcyon(2.5, 30*time.Second).Part(10)
+	s.Seed, s.Stores, s.DiskSpeed, s.WeakStore = 1+*from, 3, [2]float64{5, 5}, 0.1
+	s.FrameSize, s.Buffer, s.Work, s.Settle, s.Poll = 1e6, 12*time.Second, 2*time.Second, 5*time.Minute, 2*time.Second
+	f := play(t, s).Figures
+	t.Logf("the fullest buffer %.0f%%, the worst transit %s, %d frames held at once", 100*f.PeakFill, f.Links.WorstTransit, f.PeakHeld)
+	if f.Links.WorstTransit > 20*time.Second {
+		t.Error("frames wait for the weak store")
+	}
+}
+
 func TestBusyDisksSweep(t *testing.T) {
 	needs(t, long, "it takes an hour of CPU: use -long")
 	for _, size := range []int64{2e6, 50e6} {

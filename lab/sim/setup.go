@@ -54,6 +54,8 @@ type Setup struct {
 	Link float64 // each site's, as a multiple of the data rate
 	// DiskSpeed is what all of each site's disks can write together, as a multiple of the data rate. With 0, writes take no time. See speed.go.
 	DiskSpeed [2]float64
+	// WeakStore, unless it is 0, is the share of that speed which the first store of each site has.
+	WeakStore float64
 	// Connection is the most that one connection carries between locations, in bytes a
 	// second. If it is 0, each connection gets from 25 to 80 MB/s.
 	Connection float64

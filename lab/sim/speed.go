@@ -57,7 +57,11 @@ func (d *pacedDisk) await(parts ...[]byte) {
 	}
 	if weight > 0 {
 		w.figures.diskBytes += weight
-		d.idleAt = max(d.idleAt, w.now()) + time.Duration(float64(weight)/w.diskRate(d.volume.location)*float64(time.Second))
+		rate := w.diskRate(d.volume.location)
+		if d.volume.index == 0 && w.WeakStore > 0 {
+			rate *= w.WeakStore
+		}
+		d.idleAt = max(d.idleAt, w.now()) + time.Duration(float64(weight)/rate*float64(time.Second))
 		time.Sleep(d.idleAt - w.now())
 	}
 }
