@@ -11,7 +11,7 @@ Extra copies rank below second copies, and backfill below both. A crowded buffer
 **Tests.** `TestAnOutageOnBusyDisksPasses` failed before the fix in all three cases. `TestBusyDisks` has frames of 50 MB, and `TestBusyDisksSweep` other speeds and unequal sites.
 3.6 GB/s was not played again.
 
-**Cost.** There are three more ranks, and their numbers between nodes have changed, so this build must not run beside an older one. On busy disks a frame waits longer for its extra copy,
+**Cost.** There are three more ranks. Between nodes they are sent as old ones, so a keeper does not tell Ahead from Backfill when it divides the link. On busy disks a frame waits longer for its extra copy,
 and a crowded buffer's newest frames wait longer for their first. Where syncs take seconds, copies of under 64 KiB are limited to 2 MiB a sync on each disk.
 A buffer notices busy disks only after two seconds, so one that is nearly full when the sites return can still refuse a few frames in the first ten.
 

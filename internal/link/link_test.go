@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/timing"
@@ -555,5 +558,24 @@ func TestAnAnswerThatWaitedOutACutIsNotTakenForTheRoute(t *testing.T) {
 	w.count(now, "store", map[string]int64{"buffer": 1}, true)
 	if w.sample(now, "a keeper", 19*time.Second); w.queue.step.roundTrip > 0 {
 		t.Errorf("the window will not change for %v", w.queue.step.roundTrip)
+	}
+}
+
+// A cluster is upgraded one node at a time, and an older store refuses a number above five.
+func TestRanksKeepTheirNumbersBetweenNodes(t *testing.T) {
+	for rank, want := range map[Rank]int{Output: 0, First: 1, Stranded: 2, Live: 3, Late: 4, Backfill: 5, Freeing: 2, Extra: 3, Ahead: 5} {
+		var number int
+		if err := cbor.Unmarshal(assert.Must(cbor.Marshal(rank)), &number); err != nil || number != want {
+			t.Errorf("rank %d is sent as %d, and not as %d: %v", rank, number, want, err)
+		}
+	}
+	ordered := map[Rank]frame.Mark{
+		First: frame.Primary, Freeing: frame.Primary, Live: frame.Primary, Late: frame.Primary, Ahead: frame.Primary, Extra: frame.Extra, Backfill: frame.Extra,
+	}
+	for rank, mark := range ordered {
+		var got Rank
+		if err := cbor.Unmarshal(assert.Must(cbor.Marshal(rank)), &got); err != nil || got.OfBuffer(mark) != rank {
+			t.Errorf("a buffer's rank %d arrives as %d: %v", rank, got.OfBuffer(mark), err)
+		}
 	}
 }

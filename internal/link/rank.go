@@ -18,6 +18,7 @@ package link
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -41,6 +42,42 @@ const (
 
 // Fresh reports whether the rank is that of a new frame's copy.
 func (r Rank) Fresh() bool { return r == First || r == Live }
+
+// Between nodes there are only six ranks, numbered in this order, and a build refuses any other. Freeing, Extra and Ahead came
+// later. Each is sent as one of the six, and since only buffers order them, a store tells them apart again with OfBuffer.
+var sentRanks = []Rank{Output, First, Stranded, Live, Late, Backfill}
+
+var sentAs = map[Rank]Rank{Freeing: Stranded, Extra: Live, Ahead: Backfill}
+
+// MarshalCBOR gives the rank's number between nodes. One byte is a number below 24.
+func (r Rank) MarshalCBOR() ([]byte, error) {
+	number := slices.Index(sentRanks, cmp.Or(sentAs[r], r))
+	if number < 0 {
+		number = len(sentRanks)
+	}
+	return []byte{byte(number)}, nil
+}
+
+// UnmarshalCBOR reads that number. Anything else becomes Ranks, which is no rank.
+func (r *Rank) UnmarshalCBOR(data []byte) error {
+	if *r = Ranks; len(data) == 1 && int(data[0]) < len(sentRanks) {
+		*r = sentRanks[data[0]]
+	}
+	return nil
+}
+
+// OfBuffer is the rank that a buffer meant, given the one that it sent and the mark of the copy.
+func (r Rank) OfBuffer(mark frame.Mark) Rank {
+	switch {
+	case r == Stranded:
+		return Freeing
+	case r == Live && mark == frame.Extra:
+		return Extra
+	case r == Backfill && mark != frame.Extra:
+		return Ahead
+	}
+	return r
+}
 
 // A Place is a copy's position in the link's one order.
 type Place struct {

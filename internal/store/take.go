@@ -44,13 +44,16 @@ func (p *partial) size() int64 {
 
 // take makes sure that the store has a copy. Requests for one key take turns, so
 // the bytes are fetched once however many ask.
-func (s *store) take(ctx context.Context, _ wire.Peer, req protocol.TakeRequest) (protocol.Taken, error) {
+func (s *store) take(ctx context.Context, asker wire.Peer, req protocol.TakeRequest) (protocol.Taken, error) {
 	from := s.Config.Node(req.From)
 	if from == nil || from.Role != cluster.Store && from.Role != cluster.Buffer {
 		return protocol.Taken{}, wire.Errorf(http.StatusBadRequest, "%q is no buffer or store", req.From)
 	}
 	if req.Incarnation.Conflicts(s.storage.Incarnation()) {
 		return protocol.Taken{}, storage.ErrForeign
+	}
+	if asker.Role == cluster.Buffer {
+		req.Rank = req.Rank.OfBuffer(req.Mark)
 	}
 	if req.Rank != link.Backfill && isUrgent(req.Key) {
 		defer s.readScheduler.beginUrgent()()
