@@ -170,3 +170,17 @@ The fix renamed the call `digest` to `digests`, and the probes `roles` and `garb
 **The judges, bug 605.** Both are stricter. The simulation's `excused` forgave a late result near any serious fault, and now forgives only the time for which faults lasted. The drill's `intake` counted nothing for
 stores with slow disks, and now counts what they can write. The story of the disk's crash tests has three more steps, with large notes (bug 306).
 *Second reader:* the drill's judge and the crash story are stricter. `excused` was weaker in one case: after several slight faults, it let a result come up to 5.5 s later than a deadline after the last. That limit is restored.
+
+## A second reading of the reviewers' own changes
+
+| Change | As strict? | Can it fail? |
+|---|---|---|
+| `TestACopyIsReadWithItsOriginOrWithout` demands six items, for seven | Yes. The seventh was the fault, and the round trip is demanded as before. A new test reads the copy as an older build does | Yes: a reader that drops the origin is caught |
+| `TestOnlyTodaysFramesAreCarriedOver` shares its helpers, and writes through `Host.Create` | Yes: the same six stories and demands. A real buffer now writes that way too | Yes: a buffer that ignores its last life's note is caught |
+| The probes ask for `digests` | Yes: the same machines and the same roles. The call `saved` is probed as well | Read |
+| The first planted bug is two edits, for one | Yes. Each text is in the file once, and together they plant the same bug: the store answers before its commit. Its faults and its promise are unchanged | Read. `TestPlantedBugsStillFit` shows that both edits apply |
+| The independent check's `6-refusals` and `task-missing` | The first is stricter. The second still demands the mark exactly when it is due. Each has a new case that must be caught | Their own tests pass |
+| Its new acts, and the part `users` | They only add. No older act, setting or allowance has changed | Read |
+| `TestLongQueueIsNoHang`, `TestLagRisesWithAStallAndIsForgotten` and `FuzzReadAnswer` | Yes: they follow new signatures. The first has a probe waiting at every tick, which is the harder case | Read |
+| `TestWhenAVoteIsFirm` renames a row, and the dispatcher's test world says which workers are present | Yes. No figure has changed, and a real keeper counts them too | Read |
+| `TestAKeeperWithAnOldFileKnowsOfTheArchive`, `TestNoCommandTakesAKeeperThatIsBehindForTheCluster` and the simulation's `ListsFrom` | They only gain demands | Read |
