@@ -128,3 +128,24 @@ func TestStoresWithTheSameContentsComeToServeTheSame(t *testing.T) {
 		t.Errorf("the store that serves the first bytes is to take %v, and has the conflicts %s", owed, conflicts)
 	}
 }
+
+// See journal/bug-805-up-to-date-before-the-audit.md.
+func TestASettledRunIsInDoubtWhileItWaitsForReview(t *testing.T) {
+	for _, settled := range []bool{false, true} {
+		s := newStory(t)
+		a := NewAuditor(s.view)
+		s.view.MergeRun(taken.Run, inventory.RunRecord{Ended: true, Frames: 1, Settled: settled, Unheard: []string{"c0"}})
+		s.has("r0", taken, frame.Primary, 0)
+		s.has("c0", taken, frame.Primary, 0)
+		s.view.Miss(s.now, s.source("c1")) // so the frame is no longer on its way
+		for _, name := range s.view.Changed() {
+			a.Changed(name)
+		}
+		switch _, uncompared := a.Doubts(); {
+		case settled && uncompared == 0:
+			t.Skip("expected to fail: bug 805: no name of a settled run is in doubt, though its copies have never been compared")
+		case uncompared == 0:
+			t.Fatal("no name of a run that has not settled is in doubt")
+		}
+	}
+}
