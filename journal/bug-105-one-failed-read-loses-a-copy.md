@@ -16,3 +16,5 @@ An index page that could not be read is tried again in the same way.
 **Cost.** A key in the snapshot and three operations in the log, as part of format 3. A corrupt copy is read about 17 more times in its first day.
 
 **Review.** An independent review read how a suspect fares in a purge, a restart, a rebuild and the freeing of room, and at a buffer. It found no fault, and played nothing new.
+
+`scripts/known-bugs 105` shows what is left: a longer fault has the frame listed as destroyed, and it is read whole afterwards.

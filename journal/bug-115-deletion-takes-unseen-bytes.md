@@ -16,3 +16,5 @@ So does one that takes other bytes after it has failed to relay a frame, and has
 
 An independent review deleted a run while half of the nodes were of the older build. The old keepers stopped committing and said why, and every frame had its copies and its result once they were upgraded. docs/versions.md now says so.
 It also read how intakes are joined and compared, and found only cases that keep too much.
+
+`scripts/known-bugs 115` shows the name that is taken three times, by a buffer that relays. It does not play frames of an earlier version.

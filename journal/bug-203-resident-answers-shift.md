@@ -20,3 +20,5 @@ The present rule held for those, and for sh, Perl and Node, in each kind of sand
 **Cost.** The answer has a new, optional key. Without it a task takes about 1 ms longer. A process that waits with `select` or the like loses one second, once.
 
 **Left.** A program that names no attempt and answers twice can still be misread if it reads ahead in another thread or process. So can one whose reading the worker cannot see, if it leaves the second answer unflushed, and any on a worker that is not Linux.
+
+`scripts/known-bugs 203` shows the program that reads ahead in a thread.

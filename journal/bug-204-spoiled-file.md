@@ -18,3 +18,5 @@ A worker that runs as root now also counts a copy as changed once anything has o
 **Cost.** One `stat` for each file and task, and 20 ms for each fetch. A spoiled copy costs the attempts that were using it.
 
 **Left.** This finds accidents. Programs on one worker run as one user, so one that sets out to can still reach into another task's directory.
+
+`scripts/known-bugs 204` shows what is left: a study overwrites a prompt task's input, and the forged bytes are committed.

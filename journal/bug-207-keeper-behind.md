@@ -25,3 +25,5 @@ A site that hears neither the other site nor any buffer counts as cut off.
 It found that `run start` and `run end` without `--site` went to Corbel though that was cut off. They exited 0, Ridgeway never heard of them, and `wait` did not end.
 Both clients now first offer such a change with `?connected=true`, which a keeper refuses unless two locations answer. Only if none takes it does any keeper do.
 `TestARunIsOpenedAndEndedAtASiteThatIsConnected` and a Python test show it. It costs one more round of the keepers when none is connected. A site that was chosen still takes the change.
+
+`scripts/known-bugs 207` shows that plain HTTP still gets 200 for a short listing. It does not play the run that is opened or ended at a chosen site.

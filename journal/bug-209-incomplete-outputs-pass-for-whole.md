@@ -18,3 +18,5 @@ While no keeper can confirm it, the output of such a pass is given only after th
 A site that is cut off serves the output of one frame by name, though it cannot know whether its worker has been distrusted since.
 
 An independent review read each reader for a way to exit 0 on a result that awaits a redo, and found only those named above, and `export`, which marks the row.
+
+`scripts/known-bugs 209` shows what is left for plain HTTP and `export`. It does not play WebDAV or `file get`.

@@ -16,3 +16,5 @@ The other site cannot wait for a dark one instead, since a run that nobody opens
 `TestTwoStaleWorkersDoNotChooseTheBuildEither` failed first. It also weighed an error for an unheard opening over plain HTTP, and kept 202, since the run is open and callers rely on that answer at a site that is alone.
 
 **Left.** A caller of plain HTTP must read `unheard`. Stale workers still choose the build if the others are down for over 5 s, which looks like a dark site, or lack the program for a third of `deadline`.
+
+`scripts/known-bugs 214` shows the unheard opening, and two stale workers that choose the build while the others are down. One stale worker of four did not, in 20 s.

@@ -14,3 +14,5 @@ The two records are numbered, so that a frame can be destroyed and saved any num
 **What is left.** A frame that is sent again in the seconds between the loss of its last copy and the record of that loss never stops reading `saved`.
 
 An independent review read every use of the records for one that takes the new reasons for losses, and found none. It did not play the case again.
+
+`scripts/known-bugs 217` shows what is left.
