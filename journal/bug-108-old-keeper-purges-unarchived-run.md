@@ -9,10 +9,10 @@ The purge is decided from the same state of the ledger on which it is written, s
 
 **The test.** `TestAKeeperWithAnOldFileKnowsOfTheArchive` in lab/e2e.
 
-**Review.** An independent review found that a keeper whose old file named an earlier archive, or one that needed no tape, still checked against that. The list now says which archive each keeper names, and a keeper refuses unless its own is the one that was named last.
+**Review.** An independent review found that a keeper whose old file named an earlier archive, or one that needed no tape, still checked against that. The list now says which archive each keeper names, and at first the one that was named last stood.
 The test has that case. The review also read the list's way through a restore of the ledger, and a dark site's keepers staying on it, and found no fault.
 
 **The cost.** The ledger has a new kind of key, at which a keeper of an earlier version stops. It is written only where an archive is named. A keeper is ready only once the list is right about it, which takes up to a second longer after a change.
 
-**Still open.** The archive that the ledger heard of last need not be the newest. A keeper that was down, and starts late with an earlier file that said `disk_only`, overrules one whose file demands tape.
-It deletes a run that is not on tape, and any keeper then purges it. `scripts/known-bugs 108` shows that, and is expected to fail.
+**An attempt that failed.** The archive that was named last need not be the newest. A keeper that started late with an earlier file, which said `disk_only`, overruled one that demanded tape, and a run that was not on tape was purged.
+Now no keeper deletes while their files name different archives. So a change of archive while a site is dark holds up deletions until its keepers have restarted, or are out of the cluster file.

@@ -184,3 +184,5 @@ stores with slow disks, and now counts what they can write. The story of the dis
 | `TestLongQueueIsNoHang`, `TestLagRisesWithAStallAndIsForgotten` and `FuzzReadAnswer` | Yes: they follow new signatures. The first has a probe waiting at every tick, which is the harder case | Read |
 | `TestWhenAVoteIsFirm` renames a row, and the dispatcher's test world says which workers are present | Yes. No figure has changed, and a real keeper counts them too | Read |
 | `TestAKeeperWithAnOldFileKnowsOfTheArchive`, `TestNoCommandTakesAKeeperThatIsBehindForTheCluster` and the simulation's `ListsFrom` | They only gain demands | Read |
+
+**`TestAKeeperWithAnOldFileKnowsOfTheArchive`, bug 108.** Its last step let the keeper that had named its archive last go on to check it. That keeper must now refuse too, and the old demand follows once the files agree.

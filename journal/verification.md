@@ -21,8 +21,8 @@
 
 **An independent recorded check of the commands** played seeds 510371, 510372 with wrong clocks, and 510373, at `b4c11ad`: 8,172 frames and 21 acts. The last two held. The first broke two rules.
 
-- Ten files of `get --pass --dir` were not the committed outputs. Since bug 209, `get` fetches an output's replacement, and says so. The rule now also allows the output that is committed for that frame in a redo of that pass, if the command spoke of replacements. The same record then held.
-  Eight of those originals could be read again after a cut, so `replaced_in` went away, and a later `get` gave other bytes than the earlier one.
+- Ten files of `get --pass --dir` were not the committed outputs. Since bug 209, `get` fetches an output's replacement, and says so. A rule that allowed any announced replacement was tried, but a second reader found it less strict, so the play counts as failed.
+  Eight of those originals could be read again after a cut, so `replaced_in` went away, and a later `get` gave other bytes than the earlier one. That is [bug 804](bug-804-a-replacement-is-taken-back.md).
 - Two `verify` commands were stopped after 150 s. They began as the readout was cut off, and a catalog's median time then rose from 0.03 s to 2 s at load averages of up to 700, and `verify` took as long after the last fault.
   We put that down to the machine. In a shorter play with only that fault, twice, every `verify` ended within 40 s. That does not make the first play a pass.
 

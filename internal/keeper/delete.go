@@ -115,18 +115,19 @@ func (k *keeper) purge(d *inventory.Deletion, guardians results.Guardians) {
 	}
 }
 
-// guardian is the cluster's archive, and a keeper whose cluster file names it. Both are empty if there is none.
-// Where the keepers' files differ, the archive that was named last stands.
+// guardian is an archive that a run must be in, and a keeper whose cluster file names it. Both are empty if there is none.
+// Where the keepers' files differ, nothing says which is the newest, so it is one that this keeper cannot check.
 func (k *keeper) guardian(guardians results.Guardians) (name, archive string) {
-	if own := k.ownArchive(); own != "" && own != guardians[k.Self.Name].Archive {
-		return k.Self.Name, own // the ledger is about to hear of it
-	}
-	for _, n := range k.Config.Select("", cluster.Keeper) {
-		if g := guardians[n.Name]; g.Since > guardians[name].Since && (n != k.Self || k.Config.Archive != nil) {
-			name, archive = n.Name, g.Archive
+	own := k.ownArchive()
+	for _, other := range k.Config.Select("", cluster.Keeper) {
+		if theirs := guardians[other.Name]; other != k.Self && theirs != "" && theirs != own {
+			return other.Name, theirs
 		}
 	}
-	return name, archive
+	if own == "" {
+		return "", ""
+	}
+	return k.Self.Name, own
 }
 
 // ownArchive is what this keeper's cluster file demands of a run before it is deleted, or is empty.
@@ -153,7 +154,7 @@ func (k *keeper) declareArchive(ctx context.Context) {
 }
 
 func (k *keeper) archiveDeclared() bool {
-	return k.resultDB.Guardians()[k.Self.Name].Archive == k.ownArchive()
+	return k.resultDB.Guardians()[k.Self.Name] == k.ownArchive()
 }
 
 // started is what an operator waits for after a restart, so by then the other keepers must be bound by this one's archive.

@@ -62,6 +62,10 @@ func TestAKeeperWithAnOldFileKnowsOfTheArchive(t *testing.T) {
 	u.eventually(exitRefused, "run delete 7 --site ridgeway", "names an archive on disk")
 	restartRidgeway(&cluster.Archive{URL: "https://127.0.0.1:1/raw"})
 	u.eventually(exitRefused, "run delete 7 --site corbel", "names an archive on tape")
+	// It may as well be Ridgeway's file that is the older, so neither deletes until they agree.
+	u.eventually(exitRefused, "run delete 7 --site ridgeway", "names an archive on disk")
+	u.each(local.Corbel, cluster.Keeper, u.StopNode)
+	u.each(local.Corbel, cluster.Keeper, u.StartNode)
 	u.eventually(exitRefused, "run delete 7 --site ridgeway", "is not safe in the archive")
 }
 

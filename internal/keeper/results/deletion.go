@@ -16,22 +16,16 @@ type StoredDeletion struct {
 // Deletions is the state of every run that was ever deleted in this ledger.
 func (c *Core) Deletions() map[uint64]StoredDeletion { return maps.Clone(c.deletions) }
 
-// Guardians are the keepers whose cluster file names an archive. The ledger lists them, so that a keeper
+// Guardians are the archives that keepers' cluster files name, by keeper. The ledger lists them, so that a keeper
 // with an older file knows that there is one, or that it is another by now.
-type Guardians map[string]Guardian
-
-// A Guardian is the archive that one keeper's file names, and the revision at which that keeper first said so.
-type Guardian struct {
-	Archive string
-	Since   int64
-}
+type Guardians map[string]string
 
 // Guardians is the ledger's list.
 func (c *Core) Guardians() Guardians { return maps.Clone(c.guardians) }
 
 // SetGuardian returns the transaction that puts this keeper on the list, or with no archive takes it off. It is nil if the list is right.
 func (c *Core) SetGuardian(archive string) *Txn {
-	if c.guardians[c.keeper].Archive == archive {
+	if c.guardians[c.keeper] == archive {
 		return nil
 	}
 	return c.guarded(Txn{Then: []Op{{Key: nodeKey(kindGuardian, c.keeper), Value: []byte(archive), Delete: archive == ""}}})
