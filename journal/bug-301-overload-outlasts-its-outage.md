@@ -28,3 +28,5 @@ A buffer notices busy disks only after two seconds, so one that is nearly full w
 
 It also played some 25 random schedules on disks of 1.3 to 2.5 times the data rate. None lost a frame that had been taken. Four, at 1.3 and 1.6 times, refused frames while the sites as a whole could write them.
 Those have only a few streams, so that one store may get more than it can write; their cause was not established.
+`TestFewStreamsOnBusyDisks` plays one of them, and is expected to fail. Its disks write 65 kB/s, so the 2 MiB that a disk is always given are half a minute of work, and the order does not hold there.
+Its two streams also have only two of a site's four stores for their homes at a time.

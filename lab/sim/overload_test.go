@@ -151,3 +151,18 @@ func TestFullBuffersAtTheEdge(t *testing.T) {
 		})
 	}
 }
+
+// TestFewStreamsOnBusyDisks is expected to fail: see journal/bug-301-overload-outlasts-its-outage.md.
+func TestFewStreamsOnBusyDisks(t *testing.T) {
+	needs(t, full, "it is expected to fail: use -full")
+	t.Parallel()
+	s := BadDisks(30)
+	s.DiskSpeed, s.Trace = [2]float64{1.3, 1.3}, *trace
+	switch v := value(simulator.Run(s)).Violation; {
+	case v == nil:
+	case v.Promise == 6 && strings.Contains(v.What, "is refused"):
+		t.Skipf("expected to fail: %v\n%s", v, describe(s))
+	default:
+		t.Fatal(v)
+	}
+}
