@@ -157,3 +157,6 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [704](bug-704-survivors-set-aside.md): a disaster is taken for a wipe, or a wipe for a disaster
 - [705](bug-705-saved-withdrawn.md): `saved` could be withdrawn
 - [801](bug-801-revocation-returns-before-it-cuts.md): a revocation returned before it had closed the open connections
+- [804](bug-804-a-replacement-is-taken-back.md): `get` gives a redo's bytes for an output that is only out of reach
+- [805](bug-805-up-to-date-before-the-audit.md): "Both sites are up to date" can come before a settled run's checksums are compared
+- [806](bug-806-audited-for-good.md): after a ledger restore with a loss, every run's outputs are audited for good
