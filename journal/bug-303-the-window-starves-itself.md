@@ -9,7 +9,11 @@ This goes by the quickest connection ever seen, which is doubted only while firs
 
 **Test.** `TestSlowConnections` with frames of 50 MB failed before the fix.
 
-**Cost.** A store that has only ever seen a full link takes its connections for slow, and lets up to three times as many large copies cross at once.
+**Cost.** A site whose stores have only ever seen a full link takes its connections for slow, and lets more large copies cross at once. Each report and each grant has one more field.
 Connections that become many times slower for good are noticed only over minutes.
 
 **What failed.** Limiting every copy to 0.2 s of its connections. After a cold start on a small link that split the link among three frames, and a full buffer freed its room in lumps.
+
+Having each store go by its own connections. One that began to fetch while another filled the link saw only slow ones. It let in several copies, each of which crawled, and a full buffer
+refused a frame in 2 of 40 seeds of `random-20814.json`. Stores now tell their keeper of their quickest connection, and go by the site's. None of those 40 seeds fails, nor of `random-1259.json`.
+`TestAStoreThatStartsOnAFullLinkGoesByItsSitesQuickestConnection` keeps the cause.

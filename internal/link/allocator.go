@@ -31,6 +31,8 @@ type Report struct {
 	RoundTrips map[string]time.Duration `cbor:"5,keyasint,omitempty"`
 	// Last is the store's last Grant, from which a keeper that takes over starts.
 	Last Grant `cbor:"6,keyasint,omitempty"`
+	// Quickest is the depth of the store's quickest connection ever to each location.
+	Quickest map[string]int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // A Want is how much of the window one copy could use, or several small ones.
@@ -47,6 +49,8 @@ type Grant struct {
 	// Window and Rate are the whole site's.
 	Window int64   `cbor:"2,keyasint"`
 	Rate   float64 `cbor:"3,keyasint"`
+	// Quickest is the most that any of the site's stores reports. One that starts on a full link never sees a quick connection itself.
+	Quickest map[string]int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // An Allocator divides one site's window among its stores. The zero Allocator is ready
@@ -54,6 +58,8 @@ type Grant struct {
 type Allocator struct {
 	stores []*storeState
 	window window
+	// quickest has each store's last Report.Quickest, also of those that are idle.
+	quickest map[string]map[string]int64
 }
 
 type storeState struct {
@@ -99,7 +105,22 @@ func (a *Allocator) Allocate(now time.Time, store string, r Report) Grant {
 	step.owing = step.owing || len(r.Wants) > 0 && r.Wants[len(r.Wants)-1].Place.Rank > Live
 	credit := max(min(share, size+size/overcommit-others), 0)
 	mine.expected = max(credit, r.InFlight)
-	return Grant{Credit: credit, Window: size, Rate: w.best}
+	return Grant{Credit: credit, Window: size, Rate: w.best, Quickest: a.quickestOfAll(store, r.Quickest)}
+}
+
+// quickestOfAll takes in one store's quickest connections, and gives the site's.
+func (a *Allocator) quickestOfAll(store string, its map[string]int64) map[string]int64 {
+	if a.quickest == nil {
+		a.quickest = map[string]map[string]int64{}
+	}
+	a.quickest[store] = its
+	all := map[string]int64{}
+	for _, depths := range a.quickest {
+		for location, depth := range depths {
+			all[location] = max(all[location], depth)
+		}
+	}
+	return all
 }
 
 // share fills some room with the best of all stores' wants. It returns how much of that is one store's, and whether the room is full.

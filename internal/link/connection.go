@@ -70,8 +70,9 @@ func (s *source[T]) mayWant() int64 {
 }
 
 // carry counts a copy among the source's wanted ones, and says how much of it to want.
-func (s *source[T]) carry(size int64) int64 {
-	rate := s.quickest.ever / s.depthTime().Seconds()
+// It goes by the quickest connection to the source's location, of this store or of the site.
+func (s *source[T]) carry(size, sitesQuickest int64) int64 {
+	rate := max(s.quickest.ever, float64(sitesQuickest)) / s.depthTime().Seconds()
 	if rate == 0 {
 		return size
 	}

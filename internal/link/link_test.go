@@ -579,3 +579,18 @@ func TestRanksKeepTheirNumbersBetweenNodes(t *testing.T) {
 		}
 	}
 }
+
+// A store that starts on a full link sees only slow connections. It once let in many copies for that, and the oldest crawled.
+func TestAStoreThatStartsOnAFullLinkGoesByItsSitesQuickestConnection(t *testing.T) {
+	const size = 50 * megabyte
+	var a Allocator
+	now := time.Unix(1000, 0)
+	a.Allocate(now.Add(-time.Hour), "idle", Report{Quickest: map[string]int64{cluster.Readout: 8 * megabyte}})
+	q := &Queue[*copyInModel]{}
+	q.Add(now, nil, buffer, First, frame.Key{}, 0, size)
+	q.quickest[cluster.Readout].ever, q.byNode[buffer].rate = 200_000, size
+	q.Grant(now, a.Allocate(now, "new", q.Report(now)))
+	if want := q.Report(now).Wants[0].Bytes; want != size {
+		t.Errorf("a copy of %d bytes wants %d", size, want)
+	}
+}

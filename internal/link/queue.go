@@ -150,7 +150,7 @@ func (q *Queue[T]) wanted(yield func(*Transfer[T], int64) bool) {
 		}
 		s, want := t.source, t.inFlight
 		if q.mayAsk(t) {
-			want = max(s.carry(t.size), want)
+			want = max(s.carry(t.size, q.grant.Quickest[s.node.Location]), want)
 		}
 		if s.wanted == 0 {
 			want = max(min(want, s.mayWant()), (min(want, q.window())+leastWant-1)/leastWant)
@@ -344,6 +344,10 @@ func (q *Queue[T]) Report(now time.Time) Report {
 		s.measure(r.Arrived[s.node.Name], took)
 	}
 	r.Wants, r.InFlight, r.Last = q.wants(), q.inFlight(), q.grant
+	r.Last.Quickest, r.Quickest = nil, map[string]int64{}
+	for location, quickest := range q.quickest {
+		r.Quickest[location] = int64(quickest.ever)
+	}
 	return r
 }
 
