@@ -151,6 +151,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [305](bug-305-frames-stay-in-a-buffer.md): a buffer kept frames for good after its disk had hung
 - [306](bug-306-backups-hold-up-frames.md): large backups of the ledger held up frames
 - [501](bug-501-accept-failures-does-nothing.md): a pass whose tasks all fail never ended
+- [602](bug-602-the-operator-hid-a-stuck-pass.md): the simulated operator hid a stuck pass
 - [605](bug-605-checks-blind-to-overload.md): the checks could not see an overload
 - [701](bug-701-lost-history.md): what a lost part of the ledger's history leaves behind
 - [703](bug-703-wrong-site-and-unmounted-ledger.md): a store at the wrong site, and a ledger member whose disk is not mounted
