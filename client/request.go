@@ -235,6 +235,10 @@ func (c *Client) doOnce(ctx context.Context, r request) (*http.Response, error) 
 	}
 
 	resp, err := c.http.Do(req)
+	if err == nil && ctx.Err() != nil { // hanging up may itself have ended the node's handler, with an empty 200
+		resp.Body.Close()
+		err = context.Cause(ctx)
+	}
 	if err != nil {
 		cancel(nil)
 		return nil, noAnswer(req, err)
