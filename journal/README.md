@@ -162,3 +162,4 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [805](bug-805-up-to-date-before-the-audit.md): "Both sites are up to date" can come before a settled run's checksums are compared
 - [806](bug-806-audited-for-good.md): after a ledger restore with a loss, every run's outputs are audited for good
 - [807](bug-807-an-answer-after-giving-up.md): the Go client could take an answer that its own hanging up had provoked
+- [808](bug-808-a-dead-stores-connection-counts.md): a dead store's quickest connection counts until its keeper restarts

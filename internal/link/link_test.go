@@ -594,3 +594,30 @@ func TestAStoreThatStartsOnAFullLinkGoesByItsSitesQuickestConnection(t *testing.
 		t.Errorf("a copy of %d bytes wants %d", size, want)
 	}
 }
+
+// See journal/bug-808-a-dead-stores-connection-counts.md.
+func TestADeadStoresQuickestConnectionIsForgotten(t *testing.T) {
+	const size = 50 * megabyte
+	for _, oneDied := range []bool{false, true} {
+		var a Allocator
+		now := time.Unix(1000, 0)
+		if oneDied {
+			a.Allocate(now, "dead", Report{Quickest: map[string]int64{cluster.Readout: maxDepth}})
+		}
+		q := &Queue[*copyInModel]{}
+		q.Add(now, nil, buffer, First, frame.Key{}, 0, size)
+		quickest := q.quickest[cluster.Readout]
+		quickest.ever, q.byNode[buffer].rate = maxDepth, size
+		for range 3600 { // an hour of slow connections and late first copies
+			now = now.Add(time.Second)
+			quickest.see(now, 300_000, true)
+			q.Grant(now, a.Allocate(now, "alive", q.Report(now)))
+		}
+		switch whole := q.Report(now).Wants[0].Bytes == size; {
+		case whole && oneDied:
+			t.Skip("expected to fail: bug 808: a copy wants its whole size, for a connection that a dead store once had")
+		case whole:
+			t.Fatal("a copy wants its whole size, though connections have been slow for an hour")
+		}
+	}
+}
