@@ -186,3 +186,6 @@ stores with slow disks, and now counts what they can write. The story of the dis
 | `TestAKeeperWithAnOldFileKnowsOfTheArchive`, `TestNoCommandTakesAKeeperThatIsBehindForTheCluster` and the simulation's `ListsFrom` | They only gain demands | Read |
 
 **`TestAKeeperWithAnOldFileKnowsOfTheArchive`, bug 108.** Its last step let the keeper that had named its archive last go on to check it. That keeper must now refuse too, and the old demand follows once the files agree.
+
+*Second reading: stricter.* No step was removed, and the last demand has the same command, status and words. It now comes after Corbel's keepers restart, since the new step demands the opposite before that.
+That new step cannot be met by the older refusal, "is not safe in the archive". With the mend taken out the test fails there, and with it the test passes. It does not try a purge after a change of archive, which is [still open](bug-108-old-keeper-purges-unarchived-run.md).
