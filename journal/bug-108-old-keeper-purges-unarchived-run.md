@@ -17,10 +17,16 @@ The test has that case. The review also read the list's way through a restore of
 **An attempt that failed.** The archive that was named last need not be the newest. A keeper that started late with an earlier file, which said `disk_only`, overruled one that demanded tape, and a run that was not on tape was purged.
 Now no keeper deletes while their files name different archives. So a change of archive while a site is dark holds up deletions until its keepers have restarted, or are out of the cluster file.
 
-**Still open.** A second review had a run that was not on tape purged in three ways, after a file had come to demand tape. `scripts/known-bugs 108` shows the last two, and is expected to fail.
+**Three more ways.** A second review had a run that was not on tape purged in three ways, after a file had come to demand tape.
 
-- The run was deleted under `disk_only`, and was in its grace. `mayPurge` asks only whether some archive was checked, and deleting the run again checks nothing. The script's argument `grace` plays this.
-- The check began under `disk_only`, and ended while the files differed. They are compared only before the check, which can take hours.
-- The new file also added a keeper, and only that one had started with it. The others heed only the keepers that their own file lists, so they deleted with no check at all.
+- The run was deleted under `disk_only`, and was in its grace. The purge asked only whether some archive was checked, and deleting the run again checked nothing.
+- The check began under `disk_only`, and ended while the files differed. They were compared only before the check, which can take hours.
+- The new file also added a keeper, and only that one had started with it. The others heeded only the keepers that their own file listed, so they deleted with no check at all.
 
-A rule that would mend the first two, which has not been tried: a deletion records what was demanded of the archive, and is purged only while every keeper demands just that.
+**Their fix.** A deletion records the demand that the run was found to meet, and is purged only while no keeper on the list demands anything else. Otherwise deleting it again checks it anew. The files are also compared after the check.
+Every keeper on the list counts. One that a keeper's own file lacks may be new or may have been removed, and only the revocation of its certificate says which. So the list has each keeper's serial, and a name that is used again counts again.
+
+`TestARunIsPurgedOnlyIfItMetWhatEveryKeeperDemands` in lab/e2e plays all three, and failed before. The review's script passed in all three, and has left lab/known.
+
+**Their cost.** A deletion has one more key, and the list a second line. A run that is in its grace during the upgrade, or when the archive changes, must be checked again, even if the new demand is the weaker.
+If a keeper is removed and the archive changes later, deletions are refused until that keeper is revoked, and the refusal says so.

@@ -27,7 +27,12 @@ type Deletion struct {
 	Removed []Extent `cbor:"6,keyasint,omitempty"`
 	// Archive says how the last deletion got past the archive's check, and who asked. It is empty if no archive was named.
 	Archive string `cbor:"7,keyasint,omitempty"`
+	// Met is the demand that the archive was found to meet, such as to have the run on tape at some address, or else Waived.
+	Met string `cbor:"8,keyasint,omitempty"`
 }
+
+// Waived is the Met of a deletion that was told to skip the archive's check. It stands for any demand.
+const Waived = "waived"
 
 // An Extent names the frames of a stream that machines had when they were asked. A name can be used
 // again, and a checksum for each frame would not fit the ledger, so it also says in which life of their buffer they entered, and when.

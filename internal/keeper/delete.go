@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
@@ -34,20 +36,20 @@ func (k *keeper) deleteRun(w http.ResponseWriter, r *http.Request, t target) err
 	case r.URL.Query().Get("now") == "true":
 		// It takes two requests, so that no single mistyped number destroys a run.
 		if inLedger.InGrace && !k.mayPurge(inLedger, guardians) {
-			return wire.Errorf(http.StatusConflict, "run %d was deleted without a look at the archive: delete it again first", t.Run)
+			return wire.Errorf(http.StatusConflict, "run %d was deleted without a look at the archive that the keepers' files now name: delete it again first", t.Run)
 		}
 		step = k.purge
 	case !deleted || force && run.Late > 0:
 		if err := k.checkDeletion(run, force); err != nil {
 			return err
 		}
-		frames, archive, err := k.deletable(w, r, run, force)
+		checked, err := k.deletable(w, r, run, force)
 		if err != nil {
 			return err
 		}
 		step = func(d *inventory.Deletion, _ results.Guardians) {
-			d.Delete(clock.Now().UnixMilli(), frames)
-			d.Archive = archive
+			d.Delete(clock.Now().UnixMilli(), checked.Hidden)
+			d.Archive, d.Met = checked.Archive, checked.Met
 		}
 	}
 	if err := k.changeDeletion(r.Context(), t.Run, r.RemoteAddr, step); err != nil {
@@ -61,27 +63,47 @@ func (k *keeper) deleteRun(w http.ResponseWriter, r *http.Request, t target) err
 
 // deletable finds the frames that a deletion is to name, and what it is to record of the archive. If the archive
 // is checked they are the very frames in its bundles, so any other that turns up is kept as a late frame.
-func (k *keeper) deletable(w http.ResponseWriter, r *http.Request, run client.Run, force bool) (frames []inventory.Extent, archive string, err error) {
+func (k *keeper) deletable(w http.ResponseWriter, r *http.Request, run client.Run, force bool) (d inventory.Deletion, err error) {
 	by := fmt.Sprintf("%s from %s", wire.Bearer(r), r.RemoteAddr)
-	switch guardian, named := k.guardian(k.resultDB.Guardians()); {
-	case guardian == "":
-		return k.survey(r.Context(), run.Run), "", nil
+	switch guardians := k.resultDB.Guardians(); {
+	case len(k.demands(guardians)) == 0:
+		return inventory.Deletion{Hidden: k.survey(r.Context(), run.Run)}, nil
 	case r.URL.Query().Get("skip_archive_check") == "true":
-		return k.survey(r.Context(), run.Run), "check skipped by " + by, nil
-	case k.ownArchive() != named:
-		return nil, "", wire.Errorf(http.StatusConflict, "the cluster file of %s names an archive %s, and that of %s does not: restart every keeper with the same file", guardian, named, k.Self.Name)
-	case run.Purged:
-		return nil, "", wire.Errorf(http.StatusConflict, "the late frames of run %d are in no bundle: to delete them, skip the archive's check", run.Run)
+		return inventory.Deletion{Hidden: k.survey(r.Context(), run.Run), Archive: "check skipped by " + by, Met: inventory.Waived}, nil
+	default:
+		if err := k.checkFilesAgree(guardians); err != nil {
+			return d, err
+		}
 	}
-	showingLife(w, func() { frames, err = k.archivedFrames(r.Context(), run.Run) })
+	if run.Purged {
+		return d, wire.Errorf(http.StatusConflict, "the late frames of run %d are in no bundle: to delete them, skip the archive's check", run.Run)
+	}
+	showingLife(w, func() { d.Hidden, err = k.archivedFrames(r.Context(), run.Run) })
 	if err != nil {
-		return nil, "", err
+		return d, err
 	}
-	// That may have taken hours, in which a pass may have begun.
-	if run, err = k.summary(run.Run); err == nil {
-		err = k.checkDeletion(run, force)
+	d.Archive, d.Met = fmt.Sprintf("checked at %s by %s", k.Config.Archive.URL, by), k.ownArchive()
+	// That may have taken hours, in which a pass may have begun, or a keeper have started with another file.
+	if run, err = k.summary(run.Run); err != nil {
+		return d, err
 	}
-	return frames, fmt.Sprintf("checked at %s by %s", k.Config.Archive.URL, by), err
+	return d, cmp.Or(k.checkFilesAgree(k.resultDB.Guardians()), k.checkDeletion(run, force))
+}
+
+// checkFilesAgree refuses if some keeper demands what this one cannot check. Nothing says whose file is the newest.
+func (k *keeper) checkFilesAgree(guardians results.Guardians) error {
+	demands := k.demands(guardians)
+	for _, name := range slices.Sorted(maps.Keys(demands)) {
+		if demands[name] == k.ownArchive() {
+			continue
+		}
+		cure := "restart every keeper with the same file"
+		if k.Config.Node(name) == nil {
+			cure += fmt.Sprintf(", or run `butterfly revoke %s` if that keeper has been removed", name)
+		}
+		return wire.Errorf(http.StatusConflict, "the cluster file of %s names an archive %s, and that of %s does not: %s", name, demands[name], k.Self.Name, cure)
+	}
+	return nil
 }
 
 // showingLife sends interim answers while it works, since clients give up on a silent keeper.
@@ -102,11 +124,14 @@ func showingLife(w http.ResponseWriter, work func()) {
 	}
 }
 
-// mayPurge reports whether a deletion is in a grace that may end. That of one which was made without knowing
-// of the archive may not, be it from before the archive was named, or by a keeper with an old cluster file.
+// mayPurge reports whether a deletion is in a grace that may end: the run was found to meet what each keeper demands now.
 func (k *keeper) mayPurge(d inventory.Deletion, guardians results.Guardians) bool {
-	guardian, _ := k.guardian(guardians)
-	return d.InGrace && (d.Archive != "" || guardian == "")
+	for _, demand := range k.demands(guardians) {
+		if d.Met != demand && d.Met != inventory.Waived {
+			return false
+		}
+	}
+	return d.InGrace
 }
 
 func (k *keeper) purge(d *inventory.Deletion, guardians results.Guardians) {
@@ -115,19 +140,20 @@ func (k *keeper) purge(d *inventory.Deletion, guardians results.Guardians) {
 	}
 }
 
-// guardian is an archive that a run must be in, and a keeper whose cluster file names it. Both are empty if there is none.
-// Where the keepers' files differ, nothing says which is the newest, so it is one that this keeper cannot check.
-func (k *keeper) guardian(guardians results.Guardians) (name, archive string) {
-	own := k.ownArchive()
-	for _, other := range k.Config.Select("", cluster.Keeper) {
-		if theirs := guardians[other.Name]; other != k.Self && theirs != "" && theirs != own {
-			return other.Name, theirs
+// demands are the archives that a run must be in, by the keeper whose cluster file names each.
+// A keeper that our own file lacks may be newer than that file, so it counts until it is revoked too.
+func (k *keeper) demands(guardians results.Guardians) map[string]string {
+	demands := map[string]string{}
+	for name, g := range guardians {
+		removed := k.Config.Node(name) == nil && k.Identity.Revocations.Check(auth.Credential{Name: name, Serial: g.Serial}) != nil
+		if name != k.Self.Name && !removed {
+			demands[name] = g.Archive
 		}
 	}
-	if own == "" {
-		return "", ""
+	if own := k.ownArchive(); own != "" {
+		demands[k.Self.Name] = own
 	}
-	return k.Self.Name, own
+	return demands
 }
 
 // ownArchive is what this keeper's cluster file demands of a run before it is deleted, or is empty.
@@ -142,19 +168,27 @@ func (k *keeper) ownArchive() string {
 	}
 }
 
+// ownGuardian is what the ledger's list should say of this keeper.
+func (k *keeper) ownGuardian() results.Guardian {
+	if k.Config.Archive == nil {
+		return results.Guardian{}
+	}
+	return results.Guardian{Archive: k.ownArchive(), Serial: k.Identity.Leaf().SerialNumber.Int64()}
+}
+
 // declareArchive keeps the ledger told of the archive that this keeper's cluster file names.
 func (k *keeper) declareArchive(ctx context.Context) {
 	for clock.Sleep(ctx, choreEvery) {
 		if k.resultDB.Problem() == nil && !k.archiveDeclared() {
 			attempt, cancel := context.WithTimeout(ctx, deletionWait)
-			_ = k.resultDB.SetGuardian(attempt, k.ownArchive()) // a failure is tried again
+			_ = k.resultDB.SetGuardian(attempt, k.ownGuardian()) // a failure is tried again
 			cancel()
 		}
 	}
 }
 
 func (k *keeper) archiveDeclared() bool {
-	return k.resultDB.Guardians()[k.Self.Name] == k.ownArchive()
+	return k.resultDB.Guardians()[k.Self.Name] == k.ownGuardian()
 }
 
 // started is what an operator waits for after a restart, so by then the other keepers must be bound by this one's archive.

@@ -240,7 +240,7 @@ func (k *keeper) summary(id uint64) (client.Run, error) {
 	if record.Deletion.InGrace {
 		run.GraceSeconds = max(k.Config.DeleteGrace-k.graces[id].waited, choreEvery).Seconds()
 		if !k.mayPurge(record.Deletion, k.resultDB.Guardians()) {
-			run.Archive = "not checked, so the run's room is not freed until it is deleted again"
+			run.Archive = "not checked as the keepers' files now demand, so the run's room is not freed until it is deleted again"
 		}
 	}
 	k.mu.Unlock()

@@ -203,8 +203,8 @@ func (db *DB) ChangeDeletion(ctx context.Context, run uint64, step func(*invento
 }
 
 // SetGuardian has the ledger say which archive this keeper's cluster file names, if any.
-func (db *DB) SetGuardian(ctx context.Context, archive string) error {
-	_, err := db.change(ctx, func() (*results.Txn, error) { return db.core.SetGuardian(archive), nil })
+func (db *DB) SetGuardian(ctx context.Context, g results.Guardian) error {
+	_, err := db.change(ctx, func() (*results.Txn, error) { return db.core.SetGuardian(g), nil })
 	return err
 }
 

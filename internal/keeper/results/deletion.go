@@ -3,6 +3,7 @@ package results
 import (
 	"maps"
 	"strconv"
+	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
@@ -18,17 +19,34 @@ func (c *Core) Deletions() map[uint64]StoredDeletion { return maps.Clone(c.delet
 
 // Guardians are the archives that keepers' cluster files name, by keeper. The ledger lists them, so that a keeper
 // with an older file knows that there is one, or that it is another by now.
-type Guardians map[string]string
+type Guardians map[string]Guardian
+
+// A Guardian is what one keeper demands of a run before it is deleted. The zero value demands nothing.
+type Guardian struct {
+	Archive string
+	// Serial is that of the keeper's certificate, whose revocation shows that the keeper has left for good.
+	Serial int64
+}
+
+func (g Guardian) encode() []byte {
+	return strconv.AppendInt([]byte(g.Archive+"\n"), g.Serial, 10)
+}
+
+func decodeGuardian(value []byte) Guardian {
+	archive, text, _ := strings.Cut(string(value), "\n")
+	serial, _ := strconv.ParseInt(text, 10, 64) // an earlier version wrote none
+	return Guardian{archive, serial}
+}
 
 // Guardians is the ledger's list.
 func (c *Core) Guardians() Guardians { return maps.Clone(c.guardians) }
 
 // SetGuardian returns the transaction that puts this keeper on the list, or with no archive takes it off. It is nil if the list is right.
-func (c *Core) SetGuardian(archive string) *Txn {
-	if c.guardians[c.keeper] == archive {
+func (c *Core) SetGuardian(g Guardian) *Txn {
+	if c.guardians[c.keeper] == g {
 		return nil
 	}
-	return c.guarded(Txn{Then: []Op{{Key: nodeKey(kindGuardian, c.keeper), Value: []byte(archive), Delete: archive == ""}}})
+	return c.guarded(Txn{Then: []Op{{Key: nodeKey(kindGuardian, c.keeper), Value: g.encode(), Delete: g == Guardian{}}}})
 }
 
 // EmptyWrite returns a transaction that changes nothing, and so only shows that the ledger has a majority.

@@ -113,7 +113,7 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 		m.deletions[p.pass.run] = StoredDeletion{deletion, r.Revision}
 		return e, err
 	case kindGuardian:
-		m.guardians[p.keeper] = string(r.Value)
+		m.guardians[p.keeper] = decodeGuardian(r.Value)
 	case kindGone:
 		m.gone[p.pass.run] = true
 		maps.DeleteFunc(m.controls, func(id passID, _ storedControl) bool { return id.run == p.pass.run })
