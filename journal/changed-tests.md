@@ -189,3 +189,5 @@ stores with slow disks, and now counts what they can write. The story of the dis
 
 *Second reading: stricter.* No step was removed, and the last demand has the same command, status and words. It now comes after Corbel's keepers restart, since the new step demands the opposite before that.
 That new step cannot be met by the older refusal, "is not safe in the archive". With the mend taken out the test fails there, and with it the test passes. It does not try a purge after a change of archive, which is [still open](bug-108-old-keeper-purges-unarchived-run.md).
+
+**The auditor's tests, bugs 805 and 806.** `TestASettledRunIsInDoubtWhileItWaitsForReview` is no longer expected to fail. Three other tests follow the new signatures of `Doubts` and `BeginAndSettleRuns`, with the same demands.

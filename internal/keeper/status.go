@@ -27,15 +27,17 @@ func (k *keeper) debt() (total catalog.Debt) {
 	k.mu.Lock()
 	ids := k.view.Debtors()
 	k.mu.Unlock()
+	var conflicts, uncompared int
 	for _, id := range ids {
 		k.mu.Lock()
 		total.Add(k.view.Debt(id))
+		if total.Sites == [2]catalog.SiteDebt{} { // in the same hold of the lock, since a doubt can become a debt
+			c, u := k.auditor.Doubts(id)
+			conflicts, uncompared = conflicts+c, uncompared+u
+		}
 		k.mu.Unlock()
 	}
 	if total.Sites == [2]catalog.SiteDebt{} { // by their names, so now the bytes matter
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		conflicts, uncompared := k.auditor.Doubts()
 		total.Sites[0].Others, total.Sites[1].Others, total.Uncompared = conflicts, conflicts, uncompared
 	}
 	return total

@@ -78,7 +78,8 @@ func (v *View) Longest(id uint64) (frames uint32) {
 }
 
 // BeginAndSettleRuns begins the runs whose first frames have been seen, and marks those that have settled, or are Mixed or Reused.
-func (v *View) BeginAndSettleRuns(early bool) {
+// No keeper looks again for conflicts in a run with that mark, so it waits until the run's checksums have been compared.
+func (v *View) BeginAndSettleRuns(early bool, compared func(run uint64) bool) {
 	for _, id := range v.Runs() {
 		doubled := func(name frame.Series) bool { return !v.Summary(name).Conflicts.Empty() }
 		switch record := v.Begun(id, early); {
@@ -88,7 +89,7 @@ func (v *View) BeginAndSettleRuns(early bool) {
 			record.Reused = true
 			v.MergeRun(id, record)
 		case !record.Settled:
-			if record.Settled = v.Settled(id); record.Settled {
+			if record.Settled = v.Settled(id) && compared(id); record.Settled {
 				record.Unheard = v.unheardStores()
 			}
 			v.MergeRun(id, record)

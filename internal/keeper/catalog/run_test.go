@@ -87,7 +87,7 @@ func newRunScene(t *testing.T) *runScene {
 
 // pass lets time go by in ticks, and begins and settles runs after each.
 func (s *runScene) pass(while, tick time.Duration) {
-	for end := s.now.Add(while); s.now.Before(end); s.BeginAndSettleRuns(false) {
+	for end := s.now.Add(while); s.now.Before(end); s.BeginAndSettleRuns(false, func(uint64) bool { return true }) {
 		s.now = s.now.Add(tick)
 		for _, source := range s.Sources() {
 			s.Hear(s.now, source, inventory.Update{Boot: 1})

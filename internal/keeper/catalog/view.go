@@ -9,6 +9,7 @@
 package catalog
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -243,6 +244,14 @@ func (v *View) Series(id uint64, pass string) []frame.Series {
 	}
 	slices.SortFunc(names, frame.Series.Compare)
 	return names
+}
+
+// AllSeries yields every series of a run, in no order.
+func (v *View) AllSeries(id uint64) iter.Seq[frame.Series] {
+	if r := v.runs[id]; r != nil {
+		return maps.Keys(r.series)
+	}
+	return func(func(frame.Series) bool) {}
 }
 
 // Holders is what each source last said of a series. The caller must not keep or change it.

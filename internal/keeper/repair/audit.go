@@ -22,8 +22,10 @@ type Auditor struct {
 	compared map[frame.Series]map[Pair]compared
 	due      map[frame.Series]struct{}
 	busy     map[Pair]bool
-	// sure is the frames on which all pairs were found to agree, since the view had so many upheavals. It only saves Doubts work.
+	// sure is the frames on which all pairs were found to agree, since the view had so many upheavals,
+	// and clear is the version of each run at which that was so of all its frames. They only save Doubts work.
 	sure      map[frame.Series]frame.Set
+	clear     map[uint64]uint64
 	upheavals uint64
 }
 
@@ -51,7 +53,7 @@ type Comparison struct {
 func NewAuditor(view *catalog.View) *Auditor {
 	return &Auditor{
 		view: view, compared: map[frame.Series]map[Pair]compared{}, due: map[frame.Series]struct{}{},
-		busy: map[Pair]bool{}, sure: map[frame.Series]frame.Set{},
+		busy: map[Pair]bool{}, sure: map[frame.Series]frame.Set{}, clear: map[uint64]uint64{},
 	}
 }
 
@@ -66,7 +68,7 @@ func (a *Auditor) Changed(name frame.Series) {
 	a.due[name] = struct{}{}
 }
 
-// mayDiffer reports whether a series is worth an audit. The copies of a settled run have been compared, and a keeper that starts
+// mayDiffer reports whether a series is worth an audit. A run settles only once it is Compared, and a keeper that starts
 // does not go through a year of them again. That does not hold for a store that was silent when the run settled, nor if the run is
 // Early. And a name that has been taken anew since then shows in a buffer, as a conflict, or as a site's second copy.
 func (a *Auditor) mayDiffer(name frame.Series) bool {
@@ -149,6 +151,7 @@ func (a *Auditor) Finished(c *Comparison, undone map[frame.Series]frame.Set) {
 		owed[copy.Key.Series()] = owed[copy.Key.Series()].With(copy.Key.N)
 	}
 	for name, frames := range c.Frames {
+		delete(a.clear, name.Run)
 		done := a.compared[name][c.Pair]
 		if done.boots != c.boots {
 			continue // the pair has restarted, or shares nothing any more
@@ -160,34 +163,59 @@ func (a *Auditor) Finished(c *Comparison, undone map[frame.Series]frame.Set) {
 	}
 }
 
-// Doubts counts the names that both sites have, but perhaps not with the same bytes: those that are known to be
+// Doubts counts the names of a run that both sites have, but perhaps not with the same bytes: those that are known to be
 // conflicts, and the rest. It leaves out what has only just been made, and what the view's Debt can judge, since a store has both contents.
-func (a *Auditor) Doubts() (conflicts, uncompared int) {
+// It goes by the view itself, since the changes of a settled run are announced late.
+func (a *Auditor) Doubts(run uint64) (conflicts, uncompared int) {
 	if upheavals := a.view.Upheavals(); upheavals != a.upheavals {
 		a.upheavals = upheavals
 		clear(a.sure)
+		clear(a.clear)
 	}
-	for name, pairs := range a.compared {
-		sum := a.view.Summary(name)
-		atBoth := sum.Here.Intersect(sum.There).Minus(sum.Doubled)
-		due := atBoth.Intersect(a.view.Arrived(name))
-		if due.Minus(a.sure[name].Minus(sum.Conflicts)).Empty() {
+	_, version := a.view.Run(run)
+	if a.clear[run] == version {
+		return 0, 0
+	}
+	allSure := true
+	for name := range a.view.AllSeries(run) {
+		if a.compared[name] == nil && !a.mayDiffer(name) {
 			continue
 		}
-		sure := atBoth
-		for pair, both := range a.shared(name) {
-			if done := pairs[pair]; done.boots == a.boots(pair) {
-				both = both.Minus(done.agreed)
-			}
-			if a.view.Source(pair.Ours).Up && a.view.Source(pair.Other).Up {
-				sure = sure.Minus(both)
-			}
+		sum := a.view.Summary(name)
+		atBoth := sum.Here.Intersect(sum.There).Minus(sum.Doubled)
+		due, sure := atBoth.Intersect(a.view.Arrived(name)), a.sure[name].Minus(sum.Conflicts)
+		if !due.Minus(sure).Empty() {
+			sure = atBoth.Minus(a.unagreed(name))
+			a.sure[name] = sure
 		}
-		a.sure[name] = sure
 		doubts := due.Minus(sure)
 		conflicts, uncompared = conflicts+doubts.Intersect(sum.Conflicts).Len(), uncompared+doubts.Minus(sum.Conflicts).Len()
+		allSure = allSure && atBoth.Minus(sure).Empty()
+	}
+	if allSure {
+		a.clear[run] = version
 	}
 	return conflicts, uncompared
+}
+
+// Compared reports whether the stores that answer have been found to agree on each of a run's frames, or its conflict is on record.
+func (a *Auditor) Compared(run uint64) bool {
+	return !slices.ContainsFunc(a.view.Series(run, ""), func(name frame.Series) bool {
+		return !a.unagreed(name).Minus(a.view.Summary(name).Conflicts).Empty()
+	})
+}
+
+// unagreed is the names of a series on which some pair that answers has not been found to agree.
+func (a *Auditor) unagreed(name frame.Series) (frames frame.Set) {
+	for pair, both := range a.shared(name) {
+		if done := a.compared[name][pair]; done.boots == a.boots(pair) {
+			both = both.Minus(done.agreed)
+		}
+		if a.view.Source(pair.Ours).Up && a.view.Source(pair.Other).Up {
+			frames = frames.Union(both)
+		}
+	}
+	return frames
 }
 
 // Differences compares two stores' lists of the same frames, each in its order. It returns the frames under which

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
@@ -54,7 +55,7 @@ func TestANameIsInDoubtUntilItsCopiesAreKnownToAgree(t *testing.T) {
 	a := NewAuditor(s.view)
 	doubts := func(wantConflicts, wantUncompared int) {
 		t.Helper()
-		if conflicts, uncompared := a.Doubts(); conflicts != wantConflicts || uncompared != wantUncompared {
+		if conflicts, uncompared := a.Doubts(taken.Run); conflicts != wantConflicts || uncompared != wantUncompared {
 			t.Fatalf("%d conflicts and %d other names are in doubt, want %d and %d", conflicts, uncompared, wantConflicts, wantUncompared)
 		}
 	}
@@ -103,7 +104,7 @@ func TestANewKeeperComparesASettledRunOnlyIfItMayNotHaveBeen(t *testing.T) {
 			s.view.Hear(s.now, s.source("r0"), inventory.Update{Boot: 1, Entries: []inventory.Entry{{Series: taken, Record: inventory.Record{Saved: frame.SetOf(0)}}}})
 			s.view.MergeRun(taken.Run, inventory.RunRecord{Ended: true, Frames: 1})
 			test.before(s)
-			s.view.BeginAndSettleRuns(false)
+			s.view.BeginAndSettleRuns(false, NewAuditor(s.view).Compared)
 			if run, _ := s.view.Run(taken.Run); !run.Settled {
 				t.Fatal("the run has not settled")
 			}
@@ -141,11 +142,62 @@ func TestASettledRunIsInDoubtWhileItWaitsForReview(t *testing.T) {
 		for _, name := range s.view.Changed() {
 			a.Changed(name)
 		}
-		switch _, uncompared := a.Doubts(); {
-		case settled && uncompared == 0:
-			t.Skip("expected to fail: bug 805: no name of a settled run is in doubt, though its copies have never been compared")
-		case uncompared == 0:
-			t.Fatal("no name of a run that has not settled is in doubt")
+		if _, uncompared := a.Doubts(taken.Run); uncompared == 0 {
+			t.Errorf("no name is in doubt, though its copies have never been compared (settled: %t)", settled)
 		}
+	}
+}
+
+// A keeper that starts does not compare a settled run, so the mark must not come first.
+func TestARunSettlesOnlyOnceItsChecksumsAreCompared(t *testing.T) {
+	s := newStory(t)
+	a := NewAuditor(s.view)
+	settles := func() bool {
+		s.view.BeginAndSettleRuns(false, a.Compared)
+		run, _ := s.view.Run(taken.Run)
+		return run.Settled
+	}
+	s.view.Hear(s.now, s.source("r0"), inventory.Update{Boot: 1, Entries: []inventory.Entry{{Series: taken, Record: inventory.Record{Saved: frame.SetOf(0)}}}})
+	s.view.MergeRun(taken.Run, inventory.RunRecord{Ended: true, Frames: 1})
+	s.has("r0", taken, frame.Primary, 0)
+	s.has("c0", taken, frame.Primary, 0)
+	c := s.compares(a, "r0 c0 0")[0]
+	if !s.view.Settled(taken.Run) || settles() {
+		t.Fatal("the run is marked as settled before its frame is compared, or the frame is not saved")
+	}
+	if a.Finished(c, nil); !settles() {
+		t.Fatal("the run does not settle")
+	}
+}
+
+// See journal/bug-806-audited-for-good.md.
+func TestARunThatAgreesCostsNothingUntilItChanges(t *testing.T) {
+	s := newStory(t)
+	a := NewAuditor(s.view)
+	s.view.MergeRun(taken.Run, inventory.RunRecord{Forked: true})
+	have := func(numbers ...uint32) {
+		for i := range 100 {
+			name := frame.Series{Run: taken.Run, Stream: fmt.Sprint("s", i), Pass: frame.Prompt}
+			s.has("r0", name, frame.Primary, numbers...)
+			s.has("c0", name, frame.Primary, numbers...)
+		}
+	}
+	have(0, 2)
+	s.view.Miss(s.now, s.source("c1")) // so the outputs are no longer on their way
+	a.Finished(s.compares(a, "r0 c0 ")[0], nil)
+	a.Doubts(taken.Run)
+	clear(a.sure) // which any series that is looked at enters again
+	if a.Doubts(taken.Run); len(a.sure) > 0 {
+		t.Errorf("%d series are looked at again, though their run was found to agree", len(a.sure))
+	}
+	have(0, 2, 4)
+	for range 12 {
+		if s.now = s.now.Add(time.Second); s.now.Unix()%2 == 0 {
+			a.Doubts(taken.Run)
+		}
+		s.view.Conclude(s.now, s.now)
+	}
+	if _, uncompared := a.Doubts(taken.Run); uncompared != 100 {
+		t.Errorf("%d names are in doubt, want the 100 new ones", uncompared)
 	}
 }
