@@ -15,6 +15,8 @@ type RevokeRequest struct {
 	// Only those that were issued before it are revoked.
 	Keep string `json:"keep,omitempty"`
 	// DryRun asks what would happen, and changes nothing.
+	// It has no gain to measure, and is off because a request is meant to revoke. Turn it on first, since a revocation is for good.
+	// journal/revocation.md is about revocation, but not about this switch.
 	DryRun bool `json:"dry_run,omitempty"`
 }
 

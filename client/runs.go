@@ -96,8 +96,12 @@ type RunEnd struct {
 	Frames uint32 `json:"frames"`
 	// Check is for a length that somebody typed. It must be that of the longest stream
 	// that the site has seen. If it is, it replaces the length of a run that has ended.
+	// That catches a typo; there is no gain to measure. It is off because a detector knows its length, also when its last frames have not come.
+	// Turn it on for a person's figure. See journal/run-life.md.
 	Check bool `json:"check,omitempty"`
 	// Force takes the length whatever has been seen, also in place of an earlier one.
+	// That ends a run whose last frames never came; there is no gain to measure. It is off because a wrong length calls frames lost, or leaves
+	// them out. Turn it on to correct an end. See journal/run-life.md.
 	Force bool `json:"force,omitempty"`
 }
 
@@ -117,6 +121,9 @@ func (c *Client) Bundles(ctx context.Context, run uint64) ([]Bundle, error) {
 }
 
 // DeleteOptions widen what DeleteRun does.
+// Each is off because it gives up a guard against losing data, and gains only that the room is freed sooner, which was not measured. Turn on
+// Force for a run that was abandoned, Now when the stores are full and the deletion is certain, and SkipArchiveCheck for a run that nobody
+// will want. See journal/run-life.md, journal/deletion.md and journal/archive.md.
 type DeleteOptions struct {
 	// Force deletes a run that has not ended, settled or been processed, unless it is receiving frames.
 	// For a run that is already deleted, it deletes the late frames.

@@ -201,6 +201,8 @@ type Pass struct {
 	// Builds counts the cluster file's workers by the build of the program that they have, while the pass is not Over.
 	Builds map[string]int `json:"builds,omitempty"`
 	// AcceptFailures says that failures are committed even if most frames fail.
+	// That lets a stalled pass end; there is no gain to measure. It is off because a broken program would fail every sound frame. Turn it on, with
+	// `pass accept-failures`, once you know that the frames are at fault. See journal/broken-programs.md.
 	AcceptFailures bool `json:"accept_failures,omitempty"`
 	// Tasks that should get a result are Due: those known so far. Lost is the lost frames that get none, or that its tasks do without.
 	Due         int `json:"due"`

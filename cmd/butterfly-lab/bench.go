@@ -39,6 +39,8 @@ It needs Linux and 8 GB of free disk, and removes what it writes.`,
 	cmd.Flags().Float64Var(&opt.SizeSigma, "size-sigma", 0, "make sizes log-normal, with this sigma")
 	cmd.Flags().StringVar(&opt.Dir, "dir", os.TempDir(), "a directory on the disk to measure")
 	cmd.Flags().StringSliceVar(&opt.Disks, "disks", nil, "absolute `PATHS` on several disks, which one site's store then uses; the floor does not")
+	// This gives programs a form to parse; there is no gain to measure. It is off because people read text. Turn it on to compare runs in a
+	// script. No journal entry is about it.
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		each, err1 := cluster.ParseSize(*frameSize)
@@ -88,6 +90,8 @@ It needs Linux and taskset.`,
 	cmd.Flags().StringVar(&opt.CPUs, "cpus", "0,1", "the `LIST` of processors that the cluster shares")
 	cmd.Flags().StringVar(&opt.Binary, "butterfly", "", "another butterfly `PROGRAM` to measure, such as an older version's")
 	cmd.Flags().StringVar(&opt.Dir, "dir", os.TempDir(), "a directory for the cluster")
+	// This gives programs a form to parse; there is no gain to measure. It is off because people read text. Turn it on to compare runs in a
+	// script. No journal entry is about it.
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if slices.Min(*rates) <= 0 {

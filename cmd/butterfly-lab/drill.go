@@ -52,6 +52,8 @@ Exit codes:
 		},
 	}
 	cmd.Flags().StringVar(&options.Dir, "out", "", "the `DIR` for the history, the reports and the logs")
+	// This keeps the evidence of a failure; there is no gain to measure. It is off because the data can fill the disk. Turn it on to trace a drill
+	// that fails. No journal entry is about it.
 	cmd.Flags().BoolVar(&options.KeepData, "keep-data", false, "leave the nodes' data in DIR/cluster")
 	addAuditFlag(cmd, &options.AuditOneIn)
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))

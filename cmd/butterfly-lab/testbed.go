@@ -81,6 +81,8 @@ observers have finished, or on SIGTERM, stop the nodes and remove their data.`,
 		return plan.Play(ctx, o)
 	})
 	cmd.Flags().StringVar(&data, "data", "/var/tmp", "a `DIR` on the disk for the nodes' data")
+	// This keeps the evidence of a failure; there is no gain to measure. It is off because the data can fill the disk. Turn it on to trace a drill
+	// that fails. No journal entry is about it.
 	cmd.Flags().BoolVar(&keepData, "keep-data", false, "leave the nodes' data and whole logs there, until the next play")
 	return cmd
 }

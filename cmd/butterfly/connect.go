@@ -37,6 +37,8 @@ func connected(cmd *cobra.Command, run func(ctx context.Context, s *session, arg
 	path := flags.String("connect", "", "the connection `file` that init or up wrote (default $BUTTERFLY_CONNECT)")
 	site := flags.String("site", "", "the site to ask first (default $BUTTERFLY_SITE)")
 	token := flags.String("token", "", "a bearer token (default: WLCG discovery, then the connection file's)")
+	// This gives programs a form to parse; there is no gain to measure. It is off because people read text. Turn it on in scripts. No journal
+	// entry is about it.
 	asJSON := flags.Bool("json", false, "print JSON")
 	patience := flags.Duration("patience", client.DefaultPatience, "how long to keep trying while nothing answers")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

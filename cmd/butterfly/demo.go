@@ -31,6 +31,8 @@ across streams can find. The analysis is examples/pedestals.`,
 			return demo.Run(cmd.Context(), opt)
 		},
 	}
+	// This leaves a cluster to try commands on; there is no gain to measure. It is off so that the demo ends by itself. Turn it on to explore. No
+	// journal entry is about it.
 	cmd.Flags().BoolVar(&opt.Keep, "keep", false, "leave the cluster running afterwards, until Ctrl-C")
 	// The example's programs are built in, so that the demo needs no second binary.
 	cmd.AddCommand(&cobra.Command{

@@ -40,6 +40,8 @@ awaits a redo, it fetches it all the same, and exits 3. With FRAMES, --local doe
 	}
 	pass := cmd.Flags().String("pass", "", "fetch this pass's outputs")
 	dir := cmd.Flags().String("dir", "", "write files named RUN.STREAM.FRAME[.PASS] here")
+	// This shows that one site's own copy is sound; there is no gain to measure. It is off because the read then fails where another copy would
+	// do. Turn it on to check a site. See journal/reads-that-yield.md.
 	local := cmd.Flags().Bool("local", false, "read --site's own copy or fail")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
 		if *local && s.site == "" || (s.json || len(args) < 2) && *dir == "" {

@@ -39,6 +39,8 @@ Keep authority.pem, which can make any certificate, to yourself.`,
 		},
 	}
 	cmd.Flags().StringVar(&path, "cluster", "", "the cluster `FILE`")
+	// This replaces credentials without a new authority; there is no gain to measure. It is off so that a second init changes nothing. Turn it on
+	// before a certificate expires, or when a key is to be revoked. See journal/operators-mistakes.md and journal/revocation.md.
 	cmd.Flags().BoolVar(&renew, "renew", false, "reissue the named certificates and tokens, or every node's certificate; the old ones work until they are revoked")
 	cobra.CheckErr(cmd.MarkFlagRequired("cluster"))
 	root.AddCommand(cmd)

@@ -23,6 +23,8 @@ refuses, and says why, if a result may have been shown that the backups lack.
 docs/operations.md has the whole procedure.`,
 		Args: cobra.NoArgs,
 	}
+	// This brings results back when a recovery is refused; there is no gain to measure. It is off because frames can get a second result. Turn it
+	// on only when what the refusal names is gone for good. See journal/ledger-backups.md.
 	acceptLoss := cmd.Flags().Bool("accept-loss", false, "go on without keepers, stores or backups that are gone for good; frames that only they knew of get a second result")
 	role := addRole(cluster.Ledger, "Run a member of the ledger, where the sites agree on results; or restore a lost ledger", ledger.Run)
 	role.AddCommand(connected(cmd, func(ctx context.Context, s *session, _ []string) error {

@@ -38,6 +38,8 @@ and gives way to one that starts meanwhile. After an interruption, run the same 
 		Args: cobra.MinimumNArgs(2),
 	}
 	program := cmd.Flags().String("program", "", "another program for the prompt pass, which then gets none of the old files, groups or span")
+	// This restores a run in instalments; the gain was not measured. It is off so that a bundle which was forgotten is an error. Turn it on when
+	// the bundles do not fit the disk at once, or only some are wanted. journal/archive.md is about restores, but not about this switch.
 	partial := cmd.Flags().Bool("partial", false, "take only some of the run's bundles, and leave the new run open for more")
 	return onRun(cmd, func(ctx context.Context, s *session, run uint64, files []string) error {
 		old, err := checkBundles(files, *partial)

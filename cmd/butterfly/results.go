@@ -24,6 +24,8 @@ so that other results come before it.`,
 		Args: cobra.ExactArgs(1),
 	}
 	pass := cmd.Flags().String("pass", client.Prompt, "the pass")
+	// This shows results as they come; there is no gain to measure. It is off because the command then waits for the pass. Turn it on to feed a
+	// program during a run. See journal/bug-209-incomplete-outputs-pass-for-whole.md for its exit status.
 	follow := cmd.Flags().BoolP("follow", "f", false, "go on until the pass is complete; exit 3 if it is cancelled, or a result is incomplete")
 	after := cmd.Flags().String("after", "", "resume behind the result with this `cursor`")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {

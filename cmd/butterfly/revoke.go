@@ -36,6 +36,9 @@ On a terminal it asks first if the cluster would lack something that it needs.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	keep := cmd.Flags().String("keep", "", "revoke only what was issued before the node.pem or token in this `FILE`")
+	// These three have no gain to measure, and are off because the plain command asks and then revokes. Use --dry-run to see what a revocation
+	// would stop, --yes in a script that has checked that, since a revocation is for good, and --list to see earlier ones. journal/revocation.md
+	// is about revocation, but not about these switches.
 	dryRun := cmd.Flags().Bool("dry-run", false, "say what would be revoked, and change nothing")
 	yes := cmd.Flags().BoolP("yes", "y", false, "do not ask")
 	list := cmd.Flags().Bool("list", false, "list what has been revoked")

@@ -76,6 +76,8 @@ To correct a wrong length, end the run again. Losses beyond the new end are with
 	}
 	end := client.RunEnd{Check: true}
 	cmd.Flags().Uint32Var(&end.Frames, "frames", 0, "expect `N` frames of each stream")
+	// This ends a run whose last frames never came; there is no gain to measure. It is off because a mistyped length calls frames lost, or leaves
+	// them out. Turn it on when you know the length from the detector. See journal/run-life.md.
 	cmd.Flags().BoolVar(&end.Force, "force", false, "take N even if it differs from what was seen")
 	cobra.CheckErr(cmd.MarkFlagRequired("frames"))
 	return onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
@@ -101,8 +103,14 @@ To delete those too, delete the run again with --force.`,
 		Args: cobra.ExactArgs(1),
 	}
 	var options client.DeleteOptions
+	// This frees the room of a run that will never finish; there is no gain to measure. It is off because such a run's frames may be neither saved
+	// nor processed. Turn it on for a run that was abandoned. See journal/run-life.md.
 	cmd.Flags().BoolVar(&options.Force, "force", false, "delete a run that is unfinished, unless it is receiving frames")
+	// This frees the room at once, and not after delete_grace, which is a day by default. It is off because nothing can then be undeleted. Turn it
+	// on when the stores are full and the deletion is certain. See journal/deletion.md.
 	cmd.Flags().BoolVar(&options.Now, "now", false, "remove a run that was deleted before, without waiting for its grace to end")
+	// This deletes without the archive's check, whose time at full size was not measured. It is off because the last copies may go. Turn it on for
+	// a run that nobody will want, such as a test. See journal/archive.md.
 	cmd.Flags().BoolVar(&options.SkipArchiveCheck, "skip-archive-check", false, "delete frames that the archive may not have; this goes on record")
 	return onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
 		deleted, err := s.client.DeleteRun(ctx, run, options)

@@ -15,6 +15,8 @@ import (
 
 // OffsetFileEnv names a file that holds a Go duration, which is added to the
 // wall clock. The file may change or be absent while the process runs.
+// That lets one machine play nodes whose clocks differ; there is no gain to measure. It is unset because it falsifies the times that a node
+// records. Set it only in tests and drills. No journal entry is about it.
 const OffsetFileEnv = "BUTTERFLY_CLOCK_OFFSET_FILE"
 
 const pollEvery = 200 * time.Millisecond

@@ -55,6 +55,8 @@ type Config struct {
 	// BundleSize is how many bytes of frames a bundle has, give or take a frame.
 	BundleSize Size `yaml:"bundle_size,omitempty"`
 	// Archive, if set, must have a run's bundles before the run can be deleted.
+	// That keeps a deletion from taking the last copies; there is no gain to measure. It is unset because only the site knows its archive. Set it
+	// before the first real run is deleted. See journal/archive.md.
 	Archive *Archive `yaml:"archive,omitempty"`
 
 	// Programs are all that workers will run, by name. The prompt pass runs "prompt".
@@ -62,6 +64,8 @@ type Config struct {
 	// Passes are begun for every run, together with its prompt pass. The one named prompt has the defaults of that.
 	Passes map[string]Pass `yaml:"passes,omitempty"`
 	// OIDC, if set, is an issuer whose tokens are accepted beside the cluster's own.
+	// That gives each user a token without a change to the nodes; the gain was not measured. It is unset because it trusts another service. Set it
+	// if the collaboration has an issuer. See journal/trust.md.
 	OIDC *OIDC `yaml:"oidc,omitempty"`
 	// Limits bounds what readers take, by identity. See Limit.
 	Limits map[string]Limit `yaml:"limits,omitempty"`
@@ -90,6 +94,8 @@ type Node struct {
 	// Capacity is how many bytes of frames a buffer holds.
 	Capacity Size `yaml:"capacity,omitempty"`
 	// Draining tells a site to move everything off this store.
+	// That lets the store be taken away with no copy lost. It is off because such a store gets nothing new: turn it on before you retire one. How
+	// long a drain takes at full size was not measured. See journal/operations.md.
 	Draining bool `yaml:"draining,omitempty"`
 	// Slots is how many frames a worker's process works on at once.
 	Slots int `yaml:"slots,omitempty"`
@@ -119,10 +125,19 @@ type Program struct {
 	// Build, if set, lists all the files, directories and digests that identify the program's build, in place of those found in Command.
 	Build []string `yaml:"build,flow,omitempty"`
 	// Resident programs start once and are fed frame after frame.
+	// That saves a start for each frame: 47 ms of CPU for the drill's program on a loaded machine, and some 13 ms for the sandbox. It is off
+	// because the program must speak the resident protocol, and keeps its memory between frames. Turn it on for one that does, and is slow to
+	// start. See journal/drills.md and journal/sandbox.md.
 	Resident bool `yaml:"resident,omitempty"`
 	// Shared programs start once on a worker, and work on all its slots' frames at once.
+	// That saves a process for each slot: 60 processes served 60,000 slots, where each resident copy took 4.2 MB and seven threads. It is off
+	// because the program must take its frames on sockets, and one crash ends all its attempts. Turn it on for such a program if workers have many
+	// slots, or its memory is large. See journal/ten-times.md and journal/drills.md.
 	Shared bool `yaml:"shared,omitempty"`
 	// Unconfined programs run outside the sandbox, and can read their worker's key.
+	// That lets them run on a machine that has no sandbox, and saves 13 ms of each start (about 50 from a worker with a heap of 500 MiB). It is
+	// off because a program with the key can act as the worker. Turn it on only for a trusted program that cannot run in the sandbox. See
+	// journal/sandbox.md.
 	Unconfined bool `yaml:"unconfined,omitempty"`
 	// MaxOutput, if set, bounds one output in place of MaxFrame.
 	MaxOutput Size `yaml:"max_output,omitempty"`
@@ -149,6 +164,8 @@ type Archive struct {
 	// S3Region, if set, says that URL leads into an S3 bucket. Otherwise it is WebDAV.
 	S3Region string `yaml:"s3_region,omitempty"`
 	// DiskOnly says that the archive has no Tape REST API, and is trusted without tape.
+	// That lets runs be deleted with such an archive; there is no gain to measure. It is off because a Tape REST API that is down looks like none,
+	// and a run would then be deleted before it is on tape. Turn it on for S3, or for an archive that truly has no tape. See journal/archive.md.
 	DiskOnly bool `yaml:"disk_only,omitempty"`
 	// Credential is a file on each keeper's machine, with a bearer token or S3's ACCESS_KEY:SECRET_KEY.
 	Credential string `yaml:"credential,omitempty"`

@@ -12,10 +12,15 @@ import (
 )
 
 var (
+	// -full finds rarer faults, and -long plays the failures at their true size; how many more each finds was not measured. They are off because
+	// they take about ten minutes of 32 cores, and hours. Turn on -full before a change to a role lands, and -long after a change to the link. See
+	// journal/real-roles.md.
 	full  = flag.Bool("full", false, "play all that CI does, and not only a sample")
 	long  = flag.Bool("long", false, "also play what takes hours")
 	seeds = flag.Uint64("seeds", 0, "how many seeds to play, in place of the usual number")
 	from  = flag.Uint64("from", 0, "the first seed")
+	// -log shows why a seed fails; there is no gain to measure. It is off because it prints very much. Turn it on for one seed. No journal entry
+	// is about it.
 	trace = flag.Bool("log", false, "print the nodes' logs, and all that happens to copies and machines")
 	save  = flag.String("save", "", "write the setup that is played to this file, for TestOldBugs")
 

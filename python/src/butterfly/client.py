@@ -331,6 +331,8 @@ class Client:
 
         With `inputs`, each lists what it was made from.
         """
+        # `inputs` gives provenance with no request for each result; the gain was not measured. It is off because it lengthens every row.
+        # Turn it on to check what tasks read. journal/inputs-and-files.md is about inputs, but not about this switch.
         counted, yielded = self.get_pass(run, name).done, 0
         backoff = Backoff(self._connection.patience)
         cursor = after
