@@ -56,7 +56,7 @@ func (c *Client) OnlyOutput(ctx context.Context, run uint64, pass string) (Name,
 	}
 	detail := fmt.Sprintf("pass %s of run %d has %d results, not one: give the path of one of its outputs", pass, run, state.Done)
 	for r, err := range c.Results(ctx, run, pass, "") {
-		name := r.Output(run, pass)
+		name, _ := r.Output(run, pass) // a run must not wait for a dark site, and its pass records the path of a provisional replacement
 		if state.Done == 1 && r.Redo != "" {
 			return Name{}, fmt.Errorf("it is %w, since its inputs, or those further up its chain, have changed: run `%s`, or name %s to use it as it is", ErrIncomplete, r.Redo, name)
 		}

@@ -127,6 +127,8 @@ type Result struct {
 	// ReplacedIn is set while the output cannot be read, or the result is Incomplete or Failed, if the task was processed again
 	// and gave other bytes. It names the pass to read this stream and frame from instead.
 	ReplacedIn string `json:"replaced_in,omitempty"`
+	// Provisional says that the replacement only stands in for an output that is out of reach, and is withdrawn if that comes back.
+	Provisional bool `json:"provisional,omitempty"`
 
 	// Closed is when the task's last frame reached its buffer. It is zero if no store could say so at the commit.
 	// WorkSeconds is for how long the keeper saw the attempt run, its transfers included.

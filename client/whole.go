@@ -74,8 +74,14 @@ func (r Result) Check(pass string) error {
 }
 
 // Output names the bytes to read for a result of the given pass: its own output, or its replacement.
-func (r Result) Output(run uint64, pass string) Name {
-	return Name{Run: run, Pass: cmp.Or(r.ReplacedIn, pass), Stream: r.Stream, Frame: r.Frame}
+// If that is Provisional, a later call may name other bytes, so the error is an ErrIncomplete.
+func (r Result) Output(run uint64, pass string) (Name, error) {
+	name := Name{Run: run, Pass: cmp.Or(r.ReplacedIn, pass), Stream: r.Stream, Frame: r.Frame}
+	if r.Provisional {
+		return name, fmt.Errorf("pass %s is %w here, since its output of %s/%d is out of reach: ask again when its stores answer, or read the other bytes that pass %s has made of it",
+			pass, ErrIncomplete, r.Stream, r.Frame, r.ReplacedIn)
+	}
+	return name, nil
 }
 
 // Outcome is Result without the Inputs, which can take long to describe.

@@ -1,13 +1,16 @@
-# Bug 804: `get` gives a redo's bytes for an output that is only out of reach
+# Bug 804: `get` gave a redo's bytes for an output that was only out of reach
 
-**This bug is open.** An independent [recorded check](verification.md) found it in the mend of bug 209.
+**How it showed.** An independent [recorded check](verification.md) found it in the mend of bug 209. While the only site that had an output was away, the other made it again with other bytes.
+`get --pass` wrote those under the original's name, and exited 0. Once the site was back, the same command gave the original. So two downloads that both succeeded differed.
 
-**How it shows.** While the only site that has an output is away, the other makes it again. If the bytes differ, `get --pass --dir` writes the redo's under the original's name, prints a note, and exits 0.
-Once the site is back, the same command gives the original. So two downloads that both succeeded differ.
+**Cause.** `replaced_in` is set while the original cannot be read, which may pass, and the readers took it for final.
 
-**The cause.** `replaced_in` is set while the original cannot be read, which may pass, and `get` takes it for final.
+**Fix.** A task's rightful output is its oldest that is sound and has no loss record. If the replacement has other bytes than that one, the keeper marks the result `provisional`.
+This also covers a replacement that is itself out of reach. Redos are now taken in the order of their commits and not of their names, so a further redo changes no replacement.
+For such a result `get` writes nothing and exits 3, Go's `Result.Output` and Python's `get` fail, and the manifest's state is `out_of_reach`. Paths, and so fsspec and WebDAV, never gave a replacement.
 
-**A rule that would mend it,** which has not been tried: `get` succeeds with a replacement only if the original is recorded as lost, has failed or is incomplete. Otherwise it exits 3, as when more is to come.
-It would cost that exit status for as long as a site is silent.
+**Tests.** The end of `TestOutputsAtASilentSiteAreMadeAgainWithoutIt`, and `test_a_provisional_replacement_is_not_given_for_the_output`.
 
-**The test.** `scripts/known-bugs 804` shows it, and is expected to fail.
+**Cost.** While a site is silent, such an output must be fetched by the redo's name. A result has a new key, the manifest a new state, and `Result.Output` returns an error too.
+
+**Kept on purpose.** The pass is complete with a provisional replacement, and later tasks and `RUN:PASS` use it, since processing must not wait for a dark site. Each records the redo's name, so nothing passes for the original.

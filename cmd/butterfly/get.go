@@ -34,8 +34,9 @@ which appears only once its checksum has been checked.
 Without FRAMES it fetches all that the run or the stream has, and needs --dir. It says how many
 frames are lost or have failed, and exits 3 if more are still to come.
 
-If an output has been replaced, it fetches the replacement. If it is incomplete and
-awaits a redo, it fetches it all the same, and exits 3. With FRAMES, --local does neither.`,
+If an output has been replaced for good, it fetches the replacement. If it is only out of reach,
+and a redo has made other bytes, it fetches neither, and exits 3. If it is incomplete and
+awaits a redo, it fetches it all the same, and exits 3. With FRAMES, --local does none of this.`,
 		Args: cobra.RangeArgs(1, 3),
 	}
 	pass := cmd.Flags().String("pass", "", "fetch this pass's outputs")
@@ -85,6 +86,9 @@ func (g *getter) getSome(ctx context.Context, name client.Name, frames frame.Set
 				return fmt.Errorf("%s: %w", name, err)
 			}
 		}
+		if _, err := result.Output(name.Run, name.Pass); err != nil {
+			return err
+		}
 		if doubt = cmp.Or(doubt, result.Check(name.Pass)); result.ReplacedIn != "" {
 			fmt.Fprintf(g.notes, "Note: %s is replaced in pass %s, and is fetched from there.\n", name, result.ReplacedIn)
 		}
@@ -121,7 +125,9 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 			return nil
 		}
 		name := client.Name{Run: number, Pass: pass, Stream: row.Stream, Frame: uint32(row.Frame)}
-		doubt = cmp.Or(doubt, client.Result{Stream: name.Stream, Frame: name.Frame, Redo: row.Redo}.Check(pass))
+		result := client.Result{Stream: name.Stream, Frame: name.Frame, Redo: row.Redo, ReplacedIn: row.ReplacedIn, Provisional: row.State == audit.OutOfReach}
+		_, outOfReach := result.Output(number, pass)
+		doubt = cmp.Or(doubt, result.Check(pass), outOfReach)
 		state, err := g.stateOf(getting, name, row)
 		if err != nil {
 			return err
@@ -142,7 +148,7 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 	if err := cmp.Or(group.Wait(), err); err != nil {
 		return err
 	}
-	for _, state := range []string{client.Lost, client.Failed, audit.OutputLost} {
+	for _, state := range []string{client.Lost, client.Failed, audit.OutputLost, audit.OutOfReach} {
 		if states[state] > 0 {
 			fmt.Fprintf(g.notes, "Note: %d have no file, since their state is %s. `butterfly export` lists them.\n", states[state], state)
 		}
@@ -168,7 +174,7 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 
 // stateOf is the state of what would be fetched for a row: a frame, an output even if it is incomplete, or its replacement.
 func (g *getter) stateOf(ctx context.Context, name client.Name, row audit.Row) (string, error) {
-	if row.ReplacedIn == "" && row.State != audit.Incomplete {
+	if row.State == audit.OutOfReach || row.ReplacedIn == "" && row.State != audit.Incomplete {
 		return row.State, nil
 	}
 	name.Pass = cmp.Or(row.ReplacedIn, name.Pass)

@@ -70,6 +70,8 @@ func outcome(r client.Result) string {
 		return "incomplete, since its inputs have changed: " + r.Redo
 	case r.Status == client.Failed && r.ReplacedIn == "":
 		return firstLine(r.Error)
+	case r.Provisional:
+		return "out of reach; pass " + r.ReplacedIn + " has other bytes"
 	case r.ReplacedIn != "":
 		return "replaced in pass " + r.ReplacedIn
 	case r.OutputLost:

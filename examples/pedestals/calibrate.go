@@ -1,7 +1,6 @@
 package pedestals
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -51,7 +50,9 @@ func Calibrate(ctx context.Context, c *client.Client, run uint64, pass string) (
 		if !later[name] {
 			continue
 		}
-		name.Pass = cmp.Or(result.ReplacedIn, pass)
+		if name, err = result.Output(run, pass); err != nil {
+			return nil, err
+		}
 		if err := add(name); err != nil {
 			// Only an output whose frame is lost may be left out. The listing cannot say so: its keeper may not yet know of the replacement.
 			if story, _ := c.Story(ctx, name); story.State != client.Lost {

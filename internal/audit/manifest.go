@@ -18,8 +18,9 @@ import (
 
 // The states of a result that is not to be used as it is, whatever its status.
 const (
-	OutputLost = "output_lost" // its output was destroyed
-	Incomplete = "incomplete"  // see client.Result
+	OutputLost = "output_lost"  // its output was destroyed
+	Incomplete = "incomplete"   // see client.Result
+	OutOfReach = "out_of_reach" // its replacement is provisional
 )
 
 // A Row of a manifest is one frame or, if Pass is set, one result.
@@ -30,7 +31,7 @@ type Row struct {
 	Pass   string `parquet:"pass,dict,optional"`
 	Stream string `parquet:"stream,dict"`
 	Frame  int64  `parquet:"frame"`
-	// State is a frame's saved, held, buffered, lost or unknown, or a result's ok, failed, output_lost or incomplete.
+	// State is a frame's saved, held, buffered, lost or unknown, or a result's ok, failed, output_lost, incomplete or out_of_reach.
 	State string `parquet:"state,dict"`
 	// Reason is why a frame was lost, or why its processing failed.
 	Reason string `parquet:"reason,dict,optional"`
@@ -173,6 +174,9 @@ func resultRow(run uint64, pass string, r client.Result) Row {
 	}
 	if r.Incomplete {
 		row.State = Incomplete
+	}
+	if r.Provisional {
+		row.State = OutOfReach
 	}
 	return row
 }

@@ -30,6 +30,8 @@ type wholeness struct {
 	// incomplete says that the result is not sound, or that it cannot be read and has no replacement that is.
 	incomplete bool
 	replacedIn string
+	// provisional says that the replacement only stands in for other bytes, which are out of reach and may come back.
+	provisional bool
 	// next is the tasks to redo next. It is empty if the task is whole.
 	next frameSets
 }
@@ -72,6 +74,10 @@ func (q *inquiry) wholenessOf(ctx context.Context, r results.Result) (wholeness,
 		return wholeness{}, err
 	}
 	var soundFailure string
+	var awaited []frame.Sum // of the sound outputs that come first, and are out of reach but not lost
+	if s.sound && !r.Failed && !q.outputLost(r.Key) {
+		awaited = append(awaited, r.Sum)
+	}
 	for _, other := range others {
 		switch of, err := q.soundnessOf(ctx, other); {
 		case err != nil:
@@ -81,7 +87,9 @@ func (q *inquiry) wholenessOf(ctx context.Context, r results.Result) (wholeness,
 		case other.Failed:
 			soundFailure = other.Key.Pass
 		case other.Key.Pass == standIn || q.canRead(other.Key):
-			return wholeness{incomplete: !s.sound, replacedIn: other.Key.Pass}, nil
+			return wholeness{incomplete: !s.sound, replacedIn: other.Key.Pass, provisional: len(awaited) > 0 && awaited[0] != other.Sum}, nil
+		case !q.outputLost(other.Key):
+			awaited = append(awaited, other.Sum)
 		}
 	}
 	switch {
@@ -185,7 +193,7 @@ func (q *inquiry) covers(redo results.Pass, key frame.Key) bool {
 	return !q.planNow(redo.Name).Select(key.Stream, frame.SetOf(key.N)).Empty()
 }
 
-// othersOf lists the other results that a result's task has in its family.
+// othersOf lists the other results that a result's task has in its family, the oldest first, so that a further redo changes no replacement.
 func (q *inquiry) othersOf(ctx context.Context, r results.Result) (others []results.Result, _ error) {
 	for _, p := range familyOf(r.Key.Pass, q.passes) {
 		if p.Name == r.Key.Pass {
@@ -197,6 +205,7 @@ func (q *inquiry) othersOf(ctx context.Context, r results.Result) (others []resu
 			others = append(others, other)
 		}
 	}
+	slices.SortStableFunc(others, func(a, b results.Result) int { return cmp.Compare(a.Committed, b.Committed) })
 	return others, nil
 }
 

@@ -438,7 +438,7 @@ func (q *inquiry) public(ctx context.Context, r results.Result) (client.Result, 
 	if err != nil {
 		return result, wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether the result of %s is incomplete: %v", r.Key, err)
 	}
-	result.Incomplete, result.Redo, result.ReplacedIn = w.incomplete, q.nextRedo(w.next), w.replacedIn
+	result.Incomplete, result.Redo, result.ReplacedIn, result.Provisional = w.incomplete, q.nextRedo(w.next), w.replacedIn, w.provisional
 	return result, nil
 }
 

@@ -127,6 +127,18 @@ func TestOutputsAtASilentSiteAreMadeAgainWithoutIt(t *testing.T) {
 	u.eventually(0, "pass show 1 prompt-redo-1 --site corbel")
 	u.eventually(0, "pass show 2 prompt-redo-1 --site corbel")
 	u.requireMadeAgain(false)
+
+	// The site may yet return, so the other bytes are not given under the output's name.
+	u.expect(exitUnfinished, "get 2 s000 0 --pass prompt --site corbel --dir outputs", "out of reach", "prompt-redo-")
+	u.expect(exitUnfinished, "get 2 --pass prompt --site corbel --dir outputs", "2 have no file")
+	if files, _ := os.ReadDir(filepath.Join(u.dir, "outputs")); len(files) > 0 {
+		t.Errorf("get has written %v", files)
+	}
+	if _, err := u.calibrate(2); !errors.Is(err, client.ErrIncomplete) {
+		t.Errorf("a calibration of outputs that are out of reach ended with %v", err)
+	}
+	u.each(local.Ridgeway, cluster.Store, u.StartNode)
+	u.eventually(0, "get 2 --pass prompt --site corbel --dir outputs", "2.s000.000000.prompt", "2.s001.000000.prompt")
 }
 
 func (u user) calibrate(run uint64) (*pedestals.Calibration, error) {

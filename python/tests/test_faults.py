@@ -112,6 +112,13 @@ def test_a_run_is_ended_at_a_site_that_is_connected(cluster, client, monkeypatch
     assert not asked[-1].startswith(corbel)
 
 
+def test_a_provisional_replacement_is_not_given_for_the_output(client, monkeypatch):
+    stand_in = b'{"replaced_in":"prompt","provisional":true,"stream"'
+    tamper(monkeypatch, lambda answer, body: [body if is_file(answer) else body.replace(b'{"stream"', stand_in)])
+    with pytest.raises(butterfly.IncompleteError, match="out of reach"):
+        client.get(1, "s000", 0, "prompt")
+
+
 def test_answers_that_break_off_are_resumed(client, monkeypatch):
     results = list(client.results(1))
 

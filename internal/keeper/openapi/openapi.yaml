@@ -302,6 +302,7 @@ components:
         adler32: {$ref: "#/components/schemas/Adler32"}
         output_lost: {type: boolean, description: Every copy of the output was destroyed}
         replaced_in: {$ref: "#/components/schemas/Name", description: "The pass to read the same stream and frame from, if this output cannot be read, or the result is incomplete or failed"}
+        provisional: {type: boolean, description: "That replacement only stands in for an output that is out of reach, and is withdrawn if that comes back"}
         closed: {$ref: "#/components/schemas/Time", description: When the task's last frame reached its buffer}
         committed: {$ref: "#/components/schemas/Time"}
         work_s: {type: number, description: For how long the attempt ran}

@@ -221,9 +221,13 @@ class Client:
         """A frame or, with a pass's name, its output, checked against its checksum.
 
         An output that has been replaced is read from its replacement. One that awaits a redo gives a GapWarning.
+        Raises IncompleteError if the replacement only stands in for an output that is out of reach.
         """
         if pass_name is not None:
             result = self.outcome(path_of(run, stream, frame, pass_name))
+            if result.provisional:
+                cure = f"ask again when its stores answer, or read the other bytes that pass {result.replaced_in} has made of it"
+                raise IncompleteError(f"the output of {stream}/{frame} in pass {pass_name} is out of reach: {cure}")
             if result.redo:
                 warnings.warn(_awaits_redo(pass_name, result), GapWarning, stacklevel=2)
             pass_name = result.replaced_in or pass_name

@@ -83,4 +83,6 @@ def result_rows(of: Pass, results: Iterable[Result]) -> Iterator[Row]:
         if row["state"] == "ok":
             row.update(size=result.size, checksum=result.checksum, adler32=result.adler32)
         row.update(state="incomplete" if result.incomplete else row["state"], replaced_in=result.replaced_in, redo=result.redo)
+        if result.provisional:
+            row.update(state="out_of_reach")
         yield row

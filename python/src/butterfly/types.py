@@ -109,6 +109,7 @@ class Result(Struct, frozen=True):
     adler32: str | None = None
     output_lost: bool = False
     replaced_in: str | None = None
+    provisional: bool = False
     closed: datetime | None = None
     committed: datetime | None = None
 
