@@ -18,6 +18,9 @@ A keeper does not go through settled runs again, so a run's record now names the
 
 **An attempt that failed.** At first a site that lacked the earlier bytes sent readers to the other site. It then looked whole while the saved bytes were still in one location.
 
-**What is left.** The states in the catalog are those of names. Between a partition's end and the first content's crossing, a name counts as being at both sites although each has another content.
-So a frame that was only `held` at each site is called `saved` too soon, which `scripts/known-bugs 102` shows. The mend would be to call no backfilled frame saved until its copies are compared, and we had no time to test that.
-`butterfly status` [no longer](bug-106-up-to-date-too-soon.md) calls the sites up to date meanwhile.
+**Saved too soon.** The states in the catalog are those of names. So a frame that was only `held` at each site, with other bytes at each, was called `saved` as soon as a keeper heard both sites. An independent review found that.
+A keeper now concludes that a frame is at both sites only once the auditor has found one of its stores to lack nothing that a store of the other site has under that name. If either site has several contents, both must.
+A buffer's word needs no comparison, since it asks for its frames by checksum.
+
+`TestANameAtBothSitesIsSavedOnlyOnceItsBytesAre` and `TestOnlyBytesThatWereComparedAcrossTheSitesAreAgreed` show it. The review's script now holds, and has left lab/known.
+It costs a backfilled frame two to four seconds more before it reads `saved`. A name with two contents stays unsaved while a site has no room for the second beside the first.

@@ -17,3 +17,11 @@
 A new version of the protocol would have been clearer, but an upgraded store must be refilled from old ones. The origin is now a CBOR tag, which an older build passes over. `TestABuildWithoutOriginsReadsACopyThatHasOne` failed before.
 
 **What is left.** If neither life of the buffer had heard from both sites, and the two contents went to different stores, then no machine saw both arrive, and the clocks still decide. Both are kept and the conflict is listed. `scripts/known-bugs 103` shows it.
+
+**Why no rule can order them.** Take two histories, in both of which the keepers and the ledger are down, and the sites are up in turn and never together.
+In the first, a buffer gives A to Ridgeway, loses its disk, and gives B to Corbel. In the second it gives B to Corbel, loses its disk, and gives A to Ridgeway.
+No message and no disk leads from the earlier half to the later, so each machine ends with the same bytes in both, apart from what its clock read. Clocks may be wrong by any amount (P24), so those can be the same too.
+A rule must then serve the same content in both, and is wrong in one. It cannot refuse the later frame, since to the buffer that is a new frame with one site dark, which must be taken (P1, P22).
+To serve neither would make a saved frame unreadable.
+
+The script is narrower than this, since its ledger stays up. Keepers could put a buffer's lives in order there, which would help only while they and the ledger answer. That was not built.

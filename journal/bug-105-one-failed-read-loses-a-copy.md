@@ -17,4 +17,11 @@ An index page that could not be read is tried again in the same way.
 
 **Review.** An independent review read how a suspect fares in a purge, a restart, a rebuild and the freeing of room, and at a buffer. It found no fault, and played nothing new.
 
-`scripts/known-bugs 105` shows what is left: a longer fault has the frame listed as destroyed, and it is read whole afterwards.
+**A longer fault.** The frame was still listed as `destroyed`, which says that every copy is gone, and was read whole afterwards. An independent review found that.
+A node now tells keepers of the suspects and lost pages for which its device gave no bytes at the last try. While any machine lists a frame so, its loss reads `unreadable`, and `gaps` says to keep that disk.
+`TestACopyIsUnreadableOnlyWhileItsBytesMayBeIntact` and `TestAFrameIsNotCalledDestroyedWhileAnUnreadCopyIsKept` show it. The review's script now holds, and has left lab/known.
+
+We considered writing no loss record at all, as for a disk that is out of service. But one sector that is bad for good, under a buffer's only copy, would then keep a run from settling until somebody took the disk away.
+
+It costs one more key in an inventory, and one more reason in the catalog. A bundle lists the reason, and so gets a new name if that changes.
+A copy that reads without an error, and is wrong at every try, is still called destroyed: that is all that rot ever shows. It too is taken back if it comes to read right.

@@ -14,9 +14,13 @@ They now wait for that disk, as they did while such a buffer was down.
 **Tests.** `TestABufferRelaysWhateverAilsItsDisk` failed before the fix, in all four stories. `TestAFullDiskRefusesOnRecordWhileNoSiteAnswers` guards the refusal.
 The independent check no longer excuses these refusals.
 
-**Cost.** With a full disk and no site, a refusal takes four seconds, where it came at once. An upload of unknown size is also kept in memory while the disk has less room than the buffer's capacity.
-
-**Left.** If the disk fails or fills after more than 2 MiB of a frame of known size has been read, that frame gets 500 and must be sent again. Relaying it would need a second copy of every frame in memory.
+**Cost.** With a full disk and no site, a refusal takes four seconds, where it came at once.
 
 **Review.** An independent review restarted a buffer with nothing mounted. It wrote nothing there, relayed a 50 MB frame, and told a repeat from other bytes. A full disk relayed 50 MB frames, also with a site dark.
-What is left is shown by lab/known/frames/large_frame_is_not_relayed_from_a_failing_disk.py.
+
+**In the middle of a frame.** If the disk failed, hung or filled after 2 MiB of a frame had been read, that frame still got 500, since only so much was kept in memory.
+A buffer now keeps all of each upload until it is answered, in blocks that are used again, and relays it from there. That also removed the special case for uploads of unknown size.
+`TestAFrameIsRelayedIfTheDiskFailsInItsMiddle` failed before. The review's script, in which the disk hangs, now holds, also with a frame of 50 MB, and has left lab/known.
+
+It costs one more copy in memory of every byte, and memory for the uploads that are under way: 500 MB for ten streams of 50 MB frames that all arrive at once. The buffer's capacity bounds it, as it does while relaying.
+The figures in docs/scale.md are from before this, and we did not measure them again.

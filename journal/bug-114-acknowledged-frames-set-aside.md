@@ -17,8 +17,16 @@ We reasoned about two simpler rules. To answer nothing until a keeper is heard w
 
 **Cost.** Two small synced writes at each start of a buffer. While a directory is set aside, the buffer opens it once at each start.
 
-**Still open.** All of these need a wipe that kept the cluster's name.
+**Stores that were missed too.** With no keeper to ask, they took today's frames from the missed buffer. It then freed them, and they were set aside at those stores.
+A buffer now asks for the frames that it has taken since its start under no incarnation, until a keeper vouches for its disk. So today's stores take them too. A store that is asked so notes the frame's run and origin on its disks before it answers, and forgets that when a keeper vouches for them.
+If the disk is set aside instead, the copies with those origins are carried over. That also covers an emptied buffer beside old stores.
+`TestFramesThatStoresFromBeforeAWipeTookAreKept` failed before, and the review's script now holds. It costs a store a synced note for each buffer that no keeper has vouched for, and it opens what is set aside once at each start.
 
-- If stores at both sites were missed too, and no keeper answers, they can take today's frames from the missed buffer. It then frees them, and they are set aside at those stores.
-- A buffer that ran, cut off, through the whole wipe, and restarts before it hears a keeper, sets aside what it took before that restart.
-- If no keeper vouched for the buffer in its last life before the wipe, the frames that it kept from that life pass for today's.
+**Still open.** Both of these need a wipe that kept the cluster's name.
+
+- A buffer that ran, cut off, through the whole wipe, and restarts before it hears a keeper, sets aside what it took before that restart. `scripts/known-bugs 114` shows it.
+- If no keeper vouched for a buffer in its last life before the wipe, the frames of that life pass for today's, at the buffer and at any missed store that no keeper had vouched for since it took them.
+
+**Why they have no mend.** A buffer hears its last keeper, takes a frame, and is stopped. The others are emptied either just before that frame or just after it. In the first history the frame is today's, and in the second it is the old run's last.
+The buffer was told of neither, and the others have forgotten everything, so every disk is the same in both. A rule that carries the frame over puts an old frame into today's run in the second, and one that does not sets today's aside in the first.
+The buffer cannot refuse the frame, since saving needs no keeper (P22). Of the two errors we chose the one that keeps the bytes apart, with a warning, wherever the life had been vouched for.

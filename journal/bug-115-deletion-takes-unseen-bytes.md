@@ -11,10 +11,14 @@ A deletion lists the frames that it saw for each such intake, and takes no other
 
 **Cost.** A deletion has one more set of ranges for each stream and life of its buffer. Older deletions are read as they are. The same bytes, sent twice and left only on a silent store, now stay as a late frame.
 
-**What is left.** Frames and deletions from before this change have no origin, and are known as before. One life of a buffer that takes a name twice more, forgetting it in between with no keeper to ask, gives those two contents one intake.
-So does one that takes other bytes after it has failed to relay a frame, and has answered that with an error.
-
 An independent review deleted a run while half of the nodes were of the older build. The old keepers stopped committing and said why, and every frame had its copies and its result once they were upgraded. docs/versions.md now says so.
 It also read how intakes are joined and compared, and found only cases that keep too much.
 
-`scripts/known-bugs 115` shows the name that is taken three times, by a buffer that relays. It does not play frames of an earlier version.
+**A name that is taken three times.** A buffer that relays keeps no checksums. With no keeper to ask, it gave the second and the third content of a name one intake, and so did one that took other bytes after a failed relay.
+A buffer now counts how often it has taken each name, as ranges, and adds that count to its life. So no two takings of a name have one intake, and a run that is sent again whole still adds only one to a deletion.
+`TestADeletionSparesOtherBytesUnderANameThatWasTakenThreeTimes` failed before. The review's script now holds, and has left lab/known.
+The cost is that the same bytes, sent again after a failed relay, are two intakes. A deletion that saw only one leaves the other as a late frame.
+
+**Frames of an earlier version.** They have no origin, so a deletion names any bytes under their names. Such a deletion is now refused while a buffer or store is silent, or has a disk out of service.
+`TestFramesWithoutAnOriginAreDeletedOnlyWhileEveryDiskIsHeard` shows the rule, which was not played with a real earlier build.
+A disk that is in no machine at that moment is not seen, and a deletion that an earlier version made stands as it was made.

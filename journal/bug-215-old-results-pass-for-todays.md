@@ -18,4 +18,12 @@ The keeper at which the two records meet now sets `Reused`, which `TestOpeningAR
 
 **Cost.** One more key in a run's record. If a detector uses a number again, the older run's passes wait for `pass accept-parameters`.
 
-**Still open.** If the old run had not ended, or either was never opened, then until today's first frame nothing tells the two runs apart, so `wait` answers for the old one if the old ledger has been restored by then.
+**An old run that was never opened.** An end with no opening can be today's own, made by a keeper that had not yet heard of the opening. But a run settles only once its keeper has heard from those who had its frames, and they have the opening.
+So a run that has settled unopened, and is then found to have been opened on empty disks, is `Reused` too. `TestOpeningARunThatHadSettledUnopenedShowsThatItsNumberWasUsedAgain` failed before, and the review's script now holds.
+A sound run stalls so only if no buffer or store that the settling keeper heard had its opening.
+
+**Still open.** If the old run had not ended, and today's is ended without a frame that clashes, `wait` answers for the old one once the old ledger has been restored. `scripts/known-bugs 215` shows it.
+Every disk, request and message is then as in this history: a run is taken, two locations are destroyed, and the operator repeats `run start`, restores the ledger and ends the run. There the results are the run's own, and `wait` must exit 0 (C4). So no rule can serve both.
+
+Two narrower cases are left as well, for which that proof does not hold: an old run that had ended, unopened, and had not yet settled; and one that had been opened on empty disks itself.
+Their records are also those of a sound run that was opened or ended at both sites while they were apart, and we did not make such a run stall.

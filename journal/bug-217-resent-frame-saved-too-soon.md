@@ -11,8 +11,14 @@ The two records are numbered, so that a frame can be destroyed and saved any num
 
 **Cost.** Such a frame reads `saved` a moment later than a new one, since its buffer's word is not enough. The records' format is the same, with new reasons.
 
-**What is left.** A frame that is sent again in the seconds between the loss of its last copy and the record of that loss never stops reading `saved`.
-
 An independent review read every use of the records for one that takes the new reasons for losses, and found none. It did not play the case again.
 
-`scripts/known-bugs 217` shows what is left.
+**Sent again before the record.** A frame that was sent again in the seconds between the loss of its last copy and the record of that loss never stopped reading `saved`, since the new copy ended the search.
+A buffer now records as `retaken` a frame that is known as saved, but not by the copy that it has. Keepers search for such a frame as if the buffer lacked it. Once every store has denied it, it forfeits `saved` as above, and reads `buffered`.
+The buffer looks every two seconds, so this also holds if it has lost its disk, and learns of the frame's past only after it has taken it.
+
+`TestAFrameThatIsSentAgainBeforeItsLossIsKnownIsNotSaved` and `TestACopyThatWasSentAgainDoesNotKeepAFrameSaved` failed before. The review's script now holds, and has left lab/known.
+
+We did not take the simpler rule that a repeat is never pinned. With one site left, the frame would then have gone on reading `saved` while two machines of that site had it.
+
+It costs one more reason in the records, which the catalog does not show. An emptied buffer that takes the frame with no keeper to ask, and restarts before it hears one, cannot tell its copy from a pin whose site was lost, and `saved` stands as it does for that.

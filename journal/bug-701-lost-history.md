@@ -14,4 +14,6 @@ Inputs that are known to have two contents are now looked up first, and cannot b
 
 **Second results after a rollback that nobody sees.** This needs two locations with old ledger disks, while every keeper that saw the lost writes, and every store with their backups, is silent. We found no mend.
 Every machine that answers then has just the bytes that it would have if the lost writes had never been made, and the power had failed while those keepers and stores were down.
-In that history results must go on, so any rule that stops the first stops the second too. The first keeper that starts afterwards, and hears one of those stores or has its own `ledger-seen`, closes the ledger.
+In that history only one location is dark, so results must go on (L3), and any rule that stops the first stops the second too.
+More witnesses, such as the buffers, would narrow the case and not remove it. A commit must be possible with Corbel dark, so all who know of it can be at Ridgeway and the readout. Let the readout's disks all go back, and Ridgeway be dark, and no witness is left.
+Only a counter that cannot go back with the disks would do, and Butterfly has none. The first keeper that starts afterwards, and hears one of those stores or has its own `ledger-seen`, closes the ledger.

@@ -5,7 +5,8 @@ directory on the root filesystem, and writes nothing. `TestALedgerMemberDoesNotB
 A disk that should be mounted inside another disk is not checked.
 
 **The store is still open.** lab/known/frames/store_listed_at_the_wrong_site.py loses saved frames with one location. That script runs exactly as it would if the store stood at Corbel, up to the moment of the loss: every file and every
-message is the same. So nothing that Butterfly has can tell the two apart. We considered these:
+message is the same. The two differ only in which machines the script destroys together. So a rule that refuses the misplaced store, or does not count its copies, does the same to every store that is listed rightly, and then no frame is ever at both sites (B2).
+A mend would need a fact from outside the cluster file. We considered these:
 
 - The certificate and the data directory name a location, but for a new store both come from the same line of the cluster file.
 - Round trips would tell sites that are far apart. But sites may be close, as they are in every rehearsal, and a busy store is as slow as a far one. Refusing stores on that guess would cost frames.

@@ -12,8 +12,12 @@ The simulation's test allowed three seconds for that. Without the allowance it f
 **Cost.** While one of a site's keepers is silent, each catalog takes one more round trip to that site's stores, and waits for the slowest of them, for five seconds at most.
 
 **What remains, and was not attempted.** The keeper can still be behind if the only store with the record fails just then, or if its peer has just started and shows what only another location has recorded.
-And if a site is destroyed while a buffer is silent, that buffer's last few saved frames read `unknown` until it returns. Every machine that knew of them is then gone or silent, so no keeper can find out.
-To prevent that, a site would have to wait for a third location's record before it shows `saved`, and so could call nothing saved while the other site is dark.
+And if a site is destroyed while a buffer is silent, that buffer's last few saved frames read `unknown` until it returns. The catalog's `as_of` is zero meanwhile.
+
+**Why the last has no mend.** With Corbel dark, Ridgeway must call a pinned frame saved on the word of its own stores and the readout (B1, P4), so only those two locations can know of it.
+Let Ridgeway then be emptied, and the readout be silent. All that answers is the same as in a history in which the frame was never sent, and there it must not be called saved (B9).
+What is left is to give no catalog. But the keeper cannot tell either history from a restart of its stores with one buffer down, when a catalog is promised once the other site has been heard (P10).
+If only one buffer of several is silent, its neighbours could have kept the record for it. That would narrow the case and not remove it, and would make each `saved` wait for a further machine. It was not built.
 
 **An independent review** read the fix, and found no way for the stores' answers to show a frame that is not saved. It reproduced the case that remains:
 lab/known/frames/saved_reads_unknown.py has a destroyed site and a silent buffer, and is expected to fail.

@@ -175,6 +175,8 @@ func advice(g gap) string {
 		return "lost: never_received: no buffer got them. If the detector still has them:\n  `butterfly send RUN STREAM --first FRAME FILE...`."
 	case g.state == client.Lost && g.reason == "buffer_failed":
 		return "lost: buffer_failed: the buffer answered with an error, and they were not sent again.\n  If the detector still has them: `butterfly send RUN STREAM --first FRAME FILE...`."
+	case g.state == client.Lost && g.reason == "unreadable":
+		return "lost: unreadable: a machine has a copy that its disk will not give, and that may be intact.\n  Keep that disk, mend the fault, and restart the node. Its log names the copy."
 	case g.state == client.Lost:
 		return "lost: " + g.reason + ": no copy is left on any machine that answers."
 	case g.state == beyondEnd:

@@ -62,6 +62,7 @@ type buffer struct {
 	followed map[*cluster.Node]context.CancelFunc
 	arriving map[frame.Key]chan struct{} // each is closed when its upload ends
 	relaying map[frame.Key]*relayed
+	takings  takings
 	room     chan struct{}             // closed when some is freed
 	unkept   map[frame.Series]struct{} // have saved frames that the disk does not know of
 	taken    int64                     // bytes from the detector
@@ -81,7 +82,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		Node: n, storage: h, custody: custody.New(n.Config, n.Self),
 		turns: make(turns, maxTurns), wake: make(chan struct{}, 1), recalled: make(chan struct{}), room: make(chan struct{}),
 		orders: map[*custody.Order]context.CancelFunc{}, followed: map[*cluster.Node]context.CancelFunc{}, arriving: map[frame.Key]chan struct{}{},
-		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{}, relaying: map[frame.Key]*relayed{},
+		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{}, relaying: map[frame.Key]*relayed{}, takings: takings{},
 	}
 	b.metrics = newMetrics(b)
 	_, diskChanged := h.Hello()
@@ -130,12 +131,7 @@ func (b *buffer) followDisk(ctx context.Context, changed <-chan struct{}) {
 
 // carryOver takes charge again of the frames that this buffer took before it learned that its disk was from before a wipe.
 func (b *buffer) carryOver(ctx context.Context) {
-	takeCharge := func(kept frame.Copy) { b.tell(func(c *custody.Custody) { c.Recover(time.Now(), kept) }) }
-	for err := b.storage.CarryOver(ctx, takeCharge); err != nil && clock.Sleep(ctx, tidyEvery); err = b.storage.CarryOver(ctx, takeCharge) {
-		if b.storage.Disk.Problem() == nil { // or else that has been logged
-			b.Log.Error("cannot yet look for today's frames in what was set aside, so do not remove that", "error", err)
-		}
-	}
+	b.storage.KeepCarryingOver(ctx, func(kept frame.Copy) { b.tell(func(c *custody.Custody) { c.Recover(time.Now(), kept) }) })
 }
 
 // recover takes charge of the frames that the disk has, oldest first, and of no others that are
@@ -219,7 +215,7 @@ func (b *buffer) send(ctx context.Context, o *custody.Order) {
 	b.follow(ctx, o.To)
 	req := protocol.TakeRequest{
 		Key: o.Copy.Key, Sum: o.Copy.Sum, Size: o.Copy.Size, Mark: o.Copy.Mark,
-		Incarnation: b.storage.Incarnation(), From: b.Self.Name, Rank: o.Rank(), Insist: o.Insist,
+		Incarnation: b.storage.IncarnationOf(o.Copy.Key), From: b.Self.Name, Rank: o.Rank(), Insist: o.Insist,
 	}
 	if o.From != nil {
 		req.From = o.From.Name

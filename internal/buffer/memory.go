@@ -167,6 +167,7 @@ func (b *buffer) tidy(ctx context.Context) {
 			b.followContacts(ctx)
 			b.cancel(c.Discard(func(kept frame.Copy) bool { return b.storage.Run(kept.Key.Run).Deletion.Removes(kept) }))
 		})
+		b.noteRetaken()
 		err := b.storage.Purge()
 		holdings := b.storage.Disk.Holdings()
 		oldest := oldestRemembered(holdings)
@@ -178,6 +179,24 @@ func (b *buffer) tidy(ctx context.Context) {
 		}
 		if err != nil {
 			b.Log.Error("cannot forget finished runs", "error", err)
+		}
+	}
+}
+
+// noteRetaken records the frames that are known as saved, but not by the copy that is here. A buffer may learn that only after it has taken them.
+// Of a copy from an earlier life it cannot say what custody saw, so that counts only if it was known for a repeat.
+func (b *buffer) noteRetaken() {
+	b.mu.Lock()
+	repeats := slices.DeleteFunc(b.custody.Unsaved(), func(c frame.Copy) bool {
+		mayRepeat := c.Origin&frame.Again != 0 || c.Origin&frame.Unvouched != 0 && b.takings.has(c.Key)
+		return !mayRepeat
+	})
+	b.mu.Unlock()
+	for _, c := range repeats {
+		if record := b.storage.Record(c.Key.Series()); record.Saved.Has(c.Key.N) && !record.Lost(inventory.Retaken).Has(c.Key.N) {
+			news := lossOf(c.Key, inventory.Retaken)
+			b.storage.Remember(news)
+			b.keepLater(news.Series)
 		}
 	}
 }

@@ -32,8 +32,9 @@ type upload struct {
 	wait     time.Duration
 	spare    bool // the sender can send it again at any time, so it gives way to the detector's frames and is never lost
 	closed   time.Time
-	origin   frame.Origin
-	reserved int64 // room that must be given back, unless the frame takes it
+	doubt    frame.Origin // the flags of its origin
+	origin   frame.Origin // see originOf
+	reserved int64        // room that must be given back, unless the frame takes it
 
 	body    io.Reader
 	bodyErr error // the sender's failure, as opposed to the disk's
@@ -129,7 +130,7 @@ func (b *buffer) enter(ctx context.Context, key frame.Key) (leave func(), err er
 // receive makes a new frame durable, or compares a repeat with what came before.
 func (b *buffer) receive(ctx context.Context, u *upload) (status int, sum frame.Sum, err error) {
 	past, err := b.earlier(ctx, u.key)
-	u.origin = frame.OriginIn(b.storage.Boot()) | past.doubt
+	u.doubt = past.doubt
 	// The names of a deleted run are free again. The new frame must not pass for the old, whatever the clock has done.
 	run := b.storage.Run(u.key.Run)
 	past.copies = slices.DeleteFunc(past.copies, run.Deletion.Names)
@@ -166,16 +167,11 @@ func (b *buffer) keep(ctx context.Context, u *upload, earlier []frame.Copy) (sum
 	if err := b.reserve(ctx, u, max(u.size, 0)); err != nil {
 		return sum, err
 	}
-	// A frame of unknown size may run out of room at any point.
-	_, free := b.storage.Disk.Usage()
-	head := newHead(u.size < 0 && free < int64(b.Self.Capacity))
-	defer head.free()
-	sum, err = b.write(ctx, u, head, earlier)
-	switch full := errors.Is(err, disk.ErrFull); {
-	case head.whole() && (full || errors.Is(err, disk.ErrOutOfService)):
-		return b.relay(ctx, u, head.data, earlier)
-	case full:
-		return sum, fmt.Errorf("%s: %w", u.key, errFilledMeanwhile)
+	var read head
+	defer read.free()
+	sum, err = b.write(ctx, u, &read, earlier)
+	if errors.Is(err, disk.ErrFull) || errors.Is(err, disk.ErrOutOfService) {
+		return b.relay(ctx, u, &read, earlier)
 	}
 	return sum, err
 }
@@ -211,7 +207,7 @@ func (b *buffer) commit(u *upload, writer *disk.ArrayWriter) (frame.Sum, error) 
 	}
 	b.mu.Unlock()
 	closed := u.closed.UnixMilli()
-	copy, err := writer.Commit(frame.Copy{Adler: u.adler.Sum32(), Closed: closed, Mark: mark, Origin: u.origin})
+	copy, err := writer.Commit(frame.Copy{Adler: u.adler.Sum32(), Closed: closed, Mark: mark, Origin: b.originOf(u)})
 	// The disk may have had these very bytes, from a run that is deleted. They are now the new frame's.
 	again := err == nil && copy.Closed != closed
 	if again {

@@ -20,10 +20,7 @@ import (
 // answers the detector only once custody lets the frame go. The frame is then
 // durable on two stores, which is more than the buffer's disk would have given.
 
-var (
-	errNotRelayed      = errors.New("the buffer's disk is full or out of service, and the sites did not confirm the frame; send it again")
-	errFilledMeanwhile = errors.New("the buffer's disk filled up during the upload; send the frame again")
-)
+var errNotRelayed = errors.New("the buffer's disk is full or out of service, and the sites did not confirm the frame; send it again")
 
 // A relayed frame is one that the buffer has only in memory.
 type relayed struct {
@@ -33,49 +30,51 @@ type relayed struct {
 	read     bool // by a store, which may therefore have it
 }
 
-// A head is the first bytes of an upload. A disk that has just failed is
-// found out only by writing to it, and the frame can then still be relayed.
-type head struct {
-	data []byte
-	read int
-	all  bool // it keeps every byte
-}
+// A head is all that has been read of an upload. A disk can fail, hang or fill at any
+// point of a frame, and what it was given cannot be had back, so the frame is relayed from this.
+type head struct{ blocks []*[]byte }
 
-var heads = sync.Pool{New: func() any { return &head{} }}
+// headBlock is the unit in which a head grows, so that its memory follows what has arrived, and is used again.
+const headBlock = 256 * frame.KiB
 
-func newHead(all bool) *head {
-	if all {
-		return &head{all: true}
-	}
-	return heads.Get().(*head)
-}
+var headBlocks = sync.Pool{New: func() any { return new(make([]byte, 0, headBlock)) }}
 
 func (h *head) Write(p []byte) (int, error) {
-	h.read += len(p)
-	if h.all || h.read <= disk.WriteBehind {
-		h.data = append(h.data, p...)
+	for rest := p; len(rest) > 0; {
+		if len(h.blocks) == 0 || len(*h.blocks[len(h.blocks)-1]) == headBlock {
+			h.blocks = append(h.blocks, headBlocks.Get().(*[]byte))
+		}
+		last := h.blocks[len(h.blocks)-1]
+		n := min(len(rest), headBlock-len(*last))
+		*last, rest = append(*last, rest[:n]...), rest[n:]
 	}
 	return len(p), nil
 }
 
-// whole reports whether it has all that was read.
-func (h *head) whole() bool { return h.read == len(h.data) }
+func (h *head) moveTo(data *bytes.Buffer) {
+	for _, block := range h.blocks {
+		data.Write(*block)
+	}
+	h.free()
+}
 
 func (h *head) free() {
-	if !h.all {
-		h.data, h.read = h.data[:0], 0
-		heads.Put(h)
+	for _, block := range h.blocks {
+		*block = (*block)[:0]
+		headBlocks.Put(block)
 	}
+	h.blocks = nil
 }
 
 // relay takes a frame without the disk, unless it differs from the earlier copies. Some of it may have been read already.
-func (b *buffer) relay(ctx context.Context, u *upload, head []byte, earlier []frame.Copy) (frame.Sum, error) {
-	data := bytes.NewBuffer(append(make([]byte, 0, max(u.size, 0)+bytes.MinRead), head...))
+func (b *buffer) relay(ctx context.Context, u *upload, head *head, earlier []frame.Copy) (frame.Sum, error) {
+	data := bytes.NewBuffer(make([]byte, 0, max(u.size, 0)+bytes.MinRead))
+	head.moveTo(data)
 	_, err := data.ReadFrom(u)
 	r := &relayed{data: data.Bytes(), released: make(chan struct{})}
 	r.copy = frame.Copy{
 		Key: u.key, Sum: frame.SumOf(r.data), Adler: u.adler.Sum32(), Size: int64(len(r.data)),
-		Closed: u.closed.UnixMilli(), Mark: frame.Unpinned, Origin: u.origin,
+		Closed: u.closed.UnixMilli(), Mark: frame.Unpinned,
 	}
 	if err := u.judge(err, r.copy.Sum, earlier); err != nil {
 		return r.copy.Sum, err
@@ -83,6 +82,7 @@ func (b *buffer) relay(ctx context.Context, u *upload, head []byte, earlier []fr
 	if err := b.reserve(ctx, u, r.copy.Size); err != nil {
 		return r.copy.Sum, err
 	}
+	r.copy.Origin = b.originOf(u)
 	b.tell(func(c *custody.Custody) {
 		b.relaying[u.key] = r
 		c.Relay(time.Now(), r.copy)

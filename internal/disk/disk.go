@@ -103,8 +103,8 @@ type Disk struct {
 	mu       sync.Mutex
 	index    *index
 	space    *space
-	cache    map[extent][]entry      // pages lately read
-	lost     map[extent]frame.Series // pages that could not be read, and are kept in use to be tried again
+	cache    map[extent][]entry // pages lately read
+	lost     map[extent]pageID  // pages that could not be read, and are kept in use to be tried again
 	recents  recents
 	trailers map[extent]blockSums // lately read or recomputed, for the readers of a copy's other pieces
 	blocks   map[blockID][]byte   // lately read for a small range, and verified

@@ -140,7 +140,21 @@ func unreadable(err error) error {
 	if err == nil || shortage(err) {
 		return err
 	}
-	return fmt.Errorf("%w: %v", ErrCorrupt, err) //nolint:errorlint // a wrapped io.EOF could pass for the copy's end
+	return unreadError{err}
+}
+
+// An unreadError is an ErrCorrupt for which the device gave no bytes at all. It hides its cause, since a wrapped io.EOF could pass for the copy's end.
+type unreadError struct{ cause error }
+
+func (e unreadError) Error() string { return fmt.Sprintf("%v: %v", ErrCorrupt, e.cause) }
+func (e unreadError) Unwrap() error { return ErrCorrupt }
+
+// mayBeIntact reports whether a read failed without showing that the stored bytes are wrong or gone.
+func mayBeIntact(err error) bool {
+	if e, unread := errors.AsType[unreadError](err); unread {
+		return !errors.Is(e.cause, io.EOF) && !errors.Is(e.cause, os.ErrNotExist)
+	}
+	return err != nil && !errors.Is(err, ErrCorrupt)
 }
 
 // twice repeats a read that finds its bytes corrupt. One failure may be the cable's or the controller's.

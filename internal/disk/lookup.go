@@ -90,7 +90,7 @@ func (d *Disk) load(id pageID) error {
 	d.index.loaded[id] = page
 	if err != nil {
 		d.index.lose(id)
-		d.lost[at] = id.series
+		d.lost[at] = id
 		d.space.use(at)
 	}
 	return nil

@@ -63,7 +63,7 @@ func open(fs filesystem, opt Options, limits limits) (*Disk, error) {
 		logger:    cmp.Or(opt.Log, slog.New(slog.DiscardHandler)),
 		changed:   func(frame.Series, frame.Holding) {}, release: func() error { return nil },
 		index: newIndex(), space: newSpace(), cache: map[extent][]entry{}, recents: recents{}, trailers: map[extent]blockSums{},
-		blocks: map[blockID][]byte{}, lost: map[extent]frame.Series{}, largeNotes: map[string][]byte{},
+		blocks: map[blockID][]byte{}, lost: map[extent]pageID{}, largeNotes: map[string][]byte{},
 		stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	d.packed.disk, d.aligned.disk, d.aligned.direct = d, d, true

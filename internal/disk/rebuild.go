@@ -100,7 +100,7 @@ func (d *Disk) rebuild(files []uint64) error {
 		}
 		for _, c := range puts {
 			// A scan does not verify a long copy, and must not bring back one that is known to be bad.
-			if s := (suspect{Series: c.Series, Entry: c.Entry}); slices.Contains(aside, path.Base(s.name())) && !d.verifies(s) {
+			if s := (suspect{Series: c.Series, Entry: c.Entry}); slices.Contains(aside, path.Base(s.name())) && d.verify(s) != nil {
 				continue
 			}
 			if known, err := d.find(c.Series.At(c.Entry.N), c.Entry.Sum); err != nil {

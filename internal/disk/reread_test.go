@@ -183,3 +183,28 @@ func TestPageThatReadsRightAgainIsTakenBack(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyIsUnreadableOnlyWhileItsBytesMayBeIntact(t *testing.T) {
+	for _, cause := range []error{syscall.EIO, nil} { // nil gives wrong bytes
+		for _, size := range layouts {
+			synctest.Test(t, func(t *testing.T) {
+				fs, c := &misreading{filesystem: memfs.New(), err: cause}, newCopy(raw.At(0), 0, size, frame.Primary)
+				a, err := OpenArray(t.Context(), []string{"a"}, ArrayOptions{Open: Open, Options: Options{FS: fs}})
+				must(t, err)
+				defer a.Close()
+				play(t, a.volumes[0].disk, newModel(), put(c))
+				fs.times.Store(1000)
+				_, _ = read(a.volumes[0].disk, c)
+				time.Sleep(3 * time.Second)
+				if listed := a.Unreadable()[raw].Has(0); listed != (cause != nil) {
+					t.Errorf("after %v, unreadable is %v", cause, listed)
+				}
+				fs.times.Store(0)
+				time.Sleep(10 * time.Second)
+				if left := a.Unreadable(); len(left) > 0 {
+					t.Errorf("%v is still unreadable", left)
+				}
+			})
+		}
+	}
+}

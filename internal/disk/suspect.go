@@ -102,37 +102,53 @@ func (d *Disk) copyOut(at extent, name string) error {
 	return overwrite(d.fs, name, data)
 }
 
-// verifies reads a record's copy from the device, and reports whether it is right.
-func (d *Disk) verifies(s suspect) bool {
+// verify reads a record's copy from the device, and fails unless it is right.
+func (d *Disk) verify(s suspect) error {
 	f, err := d.fs.Open(dataName(s.Entry.At.File), direct(s.Entry.Size))
 	if err != nil {
-		return false
+		return unreadable(err)
 	}
 	defer f.Close()
 	r := Reader{copy: s.Entry.copy(s.Series), entry: s.Entry, file: f, window: takeWindow(s.Entry.Size)}
 	defer r.window.giveBack()
-	return r.verifyAll(func([]byte) {}) == nil
+	return r.verifyAll(func([]byte) {})
 }
 
-// takeBack returns a suspect to the holding if it verifies now, and reports whether it did.
-func (d *Disk) takeBack(s suspect) (bool, error) {
-	if !d.verifies(s) {
-		return false, nil
+// An outcome is how a trial ended.
+type outcome uint8
+
+const (
+	unread outcome = iota // the device gave no bytes, so they may be intact
+	wrong
+	returned
+)
+
+func outcomeOf(readErr error) outcome {
+	if mayBeIntact(readErr) {
+		return unread
+	}
+	return wrong
+}
+
+// takeBack returns a suspect to the holding if it verifies now.
+func (d *Disk) takeBack(s suspect) (outcome, error) {
+	if err := d.verify(s); err != nil {
+		return outcomeOf(err), nil
 	}
 	if err := d.commit(s.change(opTakeBack)); err != nil {
-		return false, err
+		return unread, err
 	}
 	d.logger.Warn("a copy that was set aside verifies, and is taken back", "key", s.id().key)
 	_ = d.fs.Remove(s.name()) // or else it goes with its run
-	return true, nil
+	return returned, nil
 }
 
-// recall returns the copies of a lost page to the holding if it can be read now, and reports whether it did.
+// recall returns the copies of a lost page to the holding if it can be read now.
 // Their records are where they were, since nothing frees what the index has forgotten.
-func (d *Disk) recall(at extent, s frame.Series) (bool, error) {
+func (d *Disk) recall(at extent, s frame.Series) (outcome, error) {
 	page, err := d.readPage(at)
 	if err != nil {
-		return false, nil
+		return outcomeOf(err), nil
 	}
 	var changes []change
 	for _, e := range page {
@@ -141,11 +157,11 @@ func (d *Disk) recall(at extent, s frame.Series) (bool, error) {
 		}
 	}
 	if err := d.commitAll(changes); err != nil {
-		return false, err
+		return unread, err
 	}
 	d.logger.Warn("a lost index page reads right, and its copies are taken back", "series", s, "copies", len(changes))
 	d.forgetLostPage(at)
-	return true, nil
+	return returned, nil
 }
 
 func (d *Disk) forgetLostPage(at extent) {
@@ -155,20 +171,22 @@ func (d *Disk) forgetLostPage(at extent) {
 	d.space.letGo(at)
 }
 
-// A trial reads a suspect or a lost page again, and reports whether copies have come back.
+// A trial reads a suspect or a lost page again.
 type trial struct {
-	at  extent
-	try func() (bool, error)
+	at     extent
+	series frame.Series
+	frames frame.Range // those that may come back
+	try    func() (outcome, error)
 }
 
 func (d *Disk) trials() (all []trial) {
 	for _, s := range d.suspects() {
-		all = append(all, trial{s.Entry.At, func() (bool, error) { return d.takeBack(s) }})
+		all = append(all, trial{s.Entry.At, s.Series, frame.Range{From: s.Entry.N, To: s.Entry.N + 1}, func() (outcome, error) { return d.takeBack(s) }})
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for at, s := range d.lost {
-		all = append(all, trial{at, func() (bool, error) { return d.recall(at, s) }})
+	for at, id := range d.lost {
+		all = append(all, trial{at, id.series, id.frames(), func() (outcome, error) { return d.recall(at, id.series) }})
 	}
 	return all
 }
@@ -182,29 +200,46 @@ func (a *Array) retrySuspects(ctx context.Context, v *Volume) {
 	type retrial struct {
 		due  time.Time
 		wait time.Duration
+		last outcome
 	}
 	var retrials map[extent]retrial
 	for clock.Sleep(ctx, firstRetrial) {
-		next, returned := map[extent]retrial{}, false
+		next, unreadable, anyBack := map[extent]retrial{}, map[frame.Series]frame.Set{}, false
 		for _, t := range v.disk.trials() {
 			r := retrials[t.at]
 			if ctx.Err() == nil && v.Problem() == nil && !time.Now().Before(r.due) {
-				back, _ := call(v, func() (bool, error) {
-					back, err := t.try()
-					return back, v.disk.explainChangeError(err)
+				r.last, _ = call(v, func() (outcome, error) {
+					ended, err := t.try()
+					return ended, v.disk.explainChangeError(err)
 				}, nil)
-				returned = returned || back
+				anyBack = anyBack || r.last == returned
 				r.wait = max(firstRetrial, 2*r.wait)
 				r.due = time.Now().Add(r.wait)
 			}
-			next[t.at] = r
+			if next[t.at] = r; r.last == unread {
+				unreadable[t.series] = unreadable[t.series].Union(frame.Set{t.frames})
+			}
 		}
-		if retrials = next; returned {
+		v.unreadable.Store(&unreadable)
+		if retrials = next; anyBack {
 			a.mu.Lock()
 			a.announce(ServiceChange{}) // a buffer must take charge of them again
 			a.mu.Unlock()
 		}
 	}
+}
+
+// Unreadable is the frames that have left the holdings because a device would not give their bytes, or those of their page, when last tried.
+func (a *Array) Unreadable() map[frame.Series]frame.Set {
+	all := map[frame.Series]frame.Set{}
+	for _, v := range a.volumes {
+		if own := v.unreadable.Load(); own != nil {
+			for s, frames := range *own {
+				all[s] = all[s].Union(frames)
+			}
+		}
+	}
+	return all
 }
 
 // removeDamaged gives up a run's copies that were set aside.

@@ -23,7 +23,8 @@ type Volume struct {
 	disk          *Disk // set before it first enters service
 	read          bool  // it has been in service; guarded by Array.mu
 	servicePeriod atomic.Pointer[servicePeriod]
-	abandoned     atomic.Int32 // calls that still run, with nobody waiting
+	abandoned     atomic.Int32                               // calls that still run, with nobody waiting
+	unreadable    atomic.Pointer[map[frame.Series]frame.Set] // see Array.Unreadable
 
 	mu      sync.Mutex
 	notes   map[string][]byte // waiting to be written

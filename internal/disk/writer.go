@@ -9,9 +9,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// WriteBehind is the most that a Writer reads before it learns how its first write went.
-const WriteBehind = 2*chunkSize + 1
-
 var errFinished = errors.New("the copy was already committed or aborted")
 
 // A Writer takes the bytes of one copy. A copy that fits its window joins a

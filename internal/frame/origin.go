@@ -12,7 +12,8 @@ import (
 // An Origin says how a frame's bytes entered their buffer. It tells apart, and puts in order, different
 // bytes that were sent under one name, which the clocks of two lives of a buffer cannot.
 //
-// The upper bits are the buffer's life. Outputs have no origin, and nor have frames from before there was one.
+// The upper bits are the buffer's life, plus the number of times that it had taken the name before.
+// Outputs have no origin, and nor have frames from before there was one.
 type Origin uint32
 
 const (

@@ -114,6 +114,9 @@ func (e Extent) Join(o Extent) Extent {
 	return e
 }
 
+// Vague reports whether the extent names frames from before there were origins. It would then name any other bytes under their names too.
+func (e Extent) Vague() bool { return len(e.Intakes) > 0 && e.Intakes[0].Origin == 0 }
+
 // spans reports whether the extent has a frame's name, and the time at which it closed.
 func (e Extent) spans(key frame.Key, closed int64) bool {
 	return e.Stream == key.Stream && e.Frames.Has(key.N) && e.First <= closed && closed <= e.Last

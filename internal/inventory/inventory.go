@@ -36,10 +36,19 @@ type Update struct {
 	Entries []Entry              `cbor:"4,keyasint,omitempty"`
 	Runs    map[uint64]RunRecord `cbor:"5,keyasint,omitempty"`
 	Gauges  Gauges               `cbor:"6,keyasint"`
+	// Unreadable is the frames of which it keeps a copy that its disk will not give, and that may be intact. It is whole in every update.
+	Unreadable []SeriesFrames `cbor:"11,keyasint,omitempty"`
 	// Incarnation is that of the node's disks. Under another than its own, a keeper believes none of the rest.
 	Incarnation Incarnation `cbor:"10,keyasint,omitempty"`
 	// CaughtUp is the Boot in which the store was last told that it has caught up.
 	CaughtUp uint64 `cbor:"7,keyasint,omitempty"`
+}
+
+// SeriesFrames is some frames of one series.
+type SeriesFrames struct {
+	_      struct{} `cbor:",toarray"`
+	Series frame.Series
+	Frames frame.Set
 }
 
 // Gauges are a machine's present figures.

@@ -17,6 +17,9 @@ const (
 	NeverReceived Reason = "never_received" // it should exist, and no machine is known to have had it
 	Destroyed     Reason = "destroyed"      // it existed, and every copy is gone
 
+	// Unreadable is no record. It is shown in place of Destroyed while a machine keeps a copy that it cannot read, and tries it again.
+	Unreadable Reason = "unreadable"
+
 	// BufferFailed records that the buffer was sent the frame, and answered with an error of its own. The frame may yet be
 	// sent again, or turn up at a store. If it does not, this is shown in place of NeverReceived.
 	BufferFailed Reason = "buffer_failed"
@@ -28,6 +31,10 @@ const (
 	// Conflicted records that stores have had different bytes under a frame's name. Nothing need be lost,
 	// but the record outlasts the copies, so that losing one content cannot make the other pass for the only one.
 	Conflicted Reason = "conflicted"
+
+	// Retaken records that a buffer took a frame anew that had been saved. Its copy is none of those that
+	// made the frame so, and does not keep the frame saved if the others are gone.
+	Retaken Reason = "retaken"
 
 	// DestroyedSaved is Destroyed for a frame that was already saved, and is shown as that. Records have
 	// no order, so this is what tells it from a frame that was destroyed, sent again, and then saved.

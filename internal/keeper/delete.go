@@ -44,6 +44,9 @@ func (k *keeper) deleteRun(w http.ResponseWriter, r *http.Request, t target) err
 			return err
 		}
 		checked, err := k.deletable(w, r, run, force)
+		if err == nil {
+			err = k.checkNothingUnseen(run.Run, checked.Hidden)
+		}
 		if err != nil {
 			return err
 		}
@@ -239,6 +242,17 @@ func (k *keeper) survey(ctx context.Context, run uint64) (seen []inventory.Exten
 		seen = append(seen, byStream[stream])
 	}
 	return seen
+}
+
+// checkNothingUnseen refuses a deletion that could take bytes which it has not seen.
+func (k *keeper) checkNothingUnseen(run uint64, frames []inventory.Extent) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if s := k.view.MayHideNamesakes(frames); s != nil {
+		return wire.Errorf(http.StatusConflict, "run %d has frames from an earlier version, which cannot be told from others of their names, and %s is silent or has a disk out of service: "+
+			"bring that back, or take it out of the cluster file", run, s.Name)
+	}
+	return nil
 }
 
 // undeleteRun undoes a deletion that is in its grace.

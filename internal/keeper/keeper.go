@@ -134,6 +134,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	}
 	k.planner = repair.NewPlanner(k.view, k.Config, processing{k})
 	k.auditor = repair.NewAuditor(k.view)
+	k.view.Agreed = k.auditor.Agreed
 
 	boot := protocol.NewBoot()
 	protocol.ServeHello(ctx, n.Server, func() (uint64, <-chan struct{}) { return boot, nil })

@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -22,15 +23,23 @@ import (
 // is set aside, a note on it lists the frames that came earlier. All others are then carried over to the emptied disk.
 const earlierNote = "earlier-frames"
 
-type seriesFrames struct {
+// A store with such a disk takes those frames too, and their buffer then lets them go. A buffer asks for them under no incarnation,
+// and until a keeper vouches for the store's disk, a note on it lists their origins. Copies with those are carried over.
+const laterNote = "later-frames"
+
+type runIntake struct {
 	_      struct{} `cbor:",toarray"`
-	Series frame.Series
-	Frames frame.Set
+	Run    uint64
+	Origin frame.Origin
 }
+
+func intakeOf(c frame.Copy) runIntake { return runIntake{Run: c.Key.Run, Origin: c.Origin.Intake()} }
 
 // A heritage is a buffer's frames that are surely of its disk's incarnation, as the value of earlierNote.
 type heritage struct {
 	known atomic.Bool // earlier has been set
+	// inherited is earlier, until a keeper vouches. It can be read without waiting for a disk.
+	inherited atomic.Pointer[map[frame.Series]frame.Set]
 
 	mu      sync.Mutex
 	earlier []byte // those that it had when it started, or when a keeper last vouched for it
@@ -40,13 +49,13 @@ type heritage struct {
 
 // listFrames is the frames whose bytes are on the disk now.
 func (h *Host) listFrames() []byte {
-	list := []seriesFrames{}
+	list := []inventory.SeriesFrames{}
 	for s, holding := range h.Disk.Holdings() {
 		if frames := holding.Good(); !frames.Empty() {
-			list = append(list, seriesFrames{Series: s, Frames: frames})
+			list = append(list, inventory.SeriesFrames{Series: s, Frames: frames})
 		}
 	}
-	slices.SortFunc(list, func(a, b seriesFrames) int { return a.Series.Compare(b.Series) })
+	slices.SortFunc(list, func(a, b inventory.SeriesFrames) int { return a.Series.Compare(b.Series) })
 	return assert.Must(cbor.Marshal(list))
 }
 
@@ -61,6 +70,9 @@ func (h *Host) Create(key frame.Key, size int64) (*disk.ArrayWriter, error) {
 
 // keepHeritage brings a buffer's earlierNote up to date. vouched says that a keeper has vouched for the disk since the last call.
 func (h *Host) keepHeritage(vouched bool) error {
+	if h.role == cluster.Store && vouched {
+		return h.changeLater(func([]runIntake) []runIntake { return nil })
+	}
 	if h.role != cluster.Buffer || h.Disk.Problem() != nil {
 		return nil
 	}
@@ -82,6 +94,11 @@ func (h *Host) keepHeritage(vouched bool) error {
 		e.earlier, e.vouched = e.next, true
 	}
 	e.next = now
+	if e.vouched {
+		e.inherited.Store(nil)
+	} else if inherited, err := decodeFrames(e.earlier); err == nil {
+		e.inherited.Store(&inherited)
+	}
 	e.known.Store(true)
 	switch {
 	case e.vouched && noted != nil:
@@ -90,6 +107,53 @@ func (h *Host) keepHeritage(vouched bool) error {
 		return h.Disk.PutNotes(map[string][]byte{earlierNote: e.earlier})
 	}
 	return nil
+}
+
+func decodeFrames(note []byte) (map[frame.Series]frame.Set, error) {
+	var list []inventory.SeriesFrames
+	err := cbor.Unmarshal(note, &list)
+	frames := map[frame.Series]frame.Set{}
+	for _, e := range list {
+		frames[e.Series] = e.Frames
+	}
+	return frames, err
+}
+
+// IncarnationOf is that of one of a buffer's frames. One that it took before any keeper vouched for its disk has none: it is today's, whichever that is.
+func (h *Host) IncarnationOf(key frame.Key) inventory.Incarnation {
+	if inherited := h.heritage.inherited.Load(); inherited != nil && !(*inherited)[key.Series()].Has(key.N) {
+		return inventory.NoIncarnation
+	}
+	return h.Incarnation()
+}
+
+// NoteTodays sees to it that a store's copy is carried over, should its disk turn out to be from before a wipe.
+func (h *Host) NoteTodays(c frame.Copy) error {
+	return h.changeLater(func(later []runIntake) []runIntake {
+		if slices.Contains(later, intakeOf(c)) {
+			return later
+		}
+		return append(later, intakeOf(c))
+	})
+}
+
+// changeLater adds to the laterNote of each disk in service, or empties it.
+func (h *Host) changeLater(change func([]runIntake) []runIntake) (failures error) {
+	h.heritage.mu.Lock()
+	defer h.heritage.mu.Unlock()
+	for _, v := range h.Disk.Volumes() {
+		var before []runIntake
+		_ = cbor.Unmarshal(v.Note(laterNote), &before) // there may be none
+		var note []byte
+		after := change(before)
+		if len(after) > 0 {
+			note = assert.Must(cbor.Marshal(after))
+		}
+		if len(after) != len(before) && v.Problem() == nil {
+			failures = errors.Join(failures, v.PutNotes(map[string][]byte{laterNote: note}))
+		}
+	}
+	return failures
 }
 
 func (h *Host) noteHeritage() error {
@@ -101,7 +165,16 @@ func (h *Host) noteHeritage() error {
 	return h.Disk.PutNotes(map[string][]byte{earlierNote: h.heritage.earlier})
 }
 
-// CarryOver moves today's frames out of what a buffer's disk has set aside, and hands on each as soon as it is durable.
+// KeepCarryingOver is CarryOver, until it has succeeded or ctx ends.
+func (h *Host) KeepCarryingOver(ctx context.Context, carried func(frame.Copy)) {
+	for err := h.CarryOver(ctx, carried); err != nil && clock.Sleep(ctx, stampEvery); err = h.CarryOver(ctx, carried) {
+		if h.Disk.Problem() == nil { // or else that has been logged
+			h.log.Error("cannot yet look for today's frames in what was set aside, so do not remove that", "error", err)
+		}
+	}
+}
+
+// CarryOver moves today's frames out of what the disks have set aside, and hands on each as soon as it is durable.
 // After an error or a crash, it goes on where it stopped.
 func (h *Host) CarryOver(ctx context.Context, carried func(frame.Copy)) (failures error) {
 	for _, v := range h.Disk.Volumes() {
@@ -122,30 +195,19 @@ func (h *Host) carryFrom(ctx context.Context, path string, carried func(frame.Co
 		return err
 	}
 	defer aside.Close()
-	note := aside.Notes()[earlierNote]
-	if note == nil {
-		return nil
-	}
-	var earlier []seriesFrames
-	if err := cbor.Unmarshal(note, &earlier); err != nil {
+	mayHave, isTodays, err := todaysIn(aside.Notes())
+	if mayHave == nil {
 		return err
 	}
-	todays := map[frame.Series]frame.Set{}
-	for s, holding := range aside.Holdings() {
-		todays[s] = holding.Good()
-	}
-	for _, e := range earlier {
-		todays[e.Series] = todays[e.Series].Minus(e.Frames)
-	}
 	var failures error
-	for s, frames := range todays {
-		copies, err := aside.Select(s, frames)
+	for s, holding := range aside.Holdings() {
+		copies, err := aside.Select(s, mayHave(s, holding.Good()))
 		failures = errors.Join(failures, err)
 		for _, c := range copies {
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			if c.Mark != frame.Released {
+			if isTodays(c) {
 				failures = errors.Join(failures, h.carry(aside, c, carried))
 			}
 		}
@@ -153,7 +215,31 @@ func (h *Host) carryFrom(ctx context.Context, path string, carried func(frame.Co
 	if failures != nil {
 		return failures
 	}
-	return aside.PutNotes(map[string][]byte{earlierNote: nil})
+	return aside.PutNotes(map[string][]byte{earlierNote: nil, laterNote: nil})
+}
+
+// todaysIn reads from the notes of what was set aside which of a series' frames to look at, and which of their copies to carry over.
+// Both are nil if there are none.
+func todaysIn(notes map[string][]byte) (mayHave func(frame.Series, frame.Set) frame.Set, isTodays func(frame.Copy) bool, _ error) {
+	if note := notes[earlierNote]; note != nil {
+		earlier, err := decodeFrames(note)
+		if err != nil {
+			return nil, nil, err
+		}
+		return func(s frame.Series, all frame.Set) frame.Set { return all.Minus(earlier[s]) }, func(c frame.Copy) bool { return c.Mark != frame.Released }, nil
+	}
+	var later []runIntake
+	if note := notes[laterNote]; note == nil {
+		return nil, nil, nil
+	} else if err := cbor.Unmarshal(note, &later); err != nil {
+		return nil, nil, err
+	}
+	return func(s frame.Series, all frame.Set) frame.Set {
+		if s.Raw() && slices.ContainsFunc(later, func(in runIntake) bool { return in.Run == s.Run }) {
+			return all
+		}
+		return nil
+	}, func(c frame.Copy) bool { return slices.Contains(later, intakeOf(c)) }, nil
 }
 
 // carry deletes a frame from aside only once the disk has it. The two share their room, so it cannot leave that for later.

@@ -146,6 +146,7 @@ func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 		update := h.since(req, gauges())
 		// Only now, so that the incarnation covers every disk that the update tells of.
 		update.Incarnation, update.Gauges.Asides = h.Incarnation(), h.asides()
+		update.Unreadable = h.unreadable()
 		return update, nil
 	})
 	protocol.Survey.Serve(s, func(_ context.Context, _ wire.Peer, run uint64) ([]inventory.Extent, error) { return h.survey(run) })
@@ -170,6 +171,16 @@ func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 		}
 		return saved, nil
 	})
+}
+
+func (h *Host) unreadable() (list []inventory.SeriesFrames) {
+	all := h.Disk.Unreadable()
+	for _, s := range slices.SortedFunc(maps.Keys(all), frame.Series.Compare) {
+		if s.Raw() {
+			list = append(list, inventory.SeriesFrames{Series: s, Frames: all[s]})
+		}
+	}
+	return list
 }
 
 // since is the next page of the inventory for a keeper. One that last heard another boot begins again from the start.

@@ -146,6 +146,42 @@ func TestFramesTakenOnADiskFromBeforeAWipeAreKept(t *testing.T) {
 	}
 }
 
+// The buffer lets today's frames go, since a store at each site has them. Those stores missed the wipe too.
+func TestFramesThatStoresFromBeforeAWipeTookAreKept(t *testing.T) {
+	shape := leanShape()
+	shape.Sites[0].Stores, shape.Sites[1].Stores = 3, 3
+	w := newWipedCluster(t, shape)
+	keepers := w.Config.Select("", cluster.Keeper)
+	var missed, emptied []*cluster.Node
+	for _, site := range w.Config.Sites {
+		stores := w.Config.Select(site, cluster.Store)
+		missed, emptied = append(missed, stores[0]), append(emptied, stores[1:]...)
+	}
+	buffer := w.Config.Node("readout-buffer-0")
+	w.start(w.Config.Nodes...)
+	w.eventually(0, "run list --site ridgeway", "No runs yet")
+	w.kill(slices.Concat(keepers, emptied)...)
+	for _, n := range append(missed, buffer) {
+		w.putBack(n, n.Dir)
+	}
+	w.start(append(missed, buffer)...)
+	today := w.send(3, "s000", 0, 2)
+	for _, site := range w.Config.Sites {
+		until(t, func() error {
+			return check(w.onDisksOf(site, today[len(today)-32:]), site+" lacks the last frame")
+		})
+	}
+	time.Sleep(time.Second) // in which the buffer lets go; if it has not, it carries the frames over itself
+	w.start(slices.Concat(emptied, keepers)...)
+	w.atBothSites(0, "status", filepath.Join(missed[0].Dir, "set-aside-1"), filepath.Join(missed[1].Dir, "set-aside-1"))
+	for _, site := range w.Config.Sites {
+		if w.eventually(0, "get 3 s000 0-1 --local --site "+site) != string(today) {
+			t.Errorf("%s does not serve today's frames", site)
+		}
+	}
+	w.eventually(exitNotFound, "get 2 s000 4") // the old run has not come with them
+}
+
 // Under its old name, a cluster of which one site has its disks is repairing the loss of the
 // other two locations, and takes that site's runs back. Their deletions must still destroy nothing new.
 func TestAnOldDeletionSparesTodaysRun(t *testing.T) {
@@ -295,4 +331,17 @@ func TestALedgerThatMissedTheWipeIsRefused(t *testing.T) {
 	if w.eventually(0, "get 2 s000 0-1 --pass prompt") != string(today) {
 		t.Error("the outputs are not today's")
 	}
+}
+
+// onDisksOf reports whether some bytes are in a file of one of a site's stores.
+func (u user) onDisksOf(site string, data []byte) (found bool) {
+	for _, store := range u.Config.Select(site, cluster.Store) {
+		for _, dir := range store.DataDirs() {
+			for _, name := range must(filepath.Glob(filepath.Join(dir, "data", "*"))) {
+				file, _ := os.ReadFile(name) // it may just have been removed
+				found = found || bytes.Contains(file, data)
+			}
+		}
+	}
+	return found
 }

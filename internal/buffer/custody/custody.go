@@ -260,6 +260,16 @@ func (c *Custody) discard(match func(*entry) bool) []*Order {
 	return actions.Cancel
 }
 
+// Unsaved lists the copies that have not been seen to make their frames saved.
+func (c *Custody) Unsaved() (copies []frame.Copy) {
+	for _, e := range c.frames {
+		if !e.saved {
+			copies = append(copies, e.Copy)
+		}
+	}
+	return copies
+}
+
 // StoreIs records the life that a store is in, or 0 if it does not answer.
 func (c *Custody) StoreIs(n *cluster.Node, boot uint64) {
 	if c.stores[n] == nil {

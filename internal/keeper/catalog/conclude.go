@@ -137,7 +137,7 @@ func (v *View) concludeSaved(now, wall time.Time, stores answers, s *series) {
 	d := s.tentative
 	d.saved = d.saved.Minus(s.record.Saved.Minus(s.record.Forfeited()))
 	if !d.saved.Empty() {
-		if saved := d.saved.Intersect(v.newlySaved(s, d.savedSince)); !saved.Empty() {
+		if saved := v.sameBytes(s, d.saved.Intersect(v.newlySaved(s, d.savedSince))); !saved.Empty() {
 			v.merge(s.name, s.record.Saving(saved, wall))
 			d.saved = d.saved.Minus(saved)
 		}
@@ -150,6 +150,25 @@ func (v *View) concludeSaved(now, wall time.Time, stores answers, s *series) {
 	if !s.shown.Equal(s.record.Saved) && !slices.ContainsFunc(v.sources, func(s *Source) bool { return v.isOwnStore(s) && s.Up }) {
 		v.touch(s.name).shown = s.record.Saved
 	}
+}
+
+// sameBytes leaves out the frames of which the sites may have different contents: each content would then be in one location only.
+func (v *View) sameBytes(s *series, frames frame.Set) frame.Set {
+	if frames.Empty() || !s.name.Raw() || v.Agreed == nil {
+		return frames
+	}
+	var here, there frame.Set // with several contents
+	for _, h := range s.holders {
+		switch {
+		case h.Role != cluster.Store || !h.Up:
+		case h.Location == v.site:
+			here = here.Union(h.Doubled)
+		default:
+			there = there.Union(h.Doubled)
+		}
+	}
+	byName := frames.Intersect(v.atBoth(s, time.Time{})) // the rest are pinned
+	return frames.Minus(byName).Union(v.Agreed(s.name, byName).Minus(here.Minus(there)).Minus(there.Minus(here)))
 }
 
 // newlySaved is the frames that are in two locations and not recorded as saved, by answers to questions sent after a time. Of a pinned

@@ -79,12 +79,38 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 	if from.stale > 0 {
 		v.forgetStale(from)
 	}
+	v.hearUnreadable(from, u.Unreadable)
 	// A store with no working disk has said that it has nothing, so there is no grace to wait out.
 	diskless := from.Role == cluster.Store && u.Gauges.Diskless()
 	v.setState(from, !diskless, diskless)
 	from.Asked, from.tried, from.Gauges = asked, asked, u.Gauges
 	from.CaughtUp = u.CaughtUp == u.Boot
 	v.informed = v.informed || v.heardEnough()
+}
+
+func (v *View) hearUnreadable(from *Source, list []inventory.SeriesFrames) {
+	same := func(a, b inventory.SeriesFrames) bool { return a.Series == b.Series && a.Frames.Equal(b.Frames) }
+	if slices.EqualFunc(from.unreadable, list, same) {
+		return
+	}
+	for _, e := range slices.Concat(from.unreadable, list) {
+		if v.series(e.Series).name == e.Series {
+			v.touch(e.Series)
+		}
+	}
+	from.unreadable = list
+}
+
+// keptUnread is the frames of which some machine keeps a copy that it cannot read.
+func (v *View) keptUnread(name frame.Series) (frames frame.Set) {
+	for _, source := range v.sources {
+		for _, e := range source.unreadable {
+			if e.Series == name {
+				frames = frames.Union(e.Frames)
+			}
+		}
+	}
+	return frames
 }
 
 func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {

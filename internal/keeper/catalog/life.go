@@ -120,10 +120,21 @@ func (v *View) reused(id uint64, record inventory.RunRecord) bool {
 	return len(record.Streams) > 0 && !slices.ContainsFunc(record.Streams, func(stream string) bool { return !rejected(stream) })
 }
 
-// openedAnew reports whether somebody opened a run on empty disks, although one of that number had been opened and ended elsewhere.
-// A keeper that knew of the other would have refused.
+// openedAnew reports whether somebody opened a run on empty disks, although one of that number had ended elsewhere. A keeper that knew of
+// the other would have refused. An end alone may be this run's own, made by a keeper that had not yet heard of the opening.
+// But not if it has another opening, or has settled, by when that keeper has heard from whoever had the frames.
 func openedAnew(today, old inventory.RunRecord) bool {
-	return today.Early && today.Opened != 0 && !old.Early && old.Ended && old.Opened != 0 && old.Opened != today.Opened
+	openedBefore := old.Opened != 0 && old.Opened != today.Opened && !old.Early
+	return today.Early && today.Opened != 0 && old.Ended && (openedBefore || old.Opened == 0 && old.Settled)
+}
+
+// MayHideNamesakes is a machine that may have unseen bytes which a deletion of these frames would name too, or nil.
+func (v *View) MayHideNamesakes(frames []inventory.Extent) *Source {
+	unseen := func(s *Source) bool { return !s.Up || len(s.Gauges.DisksOut) > 0 }
+	if i := slices.IndexFunc(v.sources, unseen); i >= 0 && slices.ContainsFunc(frames, inventory.Extent.Vague) {
+		return v.sources[i]
+	}
+	return nil
 }
 
 // ForkRuns marks every run as Forked.

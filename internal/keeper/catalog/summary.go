@@ -39,7 +39,8 @@ type Summary struct {
 
 	losses      map[inventory.Reason]frame.Set // the parts of Lost, if there are any
 	records     []inventory.Loss
-	unexplained frame.Set // should exist, is nowhere, and has no loss record
+	keptUnread  frame.Set
+	unexplained frame.Set // should exist, is nowhere, and has no loss record; or was saved, and has only a Retaken copy
 }
 
 // Summary works out a series' states. The result is shared, and must not be changed.
@@ -78,7 +79,8 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 			twice, sum.There = twice.Union(sum.There.Intersect(good)), sum.There.Union(good)
 		}
 	}
-	exists = sum.Here.Union(sum.There).Union(sum.InBuffer).Union(exists)
+	stored := sum.Here.Union(sum.There).Union(exists)
+	exists = stored.Union(sum.InBuffer)
 	sum.Twice, sum.Conflicts = twice, sum.Doubled.Union(v.Record(name).Lost(inventory.Conflicted))
 	sum.MeanSize = bytes / max(copies, 1)
 
@@ -116,6 +118,7 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 		for reason, frames := range s.record.Forfeits() {
 			sum.losses[reason] = frames.Minus(exists)
 		}
+		sum.keptUnread = v.keptUnread(name)
 		// The catalog gives the first reason that fits, and this one sorts before NeverReceived.
 		sum.losses[inventory.BufferFailed] = sum.losses[inventory.NeverReceived]
 	}
@@ -130,6 +133,9 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	sum.Buffered = sum.InBuffer.Minus(sum.Saved).Minus(sum.Held)
 
 	sum.unexplained = should.Minus(exists).Minus(sum.Lost)
+	if retaken := s.record.Lost(inventory.Retaken); !retaken.Empty() {
+		sum.unexplained = sum.unexplained.Union(retaken.Intersect(s.record.Saved).Minus(forfeited).Minus(stored))
+	}
 	return sum
 }
 
@@ -211,7 +217,13 @@ func (s *Summary) Catalog(name string) client.StreamCatalog {
 	unsaved := gaps{rest: all.Minus(s.Saved)}
 	for _, l := range s.records {
 		lost := frame.Span(l.From, l.To).Intersect(s.losses[l.Reason])
-		unsaved.explain(lost, client.Gap{State: client.Lost, Reason: string(l.Reason.Public()), LostAt: time.UnixMilli(l.At).UTC()})
+		gap := func(reason inventory.Reason) client.Gap {
+			return client.Gap{State: client.Lost, Reason: string(reason), LostAt: time.UnixMilli(l.At).UTC()}
+		}
+		if l.Reason.Public() == inventory.Destroyed {
+			unsaved.explain(lost.Intersect(s.keptUnread), gap(inventory.Unreadable))
+		}
+		unsaved.explain(lost, gap(l.Reason.Public()))
 	}
 	unsaved.explain(s.Held, client.Gap{State: client.Held})
 	unsaved.explain(s.Buffered, client.Gap{State: client.Buffered})

@@ -22,6 +22,9 @@ import (
 // A View is one keeper's picture of every buffer and store, at both sites. It
 // keeps nothing that it could not hear again.
 type View struct {
+	// Agreed, if it is set, picks those of some frames that the two sites are known to have with the same bytes. Inventories have only their names.
+	Agreed func(frame.Series, frame.Set) frame.Set
+
 	config  *cluster.Config
 	site    string
 	sources []*Source
@@ -58,6 +61,8 @@ type Source struct {
 
 	// CaughtUp says that, since the store started, a keeper has made sure that its site has the records of all that it had shown.
 	CaughtUp bool
+
+	unreadable []inventory.SeriesFrames
 
 	boot  uint64    // of the life that it last spoke in
 	tried time.Time // as Asked, answered or not

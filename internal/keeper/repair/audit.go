@@ -205,6 +205,19 @@ func (a *Auditor) Compared(run uint64) bool {
 	})
 }
 
+// Agreed picks those of some frames that a store of this site has been found to have as one of the other site has them.
+func (a *Auditor) Agreed(name frame.Series, frames frame.Set) (agreed frame.Set) {
+	if a.compared[name] == nil && !a.mayDiffer(name) {
+		return frames
+	}
+	for pair, done := range a.compared[name] {
+		if pair.Other.Location != pair.Ours.Location && done.boots == a.boots(pair) {
+			agreed = agreed.Union(frames.Intersect(done.agreed))
+		}
+	}
+	return agreed
+}
+
 // unagreed is the names of a series on which some pair that answers has not been found to agree.
 func (a *Auditor) unagreed(name frame.Series) (frames frame.Set) {
 	for pair, both := range a.shared(name) {

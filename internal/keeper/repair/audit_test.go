@@ -201,3 +201,25 @@ func TestARunThatAgreesCostsNothingUntilItChanges(t *testing.T) {
 		t.Errorf("%d names are in doubt, want the 100 new ones", uncompared)
 	}
 }
+
+func TestOnlyBytesThatWereComparedAcrossTheSitesAreAgreed(t *testing.T) {
+	s := newStory(t)
+	a := NewAuditor(s.view)
+	agreed := func(want ...uint32) {
+		t.Helper()
+		if got := a.Agreed(taken, frame.Span(0, 2)); !got.Equal(frame.SetOf(want...)) {
+			t.Fatalf("%v is agreed, want %v", got, want)
+		}
+	}
+	s.has("r0", taken, frame.Primary, 0, 1)
+	s.has("r1", taken, frame.Extra, 0, 1)
+	s.has("c0", taken, frame.Primary, 0, 1)
+	agreed()
+	for _, c := range s.compares(a, "r0 c0 0-1", "r0 r1 0-1") {
+		if c.Other.Name == "c0" {
+			c.Owed = []frame.Copy{{Key: taken.At(1)}}
+		}
+		a.Finished(c, nil)
+	}
+	agreed(0)
+}
