@@ -113,7 +113,7 @@ type Result struct {
 	Stderr string `json:"stderr,omitempty"`
 	// Missing counts the inputs that the task had to do without.
 	Missing int `json:"missing"`
-	// Incomplete says that one of those has turned up since, that the run's end has moved, that an input or the output's
+	// Incomplete says that one of those has turned up since, that the run's end has moved, that an input, a file or the output's
 	// replacement is Incomplete, or that the worker is distrusted.
 	// Redo is the next command to run, which redoes such an input or else the task. Once the task is redone, it is empty and ReplacedIn is set.
 	Incomplete bool   `json:"incomplete,omitempty"`
@@ -221,6 +221,8 @@ type Pass struct {
 	Incomplete string `json:"incomplete,omitempty"`
 	// Distrusted says that a redo Distrusts a worker, so that even the result of one frame may be incomplete.
 	Distrusted bool `json:"distrusted,omitempty"`
+	// FileIncomplete says that one of its Files is an incomplete output, and so all its results are incomplete. Only Client.Pass says it.
+	FileIncomplete bool `json:"file_incomplete,omitempty"`
 	// Stalled, if set, says why the pass cannot go on.
 	Stalled string `json:"stalled,omitempty"`
 	// Conflict says that the pass is stalled because it began otherwise than its run was opened, or because two runs share its number.

@@ -17,7 +17,7 @@ func (c *Client) Whole(ctx context.Context, pass Pass) error {
 
 // whole has the caller check each result that it looks at, too.
 func (c *Client) whole(ctx context.Context, pass Pass, check func(Result) error) error {
-	if err := pass.Check(); err != nil || !pass.Gathers() && !pass.Distrusted {
+	if err := pass.Check(); err != nil || !pass.Gathers() && !pass.Distrusted && !pass.FileIncomplete {
 		return err
 	}
 	// One command redoes many tasks of a group, so the first is given the frames of all that differ from it only in those.
@@ -39,7 +39,7 @@ func (c *Client) whole(ctx context.Context, pass Pass, check func(Result) error)
 			frames = frames.Union(more)
 		}
 	}
-	if command != "" {
+	if !frames.Empty() {
 		first.Redo = command + flag + frames.String()
 	}
 	return cmp.Or(first.Check(pass.Name), objection)

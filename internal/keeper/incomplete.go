@@ -19,7 +19,7 @@ import (
 //
 // A task has a result in its pass, and may have more in that pass's redos. Such passes are a family.
 // A result is sound if it was made of all the inputs that its task has by now, if each result that it
-// read is sound, and if nobody has distrusted its worker. A task is whole if one of its results is sound
+// read, as an input or as a file, is sound, and if nobody has distrusted its worker. A task is whole if one of its results is sound
 // and can be read, and all its other results then point to that one.
 //
 // Nothing records any of this: it is worked out whenever a result is shown. The cure is a redo of each
@@ -45,6 +45,10 @@ type inquiry struct {
 	passes []results.Pass
 	plans  map[string]task.Plan
 	judged map[frame.Key]soundness
+
+	files    map[fileSource]fileVerdict
+	restsOn  map[uint64]runVersion // what all those verdicts do
+	askedFor []fileSource          // the files, of later runs, for whose sake this inquiry is made
 }
 
 // A soundness has, if the result is not sound, the tasks further up its chain that must be redone before it is.
@@ -57,6 +61,7 @@ func (k *keeper) inquiry(run uint64) *inquiry {
 	return &inquiry{
 		keeper: k, run: run, record: sync.OnceValue(func() inventory.RunRecord { return k.runRecord(run) }),
 		passes: k.resultDB.Passes(run), plans: map[string]task.Plan{}, judged: map[frame.Key]soundness{},
+		files: map[fileSource]fileVerdict{}, restsOn: map[uint64]runVersion{},
 	}
 }
 
@@ -98,28 +103,43 @@ func (q *inquiry) wholenessOf(ctx context.Context, r results.Result) (wholeness,
 	case r.Failed && soundFailure != "": // it fails whatever it is given
 		return wholeness{incomplete: true, replacedIn: soundFailure}, nil
 	case len(s.above) == 0:
-		s.above = frameSets{r.Key.Series().InPass(firstOf(r.Key.Pass, q.passes)): frame.SetOf(r.Key.N)}
+		s.above, err = q.redoFor(ctx, r.Key, len(others) > 0)
 	}
-	return wholeness{incomplete: true, replacedIn: standIn, next: s.above}, nil
+	return wholeness{incomplete: true, replacedIn: standIn, next: s.above}, err
+}
+
+// redoFor is what to redo for a task's sake. A file spoils all of a pass, which a series without a stream stands for.
+func (q *inquiry) redoFor(ctx context.Context, key frame.Key, redoneBefore bool) (frameSets, error) {
+	first := q.planNow(firstOf(key.Pass, q.passes)).Pass
+	files, err := q.soundnessOfFiles(ctx, first)
+	if ofWholeRun := len(first.Streams)+len(first.Frames)+len(first.Only) == 0; !files.sound && ofWholeRun && !redoneBefore {
+		return frameSets{{Run: key.Run, Pass: first.Name}: nil}, err
+	}
+	return frameSets{key.Series().InPass(first.Name): frame.SetOf(key.N)}, err
 }
 
 func (q *inquiry) soundnessOf(ctx context.Context, r results.Result) (s soundness, err error) {
 	if s, known := q.judged[r.Key]; known {
 		return s, nil
 	}
-	if s.sound, err = q.trusted(ctx, r); err != nil {
+	plan := q.planNow(r.Key.Pass)
+	if s, err = q.soundnessOfFiles(ctx, plan.Pass); err != nil {
 		return s, err
 	}
-	plan := q.planNow(r.Key.Pass)
-	if !plan.Gathers() {
-		return s, nil
+	trusted, err := q.trusted(ctx, r)
+	if s.sound = s.sound && trusted; err != nil || !plan.Gathers() {
+		return s, err
 	}
 	record := q.record()
 	length := lengthOf(record)
 	if plan.Lacks(r.Key, r.Scope, length, q.existing) || plan.Overruns(r.Key, r.Scope, length) || record.Ended && plan.FallsShort(r.Key, r.Scope, length) {
 		s.sound = false
 	}
-	for _, in := range q.doubtfulInputs(plan, r, length) {
+	inputs, err := q.doubtfulInputs(ctx, plan, r, length)
+	if err != nil {
+		return s, err
+	}
+	for _, in := range inputs {
 		good, next, err := q.judgeInput(ctx, in)
 		if err != nil {
 			return s, err
@@ -132,24 +152,25 @@ func (q *inquiry) soundnessOf(ctx context.Context, r results.Result) (s soundnes
 	return s, nil
 }
 
-// doubtfulInputs lists the inputs whose results have to be looked up. The result of one frame is sound unless a redo covers it.
+// doubtfulInputs lists the inputs whose results have to be looked up. The result of one frame is sound unless a redo covers it, or its files are not.
 // They are in the order of frames, which opens each pack of results once. Those beyond the run's end are left out.
-func (q *inquiry) doubtfulInputs(plan task.Plan, r results.Result, length task.Length) (inputs []task.Input) {
+func (q *inquiry) doubtfulInputs(ctx context.Context, plan task.Plan, r results.Result, length task.Length) (inputs []task.Input, _ error) {
 	if plan.Input == "" {
-		return nil
+		return nil, nil
 	}
-	gathers, family := q.planNow(plan.Input).Gathers(), familyOf(plan.Input, q.passes)
-	if !gathers && len(family) <= 1 {
-		return nil
+	files, err := q.soundnessOfFiles(ctx, q.planNow(plan.Input).Pass)
+	all, family := q.planNow(plan.Input).Gathers() || !files.sound, familyOf(plan.Input, q.passes)
+	if err != nil || !all && len(family) <= 1 {
+		return nil, err
 	}
 	for in := range plan.Inputs(r.Key, r.Scope) {
 		redone := func(p results.Pass) bool { return p.Redoes != "" && q.covers(p, in.Key) }
-		if in.Frame < length(in.Key.Stream) && (gathers || slices.ContainsFunc(family, redone)) {
+		if in.Frame < length(in.Key.Stream) && (all || slices.ContainsFunc(family, redone)) {
 			inputs = append(inputs, in)
 		}
 	}
 	slices.SortStableFunc(inputs, func(a, b task.Input) int { return cmp.Compare(a.Frame, b.Frame) })
-	return inputs
+	return inputs, nil
 }
 
 // judgeInput reports whether what an attempt was given as an input still stands. It also gives the tasks to redo before that input is whole.
@@ -289,8 +310,11 @@ func (k *keeper) nextRedo(next frameSets) string {
 		return ""
 	}
 	s := slices.MinFunc(slices.Collect(maps.Keys(next)), func(a, b frame.Series) int {
-		return cmp.Or(cmp.Compare(a.Pass, b.Pass), cmp.Compare(a.Stream, b.Stream))
+		return cmp.Or(cmp.Compare(a.Run, b.Run), cmp.Compare(a.Pass, b.Pass), cmp.Compare(a.Stream, b.Stream))
 	})
+	if s.Stream == "" {
+		return fmt.Sprintf("butterfly reprocess %d NEW-PASS --redoes %s", s.Run, s.Pass)
+	}
 	plan := k.plan(s.Run, s.Pass)
 	var firsts frame.Set
 	for _, r := range next[s] {

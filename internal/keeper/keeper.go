@@ -98,6 +98,8 @@ type keeper struct {
 	postAfter     time.Time
 	changedRuns   map[uint64]struct{}        // see postTasks
 	unknown       map[frame.Series]task.Wait // see overdue
+	resultChanges map[uint64]uint64          // counted by run; see runVersion
+	fileVerdicts  map[fileSource]fileVerdict
 	graces        map[uint64]grace
 	members       []client.LedgerMember // as each was when last asked
 	runSummaries  map[uint64]runSummary
@@ -118,6 +120,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 		runSummaries: map[uint64]runSummary{}, catalogs: map[uint64]*catalogSnapshot{}, graces: map[uint64]grace{},
 		beginning: make(chan struct{}, 1), gathering: semaphore.NewWeighted(maxGathered),
 		changedRuns: map[uint64]struct{}{}, unknown: map[frame.Series]task.Wait{},
+		resultChanges: map[uint64]uint64{}, fileVerdicts: map[fileSource]fileVerdict{},
 	}
 	k.keepers.Store(&[]*cluster.Node{n.Self})
 	k.shares.Store(&[]bool{true})
@@ -221,6 +224,7 @@ func (k *keeper) resultsChanged(name frame.Series) {
 func (k *keeper) hearResults() {
 	for name := range k.mailbox.takeResults() {
 		delete(k.runSummaries, name.Run)
+		k.resultChanges[name.Run]++
 		k.changedRuns[name.Run] = struct{}{}
 		if name.Stream != "" {
 			done, failed := k.resultDB.Done(name)

@@ -211,6 +211,11 @@ func (k *keeper) getPass(w http.ResponseWriter, r *http.Request, t target) error
 	}
 	begun, _ := k.resultDB.Pass(t.Run, t.Pass)
 	pass.Only = begun.Only // too long for a list of passes
+	files, err := k.inquiry(t.Run).soundnessOfFiles(r.Context(), begun)
+	if err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether the pass's files are incomplete: %v", err)
+	}
+	pass.FileIncomplete = !files.sound
 	return wire.WriteJSON(w, http.StatusOK, pass)
 }
 
@@ -239,8 +244,8 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 		if err := k.fixFiles(r, &wanted); err != nil {
 			return err
 		}
-	} else if wanted.Instead, err = k.redoneInputs(r.Context(), wanted); err != nil {
-		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell which inputs have been redone: %v", err)
+	} else if err := k.takeReplacements(r, &wanted); err != nil {
+		return err
 	}
 	if err := k.checkAgainstRun(wanted); err != nil {
 		return err
@@ -260,6 +265,22 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 		return wire.WriteJSON(w, http.StatusCreated, pass)
 	}
 	return wire.WriteJSON(w, http.StatusOK, pass)
+}
+
+// takeReplacements has a new redo read the replacements of its inputs and files.
+func (k *keeper) takeReplacements(r *http.Request, redo *results.Pass) (err error) {
+	if redo.Instead, err = k.redoneInputs(r.Context(), *redo); err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell which inputs have been redone: %v", err)
+	}
+	files, err := k.redoneFiles(r.Context(), *redo)
+	if err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell which files have been redone: %v", err)
+	}
+	if maps.Equal(files, redo.Files) {
+		return nil
+	}
+	redo.Files = files
+	return k.fixFiles(r, redo)
 }
 
 // checkPassLimit refuses a new pass beyond a client's limit. Every keeper remembers each pass for as long as its run exists.
@@ -491,6 +512,7 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 		return err
 	}
 	lines, inquiry := json.NewEncoder(l.w), l.inquiry(l.target.Run)
+	filesAsked := time.Now()
 	err := l.resultDB.List(ctx, l.target.Run, l.target.Pass, l.cursor.position, follow, func(r results.Result, position string) error {
 		first := l.plan(r.Key.Run, r.Key.Pass).First(r.Key.N)
 		if first >= l.end { // which may have been corrected since
@@ -504,7 +526,12 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 			return nil
 		}
 		if follow || len(inquiry.judged) > task.MaxInputs { // a follower must not go by old news, nor a long listing remember all
-			inquiry = l.inquiry(l.target.Run)
+			files := inquiry.files
+			if inquiry = l.inquiry(l.target.Run); time.Since(filesAsked) < keepAlive { // a file of this run would be judged anew for every result
+				inquiry.files = files
+			} else {
+				filesAsked = time.Now()
+			}
 		}
 		result, err := inquiry.public(ctx, r)
 		if err != nil {

@@ -28,6 +28,7 @@ func withCalibrations(t *testing.T) user {
 	shape := leanShape()
 	shape.Programs["join"] = cluster.Program{Command: []string{"sh", "-c", joinInputs}}
 	shape.Programs["forge"] = cluster.Program{Command: []string{"sh", "-c", "[ -e " + forge + " ] && printf FORGED || cat"}}
+	shape.Programs["gained"] = cluster.Program{Command: []string{"sh", "-c", "cat - $BUTTERFLY_FILE_GAIN"}}
 	shape.Streams, shape.Sites[0].Stores = []string{"a0", "a1"}, 2
 	shape.Tune = func(c *cluster.Config) {
 		c.Passes = map[string]cluster.Pass{"calibration": {Program: "join", Input: client.Prompt, Span: new(uint32(0)), Groups: map[string][]string{"all": {"*"}}}}
@@ -186,6 +187,37 @@ func (u user) requireCalibration(want string) {
 			u.t.Errorf("%s was given the calibration %q, not %q", reader, got, want)
 		}
 	}
+}
+
+// Run 2 is processed with run 1's calibration, and run 3 with run 2's. Run 1 then turns out longer.
+func TestAPassIsNoSounderThanItsFiles(t *testing.T) {
+	u := withCalibrations(t)
+	for run, flags := range []string{"", " --file gain=1:calibration", " --file gain=2:calibration"} {
+		u.expect(0, fmt.Sprint("run start ", run+1, " --program gained", flags))
+		u.sendNamed(run+1, "a0 a1", 0)
+		u.eventually(0, fmt.Sprint("run end ", run+1, " --frames 1"))
+		u.expect(0, fmt.Sprint("wait ", run+1, " --pass calibration"))
+	}
+	u.sendNamed(1, "a0 a1", 1)
+	u.eventually(0, "run end 1 --frames 2")
+	for _, site := range u.Config.Sites {
+		u.eventually(exitUnfinished, "wait 3 --site "+site, "reprocess 1 NEW-PASS --redoes calibration")
+	}
+	for _, line := range []string{"wait 2", "wait 2 --pass calibration", "verify 2", "results 2 --follow", "get 2 a0 0 --pass prompt", "run start 4 --file gain=3:calibration"} {
+		u.expect(exitUnfinished, line, "--redoes")
+	}
+
+	u.expect(0, "wait 1")
+	for i, redo := range []string{"1 calibration", "2 prompt", "2 calibration", "3 prompt"} {
+		run, pass, _ := strings.Cut(redo, " ")
+		u.eventually(exitUnfinished, "wait 3", "reprocess "+run+" NEW-PASS --redoes "+pass)
+		for range 2 {
+			u.expect(0, fmt.Sprint("reprocess ", run, " again", i, " --redoes ", pass))
+		}
+		u.expect(0, fmt.Sprint("wait ", run, " --pass again", i))
+	}
+	u.eventually(0, "wait 3")
+	u.eventually(0, "get 3 a0 0 --pass prompt", "a1.1")
 }
 
 func TestAFollowerIsToldWhenWhatItWasGivenNoLongerStands(t *testing.T) {

@@ -268,6 +268,7 @@ components:
         complete: {type: boolean, description: "The run has ended, every frame has a result or is lost, and no output is unreadable. The pass is whole if, besides, no result has `redo`"}
         incomplete: {type: string, description: Why it is not complete}
         distrusted: {type: boolean, description: "A redo distrusts a worker, so even the result of one frame may be incomplete"}
+        file_incomplete: {type: boolean, description: "One of its files is an incomplete output, and so all its results are incomplete. Only the answer about this one pass says it"}
         stalled: {type: string, description: Why it cannot go on}
         conflict: {type: boolean, description: It is stalled because it began otherwise than its run was opened or because two runs share its number}
         waiting: {type: string, description: Why a prompt pass has not begun}
@@ -294,7 +295,7 @@ components:
         error: {type: string, description: Why it failed}
         stderr: {type: string, description: The end of the standard error of a program that succeeded}
         missing: {$ref: "#/components/schemas/Count", description: The inputs that the task had to do without}
-        incomplete: {type: boolean, description: "One of those has turned up since, the run's end has moved, an input or the output's replacement is incomplete, or the worker is distrusted"}
+        incomplete: {type: boolean, description: "One of those has turned up since, the run's end has moved, an input, a file or the output's replacement is incomplete, or the worker is distrusted"}
         redo: {type: string, description: "The next command to run for an incomplete result, which redoes an incomplete input or else the task"}
         inputs: {type: array, items: {$ref: "#/components/schemas/Input"}, description: Only where they are asked for}
         size: {$ref: "#/components/schemas/Count", description: The output's}

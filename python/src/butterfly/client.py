@@ -369,7 +369,7 @@ class Client:
         if not state.complete:
             raise IncompleteError(f"pass {state.name} of run {state.run} is not complete: {state.incomplete}")
         replaced = []
-        if state.groups or state.span is not None or state.input or state.distrusted:
+        if state.groups or state.span is not None or state.input or state.distrusted or state.file_incomplete:
             for result in self.results(state.run, state.name):
                 if result.redo:
                     raise IncompleteError(_awaits_redo(state.name, result))

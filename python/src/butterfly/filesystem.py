@@ -135,12 +135,13 @@ class ButterflyFileSystem(AbstractFileSystem):
         return self._results_by_stream(run, name, self._version(run, name))
 
     def _version(self, run: int, name: str) -> str:
-        """Whether a result is incomplete or replaced follows from its run's frames, the passes up its chain, and redos."""
+        """Whether a result is incomplete or replaced follows from its run's frames, the passes up its chain, their files, and redos."""
         state = self.client.run(run)
         inputs, chain = {p.name: p.input for p in state.passes}, [name]
         while above := inputs.get(chain[-1]):
             chain.append(above)
-        return repr((state.ended, state.frames, state.saved, state.lost, [p for p in state.passes if p.redoes or p.name in chain]))
+        passes = [self.client.get_pass(run, p.name) if p.files else p for p in state.passes if p.redoes or p.name in chain]
+        return repr((state.ended, state.frames, state.saved, state.lost, passes))
 
     def _list_results(self, run: int, name: str, _version: str) -> dict[str, list[Result]]:
         """A pass has one listing for all its streams. The last one holds for as long as its version does."""

@@ -137,6 +137,7 @@ class Pass(Struct, frozen=True):
     redoes: str | None = None
     incomplete: str | None = None
     distrusted: bool = False
+    file_incomplete: bool = False
     stalled: str | None = None
     waiting: str | None = None
 

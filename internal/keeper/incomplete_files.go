@@ -1,0 +1,137 @@
+package keeper
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+)
+
+// A file that was an output is an input of each task of its pass, so no result of that pass is sounder than the file.
+// Each run's calibration may rest on the last run's, and have thousands of inputs. So a keeper remembers what it has
+// found of a file, for as long as none of the runs that it rests on has changed.
+
+// A runVersion changes with a run's record, frames, passes and results.
+type runVersion struct{ view, results uint64 }
+
+// A fileSource is an output as a pass has taken it. The path alone may name other bytes after a restore.
+type fileSource struct{ path, checksum string }
+
+// A fileVerdict is the soundness of a fileSource. It is never changed.
+type fileVerdict struct {
+	soundness
+	replacement string // the path of the output that has taken its place, if it is not sound and one has
+	restsOn     map[uint64]runVersion
+}
+
+// versionOf needs mu held.
+func (k *keeper) versionOf(run uint64) runVersion {
+	_, view := k.view.Run(run)
+	return runVersion{view, k.resultChanges[run]}
+}
+
+// soundnessOfFiles is that of all of a pass's files together.
+func (q *inquiry) soundnessOfFiles(ctx context.Context, p results.Pass) (soundness, error) {
+	all := soundness{sound: true}
+	for _, name := range slices.Sorted(maps.Keys(p.Files)) {
+		v, err := q.verdictOn(ctx, fileSource{p.Files[name], p.FileChecksums[name]})
+		if err != nil {
+			return all, err
+		}
+		if all.sound = all.sound && v.sound; len(v.above) > 0 {
+			all.above = joinSets(all.above, v.above)
+		}
+	}
+	return all, nil
+}
+
+func (q *inquiry) verdictOn(ctx context.Context, file fileSource) (v fileVerdict, err error) {
+	if v, known := q.files[file]; known {
+		return v, nil
+	}
+	if v, err = q.lastVerdictOn(ctx, file); err == nil {
+		q.files[file] = v
+		maps.Copy(q.restsOn, v.restsOn)
+	}
+	return v, err
+}
+
+// lastVerdictOn is the verdict that the keeper remembers, or else a new one.
+func (q *inquiry) lastVerdictOn(ctx context.Context, file fileSource) (fileVerdict, error) {
+	key, err := frame.ParsePath(file.path)
+	if err != nil || key.Series().File() || slices.Contains(q.askedFor, file) { // restored runs could form a circle
+		return fileVerdict{soundness: soundness{sound: true}}, nil //nolint:nilerr // the path was checked when its pass began
+	}
+	q.mu.Lock()
+	q.hearResults()
+	v, current := q.fileVerdicts[file]
+	for run, version := range v.restsOn {
+		current = current && version == q.versionOf(run)
+	}
+	version := q.versionOf(key.Run)
+	q.mu.Unlock()
+	if current {
+		return v, nil
+	}
+
+	source := q.inquiry(key.Run)
+	source.askedFor, source.restsOn[key.Run] = append(slices.Clip(q.askedFor), file), version
+	if v, err = source.judgeFile(ctx, key, file.checksum); err != nil {
+		return v, err
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.fileVerdicts[file] = v
+	return v, nil
+}
+
+// judgeFile judges an output of the inquiry's run. Nothing is known against one whose run has been purged.
+func (q *inquiry) judgeFile(ctx context.Context, public frame.Key, checksum string) (fileVerdict, error) {
+	v := fileVerdict{soundness: soundness{sound: true}, restsOn: q.restsOn}
+	n, isTask := q.planNow(public.Pass).Task(public.N)
+	if !isTask || q.record().Purged() {
+		return v, nil
+	}
+	r, found, err := q.lookUp(ctx, public.Series().At(n))
+	if err != nil || !found || r.Sum.String() != checksum {
+		return v, err
+	}
+	if s, err := q.soundnessOf(ctx, r); err != nil || s.sound {
+		return v, err
+	}
+	w, err := q.wholenessOf(ctx, r)
+	if v.soundness = (soundness{above: w.next}); err != nil || len(w.next) > 0 {
+		return v, err
+	}
+	redone, _, err := q.lookUp(ctx, r.Key.InPass(w.replacedIn))
+	if !redone.Failed {
+		v.sound, v.replacement = redone.Sum == r.Sum, public.InPass(w.replacedIn).String()
+	}
+	return v, err
+}
+
+// redoneFiles is the files for a redo that is about to begin: those of its pass, with replacements for the incomplete ones.
+func (k *keeper) redoneFiles(ctx context.Context, p results.Pass) (map[string]string, error) {
+	if len(p.Files) == 0 {
+		return p.Files, nil
+	}
+	if err := k.resultDB.CatchUp(ctx); err != nil { // the file's redo may have just ended at another keeper
+		return nil, err
+	}
+	if begun, known := k.resultDB.Pass(p.Run, p.Name); known && begun.Redoes == p.Redoes { // the request is being repeated
+		return begun.Files, nil
+	}
+	q, files := k.inquiry(p.Run), maps.Clone(p.Files)
+	for name, path := range p.Files {
+		v, err := q.verdictOn(ctx, fileSource{path, p.FileChecksums[name]})
+		if err != nil {
+			return nil, err
+		}
+		if !v.sound && v.replacement != "" {
+			files[name] = v.replacement
+		}
+	}
+	return files, nil
+}
