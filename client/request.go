@@ -24,6 +24,10 @@ import (
 // BehindHeader is in every answer of a keeper that may be behind, and says why it may be.
 const BehindHeader = "Butterfly-Behind"
 
+// DoubtHeader, set to true in a request, says that its sender heeds BehindHeader and Run.Unheard.
+// Others get a 503 in place of a listing that may be short, or of an opening that may not be honoured.
+const DoubtHeader = "Butterfly-Accept-Doubt"
+
 // A keeper is one address at which a site answers.
 type keeper struct {
 	site, url string
@@ -222,6 +226,7 @@ func (c *Client) doOnce(ctx context.Context, r request) (*http.Response, error) 
 	if r.header != nil {
 		req.Header = r.header.Clone()
 	}
+	req.Header.Set(DoubtHeader, "true")
 	if r.method == http.MethodGet {
 		req.Header.Set("Cache-Control", "no-cache") // a keeper then confirms even a catalog
 	}

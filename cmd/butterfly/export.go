@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/audit"
 	"github.com/halcyon-daq/butterfly/internal/cli"
 )
@@ -23,7 +24,8 @@ func init() {
 name, state, size and checksums, and the reason for a loss or a failure. A result's row
 also has what made it: the program and its build, the parameters, the files and the inputs.
 
-If FILE ends in .csv, it is written as CSV. Any extension but that and .parquet is refused.`,
+If FILE ends in .csv, it is written as CSV. Any extension but that and .parquet is refused.
+If a result is incomplete and awaits a redo, it writes the manifest all the same, and exits 3.`,
 		Args: cobra.ExactArgs(2),
 	}
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
@@ -78,12 +80,13 @@ func (s *session) export(ctx context.Context, number uint64, path string) error 
 	if err != nil {
 		return err
 	}
-	if awaiting > 0 {
-		fmt.Fprintf(s.notes, "%d results are incomplete and await a redo, so this manifest is not the run's last. Its column `redo` has the commands.\n", awaiting)
-	}
-	return s.print(map[string]any{"file": path, "frames": frames, "results": results}, func(w io.Writer) {
+	err = s.print(map[string]any{"file": path, "frames": frames, "results": results}, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote %s, from %d frames and %d results.\n", path, frames, results)
 	})
+	if err == nil && awaiting > 0 {
+		return fmt.Errorf("run %d is %w: %d results await a redo, and the manifest's column `redo` has the commands", number, client.ErrIncomplete, awaiting)
+	}
+	return err
 }
 
 // checkReplaceable lets a manifest take the place of nothing but an empty file or another manifest.

@@ -36,9 +36,24 @@ func init() {
 		if err != nil {
 			return err
 		}
-		return (&getter{session: s}).get(ctx, name)
+		if err := (&getter{session: s}).getFrom(ctx, name, ""); err != nil || !name.IsOutput() {
+			return err
+		}
+		return s.checkStands(ctx, name)
 	}))
 	root.AddCommand(cmd)
+}
+
+// checkStands fails for an output that is incomplete. Its path gives the same bytes even after a redo.
+func (s *session) checkStands(ctx context.Context, output client.Name) error {
+	result, err := s.client.Outcome(ctx, output)
+	switch {
+	case err != nil:
+		return fmt.Errorf("cannot tell whether the output is whole: %w", err)
+	case result.Incomplete && result.Redo == "":
+		return fmt.Errorf("%s is %w, and has been replaced in pass %s", output, client.ErrIncomplete, result.ReplacedIn)
+	}
+	return result.Check(output.Pass)
 }
 
 // addFileFlag adds --file to a command that begins a pass. What it returns turns the flag's values into the pass's files.

@@ -185,8 +185,6 @@ func (g *getter) stateOf(ctx context.Context, name client.Name, row audit.Row) (
 	return result.Status, err
 }
 
-func (g *getter) get(ctx context.Context, name client.Name) error { return g.getFrom(ctx, name, "") }
-
 // getFrom fetches one frame or output, or else its replacement in a redo. With --dir it names the file as soon as that is whole.
 func (g *getter) getFrom(ctx context.Context, name client.Name, redo string) (err error) {
 	source := name

@@ -34,7 +34,7 @@ func init() {
 		Short: "Send files, records from a pipe, or a growing directory as frames",
 		Long: `Send each file as a frame, or with no file cut standard input into frames. A pipe
 that ends in the middle of a frame may have lost its writer, so those bytes are sent
-only with --short-last. Without --frame-size, an input below 50 MB is one frame.
+only with --short-last. The same goes for a FILE that is a pipe.
 
 With --records, standard input is records, each a length in 4 big-endian bytes and
 then that many bytes. Each is sent as one frame as soon as it is whole.
@@ -65,7 +65,7 @@ interruption run the same command again.`,
 		}
 		// A mistyped name is found now, before the frames ahead of it have taken their numbers.
 		files := args[1:]
-		total, err := totalSize(files)
+		total, err := totalSize(files, *vouched)
 		if err != nil {
 			return cli.UsageError(err)
 		}
@@ -79,7 +79,7 @@ interruption run the same command again.`,
 			case *records:
 				return number(*first, readRecords(interruptible(ctx, s.in)))
 			case len(files) == 0:
-				return number(*first, cut(ctx, interruptible(ctx, s.in), int64(cutAt), endingOf(s.in, cmd.Flags().Changed("frame-size"), *vouched)))
+				return number(*first, cut(ctx, interruptible(ctx, s.in), int64(cutAt), endingOf(s.in, *vouched)))
 			}
 			return number(*first, readFiles(ctx, files))
 		})

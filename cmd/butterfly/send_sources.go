@@ -41,7 +41,8 @@ func number(next uint32, frames iter.Seq2[[]byte, error]) iter.Seq2[numbered, er
 	}
 }
 
-func totalSize(files []string) (total int64, err error) {
+// totalSize also refuses what has no length, such as a FIFO, unless the user vouches for its end.
+func totalSize(files []string, vouched bool) (total int64, err error) {
 	for _, file := range files {
 		info, err := os.Stat(file)
 		if err != nil {
@@ -49,6 +50,9 @@ func totalSize(files []string) (total int64, err error) {
 		}
 		if info.IsDir() {
 			return 0, fmt.Errorf("%s is a directory", file)
+		}
+		if !info.Mode().IsRegular() && !vouched {
+			return 0, fmt.Errorf("%s has no length, so its end may be its writer's failure: to take that for the frame's end, give --short-last", file)
 		}
 		total += info.Size()
 	}
@@ -111,37 +115,33 @@ func interruptible(ctx context.Context, in io.Reader) io.Reader {
 type ending int
 
 const (
-	neverShort  ending = iota // the user has said how long a frame is
-	shortIfOnly               // no length was given, and the whole input is to be one frame
-	shortLast                 // the user vouches for it
-	endOfFile                 // the input is a file, whose length is known
+	neverShort ending = iota // nobody vouches for them
+	shortLast                // the user vouches for it
+	endOfFile                // the input is a file, whose length is known
 )
 
-func endingOf(in io.Reader, sizeGiven, vouched bool) ending {
+func endingOf(in io.Reader, vouched bool) ending {
 	if file, ok := in.(*os.File); ok {
 		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
 			return endOfFile
 		}
 	}
-	switch {
-	case vouched:
+	if vouched {
 		return shortLast
-	case sizeGiven:
-		return neverShort
 	}
-	return shortIfOnly
+	return neverShort
 }
 
 // cut yields frames of the given size, and a shorter last one if the ending allows.
 func cut(ctx context.Context, r io.Reader, size int64, end ending) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		for first := true; ; first = false {
+		for {
 			data, err := io.ReadAll(io.LimitReader(r, size))
 			switch {
 			case err != nil || int64(len(data)) == size:
 			case len(data) == 0:
 				return
-			case end == neverShort || end == shortIfOnly && !first:
+			case end == neverShort:
 				err = fmt.Errorf("standard input ends after %d of a frame's %d bytes, which were not sent: if the last frame is meant to be shorter, send again with --short-last", len(data), size)
 			case end != endOfFile:
 				err = interrupted(ctx)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,9 +41,8 @@ func TestTheEndOfAPipeIsAFrameOnlyOnTheUsersWord(t *testing.T) {
 		{input: "aabb", end: neverShort, want: "aa bb "},
 		{input: "aab", end: neverShort, want: "aa error"},
 		{input: "a", end: neverShort, want: "error"},
-		{input: "aab", end: shortIfOnly, want: "aa error"},
-		{input: "a", end: shortIfOnly, want: "a "},
-		{input: "a", end: shortIfOnly, ctrlC: true, want: "error"},
+		{input: "a", end: shortLast, want: "a "},
+		{input: "a", end: shortLast, ctrlC: true, want: "error"},
 		{input: "aab", end: shortLast, want: "aa b "},
 		{input: "aab", end: shortLast, ctrlC: true, want: "aa error"},
 		{input: "aab", end: endOfFile, want: "aa b "},
@@ -65,6 +65,23 @@ func TestTheEndOfAPipeIsAFrameOnlyOnTheUsersWord(t *testing.T) {
 				t.Errorf("%+v gives %q", c, got)
 			}
 		})
+	}
+}
+
+func TestAPipeIsNoFrameUnasked(t *testing.T) {
+	for data, err := range cut(t.Context(), strings.NewReader("half"), 50e6, endingOf(new(io.PipeReader), false)) {
+		if err == nil {
+			t.Errorf("%q is taken for a frame", data)
+		}
+	}
+	fifo := filepath.Join(t.TempDir(), "fifo")
+	if err := syscall.Mkfifo(fifo, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, vouched := range []bool{false, true} {
+		if _, err := totalSize([]string{fifo}, vouched); (err == nil) != vouched {
+			t.Errorf("a FIFO, with --short-last=%t: %v", vouched, err)
+		}
 	}
 }
 

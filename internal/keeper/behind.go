@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"path"
 	"slices"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -115,17 +116,35 @@ func (k *keeper) checkCatalog(r *http.Request, t target) error {
 	return k.knownBehind(onFrames)
 }
 
-// markIfBehind puts a check's outcome in an answer's header. WebDAV's tools would not look there, so they are refused instead.
+// heedsDoubt reports whether a request's sender has said that it looks for the signs of an answer that is in doubt.
+func heedsDoubt(r *http.Request) bool { return r.Header.Get(client.DoubtHeader) == "true" }
+
+// passesForWhole reports whether the answer to a request is a listing that its reader would take for all that the cluster has.
+// A catalog has its as_of, and a listing of a site's own frames speaks of that site alone.
+func passesForWhole(r *http.Request) bool {
+	if r.Method != http.MethodGet { // WebDAV
+		return true
+	}
+	switch path.Base(r.Pattern) {
+	case "runs", "bundles", "results":
+		return !heedsDoubt(r)
+	case "frames":
+		return !heedsDoubt(r) && r.URL.Query().Get("local") != "true"
+	}
+	return false
+}
+
+// markIfBehind puts a check's outcome in an answer's header. It refuses a listing to those who would not look there.
 func (k *keeper) markIfBehind(w http.ResponseWriter, r *http.Request, t target, behind check) error {
 	err := behind(r, t)
-	if err != nil && r.Method != http.MethodGet {
+	if err != nil && passesForWhole(r) {
 		err = await(r.Context(), func() error { return behind(r, t) })
 	}
 	if err == nil {
 		return nil
 	}
 	w.Header().Set(client.BehindHeader, fmt.Sprintf("%s: %.300v", k.Self.Name, err))
-	if r.Method == http.MethodGet {
+	if !passesForWhole(r) {
 		return nil
 	}
 	return wire.Errorf(http.StatusServiceUnavailable, "this keeper may be behind, so ask another: %v", err)

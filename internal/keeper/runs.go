@@ -109,6 +109,9 @@ func (k *keeper) openRun(w http.ResponseWriter, r *http.Request, t target) error
 	}
 	// The other site begins the pass bare, unless the ledger or the run's record tells it otherwise.
 	run.Unheard = !confirmed && !heardElsewhere && !sameSpec(prompt, k.promptOf(t.Run, inventory.RunRecord{}))
+	if run.Unheard && !heedsDoubt(r) {
+		return wire.Errorf(http.StatusServiceUnavailable, "%v", client.ErrUnheard)
+	}
 	return wire.WriteJSON(w, status, run)
 }
 

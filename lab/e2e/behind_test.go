@@ -129,6 +129,14 @@ func TestNoCommandTakesAKeeperThatIsBehindForTheCluster(t *testing.T) {
 	signal(syscall.SIGCONT, corbel)
 	o.eventually(exitUnfinished, "gaps 1 --site corbel --patience 0s", "Run 1 at corbel, as of", "may be short or out of date")
 	o.expectWholeOrFailure("a site that is cut off", local.Corbel, 3)
+	for path, want := range map[string]int{
+		"": http.StatusServiceUnavailable, "/1/passes/prompt/results": http.StatusServiceUnavailable, "/1/streams/s000/frames": http.StatusServiceUnavailable,
+		"/1/streams/s000/frames?local=true": http.StatusOK, "/1/catalog": http.StatusOK,
+	} {
+		if status, answer := o.ask(http.MethodGet, o.Info().Sites[local.Corbel][0]+"/v1/runs"+path, nil); status != want {
+			t.Errorf("at a site that is cut off, plain HTTP gets %d for runs%s: %s", status, path, answer)
+		}
+	}
 	for _, line := range []string{"verify 1", "gaps 1", "run list", "redo ridgeway-worker-0"} {
 		if got := o.pipe(nil, line+" --patience 0s"); got.code == 0 || !strings.Contains(got.err, "may be short") {
 			t.Errorf("at a site that is cut off, butterfly %s: %s", line, got)

@@ -134,7 +134,7 @@ func TestExitCodesSayWhatIsWrong(t *testing.T) {
 	reader := must(auth.ReadToken(u.Config, auth.ReaderToken))
 	u.expect(exitDenied, "status --token forged")
 	u.expect(exitDenied, "run start 2 --token "+reader)
-	if o := u.pipe(noise(frameSize), "send 1 s001 --token "+reader); o.code != exitDenied {
+	if o := u.pipe(noise(frameSize), "send 1 s001 --short-last --token "+reader); o.code != exitDenied {
 		t.Errorf("a reader sent a frame: %s", o)
 	}
 	// The file that `init` writes has no token, so this one is found by discovery.

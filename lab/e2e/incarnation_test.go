@@ -254,7 +254,7 @@ func TestAnOldRunsResultsDoNotPassForTodays(t *testing.T) {
 	buffer := w.Config.Node("readout-buffer-0")
 	w.kill(buffer)
 	w.start(buffer) // so that it is sure to know the old names
-	if o := w.pipe(noise(frameSize), "send 2 s000"); o.code != exitRefused {
+	if o := w.pipe(noise(frameSize), "send 2 s000 --short-last"); o.code != exitRefused {
 		t.Fatal(o)
 	}
 

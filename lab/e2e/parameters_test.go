@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -18,6 +19,9 @@ func TestParametersThatMayNotBeHonouredAreNoSuccess(t *testing.T) {
 	p.each("", cluster.Buffer, p.Kill)
 	p.each(local.Ridgeway, cluster.Store, p.Kill)
 	p.expect(1, "run start 3 --param gain=2 --site corbel", "only this site has heard")
+	if status, answer := p.ask(http.MethodPut, p.Info().Sites[local.Corbel][0]+"/v1/runs/3", []byte(`{"period": "1s", "parameters": {"gain": "2"}}`)); status != http.StatusServiceUnavailable {
+		t.Errorf("plain HTTP gets %d: %s", status, answer)
+	}
 	p.expect(0, "run start 4 --site corbel")
 
 	p.each("", cluster.Buffer, p.StartNode)

@@ -38,6 +38,8 @@ func withCalibrations(t *testing.T) user {
 	return u
 }
 
+const calibrationPath = "runs/1/passes/calibration/streams/all/frames/0"
+
 // readersOfACalibration are the commands that must not exit 0 unless run 1's calibration is whole.
 var readersOfACalibration = []string{
 	"wait 1 --pass calibration",
@@ -148,7 +150,8 @@ func (u user) requireRefused() {
 	for _, line := range readersOfACalibration {
 		u.expect(exitUnfinished, line, "--redoes")
 	}
-	u.expect(0, "export 1 run.csv", "await a redo")
+	u.expect(exitUnfinished, "file get "+calibrationPath, "--redoes")
+	u.expect(exitUnfinished, "export 1 run.csv", "await a redo")
 	if manifest := string(must(os.ReadFile(u.dir + "/run.csv"))); !strings.Contains(manifest, ",calibration,all,0,incomplete,") {
 		u.t.Errorf("the manifest does not call the calibration incomplete: %s", manifest)
 	}
@@ -177,6 +180,7 @@ func (u user) requireCalibration(want string) {
 	for _, line := range readersOfACalibration {
 		u.eventually(0, line)
 	}
+	u.expect(exitUnfinished, "file get "+calibrationPath, "has been replaced")
 	file := u.pass("2 prompt").FileChecksums["gain"]
 	for reader, got := range map[string]string{
 		"the next run": u.expect(0, "file get files/"+file),

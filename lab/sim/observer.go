@@ -54,6 +54,7 @@ func (p *process) askFor(method, path string, body []byte, read func(io.Reader) 
 	}
 	request := value(http.NewRequestWithContext(p.alive, method, "https://"+p.Addr+path, bytes.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+p.world.token)
+	request.Header.Set(client.DoubtHeader, "true") // so that a cut-off site's listings are judged too
 	response, err := p.client.Do(request)
 	if err != nil {
 		return 0, err

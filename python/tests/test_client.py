@@ -138,7 +138,8 @@ def test_an_incomplete_result_does_not_pass_for_whole(cluster, client, fs):
     for read in (lambda: fs.ls(listing), lambda: fs.cat(path), lambda: fs.open(path), lambda: client.get(17, "all", 0, "all")):
         with pytest.warns(butterfly.GapWarning):
             read()
-    assert "incomplete" in client.manifest(17)["state"].to_pylist()
+    with pytest.warns(butterfly.GapWarning, match="await a redo"):
+        assert "incomplete" in client.manifest(17)["state"].to_pylist()
 
     cluster.command("reprocess", 17, "again", "--redoes", "all")
     client.wait(17, "again")

@@ -10,6 +10,7 @@ info:
 
     A keeper that is cut off, or cannot reach the ledger's majority, may be behind. Its answers about runs, catalogs, frames, bundles, passes and results
     then have the header Butterfly-Behind, which says why. Such an answer may be short or out of date: ask another keeper, and otherwise do not take it for the whole.
+    In place of such a listing of runs, frames, bundles or results, and of an opening that is `unheard`, a request gets 503 unless it has Butterfly-Accept-Doubt: true.
     A keeper confirms each of these answers with other machines first, but a catalog only if the request has Cache-Control: no-cache.
     A followed listing that began without the header breaks off when its keeper falls behind.
 

@@ -106,6 +106,7 @@ func (c *caller) roundTrip(ctx context.Context, method, url string, body []byte,
 		return 0, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
+	request.Header.Set("Butterfly-Accept-Doubt", "true") // so that a cut-off site's listings are judged too
 	response, err := c.http.Do(request)
 	if err != nil {
 		return 0, errors.Unwrap(err) // without the address, which the event has in short

@@ -122,6 +122,7 @@ func (c *Client) Do(ctx context.Context, method, url string, body []byte, header
 	}
 	if c.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.Token)
+		req.Header.Set("Butterfly-Accept-Doubt", "true") // so that a cut-off site's listings are judged too
 	}
 	for pair := range slices.Chunk(headers, 2) {
 		req.Header.Set(pair[0], pair[1])

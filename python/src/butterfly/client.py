@@ -304,7 +304,10 @@ class Client:
             for state in self.passes(run):
                 yield result_rows(state, self.results(run, state.name, inputs=True))
 
-        return table(batches())
+        manifest = table(batches())
+        if awaiting := len(manifest) - manifest["redo"].null_count:
+            warnings.warn(f"{awaiting} results of run {run} await a redo: the column `redo` has the commands", GapWarning, stacklevel=2)
+        return manifest
 
     # Passes
 
