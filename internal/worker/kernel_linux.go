@@ -44,27 +44,27 @@ func unread(file *os.File) (bytes int) {
 	return bytes
 }
 
-// blockedOn reports whether a process, or one that it started, is seen to be blocked in reading a pipe.
-func blockedOn(pipe *os.File, pid int) bool {
-	ours, err := pipe.Stat()
-	if err != nil {
-		return false
+// stateOf looks at a process that gets its frames through a pipe, and at those that it has started.
+func stateOf(pid int, frames *os.File) processState {
+	if threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid)); len(threads) > 1 { // it may have gone
+		return opaque
 	}
-	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid)) // it may have gone
-	for _, thread := range threads {
-		dir, call, fd := fmt.Sprintf("/proc/%d/task/%s/", pid, thread.Name()), -1, 0
-		text, _ := os.ReadFile(dir + "syscall")
-		if _, err := fmt.Sscanf(string(text), "%d 0x%x", &call, &fd); err == nil && (call == unix.SYS_READ || call == unix.SYS_READV) {
-			if theirs, err := os.Stat(dir + "fd/" + strconv.Itoa(fd)); err == nil && os.SameFile(ours, theirs) {
-				return true
-			}
-		}
-		children, _ := os.ReadFile(dir + "children")
-		for child := range strings.FieldsSeq(string(children)) {
-			if pid, err := strconv.Atoi(child); err == nil && blockedOn(pipe, pid) {
-				return true
-			}
-		}
+	dir, call, fd := fmt.Sprintf("/proc/%d/task/%[1]d/", pid), -1, 0
+	text, err := os.ReadFile(dir + "syscall")
+	if errors.Is(err, os.ErrPermission) {
+		return opaque
 	}
-	return false
+	_, _ = fmt.Sscanf(string(text), "%d 0x%x", &call, &fd) // one that is running has no call
+	list, _ := os.ReadFile(dir + "children")
+	switch children := strings.Fields(string(list)); {
+	case len(children) == 0 && (call == unix.SYS_READ || call == unix.SYS_READV):
+		ours, _ := frames.Stat()
+		if theirs, err := os.Stat(dir + "fd/" + strconv.Itoa(fd)); err == nil && os.SameFile(ours, theirs) {
+			return reading
+		}
+	case len(children) == 1 && (call == unix.SYS_WAIT4 || call == unix.SYS_WAITID):
+		child, _ := strconv.Atoi(children[0]) // the kernel wrote it
+		return stateOf(child, frames)
+	}
+	return busy
 }

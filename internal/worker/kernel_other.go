@@ -8,6 +8,6 @@ func beingWritten(*os.File) bool { return false }
 
 func unread(*os.File) int { return 0 }
 
-func blockedOn(*os.File, int) bool { return false }
+func stateOf(int, *os.File) processState { return opaque }
 
 func watchWriters(string) *os.File { return nil }

@@ -231,16 +231,24 @@ func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error
 
 	// One that died or spoke while idle is passed over, so that this is not held against a frame.
 	r := p.takeIdle(name, current)
-	for ; r != nil && !r.ready(ctx); r = p.takeIdle(name, current) {
+	for ; r != nil && !r.usable(); r = p.takeIdle(name, current) {
 		r.stop()
 	}
-	if r == nil {
-		var err error
-		if r, err = p.startResident(spec); err != nil {
-			return nil, err
+	if r != nil {
+		if output, err := p.feed(ctx, name, r, t); !errors.Is(err, errMayBeStale) {
+			return output, err
 		}
-		r.build = current
 	}
+	r, err := p.startResident(spec)
+	if err != nil {
+		return nil, err
+	}
+	r.build = current
+	return p.feed(ctx, name, r, t)
+}
+
+// feed gives a task to a resident process, which is idle afterwards if it is still alive.
+func (p *programs) feed(ctx context.Context, name string, r *resident, t *task) ([]byte, error) {
 	output, err := r.feed(ctx, t.Frame, p.maxOutput(name))
 	t.stderr = r.stderr.String()
 	p.mu.Lock()

@@ -28,16 +28,13 @@ type resident struct {
 	*process
 	answers   *bufio.Reader
 	idleSince time.Time
-
-	// Only their order ties answers that name no attempt to their frames. So such a
-	// process gets no frame until it has come back for one, having written nothing more.
-	mayGoOn bool // it has not come back since its last answer
-	opened  bool // the next frame's line has been begun; see ready
-	seen    bool // the kernel has shown it reading, at some time
-	unseen  bool // it was once waited for in vain
+	used      bool // it has had a frame
 }
 
 var errSurplus = errors.New("the program wrote more than its answer to a frame")
+
+// errMayBeStale says that an answer may be a second one to an earlier frame. A fresh process never gives it.
+var errMayBeStale = errors.New("the answer names no attempt, and the program did not come back for its next frame")
 
 // A refusal is a program's own answer that a frame failed. The process stays in step.
 type refusal string
@@ -57,17 +54,22 @@ func (r *resident) feed(ctx context.Context, f program.Frame, maxOutput int64) (
 	spared := context.AfterFunc(ctx, r.stop)
 	r.stderr.reset()
 	written := make(chan error, 1)
-	go func(opened bool) { written <- writeFrame(r.stdin, f, opened) }(r.opened)
-	r.opened = false
+	go func() { written <- writeFrame(r.stdin, f) }()
+	used := r.used
+	r.used = true
 
 	output, named, err := readAnswerTo(f.Attempt, r.answers, maxOutput)
 	if _, refused := errors.AsType[refusal](err); err == nil || refused {
 		failure := <-written
 		inStep := spared() && failure == nil
-		r.mayGoOn = inStep && !named && !r.comesBack()
+		// Only their order ties answers that name no attempt to their frames.
+		mayGoOn := inStep && !named && !r.comesBack()
 		surplus := hasSurplus(r.answers, r.stdout)
-		if !inStep || surplus {
+		if !inStep || surplus || mayGoOn {
 			r.stop()
+		}
+		if mayGoOn && used {
+			return nil, errMayBeStale
 		}
 		if surplus && err == nil {
 			return nil, r.explain(errSurplus)
@@ -85,34 +87,27 @@ func (r *resident) feed(ctx context.Context, f program.Frame, maxOutput int64) (
 	return nil, r.explain(err)
 }
 
-// comesBack waits a moment for a process that has answered to block on reading its next frame. One
-// that waits in another way, as with select, is never seen to, and is not waited for a second time.
-func (r *resident) comesBack() (reading bool) {
-	if r.unseen && !r.seen {
-		return false
-	}
+// comesBack reports whether a process that has answered has no more to say: it has exited, or does nothing but
+// wait for its next frame. One that may read ahead cannot show that, and neither can one that waits with select.
+func (r *resident) comesBack() (back bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), turnWithin)
 	defer cancel()
 	await(ctx, func() bool {
-		reading = blockedOn(r.stdin, r.cmd.Process.Pid)
-		return reading || !r.usable()
+		state := stateOf(r.cmd.Process.Pid, r.stdin)
+		back = state == reading || !r.usable()
+		return back || state == opaque
 	})
-	r.seen, r.unseen = r.seen || reading, r.unseen || !reading
-	return reading
+	return back
 }
 
-// ready reports whether an idle process can be fed now. If it has not been seen to come back, it is
-// first sent the brace with which every frame's line opens, and has come back when it reads that.
-func (r *resident) ready(ctx context.Context) bool {
-	if r.mayGoOn {
-		if _, err := r.stdin.Write([]byte("{")); err != nil {
-			return false
-		}
-		r.opened = true
-		await(ctx, func() bool { return unread(r.stdin) == 0 || !r.usable() })
-	}
-	return r.usable()
-}
+// A processState is what the kernel shows of a process and those that it has started.
+type processState int
+
+const (
+	busy    processState = iota
+	reading              // one is blocked in reading its frames, and the others, if any, wait for that one to exit
+	opaque               // one has several threads, or the kernel does not say
+)
 
 func (r *resident) usable() bool { return r.alive() && !hasSurplus(r.answers, r.stdout) }
 
@@ -121,12 +116,8 @@ func hasSurplus(answers *bufio.Reader, from *os.File) bool {
 	return answers.Buffered() > 0 || unread(from) > 0
 }
 
-// writeFrame leaves out the line's opening brace, if that was sent ahead.
-func writeFrame(to io.Writer, f program.Frame, opened bool) error {
+func writeFrame(to io.Writer, f program.Frame) error {
 	line, _ := json.Marshal(f) // it is strings and numbers
-	if opened {
-		line = line[1:]
-	}
 	if _, err := to.Write(append(line, '\n')); err != nil {
 		return err
 	}

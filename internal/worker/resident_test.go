@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -67,10 +68,11 @@ func TestSoundResidentProgramsNeverFailAndEndCleanly(t *testing.T) {
 					t.Fatalf("%.9q gave %.9q, %v", data, output, err)
 				}
 			}
-			r := p.idle["p"][0]
-			r.stdin.Close()
-			if err := r.wait(); err != nil {
-				t.Errorf("at the end of its input: %v", err)
+			for _, r := range p.idle["p"] {
+				r.stdin.Close()
+				if err := r.wait(); err != nil {
+					t.Errorf("at the end of its input: %v", err)
+				}
 			}
 		})
 	}
@@ -110,4 +112,54 @@ func TestASecondAnswerThatComesVeryLateIsNotTheNextFrames(t *testing.T) {
 			t.Errorf("%q gave %q", data, output)
 		}
 	}
+}
+
+// The program names no attempt, and answers the frame "bad" twice, the second time once the next frame has come.
+func TestAProgramThatReadsAheadCannotShiftItsAnswers(t *testing.T) {
+	const work = `
+import json, sys, time
+for line in iter(readline, b""):
+    data = read(json.loads(line)["size"])
+    if data == b"bad":
+        sys.stdout.buffer.write(b'{"error":"no"}\n'); sys.stdout.flush()
+    time.sleep(0.3)
+    sys.stdout.buffer.write(json.dumps({"size": len(data)}).encode() + b"\n" + data); sys.stdout.flush()`
+	const thread = `
+import os, threading
+r, w = os.pipe()
+def relay():
+    while chunk := os.read(0, 4096): os.write(w, chunk)
+threading.Thread(target=relay, daemon=True).start()
+frames = open(r, "rb"); readline, read = frames.readline, frames.read`
+	for name, command := range map[string][]string{
+		"in a thread":    commandFor(t, "python3", thread+work),
+		"behind a relay": {"sh", "-c", `cat | python3 -c "$0"`, "import sys; readline, read = sys.stdin.buffer.readline, sys.stdin.buffer.read" + work},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := allowing(t, cluster.Program{Command: command, Resident: true})
+			for _, data := range []string{"first", "bad", "next", "last"} {
+				if output, err := p.run(t.Context(), "p", frameOf(data)); data != "bad" && (err != nil || string(output) != data) {
+					t.Errorf("%q gave %q, %v", data, output, err)
+				}
+			}
+		})
+	}
+}
+
+// A busy machine may not let it come back in time, so it has several tries.
+func TestAPlainProgramThatNamesNoAttemptStaysResident(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux shows a process reading")
+	}
+	p := allowing(t, cluster.Program{Command: []string{"sh", "-c", `sh -c "$0"; exit`, "while read -r line; do " + shellEcho + "; done"}, Resident: true})
+	for range 20 {
+		if _, err := p.run(t.Context(), "p", frameOf("frame")); err != nil {
+			t.Fatal(err)
+		}
+		if len(p.idle["p"]) == 1 {
+			return
+		}
+	}
+	t.Error("no process was kept")
 }

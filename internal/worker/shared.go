@@ -120,7 +120,7 @@ func (h *sharedProcess) feed(ctx context.Context, f program.Frame, maxOutput int
 		_, _, err := h.control.WriteMsgUnix([]byte{0}, syscall.UnixRights(int(theirs.Fd())), nil)
 		theirs.Close()
 		if err == nil {
-			_ = writeFrame(line, f, false)
+			_ = writeFrame(line, f)
 		}
 	}()
 

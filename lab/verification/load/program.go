@@ -88,7 +88,7 @@ func serve(in io.Reader, out io.Writer) error {
 
 func answer(out io.Writer, output record.Output, data []byte) error {
 	if poisoned(data) {
-		_, err := fmt.Fprintln(out, `{"error":"poison"}`)
+		_, err := fmt.Fprintf(out, "{\"attempt\":%q,\"error\":\"poison\"}\n", output.Attempt)
 		return err
 	}
 	if bytes.HasPrefix(data, []byte(KillerMark)) {
@@ -112,7 +112,7 @@ func answer(out io.Writer, output record.Output, data []byte) error {
 	output.Input, output.Nonce = record.Sum(data), crand.Text()
 	body, err := json.Marshal(output)
 	if err == nil {
-		_, err = fmt.Fprintf(out, "{\"size\":%d}\n%s", len(body), body)
+		_, err = fmt.Fprintf(out, "{\"attempt\":%q,\"size\":%d}\n%s", output.Attempt, len(body), body)
 	}
 	return err
 }
