@@ -22,6 +22,7 @@ type fileSource struct{ path, checksum string }
 // A fileVerdict is the soundness of a fileSource. It is never changed.
 type fileVerdict struct {
 	soundness
+	gone        bool   // its result is no longer known, as when its run has been purged
 	replacement string // the path of the output that has taken its place, if it is not sound and one has
 	restsOn     map[uint64]runVersion
 }
@@ -40,11 +41,22 @@ func (q *inquiry) soundnessOfFiles(ctx context.Context, p results.Pass) (soundne
 		if err != nil {
 			return all, err
 		}
+		if v.gone && q.wasReplaced(p, name) {
+			v.sound = false
+		}
 		if all.sound = all.sound && v.sound; len(v.above) > 0 {
 			all.above = joinSets(all.above, v.above)
 		}
 	}
 	return all, nil
+}
+
+// wasReplaced reports whether a redo in a pass's family was given other bytes in place of one of the pass's files.
+func (q *inquiry) wasReplaced(p results.Pass, file string) bool {
+	sum := p.FileChecksums[file]
+	return slices.ContainsFunc(familyOf(p.Name, q.passes), func(redo results.Pass) bool {
+		return redo.Redoes != "" && redo.FileChecksums[file] != sum && q.planNow(redo.Redoes).FileChecksums[file] == sum
+	})
 }
 
 func (q *inquiry) verdictOn(ctx context.Context, file fileSource) (v fileVerdict, err error) {
@@ -87,9 +99,9 @@ func (q *inquiry) lastVerdictOn(ctx context.Context, file fileSource) (fileVerdi
 	return v, nil
 }
 
-// judgeFile judges an output of the inquiry's run. Nothing is known against one whose run has been purged.
+// judgeFile judges an output of the inquiry's run.
 func (q *inquiry) judgeFile(ctx context.Context, public frame.Key, checksum string) (fileVerdict, error) {
-	v := fileVerdict{soundness: soundness{sound: true}, restsOn: q.restsOn}
+	v := fileVerdict{soundness: soundness{sound: true}, gone: true, restsOn: q.restsOn}
 	n, isTask := q.planNow(public.Pass).Task(public.N)
 	if !isTask || q.record().Purged() {
 		return v, nil
@@ -98,6 +110,7 @@ func (q *inquiry) judgeFile(ctx context.Context, public frame.Key, checksum stri
 	if err != nil || !found || r.Sum.String() != checksum {
 		return v, err
 	}
+	v.gone = false
 	if s, err := q.soundnessOf(ctx, r); err != nil || s.sound {
 		return v, err
 	}

@@ -222,6 +222,14 @@ func TestAPassIsNoSounderThanItsFiles(t *testing.T) {
 	}
 	u.eventually(0, "wait 3")
 	u.eventually(0, "get 3 a0 0 --pass prompt", "a1.1")
+
+	// The redos go on standing for what they replaced, though nothing is left to say why.
+	u.eventually(0, "run delete 1")
+	u.eventually(0, "run delete 1 --now")
+	for _, site := range u.Config.Sites {
+		u.eventually(0, "run list --json --site "+site, `"purged":true`)
+		u.expect(0, "get 3 a0 0 --pass prompt --site "+site, "a1.1")
+	}
 }
 
 func TestAFollowerIsToldWhenWhatItWasGivenNoLongerStands(t *testing.T) {
