@@ -14,7 +14,7 @@ distrusted. A task is whole if one of its results, in the pass or any redo of it
 **Cost.** A `Scope` that names a replacement has four fields, which an earlier build cannot read; any other is written as before. A longer end needs a redo even if the added frames are all lost.
 A distrust is never taken back, so cancelling that redo does not clear the worker's results. A replacement now counts only while it can be read.
 
-**Left as it was.** A file that is named by its path is taken as it is, and a pass is not marked if its file turns out incomplete later. Results from before this change do not say which replacement they read.
+**Left as it was.** Results from before this change do not say which replacement they read.
 
 An independent review read the test against redos of redos, a distrusted worker that is given its own redo, a withdrawn or shortened end, and failed inputs, and found no hole.
 It showed the file that turns out incomplete later, which is bug 803.

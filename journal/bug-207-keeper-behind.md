@@ -26,4 +26,8 @@ It found that `run start` and `run end` without `--site` went to Corbel though t
 Both clients now first offer such a change with `?connected=true`, which a keeper refuses unless two locations answer. Only if none takes it does any keeper do.
 `TestARunIsOpenedAndEndedAtASiteThatIsConnected` and a Python test show it. It costs one more round of the keepers when none is connected. A site that was chosen still takes the change.
 
-`scripts/known-bugs 207` shows that plain HTTP still gets 200 for a short listing. It does not play the run that is opened or ended at a chosen site.
+**Plain HTTP, mended later.** It still got 200 for a short listing, with a header that nobody had to read. A listing of runs, frames, bundles or results is now a 503, unless the request has `Butterfly-Accept-Doubt: true`, as both clients' do.
+A catalog, a single run or pass, and a listing with `local=true` are answered as before, with the header. `TestNoCommandTakesAKeeperThatIsBehindForTheCluster` shows it. The refusal comes after three seconds, in case the keeper catches up.
+
+**Left, and why.** Either site must take a run's opening and end, so that data taking goes on when all else is down. A site that is cut off cannot tell the other, and cannot know that the other is up.
+So only refusing could mend that, and the clients already prefer a connected site. `scripts/known-bugs 207` shows it.

@@ -14,9 +14,12 @@ when the run, the chain or a redo has changed. A pass with groups, a span or an 
 **Cost.** One more request for each output that is read by name. A follower of a pass with groups, a span, an input or a distrusted worker lists it once more at the end. The manifest has two more columns.
 While no keeper can confirm it, the output of such a pass is given only after the client's patience, with exit 3 or a warning.
 
-**Left as it was.** A path always gives the same bytes. So plain HTTP, WebDAV and `file get` serve an incomplete output without a word; its result says so.
+**Left as it was.** A path always gives the same bytes. So plain HTTP and WebDAV serve an incomplete output without a word; its result says so.
 A site that is cut off serves the output of one frame by name, though it cannot know whether its worker has been distrusted since.
 
 An independent review read each reader for a way to exit 0 on a result that awaits a redo, and found only those named above, and `export`, which marks the row.
 
-`scripts/known-bugs 209` shows what is left for plain HTTP and `export`. It does not play WebDAV or `file get`.
+**Those two were mended later.** `export` and `file get` still write what they have, and then exit 3. Python's `manifest` warns. `TestEveryReaderAsksWhetherAPassIsWhole` demands it. `file get` of an output takes one more request.
+
+**Why plain HTTP stays.** The public interface promises the committed bytes at an output's path, whatever has happened since, and `verify`, provenance and checks from outside rely on that. Any status but 200 would break it, and `curl` and the WebDAV tools
+heed nothing but the status. `get --local` is the same request, for looking at one site's copy. `scripts/known-bugs 209` shows it.

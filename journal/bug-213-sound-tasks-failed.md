@@ -17,3 +17,6 @@ from 5 to 1 where a fifth do, and from 10 to 4 where four fifths do. Waiting onl
 
 **Left.** If too few frames pass in those 5 s, three failures by chance still look just like a bad frame: 6 of 200 runs of eight frames had one, as before. Only more attempts for every bad frame could tell them apart.
 A program that fails for lack of room anywhere but at `$BUTTERFLY_OUTPUT`, or whose neighbour frees the room at once, still counts as failing.
+
+**Why no rule mends the rest.** A bad frame must get its `failed` result within the deadline, and so after some number of attempts. A program that fails at random fails a sound frame that often with a chance above zero, and the keeper sees the same in both cases.
+More attempts only lower that chance, which the mend above does where there is a sign of luck. The result says `failed`, and a redo that succeeds replaces it. `scripts/known-bugs 213` shows it.

@@ -15,6 +15,11 @@ The other site cannot wait for a dark one instead, since a run that nobody opens
 **Review.** An independent review found that two stale workers still won if the others lacked the program for over 5 s. A lead of 5 s now counts only if the workers that are there without the program are too few to turn it.
 `TestTwoStaleWorkersDoNotChooseTheBuildEither` failed first. It also weighed an error for an unheard opening over plain HTTP, and kept 202, since the run is open and callers rely on that answer at a site that is alone.
 
-**Left.** A caller of plain HTTP must read `unheard`. Stale workers still choose the build if the others are down for over 5 s, which looks like a dark site, or lack the program for a third of `deadline`.
+**Plain HTTP, mended later.** An unheard opening that asks for more than the bare pass is now a 503, which sends its caller to the other site, unless the request has `Butterfly-Accept-Doubt: true`.
+The run is open all the same, and a bare opening still gets 202. `TestParametersThatMayNotBeHonouredAreNoSuccess` shows it.
 
-`scripts/known-bugs 214` shows the unheard opening, and two stale workers that choose the build while the others are down. One stale worker of four did not, in 20 s.
+**Left, and why.** Stale workers still choose the build if the others are down for over 5 s, or lack the program for a third of `deadline`. A keeper knows a build only from the workers that offer it.
+So it sees the same whether the absent workers have a newer build, or have the same one and will stay away. In the second case promise 4 demands results from those that are there.
+A longer wait would only move the limit, and delay every pass during an outage. Naming the build is the one cure.
+
+`scripts/known-bugs 214` shows two stale workers that choose the build while the others are down. One stale worker of four did not, in 20 s.

@@ -191,3 +191,11 @@ stores with slow disks, and now counts what they can write. The story of the dis
 That new step cannot be met by the older refusal, "is not safe in the archive". With the mend taken out the test fails there, and with it the test passes. It does not try a purge after a change of archive, which is [still open](bug-108-old-keeper-purges-unarchived-run.md).
 
 **The auditor's tests, bugs 805 and 806.** `TestASettledRunIsInDoubtWhileItWaitsForReview` is no longer expected to fail. Three other tests follow the new signatures of `Doubts` and `BeginAndSettleRuns`, with the same demands.
+
+**Bugs 110, 203, 207, 209, 214 and 803.** These await a second reading.
+
+- `TestTheEndOfAPipeIsAFrameOnlyOnTheUsersWord` demanded that a short pipe without a frame size be a frame, which was the bug. Two such rows now have `--short-last`, and the third had become a copy of another. The commands in lab/e2e that piped one short frame got that flag, and demand what they did.
+- `TestEveryReaderAsksWhetherAPassIsWhole` demands exit 3 of `export`, where it demanded 0, and Python's test of an incomplete result a warning of `manifest`.
+- `TestSoundResidentProgramsNeverFailAndEndCleanly` no longer demands that a process which names no attempt be kept, since the one with `select` is not. `TestAPlainProgramThatNamesNoAttemptStaysResident` demands it of a plain one.
+- The observers of the simulation, the drill and the independent check send `Butterfly-Accept-Doubt`, so that they go on judging a cut-off site's listings. The independent check's program names its attempts, so that it stays resident.
+- The scripts of bugs 110, 207, 209 and 803 show what is left of them.
