@@ -24,7 +24,7 @@ import (
 // BehindHeader is in every answer of a keeper that may be behind, and says why it may be.
 const BehindHeader = "Butterfly-Behind"
 
-// DoubtHeader, set to true in a request, says that its sender heeds BehindHeader and Run.Unheard.
+// DoubtHeader is true in a request whose sender heeds BehindHeader and Run.Unheard.
 // Others get a 503 in place of a listing that may be short, or of an opening that may not be honoured.
 const DoubtHeader = "Butterfly-Accept-Doubt"
 
