@@ -35,10 +35,14 @@ func (p Pass) Fill(spec client.PassSpec) client.PassSpec {
 }
 
 // maxParameters bounds a pass's parameters, which travel with its leases and must fit a process's environment.
-const maxParameters = 64 << 10
+// Each name also takes an entry in a map, at every node that holds them.
+const maxParameters, maxParameterNames = 64 << 10, 2000
 
 // CheckParameters refuses parameters that a program could not be given, each in a variable of its own.
 func CheckParameters(parameters map[string]string) error {
+	if len(parameters) > maxParameterNames {
+		return fmt.Errorf("a pass may have %d parameters: put more in a file", maxParameterNames)
+	}
 	size, names := 0, map[string]string{}
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
 		if err := frame.CheckName(name); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -89,8 +90,11 @@ func compareOpenings(a, b RunRecord) int {
 		}
 		return pairs
 	}
-	return cmp.Or(cmp.Compare(a.Opened, b.Opened), cmp.Compare(a.Period, b.Period), cmp.Compare(a.Program, b.Program), cmp.Compare(a.Keys, b.Keys),
-		slices.Compare(flat(a.Parameters), flat(b.Parameters)))
+	order := cmp.Or(cmp.Compare(a.Opened, b.Opened), cmp.Compare(a.Period, b.Period), cmp.Compare(a.Program, b.Program), strings.Compare(a.Keys, b.Keys))
+	if order != 0 || maps.Equal(a.Parameters, b.Parameters) { // records are compared at every frame, and nearly always agree
+		return order
+	}
+	return slices.Compare(flat(a.Parameters), flat(b.Parameters))
 }
 
 func compareEnds(a, b RunRecord) int {

@@ -16,7 +16,7 @@ const (
 
 // Size bounds the bytes that the record takes in a message.
 func (r RunRecord) Size() int {
-	size := fixedBytes + len(r.Program) + len(r.Deletion.Archive) + len(r.Deletion.Met) + numberBytes*len(r.Layouts)
+	size := fixedBytes + len(r.Program) + len(r.Keys) + len(r.Deletion.Archive) + len(r.Deletion.Met) + numberBytes*len(r.Layouts)
 	for _, e := range slices.Concat(r.Deletion.Hidden, r.Deletion.Removed) {
 		size += 6*numberBytes + len(e.Stream) + rangeBytes*(len(e.Frames)+len(e.Doubled))
 		for _, in := range e.Intakes {

@@ -255,7 +255,8 @@ func (k *keeper) canRead(output frame.Key) bool {
 
 // anyDistrust reports whether a redo in a pass's family distrusts a worker.
 func (k *keeper) anyDistrust(p results.Pass) bool {
-	return slices.ContainsFunc(familyOf(p.Name, k.resultDB.Passes(p.Run)), func(p results.Pass) bool { return p.Distrusts != "" })
+	passes, distrusts := k.resultDB.Passes(p.Run), func(p results.Pass) bool { return p.Distrusts != "" }
+	return slices.ContainsFunc(passes, distrusts) && slices.ContainsFunc(familyOf(p.Name, passes), distrusts)
 }
 
 // firstOf names the pass that a redo goes back to, or else the pass itself.
@@ -268,9 +269,18 @@ func firstOf(pass string, passes []results.Pass) string {
 
 // familyOf picks the passes that go back to the same first pass as the given one.
 func familyOf(pass string, passes []results.Pass) (family []results.Pass) {
-	first := firstOf(pass, passes)
+	redos := map[string][]string{}
 	for _, p := range passes {
-		if p.Name == first || p.Redoes != "" && firstOf(p.Redoes, passes) == first {
+		if p.Redoes != "" {
+			redos[p.Redoes] = append(redos[p.Redoes], p.Name)
+		}
+	}
+	related := map[string]bool{}
+	for names := []string{firstOf(pass, passes)}; len(names) > 0; names = append(names[1:], redos[names[0]]...) {
+		related[names[0]] = true
+	}
+	for _, p := range passes {
+		if related[p.Name] {
 			family = append(family, p)
 		}
 	}

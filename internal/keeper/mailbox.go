@@ -21,6 +21,7 @@ type mailbox struct {
 	readable map[frame.Series]readable
 	runs     map[uint64]inventory.RunRecord         // never older than their readable frames
 	groups   map[uint64]map[frame.Series]task.Group // by run; see postTasks
+	oversize map[uint64]map[string]error            // by run and pass: the TooLarge of its first group that has one
 	up       map[*cluster.Node]bool
 	results  map[frame.Series]struct{} // those whose results the view has yet to hear of
 	finished []finished                // bounded by the planner's budgets
@@ -36,7 +37,7 @@ type readable struct {
 
 func newMailbox() *mailbox {
 	return &mailbox{
-		readable: map[frame.Series]readable{}, runs: map[uint64]inventory.RunRecord{},
+		readable: map[frame.Series]readable{}, runs: map[uint64]inventory.RunRecord{}, oversize: map[uint64]map[string]error{},
 		up: map[*cluster.Node]bool{}, results: map[frame.Series]struct{}{}, groups: map[uint64]map[frame.Series]task.Group{},
 	}
 }
@@ -131,10 +132,22 @@ func (m *mailbox) readableOf(name frame.Series) readable {
 
 // postGroups replaces the state of a run's tasks, and returns the last.
 func (m *mailbox) postGroups(run uint64, groups map[frame.Series]task.Group) (before map[frame.Series]task.Group) {
+	oversize, first := map[string]error{}, map[string]string{}
+	for outputs, g := range groups {
+		if g.TooLarge != nil && (oversize[outputs.Pass] == nil || outputs.Stream < first[outputs.Pass]) {
+			oversize[outputs.Pass], first[outputs.Pass] = g.TooLarge, outputs.Stream
+		}
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	before, m.groups[run] = m.groups[run], groups
+	before, m.groups[run], m.oversize[run] = m.groups[run], groups, oversize
 	return before
+}
+
+func (m *mailbox) tooLarge(run uint64, pass string) error {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.oversize[run][pass]
 }
 
 func (m *mailbox) groupOf(outputs frame.Series) task.Group {

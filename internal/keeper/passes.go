@@ -62,6 +62,10 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 	}
 	pass.Only = nil // see getPass
 
+	if err := k.setAside(k.planOf(p), record); err != nil {
+		return setAsideAs(pass, control, err)
+	}
+
 	plan, redos, cure := k.planOf(p).WithStreams(k.streams(p.Run)), redosOf(p.Name, k.resultDB.Passes(p.Run)), ""
 	known := func(stream string) uint32 { return k.view.Summary(frame.Series{Run: p.Run, Stream: stream}).Known }
 	for _, group := range plan.GroupNames(k.streams(p.Run)) {
@@ -81,6 +85,9 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 		pass.Lost += lost.Len()
 		pass.OutputsLost += k.view.Summary(outputs).Lost.Len()
 		pass.OutputsUnreadable += unreadable.Len()
+		if unreadable.Empty() {
+			continue
+		}
 		for _, redo := range redos {
 			if givenUp := k.givenUp(redo, group, unreadable); !givenUp.Empty() {
 				cure = redoCommand(p.Run, p.Name, group, plan.Spans(givenUp[:1]))
@@ -110,12 +117,23 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 		pass.State, pass.Waiting = client.Paused, waiting
 	case cure != "":
 		pass.State, pass.Stalled = client.Stalled, "outputs cannot be read, and their redo failed or was cancelled; to try again: `"+cure+"`"
-	case record.Ended && plan.TooLarge(record.Frames) != nil:
-		pass.State, pass.Stalled = client.Stalled, plan.TooLarge(record.Frames).Error()
-	case k.whyNoInput(p, record) != "":
-		pass.State, pass.Stalled = client.Stalled, k.whyNoInput(p, record)
+	case k.tooLarge(plan, record) != nil:
+		pass.State, pass.Stalled = client.Stalled, k.tooLarge(plan, record).Error()
+	case k.whyNoInput(plan, record) != "":
+		pass.State, pass.Stalled = client.Stalled, k.whyNoInput(plan, record)
 	default:
 		pass.State, pass.Waiting = client.Running, waiting
+	}
+	return pass
+}
+
+// setAsideAs is the progress of a pass that the keeper does no work on. Its results are not counted, and its long keys are left out.
+func setAsideAs(pass client.Pass, control results.Control, why error) client.Pass {
+	pass.Frames, pass.Groups, pass.Files = nil, nil, nil
+	pass.State, pass.Incomplete = client.Cancelled, "it was cancelled"
+	if !control.Cancelled {
+		pass.State, pass.Stalled = client.Stalled, why.Error()+"; cancel it, and begin another"
+		pass.Incomplete = pass.Stalled
 	}
 	return pass
 }
@@ -132,17 +150,17 @@ func (k *keeper) conflictAbove(p results.Pass, run inventory.RunRecord) string {
 }
 
 // whyNoInput says which pass further up a chain will get no more results, or is empty.
-func (k *keeper) whyNoInput(p results.Pass, run inventory.RunRecord) string {
+func (k *keeper) whyNoInput(p task.Plan, run inventory.RunRecord) string {
 	if p.Input == "" {
 		return ""
 	}
-	switch input := k.plan(p.Run, p.Input); {
+	switch input := p.InputPlan(); {
 	case k.resultDB.Control(p.Run, p.Input).Cancelled:
 		return fmt.Sprintf("it depends on pass %s, which was cancelled, so only tasks that have their inputs will get a result", p.Input)
-	case run.Ended && input.TooLarge(run.Frames) != nil:
-		return fmt.Sprintf("it depends on pass %s, in which %v", p.Input, input.TooLarge(run.Frames))
+	case k.tooLarge(input, run) != nil:
+		return fmt.Sprintf("it depends on pass %s, in which %v", p.Input, k.tooLarge(input, run))
 	default:
-		return k.whyNoInput(input.Pass, run)
+		return k.whyNoInput(input, run)
 	}
 }
 
@@ -283,14 +301,16 @@ func (k *keeper) takeReplacements(r *http.Request, redo *results.Pass) (err erro
 	return k.fixFiles(r, redo)
 }
 
-// checkPassLimit refuses a new pass beyond a client's limit. Every keeper remembers each pass for as long as its run exists.
+// checkPassLimit refuses a new pass beyond a client's limit, or the keepers' budget. Every keeper remembers each pass for as long as its run exists.
 func (k *keeper) checkPassLimit(identity string, p results.Pass) error {
-	_, known := k.resultDB.Pass(p.Run, p.Name)
-	if count := len(k.passes(p.Run)); !known && p.Name != frame.Prompt && count >= k.Config.Limit(identity).Passes {
+	if _, known := k.resultDB.Pass(p.Run, p.Name); known || p.Name == frame.Prompt {
+		return nil
+	}
+	if count := len(k.passes(p.Run)); count >= k.Config.Limit(identity).Passes {
 		return wire.Errorf(http.StatusConflict, "run %d has %d passes, so %s may begin no more: "+
 			"ask an admin to begin this one, or to raise `passes` under `limits` in the cluster file", p.Run, count, identity)
 	}
-	return nil
+	return k.checkBudget(identity, p)
 }
 
 // beginFor is begin, within a client's limit. New passes take turns, so that each sees the others.
@@ -306,7 +326,9 @@ func (k *keeper) beginFor(ctx context.Context, identity string, p results.Pass) 
 			return p, false, err
 		}
 	}
-	if begun, fresh, err = k.begin(ctx, p); err != nil {
+	if begun, fresh, err = k.begin(ctx, p); errors.Is(err, task.ErrTooCostly) {
+		err = refusal(err)
+	} else if err != nil {
 		err = wire.Errorf(http.StatusServiceUnavailable, "the ledger could not begin the pass: %v", err)
 	}
 	return begun, fresh, err
@@ -345,6 +367,9 @@ func (k *keeper) checkAgainstRun(p results.Pass) error {
 }
 
 func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error) {
+	if err := checkKeys(&spec); err != nil {
+		return results.Pass{}, err
+	}
 	if t.Pass == frame.Prompt {
 		spec = k.Config.Passes[frame.Prompt].Fill(spec)
 	}
@@ -361,10 +386,16 @@ func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error)
 		if !begun || t.Pass == frame.Prompt || spec.Program != "" || len(spec.Parameters)+len(spec.Files) > 0 || spec.Gathers() {
 			return p, wire.Errorf(http.StatusBadRequest, "a redo names a pass of its run that has begun, and gives no program, parameters, files, groups, span or input of its own")
 		}
+		if err := k.setAside(k.planOf(first), k.runRecord(t.Run)); err != nil {
+			return p, refusal(err)
+		}
 		p = redoOf(first, t.Pass)
 		p.Streams, p.Frames, p.Only, p.Distrusts = spec.Streams, spec.Frames, spec.Only, spec.Distrusts
 	} else if err := k.resolve(&p); err != nil {
-		return p, wire.Errorf(http.StatusBadRequest, "%w", err)
+		return p, refusal(err)
+	}
+	if err := k.planOf(p).CheckCost(k.streamCount(k.runRecord(t.Run))); err != nil {
+		return p, refusal(err)
 	}
 	// A cluster with no prompt program can still take runs.
 	bare := t.Pass == frame.Prompt && spec.Program == ""
@@ -374,26 +405,33 @@ func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error)
 	whole := p
 	whole.Streams, whole.Frames, whole.Only = nil, nil, nil
 	streams := k.planOf(whole).GroupNames(k.streamsOf(t.Run))
-	p.Streams = slices.Compact(slices.Sorted(slices.Values(spec.Streams)))
 	for _, stream := range slices.Concat(p.Streams, slices.Collect(maps.Keys(spec.Only))) {
 		if !slices.Contains(streams, stream) {
 			return p, wire.Errorf(http.StatusBadRequest, "run %d has no stream %.80q, or the pass has no such group", t.Run, stream)
 		}
 	}
-	var err error
-	if p.Frames, err = parseRanges(spec.Frames); err != nil {
-		return p, err
+	return p, nil
+}
+
+// checkKeys checks what can be checked of a definition by itself, and puts its lists in order.
+func checkKeys(spec *client.PassSpec) (err error) {
+	if err := task.CheckBytes(*spec); err != nil {
+		return refusal(err)
+	}
+	spec.Streams = slices.Compact(slices.Sorted(slices.Values(spec.Streams)))
+	if spec.Frames, err = parseRanges(spec.Frames); err != nil {
+		return err
 	}
 	count := 0
-	for stream, ranges := range p.Only {
+	for stream, ranges := range spec.Only {
 		if count += len(ranges); len(ranges) == 0 || count > client.MaxRanges {
-			return p, wire.Errorf(http.StatusBadRequest, "only: each stream needs a range, and all together may have %d", client.MaxRanges)
+			return wire.Errorf(http.StatusBadRequest, "only: each stream needs a range, and all together may have %d", client.MaxRanges)
 		}
-		if p.Only[stream], err = parseRanges(ranges); err != nil {
-			return p, err
+		if spec.Only[stream], err = parseRanges(ranges); err != nil {
+			return err
 		}
 	}
-	return p, checkParameters(spec.Parameters)
+	return checkParameters(spec.Parameters)
 }
 
 // resolve checks a pass's groups, span and input against its run, and fixes each group's streams.
@@ -409,8 +447,13 @@ func (k *keeper) resolve(p *results.Pass) error {
 		return fmt.Errorf("the input %.80q is not a pass of run %d that has begun", p.Input, p.Run)
 	}
 	plan := k.planOf(*p)
+	if p.Input != "" || p.Name == frame.Prompt { // what it builds on may be an earlier build's
+		if err := k.setAside(k.plan(p.Run, cmp.Or(p.Input, p.Name)), record); err != nil {
+			return err
+		}
+	}
 	err := plan.Resolve(streams)
-	p.Members = plan.Members
+	p.Members, p.LeftOut = plan.Members, plan.LeftOut
 	switch {
 	case err == nil && p.Name == frame.Prompt:
 		_, err = k.Config.Chain(p.Run, p.PassSpec, streams)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/task"
 	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -31,7 +33,7 @@ func (k *keeper) promptOf(run uint64, record inventory.RunRecord) results.Pass {
 	spec := client.PassSpec{Program: record.Program, Parameters: record.Parameters}
 	if record.Opened == 0 {
 		spec = k.Config.Passes[frame.Prompt].Fill(spec)
-	} else if record.Keys != "" {
+	} else if record.Keys != "" && len(record.Keys) <= maxKeys { // or else the pass is set aside
 		_ = json.Unmarshal([]byte(record.Keys), &spec) // withPrompt wrote it
 	}
 	spec.Program = cmp.Or(spec.Program, frame.Prompt)
@@ -66,6 +68,8 @@ func (k *keeper) beginPrompt(ctx context.Context, wanted results.Pass) (confirme
 			return true, nil
 		case errors.Is(err, results.ErrForgotten):
 			return false, wire.Errorf(http.StatusGone, "run %d was deleted", wanted.Run)
+		case errors.Is(err, task.ErrTooCostly): // the ledger would never take it, so the run's record must not either
+			return false, refusal(err)
 		case !clock.Sleep(ctx, tick):
 			k.Log.Warn("opening a run without the ledger", "run", wanted.Run, "error", err)
 			return false, nil
@@ -97,8 +101,11 @@ func (k *keeper) conflict(run uint64, pass string, record inventory.RunRecord) s
 	case pass != frame.Prompt || record.Opened == 0:
 		return ""
 	}
-	if asked := k.promptOf(run, record); !sameSpec(running, asked) {
-		return fmt.Sprintf("it began with %s, but the run was opened with %s", describe(running), describe(asked))
+	// This is asked at every frame, so the record's keys are decoded only if they look different.
+	if running.Program != record.Program || !maps.Equal(running.Parameters, record.Parameters) || otherKeys(running.PassSpec) != record.Keys {
+		if asked := k.promptOf(run, record); !sameSpec(running, asked) {
+			return fmt.Sprintf("it began with %s, but the run was opened with %s", describe(running), describe(asked))
+		}
 	}
 	if record.Disputed {
 		return fmt.Sprintf("it began with %s, but the run was also opened otherwise, while the sites were apart", describe(running))

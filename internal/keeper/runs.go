@@ -88,6 +88,9 @@ func (k *keeper) openRun(w http.ResponseWriter, r *http.Request, t target) error
 		record = withPrompt(record, prompt.PassSpec)
 		status = http.StatusCreated
 	}
+	if len(record.Keys) > maxKeys {
+		return refusal(errLongKeys)
+	}
 	if opened := k.promptOf(t.Run, record); record.Period != period || !sameSpec(opened, prompt) {
 		return wire.Errorf(http.StatusConflict, "run %d was opened otherwise: with the period %s, %s", t.Run, record.Period, describe(opened))
 	}

@@ -52,6 +52,9 @@ func (s site) Group(outputs frame.Series) task.Group { return s.mailbox.groupOf(
 
 func (s site) Chain(run uint64) ([]results.Pass, bool) {
 	record := s.runRecord(run)
+	if s.setAside(s.planOf(s.promptOf(run, record)), record) != nil {
+		return nil, true
+	}
 	// Opening the run found no mistake. If the cluster file has changed since, the prompt pass must begin all the same.
 	chain, _ := s.Config.Chain(run, s.promptOf(run, record).PassSpec, s.streamsOf(run))
 	return chain, record.Opened != 0
@@ -66,6 +69,8 @@ func (s site) Halts(run uint64, pass string) string {
 	switch record := s.mailbox.runRecord(run); {
 	case record.Deleted():
 		return "the run was deleted"
+	case s.setAside(s.plan(run, pass), record) != nil:
+		return "the pass costs too much"
 	case pass == frame.Prompt && s.conflict(run, frame.Prompt, record) != "":
 		return "the pass conflicts with its run's record"
 	}

@@ -61,8 +61,11 @@ func (k *keeper) postTasks() {
 		groups := map[frame.Series]task.Group{}
 		record, _ := k.view.Run(run)
 		for _, pass := range k.resultDB.Passes(run) {
-			if pass.Gathers() && !record.Deleted() {
-				k.findReady(k.planOf(pass).WithStreams(k.streams(run)), groups)
+			if !pass.Gathers() || record.Deleted() {
+				continue
+			}
+			if plan := k.planOf(pass); k.setAside(plan, record) == nil {
+				k.findReady(plan.WithStreams(k.streams(run)), groups)
 			}
 		}
 		before := k.mailbox.postGroups(run, groups)
@@ -72,12 +75,23 @@ func (k *keeper) postTasks() {
 			}
 		}
 		for outputs, group := range groups {
+			if (group.TooLarge == nil) != (before[outputs].TooLarge == nil) {
+				delete(k.runSummaries, run)
+			}
 			// Which inputs are missing may have changed even if the same tasks are ready.
 			if done, _ := k.resultDB.Done(outputs); !group.Ready.Union(before[outputs].Ready).Minus(done).Empty() {
 				k.dispatcher.Changed(outputs)
 			}
 		}
 	}
+}
+
+// tooLarge says why some of a pass's tasks cannot be leased, or is nil. In an open run that shows only once a task has its inputs.
+func (k *keeper) tooLarge(plan task.Plan, run inventory.RunRecord) error {
+	if run.Ended && plan.TooLarge(run.Frames) != nil {
+		return plan.TooLarge(run.Frames)
+	}
+	return k.mailbox.tooLarge(plan.Run, plan.Name)
 }
 
 // findReady adds the state of each of a pass's groups. The caller holds mu.

@@ -23,6 +23,8 @@ type Supply struct {
 type Group struct {
 	// Ready is the tasks whose every input is here or is missing. It includes those that have a result.
 	Ready frame.Set
+	// TooLarge says why tasks that have their inputs are not Ready, or is nil. Every lease is of a Ready task, so none has too many inputs.
+	TooLarge error
 
 	width, end uint32                 // the inputs of each member in a task, and in the run
 	missing    []frame.Set            // of each member
@@ -34,8 +36,10 @@ type Group struct {
 func (p Plan) Group(group string, length Length, supply func(frame.Series) Supply) Group {
 	g := Group{width: p.width, joined: p.joined[group]}
 	var all, awaited, here, unknown frame.Set // each in numbers of tasks
+	var inputs int64                          // of the largest task, at most
 	for _, source := range p.Sources(group) {
 		expected, s := p.expected(source, length), supply(source)
+		inputs += min(int64(p.width), int64(expected.Len()))
 		missing := s.Missing.Union(s.Unknown).Minus(s.Here).Intersect(expected)
 		g.end, g.missing = max(g.end, expected.End()), append(g.missing, missing)
 		g.replaced = append(g.replaced, s.Replaced)
@@ -48,6 +52,12 @@ func (p Plan) Group(group string, length Length, supply func(frame.Series) Suppl
 	// With no input here, going on without the unknown ones would get no frame its result sooner.
 	awaited = awaited.Union(unknown.Minus(here))
 	g.Ready = p.Select(group, all.Minus(awaited))
+	if places := int64(len(g.missing)) * int64(min(g.width, g.end)); places > wholeRun {
+		inputs = places // a Scope could not number them, however few are wanted
+	}
+	if err := tooLarge(inputs); err != nil && !g.Ready.Empty() {
+		g.Ready, g.TooLarge = nil, err
+	}
 	return g
 }
 

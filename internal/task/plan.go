@@ -31,6 +31,9 @@ const MaxInputs = 1 << 16
 // Each takes its own name, the input pass's, and up to permitEntry bytes more.
 const maxPermit, permitEntry = 40 << 10, 24
 
+// maxMistakes bounds those that are named of a pass's groups.
+const maxMistakes = 10
+
 // wholeRun is a span that no run outlasts.
 const wholeRun = math.MaxUint32
 
@@ -41,6 +44,8 @@ type Pass struct {
 	client.PassSpec
 	// Members is what the patterns in Groups matched when the pass began: each group's streams, in order.
 	Members map[string][]string `cbor:",omitempty"`
+	// LeftOut is the streams that they did not match then, in order. It spares keepers matching those over and over.
+	LeftOut []string `cbor:",omitempty"`
 	// Instead is the inputs that had a replacement when the pass began, by their group and the redo's name.
 	// The pass reads those from the redo. Only a redo has any.
 	Instead map[string]map[string]frame.Set `cbor:",omitempty"`
@@ -74,8 +79,14 @@ func NewPlan(pass Pass, find func(name string) Pass) Plan {
 	return p
 }
 
+// InputPlan is the plan of the pass that this one reads from. It must have one.
+func (p Plan) InputPlan() Plan { return *p.input }
+
 // Resolve matches the pass's groups against a run's streams, and says what is wrong with its keys, if anything.
 func (p *Plan) Resolve(streams []string) error {
+	if err := CheckBytes(p.PassSpec); err != nil {
+		return err
+	}
 	what := "stream"
 	if p.input != nil {
 		what, streams = "group of pass "+p.Input, p.input.GroupNames(streams)
@@ -103,24 +114,48 @@ func (p *Plan) Resolve(streams []string) error {
 		for _, member := range members {
 			groupOf[member] = group
 		}
-		p.Members[group], mistakes = members, append(mistakes, p.checkSize(members))
+		p.Members[group] = members
+		if err := p.checkSize(members); err != nil {
+			mistakes = append(mistakes, err)
+		}
 	}
-	return errors.Join(mistakes...)
+	p.LeftOut = slices.DeleteFunc(slices.Sorted(slices.Values(streams)), func(stream string) bool { return groupOf[stream] != "" })
+	return errors.Join(mistakes[:min(len(mistakes), maxMistakes)]...)
 }
 
 // WithStreams is the plan for a run that has these streams by now. Each that came after the pass began joins the group that it matches.
 func (p Plan) WithStreams(streams []string) Plan {
 	if p.input != nil {
 		p.input = new(p.input.WithStreams(streams))
+	}
+	if p.Members == nil {
+		return p
+	}
+	if p.input != nil {
 		streams = p.input.GroupNames(streams)
+	}
+	placed := make(map[string]bool, len(streams))
+	for _, members := range p.Members {
+		for _, member := range members {
+			placed[member] = true
+		}
 	}
 	p.joined = map[string][]string{}
 	for _, stream := range streams {
-		if group, late := p.groupOf(stream); late {
+		if placed[stream] {
+			continue
+		}
+		if group := p.joins(stream); group != "" {
 			p.joined[group] = append(p.joined[group], stream)
 		}
 	}
 	return p
+}
+
+// matches reports whether a pattern matches a stream. A malformed one matches nothing.
+func matches(pattern, stream string) bool {
+	ok, _ := path.Match(pattern, stream)
+	return ok
 }
 
 // match picks the streams that some patterns match. A pattern that matches none is most likely mistyped.
@@ -128,22 +163,25 @@ func match(patterns, streams []string, what string) (matched []string, err error
 	if len(patterns) == 0 {
 		return nil, fmt.Errorf("it names no %s", what)
 	}
+	taken := make([]bool, len(streams))
 	for _, pattern := range patterns {
-		before := len(matched)
-		for _, stream := range streams {
-			if ok, _ := path.Match(pattern, stream); ok { // a malformed pattern matches nothing
-				matched = append(matched, stream)
+		found, wild := false, isWild(pattern)
+		for i, stream := range streams {
+			if pattern == stream || wild && matches(pattern, stream) {
+				if found = true; !taken[i] {
+					taken[i], matched = true, append(matched, stream)
+				}
 			}
 		}
-		if len(matched) == before {
-			err = fmt.Errorf("%.80q matches no %s; there are %.200s", pattern, what, fmt.Sprint(streams))
+		if !found && err == nil {
+			err = fmt.Errorf("%.80q matches no %s; there are %.200s", pattern, what, fmt.Sprint(streams[:min(len(streams), 100)]))
 		}
 	}
 	slices.Sort(matched)
-	return slices.Compact(matched), err
+	return matched, err
 }
 
-// checkSize refuses tasks with too many inputs. Those of a whole run can be counted only later, by TooLarge.
+// checkSize refuses tasks with too many inputs. Those of a whole run can be counted only later, by TooLarge and by Group.
 func (p Plan) checkSize(members []string) error {
 	if len(strings.Join(members, p.Input))+permitEntry*len(members) > maxPermit {
 		return fmt.Errorf("%d streams are too many for one group: use smaller groups, and join their outputs in a further pass", len(members))
@@ -151,11 +189,11 @@ func (p Plan) checkSize(members []string) error {
 	if p.span == wholeRun {
 		return nil
 	}
-	return tooLarge(len(members), p.width)
+	return tooLarge(int64(len(members)) * int64(p.width))
 }
 
-func tooLarge(members int, each uint32) error {
-	if inputs := int64(members) * int64(each); inputs > MaxInputs {
+func tooLarge(inputs int64) error {
+	if inputs > MaxInputs {
 		return fmt.Errorf("a task would have %d inputs, and may have %d: use a shorter span or smaller groups, and join their outputs in a further pass", inputs, MaxInputs)
 	}
 	return nil
@@ -171,7 +209,7 @@ func (p Plan) TooLarge(frames uint32) error {
 	if p.input != nil {
 		inputs = touching(inputs, p.input.span)
 	}
-	return tooLarge(members, min(p.width, inputs.End()))
+	return tooLarge(int64(members) * int64(min(p.width, inputs.End())))
 }
 
 // GroupNames lists the pass's groups, in order, given its run's streams.
@@ -182,31 +220,38 @@ func (p Plan) GroupNames(streams []string) []string {
 	case p.input != nil:
 		streams = p.input.GroupNames(streams)
 	}
-	return slices.DeleteFunc(slices.Clone(streams), func(group string) bool { return p.selected(group, frame.Span(0, wholeRun)).Empty() })
+	return slices.DeleteFunc(slices.Clone(streams), func(group string) bool {
+		if len(p.Only) == 0 { // then Frames leaves out no group, however long it is
+			return !p.names(group)
+		}
+		return p.selected(group, frame.Span(0, wholeRun)).Empty()
+	})
 }
 
 // GroupOf names the group that reads a stream, or a group of the input pass. It is empty if none does.
 func (p Plan) GroupOf(member string) string {
-	group, _ := p.groupOf(member)
-	return group
-}
-
-// groupOf also reports whether the stream came after the pass began. If it matches several groups, it is in the first by name.
-func (p Plan) groupOf(member string) (_ string, late bool) {
 	if p.Members == nil {
-		return member, false
+		return member
 	}
 	for group, members := range p.Members {
 		if _, found := slices.BinarySearch(members, member); found {
-			return group, false
+			return group
 		}
+	}
+	return p.joins(member)
+}
+
+// joins names the group of a stream that is not among the Members. If it matches several groups, it is in the first by name.
+func (p Plan) joins(member string) string {
+	if _, known := slices.BinarySearch(p.LeftOut, member); known || CheckBytes(p.PassSpec) != nil {
+		return ""
 	}
 	for _, group := range slices.Sorted(maps.Keys(p.Groups)) {
-		if slices.ContainsFunc(p.Groups[group], func(pattern string) bool { ok, _ := path.Match(pattern, member); return ok }) {
-			return group, true
+		if slices.ContainsFunc(p.Groups[group], func(pattern string) bool { return matches(pattern, member) }) {
+			return group
 		}
 	}
-	return "", false
+	return ""
 }
 
 // Reads is those of some frames of a raw stream that go into the pass, directly or through others, and the group that they go into.
@@ -214,7 +259,10 @@ func (p Plan) Reads(stream string, frames frame.Set) (_ frame.Set, group string)
 	if p.input != nil {
 		frames, stream = p.input.Reads(stream, frames)
 	}
-	if group = p.GroupOf(stream); group == "" || frames.Empty() {
+	if frames.Empty() {
+		return nil, ""
+	}
+	if group = p.GroupOf(stream); group == "" {
 		return nil, ""
 	}
 	return frames.Intersect(p.Spans(p.Select(group, touching(frames, p.span)))), group
@@ -293,12 +341,18 @@ func (p Plan) selected(group string, frames frame.Set) frame.Set {
 		frames = frames.Intersect(p.Only[group])
 	}
 	switch {
-	case len(p.Streams) > 0 && !slices.Contains(p.Streams, group):
+	case !p.names(group):
 		return nil
 	case p.Frames.Empty():
 		return frames
 	}
 	return frames.Intersect(p.Frames)
+}
+
+// names reports whether a pass's Streams let a group in.
+func (p Plan) names(group string) bool {
+	_, found := slices.BinarySearch(p.Streams, group) // a keeper sorts them before it records a pass
+	return found || len(p.Streams) == 0
 }
 
 // A Length says how many frames one of a run's streams has.

@@ -57,6 +57,7 @@ type Site interface {
 	// Streams is a run's streams, which may not be those of today's cluster file.
 	Streams(run uint64) []string
 	// Chain is the prompt pass that a run was opened with, and then those that begin with it. A run may never be opened.
+	// It is empty if the pass cannot begin.
 	Chain(run uint64) (_ []results.Pass, opened bool)
 	// Urgent is the runs that dispatch.Urgent picks.
 	Urgent() []uint64
@@ -273,10 +274,12 @@ func (d *Dispatcher) facts(s frame.Series) (f dispatch.Facts) {
 		return f
 	}
 	f.Program = p.Program
-	if p.Gathers() {
+	switch {
+	case p.Gathers():
 		group := d.site.Group(s)
 		f.Due, f.Scope = group.Ready, group.Scope
-	} else {
+	case len(p.Frames) > 0 && d.site.Halts(s.Run, s.Pass) != "": // perhaps because they are too many to go through
+	default:
 		if isPrompt(p.Pass) { // before Due: a frame that arrives meanwhile must not be seen as neither
 			f.Coming = d.site.Coming(s.InPass(""))
 		}

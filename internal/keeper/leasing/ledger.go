@@ -35,6 +35,9 @@ func (d *Dispatcher) beginPrompt(ctx context.Context, run uint64) {
 			return
 		}
 		chain, opened := d.site.Chain(run)
+		if len(chain) == 0 {
+			return
+		}
 		if (opened || time.Since(first) >= timing.OpenWait(d.node.Config.Deadline)) && d.resultDB.Problem() == nil {
 			_, fresh, err := d.resultDB.Begin(ctx, chain[0], chain[1:]...)
 			if err == nil && fresh && !opened {

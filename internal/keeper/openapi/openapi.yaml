@@ -42,7 +42,7 @@ components:
     NotFound: {description: "This node knows of no such run, pass, stream or frame", content: *problem}
     Conflict: {description: It contradicts what was done before. The detail says what to do, content: *problem}
     Gone: {description: "The run was deleted, or the bytes were destroyed", content: *problem}
-    TooLarge: {description: The body is too large, content: *problem}
+    TooLarge: {description: "The body is too large, or defines a pass that would cost the keepers too much", content: *problem}
     OverLimit:
       description: The token is over its limit at this node. Ask the same node again later
       headers: {Retry-After: {required: true, schema: {type: integer}, description: In seconds}}
@@ -100,7 +100,7 @@ components:
     Ranges: {type: array, items: {$ref: "#/components/schemas/Range"}}
     Parameters:
       type: object
-      description: For the program. At most 64 KiB in all
+      description: For the program. At most 64 KiB in all, under 2000 names
       propertyNames: {$ref: "#/components/schemas/Name"}
       additionalProperties: {type: string}
     Files:

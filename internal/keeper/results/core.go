@@ -10,6 +10,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/task"
 )
 
 const (
@@ -262,7 +263,7 @@ func (c *Core) Begin(p Pass, followers ...Pass) (*Txn, Pass, error) {
 	case s != nil:
 		return nil, s.spec, nil
 	case len(value) > maxPass:
-		return nil, Pass{}, fmt.Errorf("the pass takes %d bytes to describe, and may take %d", len(value), maxPass)
+		return nil, Pass{}, fmt.Errorf("%w: it takes %d bytes to describe, and may take %d", task.ErrTooCostly, len(value), maxPass)
 	}
 	t := Txn{
 		If:   []Condition{absent(id.key(kindBegun)), absent(goneKey(p.Run))},

@@ -1,0 +1,11 @@
+# Bug 404: runs with long keys kept a restarted keeper from answering
+
+**How it showed.** An independent review found it. Eighteen runs were opened with 4 MB of `groups` each. A keeper that restarted then answered 503 for ever, also to the deletion that would have cured it.
+
+**The cause.** The ledger refused the pass for its size, but the keeper took that for an outage, and opened the run without the ledger. The keys so reached every disk. A record's size left them out, so one page of an inventory had them all, and was more than a message may be.
+
+**The fix.** Groups are bounded before anything is done with them, and a pass that the ledger can never take refuses the opening with 413. A record's size counts its keys, so records that are on disk already are paged. Their keys are not decoded: the prompt pass says `stalled`, and the run can be deleted.
+
+**The tests.** `TestRunsWithLongKeysArePaged` in internal/inventory, and the two tests of [bug 402](bug-402-costly-passes.md) in lab/e2e.
+
+**The cost.** A run's groups may take 64 KiB. The number of runs that the control scope can open is still not bounded.
