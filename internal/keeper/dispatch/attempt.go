@@ -35,6 +35,7 @@ type attempt struct {
 	adopted bool          // it started under another keeper, so its time here says nothing
 	beat    uint64        // the last heartbeat that reported it
 	overdue bool          // it is no longer counted on
+	extra   bool          // it never was, and nothing but its output matters; see adopt
 	ended   bool
 
 	third bool // it began after two strikes
@@ -46,6 +47,9 @@ type attempt struct {
 }
 
 func (a *attempt) running() bool { return !a.ended && a.State <= work.Running }
+
+// promising reports whether its frame may wait for the attempt.
+func (a *attempt) promising() bool { return !a.overdue && !a.extra }
 
 func (a *attempt) stopped() bool { return !a.running() }
 
@@ -89,6 +93,9 @@ func (t *Table) begin(w *worker, p *pass, r work.Report) *attempt {
 
 // adopt takes over a lease that another keeper granted, or that this one had
 // expired. It returns nil if no keeper did, or the frame has no use for it.
+//
+// Nothing says how old such a lease is, and a worker can end it and bring it back as often as it likes. So only a frame's
+// first adoption puts off other attempts. A later one is extra: it may give the result, but the frame goes on as if it were not there.
 func (t *Table) adopt(w *worker, r work.Report) *attempt {
 	if r.Canary || r.State > work.Finished || w.revoked[r.Attempt] || r.MAC != macOf(r.Lease, t.config.LeaseKey, w.id) {
 		return nil
@@ -109,7 +116,10 @@ func (t *Table) adopt(w *worker, r work.Report) *attempt {
 	}
 	a := t.begin(w, it.pass, work.Report{Lease: r.Lease, State: work.Running})
 	a.item, a.adopted, it.attempts = it, true, append(it.attempts, a)
-	it.pausedUntil = time.Time{}
+	if a.extra = t.now.Before(t.adoptions[r.Key]); !a.extra {
+		it.pausedUntil = time.Time{}
+	}
+	t.adoptions[r.Key] = t.now.Add(t.overdueAfter(it.pass) + t.config.Deadline)
 	it.acquit() // this may be the worker that was thought dead
 	it.wake()
 	t.counts.Adopted++
@@ -126,15 +136,17 @@ func (t *Table) progress(a *attempt, r work.Report) {
 	if over && !a.pass.takes(r.ProgramID) {
 		r = work.Report{Lease: a.Lease, State: work.Returned, Error: "the pass keeps to another build than " + r.ProgramID}
 	}
-	switch r.State {
-	case work.Running:
+	switch {
+	case r.State == work.Running:
 		a.State = work.Running
-	case work.Finished:
+	case r.State == work.Finished:
 		t.finish(a, r)
-	case work.Failed:
+	case a.extra:
+		t.end(a, r)
+	case r.State == work.Failed:
 		t.end(a, r)
 		t.recordFailure(a)
-	case work.Returned:
+	case r.State == work.Returned:
 		t.end(a, r)
 		t.recordReturn(a)
 	}

@@ -104,7 +104,7 @@ func (t *Table) reviewBreakdown(p *pass) {
 		}
 		tooLong := len(p.deferred) > 0 || t.since(it.failedAt) > patience
 		it.programSound = v.gotPast(it.key.N) || tooLong && few
-		if tooLong && !it.programSound && len(it.attempts) == 0 {
+		if tooLong && !it.programSound && it.counted() == 0 {
 			p.lastFailure = it.lastErr
 			t.giveBack(it)
 			t.close(it)

@@ -26,7 +26,7 @@ func (t *Table) evictFor(p *pass) {
 	// A frame that has been tried is in no backlog, and not every worker will do for it.
 	for _, it := range p.waiting {
 		switch {
-		case !t.self.Ledger || !it.series.open.Has(it.key.N) || !it.needsAttempt() || it.suspect() || len(it.attempts) >= maxAttempts:
+		case !t.self.Ledger || !it.series.open.Has(it.key.N) || !it.needsAttempt() || it.suspect() || it.counted() >= maxAttempts:
 			it.starved = time.Time{}
 		case it.starved.IsZero():
 			it.starved = t.now

@@ -162,13 +162,22 @@ func (it *item) hasInputs() bool {
 
 // needsAttempt reports whether the frame may be tried, and has no attempt that is still counted on.
 func (it *item) needsAttempt() bool {
-	promising := slices.ContainsFunc(it.attempts, func(a *attempt) bool { return !a.overdue })
-	return !promising && it.mayBeTried()
+	return !slices.ContainsFunc(it.attempts, (*attempt).promising) && it.mayBeTried()
+}
+
+// counted is the number of the frame's attempts that are not extra.
+func (it *item) counted() (count int) {
+	for _, a := range it.attempts {
+		if !a.extra {
+			count++
+		}
+	}
+	return count
 }
 
 // othersShouldTry reports whether a frame has just failed on the last of this keeper's workers.
 func (t *Table) othersShouldTry(it *item) bool {
-	justFailed := it.failures() > 0 && !it.offered && len(it.attempts) == 0
+	justFailed := it.failures() > 0 && !it.offered && it.counted() == 0
 	return justFailed && it.failures() < strikesToFail && !t.hasNewWorker(it)
 }
 
@@ -310,7 +319,7 @@ func (t *Table) Committed(now time.Time, c Commit, outcome Outcome) {
 	if a.copyFailures >= maxCopyFailures {
 		// Its store may be gone for good. Keep trying, but count on it no longer.
 		a.overdue, a.retryAt = true, now.Add(backoff(a.copyFailures-maxCopyFailures+1))
-		if len(it.attempts) >= maxAttempts && it.needsAttempt() && t.since(a.started) > t.config.Deadline/4 {
+		if it.counted() >= maxAttempts && it.needsAttempt() && t.since(a.started) > t.config.Deadline/4 {
 			// The other attempts' stores may be gone too, and no other keeper has taken the frame. Make room for one more.
 			t.stop(a, work.Returned, "its output could not be copied to a second machine")
 		}

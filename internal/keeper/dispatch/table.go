@@ -23,6 +23,7 @@ package dispatch
 import (
 	"cmp"
 	"container/list"
+	"maps"
 	"slices"
 	"time"
 
@@ -123,6 +124,9 @@ type Table struct {
 	// allotted is the slots that the processes of each worker node, and of each NODE/JOB, use up; see slots.go.
 	allotted map[string]int
 
+	// adoptions says until when a further adoption of a frame is extra. It outlasts the frame's item, which a worker can have closed.
+	adoptions map[frame.Key]time.Time
+
 	lost int // workers that died on no suspect; see blame.go
 
 	counts  Counts
@@ -140,6 +144,8 @@ func New(config Config) *Table {
 		series:   map[frame.Series]*series{},
 		workers:  map[WorkerID]*worker{},
 		allotted: map[string]int{},
+
+		adoptions: map[frame.Key]time.Time{},
 	}
 	for i, stream := range config.Streams {
 		t.streams[stream] = i
@@ -210,6 +216,7 @@ func (t *Table) since(then time.Time) time.Duration {
 func (t *Table) sweep() {
 	t.expireWorkers()
 	t.conduct.forget(t.now)
+	maps.DeleteFunc(t.adoptions, func(_ frame.Key, until time.Time) bool { return t.now.After(until) })
 	for _, p := range t.passes {
 		t.findHung(p)
 		t.dropStaleFailures(p)

@@ -74,7 +74,7 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat work.Heartbeat) bool {
 		case reported && beat.Moved:
 			// The worker's new keeper is waiting to claim it.
 			t.endAs(a, work.Returned, "the worker moved to another keeper")
-			if a.item != nil {
+			if a.item != nil && !a.extra {
 				t.giveBack(a.item)
 			}
 		case a.ProgramID != w.programs[a.pass.program]:
@@ -167,7 +167,7 @@ func (t *Table) expireWorkers() {
 		}
 		var lostWithIt []*attempt
 		for _, a := range slices.Clone(w.attempts) {
-			if a.running() && a.item != nil {
+			if a.running() && a.item != nil && !a.extra {
 				lostWithIt = append(lostWithIt, a)
 			}
 			if a.running() || !a.item.exists {
@@ -245,7 +245,7 @@ func (t *Table) freeFor(p *pass, limit int) int {
 // workerFor finds a free worker for an item, or nil. A worker gets the same frame
 // again only if there is no other here, and other keepers have had their turn.
 func (t *Table) workerFor(it *item) *worker {
-	if len(it.attempts) >= maxAttempts || it.pass.restrained() {
+	if it.counted() >= maxAttempts || it.pass.restrained() {
 		return nil
 	}
 	var again *worker
