@@ -15,7 +15,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
 // A Scope is something that a bearer token allows.
@@ -26,15 +26,15 @@ const (
 	None    Scope = ""        // needs no token: the handler checks for itself
 	Read    Scope = "read"    // catalogs, frames, results, status and metrics
 	Write   Scope = "write"   // sending frames
-	Control Scope = "control" // opening and ending runs, controlling the prompt pass
+	Control Scope = "control" // opening and ending runs, controlling the passes that every run gets
 	Process Scope = "process" // beginning and controlling any other pass
 	Admin   Scope = "admin"   // deleting runs, revoking, profiling nodes
 )
 
-// ForPass is the scope that a request needs when its path names a pass. The prompt
-// pass belongs to data taking, so it is for those who control runs.
-func (s Scope) ForPass(pass string) Scope {
-	if s == Process && pass == frame.Prompt {
+// ForPass is the scope that a request needs when its path names a pass. Those
+// that belong to data taking are for those who control runs.
+func (s Scope) ForPass(config *cluster.Config, pass string) Scope {
+	if s == Process && config.TakesData(pass) {
 		return Control
 	}
 	return s

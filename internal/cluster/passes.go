@@ -34,6 +34,16 @@ func (p Pass) Fill(spec client.PassSpec) client.PassSpec {
 	return spec
 }
 
+// TakesData reports whether a pass's name belongs to data taking: it is that of the prompt pass,
+// of one of the file's passes, or of the kind that keepers and `butterfly redo` give to their redos.
+func (c *Config) TakesData(name string) bool {
+	const kept = 48 // of a pass's name, in that of its redo; a redo of a redo may so lose a part of "-redo-"
+	belongsTo := func(pass string) bool {
+		return name == pass || strings.HasPrefix(name, fmt.Sprintf("%.*s", kept, pass+"-redo-")) && strings.Contains(name, "-redo-")
+	}
+	return belongsTo(frame.Prompt) || slices.ContainsFunc(slices.Collect(maps.Keys(c.Passes)), belongsTo)
+}
+
 // maxParameters bounds a pass's parameters, which travel with its leases and must fit a process's environment.
 // Each name also takes an entry in a map, at every node that holds them.
 const maxParameters, maxParameterNames = 64 << 10, 2000

@@ -83,6 +83,9 @@ func (k *keeper) controlPass(name string) handler {
 		if err := await(r.Context(), func() (err error) { pass, err = k.pass(r.Context(), t); return err }); err != nil {
 			return err
 		}
+		if err := k.mayChange(r, t, pass.Redoes); err != nil {
+			return err
+		}
 		change, err := actions[name](r, pass)
 		if err != nil {
 			return err

@@ -91,6 +91,9 @@ func (k *keeper) fixFiles(r *http.Request, spec *results.Pass) error {
 	if len(spec.Files) > maxFiles {
 		return wire.Errorf(http.StatusBadRequest, "a pass may have at most %d files", maxFiles)
 	}
+	if err := k.mayRead(r, spec.PassSpec); err != nil {
+		return err
+	}
 	spec.FileChecksums = nil
 	sums, variables := map[string]string{}, map[string]bool{}
 	for _, name := range slices.Sorted(maps.Keys(spec.Files)) {

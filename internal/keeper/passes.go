@@ -251,8 +251,14 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 	if err != nil {
 		return err
 	}
+	if err := k.mayChange(r, t, wanted.Redoes); err != nil {
+		return err
+	}
 	// The run's first frame may have had its 201 only a moment ago.
 	if err := await(r.Context(), func() error { _, err := k.summary(t.Run); return err }); err != nil {
+		return err
+	}
+	if err := k.checkNameIsFree(r, t); err != nil {
 		return err
 	}
 	if err := k.checkPassLimit(wire.Bearer(r), wanted); err != nil {

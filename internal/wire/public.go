@@ -18,7 +18,7 @@ func (s *Server) Public(pattern string, scope auth.Scope, fn func(http.ResponseW
 		return
 	}
 	s.handle(pattern, func(w http.ResponseWriter, r *http.Request) error {
-		scope := scope.ForPass(r.PathValue("pass"))
+		scope := scope.ForPass(s.config, r.PathValue("pass"))
 		bearer, err := s.authorize(r, scope)
 		if err != nil {
 			return err
@@ -54,8 +54,18 @@ func Bearer(r *http.Request) string {
 	return name
 }
 
+// Allows is for a request that reaches beyond its own path or scope. It returns a 401 or 403 error unless its token has a scope at a path.
+func (s *Server) Allows(r *http.Request, scope auth.Scope, path string) error {
+	_, err := s.authorizeAt(r, scope, path)
+	return err
+}
+
 // authorize returns a 401 or 403 error unless the request's bearer token has the scope.
 func (s *Server) authorize(r *http.Request, scope auth.Scope) (auth.Credential, error) {
+	return s.authorizeAt(r, scope, r.URL.Path)
+}
+
+func (s *Server) authorizeAt(r *http.Request, scope auth.Scope, path string) (auth.Credential, error) {
 	authorization := r.Header.Get("Authorization")
 	if authorization == "" && scope == auth.Read { // XRootD's tools cannot set the header, and put its value in the address
 		authorization = r.URL.Query().Get("authz")
@@ -64,7 +74,7 @@ func (s *Server) authorize(r *http.Request, scope auth.Scope) (auth.Credential, 
 	if !strings.EqualFold(scheme, "Bearer") {
 		return auth.Credential{}, Errorf(http.StatusUnauthorized, "this needs the header Authorization: Bearer TOKEN")
 	}
-	bearer, err := s.tokens.Check(r.Context(), strings.TrimSpace(token), scope, r.URL.Path)
+	bearer, err := s.tokens.Check(r.Context(), strings.TrimSpace(token), scope, path)
 	switch {
 	case errors.Is(err, auth.ErrOutOfScope):
 		return bearer, Errorf(http.StatusForbidden, "%w", err)

@@ -105,7 +105,7 @@ components:
       additionalProperties: {type: string}
     Files:
       type: object
-      description: Paths below /v1/ of outputs or uploaded files. The program finds each at $BUTTERFLY_FILE_NAME
+      description: Paths below /v1/ of outputs or uploaded files, which the token must be allowed to read. The program finds each at $BUTTERFLY_FILE_NAME
       propertyNames: {$ref: "#/components/schemas/Name"}
       additionalProperties: {type: string}
     Groups:
@@ -575,7 +575,7 @@ paths:
       responses: {<<: *ofRun, "200": {$ref: "#/components/responses/Pass"}}
     put:
       operationId: beginPass
-      summary: Begin a pass. The answer is 200 if the same pass was begun before. Changing the pass `prompt` needs the control scope, here and below
+      summary: Begin a pass. The answer is 200 if the same pass was begun before. Changing the pass `prompt`, one of the cluster file's, or a redo of those needs the control scope, here and below
       security: &process [{token: [process]}]
       parameters: [{name: pass, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}, example: calibrated}]
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/PassSpec"}}}}
