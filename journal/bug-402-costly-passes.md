@@ -7,13 +7,14 @@
 **The fix.** internal/task/cost.go weighs a definition, and internal/keeper/afford.go refuses it with 413 if it is too heavy by itself, for its run, or for the cluster. A pass that reads another is charged for that one too.
 A pass on record that is twice too heavy is set aside: it gets no tasks, says `stalled`, and can be cancelled.
 
-The search for relatives found four more, which are mended too:
+The search for relatives found five more, which are mended too:
 - The patterns were matched again at every change, against each stream that was in no group. A pass now records those streams.
 - One group over an input whose streams have different ranges costs the product of the two, and is charged so.
 - A chain of inputs, and a chain of redos, took work that grew with the third and the fourth power of their length.
 - A run's parameters were sorted whenever two records were compared, and its keys decoded at every frame.
+- A hundred ordinary passes over 240 streams make a live run's summary slow, and every reader had it made anew under the lock: with sixteen readers, a catalog took up to 10 s on a busy machine. Readers now share one, and it takes about a quarter of the time. Finding ready tasks lets go of the lock between runs.
 
-**The tests.** `TestACostlyDefinitionIsRefusedAndNotRecorded` and `TestACostlyDefinitionOnRecordCanBeCancelledAndDeleted` in lab/e2e, and internal/task/cost_test.go.
+**The tests.** `TestASlowSummaryIsPacedAndNeverStale` in internal/keeper, `TestACostlyDefinitionIsRefusedAndNotRecorded` and `TestACostlyDefinitionOnRecordCanBeCancelledAndDeleted` in lab/e2e, and internal/task/cost_test.go.
 
 **The cost.** A pass over 240 streams may name about 1,000 ranges, and a run may have four such passes. One token can use up the room for costly passes, in a run or in all; ordinary passes need none of it.
 A pass in the ledger has one more field, which earlier builds ignore. A pass that is set aside shows no counts, even if it was complete.

@@ -223,8 +223,8 @@ func (k *keeper) resultsChanged(name frame.Series) {
 // hearResults tells the view which outputs to expect. The caller holds mu.
 func (k *keeper) hearResults() {
 	for name := range k.mailbox.takeResults() {
-		delete(k.runSummaries, name.Run)
 		k.resultChanges[name.Run]++
+		k.outdateSummary(name.Run)
 		k.changedRuns[name.Run] = struct{}{}
 		if name.Stream != "" {
 			done, failed := k.resultDB.Done(name)

@@ -68,12 +68,13 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 
 	plan, redos, cure := k.planOf(p).WithStreams(k.streams(p.Run)), redosOf(p.Name, k.resultDB.Passes(p.Run)), ""
 	known := func(stream string) uint32 { return k.view.Summary(frame.Series{Run: p.Run, Stream: stream}).Known }
+	length := task.Length(known)
+	if !record.Ended {
+		length = plan.InWholeSpans(known)
+	}
 	for _, group := range plan.GroupNames(k.streams(p.Run)) {
 		outputs := frame.Series{Run: p.Run, Pass: p.Name, Stream: group}
-		selected := plan.Tasks(group, known)
-		if !record.Ended {
-			selected = plan.Tasks(group, plan.InWholeSpans(known))
-		}
+		selected := plan.Tasks(group, length)
 		done, failed := k.resultDB.Done(outputs)
 		if record.Ended { // a forced end leaves results beyond it, which are no part of the pass
 			done, failed = done.Intersect(selected), failed.Intersect(selected)

@@ -16,9 +16,14 @@ import (
 
 // A runSummary is what clients are told of a run. It is kept until the view of the run changes, since hundreds of them ask the same.
 type runSummary struct {
-	version uint64
+	version uint64 // 0 once its passes have changed
 	run     *client.Run
+	began   time.Time
+	next    time.Time // the next is not made before this; see summed
 }
+
+// slowSummary is the time from which making a run's summary is worth pacing.
+const slowSummary = 20 * time.Millisecond
 
 func (k *keeper) runRecord(run uint64) inventory.RunRecord {
 	k.mu.Lock()
@@ -233,16 +238,13 @@ func (k *keeper) summariesOf(ids []uint64) []client.Run {
 // summary sums up a run and its passes.
 func (k *keeper) summary(id uint64) (client.Run, error) {
 	k.mu.Lock()
-	k.hearResults()
-	record, version := k.view.Run(id)
-	if version == 0 {
+	summed := k.summed(id, k.sumUp)
+	if summed == nil {
 		k.mu.Unlock()
 		return client.Run{}, k.unheardOf(id)
 	}
-	if k.runSummaries[id].version != version {
-		k.runSummaries[id] = runSummary{version, k.sumUp(id)}
-	}
-	run := *k.runSummaries[id].run
+	run := *summed
+	record, _ := k.view.Run(id)
 	if record.Deletion.InGrace {
 		run.GraceSeconds = max(k.Config.DeleteGrace-k.graces[id].waited, choreEvery).Seconds()
 		if !k.mayPurge(record.Deletion, k.resultDB.Guardians()) {
@@ -256,6 +258,43 @@ func (k *keeper) summary(id uint64) (client.Run, error) {
 		run.Passes[i] = k.withWorkers(pass)
 	}
 	return run, nil
+}
+
+// summed is a summary that has all that the keeper knew when it was asked, or nil if there is no such run. The caller holds mu, which this may let go meanwhile.
+//
+// That of a live run with many passes is slow to make, and out of date at once. So making it takes about a quarter
+// of the time at most, however many ask, and all who have waited get the same.
+func (k *keeper) summed(id uint64, sumUp func(uint64) *client.Run) *client.Run {
+	for asked := time.Now(); ; {
+		k.hearResults()
+		_, version := k.view.Run(id)
+		last, now := k.runSummaries[id], time.Now()
+		switch {
+		case version == 0:
+			return nil
+		case last.version == version || last.began.After(asked):
+			return last.run
+		case now.Before(last.next):
+			k.mu.Unlock()
+			time.Sleep(last.next.Sub(now))
+			k.mu.Lock()
+			continue
+		}
+		made := runSummary{version: version, run: sumUp(id), began: now}
+		if took := time.Since(now); took > slowSummary {
+			made.next = time.Now().Add(min(3*took, time.Second))
+		}
+		k.runSummaries[id] = made
+		return made.run
+	}
+}
+
+// outdateSummary notes that a run's passes have changed, which the view's version does not show. The caller holds mu.
+func (k *keeper) outdateSummary(run uint64) {
+	if s, made := k.runSummaries[run]; made {
+		s.version = 0
+		k.runSummaries[run] = s
+	}
 }
 
 // sumUp counts a run's frames. The caller holds mu.

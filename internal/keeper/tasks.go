@@ -51,13 +51,18 @@ func (k *keeper) groupsOf(run uint64, pass string) []string {
 }
 
 // postTasks works out the ready tasks of the runs that have changed, for the dispatcher. The caller holds mu.
+// After a restart that is every run, so once it has taken a tick it leaves all but the urgent ones to its next call.
 func (k *keeper) postTasks() {
 	if !k.resultDB.Loaded() {
 		return
 	}
-	changed := k.changedRuns
+	changed, began := k.changedRuns, time.Now()
 	k.changedRuns = map[uint64]struct{}{}
 	for run := range changed {
+		if time.Since(began) > tick && !slices.Contains(*k.urgent.Load(), run) {
+			k.changedRuns[run] = struct{}{}
+			continue
+		}
 		groups := map[frame.Series]task.Group{}
 		record, _ := k.view.Run(run)
 		for _, pass := range k.resultDB.Passes(run) {
@@ -76,7 +81,7 @@ func (k *keeper) postTasks() {
 		}
 		for outputs, group := range groups {
 			if (group.TooLarge == nil) != (before[outputs].TooLarge == nil) {
-				delete(k.runSummaries, run)
+				k.outdateSummary(run)
 			}
 			// Which inputs are missing may have changed even if the same tasks are ready.
 			if done, _ := k.resultDB.Done(outputs); !group.Ready.Union(before[outputs].Ready).Minus(done).Empty() {

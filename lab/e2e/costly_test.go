@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -88,20 +90,27 @@ func TestACostlyDefinitionOnRecordCanBeCancelledAndDeleted(t *testing.T) {
 	defer keeper.Client.Close()
 	etcd := must(ledger.Dial(keeper))
 	defer etcd.Close()
-	for name, pass := range map[string]results.Pass{
-		"ranges":   {PassSpec: client.PassSpec{Frames: scattered(100_000)}},
-		"reader":   {PassSpec: client.PassSpec{Input: "ranges"}},
-		"patterns": {PassSpec: client.PassSpec{Groups: map[string][]string{"one": slices.Repeat([]string{"*000"}, 50_000)}}, Members: map[string][]string{"one": {"s000"}}},
+	for _, pass := range []results.Pass{
+		{Name: "ranges", PassSpec: client.PassSpec{Frames: scattered(100_000)}},
+		{Name: "reader", PassSpec: client.PassSpec{Input: "ranges"}},
+		{Name: "patterns", PassSpec: client.PassSpec{Groups: map[string][]string{"one": slices.Repeat([]string{"*000"}, 50_000)}}, Members: map[string][]string{"one": {"s000"}}},
 	} {
-		pass.Run, pass.Name, pass.Program = 1, name, client.Prompt
+		pass.Run, pass.Program = 1, client.Prompt
 		txn, _, err := results.NewCore(keeper.Self.Name, "old", nil, results.ProductionLimits).Begin(pass)
 		must(0, err)
-		must(etcd.Put(t.Context(), o.Config.Name+"/"+txn.Then[0].Key, string(txn.Then[0].Value)))
+		key, value := o.Config.Name+"/"+txn.Then[0].Key, string(txn.Then[0].Value)
+		until(t, func() error {
+			_, err := etcd.Txn(t.Context()).If(clientv3.Compare(clientv3.Version(key), "=", 0)).Then(clientv3.OpPut(key, value)).Commit()
+			return err
+		})
 	}
 	keys := must(json.Marshal(client.PassSpec{Groups: map[string][]string{"all": {strings.Repeat("x", 300_000)}}}))
 	opened := inventory.RunRecord{Opened: 1, Period: time.Second, Program: client.Prompt, Keys: string(keys)}
 	for _, store := range o.Config.Select("", cluster.Store) {
-		must(protocol.Note.Call(t.Context(), keeper.Client, store, inventory.Records{Runs: map[uint64]inventory.RunRecord{2: opened}}))
+		until(t, func() error {
+			_, err := protocol.Note.Call(t.Context(), keeper.Client, store, inventory.Records{Runs: map[uint64]inventory.RunRecord{2: opened}})
+			return err
+		})
 	}
 	for _, site := range o.Config.Sites {
 		o.each(site, cluster.Keeper, o.Kill)
@@ -115,7 +124,7 @@ func TestACostlyDefinitionOnRecordCanBeCancelledAndDeleted(t *testing.T) {
 		}
 		o.eventually(0, "pass cancel "+pass, "is cancelled")
 	}
-	o.expect(exitRefused, "run start 2", "cost the keepers too much")
+	o.eventually(exitRefused, "run start 2", "cost the keepers too much")
 	o.eventually(0, "run delete 2 --force")
 }
 
