@@ -78,6 +78,17 @@ func (k *keeper) reopenRun(w http.ResponseWriter, r *http.Request, t target) err
 
 var errNoRun = errors.New("has not heard of run")
 
+// checkHeardOf fails as summary does, without the work of making one.
+func (k *keeper) checkHeardOf(run uint64) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.hearResults()
+	if _, version := k.view.Run(run); version == 0 {
+		return k.unheardOf(run)
+	}
+	return nil
+}
+
 func (k *keeper) unheardOf(run uint64) error {
 	return wire.Errorf(http.StatusNotFound, "%s %w %d", k.Self.Location, errNoRun, run)
 }

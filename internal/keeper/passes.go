@@ -256,7 +256,7 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 		return err
 	}
 	// The run's first frame may have had its 201 only a moment ago.
-	if err := await(r.Context(), func() error { _, err := k.summary(t.Run); return err }); err != nil {
+	if err := await(r.Context(), func() error { return k.checkHeardOf(t.Run) }); err != nil {
 		return err
 	}
 	if err := k.checkNameIsFree(r, t); err != nil {
