@@ -43,6 +43,9 @@ func (k *keeper) deleteRun(w http.ResponseWriter, r *http.Request, t target) err
 		if err := k.checkDeletion(run, force); err != nil {
 			return err
 		}
+		if err := k.checkNoMarkRestsOn(r.Context(), run.Run); err != nil && !force {
+			return err
+		}
 		checked, err := k.deletable(w, r, run, force)
 		if err == nil {
 			err = k.checkNothingUnseen(run.Run, checked.Hidden)

@@ -2,11 +2,15 @@ package keeper
 
 import (
 	"context"
+	"fmt"
 	"maps"
+	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // A file that was an output is an input of each task of its pass, so no result of that pass is sounder than the file.
@@ -147,4 +151,28 @@ func (k *keeper) redoneFiles(ctx context.Context, p results.Pass) (map[string]st
 		}
 	}
 	return files, nil
+}
+
+// checkNoMarkRestsOn refuses to let a run go while nothing but that run shows that another's results are incomplete.
+func (k *keeper) checkNoMarkRestsOn(ctx context.Context, run uint64) error {
+	for _, other := range k.resultDB.Runs() {
+		if other == run || k.runRecord(other).Deleted() {
+			continue
+		}
+		q := k.inquiry(other)
+		for _, p := range q.passes {
+			for _, name := range slices.Sorted(maps.Keys(p.Files)) {
+				if !strings.HasPrefix(p.Files[name], fmt.Sprintf("runs/%d/", run)) || q.wasReplaced(p, name) || k.resultDB.Control(other, p.Name).Cancelled {
+					continue
+				}
+				if v, err := q.verdictOn(ctx, fileSource{p.Files[name], p.FileChecksums[name]}); err != nil {
+					return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether %s is incomplete: %v", p.Files[name], err)
+				} else if !v.sound {
+					return wire.Errorf(http.StatusConflict, "pass %s of run %d was made with %s, which is incomplete, and would pass for whole without this run: "+
+						"first run the commands that `butterfly wait %[2]d --pass %[1]s` prints", p.Name, other, p.Files[name])
+				}
+			}
+		}
+	}
+	return nil
 }

@@ -212,6 +212,8 @@ func TestAPassIsNoSounderThanItsFiles(t *testing.T) {
 	}
 
 	u.expect(0, "wait 1")
+	u.eventually(exitRefused, "run delete 1", "pass prompt of run 2")
+	u.eventually(exitRefused, "run delete 2", "pass prompt of run 3")
 	for i, redo := range []string{"1 calibration", "2 prompt", "2 calibration", "3 prompt"} {
 		run, pass, _ := strings.Cut(redo, " ")
 		u.eventually(exitUnfinished, "wait 3", "reprocess "+run+" NEW-PASS --redoes "+pass)

@@ -1,4 +1,4 @@
-"""A result that read an incomplete output is marked. Here run 2 is given run 1's calibration as a file, run 1's end is then corrected, and run 1 is purged."""
+"""A result that read an incomplete output is marked. Here run 2 is given run 1's calibration as a file, run 1's end is then corrected, and run 1 is deleted by force."""
 from common import *
 
 with Small({"prompt": ["cat"], "join": JOIN}, {"calibration": {"program": "join", "span": 0}}, streams=1, workers=1) as c:
@@ -13,7 +13,7 @@ with Small({"prompt": ["cat"], "join": JOIN}, {"calibration": {"program": "join"
     c.send([0])
     c.end("ridgeway", 1)
     await_("run 2 is marked", 60, lambda: c.cli("wait 2").returncode == 3)
-    await_("run 1 is deleted", 60, lambda: c.cli("run delete 1").returncode == 0)
+    await_("run 1 is deleted", 60, lambda: c.cli("run delete 1 --force").returncode == 0)
     await_("run 1 is purged", 60, lambda: c.cli("run delete 1 --now").returncode == 0)
     within(10, lambda: c.cli("wait 2").returncode == 0)
     codes = [c.cli(line).returncode for line in ("wait 2", "wait 2 --pass calibration")]
