@@ -138,6 +138,14 @@ func LoadCA(path string) (*x509.CertPool, error) {
 	return roots, nil
 }
 
+// Self is the node as its certificate describes it.
+func (id *Identity) Self() Peer {
+	if id.self == nil {
+		return Peer{}
+	}
+	return peerFor(id.self)
+}
+
 // Leaf is the node's current certificate.
 func (id *Identity) Leaf() *x509.Certificate {
 	cert, _ := id.certificate() // fails only before the first success

@@ -76,8 +76,13 @@ func (t pacedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func (i *issuer) check(ctx context.Context, token string, scope Scope, path string) (subject string, err error) {
 	if i.verifier.Load() == nil {
-		if _, err, _ := i.discovery.Do("", func() (any, error) { return nil, i.discover() }); err != nil {
-			return "", fmt.Errorf("the token's issuer cannot be reached: %w", err)
+		select {
+		case found := <-i.discovery.DoChan("", func() (any, error) { return nil, i.discover() }):
+			if found.Err != nil {
+				return "", fmt.Errorf("the token's issuer cannot be reached: %w", found.Err)
+			}
+		case <-ctx.Done():
+			return "", ctx.Err()
 		}
 	}
 	verified, err := i.verifier.Load().Verify(ctx, token)

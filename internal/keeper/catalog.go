@@ -122,6 +122,10 @@ func (k *keeper) getCatalog(w http.ResponseWriter, r *http.Request, t target) er
 	if e.err != nil {
 		return e.err
 	}
+	// A slow reader keeps its snapshot alive, while others are made.
+	if _, err := wire.Share(r.Context(), &e.plain[0], int64(len(e.plain)+len(e.gzipped)), func() bool { return true }); err != nil {
+		return err
+	}
 	body := e.plain
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Vary", "Accept-Encoding")

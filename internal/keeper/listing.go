@@ -23,7 +23,7 @@ func (k *keeper) listFrames(w http.ResponseWriter, r *http.Request, t target) er
 	}
 	w.Header().Set("Content-Type", "application/jsonl")
 	lines := json.NewEncoder(w)
-	return k.eachCopy(r.Context(), t.Series(), k.sitesToRead(r), due, func(c frame.Copy) error {
+	return k.eachCopy(r.Context(), t.Series(), k.sitesToRead(r), due, 0, func(c frame.Copy) error {
 		return lines.Encode(client.Frame{
 			Frame: c.Key.N, Size: c.Size, Checksum: c.Sum.String(), Adler32: frame.FormatAdler(c.Adler), Closed: milliTime(c.Closed),
 		})
@@ -82,7 +82,8 @@ func (k *keeper) holdingsAt(sites []string, name frame.Series) (bySite map[strin
 
 // eachCopy yields, in order, the served copy of each member of a series that the given sites have. A store is asked
 // only for those that no store of an earlier site has listed. It fails if one that is due is left out.
-func (k *keeper) eachCopy(ctx context.Context, name frame.Series, sites []string, due frame.Set, yield func(frame.Copy) error) error {
+// kept is the bytes that the caller keeps of each.
+func (k *keeper) eachCopy(ctx context.Context, name frame.Series, sites []string, due frame.Set, kept int64, yield func(frame.Copy) error) error {
 	var holdings map[string][]holding
 	var left frame.Set
 	// A keeper may hear that a frame is saved, or an output committed, a moment before it hears of the copy.
@@ -91,6 +92,10 @@ func (k *keeper) eachCopy(ctx context.Context, name frame.Series, sites []string
 		return k.unlisted(name, due.Minus(left))
 	})
 	if err != nil {
+		return err
+	}
+	count := int64(left.Len())
+	if err := wire.Reserve(ctx, min(count, protocol.MaxSelection)*copyMemory+count*kept); err != nil {
 		return err
 	}
 

@@ -561,6 +561,14 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 	if err := l.checkEnd(); err != nil {
 		return err
 	}
+	// A follower is mostly idle, and reads results that are in memory anyway.
+	var page int64
+	if !follow {
+		page = pageMemory
+	}
+	if err := wire.Reserve(ctx, page); err != nil {
+		return err
+	}
 	lines, inquiry := json.NewEncoder(l.w), l.inquiry(l.target.Run)
 	filesAsked := time.Now()
 	err := l.resultDB.List(ctx, l.target.Run, l.target.Pass, l.cursor.position, follow, func(r results.Result, position string) error {
@@ -583,6 +591,12 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 				filesAsked = time.Now()
 			}
 		}
+		if err := l.reserveForResult(ctx, r, l.inputs, page+int64(len(inquiry.judged))*entryMemory); err != nil {
+			return err
+		}
+		if follow {
+			defer func() { inquiry = nil; _ = wire.Reserve(ctx, 0) }() // giving back cannot fail
+		}
 		result, err := inquiry.public(ctx, r)
 		if err != nil {
 			return err
@@ -599,7 +613,7 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 	switch {
 	case errors.Is(err, results.ErrCursor):
 		return wire.Errorf(http.StatusBadRequest, "after: %w", err)
-	case wire.Status(err) == http.StatusConflict:
+	case wire.Status(err) == http.StatusConflict, wire.Status(err) == http.StatusTooManyRequests:
 		return err
 	case err != nil:
 		return wire.Errorf(http.StatusServiceUnavailable, "%v", err)

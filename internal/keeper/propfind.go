@@ -46,20 +46,22 @@ func (e entry) describe(href string) description {
 // whichever it asked for. x/net/webdav refuses the way in which davix and gfal2 ask.
 func writeProperties(w http.ResponseWriter, r *http.Request, self entry, members []entry) error {
 	href := path.Clean(r.URL.Path)
-	answer := struct {
-		XMLName   xml.Name      `xml:"D:multistatus"`
-		Namespace string        `xml:"xmlns:D,attr"`
-		Responses []description `xml:"D:response"`
-	}{Namespace: "DAV:", Responses: []description{self.describe(href)}}
-	for _, member := range members {
-		answer.Responses = append(answer.Responses, member.describe(path.Join(href, member.name)))
-	}
 	w.Header().Set("Content-Type", "application/xml; charset=utf-8")
 	w.WriteHeader(http.StatusMultiStatus)
-	if _, err := io.WriteString(w, xml.Header); err != nil {
+	if _, err := io.WriteString(w, xml.Header+`<D:multistatus xmlns:D="DAV:">`); err != nil {
 		return err
 	}
-	return xml.NewEncoder(w).Encode(answer)
+	encoder, response := xml.NewEncoder(w), xml.StartElement{Name: xml.Name{Local: "D:response"}}
+	if err := encoder.EncodeElement(self.describe(href), response); err != nil {
+		return err
+	}
+	for _, member := range members {
+		if err := encoder.EncodeElement(member.describe(path.Join(href, member.name)), response); err != nil {
+			return err
+		}
+	}
+	_, err := io.WriteString(w, "</D:multistatus>")
+	return err
 }
 
 func writeOptions(w http.ResponseWriter, _ *http.Request, _ target) error {

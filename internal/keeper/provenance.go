@@ -66,18 +66,22 @@ func (k *keeper) getResult(w http.ResponseWriter, r *http.Request, key target) e
 	} else if !found {
 		return wire.Errorf(http.StatusNotFound, "%s has no committed result", key)
 	}
+	listed := r.URL.Query().Get("inputs") != "false"
+	if err := k.reserveForResult(r.Context(), committed, listed, 0); err != nil {
+		return err
+	}
 	result, err := k.publicResult(r.Context(), committed)
 	if err != nil {
 		return err
 	}
 	var keys []frame.Key
-	if r.URL.Query().Get("inputs") != "false" {
+	if listed {
 		result.Inputs, keys = k.inputsOf(r.Context(), committed)
 	}
 	var lookups errgroup.Group
 	lookups.SetLimit(describedAtOnce)
 	for i, key := range keys {
-		if !result.Inputs[i].Missing {
+		if !result.Inputs[i].Missing && r.Context().Err() == nil {
 			lookups.Go(func() error { result.Inputs[i].Checksum = k.checksumOf(r.Context(), key); return nil })
 		}
 	}

@@ -31,10 +31,10 @@ func (k *keeper) route() {
 	)
 	web.Serve(k.Server)
 	openapi.Serve(k.Server)
-	k.handle("GET /v1/status", auth.Read, k.viewReady, k.getStatus)
-	k.handle("GET /v1/overview", auth.Read, k.viewReady, k.getOverview)
-	k.report("GET /v1/runs", k.viewReady, k.checkSummary, k.getRuns)
-	k.report("GET "+run, k.viewReady, k.checkSummary, k.vouched(k.getRun))
+	k.handle("GET /v1/status", auth.Read, k.viewReady, summarising(k.getStatus))
+	k.handle("GET /v1/overview", auth.Read, k.viewReady, summarising(k.getOverview))
+	k.report("GET /v1/runs", k.viewReady, k.checkSummary, summarising(k.getRuns))
+	k.report("GET "+run, k.viewReady, k.checkSummary, k.vouched(summarising(k.getRun)))
 	k.report("GET "+run+"/before", k.ready, k.checkOrder, k.getRunBefore)
 	k.handle("PUT "+run, auth.Control, k.viewReady, k.refreshed(k.openRun))
 	k.handle("POST "+run+"/end", auth.Control, k.viewReady, k.refreshed(k.endRun))
@@ -49,7 +49,7 @@ func (k *keeper) route() {
 	for name := range actions {
 		k.handle("POST "+pass+"/"+name, auth.Process, k.ready, k.controlPass(name))
 	}
-	k.report("GET "+pass, k.ready, k.confirming(onResults), k.getPass)
+	k.report("GET "+pass, k.ready, k.confirming(onResults), summarising(k.getPass))
 	k.report("GET "+pass+"/results", k.ready, k.confirming(onResults), k.listResults)
 	k.handle("GET "+pass+one, auth.Read, k.ready, k.redirect)
 	k.report("GET "+pass+one+"/result", k.ready, k.checkResult, k.getResult)

@@ -118,7 +118,13 @@ func always(names ...string) lister {
 	return func(context.Context, target) ([]entry, error) { return collections(names), nil }
 }
 
-func (k *keeper) runEntries(context.Context, target) (entries []entry, _ error) {
+func (k *keeper) runEntries(ctx context.Context, _ target) (entries []entry, _ error) {
+	k.mu.Lock()
+	runs := len(k.view.Runs())
+	k.mu.Unlock()
+	if err := wire.Reserve(ctx, int64(runs)*entryMemory); err != nil {
+		return nil, err
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for _, run := range k.view.Runs() {
@@ -142,7 +148,7 @@ func (k *keeper) streamEntries(_ context.Context, t target) ([]entry, error) {
 
 func (k *keeper) copyEntries(ctx context.Context, t target) (entries []entry, err error) {
 	due, sites := k.dueInTree(t.Series()), []string{k.Self.Location, k.Config.OtherSite(k.Self.Location)}
-	err = k.eachCopy(ctx, t.Series(), sites, due, func(c frame.Copy) error {
+	err = k.eachCopy(ctx, t.Series(), sites, due, entryMemory, func(c frame.Copy) error {
 		entries = append(entries, k.fileEntry(c))
 		return nil
 	})

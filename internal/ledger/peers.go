@@ -34,7 +34,8 @@ func listen(ctx context.Context, n *node.Node, addr, protocol string, roles ...c
 	if err != nil {
 		return nil, err
 	}
-	return n.Identity.Listener(impatientListener{l}, []string{protocol}, roles...), nil
+	secure := func(l net.Listener) net.Listener { return n.Identity.Listener(l, []string{protocol}, roles...) }
+	return wire.ForNodes(impatientListener{l}, secure), nil
 }
 
 // peerTransport reaches other members' peer ports: for etcd's streams, which are

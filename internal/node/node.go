@@ -44,6 +44,9 @@ type Node struct {
 	ClaimDisk func(*os.Root) (io.Closer, error)
 }
 
+// metricsMemory is what it takes to gather a node's metrics and compress them.
+const metricsMemory = 2 << 20
+
 // ErrRestart is what a role returns to be started again, with nothing in its memory.
 var ErrRestart = errors.New("the node restarts")
 
@@ -167,7 +170,13 @@ func (n *Node) Serve(ctx context.Context, ready func() error) error {
 	}
 	n.Server.Public("GET /healthz", auth.None, check())
 	n.Server.Public("GET /readyz", auth.None, check(n.Identity.Revoked, ready))
-	n.Server.Public("GET /metrics", auth.Read, plain(promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}).ServeHTTP))
+	metrics := plain(promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}).ServeHTTP)
+	n.Server.Public("GET /metrics", auth.Read, func(w http.ResponseWriter, r *http.Request) error {
+		if err := wire.Reserve(r.Context(), metricsMemory); err != nil {
+			return err
+		}
+		return metrics(w, r)
+	})
 	n.Server.Public("GET /debug/pprof/", auth.Admin, plain(pprof.Index))
 	n.Server.Public("GET /debug/pprof/profile", auth.Admin, plain(pprof.Profile))
 	n.Server.Public("GET /debug/pprof/trace", auth.Admin, plain(pprof.Trace))

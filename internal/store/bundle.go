@@ -2,8 +2,11 @@ package store
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -15,11 +18,21 @@ import (
 )
 
 // maxOffers bounds the bundles whose contents a store remembers. Each is needed only until its reader has followed the redirect.
-const maxOffers = 256
+// maxOffered bounds the frames in all of them.
+const maxOffers, maxOffered = 256, 25 * bundle.MaxFrames
+
+// layoutMemory is what it takes to lay out each frame of a bundle. All who are reading that bundle share it.
+const layoutMemory = 2 << 10
 
 // offer learns from a keeper what a bundle holds, and gives a ticket for the client that the keeper will send here.
 func (s *store) offer(_ context.Context, _ wire.Peer, o protocol.BundleOffer) (string, error) {
 	s.offers.Add(o.Name, o)
+	frames := 0
+	for _, kept := range slices.Backward(s.offers.Values()) {
+		if frames += len(kept.Contents.Copies); frames > maxOffered && kept.Name != o.Name {
+			s.offers.Remove(kept.Name)
+		}
+	}
 	return s.tickets.Issue(o.Name+" for "+o.Reader, ticketLife), nil
 }
 
@@ -39,11 +52,21 @@ func (s *store) downloadBundle(w http.ResponseWriter, r *http.Request) error {
 	if err := s.limit(w, r, reader); err != nil {
 		return err
 	}
+	if err := reserveForReading(r.Context(), pieceSize); err != nil {
+		return err
+	}
 	offer, ok := s.offers.Get(name)
 	if !ok {
 		return wire.Errorf(http.StatusServiceUnavailable, "this store has forgotten what %s holds: ask a keeper again", name)
 	}
-	b := &bundleReader{ctx: r.Context(), store: s, Bundle: offer.Contents.Lay(), holders: offer.Holders}
+	// The name fixes the bytes, but not where the frames are.
+	laid, err := wire.Share(r.Context(), name+whereabouts(offer), layoutMemory*int64(len(offer.Contents.Copies)), func() layout {
+		return layout{offer.Contents.Lay(), offer.Holders}
+	})
+	if err != nil {
+		return err
+	}
+	b := &bundleReader{ctx: r.Context(), store: s, layout: laid}
 	defer b.close()
 	if b.Name != name {
 		return wire.Errorf(http.StatusServiceUnavailable, "this store and the keeper lay %s out differently: their versions differ", name)
@@ -57,12 +80,26 @@ func (s *store) downloadBundle(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// whereabouts is a digest of which stores have a bundle's frames.
+func whereabouts(offer protocol.BundleOffer) string {
+	digest := sha256.New()
+	for _, c := range offer.Contents.Copies {
+		fmt.Fprint(digest, offer.Holders[c.Key.N])
+	}
+	return string(digest.Sum(nil))
+}
+
+// A layout says where each byte of a bundle goes, and which stores have its frames.
+type layout struct {
+	bundle.Bundle
+	holders map[uint32][]string
+}
+
 // A bundleReader puts a bundle together, from this store's frames and from those of others.
 type bundleReader struct {
-	bundle.Bundle
-	ctx     context.Context
-	store   *store
-	holders map[uint32][]string
+	layout
+	ctx   context.Context
+	store *store
 
 	mu     sync.Mutex // for a request with several ranges, net/http may still be reading when the handler returns
 	open   *failover  // the frame that was read last

@@ -53,6 +53,13 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
+	size := int64(pieceSize)
+	if c, err := s.storage.Find(key, sum); err == nil {
+		size = c.Size
+	}
+	if err := reserveForReading(r.Context(), size); err != nil {
+		return err
+	}
 	source, err := s.openDownload(r, key, sum)
 	if err != nil && r.URL.Query().Get("local") != "true" {
 		return wire.Errorf(http.StatusServiceUnavailable, "no good copy of %s can be reached from here; ask a keeper again: %v", key, err)
@@ -68,6 +75,14 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Digest", "adler32="+frame.FormatAdler(c.Adler))
 	http.ServeContent(w, r, "", time.UnixMilli(c.Closed), source)
 	return nil
+}
+
+// reserveForReading reserves what it takes to send a reader a copy: the disk's window on it, and the buffers on the way.
+func reserveForReading(ctx context.Context, size int64) error {
+	if size <= disk.BlockSize {
+		return wire.Reserve(ctx, 3*disk.BlockSize)
+	}
+	return wire.Reserve(ctx, pieceSize+2*disk.BlockSize)
 }
 
 // limit refuses a reader who is over its limit, or asks for too many ranges.

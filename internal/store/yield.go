@@ -20,6 +20,8 @@ import (
 // over a piece and so rests longer, and yet a reader is never stopped altogether.
 const (
 	pieceSize = 1 << 20
+	// piecesForADisk bounds the memory of background reads. Further readers go a block at a time.
+	piecesForADisk = 8
 	// restFactor leaves background reads a quarter of a disk's time.
 	restFactor = 3
 	// maxRest keeps one piece that was stuck behind a sync from looking like a stall to every reader.
@@ -30,6 +32,7 @@ const (
 type readScheduler struct {
 	urgent atomic.Int64 // transfers under way
 	queues map[*disk.Volume]*readQueue
+	pieces chan struct{} // has a token for each reader with the memory for a whole piece
 }
 
 // A readQueue is one disk's background reads.
@@ -40,6 +43,7 @@ type readQueue struct {
 
 func newReadScheduler(volumes []*disk.Volume) *readScheduler {
 	s := &readScheduler{queues: map[*disk.Volume]*readQueue{nil: {turn: make(chan struct{}, 1)}}} // nil is for copies that no disk has
+	s.pieces = make(chan struct{}, piecesForADisk*(3+len(volumes)))
 	for _, v := range volumes {
 		s.queues[v] = &readQueue{turn: make(chan struct{}, 1)}
 	}
@@ -96,7 +100,7 @@ func (u urgentSource) Close() error {
 
 // readInBackground opens a copy for a user or a later pass. Ranged says that only parts of it may be wanted.
 func (s *store) readInBackground(ctx context.Context, key frame.Key, sum frame.Sum, ranged bool) (protocol.Source, error) {
-	b, volume := &backgroundSource{ranged: ranged}, s.storage.Disk.VolumeOf(key)
+	b, volume := &backgroundSource{ranged: ranged, pieces: s.readScheduler.pieces, giveBack: func() {}}, s.storage.Disk.VolumeOf(key)
 	b.inTurn = func(read func() error) error { return s.readScheduler.inTurn(ctx, volume, read) }
 	err := b.inTurn(func() (err error) {
 		b.Reader, err = s.storage.Reader(key, sum)
@@ -117,6 +121,9 @@ type backgroundSource struct {
 	offset int64
 	buffer []byte
 	unread []byte // in buffer, from offset on
+
+	pieces   chan struct{} // the readScheduler's
+	giveBack func()
 }
 
 // next gives some bytes from the offset on.
@@ -127,10 +134,10 @@ func (b *backgroundSource) next() ([]byte, error) {
 		return b.unread, nil
 	case left <= 0:
 		return nil, io.EOF
-	case b.buffer == nil:
-		b.buffer = make([]byte, min(b.Copy().Size, pieceSize))
+	case len(b.buffer) <= disk.BlockSize:
+		b.growBuffer()
 	}
-	piece := b.buffer[:min(left, pieceSize)]
+	piece := b.buffer[:min(left, int64(len(b.buffer)))]
 	if b.ranged {
 		// net/http does not say how long a range is. So read ahead only as far as it has already come, and to the end of that block.
 		ahead := b.offset + (b.offset - b.sought)
@@ -145,6 +152,26 @@ func (b *backgroundSource) next() ([]byte, error) {
 	}
 	b.unread = piece
 	return piece, nil
+}
+
+// growBuffer makes room for a whole piece if one is free, and otherwise for a block. Nobody waits for a piece, since its user may be a stalled reader.
+func (b *backgroundSource) growBuffer() {
+	size := b.Copy().Size
+	if size > disk.BlockSize {
+		select {
+		case b.pieces <- struct{}{}:
+			b.buffer, b.giveBack = make([]byte, min(size, pieceSize)), sync.OnceFunc(func() { <-b.pieces })
+		default:
+		}
+	}
+	if b.buffer == nil {
+		b.buffer = make([]byte, min(size, disk.BlockSize))
+	}
+}
+
+func (b *backgroundSource) Close() error {
+	b.giveBack()
+	return b.Reader.Close()
 }
 
 func (b *backgroundSource) advance(n int) { b.unread, b.offset = b.unread[n:], b.offset+int64(n) }

@@ -28,7 +28,7 @@ type connections struct{ byConn sync.Map }
 func (s *connections) begin(ctx context.Context, conn net.Conn) context.Context {
 	c := new(Connection)
 	s.byConn.Store(conn, c)
-	ctx = context.WithValue(ctx, connKey{}, conn)
+	ctx = context.WithValue(visitorUnder(conn).context(ctx), connKey{}, conn)
 	return context.WithValue(ctx, connectionKey{}, c)
 }
 

@@ -2,7 +2,9 @@ package wire
 
 import (
 	"crypto/tls"
+	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 
@@ -19,6 +21,11 @@ const (
 	basePlaces = 512
 	// placesPerSlot covers a worker process of one slot, with all its calls and its hedged transfers.
 	placesPerSlot = 4
+	// crowdedAt is how many places all readers together may have. Beyond, an identity gets only its first fewPlaces.
+	crowdedAt, fewPlaces = 2048, 4
+
+	// lineSize is what a line of the headers takes besides its text.
+	lineSize = 96
 )
 
 // places counts the places that are taken, by the name of a worker or a reader.
@@ -27,32 +34,65 @@ type places struct {
 	taken map[account]int
 }
 
-// take reports whether a request has found room. It then keeps its places until it is finished.
-func (p *places) take(w *response, holder account, extra int) bool {
-	need := placesFor(w.request)
+// A quota is some places that a request needs, and the most that their account may have.
+type quota struct {
+	account
+	need, most int
+}
+
+// take reports whether a request has found room in all its quotas. It then keeps its places until it is finished.
+// The first quota is that of the request's sender.
+func (p *places) take(w *response, quotas ...quota) bool {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.taken[holder]+need > basePlaces+extra {
-		return false
-	}
-	p.taken[holder] += need
-	w.leave = func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if p.taken[holder] -= need; p.taken[holder] == 0 {
-			delete(p.taken, holder)
+	for _, q := range quotas {
+		excused := q.kind == allReaders && p.taken[quotas[0].account]+q.need <= fewPlaces
+		if p.taken[q.account]+q.need > q.most && !excused {
+			p.mu.Unlock()
+			return false
 		}
 	}
+	for _, q := range quotas {
+		p.taken[q.account] += q.need
+	}
+	p.mu.Unlock()
+	w.onFinish(w.visitor.attend(quotas[0].identity, sentSize(w.request)))
+	w.onFinish(func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for _, q := range quotas {
+			if p.taken[q.account] -= q.need; p.taken[q.account] == 0 {
+				delete(p.taken, q.account)
+			}
+		}
+	})
 	return true
 }
 
-func placesFor(r *http.Request) int {
-	size := len(r.RequestURI) + len(r.Host)
+// headerSize is the length of a request's headers, if each line takes so much besides its text.
+func headerSize(r *http.Request, eachLine int) int {
+	size := len(r.RequestURI) + len(r.Host) + 2*eachLine
 	for name, values := range r.Header {
-		size += len(name) + len(strings.Join(values, ", "))
+		for _, value := range values {
+			size += len(name) + len(value) + eachLine
+		}
 	}
+	return size
+}
+
+// sentSize is a little more than the bytes in which a request came, TLS included.
+func sentSize(r *http.Request) int64 {
+	if r.ContentLength < 0 {
+		return math.MaxInt64
+	}
+	return int64(headerSize(r, len(": \r\n"))) + 128 + min(r.ContentLength, 1<<40)*101/100
+}
+
+func isBulk(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, "/bulk/") }
+
+func placesFor(r *http.Request) int {
+	size := headerSize(r, lineSize)
 	switch {
-	case strings.HasPrefix(r.URL.Path, "/bulk/"): // its body passes through to a disk
+	case isBulk(r): // its body passes through to a disk
 	case r.ContentLength < 0:
 		size += maxWorkerMessage
 	default:
@@ -65,11 +105,32 @@ func placesFor(r *http.Request) int {
 // the caller makes room for it, so there is no answer for a stranger who speaks that, or a worker without a place.
 func (s *Server) welcome(w *response, r *http.Request) bool {
 	from, isNode := auth.PeerOf(r.TLS)
-	if from.Role == cluster.Worker { // its jobs share its places, since its key can make any number of them
+	if from.Role == cluster.Worker {
 		w.untrusted = true
-		return s.places.take(w, account{identity: from.Name}, placesPerSlot*s.config.Node(from.Name).SlotsInAll())
+		// HTTP/2 would take in megabytes of an output that no place accounts for.
+		return (w.http1 || !isBulk(r)) && s.places.take(w, s.quotasOf(from, placesFor(r))...)
+	}
+	if isNode {
+		w.visitor.leave()
 	}
 	return isNode || w.http1
+}
+
+// quotasOf says what a worker's request counts against. Its jobs share its places, since its key can make any number
+// of them, but one job cannot take them all. Slots earn places only where work is done, and none for long messages.
+func (s *Server) quotasOf(from Peer, need int) []quota {
+	worker, self, perSlot := s.config.Node(from.Name), s.identity.Self(), 0
+	if self.Location == from.Location && (self.Role == cluster.Keeper || self.Role == cluster.Store) {
+		perSlot = placesPerSlot
+	}
+	quotas := []quota{
+		{account{identity: from.Name}, need, basePlaces + perSlot*worker.SlotsInAll()},
+		{account{from.Name, longMessages}, need - 1, 2 * basePlaces},
+	}
+	if from.Job != "" {
+		quotas = slices.Insert(quotas, 0, quota{account{identity: from.String()}, need, basePlaces + perSlot*worker.Slots})
+	}
+	return quotas
 }
 
 // hangUp closes a request's connection beneath TLS, whose goodbye would wait for the caller to read it.

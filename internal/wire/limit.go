@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
@@ -29,7 +30,16 @@ func (s *Server) Limit(w http.ResponseWriter, identity string, unsent int) error
 
 func (s *Server) limit(w http.ResponseWriter, a account) error {
 	limit := s.limiter.limitOf(a.identity)
-	if !s.places.take(w.(*response), a, limit.Requests) {
+	resp := w.(*response)
+	need, most := placesFor(resp.request), basePlaces+limit.Requests
+	quotas, budget := []quota{{a, need, most}, {account{kind: allReaders}, need, max(most, crowdedAt)}}, s.readers
+	if a.identity == auth.TokenPrefix+auth.AdminToken { // readers neither wait for the admin, nor hold the admin up
+		quotas, budget = quotas[:1], s.admin
+	}
+	if a.kind == monitoring {
+		quotas, budget = quotas[:1], s.monitoring
+	}
+	if !s.places.take(resp, quotas...) {
 		w.Header().Set("Retry-After", "1")
 		return Errorf(http.StatusTooManyRequests, "%s has too many requests in progress at this node: ask again when some have ended", a.identity)
 	}
@@ -39,7 +49,8 @@ func (s *Server) limit(w http.ResponseWriter, a account) error {
 		return Errorf(http.StatusTooManyRequests, "%s is over its limit at this node, which is %d requests and %d bytes a second: ask again in %d s",
 			a.identity, limit.Requests, limit.Bytes, seconds)
 	}
-	w.(*response).sent = func(bytes int) { s.limiter.send(time.Now(), a, bytes) }
+	resp.claim = claim{budget: budget, name: a.identity}
+	resp.sent = func(bytes int) { s.limiter.send(time.Now(), a, bytes) }
 	return nil
 }
 
@@ -47,8 +58,17 @@ func (s *Server) limit(w http.ResponseWriter, a account) error {
 // of their own, so that monitoring does not go blind when it shares a busy token.
 type account struct {
 	identity string
-	metrics  bool
+	kind     accountKind
 }
+
+type accountKind uint8
+
+const (
+	ordinary accountKind = iota
+	monitoring
+	longMessages // a worker's places beyond the first of each request
+	allReaders
+)
 
 // A usage says by when an account's limit will have covered all that it has used.
 type usage struct{ requests, bytes time.Time }

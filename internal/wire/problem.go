@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	maxJSON    = 4 << 20 // room for a pass over a long list of frames
-	maxProblem = 64 << 10
+	maxJSON     = 4 << 20 // room for a pass over a long list of frames
+	decodedJSON = 32      // what one byte of it may take once it is decoded
+	maxProblem  = 64 << 10
 )
 
 type statusError struct {
@@ -72,11 +73,16 @@ func readProblem(resp *http.Response) error {
 	return Errorf(resp.StatusCode, "%s", cmp.Or(p.Detail, resp.Status))
 }
 
-// WriteJSON answers with v.
+// WriteJSON answers with v. What the request has reserved becomes the answer's size, and a GET for which there is no room gets 429.
 func WriteJSON(w http.ResponseWriter, status int, v any) error {
 	text, err := json.Marshal(v)
 	if err != nil {
 		return err
+	}
+	if resp, ok := w.(*response); ok {
+		if err := resp.keep(len(text)); err != nil && resp.request.Method == http.MethodGet { // any other has had its effect
+			return err
+		}
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
@@ -89,6 +95,9 @@ func WriteJSON(w http.ResponseWriter, status int, v any) error {
 func ReadJSON(r *http.Request, v any) error {
 	text, err := readBounded(r.Body, maxJSON)
 	if err != nil || len(text) == 0 {
+		return err
+	}
+	if err := Reserve(r.Context(), decodedJSON*int64(len(text))); err != nil {
 		return err
 	}
 	decoder := json.NewDecoder(bytes.NewReader(text))

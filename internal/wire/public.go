@@ -35,9 +35,15 @@ func (s *Server) Public(pattern string, scope auth.Scope, fn func(http.ResponseW
 		}
 		// Frames, run control and the admin's commands never wait for readers.
 		if scope == auth.Read || scope == auth.Process {
-			if err := s.limit(w, account{bearer.Name, metrics}); err != nil {
+			a := account{bearer.Name, ordinary}
+			if metrics {
+				a.kind = monitoring
+			}
+			if err := s.limit(w, a); err != nil {
 				return err
 			}
+		} else {
+			w.(*response).visitor.leave()
 		}
 		return fn(w, r.WithContext(context.WithValue(r.Context(), bearerKey{}, bearer.Name)))
 	})

@@ -2,9 +2,11 @@ package wire
 
 import (
 	"cmp"
+	"context"
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/wire/batch"
@@ -32,25 +34,31 @@ type response struct {
 	dog     *watchdog
 	conn    *batch.Conn // nil unless the connection is this request's alone
 	http1   bool
-	begun   bool            // the status is sent, so an error can no longer be
+	begun   atomic.Bool     // the status is sent, so an error can no longer be
 	sent    func(bytes int) // nil unless the answer counts against a limit
 
 	untrusted bool // it is a worker's
 	request   *http.Request
-	leave     func() // gives its places up, if it has taken them
+	visitor   *visitor
+	claim     claim    // has no budget unless the request is limited
+	releases  []func() // give up its places, and what it shares
 }
+
+func (r *response) onFinish(release func()) { r.releases = append(r.releases, release) }
 
 // watchExchange puts a request's body and its answer under one watchdog.
 func watchExchange(w http.ResponseWriter, r *http.Request) (*response, *http.Request) {
-	resp := &response{ResponseWriter: w, control: http.NewResponseController(w), http1: r.ProtoMajor == 1, request: r, leave: func() {}}
+	resp := &response{ResponseWriter: w, control: http.NewResponseController(w), http1: r.ProtoMajor == 1, request: r}
 	resp.dog = watch(serverPatience, func() { resp.setDeadline(time.Now()) })
-	if conn, ok := r.Context().Value(connKey{}).(net.Conn); ok && resp.http1 {
+	conn := r.Context().Value(connKey{}).(net.Conn)
+	resp.visitor = visitorUnder(conn)
+	if resp.http1 {
 		resp.dog.follow(conn) // an HTTP/2 connection's bytes may be another request's
 		resp.conn = batch.Under(conn)
 	}
-	watched := *r
+	watched := r.WithContext(context.WithValue(r.Context(), responseKey{}, resp))
 	watched.Body = watchedBody{r.Body, resp.dog}
-	return resp, &watched
+	return resp, watched
 }
 
 func (r *response) setDeadline(t time.Time) {
@@ -64,7 +72,10 @@ func (r *response) finish() {
 	if r.untrusted && !r.http1 {
 		r.Flush() // an answer that waits for room must keep its place meanwhile
 	}
-	r.leave()
+	r.claim.shrink(0)
+	for _, release := range r.releases {
+		release()
+	}
 	r.dog.stop()
 	if r.http1 {
 		r.setDeadline(time.Now().Add(serverPatience))
@@ -83,12 +94,14 @@ func (r *response) refuse(req *http.Request, err error) {
 }
 
 func (r *response) WriteHeader(status int) {
-	r.begun = r.begun || status >= http.StatusOK
+	if status >= http.StatusOK {
+		r.begun.Store(true)
+	}
 	r.ResponseWriter.WriteHeader(status)
 }
 
 func (r *response) Write(p []byte) (written int, err error) {
-	r.begun = true
+	r.begun.Store(true)
 	if r.sent != nil {
 		r.sent(len(p))
 	}
@@ -107,7 +120,7 @@ func (r *response) Write(p []byte) (written int, err error) {
 
 // FlushError serves http.ResponseController.
 func (r *response) FlushError() error {
-	r.begun = true
+	r.begun.Store(true)
 	r.dog.add(1)
 	defer r.dog.add(-1)
 	return r.control.Flush()

@@ -30,6 +30,7 @@ const (
 	maxElements      = 1 << 23
 	// An element of one byte may decode to hundreds, so a worker's arrays are shorter too. No real message of its size has longer ones.
 	maxWorkerElements = 1 << 16
+	decodedSize       = 256 // of one byte, at worst
 )
 
 var (
@@ -101,6 +102,10 @@ func (p *peer) call(ctx context.Context, method string, limit int64, req, resp a
 func (m Method[Req, Resp]) Serve(s *Server, fn func(ctx context.Context, from Peer, req Req) (Resp, error)) {
 	s.Bulk("POST /rpc/"+m.Name, m.Callers, func(w http.ResponseWriter, r *http.Request, from Peer) error {
 		var req Req
+		exchange := w.(*response)
+		if exchange.untrusted {
+			exchange.claim = claim{budget: s.decodings, name: from.Name}
+		}
 		if err := readRequest(r, from, cmp.Or(m.Limit, maxMessage), &req); err != nil {
 			return err
 		}
@@ -117,6 +122,12 @@ func (m Method[Req, Resp]) Serve(s *Server, fn func(ctx context.Context, from Pe
 		if err != nil {
 			return err
 		}
+		if exchange.untrusted {
+			exchange.claim = claim{budget: s.answers, name: from.String()}
+			if err := exchange.keep(len(message)); err != nil {
+				return err
+			}
+		}
 		w.Header().Set("Content-Type", "application/cbor")
 		w.Header().Set("Content-Length", strconv.Itoa(len(message)))
 		_, err = w.Write(message)
@@ -124,6 +135,7 @@ func (m Method[Req, Resp]) Serve(s *Server, fn func(ctx context.Context, from Pe
 	})
 }
 
+// readRequest reads a message. A worker's is then decoded in its turn, for which a slow sender therefore keeps nobody waiting.
 func readRequest(r *http.Request, from Peer, limit int64, req any) error {
 	decoding := decoding
 	if from.Role == cluster.Worker {
@@ -132,6 +144,12 @@ func readRequest(r *http.Request, from Peer, limit int64, req any) error {
 	message, err := readBounded(r.Body, limit)
 	if err != nil {
 		return err
+	}
+	if w, ok := limited(r.Context()); ok {
+		if !w.claim.resize(r.Context(), decodedSize*int64(len(message)), true) {
+			return r.Context().Err()
+		}
+		defer w.claim.shrink(0)
 	}
 	err = decoding.Unmarshal(message, req)
 	if checker, ok := req.(interface{ Check() error }); ok && err == nil {

@@ -44,6 +44,8 @@ type Server struct {
 	versionLog rate.Sometimes
 	limiter    limiter
 	places     places
+
+	readers, admin, monitoring, decodings, answers *budget
 }
 
 // NewServer makes a server with no handlers.
@@ -51,6 +53,8 @@ func NewServer(config *cluster.Config, identity *auth.Identity, tokens *auth.Tok
 	return &Server{
 		config: config, identity: identity, tokens: tokens, log: log, mux: http.NewServeMux(), public: map[string]auth.Scope{},
 		versionLog: rate.Sometimes{Interval: time.Minute}, limiter: limiter{limitOf: config.Limit}, places: places{taken: map[account]int{}},
+		readers: newBudget(readersBudget, readersShare), admin: newBudget(readersShare, readersShare), monitoring: newBudget(2*metricsShare, metricsShare),
+		decodings: newBudget(decodingBudget, decodingShare), answers: newBudget(answersBudget, answersShare),
 	}
 }
 
@@ -80,7 +84,7 @@ func (s *Server) handle(pattern string, fn func(http.ResponseWriter, *http.Reque
 		if err == nil {
 			return
 		}
-		if watched.begun {
+		if watched.begun.Load() {
 			panic(http.ErrAbortHandler) // so that a part of an answer cannot pass for the whole
 		}
 		if Status(err) == 0 && r.Context().Err() == nil {
@@ -175,7 +179,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		},
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(s.identity.Listener(batch.Listener{Listener: l}, protocols)) }()
+	go func() { failed <- server.Serve(s.identity.Listener(newLobby(batch.Listener{Listener: l}), protocols)) }()
 	defer server.Close()
 	select {
 	case err := <-failed:

@@ -4,6 +4,7 @@ package openapi
 
 import (
 	_ "embed"
+	"encoding/json"
 	"net/http"
 	"sync"
 
@@ -16,18 +17,24 @@ import (
 //go:embed openapi.yaml
 var source []byte
 
-var description = sync.OnceValues(func() (parsed map[string]any, _ error) {
-	err := yaml.Unmarshal(source, &parsed)
-	return parsed, err
+var description = sync.OnceValues(func() ([]byte, error) {
+	var parsed map[string]any
+	if err := yaml.Unmarshal(source, &parsed); err != nil {
+		return nil, err
+	}
+	text, err := json.Marshal(parsed)
+	return append(text, '\n'), err
 })
 
 // Serve offers the description to anyone, since it holds no data. It goes out as JSON, because not every tool knows YAML's merge keys.
 func Serve(s *wire.Server) {
 	s.Public("GET /v1/openapi.json", auth.None, func(w http.ResponseWriter, _ *http.Request) error {
-		parsed, err := description()
+		text, err := description()
 		if err != nil {
 			return err
 		}
-		return wire.WriteJSON(w, http.StatusOK, parsed)
+		w.Header().Set("Content-Type", "application/json")
+		_, err = w.Write(text)
+		return err
 	})
 }

@@ -1,0 +1,224 @@
+package wire
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Anybody can open a connection, and it holds memory before it has shown who is calling. So a connection is in its
+// port's lobby for as long as nothing else accounts for it: until it shows a credential, and for a reader or a worker
+// also between its requests. A full lobby never turns a newcomer away, who may be the detector. It closes another.
+const (
+	lobbySize = 64 << 20
+
+	// What a connection may cost: while it is silent, once it has begun TLS, and for each byte beyond a usual handshake and request.
+	// The worst bytes are very short header lines. Those after the longest handshake and headers are not kept.
+	silentCost  = 16 << 10
+	talkingCost = 64 << 10
+	usualBytes  = 4 << 10
+	byteCost    = 32
+	keptBytes   = 2 * maxHeader
+
+	// readAhead is how much of the next request may have been read when one ends.
+	readAhead = 32 << 10
+)
+
+// A lobby is a listener that bounds the memory of the connections which nothing else accounts for.
+type lobby struct {
+	net.Listener
+
+	mu       sync.Mutex
+	waiting  map[*visitor]struct{}
+	bySource map[string]int
+	cost     int
+}
+
+func newLobby(l net.Listener) *lobby {
+	return &lobby{Listener: l, waiting: map[*visitor]struct{}{}, bySource: map[string]int{}}
+}
+
+// A visitor is a connection that came through a lobby. It lies beneath TLS.
+type visitor struct {
+	net.Conn
+	lobby *lobby
+	gone  atomic.Bool // for good: it is closed, or its caller is trusted
+
+	// The rest is guarded by lobby.mu.
+	source   string // its address, or else its reader or worker
+	since    time.Time
+	read     int64 // bytes that may belong to a request that has not been accounted for
+	talked   bool
+	cost     int // 0 unless it is in the lobby
+	requests int // in progress, and accounted for
+	cancel   context.CancelFunc
+}
+
+func (l *lobby) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	v := &visitor{Conn: conn, lobby: l, source: sourceOf(conn.RemoteAddr()), since: time.Now(), cancel: func() {}}
+	v.change(func() {})
+	return v, nil
+}
+
+// sourceOf names a caller's machine, which may have all of a /64 in IPv6.
+func sourceOf(addr net.Addr) string {
+	from, _ := netip.ParseAddrPort(addr.String())
+	if ip := from.Addr().Unmap(); !ip.Is6() {
+		return ip.String()
+	}
+	return netip.PrefixFrom(from.Addr(), 64).Masked().String()
+}
+
+// visitorUnder finds the visitor beneath a TLS connection.
+func visitorUnder(conn net.Conn) *visitor {
+	for {
+		if v, ok := conn.(*visitor); ok {
+			return v
+		}
+		conn = conn.(interface{ NetConn() net.Conn }).NetConn()
+	}
+}
+
+// change alters a visitor, and then closes connections until the lobby is within its size.
+func (v *visitor) change(alter func()) {
+	if v.gone.Load() {
+		return
+	}
+	l := v.lobby
+	l.mu.Lock()
+	l.remove(v)
+	alter()
+	if !v.gone.Load() && v.requests == 0 {
+		l.add(v)
+	}
+	var closing []*visitor
+	for l.cost > lobbySize {
+		worst := l.worst()
+		l.remove(worst)
+		worst.gone.Store(true)
+		closing = append(closing, worst)
+	}
+	l.mu.Unlock()
+	for _, worst := range closing {
+		worst.Close()
+	}
+}
+
+func (l *lobby) add(v *visitor) {
+	v.cost = silentCost
+	if v.talked {
+		v.cost = talkingCost + byteCost*int(min(max(v.read-usualBytes, 0), keptBytes))
+	}
+	l.waiting[v] = struct{}{}
+	l.cost += v.cost
+	l.bySource[v.source] += v.cost
+}
+
+func (l *lobby) remove(v *visitor) {
+	delete(l.waiting, v)
+	l.cost -= v.cost
+	if l.bySource[v.source] -= v.cost; l.bySource[v.source] == 0 {
+		delete(l.bySource, v.source)
+	}
+	v.cost = 0
+}
+
+// worst is the connection to close: the one that has held the most for the longest. If one source
+// has more than a quarter of the lobby, it is one of the greediest source's, so that a flood closes only its own.
+func (l *lobby) worst() (worst *visitor) {
+	greedy, most := "", lobbySize/4
+	for source, cost := range l.bySource {
+		if cost > most {
+			greedy, most = source, cost
+		}
+	}
+	now, highest := time.Now(), -1.0
+	for v := range l.waiting {
+		if greedy != "" && v.source != greedy {
+			continue
+		}
+		if held := float64(v.cost) * float64(now.Sub(v.since)); held > highest {
+			worst, highest = v, held
+		}
+	}
+	return worst
+}
+
+func (v *visitor) Read(p []byte) (int, error) {
+	n, err := v.Conn.Read(p)
+	if n > 0 {
+		v.change(func() { v.read, v.talked = v.read+int64(n), true })
+	}
+	return n, err
+}
+
+// leave takes a connection out of the lobby for good.
+func (v *visitor) leave() { v.change(func() { v.gone.Store(true) }) }
+
+// attend takes a connection out of the lobby while a request of some size has places. From then on it counts as their holder's.
+func (v *visitor) attend(holder string, size int64) (end func()) {
+	v.change(func() { v.requests++ })
+	return func() {
+		v.change(func() {
+			v.requests--
+			v.source, v.since, v.read = holder, time.Now(), min(max(v.read-size, 0), readAhead)
+		})
+	}
+}
+
+// context ends when the connection is closed, so that its requests then let go of their memory.
+func (v *visitor) context(ctx context.Context) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
+	v.lobby.mu.Lock()
+	defer v.lobby.mu.Unlock()
+	v.cancel = cancel
+	return ctx
+}
+
+func (v *visitor) Close() error {
+	v.leave()
+	v.lobby.mu.Lock()
+	cancel := v.cancel
+	v.lobby.mu.Unlock()
+	defer cancel()
+	return v.Conn.Close()
+}
+
+// NetConn is the connection beneath.
+func (v *visitor) NetConn() net.Conn { return v.Conn }
+
+// ForNodes gives a lobby to a port that no Server answers. secure must add TLS, and let only trusted nodes through.
+func ForNodes(l net.Listener, secure func(net.Listener) net.Listener) net.Listener {
+	return nodeListener{secure(newLobby(l))}
+}
+
+type nodeListener struct{ net.Listener }
+
+func (l nodeListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return nodeConn{conn, visitorUnder(conn)}, nil
+}
+
+// A nodeConn leaves the lobby once its handshake is over. Showing a certificate is not enough, since those are public.
+type nodeConn struct {
+	net.Conn
+	visitor *visitor
+}
+
+func (c nodeConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.visitor.leave()
+	}
+	return n, err
+}
