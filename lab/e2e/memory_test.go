@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"io"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
@@ -15,21 +17,35 @@ func TestSlowDownloadsOf50MBAreBoundedAndHoldUpNoFrame(t *testing.T) {
 	if sent := o.pipe(noise(50_000_000), "send 1 s000 --frame-size 50MB"); sent.code != 0 {
 		t.Fatal(sent)
 	}
-	o.eventually(0, "get 1 s000 0 --local --site corbel --output "+t.TempDir()+"/frame")
+	o.eventually(0, "get 1 s000 0 --local --site corbel --dir "+t.TempDir())
 
 	// Only the request's own context bounds these downloads.
 	slow, token := &http.Client{Transport: o.http.Transport}, must(auth.ReadToken(o.Config, auth.ReaderToken))
-	for begun := 0; ; begun++ {
-		req := must(http.NewRequestWithContext(t.Context(), http.MethodGet, o.Info().Sites[local.Corbel][0]+"/v1/runs/1/streams/s000/frames/0", nil))
-		req.Header.Set("Authorization", "Bearer "+token)
-		resp := must(slow.Do(req))
-		defer resp.Body.Close()
-		if resp.StatusCode == http.StatusTooManyRequests {
-			break
-		}
-		if resp.StatusCode != http.StatusOK || begun == 250 {
-			t.Fatalf("after %d downloads that nobody reads, the next got %s", begun, resp.Status)
-		}
+	refusals := make(chan string, 150)
+	for range cap(refusals) {
+		go func() {
+			req := must(http.NewRequestWithContext(t.Context(), http.MethodGet, o.Info().Sites[local.Corbel][0]+"/v1/runs/1/streams/s000/frames/0", nil))
+			req.Header.Set("Authorization", "Bearer "+token)
+			resp, err := slow.Do(req)
+			if err != nil {
+				refusals <- err.Error()
+				return
+			}
+			defer resp.Body.Close()
+			var text []byte
+			if resp.StatusCode == http.StatusTooManyRequests {
+				text, _ = io.ReadAll(resp.Body)
+			}
+			refusals <- string(text)
+			<-t.Context().Done()
+		}()
+	}
+	var all string
+	for range cap(refusals) {
+		all += <-refusals
+	}
+	if !strings.Contains(all, "no memory to spare") {
+		t.Fatalf("none of %d downloads that nobody reads was refused for want of memory: %s", cap(refusals), all)
 	}
 	o.send(1, "s001", 0, 1)
 	o.expect(0, "run end 1 --frames 1")

@@ -1,0 +1,28 @@
+# Bug 405: a reader or a job could take gigabytes from a node
+
+**How it showed.** Within every limit, 300 WebDAV listings or 600 requests for one large task's result took gigabytes from a keeper. Each download of a bundle of small frames held 12 MB at a store.
+A job's 800 calls, all decoded at once, took a gigabyte from a buffer. An independent review found it.
+
+**Cause.** Places counted what a request sent, and not what its answer or its decoding took. Nothing added up the places of different identities either.
+
+**Fix.** Each node has one budget for readers (`internal/wire/budget.go`), of which no identity gets more than two thirds. A handler reserves what it will need before it begins, waits up to 5 s, and otherwise answers 429.
+Frames, run control and the admin's commands have no budget, and the admin's reads and `/metrics` have their own.
+
+- A keeper reserves for listings, results, summaries and lists of bundles (`internal/keeper/memory.go`). Any long JSON answer counts until it is read. A WebDAV listing is encoded as it is sent.
+- Readers share a bundle's layout, and a catalog's snapshot, which then count once.
+- Workers' messages are decoded in turn, within a budget. Their turn begins once the message has arrived, so a slow sender holds up nobody.
+
+These relatives were found while mending it, and are mended too.
+
+- Each slow download of a large frame held 2 MiB, which made 3 GB for one token. Downloads now reserve, and only so many background reads have a whole piece each.
+- A header line of five bytes counted as five, and took a hundred.
+- Any number of identities could each take all their places.
+- One job had all the places of its worker, and had them at buffers and ledger members too. It could fill them with messages of 4 MiB, or with long answers that it never read, and send outputs over HTTP/2, which buffers 4 MiB of each.
+- A store remembered 256 offered bundles, whatever their size.
+
+**Tests.** In `internal/wire/memory_test.go`, `TestReadersWaitForMemoryAndThenGet429` and `TestAWorkersLongMessagesAreDecodedInTurn` fail when the budgets have no bound, and the others cover sharing, header lines and a job's places.
+`TestSlowDownloadsOf50MBAreBoundedAndHoldUpNoFrame` shows it on a cluster. The keeper's own reservations were tried with the review's scripts, and have no test in CI.
+
+**Cost.** A store sends one identity about 85 large copies at a time, and a keeper about 30 listings of results. Others wait, or get 429. People who share a token share that, so their slow downloads can keep each other waiting.
+
+**What is left.** The reservations are estimates. A worker's own key, which can sign many jobs, has places in proportion to `max_slots` at its site's keepers and stores, and each may hold a connection and a block of an input.
