@@ -50,6 +50,11 @@ func (c *Client) CancelPass(ctx context.Context, run uint64, pass string) (Pass,
 	return c.callPass(ctx, http.MethodPost, run, pass, "/cancel", nil)
 }
 
+// DiscardPass cancels a later pass, and deletes its outputs for good. Its results stay. It needs the admin's token.
+func (c *Client) DiscardPass(ctx context.Context, run uint64, pass string) (Pass, error) {
+	return c.callPass(ctx, http.MethodPost, run, pass, "/discard", nil)
+}
+
 // AcceptFailures has a pass's failures committed even if most of its frames fail.
 func (c *Client) AcceptFailures(ctx context.Context, run uint64, pass string) (Pass, error) {
 	return c.callPass(ctx, http.MethodPost, run, pass, "/accept-failures", nil)

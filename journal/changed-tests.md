@@ -199,3 +199,4 @@ That new step cannot be met by the older refusal, "is not safe in the archive". 
 - `TestSoundResidentProgramsNeverFailAndEndCleanly` no longer demands that a process which names no attempt be kept, since the one with `select` is not. `TestAPlainProgramThatNamesNoAttemptStaysResident` demands it of a plain one.
 - The observers of the simulation, the drill and the independent check send `Butterfly-Accept-Doubt`, so that they go on judging a cut-off site's listings. The independent check's program names its attempts, so that it stays resident.
 - The scripts of bugs 110, 207, 209 and 803 show what is left of them.
+**`TestOutputsLeaveRoomForFrames`, bug 406.** It follows a new signature: `outputFits` is now told the reserve, and is given the 5% that it had built in. No figure has changed.

@@ -30,6 +30,10 @@ func init() {
 			"Its results stay, but it gets no more. It cannot be resumed, and its name cannot be used again in this run.\n"+
 				"It no longer keeps the run from being deleted.",
 			(*client.Client).CancelPass),
+		passCommand("discard", "Delete a later pass's outputs for good, to get their room back",
+			"It needs the admin's token, and cannot be undone. The pass is cancelled, even if it was complete.\n"+
+				"Its results stay, and so do the run's frames and its other passes.",
+			(*client.Client).DiscardPass),
 		passCommand("accept-failures", "Commit a pass's failures even though most of its frames fail",
 			"This holds for the rest of the pass, or until it is switched to another build.",
 			(*client.Client).AcceptFailures),

@@ -48,6 +48,11 @@ type Key struct {
 	N      uint32
 }
 
+// Discardable reports whether the series is the outputs of a pass other than the prompt one.
+func (s Series) Discardable() bool {
+	return !s.Raw() && !s.File() && s.Pass != Prompt && s.Stream != PackStream
+}
+
 // Raw reports whether the series holds detector frames.
 func (s Series) Raw() bool { return s.Pass == "" }
 

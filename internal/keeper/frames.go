@@ -108,6 +108,8 @@ func (k *keeper) locate(r *http.Request, key frame.Key) (found, error) {
 		return found{}, wire.Errorf(http.StatusNotFound, "%s has no committed result", key)
 	case result.Failed:
 		return found{}, wire.Errorf(http.StatusNotFound, "%s has no output: its result is a failure: %s", key, result.Error)
+	case k.discarded(key.Series()):
+		return found{}, wire.Errorf(http.StatusGone, "an admin has discarded the outputs of pass %s over run %d: reprocess the run to have them again", key.Pass, key.Run)
 	}
 	return k.nearest(r, result.Key, func(c frame.Copy) bool { return c.Sum == result.Sum })
 }

@@ -159,7 +159,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 			k.tasks.Go(func() { protocol.Follow(ctx, n.Client, peer, func(boot uint64) { k.peerIs(peer, boot != 0) }) })
 		}
 	}
-	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.spreadRuns, k.followDeletions, k.declareArchive, k.findUrgent, k.redoOutputs, k.takeCensus, k.checkHealth, k.watchMembers} {
+	for _, loop := range []func(context.Context){k.conclude, k.repair, k.audit, k.spreadRuns, k.followDeletions, k.declareArchive, k.findUrgent, k.redoOutputs, k.deleteDiscarded, k.takeCensus, k.checkHealth, k.watchMembers} {
 		k.tasks.Go(func() { loop(ctx) })
 	}
 	defer k.tasks.Wait()

@@ -57,7 +57,7 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 		p, waiting = k.promptOf(p.Run, record), k.whyNotBegun(record)
 	}
 	pass := client.Pass{
-		Run: p.Run, Name: p.Name, ProgramID: control.ProgramID, AcceptFailures: control.AcceptFailures,
+		Run: p.Run, Name: p.Name, ProgramID: control.ProgramID, AcceptFailures: control.AcceptFailures, Discarded: control.Discarded,
 		PassSpec: p.PassSpec,
 	}
 	pass.Only = nil // see getPass
@@ -94,6 +94,9 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 				cure = redoCommand(p.Run, p.Name, group, plan.Spans(givenUp[:1]))
 			}
 		}
+	}
+	if control.Discarded { // nobody is to be alarmed, and nothing is to be made again
+		pass.OutputsLost, pass.OutputsUnreadable = 0, 0
 	}
 	if p.Gathers() { // its tasks do without them
 		for _, raw := range k.view.Series(p.Run, "") {
@@ -169,6 +172,8 @@ func (k *keeper) whyNoInput(p task.Plan, run inventory.RunRecord) string {
 // the commands, the client and the dashboard all go by the State that follows from it.
 func whyIncomplete(pass client.Pass, control results.Control, run inventory.RunRecord) string {
 	switch {
+	case control.Discarded:
+		return "its outputs were discarded"
 	case control.Cancelled:
 		return fmt.Sprintf("it was cancelled, with %d of %d results", pass.Done, pass.Due)
 	case pass.Stalled != "": // by a conflict, even if it has all its results, since they may all be wrong
@@ -482,6 +487,9 @@ func parseRanges(ranges []client.Range) (frame.Set, error) {
 }
 
 func (k *keeper) outputLost(key frame.Key) bool {
+	if k.discarded(key.Series()) {
+		return true
+	}
 	if !slices.Contains(*k.outputLosses.Load(), key.Run) {
 		return false
 	}

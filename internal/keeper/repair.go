@@ -2,6 +2,8 @@ package keeper
 
 import (
 	"context"
+	"net/http"
+	"strings"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -9,6 +11,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 const (
@@ -27,7 +31,7 @@ func (k *keeper) repair(ctx context.Context) {
 			k.planner.Finished(time.Now(), f.request, f.failed)
 		}
 		if k.current() {
-			requests = k.planner.Plan(time.Now(), k.mine)
+			requests = k.planner.Plan(time.Now(), func(s frame.Series) bool { return k.mine(s) && !k.discarded(s) })
 		}
 		k.mu.Unlock()
 		decisions := map[*cluster.Node][]repair.Request{}
@@ -60,9 +64,14 @@ func (k *keeper) perform(ctx context.Context, r repair.Request) (err error) {
 func (k *keeper) finish(err error, requests ...repair.Request) {
 	for _, r := range requests {
 		k.countRepair(r, err)
-		k.mailbox.postFinished(finished{r, err != nil})
+		k.mailbox.postFinished(finished{r, err != nil && !keptForFrames(r, err)})
 	}
 	clock.Wake(k.replan)
+}
+
+// keptForFrames reports whether a store has refused an output for want of room. That is no reason to keep frames from it.
+func keptForFrames(r repair.Request, err error) bool {
+	return !r.Series.Raw() && wire.Status(err) == http.StatusInsufficientStorage && strings.Contains(err.Error(), work.StoreFull)
 }
 
 // decide tells a store the winners of several requests, in as few messages as their size allows.

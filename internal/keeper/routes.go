@@ -49,6 +49,7 @@ func (k *keeper) route() {
 	for name := range actions {
 		k.handle("POST "+pass+"/"+name, auth.Process, k.ready, k.controlPass(name))
 	}
+	k.handle("POST "+pass+"/discard", auth.Admin, k.ready, k.discardPass)
 	k.report("GET "+pass, k.ready, k.confirming(onResults), summarising(k.getPass))
 	k.report("GET "+pass+"/results", k.ready, k.confirming(onResults), k.listResults)
 	k.handle("GET "+pass+one, auth.Read, k.ready, k.redirect)

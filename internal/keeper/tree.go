@@ -147,6 +147,9 @@ func (k *keeper) streamEntries(_ context.Context, t target) ([]entry, error) {
 }
 
 func (k *keeper) copyEntries(ctx context.Context, t target) (entries []entry, err error) {
+	if k.discarded(t.Series()) {
+		return nil, wire.Errorf(http.StatusGone, "an admin has discarded the outputs of pass %s over run %d", t.Pass, t.Run)
+	}
 	due, sites := k.dueInTree(t.Series()), []string{k.Self.Location, k.Config.OtherSite(k.Self.Location)}
 	err = k.eachCopy(ctx, t.Series(), sites, due, entryMemory, func(c frame.Copy) error {
 		entries = append(entries, k.fileEntry(c))

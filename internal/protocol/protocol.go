@@ -54,6 +54,7 @@ var (
 	Digests = method[Selections, []frame.Sum]("digests", cluster.Keeper)
 	Decide  = method[[]frame.Copy, Done]("decide", cluster.Keeper)
 	Drop    = method[DropRequest, Done]("drop", cluster.Keeper)
+	Discard = method[Selection, Done]("discard", cluster.Keeper)
 	BackUp  = wire.Method[Backup, Done]{Name: "back-up", Callers: []cluster.Role{cluster.Keeper}, Limit: maxBackups}
 	Backups = wire.Method[string, [][]byte]{Name: "backups", Callers: []cluster.Role{cluster.Keeper}, Limit: maxBackups}
 	Shown   = method[Done, [][]byte]("shown", cluster.Keeper)

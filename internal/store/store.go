@@ -4,6 +4,7 @@
 // A store decides almost nothing. A buffer or a keeper tells it to take a copy from some node. It
 // fetches the bytes, verifies their checksum, syncs them, and only then acknowledges. The one
 // order that it does not take on trust is to drop a copy: it first asks a store at each site itself.
+// The outputs of a later pass it deletes on a keeper's word, once an admin has discarded them.
 //
 // It also serves clients that a keeper has redirected to it (download.go, bundle.go), serves workers that have
 // a lease (workers.go), makes reads that can wait yield to data taking (yield.go), and rereads
@@ -99,6 +100,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.Digests.Serve(n.Server, s.digests)
 	protocol.Decide.Serve(n.Server, s.decide)
 	protocol.Drop.Serve(n.Server, s.drop)
+	protocol.Discard.Serve(n.Server, s.discard)
 	protocol.BackUp.Serve(n.Server, s.putBackup)
 	protocol.Backups.Serve(n.Server, s.backups)
 	protocol.Shown.Serve(n.Server, s.shown)
@@ -133,7 +135,11 @@ func (s *store) keep(c frame.Copy, body io.Reader) error {
 	}
 	defer writer.Abort()
 	// Only now, with its room promised, so that uploads which begin together see each other.
-	if err := s.roomForOutput(0); err != nil && (c.Mark == frame.Pending || c.Key.Series().File()) {
+	reserve := s.Config.Reserve(c.Key.Series())
+	if c.Key.Series().File() { // its first copy
+		reserve = cluster.FrameReserve
+	}
+	if err := s.roomFor(reserve, 0); err != nil {
 		return err
 	}
 	adler := frame.NewAdler()

@@ -156,12 +156,12 @@ func (s *store) fetch(ctx context.Context, t *turn, from *cluster.Node, req prot
 	if err := s.storage.Disk.Problem(); err != nil { // before any of the link is spent
 		return frame.Copy{}, err
 	}
-	if req.Mark == frame.Pending {
-		if err := s.roomForOutput(req.Size); err != nil {
+	p := s.resume(req.Key, req.Sum)
+	if p.writer == nil { // or it has its room already
+		if err := s.roomFor(s.Config.Reserve(req.Key.Series()), req.Size); err != nil {
 			return frame.Copy{}, err
 		}
 	}
-	p := s.resume(req.Key, req.Sum)
 	var err error
 	if from.Location == s.Self.Location {
 		err = s.fetchNearby(ctx, t, from, req, p)
@@ -243,6 +243,9 @@ func (s *store) create(p *partial, source frame.Copy) error {
 	if p.writer == nil {
 		p.source = source
 		p.writer, p.diskErr = s.storage.Disk.Create(source.Key, source.Size)
+		if p.diskErr == nil { // the size that was asked for may be a guess, and other copies may have begun since
+			p.diskErr = s.roomFor(s.Config.Reserve(source.Key.Series()), 0)
+		}
 	}
 	return p.diskErr
 }

@@ -14,13 +14,11 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // A worker may do two things at a store, and each needs the permit of a lease:
 // read that lease's inputs, and write its output.
-
-// rawReserve is the share of a store that new outputs may not fill. They can be made again, and frames cannot.
-const rawReserve = 0.05
 
 // watched takes the key of a keeper's permits from its Watch.
 func (s *store) watched(from wire.Peer, req protocol.WatchRequest) {
@@ -92,19 +90,31 @@ func (s *store) putOutput(from wire.Peer, token permit.Token, c frame.Copy, body
 	return err
 }
 
-// roomForOutput refuses a new output that does not fit. The size is what has not been promised to it yet.
-func (s *store) roomForOutput(size int64) error {
-	if used, free := s.storage.Disk.Usage(); !outputFits(size, used, free, s.storage.Disk.Promised()) {
-		return wire.Errorf(http.StatusInsufficientStorage, "%s keeps its remaining room for frames", s.Self.Name)
+// roomFor refuses a new copy that would fill a reserve. The size is what has not been promised to it yet.
+func (s *store) roomFor(reserve float64, size int64) error {
+	if used, free := s.storage.Disk.Usage(); reserve > 0 && !outputFits(reserve, size, used, free, s.storage.Disk.Promised()) {
+		return wire.Errorf(http.StatusInsufficientStorage, "%s: %s keeps its last %.0f%% for data taking", work.StoreFull, s.Self.Name, 100*reserve)
 	}
 	return nil
 }
 
-// outputFits keeps outputs out of rawReserve. A worker may also begin uploads and never end them,
-// so the room that is left beyond rawReserve must be as large as all that is promised to unfinished copies.
-func outputFits(size, used, free, promised int64) bool {
+// outputFits keeps outputs out of a reserve. A worker may also begin uploads and never end them,
+// so the room that is left beyond the reserve must be as large as all that is promised to unfinished copies.
+func outputFits(reserve float64, size, used, free, promised int64) bool {
 	left, unfinished := free-size, promised+size
-	return float64(left-unfinished) >= rawReserve*float64(used+free+promised)
+	return float64(left-unfinished) >= reserve*float64(used+free+promised)
+}
+
+// discard deletes outputs that an admin has given up. Nothing else can be deleted in this way.
+func (s *store) discard(_ context.Context, _ wire.Peer, req protocol.Selection) (protocol.Done, error) {
+	if !req.Series.Discardable() {
+		return protocol.Done{}, wire.Errorf(http.StatusForbidden, "%s are not the outputs of a later pass", req.Series)
+	}
+	copies, err := s.storage.Disk.Select(req.Series, req.Frames)
+	if err != nil {
+		return protocol.Done{}, err
+	}
+	return protocol.Done{}, s.storage.Disk.Delete(copies...)
 }
 
 func (s *store) forgetDecidedOutputs(ctx context.Context) {

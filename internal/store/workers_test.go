@@ -3,6 +3,7 @@ package store
 import (
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -31,12 +32,12 @@ func TestAnAttemptStoresOneOutput(t *testing.T) {
 }
 
 func TestOutputsLeaveRoomForFrames(t *testing.T) {
-	if !outputFits(20, 900, 100, 0) || outputFits(60, 900, 100, 0) || outputFits(1, 960, 40, 0) {
+	if !outputFits(cluster.FrameReserve, 20, 900, 100, 0) || outputFits(cluster.FrameReserve, 60, 900, 100, 0) || outputFits(cluster.FrameReserve, 1, 960, 40, 0) {
 		t.Error("outputs should fill a store to 95%, and no further")
 	}
 	for _, size := range []int64{1, 100, 900} {
 		var promised int64
-		for outputFits(size, 0, 1000-promised, promised) {
+		for outputFits(cluster.FrameReserve, size, 0, 1000-promised, promised) {
 			promised += size
 		}
 		if promised > 500 {

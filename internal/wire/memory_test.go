@@ -307,7 +307,7 @@ func TestOneJobCannotTakeAllItsWorkersPlaces(t *testing.T) {
 	worker := p.config.Node("worker")
 	worker.Slots, worker.MaxSlots = 8, 3000
 	taken := func(from Peer, need int) (requests int) {
-		for all := (places{taken: map[account]int{}}); ; requests++ {
+		for all := (&places{taken: map[account]int{}}); ; requests++ {
 			w := &response{request: &http.Request{}, visitor: &visitor{lobby: newLobby(nil)}}
 			if !all.take(w, p.server.quotasOf(from, need)...) {
 				return requests

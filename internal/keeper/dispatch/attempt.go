@@ -163,6 +163,9 @@ func (t *Table) finish(a *attempt, r work.Report) {
 	}
 	t.notePace(a)
 	a.worker.returns, a.worker.overdue = 0, 0
+	if a.pass.priority == background {
+		a.worker.laterReturns = 0
+	}
 	if a.Canary {
 		t.end(a, r)
 	} else {
@@ -170,6 +173,7 @@ func (t *Table) finish(a *attempt, r work.Report) {
 		a.pass.moved, a.pass.hung = t.now, false
 		t.vacate(a)
 		t.counts.Uncommitted++
+		a.pass.uncommitted++
 		a.item.wake()
 	}
 	t.recordSuccess(a)
@@ -179,12 +183,16 @@ func (t *Table) finish(a *attempt, r work.Report) {
 // worker or with this site's copy, so neither gets a strike. Whichever of them does it again is paused.
 func (t *Table) recordReturn(a *attempt) {
 	w := a.worker
-	w.returns++
-	if strings.Contains(a.Error, work.NoRoom) {
+	if strings.Contains(a.Error, work.NoRoom) || strings.Contains(a.Error, work.StoreFull) {
 		a.pass.crowding.note(a, t.now)
 	}
-	if w.returns > 1 {
-		w.pausedUntil = t.now.Add(backoff(w.returns - 1))
+	// A later pass may lack room where the prompt pass does not, so it pauses the worker only for later passes.
+	returns, pausedUntil := &w.returns, &w.pausedUntil
+	if a.pass.priority == background {
+		returns, pausedUntil = &w.laterReturns, &w.laterPausedUntil
+	}
+	if *returns++; *returns > 1 {
+		*pausedUntil = t.now.Add(backoff(*returns - 1))
 	}
 	if it := a.item; it != nil {
 		if len(it.tried) > 0 {
@@ -205,6 +213,7 @@ func (t *Table) end(a *attempt, last work.Report) {
 	w := a.worker
 	if a.State == work.Finished {
 		t.counts.Uncommitted--
+		a.pass.uncommitted--
 	} else {
 		t.vacate(a)
 	}

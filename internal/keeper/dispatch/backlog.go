@@ -144,7 +144,7 @@ func (t *Table) claim(p *pass, slots *budget, limit int) {
 		}
 		return !s.listed
 	})
-	if len(p.backlog) == 0 || !t.self.Ledger || t.counts.Uncommitted >= t.maxUncommitted() {
+	if len(p.backlog) == 0 || !t.self.Ledger || t.uncommittedFor(p) >= t.maxUncommitted() {
 		p.starved = time.Time{}
 		return
 	}
@@ -170,6 +170,17 @@ func (t *Table) claim(p *pass, slots *budget, limit int) {
 // maxUncommitted bounds the outputs that wait for a commit. Beyond it, more
 // processing would only lengthen the queue.
 func (t *Table) maxUncommitted() int { return 4*t.counts.Slots + maxClaim }
+
+// uncommittedFor counts the outputs that hold a pass back. Those of later passes, which may find no room for their second copies, do not hold a prompt one.
+func (t *Table) uncommittedFor(p *pass) int {
+	count := t.counts.Uncommitted
+	for _, other := range t.passes {
+		if p.priority != background && other.priority == background {
+			count -= other.uncommitted
+		}
+	}
+	return count
+}
 
 type candidate struct {
 	series *series

@@ -37,11 +37,12 @@ type pass struct {
 	granted  time.Time // and when its last attempt began
 	saving   *worker   // see saveUp
 
-	running   []*attempt // in order of start; some have ended
-	overdue   []*attempt
-	took      workTimes
-	longestOf map[shape]time.Duration
-	crowding  crowding
+	running     []*attempt // in order of start; some have ended
+	overdue     []*attempt
+	took        workTimes
+	longestOf   map[shape]time.Duration
+	crowding    crowding
+	uncommitted int // its outputs that wait for their commit
 	// flukeAt is when a frame last succeeded in spite of a strike.
 	flukeAt time.Time
 	// hung says that attempts are overdue, and that no keeper has had a result since long before.

@@ -8,7 +8,7 @@ import (
 // crowdingLapses outlasts the longest pause of a worker that keeps returning attempts.
 const crowdingLapses = 20 * time.Second
 
-// A crowding is the attempts that have found no room in scratch since their pass's last result.
+// A crowding is the attempts that have found no room, in scratch or at the stores, since their pass's last result.
 type crowding struct {
 	last         *attempt
 	since, until time.Time

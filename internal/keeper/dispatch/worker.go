@@ -34,7 +34,10 @@ type worker struct {
 	returns     int // attempts returned in a row
 	overdue     int // prompt attempts that have become overdue since it last finished one
 	pausedUntil time.Time
-	probations  map[*pass]*probation
+	// laterReturns and laterPausedUntil are the same for background passes alone.
+	laterReturns     int
+	laterPausedUntil time.Time
+	probations       map[*pass]*probation
 	// succeededAt is when it began the attempt that last succeeded, and succeededIn in which pass.
 	succeededAt time.Time
 	succeededIn *pass
@@ -219,6 +222,9 @@ func (w *worker) suits(p *pass) bool {
 // readyFor reports whether a worker can be given one of a pass's frames now.
 func (t *Table) readyFor(w *worker, p *pass) bool {
 	d := w.probations[p]
+	if p.priority == background && t.now.Before(w.laterPausedUntil) {
+		return false
+	}
 	return t.available(w) && w.busy+p.width <= w.slots && w.runs(p) && (d == nil || !d.onlyCanaries()) && !t.savedFrom(w, p)
 }
 

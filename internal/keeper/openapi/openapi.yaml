@@ -260,6 +260,7 @@ components:
         program_id: {type: string, description: The build of the program that the pass keeps to}
         builds: {type: object, additionalProperties: {type: integer}, description: How many workers have each build}
         accept_failures: {type: boolean}
+        discarded: {type: boolean}
         due: {$ref: "#/components/schemas/Count", description: "The results that it should have, for the frames known so far"}
         done: {$ref: "#/components/schemas/Count", description: "The results that it has, with the failures"}
         failed: {$ref: "#/components/schemas/Count"}
@@ -592,6 +593,10 @@ paths:
   /v1/runs/{run}/passes/{pass}/cancel:
     parameters: *pass
     post: {operationId: cancelPass, summary: Stop a pass for good. Its results stay, security: *process, responses: *ofPassChange}
+
+  /v1/runs/{run}/passes/{pass}/discard:
+    parameters: *pass
+    post: {operationId: discardPass, summary: Cancel a later pass and delete its outputs for good. Its results stay, security: *admin, responses: *ofPassChange}
 
   /v1/runs/{run}/passes/{pass}/accept-failures:
     parameters: *pass

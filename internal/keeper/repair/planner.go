@@ -103,6 +103,7 @@ type Processing interface {
 // A Planner turns one site's needs into requests.
 type Planner struct {
 	view       *catalog.View
+	config     *cluster.Config
 	placement  *cluster.Placement
 	processing Processing
 	siteStores int
@@ -138,7 +139,7 @@ type work struct {
 func NewPlanner(view *catalog.View, config *cluster.Config, processing Processing) *Planner {
 	stores := len(config.Select(view.Site(), cluster.Store))
 	return &Planner{
-		view: view, placement: config.Placement(), processing: processing, siteStores: stores, budget: budget(stores, 1),
+		view: view, config: config, placement: config.Placement(), processing: processing, siteStores: stores, budget: budget(stores, 1),
 		series: map[frame.Series]*work{}, stale: map[frame.Series]struct{}{},
 		failedTo: map[*cluster.Node]backoff{}, failedFrom: map[*cluster.Node]time.Time{},
 	}

@@ -93,10 +93,13 @@ func (p *Planner) source(key frame.Key, here bool) (best *cluster.Node) {
 // target chooses the first of the frame's homes that has room and has not just failed.
 // If there is none, it insists on the one whose backoff ends first.
 func (p *Planner) target(now time.Time, r Request, key frame.Key) (to *cluster.Node, insist bool) {
+	reserve := p.config.Reserve(key.Series())
 	for _, n := range p.placement.Homes(p.view.Site(), key) {
 		s := p.view.Source(n)
 		cramped := float64(s.Gauges.Used) > float64(s.Gauges.Capacity)*(1-roomForExtras)
-		if !s.Up || n == r.From || r.Kind == Double && cramped {
+		// The store would refuse it, and such requests would use up the budget that frames need.
+		reserved := reserve > 0 && float64(s.Gauges.Capacity-s.Gauges.Used-2*r.Size) < reserve*float64(s.Gauges.Capacity) && s.Gauges.Capacity > 0
+		if !s.Up || n == r.From || r.Kind == Double && cramped || reserved {
 			continue
 		}
 		full := s.Gauges.Capacity > 0 && s.Gauges.Capacity-s.Gauges.Used < r.Size

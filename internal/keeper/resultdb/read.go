@@ -185,6 +185,9 @@ func (db *DB) Control(run uint64, pass string) results.Control {
 	return read(db, func(c *results.Core) results.Control { return c.Control(run, pass) })
 }
 
+// Discarded lists the passes whose outputs are discarded, by their runs.
+func (db *DB) Discarded() map[uint64][]string { return read(db, (*results.Core).Discarded) }
+
 // read asks the Core one question, under the lock.
 func read[T any](db *DB, ask func(*results.Core) T) T {
 	db.mu.RLock()

@@ -27,6 +27,8 @@ type Control struct {
 	// AcceptConflict lets a prompt pass go on although its run was opened with
 	// another program or other parameters.
 	AcceptConflict bool `cbor:"5,keyasint,omitempty"`
+	// Discarded says that an admin has given the pass's outputs up, to get their room back. Such a pass is also Cancelled.
+	Discarded bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Halted says why the pass takes no results at all, or is nil.
@@ -57,6 +59,17 @@ type storedControl struct {
 // Control is a pass's Control. A prompt pass can have one before it has begun.
 func (c *Core) Control(run uint64, pass string) Control {
 	return c.controls[passID{run, pass}].Control
+}
+
+// Discarded lists the passes whose outputs are discarded, by their runs.
+func (c *Core) Discarded() map[uint64][]string {
+	passes := map[uint64][]string{}
+	for id, control := range c.controls {
+		if control.Discarded {
+			passes[id.run] = append(passes[id.run], id.name)
+		}
+	}
+	return passes
 }
 
 // SetControl returns the transaction that replaces a pass's Control, unless the

@@ -1,0 +1,38 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
+)
+
+func TestALaterPassWithoutRoomPausesNoWorkerForThePromptPass(t *testing.T) {
+	w := newWorld(t, 4, 1, 2)
+	w.program = logNormal(50*time.Millisecond, 0)
+	w.complaint = "storing the output: " + work.StoreFull
+	w.failWhen(work.Returned, func(_ *process, key frame.Key) bool { return key.Pass == "large" })
+	w.detect(30)
+	w.programs["large"] = "prompt"
+	w.changedAll("large")
+	w.detect(60)
+	w.expectStalled(PassID{firstRun.Run, "large"}, work.StoreFull)
+	delete(w.programs, "large")
+	w.settle(10 * time.Second)
+	w.expectWorstWait(time.Second)
+}
+
+func TestALaterPassWithoutRoomForSecondCopiesDoesNotStopThePromptPass(t *testing.T) {
+	w := newWorld(t, 40, 1, 8)
+	w.program = logNormal(5*time.Millisecond, 0)
+	w.copies = func(c Commit) bool { return c.Key.Pass != "large" }
+	w.detect(20)
+	w.programs["large"] = "prompt"
+	w.changedAll("large")
+	w.detect(20)
+	w.wait(5 * time.Second)
+	if got := w.resultsOf(frame.Prompt); got != 40*40 {
+		t.Errorf("%d of %d frames have a prompt result", got, 40*40)
+	}
+}

@@ -1,0 +1,27 @@
+# Bug 406: a later pass could fill the stores
+
+**How it showed.** A physicist's pass with outputs of 5 MB filled the stores, the frames' reserve too. The next run got no prompt result, and the smaller site none of its frames.
+Cancelling the pass freed nothing. An independent review found it.
+
+**Cause.** A store checked its reserve only for pending copies, so repair filled the other site to the last byte. Later passes stopped at the same 95% as the prompt pass. Only deleting the whole run freed an output.
+
+**Fix.** One function, `Config.Reserve`, says what share of a store a series must leave: 15% for a later pass, and 5% for the passes that every run gets and their redos.
+A store asks it for every copy, both before it begins and once the true size is known. Repair asks for no copy that would be refused, and a refusal does not count against the store, so frames keep their share of repair.
+
+An admin gets the room back with `butterfly pass discard`. The ledger records it with the pass's cancellation, and each site deletes whatever copies it sees from then on. Results stay.
+A store refuses that order for frames, files, packs and prompt outputs.
+
+Two relatives were found while mending it. With room kept for the prompt pass, a later pass that had none could still stop it in the dispatcher.
+
+- Each attempt that could not store its output paused its worker for up to 8 s, for every pass. A later pass's now pause it only for later passes.
+- Outputs that found no room for their second copy filled the bound on uncommitted outputs, and no prompt frame was claimed. A prompt pass no longer counts those.
+
+A pass that finds no room now also says that it is stalled, and why.
+
+**Tests.** `TestALaterPassLeavesRoomForDataTakingAndCanBeDiscarded` plays it on small filesystems. `TestRepairAsksForNoOutputThatWouldFillAReserve`, `TestALaterPassWithoutRoomPausesNoWorkerForThePromptPass`
+and `TestALaterPassWithoutRoomForSecondCopiesDoesNotStopThePromptPass` cover the rest. Each fails without its part of the fix.
+
+**Cost.** A site whose stores are 85% full does no reprocessing, and does not fetch later outputs from the other. One that is 95% full does not fetch prompt outputs either.
+There is one new message, `discard`, and a sixth field in a pass's control key. A stalled pass goes on trying, and so uses idle slots.
+
+**What is left.** There is no quota below 85%, so one pass can keep other later passes waiting until an admin acts. The reserve is a share of the whole store, and not of each disk. The simulation does not play `discard`.
