@@ -60,8 +60,8 @@ func TestALaterPassLeavesRoomForDataTakingAndCanBeDiscarded(t *testing.T) {
 	}
 	take(2, 2)
 
-	u.expect(1, "pass discard 1 mine --token "+must(auth.ReadToken(u.Config, auth.PhysicistToken)), "does not allow")
-	u.expect(1, "pass discard 1 prompt", "only with their run")
+	u.expect(5, "pass discard 1 mine --token "+must(auth.ReadToken(u.Config, auth.PhysicistToken)), "does not allow")
+	u.expect(6, "pass discard 1 prompt", "only with their run")
 	u.expect(0, "pass discard 1 mine", "cancelled", "discarded")
 	until(t, func() error {
 		for _, n := range stores {
@@ -71,7 +71,7 @@ func TestALaterPassLeavesRoomForDataTakingAndCanBeDiscarded(t *testing.T) {
 		}
 		return nil
 	})
-	u.eventually(1, "get 1 s000 0 --pass mine", "discarded")
+	u.eventually(4, "get 1 s000 0 --pass mine", "discarded")
 	u.expect(0, "get 1 s000 0 --pass prompt")
 	u.expect(0, "get 1 s000 0")
 }
