@@ -198,10 +198,11 @@ func (k *keeper) bundles(ctx context.Context, id uint64) (bundles []client.Bundl
 
 func (k *keeper) listBundles(w http.ResponseWriter, r *http.Request, t target) (err error) {
 	var bundles []client.Bundle
-	if err := wire.Reserve(r.Context(), bundlesMemory); err != nil {
-		return err
-	}
-	showingLife(w, func() { bundles, _, err = k.bundles(r.Context(), t.Run) })
+	showingLife(w, func() {
+		if err = wire.ReservePatiently(r.Context(), bundlesMemory); err == nil {
+			bundles, _, err = k.bundles(r.Context(), t.Run)
+		}
+	})
 	if err != nil {
 		return err
 	}

@@ -127,6 +127,14 @@ func Reserve(ctx context.Context, bytes int64) error {
 	return nil
 }
 
+// ReservePatiently is Reserve without its time limit, for a handler that meanwhile shows its client signs of life.
+func ReservePatiently(ctx context.Context, bytes int64) error {
+	if w, ok := limited(ctx); ok && !w.claim.resize(ctx, bytes, true) {
+		return ctx.Err()
+	}
+	return nil
+}
+
 func (r *response) await(ctx context.Context, c *claim, bytes int64) error {
 	if c.resize(ctx, bytes, false) {
 		return nil
