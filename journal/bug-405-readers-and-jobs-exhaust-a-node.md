@@ -18,6 +18,7 @@ These relatives were found while mending it, and are mended too.
 - A header line of five bytes counted as five, and took a hundred.
 - Any number of identities could each take all their places.
 - One job had all the places of its worker, and had them at buffers and ledger members too. It could fill them with messages of 4 MiB, or with long answers that it never read, and send outputs over HTTP/2, which buffers 4 MiB of each.
+- A job with a lease on a large task could have its inputs listed in hundreds of polls at once. A keeper now reserves for that, and leaves the lease for the next poll if there is no room.
 - A store remembered 256 offered bundles, whatever their size.
 
 **Tests.** In `internal/wire/memory_test.go`, `TestReadersWaitForMemoryAndThenGet429` and `TestAWorkersLongMessagesAreDecodedInTurn` fail when the budgets have no bound, and the others cover sharing, header lines and a job's places.

@@ -14,9 +14,9 @@ import (
 const (
 	readersBudget, readersShare = 144 << 20, 96 << 20
 	metricsShare                = 16 << 20
-	// Workers' messages are decoded within a budget of their own, and their long answers wait to be read within another.
+	// Workers' messages are decoded within a budget of their own, and their long answers are made and wait to be read within another.
 	decodingBudget, decodingShare = 64 << 20, 32 << 20
-	answersBudget, answersShare   = 128 << 20, 64 << 20
+	answersBudget, answersShare   = 160 << 20, 32 << 20
 
 	// petty is how much a request may use without asking.
 	petty = 32 << 10

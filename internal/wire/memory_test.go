@@ -319,3 +319,25 @@ func TestOneJobCannotTakeAllItsWorkersPlaces(t *testing.T) {
 		t.Errorf("a job, its worker, that with messages of 4 MiB, and a worker of the other site have %d requests in progress, want %d", got, want)
 	}
 }
+
+func TestAWorkersLongAnswersAreMadeWithinABudget(t *testing.T) {
+	p := newPair(t)
+	brief, entered := Method[bool, bool]{Name: "brief", Callers: []cluster.Role{cluster.Worker, cluster.Keeper}}, make(chan struct{})
+	brief.Serve(p.server, func(ctx context.Context, _ Peer, hold bool) (bool, error) {
+		within, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+		defer cancel()
+		err := Reserve(within, 20<<20)
+		if hold {
+			entered <- struct{}{}
+			<-ctx.Done()
+		}
+		return err == nil, nil
+	})
+	p.serve()
+	worker := p.clientOf("worker")
+	go brief.Call(t.Context(), worker, p.store, true)
+	<-entered
+	if assert.Must(brief.Call(t.Context(), worker, p.store, false)) || !assert.Must(brief.Call(t.Context(), p.client, p.store, false)) {
+		t.Error("the worker should have no room for a second such answer, and a keeper should need none")
+	}
+}

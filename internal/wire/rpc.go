@@ -109,6 +109,9 @@ func (m Method[Req, Resp]) Serve(s *Server, fn func(ctx context.Context, from Pe
 		if err := readRequest(r, from, cmp.Or(m.Limit, maxMessage), &req); err != nil {
 			return err
 		}
+		if exchange.untrusted {
+			exchange.claim = claim{budget: s.answers, name: from.String()}
+		}
 		ended := func(error) {}
 		if s.Observe != nil {
 			ended = s.Observe(req)
@@ -122,11 +125,8 @@ func (m Method[Req, Resp]) Serve(s *Server, fn func(ctx context.Context, from Pe
 		if err != nil {
 			return err
 		}
-		if exchange.untrusted {
-			exchange.claim = claim{budget: s.answers, name: from.String()}
-			if err := exchange.keep(len(message)); err != nil {
-				return err
-			}
+		if err := exchange.keep(len(message)); err != nil {
+			return err
 		}
 		w.Header().Set("Content-Type", "application/cbor")
 		w.Header().Set("Content-Length", strconv.Itoa(len(message)))

@@ -51,7 +51,7 @@ func readBy(job protocol.Job) (inputs []permit.Input) {
 
 // held finds the leases of those attempts that the worker is running. The caller holds mu.
 func (d *Dispatcher) held(id dispatch.WorkerID, attempts []string) (leases []work.Lease) {
-	for _, attempt := range attempts {
+	for _, attempt := range slices.Compact(slices.Sorted(slices.Values(attempts))) {
 		if lease, held := d.table.Holds(id, attempt); held {
 			leases = append(leases, lease)
 		}

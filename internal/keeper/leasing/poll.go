@@ -25,6 +25,9 @@ import (
 // homesOffered bounds the stores named for an output. A worker that needs more has the cluster file.
 const homesOffered = 3
 
+// inputMemory is what it takes to describe one input to a worker.
+const inputMemory = 384
+
 // briefWithin bounds the look-ups for an answer, so that its worker does not give up on this keeper.
 const briefWithin = timing.KeeperAnswer / 4
 
@@ -65,9 +68,25 @@ func (d *Dispatcher) poll(ctx context.Context, from wire.Peer, req protocol.Poll
 	}
 	ctx, cancel := context.WithTimeout(ctx, briefWithin)
 	defer cancel()
+	if wire.Reserve(ctx, inputMemory*d.countInputs(slices.Concat(orders.Start, renewed))) != nil {
+		orders.Start, renewed = nil, nil // the worker asks again
+	}
 	answer := d.brief(ctx, from, orders)
 	answer.Permits = d.renew(ctx, from, renewed)
 	return answer, nil
+}
+
+// countInputs counts the inputs that an answer about some leases lists, which are at most those of two of the largest tasks.
+func (d *Dispatcher) countInputs(leases []work.Lease) (count int64) {
+	for _, lease := range leases {
+		if lease.Scope.IsZero() || count > task.MaxInputs {
+			continue
+		}
+		for range d.plan(lease.Key.Run, lease.Key.Pass).Inputs(lease.Key, lease.Scope) {
+			count++
+		}
+	}
+	return count
 }
 
 // await holds a poll until its worker has new orders, for a Beat at most.
