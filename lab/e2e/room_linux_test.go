@@ -54,7 +54,7 @@ func TestALaterPassLeavesRoomForDataTakingAndCanBeDiscarded(t *testing.T) {
 	u.eventually(0, "pass show 1 mine", "stalled", "no room for outputs")
 	stores := u.Config.Select("", cluster.Store)
 	for _, n := range stores {
-		if free(n) < 0.12 {
+		if free(n) < 0.15 {
 			t.Errorf("the pass has left %.1f%% of %s", 100*free(n), n.Name)
 		}
 	}
