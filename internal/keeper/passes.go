@@ -603,7 +603,7 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 			return err
 		}
 		if follow {
-			defer func() { inquiry = nil; _ = wire.Reserve(ctx, 0) }() // giving back cannot fail
+			defer func() { inquiry.judged = nil; _ = wire.Reserve(ctx, 0) }() // giving back cannot fail
 		}
 		result, err := inquiry.public(ctx, r)
 		if err != nil {
