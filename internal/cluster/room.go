@@ -10,6 +10,9 @@ const (
 	PromptReserve = 0.15
 )
 
+// StoreFull is in the error of a store that refuses a copy for the sake of a reserve.
+const StoreFull = "there is no room for outputs"
+
 // Reserve is the share of a store that no copy of a series may fill. It is 0 for frames, and for
 // packs of results and files, which are small or have a share of their own, and without which no pass can go on.
 func (c *Config) Reserve(s frame.Series) float64 {

@@ -12,7 +12,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
-	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 const (
@@ -71,7 +70,7 @@ func (k *keeper) finish(err error, requests ...repair.Request) {
 
 // keptForFrames reports whether a store has refused an output for want of room. That is no reason to keep frames from it.
 func keptForFrames(r repair.Request, err error) bool {
-	return !r.Series.Raw() && wire.Status(err) == http.StatusInsufficientStorage && strings.Contains(err.Error(), work.StoreFull)
+	return !r.Series.Raw() && wire.Status(err) == http.StatusInsufficientStorage && strings.Contains(err.Error(), cluster.StoreFull)
 }
 
 // decide tells a store the winners of several requests, in as few messages as their size allows.

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
-	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // A worker may do two things at a store, and each needs the permit of a lease:
@@ -93,7 +93,7 @@ func (s *store) putOutput(from wire.Peer, token permit.Token, c frame.Copy, body
 // roomFor refuses a new copy that would fill a reserve. The size is what has not been promised to it yet.
 func (s *store) roomFor(reserve float64, size int64) error {
 	if used, free := s.storage.Disk.Usage(); reserve > 0 && !outputFits(reserve, size, used, free, s.storage.Disk.Promised()) {
-		return wire.Errorf(http.StatusInsufficientStorage, "%s: %s keeps its last %.0f%% for data taking", work.StoreFull, s.Self.Name, 100*reserve)
+		return wire.Errorf(http.StatusInsufficientStorage, "%s: %s keeps its last %.0f%% for data taking", cluster.StoreFull, s.Self.Name, 100*reserve)
 	}
 	return nil
 }

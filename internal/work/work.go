@@ -18,9 +18,6 @@ const MaxStderr = 128
 // NoRoom is in the Error of an attempt that was Returned because other things fill its worker's scratch disk.
 const NoRoom = "the worker's scratch disk is full"
 
-// StoreFull is in the Error of an attempt that was Returned because no store has room for its pass's outputs.
-const StoreFull = "there is no room for outputs"
-
 // MaxProgramID bounds the ID of a program's build.
 const MaxProgramID = 64
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
@@ -183,7 +184,7 @@ func (t *Table) finish(a *attempt, r work.Report) {
 // worker or with this site's copy, so neither gets a strike. Whichever of them does it again is paused.
 func (t *Table) recordReturn(a *attempt) {
 	w := a.worker
-	if strings.Contains(a.Error, work.NoRoom) || strings.Contains(a.Error, work.StoreFull) {
+	if strings.Contains(a.Error, work.NoRoom) || strings.Contains(a.Error, cluster.StoreFull) {
 		a.pass.crowding.note(a, t.now)
 	}
 	// A later pass may lack room where the prompt pass does not, so it pauses the worker only for later passes.

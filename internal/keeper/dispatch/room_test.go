@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
@@ -11,13 +12,13 @@ import (
 func TestALaterPassWithoutRoomPausesNoWorkerForThePromptPass(t *testing.T) {
 	w := newWorld(t, 4, 1, 2)
 	w.program = logNormal(50*time.Millisecond, 0)
-	w.complaint = "storing the output: " + work.StoreFull
+	w.complaint = "storing the output: " + cluster.StoreFull
 	w.failWhen(work.Returned, func(_ *process, key frame.Key) bool { return key.Pass == "large" })
 	w.detect(30)
 	w.programs["large"] = "prompt"
 	w.changedAll("large")
 	w.detect(60)
-	w.expectStalled(PassID{firstRun.Run, "large"}, work.StoreFull)
+	w.expectStalled(PassID{firstRun.Run, "large"}, cluster.StoreFull)
 	delete(w.programs, "large")
 	w.settle(10 * time.Second)
 	w.expectWorstWait(time.Second)
