@@ -1,12 +1,15 @@
-# Bug 808: a dead store's quickest connection counts until its keeper restarts
+# Bug 808: a dead store's quickest connection counted until its keeper restarted
 
-**This bug is open.** An independent review found it in the last mend of [bug 303](bug-303-the-window-starves-itself.md).
+An independent review found it in the last mend of [bug 303](bug-303-the-window-starves-itself.md).
 
-**How it shows.** If a store dies or stays idle, and connections then become many times slower, the site still takes them for quick, and bug 303 is back.
+**How it showed.** If a store died or stayed idle, and connections then became many times slower, the site still took them for quick, and bug 303 was back.
 With such a store's entry planted in the keeper, `TestSlowConnections` with frames of 50 MB refused a frame after 127 s. Without it the fullest buffer was 3% full. No play has had the death and the slowing themselves.
 
-**The cause.** A store doubts its own quickest connection while first copies are late. `Allocator.quickest` keeps each store's last report for ever, and nothing doubts that.
+**The cause.** A store doubts its own quickest connection while first copies are late. The keeper kept each store's last report for ever, and nothing doubted that.
 
-**A rule that would mend it,** which has not been tried: the site's quickest connection is doubted whenever any store's is.
+**The fix.** The keeper has one quickest connection to each location, which belongs to no store. Stores report only what they have seen since their last report, and whether a first copy was late.
+The keeper applies the stores' own rule to that, so any store's doubt lowers it. A keeper that takes over starts from the stores' last grant.
 
-**The test.** `TestADeadStoresQuickestConnectionIsForgotten`, in internal/link, is expected to fail.
+**The tests.** `TestADeadStoresQuickestConnectionIsForgotten` and `TestTheSitesQuickestConnectionFallsOnlyWhileSomeStoreDoubtsIt`, in internal/link, both failed before the fix.
+
+**The cost.** A report has one more field, which an older keeper ignores. Beside such a keeper, a store goes by little more than its own connections.

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -31,8 +32,10 @@ type Report struct {
 	RoundTrips map[string]time.Duration `cbor:"5,keyasint,omitempty"`
 	// Last is the store's last Grant, from which a keeper that takes over starts.
 	Last Grant `cbor:"6,keyasint,omitempty"`
-	// Quickest is the depth of the store's quickest connection ever to each location.
+	// Quickest is the depth of the store's quickest connection to each location since its last report.
 	Quickest map[string]int64 `cbor:"7,keyasint,omitempty"`
+	// Doubted says whether a first copy from there was late meanwhile.
+	Doubted map[string]bool `cbor:"8,keyasint,omitempty"`
 }
 
 // A Want is how much of the window one copy could use, or several small ones.
@@ -49,7 +52,7 @@ type Grant struct {
 	// Window and Rate are the whole site's.
 	Window int64   `cbor:"2,keyasint"`
 	Rate   float64 `cbor:"3,keyasint"`
-	// Quickest is the most that any of the site's stores reports. One that starts on a full link never sees a quick connection itself.
+	// Quickest is the depth of the site's quickest connection to each location. A store that starts on a full link never sees a quick connection itself.
 	Quickest map[string]int64 `cbor:"4,keyasint,omitempty"`
 }
 
@@ -58,8 +61,8 @@ type Grant struct {
 type Allocator struct {
 	stores []*storeState
 	window window
-	// quickest has each store's last Report.Quickest, also of those that are idle.
-	quickest map[string]map[string]int64
+	// quickest is the site's connection to each location. It belongs to no store, so any store's doubt lowers it.
+	quickest map[string]*bestDepth
 }
 
 type storeState struct {
@@ -105,20 +108,24 @@ func (a *Allocator) Allocate(now time.Time, store string, r Report) Grant {
 	step.owing = step.owing || len(r.Wants) > 0 && r.Wants[len(r.Wants)-1].Place.Rank > Live
 	credit := max(min(share, size+size/overcommit-others), 0)
 	mine.expected = max(credit, r.InFlight)
-	return Grant{Credit: credit, Window: size, Rate: w.best, Quickest: a.quickestOfAll(store, r.Quickest)}
+	return Grant{Credit: credit, Window: size, Rate: w.best, Quickest: a.quickestOfAll(now, r)}
 }
 
 // quickestOfAll takes in one store's quickest connections, and gives the site's.
-func (a *Allocator) quickestOfAll(store string, its map[string]int64) map[string]int64 {
+func (a *Allocator) quickestOfAll(now time.Time, r Report) map[string]int64 {
 	if a.quickest == nil {
-		a.quickest = map[string]map[string]int64{}
+		a.quickest = map[string]*bestDepth{}
 	}
-	a.quickest[store] = its
+	for location, depth := range r.Last.Quickest {
+		a.quickest[location] = cmp.Or(a.quickest[location], &bestDepth{ever: float64(depth)})
+	}
+	for location, depth := range r.Quickest {
+		a.quickest[location] = cmp.Or(a.quickest[location], &bestDepth{})
+		a.quickest[location].see(now, depth, r.Doubted[location])
+	}
 	all := map[string]int64{}
-	for _, depths := range a.quickest {
-		for location, depth := range depths {
-			all[location] = max(all[location], depth)
-		}
+	for location, quickest := range a.quickest {
+		all[location] = int64(quickest.ever)
 	}
 	return all
 }

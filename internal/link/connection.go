@@ -132,6 +132,9 @@ type bestDepth struct {
 	// further. But connections may have become slower for good, so it is doubted while first copies are late.
 	ever float64
 	at   time.Time
+	// unreported is the greatest since the store's last report, and doubted is whether ever has been since then.
+	unreported int64
+	doubted    bool
 }
 
 func (b *bestDepth) see(now time.Time, depth int64, doubt bool) {
@@ -141,6 +144,7 @@ func (b *bestDepth) see(now time.Time, depth int64, doubt bool) {
 		b.ever *= kept
 	}
 	b.bytes, b.ever, b.at = max(float64(depth), b.bytes*kept), max(float64(depth), b.ever), now
+	b.unreported, b.doubted = max(b.unreported, depth), b.doubted || doubt
 }
 
 // A Connection carries pieces from one source, in the order in which they were asked for.

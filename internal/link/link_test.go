@@ -613,11 +613,53 @@ func TestADeadStoresQuickestConnectionIsForgotten(t *testing.T) {
 			quickest.see(now, 300_000, true)
 			q.Grant(now, a.Allocate(now, "alive", q.Report(now)))
 		}
-		switch whole := q.Report(now).Wants[0].Bytes == size; {
-		case whole && oneDied:
-			t.Skip("expected to fail: bug 808: a copy wants its whole size, for a connection that a dead store once had")
-		case whole:
-			t.Fatal("a copy wants its whole size, though connections have been slow for an hour")
+		if q.Report(now).Wants[0].Bytes == size {
+			t.Errorf("a copy wants its whole size, though connections have been slow for an hour (a store died: %t)", oneDied)
 		}
+	}
+}
+
+// A store that fetches only old copies never has a late first one, and so no doubt of its own.
+func TestTheSitesQuickestConnectionFallsOnlyWhileSomeStoreDoubtsIt(t *testing.T) {
+	const slow = 300_000
+	for _, doubts := range []bool{false, true} {
+		var a Allocator // it takes over, and learns of the quick connection from a store's last grant
+		var queues [2]Queue[*copyInModel]
+		now := time.Unix(1000, 0)
+		for i := range queues {
+			queues[i].Add(now, nil, buffer, First, frame.Key{}, 0, megabyte)
+		}
+		queues[0].quickest[cluster.Readout].ever = maxDepth
+		queues[0].Grant(now, Grant{Quickest: map[string]int64{cluster.Readout: maxDepth}})
+		for range 3600 {
+			for i := range queues {
+				q := &queues[i]
+				now = now.Add(time.Second / 2)
+				q.quickest[cluster.Readout].see(now, slow, doubts && i == 1)
+				q.Grant(now, a.Allocate(now, fmt.Sprint(i), q.Report(now)))
+			}
+		}
+		if got := queues[1].grant.Quickest[cluster.Readout]; doubts && got != slow || !doubts && got != maxDepth {
+			t.Errorf("the site's quickest connection has a depth of %d (a store doubts it: %t)", got, doubts)
+		}
+	}
+}
+
+// Half a frame frees no room. Older frames used to overtake those that had begun, until a full buffer had many half across.
+func TestAFirstCopyThatHasBegunIsFinishedFirst(t *testing.T) {
+	m := newModel(megabyte, megabyte, 1)
+	q := m.stores[0]
+	begun := m.add(0, buffer, First, 7, megabyte)
+	q.Grant(m.now, Grant{Credit: 1, Window: megabyte})
+	q.Next(m.now)
+	m.add(0, buffer, First, 3, megabyte)
+	if q.transfers[0].Owner != begun {
+		t.Error("an older frame overtakes it at its store")
+	}
+	var a Allocator
+	older := Report{Wants: []Want{{Place: Place{Rank: First, Frame: 3}, Bytes: megabyte}}}
+	a.Allocate(m.now, "begun", Report{Wants: []Want{{Place: Place{Rank: First, Frame: 7, Begun: true}, Bytes: megabyte}}})
+	if credit := a.Allocate(m.now, "older", older).Credit; credit > 0 {
+		t.Errorf("an older frame at another store takes %d bytes of its window", credit)
 	}
 }

@@ -213,7 +213,7 @@ func (q *Queue[T]) Next(now time.Time) (pieces []Piece[T]) {
 			}
 			p := c.ask(now, t.cut(c.pieceSize(min(credit, q.window()/piecesInDepth))))
 			pieces, inFlight = append(pieces, p), inFlight+p.expected
-			reordered = reordered || !t.place.Begun && t.place.Rank == Late
+			reordered = reordered || !t.place.Begun && t.place.Rank.finishes()
 			t.place.Begun = true
 		}
 	}
@@ -344,9 +344,12 @@ func (q *Queue[T]) Report(now time.Time) Report {
 		s.measure(r.Arrived[s.node.Name], took)
 	}
 	r.Wants, r.InFlight, r.Last = q.wants(), q.inFlight(), q.grant
-	r.Last.Quickest, r.Quickest = nil, map[string]int64{}
+	r.Quickest, r.Doubted = map[string]int64{}, map[string]bool{}
 	for location, quickest := range q.quickest {
-		r.Quickest[location] = int64(quickest.ever)
+		if quickest.unreported > 0 {
+			r.Quickest[location], r.Doubted[location] = quickest.unreported, quickest.doubted
+		}
+		quickest.unreported, quickest.doubted = 0, false
 	}
 	return r
 }

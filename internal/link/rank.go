@@ -95,19 +95,22 @@ func placeOf(rank Rank, key frame.Key, size int64) Place {
 
 // Compare puts older frames first within a rank, and then smaller ones, which shortens the mean wait.
 //
-// Late copies are the exception. The newest goes first, since its buffer still has it for a moment.
-// One that has begun is finished first, or each new one would leave another half across.
+// Of late copies the newest goes first, since its buffer still has it for a moment. A first or a late
+// copy that has begun is finished before another begins, since half a frame frees no room in its buffer.
 func (p Place) Compare(o Place) int {
 	age := cmp.Or(cmp.Compare(p.Run, o.Run), cmp.Compare(p.Frame, o.Frame))
 	switch {
 	case p.Rank != o.Rank:
 		return cmp.Compare(p.Rank, o.Rank)
-	case p.Rank != Late:
-		return cmp.Or(age, cmp.Compare(p.Size, o.Size))
-	case p.Begun == o.Begun:
-		return cmp.Or(-age, cmp.Compare(p.Size, o.Size))
-	case p.Begun:
+	case p.Rank.finishes() && p.Begun && !o.Begun:
 		return -1
+	case p.Rank.finishes() && o.Begun && !p.Begun:
+		return 1
+	case p.Rank == Late:
+		age = -age
 	}
-	return 1
+	return cmp.Or(age, cmp.Compare(p.Size, o.Size))
 }
+
+// finishes reports whether a copy of this rank goes first once it has begun.
+func (r Rank) finishes() bool { return r == First || r == Late }
