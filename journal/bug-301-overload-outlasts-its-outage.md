@@ -27,6 +27,32 @@ A buffer notices busy disks only after two seconds, so one that is nearly full w
 - One write that had waited out a hang outweighed the few that followed, so the disk was taken for slow for 33 s after a hang of a minute. A write now weighs a second at most. `TestADisksRateRecoversFromAHang` failed first.
 
 It also played some 25 random schedules on disks of 1.3 to 2.5 times the data rate. None lost a frame that had been taken. Four, at 1.3 and 1.6 times, refused frames while the sites as a whole could write them.
-Those have only a few streams, so that one store may get more than it can write; their cause was not established.
-`TestFewStreamsOnBusyDisks` plays one of them, and is expected to fail. Its disks write 65 kB/s, so the 2 MiB that a disk is always given are half a minute of work, and the order does not hold there.
-Its two streams also have only two of a site's four stores for their homes at a time.
+Those have only a few streams.
+
+## A few streams
+
+With one or two streams, a store needs seconds for each frame. `TestFewStreamsOnBusyDisks` refused frames with next to no fault, and so did one stream of 50 MB frames on disks of 1.6 times its rate. Traces showed two causes.
+
+- A stream's frames went to its first home until that declined, and once all had declined they went to the first home again. So some stores had three frames waiting while others idled.
+- Every pinned frame was late, and got an extra copy. That frees no room. It began whenever a disk was idle for a moment, kept it for seconds, and made the store decline the second copies that would have freed the pins.
+
+**Fix.** For ten seconds after a store has refused a copy, its site counts as strained. The buffer then asks first the stores at which it has the least on order. It orders no extra copy of a pinned frame there while the other site answers.
+
+| Seeds of `TestFewStreamsOnBusyDisks` | Without a refusal |
+|---|---|
+| A disk is given as little as 32 KiB, and not 2 MiB (not kept) | 4 of 10 |
+| The least loaded store is chosen only when all have declined (not kept) | 2 of 8 |
+| Both of those | 6 of 8 |
+| The fix | 10 of 10 |
+
+The smaller share for a disk was also left because disks whose every write is slow would then get one copy at a time.
+
+**Tests.** That test, `TestAStrainedSiteGetsOneStreamsFramesAtAllItsStores` and `TestAPinnedFrameGetsNoExtraCopyAtAStrainedSiteWhileTheOtherIsThere` all failed before the fix.
+
+**Cost.** A strained site's frames are more scattered over its stores, and a store that is full or draining keeps its site strained. A pinned frame may then wait for its second site with one copy at the first, beside the buffer's own.
+
+## What is left
+
+A buffer that an outage has filled can refuse frames from 8 s after the sites are back, if it has one or two streams and the disks write twice their rate or less. A frame then needs two writes of two seconds or more, one after the other,
+and the buffer begins to finish its oldest frames only once an extra copy has been late. `TestAFullBufferOnBusyDisks` is expected to fail, and `TestSlowDisks` marks such seeds in the same way.
+Taking any refusal for a sign of busy disks would be quicker. It was not tried, since a full store refuses too, and that order does harm where the link is the limit.

@@ -17,10 +17,26 @@
 | `open/random-1615.json` | 6 | 4 |
 | `open/random-1679.json` | 8 | 5 |
 
-**What is left.** In 1615 a buffer wakes from a pause to 38 frames at once, and one site then loses one of its two stores. In 1679 and 1259 a quarter of all messages are held up and connections break,
-so stores lose their keeper's credit and start their window anew. In each, the one link has a fifth to spare, the frames that wait for room have used up their four seconds, and a few large frames in a row are enough.
-A longer wait would save them, but holds up the detector, and was not tried.
+**A second trace** counted where the link's bytes had gone in 1615 and 1679. In 1615 a buffer wakes from a pause to 38 frames at once, and one site then loses one of its two stores. In 1679 a quarter of all messages are held up, and connections break.
+The link was full throughout. But about three frames were half across at any time, up to five were across and not yet freed, and in one play four crossed twice.
 
-**Tests.** `TestOldBugs` plays the first two schedules. `TestFullBuffersAtTheEdge` plays the others, and is expected to fail. Each of the four causes has a unit test.
+- An older frame overtook one that had begun. A first copy that has begun is now finished first.
+- After 0.25 s without an answer, a store asked another keeper or itself, and so got a second window. It now waits 0.75 s, which outlasts a lost packet.
+- A store's word counts only while the buffer hears it, and the buffer paused before it connected again. It now tries at once, and pauses only after that has failed.
+- A copy went to another store after its second broken connection, or after one that took 0.6 s to mend. A broken connection is no longer held against a store, and the copy waits the same two seconds as the store's other frames.
 
-**Cost.** A copy waits up to 0.6 s for a store that has died before it goes to another.
+| Seeds of 40 that refuse late, with the faults cut short after the last frame | 1679 | 1615 |
+|---|---|---|
+| Before | 10 | 3 of 80 |
+| Finishing first, and connecting at once | 6 | 3 |
+| All but finishing first | 4 | 2 |
+| All four | 0 | 1 |
+
+Each row of 1679 refused from 234 to 264 frames in all, nearly all in the outage itself, and the first row the fewest. That is within the spread of such sums.
+
+**What is left.** In 1615 the frames that wait for room have used up their four seconds when the store dies, and the one link has a fifth to spare. A few large frames in a row are then enough.
+An ideal sender with the same wait refused none late in 40 seeds. A longer wait would save them, but the detector has been promised four seconds. Refusing sooner would pass the test, and lose more frames.
+
+**Tests.** `TestOldBugs` plays the first two schedules. `TestFullBuffersAtTheEdge` plays the others, and is expected to fail. Each cause has a unit test, but for the wait for a keeper, which only the table shows.
+
+**Cost.** A copy waits up to two seconds for a store that has died before it goes to another. A store keeps its old credit for 0.75 s when its keeper falls silent.

@@ -200,3 +200,6 @@ That new step cannot be met by the older refusal, "is not safe in the archive". 
 - The observers of the simulation, the drill and the independent check send `Butterfly-Accept-Doubt`, so that they go on judging a cut-off site's listings. The independent check's program names its attempts, so that it stays resident.
 - The scripts of bugs 110, 207, 209 and 803 show what is left of them.
 **`TestOutputsLeaveRoomForFrames`, bug 406.** It follows a new signature: `outputFits` is now told the reserve, and is given the 5% that it had built in. No figure has changed.
+## What was left of the overload
+
+- **`TestADeadStoresQuickestConnectionIsForgotten`, bug 808,** and **`TestFewStreamsOnBusyDisks`, bug 301,** were expected to fail, and must now pass. Their set-ups are unchanged.

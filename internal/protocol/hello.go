@@ -42,15 +42,20 @@ func ServeHello(ctx context.Context, s *wire.Server, current func() (uint64, <-c
 // Follow reports a node's boot whenever it changes, and 0 when the node stops
 // answering, until ctx ends.
 func Follow(ctx context.Context, c *wire.Client, n *cluster.Node, report func(boot uint64)) {
+	follow(ctx, func(known uint64) (uint64, error) { return Hello.Call(ctx, c, n, known) }, report)
+}
+
+func follow(ctx context.Context, hello func(known uint64) (uint64, error), report func(boot uint64)) {
 	for known := uint64(0); ctx.Err() == nil; {
-		boot, err := Hello.Call(ctx, c, n, known)
+		boot, err := hello(known)
 		if err != nil {
 			boot = 0
 		}
-		known = boot
 		report(boot)
-		if err != nil {
+		// A node that was answering is asked again at once, since only a connection may have broken.
+		if err != nil && known == 0 {
 			clock.Sleep(ctx, Redial)
 		}
+		known = boot
 	}
 }

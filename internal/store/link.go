@@ -18,8 +18,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
-// A keeper that does not give credit within creditWait is passed over until it has answered.
-const creditWait = 250 * time.Millisecond
+// A keeper that does not give credit within creditWait is passed over until it has answered. That outlasts a lost packet,
+// since whoever is asked next hands out a second window, and twice as many frames are then half across.
+const creditWait = 750 * time.Millisecond
 
 // A receiver is this store's end of its site's link. It asks for the pieces that its link.Queue decides on.
 //

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -129,7 +131,7 @@ func TestSlowConnections(t *testing.T) {
 	}
 }
 
-// TestFullBuffersAtTheEdge is expected to fail: see journal/bug-304-a-full-buffer-drains-late.md. About one seed in nine refuses a frame late.
+// TestFullBuffersAtTheEdge is expected to fail: see journal/bug-304-a-full-buffer-drains-late.md. A few seeds in a hundred refuse a frame late.
 func TestFullBuffersAtTheEdge(t *testing.T) {
 	needs(t, full, takesAMinute)
 	t.Parallel()
@@ -152,17 +154,52 @@ func TestFullBuffersAtTheEdge(t *testing.T) {
 	}
 }
 
-// TestFewStreamsOnBusyDisks is expected to fail: see journal/bug-301-overload-outlasts-its-outage.md.
+// Two streams had only two of a site's four stores for their homes, and their pinned frames' extra copies took the rest of the disks' time.
 func TestFewStreamsOnBusyDisks(t *testing.T) {
-	needs(t, full, "it is expected to fail: use -full")
 	t.Parallel()
 	s := BadDisks(30)
-	s.DiskSpeed, s.Trace = [2]float64{1.3, 1.3}, *trace
-	switch v := value(simulator.Run(s)).Violation; {
-	case v == nil:
-	case v.Promise == 6 && strings.Contains(v.What, "is refused"):
+	s.DiskSpeed = [2]float64{1.3, 1.3}
+	play(t, s)
+}
+
+var lateRefusal = regexp.MustCompile(`is refused though the sites could take frames for (\S+);`)
+
+// skipSlowDrain is for what is left of bug 301: a buffer that an outage has filled refuses frames for up to
+// twenty seconds after it, and not for eight. A later refusal, or any other broken promise, fails the test.
+func skipSlowDrain(t *testing.T, s Setup) {
+	t.Helper()
+	s.Trace = *trace
+	v := value(simulator.Run(s)).Violation
+	if v == nil {
+		return
+	}
+	if match := lateRefusal.FindStringSubmatch(v.What); match != nil && value(time.ParseDuration(match[1])) < 20*time.Second {
 		t.Skipf("expected to fail: %v\n%s", v, describe(s))
-	default:
-		t.Fatal(v)
+	}
+	t.Fatalf("%v\n%s\nreplay: %s", v, describe(s), replay(t, s))
+}
+
+func TestSlowDisks(t *testing.T) {
+	needs(t, full, takesAMinute)
+	t.Parallel()
+	t.Run("seed", func(t *testing.T) {
+		for i := range cmp.Or(*seeds, 30) {
+			t.Run(fmt.Sprint(*from+i), func(t *testing.T) {
+				t.Parallel()
+				skipSlowDrain(t, SlowDisks(*from+i))
+			})
+		}
+	})
+}
+
+// TestAFullBufferOnBusyDisks is expected to fail: see journal/bug-301-overload-outlasts-its-outage.md.
+func TestAFullBufferOnBusyDisks(t *testing.T) {
+	needs(t, full, "it is expected to fail: use -full")
+	t.Parallel()
+	s := BadDisks(19)
+	s.DiskSpeed = [2]float64{2, 2}
+	for range 20 { // some seeds pass
+		skipSlowDrain(t, s)
+		s.Seed++
 	}
 }

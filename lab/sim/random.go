@@ -47,6 +47,14 @@ func BadDisks(seed uint64) Setup {
 	return s
 }
 
+// SlowDisks is BadDisks with a speed for each site's disks, from little more than the data rate to ample.
+func SlowDisks(seed uint64) Setup {
+	s, rng := BadDisks(seed), rand.New(rand.NewPCG(seed, 11))
+	speeds := []float64{1.3, 1.6, 2, 2.5, 4}
+	s.DiskSpeed = [2]float64{pick(rng, speeds), pick(rng, speeds)}
+	return s
+}
+
 // LostLedger is Random with the ledger lost once, half the time in a power cut. No store loses
 // its disk as well, since the restore could then be refused until the operator accepts a loss.
 func LostLedger(seed uint64) Setup {

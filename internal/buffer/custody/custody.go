@@ -55,6 +55,8 @@ type Custody struct {
 	returned  time.Time // when a site last came back
 	disksBusy time.Time // when an extra copy was last late
 	withheld  time.Time // when a first copy last had to wait its turn
+	// refused is when a store of each site last refused a copy.
+	refused [2]time.Time
 }
 
 // An entry is a frame that the buffer has.
@@ -85,7 +87,8 @@ type slot struct {
 	boot  uint64        // in this life of that store
 	order *Order        // in flight
 	retry time.Time     // no new order before
-	tries int
+	// tries counts the orders that were refused, and insisted those of them that insisted.
+	tries, insisted int
 	// begun is the store that was last asked and did not refuse. It may have much of the copy, or be finishing it.
 	begun *cluster.Node
 	broke bool // an order has failed on the way
@@ -97,6 +100,8 @@ type store struct {
 	avoid time.Time // it has just refused a copy
 	heard time.Time // when it was last known to answer
 	took  time.Time // when it last acknowledged one
+	// ordered is the bytes of this buffer's that it has yet to take.
+	ordered int64
 }
 
 // New makes the custody of an empty buffer.

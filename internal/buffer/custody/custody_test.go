@@ -452,6 +452,60 @@ func TestACopyThatBrokeGoesBackToItsStoreOnce(t *testing.T) {
 	}
 }
 
+// A second broken connection, or one that took a second to mend, used to send the frame across the link again.
+func TestACopyGoesBackToItsStoreWheneverOnlyTheConnectionBroke(t *testing.T) {
+	s := newStory(t)
+	s.frame(0, 10)
+	o := s.order(0, "ridgeway", frame.Primary)
+	begun := o.To
+	for breaks := range 3 {
+		s.Broke(s.now, o)
+		s.StoreIs(begun, 0)
+		s.wait(time.Second)
+		s.StoreIs(begun, 1)
+		s.wait(0)
+		if o = s.order(0, "ridgeway", frame.Primary); o.To != begun {
+			t.Fatalf("after %d breaks, %s is asked and not %s", breaks+1, o.To.Name, begun.Name)
+		}
+	}
+}
+
+// strain has a store of Ridgeway refuse frame 0, which the other then takes. The refusal is no longer held against it.
+func (s *story) strain() {
+	s.frame(0, 1)
+	s.Refused(s.now, s.order(0, "ridgeway", frame.Primary))
+	s.wait(retryAfter)
+	s.lands(0, "ridgeway", frame.Primary)
+	s.lands(0, "corbel", frame.Primary)
+	s.wait(avoidFor)
+}
+
+func TestAStrainedSiteGetsOneStreamsFramesAtAllItsStores(t *testing.T) {
+	s := newStory(t)
+	s.strain()
+	s.frame(1, 1)
+	s.frame(2, 1)
+	for site, spread := range map[string]bool{"ridgeway": true, "corbel": false} {
+		if one, two := s.order(1, site, frame.Primary).To, s.order(2, site, frame.Primary).To; (one != two) != spread {
+			t.Errorf("%s and %s are asked", one.Name, two.Name)
+		}
+	}
+}
+
+func TestAPinnedFrameGetsNoExtraCopyAtAStrainedSiteWhileTheOtherIsThere(t *testing.T) {
+	s := newStory(t)
+	s.strain()
+	s.frame(1, 1)
+	s.lands(1, "ridgeway", frame.Primary)
+	s.wait(2 * timing.FrameLate)
+	if slices.ContainsFunc(s.open, func(o *Order) bool { return o.Copy.Mark == frame.Extra }) {
+		t.Error("a copy that frees no room takes the disks' time")
+	}
+	s.siteIs("corbel", 0)
+	s.wait(0)
+	s.lands(1, "ridgeway", frame.Extra)
+}
+
 func TestAPinnedFrameGivesWayWhileAFrameWaitsForRoom(t *testing.T) {
 	s := newStory(t)
 	s.frame(0, 20)

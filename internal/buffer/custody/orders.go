@@ -1,6 +1,8 @@
 package custody
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -30,7 +32,7 @@ const (
 	// While it waits for the disks, a buffer works on one part in unfinishedShare of itself at each site, and on at least leastUnfinished frames.
 	unfinishedShare, leastUnfinished = 16, 3
 
-	// busyFor is how long the sites' disks are taken to be busy after an extra copy was last late.
+	// busyFor is how long the sites' disks are taken to be busy after an extra copy was last late, or a copy was refused.
 	busyFor = 10 * time.Second
 
 	// lagMargin is how much later one site's first copies must be than the
@@ -54,8 +56,6 @@ const (
 
 	retryAfter = 200 * time.Millisecond
 	avoidFor   = 2 * time.Second
-	// reconnectIn is how long a copy waits for the store that has begun it, if that has stopped answering.
-	reconnectIn = 600 * time.Millisecond
 )
 
 // An Order asks a store for a copy.
@@ -140,6 +140,9 @@ func (c *Custody) Broke(now time.Time, o *Order) {
 func (c *Custody) Refused(now time.Time, o *Order) {
 	if s := o.slot; s.order == o {
 		s.order, s.retry, s.begun = nil, now.Add(retryAfter), nil
+		if c.refused[c.siteOf(o.To)] = now; o.Insist {
+			s.insisted++
+		}
 		// The copy to be doubled may have rotted. Asking for it again costs nothing if it has not.
 		if s.tries++; o.source != nil && o.source.store == o.From && s.tries%distrustAfter == 0 {
 			o.source.store = nil
@@ -157,7 +160,7 @@ func (c *Custody) survey(now time.Time) {
 	before := c.links
 	c.links = [2]route{}
 	for n, s := range c.stores {
-		c.links[c.siteOf(n)].known = true
+		c.links[c.siteOf(n)].known, s.ordered = true, 0
 		if s.boot != 0 {
 			c.links[c.siteOf(n)].up, s.heard = true, now
 		}
@@ -179,11 +182,24 @@ func (c *Custody) survey(now time.Time) {
 			} else {
 				c.links[site].count(now, o)
 			}
+			// A break is held against a store only if it went on answering. Otherwise it was the connection that broke.
+			if known := c.stores[e.primary[site].begun]; known != nil && known.boot == 0 {
+				e.primary[site].broke = false
+			}
 			c.links[site].count(now, e.extra[site].order)
+			c.countOrdered(e.primary[site].order)
+			c.countOrdered(e.extra[site].order)
 			if o := e.extra[site].order; o != nil && o.kind == extraCopy && now.Sub(o.sent) > timing.FrameLate {
 				c.disksBusy = now
 			}
 		}
+	}
+}
+
+// countOrdered adds an order, if there is one, to what its store has yet to take.
+func (c *Custody) countOrdered(o *Order) {
+	if o != nil && c.stores[o.To] != nil {
+		c.stores[o.To].ordered += o.Copy.Size
 	}
 }
 
@@ -192,6 +208,9 @@ func (c *Custody) survey(now time.Time) {
 func (c *Custody) waitsForDisks(now time.Time) bool {
 	return c.crowded() && now.Sub(c.disksBusy) < busyFor
 }
+
+// strained reports whether a store of a site has lately refused a copy.
+func (c *Custody) strained(now time.Time, site int) bool { return now.Sub(c.refused[site]) < busyFor }
 
 // ahead reports whether the next frame's first copy should give way. One copy frees no room, so a crowded
 // buffer whose first copies all went first would refuse frames for as long as those kept the disks busy.
@@ -271,7 +290,10 @@ func (c *Custody) order(now time.Time, e *entry, actions *Actions) {
 				if e.Mark == frame.Pinned {
 					why = spareCopy
 				}
-				c.send(now, e, site, &e.extra[site], why, actions)
+				// A spare copy would take the disks from the second copies, which free the pins.
+				if why == extraCopy || !c.links[1-site].up || !c.strained(now, site) {
+					c.send(now, e, site, &e.extra[site], why, actions)
+				}
 			}
 		case first && (site == e.first || c.needsRescue(now, e, site)):
 			c.send(now, e, site, &e.primary[site], firstCopy, actions)
@@ -356,6 +378,7 @@ func (c *Custody) send(now time.Time, e *entry, site int, s *slot, why kind, act
 		s.begun = o.To
 	}
 	c.links[site].count(now, o)
+	c.countOrdered(o)
 	actions.Order = append(actions.Order, o)
 }
 
@@ -402,15 +425,20 @@ func (c *Custody) awaitsHome(now time.Time, e *entry, site int) bool {
 }
 
 // pick chooses the store for a slot: the one that has begun the copy, or else the first of the frame's homes that is up
-// and has not just refused. If all have, it insists on each in turn.
+// and has not just refused. If all have, it insists on each in turn. At a strained site, the homes that have the
+// least on order come first. A few streams have only a few first homes, and the other stores would idle.
 func (c *Custody) pick(now time.Time, e *entry, site int, s *slot) (to *cluster.Node, insist bool) {
 	if known := c.stores[s.begun]; known != nil && known.boot != 0 {
 		return s.begun, false
-	} else if known != nil && now.Sub(known.heard) < reconnectIn {
+	} else if c.mayReconnect(now, s.begun) {
 		return nil, false
 	}
 	var reluctant []*cluster.Node
-	for _, n := range c.placement.Homes(c.sites[site], e.Key) {
+	homes := c.placement.Homes(c.sites[site], e.Key)
+	if c.strained(now, site) {
+		slices.SortStableFunc(homes, func(a, b *cluster.Node) int { return cmp.Compare(c.onOrder(a), c.onOrder(b)) })
+	}
+	for _, n := range homes {
 		known := c.stores[n]
 		switch {
 		case s == &e.extra[site] && n == e.primary[site].store:
@@ -429,7 +457,15 @@ func (c *Custody) pick(now time.Time, e *entry, site int, s *slot) (to *cluster.
 	if len(reluctant) == 0 {
 		return nil, false
 	}
-	return reluctant[s.tries%len(reluctant)], true
+	return reluctant[s.insisted%len(reluctant)], true
+}
+
+// onOrder is the bytes that a store has yet to take. A stranger counts as the busiest, so that it stays the last choice.
+func (c *Custody) onOrder(n *cluster.Node) int64 {
+	if known := c.stores[n]; known != nil {
+		return known.ordered
+	}
+	return math.MaxInt64
 }
 
 func (c *Custody) cancel(s *slot, actions *Actions) {
