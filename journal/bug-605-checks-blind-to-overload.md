@@ -3,6 +3,7 @@
 **Cause.** The simulation's disks had no speed, and it excused a late result near almost any fault. The drill's judge took a store with a slow disk for one that can write nothing, and so excused every refusal.
 
 **Fix.** `Setup.DiskSpeed` gives the simulation's disks a rate, and its check of promise 6 counts two writes a frame against that. A fault puts a result's deadline off by the time that it lasts, and no more.
+`TestSlowDisks` gives the disks of random schedules a speed, and CI plays the cut and the sag of `scenarios/busy-disks` on real processes.
 The drill's judge counts slow disks for what they can write.
 
 **Tests.** With these, the simulation showed bug 301 before its fix. The judge has two new stories, of a refusal beside disks that are quick enough and beside disks that are not.
