@@ -34,8 +34,8 @@ type Report struct {
 	Last Grant `cbor:"6,keyasint,omitempty"`
 	// Quickest is the depth of the store's quickest connection to each location since its last report.
 	Quickest map[string]int64 `cbor:"7,keyasint,omitempty"`
-	// Doubted says whether a first copy from there was late meanwhile.
-	Doubted map[string]bool `cbor:"8,keyasint,omitempty"`
+	// Doubted are the locations from which a first copy was late meanwhile.
+	Doubted []string `cbor:"8,keyasint,omitempty"`
 }
 
 // A Want is how much of the window one copy could use, or several small ones.
@@ -121,7 +121,7 @@ func (a *Allocator) quickestOfAll(now time.Time, r Report) map[string]int64 {
 	}
 	for location, depth := range r.Quickest {
 		a.quickest[location] = cmp.Or(a.quickest[location], &bestDepth{})
-		a.quickest[location].see(now, depth, r.Doubted[location])
+		a.quickest[location].see(now, depth, slices.Contains(r.Doubted, location))
 	}
 	all := map[string]int64{}
 	for location, quickest := range a.quickest {

@@ -344,10 +344,13 @@ func (q *Queue[T]) Report(now time.Time) Report {
 		s.measure(r.Arrived[s.node.Name], took)
 	}
 	r.Wants, r.InFlight, r.Last = q.wants(), q.inFlight(), q.grant
-	r.Quickest, r.Doubted = map[string]int64{}, map[string]bool{}
+	r.Quickest = map[string]int64{}
 	for location, quickest := range q.quickest {
 		if quickest.unreported > 0 {
-			r.Quickest[location], r.Doubted[location] = quickest.unreported, quickest.doubted
+			r.Quickest[location] = quickest.unreported
+		}
+		if quickest.doubted {
+			r.Doubted = append(r.Doubted, location)
 		}
 		quickest.unreported, quickest.doubted = 0, false
 	}
