@@ -286,3 +286,20 @@ func TestAKeeperWithoutARouteHoldsUpNoRepair(t *testing.T) {
 		t.Errorf("with %d frames held, Corbel took %s to catch up", f.PeakHeld, f.CatchUp)
 	}
 }
+
+// TestARunOpenedAtBothSitesOfANewCluster is expected to fail: see journal/bug-846-one-run-taken-for-two.md.
+func TestARunOpenedAtBothSitesOfANewCluster(t *testing.T) {
+	needs(t, full, "it is expected to fail: use -full")
+	t.Parallel()
+	s := Halcyon(2.5, 10*time.Second).Part(10)
+	s.Buffers, s.Streams, s.Keepers = 1, 3, 2
+	s.FrameSize, s.Settle, s.Poll, s.Trace = 1e6, time.Minute, time.Second, *trace
+	s.Faults = []Fault{{At: time.Second, For: 16 * time.Second, Kind: Cut, Location: Sites[0]}}
+	for s.Seed = range 30 { // the seed decides which keepers the detector asks
+		if v := value(simulator.Run(s)).Violation; v != nil && v.Promise == 4 {
+			t.Skipf("expected to fail, with seed %d: %v", s.Seed, v)
+		} else if v != nil {
+			t.Fatal(v)
+		}
+	}
+}
