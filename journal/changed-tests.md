@@ -203,3 +203,5 @@ That new step cannot be met by the older refusal, "is not safe in the archive". 
 ## What was left of the overload
 
 - **`TestADeadStoresQuickestConnectionIsForgotten`, bug 808,** and **`TestFewStreamsOnBusyDisks`, bug 301,** were expected to fail, and must now pass. Their set-ups are unchanged.
+
+**Bugs 812 and 817.** `TestAFileIsNotSentUnderAGuessedNumber` gains rows. The recursive copies of the grid tools' and the archive's tests gain `--abort-on-failure`, so a file that fails now fails them.

@@ -45,6 +45,9 @@ func (s *session) export(ctx context.Context, number uint64, path string) error 
 	if err != nil {
 		return err
 	}
+	if run.BeyondEnd > 0 {
+		fmt.Fprintf(s.notes, "Note: this leaves out run %d's %d frames that were sent beyond its end. `butterfly gaps %[1]d` lists them.\n", run.Run, run.BeyondEnd)
+	}
 	if !run.Settled {
 		fmt.Fprintf(s.notes, "Run %d has not settled, so this manifest is not its last.\n", number)
 	}
@@ -91,20 +94,22 @@ func (s *session) export(ctx context.Context, number uint64, path string) error 
 
 // checkReplaceable lets a manifest take the place of nothing but an empty file or another manifest.
 func checkReplaceable(path string) error {
-	file, err := os.Open(path)
+	info, err := os.Stat(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	head, err := io.ReadAll(io.LimitReader(file, 64))
-	if err != nil {
-		return err
-	}
-	if len(head) == 0 || strings.HasPrefix(string(head), "PAR1") || strings.HasPrefix(string(head), "name,run,pass,stream,frame,") {
-		return nil
+	if info.Mode().IsRegular() {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if info.Size() == 0 || audit.IsManifest(file, info.Size()) {
+			return nil
+		}
 	}
 	return fmt.Errorf("%s is not a manifest, and is left as it is: choose another name", path)
 }

@@ -117,7 +117,7 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 		run.Passes = []client.Pass{p}
 	}
 	var doubt error
-	states, replaced := map[string]int{}, 0
+	states, replaced, partial := map[string]int{}, 0, 0
 	group, getting := errgroup.WithContext(ctx)
 	group.SetLimit(getsAtOnce)
 	err = audit.Outline(getting, g.client, run, func(row audit.Row) error {
@@ -134,6 +134,8 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 		}
 		if row.ReplacedIn != "" && state == client.OK {
 			replaced++
+		} else if state == client.OK && len(row.MissingInputs) > 0 {
+			partial++
 		}
 		if states[state]++; slices.Contains([]string{client.Saved, client.Held, client.OK}, state) {
 			group.Go(func() error {
@@ -152,6 +154,12 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 		if states[state] > 0 {
 			fmt.Fprintf(g.notes, "Note: %d have no file, since their state is %s. `butterfly export` lists them.\n", states[state], state)
 		}
+	}
+	if pass != "" && run.Passes[0].Lost > 0 {
+		fmt.Fprintf(g.notes, "Note: %d of the pass's frames are lost, and have no output or were left out of one. `butterfly gaps %d` lists them.\n", run.Passes[0].Lost, number)
+	}
+	if partial > 0 {
+		fmt.Fprintf(g.notes, "Note: %d outputs were made without some of their inputs. `butterfly export` lists them.\n", partial)
 	}
 	if replaced > 0 {
 		fmt.Fprintf(g.notes, "Note: %d outputs have been replaced, and their files are the replacements. `butterfly export` lists them.\n", replaced)

@@ -149,6 +149,13 @@ func (s *session) openRestored(ctx context.Context, run uint64, old bundle.Run, 
 			spec.Files[name] = "files/" + checksum
 		}
 	}
+	if slices.ContainsFunc(runs, func(r client.Run) bool { return r.Run == run && r.Ended && r.Frames == old.Frames }) {
+		// An ended run cannot be opened, and this very restore may have ended it.
+		prompt, err := s.client.Pass(ctx, run, client.Prompt)
+		if err != nil || maps.Equal(prompt.Parameters, spec.Parameters) && prompt.Program == cmp.Or(spec.Program, client.Prompt) {
+			return err
+		}
+	}
 	return s.client.StartRun(ctx, run, spec)
 }
 

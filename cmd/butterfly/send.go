@@ -51,8 +51,12 @@ interruption run the same command again.`,
 	}
 	first := cmd.Flags().Uint32("first", 0, "the first frame's number")
 	frameSize := cmd.Flags().String("frame-size", "50MB", "the `size` to cut standard input into")
+	// This lets a pipe's last bytes be a frame; there is no gain to measure. It is off because a writer that dies looks like one that has
+	// finished, and a part would be saved for good. Turn it on if you know that the input is whole. See journal/bug-110-part-of-a-frame.md.
 	vouched := cmd.Flags().Bool("short-last", false, "send the end of a pipe as a frame, even if it is shorter than the others")
 	wait := cmd.Flags().Duration("wait", 30*time.Second, "how long a frame may wait for room before it is recorded as lost")
+	// This sends frames of any size through a pipe, and never a part of one; there is no gain to measure. It is off because the writer must put a
+	// length before each. Turn it on whenever the writer can. See journal/bug-110-part-of-a-frame.md.
 	records := cmd.Flags().Bool("records", false, "read length-prefixed records from standard input")
 	follow := cmd.Flags().String("follow", "", "send the files in this `directory`, and each new one")
 	cmd.MarkFlagsMutuallyExclusive("records", "follow", "frame-size")

@@ -182,9 +182,21 @@ const followEvery = 250 * time.Millisecond
 var (
 	unfinishedName = regexp.MustCompile(`^\.|\.(tmp|part)$`)
 	extensions     = regexp.MustCompile(`(?i)(\.([a-z]+|h5|hdf5|bz2|lz4))+$`) // the 5 of 12.h5 is no frame's number
-	doubtfulEnd    = regexp.MustCompile(`(?i)\.[a-z][a-z0-9]{0,4}$`)          // 12.f32 is frame 12, and so is run7.f12
+	lastPart       = regexp.MustCompile(`(?i)(\d\.[a-z][^.]*)?(\.[^.]*)$`)
+	mixedPart      = regexp.MustCompile(`(?i)^\.[a-z0-9]*[a-z][a-z0-9]*$`)
+	longNumber     = regexp.MustCompile(`(?i)^\.(.{2,})?\d{4}$`)
 	lastNumber     = regexp.MustCompile(`(\d+)\D*$`)
 )
+
+// doubtfulEnd is the last part of a name, if its digits may be an extension's: 12.f32 is frame 12, and so is run7.f12.
+// That is so if it mixes letters and digits, or follows a number and an extension, as in 12.raw.1. No extension has a long number.
+func doubtfulEnd(stem string) string {
+	match := lastPart.FindStringSubmatch(stem)
+	if match == nil || longNumber.MatchString(match[2]) || match[1] == "" && !mixedPart.MatchString(match[2]) {
+		return ""
+	}
+	return match[2]
+}
 
 // A follower remembers what a directory's files were like when it last looked, by frame number.
 type follower struct {
@@ -254,7 +266,7 @@ func (f *follower) look() (due []uint32, _ error) {
 		if match == nil || entry.IsDir() || unfinishedName.MatchString(entry.Name()) {
 			continue
 		}
-		if end := doubtfulEnd.FindString(stem); end != "" {
+		if end := doubtfulEnd(stem); end != "" {
 			return nil, fmt.Errorf("cannot tell whether the %s of %s is its frame's number or an extension: name the files like run7-000012.raw", end, entry.Name())
 		}
 		n, err := strconv.ParseUint(match[1], 10, 32)

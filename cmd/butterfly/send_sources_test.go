@@ -161,9 +161,33 @@ func TestOnlyWholeFilesAreFollowed(t *testing.T) {
 	expect("would both be frame 9")
 }
 
+func TestAFollowerStopsWhenItsDirectoryIsReplaced(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells how files are written")
+	}
+	for name, replace := range map[string]func(link, dir string){
+		"removed":  func(_, dir string) { os.Remove(dir); os.Mkdir(dir, 0o700) },
+		"moved":    func(_, dir string) { os.Rename(dir, dir+".old"); os.Mkdir(dir, 0o700) },
+		"relinked": func(link, _ string) { os.Remove(link); os.Symlink(t.TempDir(), link) },
+	} {
+		link, dir := filepath.Join(t.TempDir(), "link"), filepath.Join(t.TempDir(), "data")
+		os.Mkdir(dir, 0o700)
+		os.Symlink(dir, link)
+		f := following(t, link)
+		replace(link, dir)
+		os.WriteFile(filepath.Join(link, "1.raw"), []byte("half"), 0o600)
+		f.look()
+		if due, err := f.look(); len(due) > 0 || err == nil {
+			t.Errorf("once the directory is %s, %v is due, with the error %v", name, due, err)
+		}
+	}
+}
+
 func TestAFileIsNotSentUnderAGuessedNumber(t *testing.T) {
 	for name, want := range map[string]string{
 		"run7.f0012.raw": "cannot tell", "12.f32": "cannot tell", "tpc.f12.raw": "cannot tell", "run7.frame0012.raw": "[12]",
+		"run7-000012.raw.sha256": "cannot tell", "12.uint16": "cannot tell", "12.float32": "cannot tell", "12.7z": "cannot tell", "12.raw.1": "cannot tell",
+		"12.raw.sha3-256": "cannot tell", "run7.12.raw": "[12]", "run7.tpc.000012.raw": "[12]", "run7.tpc.0012": "[12]", "v1.2-tpc-12.raw": "[12]",
 	} {
 		f := following(t, t.TempDir())
 		renameInto(f.dir, name, "a")

@@ -17,8 +17,9 @@ import (
 // A writeWatch hears how this machine's processes make a directory's files. A listing cannot tell a rename from a write.
 // The kernel's queue is short, so it is emptied all the time, and not only when a frame can be sent.
 type writeWatch struct {
-	dir    string
-	events *os.File
+	dir     string
+	watched os.FileInfo // what dir meant at first
+	events  *os.File
 
 	mu       sync.Mutex
 	written  map[string]bool // since they were last replaced
@@ -32,7 +33,11 @@ func watchWrites(dir string) (*writeWatch, error) {
 		return nil, fmt.Errorf("cannot watch %s (see fs.inotify.max_user_instances): %w", dir, err)
 	}
 	w := &writeWatch{dir: dir, events: os.NewFile(uintptr(fd), "inotify"), written: map[string]bool{}, replaced: map[string]bool{}}
-	if _, err := unix.InotifyAddWatch(fd, dir, unix.IN_CREATE|unix.IN_MODIFY|unix.IN_MOVED_TO|unix.IN_MOVED_FROM|unix.IN_DELETE|unix.IN_EXCL_UNLINK); err != nil {
+	if w.watched, err = os.Stat(dir); err != nil {
+		w.close()
+		return nil, err
+	}
+	if _, err := unix.InotifyAddWatch(fd, dir, unix.IN_CREATE|unix.IN_MODIFY|unix.IN_MOVED_TO|unix.IN_MOVED_FROM|unix.IN_DELETE|unix.IN_MOVE_SELF|unix.IN_EXCL_UNLINK); err != nil {
 		w.close()
 		return nil, fmt.Errorf("cannot watch %s: %w", dir, err)
 	}
@@ -48,6 +53,9 @@ func (w *writeWatch) since(written, replaced func(name string)) error {
 	err := assert.Must(w.events.SyscallConn()).Control(w.drain)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if now, err := os.Stat(w.dir); err != nil || !os.SameFile(now, w.watched) {
+		w.lose()
+	}
 	for name := range w.replaced {
 		replaced(name)
 	}
@@ -78,6 +86,8 @@ func (w *writeWatch) drain(fd uintptr) {
 			switch events = events[end:]; {
 			case mask&unix.IN_Q_OVERFLOW != 0:
 				w.err = fmt.Errorf("%s changed too quickly to follow: run the command again", w.dir)
+			case mask&(unix.IN_IGNORED|unix.IN_MOVE_SELF) != 0: // a new directory may have the old one's inode
+				w.lose()
 			case mask&unix.IN_MODIFY != 0:
 				w.written[name] = true
 			case mask&unix.IN_CREATE == 0:
@@ -88,6 +98,11 @@ func (w *writeWatch) drain(fd uintptr) {
 			}
 		}
 	}
+}
+
+// lose ends the watch for good, since what is written under the directory's name is no longer heard.
+func (w *writeWatch) lose() {
+	w.err = fmt.Errorf("%s was removed or replaced, so nothing shows whether its files are whole: run the command again once they are", w.dir)
 }
 
 func (w *writeWatch) empty(name string) bool {

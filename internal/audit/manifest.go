@@ -238,3 +238,21 @@ func (c csvWriter) Close() error {
 	c.csv.Flush()
 	return c.csv.Error()
 }
+
+// IsManifest reports whether a file is a manifest, in either format. It goes by the first columns, which every version has had.
+func IsManifest(file io.ReaderAt, size int64) bool {
+	const first = "name,run,pass,stream,frame,state,"
+	head := make([]byte, len(first))
+	if _, err := file.ReadAt(head, 0); err == nil && string(head) == first {
+		return true
+	}
+	table, err := parquet.OpenFile(file, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	if err != nil {
+		return false
+	}
+	var columns strings.Builder
+	for _, column := range table.Schema().Fields() {
+		columns.WriteString(column.Name() + ",")
+	}
+	return strings.HasPrefix(columns.String(), first)
+}

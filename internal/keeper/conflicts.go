@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
 	"github.com/halcyon-daq/butterfly/internal/link"
@@ -56,18 +57,13 @@ func (k *keeper) compare(ctx context.Context, c *repair.Comparison) (undone map[
 
 // owed finds the copies that our store is to take, and records the conflicts among them.
 func (k *keeper) owed(ctx context.Context, pair repair.Pair, batch protocol.Selections) (owed []frame.Copy, _ error) {
-	mine, err := protocol.Digests.Call(ctx, k.Client, pair.Ours, batch)
+	unlike, err := unlikeDigests(pair, batch, func(store *cluster.Node) ([]frame.Sum, error) {
+		return protocol.Digests.Call(ctx, k.Client, store, batch)
+	})
 	if err != nil {
 		return nil, err
 	}
-	theirs, err := protocol.Digests.Call(ctx, k.Client, pair.Other, batch)
-	if err != nil {
-		return nil, err
-	}
-	for i, frames := range batch {
-		if i < min(len(mine), len(theirs)) && mine[i] == theirs[i] {
-			continue
-		}
+	for _, frames := range unlike {
 		ours, err := protocol.List.Call(ctx, k.Client, pair.Ours, frames)
 		if err != nil {
 			return owed, err
@@ -81,6 +77,23 @@ func (k *keeper) owed(ctx context.Context, pair repair.Pair, batch protocol.Sele
 		owed = append(owed, lacking...)
 	}
 	return owed, nil
+}
+
+// unlikeDigests picks the selections on which a pair's digests do not show agreement. A store of an older build has none to show.
+func unlikeDigests(pair repair.Pair, batch protocol.Selections, ask func(*cluster.Node) ([]frame.Sum, error)) (unlike protocol.Selections, _ error) {
+	var digests [2][]frame.Sum
+	for i, store := range []*cluster.Node{pair.Ours, pair.Other} {
+		var err error
+		if digests[i], err = ask(store); err != nil && wire.Status(err) != http.StatusNotFound {
+			return nil, err
+		}
+	}
+	for i, frames := range batch {
+		if i >= min(len(digests[0]), len(digests[1])) || digests[0][i] != digests[1][i] {
+			unlike = append(unlike, frames)
+		}
+	}
+	return unlike, nil
 }
 
 // takeOwed has our store take a copy from the other. If it is full, any store of the site will do.

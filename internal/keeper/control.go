@@ -23,21 +23,35 @@ type action func(r *http.Request, pass client.Pass) (func(*results.Control), err
 
 // actions are the last words of the paths that control a pass.
 var actions = map[string]action{
-	"pause":             unlessOver(func(c *results.Control) { c.Paused = true }),
-	"cancel":            unlessOver(func(c *results.Control) { c.Cancelled = true }),
-	"accept-failures":   unlessOver(func(c *results.Control) { c.AcceptFailures = true }),
+	"pause":             pause,
+	"cancel":            cancelPass,
+	"accept-failures":   acceptFailures,
 	"resume":            resume,
 	"accept-parameters": acceptParameters,
 	"switch-build":      switchBuild,
 }
 
-func unlessOver(change func(*results.Control)) action {
-	return func(_ *http.Request, pass client.Pass) (func(*results.Control), error) {
-		if pass.Over() {
-			return nil, nil
-		}
-		return change, nil
+// pause also stops a pass that is complete, since a corrected end, a late frame or a lost output would set it going again.
+func pause(_ *http.Request, pass client.Pass) (func(*results.Control), error) {
+	if pass.State == client.Cancelled {
+		return nil, nil
 	}
+	return func(c *results.Control) { c.Paused = true }, nil
+}
+
+// cancelPass only pauses a pass that is complete. That stops its results as surely, and the passes that read it go on.
+func cancelPass(r *http.Request, pass client.Pass) (func(*results.Control), error) {
+	if pass.Over() {
+		return pause(r, pass)
+	}
+	return func(c *results.Control) { c.Cancelled = true }, nil
+}
+
+func acceptFailures(_ *http.Request, pass client.Pass) (func(*results.Control), error) {
+	if pass.Over() {
+		return nil, nil
+	}
+	return func(c *results.Control) { c.AcceptFailures = true }, nil
 }
 
 func resume(*http.Request, client.Pass) (func(*results.Control), error) {
@@ -85,6 +99,15 @@ func (k *keeper) controlPass(name string) handler {
 		}
 		if err := k.mayChange(r, t, pass.Redoes); err != nil {
 			return err
+		}
+		if pass.Over() || name == "accept-parameters" { // then it may do nothing, and so must not go by old news
+			if err := k.confirm(r.Context(), t.Run, onResults); err != nil {
+				return wire.Errorf(http.StatusServiceUnavailable, "the pass was not changed, since this keeper may be behind: %v", err)
+			}
+			var err error
+			if pass, err = k.pass(r.Context(), t); err != nil {
+				return err
+			}
 		}
 		change, err := actions[name](r, pass)
 		if err != nil {

@@ -215,7 +215,7 @@ func (k *keeper) checkDeletion(run client.Run, force bool) error {
 	switch {
 	case growing && !run.Ended:
 		return wire.Errorf(http.StatusConflict, "run %d is open, and is receiving frames", run.Run)
-	case force && growing && run.BeyondEnd+run.Late > 0:
+	case force && growing && (run.BeyondEnd+run.Late > 0 || !run.Settled):
 		return wire.Errorf(http.StatusConflict, "run %d has ended, but is receiving frames", run.Run)
 	case force:
 		return nil

@@ -127,8 +127,13 @@ func (w *worker) fetchInputs(ctx context.Context, l *lease, inputs []protocol.In
 
 func (w *worker) fetchToMemory(ctx context.Context, l *lease, in protocol.Input) (data []byte, err error) {
 	err = w.fetch(ctx, l, in, func(size int64, body io.Reader) (frame.Sum, error) {
-		data = make([]byte, size)
+		data = make([]byte, min(size, int64(w.node.Config.MaxFrame)))
 		_, err := io.ReadFull(body, data)
+		if rest := size - int64(len(data)); err == nil && rest > 0 { // for which memory is taken only as it comes
+			all := bytes.NewBuffer(data)
+			_, err = io.CopyN(all, body, rest)
+			data = all.Bytes()
+		}
 		return in.Key.SumOf(data), err
 	})
 	return data, err
@@ -175,7 +180,7 @@ func (w *worker) fetchFrom(ctx context.Context, from *cluster.Node, use *permitU
 		return use.note(err)
 	}
 	defer body.Close()
-	if described.Size < 0 || described.Size > int64(w.node.Config.MaxFrame) {
+	if described.Size < 0 { // max_frame bounds what enters, and may have been higher when this did
 		return fmt.Errorf("%d bytes is not the size of a frame", described.Size)
 	}
 	sum, err := keep(described.Size, body)

@@ -231,7 +231,7 @@ func TestArchive(t *testing.T) {
 	a.awaitWhole(7)
 	a.expect(exitRefused, "run delete 7", "7/s000/7.s000.", "404")
 	a.fails("404", "curl", a.root+bundles[1].Path)
-	a.works("gfal-copy", "--recursive", "--force", "--copy-mode", "streamed", "--checksum", "ADLER32", a.root+"runs/7/bundles/s000", "https://"+host+"/raw/7/s000")
+	a.works("gfal-copy", "--recursive", "--abort-on-failure", "--force", "--copy-mode", "streamed", "--checksum", "ADLER32", a.root+"runs/7/bundles/s000", "https://"+host+"/raw/7/s000")
 	a.expect(0, "run delete 7", "checked at "+archive.URL)
 	a.expect(0, "run delete 7 --now", "for good")
 	a.eventually(exitNotFound, "get 7 s000 3")

@@ -211,7 +211,7 @@ func (g gridUser) checkGfal() {
 	}
 	// This is how a whole run is taken home.
 	dir := g.t.TempDir()
-	g.works("gfal-copy", "--recursive", "--checksum", "ADLER32", g.root+"runs/7", "file://"+dir+"/runs/7", "--parent")
+	g.works("gfal-copy", "--recursive", "--abort-on-failure", "--checksum", "ADLER32", g.root+"runs/7", "file://"+dir+"/runs/7", "--parent")
 	for path, data := range g.files {
 		if !bytes.Equal(must(os.ReadFile(filepath.Join(dir, path))), data) {
 			g.t.Errorf("%s has other bytes", path)

@@ -103,6 +103,26 @@ def test_frames_beyond_a_runs_end_are_not_left_out_unsaid(cluster, client):
         assert [f.frame for f in client.frames(16, "s000")] == [0, 1]
 
 
+def test_outputs_do_not_hide_that_a_run_was_ended_too_soon(cluster, client, fs):
+    take_run(client, 36, 3)
+    client.begin_pass(36, "all", program="plain", groups={"all": ["s000"]}, span=0)
+    client.wait(36, "all")
+    (path,) = fs.glob("runs/36/passes/all/streams/*/frames/*")
+    cluster.command("run", "end", 36, "--frames", 2, "--force")
+    for site in cluster.info["sites"]:
+        until(lambda site=site: cluster.client(site=site).run(36).beyond_end)
+    for listing in (lambda: fs.glob("runs/36/passes/prompt/streams/*/frames/*"), lambda: client.manifest(36)):
+        with pytest.warns(butterfly.GapWarning) as warned:
+            listing()
+        assert any("beyond the end" in str(w.message) for w in warned)
+    for read in (lambda: fs.cat_file(path, 1, 2), lambda: client.read(path)):
+        with pytest.warns(butterfly.GapWarning, match="is incomplete"):
+            read()
+    with pytest.raises(butterfly.NotFoundError):
+        fs.find("runs/36/passes/mistyped")
+    assert fs.glob("runs/36/passes/mistyped/**") == []
+
+
 def test_a_write_that_fails_leaves_nothing_in_the_cache(client, tmp_path):
     def read():
         with fsspec.open("simplecache::butterfly://runs/1/streams/s000/frames/0", simplecache={"cache_storage": str(tmp_path)}) as file:

@@ -57,6 +57,11 @@ class _EndChangedError(IncompleteError):
     """The run's end was corrected, and the results must be listed again from the first."""
 
 
+def _warn_of_frames_beyond(run: Run) -> None:
+    if run.beyond_end:
+        warnings.warn(f"this leaves out {run.beyond_end} frames that were sent beyond the end of run {run.run}", GapWarning, stacklevel=3)
+
+
 def _awaits_redo(name: str, result: Result) -> str:
     return f"pass {name} is not complete, since its result of {result.stream}/{result.frame} is incomplete: run `{result.redo}`"
 
@@ -231,7 +236,7 @@ class Client:
             if result.redo:
                 warnings.warn(_awaits_redo(pass_name, result), GapWarning, stacklevel=2)
             pass_name = result.replaced_in or pass_name
-        return self.read(path_of(run, stream, frame, pass_name))
+        return self._read(path_of(run, stream, frame, pass_name))
 
     def outcome(self, path: str) -> Result:
         """The result of the output at a path below /v1/, without its inputs. Gives a GapWarning if no keeper can confirm it."""
@@ -255,7 +260,17 @@ class Client:
             raise type(error)(error.status, f"cannot read {path}") from None
 
     def read(self, path: str) -> bytes:
-        """All the bytes at a path below /v1/, checked against their checksum."""
+        """All the bytes at a path below /v1/, checked against their checksum. An incomplete output gives a GapWarning."""
+        self._warn_unless_it_stands(path)
+        return self._read(path)
+
+    def _warn_unless_it_stands(self, path: str) -> None:
+        """A path always gives the same bytes, so all that can be done for an output that is incomplete is to say so."""
+        if re.fullmatch(r"runs/\d+/passes/[^/]+/streams/[^/]+/frames/\d+", path) and (result := self.outcome(path)).incomplete:
+            cure = f"run `{result.redo}`" if result.redo else f"read it from pass {result.replaced_in}"
+            warnings.warn(f"{path} is incomplete: {cure}", GapWarning, stacklevel=3)
+
+    def _read(self, path: str) -> bytes:
         data, checksum = self._fetch(path, 0, None, None)
         if (found := _checksum(path, data)) != checksum:
             raise ChecksumError(f"{path} was read with the checksum {found}, but {checksum} was stored")
@@ -301,7 +316,9 @@ class Client:
         def batches() -> Iterator[Iterable[Mapping[str, object]]]:
             for part in self.catalog(run).streams:
                 yield frame_rows(run, part, self._describe_frames(run, part))
-            for state in self.passes(run):
+            whole = self.run(run)
+            _warn_of_frames_beyond(whole)
+            for state in whole.passes:
                 yield result_rows(state, self.results(run, state.name, inputs=True))
 
         manifest = table(batches())

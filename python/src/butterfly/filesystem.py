@@ -15,9 +15,9 @@ from typing import Any
 from fsspec import AbstractFileSystem
 from fsspec.spec import AbstractBufferedFile
 
-from .client import NAME, Client
+from .client import NAME, Client, _warn_of_frames_beyond
 from .errors import GapWarning, NotFoundError
-from .types import Result
+from .types import Result, Run
 
 Entry = dict[str, Any]
 
@@ -78,7 +78,10 @@ class ButterflyFileSystem(AbstractFileSystem):
         """Lists only the directories that can hold a match. fsspec's own lists all below the first `*`, which may be every run's frames."""
         pattern = self._strip_protocol(path)
         if "**" in pattern or not has_magic(pattern):
-            return super().glob(path, maxdepth, **options)
+            try:
+                return super().glob(path, maxdepth, **options)
+            except NotFoundError:  # from find
+                return {} if options.get("detail") else []
         *parents, last = pattern.split("/")
         directories = [""]
         for part in parents:
@@ -88,6 +91,11 @@ class ButterflyFileSystem(AbstractFileSystem):
                 directories = [f"{directory}/{part}".lstrip("/") for directory in directories]
         found = {entry["name"]: entry for entry in self._matches(directories, last)}
         return dict(sorted(found.items())) if options.get("detail") else sorted(found)
+
+    def find(self, path: str, *arguments: Any, **options: Any) -> Any:
+        """fsspec's own finds nothing in a directory that does not exist."""
+        self.info(path)
+        return super().find(path, *arguments, **options)
 
     def _matches(self, directories: list[str], pattern: str) -> Iterator[Entry]:
         for directory in directories:
@@ -132,15 +140,16 @@ class ButterflyFileSystem(AbstractFileSystem):
         if state.failed or state.lost:
             message = f"pass {name} of run {run} lacks {state.failed} failed and {state.lost} lost frames"
             warnings.warn(message, GapWarning, stacklevel=2)
-        return self._results_by_stream(run, name, self._version(run, name))
+        whole = self.client.run(run)
+        _warn_of_frames_beyond(whole)
+        return self._results_by_stream(run, name, self._version(whole, name))
 
-    def _version(self, run: int, name: str) -> str:
+    def _version(self, state: Run, name: str) -> str:
         """Whether a result is incomplete or replaced follows from its run's frames, the passes up its chain, their files, and redos."""
-        state = self.client.run(run)
         inputs, chain = {p.name: p.input for p in state.passes}, [name]
         while above := inputs.get(chain[-1]):
             chain.append(above)
-        passes = [self.client.get_pass(run, p.name) if p.files else p for p in state.passes if p.redoes or p.name in chain]
+        passes = [self.client.get_pass(state.run, p.name) if p.files else p for p in state.passes if p.redoes or p.name in chain]
         return repr((state.ended, state.frames, state.saved, state.lost, passes))
 
     def _list_results(self, run: int, name: str, _version: str) -> dict[str, list[Result]]:
@@ -167,7 +176,7 @@ class ButterflyFileSystem(AbstractFileSystem):
         run, name, stream = int(parts[1]), parts[2], parts[3]
         if name:
             self.client.get_pass(run, name)  # it may not exist
-            if not stream or stream in self._results_by_stream(run, name, self._version(run, name)):
+            if not stream or stream in self._results_by_stream(run, name, self._version(self.client.run(run), name)):
                 return True
         if stream:
             return any(part.stream == stream for part in self.client.catalog(run).streams)
@@ -192,10 +201,9 @@ class ButterflyFileSystem(AbstractFileSystem):
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
         path = self._strip_protocol(path)
-        if not start:
-            self._warn_unless_it_stands(path)
         if FILE.fullmatch(path) and not start and end is None:
             return self.client.read(path)
+        self.client._warn_unless_it_stands(path)
         return self._read(self._file_info(path), start, end)
 
     def cat_ranges(self, paths: Any, starts: Any, ends: Any, max_gap: Any = None, on_error: str = "raise", **options: Any) -> Any:
@@ -210,12 +218,6 @@ class ButterflyFileSystem(AbstractFileSystem):
         data = self.cat_file(rpath)
         _write_whole(Path(lpath), data)
 
-    def _warn_unless_it_stands(self, path: str) -> None:
-        """A path always gives the same bytes, so all that can be done for an output that is incomplete is to say so."""
-        if FILE.fullmatch(path) and "/passes/" in path and (result := self.client.outcome(path)).incomplete:
-            cure = f"run `{result.redo}`" if result.redo else f"read it from pass {result.replaced_in}"
-            warnings.warn(f"{path} is incomplete: {cure}", GapWarning, stacklevel=3)
-
     def _file_info(self, path: str) -> Entry:
         entry = self.info(path)
         if entry["type"] != "file":
@@ -225,13 +227,13 @@ class ButterflyFileSystem(AbstractFileSystem):
     def _read(self, entry: Entry, start: int | None, end: int | None) -> bytes:
         start, stop, _ = slice(start, end).indices(entry["size"])
         if (start, stop) == (0, entry["size"]):
-            return self.client.read(entry["name"])
+            return self.client._read(entry["name"])
         return self.client.read_range(entry["name"], start, stop, entry["checksum"])
 
     def _open(self, path: str, mode: str = "rb", **options: Any) -> "ButterflyFile":
         if mode != "rb":
             raise PermissionError("butterfly:// is read-only: frames enter through Client.send")
-        self._warn_unless_it_stands(path)
+        self.client._warn_unless_it_stands(path)
         return ButterflyFile(self, self._file_info(path), **options)
 
 

@@ -156,6 +156,7 @@ class Run(Struct, frozen=True):
     passes: list[Pass]
     passes_stale: bool = False
     unheard: bool = False
+    beyond_end: int = 0
     frames: int = 0
     period: str | None = None
     opened: datetime | None = None
