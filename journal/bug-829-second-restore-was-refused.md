@@ -6,6 +6,6 @@
 
 **The fix.** It does not open a run that has ended with the same length, program and parameters, `restored_from` among them. The frames are sent again, so other bytes are still refused.
 
-**The test.** The second half of `TestFetchingAPassTellsOfLostFramesAndARestoreCanBeRepeated`.
+**The test.** The second half of `TestFetchingAPassTellsOfLostFramesAndARestoreCanBeRepeated` fails without the mend.
 
 **The cost.** None was found.

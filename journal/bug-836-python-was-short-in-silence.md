@@ -4,7 +4,7 @@
 
 **The cause.** The warnings had been put in some callers and not in others, and fsspec's `find` swallows `FileNotFoundError`.
 
-**The fix.** The warning for an incomplete output is in the client, and every read of a path asks for it. Listings and `manifest` warn of frames beyond the end, as `butterfly export` now does. `find` first looks at its root.
+**The fix.** The warning for an incomplete output is in the client, and every read of a path asks for it. Listings and `manifest` warn of frames beyond the end, as `butterfly export` now does. `find` first looks at its root, unless it is asked `withdirs`, as fsspec's own `glob` does.
 
 **The test.** `test_outputs_do_not_hide_that_a_run_was_ended_too_soon`.
 

@@ -57,9 +57,8 @@ class _EndChangedError(IncompleteError):
     """The run's end was corrected, and the results must be listed again from the first."""
 
 
-def _warn_of_frames_beyond(run: Run) -> None:
-    if run.beyond_end:
-        warnings.warn(f"this leaves out {run.beyond_end} frames that were sent beyond the end of run {run.run}", GapWarning, stacklevel=3)
+def _left_out(run: Run) -> str:
+    return f"this leaves out {run.beyond_end} frames that were sent beyond the end of run {run.run}"
 
 
 def _awaits_redo(name: str, result: Result) -> str:
@@ -317,13 +316,17 @@ class Client:
             for part in self.catalog(run).streams:
                 yield frame_rows(run, part, self._describe_frames(run, part))
             whole = self.run(run)
-            _warn_of_frames_beyond(whole)
+            if whole.beyond_end:
+                gaps.append(_left_out(whole))
             for state in whole.passes:
                 yield result_rows(state, self.results(run, state.name, inputs=True))
 
+        gaps: list[str] = []
         manifest = table(batches())
         if awaiting := len(manifest) - manifest["redo"].null_count:
-            warnings.warn(f"{awaiting} results of run {run} await a redo: the column `redo` has the commands", GapWarning, stacklevel=2)
+            gaps.append(f"{awaiting} results of run {run} await a redo: the column `redo` has the commands")
+        if gaps:
+            warnings.warn("; ".join(gaps), GapWarning, stacklevel=2)
         return manifest
 
     # Passes

@@ -15,7 +15,7 @@ from typing import Any
 from fsspec import AbstractFileSystem
 from fsspec.spec import AbstractBufferedFile
 
-from .client import NAME, Client, _warn_of_frames_beyond
+from .client import NAME, Client, _left_out
 from .errors import GapWarning, NotFoundError
 from .types import Result, Run
 
@@ -78,10 +78,7 @@ class ButterflyFileSystem(AbstractFileSystem):
         """Lists only the directories that can hold a match. fsspec's own lists all below the first `*`, which may be every run's frames."""
         pattern = self._strip_protocol(path)
         if "**" in pattern or not has_magic(pattern):
-            try:
-                return super().glob(path, maxdepth, **options)
-            except NotFoundError:  # from find
-                return {} if options.get("detail") else []
+            return super().glob(path, maxdepth, **options)
         *parents, last = pattern.split("/")
         directories = [""]
         for part in parents:
@@ -92,10 +89,11 @@ class ButterflyFileSystem(AbstractFileSystem):
         found = {entry["name"]: entry for entry in self._matches(directories, last)}
         return dict(sorted(found.items())) if options.get("detail") else sorted(found)
 
-    def find(self, path: str, *arguments: Any, **options: Any) -> Any:
-        """fsspec's own finds nothing in a directory that does not exist."""
-        self.info(path)
-        return super().find(path, *arguments, **options)
+    def find(self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **options: Any) -> Any:
+        """fsspec's own finds nothing in a directory that does not exist. Its `glob`, which asks `withdirs`, relies on that."""
+        if not withdirs:
+            self.info(path)
+        return super().find(path, maxdepth, withdirs, detail, **options)
 
     def _matches(self, directories: list[str], pattern: str) -> Iterator[Entry]:
         for directory in directories:
@@ -141,7 +139,8 @@ class ButterflyFileSystem(AbstractFileSystem):
             message = f"pass {name} of run {run} lacks {state.failed} failed and {state.lost} lost frames"
             warnings.warn(message, GapWarning, stacklevel=2)
         whole = self.client.run(run)
-        _warn_of_frames_beyond(whole)
+        if whole.beyond_end:
+            warnings.warn(_left_out(whole), GapWarning, stacklevel=2)
         return self._results_by_stream(run, name, self._version(whole, name))
 
     def _version(self, state: Run, name: str) -> str:
