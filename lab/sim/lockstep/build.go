@@ -57,7 +57,8 @@ var runtimeEdits = []Edit{
 	before("std/runtime/rand.go", "globalRand.state.Init(*seed)", "clear(seed[:])"),
 	after("std/runtime/rand.go", "func rand() uint64 {", "if getg().process != 0 { return lockstepRand() }"),
 	{"std/runtime/select.go", "cheaprandn(", "randn("},
-	{"std/runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(lockstepRand())"},
+	// A timer draws only once. Whether one that was stopped has left the heap, and so is added again, can differ between plays.
+	{"std/runtime/time.go", "t.rand = cheaprand()", "if t.rand == 0 { t.rand = uint32(lockstepRand()) | 1 }"},
 	{"std/crypto/internal/sysrand/rand.go", "err := read(b);", "err := runtime.LockstepRead(b);"},
 	after("std/crypto/internal/sysrand/rand.go", "import (", `"runtime"`),
 
