@@ -24,3 +24,5 @@ Likewise, a file that was left half written before `--follow` started, or by ano
 ended. The queue is now emptied all the time, and `TestAFollowerOutlastsBusyWriters` failed before that.
 
 The pipe whose writer dies is shown by lab/known/frames/pipe_of_a_dead_writer_is_a_frame.py.
+
+**An independent tester** reran the three scripts, which pass. A short pipe, a here-string, `/dev/stdin`, a process substitution, a FIFO under `--follow` and Ctrl-C on a FIFO each saved nothing. A file on standard input, records, and a pipe of exactly 50 MB were sent.

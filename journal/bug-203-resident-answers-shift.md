@@ -23,3 +23,5 @@ If it had had an earlier frame, that answer is not trusted, and a fresh process 
 
 **Cost.** The answer has a new, optional key. Without it a task takes about 1 ms longer. A program without it that has threads, or runs on a worker that is not Linux, is started anew for every frame.
 So is one that has a relay or waits with `select`, which also loses a second each time.
+
+**An independent tester** reran both scripts, and ran programs that name no attempt on a cluster: plain, below a shell, with a thread, behind a relay, with a second answer 1.5 s late, and with one that stays in its buffer. No frame got another's output, and the plain ones stayed resident.

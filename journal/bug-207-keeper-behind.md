@@ -31,3 +31,5 @@ A catalog, a single run or pass, and a listing with `local=true` are answered as
 
 **Left, and why.** Either site must take a run's opening and end, so that data taking goes on when all else is down. A site that is cut off cannot tell the other, and cannot know that the other is up.
 So only refusing could mend that, and the clients already prefer a connected site. `scripts/known-bugs 207` shows it.
+
+**An independent tester** reran the five scripts, which pass, and asked a site that was alone over plain HTTP. Its listings of runs, frames, bundles and results were refused, also with `follow`. Its catalog, single run, own frames and status were given.

@@ -23,3 +23,5 @@ An independent review read each reader for a way to exit 0 on a result that awai
 
 **Why plain HTTP stays.** The public interface promises the committed bytes at an output's path, whatever has happened since, and `verify`, provenance and checks from outside rely on that. Any status but 200 would break it, and `curl` and the WebDAV tools
 heed nothing but the status. `get --local` is the same request, for looking at one site's copy. `scripts/known-bugs 209` shows it.
+
+**An independent tester** reran the four scripts, which pass. `file get` of a whole output still exits 0.

@@ -23,3 +23,5 @@ So it sees the same whether the absent workers have a newer build, or have the s
 A longer wait would only move the limit, and delay every pass during an outage. Naming the build is the one cure.
 
 `scripts/known-bugs 214` shows two stale workers that choose the build while the others are down. One stale worker of four did not, in 20 s.
+
+**An independent tester** reran the three scripts, which pass, and tried nothing further.

@@ -18,3 +18,6 @@ The search for relatives found five more, which are mended too:
 
 **The cost.** A pass over 240 streams may name about 1,000 ranges, and a run may have four such passes. One token can use up the room for costly passes, in a run or in all; ordinary passes need none of it.
 A pass in the ledger has one more field, which earlier builds ignore. A pass that is set aside shows no counts, even if it was complete.
+
+**An independent tester** reran the three scripts, which pass, and looked for other costly requests. One was [bug 850](bug-850-files-of-files.md). Another is bounded only by the limit on passes:
+with 94 redos of one pass that each distrust a worker, each of their results costs a keeper some 65 ms to list, and `export` of 768 results took 48 s on a busy machine.

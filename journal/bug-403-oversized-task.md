@@ -10,3 +10,5 @@
 A lone frame far ahead is by now taken for a stray, so the review's script had to send thirty frames after the gap to get its losses recorded.
 
 **The cost.** None is known.
+
+**An independent tester** reran both scripts, the second with the thirty frames. No keeper died, the pass stalled, and the keepers stayed at 53 MB.

@@ -9,3 +9,5 @@
 **The tests.** `TestRunsWithLongKeysArePaged` in internal/inventory, and the two tests of [bug 402](bug-402-costly-passes.md) in lab/e2e.
 
 **The cost.** A run's groups may take 64 KiB. The number of runs that the control scope can open is still not bounded.
+
+**An independent tester** reran the script, which passes.

@@ -9,3 +9,5 @@
 **The test.** `TestAPhysicistCannotTouchTheClusterFilesPassesOrTheirRedos` in lab/e2e.
 
 **The cost.** A physicist who finds an incomplete result in one of those passes must ask an operator to run its redo.
+
+**An independent tester** reran the script, which passes, and tried the other direction, from the control scope to a physicist's passes. That was [bug 852](bug-852-any-pass-under-a-redos-name.md), which is mended.

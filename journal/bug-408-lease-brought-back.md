@@ -9,3 +9,5 @@
 **The test.** `TestAWorkerCannotPutOffAFrameByBringingItsLeaseBack` in internal/keeper/dispatch.
 
 **The cost.** An honest worker that loses its keeper twice during one attempt gets a rival. A hostile one can still begin the wait again once at each keeper of its site.
+
+**An independent tester** reran the script, which passes, and read the change. No other attack was played.

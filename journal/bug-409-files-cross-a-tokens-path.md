@@ -9,3 +9,5 @@
 **The test.** `TestNamingAFileNeedsTheRightToReadIt` in lab/e2e.
 
 **The cost.** An issuer's token that names an upload needs `storage.read:/files`.
+
+**An independent tester** reran the script, which passes, also for its other spellings of the path.

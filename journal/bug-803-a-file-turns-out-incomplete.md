@@ -15,3 +15,5 @@ An incomplete output that is named by its path marks the pass too, unless it is 
 
 **Left.** Nothing records the mark, so it cannot pass through a run that is purged. That matters after a forced deletion, as `scripts/known-bugs 803` shows, or if a run is corrected after a later one has gone.
 Keeping each file's ancestry in its pass would mend it, and has not been tried.
+
+**An independent tester** reran the first script, which passes, and tried partial redos, deletions, other spellings of a path, and chains of files in a live run. That found bugs [848](bug-848-padded-run-in-a-files-path.md), [849](bug-849-redo-keeps-a-purged-runs-file.md) and [850](bug-850-files-of-files.md), which are mended.

@@ -192,13 +192,26 @@ That new step cannot be met by the older refusal, "is not safe in the archive". 
 
 **The auditor's tests, bugs 805 and 806.** `TestASettledRunIsInDoubtWhileItWaitsForReview` is no longer expected to fail. Three other tests follow the new signatures of `Doubts` and `BeginAndSettleRuns`, with the same demands.
 
-**Bugs 110, 203, 207, 209, 214 and 803.** These await a second reading.
+**Bugs 110, 203, 207, 209, 214 and 803.** Their second reading follows the list.
 
 - `TestTheEndOfAPipeIsAFrameOnlyOnTheUsersWord` demanded that a short pipe without a frame size be a frame, which was the bug. Two such rows now have `--short-last`, and the third had become a copy of another. The commands in lab/e2e that piped one short frame got that flag, and demand what they did.
 - `TestEveryReaderAsksWhetherAPassIsWhole` demands exit 3 of `export`, where it demanded 0, and Python's test of an incomplete result a warning of `manifest`.
 - `TestSoundResidentProgramsNeverFailAndEndCleanly` no longer demands that a process which names no attempt be kept, since the one with `select` is not. `TestAPlainProgramThatNamesNoAttemptStaysResident` demands it of a plain one.
 - The observers of the simulation, the drill and the independent check send `Butterfly-Accept-Doubt`, so that they go on judging a cut-off site's listings. The independent check's program names its attempts, so that it stays resident.
 - The scripts of bugs 110, 207, 209 and 803 show what is left of them.
+
+*Second reading.* No limit, timing, workload or seed was eased.
+
+| Change | As strict? |
+|---|---|
+| The pipes' rows and `--short-last` | Yes. The old demand was the bug, `TestAPipeIsNoFrameUnasked` demands its opposite, and every command keeps its status and words |
+| `export`, `file get` and `manifest` | Stricter. The manifest's row is still demanded |
+| `TestSoundResidentProgramsNeverFailAndEndCleanly` | **It was weaker.** Only the program with `select` had to be let off, but the check of a clean end could pass with no process for Python, sh, C and C++ too. On Linux those must be kept again, within 20 further frames |
+| The observers' header | Yes: they get the answers that they got before. `TestNoCommandTakesAKeeperThatIsBehindForTheCluster` covers requests without it |
+| The independent check's program | Yes, for what it judges. It no longer exercises answers without a name, which the worker's own tests do |
+| `TestOutputsAtASilentSiteAreMadeAgainWithoutIt`, `TestAPassIsNoSounderThanItsFiles` and `TestParametersThatMayNotBeHonouredAreNoSuccess` | They only gain demands |
+| `TestACostlyDefinitionOnRecordCanBeCancelledAndDeleted` (bug 402), minutes after it was written | Yes. Its set-up is now retried, with the same definitions. `run start` may be repeated until it is refused, with the same status and words; no document promises that a keeper hears at once of a record written to the stores |
+
 **`TestOutputsLeaveRoomForFrames`, bug 406.** It follows a new signature: `outputFits` is now told the reserve, and is given the 5% that it had built in. No figure has changed.
 ## What was left of the overload
 

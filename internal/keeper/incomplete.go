@@ -47,8 +47,9 @@ type inquiry struct {
 	judged map[frame.Key]soundness
 
 	files    map[fileSource]fileVerdict
-	restsOn  map[uint64]runVersion // what all those verdicts do
-	askedFor []fileSource          // the files, of later runs, for whose sake this inquiry is made
+	restsOn  map[uint64]runVersion      // what all those verdicts do
+	allFiles map[fileSource]fileVerdict // shared with the inquiries that are made for this one, so that each file is judged once, even while its run changes
+	askedFor []fileSource               // the files, of later runs, for whose sake this inquiry is made
 }
 
 // A soundness has, if the result is not sound, the tasks further up its chain that must be redone before it is.
@@ -61,7 +62,7 @@ func (k *keeper) inquiry(run uint64) *inquiry {
 	return &inquiry{
 		keeper: k, run: run, record: sync.OnceValue(func() inventory.RunRecord { return k.runRecord(run) }),
 		passes: k.resultDB.Passes(run), plans: map[string]task.Plan{}, judged: map[frame.Key]soundness{},
-		files: map[fileSource]fileVerdict{}, restsOn: map[uint64]runVersion{},
+		files: map[fileSource]fileVerdict{}, allFiles: map[fileSource]fileVerdict{}, restsOn: map[uint64]runVersion{},
 	}
 }
 

@@ -1,12 +1,11 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
@@ -45,7 +44,7 @@ func (q *inquiry) soundnessOfFiles(ctx context.Context, p results.Pass) (soundne
 		if err != nil {
 			return all, err
 		}
-		if v.gone && q.wasReplaced(p, name) {
+		if v.gone && q.replacer(p, name) != nil {
 			v.sound = false
 		}
 		if all.sound = all.sound && v.sound; len(v.above) > 0 {
@@ -55,23 +54,35 @@ func (q *inquiry) soundnessOfFiles(ctx context.Context, p results.Pass) (soundne
 	return all, nil
 }
 
-// wasReplaced reports whether a redo in a pass's family was given other bytes in place of one of the pass's files.
-func (q *inquiry) wasReplaced(p results.Pass, file string) bool {
+// replacer finds a redo in a pass's family that was given other bytes in place of one of the pass's files, or is nil.
+func (q *inquiry) replacer(p results.Pass, file string) *results.Pass {
 	sum := p.FileChecksums[file]
-	return slices.ContainsFunc(familyOf(p.Name, q.passes), func(redo results.Pass) bool {
-		return redo.Redoes != "" && redo.FileChecksums[file] != sum && q.planNow(redo.Redoes).FileChecksums[file] == sum
-	})
+	for _, redo := range familyOf(cmp.Or(p.Redoes, p.Name), q.passes) {
+		if redo.Redoes != "" && redo.FileChecksums[file] != sum && q.planNow(redo.Redoes).FileChecksums[file] == sum {
+			return &redo
+		}
+	}
+	return nil
 }
 
 func (q *inquiry) verdictOn(ctx context.Context, file fileSource) (v fileVerdict, err error) {
 	if v, known := q.files[file]; known {
 		return v, nil
 	}
-	if v, err = q.lastVerdictOn(ctx, file); err == nil {
-		q.files[file] = v
-		maps.Copy(q.restsOn, v.restsOn)
+	v, known := q.allFiles[file]
+	if !known {
+		if v, err = q.lastVerdictOn(ctx, file); err != nil {
+			return v, err
+		}
 	}
-	return v, err
+	q.files[file], q.allFiles[file] = v, v
+	for run, version := range v.restsOn {
+		if other, seen := q.restsOn[run]; seen && other != version {
+			version = runVersion{} // the run has changed meanwhile, so what rests on both is never current
+		}
+		q.restsOn[run] = version
+	}
+	return v, nil
 }
 
 // lastVerdictOn is the verdict that the keeper remembers, or else a new one.
@@ -93,7 +104,7 @@ func (q *inquiry) lastVerdictOn(ctx context.Context, file fileSource) (fileVerdi
 	}
 
 	source := q.inquiry(key.Run)
-	source.askedFor, source.restsOn[key.Run] = append(slices.Clip(q.askedFor), file), version
+	source.askedFor, source.allFiles, source.restsOn[key.Run] = append(slices.Clip(q.askedFor), file), q.allFiles, version
 	if v, err = source.judgeFile(ctx, key, file.checksum); err != nil {
 		return v, err
 	}
@@ -141,16 +152,29 @@ func (k *keeper) redoneFiles(ctx context.Context, p results.Pass) (map[string]st
 		return begun.Files, nil
 	}
 	q, files := k.inquiry(p.Run), maps.Clone(p.Files)
-	for name, path := range p.Files {
-		v, err := q.verdictOn(ctx, fileSource{path, p.FileChecksums[name]})
-		if err != nil {
+	for name := range p.Files {
+		var err error
+		if files[name], err = q.redoneFile(ctx, p, name); err != nil {
 			return nil, err
-		}
-		if !v.sound && v.replacement != "" {
-			files[name] = v.replacement
 		}
 	}
 	return files, nil
+}
+
+// redoneFile is the path that a redo is to take for a file. Once the file's run is purged, only earlier redos know of a replacement.
+func (q *inquiry) redoneFile(ctx context.Context, p results.Pass, name string) (string, error) {
+	for range q.passes { // replacements could form a circle
+		v, err := q.verdictOn(ctx, fileSource{p.Files[name], p.FileChecksums[name]})
+		if err != nil || !v.sound && v.replacement != "" {
+			return v.replacement, err
+		}
+		redo := q.replacer(p, name)
+		if !v.gone || redo == nil {
+			break
+		}
+		p = *redo
+	}
+	return p.Files[name], nil
 }
 
 // checkNoMarkRestsOn refuses to let a run go while nothing but that run shows that another's results are incomplete.
@@ -162,7 +186,7 @@ func (k *keeper) checkNoMarkRestsOn(ctx context.Context, run uint64) error {
 		q := k.inquiry(other)
 		for _, p := range q.passes {
 			for _, name := range slices.Sorted(maps.Keys(p.Files)) {
-				if !strings.HasPrefix(p.Files[name], fmt.Sprintf("runs/%d/", run)) || q.wasReplaced(p, name) || k.resultDB.Control(other, p.Name).Cancelled {
+				if key, _ := frame.ParsePath(p.Files[name]); key.Series().File() || key.Run != run || q.replacer(p, name) != nil || k.resultDB.Control(other, p.Name).Cancelled {
 					continue
 				}
 				if v, err := q.verdictOn(ctx, fileSource{p.Files[name], p.FileChecksums[name]}); err != nil {

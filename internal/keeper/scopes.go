@@ -16,8 +16,15 @@ import (
 
 // mayChange refuses a redo of one of data taking's passes, or a change to such a redo, to those who do not control runs.
 // A redo's results stand in for those of the pass that it goes back to, whatever it is called.
+// Any other pass needs the process scope, even under a name that is kept for those redos.
 func (k *keeper) mayChange(r *http.Request, t target, redoes string) error {
-	if first := firstOf(cmp.Or(redoes, t.Pass), k.resultDB.Passes(t.Run)); first != t.Pass && k.Config.TakesData(first) {
+	first := firstOf(cmp.Or(redoes, t.Pass), k.resultDB.Passes(t.Run))
+	if _, listed := k.Config.Passes[first]; !listed && first != frame.Prompt && k.Config.TakesData(t.Pass) {
+		if err := k.Server.Allows(r, auth.Process, r.URL.Path); err != nil {
+			return err
+		}
+	}
+	if first != t.Pass && k.Config.TakesData(first) {
 		return k.Server.Allows(r, auth.Control, r.URL.Path)
 	}
 	return nil

@@ -68,6 +68,12 @@ func TestSoundResidentProgramsNeverFailAndEndCleanly(t *testing.T) {
 					t.Fatalf("%.9q gave %.9q, %v", data, output, err)
 				}
 			}
+			// Each that plainly reads must be kept. A busy machine may not let it come back in time, so it has several tries.
+			for tries := 0; len(p.idle["p"]) == 0 && runtime.GOOS == "linux" && !strings.Contains(name, "select"); tries++ {
+				if _, err := p.run(t.Context(), "p", frameOf("again")); err != nil || tries == 20 {
+					t.Fatalf("no process was kept: %v", err)
+				}
+			}
 			for _, r := range p.idle["p"] {
 				r.stdin.Close()
 				if err := r.wait(); err != nil {

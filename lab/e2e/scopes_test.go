@@ -67,3 +67,14 @@ func TestNamingAFileNeedsTheRightToReadIt(t *testing.T) {
 	o.put(guest, "runs/12/passes/later", client.PassSpec{Files: files}, http.StatusForbidden)
 	o.expect(0, "run start 15 --file gains="+output+" --token "+must(auth.ReadToken(o.Config, auth.DetectorToken)))
 }
+
+func TestTheControlScopeGivesNoOtherPassesUnderARedosName(t *testing.T) {
+	o := newUser(t, leanShape()).outsider()
+	physicist, detector := must(auth.ReadToken(o.Config, auth.PhysicistToken)), must(auth.ReadToken(o.Config, auth.DetectorToken))
+	o.expect(0, "run start 1")
+	o.eventually(0, "pass show 1 prompt --site "+o.Config.Sites[0])
+	o.put(physicist, "runs/1/passes/mine", client.PassSpec{}, http.StatusCreated)
+	o.put(detector, "runs/1/passes/prompt-redo-1", client.PassSpec{}, http.StatusForbidden)
+	o.put(detector, "runs/1/passes/prompt-redo-2", client.PassSpec{Redoes: "mine", Distrusts: "ridgeway-worker-0"}, http.StatusForbidden)
+	o.put(detector, "runs/1/passes/prompt-redo-3", client.PassSpec{Redoes: client.Prompt}, http.StatusCreated)
+}
