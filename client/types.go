@@ -64,6 +64,8 @@ type StreamCatalog struct {
 	// BeyondEnd are frames that were sent although the run ended before them. They are kept and can be
 	// read, but are not counted or processed unless the run's end is corrected.
 	BeyondEnd Ranges `json:"beyond_end,omitempty"`
+	// LostBeyondEnd are the loss records of such frames that were refused, or have been destroyed. They are not in BeyondEnd.
+	LostBeyondEnd []Gap `json:"lost_beyond_end,omitempty"`
 	// Rejected are frames under whose name other bytes were sent after the run had ended, or in a run that began on empty disks. Those were not kept.
 	Rejected Ranges `json:"rejected,omitempty"`
 }
@@ -373,6 +375,8 @@ type NodeStatus struct {
 	// set aside. SetAside lists the directories to which that was done, until somebody removes them.
 	Foreign  bool     `json:"foreign,omitempty"`
 	SetAside []string `json:"set_aside,omitempty"`
+	// Strangers are the stores and buffers that the node's cluster file has, and the keeper's, which was read earlier, lacks.
+	Strangers []string `json:"strangers,omitempty"`
 
 	UsedBytes     int64 `json:"used_bytes"`
 	CapacityBytes int64 `json:"capacity_bytes"`

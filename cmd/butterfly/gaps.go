@@ -105,6 +105,9 @@ func gapsOf(catalog client.Catalog) []gap {
 		}
 		flag(conflict, stream.Conflicts)
 		flag(beyondEnd, stream.BeyondEnd)
+		for _, lost := range partition(nil, stream.LostBeyondEnd, "")[1:] {
+			gaps = append(gaps, gap{stream.Stream, lost.frames, lost.state, lost.reason, "lost beyond the end"})
+		}
 		flag(rejected, stream.Rejected)
 	}
 	return gaps

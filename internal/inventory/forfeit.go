@@ -66,5 +66,8 @@ func (r Reason) Public() Reason {
 	if strings.HasPrefix(string(r), string(DestroyedSaved)) {
 		return Destroyed
 	}
+	if strings.HasPrefix(string(r), string(NeverReceived)) {
+		return NeverReceived
+	}
 	return r
 }

@@ -10,6 +10,7 @@ import (
 	"container/list"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -42,6 +43,18 @@ type Update struct {
 	Incarnation Incarnation `cbor:"10,keyasint,omitempty"`
 	// CaughtUp is the Boot in which the store was last told that it has caught up.
 	CaughtUp uint64 `cbor:"7,keyasint,omitempty"`
+	// Setup is in the first page under a Boot, and in no other.
+	Setup *Setup `cbor:"12,keyasint,omitempty"`
+}
+
+// A Setup is what a machine's cluster file said when it started. While the cluster is being changed, a keeper's may say otherwise.
+type Setup struct {
+	// Age is how long ago that was.
+	Age time.Duration `cbor:"1,keyasint"`
+	// Machines are the names of all the stores and buffers.
+	Machines []string `cbor:"2,keyasint,omitempty"`
+	// Streams are those that the machine itself takes.
+	Streams []string `cbor:"3,keyasint,omitempty"`
 }
 
 // SeriesFrames is some frames of one series.

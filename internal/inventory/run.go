@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -23,7 +24,7 @@ type RunRecord struct {
 	Forked bool `cbor:"42,keyasint,omitempty"`
 	// Streams are those that the cluster had when the run began, in order.
 	Streams []string `cbor:"6,keyasint,omitempty"`
-	// Layouts are digests of which buffer took which stream when the run began: several, if keepers that were apart differed.
+	// Layouts are digests of which buffer took which stream while the run was unsettled: several, if streams moved.
 	Layouts []uint64 `cbor:"13,keyasint,omitempty"`
 
 	// The opening. Of two, the earlier stands.
@@ -119,6 +120,15 @@ func (r RunRecord) WithoutEnd() RunRecord {
 		r.Ended, r.Frames, r.Settled = false, 0, false
 	}
 	return r
+}
+
+// NeverReceivedByEnd is the reason of the loss records for frames that nothing but the run's present end says should exist. It is
+// shown as NeverReceived. Each end has its own, so a correction withdraws those records for good, although records only grow.
+func (r RunRecord) NeverReceivedByEnd() Reason {
+	if r.Mixed {
+		return Reason(fmt.Sprint(NeverReceived, "_m", r.Corrections))
+	}
+	return Reason(fmt.Sprint(NeverReceived, "_", r.Corrections))
 }
 
 // AsMixed is the record of a run that has been found Mixed. Its end is withdrawn, since that may be the

@@ -34,6 +34,7 @@ type healthState struct {
 	status    client.Status // with its Health
 	upheavals uint64        // the view's, when it was judged
 	lossLog   rate.Sometimes
+	backlogs  []*backlog
 }
 
 // checkHealth keeps the history going while nobody asks.
@@ -41,6 +42,7 @@ func (k *keeper) checkHealth(ctx context.Context) {
 	for clock.Sleep(ctx, tick) {
 		if k.viewReady() == nil {
 			k.judged()
+			k.dateBacklogs(ctx)
 		}
 	}
 }
@@ -55,6 +57,10 @@ func (k *keeper) judged() client.Status {
 	k.mu.Unlock()
 	if time.Since(c.at) >= health.Every || upheavals != c.upheavals {
 		sample := k.sample()
+		if c.at.IsZero() {
+			sample.LossAges, c.backlogs = k.lossAges(sample.Runs), backlogsOf(sample.Streams)
+		}
+		c.applyBacklogs(sample.Streams)
 		c.at, c.upheavals = time.Now(), upheavals
 		sample.Status.Health = c.monitor.Observe(c.at, sample)
 		k.logNews(c.status, sample.Status)

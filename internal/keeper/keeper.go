@@ -192,6 +192,14 @@ func (k *keeper) change(apply func()) {
 		}
 		k.auditor.Changed(name) // whoever's share it is, since each keeper must know for itself that the sites agree
 	}
+	// Tasks that were ready to do without frames must not outlast those frames' loss records, even by a tick.
+	corrected := k.view.Corrected()
+	for _, run := range corrected {
+		k.changedRuns[run] = struct{}{}
+	}
+	if len(corrected) > 0 && k.current() {
+		k.postTasks()
+	}
 	news := k.post()
 	k.mu.Unlock()
 	for _, name := range news {

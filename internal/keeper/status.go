@@ -78,7 +78,7 @@ func (k *keeper) statusOf(runs []client.Run, debt catalog.Debt) client.Status {
 			Name: s.Name, Location: s.Location, Role: string(s.Role), Up: s.Up, Draining: s.Leaving(), CopiesLeft: debt.Left[s.Name], CaughtUp: s.CaughtUp,
 			UsedBytes: s.Gauges.Used, CapacityBytes: s.Gauges.Capacity, PinnedBytes: s.Gauges.Pinned,
 			LiveBytes: s.Gauges.Live, BackfillBytes: s.Gauges.Backfill, Disks: s.Gauges.Disks,
-			Foreign: k.foreign(s.Node), SetAside: s.Gauges.Asides, TurnedAway: s.Gauges.TurnedAway, LastRefusal: s.Gauges.LastRefusal,
+			Foreign: k.foreign(s.Node), SetAside: s.Gauges.Asides, Strangers: s.Strangers, TurnedAway: s.Gauges.TurnedAway, LastRefusal: s.Gauges.LastRefusal,
 		}
 		for _, out := range s.Gauges.DisksOut {
 			n.DisksOut = append(n.DisksOut, client.DiskProblem(out))

@@ -91,10 +91,11 @@ func (k *keeper) state(key frame.Key) (state, why string) {
 		return client.Held, "on two machines of one site, and would be lost with that site; saved once it reaches " + owed
 	case s.Buffered.Has(key.N):
 		return client.Buffered, "in its buffer, and not yet known to be safe anywhere else"
-	case key.N >= s.Known:
+	case key.N >= s.Known && !s.BeyondEnd.Has(key.N):
 		return client.Unknown, fmt.Sprintf("the stream is known to have only %d frames", s.Known)
 	}
-	for _, gap := range k.view.Stream(key.Series()).Unsaved {
+	catalog := s.Catalog(key.Stream)
+	for _, gap := range slices.Concat(catalog.Unsaved, catalog.LostBeyondEnd) {
 		if gap.State == client.Lost && gap.From <= key.N && key.N < gap.To {
 			return client.Lost, fmt.Sprintf("%s, recorded at %s", gap.Reason, gap.LostAt.Format(time.RFC3339))
 		}

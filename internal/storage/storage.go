@@ -58,6 +58,8 @@ type Host struct {
 	role    cluster.Role
 	log     *slog.Logger
 	ballast []byte
+	node    *node.Node
+	started time.Time
 
 	membership membership
 	heritage   heritage
@@ -81,6 +83,7 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 		service: service{boot: protocol.NewBoot(), disks: len(dirs), changed: make(chan struct{})},
 	}
 	h.membership.news = make(chan struct{}, 1)
+	h.node, h.started = n, time.Now()
 	var err error
 	h.Disk, err = disk.OpenArray(ctx, dirs, disk.ArrayOptions{
 		Options: disk.Options{Log: n.Log, Claim: n.ClaimDisk, ReadSoon: n.Self.Role == cluster.Buffer, Changed: func(s frame.Series, holding frame.Holding) {
@@ -193,7 +196,18 @@ func (h *Host) since(req protocol.WatchRequest, now inventory.Gauges) inventory.
 	now.Disks, now.DisksOut, now.Unread = h.service.disks, h.service.out, h.service.unread
 	update := h.inventory.Since(req.Version)
 	update.Boot, update.Gauges = h.service.boot, now
+	if req.Boot != h.service.boot {
+		update.Setup = h.setup()
+	}
 	return update
+}
+
+func (h *Host) setup() *inventory.Setup {
+	setup := &inventory.Setup{Age: time.Since(h.started), Streams: h.node.Self.Streams}
+	for _, machine := range slices.Concat(h.node.Config.Select("", cluster.Store), h.node.Config.Select("", cluster.Buffer)) {
+		setup.Machines = append(setup.Machines, machine.Name)
+	}
+	return setup
 }
 
 // await returns once there is news for a keeper that has heard a version, or after a Heartbeat without any.

@@ -23,6 +23,12 @@ func (v *View) Changed() []frame.Series {
 	return changed
 }
 
+// Corrected lists the runs whose end has been changed or withdrawn since the last call.
+func (v *View) Corrected() (runs []uint64) {
+	runs, v.corrected = v.corrected, nil
+	return runs
+}
+
 // ChangeAll has Changed list every series: those of runs that are being taken at once,
 // and a year of settled ones bit by bit, so that live frames and readers do not wait
 // behind them. Only the work on those is put off. Answers about them are never stale.

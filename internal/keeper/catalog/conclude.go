@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"hash/fnv"
-	"maps"
 	"slices"
 	"time"
 
@@ -15,7 +13,7 @@ import (
 // Inventories are heard at different moments, so together they can show what was never so: a frame at both
 // sites when one had already lost it, or at neither while it moved. One rule guards both conclusions.
 // What the view shows is only tentative, until the machines say it again in answer to questions sent afterwards.
-// Silence never counts as an answer, however long it lasts.
+// Silence never counts as an answer, however long it lasts. witnesses.go says who must answer.
 
 const (
 
@@ -66,6 +64,9 @@ func (v *View) storesAnswered(now time.Time) answers {
 			a.present = earlier(a.present, s.answered())
 		}
 		a.all = earlier(a.all, s.answeredForAllDisks())
+	}
+	if v.Outdated() != nil { // some machine is not even asked
+		a.present, a.all = time.Time{}, time.Time{}
 	}
 	return a
 }
@@ -240,7 +241,7 @@ func (v *View) advance(now, wall time.Time, stores answers, s *series, q *search
 	}
 
 	heard, lastWord := stores, stores.present
-	buffers := v.buffersOf(s.name)
+	buffers := v.MayHaveTaken(s.name)
 	if len(buffers) > 0 {
 		lastWord = buffers[0].answered()
 	}
@@ -263,7 +264,9 @@ func (v *View) advance(now, wall time.Time, stores answers, s *series, q *search
 	// A frame that existed may be on a store that is gone, so it waits for all of
 	// them. One that nobody ever saw should not keep a run open for a dead machine.
 	at := wall.Add(lastWord.Sub(now))
-	losses := inventory.Losses(unseen, inventory.NeverReceived, at)
+	overtaken := frame.Span(0, v.summary(s.name, s).overtaken)
+	losses := inventory.Losses(unseen.Intersect(overtaken), inventory.NeverReceived, at)
+	losses = append(losses, inventory.Losses(unseen.Minus(overtaken), run.NeverReceivedByEnd(), at)...)
 	if heard.all.After(q.began) {
 		losses = append(losses, s.record.Destroying(q.frames.Minus(unseen), at)...)
 	}
@@ -271,41 +274,6 @@ func (v *View) advance(now, wall time.Time, stores answers, s *series, q *search
 		v.merge(s.name, inventory.Record{Losses: losses})
 	}
 	return true
-}
-
-// buffersOf lists the buffers that may have frames of a series. Outputs have none. If
-// streams have moved since the run began, it may be any buffer that is still in the cluster file.
-func (v *View) buffersOf(name frame.Series) []*Source {
-	run, _ := v.Run(name.Run)
-	moved := slices.ContainsFunc(run.Layouts, func(layout uint64) bool { return layout != v.layout })
-	switch own := v.buffers[name.Stream]; {
-	case name.Raw() && moved:
-		return slices.DeleteFunc(slices.Clone(v.sources), func(s *Source) bool { return s.Role != cluster.Buffer })
-	case name.Raw() && own != nil:
-		return []*Source{own}
-	}
-	return nil
-}
-
-// MayHaveTaken lists the buffers that must deny a frame before it is said never to have been sent. Beside buffersOf, they are
-// those that this keeper has never heard: one may have taken a run's first frames, and lost its stream before any keeper began the run.
-func (v *View) MayHaveTaken(name frame.Series) []*Source {
-	buffers := v.buffersOf(name)
-	for _, s := range v.sources {
-		if s.Role == cluster.Buffer && s.Asked.IsZero() && !slices.Contains(buffers, s) {
-			buffers = append(buffers, s)
-		}
-	}
-	return buffers
-}
-
-// layoutOf is a digest of which buffer takes which stream.
-func layoutOf(buffers map[string]*Source) uint64 {
-	digest := fnv.New64a()
-	for _, stream := range slices.Sorted(maps.Keys(buffers)) {
-		digest.Write([]byte(stream + "=" + buffers[stream].Name + ","))
-	}
-	return digest.Sum64()
 }
 
 // finished reports whether the machines have lacked the frames for the given time, and the buffer has then said so

@@ -51,6 +51,10 @@ func (s *interner[T]) intern(value T) *T {
 // last has the source answered, and only then is it taken to lack what it had in
 // an earlier life: half an inventory must not look like a damaged disk.
 func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
+	v.started = cmp.Or(v.started, asked)
+	if u.Setup != nil {
+		v.hearSetup(asked, from, *u.Setup)
+	}
 	if u.Boot != from.boot {
 		if from.boot != 0 {
 			v.ChangeAll()
@@ -84,6 +88,9 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 	diskless := from.Role == cluster.Store && u.Gauges.Diskless()
 	v.setState(from, !diskless, diskless)
 	from.Asked, from.tried, from.Gauges = asked, asked, u.Gauges
+	if !u.Gauges.Unread {
+		from.askedInFull = asked
+	}
 	from.CaughtUp = u.CaughtUp == u.Boot
 	v.informed = v.informed || v.heardEnough()
 }

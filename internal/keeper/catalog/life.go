@@ -54,7 +54,7 @@ func (v *View) Begun(id uint64, early bool) inventory.RunRecord {
 		return record
 	}
 	record.Sequence, record.Early = v.NextSequence(), early
-	record.Layouts = []uint64{v.layout}
+	record.Layouts = v.layouts()
 	if len(record.Streams) == 0 {
 		record.Streams = slices.Sorted(slices.Values(v.config.Streams()))
 	}
@@ -89,6 +89,7 @@ func (v *View) BeginAndSettleRuns(early bool, compared func(run uint64) bool) {
 			record.Reused = true
 			v.MergeRun(id, record)
 		case !record.Settled:
+			record.Layouts = v.layouts() // merged with the earlier ones
 			if record.Settled = v.Settled(id) && compared(id); record.Settled {
 				record.Unheard = v.unheardStores()
 			}

@@ -30,7 +30,7 @@ type Summary struct {
 	Doubled  frame.Set // with different bytes under one name on one machine, when last heard
 	// Conflicts is the frames that are Doubled, or have ever been found with different bytes.
 	Conflicts frame.Set
-	// BeyondEnd is the frames from Known on that were sent all the same. They are kept like any other,
+	// BeyondEnd is the frames from Known on that were sent all the same. They are kept or lost like any other,
 	// and may be in the sets above, but are no part of the run unless its end is corrected.
 	BeyondEnd frame.Set
 	Rejected  frame.Set // with a record of that reason
@@ -40,6 +40,7 @@ type Summary struct {
 	losses      map[inventory.Reason]frame.Set // the parts of Lost, if there are any
 	records     []inventory.Loss
 	keptUnread  frame.Set
+	overtaken   uint32    // what Closed would be if the run had no end
 	unexplained frame.Set // should exist, is nowhere, and has no loss record; or was saved, and has only a Retaken copy
 }
 
@@ -93,26 +94,30 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 	should := seen
 	offered := s.record.Offered()
 	sum.Known = max(offered.End(), s.record.Saved.End())
+	run, _ := v.Run(name.Run)
 	if name.Raw() {
-		run, _ := v.Run(name.Run)
 		had, period := offered.Union(s.record.Saved), cmp.Or(run.Period, time.Second)
-		sum.Closed = closedBy(had, period)
+		sum.overtaken = closedBy(had, period)
+		sum.Closed = sum.overtaken
 		sum.InStep = inStep(had.Union(s.record.Lost(inventory.NeverReceived).Intersect(frame.Span(0, sum.Closed))), period, v.config.Deadline)
 		if run.Ended {
 			beyond := frame.Span(run.Frames, sum.Known)
 			sum.BeyondEnd = beyond.Intersect(offered).Union(beyond.Intersect(s.record.Saved))
 			sum.Known, sum.Closed, sum.InStep = run.Frames, run.Frames, run.Frames
 		}
-		should = should.Union(frame.Span(0, sum.Closed))
+		should = should.Union(frame.Span(0, sum.Closed)).Union(sum.BeyondEnd)
 	}
 
 	// Last, their states. A verified copy supersedes a loss record, so no frame is both lost and saved. So does
 	// a corrected end: a frame that should never have existed is not lost.
 	throttled := s.record.Lost(inventory.Throttled).Minus(seen)
 	if len(s.record.Losses) > 0 {
+		byEnd := run.NeverReceivedByEnd()
+		unreceived := s.record.Lost(inventory.NeverReceived).Union(s.record.Lost(byEnd)).Minus(seen).Minus(throttled).Intersect(should)
 		sum.losses = map[inventory.Reason]frame.Set{
 			inventory.Throttled:     throttled,
-			inventory.NeverReceived: s.record.Lost(inventory.NeverReceived).Minus(seen).Minus(throttled).Intersect(should),
+			inventory.NeverReceived: unreceived,
+			byEnd:                   unreceived,
 			inventory.Destroyed:     s.record.Lost(inventory.Destroyed).Minus(exists).Minus(s.record.Saved),
 		}
 		for reason, frames := range s.record.Forfeits() {
@@ -120,7 +125,7 @@ func (v *View) summarise(name frame.Series, s *series) *Summary {
 		}
 		sum.keptUnread = v.keptUnread(name)
 		// The catalog gives the first reason that fits, and this one sorts before NeverReceived.
-		sum.losses[inventory.BufferFailed] = sum.losses[inventory.NeverReceived]
+		sum.losses[inventory.BufferFailed] = unreceived
 	}
 	forfeited := s.record.Forfeited()
 	sum.Lost = throttled.Union(sum.losses[inventory.NeverReceived]).Union(sum.losses[inventory.Destroyed]).Union(forfeited.Minus(exists))
@@ -192,15 +197,15 @@ func (v *View) Settled(run uint64) bool {
 }
 
 // Heard is when the buffer that has been silent longest was last asked and
-// answered: frames closed since then may be missing from the catalog.
+// answered for all its disks: frames closed since then may be missing from the catalog.
 func (v *View) Heard() time.Time {
 	var oldest *Source
 	for _, s := range v.sources {
-		if s.Role == cluster.Buffer && (oldest == nil || s.Asked.Before(oldest.Asked)) {
+		if s.Role == cluster.Buffer && (oldest == nil || s.askedInFull.Before(oldest.askedInFull)) {
 			oldest = s
 		}
 	}
-	return oldest.Asked
+	return oldest.askedInFull
 }
 
 // Stream is one stream's part of the public catalog.
@@ -215,16 +220,7 @@ func (s *Summary) Catalog(name string) client.StreamCatalog {
 	all := frame.Span(0, s.Known)
 
 	unsaved := gaps{rest: all.Minus(s.Saved)}
-	for _, l := range s.records {
-		lost := frame.Span(l.From, l.To).Intersect(s.losses[l.Reason])
-		gap := func(reason inventory.Reason) client.Gap {
-			return client.Gap{State: client.Lost, Reason: string(reason), LostAt: time.UnixMilli(l.At).UTC()}
-		}
-		if l.Reason.Public() == inventory.Destroyed {
-			unsaved.explain(lost.Intersect(s.keptUnread), gap(inventory.Unreadable))
-		}
-		unsaved.explain(lost, gap(l.Reason.Public()))
-	}
+	s.explainLosses(&unsaved)
 	unsaved.explain(s.Held, client.Gap{State: client.Held})
 	unsaved.explain(s.Buffered, client.Gap{State: client.Buffered})
 	unsaved.explain(all, client.Gap{State: client.Unknown})
@@ -235,11 +231,29 @@ func (s *Summary) Catalog(name string) client.StreamCatalog {
 	missing.explain(s.InBuffer, client.Gap{Reason: "in_buffer"})
 	missing.explain(all, client.Gap{Reason: client.Unknown})
 
+	beyond := gaps{rest: s.BeyondEnd}
+	s.explainLosses(&beyond)
+	slices.SortFunc(beyond.list, compareGaps)
+
 	return client.StreamCatalog{
 		Stream: name, Known: s.Known,
 		SavedPrefix: min(s.Saved.Prefix(), s.Known), SettledPrefix: min(s.Saved.Union(s.Lost).Prefix(), s.Known),
 		Unsaved: unsaved.sorted(), Missing: missing.sorted(),
-		Conflicts: s.Conflicts, BeyondEnd: s.BeyondEnd, Rejected: s.Rejected,
+		Conflicts: s.Conflicts, BeyondEnd: beyond.rest, LostBeyondEnd: beyond.list, Rejected: s.Rejected,
+	}
+}
+
+// explainLosses gives the lost frames among some gaps their records.
+func (s *Summary) explainLosses(g *gaps) {
+	for _, l := range s.records {
+		lost := frame.Span(l.From, l.To).Intersect(s.losses[l.Reason])
+		gap := func(reason inventory.Reason) client.Gap {
+			return client.Gap{State: client.Lost, Reason: string(reason), LostAt: time.UnixMilli(l.At).UTC()}
+		}
+		if l.Reason.Public() == inventory.Destroyed {
+			g.explain(lost.Intersect(s.keptUnread), gap(inventory.Unreadable))
+		}
+		g.explain(lost, gap(l.Reason.Public()))
 	}
 }
 
@@ -258,6 +272,8 @@ func (g *gaps) explain(frames frame.Set, gap client.Gap) {
 }
 
 func (g *gaps) sorted() []client.Gap {
-	slices.SortFunc(g.list, func(a, b client.Gap) int { return cmp.Compare(a.From, b.From) })
+	slices.SortFunc(g.list, compareGaps)
 	return append([]client.Gap{}, g.list...) // [] in JSON, never null
 }
+
+func compareGaps(a, b client.Gap) int { return cmp.Compare(a.From, b.From) }

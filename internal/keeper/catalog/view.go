@@ -9,6 +9,7 @@
 package catalog
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -32,6 +33,8 @@ type View struct {
 	buffers map[string]*Source // by stream
 	layout  uint64             // a digest of buffers
 	runs    map[uint64]*run
+	// started is when the first question was sent, by when the keeper had read its cluster file.
+	started time.Time
 	// firstMiss is when a source first failed to answer.
 	firstMiss time.Time
 	// informed is set for good once heardEnough is true.
@@ -40,6 +43,7 @@ type View struct {
 	recorded bool
 
 	changed   []*series // since the last call of Changed
+	corrected []uint64  // since the last call of Corrected
 	toConfirm []*series // see Conclude
 	queue     []*run    // see review
 	// epoch rises when a source's coming or going may have changed every summary.
@@ -58,6 +62,13 @@ type Source struct {
 	// Asked is when the question was sent that the node last answered. What it
 	// said was true at that time or later. It is zero if the node never answered.
 	Asked time.Time
+	// askedInFull is as Asked, for its last answer with no disk unread.
+	askedInFull time.Time
+
+	// Strangers are the machines that its cluster file has and the keeper's lacks, if it read its file later.
+	Strangers []string
+	// otherStreams says that it takes other streams than the keeper's file gives it.
+	otherStreams bool
 
 	// CaughtUp says that, since the store started, a keeper has made sure that its site has the records of all that it had shown.
 	CaughtUp bool
@@ -150,6 +161,7 @@ func (s *series) holder(source *Source) int {
 
 // Miss notes that a source did not answer a question sent at the given time.
 func (v *View) Miss(asked time.Time, from *Source) {
+	v.started = cmp.Or(v.started, asked)
 	if v.firstMiss.IsZero() {
 		v.firstMiss = asked
 	}
@@ -185,6 +197,9 @@ func (v *View) MergeRun(id uint64, record inventory.RunRecord) {
 		return
 	}
 	forked := merged.Forked != r.record.Forked
+	if r.record.Ended && (!merged.Ended || merged.Frames != r.record.Frames) {
+		v.corrected = append(v.corrected, id)
+	}
 	r.record = merged
 	r.recordVersion++
 	r.version++

@@ -31,10 +31,11 @@ var (
 	lateFrames    = advice{"LateFrames", "Stop the sender if it has the wrong run number. Undelete the run if that was the mistake."}
 	afterEnd      = advice{"FramesAfterEnd", "Reopen the run if it was ended by mistake. Otherwise restart the detector under a new number."}
 
-	siteSilent = advice{"SiteSilent", "Find out whether it is the site or its link. Nothing needs switching over."}
-	nodeDown   = advice{"NodeDown", "Start it again, and restart no other node meanwhile."}
-	catchingUp = advice{"DebtNotShrinking", "Nothing, while the debt shrinks. Put off work on the other site."}
-	behind     = advice{"DebtNotShrinking", "If its link is full, call the network's operators. If it is idle, look at that site's keepers."}
-	storeFull  = advice{"DiskNearlyFull", "Delete a run that has been archived, or add a store."}
-	memberOut  = advice{"LedgerMemberNotServing", "Start it again, and restart no other member meanwhile."}
+	siteSilent  = advice{"SiteSilent", "Find out whether it is the site or its link. Nothing needs switching over."}
+	nodeDown    = advice{"NodeDown", "Start it again, and restart no other node meanwhile."}
+	catchingUp  = advice{"DebtNotShrinking", "Nothing, while the debt shrinks. Put off work on the other site."}
+	behind      = advice{"DebtNotShrinking", "If its link is full, call the network's operators. If it is idle, look at that site's keepers."}
+	storeFull   = advice{"DiskNearlyFull", "Delete a run that has been archived, or add a store."}
+	filesDiffer = advice{"ClusterFilesDiffer", "Give every machine the present cluster file, and restart the keepers."}
+	memberOut   = advice{"LedgerMemberNotServing", "Start it again, and restart no other member meanwhile."}
 )

@@ -44,6 +44,8 @@ type Sample struct {
 	Debt catalog.Debt
 	// Waits are those of the latest prompt results.
 	Waits []time.Duration
+	// LossAges are those of the runs' latest loss records. Only the first sample needs them.
+	LossAges []time.Duration
 }
 
 // A Stream is one stream of a run that is unfinished or recent.
@@ -57,6 +59,8 @@ type Stream struct {
 	// Unsaved frames are neither saved nor lost. Exposed ones are not on two stores either.
 	Unsaved, Exposed, Unprocessed frame.Set
 	Throttled                     int
+	// Waited is the age of the first Unprocessed frame, if that is known better than by when the keeper heard of it.
+	Waited time.Duration
 	// Unheard says that the stream's buffer does not answer.
 	Unheard bool
 }
@@ -168,8 +172,8 @@ func Total(runs []client.Run) Totals {
 // NewLosses is the runs that have lost frames since the sample before the latest.
 func (m *Monitor) NewLosses() []client.Run { return m.newLosses }
 
-// findNewLosses compares each run's losses with the last sample's. Those in the first sample are
-// history, not news, and so are those of a run that is older than the newest in the last sample, and has only now been heard of.
+// findNewLosses compares each run's losses with the last sample's. Those in the first sample go
+// by their LossAges. Nor is it news to see those of a run that is older than the newest in the last sample, and has only now been heard of.
 func (m *Monitor) findNewLosses(runs []client.Run) {
 	before := m.lost
 	var newest uint64
@@ -244,6 +248,11 @@ func (m *Monitor) read(now time.Time, s Sample, early bool) {
 	if m.findNewLosses(s.Runs); len(m.newLosses) > 0 {
 		m.lastLoss = now
 	}
+	for _, age := range s.LossAges { // one from the future has another machine's clock
+		if at := now.Add(-age.Abs()); at.After(m.lastLoss) {
+			m.lastLoss = at
+		}
+	}
 	if len(m.readings) > 0 {
 		if r.throttled > m.latest().throttled {
 			m.lastRefusal = now
@@ -274,7 +283,7 @@ func (m *Monitor) age(now time.Time, streams []Stream, early bool, h *client.Hea
 		}
 		h.OldestUnsavedSeconds = max(h.OldestUnsavedSeconds, a.oldest(now, s, s.Unsaved).Seconds())
 		h.OldestExposedSeconds = max(h.OldestExposedSeconds, a.oldest(now, s, a.stillExposed(s.Exposed)).Seconds())
-		if waited := a.oldest(now, s, s.Unprocessed); waited.Seconds() > h.OldestUnprocessedSeconds {
+		if waited := max(s.Waited, a.oldest(now, s, s.Unprocessed)); waited.Seconds() > h.OldestUnprocessedSeconds {
 			h.OldestUnprocessedSeconds = waited.Seconds()
 			if waited > timing.UnsavedAlarm {
 				h.Stuck = &client.StuckFrame{Run: s.Series.Run, Stream: s.Series.Stream, Frame: s.Unprocessed[0].From}

@@ -209,6 +209,7 @@ components:
         missing: {type: array, items: {$ref: "#/components/schemas/Gap"}, description: Every frame below `known` of which this site has no good copy}
         conflicts: {$ref: "#/components/schemas/Ranges", description: Frames under whose name different bytes were sent. All are kept}
         beyond_end: {$ref: "#/components/schemas/Ranges", description: "Frames past the run's end. They are kept, but not counted or processed"}
+        lost_beyond_end: {type: array, items: {$ref: "#/components/schemas/Gap"}, description: "The loss records of frames that were sent past the run's end, and were refused or destroyed"}
         rejected: {$ref: "#/components/schemas/Ranges", description: Frames under whose name other bytes were sent after the end or in a run that began on empty disks. Those were not kept}
 
     Gap:

@@ -42,6 +42,7 @@ class StreamCatalog(Struct, frozen=True):
     unsaved: list[Gap]
     missing: list[Gap]
     beyond_end: list[Gap] = []
+    lost_beyond_end: list[Gap] = []
 
 
 class Catalog(Struct, frozen=True):

@@ -1,0 +1,148 @@
+package catalog
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+)
+
+// says has a node tell what its cluster file said when it started.
+func (s *scene) says(node string, setup inventory.Setup) {
+	s.Hear(s.now, s.Source(s.config.Node(node)), inventory.Update{Boot: s.boots[node], More: true, Setup: &setup})
+}
+
+// restartKeeper keeps only the run's record, as the stores would.
+func (s *scene) restartKeeper() {
+	record, _ := s.View.Run(1)
+	s.View = NewView(s.config, "ridgeway")
+	s.MergeRun(1, record)
+}
+
+func (s *scene) begin() { s.BeginAndSettleRuns(false, func(uint64) bool { return true }) }
+
+func (s *scene) end(frames uint32) {
+	record, _ := s.View.Run(1)
+	s.MergeRun(1, record.WithEnd(frames))
+}
+
+func TestNothingIsLostWhileANewerClusterFileHasMoreMachines(t *testing.T) {
+	for _, c := range []struct {
+		node  string
+		age   time.Duration
+		want  string
+		whole int // outputs that are not lost
+	}{
+		{"buffer", time.Second, "known 2, 0-1 unknown", 1},
+		{"c1", time.Second, "known 2, 0-1 unknown", 1},
+		{"buffer", time.Hour, "known 2, 0 lost never_received, 1 lost destroyed", 0}, // the store has been removed since
+	} {
+		s := newScene(t)
+		s.after(5, "known 0")
+		s.says(c.node, inventory.Setup{Age: c.age, Machines: []string{"r0", "r9"}, Streams: s.config.Node(c.node).Streams})
+		s.has("buffer", frame.Released, 1)
+		s.Expect(stream.InPass(frame.Prompt), frame.SetOf(0))
+		s.after(60, c.want)
+		if lost := s.Summary(stream.InPass(frame.Prompt)).Lost; lost.Len() != 1-c.whole {
+			t.Errorf("%+v: the lost outputs are %q", c, lost)
+		}
+	}
+}
+
+func TestABufferThatMayHaveTakenAStreamMustAnswer(t *testing.T) {
+	const waits, lost = "known 1, 0 unknown", "known 1, 0 lost never_received"
+	for name, c := range map[string]struct {
+		history func(s *scene, own, other *cluster.Node)
+		want    string
+	}{
+		"it never did": {func(s *scene, _, _ *cluster.Node) { s.says("other", inventory.Setup{}); s.begin() }, lost},
+		"the stream moved there and back": {func(s *scene, own, other *cluster.Node) {
+			s.begin()
+			for range 2 {
+				own.Streams, other.Streams = other.Streams, own.Streams
+				s.restartKeeper()
+				s.hear()
+				s.begin()
+			}
+		}, waits},
+		"it goes by another file": {func(s *scene, _, _ *cluster.Node) { s.says("other", inventory.Setup{Streams: []string{"s"}}) }, waits},
+		"it did so until it restarted": {func(s *scene, _, _ *cluster.Node) {
+			s.says("other", inventory.Setup{Streams: []string{"s"}})
+			s.begin()
+			s.says("other", inventory.Setup{})
+		}, waits},
+		"this keeper has never heard it": {func(s *scene, _, _ *cluster.Node) { s.restartKeeper() }, waits},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, other := newScene(t), &cluster.Node{Name: "other", Location: cluster.Readout, Role: cluster.Buffer}
+			s.config.Nodes, s.nodes["other"], s.boots["other"] = append(s.config.Nodes, other), inventory.New(), 1
+			s.restartKeeper()
+			s.MergeRun(1, inventory.RunRecord{Streams: []string{"s"}})
+			s.hear()
+			c.history(s, s.config.Nodes[0], other)
+			s.boots["other"] = 0
+			s.end(1)
+			s.after(60, c.want)
+			s.boots["other"] = 1
+			s.after(9, lost)
+		})
+	}
+}
+
+func TestLossesThatRestedOnAWithdrawnEndDoNotComeBack(t *testing.T) {
+	s := newScene(t)
+	s.has("buffer", frame.Pinned, 1)
+	s.end(100)
+	s.after(9, "known 100, 0 lost never_received, 1 buffered, 2-99 lost never_received")
+	record, _ := s.View.Run(1)
+	s.MergeRun(1, record.WithoutEnd())
+	if got := fmt.Sprint(s.Corrected(), s.Corrected()); got != "[1] []" {
+		t.Errorf("the corrected runs are %s", got)
+	}
+	s.has("buffer", frame.Pinned, 1, 3)
+	s.after(9, "known 4, 0 lost never_received, 1 buffered, 2 unknown, 3 buffered")
+
+	s.has("buffer", frame.Pinned, 1, 2, 3)
+	s.hear()
+	s.boots["buffer"] = 0
+	s.end(9)
+	s.after(60, "known 9, 0 lost never_received, 1-3 buffered, 4-8 unknown")
+	s.boots["buffer"] = 1
+	s.after(9, "known 9, 0 lost never_received, 1-3 buffered, 4-8 lost never_received")
+}
+
+func TestAFrameBeyondTheEndIsListedAsKeptOrAsLost(t *testing.T) {
+	s := newScene(t)
+	s.end(1)
+	s.has("buffer", frame.Pinned, 0, 1, 4)
+	losses := append(inventory.Losses(frame.SetOf(2), inventory.Throttled, s.now), inventory.Losses(frame.SetOf(3), inventory.BufferFailed, s.now)...)
+	s.merge(stream, inventory.Record{Losses: losses})
+	s.hear()
+	s.has("buffer", frame.Pinned, 0, 1)
+	s.after(20, "known 1, 0 buffered")
+	c := s.Stream(stream)
+	got := fmt.Sprint("kept ", c.BeyondEnd)
+	for _, g := range c.LostBeyondEnd {
+		got += fmt.Sprintf(", %s %s", frame.Span(g.From, g.To), g.Reason)
+	}
+	if want := "kept 1, 2 throttled, 3 buffer_failed, 4 destroyed"; got != want {
+		t.Errorf("the catalog says %q, want %q", got, want)
+	}
+}
+
+func TestAsOfDoesNotPassOverABuffersUnreadDisk(t *testing.T) {
+	s := newScene(t)
+	s.hear()
+	read := s.now
+	s.gauges = map[string]inventory.Gauges{"buffer": {Disks: 1, DisksOut: []inventory.DiskProblem{{Dir: "a"}}, Unread: true}}
+	if s.hear(); !s.AsOf(1).Equal(read) {
+		t.Errorf("as of %s, but the disk was last read at %s", s.AsOf(1), read)
+	}
+	s.gauges = nil
+	if s.hear(); !s.AsOf(1).Equal(s.now) {
+		t.Errorf("with the disk back, as of %s", s.AsOf(1))
+	}
+}

@@ -1,0 +1,11 @@
+# Bug 821: a run that began during a move never asked the stream's old buffer
+
+**How it showed.** An independent tester found it. The keepers and a stream's new buffer had been restarted, and the old one not yet. A run began, and the old buffer acknowledged frames and fell silent. They were denied with 404, and then recorded as never received.
+
+**Cause.** Keepers went by their own cluster file, and not by what each buffer really takes.
+
+**Fix.** A buffer tells keepers its streams. While they differ from the keeper's file, every unsettled run is marked as one in which streams have moved, and all buffers must answer for it, as in [bug 809](bug-809-stream-moved-back.md).
+
+**Test.** `TestABufferThatMayHaveTakenAStreamMustAnswer` in internal/keeper/catalog.
+
+**Cost.** Such a run waits for every buffer. One case is left: a buffer that is restarted before the keepers and the old buffer, against the procedure, and takes a stream without any keeper hearing it in that life.
