@@ -34,7 +34,8 @@ The link was full throughout. But about three frames were half across at any tim
 
 Each row of 1679 refused from 234 to 264 frames in all, nearly all in the outage itself, and the first row the fewest. That is within the spread of such sums.
 
-**What is left.** In 1615 the frames that wait for room have used up their four seconds when the store dies, and the one link has a fifth to spare. A few large frames in a row are then enough.
+**What is left.** Forty seeds are few, and the last row was lucky: on a later commit, with the faults at their whole length, 1615 failed at its nineteenth seed and 1679 at its seventh.
+In 1615 the frames that wait for room have used up their four seconds when the store dies, and the one link has a fifth to spare. A few large frames in a row are then enough.
 An ideal sender with the same wait refused none late in 40 seeds. A longer wait would save them, but the detector has been promised four seconds. Refusing sooner would pass the test, and lose more frames.
 
 **Tests.** `TestOldBugs` plays the first two schedules. `TestFullBuffersAtTheEdge` plays the others, and is expected to fail. Each cause has a unit test, but for the wait for a keeper, which only the table shows.

@@ -131,7 +131,7 @@ func TestSlowConnections(t *testing.T) {
 	}
 }
 
-// TestFullBuffersAtTheEdge is expected to fail: see journal/bug-304-a-full-buffer-drains-late.md. A few seeds in a hundred refuse a frame late.
+// TestFullBuffersAtTheEdge is expected to fail: see journal/bug-304-a-full-buffer-drains-late.md. Some of its seeds refuse a frame late.
 func TestFullBuffersAtTheEdge(t *testing.T) {
 	needs(t, full, takesAMinute)
 	t.Parallel()
