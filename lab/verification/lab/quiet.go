@@ -44,12 +44,17 @@ func (s *stage) keeper(site string) string { return s.Client.Sites[site][0] }
 
 // expect makes a request about the run, and requires one of some statuses. A 503 decides nothing, so it asks again.
 func (s *stage) expect(check, keeper, method, path, body string, statuses ...int) {
+	s.expectOf(s.Client, check, keeper, method, path, body, statuses...)
+}
+
+// expectOf is expect for a client with another token.
+func (s *stage) expectOf(c *api.Client, check, keeper, method, path, body string, statuses ...int) {
 	var a api.Answer
 	if s.eventually(check, keeper+" answers "+method+" "+path, func() bool {
-		a = s.Client.Do(s.ctx, method, s.quietURL(keeper, path), []byte(body))
+		a = c.Do(s.ctx, method, s.quietURL(keeper, path), []byte(body))
 		return a.Status != 0 && a.Status != http.StatusServiceUnavailable
 	}) {
-		s.require(check, slices.Contains(statuses, a.Status), "%s %s %s: want %v, got %v", method, s.quietURL(keeper, path), body, statuses, a)
+		s.require(check, slices.Contains(statuses, a.Status), "%s %s %.200s: want %v, got %v", method, s.quietURL(keeper, path), body, statuses, a)
 	}
 }
 

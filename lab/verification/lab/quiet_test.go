@@ -50,6 +50,10 @@ func TestTheActsNoticeWrongAnswers(t *testing.T) {
 		{"a task without its file", func(s *stage) {
 			s.requireTask("", server.URL, "prompt", done[0].Key, nil, map[string]string{"gains": "sum"})
 		}, false},
+		{"a physicist who controls data taking", func(s *stage) { s.requireKeptFrom("", s.Client) }, false},
+		{"a heavy definition that is taken", func(s *stage) { s.requireWeighed("") }, false},
+		{"a stopped pass whose results change", func(s *stage) { s.requireOnly("", "prompt", map[record.Key]record.Result{{Stream: "other"}: {}}) }, false},
+		{"a discarded output that is served", func(s *stage) { s.requireDiscarded("", "prompt", done) }, false},
 		{"a command that fails", func(s *stage) { s.requireCommand("") }, false},
 	} {
 		dir := t.TempDir()

@@ -35,6 +35,7 @@ func (p prober) tokens() {
 		try(post(p.at(keeper, "/end"), []byte(`{"frames":2}`)), p.reader)
 		try(put(p.at(keeper, "/passes/intruder"), []byte(`{}`)), p.reader, p.detector)
 		try(remove(p.at(keeper, "")), p.reader, p.detector)
+		try(post(p.at(keeper, "/passes/intruder/discard"), nil), p.reader, p.detector, p.physicist)
 		file := keeper + "/v1/files/" + strings.Repeat("0", 32)
 		try(put(file, random(10)), p.reader, p.detector)
 		for _, url := range []string{file, p.at(keeper, "/bundles"), p.at(keeper, "/bundles/"+p.stream+"/any.tar"), p.at(keeper, "/passes/prompt"+p.frame(0)+"/result")} {

@@ -40,6 +40,7 @@ var (
 		{"digests", stores, keepers},
 		{"decide", stores, keepers},
 		{"drop", stores, keepers},
+		{"discard", stores, keepers},
 		{"offer", stores, keepers},
 		{"read-back", stores, keepers},
 		{"shown", stores, keepers},
@@ -49,6 +50,8 @@ var (
 		{"attempts", keepers, keepers},
 		{"census", keepers, keepers},
 		{"shown", keepers, keepers},
+		{"ledger-standing", keepers, keepers},
+		{"ledger.Report", []string{"ledger"}, []string{"keeper", "ledger"}},
 		{"poll", keepers, []string{"worker"}},
 		{"weigh", keepers, []string{"worker"}},
 	}
