@@ -341,3 +341,31 @@ func TestAWorkersLongAnswersAreMadeWithinABudget(t *testing.T) {
 		t.Error("the worker should have no room for a second such answer, and a keeper should need none")
 	}
 }
+
+func TestAWorkerThatReadsNoLongAnswerLosesItsConnectionAndTheMemory(t *testing.T) {
+	p := newPair(t)
+	long, made := Method[bool, []byte]{Name: "long", Callers: []cluster.Role{cluster.Worker}}, make(chan context.Context, 2)
+	long.Serve(p.server, func(ctx context.Context, _ Peer, _ bool) ([]byte, error) {
+		defer func() { made <- ctx }()
+		return make([]byte, answersShare-1024), Reserve(ctx, answersShare)
+	})
+	p.serve()
+	conn := assert.Must(p.identity("worker").Connect(t.Context(), assert.Must(net.Dial("tcp", p.store.Addr)), p.store))
+	defer conn.Close()
+	fmt.Fprintf(conn, "POST /rpc/long HTTP/1.1\r\nHost: x\r\n%s: %s\r\nContent-Length: 1\r\n\r\n\xf5", versionHeader, ownVersion[0])
+	request, trickle := <-made, time.NewTicker(50*time.Millisecond)
+	defer trickle.Stop()
+	for timeout := time.After(time.Minute); request.Err() == nil; { // at this pace no watchdog acts, and it would take minutes
+		select {
+		case <-trickle.C:
+			conn.Read(make([]byte, 8<<10))
+		case <-timeout:
+			t.Fatal("an answer that is hardly read still holds its memory")
+		}
+	}
+	within, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := p.server.answers.all.Acquire(within, answersBudget); err != nil {
+		t.Errorf("the memory was not given back: %v", err)
+	}
+}

@@ -15,12 +15,14 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 const (
@@ -31,6 +33,8 @@ const (
 	// An element of one byte may decode to hundreds, so a worker's arrays are shorter too. No real message of its size has longer ones.
 	maxWorkerElements = 1 << 16
 	decodedSize       = 256 // of one byte, at worst
+	// readWithin is how long a worker has to read a long answer. By then an honest one has given its poll up.
+	readWithin = timing.WorkerBeat + timing.KeeperAnswer
 )
 
 var (
@@ -127,6 +131,11 @@ func (m Method[Req, Resp]) Serve(s *Server, fn func(ctx context.Context, from Pe
 		}
 		if err := exchange.keep(len(message)); err != nil {
 			return err
+		}
+		if exchange.claim.bytes > 0 {
+			// Other workers may be waiting for this memory, so its holder does not decide how long it is held.
+			unread := time.AfterFunc(readWithin, func() { hangUp(r) })
+			exchange.onFinish(func() { unread.Stop() })
 		}
 		w.Header().Set("Content-Type", "application/cbor")
 		w.Header().Set("Content-Length", strconv.Itoa(len(message)))

@@ -1,0 +1,35 @@
+"""A detector opens a connection to its buffer ahead of its first frame. Meanwhile a stranger opens 5,000 from eight other addresses, or with the argument `same` from the detector's.
+The frame must be taken on that connection, as must one of 50 MB on a used one. With the argument `control`, the flood comes from one other address."""
+import resource
+from common import *
+
+
+def play():
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    sources = ["127.0.0.1"] if "same" in sys.argv else [f"127.0.0.{2 + i}" for i in range(1 if "control" in sys.argv else 8)]
+    with Site(shape=shape().replace("rate: 8MB/s", "rate: 60MB/s")) as c:
+        c.new(1)
+        stream, url = next(iter(c.info["streams"].items()))
+        address = urllib.parse.urlparse(url)
+
+        def opened():
+            link = http.client.HTTPSConnection(address.netloc, context=c.tls, timeout=60)
+            link.connect()
+            return link
+
+        def put(link, n, size):
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                link.request("PUT", f"/v1/runs/1/streams/{stream}/frames/{n}?wait=30s", os.urandom(size), {"Authorization": "Bearer " + c.token("detector")})
+                answer = link.getresponse()
+                answer.read()
+                return answer.status
+
+        used, unused = opened(), opened()
+        need(put(used, 0, 1000) == 201, "the first frame was not taken")
+        flood = [socket.create_connection((address.hostname, address.port), 20, (sources[i % len(sources)], 0)) for i in range(5000)]
+        time.sleep(3)
+        old, pooled, new = put(used, 1, 50_000_000), put(unused, 2, 1000), put(opened(), 3, 1000)
+        return verdict({old, pooled, new} != {201}, f"after {len(flood)} connections from {len(sources)} addresses, frames got {old} on a used connection, {pooled} on an unused one and {new} on a new one")
+
+
+main(play)
