@@ -18,3 +18,6 @@ The OpenAPI description, which anybody may ask for, is now encoded once.
 
 **What failed.** A lobby of 96 MiB that counted 16 bytes for each one received let the store grow by 372 MiB, which left too little for other attacks at the same time.
 Letting a node out of the lobby when its certificate is checked would be wrong: package tls makes that check before the caller has proved that it has the key.
+
+**An independent tester** reran the review's script, and the store grew by 153 MiB. After 5,000 connections from eight addresses, a buffer took a frame of 50 MB on a used connection, and another on a new one.
+The flood did close an unused one, as `lab/known/access/flood_closes_an_unused_connection.py` shows. Until its first request nothing but its address tells the detector's connection from a stranger's, so only a list of addresses or a certificate for the detector would mend that.

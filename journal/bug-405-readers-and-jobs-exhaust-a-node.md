@@ -27,3 +27,9 @@ These relatives were found while mending it, and are mended too.
 **Cost.** A store sends one identity about 85 large copies at a time, and a keeper about 30 listings of results. Others wait, or get 429. People who share a token share that, so their slow downloads can keep each other waiting.
 
 **What is left.** The reservations are estimates. A worker's own key, which can sign many jobs, has places in proportion to `max_slots` at its site's keepers and stores, and each may hold a connection and a block of an input.
+
+**An independent tester** reran the review's four scripts, which all hold, and found [bug 853](bug-853-unread-answers-hold-up-leases.md). Two things stay open, each with a script in `lab/known/access`.
+
+- A worker's own key grew a store by 516 MiB with 6,252 unfinished calls, of the 12,512 that it may have (`worker_key_exhausts_a_store.py`). That many honest jobs need those places, so a lower bound would refuse them.
+- Beside 85 slow downloads of 50 MB, a frame of 1 MB got only 429 for 20 s with the same token, and 200 with another (`slow_readers_keep_others_waiting.py`). Before the fix that took 1,512 downloads.
+  By the budget's figures, two identities can do the same to all others but the admin, and 32 slowly read listings of results to their own token at a keeper. Neither was played.

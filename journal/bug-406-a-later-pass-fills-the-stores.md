@@ -25,3 +25,6 @@ and `TestALaterPassWithoutRoomForSecondCopiesDoesNotStopThePromptPass` cover the
 There is one new message, `discard`, and a sixth field in a pass's control key. A stalled pass goes on trying, and so uses idle slots.
 
 **What is left.** There is no quota below 85%, so one pass can keep other later passes waiting until an admin acts. The reserve is a share of the whole store, and not of each disk. The simulation does not play `discard`.
+
+**An independent tester** reran the review's script: every store kept over 18% free, and the next run had its frames at both sites and its prompt results in 0.9 s.
+After a discard, `get`, `wait`, `pass resume` and `--file gains=last:PASS` all refused, a pass that read those outputs stalled and said why, and the prompt pass could not be discarded. A discard during a cut was not tried.

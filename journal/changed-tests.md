@@ -218,3 +218,6 @@ That new step cannot be met by the older refusal, "is not safe in the archive". 
 - **`TestADeadStoresQuickestConnectionIsForgotten`, bug 808,** and **`TestFewStreamsOnBusyDisks`, bug 301,** were expected to fail, and must now pass. Their set-ups are unchanged.
 
 **Bugs 812 and 817.** `TestAFileIsNotSentUnderAGuessedNumber` gains rows. The recursive copies of the grid tools' and the archive's tests gain `--abort-on-failure`, so a file that fails now fails them.
+
+**Second reading of the tests that the mends of bugs 401, 405 and 406 changed.** The only existing one is `TestOutputsLeaveRoomForFrames`. It is as strict as before: `cluster.FrameReserve` is the 0.05 that was built in, and its sizes and bounds are the same.
+The three scripts that left `lab/known` hold when they are played again.

@@ -1,0 +1,14 @@
+# Bug 853: jobs that left long answers unread could hold up other workers' leases
+
+**How it showed.** Seven jobs, each with a lease on a task of 1,600 inputs, polled a keeper some hundreds of times and read no answer. An honest worker then did not get a prompt task of that size.
+It was found while mending bug 405, whose fix had brought it, and an independent tester showed it on a cluster.
+
+**Cause.** Workers' long answers share 160 MiB, and counted until they were read. So their reader decided for how long: 30 s if it read nothing, and far longer if it read a little.
+
+**Fix.** A worker has 3 s to read a long answer, which is when an honest one gives its poll up. Otherwise it loses its connection, and so its leases. The memory goes to those who wait, in turn.
+
+**Test.** `TestAWorkerThatReadsNoLongAnswerLosesItsConnectionAndTheMemory` fails without the fix.
+
+**Cost.** A worker that is paused in the middle of a long answer loses its leases after 3 s, as its silence would have had it do.
+
+**What is left.** Jobs that keep connecting and asking again can still make others wait for their turn.
