@@ -1,7 +1,7 @@
 # Bug 853: jobs that left long answers unread could hold up other workers' leases
 
-**How it showed.** Seven jobs, each with a lease on a task of 1,600 inputs, polled a keeper some hundreds of times and read no answer. An honest worker then did not get a prompt task of that size.
-It was found while mending bug 405, whose fix had brought it, and an independent tester showed it on a cluster.
+**How it showed.** It was found while mending bug 405, whose fix had brought it. Five jobs that read no answers can fill a keeper's memory for them, and no worker is then told of a task of over 85 inputs.
+An independent tester played it with seven jobs and tasks of 1,600 inputs. The keeper kept their answers and grew by up to 380 MiB, but the machine was too busy to tell how much that delayed the prompt result. With the fix, the jobs were cut off.
 
 **Cause.** Workers' long answers share 160 MiB, and counted until they were read. So their reader decided for how long: 30 s if it read nothing, and far longer if it read a little.
 
