@@ -134,3 +134,15 @@ func TestARunIsOpenedAndEndedAtASiteThatIsConnected(t *testing.T) {
 		}
 	}
 }
+
+// The client used to give its error to a loop that had ended, which is a panic.
+func TestACallerMayLeaveTheResultsOfAKeeperThatIsBehind(t *testing.T) {
+	c := twoSites(t, cutOff(knowing(2)), hangUp)
+	c.Patience = 0
+	for _, err := range c.Results(t.Context(), 1, Prompt, "") {
+		if err != nil {
+			t.Error(err)
+		}
+		break
+	}
+}

@@ -108,7 +108,9 @@ func (c *Client) ask(ctx context.Context, b *backoff, try func(*keeper) error) e
 		}
 		if err := b.wait(ctx, c.Patience, err); err != nil {
 			if behind, ok := errors.AsType[behindAt](err); ok {
-				_ = try(&keeper{site: behind.keeper.site, url: behind.keeper.url, lastResort: true}) // err says more
+				if err := try(&keeper{site: behind.keeper.site, url: behind.keeper.url, lastResort: true}); errors.Is(err, errStopped) {
+					return err // the caller has left its loop, and must be told nothing more
+				}
 				return behind.error
 			}
 			return err

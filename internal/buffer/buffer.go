@@ -106,12 +106,13 @@ func Run(ctx context.Context, n *node.Node) error {
 	protocol.ServePieces(n.Server, b.read)
 	protocol.Stat.Serve(n.Server, func(_ context.Context, _ wire.Peer, req protocol.StatRequest) (protocol.Stated, error) {
 		copies, err := h.Disk.Stat(req.Key)
+		seen := h.Record(req.Key.Series()).Seen.Has(req.Key.N)
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		if r := b.relaying[req.Key]; r != nil {
 			copies = append(copies, r.copy)
 		}
-		return protocol.Stated{Copies: copies}, errors.Join(err, h.Disk.Problem()) // with no disk, it relays frames and cannot say which
+		return protocol.Stated{Copies: copies, Seen: seen}, errors.Join(err, h.Disk.Problem()) // it cannot say what is on a disk that is out of service
 	})
 	n.Server.Public(putFrame, auth.Write, b.put)
 	n.Server.Refused = b.turnAway

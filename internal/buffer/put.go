@@ -151,6 +151,8 @@ func (b *buffer) receive(ctx context.Context, u *upload) (status int, sum frame.
 		return http.StatusCreated, sum, err
 	case errors.Is(err, errNoRoom) && u.size >= 0: // none of it has been read
 		return u.compare(past.copies)
+	case errors.Is(err, errNoRoom): // all of it has, and was found the same
+		return http.StatusOK, sum, nil
 	}
 	return http.StatusOK, sum, err
 }
@@ -189,7 +191,7 @@ func (b *buffer) write(ctx context.Context, u *upload, head io.Writer, earlier [
 		return sum, err
 	}
 	if err := b.reserve(ctx, u, writer.Size()); err != nil {
-		return sum, err
+		return writer.Sum(), err
 	}
 	if sum, err = b.commit(u, writer); err == nil {
 		u.reserved = 0 // the room is the frame's now

@@ -149,3 +149,32 @@ func (k *keeper) markIfBehind(w http.ResponseWriter, r *http.Request, t target, 
 	}
 	return wire.Errorf(http.StatusServiceUnavailable, "this keeper may be behind, so ask another: %v", err)
 }
+
+// denies reports whether an answer says that the cluster lacks something. With `local`, a 404 speaks of this site's disks alone.
+func denies(r *http.Request, answer error) bool {
+	if r.PathValue("run") == "" && r.PathValue("checksum") == "" {
+		return false
+	}
+	status := wire.Status(answer)
+	return status == http.StatusGone || status == http.StatusNotFound && r.URL.Query().Get("local") != "true"
+}
+
+// confirmDenial answers a request. Every 404 and 410 about a run or a file passes through here, and stands only once two
+// locations have confirmed the run's record: the run may have been undeleted, reopened or sent more frames unknown to this keeper.
+func (k *keeper) confirmDenial(w http.ResponseWriter, r *http.Request, t target, answer func() error) error {
+	before := k.runRecord(t.Run)
+	denial := answer()
+	knownToBeInDoubt := heedsDoubt(r) && w.Header().Get(client.BehindHeader) != ""
+	if !denies(r, denial) || knownToBeInDoubt {
+		return denial
+	}
+	if err := k.confirm(r.Context(), t.Run, onFrames); err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "this keeper may be behind, since %v, so ask another. As far as it has heard, %v", err, denial)
+	}
+	// Neither of these answers has read the request's body or written anything, so it can be made again.
+	now := k.runRecord(t.Run)
+	if undeleted := before.Deleted() && !now.Deleted(); undeleted || r.PathValue("frame") != "" && !now.Equal(before) {
+		return answer()
+	}
+	return denial
+}

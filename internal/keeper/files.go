@@ -125,11 +125,13 @@ func (k *keeper) findFile(r *http.Request, path string) (found, error) {
 	case key.Series().Raw():
 		return found{}, wire.Errorf(http.StatusBadRequest, "%s is a raw frame, and not an output or an uploaded file", key)
 	case key.Series().File():
-		// It may have been uploaded only a moment ago, through another keeper.
-		if err := await(r.Context(), func() error { return k.reachable(key) }); err != nil {
+		// It may have been uploaded only a moment ago. It would be copied again if the view did not show where it is.
+		_ = await(r.Context(), func() error { return k.reachable(key) })
+		file, err := k.locateFile(r, key)
+		if wire.Status(err) == http.StatusNotFound {
 			return found{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 		}
-		return k.locateFile(r, key)
+		return file, err
 	}
 	if file, named := k.fileMadeOf(path); named && k.reachable(file) == nil {
 		return k.locateFile(r, file)
@@ -169,16 +171,32 @@ func (k *keeper) fileMadeOf(output string) (_ frame.Key, named bool) {
 // reachable says why a file cannot be read at either site, or is nil.
 func (k *keeper) reachable(file frame.Key) error {
 	if len(k.holders(file, k.Config.Sites[0]))+len(k.holders(file, k.Config.Sites[1])) == 0 {
-		return wire.Errorf(http.StatusNotFound, "no store that answers has %s; `butterfly file put` uploads it", file)
+		return errNoFile(file)
 	}
 	return nil
 }
 
+// locateFile finds a copy of a file. No record says which files exist, and the view may not show one yet, so only all the stores can deny it.
 func (k *keeper) locateFile(r *http.Request, file frame.Key) (found, error) {
-	if err := k.reachable(file); err != nil {
-		return found{}, err
+	if k.reachable(file) == nil {
+		return k.nearest(r, file, func(frame.Copy) bool { return true })
 	}
-	return k.nearest(r, file, func(frame.Copy) bool { return true })
+	var stores []*cluster.Node
+	for _, site := range k.sitesToRead(r) {
+		stores = append(stores, k.Config.Select(site, cluster.Store)...)
+	}
+	copies, silent := k.search(r.Context(), protocol.StatRequest{Key: file, Reader: wire.Bearer(r)}, stores)
+	switch {
+	case len(copies) > 0:
+		return copies[0], nil
+	case silent != nil && r.URL.Query().Get("local") != "true":
+		return found{}, wire.Errorf(http.StatusServiceUnavailable, "no store that answers has %s, but another may: %v", file, silent)
+	}
+	return found{}, errNoFile(file)
+}
+
+func errNoFile(file frame.Key) error {
+	return wire.Errorf(http.StatusNotFound, "no store that answers has %s; `butterfly file put` uploads it", file)
 }
 
 // whyNoFile says which of a pass's files cannot be read anywhere, or is empty.

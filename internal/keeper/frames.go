@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -40,6 +42,26 @@ func (k *keeper) find(ctx context.Context, req protocol.StatRequest, stores []*c
 		}
 	}
 	slices.SortStableFunc(copies, found.compare)
+	return copies, silent
+}
+
+// search is find for a key that the view does not show yet. It asks all the stores at once, and is content with the first that has a copy.
+func (k *keeper) search(ctx context.Context, req protocol.StatRequest, stores []*cluster.Node) (copies []found, silent error) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+	defer cancel()
+	var first sync.Once
+	var asking errgroup.Group
+	for _, store := range stores {
+		asking.Go(func() error {
+			there, err := k.find(ctx, req, []*cluster.Node{store})
+			if len(there) > 0 {
+				first.Do(func() { copies = there })
+				cancel()
+			}
+			return err
+		})
+	}
+	silent = asking.Wait()
 	return copies, silent
 }
 
@@ -94,11 +116,15 @@ func (k *keeper) locate(r *http.Request, key frame.Key) (found, error) {
 	}
 	if key.Pass == "" {
 		run := k.runRecord(key.Run)
-		c, err := k.nearest(r, key, func(c frame.Copy) bool { return !run.Deletion.Names(c) })
-		if err != nil && run.Deleted() && !k.isLate(key) {
-			return c, wire.Errorf(http.StatusGone, "run %d was deleted", key.Run)
+		spared := func(c frame.Copy) bool { return !run.Deletion.Names(c) }
+		c, err := k.nearest(r, key, spared)
+		switch {
+		case err == nil || !run.Deleted() || k.isLate(key):
+			return c, err
+		case k.inBuffer(r.Context(), key, spared):
+			return c, wire.Errorf(http.StatusServiceUnavailable, "%s was sent after its run was deleted, but %w", key, errUnderWay)
 		}
-		return c, err
+		return c, wire.Errorf(http.StatusGone, "run %d was deleted", key.Run)
 	}
 	result, committed, err := k.resultAt(r.Context(), key)
 	switch {
@@ -139,6 +165,20 @@ func (k *keeper) isLate(key frame.Key) bool {
 	return k.view.Late(key.Run)[key.Stream].Has(key.N)
 }
 
+// inBuffer asks the buffers that answer whether they have taken a wanted copy of a frame.
+func (k *keeper) inBuffer(ctx context.Context, key frame.Key, wanted func(frame.Copy) bool) bool {
+	var buffers []*cluster.Node
+	k.mu.Lock()
+	for _, s := range k.view.MayHaveTaken(key.Series()) {
+		if s.Up {
+			buffers = append(buffers, s.Node)
+		}
+	}
+	k.mu.Unlock()
+	copies, _ := k.search(ctx, protocol.StatRequest{Key: key}, buffers)
+	return slices.ContainsFunc(copies, func(c found) bool { return wanted(c.Copy) })
+}
+
 // sitesToRead is the sites whose copies a reader will take, the nearest first.
 func (k *keeper) sitesToRead(r *http.Request) []string {
 	if r.URL.Query().Get("local") == "true" {
@@ -171,7 +211,7 @@ func (k *keeper) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy)
 	switch {
 	case !informed && !local:
 		return found{}, wire.Errorf(http.StatusServiceUnavailable, "%s is not at %s, which has heard from no other location since it restarted", key, k.Self.Location)
-	case key.Pass == "" && !local && !seen && !lost && k.mayHaveMissed(r.Context(), key):
+	case key.Pass == "" && !local && (lost || !seen) && k.mayHaveMissed(r.Context(), key, seen):
 		return found{}, wire.Errorf(http.StatusServiceUnavailable, "%s may exist, but %w", key, errUnderWay)
 	}
 	return found{}, whyAbsent(k.public(key), k.Self.Location, local, seen, lost)
@@ -194,25 +234,30 @@ func (k *keeper) checkServed(ctx context.Context, c found, wanted func(frame.Cop
 	return nil
 }
 
-// mayHaveMissed asks those who would know of a frame that this keeper has not heard of: the site's
-// other keepers, and each buffer that may have taken it. Silence is no denial, but a settled run does not depend on its buffers.
-func (k *keeper) mayHaveMissed(ctx context.Context, key frame.Key) bool {
+// mayHaveMissed asks those who would know of a frame that this keeper has not heard of, or has as lost, since that may be sent
+// after all: the site's other keepers, and each buffer that may have taken it. Silence is no denial.
+// If the keeper has seen the frame, then all its copies were destroyed, and only bytes are news.
+func (k *keeper) mayHaveMissed(ctx context.Context, key frame.Key, seen bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
 	defer cancel()
 	if k.catchUpWithPeers(ctx, key.Run) != nil {
 		return true
 	}
 	k.mu.Lock()
-	saved, buffers := k.view.Record(key.Series()).Saved.Has(key.N), k.view.MayHaveTaken(key.Series())
+	record, buffers := k.view.Record(key.Series()), k.view.MayHaveTaken(key.Series())
 	k.mu.Unlock()
-	if saved {
+	switch {
+	case !seen && record.Saved.Has(key.N):
 		return true
+	case !seen && record.Lost(inventory.Throttled).Has(key.N): // a refusal is for good
+		return false
 	}
+	hasBytes := func(c frame.Copy) bool { return c.Mark != frame.Released }
 	var asking errgroup.Group
 	for _, buffer := range buffers {
 		asking.Go(func() error {
 			stated, err := protocol.Stat.Call(ctx, k.Client, buffer.Node, protocol.StatRequest{Key: key})
-			if len(stated.Copies) > 0 || err != nil && !k.runRecord(key.Run).Settled {
+			if err != nil || slices.ContainsFunc(stated.Copies, hasBytes) || !seen && (stated.Seen || len(stated.Copies) > 0) {
 				return errUnderWay
 			}
 			return nil
@@ -242,6 +287,9 @@ func (k *keeper) lookup(ctx context.Context, _ wire.Peer, key frame.Key) ([]fram
 	}
 	var copies []frame.Copy
 	atSite, _ := k.find(ctx, protocol.StatRequest{Key: key}, k.holders(key, k.Self.Location))
+	if len(atSite) == 0 { // a frame that was relayed is forgotten before any keeper has heard of it
+		atSite, _ = k.search(ctx, protocol.StatRequest{Key: key}, k.homes(key, k.Self.Location))
+	}
 	for _, c := range atSite {
 		copies = append(copies, c.Copy)
 	}

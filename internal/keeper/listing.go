@@ -10,6 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -31,14 +32,21 @@ func (k *keeper) listFrames(w http.ResponseWriter, r *http.Request, t target) er
 }
 
 // stored is the frames of a stream that are saved, or that only stores have, whether or not those answer.
+// A silent store may have taken more than it last said, so then that is every frame which was sent and is in no buffer.
 func (k *keeper) stored(name frame.Series) (stored frame.Set) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	s := k.view.Summary(name)
+	var offlineInBuffer frame.Set
 	for _, h := range k.view.Holders(name) {
 		if h.Role == cluster.Store {
 			stored = stored.Union(h.Good()).Union(h.Offline)
+		} else {
+			stored, offlineInBuffer = stored.Union(h.Marked[frame.Released]), offlineInBuffer.Union(h.Offline)
 		}
+	}
+	if slices.ContainsFunc(k.view.Sources(), func(s *catalog.Source) bool { return s.Role == cluster.Store && !s.Up }) {
+		stored = stored.Union(k.view.Record(name).Seen.Minus(offlineInBuffer))
 	}
 	return stored.Minus(s.InBuffer).Union(s.Saved).Minus(s.Lost)
 }

@@ -48,16 +48,6 @@ func (k *keeper) replacementsOf(ctx context.Context, in task.Input, redos []resu
 	return paths
 }
 
-// checkResult asks nobody for the bare result of one frame, which no later news of its run can make incomplete.
-// Clients ask for that before they read an output, so a site that is cut off can still serve those.
-func (k *keeper) checkResult(r *http.Request, t target) error {
-	pass, begun := k.resultDB.Pass(t.Run, t.Pass)
-	if begun && !pass.Gathers() && !k.anyDistrust(pass) && r.URL.Query().Get("inputs") == "false" {
-		return nil
-	}
-	return k.confirm(r.Context(), t.Run, onResults)
-}
-
 // getResult answers with one result, its inputs, and their checksums.
 func (k *keeper) getResult(w http.ResponseWriter, r *http.Request, key target) error {
 	committed, found, err := k.resultAt(r.Context(), key)

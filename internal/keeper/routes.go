@@ -53,7 +53,7 @@ func (k *keeper) route() {
 	k.report("GET "+pass, k.ready, k.confirming(onResults), summarising(k.getPass))
 	k.report("GET "+pass+"/results", k.ready, k.confirming(onResults), k.listResults)
 	k.handle("GET "+pass+one, auth.Read, k.ready, k.redirect)
-	k.report("GET "+pass+one+"/result", k.ready, k.checkResult, k.getResult)
+	k.report("GET "+pass+one+"/result", k.ready, k.confirming(onResults), k.getResult)
 	k.handle("PUT /v1/files/{checksum}", auth.Process, k.viewReady, k.putFile)
 	k.handle("GET /v1/files/{checksum}", auth.Read, k.viewReady, k.redirect)
 	k.routeTree()
@@ -83,10 +83,12 @@ func (k *keeper) serve(pattern string, scope auth.Scope, ready func() error, beh
 		if err := k.markIfBehind(w, r, t, behind); err != nil {
 			return err
 		}
-		if err := k.refuseDeleted(r, t); err != nil {
-			return err
-		}
-		return k.confirmUnheard(r.Context(), t.Run, answer(w, r, t))
+		return k.confirmDenial(w, r, t, func() error {
+			if err := k.refuseDeleted(r, t); err != nil {
+				return err
+			}
+			return k.confirmUnheard(r.Context(), t.Run, answer(w, r, t))
+		})
 	})
 }
 

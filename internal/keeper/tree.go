@@ -150,10 +150,22 @@ func (k *keeper) copyEntries(ctx context.Context, t target) (entries []entry, er
 	if k.discarded(t.Series()) {
 		return nil, wire.Errorf(http.StatusGone, "an admin has discarded the outputs of pass %s over run %d", t.Pass, t.Run)
 	}
-	due, sites := k.dueInTree(t.Series()), []string{k.Self.Location, k.Config.OtherSite(k.Self.Location)}
+	disowned := k.beyondEnd(t.Series())
+	due, sites := k.dueInTree(t.Series()).Minus(disowned), []string{k.Self.Location, k.Config.OtherSite(k.Self.Location)}
 	err = k.eachCopy(ctx, t.Series(), sites, due, entryMemory, func(c frame.Copy) error {
-		entries = append(entries, k.fileEntry(c))
+		if !disowned.Has(c.Key.N) {
+			entries = append(entries, k.fileEntry(c))
+		}
 		return nil
 	})
 	return entries, err
+}
+
+// beyondEnd is the tasks that a forced end has left out of a pass. Raw frames are listed even there, since they cannot be made again.
+func (k *keeper) beyondEnd(name frame.Series) frame.Set {
+	run := k.runRecord(name.Run)
+	if name.Raw() || !run.Ended {
+		return nil
+	}
+	return frame.Span(0, frame.MaxN+1).Minus(k.plan(name.Run, name.Pass).TasksOf(frame.Span(0, run.Frames)))
 }

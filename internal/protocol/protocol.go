@@ -169,6 +169,8 @@ func (r StatRequest) Check() error { return r.Key.Check() }
 type Stated struct {
 	Copies []frame.Copy
 	Ticket string
+	// Seen says that a buffer has taken the frame. It keeps no Copy of one that it has relayed.
+	Seen bool
 }
 
 // A BundleOffer tells a store what it needs to send a bundle to the client that a keeper is about to redirect to it.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/program"
 )
@@ -130,10 +131,26 @@ func (w *world) offer(s *stream, key frame.Key, data []byte) {
 	switch {
 	case status == http.StatusCreated || status == http.StatusOK:
 		w.checkAcknowledged(s, key)
+		p.checkRemembered(key, data)
 	case status == http.StatusServiceUnavailable:
 		w.refused(s, key)
 	case status != 0 && s.buffer.hampered < closeOf(key.N):
 		w.broken(6, "%s answers %s with %v", p.Name, key, err)
+	}
+}
+
+// checkRemembered is the checks of Setup.ReadsBack and Setup.Echoes.
+func (p *process) checkRemembered(key frame.Key, data []byte) {
+	w := p.world
+	for _, m := range w.machines {
+		if w.ReadsBack && m.Role == cluster.Keeper && m.running() {
+			go m.life.checkNotDenied(key.String())
+		}
+	}
+	if w.Echoes {
+		if status, _ := p.put(key, data); status != http.StatusOK {
+			w.broken(1, "%s answers %d to a repeat of %s, so it would have taken other bytes", p.Name, status, key)
+		}
 	}
 }
 

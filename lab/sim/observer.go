@@ -120,18 +120,26 @@ func (p *process) readSaved() {
 		}
 	}
 	for _, path := range paths {
-		request := value(http.NewRequestWithContext(p.alive, http.MethodGet, "https://"+p.Addr+"/v1/"+path, nil))
-		request.Header.Set("Authorization", "Bearer "+p.world.token)
-		response, err := p.client.Transport.RoundTrip(request)
-		if err != nil {
+		if !p.checkNotDenied(path) {
 			return
 		}
-		body, _ := io.ReadAll(response.Body)
-		response.Body.Close()
-		if response.StatusCode == http.StatusNotFound {
-			p.world.broken(3, "%s denies %s, which a keeper has confirmed: %s", p.Name, path, body)
-		}
 	}
+}
+
+// checkNotDenied asks a keeper for something that exists, and reports whether it answered.
+func (p *process) checkNotDenied(path string) (answered bool) {
+	request := value(http.NewRequestWithContext(p.alive, http.MethodGet, "https://"+p.Addr+"/v1/"+path, nil))
+	request.Header.Set("Authorization", "Bearer "+p.world.token)
+	response, err := p.client.Transport.RoundTrip(request)
+	if err != nil {
+		return false
+	}
+	body, _ := io.ReadAll(response.Body)
+	response.Body.Close()
+	if response.StatusCode == http.StatusNotFound {
+		p.world.broken(3, "%s denies %s, which has been confirmed: %s", p.Name, path, body)
+	}
+	return true
 }
 
 // listSaved is the check of Setup.ListsFrom.

@@ -48,3 +48,16 @@ func TestAFullDiskRefusesOnRecordWhileNoSiteAnswers(t *testing.T) {
 		t.Errorf("%d frames were refused, and %d taken", f.Refused, f.Taken)
 	}
 }
+
+// Bug 819. The keepers hear of a frame only after the buffer has let it go.
+func TestARelayedFrameIsNotForgottenAfterItsAcknowledgement(t *testing.T) {
+	t.Parallel()
+	for name, echoes := range map[string]bool{"it is read": false, "it is sent again": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			setup := withBadBuffer(Fault{At: 4500 * time.Millisecond, For: time.Minute, Kind: FillDisk})
+			setup.Frames, setup.Lag, setup.ReadsBack, setup.Echoes = 60, 450*time.Millisecond, !echoes, echoes
+			measure(t, setup)
+		})
+	}
+}

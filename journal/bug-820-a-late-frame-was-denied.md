@@ -1,0 +1,11 @@
+# Bug 820: a late frame was denied on the word of its old loss record
+
+**How it showed.** An independent tester found it. Frames with a `never_received` record were sent after all. Just after their 201, 13 of 20 got 404. A site that was cut off went on denying them.
+
+**Cause.** A keeper asked nobody about a frame that it had as lost, although only a refusal is for good.
+
+**Fix.** `mayHaveMissed` asks the buffer about a lost frame too, unless it was refused. A frame that is sent to a deleted run got 410 in the same way, so the buffers that answer are asked about that as well. Bug 825 has the rule for a site that is cut off.
+
+**Test.** `TestWhatHasJustBeenTakenIsNotDenied` and `TestAKeeperThatIsCutOffDeniesNothing` in lab/e2e. Both failed without the fix.
+
+**Cost.** While its buffer or that buffer's disk is away, a lost frame gets 503 in place of 404. The catalog and `where` still say that it is lost. A deleted run still gives 410 for a late frame that only a silent buffer has, or for a moment after a buffer has relayed it.

@@ -1,0 +1,11 @@
+# Bug 840: a listing left out frames that were held out of reach
+
+**How it showed.** An independent tester found it. Corbel came back from an outage, and reached the readout but not Ridgeway. It listed 3 of 12 frames, with 200 or 207.
+
+**Cause.** A listing was held only to the frames that were saved, or that this keeper had heard a store claim.
+
+**Fix.** `stored` in `keeper/listing.go` also counts what a buffer has released. While any store is silent, it counts every frame that was sent and is neither in a buffer nor lost. It does not do so always, since the frames of a buffer's failed disk would then stop every listing, as in bug 208.
+
+**Test.** `TestAListingDoesNotLeaveOutFramesThatAreHeldOutOfReach` in lab/e2e. It failed without the fix.
+
+**Cost.** If a store is silent and a buffer has lost frames that have no loss record yet, their stream cannot be listed.
