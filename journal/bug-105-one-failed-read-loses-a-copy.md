@@ -23,5 +23,5 @@ A node now tells keepers of the suspects and lost pages for which its device gav
 
 We considered writing no loss record at all, as for a disk that is out of service. But one sector that is bad for good, under a buffer's only copy, would then keep a run from settling until somebody took the disk away.
 
-It costs one more key in an inventory, and one more reason in the catalog. A bundle lists the reason, and so gets a new name if that changes.
+It costs one more key in an inventory, and one more reason in the catalog.
 A copy that reads without an error, and is wrong at every try, is still called destroyed: that is all that rot ever shows. It too is taken back if it comes to read right.

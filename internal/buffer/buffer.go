@@ -56,6 +56,8 @@ type buffer struct {
 	// informed is set once a keeper at each site has said so. A name that the buffer has not heard of is then new.
 	informed atomic.Bool
 
+	unsized atomic.Int64 // memory in the heads of uploads of unknown length
+
 	mu       sync.Mutex
 	custody  *custody.Custody
 	orders   map[*custody.Order]context.CancelFunc

@@ -170,10 +170,16 @@ func (b *buffer) keep(ctx context.Context, u *upload, earlier []frame.Copy) (sum
 		return sum, err
 	}
 	var read head
+	if u.size < 0 {
+		read.shared, read.limit = &b.unsized, int64(b.Self.Capacity)
+	}
 	defer read.free()
 	sum, err = b.write(ctx, u, &read, earlier)
-	if errors.Is(err, disk.ErrFull) || errors.Is(err, disk.ErrOutOfService) {
+	switch full := errors.Is(err, disk.ErrFull); {
+	case !read.dropped && (full || errors.Is(err, disk.ErrOutOfService)):
 		return b.relay(ctx, u, &read, earlier)
+	case full: // which must not pass for a refusal
+		return sum, fmt.Errorf("the buffer's disk filled up during the upload of %s; send the frame again", u.key)
 	}
 	return sum, err
 }

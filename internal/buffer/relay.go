@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
@@ -32,7 +33,13 @@ type relayed struct {
 
 // A head is all that has been read of an upload. A disk can fail, hang or fill at any
 // point of a frame, and what it was given cannot be had back, so the frame is relayed from this.
-type head struct{ blocks []*[]byte }
+type head struct {
+	blocks []*[]byte
+	// An upload of unknown length has reserved no room, so the heads of all such share a limit. One that would pass it is dropped.
+	shared  *atomic.Int64
+	limit   int64
+	dropped bool
+}
 
 // headBlock is the unit in which a head grows, so that its memory follows what has arrived, and is used again.
 const headBlock = 256 * frame.KiB
@@ -40,9 +47,13 @@ const headBlock = 256 * frame.KiB
 var headBlocks = sync.Pool{New: func() any { return new(make([]byte, 0, headBlock)) }}
 
 func (h *head) Write(p []byte) (int, error) {
-	for rest := p; len(rest) > 0; {
+	for rest := p; len(rest) > 0 && !h.dropped; {
 		if len(h.blocks) == 0 || len(*h.blocks[len(h.blocks)-1]) == headBlock {
 			h.blocks = append(h.blocks, headBlocks.Get().(*[]byte))
+			if h.dropped = h.shared != nil && h.shared.Add(headBlock)-headBlock >= h.limit; h.dropped {
+				h.free()
+				break
+			}
 		}
 		last := h.blocks[len(h.blocks)-1]
 		n := min(len(rest), headBlock-len(*last))
@@ -59,6 +70,9 @@ func (h *head) moveTo(data *bytes.Buffer) {
 }
 
 func (h *head) free() {
+	if h.shared != nil {
+		h.shared.Add(-int64(len(h.blocks)) * headBlock)
+	}
 	for _, block := range h.blocks {
 		*block = (*block)[:0]
 		headBlocks.Put(block)

@@ -210,9 +210,9 @@ func (a *Array) DropTwins(sound *Volume, c frame.Copy) error {
 }
 
 // FinishDeletion is Disk.FinishDeletion, on every disk in service.
-func (a *Array) FinishDeletion(run uint64) error {
+func (a *Array) FinishDeletion(run uint64, removes func(frame.Copy) bool) error {
 	return a.onEach(func(v *Volume) error {
-		return v.change(func(d *Disk) error { return d.FinishDeletion(run) })
+		return v.change(func(d *Disk) error { return d.FinishDeletion(run, removes) })
 	})
 }
 

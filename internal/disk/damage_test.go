@@ -210,7 +210,7 @@ func TestCopiesSetAsideGoWithTheirRun(t *testing.T) {
 		run  uint64
 		left int
 	}{{10 * raw.Run, 1}, {raw.Run, 0}} {
-		must(t, d.FinishDeletion(step.run))
+		must(t, d.FinishDeletion(step.run, everyCopy))
 		if names := filesIn(fs, damagedDir); len(names) != step.left {
 			t.Fatalf("once run %d is deleted, %v are set aside", step.run, names)
 		}

@@ -164,9 +164,9 @@ func (d *Disk) commitEach(op operation, copies []frame.Copy) error {
 	return d.commitAll(changes)
 }
 
-// FinishDeletion follows the deletion of a run's copies. It frees those that were set aside as damaged, and the run's pages.
-func (d *Disk) FinishDeletion(run uint64) error {
-	if err := d.removeDamaged(run); err != nil {
+// FinishDeletion follows the deletion of a run's copies. It frees the run's pages, and those set aside as damaged that the deletion removes.
+func (d *Disk) FinishDeletion(run uint64, removes func(frame.Copy) bool) error {
+	if err := d.removeDamaged(run, removes); err != nil {
 		d.logger.Warn("room not given back", "error", err)
 	}
 	// Pages go at a checkpoint, and an idle disk would never make one.

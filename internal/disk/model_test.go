@@ -154,7 +154,7 @@ func deleteRun(run uint64) action {
 		if err := d.Delete(copies...); err != nil {
 			return err
 		}
-		return d.FinishDeletion(run)
+		return d.FinishDeletion(run, everyCopy)
 	}
 	return action{fmt.Sprint("delete run ", run), do, func(m model) {
 		maps.DeleteFunc(m.copies, func(id identity, _ frame.Copy) bool { return id.key.Run == run })

@@ -108,7 +108,7 @@ func TestCopyThatReadsRightAgainIsTakenBack(t *testing.T) {
 					}
 					time.Sleep(10 * time.Second)
 					if meanwhile == "checkpoint and restart" {
-						must(t, a.FinishDeletion(later.Run))
+						must(t, a.FinishDeletion(later.Run, everyCopy))
 					}
 					if meanwhile != "nothing" {
 						a.Close()
@@ -169,7 +169,7 @@ func TestPageThatReadsRightAgainIsTakenBack(t *testing.T) {
 				t.Fatalf("got %v, %v", copies, err)
 			}
 			if play(t, d, m, repaired); checkpoint {
-				must(t, d.FinishDeletion(later.Run))
+				must(t, d.FinishDeletion(later.Run, everyCopy))
 			}
 			time.Sleep(10 * time.Second)
 			fs.times.Store(0)
@@ -206,5 +206,27 @@ func TestACopyIsUnreadableOnlyWhileItsBytesMayBeIntact(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func everyCopy(frame.Copy) bool { return true }
+
+func TestAPurgeSparesAnUnreadableCopyThatItDoesNotName(t *testing.T) {
+	for _, size := range layouts {
+		synctest.Test(t, func(t *testing.T) {
+			fs, c := &misreading{filesystem: memfs.New(), err: syscall.EIO}, newCopy(raw.At(0), 0, size, frame.Primary)
+			a, err := OpenArray(t.Context(), []string{"a"}, ArrayOptions{Open: Open, Options: Options{FS: fs}})
+			must(t, err)
+			defer a.Close()
+			play(t, a.volumes[0].disk, newModel(), put(c))
+			fs.times.Store(1000)
+			_, _ = read(a.volumes[0].disk, c)
+			must(t, a.FinishDeletion(raw.Run, func(c frame.Copy) bool { return c.Key.N != 0 }))
+			fs.times.Store(0)
+			time.Sleep(10 * time.Second)
+			if _, err := read(a.volumes[0].disk, c); err != nil {
+				t.Errorf("once the fault has passed, a copy of %d bytes gives %v", size, err)
+			}
+		})
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 // A suspect is a copy that failed verification. It has left the holding, so that repair replaces it. But the fault may
 // have been the cable's, and the copy may be the last. So its record stays where it is, and is read again from time
-// to time, until it verifies and is taken back, or the disk has the copy anew, or its run is deleted.
+// to time, until it verifies and is taken back, or the disk has the copy anew, or a deletion names it.
 type suspect struct {
 	_      struct{} `cbor:",toarray"`
 	Series frame.Series
@@ -242,17 +242,22 @@ func (a *Array) Unreadable() map[frame.Series]frame.Set {
 	return all
 }
 
-// removeDamaged gives up a run's copies that were set aside.
-func (d *Disk) removeDamaged(run uint64) error {
+// removeDamaged gives up a run's copies that were set aside. A suspect that the deletion does not name stays, since it is in no archive and may yet verify.
+func (d *Disk) removeDamaged(run uint64, removes func(frame.Copy) bool) error {
 	var dismissals []change
+	spared := map[string]bool{}
 	for _, s := range d.suspects() {
-		if s.Series.Run == run {
+		switch {
+		case s.Series.Run != run:
+		case !removes(s.Entry.copy(s.Series)):
+			spared[s.name()] = true
+		default:
 			dismissals = append(dismissals, s.change(opDismiss))
 		}
 	}
 	names, err := d.fs.List(damagedDir)
 	for _, name := range names {
-		if strings.HasPrefix(name, fmt.Sprint(run, ".")) {
+		if strings.HasPrefix(name, fmt.Sprint(run, ".")) && !spared[damagedDir+"/"+name] {
 			err = errors.Join(err, d.fs.Remove(damagedDir+"/"+name))
 		}
 	}

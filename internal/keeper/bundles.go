@@ -15,7 +15,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
-	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -118,7 +117,7 @@ func (k *keeper) gather(ctx context.Context, name frame.Series, r frame.Range, u
 		return err
 	}
 	defer k.gathering.Release(frames)
-	g := gathered{Contents: bundle.Contents{Run: run, Stream: name.Stream, Range: r, Lost: losses(summary, r)}, holders: map[uint32][]string{}}
+	g := gathered{Contents: bundle.Contents{Run: run, Stream: name.Stream, Range: r, Lost: losses(summary.Catalog("").Unsaved, r)}, holders: map[uint32][]string{}}
 	wanted := frame.Span(0, summary.Known).Union(summary.BeyondEnd).Minus(summary.Lost).Intersect(frame.Span(r.From, r.To))
 	for _, h := range holdings {
 		for left := h.frames.Intersect(wanted); !left.Empty(); {
@@ -156,9 +155,12 @@ func distinct(stream string, copies []frame.Copy) (kept []frame.Copy, _ inventor
 }
 
 // losses lists the lost frames in a range. Neighbours with one reason are joined, since two sites may have recorded them in different pieces.
-func losses(s *catalog.Summary, r frame.Range) (lost []bundle.Loss) {
-	for _, gap := range s.Catalog("").Unsaved {
+func losses(unsaved []client.Gap, r frame.Range) (lost []bundle.Loss) {
+	for _, gap := range unsaved {
 		l := bundle.Loss{Range: frame.Range{From: max(gap.From, r.From), To: min(gap.To, r.To)}, Reason: gap.Reason}
+		if l.Reason == string(inventory.Unreadable) { // which passes with the disk, and must not rename what is archived
+			l.Reason = string(inventory.Destroyed)
+		}
 		switch last := len(lost) - 1; {
 		case gap.State != client.Lost || l.From >= l.To:
 		case last >= 0 && lost[last].To == l.From && lost[last].Reason == l.Reason:

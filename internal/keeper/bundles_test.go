@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
@@ -30,5 +31,17 @@ func TestADeletionNamesWhatIsInTheBundles(t *testing.T) {
 		if deletion.Names(c) {
 			t.Errorf("%v is in no bundle, but would go", c)
 		}
+	}
+}
+
+func TestABundleDoesNotChangeWhenAnUnreadableCopyIsGivenUp(t *testing.T) {
+	listed := func(reason inventory.Reason) string {
+		return fmt.Sprint(losses([]client.Gap{
+			{From: 0, To: 1, State: client.Lost, Reason: string(inventory.Destroyed)},
+			{From: 1, To: 2, State: client.Lost, Reason: string(reason)},
+		}, everyFrame))
+	}
+	if before, after := listed(inventory.Unreadable), listed(inventory.Destroyed); before != after {
+		t.Errorf("its losses were %s, and are %s", before, after)
 	}
 }

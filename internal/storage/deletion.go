@@ -52,7 +52,7 @@ func (h *Host) Purge() error {
 		runs[s.Run], notes[notePrefix+s.String()] = true, nil
 	}
 	for run := range runs {
-		if err := cmp.Or(h.Disk.PutNotes(notes), h.Disk.FinishDeletion(run)); err != nil {
+		if err := cmp.Or(h.Disk.PutNotes(notes), h.Disk.FinishDeletion(run, h.Run(run).Deletion.Removes)); err != nil {
 			return err
 		}
 	}

@@ -30,7 +30,7 @@ func flawIn(s record.Stream) string {
 		case "buffered", "held", "unknown":
 			settled = min(settled, r.From)
 		case "lost":
-			if !slices.Contains([]string{"throttled", "never_received", "buffer_failed", "destroyed"}, r.Reason) || r.LostAt.IsZero() {
+			if !slices.Contains([]string{"throttled", "never_received", "buffer_failed", "destroyed", "unreadable"}, r.Reason) || r.LostAt.IsZero() {
 				return fmt.Sprintf("a loss record lacks its reason or time: %v", r)
 			}
 			for n := r.From; n < r.To; n++ {

@@ -1,0 +1,12 @@
+# Bug 856: uploads of unknown length took memory beyond a buffer's capacity
+
+**How it showed.** An independent tester found it in the mend of [bug 112](bug-112-buffer-refuses-beside-idle-sites.md). With 24 chunked uploads of 48 MB under way, a buffer of 60 MB with a sound disk grew from 39 MB to 1,338 MB.
+
+**The cause.** A buffer keeps each upload in memory, and relies on the room that the upload has reserved to bound that. One of unknown length reserves none until it has arrived.
+
+**The fix.** The copies in memory of all such uploads share a limit, which is the buffer's capacity. An upload that would pass it goes on to the disk alone.
+
+**The test.** `TestUploadsOfUnknownLengthShareALimitOfMemory` fails without the limit.
+
+**The cost.** If the disk fails under an upload that is past the limit, it gets 500 and must be sent again, as before that mend.
+A buffer that is already relaying still reads each upload of unknown length whole before it finds room for it.
