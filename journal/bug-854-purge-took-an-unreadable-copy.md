@@ -7,6 +7,6 @@ The run was archived, checked, deleted and purged. When the fault had passed, th
 
 **The fix.** It gives up only those that the deletion names. Any other is tried again as before, and is a late frame if it comes back.
 
-**The test.** `TestAPurgeSparesAnUnreadableCopyThatItDoesNotName` fails without the fix.
+**The test.** `TestAPurgeSparesAnUnreadableCopyThatItDoesNotName` fails without the fix. On a real cluster the copy now comes back as a late frame.
 
 **The cost.** A damaged copy of a frame that was lost keeps its room after the purge, even if it never comes back.

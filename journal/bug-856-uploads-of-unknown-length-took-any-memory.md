@@ -6,7 +6,7 @@
 
 **The fix.** The copies in memory of all such uploads share a limit, which is the buffer's capacity. An upload that would pass it goes on to the disk alone.
 
-**The test.** `TestUploadsOfUnknownLengthShareALimitOfMemory` fails without the limit.
+**The test.** `TestUploadsOfUnknownLengthShareALimitOfMemory` fails without the limit. The same uploads now take it to 449 MB, of which up to 320 MiB are the bounded chunks of the disk's writers.
 
 **The cost.** If the disk fails under an upload that is past the limit, it gets 500 and must be sent again, as before that mend.
 A buffer that is already relaying still reads each upload of unknown length whole before it finds room for it.

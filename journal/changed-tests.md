@@ -221,3 +221,10 @@ That new step cannot be met by the older refusal, "is not safe in the archive". 
 
 **Second reading of the tests that the mends of bugs 401, 405 and 406 changed.** The only existing one is `TestOutputsLeaveRoomForFrames`. It is as strict as before: `cluster.FrameReserve` is the 0.05 that was built in, and its sizes and bounds are the same.
 The three scripts that left `lab/known` hold when they are played again.
+
+**Second reading of the tests that changed with bugs 102 to 217, 805, 806, 812 and 817: none is weaker,** and no limit, timing, workload or seed was eased. They were read, and not run against the old code.
+`TestASettledRunIsInDoubtWhileItWaitsForReview` now fails where it skipped. The catalog's scene says that every run is compared, so its tests demand what they did, and the new condition has a test of its own.
+`Doubts` is asked about the only run that its tests have. `--abort-on-failure` can only make a copy fail sooner. The mends of bugs 102, 105, 108, 112, 114, 115, 215 and 217 only added tests.
+
+**Bugs 105 and 854.** These await a second reading. Four calls of `FinishDeletion` in the disk's tests follow its new signature, and name every copy, as was implied before.
+The independent check accepts `unreadable` as the form of a loss's reason, as docs/promises.md does. It still accepts it as the true reason of no frame.
