@@ -303,9 +303,10 @@ type Run struct {
 	Lost     int `json:"lost"`
 	// Destroyed counts those of the lost frames that had been saved.
 	Destroyed int `json:"destroyed,omitempty"`
-	// BeyondEnd and Rejected count what the catalog lists under those names, apart from the counts above.
-	BeyondEnd int `json:"beyond_end,omitempty"`
-	Rejected  int `json:"rejected,omitempty"`
+	// BeyondEnd, LostBeyondEnd and Rejected count what the catalog lists under those names, apart from the counts above.
+	BeyondEnd     int `json:"beyond_end,omitempty"`
+	LostBeyondEnd int `json:"lost_beyond_end,omitempty"`
+	Rejected      int `json:"rejected,omitempty"`
 	// Owed is, for each site, the frames that exist and that it does not have.
 	Owed      map[string]int   `json:"owed"`
 	OwedBytes map[string]int64 `json:"owed_bytes"`

@@ -9,3 +9,5 @@
 **Test.** `TestABufferThatMayHaveTakenAStreamMustAnswer` in internal/keeper/catalog.
 
 **Cost.** A keeper that starts while a buffer is dead records no loss of any stream until that buffer answers or leaves the cluster file. Keepers that had heard the buffer still do. A prompt task goes on after its usual wait for an unknown frame.
+
+**An independent tester.** The case that first showed it passes. With another stream's buffer dead and the keepers restarted, a gap stayed `unknown`, as the cost says. Gaps got their records once that buffer was replaced, and also once it had left the cluster file.

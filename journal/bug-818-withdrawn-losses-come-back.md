@@ -9,3 +9,5 @@
 **Test.** `TestLossesThatRestedOnAWithdrawnEndDoNotComeBack` in internal/keeper/catalog. It checks that the view reports the correction, but no test forces the race with the tick.
 
 **Cost.** After a correction, a stream's missing last frames read `unknown` for the five seconds of a new search, or while a machine is silent. Records that an older build wrote carry no number, and behave as before.
+
+**An independent tester.** Both cases that first showed it pass: the silent buffer, and the frame that is two seconds late.

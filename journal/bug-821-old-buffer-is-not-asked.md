@@ -9,3 +9,5 @@
 **Test.** `TestABufferThatMayHaveTakenAStreamMustAnswer` in internal/keeper/catalog.
 
 **Cost.** Such a run waits for every buffer. One case is left: a buffer that is restarted before the keepers and the old buffer, against the procedure, and takes a stream without any keeper hearing it in that life.
+
+**An independent tester.** The case that first showed it passes on a real cluster. Its relatives were sought only in the code.

@@ -9,3 +9,5 @@
 **Test.** `TestAFrameBeyondTheEndIsListedAsKeptOrAsLost` in internal/keeper/catalog, and `TestARefusalBeyondTheEndIsShownAsALoss` in lab/e2e.
 
 **Cost.** The catalog has one more key. A run's count of lost frames still leaves these out, as they are no part of it.
+
+**An independent tester.** The refused frame's record is under `lost_beyond_end`, as are those of frames that were destroyed. But the status had lost sight of them, which was [bug 857](bug-857-loss-beyond-the-end-is-not-reported.md).

@@ -9,3 +9,5 @@
 **Test.** `TestAsOfDoesNotPassOverABuffersUnreadDisk` in internal/keeper/catalog.
 
 **Cost.** `as_of` stands still while a buffer runs without a disk that it could not open, as it does while one is down.
+
+**An independent tester.** The case that first showed it passes on a real cluster. Its relatives were sought only in the code.

@@ -9,3 +9,5 @@
 **The test.** `TestARedoTakesTheReplacementOfAFileWhoseRunHasGone` in lab/e2e failed first, at the deletion that must be refused.
 
 **The cost.** None.
+
+**An independent tester.** The case that first showed it passes on a real cluster. Its relatives were sought only in the code.

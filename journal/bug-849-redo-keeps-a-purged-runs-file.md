@@ -10,3 +10,5 @@ Each further redo took the old file and was incomplete itself, so `wait` printed
 **The test.** `TestARedoTakesTheReplacementOfAFileWhoseRunHasGone` in lab/e2e fails with only this mend taken out.
 
 **The cost.** None.
+
+**An independent tester.** The case that first showed it passes on a real cluster. Its relatives were sought only in the code.

@@ -10,3 +10,5 @@ One GET of the last took 23 s on a busy machine, and each further pass about tri
 **The test.** `TestAQuestionJudgesEachFileOnceThoughItsRunChanges` in lab/e2e failed first: the keeper gave no answer.
 
 **The cost.** None is known.
+
+**An independent tester.** The case that first showed it passes on a real cluster. Its relatives were sought only in the code.

@@ -10,3 +10,5 @@ It could also redo a physicist's pass and distrust its worker, which marked thos
 **The test.** `TestTheControlScopeGivesNoOtherPassesUnderARedosName` in lab/e2e failed first.
 
 **The cost.** None.
+
+**An independent tester.** The case that first showed it passes on a real cluster. Its relatives were sought only in the code.

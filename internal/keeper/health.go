@@ -132,6 +132,6 @@ func (k *keeper) logNews(before, now client.Status) {
 		}
 	}
 	if runs := k.healthState.monitor.NewLosses(); len(runs) > 0 {
-		k.healthState.lossLog.Do(func() { k.Log.Error("a loss was recorded", "run", runs[0].Run, "lost_frames", runs[0].Lost) })
+		k.healthState.lossLog.Do(func() { k.Log.Error("a loss was recorded", "run", runs[0].Run, "lost_frames", runs[0].Lost+runs[0].LostBeyondEnd) })
 	}
 }

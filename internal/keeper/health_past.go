@@ -19,13 +19,14 @@ import (
 // lossAges says how long ago each run's latest loss was recorded.
 func (k *keeper) lossAges(runs []client.Run) (ages []time.Duration) {
 	for _, run := range runs {
-		if run.Lost == 0 {
+		if run.Lost+run.LostBeyondEnd == 0 {
 			continue
 		}
 		var latest time.Time
 		k.mu.Lock()
 		for _, name := range k.view.Series(run.Run, "") {
-			for _, gap := range k.view.Stream(name).Unsaved {
+			stream := k.view.Stream(name)
+			for _, gap := range slices.Concat(stream.Unsaved, stream.LostBeyondEnd) {
 				if gap.LostAt.After(latest) {
 					latest = gap.LostAt
 				}

@@ -324,6 +324,7 @@ func (k *keeper) sumUp(id uint64) *client.Run {
 		run.Lost += s.Lost.Minus(s.BeyondEnd).Len()
 		run.Destroyed += s.Lost.Intersect(k.view.Record(name).Saved).Len()
 		run.BeyondEnd += s.BeyondEnd.Minus(s.Lost).Len()
+		run.LostBeyondEnd += s.BeyondEnd.Intersect(s.Lost).Len()
 		run.Rejected += s.Rejected.Len()
 		exists := k.view.Record(name).Seen.Minus(s.Lost)
 		for site, has := range map[string]frame.Set{here: s.Here, there: s.There} {

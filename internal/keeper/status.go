@@ -62,7 +62,7 @@ func (k *keeper) statusOf(runs []client.Run, debt catalog.Debt) client.Status {
 	}
 	for i, run := range runs {
 		owed := run.Owed[k.Config.Sites[0]] + run.Owed[k.Config.Sites[1]]
-		unfinished := !run.Settled || owed > 0 || run.BeyondEnd+run.Rejected > 0 || slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return !p.Over() })
+		unfinished := !run.Settled || owed > 0 || run.BeyondEnd+run.LostBeyondEnd+run.Rejected > 0 || slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return !p.Over() })
 		if i < recentRuns || unfinished || run.Destroyed > 0 {
 			status.Runs = append(status.Runs, run)
 		}

@@ -51,6 +51,7 @@ func TestARefusalBeyondTheEndIsShownAsALoss(t *testing.T) {
 	s.start(stores...)
 	s.atBothSites(exitUnfinished, "gaps 1", "s000 beyond_end yes 1 0", "s000 lost: throttled no: lost beyond the end 1 1")
 	s.atBothSites(0, "where 1 s000 1", "is lost", "throttled")
+	s.atBothSites(0, "status", "Run 1 has lost 1 frame beyond its end")
 }
 
 func TestARestartedKeeperRaisesTheSameAlarms(t *testing.T) {

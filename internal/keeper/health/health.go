@@ -153,7 +153,7 @@ func Total(runs []client.Run) Totals {
 	for _, r := range runs {
 		t.Known, t.Saved, t.Held = t.Known+r.Known, t.Saved+r.Saved, t.Held+r.Held
 		t.Buffered, t.Lost = t.Buffered+r.Buffered, t.Lost+r.Lost
-		t.AfterEnd += r.BeyondEnd + r.Rejected
+		t.AfterEnd += r.BeyondEnd + r.LostBeyondEnd + r.Rejected
 		for site, owed := range r.Owed {
 			t.owed[site] += owed
 			t.owedBytes[site] += r.OwedBytes[site]
@@ -182,8 +182,8 @@ func (m *Monitor) findNewLosses(runs []client.Run) {
 	}
 	m.lost, m.newLosses = make(map[uint64]int, len(runs)), nil
 	for _, r := range runs {
-		m.lost[r.Run] = r.Lost
-		if lost, known := before[r.Run]; before != nil && r.Lost > lost && (known || r.Run > newest) {
+		m.lost[r.Run] = r.Lost + r.LostBeyondEnd
+		if lost, known := before[r.Run]; before != nil && m.lost[r.Run] > lost && (known || r.Run > newest) {
 			m.newLosses = append(m.newLosses, r)
 		}
 	}

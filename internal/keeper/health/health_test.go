@@ -214,6 +214,22 @@ func TestALossInARunThatIsNotListedIsAnAlarm(t *testing.T) {
 	w.troubles("alarm: Frames have just been lost")
 }
 
+func TestFramesLostBeyondARunsEndAreAnAlarm(t *testing.T) {
+	w := newWorld(t)
+	w.olderRuns = []client.Run{{Run: 2, Ended: true, BeyondEnd: 2}}
+	w.pass(3)
+	w.olderRuns = []client.Run{{Run: 2, Ended: true, LostBeyondEnd: 2}} // destroyed
+	w.pass(1)
+	w.troubles("alarm: Frames have just been lost")
+	w.pass(120)
+	w.troubles()
+	w.says("Run 2 has lost 2 frames beyond its end")
+
+	w.olderRuns = []client.Run{{Run: 2, Ended: true, LostBeyondEnd: 3}} // refused
+	w.pass(1)
+	w.troubles("alarm: Frames have just been lost", "alarm: Frames are being sent to a run that has ended")
+}
+
 func TestTheSmallestDebtIsSeenAtOnceBesideLiveFrames(t *testing.T) {
 	for want, debt := range map[string]catalog.Debt{
 		"warning: Ridgeway is behind":                    {Sites: [2]catalog.SiteDebt{{Frames: 1}, {}}},

@@ -82,6 +82,9 @@ func (f facts) data() client.Verdict {
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return r.Lost > 0 }) {
 		d.say("Run %d has lost %s: `butterfly gaps %[1]d`", r.Run, count(r.Lost, "frame"))
 	}
+	for _, r := range first(f.status.Runs, func(r client.Run) bool { return r.LostBeyondEnd > 0 }) {
+		d.say("Run %d has lost %s beyond its end: `butterfly gaps %[1]d`", r.Run, count(r.LostBeyondEnd, "frame"))
+	}
 	return d.Verdict
 }
 

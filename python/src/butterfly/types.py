@@ -158,6 +158,7 @@ class Run(Struct, frozen=True):
     passes_stale: bool = False
     unheard: bool = False
     beyond_end: int = 0
+    lost_beyond_end: int = 0
     frames: int = 0
     period: str | None = None
     opened: datetime | None = None
