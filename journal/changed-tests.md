@@ -228,3 +228,7 @@ The three scripts that left `lab/known` hold when they are played again.
 
 **Bugs 105 and 854.** These await a second reading. Four calls of `FinishDeletion` in the disk's tests follow its new signature, and name every copy, as was implied before.
 The independent check accepts `unreadable` as the form of a loss's reason, as docs/promises.md does. It still accepts it as the true reason of no frame.
+**`TestSoundResidentProgramsNeverFailAndEndCleanly`, second reading of its repair.** The repair only adds a demand, and no frame, pause or program has changed. On Linux the four plain programs must again leave a process, which must end cleanly.
+It is still milder than before bug 203's mend in two ways that the mend calls for: the process may be kept after a later frame than the fourth, and the program with `select` need not be kept. It passed ten times of ten on a very busy machine.
+
+**`TestARefusalBeyondTheEndIsShownAsALoss`, bug 857,** gains one demand, of the status.
