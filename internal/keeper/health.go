@@ -132,6 +132,8 @@ func (k *keeper) logNews(before, now client.Status) {
 		}
 	}
 	if runs := k.healthState.monitor.NewLosses(); len(runs) > 0 {
-		k.healthState.lossLog.Do(func() { k.Log.Error("a loss was recorded", "run", runs[0].Run, "lost_frames", runs[0].Lost+runs[0].LostBeyondEnd) })
+		k.healthState.lossLog.Do(func() {
+			k.Log.Error("a loss was recorded", "run", runs[0].Run, "lost_frames", runs[0].Lost+runs[0].LostBeyondEnd)
+		})
 	}
 }
