@@ -41,11 +41,13 @@ type RunRecord struct {
 	Unconfirmed bool `cbor:"36,keyasint,omitempty"`
 
 	// The end. Frames is the length of every stream, and Settled lets buffers forget names and
-	// checksums. Of two ends, one made since the run was found Mixed stands, then that with more Corrections, and then the longer, which hides no gap.
+	// checksums. They are those of the one among Ends that stands.
 	Corrections uint32 `cbor:"11,keyasint,omitempty"`
 	Ended       bool   `cbor:"4,keyasint,omitempty"`
 	Frames      uint32 `cbor:"5,keyasint,omitempty"`
 	Settled     bool   `cbor:"7,keyasint,omitempty"`
+	// Ends is all that has been said of the length since the run began, or was found Mixed. It is left out while the fields above say it all.
+	Ends []End `cbor:"47,keyasint,omitempty"`
 	// Mixed says that an Early run has different bytes under one name: two runs have had its number, and are now one.
 	Mixed bool `cbor:"23,keyasint,omitempty"`
 	// Unheard are the stores that were silent when the run settled, in order. Their copies may never have been compared with the others.
@@ -68,9 +70,7 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 	if o.Opened != 0 && (r.Opened == 0 || compareOpenings(o, r) < 0) {
 		r.Opened, r.Period, r.Program, r.Parameters, r.Keys = o.Opened, o.Period, o.Program, o.Parameters, o.Keys
 	}
-	if compareEnds(o, r) > 0 {
-		r.Mixed, r.Corrections, r.Ended, r.Frames, r.Settled = o.Mixed, o.Corrections, o.Ended, o.Frames, o.Settled
-	}
+	r = r.mergeEnds(o)
 	if o.Deletion.compare(r.Deletion) > 0 {
 		r.Deletion = o.Deletion
 	}
@@ -81,7 +81,7 @@ func (r RunRecord) Merge(o RunRecord) RunRecord {
 func (r RunRecord) Equal(o RunRecord) bool {
 	return slices.Equal(r.Streams, o.Streams) && slices.Equal(r.Layouts, o.Layouts) && slices.Equal(r.Unheard, o.Unheard) &&
 		r.Early == o.Early && r.Reused == o.Reused && r.Forked == o.Forked && r.Sequence == o.Sequence && r.Disputed == o.Disputed && r.Unconfirmed == o.Unconfirmed &&
-		compareOpenings(r, o) == 0 && compareEnds(r, o) == 0 && r.Deletion.compare(o.Deletion) == 0
+		compareOpenings(r, o) == 0 && sameEnds(r, o) && r.Deletion.compare(o.Deletion) == 0
 }
 
 func compareOpenings(a, b RunRecord) int {
@@ -98,45 +98,17 @@ func compareOpenings(a, b RunRecord) int {
 	return slices.Compare(flat(a.Parameters), flat(b.Parameters))
 }
 
-func compareEnds(a, b RunRecord) int {
-	return cmp.Or(CompareBools(a.Mixed, b.Mixed), cmp.Compare(a.Corrections, b.Corrections),
-		CompareBools(a.Ended, b.Ended), cmp.Compare(a.Frames, b.Frames), CompareBools(a.Settled, b.Settled))
-}
-
-// WithEnd is the record of the run ended with the given length, in place of any earlier end.
-func (r RunRecord) WithEnd(frames uint32) RunRecord {
-	if r.Ended && r.Frames == frames {
-		return r
-	}
-	r = r.WithoutEnd()
-	r.Ended, r.Frames = true, frames
-	return r
-}
-
-// WithoutEnd is the record with its end withdrawn.
-func (r RunRecord) WithoutEnd() RunRecord {
-	if r.Ended {
-		r.Corrections++
-		r.Ended, r.Frames, r.Settled = false, 0, false
-	}
-	return r
-}
-
 // NeverReceivedByEnd is the reason of the loss records for frames that nothing but the run's present end says should exist. It is
 // shown as NeverReceived. Each end has its own, so a correction withdraws those records for good, although records only grow.
 func (r RunRecord) NeverReceivedByEnd() Reason {
-	if r.Mixed {
-		return Reason(fmt.Sprint(NeverReceived, "_m", r.Corrections))
+	corrections := r.Corrections
+	if r.Ended && len(r.Ends) > 0 { // a correction that never saw this end leaves its records alone
+		corrections = longest(r.Ends).Corrections
 	}
-	return Reason(fmt.Sprint(NeverReceived, "_", r.Corrections))
-}
-
-// AsMixed is the record of a run that has been found Mixed. Its end is withdrawn, since that may be the
-// other run's. Corrections count anew, so that a site which finds out late does not withdraw a new end.
-func (r RunRecord) AsMixed() RunRecord {
-	r = r.WithoutEnd()
-	r.Mixed, r.Corrections = true, 0
-	return r
+	if r.Mixed {
+		return Reason(fmt.Sprint(NeverReceived, "_m", corrections))
+	}
+	return Reason(fmt.Sprint(NeverReceived, "_", corrections))
 }
 
 // Deleted reports whether the run is hidden from clients. Its copies may still be there.

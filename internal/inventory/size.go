@@ -10,13 +10,14 @@ const PageBytes = 4 << 20
 const (
 	numberBytes = 9   // a number, or the head of a string or a list
 	rangeBytes  = 11  // two frame numbers
+	endBytes    = 24  // two numbers and three flags
 	lossBytes   = 48  // a range, a reason and a time
 	fixedBytes  = 160 // the keys, heads and numbers that every record has
 )
 
 // Size bounds the bytes that the record takes in a message.
 func (r RunRecord) Size() int {
-	size := fixedBytes + len(r.Program) + len(r.Keys) + len(r.Deletion.Archive) + len(r.Deletion.Met) + numberBytes*len(r.Layouts)
+	size := fixedBytes + len(r.Program) + len(r.Keys) + len(r.Deletion.Archive) + len(r.Deletion.Met) + numberBytes*len(r.Layouts) + endBytes*len(r.Ends)
 	for _, e := range slices.Concat(r.Deletion.Hidden, r.Deletion.Removed) {
 		size += 6*numberBytes + len(e.Stream) + rangeBytes*(len(e.Frames)+len(e.Doubled))
 		for _, in := range e.Intakes {

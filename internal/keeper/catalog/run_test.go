@@ -270,3 +270,29 @@ func TestOpeningARunThatHadEndedShowsThatItsNumberWasUsedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestACorrectionWithdrawsOnlyTheEndsThatItSaw(t *testing.T) {
+	var none inventory.RunRecord
+	for name, c := range map[string]struct {
+		here, there inventory.RunRecord
+		want        uint32 // 0 for open
+	}{
+		"corrected upwards":            {none.WithEnd(2).WithEnd(3), none.WithEnd(6), 6},
+		"corrected downwards":          {none.WithEnd(30).WithEnd(3), none.WithEnd(6), 6},
+		"reopened and ended":           {none.WithEnd(2).WithoutEnd().WithEnd(3), none.WithEnd(6), 6},
+		"both corrected one end":       {none.WithEnd(30).WithEnd(2).WithEnd(3), none.WithEnd(30).WithEnd(6), 6},
+		"the correction is the longer": {none.WithEnd(2).WithEnd(9), none.WithEnd(6), 9},
+		"it saw the loser too":         {none.WithEnd(2).Merge(none.WithEnd(6)).WithEnd(1), none.WithEnd(2), 1},
+		"a reopening hides no gap":     {none.WithEnd(2).WithoutEnd(), none.WithEnd(6), 0},
+		"an older build corrected it":  {inventory.RunRecord{Corrections: 1, Ended: true, Frames: 3}, none.WithEnd(30), 3},
+		"an older build reopened it":   {inventory.RunRecord{Corrections: 1}.WithEnd(3), none.WithEnd(30), 3},
+	} {
+		both := c.here.Merge(c.there)
+		if both.Frames != c.want || both.Ended != (c.want > 0) || !both.Equal(c.there.Merge(c.here)) {
+			t.Errorf("%s: the record is %+v, and should have %d frames", name, both, c.want)
+		}
+		if after := both.WithEnd(5).Merge(c.here).Merge(c.there); after.Frames != 5 {
+			t.Errorf("%s: after one more correction the record is %+v", name, after)
+		}
+	}
+}

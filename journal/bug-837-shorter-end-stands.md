@@ -1,0 +1,13 @@
+# Bug 837: of two ends that were given apart, the shorter stood
+
+**How it showed.** An independent tester found it. Corbel was cut off, and was told 2 frames and then 3. Ridgeway was told the true 6. When the link returned the run had 3 frames, and `wait` exited 0.
+
+**Cause.** Of two ends, the one with more corrections stood, although those corrections had never seen the other end.
+
+**Fix.** A run's record lists its ends, and a correction marks those that it saw as withdrawn. Of the rest the longest stands (`inventory/ends.go`).
+A run that has had no end since its last correction is open, as before. A count for each site would not do, since two keepers of a site can be apart too.
+
+**Test.** `TestACorrectionWithdrawsOnlyTheEndsThatItSaw`.
+
+**Cost.** A few bytes in the record for each correction, and none for a run that was ended once. A wrong long end that a correction never saw now stands, and must be corrected again.
+The same length after as many corrections counts as one end. So if a cut-off site is told 6 and then 3, and the other is told 6, then 3 stands: that cannot be told from one request that reached both.
