@@ -36,7 +36,7 @@ func (c *Client) Upload(ctx context.Context, data []byte) (Name, error) {
 }
 
 // RunBefore finds the run that was opened last before the given one, which need not have been opened yet.
-// It goes by the ledger, and passes over deleted and restored runs. If the order is not certain, the status is 409.
+// It goes by the ledger, and passes over restored runs. If the order is not certain, or that run was deleted, the status is 409.
 func (c *Client) RunBefore(ctx context.Context, run uint64) (uint64, error) {
 	before, err := get[Run](ctx, c, runPath(run)+"/before")
 	if err != nil {

@@ -232,3 +232,6 @@ The independent check accepts `unreadable` as the form of a loss's reason, as do
 It is still milder than before bug 203's mend in two ways that the mend calls for: the process may be kept after a later frame than the fourth, and the program with `select` need not be kept. It passed ten times of ten on a very busy machine.
 
 **`TestARefusalBeyondTheEndIsShownAsALoss`, bug 857,** gains one demand, of the status.
+## Changes in the wrong order
+
+- **`TestTheRunBeforeIsTheLedgersOrNone`, bug 843.** The case "a run was deleted" demanded the older run, which was the bug. It now demands 409, and four cases with deleted runs are new.

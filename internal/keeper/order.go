@@ -62,7 +62,7 @@ func (k *keeper) getRunBefore(w http.ResponseWriter, _ *http.Request, t target) 
 }
 
 // runBefore finds the run that was opened last before own, which need not have been opened yet.
-// It passes over deleted and restored runs. apart says that the other site cannot be heard.
+// It passes over restored runs, and refuses if that run was deleted. apart says that the other site cannot be heard.
 func runBefore(own placedRun, others []placedRun, apart bool) (uint64, error) {
 	unsure := func(run placedRun, why string) (uint64, error) {
 		return 0, wire.Errorf(http.StatusConflict, "cannot tell which run was opened before run %d, since run %d %s: name the run by its number", own.id, run.id, why)
@@ -75,16 +75,20 @@ func runBefore(own placedRun, others []placedRun, apart bool) (uint64, error) {
 	case placed && (own.Unconfirmed || own.place == 0):
 		return unsure(own, unconfirmed)
 	}
-	others = slices.DeleteFunc(slices.Clone(others), func(r placedRun) bool { return r.Deleted() || r.restored() })
+	others = slices.DeleteFunc(slices.Clone(others), func(r placedRun) bool { return r.restored() || r.Deleted() && r.Opened == 0 })
 	var last placedRun
 	for _, r := range others {
-		if r.Opened != 0 && r.place > last.place && (!placed || r.place < own.place) {
+		if r.Opened != 0 && !r.Deleted() && r.place > last.place && (!placed || r.place < own.place) {
 			last = r
 		}
 	}
 	for _, r := range others {
 		mayPrecede := !placed || r.Sequence <= own.Sequence
 		switch {
+		case r.Deleted(): // a purge takes its place away, and leaves its Sequence
+			if mayPrecede && r.Sequence >= last.Sequence || r.place > last.place && (!placed || r.place < own.place) {
+				return 0, wire.Errorf(http.StatusConflict, "run %d, which was opened before run %d, was deleted: name the run by its number", r.id, own.id)
+			}
 		case r.Opened == 0:
 			if apart && mayPrecede && (r.Sequence == 0 || r.Sequence >= last.Sequence) {
 				return unsure(r, "may have been opened at the other site, which does not answer")

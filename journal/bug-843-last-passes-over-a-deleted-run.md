@@ -1,0 +1,11 @@
+# Bug 843: `last:` took an older run's output once the previous run was deleted
+
+**How it showed.** An independent tester found it. Run 2 was deleted, and `run start 3 --file gains=last:calibration` took run 1's calibration without a word.
+
+**Cause.** The search for the run before left deleted runs out.
+
+**Fix.** If a deleted run may be the one that was opened last before, the answer is 409, and asks for a run's number (`runBefore` in `keeper/order.go`). A purged run is placed by its sequence number.
+
+**Test.** `TestTheRunBeforeIsTheLedgersOrNone`.
+
+**Cost.** After a false start has been deleted, the next run must name its calibration by number.
