@@ -30,7 +30,7 @@ func (k *keeper) routeLedger() {
 
 func (k *keeper) restoreLedger(w http.ResponseWriter, r *http.Request, _ target) error {
 	restored, err := k.resultDB.Restore(r.Context(), func() (results.Evidence, error) {
-		e := results.Evidence{Backups: map[string][][]byte{}, AcceptLoss: r.URL.Query().Get("accept_loss") == "true"}
+		e := results.Evidence{Backups: map[string][][]byte{}, Stored: map[string]results.Marks{}, AcceptLoss: r.URL.Query().Get("accept_loss") == "true"}
 		err := k.askKeepers(r.Context(), &e)
 		k.fetchBackups(r.Context(), &e)
 		return e, err
@@ -58,13 +58,17 @@ func (k *keeper) askKeepers(ctx context.Context, e *results.Evidence) error {
 		case standing.Working:
 			return fmt.Errorf("%s still finds its ledger working: if that is another set of members, stop them", peer.Name)
 		}
-		e.Seen, e.Backups[peer.Name] = append(e.Seen, standing.Seen), nil
+		e.Seen, e.Stored[peer.Name], e.Backups[peer.Name] = append(e.Seen, standing.Seen), standing.Stored, nil
 	}
 	return nil
 }
 
 // fetchBackups asks every store that is up for every keeper's backups.
+//
+// A keeper's backups go to the first two stores of its site whenever they can. Those on other stores may be from some outage
+// long ago. So if those two have none, they may have been emptied, and the newest may have gone with them.
 func (k *keeper) fetchBackups(ctx context.Context, e *results.Evidence) {
+	atHome := map[string]bool{}
 	for _, store := range k.Config.Select("", cluster.Store) {
 		k.mu.Lock()
 		up, whole := k.view.Source(store).Up, len(k.view.Source(store).Gauges.DisksOut) == 0
@@ -73,12 +77,24 @@ func (k *keeper) fetchBackups(ctx context.Context, e *results.Evidence) {
 			if up {
 				backups, err := protocol.Backups.Call(ctx, k.Client, store, keeper.Name)
 				e.Backups[keeper.Name], up = append(e.Backups[keeper.Name], backups...), err == nil
+				atHome[keeper.Name] = atHome[keeper.Name] || len(backups) > 0 && slices.Contains(k.firstStores(keeper), store)
 			}
 		}
 		if !up || !whole {
 			e.Doubts = append(e.Doubts, store.Name+" may have newer backups, and does not answer or has a disk out of service")
 		}
 	}
+	for _, keeper := range k.Config.Select("", cluster.Keeper) {
+		if len(e.Backups[keeper.Name]) > 0 && !atHome[keeper.Name] {
+			e.Doubts = append(e.Doubts, "the stores that take the backups by "+keeper.Name+" have none, and those elsewhere may be old")
+		}
+	}
+}
+
+// firstStores are those of a keeper's own site that PutBackup tries first.
+func (k *keeper) firstStores(keeper *cluster.Node) []*cluster.Node {
+	stores := k.Config.Select(keeper.Location, cluster.Store)
+	return stores[:min(len(stores), 2)]
 }
 
 // PutBackup deals the stores into two lists, this site's first, and has one store of each list take the backup.

@@ -164,3 +164,28 @@ func TestSecondOutputsReachTheSiteThatHasTheFirst(t *testing.T) {
 	}
 	s.eventually(0, "verify 1", "4 frames and 4 outputs")
 }
+
+// Ridgeway's keeper has an old backup at Corbel, from when one of its own stores was away. Its newer ones go with Ridgeway's stores.
+func TestAnOldBackupElsewhereDoesNotPassForTheNewest(t *testing.T) {
+	shape := leanShape()
+	shape.Sites[0].Stores = 2
+	s := newOperator(t, shape)
+	stores, keeper := s.Config.Select(local.Ridgeway, cluster.Store), s.Config.Select(local.Ridgeway, cluster.Keeper)
+	s.take(1, 1)
+	s.atBothSites(0, "get 1 s000 0 --pass prompt") // so the ledger has begun
+	s.kill(stores[0])
+	s.send(1, "s000", 1, 1)
+	s.atBothSites(0, "get 1 s000 1 --pass prompt")
+	s.start(stores[0])
+	away := s.Config.Select(local.Corbel, cluster.Keeper)
+	s.kill(away...)
+	s.send(1, "s000", 2, 1)
+	s.eventually(0, "get 1 s000 2 --pass prompt --site ridgeway")
+
+	s.destroy(slices.Concat(stores, keeper, s.members())...)
+	s.start(s.members()...)
+	for _, n := range slices.Concat(stores, keeper, away) {
+		must(0, s.StartNode(n.Name))
+	}
+	s.eventually(exitRefused, "ledger recover", "the stores that take the backups by "+keeper[0].Name+" have none")
+}

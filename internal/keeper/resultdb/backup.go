@@ -139,6 +139,8 @@ func (db *DB) BackupProblem() error {
 // A Standing is what a restore must know of each keeper.
 type Standing struct {
 	Seen results.Marks
+	// Stored is the marks of its last backup, if it has made one since it started.
+	Stored results.Marks
 	// Working says that the keeper follows a ledger, so that its ledger is not lost.
 	Working bool
 }
@@ -151,5 +153,5 @@ func (db *DB) PrepareRestore() Standing {
 	if !working {
 		db.core.Seal()
 	}
-	return Standing{Seen: db.core.Seen(), Working: working}
+	return Standing{Seen: db.core.Seen(), Stored: db.core.Stored(), Working: working}
 }

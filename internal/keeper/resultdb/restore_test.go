@@ -319,3 +319,24 @@ func TestAChangeIsNotAcknowledgedBeforeTheMirrorHasIt(t *testing.T) {
 		t.Errorf("the pause was acknowledged, and the keeper has %+v", k.Control(1, series.Pass))
 	}
 }
+
+// The stores that are left have a whole chain of backups, but an old one.
+func TestARestoreMissesNoBackupThatAKeeperRemembers(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	k := b.keeper("a")
+	k.fill(t, frame.SetOf(0))
+	k.list(t, "")
+	old := b.archive.Backups()
+	k.fill(t, frame.SetOf(1))
+	shown, _ := k.list(t, "")
+	b.lose()
+
+	stored := map[string]results.Marks{"a": k.PrepareRestore().Stored}
+	if _, err := b.restore(t, k, results.Evidence{Backups: old, Stored: stored}); !errors.Is(err, results.ErrRefused) {
+		t.Fatalf("a result that was shown is in no backup, and the restore says: %v", err)
+	}
+	_, err := b.restore(t, k, results.Evidence{Stored: stored})
+	check(t, err)
+	k.holds(t, shown)
+}

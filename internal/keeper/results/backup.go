@@ -144,11 +144,15 @@ func (c *Core) BackupStored(b *Backup) {
 		l.advance(len(b.Records))
 		l.last, l.needed[b.Number] = b, b.To
 	}
+	c.stored = l.last.Marks
 	if !l.sealed {
 		l.showable = max(l.showable, b.To)
 		maps.DeleteFunc(l.waiting, func(_ frame.Key, revision int64) bool { return revision <= b.To })
 	}
 }
+
+// Stored is the marks of the last backup that this Core has had stored. Seen would not do for a restore, since claims move it on too.
+func (c *Core) Stored() Marks { return c.stored }
 
 // BackupsFound tells a Core that has just been loaded of the marks of the backups in the stores.
 // What those have may be shown at once, so stores that are full hide no run that was finished before.

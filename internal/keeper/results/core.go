@@ -48,6 +48,7 @@ type Core struct {
 	bootID string
 	nonces uint64
 	seen   Marks
+	stored Marks // see Stored
 	loaded bool
 
 	committing map[frame.Key]*Proposal

@@ -20,6 +20,8 @@ type Evidence struct {
 	Backups map[string][][]byte
 	// Seen has the marks of the keepers that answered. They take the restored ledger for the one that they remember.
 	Seen []Marks
+	// Stored has, by keeper, the marks of the last backup that it remembers having stored.
+	Stored map[string]Marks
 	// Doubts are sentences. Each says why a result may have been shown that is in none of the backups.
 	Doubts []string
 	// AcceptLoss lets the restore go on despite any doubt.
@@ -46,12 +48,16 @@ func PlanRestore(e Evidence, incarnation uint64) (*RestorePlan, error) {
 			replay(keys, r)
 		}
 	}
-	for _, b := range backups {
-		if b.Marks.missingFrom(newest.Marks) != nil {
-			p.Doubts = append(p.Doubts, b.Keeper+" has seen writes that the newest complete backup lacks")
+	for _, keeper := range slices.Sorted(maps.Keys(e.Backups)) {
+		lacks := func(b *Backup) bool { return b.Keeper == keeper && b.Marks.missingFrom(newest.Marks) != nil }
+		stored := e.Stored[keeper]
+		if slices.ContainsFunc(backups, lacks) {
+			p.Doubts = append(p.Doubts, keeper+" has seen writes that the newest complete backup lacks")
+		} else if !slices.Contains(newest.Origin.Replaces, stored.identity()) && stored.missingFrom(newest.Marks) != nil {
+			p.Doubts = append(p.Doubts, "no store has the last backup that "+keeper+" made")
 		}
 	}
-	if p.Doubts = slices.Compact(p.Doubts); len(p.Doubts) > 0 && !e.AcceptLoss {
+	if len(p.Doubts) > 0 && !e.AcceptLoss {
 		return nil, fmt.Errorf("%w, because frames may get a second result: %s. Mend that, or accept the loss", ErrRefused, strings.Join(p.Doubts, "; "))
 	}
 	return p, p.copyKeys(newest.To, sortedByKey(keys))
