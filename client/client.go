@@ -4,6 +4,7 @@
 // Every request is safe to repeat, so a Client repeats it: at the next keeper of
 // its site, then at the other site, until one answers or Patience runs out. It
 // gives up on a node that makes no progress, never on one that is merely slow.
+// An attempt that it gave up cannot undo a later command: see VersionHeader.
 // Frames and outputs are checked against their checksums in both directions.
 package client
 

@@ -38,6 +38,8 @@ type Error struct {
 	Detail string `json:"detail"`
 	// RetryAfter is how long the node asked to be left alone, if it did.
 	RetryAfter time.Duration `json:"-"`
+
+	version string // the answer's VersionHeader
 }
 
 func (e *Error) Error() string {
@@ -68,7 +70,10 @@ func problem(resp *http.Response) *Error {
 		p.Detail = strings.TrimSpace(string(body))
 	}
 	seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After")) // nodes never send a date
-	return &Error{Status: resp.StatusCode, Detail: cmp.Or(p.Detail, p.Title, "the request failed"), RetryAfter: time.Duration(seconds) * time.Second}
+	return &Error{
+		Status: resp.StatusCode, Detail: cmp.Or(p.Detail, p.Title, "the request failed"),
+		RetryAfter: time.Duration(seconds) * time.Second, version: resp.Header.Get(VersionHeader),
+	}
 }
 
 // A transient error may not happen again, at another node or a moment later.

@@ -147,7 +147,15 @@ func (c *Client) round(ctx context.Context, try func(*keeper) error) error {
 
 // call sends a keeper `in` as JSON and reads its answer into `out`. Either may be nil.
 func (c *Client) call(ctx context.Context, method, path string, in, out any) error {
+	return c.callAs(ctx, new(command), method, path, in, out)
+}
+
+// callAs is call for a request that may be one of several for the same command.
+func (c *Client) callAs(ctx context.Context, cmd *command, method, path string, in, out any) error {
 	req := request{method: method}
+	if method == http.MethodPost || method == http.MethodDelete { // no command is undone by a PUT
+		req.command = cmd
+	}
 	if in != nil {
 		var err error
 		if req.body, err = json.Marshal(in); err != nil {
@@ -164,8 +172,8 @@ func (c *Client) call(ctx context.Context, method, path string, in, out any) err
 
 // exchange makes a request of one keeper after another, and returns the first whole answer.
 func (c *Client) exchange(ctx context.Context, path string, req request) (answer []byte, err error) {
-	err = c.ask(ctx, new(backoff), func(k *keeper) error {
-		answer = nil
+	send := func(k *keeper, version string) error {
+		answer, req.version = nil, version
 		resp, err := c.do(ctx, k.at(path, req))
 		if err != nil {
 			return err
@@ -173,6 +181,12 @@ func (c *Client) exchange(ctx context.Context, path string, req request) (answer
 		defer resp.Body.Close()
 		answer, err = io.ReadAll(resp.Body)
 		return err
+	}
+	err = c.ask(ctx, new(backoff), func(k *keeper) error {
+		if req.command == nil {
+			return send(k, "")
+		}
+		return req.command.attempt(func(version string) error { return send(k, version) })
 	})
 	return answer, err
 }
@@ -185,6 +199,9 @@ type request struct {
 	wait time.Duration
 	// lastResort is the keeper's.
 	lastResort bool
+	// command is set if the request may undo another, and version is then this attempt's.
+	command *command
+	version string
 }
 
 var errStalled = errors.New("the node stopped making progress")
@@ -229,6 +246,9 @@ func (c *Client) doOnce(ctx context.Context, r request) (*http.Response, error) 
 		req.Header = r.header.Clone()
 	}
 	req.Header.Set(DoubtHeader, "true")
+	if r.version != "" {
+		req.Header.Set(VersionHeader, r.version)
+	}
 	if r.method == http.MethodGet {
 		req.Header.Set("Cache-Control", "no-cache") // a keeper then confirms even a catalog
 	}

@@ -58,15 +58,16 @@ func (c *Client) Catalog(ctx context.Context, run uint64) (Catalog, error) {
 // changeRun is call for a request that even a site which is cut off would take, though the other would not hear of it.
 // Unless a site was chosen, each keeper is first asked to take it only if it is connected.
 func (c *Client) changeRun(ctx context.Context, method, path string, in, out any) error {
+	cmd := new(command)
 	if c.anySite {
 		once := *c
 		once.Patience = 0
-		err := once.call(ctx, method, path+"?connected=true", in, out)
+		err := once.callAs(ctx, cmd, method, path+"?connected=true", in, out)
 		if !errors.Is(err, ErrUnreachable) && StatusOf(err) != http.StatusNotFound {
 			return err
 		}
 	}
-	return c.call(ctx, method, path, in, out)
+	return c.callAs(ctx, cmd, method, path, in, out)
 }
 
 // StartRun opens a run, and fixes its prompt pass's program and parameters. It is a 409 if that

@@ -114,13 +114,35 @@ func (k *keeper) controlPass(name string) handler {
 			return err
 		}
 		if change != nil {
-			if err := k.changeControl(r.Context(), t, change); err != nil {
+			if err := k.commandControl(w, r, t, change); err != nil {
 				return err
 			}
 			k.Log.Info("a pass was changed", "run", t.Run, "pass", t.Pass, "action", name, "client", r.RemoteAddr)
 		}
 		return k.getPass(w, r, t)
 	}
+}
+
+// commandControl is changeControl for a client's request. One that is out of date changes nothing.
+func (k *keeper) commandControl(w http.ResponseWriter, r *http.Request, t target, change func(*results.Control)) error {
+	version := func() uint64 { return k.resultDB.Control(t.Run, t.Pass).Commands }
+	p, err := k.ledgerPremise(w, r, version)
+	if err != nil {
+		return err
+	}
+	overtaken := false
+	err = k.changeControl(r.Context(), t, func(c *results.Control) {
+		next := *c
+		change(&next)
+		if overtaken = !p.holdsAt(c.Commands) && next != *c; p.holdsAt(c.Commands) {
+			*c = next
+			c.Commands++
+		}
+	})
+	if err == nil && overtaken {
+		return p.refuse(w, version())
+	}
+	return err
 }
 
 func (k *keeper) changeControl(ctx context.Context, t target, change func(*results.Control)) error {

@@ -28,6 +28,10 @@ func (k *keeper) deleteRun(w http.ResponseWriter, r *http.Request, t target) err
 	if err != nil {
 		return err
 	}
+	p, err := k.ledgerPremise(w, r, func() uint64 { return k.deletionVersion(t.Run) })
+	if err != nil {
+		return err
+	}
 	force := r.URL.Query().Get("force") == "true"
 	// A repeat changes nothing, but is answered by the ledger all the same.
 	step := func(*inventory.Deletion, results.Guardians) {}
@@ -58,7 +62,7 @@ func (k *keeper) deleteRun(w http.ResponseWriter, r *http.Request, t target) err
 			d.Archive, d.Met = checked.Archive, checked.Met
 		}
 	}
-	if err := k.changeDeletion(r.Context(), t.Run, r.RemoteAddr, step); err != nil {
+	if err := k.commandDeletion(w, r, t.Run, p, step); err != nil {
 		return err
 	}
 	if !k.runRecord(t.Run).Deleted() {
@@ -263,8 +267,12 @@ func (k *keeper) undeleteRun(w http.ResponseWriter, r *http.Request, t target) e
 	if _, err := k.summary(t.Run); err != nil {
 		return err
 	}
+	p, err := k.ledgerPremise(w, r, func() uint64 { return k.deletionVersion(t.Run) })
+	if err != nil {
+		return err
+	}
 	wasInGrace := false
-	if err := k.changeDeletion(r.Context(), t.Run, r.RemoteAddr, func(d *inventory.Deletion, _ results.Guardians) {
+	if err := k.commandDeletion(w, r, t.Run, p, func(d *inventory.Deletion, _ results.Guardians) {
 		wasInGrace = d.InGrace
 		d.Undelete()
 	}); err != nil {
@@ -274,6 +282,26 @@ func (k *keeper) undeleteRun(w http.ResponseWriter, r *http.Request, t target) e
 		return wire.Errorf(http.StatusGone, "run %d was deleted, and the grace for undoing that is over", t.Run)
 	}
 	return k.getRun(w, r, t)
+}
+
+func (k *keeper) deletionVersion(run uint64) uint64 {
+	return uint64(max(k.resultDB.Deletions()[run].Step, k.runRecord(run).Deletion.Step))
+}
+
+// commandDeletion is changeDeletion for a client's request. One that is out of date takes an empty step, as a repeat does.
+func (k *keeper) commandDeletion(w http.ResponseWriter, r *http.Request, run uint64, p premise, step func(*inventory.Deletion, results.Guardians)) error {
+	overtaken := false
+	err := k.changeDeletion(r.Context(), run, r.RemoteAddr, func(d *inventory.Deletion, guardians results.Guardians) {
+		next, holds := *d, p.holdsAt(uint64(d.Step))
+		step(&next, guardians)
+		if overtaken = !holds && (next.InGrace != d.InGrace || next.Met != d.Met); holds {
+			*d = next
+		}
+	})
+	if err == nil && overtaken {
+		return p.refuse(w, k.deletionVersion(run))
+	}
+	return err
 }
 
 // changeDeletion has the ledger's majority take one step in a run's deletion, and then tells buffers and stores.

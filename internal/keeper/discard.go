@@ -38,7 +38,7 @@ func (k *keeper) discardPass(w http.ResponseWriter, r *http.Request, t target) e
 			return wire.Errorf(http.StatusConflict, "pass %s still needs these outputs: wait for it, or cancel it", p.Name)
 		}
 	}
-	if err := k.changeControl(r.Context(), t, func(c *results.Control) { c.Cancelled, c.Discarded = true, true }); err != nil {
+	if err := k.commandControl(w, r, t, func(c *results.Control) { c.Cancelled, c.Discarded = true, true }); err != nil {
 		return err
 	}
 	k.Log.Warn("a pass's outputs were discarded", "run", t.Run, "pass", t.Pass, "by", wire.Bearer(r), "client", r.RemoteAddr)

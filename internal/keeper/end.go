@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -33,10 +34,25 @@ func (k *keeper) endRun(w http.ResponseWriter, r *http.Request, t target) error 
 		return err
 	}
 	record := k.begunRecord(t.Run)
-	if record.Ended && record.Frames != end.Frames {
-		k.Log.Warn("correcting the length of a run", "run", t.Run, "from", record.Frames, "to", end.Frames, "client", r.RemoteAddr)
+	return k.changeEnd(w, r, t.Run, record, record.WithEnd(end.Frames))
+}
+
+// changeEnd records a run's next end, or that it has none, unless the request is out of date.
+func (k *keeper) changeEnd(w http.ResponseWriter, r *http.Request, run uint64, record, next inventory.RunRecord) error {
+	p, err := premiseOf(r)
+	switch changes := next.EndVersion() != record.EndVersion(); {
+	case err != nil:
+		return err
+	case r.Context().Err() != nil: // this is all that guards a request with no version
+		return wire.Errorf(http.StatusServiceUnavailable, "the client has hung up")
+	case changes && !p.holdsAt(record.EndVersion()):
+		return p.refuse(w, record.EndVersion())
+	case record.Ended && !next.Ended:
+		k.Log.Warn("reopening a run", "run", run, "frames", record.Frames, "client", r.RemoteAddr)
+	case record.Ended && changes:
+		k.Log.Warn("correcting the length of a run", "run", run, "from", record.Frames, "to", next.Frames, "client", r.RemoteAddr)
 	}
-	return k.changeRun(w, r, t.Run, record.WithEnd(end.Frames))
+	return k.changeRun(w, r, run, next)
 }
 
 // checkEnd compares an end with what the site has seen. One that is too short is certainly wrong.
@@ -70,10 +86,7 @@ func (k *keeper) reopenRun(w http.ResponseWriter, r *http.Request, t target) err
 		return err
 	}
 	record := k.begunRecord(t.Run)
-	if record.Ended {
-		k.Log.Warn("reopening a run", "run", t.Run, "frames", record.Frames, "client", r.RemoteAddr)
-	}
-	return k.changeRun(w, r, t.Run, record.WithoutEnd())
+	return k.changeEnd(w, r, t.Run, record, record.WithoutEnd())
 }
 
 var errNoRun = errors.New("has not heard of run")

@@ -1,7 +1,9 @@
 package keeper
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -145,6 +147,7 @@ func (k *keeper) spreadRun(ctx context.Context, run uint64, record inventory.Run
 // With `connected` it refuses if they do not answer.
 func (k *keeper) refreshed(answer handler) handler {
 	return func(w http.ResponseWriter, r *http.Request, t target) error {
+		readAhead(r)
 		if k.readRun(r.Context(), t.Run) < 2 && r.URL.Query().Get("connected") == "true" {
 			return wire.Errorf(http.StatusServiceUnavailable, "the other site might not hear of it from this keeper: %v", errCutOff)
 		}
@@ -153,6 +156,16 @@ func (k *keeper) refreshed(answer handler) handler {
 		}
 		return answer(w, r, t)
 	}
+}
+
+// readAhead takes in a short body. Only behind the body does the server see that a client has hung up.
+func readAhead(r *http.Request) {
+	const short = 1024
+	start, _ := io.ReadAll(io.LimitReader(r.Body, short)) // the handler meets the error again
+	r.Body = struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(bytes.NewReader(start), r.Body), r.Body}
 }
 
 // readRun merges a run's record from two locations into the view. It returns the number of locations that answered.

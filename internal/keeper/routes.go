@@ -77,6 +77,9 @@ func (k *keeper) serve(pattern string, scope auth.Scope, ready func() error, beh
 		if err := cmp.Or(err, checkFlags(r.URL.Query())); err != nil {
 			return wire.Errorf(http.StatusBadRequest, "%w", err)
 		}
+		if _, err := premiseOf(r); err != nil {
+			return err
+		}
 		if err := await(r.Context(), ready); err != nil {
 			return err
 		}

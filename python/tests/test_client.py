@@ -268,3 +268,21 @@ def test_a_wait_outlasts_an_end_that_leaves_out_a_stray(cluster, client, monkeyp
 
     monkeypatch.setattr(client, "_list_results", ending_the_run)
     assert client.wait(18).done == len(client.streams)
+
+
+def test_a_request_that_arrives_late_undoes_no_later_command(client, monkeypatch):
+    client.start_run(835)
+    request, sent = client._connection.request, []
+
+    def keep_a_copy(*args, **options):
+        sent.append(lambda: request(*args, **options).drain_conn())
+        return request(*args, **options)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(client._connection, "request", keep_a_copy)
+        client.control_pass(835, "prompt", "resume")
+    client.control_pass(835, "prompt", "pause")
+    for deliver in sent:
+        with pytest.raises(butterfly.StatusError):
+            deliver()
+    assert client.get_pass(835).state == "paused"

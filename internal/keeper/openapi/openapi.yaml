@@ -6,6 +6,7 @@ info:
     Frames are sent to their stream's buffer. All else is asked of any keeper, at either site. The connection file has the addresses.
 
     Every request is safe to repeat. After no answer or a 5xx, ask the site's other keepers, and then the other site.
+    A request that was given up may still arrive. The header Butterfly-Version keeps it from undoing a later command: see that parameter.
     A 404 stands only when every keeper that answers has said it. Answers may gain keys. A request with an unknown key is refused, and a key that is null counts as absent.
 
     A keeper that is cut off, or cannot reach the ledger's majority, may be behind. Its answers about runs, catalogs, frames, bundles, passes and results
@@ -30,6 +31,13 @@ components:
     local: {name: local, in: query, schema: {type: boolean}, description: "Serve this site's own copy, or answer 404"}
     passes: {name: passes, in: query, schema: {type: boolean, default: true}, description: "If false the passes are left out, and the answer does not need the ledger"}
     connected: {name: connected, in: query, schema: {type: boolean}, description: "Change nothing, and answer 503, if this keeper is cut off from the other locations"}
+    version:
+      name: Butterfly-Version
+      in: header
+      schema: {type: string, pattern: "^(ask|[0-9]{1,19})$"}
+      description: >-
+        Send `ask` first. Unless there is nothing to change, the answer is 409 with a number in the same header. Send that number with every attempt at the command.
+        An attempt that comes after a later command then changes nothing, and is 409 if it would have. Without the header, a request is carried out whenever it arrives.
     range: {name: Range, in: header, schema: {type: string}, example: bytes=0-3, description: One byte range or several}
 
   headers:
@@ -467,7 +475,7 @@ paths:
       operationId: startRun
       summary: Open a run, and fix its prompt pass. The answer is 202 if the ledger could not confirm that pass
       security: &control [{token: [control]}]
-      parameters: &connected [{$ref: "#/components/parameters/connected"}]
+      parameters: [{$ref: "#/components/parameters/connected"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RunSpec"}}}}
       responses: {<<: *ofRunChange, "201": {$ref: "#/components/responses/Run"}, "202": {$ref: "#/components/responses/Run"}}
     delete:
@@ -478,13 +486,14 @@ paths:
         - {name: force, in: query, schema: {type: boolean}, description: "Also if it has not ended, settled or been processed"}
         - {name: now, in: query, schema: {type: boolean}, description: Cut short the grace of a run that is already deleted}
         - {name: skip_archive_check, in: query, schema: {type: boolean}, description: Also if the archive may lack frames. The run's record says who did so}
+        - {$ref: "#/components/parameters/version"}
       responses: *ofRunChange
 
   /v1/runs/{run}/before:
     parameters: *run
     get:
       operationId: getRunBefore
-      summary: The run that was opened last before this one, which need not exist yet. Deleted and restored runs are passed over. It is 409 if the order is not certain
+      summary: The run that was opened last before this one, which need not exist yet. Restored runs are passed over. It is 409 if the order is not certain, or if that run was deleted
       security: *read
       responses: {<<: *ofChange, "200": {$ref: "#/components/responses/Run"}}
 
@@ -494,17 +503,17 @@ paths:
       operationId: endRun
       summary: Say how many frames every stream should have
       security: *control
-      parameters: *connected
+      parameters: &ofEnd [{$ref: "#/components/parameters/connected"}, {$ref: "#/components/parameters/version"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RunEnd"}}}}
       responses: *ofRunChange
 
   /v1/runs/{run}/reopen:
     parameters: *run
-    post: {operationId: reopenRun, summary: Withdraw a run's end, security: *control, parameters: *connected, responses: *ofRunChange}
+    post: {operationId: reopenRun, summary: Withdraw a run's end, security: *control, parameters: *ofEnd, responses: *ofRunChange}
 
   /v1/runs/{run}/undelete:
     parameters: *run
-    post: {operationId: undeleteRun, summary: Undo a deletion while its grace lasts, security: *admin, responses: *ofRunChange}
+    post: {operationId: undeleteRun, summary: Undo a deletion while its grace lasts, security: *admin, parameters: &versioned [{$ref: "#/components/parameters/version"}], responses: *ofRunChange}
 
   /v1/runs/{run}/catalog:
     parameters: *run
@@ -586,32 +595,33 @@ paths:
 
   /v1/runs/{run}/passes/{pass}/pause:
     parameters: *pass
-    post: {operationId: pausePass, summary: Stop a pass's attempts until it is resumed, security: *process, responses: *ofPassChange}
+    post: {operationId: pausePass, summary: Stop a pass's attempts until it is resumed, security: *process, parameters: *versioned, responses: *ofPassChange}
 
   /v1/runs/{run}/passes/{pass}/resume:
     parameters: *pass
-    post: {operationId: resumePass, summary: Let a paused pass go on, security: *process, responses: *ofPassChange}
+    post: {operationId: resumePass, summary: Let a paused pass go on, security: *process, parameters: *versioned, responses: *ofPassChange}
 
   /v1/runs/{run}/passes/{pass}/cancel:
     parameters: *pass
-    post: {operationId: cancelPass, summary: Stop a pass for good. Its results stay, security: *process, responses: *ofPassChange}
+    post: {operationId: cancelPass, summary: Stop a pass for good. Its results stay, security: *process, parameters: *versioned, responses: *ofPassChange}
 
   /v1/runs/{run}/passes/{pass}/discard:
     parameters: *pass
-    post: {operationId: discardPass, summary: Cancel a later pass and delete its outputs for good. Its results stay, security: *admin, responses: *ofPassChange}
+    post: {operationId: discardPass, summary: Cancel a later pass and delete its outputs for good. Its results stay, security: *admin, parameters: *versioned, responses: *ofPassChange}
 
   /v1/runs/{run}/passes/{pass}/accept-failures:
     parameters: *pass
-    post: {operationId: acceptFailures, summary: Commit failures even if most frames fail, security: *process, responses: *ofPassChange}
+    post: {operationId: acceptFailures, summary: Commit failures even if most frames fail, security: *process, parameters: *versioned, responses: *ofPassChange}
 
   /v1/runs/{run}/passes/{pass}/accept-parameters:
     parameters: *pass
-    post: {operationId: acceptParameters, summary: Let a pass with a conflict go on as it began, security: *process, responses: *ofPassChange}
+    post: {operationId: acceptParameters, summary: Let a pass with a conflict go on as it began, security: *process, parameters: *versioned, responses: *ofPassChange}
 
   /v1/runs/{run}/passes/{pass}/switch-build:
     parameters: *pass
     post:
       operationId: switchBuild
+      parameters: *versioned
       summary: Have the rest of a pass processed by another of its `builds`
       security: *process
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/BuildSwitch"}}}}

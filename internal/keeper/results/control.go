@@ -29,6 +29,8 @@ type Control struct {
 	AcceptConflict bool `cbor:"5,keyasint,omitempty"`
 	// Discarded says that an admin has given the pass's outputs up, to get their room back. Such a pass is also Cancelled.
 	Discarded bool `cbor:"6,keyasint,omitempty"`
+	// Commands counts the commands that were carried out, so that one which arrives late can be told from a new one.
+	Commands uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Halted says why the pass takes no results at all, or is nil.

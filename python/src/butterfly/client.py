@@ -13,7 +13,7 @@ import msgspec
 import xxhash
 from urllib3 import BaseHTTPResponse
 
-from .connection import Backoff, Connection, Transient, chunks, lines
+from .connection import Backoff, Command, Connection, Transient, chunks, lines
 from .errors import BehindError, ChecksumError, GapWarning, IncompleteError, NotFoundError, RefusedError, StatusError, UnreachableError
 from .types import Bundle, Catalog, Frame, Pass, PassKeys, Result, Run, StreamCatalog
 
@@ -96,21 +96,29 @@ class Client:
     ) -> T:
         return msgspec.json.decode(self._connection.ask(self._attempt(method, path, body, even_behind)), type=answer_type)
 
-    def _attempt(self, method: str, path: str, body: Mapping[str, object] | None, even_behind: bool = False) -> Callable[[str], bytes]:
+    def _attempt(
+        self, method: str, path: str, body: Mapping[str, object] | None, even_behind: bool = False, command: Command | None = None
+    ) -> Callable[[str], bytes]:
         encoded = None if body is None else msgspec.json.encode({key: value for key, value in body.items() if value is not None})
-        headers = {"Content-Type": "application/json", "Accept-Encoding": "gzip"}
+        attempts = command or Command()
 
         def read(keeper: str) -> bytes:
-            return b"".join(chunks(self._connection.request(method, f"{keeper}/v1/{path}", encoded, headers, even_behind=even_behind)))
+            def send(version: Mapping[str, str]) -> bytes:
+                headers = {"Content-Type": "application/json", "Accept-Encoding": "gzip", **version}
+                return b"".join(chunks(self._connection.request(method, f"{keeper}/v1/{path}", encoded, headers, even_behind=even_behind)))
+
+            return attempts.attempt(send) if method in ("POST", "DELETE") else send({})  # no command is undone by a PUT
 
         return read
 
     def _change_run(self, method: str, path: str, body: Mapping[str, object]) -> Run:
         """A site that is cut off would take it, and the other not hear of it. Unless a site was chosen, a connected one comes first."""
+        command = Command()
         if self._connection.any_site:
             with suppress(Transient, NotFoundError):
-                return msgspec.json.decode(self._connection.ask_each_once(self._attempt(method, f"{path}?connected=true", body)), type=Run)
-        return self._call(method, path, Run, body)
+                connected = self._attempt(method, f"{path}?connected=true", body, command=command)
+                return msgspec.json.decode(self._connection.ask_each_once(connected), type=Run)
+        return msgspec.json.decode(self._connection.ask(self._attempt(method, path, body, command=command)), type=Run)
 
     # Runs
 

@@ -24,6 +24,9 @@ STALL_TIMEOUT = 12
 SHUN_FOR = 30
 
 BEHIND_HEADER = "Butterfly-Behind"
+VERSION_HEADER = "Butterfly-Version"
+# How often a keeper is asked at once, while others' commands overtake ours.
+MAX_VERSIONS = 16
 
 
 class Transient(Error):
@@ -36,6 +39,35 @@ class Behind(Transient):
 
 class AbsentBehind(Behind):
     """Such a keeper's 404."""
+
+
+class Overtaken(StatusError):
+    """The refusal of a change that does not name the present version of what it changes."""
+
+    version = ""
+
+
+class Command:
+    """What all attempts at one change have in common: a version, so that one which arrives late cannot undo a later command."""
+
+    def __init__(self) -> None:
+        self._version: str | None = None
+        self._in_doubt = False  # an attempt with this version may have been carried out, or may yet be
+
+    def attempt(self, send: Callable[[Mapping[str, str]], T]) -> T:
+        """Calls `send` with the version's header, and again with the version that the keeper names if that is safe."""
+        left = MAX_VERSIONS
+        while True:
+            left -= 1
+            try:
+                return send({VERSION_HEADER: self._version or "ask"})
+            except Transient:
+                self._in_doubt = self._version is not None
+                raise
+            except Overtaken as refusal:
+                if self._in_doubt or not left:
+                    raise
+                self._version = refusal.version
 
 
 def discover_token() -> str | None:
@@ -184,6 +216,10 @@ class Connection:
             elif answer.status == 429:
                 # The node is answering, so this costs no patience. Those who share a token must not all come back at once.
                 time.sleep(float(answer.headers.get("Retry-After", 1)) * self._random.uniform(1, 1.5))
+            elif answer.status == 409 and VERSION_HEADER in answer.headers:
+                refusal = Overtaken(answer.status, _detail(text))
+                refusal.version = answer.headers[VERSION_HEADER]
+                raise refusal
             else:
                 error = (NotFoundError if answer.status == 404 else StatusError)(answer.status, _detail(text))
                 # A store that no longer has what a keeper redirected to is no last word: the keeper will name another.

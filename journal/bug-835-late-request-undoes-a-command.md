@@ -1,0 +1,19 @@
+# Bug 835: a request that was given up arrived later, and deleted a run that had been undeleted
+
+**How it showed.** An independent tester found it. The route to one keeper stalled, so `run delete` gave it up and succeeded at the other site. After `run undelete` the route delivered the old request.
+The run was deleted again and purged. An old `pass resume` undid a `pass pause` in the same way.
+
+**Cause.** Clients took every request to be safe to repeat. That holds only until the opposite command is given, and a request did not say which state it meant to change.
+
+**Fix.** A request that ends, reopens, deletes or undeletes a run, or controls a pass, names a version (`keeper/version.go`, `client/version.go`, and `Command` in Python).
+The client gets it by sending the request itself with `Butterfly-Version: ask`, so it needs no other scope, and keeps it for all attempts. A keeper that has a later version changes nothing.
+In the ledger that test is part of the transaction. A client that is overtaken while none of its attempts is unanswered takes the new version, so commands that merely coincide do not fail.
+Opening a run and beginning a pass need no version, since they undo nothing.
+
+**Test.** `TestARequestThatArrivesLateUndoesNoLaterCommand`, and Python's test of the same name.
+
+**Cost.** One more exchange for each such command, and a count in a pass's control. A command whose answer was lost gets 409 if the opposite command came before its next attempt.
+A late deletion or undeletion that is refused still begins a running grace anew, as any repeat does.
+
+**Left.** A plain HTTP request without the header cannot be told from a new one. It is dropped only if the keeper has seen its client hang up.
+If every attempt at an end went unanswered, it may still take effect until the run is ended: reopening a run that is open changes no version.
