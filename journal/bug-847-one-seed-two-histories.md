@@ -10,3 +10,5 @@ and a timer that was stopped is added again only if it has left the heap meanwhi
 **An attempt that failed.** Go leaves stopped timers in the heap while the collector wants to stop the goroutine. With that taken out, 5 plays of 200 still differed.
 
 **The test** is `TestASeedDecidesEverything`, which shows it only now and then. **The cost** is that every seed has another timing, and two timers that are due together always fire in the same order.
+
+An independent tester read the change beside Go's `timer.maybeAdd`, and found no fault: only timers in virtual time draw a rank, and a drawn one is never zero. The tester did not repeat the plays.

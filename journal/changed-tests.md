@@ -235,3 +235,16 @@ It is still milder than before bug 203's mend in two ways that the mend calls fo
 ## Changes in the wrong order
 
 - **`TestTheRunBeforeIsTheLedgersOrNone`, bug 843.** The case "a run was deleted" demanded the older run, which was the bug. It now demands 409, and four cases with deleted runs are new.
+
+## A second reading of the changes for bugs 301, 304, 605, 808 and 847
+
+By a tester who wrote none of them. No limit, workload or seed number was eased.
+
+| Change | As strict as before? |
+|---|---|
+| `TestADeadStoresQuickestConnectionIsForgotten` | Stricter. The set-up is the same, and the outcome that was skipped now fails |
+| `TestFewStreamsOnBusyDisks` | Stricter. It has the same seed and disks, any broken promise now fails it, and it no longer needs `-full` |
+| `TestFullBuffersAtTheEdge` | Yes. Only its comment has changed |
+| `TestSlowDisks`, which is new | It skips a seed whose first violation is a refusal within twenty seconds of an outage's end. So it cannot show a new fault of that kind, nor what such a seed would have broken afterwards |
+| `scripts/drills` | Yes. With stand-ins for the programs, both new drills were played once, with and without `JOBS`, and a failure of either failed the script. One drill more may now run at once |
+| The simulation's timers (bug 847) | Its checks are the same, but every seed has another timing. Nobody has shown that the saved schedules of `TestOldBugs` would still fail without their mends. A ticker now keeps its rank for a whole play, so one seed tries fewer orders |
