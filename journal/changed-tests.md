@@ -248,3 +248,7 @@ By a tester who wrote none of them. No limit, workload or seed number was eased.
 | `TestSlowDisks`, which is new | It skips a seed whose first violation is a refusal within twenty seconds of an outage's end. So it cannot show a new fault of that kind, nor what such a seed would have broken afterwards |
 | `scripts/drills` | Yes. With stand-ins for the programs, both new drills were played once, with and without `JOBS`, and a failure of either failed the script. One drill more may now run at once |
 | The simulation's timers (bug 847) | Its checks are the same, but every seed has another timing. Nobody has shown that the saved schedules of `TestOldBugs` would still fail without their mends. A ticker now keeps its rank for a whole play, so one seed tries fewer orders |
+## Keepers that are apart
+
+- **`TestEveryShareHasAKeeperForEachMachineThatAnyReaches`, bug 831.** It follows a new signature: `shares` is also told all of the site's keepers. Its cases and demands are unchanged.
+- **The workers' tests, bug 832.** Their stand-in for a site has the new method `MissedStores`, which returns 0.

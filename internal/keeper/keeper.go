@@ -66,6 +66,7 @@ type keeper struct {
 	mailbox      *mailbox
 	keepers      atomic.Pointer[[]*cluster.Node] // those of the site that are up; changed under mu
 	shares       atomic.Pointer[[]bool]          // see misses.shares; changed under mu
+	missed       atomic.Pointer[[]string]        // this keeper's entry in misses; changed under mu
 	outputLosses atomic.Pointer[[]uint64]        // the view's, so that listing results seldom needs mu
 	replacements atomic.Pointer[replacements]
 	urgent       atomic.Pointer[[]uint64] // runs; see dispatch.Urgent
@@ -124,6 +125,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 	}
 	k.keepers.Store(&[]*cluster.Node{n.Self})
 	k.shares.Store(&[]bool{true})
+	k.missed.Store(new([]string))
 	k.outputLosses.Store(new([]uint64))
 	k.replacements.Store(&replacements{})
 	k.urgent.Store(new([]uint64))

@@ -24,18 +24,34 @@ func (m misses) lacks(a, b string) bool {
 	return slices.ContainsFunc(m[a], func(name string) bool { return !slices.Contains(m[b], name) })
 }
 
-// shares divides the streams into equal shares, and says of each whether it is self's to look after. A keeper gets none if another
-// reaches all that it does, and more. Of the rest, each also looks after the share of any that misses something which it reaches.
-func (m misses) shares(up []string, self string) (mine []bool) {
-	outdone := func(a string) bool {
-		return slices.ContainsFunc(up, func(b string) bool { return m.lacks(a, b) && !m.lacks(b, a) })
-	}
-	for _, owner := range up {
-		if !outdone(owner) {
-			mine = append(mine, owner == self || m.lacks(owner, self) && !outdone(self))
-		}
+// outdone reports whether another keeper that is up reaches all that this one does, and more.
+func (m misses) outdone(up []string, keeper string) bool {
+	return slices.ContainsFunc(up, func(other string) bool { return m.lacks(keeper, other) && !m.lacks(other, keeper) })
+}
+
+// shares divides the streams into equal shares, and says of each whether it is self's to look after. Self leaves a share
+// only to a keeper that it sees up, and that reaches more, or reaches the same and comes earlier in that share's order.
+// Neither depends on who sees whom, so keepers that are apart may both look after a share, but never leave it to each other.
+func (m misses) shares(all, up []string, self string) (mine []bool) {
+	for _, order := range successions(all) {
+		relieved := slices.ContainsFunc(order[:slices.Index(order, self)], func(earlier string) bool {
+			return slices.Contains(up, earlier) && !m.lacks(earlier, self)
+		})
+		mine = append(mine, !relieved && !m.outdone(up, self))
 	}
 	return mine
+}
+
+// successions gives each share its order of the site's keepers. Every pair of
+// them heads one order, so that the shares of a keeper that is down are spread over all the rest.
+func successions(all []string) (orders [][]string) {
+	for second := range max(len(all)-1, 1) {
+		for first := range all {
+			rest := slices.Concat(all[first+1:], all[:first])
+			orders = append(orders, slices.Concat(all[first:first+1], rest[second:], rest[:second]))
+		}
+	}
+	return orders
 }
 
 // mine reports whether this keeper looks after a series.
@@ -49,14 +65,24 @@ func (k *keeper) mindsRuns() bool { return (*k.shares.Load())[0] }
 
 // shareOut shares the streams out again. The caller is in change.
 func (k *keeper) shareOut() {
-	var up []string
-	for _, n := range *k.keepers.Load() {
-		up = append(up, n.Name)
-	}
-	shares := k.misses.shares(up, k.Self.Name)
+	up := cluster.Names(*k.keepers.Load())
+	shares := k.misses.shares(cluster.Names(k.Config.Select(k.Self.Location, cluster.Keeper)), up, k.Self.Name)
 	k.shares.Store(&shares)
-	k.planner.Keepers(len(shares))
+	k.planner.Keepers(len(slices.DeleteFunc(slices.Clone(up), func(name string) bool { return k.misses.outdone(up, name) })))
+	k.missed.Store(new(k.misses[k.Self.Name]))
 	k.view.ChangeAll()
+}
+
+// MissedStores counts the site's stores that this keeper cannot reach, though another can.
+// One that reaches none counts them all, since it may be apart from the other keepers too.
+func (s site) MissedStores() int {
+	stores := s.Config.Select(s.Self.Location, cluster.Store)
+	s.mailbox.mu.RLock()
+	defer s.mailbox.mu.RUnlock()
+	if !slices.ContainsFunc(stores, func(n *cluster.Node) bool { return s.mailbox.up[n] }) {
+		return len(stores)
+	}
+	return len(slices.DeleteFunc(stores, func(n *cluster.Node) bool { return !slices.Contains(*s.missed.Load(), n.Name) }))
 }
 
 // ownMisses lists all that this keeper cannot reach.

@@ -15,8 +15,8 @@ func TestEveryShareHasAKeeperForEachMachineThatAnyReaches(t *testing.T) {
 				m[keepers[i/3]] = append(m[keepers[i/3]], machines[i%3])
 			}
 		}
-		for share := range m.shares(keepers, "a") {
-			minders := slices.DeleteFunc(slices.Clone(keepers), func(k string) bool { return !m.shares(keepers, k)[share] })
+		for share := range m.shares(keepers, keepers, "a") {
+			minders := slices.DeleteFunc(slices.Clone(keepers), func(k string) bool { return !m.shares(keepers, keepers, k)[share] })
 			if len(minders) == 0 || len(m) == 0 && len(minders) > 1 {
 				t.Fatalf("with %v, share %d is looked after by %v", m, share, minders)
 			}
@@ -26,6 +26,45 @@ func TestEveryShareHasAKeeperForEachMachineThatAnyReaches(t *testing.T) {
 					t.Fatalf("with %v, none of share %d's keepers %v reaches %s", m, share, minders, machine)
 				}
 			}
+		}
+	}
+}
+
+// Each of three keepers sees any of the others, and misses any of two machines.
+func TestNoShareIsLeftOutWhoeverSeesWhom(t *testing.T) {
+	keepers, machines := []string{"a", "b", "c"}, []string{"x", "y"}
+	for bits := range 1 << 15 {
+		m, sees := misses{}, map[string][]string{}
+		for i := range 6 {
+			if bits>>i&1 == 1 {
+				m[keepers[i/2]] = append(m[keepers[i/2]], machines[i%2])
+			}
+		}
+		for i := range 9 {
+			if bits>>(6+i)&1 == 1 || i/3 == i%3 {
+				sees[keepers[i/3]] = append(sees[keepers[i/3]], keepers[i%3])
+			}
+		}
+		mine := map[string][]bool{}
+		for _, k := range keepers {
+			mine[k] = m.shares(keepers, sees[k], k)
+		}
+		for stream := range 6 {
+			for _, k := range keepers {
+				if !slices.ContainsFunc(keepers, func(o string) bool { return mine[o][stream%len(mine[o])] && !m.lacks(o, k) }) {
+					t.Fatalf("with misses %v and views %v, stream %d has no keeper that reaches what %s does", m, sees, stream, k)
+				}
+			}
+		}
+	}
+}
+
+func TestTheSharesOfAKeeperThatIsDownAreSpreadEvenly(t *testing.T) {
+	all, up := []string{"a", "b", "c", "d"}, []string{"a", "c", "d"}
+	for _, k := range up {
+		shares := misses{}.shares(all, up, k)
+		if total, mine := len(shares), len(slices.DeleteFunc(shares, func(mine bool) bool { return !mine })); mine*len(up) != total {
+			t.Errorf("%s has %d of %d shares", k, mine, total)
 		}
 	}
 }

@@ -96,4 +96,6 @@ type Weight struct {
 	Slots int
 	// Ledger says that the keeper can claim and commit.
 	Ledger bool
+	// MissedStores counts the stores of its site that are out of its own reach. It leases no frame that only they have.
+	MissedStores int `cbor:",omitempty"`
 }

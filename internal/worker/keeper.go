@@ -181,7 +181,13 @@ func (w *worker) compare(ctx context.Context, keepers []*cluster.Node, better ch
 }
 
 // worthMoving reports whether a worker should go from one keeper, which counts
-// its slots, to another. A difference of a tenth is not worth the bother.
+// its slots, to another. What a keeper can reach comes before its load, in which a difference of a tenth is not worth the bother.
 func worthMoving(from, to protocol.Weight, slots int) bool {
-	return to.Ledger && (!from.Ledger || to.Slots+slots < from.Slots-from.Slots/10)
+	if !to.Ledger || !from.Ledger {
+		return to.Ledger
+	}
+	if to.MissedStores != from.MissedStores {
+		return to.MissedStores < from.MissedStores
+	}
+	return to.Slots+slots < from.Slots-from.Slots/10
 }

@@ -179,6 +179,7 @@ func (s *site) Readable(frame.Series) (set frame.Set) {
 func (s *site) Coming(frame.Series) frame.Set { return nil }
 
 func (s *site) Holders(frame.Key) []*cluster.Node { return s.stores }
+func (s *site) MissedStores() int                 { return 0 }
 func (s *site) Homes(frame.Key) []*cluster.Node   { return s.stores[:2] }
 func (s *site) Streams(uint64) []string           { return s.config.Streams() }
 func (s *site) Keepers() []*cluster.Node          { return s.config.Select(local.Ridgeway, cluster.Keeper) }

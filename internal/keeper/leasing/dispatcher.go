@@ -52,6 +52,8 @@ type Site interface {
 	CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Node) (frame.Copy, error)
 	// Closed asks when a raw frame closed, or the last frame of a committed task, in Unix milliseconds. It is 0 without a prompt answer.
 	Closed(ctx context.Context, key frame.Key) int64
+	// MissedStores is how many of this site's stores another keeper would be better placed to reach.
+	MissedStores() int
 	// Keepers is this site's live keepers, this one included, in the file's order.
 	Keepers() []*cluster.Node
 	// Streams is a run's streams, which may not be those of today's cluster file.
@@ -107,9 +109,10 @@ type Dispatcher struct {
 
 // A summary is the last Step's, for those who must not wait for mu.
 type summary struct {
-	counts  dispatch.Counts
-	stalled map[dispatch.PassID]string
-	ledger  bool
+	counts       dispatch.Counts
+	stalled      map[dispatch.PassID]string
+	ledger       bool
+	missedStores int
 }
 
 // New registers a dispatcher's calls on the node's server.
@@ -205,7 +208,7 @@ func (d *Dispatcher) step(ctx context.Context) {
 	for _, c := range actions.Commit {
 		d.calls.Go(func() { d.commit(ctx, c) })
 	}
-	d.publish(&summary{d.table.Counts(), d.table.Stalled(), keeperState.Ledger})
+	d.publish(&summary{d.table.Counts(), d.table.Stalled(), keeperState.Ledger, d.site.MissedStores()})
 }
 
 func (d *Dispatcher) keeperState() dispatch.KeeperState {

@@ -184,5 +184,5 @@ func (d *Dispatcher) weigh(_ context.Context, from wire.Peer, _ struct{}) (proto
 
 func (d *Dispatcher) weight() protocol.Weight {
 	s := d.summary.Load()
-	return protocol.Weight{Slots: s.counts.Slots, Ledger: s.ledger}
+	return protocol.Weight{Slots: s.counts.Slots, Ledger: s.ledger, MissedStores: s.missedStores}
 }

@@ -1,0 +1,12 @@
+# Bug 832: workers stayed with a keeper that reached none of its stores
+
+**How it showed.** An independent tester found it. The keeper of the only worker lost its route to the site's stores, beside a sound keeper. No frame got a result.
+
+**The cause.** A worker chose its keeper only by load, and by whether it reached the ledger. It even moved to the idle, blind one.
+
+**The fix.** A keeper also says how many of its site's stores it misses, and a worker goes by that before load. A store counts if the census has shown for 4 s that another keeper reaches it, so a store that dies moves no worker.
+If a keeper reaches none, all count, since it may be apart from the other keepers too.
+
+**The test.** In `TestWorkersLeaveAKeeperThatReachesNoStore` a frame waited 90 s, the whole fault, without the fix, and waits 11 s with it. Its first form cut the stores of both sites from each other, so that no output could have a second copy, and failed either way.
+
+**The cost.** One more field in a keeper's answer, which is left out while it is 0. If every keeper of a site misses a different store, a frame is processed there only if a keeper that reaches it has a worker.

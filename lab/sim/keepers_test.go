@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+// Corbel returns owing frames of every stream, while two of its three keepers cannot reach each other.
+func TestKeepersThatAreApartLeaveNoStreamOut(t *testing.T) {
+	t.Parallel()
+	setup := Halcyon(2.5, 30*time.Second).Part(10)
+	setup.Buffers, setup.Streams, setup.Stores, setup.Keepers, setup.Settle = 1, 6, 2, 3, 10*time.Minute
+	setup.FrameSize, setup.Buffer = 1e6, 20*time.Second
+	setup.Faults = []Fault{
+		{At: 5 * time.Second, For: 30 * time.Second, Kind: Cut, Location: Sites[1]},
+		{At: 5 * time.Second, For: 2 * time.Minute, Kind: Estrange, Location: Sites[1], Role: cluster.Keeper, Index: []int{1, 2}},
+	}
+	if f := measure(t, setup); f.PeakHeld == 0 || f.CatchUp == 0 || f.CatchUp > time.Minute {
+		t.Errorf("with %d frames held, Corbel took %s to catch up", f.PeakHeld, f.CatchUp)
+	}
+}
+
+// The only worker in reach begins with Ridgeway's first keeper, which then loses its route to the stores.
+func TestWorkersLeaveAKeeperThatReachesNoStore(t *testing.T) {
+	t.Parallel()
+	setup := Halcyon(2.5, 20*time.Second).Part(10)
+	setup.Buffers, setup.Streams, setup.Stores, setup.Keepers, setup.Workers, setup.Settle = 1, 1, 2, 2, 1, 10*time.Minute
+	setup.FrameSize, setup.Work = 1e6, time.Second
+	setup.Faults = []Fault{
+		{At: time.Second, For: 97 * time.Second, Kind: Isolate, Location: Sites[1], Role: cluster.Worker},
+		{At: 8 * time.Second, For: 90 * time.Second, Kind: Estrange, Location: Sites[0], Role: cluster.Store},
+		{At: 8 * time.Second, For: 90 * time.Second, Kind: Estrange, Location: Sites[0], Role: cluster.Keeper, Index: []int{0}},
+	}
+	if f := measure(t, setup); f.WorstWait > 45*time.Second {
+		t.Errorf("a frame waited %s for its result", f.WorstWait)
+	}
+}
