@@ -3,6 +3,8 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"os"
+	"slices"
 	"testing"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -115,4 +117,30 @@ func TestADiskFromBeforeARestoreIsSetAside(t *testing.T) {
 	if !wal.Exist(datadir.ToWALDir(b.data("corbel-ledger-0") + ".replaced")) {
 		t.Error("the old data was not kept")
 	}
+}
+
+// The ledger is begun again with its members in another number. One then comes back with its disk from before.
+func TestADiskFromBeforeTheMembersChangedIsSetAside(t *testing.T) {
+	const name = "corbel-ledger-0"
+	before := newBench(t, "guarded", 1)
+	before.write(10)
+	before.verify()
+	before.kill(before.at("")...)
+
+	t.Run("grown", func(t *testing.T) {
+		b := newBench(t, "guarded", 3)
+		b.write(10)
+		b.verify()
+		b.kill(b.at("")...)
+		b.wipe(name)
+		check(t, os.Rename(before.data(name), b.data(name)))
+		b.failsToStart(name, "the ledger was created with") // alone, it cannot know that its data is of no more use
+		b.start(slices.DeleteFunc(b.at(""), func(other string) bool { return other == name })...)
+		b.ready(slices.DeleteFunc(b.at(""), func(other string) bool { return other == name })...)
+		b.start(name)
+		b.verify()
+		if !wal.Exist(datadir.ToWALDir(b.data(name) + ".replaced")) {
+			t.Error("the old data was not kept")
+		}
+	})
 }

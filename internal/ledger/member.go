@@ -45,12 +45,12 @@ func (m *member) run(ctx context.Context) error {
 		return err
 	}
 	fatal := make(chan error, 1)
-	e, err := m.open(fatal)
+	e, err := m.open(ctx, fatal)
 	switch {
 	case err == nil:
 	case errors.Is(err, io.ErrUnexpectedEOF): // a record is cut short, and it is not the last, which etcd repairs
 		return etcdFailure{damaged(err)}
-	case errors.Is(err, errDamaged), isFull(err), isFull(probeRoom(m.node.Self.Dir)): // etcd keeps only the text of some errors
+	case whySetAside(err) != "", isFull(err), isFull(probeRoom(m.node.Self.Dir)): // etcd keeps only the text of some errors
 		return etcdFailure{err}
 	default:
 		return fmt.Errorf("etcd cannot start, and its data stays where it is: %w", err)
@@ -82,10 +82,10 @@ func (m *member) run(ctx context.Context) error {
 }
 
 // open leaves the work to a goroutine that etcd's logger may stop for good.
-func (m *member) open(fatal chan error) (*running, error) {
+func (m *member) open(ctx context.Context, fatal chan error) (*running, error) {
 	opened := make(chan *running, 1)
 	go func() {
-		server, raft, err := openEtcd(m.node, etcdLogger(m.node.Log, fatal))
+		server, raft, err := openEtcd(ctx, m.node, etcdLogger(m.node.Log, fatal))
 		if err != nil {
 			fatal <- err
 			return
@@ -101,7 +101,7 @@ func (m *member) open(fatal chan error) (*running, error) {
 }
 
 // openEtcd reads the member's data into a guarded server that has not started.
-func openEtcd(n *node.Node, log *zap.Logger) (server *etcdserver.EtcdServer, raft *guardedNode, err error) {
+func openEtcd(ctx context.Context, n *node.Node, log *zap.Logger) (server *etcdserver.EtcdServer, raft *guardedNode, err error) {
 	defer recoverAs(&err) // etcd panics at much that it finds wrong with its data
 	databases, err := checkData(dataDir(n.Self))
 	if err != nil {
@@ -116,7 +116,10 @@ func openEtcd(n *node.Node, log *zap.Logger) (server *etcdserver.EtcdServer, raf
 		return nil, nil, err
 	}
 	if err := checkMembers(server); err != nil {
-		return nil, nil, err
+		if isReplaced(ctx, n, server) {
+			return nil, nil, errReplaced
+		}
+		return nil, nil, fmt.Errorf("%w. If it has been restored since, start this member again once most of the others serve", err)
 	}
 	raft, err = patchEtcd(n, server)
 	return server, raft, err
@@ -136,6 +139,21 @@ func checkMembers(server *etcdserver.EtcdServer) error {
 		return fmt.Errorf("the ledger was created with %d members, and cannot have %d: docs/operations.md says how to grow it", len(stored), len(listed))
 	}
 	return nil
+}
+
+// isReplaced asks the listed members whether the data of a server that cannot be started is from before a restore.
+func isReplaced(ctx context.Context, n *node.Node, server *etcdserver.EtcdServer) bool {
+	state, last, err := stored(storageOf(server))
+	if err != nil {
+		return false
+	}
+	g := guard.New(nil, state, last, time.Now())
+	for range 3 { // on a busy machine, one survey can miss most members
+		if g.Replaced(forGuard(survey(ctx, n.Client, n.Config.Select("", cluster.Ledger), question{}, func(report) bool { return false }))) {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *member) openPorts(ctx context.Context, server *etcdserver.EtcdServer) (closePorts func(), err error) {

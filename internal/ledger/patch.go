@@ -33,7 +33,7 @@ import (
 // is already running: whatever the first one heard dies with it, unanswered and unstored.
 func patchEtcd(n *node.Node, server *etcdserver.EtcdServer) (*guardedNode, error) {
 	slot := field[raft.Node](server, "r", "Node")
-	storage := *field[*raft.MemoryStorage](server, "r", "raftStorage")
+	storage := storageOf(server)
 	transport := *field[rafthttp.Transporter](server, "r", "transport")
 	members := server.Cluster().(*membership.RaftCluster)
 
@@ -117,6 +117,10 @@ func stored(storage *raft.MemoryStorage) (state *raftpb.HardState, last guard.Po
 		last = guard.Position{Index: index, Term: term}
 	}
 	return state, last, nil
+}
+
+func storageOf(server *etcdserver.EtcdServer) *raft.MemoryStorage {
+	return *field[*raft.MemoryStorage](server, "r", "raftStorage")
 }
 
 // startRaft does what etcd's bootstrap does. A blank member writes the same first
