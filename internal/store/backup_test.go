@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"flag"
 	"log/slog"
 	"sync"
 	"testing"
@@ -74,6 +75,27 @@ func TestABackupThatIsLargerThanOtherMessagesOutlastsARestart(t *testing.T) {
 	})
 	if len(kept) != 1 || !bytes.Equal(kept[0], data) {
 		t.Errorf("the store has %d backups, and should have just the one that it was given", len(kept))
+	}
+}
+
+var large = flag.Bool("large", false, "run the tests that need several gigabytes of memory")
+
+// TestABackupOfOverAGibibyte is expected to fail: see journal/bug-702-a-ledger-too-large-to-back-up.md.
+func TestABackupOfOverAGibibyte(t *testing.T) {
+	if !*large {
+		t.Skip("it is expected to fail: use -large")
+	}
+	b := newBed(t)
+	var refusal error
+	b.withStore(func(ctx context.Context, store *cluster.Node) error {
+		_, err := protocol.BackUp.Call(ctx, b.keeper.Client, store, protocol.Backup{Data: []byte("small")})
+		if err == nil {
+			_, refusal = protocol.BackUp.Call(ctx, b.keeper.Client, store, protocol.Backup{Data: make([]byte, 1025*frame.MiB)})
+		}
+		return err
+	})
+	if refusal != nil {
+		t.Skipf("expected to fail: %v", refusal)
 	}
 }
 

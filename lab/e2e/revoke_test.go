@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -20,6 +22,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // A thief has a copy of a node's or a job's key, and runs none of our code.
@@ -277,4 +281,56 @@ func TestATokenIsReplacedWithNoRestart(t *testing.T) {
 		}
 		u.expect(0, "run start 2"+as(name))
 	}
+}
+
+// A keeper's key shuts out every node, and every certificate that it may ever get. The cure is that of docs/security.md.
+func TestAFalseRevocationIsCured(t *testing.T) {
+	const culprit = "ridgeway-keeper-0"
+	u := newUser(t, leanShape())
+	u.expect(0, "run start 1")
+	u.send(1, "s000", 0, 2)
+	u.eventually(0, "verify 1", "2 frames and 2 outputs")
+
+	stolen, everybody := u.steal(culprit), auth.Serials{}
+	for _, n := range u.Config.Nodes {
+		if n.Name != culprit {
+			everybody[n.Name] = math.MaxInt64
+		}
+	}
+	forger := must(node.New(node.System, u.Config, culprit, slog.New(slog.DiscardHandler)))
+	defer forger.Client.Close()
+	type request struct {
+		Known auth.Serials `cbor:"1,keyasint"`
+	}
+	for _, n := range u.Config.Nodes {
+		if n.Addr != "" && n.Role != cluster.Keeper {
+			until(t, func() error {
+				_, _ = wire.Method[request, request]{Name: "revocations"}.Call(t.Context(), forger.Client, n, request{everybody}) // it may have heard already
+				_, err := os.Stat(filepath.Join(n.Dir, "revocations"))
+				return err
+			})
+		}
+	}
+	u.expect(0, "init --renew --cluster "+u.ConfigPath())
+	u.steal("corbel-keeper-0").staysOut(u.Config.Node("corbel-store-0").Addr)
+	u.send(1, "s000", 2, 2) // the buffer keeps these
+
+	for _, n := range u.Config.Nodes {
+		_ = u.Kill(n.Name) // a worker may have stopped by itself
+	}
+	for _, n := range u.Config.Nodes {
+		if n.Dir != "" {
+			must(0, os.RemoveAll(filepath.Join(n.Dir, "revocations")))
+		}
+	}
+	for _, n := range u.Config.Nodes {
+		must(0, u.StartNode(n.Name))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), hangLimit)
+	defer cancel()
+	must(0, u.WaitReady(ctx))
+	u.eventually(0, "revoke "+culprit+" --site corbel --keep "+filepath.Join(u.Config.Secrets, "nodes", culprit, "node.pem"))
+	u.send(1, "s000", 4, 2)
+	u.eventually(0, "verify 1", "6 frames and 6 outputs")
+	stolen.staysOut(addresses(u.Config.Nodes)...)
 }
