@@ -24,3 +24,5 @@ A buffer's word needs no comparison, since it asks for its frames by checksum.
 
 `TestANameAtBothSitesIsSavedOnlyOnceItsBytesAre` and `TestOnlyBytesThatWereComparedAcrossTheSitesAreAgreed` show it. The review's script now holds, and has left lab/known.
 It costs a backfilled frame two to four seconds more before it reads `saved`. A name with two contents stays unsaved while a site has no room for the second beside the first.
+
+**An independent tester** played the script that had shown this on a real cluster after the mend, and it held.

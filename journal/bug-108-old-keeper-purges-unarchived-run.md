@@ -30,3 +30,5 @@ Every keeper on the list counts. One that a keeper's own file lacks may be new o
 
 **Their cost.** A deletion has one more key, and the list a second line. A run that is in its grace during the upgrade, or when the archive changes, must be checked again, even if the new demand is the weaker.
 If a keeper is removed and the archive changes later, deletions are refused until that keeper is revoked, and the refusal says so.
+
+**An independent tester** played the review's three ways on a real cluster after the mend, and the run was kept in each.

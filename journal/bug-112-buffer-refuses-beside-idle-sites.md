@@ -24,3 +24,5 @@ A buffer now keeps all of each upload until it is answered, in blocks that are u
 
 It costs one more copy in memory of every byte, and memory for the uploads that are under way: 500 MB for ten streams of 50 MB frames that all arrive at once. The buffer's capacity bounds it, as it does while relaying.
 The figures in docs/scale.md are from before this, and we did not measure them again.
+
+**An independent tester** played the review's script, which held. One play, on a machine with a load of about a thousand, gave 500, and we did not trace that. The capacity did not bound uploads of unknown length (bug 856).

@@ -30,3 +30,5 @@ If the disk is set aside instead, the copies with those origins are carried over
 **Why they have no mend.** A buffer hears its last keeper, takes a frame, and is stopped. The others are emptied either just before that frame or just after it. In the first history the frame is today's, and in the second it is the old run's last.
 The buffer was told of neither, and the others have forgotten everything, so every disk is the same in both. A rule that carries the frame over puts an old frame into today's run in the second, and one that does not sets today's aside in the first.
 The buffer cannot refuse the frame, since saving needs no keeper (P22). Of the two errors we chose the one that keeps the bytes apart, with a warning, wherever the life had been vouched for.
+
+**An independent tester** played the script that had shown this on a real cluster after the mend, and it held.

@@ -22,3 +22,5 @@ The cost is that the same bytes, sent again after a failed relay, are two intake
 **Frames of an earlier version.** They have no origin, so a deletion names any bytes under their names. Such a deletion is now refused while a buffer or store is silent, or has a disk out of service.
 `TestFramesWithoutAnOriginAreDeletedOnlyWhileEveryDiskIsHeard` shows the rule, which was not played with a real earlier build.
 A disk that is in no machine at that moment is not seen, and a deletion that an earlier version made stands as it was made.
+
+**An independent tester** played the script that had shown this on a real cluster after the mend, and it held.

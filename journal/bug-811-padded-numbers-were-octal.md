@@ -9,3 +9,5 @@
 **The test.** `TestAPaddedNumberIsDecimal` failed before.
 
 **The cost.** Hexadecimal numbers are now refused.
+
+**An independent tester** played the script that had shown this on a real cluster after the mend, and it held.

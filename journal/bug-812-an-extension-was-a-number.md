@@ -9,3 +9,5 @@
 **The test.** The new rows of `TestAFileIsNotSentUnderAGuessedNumber` failed before.
 
 **The cost.** A name such as `run7.frame12.raw` is now refused, and must be changed.
+
+**An independent tester** played the script that had shown this on a real cluster after the mend, and it held.

@@ -9,3 +9,5 @@
 **The test.** `TestExportReplacesOnlyAManifest` failed before.
 
 **The cost.** A manifest that is damaged must be removed by hand.
+
+**An independent tester** played the script that had shown this on a real cluster after the mend, and it held.

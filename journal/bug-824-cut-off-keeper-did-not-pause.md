@@ -9,3 +9,5 @@
 **The test.** `TestAPassThatIsCompleteForNowCanBeStopped` shows that the pause is always written, which a cut-off keeper cannot do. It has no cut: that case was played with the tester's script.
 
 **The cost.** An action on a pass that is over needs the ledger and two locations.
+
+**An independent tester** played the script that had shown this on a real cluster after the mend, and it held.

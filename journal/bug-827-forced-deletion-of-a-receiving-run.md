@@ -9,3 +9,5 @@
 **The test.** `TestARunThatIsEndedAheadOfItsDetectorIsNotDeleted` failed before.
 
 **The cost.** Such a deletion must wait until the run has been quiet for a few periods.
+
+**An independent tester** played its script, which held, and found that a run which has settled during a pause is still deleted (bug 858).

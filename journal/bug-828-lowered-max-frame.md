@@ -9,3 +9,5 @@
 **The test.** `TestAFrameThatWasSavedIsProcessedAfterMaxFrameIsLowered` fails without the mend.
 
 **The cost.** None was found.
+
+**An independent tester** played the script that had shown this on a real cluster after the mend, and it held.

@@ -9,3 +9,5 @@
 **The test.** The second half of `TestFetchingAPassTellsOfLostFramesAndARestoreCanBeRepeated` fails without the mend.
 
 **The cost.** None was found.
+
+**An independent tester** played its script, which held. A restore into a run that had since been deleted was refused.

@@ -9,3 +9,5 @@
 **The test.** `TestAPassThatIsCompleteForNowCanBeStopped` failed before.
 
 **The cost.** A complete pass that was paused or cancelled gets no redo of a lost output until it is resumed.
+
+**An independent tester** played the script that had shown this on a real cluster after the mend, and it held.

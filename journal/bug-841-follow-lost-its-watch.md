@@ -9,3 +9,5 @@
 **The test.** `TestAFollowerStopsWhenItsDirectoryIsReplaced` fails without the mend.
 
 **The cost.** Whoever replaces the directory must start the command again.
+
+**An independent tester** played the script that had shown this on a real cluster after the mend, and it held.
