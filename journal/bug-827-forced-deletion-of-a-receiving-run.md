@@ -10,4 +10,4 @@
 
 **The cost.** Such a deletion must wait until the run has been quiet for a few periods.
 
-**An independent tester** played its script, which held, and found that a run which has settled during a pause is still deleted (bug 858).
+**An independent tester** played its script, which held, and found that the run is still deleted some seconds later, once it has settled (bug 858).
