@@ -27,3 +27,5 @@ Every disk, request and message is then as in this history: a run is taken, two 
 
 Two narrower cases are left as well, for which that proof does not hold: an old run that had ended, unopened, and had not yet settled; and one that had been opened on empty disks itself.
 Their records are also those of a sound run that was opened or ended at both sites while they were apart, and we did not make such a run stall.
+
+**An independent tester** played the script that had shown the mended case on a real cluster, and it held.

@@ -22,3 +22,5 @@ The buffer looks every two seconds, so this also holds if it has lost its disk, 
 We did not take the simpler rule that a repeat is never pinned. With one site left, the frame would then have gone on reading `saved` while two machines of that site had it.
 
 It costs one more reason in the records, which the catalog does not show. An emptied buffer that takes the frame with no keeper to ask, and restarts before it hears one, cannot tell its copy from a pin whose site was lost, and `saved` stands as it does for that.
+
+**An independent tester** played the script that had shown the mended case on a real cluster, and it held.

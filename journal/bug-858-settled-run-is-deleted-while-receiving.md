@@ -5,4 +5,4 @@ From then on the run is settled between frames, and the deletion succeeds. A run
 
 **The cause.** `checkDeletion` takes a settled run for one that cannot be receiving frames below its end.
 
-**It is still open, and no fix has been tried.** One rule would refuse any growing run that has lost frames, at the cost of a few periods' wait after such a run's end.
+**It is still open.** The likely rule is to refuse any growing run whose longest stream is short of its end. Its trial did not finish on a starved machine.
