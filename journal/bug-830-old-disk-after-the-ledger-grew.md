@@ -10,3 +10,5 @@ Otherwise it still exits and touches nothing, since its data may be all that is 
 **The test.** `TestADiskFromBeforeTheMembersChangedIsSetAside` tries both cases. Without the fix the member exits in the second too.
 
 **The cost.** A member with a wrong cluster file can take 5 s longer to say so.
+
+**An independent tester.** The case that first showed it passes. When two old members were started with their data and the new cluster file, they exited and kept it, and no new ledger began. A member whose data was put back between steps 3 and 4, still with the new file, set it aside although the new ledger was empty. Nothing was deleted, and `ledger recover` brought every result back.

@@ -10,3 +10,5 @@ If a keeper reaches none, all count, since it may be apart from the other keeper
 **The test.** In `TestWorkersLeaveAKeeperThatReachesNoStore` a frame waited 90 s, the whole fault, without the fix, and waits 11 s with it. Its first form cut the stores of both sites from each other, so that no output could have a second copy, and failed either way.
 
 **The cost.** One more field in a keeper's answer, which is left out while it is 0. If every keeper of a site misses a different store, a frame is processed there only if a keeper that reaches it has a worker.
+
+**An independent tester.** The case that first showed it passes on a real cluster. Its relatives were sought only in the code.

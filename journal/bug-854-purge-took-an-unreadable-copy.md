@@ -10,3 +10,5 @@ The run was archived, checked, deleted and purged. When the fault had passed, th
 **The test.** `TestAPurgeSparesAnUnreadableCopyThatItDoesNotName` fails without the fix. On a real cluster the copy now comes back as a late frame.
 
 **The cost.** A damaged copy of a frame that was lost keeps its room after the purge, even if it never comes back.
+
+**An independent tester.** The case that first showed it passes: the copy came back after the purge, as a late frame. Its relatives were sought only in the code.

@@ -8,3 +8,5 @@ The bundle had the same frames and another name, so the archive's copy no longer
 **The fix.** A bundle lists such a frame as `destroyed`, which is what its loss record says. If the frame comes back, the bundle changes, as it must.
 
 **The test.** `TestABundleDoesNotChangeWhenAnUnreadableCopyIsGivenUp` fails without the fix.
+
+**An independent tester.** The case that first showed it passes on a real cluster. Its relatives were sought only in the code.

@@ -10,3 +10,5 @@ They got their loss records, but the status said "Data is safe", and named them 
 **Test.** `TestFramesLostBeyondARunsEndAreAnAlarm` in internal/keeper/health failed first. `TestARefusalBeyondTheEndIsShownAsALoss` in lab/e2e now asks the status too.
 
 **Cost.** A run's summary has one more key. `wait` and `verify` still speak only of the frames that are part of the run.
+
+**An independent tester.** The case that first showed it passes on a real cluster. Its relatives were sought only in the code.

@@ -226,7 +226,7 @@ The three scripts that left `lab/known` hold when they are played again.
 `TestASettledRunIsInDoubtWhileItWaitsForReview` now fails where it skipped. The catalog's scene says that every run is compared, so its tests demand what they did, and the new condition has a test of its own.
 `Doubts` is asked about the only run that its tests have. `--abort-on-failure` can only make a copy fail sooner. The mends of bugs 102, 105, 108, 112, 114, 115, 215 and 217 only added tests.
 
-**Bugs 105 and 854.** These await a second reading. Four calls of `FinishDeletion` in the disk's tests follow its new signature, and name every copy, as was implied before.
+**Bugs 105 and 854.** Four calls of `FinishDeletion` in the disk's tests follow its new signature, and name every copy, as was implied before.
 The independent check accepts `unreadable` as the form of a loss's reason, as docs/promises.md does. It still accepts it as the true reason of no frame.
 **`TestSoundResidentProgramsNeverFailAndEndCleanly`, second reading of its repair.** The repair only adds a demand, and no frame, pause or program has changed. On Linux the four plain programs must again leave a process, which must end cleanly.
 It is still milder than before bug 203's mend in two ways that the mend calls for: the process may be kept after a later frame than the fourth, and the program with `select` need not be kept. It passed ten times of ten on a very busy machine.
@@ -252,3 +252,15 @@ By a tester who wrote none of them. No limit, workload or seed number was eased.
 
 - **`TestEveryShareHasAKeeperForEachMachineThatAnyReaches`, bug 831.** It follows a new signature: `shares` is also told all of the site's keepers. Its cases and demands are unchanged.
 - **The workers' tests, bug 832.** Their stand-in for a site has the new method `MissedStores`, which returns 0.
+
+## A second reading of the changes for bugs 830 to 832 and 853 to 857
+
+By a tester who wrote none of them. No limit, timing, workload or seed was eased. The mends of bugs 830, 853, 855 and 856 only added tests.
+
+| Change | As strict as before? |
+|---|---|
+| `TestEveryShareHasAKeeperForEachMachineThatAnyReaches` | Yes. It has the same cases and demands, for six shares where there were up to three |
+| The workers' stand-in for a site | Yes. With no store missed, a worker chooses its keeper as it did |
+| Four calls of `FinishDeletion` | Yes. They name every copy, which is what the old call did |
+| The independent check's list of reasons | The check of a record's form accepts one more word, `unreadable`, which the documents allow |
+| `TestARefusalBeyondTheEndIsShownAsALoss` | Stricter, by one demand |
