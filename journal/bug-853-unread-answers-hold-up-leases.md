@@ -12,3 +12,5 @@ An independent tester played it with seven jobs and tasks of 1,600 inputs. The k
 **Cost.** A worker that is paused in the middle of a long answer loses its leases after 3 s, as its silence would have had it do.
 
 **What is left.** Jobs that keep connecting and asking again can still make others wait for their turn.
+
+**A second tester.** With the fix, in one play of the seven jobs, the prompt result took 1 s and the keeper grew by 477 MiB. It was not played without the fix.

@@ -12,3 +12,4 @@
 A buffer that is already relaying still reads each upload of unknown length whole before it finds room for it.
 
 **An independent tester.** In the case that first showed it, the buffer now grows to about 450 MB, as it did before the mend of bug 112. With lengths given it grows to 144 MB. So that mend's harm is undone, but capacity still does not bound all the memory of uploads of unknown length.
+Six such uploads of 50 MB, four at a time at that buffer, were all taken and read back intact.
