@@ -97,6 +97,33 @@ def test_a_site_that_may_be_behind_does_not_answer_for_both(cluster, monkeypatch
             listing()
 
 
+def test_patience_is_spent_once_on_outputs_that_nobody_can_confirm(cluster, monkeypatch):
+    urlopen, waits = urllib3.PoolManager.urlopen, []
+
+    def mark(pool, method, url, **options):
+        answer = urlopen(pool, method, url, **options)
+        if "/result?" in url:
+            answer.headers["Butterfly-Behind"] = "it cannot reach the ledger"
+        return answer
+
+    def give_up(_, error):
+        waits.append(error)
+        raise error
+
+    client = cluster.client()
+    client.wait(1)
+    for outage in (1, 2):
+        with monkeypatch.context() as patch:
+            patch.setattr(urllib3.PoolManager, "urlopen", mark)
+            patch.setattr(butterfly.connection.Backoff, "wait", give_up)
+            for stream in client.streams:
+                with pytest.warns(butterfly.GapWarning, match="cannot tell whether"):
+                    assert client.get(1, stream, 0, "prompt")
+        assert len(waits) == outage
+        with warnings.catch_warnings(action="error", category=butterfly.GapWarning):
+            assert client.get(1, "s000", 0, "prompt")
+
+
 def test_a_run_is_ended_at_a_site_that_is_connected(cluster, client, monkeypatch):
     corbel, urlopen, asked = tuple(cluster.info["sites"]["corbel"]), urllib3.PoolManager.urlopen, []
     frames = client.run(1).frames

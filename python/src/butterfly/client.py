@@ -13,7 +13,7 @@ import msgspec
 import xxhash
 from urllib3 import BaseHTTPResponse
 
-from .connection import Backoff, Command, Connection, Transient, chunks, lines
+from .connection import Backoff, Behind, Command, Connection, Transient, chunks, lines
 from .errors import BehindError, ChecksumError, GapWarning, IncompleteError, NotFoundError, RefusedError, StatusError, UnreachableError
 from .types import Bundle, Catalog, Frame, Pass, PassKeys, Result, Run, StreamCatalog
 
@@ -79,6 +79,7 @@ class Client:
         self, connect: str | os.PathLike[str] | None = None, *, site: str | None = None, token: str | None = None, patience: float = 30
     ) -> None:
         self._connection = Connection(connect, site, token, patience)
+        self._unconfirmed = False  # no keeper could confirm the last outcome
 
     def __enter__(self) -> "Client":
         return self
@@ -247,11 +248,26 @@ class Client:
 
     def outcome(self, path: str) -> Result:
         """The result of the output at a path below /v1/, without its inputs. Gives a GapWarning if no keeper can confirm it."""
+        query = f"{path}/result?inputs=false"
         try:
-            return self._call("GET", f"{path}/result?inputs=false", Result)
-        except BehindError as error:
+            result = self._confirmed(query)
+        except (Behind, BehindError) as error:
+            self._unconfirmed = True
             warnings.warn(f"cannot tell whether {path} is whole: {error}", GapWarning, stacklevel=2)
-            return self._call("GET", f"{path}/result?inputs=false", Result, even_behind=True)
+            return self._call("GET", query, Result, even_behind=True)
+        self._unconfirmed = False
+        return result
+
+    def _confirmed(self, query: str) -> Result:
+        """Patience is spent once in an outage, and not once for each output. From then on each keeper is asked just once."""
+        if self._unconfirmed:
+            try:
+                return msgspec.json.decode(self._connection.ask_each_once(self._attempt("GET", query, None)), type=Result)
+            except Behind:
+                raise
+            except Transient:
+                pass
+        return self._call("GET", query, Result)
 
     def stat(self, path: str) -> tuple[int, str]:
         """The size and the checksum of the bytes at a path below /v1/."""
