@@ -11,3 +11,5 @@ A keeper that is cut off and has not heard of the reopening makes the very end t
 **Test.** `TestARequestThatArrivesLateUndoesNoLaterCommand`. The hang-up is a race, and was tried with the tester's script alone.
 
 **Cost.** That of bug 835.
+
+**An independent tester.** The script that first showed it passes. A site that is cut off still ends and reopens a run when it is named.

@@ -9,3 +9,5 @@
 **Test.** `TestWhatHasJustBeenTakenIsNotDenied` and `TestAKeeperThatIsCutOffDeniesNothing` in lab/e2e. Both failed without the fix.
 
 **Cost.** A request for an unknown file is a question to every store, and gets 503 while any store is down.
+
+**An independent tester.** The script that first showed it passes. A file can still be uploaded with a site dark, and with the buffer away.

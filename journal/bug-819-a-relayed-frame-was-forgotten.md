@@ -9,3 +9,5 @@
 **Test.** `TestARelayedFrameIsNotForgottenAfterItsAcknowledgement` in lab/sim. Both of its cases failed without the fix. The second sends the same bytes again and demands 200. With other bytes the 409 came as it should, but it stalls the prompt pass of a run that began on empty disks, so the simulation could not finish.
 
 **Cost.** `Stated` has a new field. A buffer still keeps no checksum of a relayed frame. If no keeper answers it within a second, it takes other bytes under the name, as `docs/wire.md` says, and the catalog shows the conflict.
+
+**An independent tester.** The script that first showed it passes.

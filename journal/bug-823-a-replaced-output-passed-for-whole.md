@@ -9,3 +9,5 @@
 **Test.** `TestAKeeperThatIsCutOffDeniesNothing` in lab/e2e. It failed without the fix.
 
 **Cost.** Each output that is fetched by name takes a round trip to a second location and one to the ledger. If no keeper reaches the ledger, the output is still fetched, but only once the client's patience is over, and with exit 3 or a warning.
+
+**An independent tester.** The script that first showed it passes. Plain HTTP still reads an output at once at a site that is cut off, and without the ledger. `get --pass` waits once for a whole range. Python waited for each output, which was [bug 859](bug-859-python-waited-for-every-output.md).

@@ -9,3 +9,5 @@
 **Test.** `TestAKeeperThatIsCutOffDeniesNothing` in lab/e2e. It failed without the fix.
 
 **Cost.** A denial takes a round trip to a second location. A site that is cut off answers 503 for a deleted run. While a buffer is away, a frame that it may have taken gets 503 even in a settled run.
+
+**An independent tester.** The script that first showed it passes. A site that is cut off still serves its frames, outputs and catalog, and gives 404 with `?local=true`. A deleted run gives 410 with a site dark, and with the buffer away.

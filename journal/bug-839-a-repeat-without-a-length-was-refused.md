@@ -9,3 +9,5 @@
 **Test.** `TestAFullBufferKnowsARepeatThatHasNoLength` in lab/e2e. It failed without the fix.
 
 **Cost.** None.
+
+**An independent tester.** The script that first showed it passes.

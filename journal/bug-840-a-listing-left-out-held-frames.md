@@ -9,3 +9,5 @@
 **Test.** `TestAListingDoesNotLeaveOutFramesThatAreHeldOutOfReach` in lab/e2e. It failed without the fix.
 
 **Cost.** If a store is silent and a buffer has lost frames that have no loss record yet, their stream cannot be listed.
+
+**An independent tester.** The script that first showed it passes. A run that is being taken, and one with lost frames, are still listed with a site dark, and with the buffer away.

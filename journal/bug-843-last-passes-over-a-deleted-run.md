@@ -9,3 +9,5 @@
 **Test.** `TestTheRunBeforeIsTheLedgersOrNone`.
 
 **Cost.** After a false start has been deleted, the next run must name its calibration by number.
+
+**An independent tester.** The script that first showed it passes. A purged run is refused too, and an older one that was purged is no hindrance. Just after a deletion at the other site, a keeper can still name the deleted run, and just after an undeletion it can still refuse. It named no older run.

@@ -264,3 +264,11 @@ By a tester who wrote none of them. No limit, timing, workload or seed was eased
 | Four calls of `FinishDeletion` | Yes. They name every copy, which is what the old call did |
 | The independent check's list of reasons | The check of a record's form accepts one more word, `unreadable`, which the documents allow |
 | `TestARefusalBeyondTheEndIsShownAsALoss` | Stricter, by one demand |
+## A second reading of the changes for bugs 819 and 843
+
+By a tester who wrote neither. No limit, timing, workload or seed was eased. The mends of bugs 810, 813, 814, 820, 823, 825, 835, 837, 839, 840, 842 and 851 only added tests.
+
+| Change | As strict as before? |
+|---|---|
+| `TestTheRunBeforeIsTheLedgersOrNone` | Yes. The one case that changed has the same runs, and demands 409 where it demanded the bug. Three of the four new cases forbid a needless refusal |
+| The simulation's `readSaved` | Yes. Its request and its check for 404 moved into `checkNotDenied` unchanged, but for the words of the failure. The two new checks are off in every older set-up |
