@@ -44,6 +44,17 @@ func TestARunThatIsEndedAheadOfItsDetectorIsNotDeleted(t *testing.T) {
 	u.expect(exitRefused, "run delete 1 --force", "is receiving frames")
 }
 
+func TestARunThatSettlesAheadOfItsDetectorIsNotDeleted(t *testing.T) {
+	u := newUser(t, leanShape())
+	u.expect(0, "run start 1 --period 1s")
+	u.send(1, "s000", 0, 2)
+	u.eventually(0, "run end 1 --frames 100 --force")
+	u.eventually(0, "wait 1")
+	u.send(1, "s000", 2, 3)
+	u.eventually(0, "get 1 s000 4 --site ridgeway")
+	u.expect(exitRefused, "run delete 1 --force --site ridgeway", "is receiving frames")
+}
+
 func TestFetchingAPassTellsOfLostFramesAndARestoreCanBeRepeated(t *testing.T) {
 	u := newUser(t, leanShape())
 	u.expect(0, "run start 7")
