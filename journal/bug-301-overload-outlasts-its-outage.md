@@ -56,3 +56,5 @@ The smaller share for a disk was also left because disks whose every write is sl
 A buffer that an outage has filled can refuse frames from 8 s after the sites are back, if it has one or two streams and the disks write twice their rate or less. A frame then needs two writes of two seconds or more, one after the other,
 and the buffer begins to finish its oldest frames only once an extra copy has been late. `TestAFullBufferOnBusyDisks` is expected to fail, and `TestSlowDisks` marks such seeds in the same way.
 Taking any refusal for a sign of busy disks would be quicker. It was not tried, since a full store refuses too, and that order does harm where the link is the limit.
+
+In that test's story, 20 of 24 seeds refuse a frame late, the first one from 8.5 to 20.5 s after the sites are back. With the simulation's earlier draws, 23 of 24 did, from 8.5 to 22.5 s.
