@@ -78,6 +78,8 @@ func TestABackupThatIsLargerThanOtherMessagesOutlastsARestart(t *testing.T) {
 	}
 }
 
+// -large shows bug 702 on a real store; there is no gain to measure. It is off because it needs several gigabytes of memory. Turn it on to
+// work on that bug. See journal/bug-702-a-ledger-too-large-to-back-up.md.
 var large = flag.Bool("large", false, "run the tests that need several gigabytes of memory")
 
 // TestABackupOfOverAGibibyte is expected to fail: see journal/bug-702-a-ledger-too-large-to-back-up.md.
