@@ -1,0 +1,18 @@
+"""A frame that is at both sites is not recorded as lost. Here a store is added at each site, and the keepers' machines miss the new cluster file, and restart last.
+With the argument `control`, they have the old file too, but do not restart."""
+from common import *
+
+with Rig(streams=6, buffers=1, workers=1) as c:
+    begin(c, 1)
+    path, stores = c.dir / "c/cluster.yaml", every(c, "store")
+    old = path.read_text()
+    added = [c.add(site, "store", 2) for site in SITES]
+    c.write_config()
+    restart(c, added + stores + every(c, "buffer"))
+    path.write_text(old)
+    restart(c, [] if CONTROL else every(c, "keeper"))
+    time.sleep(2)
+    for stream in c.info["streams"]:
+        send(c, stream, range(1 if stream == "s000" else 0, 4))
+    gone = soon(25, lambda: [stream for stream in c.info["streams"] if lost(c, "ridgeway", stream)])
+    verdict(gone, f"no disk has failed, and {len(gone)} streams have loss records")
