@@ -102,11 +102,11 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 
 ## Bugs
 
-A file for each bug that an independent review found and that was worked on: how it showed, its cause, the fix, the test, the cost, and what is left.
+A file for each bug that was worked on: how it showed, who found it, its cause, the fix, the test, the cost, and what is left.
 The [known issues](../README.md#known-issues) list what is still open.
 
-With frames of 50 MB, `butterfly-lab bench` shows no cost of these fixes. Over three runs each, in turn on an idle machine, it took 7.9 CPU seconds a GB (7.8 to 8.3) with them and 8.2 (7.9 to 8.2) at 09b0664,
-and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a keeper at 240 streams, or with a year of runs, was not measured.
+With frames of 50 MB, `butterfly-lab bench` showed no cost of the first of these fixes. Over three runs each, in turn on an idle machine, it took 7.9 CPU seconds a GB (7.8 to 8.3) with them and 8.2 (7.9 to 8.2) at 09b0664,
+and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a keeper at 240 streams, or with a year of runs, was not measured. Each later fix states its own cost.
 
 - [101](bug-101-users-bytes-pass-for-records.md): users' bytes could pass for the disk's own records
 - [102](bug-102-conflicts-while-live.md): two contents under one name were not reconciled while a run was live
@@ -150,16 +150,83 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [304](bug-304-a-full-buffer-drains-late.md): a full buffer drained too slowly after a cut
 - [305](bug-305-frames-stay-in-a-buffer.md): a buffer kept frames for good after its disk had hung
 - [306](bug-306-backups-hold-up-frames.md): large backups of the ledger held up frames
+- [401](bug-401-strangers-exhaust-a-node.md): strangers could use up a node's memory
+- [402](bug-402-costly-passes.md): passes within every limit hung every keeper
+- [403](bug-403-oversized-task.md): a task's size was not checked in an open run
+- [404](bug-404-long-keys-of-runs.md): runs with long keys kept a restarted keeper from answering
+- [405](bug-405-readers-and-jobs-exhaust-a-node.md): a reader or a job could take gigabytes from a node
+- [406](bug-406-a-later-pass-fills-the-stores.md): a later pass could fill the stores
+- [407](bug-407-physicist-controls-calibration.md): a physicist could cancel the calibration, or take its name
+- [408](bug-408-lease-brought-back.md): one job kept a frame from ever getting a result
+- [409](bug-409-files-cross-a-tokens-path.md): a token for one run read another run's output
 - [501](bug-501-accept-failures-does-nothing.md): a pass whose tasks all fail never ended
 - [602](bug-602-the-operator-hid-a-stuck-pass.md): the simulated operator hid a stuck pass
 - [605](bug-605-checks-blind-to-overload.md): the checks could not see an overload
 - [701](bug-701-lost-history.md): what a lost part of the ledger's history leaves behind
+- [702](bug-702-a-ledger-too-large-to-back-up.md): a ledger of over 1 GiB cannot be backed up (open)
 - [703](bug-703-wrong-site-and-unmounted-ledger.md): a store at the wrong site, and a ledger member whose disk is not mounted
 - [704](bug-704-survivors-set-aside.md): a disaster is taken for a wipe, or a wipe for a disaster
 - [705](bug-705-saved-withdrawn.md): `saved` could be withdrawn
+- [706](bug-706-a-revoked-buffers-key.md): a revoked buffer's key can acknowledge frames (open), and the cure for a false revocation
+- [707](bug-707-a-buffer-of-tiny-frames.md): nothing bounds a buffer's number of frames (open)
 - [801](bug-801-revocation-returns-before-it-cuts.md): a revocation returned before it had closed the open connections
-- [804](bug-804-a-replacement-is-taken-back.md): `get` gives a redo's bytes for an output that is only out of reach
-- [805](bug-805-up-to-date-before-the-audit.md): "Both sites are up to date" can come before a settled run's checksums are compared
-- [806](bug-806-audited-for-good.md): after a ledger restore with a loss, every run's outputs are audited for good
+- [802](bug-802-a-near-stray-and-a-pause.md): a near stray and a pause have frames called lost before they are sent
+- [803](bug-803-a-file-turns-out-incomplete.md): a pass was not marked when its calibration file turned out incomplete
+- [804](bug-804-a-replacement-is-taken-back.md): `get` gave a redo's bytes for an output that was only out of reach
+- [805](bug-805-up-to-date-before-the-audit.md): "Both sites are up to date" could come before a settled run's checksums were compared
+- [806](bug-806-audited-for-good.md): after a ledger restore with a loss, every run's outputs were gone through every second
 - [807](bug-807-an-answer-after-giving-up.md): the Go client could take an answer that its own hanging up had provoked
-- [808](bug-808-a-dead-stores-connection-counts.md): a dead store's quickest connection counts until its keeper restarts
+- [808](bug-808-a-dead-stores-connection-counts.md): a dead store's quickest connection counted until its keeper restarted
+- [809](bug-809-stream-moved-back.md): a stream that was moved back had frames in its silent buffer called lost
+- [810](bug-810-recover-misses-lost-backups.md): `ledger recover` did not notice that the newest backups were gone
+- [811](bug-811-padded-numbers-were-octal.md): `send --first 000012` saved frame 10
+- [812](bug-812-an-extension-was-a-number.md): `send --follow` took the digits of an extension for the frame's number
+- [813](bug-813-abandoned-end-undoes-a-reopening.md): an end that was abandoned at a paused keeper undid a later reopening
+- [814](bug-814-an-uploaded-file-was-not-found.md): a file that had been uploaded was not found
+- [815](bug-815-export-replaced-any-parquet.md): `export` overwrote any Parquet file
+- [816](bug-816-get-hid-lost-frames.md): `get --pass --dir` said nothing of lost frames
+- [817](bug-817-recursive-copy-exits-0.md): the documented `gfal-copy --recursive` exited 0 without most files
+- [818](bug-818-withdrawn-losses-come-back.md): withdrawn loss records came back
+- [819](bug-819-a-relayed-frame-was-forgotten.md): a relayed frame was forgotten just after its 201
+- [820](bug-820-a-late-frame-was-denied.md): a late frame was denied on the word of its old loss record
+- [821](bug-821-old-buffer-is-not-asked.md): a run that began during a move never asked the stream's old buffer
+- [822](bug-822-loss-beside-a-silent-store.md): a loss is recorded while a store is silent
+- [823](bug-823-a-replaced-output-passed-for-whole.md): a keeper that was cut off served a replaced output as whole
+- [824](bug-824-cut-off-keeper-did-not-pause.md): `pass pause` exited 0 and did nothing at a cut-off keeper
+- [825](bug-825-a-cut-off-keeper-denied-saved-frames.md): a keeper that was cut off denied saved frames
+- [826](bug-826-frames-on-added-stores-read-destroyed.md): frames on added stores were recorded as destroyed
+- [827](bug-827-forced-deletion-of-a-receiving-run.md): `run delete --force` deleted a run that was receiving frames
+- [828](bug-828-lowered-max-frame.md): after `max_frame` was lowered, a pass over larger saved frames never ended
+- [829](bug-829-second-restore-was-refused.md): `run restore` could not be run again once it had ended the run
+- [830](bug-830-old-disk-after-the-ledger-grew.md): a member with its disk from before the ledger grew exited at every start
+- [831](bug-831-keepers-that-are-apart.md): keepers that were apart left streams to nobody
+- [832](bug-832-workers-stay-with-a-blind-keeper.md): workers stayed with a keeper that reached none of its stores
+- [833](bug-833-refusal-beyond-the-end.md): a frame that was refused beyond the end was listed as kept
+- [834](bug-834-complete-pass-was-not-stopped.md): pausing or cancelling a pass that was complete for now did nothing
+- [835](bug-835-late-request-undoes-a-command.md): a request that was given up arrived later, and deleted a run that had been undeleted
+- [836](bug-836-python-was-short-in-silence.md): three Python calls gave neither an error nor a warning
+- [837](bug-837-shorter-end-stands.md): of two ends that were given apart, the shorter stood
+- [838](bug-838-as-of-passes-over-an-unread-disk.md): `as_of` passed over a buffer's unread disk
+- [839](bug-839-a-repeat-without-a-length-was-refused.md): a full buffer refused a repeat that had no length
+- [840](bug-840-a-listing-left-out-held-frames.md): a listing left out frames that were held out of reach
+- [841](bug-841-follow-lost-its-watch.md): `send --follow` saved half a file after its directory was made anew
+- [842](bug-842-webdav-listed-outputs-beyond-the-end.md): WebDAV listed outputs beyond a forced end
+- [843](bug-843-last-passes-over-a-deleted-run.md): `last:` took an older run's output once the previous run was deleted
+- [844](bug-844-upgrade-stopped-at-a-conflict.md): the upgrade from disk format 2 could not go on if a frame had two contents
+- [845](bug-845-restarted-keeper-forgets-alarms.md): a restarted keeper forgot its alarms
+- [846](bug-846-one-run-taken-for-two.md): a run that is opened at both sites of a new cluster can be taken for two
+- [847](bug-847-one-seed-two-histories.md): a seed of the simulation sometimes gave two histories
+- [848](bug-848-padded-run-in-a-files-path.md): zeros in a file's path let its run be deleted
+- [849](bug-849-redo-keeps-a-purged-runs-file.md): no redo cured a pass once its file's run was purged
+- [850](bug-850-files-of-files.md): one question about a pass took exponential time
+- [851](bug-851-leaving-a-loop-of-results-panicked.md): leaving a loop over results could panic
+- [852](bug-852-any-pass-under-a-redos-name.md): the detector's token could begin any pass
+- [853](bug-853-unread-answers-hold-up-leases.md): jobs that left long answers unread could hold up other workers' leases
+- [854](bug-854-purge-took-an-unreadable-copy.md): a purge took an intact last copy that was in no bundle
+- [855](bug-855-unreadable-renamed-a-bundle.md): a bundle was renamed when an unreadable copy was given up
+- [856](bug-856-uploads-of-unknown-length-took-any-memory.md): uploads of unknown length took memory beyond a buffer's capacity
+- [857](bug-857-loss-beyond-the-end-is-not-reported.md): frames that were destroyed beyond a run's end left the status green
+- [858](bug-858-settled-run-is-deleted-while-receiving.md): `run delete --force` deleted a settled run that was receiving frames
+- [859](bug-859-python-waited-for-every-output.md): Python spent its whole patience on every output while the ledger was away
+- [860](bug-860-late-revocation-shuts-out-the-successor.md): a revocation that was given up arrives later, and shuts out the new certificate
+- [861](bug-861-keepers-with-different-files.md): keepers with different cluster files leave streams to nobody

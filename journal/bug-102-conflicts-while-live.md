@@ -1,6 +1,6 @@
 # Bug 102: two contents under one name were not reconciled while a run was live
 
-**How it showed.** A buffer with a new disk took other bytes under the names of twelve saved frames. While the stream went on, or while any store that had a part of it was dead,
+**How it showed.** An independent review found it. A buffer with a new disk took other bytes under the names of twelve saved frames. While the stream went on, or while any store that had a part of it was dead,
 each site kept one content. Emptying one store then destroyed the saved bytes, and `verify` exited 0.
 
 **Cause.** Repair copies by name. Checksums were compared only after a series had been still for two seconds, and the first store that did not answer ended the whole comparison.

@@ -1,6 +1,6 @@
 # Bug 103: bytes from a slow clock displaced a saved frame's
 
-**How it showed.** A buffer's machine was replaced by one whose clock was five minutes slow. With no keeper to ask, it took other bytes under a saved frame's name, and both sites then served those.
+**How it showed.** An independent review found it. A buffer's machine was replaced by one whose clock was five minutes slow. With no keeper to ask, it took other bytes under a saved frame's name, and both sites then served those.
 
 **Cause.** The contents of one name were ordered by when they had closed, and two lives of a buffer need not agree on the time.
 

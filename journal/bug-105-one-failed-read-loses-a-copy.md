@@ -27,3 +27,5 @@ It costs one more key in an inventory, and one more reason in the catalog.
 A copy that reads without an error, and is wrong at every try, is still called destroyed: that is all that rot ever shows. It too is taken back if it comes to read right.
 
 **An independent tester** played the review's script, which held, and saw `unreadable` in `gaps` at both sites. A purge still took such a copy (bug 854), and the new reason renamed a bundle (bug 855).
+
+**Still open.** `scripts/known-bugs 105` is expected to fail: a copy whose device gives a wrong byte for a while is listed as `destroyed`, and is read whole afterwards.

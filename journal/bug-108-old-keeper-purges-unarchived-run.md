@@ -1,6 +1,6 @@
 # Bug 108: a keeper with an old cluster file purged a run that the archive lacked
 
-**How it showed.** An archive was named, and one keeper of six was not restarted. A script that repeated `run delete` reached that keeper, which deleted the run unchecked and purged it after the grace, while `run list` at the others said that it would not be freed.
+**How it showed.** An independent review found it. An archive was named, and one keeper of six was not restarted. A script that repeated `run delete` reached that keeper, which deleted the run unchecked and purged it after the grace, while `run list` at the others said that it would not be freed.
 
 **The cause.** Only each keeper's own file said whether there was an archive.
 

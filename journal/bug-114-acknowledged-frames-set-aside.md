@@ -1,6 +1,6 @@
 # Bug 114: a buffer set aside frames that it had acknowledged
 
-**How it showed.** Every disk but one buffer's was emptied under the same name. That buffer started while no keeper answered, and gave ten frames 201. Then it learned that its disk was old, and set all of it aside.
+**How it showed.** An independent review found it. Every disk but one buffer's was emptied under the same name. That buffer started while no keeper answered, and gave ten frames 201. Then it learned that its disk was old, and set all of it aside.
 The ten read `never_received`.
 
 **Cause.** A buffer must take frames without a keeper, and setting aside knew only whole disks.

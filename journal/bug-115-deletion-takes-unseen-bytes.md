@@ -1,6 +1,6 @@
 # Bug 115: a deletion took saved bytes that it never saw
 
-**How it showed.** Only Corbel had frame 1 when the buffer lost its disk and took other bytes under that name. The run was deleted and purged while Corbel was down. When Corbel returned, it removed its own frame 1.
+**How it showed.** An independent review found it. Only Corbel had frame 1 when the buffer lost its disk and took other bytes under that name. The run was deleted and purged while Corbel was down. When Corbel returned, it removed its own frame 1.
 
 **Cause.** A deletion named frames by their numbers and one span of closing times, since a checksum for each would not fit the ledger. The first frame 1 lay within both.
 
@@ -24,3 +24,5 @@ The cost is that the same bytes, sent again after a failed relay, are two intake
 A disk that is in no machine at that moment is not seen, and a deletion that an earlier version made stands as it was made.
 
 **An independent tester** played the script that had shown this on a real cluster after the mend, and it held.
+
+What is left for frames of an earlier version has no test, since it needs a build of that version.

@@ -1,6 +1,6 @@
 # Bug 203: a resident program's second answer became the next frame's
 
-**How it showed.** A program answered one bad frame twice. From then on each frame got the answer to the one before: 69 of 80 were committed with another frame's output.
+**How it showed.** An independent review found it. A program answered one bad frame twice. From then on each frame got the answer to the one before: 69 of 80 were committed with another frame's output.
 
 **Cause.** Only their order tied answers to frames.
 

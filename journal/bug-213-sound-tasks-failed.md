@@ -1,5 +1,7 @@
 # Bug 213: sound tasks were committed as failed
 
+An independent review found these.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | A finished pass's file, or another worker, filled scratch | A task that was its process's only one was taken to be alone on the disk | It fails only if its inputs and files, by the stores' sizes, need the whole disk. Otherwise it is handed back, and idle files are removed. So is a program that finds no room for `$BUTTERFLY_OUTPUT`. A pass that keeps finding no room says `stalled` |

@@ -1,5 +1,7 @@
 # Bug 214: results were made with the wrong program or parameters
 
+An independent review found these.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | One stale worker of eight made 60 of 60 results, because the others lacked the program for 4 s | A worker without the program counted as having abstained for good | It counts as absent, since it may yet vote |

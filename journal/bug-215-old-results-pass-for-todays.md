@@ -1,6 +1,6 @@
 # Bug 215: an old run's results passed for today's
 
-**How it showed.** The disks were emptied under the same name, and a site that was missed came back between `run start 1` and the first frame. Today's frames all got 409.
+**How it showed.** An independent review found it. The disks were emptied under the same name, and a site that was missed came back between `run start 1` and the first frame. Today's frames all got 409.
 After `ledger recover --accept-loss`, `wait` and `verify` exited 0 with the old run's outputs.
 
 **Cause.** Two runs under one number were found only by two copies under one name. A frame that is turned away leaves no copy, and no pass looked at the record of its rejection.

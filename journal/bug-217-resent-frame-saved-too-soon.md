@@ -1,6 +1,6 @@
 # Bug 217: a destroyed frame that was sent again was saved too soon
 
-**How it showed.** A saved frame lost every copy and was listed as `destroyed`. The detector sent it again while no store was running, and both sites called it `saved` although only its buffer had it.
+**How it showed.** An independent review found it. A saved frame lost every copy and was listed as `destroyed`. The detector sent it again while no store was running, and both sites called it `saved` although only its buffer had it.
 
 **Cause.** Records only grow, so the frame was still recorded as saved. Only its loss record hid that, and any one copy supersedes a loss record.
 
@@ -24,3 +24,5 @@ We did not take the simpler rule that a repeat is never pinned. With one site le
 It costs one more reason in the records, which the catalog does not show. An emptied buffer that takes the frame with no keeper to ask, and restarts before it hears one, cannot tell its copy from a pin whose site was lost, and `saved` stands as it does for that.
 
 **An independent tester** played the script that had shown the mended case on a real cluster, and it held.
+
+**Still open.** `scripts/known-bugs 217` is expected to fail: after that restart, a frame that only its buffer has goes on reading `saved`.

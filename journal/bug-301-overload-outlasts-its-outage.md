@@ -1,6 +1,6 @@
 # Bug 301: an overload outlasted its outage
 
-**How it showed.** With disks of 1.6 times the data rate, a cut of 16 s left the cluster refusing frames from 100 s on, until the detector stopped.
+**How it showed.** An independent review found it. With disks of 1.6 times the data rate, a cut of 16 s left the cluster refusing frames from 100 s on, until the detector stopped.
 
 **Cause.** A store wrote whatever reached it, and a neighbour's bytes reach it first. So a late frame's extra copy overtook the first and second copies, and backfill did not
 give way to either. Each frame then cost three writes, which the disks did not have, and the next frame was later still.

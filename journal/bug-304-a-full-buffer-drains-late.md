@@ -2,7 +2,7 @@
 
 **It is mended in part.** A buffer that is full when the sites return, behind one link of 1.2 times its rate, can still refuse a frame or two from 8 to 14 s later. Each has its loss record.
 
-**How it showed.** Four random schedules refused a frame after the sites had been able to take frames for eight seconds.
+**How it showed.** An independent review found it. Four random schedules refused a frame after the sites had been able to take frames for eight seconds.
 
 **Causes, and their fixes.**
 - A round trip that had waited out a cut was taken for the route's, or for its queue. It is no longer counted.

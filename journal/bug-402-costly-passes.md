@@ -21,3 +21,5 @@ A pass in the ledger has one more field, which earlier builds ignore. A pass tha
 
 **An independent tester** reran the three scripts, which pass, and looked for other costly requests. One was [bug 850](bug-850-files-of-files.md). Another is bounded only by the limit on passes:
 with 94 redos of one pass that each distrust a worker, each of their results costs a keeper some 65 ms to list, and `export` of 768 results took 48 s on a busy machine.
+
+**Still open.** `scripts/known-bugs 402` is expected to fail: each redo redoes the one before, and a result then takes 25 to 50 ms of a keeper's processor to list. The tester also saw a chain of 93 passes keep a core of a keeper busy. Chains of inputs and of redos did not show that in a short play, and a chain of files took too long to build, so it has no test.

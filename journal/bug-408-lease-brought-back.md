@@ -11,3 +11,5 @@
 **The cost.** An honest worker that loses its keeper twice during one attempt gets a rival. A hostile one can still begin the wait again once at each keeper of its site.
 
 **An independent tester** reran the script, which passes, and read the change. No other attack was played.
+
+**Still open.** `scripts/known-bugs 408` is expected to fail: one job begins the wait again at one keeper, and its frame's result takes 28 s in place of 16 s.

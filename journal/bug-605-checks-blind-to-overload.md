@@ -1,5 +1,7 @@
 # Bug 605: the checks could not see an overload
 
+An independent review found it.
+
 **Cause.** The simulation's disks had no speed, and it excused a late result near almost any fault. The drill's judge took a store with a slow disk for one that can write nothing, and so excused every refusal.
 
 **Fix.** `Setup.DiskSpeed` gives the simulation's disks a rate, and its check of promise 6 counts two writes a frame against that. A fault puts a result's deadline off by the time that it lasts, and no more.

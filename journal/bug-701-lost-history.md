@@ -1,5 +1,7 @@
 # Bug 701: what a lost part of the ledger's history leaves behind
 
+An independent review found it.
+
 **An output or a pack is taken for its namesake.** Ridgeway went away with the only outputs and backups, the ledger was restored with `--accept-loss`, and Corbel made second outputs.
 When Ridgeway came back, repair saw each name at both sites, and the committed bytes never reached it. A pack whose number is used again is the same case.
 

@@ -1,5 +1,7 @@
 # Bug 703: a store at the wrong site, and a ledger member whose disk is not mounted
 
+An independent review found it.
+
 **The ledger member is mended.** It made its directory on the root filesystem and began empty, and what it wrote there was hidden when the disk was mounted. With `mount_check`, a member now refuses a
 directory on the root filesystem, and writes nothing. `TestALedgerMemberDoesNotBeginWhereItsDiskShouldBe` failed before. The cost is that a member which is meant to live on the root filesystem needs `mount_check: false`.
 A disk that should be mounted inside another disk is not checked.

@@ -1,6 +1,6 @@
 # Bug 704: a disaster is taken for a wipe, or a wipe for a disaster
 
-**How it showed.** It was read from the documents, and has two halves.
+**How it showed.** An independent review found it in the documents. It has two halves.
 
 **Survivors are set aside.** A new incarnation was drawn once most machines of two locations, and any one store of each site, had answered with empty disks.
 So if the readout, Ridgeway and one store at Corbel were lost, and Corbel's other stores started last, all that was left was set aside.

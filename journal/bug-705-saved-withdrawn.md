@@ -1,6 +1,6 @@
 # Bug 705: `saved` could be withdrawn
 
-**How it showed.** Two keepers of a site could not reach each other, and a store's news was slow. A client that changed keepers saw a saved frame become unsaved.
+**How it showed.** An independent review found it. Two keepers of a site could not reach each other, and a store's news was slow. A client that changed keepers saw a saved frame become unsaved.
 The simulation's test allowed three seconds for that. Without the allowance it failed after ten seconds of virtual time.
 
 **Cause.** A keeper that could not ask its peer went by the stores' last word, which could be three seconds old.

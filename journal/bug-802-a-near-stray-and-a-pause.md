@@ -1,6 +1,6 @@
 # Bug 802: a near stray and a pause have frames called lost before they are sent
 
-**This bug is open, and cannot be mended wholly.** It is the limit of the mend of [bug 211](bug-211-a-stray-number-spoils-its-run.md).
+**This bug is open, and cannot be mended wholly.** It was found while mending [bug 211](bug-211-a-stray-number-spoils-its-run.md), and is the limit of that mend.
 
 **How it shows.** A stream sends frames 0 and 1, then 11 by mistake, and pauses. Twenty seconds later frames 2 to 10 are `lost`, and their tasks are committed without them.
 

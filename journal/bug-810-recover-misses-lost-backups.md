@@ -15,3 +15,5 @@ The other is that the backups lack the last one that a keeper remembers storing.
 **Left.** A keeper remembers its last backup only while it runs. [results.md](../docs/results.md#what-a-restore-cannot-know) says what must come together for a loss to go unnoticed.
 
 **An independent tester.** The script that first showed it passes. A ledger that was lost twice, with all stores intact, was restored both times without `--accept-loss`.
+
+**Still open.** `scripts/known-bugs 810` is expected to fail: `ledger recover` exited 0, and five of eight frames got a second result.

@@ -13,3 +13,5 @@ A keeper that is cut off and has not heard of the reopening makes the very end t
 **Cost.** That of bug 835.
 
 **An independent tester.** The script that first showed it passes. A site that is cut off still ends and reopens a run when it is named.
+
+**Still open.** `scripts/known-bugs 813` is expected to fail: an end of which no attempt was answered is carried out after a `run reopen` that changed nothing.

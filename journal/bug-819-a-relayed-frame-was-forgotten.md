@@ -11,3 +11,5 @@
 **Cost.** `Stated` has a new field. A buffer still keeps no checksum of a relayed frame. If no keeper answers it within a second, it takes other bytes under the name, as `docs/wire.md` says, and the catalog shows the conflict.
 
 **An independent tester.** The script that first showed it passes.
+
+**Still open.** `scripts/known-bugs 819` is expected to fail: with the keepers paused, other bytes under a saved frame's name get 201.

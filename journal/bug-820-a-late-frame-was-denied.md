@@ -11,3 +11,5 @@
 **Cost.** While its buffer or that buffer's disk is away, a lost frame gets 503 in place of 404. The catalog and `where` still say that it is lost. A deleted run still gives 410 for a late frame that only a silent buffer has, or for a moment after a buffer has relayed it.
 
 **An independent tester.** The script that first showed it passes. A lost frame gets 404 with a site dark. With its buffer away it gets 503, so `get` of that frame exits 7 and not 4, but `get` of the whole run, `export` and `where` work as before.
+
+**Still open.** `scripts/known-bugs 820` is expected to fail: an acknowledged frame of a deleted run gets 410 while its buffer is silent.

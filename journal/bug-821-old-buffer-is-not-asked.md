@@ -11,3 +11,5 @@
 **Cost.** Such a run waits for every buffer. One case is left: a buffer that is restarted before the keepers and the old buffer, against the procedure, and takes a stream without any keeper hearing it in that life.
 
 **An independent tester.** The case that first showed it passes on a real cluster. Its relatives were sought only in the code.
+
+**Still open.** `scripts/known-bugs 821` is expected to fail: three frames that such a buffer had acknowledged were called lost.

@@ -11,3 +11,5 @@
 **Cost.** Gaps stay `unknown` until the keepers have restarted. So they do if a node restarts with a file that still has a removed machine. The rule trusts the first step of each procedure, that every machine has the new file: a keeper that restarts with an old one is not protected. The inventory's message has one more key, which older builds pass over.
 
 **An independent tester.** The case that first showed it passes. While a store was being added, a gap stayed `unknown` and the status warned, until the keepers had restarted. After that store's removal gaps got their records, although most nodes ran on with the old file. Every run settled.
+
+**Still open.** `scripts/known-bugs 826` is expected to fail: keepers that restart with the old file record losses, although no disk has failed.

@@ -13,3 +13,5 @@ A run that has had no end since its last correction is open, as before. A count 
 The same length after as many corrections counts as one end. So if a cut-off site is told 6 and then 3, and the other is told 6, then 3 stands: that cannot be told from one request that reached both.
 
 **An independent tester.** The script that first showed it passes. So do both cases of bug 818, whose loss records go by the end that stands.
+
+**Still open.** `scripts/known-bugs 837` is expected to fail: Corbel is told 6 and then 3, the run has 3 of its 6 frames, and `wait` exits 0.

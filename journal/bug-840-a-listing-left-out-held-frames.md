@@ -11,3 +11,5 @@
 **Cost.** If a store is silent and a buffer has lost frames that have no loss record yet, their stream cannot be listed.
 
 **An independent tester.** The script that first showed it passes. A run that is being taken, and one with lost frames, are still listed with a site dark, and with the buffer away.
+
+**Still open.** `scripts/known-bugs 840` is expected to fail: if the buffer loses its disk while the site with the frames is silent, the site that was dark lists 1 of 12 frames with 200. Nothing that it reaches knows of the others. A keeper could refuse every listing while a site is silent and a buffer has a new disk, which was not tried.

@@ -14,3 +14,5 @@ An independent tester played it with seven jobs and tasks of 1,600 inputs. The k
 **What is left.** Jobs that keep connecting and asking again can still make others wait for their turn.
 
 **A second tester.** With the fix, in one play of the seven jobs, the prompt result took 1 s and the keeper grew by 477 MiB. It was not played without the fix.
+
+What is left has no test. In one more play of the seven jobs, which kept connecting, the prompt result took 2 s.

@@ -13,3 +13,5 @@ A buffer that is already relaying still reads each upload of unknown length whol
 
 **An independent tester.** In the case that first showed it, the buffer now grows to about 450 MB, as it did before the mend of bug 112. With lengths given it grows to 144 MB. So that mend's harm is undone, but capacity still does not bound all the memory of uploads of unknown length.
 Six such uploads of 50 MB, four at a time at that buffer, were all taken and read back intact.
+
+**Still open.** `scripts/known-bugs 856` is expected to fail: twelve such uploads of 48 MB took a relaying buffer of 60 MB to 1,348 MB, and to 90 MB with their lengths.

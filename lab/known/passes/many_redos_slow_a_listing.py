@@ -2,7 +2,7 @@
 With the argument `control`, each redoes the first pass."""
 from common import *
 
-REDOS, FRAMES = 94, 1
+REDOS, FRAMES = 94, 4
 
 with Small({"prompt": ["head", "-c", "16", "/dev/urandom"]}, streams=2, workers=1, slots=4) as c:
     c.send(range(FRAMES))
