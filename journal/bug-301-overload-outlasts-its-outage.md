@@ -58,3 +58,9 @@ and the buffer begins to finish its oldest frames only once an extra copy has be
 Taking any refusal for a sign of busy disks would be quicker. It was not tried, since a full store refuses too, and that order does harm where the link is the limit.
 
 In that test's story, 20 of 24 seeds refuse a frame late, the first one from 8.5 to 20.5 s after the sites are back. With the simulation's earlier draws, 23 of 24 did, from 8.5 to 22.5 s.
+
+## An independent tester's try
+
+On real processes, a full store beside a killed one, with and without the other site paused, and a draining store beside a paused one, also with frames of 50 MB, made the buffers refuse no frame.
+The scattering is real, and lasts while the store is full: with one of four stores full, three streams of 64 frames lay in 44 pieces, where the older build left 12. What that costs keepers over a long run has not been measured.
+A rule that would end it, which has not been tried: only a store that declines because it is slow strains its site.

@@ -13,3 +13,5 @@ The keeper applies the stores' own rule to that, so any store's doubt lowers it.
 **The tests.** `TestADeadStoresQuickestConnectionIsForgotten` and `TestTheSitesQuickestConnectionFallsOnlyWhileSomeStoreDoubtsIt`, in internal/link, both failed before the fix.
 
 **The cost.** A report has one more field, which an older keeper ignores. Beside such a keeper, a store goes by little more than its own connections.
+
+An independent tester read the fix and found no fault. Connections that slow down beside a dead store have still not been played on real processes.
