@@ -44,4 +44,4 @@ An ideal sender with the same wait refused none late in 40 seeds. A longer wait 
 
 **An independent tester** killed and paused a store under load, and paused one keeper or all, with buffers of 3 to 10 s and frames of up to 50 MB. No frame was refused.
 But a store waits its 0.75 s for each silent keeper in turn, and again every few seconds. With all keepers silent, copies stalled again and again for about 1.5 s, and with six silent keepers a site a buffer of 4 s stayed half full for most of the time.
-The older build stalled less. A rule that would end it, which has not been tried: a keeper that has failed to answer is asked again without being waited for.
+The older build stalled less. That is [bug 862](bug-862-many-silent-keepers.md).
