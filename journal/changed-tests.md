@@ -238,13 +238,14 @@ It is still milder than before bug 203's mend in two ways that the mend calls fo
 
 ## A second reading of the changes for bugs 301, 304, 605, 808 and 847
 
-By a tester who wrote none of them. No limit, workload or seed number was eased.
+By a tester who wrote none of them. No workload or seed number was eased. One limit was, in a new test that is expected to fail.
 
 | Change | As strict as before? |
 |---|---|
 | `TestADeadStoresQuickestConnectionIsForgotten` | Stricter. The set-up is the same, and the outcome that was skipped now fails |
 | `TestFewStreamsOnBusyDisks` | Stricter. It has the same seed and disks, any broken promise now fails it, and it no longer needs `-full` |
 | `TestFullBuffersAtTheEdge` | Yes. Only its comment has changed |
+| `TestAFullBufferOnBusyDisks`, changed after it failed at 20.5 s | No. A refusal later than 20 s used to fail it, and none does now. That guard was as new as the test, which is expected to fail, so nothing older was given up |
 | `TestSlowDisks`, which is new | It skips a seed whose first violation is a refusal within twenty seconds of an outage's end. So it cannot show a new fault of that kind, nor what such a seed would have broken afterwards |
 | `scripts/drills` | Yes. With stand-ins for the programs, both new drills were played once, with and without `JOBS`, and a failure of either failed the script. One drill more may now run at once |
 | The simulation's timers (bug 847) | Its checks are the same, but every seed has another timing. Nobody has shown that the saved schedules of `TestOldBugs` would still fail without their mends. A ticker now keeps its rank for a whole play, so one seed tries fewer orders |
