@@ -230,3 +230,4 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [859](bug-859-python-waited-for-every-output.md): Python spent its whole patience on every output while the ledger was away
 - [860](bug-860-late-revocation-shuts-out-the-successor.md): a revocation that was given up arrives later, and shuts out the new certificate
 - [861](bug-861-keepers-with-different-files.md): keepers with different cluster files leave streams to nobody
+- [862](bug-862-many-silent-keepers.md): many silent keepers stall their site's stores
