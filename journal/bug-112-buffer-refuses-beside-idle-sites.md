@@ -26,3 +26,6 @@ It costs one more copy in memory of every byte, and memory for the uploads that 
 The figures in docs/scale.md are from before this, and we did not measure them again.
 
 **An independent tester** played the review's script, which held. One play, on a machine with a load of about a thousand, gave 500, and we did not trace that. The capacity did not bound uploads of unknown length (bug 856).
+
+**What keeping the whole upload cost.** `butterfly-lab bench` with 50 MB frames was run three times, in turn with the build from before all these mends. The medians are 8.70 CPU seconds a gigabyte against 8.62, and 0.73 GB/s for both.
+The buffer's peak memory rose from 466 to 574 MB. The rate over the floor fell from 0.81 to 0.74, since the floor ran faster beside the new build. Other mends are in those figures too.
