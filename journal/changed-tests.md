@@ -276,3 +276,8 @@ By a tester who wrote neither. No limit, timing, workload or seed was eased. The
 **`TestAFullBufferOnBusyDisks`, bug 301.** This test is expected to fail, and it failed in a way that its mark did not expect: with a refusal after 20.5 s, where the mark allowed 20. The mark was wrong about the open bug,
 which gave 22.5 s under another seed in the build for which the mark was written. Any late refusal is now the expected failure, as in `TestFullBuffersAtTheEdge`. The story, the seeds and the demand of 8 s are unchanged, and any other broken promise still fails it.
 What is given up is the guard at 20 s in this one story. `TestSlowDisks` keeps it.
+
+**`TestPausingResumingAndCancelling`.** It failed once on a busy machine. Its program holds frames from 15 on, so six seconds later the pass is rightly called stalled, and the test's wait for `running` had to win a race with that.
+The same wait now comes before those frames are sent. The frames, the program and every demand are unchanged.
+
+**`TestAFrameThatWasSavedIsProcessedAfterMaxFrameIsLowered`, bug 828.** This new test was wrong, and could not pass: its program copied the frame, so the output broke the lowered limit. The program now counts the bytes.

@@ -179,7 +179,10 @@ func TestPausingResumingAndCancelling(t *testing.T) {
 	gates := t.TempDir()
 	p := newProgrammer(t, `while [ "$BUTTERFLY_FRAME" -ge 15 ] && [ ! -e "`+gates+`/$BUTTERFLY_PASS" ]; do sleep 0.1; done; sleep 0.3; cat`)
 	p.expect(0, "run start 1")
-	p.send(1, "s000", 0, 30)
+	p.send(1, "s000", 0, 15)
+	// This comes before any frame waits, since the pass is rightly called stalled once its program has hung for six seconds.
+	p.awaitPass("1 prompt", func(pass client.Pass) bool { return pass.Done > 0 && pass.State == client.Running })
+	p.send(1, "s000", 15, 15)
 	p.send(1, "s001", 0, 30)
 	p.eventually(0, "run end 1 --frames 30")
 	p.expect(0, "reprocess 1 typo --program absent")
@@ -195,7 +198,6 @@ func TestPausingResumingAndCancelling(t *testing.T) {
 			t.Fatalf("%s gave %+v, and later %+v", line, before, after)
 		}
 	}
-	p.awaitPass("1 prompt", func(pass client.Pass) bool { return pass.Done > 0 && pass.State == client.Running })
 	stays("pass pause 1 prompt", "prompt", client.Paused)
 	p.expect(0, "pass pause 1 prompt", "is paused")
 	p.expect(exitUnfinished, "wait 1 --timeout 1s", "pass resume 1 prompt")

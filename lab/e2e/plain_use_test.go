@@ -82,7 +82,9 @@ func TestTheDocumentedCopiesFailWithTheirFiles(t *testing.T) {
 }
 
 func TestAFrameThatWasSavedIsProcessedAfterMaxFrameIsLowered(t *testing.T) {
-	u := newUser(t, leanShape())
+	shape := leanShape()
+	shape.Programs = map[string]cluster.Program{client.Prompt: {Command: []string{"wc", "-c"}}} // an output must still fit
+	u := newUser(t, shape)
 	u.expect(0, "run start 1")
 	u.send(1, "s000", 0, 1)
 	u.send(1, "s001", 0, 1)
