@@ -281,3 +281,18 @@ What is given up is the guard at 20 s in this one story. `TestSlowDisks` keeps i
 The same wait now comes before those frames are sent. The frames, the program and every demand are unchanged.
 
 **`TestAFrameThatWasSavedIsProcessedAfterMaxFrameIsLowered`, bug 828.** This new test was wrong, and could not pass: its program copied the frame, so the output broke the lowered limit. The program now counts the bytes.
+
+## A second reading of the last changes
+
+By a reader who wrote none of them. It covers each change to an existing test since `568cb12` that has no second reading above. All were read, and none was run. No limit, workload or seed was eased. One wait was moved.
+
+| Change | As strict as before? |
+|---|---|
+| `TestPausingResumingAndCancelling`, as of `3640b17` | **Not quite.** The old wait was wrong: it raced with a stall that `TestAProgramThatHangsBlocksNoLaterRun` demands. The 60 frames, the program and all that is demanded of a pause, a resumption and a cancellation are the same. But `running` used to be demanded after the run's end, and beside a pass that has no program. It is now demanded before both, so a stall for a false reason there would go unseen. A second wait in the old place, which accepts only `running` or the stall that says `hangs`, would close that gap |
+| `TestAFrameThatWasSavedIsProcessedAfterMaxFrameIsLowered` | Yes. The frames are still twice the lowered limit, and the pass must still complete. Without the mend the worker refuses such a frame before any program starts, so the new program hides nothing. The old form failed with the mend too, so its failure without it proved nothing. Neither form looks at the outputs |
+| New tests in old files | They only add. The new program in `withCalibrations` is used by no older test |
+| The independent check's four new acts for users, and its probes of four more calls (`1640dfd`) | Stricter. `expect` makes the same request and demand through `expectOf`, and only its message is shorter. Four older acts now come after the new ones, and are unchanged |
+| The scripts of bugs 110, 209, 215 and 803 in `lab/known` | Each is expected to fail, and now shows the narrower case that is still open. What each gave up is now demanded by a test that must pass: `TestAPipeIsNoFrameUnasked`, `TestEveryReaderAsksWhetherAPassIsWhole`, `TestOpeningARunThatHadSettledUnopenedShowsThatItsNumberWasUsedAgain` and `TestAPassIsNoSounderThanItsFiles`. That of bug 215 is a unit test, where the script had a cluster |
+| The scripts that left `lab/known` | They were expected to fail, so they demanded nothing of the system. The entry of each of their bugs names tests, and all of those exist |
+
+No existing scenario or saved schedule was changed. The one demand that `TestARefusalBeyondTheEndIsShownAsALoss` gained has [its second reading](#a-second-reading-of-the-changes-for-bugs-830-to-832-and-853-to-857) above.
