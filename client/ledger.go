@@ -13,6 +13,8 @@ const restoreWait = time.Hour
 
 // RestoreLedger fills an empty ledger from the backups in the stores. It needs the admin scope. It answers 409
 // for a ledger that is in use, and, unless acceptLoss is set, if a result may have been shown that the backups lack.
+// acceptLoss brings results back after such a refusal; there is no gain to measure. It is off because frames can get a second result. Turn it
+// on only when what the refusal names is gone for good. See journal/ledger-backups.md.
 func (c *Client) RestoreLedger(ctx context.Context, acceptLoss bool) (r Restored, err error) {
 	path := fmt.Sprint("/v1/ledger/restore?accept_loss=", acceptLoss)
 	answer, err := c.exchange(ctx, path, request{method: http.MethodPost, wait: restoreWait})

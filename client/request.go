@@ -26,6 +26,8 @@ const BehindHeader = "Butterfly-Behind"
 
 // DoubtHeader is true in a request whose sender heeds BehindHeader and Run.Unheard.
 // Others get a 503 in place of a listing that may be short, or of an opening that may not be honoured.
+// It gains an answer from a site that is cut off, which was not measured. It is off for plain HTTP because such a caller would take a short
+// listing for the whole. Send it if you heed those marks, as the clients do. See journal/bug-207-keeper-behind.md.
 const DoubtHeader = "Butterfly-Accept-Doubt"
 
 // A keeper is one address at which a site answers.

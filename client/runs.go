@@ -124,7 +124,7 @@ func (c *Client) Bundles(ctx context.Context, run uint64) ([]Bundle, error) {
 // DeleteOptions widen what DeleteRun does.
 // Each is off because it gives up a guard against losing data, and gains only that the room is freed sooner, which was not measured. Turn on
 // Force for a run that was abandoned, Now when the stores are full and the deletion is certain, and SkipArchiveCheck for a run that nobody
-// will want. See journal/run-life.md, journal/deletion.md and journal/archive.md.
+// will want. See journal/run-life.md and journal/deletion.md. journal/archive.md is about the check, but not about skipping it.
 type DeleteOptions struct {
 	// Force deletes a run that has not ended, settled or been processed, unless it is receiving frames.
 	// For a run that is already deleted, it deletes the late frames.

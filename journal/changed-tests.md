@@ -296,3 +296,5 @@ By a reader who wrote none of them. It covers each change to an existing test si
 | The scripts that left `lab/known` | They were expected to fail, so they demanded nothing of the system. The entry of each of their bugs names tests, and all of those exist |
 
 No existing scenario or saved schedule was changed. The one demand that `TestARefusalBeyondTheEndIsShownAsALoss` gained has [its second reading](#a-second-reading-of-the-changes-for-bugs-830-to-832-and-853-to-857) above.
+
+The demand that this reading missed in `TestPausingResumingAndCancelling` is back, in the reader's own words: after the run's end the pass must be running, or stalled only because its program hangs.

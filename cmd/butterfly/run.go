@@ -110,7 +110,7 @@ To delete those too, delete the run again with --force.`,
 	// on when the stores are full and the deletion is certain. See journal/deletion.md.
 	cmd.Flags().BoolVar(&options.Now, "now", false, "remove a run that was deleted before, without waiting for its grace to end")
 	// This deletes without the archive's check, whose time at full size was not measured. It is off because the last copies may go. Turn it on for
-	// a run that nobody will want, such as a test. See journal/archive.md.
+	// a run that nobody will want, such as a test. journal/archive.md is about the check, but not about this switch.
 	cmd.Flags().BoolVar(&options.SkipArchiveCheck, "skip-archive-check", false, "delete frames that the archive may not have; this goes on record")
 	return onRun(cmd, func(ctx context.Context, s *session, run uint64, _ []string) error {
 		deleted, err := s.client.DeleteRun(ctx, run, options)

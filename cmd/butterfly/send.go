@@ -56,7 +56,8 @@ interruption run the same command again.`,
 	vouched := cmd.Flags().Bool("short-last", false, "send the end of a pipe as a frame, even if it is shorter than the others")
 	wait := cmd.Flags().Duration("wait", 30*time.Second, "how long a frame may wait for room before it is recorded as lost")
 	// This sends frames of any size through a pipe, and never a part of one; there is no gain to measure. It is off because the writer must put a
-	// length before each. Turn it on whenever the writer can. See journal/bug-110-part-of-a-frame.md.
+	// length before each. Turn it on whenever the writer can.
+	// journal/bug-110-part-of-a-frame.md is about parts of frames, but not about this switch.
 	records := cmd.Flags().Bool("records", false, "read length-prefixed records from standard input")
 	follow := cmd.Flags().String("follow", "", "send the files in this `directory`, and each new one")
 	cmd.MarkFlagsMutuallyExclusive("records", "follow", "frame-size")

@@ -27,9 +27,11 @@ var errNoRoom = errors.New("the buffer is full of frames that no site has been a
 
 // An upload is one PUT of a frame.
 type upload struct {
-	key      frame.Key
-	size     int64 // -1 if the sender did not say
-	wait     time.Duration
+	key  frame.Key
+	size int64 // -1 if the sender did not say
+	wait time.Duration
+	// spare=true leaves the buffer's room to live frames; the gain was not measured. It is off because a detector cannot send again. Turn it on
+	// for frames that are kept elsewhere, as a restore does. journal/bug-113-restore-crowds-out-live-frames.md is about restores.
 	spare    bool // the sender can send it again at any time, so it gives way to the detector's frames and is never lost
 	closed   time.Time
 	doubt    frame.Origin // the flags of its origin

@@ -130,9 +130,10 @@ type Program struct {
 	// start. See journal/drills.md and journal/sandbox.md.
 	Resident bool `yaml:"resident,omitempty"`
 	// Shared programs start once on a worker, and work on all its slots' frames at once.
-	// That saves a process for each slot: 60 processes served 60,000 slots, where each resident copy took 4.2 MB and seven threads. It is off
-	// because the program must take its frames on sockets, and one crash ends all its attempts. Turn it on for such a program if workers have many
-	// slots, or its memory is large. See journal/ten-times.md and journal/drills.md.
+	// That saves a process for each slot: 60 processes served 60,000 slots of the drill's light program, of which each resident copy took
+	// 4.2 MB and nine threads. It is off because the program must take its frames on sockets, and one crash ends all its attempts.
+	// Turn it on for such a program if workers have many slots, or its memory is large.
+	// See journal/ten-times.md, journal/drills.md and journal/first-version-at-scale.md.
 	Shared bool `yaml:"shared,omitempty"`
 	// Unconfined programs run outside the sandbox, and can read their worker's key.
 	// That lets them run on a machine that has no sandbox, and saves 13 ms of each start (about 50 from a worker with a heap of 500 MiB). It is

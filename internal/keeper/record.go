@@ -148,6 +148,8 @@ func (k *keeper) spreadRun(ctx context.Context, run uint64, record inventory.Run
 func (k *keeper) refreshed(answer handler) handler {
 	return func(w http.ResponseWriter, r *http.Request, t target) error {
 		readAhead(r)
+		// connected=true keeps a change from a site that is cut off; there is no gain to measure. It is off because such a site must still open and
+		// end runs. Send it on a first round of keepers, as the clients do. See journal/bug-207-keeper-behind.md.
 		if k.readRun(r.Context(), t.Run) < 2 && r.URL.Query().Get("connected") == "true" {
 			return wire.Errorf(http.StatusServiceUnavailable, "the other site might not hear of it from this keeper: %v", errCutOff)
 		}

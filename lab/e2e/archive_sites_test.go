@@ -15,6 +15,8 @@ import (
 
 // slowToInstall skips a test whose servers CI has no time to install.
 func slowToInstall(t *testing.T) {
+	// This tries real archive servers; the gain was not measured. It is off because installing them takes minutes. Turn it on, with
+	// scripts/archive-servers, after a change to the archive's code. See journal/archive.md.
 	if os.Getenv("BUTTERFLY_ARCHIVE_SERVERS") == "" {
 		t.Skip("scripts/archive-servers installs what this test needs, and runs it")
 	}

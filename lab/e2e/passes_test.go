@@ -198,6 +198,9 @@ func TestPausingResumingAndCancelling(t *testing.T) {
 			t.Fatalf("%s gave %+v, and later %+v", line, before, after)
 		}
 	}
+	p.awaitPass("1 prompt", func(pass client.Pass) bool {
+		return pass.State == client.Running || strings.Contains(pass.Stalled, "hangs")
+	})
 	stays("pass pause 1 prompt", "prompt", client.Paused)
 	p.expect(0, "pass pause 1 prompt", "is paused")
 	p.expect(exitUnfinished, "wait 1 --timeout 1s", "pass resume 1 prompt")

@@ -33,8 +33,8 @@ const (
 // A Setup is all that decides what happens in a simulation.
 // Its switches describe the story or add a demand, and none has a gain that was measured. Each is off because it holds only for some stories,
 // or costs memory or output. Turn one on in a test that is about what its comment says. See journal/real-roles.md for RealBytes,
-// journal/link-at-true-size.md for Learning and Drops, journal/keepers-agree.md for ChangesKeepers, and journal/full-buffers.md for Rival. The
-// others have no entry.
+// journal/link-at-true-size.md for Learning and Drops, journal/keepers-agree.md for ChangesKeepers, and journal/full-buffers.md for Rival.
+// journal/bug-819-a-relayed-frame-was-forgotten.md has the story for ReadsBack and Echoes. The others have no entry.
 type Setup struct {
 	Seed uint64
 

@@ -13,7 +13,7 @@ import (
 
 var (
 	// -full finds rarer faults, and -long plays the failures at their true size; how many more each finds was not measured. They are off because
-	// they take about ten minutes of 32 cores, and hours. Turn on -full before a change to a role lands, and -long after a change to the link. See
+	// they take about eight minutes of 32 cores, and hours. Turn on -full before a change to a role lands, and -long after a change to the link. See
 	// journal/real-roles.md.
 	full  = flag.Bool("full", false, "play all that CI does, and not only a sample")
 	long  = flag.Bool("long", false, "also play what takes hours")
