@@ -298,3 +298,7 @@ By a reader who wrote none of them. It covers each change to an existing test si
 No existing scenario or saved schedule was changed. The one demand that `TestARefusalBeyondTheEndIsShownAsALoss` gained has [its second reading](#a-second-reading-of-the-changes-for-bugs-830-to-832-and-853-to-857) above.
 
 The demand that this reading missed in `TestPausingResumingAndCancelling` is back, in the reader's own words: after the run's end the pass must be running, or stalled only because its program hangs.
+
+**The drills' record of `as_of`.** Ten drills failed in a row, each because a keeper seemed to claim to be current 12 to 20 s ahead of what it knew. The machine had been frozen several times, and its wall clock stepped forward by just those amounts:
+the logs of separate clusters all have the same gaps. The record follows the monotonic clock, but took `as_of` from the wall clock unchanged. It now converts it by its age, with `history.FromWall`. While the clock does not step, the two are the same.
+No limit, scenario or seed has changed. The conversion has no test of its own, since a test cannot step the machine's clock.

@@ -255,6 +255,9 @@ var epoch = time.Now()
 // Now follows the monotonic clock, so that a step of the wall clock reorders nothing.
 func Now() Time { return Time((epoch.UnixNano() + int64(time.Since(epoch))) / 1000) }
 
+// FromWall is the moment of which the wall clock now says that it was at t. It differs from t by the steps that clock has made.
+func FromWall(t time.Time) Time { return Now().Add(-time.Since(t.Round(0))) }
+
 // Add is the moment d later.
 func (t Time) Add(d time.Duration) Time { return t + Time(d.Microseconds()) }
 

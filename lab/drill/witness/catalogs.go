@@ -23,7 +23,7 @@ func (o *Observer) askCatalog(ctx context.Context, keeper int, run uint64) bool 
 		c.Status, c.Error = 0, fmt.Sprintf("got the catalog of run %d at %q", answer.Run, answer.Site)
 	}
 	if !answer.AsOf.IsZero() {
-		c.AsOf = history.Time(answer.AsOf.UnixMicro())
+		c.AsOf = history.FromWall(answer.AsOf)
 	}
 	if ctx.Err() == nil {
 		o.catalogs.record(c, answer.Streams)
