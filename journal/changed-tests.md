@@ -302,3 +302,5 @@ The demand that this reading missed in `TestPausingResumingAndCancelling` is bac
 **The drills' record of `as_of`.** Ten drills failed in a row, each because a keeper seemed to claim to be current 12 to 20 s ahead of what it knew. The machine had been frozen several times, and its wall clock stepped forward by just those amounts:
 the logs of separate clusters all have the same gaps. The record follows the monotonic clock, but took `as_of` from the wall clock unchanged. It now converts it by its age, with `history.FromWall`. While the clock does not step, the two are the same.
 No limit, scenario or seed has changed. The conversion has no test of its own, since a test cannot step the machine's clock.
+
+*Second reading: as strict as before, to within microseconds.* A pause between the two readings of the clock can make one answer seem older, against 2 s of slack.
