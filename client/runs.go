@@ -72,13 +72,18 @@ func (c *Client) changeRun(ctx context.Context, method, path string, in, out any
 
 // StartRun opens a run, and fixes its prompt pass's program and parameters. It is a 409 if that
 // pass has begun otherwise. It succeeds without the ledger too, but the pass is then Waiting, and
-// stalls with a Conflict if it turns out to have begun otherwise. At a site that is cut off it may be ErrUnheard.
+// stalls with a Conflict if it turns out to have begun otherwise. At a site that stays cut off for all of Patience it may be ErrUnheard.
 func (c *Client) StartRun(ctx context.Context, run uint64, spec RunSpec) error {
-	var opened Run
-	if err := c.changeRun(ctx, http.MethodPut, runPath(run), spec, &opened); err != nil || !opened.Unheard {
-		return err
+	// A keeper cannot tell a cut from a slow moment, so an opening that nobody else has heard of is repeated like any that failed.
+	for b := new(backoff); ; {
+		var opened Run
+		if err := c.changeRun(ctx, http.MethodPut, runPath(run), spec, &opened); err != nil || !opened.Unheard {
+			return err
+		}
+		if b.wait(ctx, c.Patience, transient{ErrUnheard}) != nil {
+			return ErrUnheard
+		}
 	}
-	return ErrUnheard
 }
 
 // ErrUnheard says that a run is open, but that its prompt pass may not be the one that was asked for.

@@ -147,10 +147,10 @@ class Client:
         return catalog
 
     def start_run(self, run: int, period: str = "1s", **prompt: Unpack[PassKeys]) -> Run:
-        """Opens a run, and fixes its prompt pass. Raises UnreachableError if a site that is cut off cannot see to that."""
-        opened = self._change_run("PUT", _run_path(run), {"period": period, **prompt})
-        if opened.unheard:
-            raise UnreachableError(f"run {run} is open, but the other site may process it without these keys: open it there too")
+        """Opens a run, and fixes its prompt pass. Raises UnreachableError if a site that stays cut off cannot see to that."""
+        backoff = Backoff(self._connection.patience)  # a keeper cannot tell a cut from a slow moment
+        while (opened := self._change_run("PUT", _run_path(run), {"period": period, **prompt})).unheard:
+            backoff.wait(UnreachableError(f"run {run} is open, but the other site may process it without these keys: open it there too"))
         return opened
 
     def end_run(self, run: int, frames: int) -> Run:
