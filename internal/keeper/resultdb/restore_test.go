@@ -2,6 +2,8 @@ package resultdb_test
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -106,6 +108,89 @@ func TestTheStoresAloneRestoreALedger(t *testing.T) {
 	}
 	k.holds(t, all)
 	b.open("a").holds(t, all)
+}
+
+// The results of a pack that no store has cannot be read. They must neither be left out in silence, nor be made again.
+func TestARestoreThatMeetsALostPackForgetsNoResult(t *testing.T) {
+	t.Parallel()
+	for name, dark := range map[string]bool{"an archived pack": false, "a pack that was lost with the ledger too": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newBed(t)
+			b.archive.Dark.Store(dark)
+			k := b.keeper("a")
+			k.fill(t, frame.Span(0, 30))
+			eventually(t, "all is packed", func() bool { return b.keys("m/run/1/prompt/log/") == 0 })
+			if !dark {
+				b.drained()
+			}
+			k.fill(t, frame.SetOf(30)) // so that the backup which lets it be shown has the packs
+			shown, _ := k.list(t, "")
+			k.stop()
+			b.lose()
+			first := slices.MinFunc(b.archive.Copies(), func(a, b frame.Copy) int { return a.Key.Compare(b.Key) })
+			pack, err := b.archive.Get(t.Context(), first.Key, first.Sum)
+			check(t, err)
+			b.archive.Destroy(first)
+
+			k = b.open("one that remembers nothing")
+			_, err = b.restore(t, k, results.Evidence{})
+			check(t, err)
+			retry(t, k.Problem)
+			for _, r := range shown {
+				if won, _ := k.Commit(t.Context(), attempt(r.Key.N, "second")); won {
+					t.Fatalf("frame %d got a second result", r.Key.N)
+				}
+			}
+			if r, _, err := k.Lookup(t.Context(), series.At(0)); err == nil {
+				t.Errorf("a result of the lost pack reads %+v", r)
+			}
+			if k.List(t.Context(), 1, frame.Prompt, "", false, func(results.Result, string) error { return nil }) == nil {
+				t.Error("a listing without the lost pack passes for whole")
+			}
+			check(t, b.archive.PutHere(t.Context(), first.Key, pack))
+			k.holds(t, shown)
+		})
+	}
+}
+
+// Most messages end at 64 MiB. Package store has the test of a store that is given such a backup.
+func TestAKeeperMakesAndRestoresABackupOfOver64MiB(t *testing.T) {
+	b := newBed(t)
+	k := b.keeper("a")
+	k.fill(t, frame.Span(0, 30))
+	constants := map[uint64]string{}
+	for run := uint64(2); run < 2+370; run++ {
+		noise := make([]byte, 180*frame.KiB) // which does not deflate
+		rand.Read(noise)
+		constants[run] = base64.StdEncoding.EncodeToString(noise)
+		pass := results.Pass{Run: run, Name: frame.Prompt, PassSpec: client.PassSpec{Parameters: map[string]string{"constants": constants[run]}}}
+		retry(t, func() error { _, _, err := k.Begin(t.Context(), pass); return err })
+	}
+	shown, _ := k.list(t, "")
+	k.stop()
+
+	k = b.open("b") // which begins with a full backup
+	var backups [][]byte
+	eventually(t, "there is a backup of over 64 MiB", func() bool {
+		backups = b.archive.Backups()["b"]
+		return slices.ContainsFunc(backups, func(data []byte) bool { return len(data) > 64*frame.MiB })
+	})
+	k.stop()
+	b.lose()
+
+	k = b.open("one that remembers nothing")
+	_, err := b.restore(t, k, results.Evidence{Backups: map[string][][]byte{"b": backups}})
+	check(t, err)
+	eventually(t, "the restored ledger is read and backed up", func() bool {
+		return k.List(t.Context(), 1, frame.Prompt, "", false, func(results.Result, string) error { return nil }) == nil
+	})
+	k.holds(t, shown)
+	for run, want := range constants {
+		if passes := k.Passes(run); len(passes) != 1 || passes[0].Parameters["constants"] != want {
+			t.Fatalf("run %d has lost its pass, or its parameters", run)
+		}
+	}
 }
 
 func TestNothingIsShownBeforeItIsBackedUp(t *testing.T) {
