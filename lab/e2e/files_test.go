@@ -181,6 +181,25 @@ func TestAnUploadedFileServesThroughADarkSiteAndADeadStore(t *testing.T) {
 	u.eventually(0, "get 3 s001 2 --pass prompt", "seconds001.2")
 }
 
+func TestAPassBeginsJustAfterItsWorkersOnlyCopyOfAFileHasDied(t *testing.T) {
+	u := withFiles(t)
+	corbel := func(act func(string) error) {
+		for _, role := range []cluster.Role{cluster.Store, cluster.Keeper, cluster.Worker} {
+			u.each(local.Corbel, role, act)
+		}
+	}
+	corbel(u.Kill)
+	path := u.upload("gain", "--site ridgeway")
+	u.takeNamedRun(1, "--site ridgeway --file gain="+path)
+	corbel(u.StartNode) // so that Corbel gets one copy, by repair
+	u.expect(0, "wait 1")
+	u.serves(path+"?local=true", []byte("gain"))
+	u.each(local.Ridgeway, cluster.Worker, u.Kill)
+	must(0, u.Kill(u.storesWith(local.Corbel, "gain")[0]))
+	u.takeNamedRun(2, "--file gain="+path)
+	u.eventually(0, "get 2 s001 2 --pass prompt", "gains001.2")
+}
+
 func TestProgramsThatTakePathsWorkUnchanged(t *testing.T) {
 	u := withFiles(t)
 	u.expect(0, "run start 1 --program copy")
