@@ -304,3 +304,9 @@ the logs of separate clusters all have the same gaps. The record follows the mon
 No limit, scenario or seed has changed. The conversion has no test of its own, since a test cannot step the machine's clock.
 
 *Second reading: as strict as before, to within microseconds.* A pause between the two readings of the clock can make one answer seem older, against 2 s of slack.
+
+## Bugs 603, 604, 606 and 607
+
+- A simulated schedule in which the operator accepts the loss of a keeper that never ran used to pass. It is now an expected failure (bug 865), after all its other demands. `TestALedgerThatIsLostBeforeItsFirstResultIsNotBegunAgain` is one. No schedule plays otherwise.
+- `BenchmarkYear` of lab/load writes today's formats, and its stand-ins answer two more calls. It demands the same.
+- The tests for bugs 604 and 606 are new, and no older one gave way to them.

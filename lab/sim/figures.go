@@ -18,6 +18,8 @@ type Figures struct {
 	Damages                   int // faults that destroyed copies
 	// These count the commands that succeeded, the copies that deletions took, the committed failures, the liar's reports and the ledger's recoveries.
 	Commands, Purged, Failures, Lies, Recoveries int
+	// NeedlessDoubts counts the restores that were refused only for keepers which can have shown nothing.
+	NeedlessDoubts int
 
 	// The added wait is from a frame's close to its result, less its work.
 	MedianWait, P99Wait, WorstWait time.Duration

@@ -77,13 +77,15 @@ func (l *ledger) swapDisks() {
 }
 
 // recoverLedger is the operator, who tries again for as long as the restore is refused.
-// It accepts no loss, but for the backups of keepers that have never read a ledger, and so can have shown nothing.
+// A refusal that doubts only keepers which never read a ledger is bug 865. The operator counts it, which marks
+// the test as an expected failure, and accepts that loss, so that the rest of the schedule is still judged.
 func (w *world) recoverLedger() {
 	for ; ; time.Sleep(time.Second) {
 		keepers := slices.Concat(w.keepers[:]...)
 		if k := keepers[rand.IntN(len(keepers))]; k.running() {
 			_, err := k.life.ask(http.MethodPost, "ledger/restore", nil, nil)
 			if doubtsOnlyUnusedKeepers(err, keepers) && k.running() {
+				w.figures.NeedlessDoubts++
 				_, err = k.life.ask(http.MethodPost, "ledger/restore?accept_loss=true", nil, nil)
 			}
 			w.trace(k, "restore", err)

@@ -161,6 +161,7 @@ func TestALedgerFromBeforeARestoreIsNotTakenUp(t *testing.T) {
 }
 
 // The site that had been dark used to begin a new ledger, since the stores had no output yet, and the other site refused that one for good.
+// It also shows bug 865, and is expected to fail for that alone.
 func TestALedgerThatIsLostBeforeItsFirstResultIsNotBegunAgain(t *testing.T) {
 	t.Parallel()
 	setup := Random(1)
