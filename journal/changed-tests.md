@@ -310,3 +310,5 @@ No limit, scenario or seed has changed. The conversion has no test of its own, s
 - A simulated schedule in which the operator accepts the loss of a keeper that never ran used to pass. It is now an expected failure (bug 865), after all its other demands. `TestALedgerThatIsLostBeforeItsFirstResultIsNotBegunAgain` is one. No schedule plays otherwise.
 - `BenchmarkYear` of lab/load writes today's formats, and its stand-ins answer two more calls. It demands the same.
 - The tests for bugs 604 and 606 are new, and no older one gave way to them.
+
+**The simulation's excuse for a late result, bug 605.** It is now the lesser of the old excuse and the time for which a majority, workers or a reachable copy were truly lacking. So it can only be stricter.

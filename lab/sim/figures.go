@@ -23,6 +23,8 @@ type Figures struct {
 
 	// The added wait is from a frame's close to its result, less its work.
 	MedianWait, P99Wait, WorstWait time.Duration
+	// WorstUnexcused is the longest time from a frame's close to its result, less what promise 4 excuses. LongestExcuse is the most that it did.
+	WorstUnexcused, LongestExcuse time.Duration
 	// ListedLate is the longest time from a result's commit until a keeper listed it.
 	ListedLate time.Duration
 

@@ -34,6 +34,7 @@ type ledger struct {
 	outages  int
 	losses   int  // how often it has been emptied, or given other disks
 	lost     bool // and not yet restored
+	old      bool // the members have the disks from before a restore
 	lostAt   time.Duration
 	sessions map[int64]time.Duration // when each was last renewed
 	news     chan struct{}           // closed and replaced at each change
@@ -72,7 +73,7 @@ func (l *ledger) swapDisks() {
 	for _, session := range slices.Sorted(maps.Keys(l.sessions)) {
 		l.expire(session)
 	}
-	l.Ledger, l.shelved, l.losses = l.shelved, l.Ledger, l.losses+1
+	l.Ledger, l.shelved, l.losses, l.old = l.shelved, l.Ledger, l.losses+1, !l.old
 	l.announce()
 }
 

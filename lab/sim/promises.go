@@ -247,15 +247,17 @@ func (w *world) checkResult(keeper *machine, s *stream, r client.Result) {
 	s.listed = s.listed.With(key.N)
 	waited := w.now() - closeOf(key.N)
 	w.waits = append(w.waits, waited-w.worked[r.Attempt])
-	if waited > w.Deadline && waited-w.excused(key.N) > w.Deadline {
-		w.broken(4, "the result of %s comes %s after its close", key, waited)
+	excused := min(s.lacked(key.N, w.now()), w.faulty(key.N))
+	w.figures.WorstUnexcused, w.figures.LongestExcuse = max(w.figures.WorstUnexcused, waited-excused), max(w.figures.LongestExcuse, excused)
+	if waited-excused > w.Deadline {
+		w.broken(4, "the result of %s comes %s after its close, of which %s are excused", key, waited, excused)
 	}
 }
 
-// excused is for how long since a frame's close faults may have kept it from a majority, workers or its copies.
-// A fault excuses the time that it lasts and takes to be noticed, and no more. One sag, cut of a site or preemption excuses nothing,
+// faulty bounds a frame's excuse by the faults since its close, so that a lack which the nodes brought on themselves is none.
+// A fault counts for the time that it lasts and takes to be noticed. One sag, cut of a site or preemption excuses nothing,
 // and nor do several, once the last has been over for a deadline.
-func (w *world) excused(n uint32) (total time.Duration) {
+func (w *world) faulty(n uint32) (total time.Duration) {
 	slight := func(f Fault) bool {
 		return f.Kind == Preempt && f.Index != nil || (f.Kind == Sag || f.Kind == Cut) && f.Location != cluster.Readout
 	}

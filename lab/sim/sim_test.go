@@ -111,9 +111,10 @@ func playSeeds(t *testing.T, draw func(seed uint64) Setup, count uint64) (played
 	for _, o := range played {
 		sum.Taken, sum.Refused, sum.Damages = sum.Taken+o.Taken, sum.Refused+o.Refused, sum.Damages+o.Damages
 		sum.Lasted, sum.CPU, sum.Recovery = sum.Lasted+o.Lasted, sum.CPU+o.CPU, max(sum.Recovery, o.Recovery)
+		sum.WorstUnexcused = max(sum.WorstUnexcused, o.WorstUnexcused)
 	}
-	t.Logf("%d schedules, %.0f s in %.0f s of CPU: %d frames taken, %d refused, %d faults that destroyed copies; the slowest recovery took %s",
-		count, sum.Lasted.Seconds(), sum.CPU.Seconds(), sum.Taken, sum.Refused, sum.Damages, sum.Recovery)
+	t.Logf("%d schedules, %.0f s in %.0f s of CPU: %d frames taken, %d refused, %d faults that destroyed copies; the slowest recovery took %s, and the latest result %s without an excuse",
+		count, sum.Lasted.Seconds(), sum.CPU.Seconds(), sum.Taken, sum.Refused, sum.Damages, sum.Recovery, sum.WorstUnexcused)
 	return played, sum
 }
 

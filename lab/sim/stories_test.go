@@ -147,6 +147,31 @@ func TestALostLedgerComesBackFromTheStores(t *testing.T) {
 	}
 }
 
+// Each fault lasts 20 s. The first leaves the means to process every frame, and each of the others takes one away.
+func TestOnlyALackExcusesALateResult(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct {
+		fault   Fault
+		excuses bool
+	}{
+		"one store":   {Fault{Kind: Kill, Location: Sites[0], Role: cluster.Store, Index: []int{0}}, false},
+		"no majority": {Fault{Kind: NoLedger}, true},
+		"no workers":  {Fault{Kind: Kill, Role: cluster.Worker}, true},
+		"no copy":     {Fault{Kind: Kill, Role: cluster.Store}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			setup := Random(1)
+			setup.Frames, setup.FrameSize, setup.RealBytes, setup.Buffer = 10, 1e6, false, 30*time.Second
+			story.fault.At, story.fault.For = 5*time.Second, 20*time.Second
+			setup.Faults = []Fault{story.fault}
+			if f := measure(t, setup); story.excuses && f.LongestExcuse < 15*time.Second || !story.excuses && f.LongestExcuse > 0 {
+				t.Errorf("a result was excused for %s", f.LongestExcuse)
+			}
+		})
+	}
+}
+
 // Keepers that remembered nothing used to take up the old ledger, and give second results to the frames that the restored one had.
 func TestALedgerFromBeforeARestoreIsNotTakenUp(t *testing.T) {
 	t.Parallel()

@@ -26,6 +26,7 @@ type history struct {
 	reached        [2]frame.Set // those that have been durable at each site
 	outputReached  [2]frame.Set // and those whose output has
 	takenAt        []taking
+	lacks          []lack
 	writers        []*machine // all that have ever had a copy of a frame or an output
 	// late says when frames were taken, if so long after they closed that a loss record may have come first.
 	late map[uint32]time.Duration

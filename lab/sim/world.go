@@ -70,7 +70,10 @@ func simulate(setup Setup) {
 	go w.detect()
 	every(linkStep, w.moveBytes)
 	every(250*time.Millisecond, w.expireSessions)
-	every(250*time.Millisecond, w.noteAbility)
+	every(250*time.Millisecond, func() {
+		w.noteAbility()
+		w.noteLacks()
+	})
 	every(period, w.measure)
 	every(period, w.checkRecords)
 	if w.AgreeAt > 0 {
