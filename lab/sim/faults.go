@@ -99,8 +99,8 @@ func (w *world) schedule() {
 					w.destroy(f, hit, old)
 				}
 			}
-			if f.Kind == LoseLedger && w.damage.tookDisks() && !w.mended() {
-				f.Kind = NoLedger // its backups may have just been destroyed
+			if f.Kind == LoseLedger {
+				w.ledger.lostWithDisks = w.damage.tookDisks() && !w.mended()
 			}
 			w.apply(f, hit, 1)
 			time.Sleep(f.For)

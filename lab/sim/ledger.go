@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -38,6 +39,8 @@ type ledger struct {
 	lostAt   time.Duration
 	sessions map[int64]time.Duration // when each was last renewed
 	news     chan struct{}           // closed and replaced at each change
+
+	lostWithDisks bool // so that backups may have been destroyed too
 }
 
 func (l *ledger) announce() {
@@ -90,6 +93,9 @@ func (w *world) recoverLedger() {
 				_, err = k.life.ask(http.MethodPost, "ledger/restore?accept_loss=true", nil, nil)
 			}
 			w.trace(k, "restore", err)
+			if w.ledger.lostWithDisks && w.now() > w.calmAt+w.Deadline && doubtsOnlyBackups.MatchString(fmt.Sprint(err)) {
+				w.broken(4, "%s: %v", refusedForGood, err)
+			}
 		}
 		if _, records := w.ledger.Snapshot(); slices.ContainsFunc(records, func(r results.Record) bool { return strings.HasPrefix(r.Key, "m/head/_") }) {
 			w.ledger.lost = false
@@ -98,6 +104,12 @@ func (w *world) recoverLedger() {
 		}
 	}
 }
+
+// refusedForGood begins the violation that is bug 867.
+const refusedForGood = "the ledger was lost while disks were damaged, and its restore is refused for good"
+
+// doubtsOnlyBackups matches a refusal to which every machine has answered.
+var doubtsOnlyBackups = regexp.MustCompile(`second result: (((no store has|the stores that take the backups by|\S+ has seen writes) [^;]*)(; )?)+\. Mend that`)
 
 func doubtsOnlyUnusedKeepers(refusal error, keepers []*machine) bool {
 	var doubts []string

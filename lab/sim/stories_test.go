@@ -199,6 +199,19 @@ func TestALedgerThatIsLostBeforeItsFirstResultIsNotBegunAgain(t *testing.T) {
 	measure(t, setup)
 }
 
+// TestALedgerThatIsLostJustAfterASitesStores is expected to fail: see journal/bug-867-backups-lost-with-the-ledger.md.
+func TestALedgerThatIsLostJustAfterASitesStores(t *testing.T) {
+	needs(t, full, "it is expected to fail: use -full")
+	t.Parallel()
+	setup := Random(1)
+	setup.Frames, setup.FrameSize, setup.RealBytes = 20, 1e6, false
+	setup.Faults = []Fault{
+		{At: 10 * time.Second, For: 3 * time.Second, Kind: Wipe, Location: Sites[1], Role: cluster.Store},
+		{At: 11 * time.Second, For: 5 * time.Second, Kind: LoseLedger},
+	}
+	measure(t, setup)
+}
+
 // Readers wait for a backup, and a backup for its packs. With no store at a keeper's site, both go to the other.
 func TestAKeeperWithNoStoresOfItsOwnStillShowsResults(t *testing.T) {
 	t.Parallel()
