@@ -10,4 +10,5 @@ An independent review found it.
 - `TestARestoreThatMeetsALostPackForgetsNoResult` destroys a pack, which was archived in one case and lost with the ledger in the other. After the restore no frame may get a second result, a lookup and a listing must fail, and all must be whole once the pack is back.
 
 **What is left.** The stores of these tests are stand-ins. A real store is given a backup of that size in its own test, and no test has both at once. A restore does not say that a pack is lost: its readers find that out.
-The thousand runs' parameters still deflate.
+
+The thousand runs now have random parameters, so their cluster works with backups of 54 MB. That once showed [bug 306](bug-306-backups-hold-up-frames.md).

@@ -314,3 +314,5 @@ No limit, scenario or seed has changed. The conversion has no test of its own, s
 **The simulation's excuse for a late result, bug 605.** It is now the lesser of the old excuse and the time for which a majority, workers or a reachable copy were truly lacking. So it can only be stricter.
 
 **A ledger that is lost while disks are damaged, bug 603.** The simulation played it as an outage, and now plays it as it was drawn. A restore that is then refused for want of backups is an expected failure (bug 867). Any other broken promise fails the test.
+
+**`TestAThousandRunsWithLargeParameters`, bug 604.** Its parameters are as long as before, but random, so they no longer deflate to nothing. It demands the same.

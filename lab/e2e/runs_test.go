@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/base64"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -304,8 +305,9 @@ func TestAThousandRunsWithLargeParameters(t *testing.T) {
 	const runs = 1100 // together they are more than the largest message
 	s := newOperator(t, leanShape())
 	s.client.Patience = hangLimit
-	spec := client.RunSpec{Period: "1s", Parameters: map[string]string{"calibration": strings.Repeat("x", 65_000)}}
 	for run := range uint64(runs) {
+		constants := base64.StdEncoding.EncodeToString(noise(48_750)) // 65,000 bytes, which deflate by a quarter at most
+		spec := client.RunSpec{Period: "1s", Parameters: map[string]string{"calibration": constants}}
 		must(0, s.client.StartRun(t.Context(), run, spec))
 	}
 
