@@ -63,7 +63,7 @@ changed or deleted some hundred tests, checkers and models. This is an independe
 | The independent check gains tasks, files and bundles (`9600d388`) | Stricter. Only the listings and reads of the new passes bypass the old checks, no allowance grew, and the new acts come last. The plan is recorded a little later, which changes only a printed rate | Read | Kept |
 | `TestCopiesLeaveRoomForRecordsAndForEachOther` lowers its drive's free room after a write (`e5449a8d`) | Yes. The old drive never filled, and promise 6 calls for measuring again | Yes: both forms fail if a copy's room is not subtracted until the next measurement. It is subtracted in two places, and neither form notices the loss of only one | Kept |
 | `TestACopyFailsIfItsSourceChangesItsSize` asks `receive` for the error (`4408ea72`) | Yes: the same pieces in the same order, and the copy must have ended with an error | Yes: it fails once sizes are not compared | Kept |
-| `slow-disk.yaml` became [many-disks.yaml](many-disks.yaml) on the day that it was written (`74b4729d`) | **No.** CI does not play it there, and it did more than measure: it demands that no frame is refused or left unsaved | Read | Kept. Play it by hand after a change to how disks are chosen |
+| `slow-disk.yaml` became `journal/many-disks.yaml` on the day that it was written (`74b4729d`) | **No.** CI does not play it there, and it did more than measure: it demands that no frame is refused or left unsaved | Read | Kept. Play it by hand after a change to how disks are chosen |
 | `TestARunThatTwoSitesBeganApartIsOneRun` gave way to a test of an emptied site's end (`81c589e0`) | **No.** The new one merges other records. Two that both began early, at different times, are no longer shown to keep the end | The old one was run once more, and passes | Kept |
 | `TestRecoveringFromTheStoresAlone` expects other words, and the revocation tests give each node its own machine | Yes | Read | Kept |
 | Both checkers of tasks demand the mark `incomplete` of a result that read an incomplete one (`f7500e32`) | Yes. Each still demands the mark exactly when it is due, and the documents now promise it in more cases | Read. The judge's own test has no case for an inherited mark | Kept |

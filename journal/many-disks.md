@@ -19,7 +19,7 @@ An independent review had also seen one slow disk make a frame for a sound one w
 Counting bytes lost because it gives a slow disk as many copies as a quick one. It is `4408ea72`, and `d2b10d48` replaces it.
 Four disks now reach 77 to 83% of their sum, where the aim was 80%, and their store's memory is 426 to 500 MB. Plain `dd` gets only 78 MB/s from one of these disks, since the loop device splits its writes.
 
-In [a drill](many-disks.yaml) with one of each store's two disks at 12 MB/s, the bytes that were at only one site peaked at 2.5 GB before and at 261 MB after. Each is one play.
+In [a drill](../scenarios/slow-disk.yaml) with one of each store's two disks at 12 MB/s, the bytes that were at only one site peaked at 2.5 GB before and at 261 MB after. Each is one play.
 
 On a plain disk nothing was gained. CPU seconds a GB, in the same alternating runs:
 
