@@ -316,3 +316,5 @@ No limit, scenario or seed has changed. The conversion has no test of its own, s
 **A ledger that is lost while disks are damaged, bug 603.** The simulation played it as an outage, and now plays it as it was drawn. A restore that is then refused for want of backups is an expected failure (bug 867). Any other broken promise fails the test.
 
 **`TestAThousandRunsWithLargeParameters`, bug 604.** Its parameters are as long as before, but random, so they no longer deflate to nothing. It demands the same.
+
+**The numbers of seeds, bug 601.** CI plays 2,000 random and 300 restart seeds again. The first 400 and 60 are as they were. Seeds 1615 and 1679, which it did not play, are expected to fail with bug 304.

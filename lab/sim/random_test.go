@@ -12,9 +12,18 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
+// knownFailures names the seeds that are expected to fail. Each may break only its promise, in those words.
+var knownFailures = map[string]struct {
+	promise    int
+	words, bug string
+}{
+	"TestRandomFaults/seed/1615": {6, "is refused though", "bug-304-a-full-buffer-drains-late.md"},
+	"TestRandomFaults/seed/1679": {6, "is refused though", "bug-304-a-full-buffer-drains-late.md"},
+}
+
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
-	played, sum := playSeeds(t, Random, 400)
+	played, sum := playSeeds(t, Random, 2000)
 	if len(played) >= 40 && (sum.Taken < 30*len(played) || sum.Damages < len(played)/2 || sum.Refused == 0) {
 		t.Error("too little happened to prove anything")
 	}
@@ -44,7 +53,7 @@ func TestAnySchedule(t *testing.T) {
 
 func TestRestarts(t *testing.T) {
 	t.Parallel()
-	playSeeds(t, Restarts, 60)
+	playSeeds(t, Restarts, 300)
 }
 
 func TestBadDisks(t *testing.T) {

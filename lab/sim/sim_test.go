@@ -13,7 +13,7 @@ import (
 
 var (
 	// -full finds rarer faults, and -long plays the failures at their true size; how many more each finds was not measured. They are off because
-	// they take about eight minutes of 32 cores, and hours. Turn on -full before a change to a role lands, and -long after a change to the link. See
+	// they take about thirteen minutes of 32 cores, and hours. Turn on -full before a change to a role lands, and -long after a change to the link. See
 	// journal/real-roles.md.
 	full  = flag.Bool("full", false, "play all that CI does, and not only a sample")
 	long  = flag.Bool("long", false, "also play what takes hours")
@@ -59,6 +59,9 @@ func play(t *testing.T, setup Setup) Outcome {
 	if err == nil && outcome.Violation != nil {
 		if strings.HasPrefix(outcome.Violation.What, refusedForGood) {
 			t.Skipf("expected to fail: %v; see journal/bug-867-backups-lost-with-the-ledger.md", outcome.Violation)
+		}
+		if known, ok := knownFailures[t.Name()]; ok && outcome.Violation.Promise == known.promise && strings.Contains(outcome.Violation.What, known.words) {
+			t.Skipf("expected to fail: %v; see journal/%s", outcome.Violation, known.bug)
 		}
 		err = outcome.Violation
 	}
