@@ -18,7 +18,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
-// A keeper that does not give credit within creditWait is passed over until it has answered. That outlasts a lost packet,
+// A keeper that does not give credit within creditWait is not waited for again until it has. That outlasts a lost packet,
 // since whoever is asked next hands out a second window, and twice as many frames are then half across.
 const creditWait = 750 * time.Millisecond
 
@@ -35,10 +35,14 @@ type receiver struct {
 	// backlogs is disk.Array.Backlogs. It is nil only in tests.
 	backlogs func(tell func(dir string, bytes int64, rate float64))
 
+	// credit calls a keeper.
+	credit func(*cluster.Node, link.Report) (link.Grant, error)
+
 	own     link.Allocator
 	keepers []*cluster.Node
 	asking  sync.Map  // the keepers that have yet to answer
-	granted time.Time // when one last did
+	late    sync.Map  // those whose last call brought no credit within creditWait
+	granted time.Time // when one last gave any
 
 	mu          sync.Mutex
 	queue       link.Queue[*incoming]
@@ -66,6 +70,9 @@ func newReceiver(life context.Context, n *node.Node, disks *disk.Array) *receive
 	return &receiver{
 		Node: n, life: life, backlogs: disks.Backlogs, wake: make(chan struct{}, 1), connections: map[*link.Connection[*incoming]]*connection{},
 		keepers: n.Config.Select(n.Self.Location, cluster.Keeper), queue: link.Queue[*incoming]{FurtherDisks: max(len(n.Self.Disks)-1, 0)},
+		credit: func(keeper *cluster.Node, report link.Report) (link.Grant, error) {
+			return protocol.Credit.Call(life, n.Client, keeper, report)
+		},
 	}
 }
 
@@ -257,7 +264,11 @@ func (r *receiver) ask(report link.Report) link.Grant {
 			continue
 		}
 		answer := make(chan link.Grant, 1)
+		_, late := r.late.Load(keeper)
 		go r.askKeeper(keeper, report, answer)
+		if late {
+			continue // or with enough silent keepers there would always be one to wait for
+		}
 		select {
 		case grant, ok := <-answer:
 			if ok {
@@ -277,7 +288,13 @@ func (r *receiver) ask(report link.Report) link.Grant {
 
 func (r *receiver) askKeeper(keeper *cluster.Node, report link.Report, answer chan<- link.Grant) {
 	defer r.asking.Delete(keeper)
-	grant, err := protocol.Credit.Call(r.life, r.Client, keeper, report)
+	began := time.Now()
+	grant, err := r.credit(keeper, report)
+	if err == nil && time.Since(began) < creditWait {
+		r.late.Delete(keeper)
+	} else {
+		r.late.Store(keeper, true)
+	}
 	if err == nil {
 		answer <- grant
 		return

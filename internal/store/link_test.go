@@ -1,6 +1,9 @@
 package store
 
 import (
+	"errors"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +12,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/link"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // A piece that is cut short leaves a gap that no other fills. The copy once waited for it for ever, with its key's turn and its pieces' memory.
@@ -76,4 +81,40 @@ func TestACopyThatWaitsForItsDiskHoldsUpNoOther(t *testing.T) {
 		}
 		close(slowDisk)
 	})
+}
+
+// Six waits outlast a failed call, so there was once always a keeper to wait for, and every grant took 4.5 s.
+func TestKeepersThatGiveNoTimelyCreditAreWaitedForOnlyOnce(t *testing.T) {
+	for _, outcome := range []error{errors.New("silence"), nil} {
+		synctest.Test(t, func(t *testing.T) {
+			var mended atomic.Bool
+			r := &receiver{Node: &node.Node{Self: &cluster.Node{Name: "store"}}, life: t.Context()}
+			for i := range 6 {
+				r.keepers = append(r.keepers, &cluster.Node{Name: fmt.Sprint("keeper-", i)})
+			}
+			r.credit = func(*cluster.Node, link.Report) (link.Grant, error) {
+				if mended.Load() {
+					return link.Grant{Credit: 12345}, nil
+				}
+				time.Sleep(timing.PeerSilence)
+				return link.Grant{}, outcome
+			}
+			report := func(times int) (last link.Grant, waited time.Duration) {
+				for range times {
+					began := time.Now()
+					last = r.ask(link.Report{})
+					waited += time.Since(began)
+					time.Sleep(100 * time.Millisecond)
+				}
+				return last, waited
+			}
+			if _, waited := report(200); waited > 6*creditWait {
+				t.Errorf("with calls that end in %v, the store waited for %s", outcome, waited)
+			}
+			mended.Store(true)
+			if grant, _ := report(100); grant.Credit != 12345 {
+				t.Error("the store takes no credit from a keeper that is back")
+			}
+		})
+	}
 }
