@@ -34,6 +34,8 @@ type farm struct {
 	// Keeper says whose answer this is, and Misses what it cannot reach.
 	Keeper string
 	Misses []string
+	// Division is that keeper's; see division.
+	Division uint32
 
 	votes          map[string]dispatch.Vote // by program
 	quick, sitting []string                 // see Conduct.Named
@@ -44,7 +46,7 @@ func stallKey(run uint64, pass string) string { return fmt.Sprint(run, "/", pass
 func (k *keeper) ownFarm() farm {
 	own := farm{Workers: map[string]client.Workers{k.Self.Location: k.dispatcher.Workers()}, Stalled: map[string]string{}, Census: k.dispatcher.Census()}
 	own.Conduct = k.dispatcher.Conduct()
-	own.Keeper, own.Misses = k.Self.Name, k.ownMisses()
+	own.Keeper, own.Misses, own.Division = k.Self.Name, k.ownMisses(), k.division
 	for _, run := range slices.Backward(k.resultDB.Runs()) {
 		for _, pass := range k.resultDB.Passes(run) {
 			fits := len(own.Stalled) < maxStalled || pass.Name == frame.Prompt
@@ -95,6 +97,7 @@ func (k *keeper) takeCensus(ctx context.Context) {
 		}
 		all.quick, all.sitting = all.Conduct.Named()
 		k.farm.Store(all)
+		k.compareDivisions(farms)
 		k.compareMisses(farms)
 	}
 }

@@ -57,6 +57,7 @@ type keeper struct {
 	life         context.Context // ends when the keeper stops
 	tasks        sync.WaitGroup
 	placement    *cluster.Placement
+	division     uint32 // see the function
 	resultDB     *resultdb.DB
 	dispatcher   *leasing.Dispatcher
 	replan       chan struct{}
@@ -91,6 +92,7 @@ type keeper struct {
 	// Only takeCensus changes these. reachedAlike is when the site's keepers last all reached the same machines.
 	misses       misses
 	reachedAlike time.Time
+	dividesApart map[string]bool // the keepers whose division was last heard to differ from this one's
 	// awake is when the keeper started, or woke from a pause. It answers nobody
 	// until it has asked every buffer and store since.
 	awake, ticked time.Time
@@ -122,6 +124,7 @@ func RunWith(ctx context.Context, n *node.Node, open func(*node.Node, results.Ar
 		beginning: make(chan struct{}, 1), gathering: semaphore.NewWeighted(maxGathered),
 		changedRuns: map[uint64]struct{}{}, unknown: map[frame.Series]task.Wait{},
 		resultChanges: map[uint64]uint64{}, fileVerdicts: map[fileSource]fileVerdict{},
+		division: division(n.Config, n.Self.Location), dividesApart: map[string]bool{},
 	}
 	k.keepers.Store(&[]*cluster.Node{n.Self})
 	k.shares.Store(&[]bool{true})

@@ -1,6 +1,8 @@
 package keeper
 
 import (
+	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"time"
@@ -54,6 +56,31 @@ func successions(all []string) (orders [][]string) {
 	return orders
 }
 
+// division sums up all in a cluster file that decides which streams are in which of a site's shares. While the file is
+// being changed, keepers can differ in that, and one would leave to another what that one does not take for its own.
+func division(c *cluster.Config, site string) uint32 {
+	return crc32.ChecksumIEEE(fmt.Append(nil, cluster.Names(c.Select(site, cluster.Keeper)), c.Streams()))
+}
+
+// compareDivisions takes in one census, so that no share is left to a keeper that divides the streams in another way.
+func (k *keeper) compareDivisions(farms []farm) {
+	for _, f := range farms {
+		if apart := f.Division != k.division; k.isOfSite(f.Keeper) && apart != k.dividesApart[f.Keeper] {
+			k.Log.Info("another keeper's cluster file was compared with this one's", "keeper", f.Keeper, "same_keepers_and_streams", !apart)
+			k.change(func() {
+				k.dividesApart[f.Keeper] = apart
+				k.shareOut()
+			})
+		}
+	}
+}
+
+// isOfSite reports whether a name is that of one of this site's keepers.
+func (k *keeper) isOfSite(name string) bool {
+	n := k.Config.Node(name)
+	return n != nil && n.Role == cluster.Keeper && n.Location == k.Self.Location
+}
+
 // mine reports whether this keeper looks after a series.
 func (k *keeper) mine(name frame.Series) bool {
 	shares := *k.shares.Load()
@@ -66,7 +93,8 @@ func (k *keeper) mindsRuns() bool { return (*k.shares.Load())[0] }
 // shareOut shares the streams out again. The caller is in change.
 func (k *keeper) shareOut() {
 	up := cluster.Names(*k.keepers.Load())
-	shares := k.misses.shares(cluster.Names(k.Config.Select(k.Self.Location, cluster.Keeper)), up, k.Self.Name)
+	alike := slices.DeleteFunc(slices.Clone(up), func(name string) bool { return k.dividesApart[name] })
+	shares := k.misses.shares(cluster.Names(k.Config.Select(k.Self.Location, cluster.Keeper)), alike, k.Self.Name)
 	k.shares.Store(&shares)
 	k.planner.Keepers(len(slices.DeleteFunc(slices.Clone(up), func(name string) bool { return k.misses.outdone(up, name) })))
 	k.missed.Store(new(k.misses[k.Self.Name]))
@@ -103,10 +131,7 @@ func (k *keeper) ownMisses() (names []string) {
 // compareMisses takes in what the keepers said in one census. They notice a machine's coming or
 // going at different moments, so a difference between them counts only once it has lasted.
 func (k *keeper) compareMisses(farms []farm) {
-	farms = slices.DeleteFunc(slices.Clone(farms), func(f farm) bool {
-		n := k.Config.Node(f.Keeper)
-		return n == nil || n.Role != cluster.Keeper || n.Location != k.Self.Location
-	})
+	farms = slices.DeleteFunc(slices.Clone(farms), func(f farm) bool { return !k.isOfSite(f.Keeper) })
 	now := misses{}
 	for _, f := range farms {
 		for _, name := range f.Misses {

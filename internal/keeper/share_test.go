@@ -1,8 +1,16 @@
 package keeper
 
 import (
+	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
+	"github.com/halcyon-daq/butterfly/internal/node"
 )
 
 // Three keepers each miss any of three machines.
@@ -65,6 +73,52 @@ func TestTheSharesOfAKeeperThatIsDownAreSpreadEvenly(t *testing.T) {
 		shares := misses{}.shares(all, up, k)
 		if total, mine := len(shares), len(slices.DeleteFunc(shares, func(mine bool) bool { return !mine })); mine*len(up) != total {
 			t.Errorf("%s has %d of %d shares", k, mine, total)
+		}
+	}
+}
+
+// keeperWithFile makes a keeper whose cluster file lists some keepers and streams. It sees a and b up.
+func keeperWithFile(self string, keepers, streams []string) *keeper {
+	config := &cluster.Config{Sites: [2]string{"ridgeway", "corbel"}}
+	config.Nodes = []*cluster.Node{{Name: "buffer", Location: "readout", Role: cluster.Buffer, Streams: streams}}
+	for _, name := range keepers {
+		config.Nodes = append(config.Nodes, &cluster.Node{Name: name, Location: "corbel", Role: cluster.Keeper})
+	}
+	k := &keeper{
+		Node: &node.Node{Config: config, Self: config.Node(self), Log: slog.New(slog.DiscardHandler)}, mailbox: newMailbox(),
+		placement: config.Placement(), view: catalog.NewView(config, "corbel"), division: division(config, "corbel"), dividesApart: map[string]bool{},
+	}
+	k.planner, k.auditor = repair.NewPlanner(k.view, config, processing{k}), repair.NewAuditor(k.view)
+	k.keepers.Store(&[]*cluster.Node{config.Node("a"), config.Node("b")})
+	k.shareOut()
+	return k
+}
+
+func TestNoStreamIsLeftOutWhileTheClusterFileChanges(t *testing.T) {
+	var streams []string
+	for i := range 12 {
+		streams = append(streams, fmt.Sprint("s", i))
+	}
+	a := keeperWithFile("a", []string{"a", "b"}, streams)
+	for _, change := range []struct {
+		what    string
+		b       *keeper
+		minders int // of a stream, at most
+	}{
+		{"a further keeper", keeperWithFile("b", []string{"a", "b", "c"}, streams), 2},
+		{"another order of keepers", keeperWithFile("b", []string{"b", "a"}, streams), 2},
+		{"a further stream", keeperWithFile("b", []string{"a", "b"}, append([]string{"new"}, streams...)), 2},
+		{"no difference", keeperWithFile("b", []string{"a", "b"}, streams), 1},
+	} {
+		b := change.b
+		for _, k := range []*keeper{a, b} {
+			k.compareDivisions([]farm{{Keeper: "a", Division: a.division}, {Keeper: "b", Division: b.division}})
+		}
+		for _, stream := range streams {
+			minders := slices.DeleteFunc([]*keeper{a, b}, func(k *keeper) bool { return !k.mine(frame.Series{Run: 1, Stream: stream}) })
+			if len(minders) == 0 || len(minders) > change.minders {
+				t.Errorf("with %s in one file, %d keepers look after %s", change.what, len(minders), stream)
+			}
 		}
 	}
 }
