@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // The device goes on finishing other writes all the while.
@@ -83,5 +85,43 @@ func TestSyncOnASlowDiskIsNoHang(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		writers.Wait()
+	})
+}
+
+// Only the opening of a copy once gave up, so a download waited for as long as its disk.
+func TestAReaderGivesUpOnAHungDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, c := newDrive(), newCopy(raw.At(0), 0, 4*chunkSize, frame.Primary)
+		d.Unreadable = func(name string, _ int64) bool { return d.Before("read", name) != nil } // so that reads hang too
+		m := &machine{t: t, drives: map[string]*drive{"a": d}}
+		must(t, m.start())
+		must(t, m.put(c))
+		time.Sleep(time.Minute) // it leaves memory
+		r, err := m.Read(c.Key, c.Sum)
+		must(t, err)
+		_, err = r.Read(make([]byte, 1))
+		must(t, err)
+
+		d.hung.Store(true)
+		ended := make(chan error, 1)
+		go func() {
+			_, err := io.Copy(io.Discard, r)
+			ended <- errors.Join(err, r.Close())
+		}()
+		select {
+		case err := <-ended:
+			if !errors.Is(err, ErrOutOfService) {
+				t.Errorf("the read ended with %v", err)
+			}
+		case <-time.After(2 * timing.DiskHang):
+			t.Error("the reader still waits")
+		}
+
+		d.hung.Store(false)
+		time.Sleep(2 * time.Second)
+		r, err = m.Read(c.Key, c.Sum)
+		must(t, err)
+		_, err = io.Copy(io.Discard, r)
+		must(t, errors.Join(err, r.Close()))
 	})
 }

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -29,13 +30,19 @@ type blockID struct {
 // A Reader yields the bytes of one copy, and never one that it has not
 // verified. The copy stays readable until Close, even if it is deleted.
 type Reader struct {
-	disk  *Disk
-	copy  frame.Copy
-	entry entry
+	disk   *Disk
+	volume *Volume // if set, the Reader waits for the disk only while this is in service
+	copy   frame.Copy
+	entry  entry
 
 	// net/http may close a body while it is being read, and the window must
 	// not pass to another copy then.
-	mu       sync.Mutex
+	mu sync.Mutex
+	reading
+}
+
+// reading is all of a Reader that changes. Whoever has it must release it.
+type reading struct {
 	recent   *recent
 	file     file // nil while the bytes come from recent
 	blocks   blockSums
@@ -46,6 +53,7 @@ type Reader struct {
 	end      int64 // of what is to be read
 	small    bool  // it reads less than a block, and shares that with the readers of the rest
 	err      error
+	released bool
 }
 
 // Read opens a copy. Here or later, a copy that proves corrupt gives ErrCorrupt
@@ -79,7 +87,7 @@ func (d *Disk) newReader(key frame.Key, sum frame.Sum) (*Reader, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading %s: %w", key, err)
 	}
-	r := &Reader{disk: d, copy: e.copy(key.Series()), entry: e, end: e.Size}
+	r := &Reader{disk: d, copy: e.copy(key.Series()), entry: e, reading: reading{end: e.Size}}
 	d.mu.Lock()
 	r.recent = d.recents.use(e.At)
 	d.mu.Unlock()
@@ -262,12 +270,51 @@ func (r *Reader) next() ([]byte, error) {
 	if data := r.recent.from(r.offset, r.end); data != nil {
 		return data, nil
 	}
-	if r.file == nil {
-		if err := r.open(); err != nil {
-			return nil, r.fail(err)
+	if !r.loaded() {
+		if err := r.loadInService(); err != nil {
+			return nil, err
 		}
 	}
-	if r.offset < r.start || r.offset >= r.start+int64(len(r.verified)) {
+	return r.verified[r.offset-r.start : min(r.end-r.start, int64(len(r.verified)))], nil
+}
+
+// loaded reports whether the byte at the offset is among the verified ones.
+func (r *Reader) loaded() bool {
+	return r.offset >= r.start && r.offset < r.start+int64(len(r.verified))
+}
+
+// loadInService is load, but gives up if the volume leaves service. A read that hangs may fill
+// the window at any later time, so a stand-in makes it, and keeps all that the Reader had if it is abandoned.
+func (r *Reader) loadInService() error {
+	if r.volume == nil {
+		return r.load()
+	}
+	period := r.volume.servicePeriod.Load()
+	if period.Err() != nil {
+		r.err = fmt.Errorf("reading %s: %w", r.copy.Key, context.Cause(period))
+		return r.err
+	}
+	standIn := &Reader{disk: r.disk, copy: r.copy, entry: r.entry, reading: r.reading}
+	load := func() (*Reader, error) {
+		_ = standIn.load() // it keeps its error
+		return standIn, nil
+	}
+	if _, err := callDuring(r.volume, period, load, func(late *Reader) { _ = late.Close() }); err != nil {
+		r.reading = reading{offset: r.offset, end: r.end, released: true, err: fmt.Errorf("reading %s: %w", r.copy.Key, err)}
+	} else {
+		r.reading = standIn.reading
+	}
+	return r.err
+}
+
+// load reads and verifies the bytes at the offset.
+func (r *Reader) load() error {
+	if r.file == nil {
+		if err := r.open(); err != nil {
+			return r.fail(err)
+		}
+	}
+	if !r.loaded() {
 		if r.window.room() < chunkSize { // a chunk may be free by now
 			r.window.giveBack()
 			r.window = takeWindow(r.copy.Size)
@@ -278,11 +325,11 @@ func (r *Reader) next() ([]byte, error) {
 		}
 		data, err := twice(func() ([]byte, error) { return fetch(start, r.end) })
 		if err != nil {
-			return nil, r.fail(err)
+			return r.fail(err)
 		}
 		r.verified, r.start = data, start
 	}
-	return r.verified[r.offset-r.start : min(r.end-r.start, int64(len(r.verified)))], nil
+	return nil
 }
 
 func (r *Reader) fail(err error) error {
@@ -357,15 +404,23 @@ func (r *Reader) Seek(offset int64, whence int) (int64, error) {
 func (r *Reader) Close() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if errors.Is(r.err, os.ErrClosed) {
+	if r.released {
 		return nil
 	}
 	r.window.giveBack()
 	r.recent.letGo()
-	r.window, r.verified, r.err = nil, nil, os.ErrClosed
+	r.window, r.verified, r.err, r.released = nil, nil, os.ErrClosed, true
 	r.disk.letGo(r.entry.At)
 	if r.file == nil {
 		return nil
 	}
-	return r.file.Close()
+	if r.volume == nil {
+		return r.file.Close()
+	}
+	file := r.file
+	_, err := callDuring(r.volume, r.volume.servicePeriod.Load(), func() (struct{}, error) { return struct{}{}, file.Close() }, nil)
+	if errors.Is(err, ErrOutOfService) {
+		return nil // it is closed when the disk moves again, and what was read is good
+	}
+	return err
 }

@@ -109,7 +109,7 @@ func (d *Disk) verify(s suspect) error {
 		return unreadable(err)
 	}
 	defer f.Close()
-	r := Reader{copy: s.Entry.copy(s.Series), entry: s.Entry, file: f, window: takeWindow(s.Entry.Size)}
+	r := Reader{copy: s.Entry.copy(s.Series), entry: s.Entry, reading: reading{file: f, window: takeWindow(s.Entry.Size)}}
 	defer r.window.giveBack()
 	return r.verifyAll(func([]byte) {})
 }

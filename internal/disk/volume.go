@@ -70,6 +70,11 @@ func call[T any](v *Volume, f func() (T, error), discard func(T)) (none T, _ err
 	if period.Err() != nil {
 		return none, context.Cause(period)
 	}
+	return callDuring(v, period, f, discard)
+}
+
+// callDuring is call, but always runs f.
+func callDuring[T any](v *Volume, period *servicePeriod, f func() (T, error), discard func(T)) (none T, _ error) {
 	var result T
 	var err error
 	done := make(chan struct{})
@@ -147,13 +152,17 @@ func (v *Volume) Select(s frame.Series, frames frame.Set) ([]frame.Copy, error) 
 	return copies, err
 }
 
-// Read opens a copy, as Disk.Read does. Only the opening gives up on a hung disk.
+// Read opens a copy, as Disk.Read does. Opening, reading and closing all give up on a hung disk.
 func (v *Volume) Read(key frame.Key, sum frame.Sum) (*Reader, error) {
 	return v.openReader(func() (*Reader, error) { return v.disk.Read(key, sum) })
 }
 
 func (v *Volume) openReader(open func() (*Reader, error)) (*Reader, error) {
-	return call(v, open, func(r *Reader) { _ = r.Close() })
+	r, err := call(v, open, func(r *Reader) { _ = r.Close() })
+	if err == nil {
+		r.volume = v
+	}
+	return r, err
 }
 
 // Notes is every note on the volume.
