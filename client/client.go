@@ -62,6 +62,8 @@ type Client struct {
 
 	conn    Connection
 	http    *http.Client
+	fresh   *http.Client // makes a new connection for each request
+	lookout *lookout
 	keepers []*keeper // in order of preference
 	stall   time.Duration
 	oneSite bool // see At
@@ -92,13 +94,16 @@ func New(conn Connection, site string) (*Client, error) {
 	c := &Client{Patience: DefaultPatience, conn: conn, stall: stallTimeout, anySite: site == ""}
 	// With its own TLS configuration a Transport speaks HTTP/1.1, which moves
 	// large bodies for much less CPU than HTTP/2.
-	c.http = &http.Client{Transport: &http.Transport{
+	transport := &http.Transport{
 		DialContext:         batch.Dial(&net.Dialer{Timeout: connectTimeout}),
 		TLSClientConfig:     &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true},
 		TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: 32,
 		IdleConnTimeout:     time.Minute,
-	}}
+	}
+	once := transport.Clone()
+	once.DisableKeepAlives = true
+	c.http, c.fresh = &http.Client{Transport: transport}, &http.Client{Transport: once}
 
 	sites := c.Sites()
 	if site != "" {
@@ -114,6 +119,7 @@ func New(conn Connection, site string) (*Client, error) {
 			c.keepers = append(c.keepers, &keeper{site: site, url: conn.Sites[site][i]})
 		}
 	}
+	c.lookout = &lookout{keepers: c.keepers, token: conn.Token, verdicts: map[string]*verdict{}}
 	return c, nil
 }
 

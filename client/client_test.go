@@ -27,7 +27,13 @@ var (
 )
 
 func serve(t *testing.T, handler http.HandlerFunc) *httptest.Server {
-	server := httptest.NewTLSServer(handler)
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/revoked" { // a sender asks every keeper this; see lookout_test.go
+			fmt.Fprint(w, "false")
+			return
+		}
+		handler(w, r)
+	}))
 	t.Cleanup(server.Close)
 	return server
 }

@@ -18,6 +18,9 @@ var (
 	ErrUnreachable = errors.New("no answer")
 	// ErrRefused says that a buffer had no room for a frame and has recorded it as lost.
 	ErrRefused = errors.New("frame refused")
+	// ErrRevoked says that a frame was delivered, but acknowledged with a key that is revoked. The true buffer
+	// keeps it, and a thief does not. Keep the frame until the catalog calls it saved, and go on sending.
+	ErrRevoked = errors.New("acknowledged with a revoked key")
 	// ErrIncomplete says that a pass's results are not, or not yet, all those of its run.
 	ErrIncomplete = errors.New("not complete")
 	// ErrBehind says that every keeper that answered is cut off from the other locations, or from the ledger's majority.

@@ -34,7 +34,7 @@ func (n Name) path() (string, error) { return "/v1/" + n.String(), malformed(n.k
 // Send hands a frame to its stream's buffer, and returns once it is durable
 // there. That is not yet saved: the catalog says when it is. Sending the same
 // bytes again is a success. If the buffer has no room within `wait`, the frame
-// is recorded as lost and the error is ErrRefused.
+// is recorded as lost and the error is ErrRefused. After ErrRevoked it may or may not be durable.
 func (c *Client) Send(ctx context.Context, name Name, data []byte, wait time.Duration) error {
 	return c.send(ctx, name, data, wait, url.Values{})
 }
@@ -62,11 +62,30 @@ func (c *Client) send(ctx context.Context, name Name, data []byte, wait time.Dur
 	if len(query) > 0 {
 		req.url += "?" + query.Encode()
 	}
+	if err := c.deliver(ctx, req); !errors.Is(err, ErrRevoked) {
+		return err
+	}
+	// The connection may be older than the buffer's new certificate.
+	c.http.CloseIdleConnections()
+	anew := *c
+	anew.http = c.fresh
+	return anew.deliver(ctx, req)
+}
+
+// deliver repeats a frame's request until it has a final answer.
+func (c *Client) deliver(ctx context.Context, req request) error {
 	for b := new(backoff); ; {
 		resp, err := c.do(ctx, req)
 		if err == nil {
 			_, _ = io.Copy(io.Discard, resp.Body) // only so that the connection is used again
-			return resp.Body.Close()
+			resp.Body.Close()
+			switch {
+			case resp.Request.Response != nil:
+				return errors.New("the frame was answered with a redirect, which no buffer gives")
+			case resp.TLS != nil && c.lookout.revoked(c.http, resp.TLS.PeerCertificates[0].Raw):
+				return ErrRevoked
+			}
+			return nil
 		}
 		if status := StatusOf(err); status == http.StatusServiceUnavailable || status == http.StatusGone {
 			return fmt.Errorf("%w: %w", ErrRefused, err)

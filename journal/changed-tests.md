@@ -318,3 +318,12 @@ No limit, scenario or seed has changed. The conversion has no test of its own, s
 **`TestAThousandRunsWithLargeParameters`, bug 604.** Its parameters are as long as before, but random, so they no longer deflate to nothing. It demands the same.
 
 **The numbers of seeds, bug 601.** CI plays 2,000 random and 300 restart seeds again. The first 400 and 60 are as they were. Seeds 1615 and 1679, which it did not play, are expected to fail with bug 304.
+
+## Bug 706: senders check revocations
+
+| Test | Change |
+|---|---|
+| `TestAnyRoleCanBeRevokedAndComeBack` | It demanded that `send` to a revoked buffer exits 0, which is the bug. It now demands exit 1 with the reason, and still that those frames are saved and processed after the renewal |
+| `TestAFalseRevocationIsCured` | Its `send` to the falsely revoked buffer may exit 0, or 1 with that reason, since the keepers may not have heard yet. Those frames must still be saved and processed |
+| `serve` in client/client_test.go | The stand-in keepers answer `GET /v1/revoked` themselves, so that the tests' handlers see the same requests as before |
+| `lab/known/frames/revoked_buffer_acknowledges.py` | It is expected to fail, and now shows the narrower case in which no keeper answers |

@@ -97,14 +97,15 @@ type sendReport struct {
 	Stream  string `json:"stream"`
 	Sent    string `json:"sent"`
 	Refused string `json:"refused,omitempty"`
+	Revoked string `json:"revoked,omitempty"` // acknowledged with a revoked key
 	Bytes   int64  `json:"bytes"`
 }
 
-// send goes on after a refusal, as a detector would, and stops at any other failure.
+// send goes on after a refusal or a revoked key, as a detector would, and stops at any other failure.
 func (s *session) send(ctx context.Context, to client.Name, total int64, wait time.Duration, frames func(context.Context) iter.Seq2[numbered, error]) error {
 	progress := cli.NewBar(s.notes, "sending", total, decor.Current(decor.SizeB1000(0), "% .1f"))
 	var mu sync.Mutex
-	var sent, refused frame.Set
+	var sent, refused, revoked frame.Set
 	var bytes int64
 	sendOne := func(ctx context.Context, name client.Name, data []byte) error {
 		err := s.client.Send(ctx, name, data, wait)
@@ -116,6 +117,11 @@ func (s *session) send(ctx context.Context, to client.Name, total int64, wait ti
 			sent, bytes = sent.With(name.Frame), bytes+int64(len(data))
 		case errors.Is(err, client.ErrRefused):
 			refused = refused.With(name.Frame)
+		case errors.Is(err, client.ErrRevoked):
+			if revoked.Empty() {
+				fmt.Fprintf(s.notes, "Warning: the key of %s's buffer is revoked. Sending goes on, but keep frame %d and those after it.\n", name.Stream, name.Frame)
+			}
+			revoked = revoked.With(name.Frame)
 		default:
 			return fmt.Errorf("frame %d: %w", name.Frame, err)
 		}
@@ -145,13 +151,16 @@ func (s *session) send(ctx context.Context, to client.Name, total int64, wait ti
 	progress.Close()
 	if !sent.Empty() {
 		s.adviseOnRun(ctx, to.Run, sent)
-	} else if err == nil && refused.Empty() {
+	} else if err == nil && refused.Empty() && revoked.Empty() {
 		fmt.Fprintln(s.notes, "Nothing was sent: standard input was empty.")
 	}
 	if err == nil && !refused.Empty() {
 		err = fmt.Errorf("%w: the buffer had no room for frames %s, and they are recorded as lost", client.ErrRefused, refused)
 	}
-	return errors.Join(err, s.print(sendReport{to.Run, to.Stream, sent.String(), refused.String(), bytes}, func(w io.Writer) {
+	if !revoked.Empty() {
+		err = errors.Join(err, fmt.Errorf("frames %s were %w, perhaps by a thief: keep them until `butterfly gaps %d` shows them saved", revoked, client.ErrRevoked, to.Run))
+	}
+	return errors.Join(err, s.print(sendReport{to.Run, to.Stream, sent.String(), refused.String(), revoked.String(), bytes}, func(w io.Writer) {
 		if !sent.Empty() {
 			fmt.Fprintf(w, "Frames %s of %s (%s) are durable in its buffer.\n", sent, to.Stream, cli.Size(bytes))
 		}

@@ -9,6 +9,8 @@
 #include <deque>
 #include <filesystem>
 #include <fstream>
+#include <future>
+#include <map>
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -24,6 +26,9 @@ using namespace std::chrono_literals;
 // There is no limit on a whole upload: a buffer is given up when it moves no byte, never because it is slow.
 constexpr std::chrono::seconds connect_timeout = 3s, stall_timeout = 12s;
 constexpr std::chrono::milliseconds first_pause = 50ms, longest_pause = 1s;
+
+// How long the keepers' word on a certificate stands, and how long a frame waits for the first of them.
+constexpr std::chrono::seconds verdict_life = 5s, verdict_wait = 1s;
 
 // The highest numbers that a buffer takes.
 constexpr std::uint64_t max_run = (std::uint64_t{1} << 53) - 1;
@@ -69,7 +74,9 @@ class Connection {
  public:
   Connection(const Options& options, const std::atomic<bool>& stopping) : options_(options), curl_(curl_easy_init(), curl_easy_cleanup) {
     if (!curl_) throw std::runtime_error("libcurl cannot start");
-    set(CURLOPT_CUSTOMREQUEST, "PUT");
+    set(CURLOPT_CERTINFO, 1L);
+    set(CURLOPT_SSL_SESSIONID_CACHE, 0L);  // so that every new socket shows a certificate
+    set(CURLOPT_MAXCONNECTS, 1L);          // and it is that of the only one
     set(CURLOPT_CAINFO, options.ca_file.c_str());
     set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));  // trust the cluster's authority alone
     set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
@@ -90,7 +97,27 @@ class Connection {
     set(CURLOPT_XFERINFODATA, &stopping);
   }
 
-  Answer put(const Frame& frame) {
+  // The certificate of the last socket, in PEM.
+  const std::string& certificate() const { return certificate_; }
+
+  // Asks a keeper whether a certificate is revoked. It gives nothing if that does not say.
+  std::optional<bool> ask_revoked(const std::string& keeper_url, const std::string& certificate) {
+    const std::unique_ptr<char, decltype(&curl_free)> escaped(curl_easy_escape(curl_.get(), certificate.c_str(), 0), curl_free);
+    if (!escaped) return std::nullopt;
+    std::string body, headers;
+    set(CURLOPT_URL, (keeper_url + "/v1/revoked?certificate=" + escaped.get()).c_str());
+    const std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> token(
+        curl_slist_append(nullptr, ("Authorization: Bearer " + options_.token).c_str()), curl_slist_free_all);
+    set(CURLOPT_HTTPHEADER, token.get());
+    set(CURLOPT_TIMEOUT, long{connect_timeout.count()});
+    set(CURLOPT_WRITEDATA, &body);
+    set(CURLOPT_HEADERDATA, &headers);
+    if (curl_easy_perform(curl_.get()) != CURLE_OK) return std::nullopt;
+    const auto answer = nlohmann::json::parse(body, nullptr, false);
+    return answer.is_boolean() ? std::optional(answer.get<bool>()) : std::nullopt;
+  }
+
+  Answer put(const Frame& frame, bool on_new_socket) {
     const std::string url = options_.buffer_url + "/v1/runs/" + std::to_string(frame.run) + "/streams/" + options_.stream + "/frames/" +
                             std::to_string(frame.number) + "?wait=" + std::to_string(options_.wait_for_room.count()) + "s";
     const std::string lines[] = {"Authorization: Bearer " + options_.token, "Butterfly-Checksum: " + frame.checksum,
@@ -98,6 +125,8 @@ class Connection {
     std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, curl_slist_free_all);
     for (const std::string& line : lines) headers.reset(curl_slist_append(headers.release(), line.c_str()));
     std::string body, answered;
+    set(CURLOPT_CUSTOMREQUEST, "PUT");
+    set(CURLOPT_FRESH_CONNECT, long{on_new_socket});
     set(CURLOPT_URL, url.c_str());
     set(CURLOPT_HTTPHEADER, headers.get());
     set(CURLOPT_WRITEDATA, &body);
@@ -106,6 +135,7 @@ class Connection {
     set(CURLOPT_POSTFIELDS, frame.data.empty() ? "" : reinterpret_cast<const char*>(frame.data.data()));  // null would mean standard input
 
     const CURLcode result = curl_easy_perform(curl_.get());
+    note_certificate();
     long status = 0;
     curl_easy_getinfo(curl_.get(), CURLINFO_RESPONSE_CODE, &status);
     if (status == 0) return {0, error_[0] ? error_ : curl_easy_strerror(result), ""};
@@ -115,6 +145,15 @@ class Connection {
   }
 
  private:
+  // libcurl gives a certificate only after the request that opened the socket.
+  void note_certificate() {
+    curl_certinfo* chain = nullptr;
+    if (curl_easy_getinfo(curl_.get(), CURLINFO_CERTINFO, &chain) != CURLE_OK || !chain || chain->num_of_certs < 1) return;
+    for (const curl_slist* field = chain->certinfo[0]; field; field = field->next) {
+      if (const std::string text = field->data; text.rfind("Cert:", 0) == 0) certificate_ = text.substr(text.find(':') + 1);
+    }
+  }
+
   template <typename Value>
   void set(CURLoption option, Value value) {
     curl_easy_setopt(curl_.get(), option, value);
@@ -130,8 +169,65 @@ class Connection {
   }
 
   const Options& options_;
+  std::string certificate_;
   char error_[CURL_ERROR_SIZE] = {};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_;
+};
+
+// A Lookout remembers what the keepers have said of the buffer's certificates. The rule is that of client/lookout.go.
+class Lookout {
+ public:
+  Lookout(const Options& options, const std::atomic<bool>& stopping) : options_(options), stopping_(stopping) {}
+
+  bool is_revoked(const std::string& certificate) {
+    if (certificate.empty()) return false;
+    std::vector<std::future<void>> earlier;  // they are awaited after the lock is let go
+    std::unique_lock lock(mutex_);
+    const auto [place, is_new] = verdicts_.try_emplace(certificate);
+    Verdict& verdict = place->second;
+    if (const auto now = Clock::now(); is_new || now - verdict.asked >= verdict_life) {
+      verdict.wait_until = is_new || verdict.heard ? now + verdict_wait : now;  // keepers that were silent are not waited for
+      verdict.asked = now;
+      verdict.heard = false;
+      verdict.ended = verdict.denials = 0;
+      earlier.swap(verdict.questions);
+      for (const std::string& keeper : options_.keeper_urls) {
+        verdict.questions.push_back(std::async(std::launch::async, [this, &keeper, certificate, &verdict] { ask(keeper, certificate, verdict); }));
+      }
+    }
+    const auto until = verdict.wait_until;
+    changed_.wait_until(lock, until, [&] { return verdict.heard || verdict.ended >= options_.keeper_urls.size(); });
+    return verdict.revoked;
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Verdict {
+    Clock::time_point asked, wait_until;
+    bool revoked = false, heard = false;
+    std::size_t ended = 0, denials = 0;
+    std::vector<std::future<void>> questions;  // last, so that they end before the rest is destroyed
+  };
+
+  // Any one keeper is believed that a certificate is revoked, and only all together that it no longer is.
+  void ask(const std::string& keeper, const std::string& certificate, Verdict& verdict) {
+    const std::optional<bool> revoked = Connection(options_, stopping_).ask_revoked(keeper, certificate);
+    const std::lock_guard lock(mutex_);
+    ++verdict.ended;
+    if (revoked.has_value()) {
+      verdict.heard = true;
+      if (!*revoked) ++verdict.denials;
+      verdict.revoked = *revoked || (verdict.revoked && verdict.denials < options_.keeper_urls.size());
+    }
+    changed_.notify_all();
+  }
+
+  const Options& options_;
+  const std::atomic<bool>& stopping_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::map<std::string, Verdict> verdicts_;
 };
 
 }  // namespace
@@ -148,7 +244,7 @@ Frame::Frame(std::uint64_t run, std::uint32_t number, std::vector<std::uint8_t> 
     : run(run), number(number), data(std::move(bytes)), checksum(butterfly::checksum(data)) {}
 
 const char* to_string(Outcome outcome) {
-  constexpr const char* names[] = {"durable", "refused", "rejected", "damaged", "abandoned"};
+  constexpr const char* names[] = {"durable", "refused", "rejected", "damaged", "abandoned", "revoked"};
   return names[static_cast<int>(outcome)];
 }
 
@@ -159,6 +255,9 @@ Options Options::load(const std::string& connection_file, const std::string& str
     options.stream = stream;
     options.buffer_url = file.at("streams").at(stream);
     options.ca_file = std::filesystem::path(connection_file).parent_path() / file.at("ca").get<std::string>();
+    for (const auto& site : file.value("sites", nlohmann::json::object())) {
+      for (const auto& keeper : site) options.keeper_urls.push_back(keeper.get<std::string>());
+    }
     options.token = file.value("token", "");
     return options;
   } catch (const nlohmann::json::exception& error) {
@@ -232,9 +331,16 @@ class Sender::State {
 
   std::pair<Outcome, std::string> deliver(Connection& connection, const Frame& frame) {
     if (frame.run > max_run || frame.number > max_frame) return {Outcome::rejected, "its run or its number is too high"};
+    bool on_new_socket = false;
     for (auto pause = first_pause; !stopping_; pause = std::min(2 * pause, longest_pause)) {
-      const Answer answer = connection.put(frame);
-      if (const std::optional<Outcome> outcome = judge(frame, answer)) return {*outcome, answer.detail};
+      const Answer answer = connection.put(frame, on_new_socket);
+      const std::optional<Outcome> outcome = judge(frame, answer);
+      if (outcome == Outcome::durable && lookout_.is_revoked(connection.certificate())) {
+        if (on_new_socket) return {Outcome::revoked, "it was acknowledged with a revoked key, perhaps by a thief"};
+        on_new_socket = true;  // this one may be older than the buffer's new certificate
+        continue;
+      }
+      if (outcome) return {*outcome, answer.detail};
       if (options_.on_retry && !stopping_) {
         const std::lock_guard lock(calling_);
         options_.on_retry(frame, answer.detail);
@@ -255,6 +361,8 @@ class Sender::State {
   std::deque<Frame> queue_;
   std::size_t kept_frames_ = 0, kept_bytes_ = 0;  // in the queue or on their way
   std::atomic<bool> stopping_ = false;
+
+  Lookout lookout_{options_, stopping_};
 };
 
 Sender::Sender(Options options) : state_(std::make_unique<State>(std::move(options))) { state_->start(); }

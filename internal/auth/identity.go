@@ -198,6 +198,15 @@ func (id *Identity) Identify(text string) (Credential, error) {
 	return credentialsIn(chain)[0], verifyNode(chain[0], id.config, id.roots, clock.Now())
 }
 
+// CredentialIn says which credential a certificate in PEM claims to be. It verifies nothing.
+func CredentialIn(text string) (_ Credential, ok bool) {
+	chain := parseCertificates([]byte(text))
+	if len(chain) != 1 {
+		return Credential{}, false
+	}
+	return credentialsIn(chain)[0], true
+}
+
 // Issued reads the serial of each credential that Init last issued. Only keepers have the list.
 func (id *Identity) Issued() (Serials, error) { return readIssued(filepath.Join(id.dir, issuedFile)) }
 

@@ -25,6 +25,17 @@ func (s *Service) list(w http.ResponseWriter, _ *http.Request) error {
 	return wire.WriteJSON(w, http.StatusOK, list)
 }
 
+// isRevoked answers GET /v1/revoked, by which a sender checks who has acknowledged its frame.
+func (s *Service) isRevoked(w http.ResponseWriter, r *http.Request) error {
+	if shown, ok := auth.CredentialIn(r.URL.Query().Get("certificate")); ok && s.identity.Revocations.Check(shown) != nil {
+		return wire.WriteJSON(w, http.StatusOK, true)
+	}
+	if err := s.identity.Revoked(); err != nil { // it hears of no more revocations
+		return wire.Errorf(http.StatusServiceUnavailable, "%w", err)
+	}
+	return wire.WriteJSON(w, http.StatusOK, false)
+}
+
 func describe(c auth.Credential) client.Revoked {
 	revoked := client.Revoked{Name: c.Name, Serial: c.Serial}
 	if c.Serial != auth.JobSerial {

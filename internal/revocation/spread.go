@@ -80,6 +80,7 @@ func New(config *cluster.Config, self *cluster.Node, identity *auth.Identity, cl
 	if self.Role == cluster.Keeper {
 		server.Public("GET /v1/revocations", auth.Admin, s.list)
 		server.Public("POST /v1/revocations", auth.Admin, s.revoke)
+		server.Public("GET /v1/revoked", auth.Write, s.isRevoked)
 	}
 	return s
 }

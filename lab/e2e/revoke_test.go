@@ -214,7 +214,13 @@ func TestAnyRoleCanBeRevokedAndComeBack(t *testing.T) {
 
 	// If it is revoked outright, it keeps what it is sent until it has another.
 	u.expect(0, "revoke "+buffer, "data taking")
-	u.send(1, "s000", 6, 2)
+	data := noise(2 * frameSize)
+	until(t, func() error { // on a busy machine the keepers may answer too late for the sender
+		if o := u.sendToRevoked(data, 6); o.code == 0 {
+			return errors.New("send takes a revoked key's word")
+		}
+		return nil
+	})
 	if status, answer := u.outsider().ask(http.MethodGet, u.Info().Streams["s000"]+"/readyz", nil); !strings.Contains(string(answer), "init --renew") {
 		t.Errorf("a revoked buffer's /readyz says %d %s", status, answer)
 	}
@@ -223,6 +229,16 @@ func TestAnyRoleCanBeRevokedAndComeBack(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), hangLimit)
 	defer cancel()
 	must(0, u.WaitReady(ctx))
+}
+
+// sendToRevoked sends frames of run 1, and allows no failure but the one that says that the buffer's key is revoked.
+func (u user) sendToRevoked(data []byte, first int) outcome {
+	u.t.Helper()
+	o := u.pipe(data, fmt.Sprintf("send 1 s000 --first %d --frame-size %dB", first, frameSize))
+	if o.code != 0 && (o.code != 1 || !strings.Contains(fmt.Sprint(o), client.ErrRevoked.Error())) {
+		u.t.Fatal(o)
+	}
+	return o
 }
 
 func TestTheLastKeeperCannotBeRevoked(t *testing.T) {
@@ -313,7 +329,7 @@ func TestAFalseRevocationIsCured(t *testing.T) {
 	}
 	u.expect(0, "init --renew --cluster "+u.ConfigPath())
 	u.steal("corbel-keeper-0").staysOut(u.Config.Node("corbel-store-0").Addr)
-	u.send(1, "s000", 2, 2) // the buffer keeps these
+	u.sendToRevoked(noise(2*frameSize), 2) // the buffer keeps these
 
 	for _, n := range u.Config.Nodes {
 		_ = u.Kill(n.Name) // a worker may have stopped by itself

@@ -1,5 +1,6 @@
 """The C++ sender in cpp/, against a real cluster."""
 
+import itertools
 import os
 import shutil
 import signal
@@ -7,7 +8,9 @@ import subprocess
 
 import pytest
 import xxhash
-from cluster import REPOSITORY
+from cluster import REPOSITORY, until
+
+import butterfly
 
 
 @pytest.fixture(scope="module")
@@ -43,6 +46,35 @@ def test_every_frame_becomes_durable_through_a_buffers_restart(build, own_cluste
     outcomes = sorted((int(number), outcome, checksum) for number, outcome, checksum, _ in map(str.split, lines))
     assert outcomes == [(n, "durable", xxhash.xxh3_128_hexdigest(client.get(1, "s000", n))) for n in range(len(outcomes))]
     assert retried <= {str(n) for n in range(len(outcomes))}
+
+
+def test_no_sender_takes_a_revoked_keys_word_and_none_stops(build, own_cluster):
+    """The senders' sockets outlast the revocation and the renewal."""
+    [buffer] = [node["name"] for node in own_cluster.nodes(role="buffer") if node["addr"] in own_cluster.info["streams"]["s000"]]
+    client, numbers = own_cluster.client(), itertools.count()
+
+    def python_outcome():
+        try:
+            client.send(3, "s000", next(numbers), b"a frame")
+        except butterfly.RevokedError:
+            return "revoked"
+        return "durable"
+
+    command = [build / "readout", own_cluster.connect, "2", "s000", "1000", "200"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as readout:
+
+        def both_come_to(outcome):
+            until(lambda: python_outcome() == outcome)
+            until(lambda: readout.stdout.readline().split()[1] == outcome)
+
+        try:
+            both_come_to("durable")
+            own_cluster.command("revoke", buffer)
+            both_come_to("revoked")
+            subprocess.run([own_cluster.binary, "init", "--renew", buffer, "--cluster", own_cluster.directory / "cluster.yaml"], check=True)
+            both_come_to("durable")
+        finally:
+            readout.kill()
 
 
 def test_each_outcome(build, own_cluster):

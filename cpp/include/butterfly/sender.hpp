@@ -31,6 +31,7 @@ enum class Outcome {
   rejected,   // Sending it again cannot help: the token is wrong, it is too large, or other bytes have its name.
   damaged,    // Its bytes have changed in this machine's memory since the checksum was taken.
   abandoned,  // The Sender was destroyed first. The frame may or may not be durable.
+  revoked,    // It was acknowledged with a key that is revoked. The true buffer keeps it, and a thief does not.
 };
 
 const char* to_string(Outcome outcome);
@@ -41,6 +42,7 @@ struct Options {
 
   std::string stream;
   std::string buffer_url;
+  std::vector<std::string> keeper_urls;  // They are asked whether the buffer's key is revoked. Frames are sent whether or not they answer.
   std::string ca_file;
   std::string token;
 

@@ -760,6 +760,16 @@ paths:
         <<: *ofChange
         "200": {description: Who has heard of it, content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}}
 
+  /v1/revoked:
+    get:
+      operationId: checkCertificate
+      summary: Whether a certificate is revoked. A sender asks this of the one with which its frame was acknowledged
+      security: [{token: [write]}]
+      parameters: [{name: certificate, in: query, schema: {type: string}, description: A node's certificate in PEM. Any other text is not revoked}]
+      responses:
+        <<: *refusals
+        "200": {description: Whether this keeper knows it to be revoked, content: {application/json: {schema: {type: boolean}}}}
+
   /v1/ledger/restore:
     post:
       operationId: restoreLedger

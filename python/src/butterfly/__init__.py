@@ -9,6 +9,7 @@ from .errors import (
     IncompleteError,
     NotFoundError,
     RefusedError,
+    RevokedError,
     StatusError,
     UnreachableError,
 )
@@ -33,6 +34,7 @@ __all__ = [
     "RefusedError",
     "Result",
     "ResultInput",
+    "RevokedError",
     "Run",
     "StatusError",
     "StreamCatalog",

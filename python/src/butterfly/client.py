@@ -13,8 +13,18 @@ import msgspec
 import xxhash
 from urllib3 import BaseHTTPResponse
 
-from .connection import Backoff, Behind, Command, Connection, Transient, chunks, lines
-from .errors import BehindError, ChecksumError, GapWarning, IncompleteError, NotFoundError, RefusedError, StatusError, UnreachableError
+from .connection import Backoff, Behind, Command, Connection, Transient, certificate_of, chunks, lines
+from .errors import (
+    BehindError,
+    ChecksumError,
+    GapWarning,
+    IncompleteError,
+    NotFoundError,
+    RefusedError,
+    RevokedError,
+    StatusError,
+    UnreachableError,
+)
 from .types import Bundle, Catalog, Frame, Pass, PassKeys, Result, Run, StreamCatalog
 
 if TYPE_CHECKING:
@@ -170,16 +180,28 @@ class Client:
         return path
 
     def send(self, run: int, stream: str, frame: int, data: bytes, *, wait: float = 4) -> None:
-        """Returns once a frame is durable in its buffer. Raises RefusedError if that has no room for `wait` seconds."""
+        """Returns once a frame is durable in its buffer. Raises RefusedError if that has no room for `wait` seconds.
+
+        After a RevokedError the frame may or may not be durable.
+        """
         if stream not in self._connection.buffers:
             raise NotFoundError(404, f"the cluster has no stream {stream!r}")
         path = path_of(run, stream, frame)
         url, headers = f"{self._connection.buffers[stream]}/v1/{path}?wait={wait:f}s", {CHECKSUM_HEADER: _checksum(path, data)}
+        if self._connection.is_revoked(self._deliver(url, data, headers, wait)):
+            self._connection.close()  # the socket may be older than the buffer's new certificate
+            if self._connection.is_revoked(self._deliver(url, data, headers, wait)):
+                raise RevokedError(f"{path} was acknowledged with a revoked key, perhaps by a thief: keep it until it is saved")
+
+    def _deliver(self, url: str, data: bytes, headers: Mapping[str, str], wait: float) -> str | None:
+        """Repeats a frame's request until it has a final answer, and returns the certificate that acknowledged it."""
         backoff = Backoff(self._connection.patience)
         while True:
             try:
-                self._connection.request("PUT", url, data, headers, wait).drain_conn()
-                return
+                answer = self._connection.request("PUT", url, data, headers, wait)
+                certificate = certificate_of(answer)
+                answer.drain_conn()
+                return certificate
             except (Transient, StatusError) as error:
                 answer = error.__cause__ or error
                 if isinstance(answer, StatusError) and answer.status in (410, 503):

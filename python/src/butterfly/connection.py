@@ -12,8 +12,10 @@ from typing import TypeVar
 
 import urllib3
 from urllib3 import BaseHTTPResponse
+from urllib3.connection import HTTPSConnection
 
 from .errors import BehindError, Error, NotFoundError, StatusError, UnreachableError
+from .lookout import Lookout
 
 T = TypeVar("T")
 
@@ -104,6 +106,26 @@ class Backoff:
         self._pause = min(2 * self._pause, 1)
 
 
+class _Socket(HTTPSConnection):
+    """Remembers its peer's certificate, which cannot be asked for once the peer has hung up."""
+
+    certificate: str | None = None
+
+    def connect(self) -> None:
+        super().connect()
+        if isinstance(self.sock, ssl.SSLSocket):
+            self.certificate = ssl.DER_cert_to_PEM_cert(self.sock.getpeercert(binary_form=True) or b"")
+
+
+class _Sockets(urllib3.HTTPSConnectionPool):
+    ConnectionCls = _Socket
+
+
+def certificate_of(answer: BaseHTTPResponse) -> str | None:
+    """The certificate of the node that gave an answer, whose body must be unread."""
+    return answer.connection.certificate if isinstance(answer.connection, _Socket) else None
+
+
 class Connection:
     """The addresses of a cluster's keepers and buffers, and the open sockets to them."""
 
@@ -130,15 +152,24 @@ class Connection:
         self._site_of = {url: name for name in self.sites for url in self._random.sample(keepers[name], len(keepers[name]))}
         self._shunned_until: dict[str, float] = {}
         self._pools: dict[int, urllib3.PoolManager] = {}
+        self._lookouts: dict[int, Lookout] = {}
 
     def close(self) -> None:
         self._pools.clear()
 
     def _pool(self) -> urllib3.PoolManager:
         # A forked process must not share its parent's sockets, or each would read the other's answers.
-        if os.getpid() not in self._pools:
-            self._pools[os.getpid()] = urllib3.PoolManager(num_pools=256, maxsize=32, ssl_context=self._tls)
-        return self._pools[os.getpid()]
+        if (pool := self._pools.get(os.getpid())) is None:
+            pool = urllib3.PoolManager(num_pools=256, maxsize=32, ssl_context=self._tls)
+            pool.pool_classes_by_scheme = {**pool.pool_classes_by_scheme, "https": _Sockets}
+            self._pools[os.getpid()] = pool
+        return pool
+
+    def is_revoked(self, certificate: str | None) -> bool:
+        """Whether a keeper says so. Silent keepers cost a second, once."""
+        if os.getpid() not in self._lookouts:
+            self._lookouts[os.getpid()] = Lookout(list(self._site_of), self._token, self._pool)
+        return certificate is not None and self._lookouts[os.getpid()].is_revoked(certificate)
 
     def ask(self, attempt: Callable[[str], T], outwait: bool = False) -> T:
         """Calls `attempt` with the address of one keeper after another, and round again, until one has the last word.
@@ -210,7 +241,7 @@ class Connection:
                 if answer.status < 300:
                     return answer
                 text = answer.read()
-            if answer.status == 307 and not redirected:
+            if answer.status == 307 and not redirected and method != "PUT":  # a frame must be acknowledged by its buffer
                 url, redirected = answer.headers["Location"], True
                 headers.pop("Authorization", None)  # the store's address carries its own authority
             elif answer.status == 429:

@@ -25,6 +25,10 @@ class RefusedError(StatusError):
     """A buffer had no room for a frame, and has recorded it as lost."""
 
 
+class RevokedError(Error):
+    """A frame was delivered, but acknowledged with a revoked key, perhaps by a thief. Keep it until it is saved, and go on sending."""
+
+
 class UnreachableError(Error):
     """No node answered in time. A request that changes something may still have taken effect."""
 
