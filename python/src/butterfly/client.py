@@ -198,9 +198,9 @@ class Client:
         backoff = Backoff(self._connection.patience)
         while True:
             try:
-                answer = self._connection.request("PUT", url, data, headers, wait)
-                certificate = certificate_of(answer)
-                answer.drain_conn()
+                success = self._connection.request("PUT", url, data, headers, wait)
+                certificate = certificate_of(success)
+                success.drain_conn()
                 return certificate
             except (Transient, StatusError) as error:
                 answer = error.__cause__ or error
