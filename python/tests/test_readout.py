@@ -55,12 +55,12 @@ def test_no_sender_takes_a_revoked_keys_word_and_none_stops(build, own_cluster):
 
     def python_outcome():
         try:
-            client.send(3, "s000", next(numbers), b"a frame")
+            client.send(6, "s000", next(numbers), b"a frame")
         except butterfly.RevokedError:
             return "revoked"
         return "durable"
 
-    command = [build / "readout", own_cluster.connect, "2", "s000", "1000", "200"]
+    command = [build / "readout", own_cluster.connect, "5", "s000", "1000", "200"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as readout:
 
         def both_come_to(outcome):
