@@ -39,8 +39,8 @@ func (t *Table) evictFor(p *pass) {
 }
 
 // evict frees slots for up to count attempts of a pass, on workers that will do.
+// An attempt needs all its slots on one worker, so nothing is stopped on a worker where that would make no room.
 func (t *Table) evict(p *pass, count int, willDo func(*worker) bool) {
-	count *= p.width
 	for _, later := range slices.Backward(t.order) {
 		if later.priority <= p.priority {
 			return
@@ -50,12 +50,30 @@ func (t *Table) evict(p *pass, count int, willDo func(*worker) bool) {
 				return
 			}
 			if a.running() && willDo(a.worker) {
-				t.stop(a, work.Returned, "a more urgent pass needed the slot")
-				if a.item != nil {
-					t.giveBack(a.item)
-				}
-				count -= later.width
+				count -= t.makeRoom(p, a)
 			}
 		}
 	}
+}
+
+// makeRoom stops an attempt, and as many of the youngest beside it as it takes for one more of a pass's to fit
+// their worker. If there are too few that it may stop, it stops none. It returns how many more fit.
+func (t *Table) makeRoom(p *pass, first *attempt) int {
+	w, victims := first.worker, []*attempt{first}
+	freed := max(w.slots-w.busy, 0)%p.width + first.pass.width
+	for _, a := range slices.Backward(w.attempts) {
+		if freed < p.width && a != first && a.running() && a.pass.priority > p.priority {
+			victims, freed = append(victims, a), freed+a.pass.width
+		}
+	}
+	if freed < p.width {
+		return 0
+	}
+	for _, a := range victims {
+		t.stop(a, work.Returned, "a more urgent pass needed the slot")
+		if a.item != nil {
+			t.giveBack(a.item)
+		}
+	}
+	return freed / p.width
 }

@@ -67,6 +67,32 @@ func (t *Table) savedFrom(w *worker, p *pass) bool {
 	})
 }
 
+// keepFor keeps free, for the rest of this Step, the slots into which a prompt pass's waiting tasks fit. The budget only counts slots,
+// which is enough for tasks of one. A wider task needs them on one worker, where a single attempt of a later pass would spoil the fit.
+func (t *Table) keepFor(p *pass) {
+	if p.width == 1 || !t.self.Ledger {
+		return
+	}
+	tasks := 0
+	for _, s := range p.backlog {
+		tasks += s.wanted.Len()
+	}
+	for _, it := range p.waiting {
+		if it.series.open.Has(it.key.N) && it.needsAttempt() {
+			tasks++
+		}
+	}
+	for e := t.ready.Front(); e != nil && tasks > 0; e = e.Next() {
+		if w := e.Value.(*worker); t.readyFor(w, p) {
+			fit := min(t.free(w)/p.width, tasks)
+			t.kept[w], tasks = t.kept[w]+fit*p.width, tasks-fit
+		}
+	}
+}
+
+// free is those of a worker's slots that are neither busy nor kept for an earlier pass.
+func (t *Table) free(w *worker) int { return w.slots - w.busy - t.kept[w] }
+
 // Holds returns the lease of an attempt, if the worker is running it.
 func (t *Table) Holds(id WorkerID, attempt string) (work.Lease, bool) {
 	if w := t.workers[id]; w != nil {

@@ -123,6 +123,8 @@ type Table struct {
 	ready   list.List // those with a free slot; the longest without a grant first
 	// allotted is the slots that the processes of each worker node, and of each NODE/JOB, use up; see slots.go.
 	allotted map[string]int
+	// kept is the free slots of each worker that no further pass may take in this Step; see keepFor.
+	kept map[*worker]int
 
 	// adoptions says until when a further adoption of a frame is extra. It outlasts the frame's item, which a worker can have closed.
 	adoptions map[frame.Key]time.Time
@@ -144,6 +146,7 @@ func New(config Config) *Table {
 		series:   map[frame.Series]*series{},
 		workers:  map[WorkerID]*worker{},
 		allotted: map[string]int{},
+		kept:     map[*worker]int{},
 
 		adoptions: map[frame.Key]time.Time{},
 	}
@@ -184,8 +187,12 @@ func (t *Table) Step(now time.Time, self KeeperState) Actions {
 			p.claiming, later = slots.own, append(later, p)
 		}
 		t.sendCanaries(p, &slots)
+		if p.priority < background {
+			t.keepFor(p)
+		}
 	}
 	t.share(later, &slots)
+	clear(t.kept)
 	actions := t.actions
 	t.actions = Actions{}
 	return actions

@@ -225,7 +225,7 @@ func (t *Table) readyFor(w *worker, p *pass) bool {
 	if p.priority == background && t.now.Before(w.laterPausedUntil) {
 		return false
 	}
-	return t.available(w) && w.busy+p.width <= w.slots && w.runs(p) && (d == nil || !d.onlyCanaries()) && !t.savedFrom(w, p)
+	return t.available(w) && t.free(w) >= p.width && w.runs(p) && (d == nil || !d.onlyCanaries()) && !t.savedFrom(w, p)
 }
 
 // runs reports whether a worker has a build of a pass's program that the pass takes.
@@ -242,7 +242,7 @@ func (t *Table) freeFor(p *pass, limit int) int {
 	free := 0
 	for e := t.ready.Front(); e != nil && free < limit; e = e.Next() {
 		if w := e.Value.(*worker); t.readyFor(w, p) {
-			free += (w.slots - w.busy) / p.width
+			free += t.free(w) / p.width
 		}
 	}
 	return min(free, limit)
