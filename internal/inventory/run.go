@@ -15,7 +15,7 @@ import (
 type RunRecord struct {
 	// Sequence orders runs by when they began. Their numbers cannot, since those are typed. It is 0 until a keeper begins the run.
 	Sequence uint64 `cbor:"10,keyasint,omitempty"`
-	// Early says that a keeper began the run before it knew of any incarnation, and so could not know
+	// Early says that a keeper began the run before it knew of any incarnation, or that the cluster is new, and so could not know
 	// whether the number had been used. So the run's copies are compared even once it has settled.
 	Early bool `cbor:"16,keyasint,omitempty"`
 	// Reused says that a second opening, or the frames which buffers rejected, look like another run's under this number. It is never taken back.

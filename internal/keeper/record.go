@@ -108,7 +108,7 @@ func (k *keeper) spreadRuns(ctx context.Context) {
 			if !k.current() || !k.mindsRuns() {
 				return
 			}
-			k.view.BeginAndSettleRuns(k.incarnation() == inventory.NoIncarnation, k.auditor.Compared)
+			k.view.BeginAndSettleRuns(fromCensus(k, (*catalog.Census).Blind), k.auditor.Compared)
 			for _, s := range k.view.Sources() {
 				if s.Up && (s.Role == cluster.Buffer || s.Location == k.Self.Location) && !k.recorder.writing[noteKind{s.Node, false}] {
 					if lacks := k.view.Unrecorded(s); !lacks.Empty() {

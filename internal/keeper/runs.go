@@ -11,6 +11,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
@@ -36,7 +37,7 @@ func (k *keeper) runRecord(run uint64) inventory.RunRecord {
 func (k *keeper) begunRecord(run uint64) inventory.RunRecord {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.view.Begun(run, k.incarnation() == inventory.NoIncarnation)
+	return k.view.Begun(run, fromCensus(k, (*catalog.Census).Blind))
 }
 
 func (k *keeper) nextSequence() uint64 {

@@ -326,15 +326,32 @@ func TestAKeeperWithoutARouteHoldsUpNoRepair(t *testing.T) {
 	}
 }
 
-// TestARunOpenedAtBothSitesOfANewCluster is expected to fail: see journal/bug-846-one-run-taken-for-two.md.
-func TestARunOpenedAtBothSitesOfANewCluster(t *testing.T) {
-	needs(t, full, "it is expected to fail: use -full")
-	t.Parallel()
+// cutAtTheStart cuts a site off before it has learned the new cluster's incarnation. The seed decides which keepers the detector asks.
+func cutAtTheStart(seed uint64) Setup {
 	s := Halcyon(2.5, 10*time.Second).Part(10)
 	s.Buffers, s.Streams, s.Keepers = 1, 3, 2
-	s.FrameSize, s.Settle, s.Poll, s.Trace = 1e6, time.Minute, time.Second, *trace
+	s.FrameSize, s.Settle, s.Poll, s.Trace, s.Seed = 1e6, time.Minute, time.Second, *trace, seed
 	s.Faults = []Fault{{At: time.Second, For: 16 * time.Second, Kind: Cut, Location: Sites[0]}}
-	for s.Seed = range 30 { // the seed decides which keepers the detector asks
+	return s
+}
+
+// Bug 846: it was taken for a number that had been used before.
+func TestARunOpenedAtBothSitesOfANewCluster(t *testing.T) {
+	t.Parallel()
+	playSeeds(t, cutAtTheStart, 12)
+}
+
+// TestARunOpenedAtBothSitesOfANewClusterWhoseKeepersRestart is expected to fail: see journal/bug-846-one-run-taken-for-two.md.
+func TestARunOpenedAtBothSitesOfANewClusterWhoseKeepersRestart(t *testing.T) {
+	needs(t, full, "it is expected to fail: use -full")
+	t.Parallel()
+	for seed := range uint64(30) {
+		s := cutAtTheStart(seed)
+		s.Frames, s.Faults[0].For = 20, 26*time.Second
+		s.Faults = append(s.Faults,
+			Fault{At: time.Second, For: 100 * time.Millisecond, Kind: Kill, Location: Sites[0], Role: cluster.Keeper},
+			Fault{At: 2 * time.Second, For: 12 * time.Second, Kind: Pause, Location: Sites[1], Role: cluster.Keeper},
+		)
 		if v := value(simulator.Run(s)).Violation; v != nil && v.Promise == 4 {
 			t.Skipf("expected to fail, with seed %d: %v", s.Seed, v)
 		} else if v != nil {

@@ -124,6 +124,16 @@ func (c *Census) Bootstrap(random uint64) {
 // Chosen is the incarnation that this keeper goes by, if it has one yet.
 func (c *Census) Chosen() inventory.Incarnation { return c.chosen }
 
+// Blind reports whether some machine may have runs that this keeper cannot know of: it has no incarnation, and has not heard
+// from all of them that they have none. One that has heard so knows that the cluster is new, even if it is cut off before it learns the incarnation.
+func (c *Census) Blind() bool {
+	mayBeOld := func(n *cluster.Node) bool {
+		i, answered := c.said[n]
+		return !answered || i != inventory.NoIncarnation
+	}
+	return c.chosen == inventory.NoIncarnation && slices.ContainsFunc(c.sources, mayBeOld)
+}
+
 // Offer is what to tell buffers and stores.
 func (c *Census) Offer() inventory.Offer { return c.offer }
 

@@ -74,3 +74,29 @@ func TestASitesSurvivorsAreWaitedFor(t *testing.T) {
 		}
 	}
 }
+
+// Bug 846: a keeper that was cut off before it learned a new cluster's incarnation took its site for one that had been wiped.
+func TestAKeeperIsBlindUntilItKnowsTheIncarnationOrThatTheClusterIsNew(t *testing.T) {
+	for hears, want := range map[string]bool{
+		"buffer=0 r0=0 r1=0 c0=0 c1=0":                 false,
+		"buffer=0 r0=0 r1=0 c0=0 c1=0 buffer- c0- c1-": false,
+		"buffer=0 r0=0 r1=0 c0=0 c1-":                  true,
+		"buffer=0 r0=0 r1=0 c0- c1-":                   true,
+		"buffer=0 r0=0 r1=0 c0=5 c1=7":                 true,
+		"buffer=0 r0=0 r1=0 c0=0 c1=1":                 true,
+		"r0=7 r1=7 buffer- c0- c1-":                    false,
+	} {
+		config := newScene(t).config
+		c := NewCensus(config)
+		for event := range strings.FieldsSeq(hears) {
+			if name, said, answered := strings.Cut(event, "="); answered {
+				c.Hear(config.Node(name), inventory.Incarnation(said[0]-'0'))
+			} else {
+				c.Miss(config.Node(strings.TrimSuffix(name, "-")))
+			}
+		}
+		if c.Blind() != want {
+			t.Errorf("after %s, blind is %v", hears, !want)
+		}
+	}
+}
