@@ -327,3 +327,8 @@ No limit, scenario or seed has changed. The conversion has no test of its own, s
 | `TestAFalseRevocationIsCured` | Its `send` to the falsely revoked buffer may exit 0, or 1 with that reason, since the keepers may not have heard yet. Those frames must still be saved and processed |
 | `serve` in client/client_test.go | The stand-in keepers answer `GET /v1/revoked` themselves, so that the tests' handlers see the same requests as before |
 | `lab/known/frames/revoked_buffer_acknowledges.py` | It is expected to fail, and now shows the narrower case in which no keeper answers |
+
+**The simulation's check of a task's inputs (bug 506).** `misrepresents` demanded that a task be told of exactly its inputs up to the run's end. A prompt task may now begin before the end is known, so it may also be told of frames beyond it.
+The check allows those only as `unknown`, and demands that the result count them. `checkInputs` still demands that they were waited for.
+
+**`TestARunOpenedAtBothSitesOfANewCluster` (bug 846)** was expected to fail, and must now pass, with the same schedule. It plays 12 seeds where it searched up to 30; the first that failed was 4. A new test that is expected to fail has the case that is left.

@@ -101,6 +101,7 @@ type keeper struct {
 	postAfter     time.Time
 	changedRuns   map[uint64]struct{}        // see postTasks
 	unknown       map[frame.Series]task.Wait // see overdue
+	ledgerMissed  time.Time                  // when it was last seen to be out of reach
 	resultChanges map[uint64]uint64          // counted by run; see runVersion
 	fileVerdicts  map[fileSource]fileVerdict
 	graces        map[uint64]grace

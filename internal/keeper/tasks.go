@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
@@ -55,6 +57,9 @@ func (k *keeper) groupsOf(run uint64, pass string) []string {
 func (k *keeper) postTasks() {
 	if !k.resultDB.Loaded() {
 		return
+	}
+	if k.resultDB.Problem() != nil {
+		k.ledgerMissed = time.Now()
 	}
 	changed, began := k.changedRuns, time.Now()
 	k.changedRuns = map[uint64]struct{}{}
@@ -108,14 +113,18 @@ func (k *keeper) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
 	if _, restored := record.Parameters[client.RestoredFrom]; restored && !record.Ended {
 		return // its frames come a stream at a time, for as long as the restore takes, so none is overdue
 	}
-	var due frame.Set // the frames that may be given up on
+	var due, rest frame.Set // the frames that may be given up on, and those that may if the detector has stopped
 	if plan.Name == frame.Prompt && !k.resultDB.Control(plan.Run, plan.Name).Cancelled {
 		due = k.reached(plan)
+		rest = restOfSpan(plan, record, due.End(), k.Config.Deadline)
 	}
+	wait := k.unknownWait()
+	// A keeper that was cut off may find the ledger again before it hears of the frames that came meanwhile.
+	behind := time.Since(k.ledgerMissed) < timing.PeerSilence
 	for _, group := range plan.GroupNames(k.streams(plan.Run)) {
 		outputs := frame.Series{Run: plan.Run, Pass: plan.Name, Stream: group}
 		done, _ := k.resultDB.Done(outputs)
-		awaited := due.Minus(plan.Spans(done))
+		awaited, toCome := due.Minus(plan.Spans(done)), rest.Minus(plan.Spans(done))
 		groups[outputs] = plan.Group(group, lengthOf(record), func(s frame.Series) task.Supply {
 			_, failed := k.resultDB.Done(s)
 			supply, own := task.Supply{Missing: k.lostForGood(s).Union(failed)}, frame.Span(0, math.MaxUint32)
@@ -125,7 +134,9 @@ func (k *keeper) findReady(plan task.Plan, groups map[frame.Series]task.Group) {
 			}
 			k.supplyFrom(&supply, s, own)
 			if plan.Name == frame.Prompt { // no other pass has a deadline
-				supply.Unknown = k.overdue(s, awaited.Minus(supply.Missing))
+				if overdue := k.overdue(s, awaited.Minus(supply.Missing), toCome, wait); !behind {
+					supply.Unknown = overdue
+				}
 			}
 			return supply
 		})
@@ -184,13 +195,52 @@ func (k *keeper) reached(plan task.Plan) frame.Set {
 	return plan.Spans(plan.TasksOf(numbers)).Intersect(frame.Span(0, numbers.End()))
 }
 
-// overdue is those of some frames that no answering machine has had, for as long as a prompt task may wait. The caller holds mu.
-func (k *keeper) overdue(raw frame.Series, awaited frame.Set) (overdue frame.Set) {
-	k.unknown[raw], overdue = k.unknown[raw].Look(time.Now(), k.view.Unreadable(raw, awaited), timing.UnknownWait(k.Config.Deadline))
-	if len(k.unknown[raw]) == 0 {
-		delete(k.unknown, raw)
+// restOfSpan is the frames that an open run's last task still lacks, if the detector has sent so many. It is empty for a span
+// that takes over half the deadline, such as a whole run: that task could not be on time, and so had better be whole.
+func restOfSpan(plan task.Plan, run inventory.RunRecord, sent uint32, deadline time.Duration) frame.Set {
+	if run.Ended || sent == 0 {
+		return nil
+	}
+	span := plan.Spans(plan.TasksOf(frame.SetOf(sent - 1)))
+	if time.Duration(span.Len()) > deadline/2/cmp.Or(run.Period, time.Second) {
+		return nil
+	}
+	return span.Minus(frame.Span(0, sent))
+}
+
+// unknownWait is how long a prompt task now waits for a frame. If the other site is in the ledger and none of its stores answers,
+// the sites are cut apart. That one may well have the frame, so it gets most of the deadline to take the task up. The caller holds mu.
+func (k *keeper) unknownWait() time.Duration {
+	heard := slices.ContainsFunc(k.view.Sources(), func(s *catalog.Source) bool {
+		return s.Up && s.Role == cluster.Store && s.Location != k.Self.Location
+	})
+	if !heard && k.resultDB.OtherSiteLive() {
+		return timing.ApartWait(k.Config.Deadline)
+	}
+	return timing.UnknownWait(k.Config.Deadline)
+}
+
+// overdue is the frames that no answering machine has had, for as long as a prompt task may wait. Those that are awaited should have closed.
+// Those to come have not, so their wait begins again whenever the detector gets one frame further. The caller holds mu.
+func (k *keeper) overdue(raw frame.Series, awaited, toCome frame.Set, wait time.Duration) frame.Set {
+	overdue := k.waitFor(raw, k.view.Unreadable(raw, awaited), wait)
+	var next frame.Set
+	if !toCome.Empty() {
+		next = frame.SetOf(toCome[0].From)
+	}
+	if stopped := !k.waitFor(raw.InPass(frame.Prompt), next, wait).Empty(); stopped {
+		overdue = overdue.Union(k.view.Unreadable(raw, toCome))
+	}
+	return overdue
+}
+
+// waitFor returns those of some frames that it has been given, under this name, at every call for so long. The caller holds mu.
+func (k *keeper) waitFor(name frame.Series, frames frame.Set, wait time.Duration) (overdue frame.Set) {
+	k.unknown[name], overdue = k.unknown[name].Look(time.Now(), frames, wait)
+	if len(k.unknown[name]) == 0 {
+		delete(k.unknown, name)
 	} else {
-		k.changedRuns[raw.Run] = struct{}{} // time alone will change it
+		k.changedRuns[name.Run] = struct{}{} // time alone will change it
 	}
 	return overdue
 }

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -40,4 +41,37 @@ func TestFramesAreDueAfterAnOutageAndNotForStrays(t *testing.T) {
 			t.Errorf("%s: after the frames %s, those due are %s, not %s", name, c.sent, got, c.due)
 		}
 	}
+}
+
+// Bug 506: the rest of a span is given up on, but never while the detector goes on, and not in a span that is too long to be on time.
+func TestTheRestOfASpanIsOverdueOnlyOnceTheDetectorHasStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const deadline, wait = time.Minute, 27 * time.Second
+		config := &cluster.Config{Sites: [2]string{"ridgeway", "corbel"}, Deadline: deadline}
+		k := &keeper{view: catalog.NewView(config, "ridgeway"), unknown: map[frame.Series]task.Wait{}, changedRuns: map[uint64]struct{}{}}
+		expect := func(span, sent uint32, run inventory.RunRecord, after time.Duration, want string) {
+			t.Helper()
+			plan := task.NewPlan(results.Pass{Run: 1, Name: frame.Prompt, PassSpec: client.PassSpec{Span: &span}}, nil)
+			look := func() frame.Set {
+				return k.overdue(frame.Series{Run: 1, Stream: "s"}, nil, restOfSpan(plan, run, sent, deadline), wait)
+			}
+			look()
+			time.Sleep(after)
+			if got := look().String(); got != want {
+				t.Errorf("with a span of %d, %s after %d frames, %q are overdue, not %q", span, after, sent, got, want)
+			}
+		}
+		var open inventory.RunRecord
+		expect(30, 1, open, wait-time.Second, "")
+		expect(30, 2, open, wait-time.Second, "")
+		expect(30, 2, open, time.Second, "2-29")
+		expect(30, 3, open, 0, "")
+		expect(30, 30, open, time.Hour, "")
+		expect(30, 31, open.WithEnd(31), time.Hour, "")
+		expect(30, 32, inventory.RunRecord{Period: 2 * time.Second}, time.Hour, "")
+		expect(0, 33, open, time.Hour, "")
+		if len(k.unknown) > 0 {
+			t.Errorf("nothing is awaited, but %v is remembered", k.unknown)
+		}
+	})
 }

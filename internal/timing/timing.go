@@ -83,6 +83,9 @@ func OpenWait(deadline time.Duration) time.Duration { return deadline / 3 }
 // It stays under half the deadline, so that the other half is left for the work.
 func UnknownWait(deadline time.Duration) time.Duration { return deadline * 9 / 20 }
 
+// ApartWait takes its place while the sites are cut apart, since the other may have the input. A tenth of the deadline is left for the work.
+func ApartWait(deadline time.Duration) time.Duration { return 2 * UnknownWait(deadline) }
+
 // Check says what goes wrong with a cluster file's durations, given those above, if anything does.
 // How those above must stand to each other is in this package's test.
 func Check(deadline, storeGrace time.Duration) (problems []string) {

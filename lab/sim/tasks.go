@@ -154,7 +154,9 @@ func (w *world) tasksFinished(k *process, r *runHistory, pass client.Pass, passe
 
 // misrepresents says how a result differs from what its attempt was given, or that from the task's inputs. It is empty if all agree.
 func (w *world) misrepresents(r *runHistory, output frame.Key, result client.Result, inputs []frame.Key) string {
-	given, missing := w.given[result.Attempt], 0
+	// A task that began before its site had heard of the end may have been told of frames beyond it, as unknown.
+	given := slices.DeleteFunc(slices.Clone(w.given[result.Attempt]), func(in givenInput) bool { return in.n >= r.sent && in.missing == client.Unknown })
+	missing := len(w.given[result.Attempt]) - len(given)
 	if len(given) != len(inputs) {
 		return fmt.Sprintf("should have had %d inputs", len(inputs))
 	}

@@ -62,3 +62,32 @@ func TestAChainReadsTheReplacementsOfDestroyedOutputs(t *testing.T) {
 		t.Error("no output was destroyed, so this proves nothing")
 	}
 }
+
+// Bug 506: the last task waited for the run's end.
+func TestASliceIsOnTimeIfTheDetectorStopsInItsMiddle(t *testing.T) {
+	t.Parallel()
+	setup := chainThrough()
+	setup.Frames = 7
+	setup = setup.WithChain(4, "never")
+	setup.Commands[1].At += 2 * setup.Deadline // the end
+	f := play(t, setup).TaskFigures
+	if t.Logf("%+v", f); f.SliceWait > setup.Deadline/2 || f.Lacking != 1 || f.Incomplete > 0 {
+		t.Error("the last slice alone should have done without a frame, within half the deadline, and be whole once the run has ended")
+	}
+}
+
+// Bug 508: Corbel never got one buffer's frames, and cannot hear that Ridgeway has them. Ridgeway's workers are back within the deadline.
+func TestASiteLeavesTheSlicesThatItLacksToTheOtherWhileTheyAreApart(t *testing.T) {
+	t.Parallel()
+	setup := chainThrough(
+		Fault{At: 5 * time.Second, For: 10 * time.Second, Kind: Kill, Location: Sites[1], Role: cluster.Store},
+		Fault{At: 5 * time.Second, For: 50 * time.Second, Kind: Kill, Location: Sites[0], Role: cluster.Worker},
+		Fault{At: 14 * time.Second, For: 70 * time.Second, Kind: Cut, Location: Sites[0], Other: Sites[1]},
+		Fault{At: 14 * time.Second, For: 70 * time.Second, Kind: Isolate, Location: cluster.Readout, Role: cluster.Buffer, Index: []int{1}},
+	)
+	setup.Frames = 8
+	f := play(t, setup.WithChain(2, "never")).TaskFigures
+	if t.Logf("%+v", f); f.Lacking > 0 || f.SliceWait > setup.Deadline {
+		t.Error("every slice should have had all its frames, in time")
+	}
+}

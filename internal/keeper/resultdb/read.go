@@ -31,6 +31,9 @@ func (db *DB) Claimant(key frame.Key) string {
 	return read(db, func(c *results.Core) string { return c.Claimant(key) })
 }
 
+// OtherSiteLive reports whether a keeper of the other site reaches the ledger. While cut off, it is what was last heard.
+func (db *DB) OtherSiteLive() bool { return read(db, (*results.Core).OtherSiteLive) }
+
 // CatchUp returns nil once the mirror has all that the ledger had at the call. What the mirror has is final,
 // but what it lacks another keeper may have shown. So this comes before telling a client that something does not exist.
 func (db *DB) CatchUp(ctx context.Context) error {

@@ -35,6 +35,14 @@ type otherSite struct {
 // AddToOtherSite names one of the keepers whose claims this one takes over if they all fall silent.
 func (c *Core) AddToOtherSite(keeper string) { c.other.keepers = append(c.other.keepers, keeper) }
 
+// OtherSiteLive reports whether a keeper of the other site has a session in the ledger.
+func (c *Core) OtherSiteLive() bool {
+	return slices.ContainsFunc(c.other.keepers, func(keeper string) bool {
+		_, live := c.live[keeper]
+		return live
+	})
+}
+
 // listen brings the other site's silence up to date.
 func (c *Core) listen(now time.Time) {
 	o := &c.other
