@@ -18,6 +18,9 @@ const MaxStderr = 128
 // NoRoom is in the Error of an attempt that was Returned because other things fill its worker's scratch disk.
 const NoRoom = "the worker's scratch disk is full"
 
+// Signalled is in the Error of an attempt that was Returned because its program died of a signal that preemption sends.
+const Signalled = "a signal ended the program, as in preemption"
+
 // MaxProgramID bounds the ID of a program's build.
 const MaxProgramID = 64
 

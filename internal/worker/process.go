@@ -15,6 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
 )
 
@@ -23,6 +24,14 @@ const stderrKept = 400
 
 // errEnvironment marks a failure that says nothing about the frame or the program.
 var errEnvironment = errors.New("not the program's fault")
+
+// errSignalled is an errEnvironment as far as one worker can tell. Its keeper sees whether it keeps befalling one frame.
+var errSignalled error = signalled{}
+
+type signalled struct{}
+
+func (signalled) Error() string { return work.Signalled }
+func (signalled) Unwrap() error { return errEnvironment }
 
 // A process is a program and whatever it starts, in a process group of their own.
 type process struct {
@@ -110,7 +119,7 @@ func (p *process) wait() error {
 	case state.Success():
 		return nil
 	case preempted(state.Sys().(syscall.WaitStatus)):
-		return fmt.Errorf("%w: %s", errEnvironment, state)
+		return fmt.Errorf("%w: %s", errSignalled, state)
 	}
 	return p.explain(errors.New(state.String()))
 }

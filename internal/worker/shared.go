@@ -43,7 +43,7 @@ func (p *programs) runShared(ctx context.Context, name string, spec cluster.Prog
 	if last := p.leaveShared(name, h, began, ctx.Err() == nil); last {
 		h.stop() // outside the lock: a stuck process may be slow to die
 	}
-	if !errors.Is(err, errSharedDied) || errors.Is(err, errEnvironment) {
+	if !errors.Is(err, errSharedDied) {
 		return output, err
 	}
 	if h, err = p.startShared(spec); err != nil {

@@ -25,6 +25,10 @@ type programmer struct {
 }
 
 func newProgrammer(t *testing.T, script string) programmer {
+	return newProgrammerWithDeadline(t, script, passDeadline)
+}
+
+func newProgrammerWithDeadline(t *testing.T, script string, deadline time.Duration) programmer {
 	p := programmer{script: filepath.Join(t.TempDir(), "reconstruct")}
 	p.edit(script)
 	shape := leanShape()
@@ -33,7 +37,7 @@ func newProgrammer(t *testing.T, script string) programmer {
 		"copy":        {Command: []string{"cat"}},
 		"absent":      {Command: []string{"/no/such/program"}},
 	}
-	shape.Tune = func(c *cluster.Config) { c.Deadline = passDeadline }
+	shape.Tune = func(c *cluster.Config) { c.Deadline = deadline }
 	p.outsider = newUser(t, shape).outsider()
 	return p
 }
@@ -283,7 +287,7 @@ func TestTheLiveRunGoesBeforeAnOldRunsBacklog(t *testing.T) {
 }
 
 func TestFailuresAreDeferredWhenTheProgramFailsOnAllNewFrames(t *testing.T) {
-	p := newProgrammer(t, `[ $BUTTERFLY_FRAME -lt 10 ] || { echo unknown format >&2; exit 1; }`)
+	p := newProgrammerWithDeadline(t, `[ $BUTTERFLY_FRAME -lt 10 ] || { echo unknown format >&2; exit 1; }`, 15*time.Minute)
 	p.expect(0, "run start 1")
 	p.send(1, "s000", 0, 50)
 	p.send(1, "s001", 0, 50)

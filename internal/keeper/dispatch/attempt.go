@@ -130,6 +130,9 @@ func (t *Table) adopt(w *worker, r work.Report) *attempt {
 // progress applies a worker's report to a running attempt.
 func (t *Table) progress(a *attempt, r work.Report) {
 	r.Lease, a.ran = a.Lease, t.since(a.started)
+	if signalled(r) && a.outOfExcuses() {
+		r.State = work.Failed
+	}
 	over := r.State == work.Finished || r.State == work.Failed
 	if over && a.pass.build == "" {
 		return // it was adopted by a keeper that has yet to count the builds, and the worker will report it again
@@ -167,6 +170,7 @@ func (t *Table) finish(a *attempt, r work.Report) {
 	if a.pass.priority == background {
 		a.worker.laterReturns = 0
 	}
+	a.pass.outbreak = outbreak{clearedAt: t.now}
 	if a.Canary {
 		t.end(a, r)
 	} else {
@@ -187,6 +191,9 @@ func (t *Table) recordReturn(a *attempt) {
 	if strings.Contains(a.Error, work.NoRoom) || strings.Contains(a.Error, cluster.StoreFull) {
 		a.pass.crowding.note(a, t.now)
 	}
+	if !signalled(a.Report) {
+		a.pass.handBacks.note(a, t.now)
+	}
 	// A later pass may lack room where the prompt pass does not, so it pauses the worker only for later passes.
 	returns, pausedUntil := &w.returns, &w.pausedUntil
 	if a.pass.priority == background {
@@ -196,8 +203,10 @@ func (t *Table) recordReturn(a *attempt) {
 		*pausedUntil = t.now.Add(backoff(*returns - 1))
 	}
 	if it := a.item; it != nil {
-		if len(it.tried) > 0 {
-			t.giveBack(it)
+		if signalled(a.Report) {
+			it.signals++
+		} else if len(it.tried) > 0 {
+			t.giveBack(it) // the other site has another copy
 		}
 		it.avoid(w)
 	}

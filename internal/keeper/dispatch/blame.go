@@ -3,6 +3,7 @@ package dispatch
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/timing"
@@ -18,6 +19,7 @@ import (
 // (probation.go). One that dies can show nothing afterwards, so it must have done so before (fitForTrial).
 // The program is shown to be sound when it has got past the frame (breakdown.go).
 // In a pass that has no success to show either, a person's word stands in for both (accept.go).
+// Until then it stalls, and if it kills workers it is kept from them (outbreak.go).
 const (
 	strikesToFail = 3
 	// A program that fails at random gives sound frames three strikes too. While it is seen to, a frame is spared
@@ -25,6 +27,10 @@ const (
 	reprieves = 17
 	// appeal is how long a third strike waits for such a sign, unless the deadline is short.
 	appeal = 5 * time.Second
+
+	// A program that dies of SIGTERM has most likely been preempted, so a frame's first few such ends count for nothing. The
+	// rest are failures. Preemption makes no strike of those either, since it takes the worker, which then succeeds on nothing.
+	signalsExcused = 3
 
 	// A death looks just like preemption, so a frame's first few only make it a suspect.
 	deathsToSuspect = 4
@@ -45,7 +51,11 @@ type evidence struct {
 	succeeded     bool // after all
 	sentenced     bool // its failure may be in the ledger already
 
+	signals int // the attempts whose programs died as if preempted
+
 	deaths     int
+	firstDeath time.Time
+	witnesses  int           // the workers here that outlived the last
 	diedAt     time.Time     // when the last was noticed
 	lasted     time.Duration // the longest that any of those workers lived after starting on the frame
 	othersLost int           // Table.lost when it became a suspect
@@ -54,6 +64,13 @@ type evidence struct {
 func (e *evidence) failures() int { return e.strikes + e.unconfirmed }
 
 func (e *evidence) suspect() bool { return e.deaths >= deathsToSuspect }
+
+func signalled(r work.Report) bool {
+	return r.State == work.Returned && strings.Contains(r.Error, work.Signalled)
+}
+
+// outOfExcuses reports whether the attempt has failed if a signal ends its program. A canary's failure counts against no frame.
+func (a *attempt) outOfExcuses() bool { return a.Canary || a.item.signals >= signalsExcused }
 
 // mayBeTried reports whether the frame may have another attempt. The first two follow each other at once,
 // since a failure is most often the worker's. If the third did too, all could fall within one hiccup.
@@ -127,7 +144,11 @@ func (t *Table) weighDeath(a *attempt) {
 	if !it.suspect() {
 		it.othersLost = t.lost
 	}
-	it.deaths, it.diedAt, it.lasted = it.deaths+1, t.now, max(it.lasted, lasted)
+	if it.deaths == 0 {
+		it.firstDeath = t.now
+	}
+	it.deaths, it.diedAt, it.lasted, it.witnesses = it.deaths+1, t.now, max(it.lasted, lasted), 0
+	t.noteOutbreak(it)
 	if !a.trial || !asBefore || t.othersAreDying(it) {
 		it.strikes = 0 // preemption is about, so the trials begin again
 	} else if it.counts(a) {
@@ -143,19 +164,47 @@ func (e *evidence) acquit() {
 	}
 }
 
-// cooldown is how long a suspect is kept from workers. It doubles with each
-// strike, so that no regular rhythm of preemption can fit all three.
-func (e *evidence) cooldown() time.Duration { return e.lasted << (1 + e.strikes) }
+// longLife is how long a worker must have lived to be given a suspect. It doubles
+// with each strike, so that no regular rhythm of preemption can fit all three.
+func (e *evidence) longLife() time.Duration { return e.lasted << (1 + e.strikes) }
+
+// cooldown is how long a suspect is kept from workers, to see that they do not die without it.
+// Ten that live through a tenth of the time show as much as one that lives through all of it.
+func (e *evidence) cooldown() time.Duration {
+	return max(e.longLife()/time.Duration(max(e.witnesses, 1)), min(e.longLife(), timing.LeaseExpiry+timing.WorkerBeat))
+}
+
+// countWitnesses counts the workers that have outlived a suspect's last death. They show nothing where the program
+// has never been seen to work: all of this keeper's may be unfit for it, and other keepers must have their turn.
+func (t *Table) countWitnesses(it *item) (count int) {
+	for _, w := range t.roster {
+		if it.pass.proven && w.suits(it.pass) && w.joined.Before(it.diedAt) && w.heard.After(it.diedAt) {
+			count++
+		}
+	}
+	return count
+}
+
+// triesHere reports whether a suspect is to stay with this keeper, because its trial is near. Any other would begin to count from nothing.
+func (t *Table) triesHere(it *item) bool {
+	near := t.config.Deadline / 4
+	return it.suspect() && it.witnesses > 1 && it.cooldown() < near && t.since(it.diedAt) < near
+}
 
 // fitForTrial reports whether a worker's death on a suspect would point at that frame. Preemption
 // does not wait for a frame, so the worker must have lived and worked without this one, or any like it.
 func (t *Table) fitForTrial(w *worker, it *item) bool {
 	alone := !slices.ContainsFunc(w.attempts, (*attempt).onTrial) && !slices.ContainsFunc(it.attempts, (*attempt).onTrial)
-	return t.outlivedCooldown(w, it) && w.succeededSinceDeath(it) && alone
+	return t.outlivedCooldown(w, it) && (w.succeededSinceDeath(it) || it.pass.unprovable) && alone
 }
 
 func (t *Table) outlivedCooldown(w *worker, it *item) bool {
-	return min(t.since(it.diedAt), t.since(w.joined)) >= it.cooldown()
+	return t.since(it.diedAt) >= it.cooldown() && t.since(w.joined) >= it.ageForTrial()
+}
+
+// ageForTrial is how old a worker must be to get a suspect. With witnesses, it need only outlast the dead ones by far.
+func (e *evidence) ageForTrial() time.Duration {
+	return max(e.cooldown(), min(e.longLife(), 4*e.lasted))
 }
 
 func (w *worker) succeededSinceDeath(it *item) bool {
@@ -169,13 +218,14 @@ func (t *Table) reviewSuspects(p *pass) {
 		if !it.suspect() || !it.needsAttempt() {
 			continue
 		}
+		it.witnesses = t.countWitnesses(it)
 		survivor := func(w *worker) bool { return w.suits(p) && t.outlivedCooldown(w, it) }
 		prepared := func(w *worker) bool { return survivor(w) && (w.succeededSinceDeath(it) || w.probations[p] != nil) }
 		i := slices.IndexFunc(t.roster, survivor)
-		noneLivesLongEnough := i < 0 && t.since(it.diedAt) > it.cooldown()+t.config.Deadline/4
+		noneLivesLongEnough := i < 0 && t.since(it.diedAt) > it.ageForTrial()+t.config.Deadline/4
 		if t.othersAreDying(it) || noneLivesLongEnough {
 			it.acquit()
-		} else if i >= 0 && !slices.ContainsFunc(t.roster, prepared) {
+		} else if i >= 0 && !p.unprovable && !slices.ContainsFunc(t.roster, prepared) {
 			t.beginProbation(t.roster[i], p)
 		}
 	}

@@ -16,6 +16,8 @@ import (
 //	at that number or later.
 //
 // That takes two good frame periods, whatever the number of streams or the length of the burst.
+// Those may never come, and each frame is promised its result. So none waits for more than half of the deadline,
+// which is the time that a person has to mend or pause the pass. Its strikes still need successes on other frames.
 const (
 	// Nothing comes after a run's last frames. So a frame that has waited in vain is let go on,
 	// if no more than fewFrames lack a success after their streams' last two in a row.
@@ -29,6 +31,8 @@ const (
 // deferred: kept as mere numbers, with no claim and no evidence, since there may be millions.
 type breakdown struct {
 	deferred    []*series // those with deferred frames
+	waitedFrom  time.Time // when the first of those frames was taken up
+	outwaitedTo uint32    // the frames below it have waited for as long as they may
 	lastFailure string
 	retries     uint64
 	retry       *item // the deferred frame that was last tried
@@ -50,9 +54,11 @@ type survey struct {
 	ends, soundTo []uint32 // for each stream, where its frames end, and where its last two successes in a row do
 	beyond        int      // the frames after those that have not succeeded
 	accepted      bool     // see Facts.AcceptFailures
+	outwaitedTo   uint32
 }
 
 func (t *Table) survey(p *pass) (v survey) {
+	v.outwaitedTo = p.outwaitedTo
 	for _, stream := range p.streams {
 		facts := t.config.Facts(p.series(stream))
 		all, succeeded := facts.Due.Union(facts.Done), facts.succeeded()
@@ -71,7 +77,7 @@ func (t *Table) survey(p *pass) (v survey) {
 	return v
 }
 
-// gotPast reports whether the program is shown to be sound at a frame's number.
+// gotPast reports whether the program is shown to be sound at a frame's number, or need no longer be.
 func (v survey) gotPast(n uint32) bool {
 	reach, sound := 0, 0
 	for i := range v.ends {
@@ -82,13 +88,18 @@ func (v survey) gotPast(n uint32) bool {
 			sound++
 		}
 	}
-	return v.accepted || 2*sound >= reach
+	return v.accepted || n < v.outwaitedTo || 2*sound >= reach
 }
 
 // reviewBreakdown lets the frames go on that the program has got past, and defers those that it is slow to.
 func (t *Table) reviewBreakdown(p *pass) {
 	if len(p.deferred) == 0 && !slices.ContainsFunc(p.waiting, (*item).awaitsProgram) {
 		return
+	}
+	if t.now.Sub(p.waitedFrom) > t.longestDeferral() {
+		for _, s := range p.deferred {
+			p.outwaitedTo = max(p.outwaitedTo, s.deferred.End())
+		}
 	}
 	v := t.survey(p)
 	few := v.beyond <= fewFrames
@@ -105,6 +116,9 @@ func (t *Table) reviewBreakdown(p *pass) {
 		tooLong := len(p.deferred) > 0 || t.since(it.failedAt) > patience
 		it.programSound = v.gotPast(it.key.N) || tooLong && few
 		if tooLong && !it.programSound && it.counted() == 0 {
+			if len(p.deferred) == 0 {
+				p.waitedFrom = it.created
+			}
 			p.lastFailure = it.lastErr
 			t.giveBack(it)
 			t.close(it)
@@ -113,6 +127,8 @@ func (t *Table) reviewBreakdown(p *pass) {
 	}
 	t.retryDeferred(p)
 }
+
+func (t *Table) longestDeferral() time.Duration { return t.config.Deadline / 2 }
 
 // retryDeferred has one deferred frame tried at a time, unless new frames are waiting, which show as much.
 func (t *Table) retryDeferred(p *pass) {

@@ -11,7 +11,7 @@ import (
 // has wanted their slots for a tenth of its deadline. Headroom makes that rare: it takes a
 // pass that hangs, or one with long frames that filled every slot between runs.
 func (t *Table) evictFor(p *pass) {
-	if p.priority == background {
+	if p.priority == background || p.contained {
 		return
 	}
 	limit := t.config.Deadline / 10

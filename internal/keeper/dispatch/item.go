@@ -203,7 +203,7 @@ func (t *Table) place(it *item, slots *budget) {
 		it.needySince = time.Time{}
 	} else if it.needySince.IsZero() {
 		it.needySince = t.now
-	} else if t.since(it.needySince) >= giveBackAfter {
+	} else if t.since(it.needySince) >= giveBackAfter && !t.triesHere(it) {
 		t.giveBack(it)
 	}
 }
@@ -219,7 +219,7 @@ func (t *Table) reclaim(it *item, needy bool, slots *budget) {
 		it.claim = claimed
 		return
 	}
-	worthKeeping := len(it.attempts) > 0 || it.failures() > 0 || it.deaths > 0 && facts.Due.Has(n)
+	worthKeeping := len(it.attempts) > 0 || it.failures() > 0 || it.deaths+it.signals > 0 && facts.Due.Has(n)
 	if !worthKeeping {
 		t.abandon(it)
 		return

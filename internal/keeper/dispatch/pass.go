@@ -41,8 +41,9 @@ type pass struct {
 	overdue     []*attempt
 	took        workTimes
 	longestOf   map[shape]time.Duration
-	crowding    crowding
-	uncommitted int // its outputs that wait for their commit
+	crowding    handBacks // for lack of room
+	handBacks   handBacks // for any reason
+	uncommitted int       // its outputs that wait for their commit
 	// flukeAt is when a frame last succeeded in spite of a strike.
 	flukeAt time.Time
 	// hung says that attempts are overdue, and that no keeper has had a result since long before.
@@ -54,10 +55,14 @@ type pass struct {
 
 	probations []*probation
 	onTrust    bool // its failures need no proof; see accept.go
+	// proven and unprovable are kept up to date only while workers die in it; see outbreak.go.
+	proven     bool // it has a good frame to try workers on
+	unprovable bool // it has none, and deaths count all the same
 	canaries   uint64
 	starved    time.Time // since when frames have wanted a slot, if they do
 	stalled    string
 	breakdown
+	outbreak
 }
 
 func (p *pass) prompt() bool { return p.id.Name == frame.Prompt }
@@ -108,7 +113,10 @@ func (t *Table) findPass(id PassID) *pass {
 func (t *Table) updatePass(p *pass, s *series, before Facts) {
 	p.touched = t.now
 	if before.Program != "" && s.facts.Done.Len() > before.Done.Len() {
-		p.moved, p.hung, p.crowding = t.now, false, crowding{}
+		p.moved, p.hung, p.crowding, p.handBacks = t.now, false, handBacks{}, handBacks{}
+	}
+	if before.Program != "" && s.facts.Done.Len()-s.facts.Failed.Len() > before.Done.Len()-before.Failed.Len() {
+		p.outbreak = outbreak{clearedAt: t.now}
 	}
 	if !s.facts.active() {
 		t.startAfresh(p)
@@ -121,6 +129,7 @@ func (t *Table) updatePass(p *pass, s *series, before Facts) {
 func (t *Table) startAfresh(p *pass) {
 	t.endProbations(p)
 	p.onTrust, p.hung, p.moved = false, false, t.now
+	p.outwaitedTo, p.outbreak = 0, outbreak{clearedAt: t.now}
 	t.endBreakdown(p)
 }
 
@@ -188,23 +197,23 @@ func (t *Table) whyStalled(p *pass) string {
 	switch quiet := t.since(p.moved); {
 	case t.counts.Workers == 0:
 		return "" // this keeper cannot tell
+	case p.contained:
+		return fmt.Sprintf("workers keep dying on program %q, and none succeeds, so it is tried only now and then%s", p.program, t.cureWithoutProof(p))
 	case len(p.deferred) > 0:
-		return fmt.Sprintf("program %q fails on most frames, so until it is mended or someone runs `butterfly pass accept-failures`, "+
-			"its failures are deferred; the last was: %s", p.program, p.lastFailure)
+		return fmt.Sprintf("program %q fails on most frames; mend it or pause the pass within %s, or run `butterfly pass accept-failures`; "+
+			"until then its failures are deferred; the last was: %s", p.program, t.longestDeferral(), p.lastFailure)
 	case p.hung:
 		return fmt.Sprintf("program %q hangs, or is very slow: it has finished no frame in over %s", p.program, t.hungAfter(p).Round(time.Second))
-	case t.waitsForRoom(p):
+	case t.keepsHandingBack(p, p.crowding, stallAfter):
 		return fmt.Sprintf("its tasks are handed back until there is room; on %s: %s", p.crowding.last.worker.id.Name(), p.crowding.last.Error)
+	case t.keepsHandingBack(p, p.handBacks, max(handBacksLapse, t.config.Deadline/4)):
+		return fmt.Sprintf("its tasks keep being handed back; on %s: %s", p.handBacks.last.worker.id.Name(), p.handBacks.last.Error)
 	case quiet < stallAfter || slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(p) }):
 		return ""
 	}
 	if i := slices.IndexFunc(p.probations, func(d *probation) bool { return d.quarantined() && d.worker.runs(p) }); i >= 0 {
 		d := p.probations[i]
-		cure := ""
-		if !t.hasGoodFrame(p) {
-			cure = ", and has succeeded on no frame that is here, so mend it or, if the frames are bad, run `butterfly pass accept-failures`"
-		}
-		return fmt.Sprintf("program %q fails on every worker%s; on %s: %s", p.program, cure, d.worker.id.Name(), d.lastErr)
+		return fmt.Sprintf("program %q fails on every worker%s; on %s: %s", p.program, t.cureWithoutProof(p), d.worker.id.Name(), d.lastErr)
 	}
 	if t.claimedElsewhere(p) {
 		return "" // another keeper has a worker for it
@@ -222,6 +231,13 @@ func (t *Table) whyStalled(p *pass) string {
 		}
 	}
 	return fmt.Sprintf("no worker has program %q", p.program)
+}
+
+func (t *Table) cureWithoutProof(p *pass) string {
+	if t.hasGoodFrame(p) {
+		return ""
+	}
+	return ", and has succeeded on no frame that is here, so mend it or, if the frames are bad, run `butterfly pass accept-failures`"
 }
 
 func (t *Table) claimedElsewhere(p *pass) bool {

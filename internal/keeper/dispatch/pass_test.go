@@ -247,7 +247,7 @@ func TestFailuresAreDeferredWhenMostNewFramesFail(t *testing.T) {
 	} {
 		for _, spared := range []uint32{0, 5} { // none, or one in five
 			t.Run(fmt.Sprint(name, "/", spared), func(t *testing.T) {
-				w, broken := drillWorld(t), true
+				w, broken := drillWorld(t).withDeadline(trueDeadline), true
 				w.failWhen(work.Failed, func(_ *process, key frame.Key) bool {
 					return broken && key.N >= 10 && (spared == 0 || key.N%spared != 0)
 				})

@@ -142,6 +142,9 @@ func (t *Table) sendCanaries(p *pass, slots *budget) {
 	framesWait := p.priority < background && (len(p.backlog) > 0 || slots.own > 0)
 	for _, d := range p.probations {
 		needed := d.onlyCanaries() || !framesWait && d.awaited()
+		if p.contained {
+			needed = t.probeIsDue(p)
+		}
 		due := needed && !d.hasCanary() && !t.now.Before(d.canaryAt)
 		if !due || !t.available(d.worker) || d.worker.busy+p.width > d.worker.slots || slots.spare(t)+slots.reserve <= 0 {
 			continue
@@ -151,6 +154,7 @@ func (t *Table) sendCanaries(p *pass, slots *budget) {
 			lease.Canary = true
 			d.canary = t.offer(d.worker, p, lease)
 			t.counts.Canaries++
+			p.probe = d.canary
 		}
 	}
 }

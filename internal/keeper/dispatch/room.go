@@ -5,25 +5,24 @@ import (
 	"time"
 )
 
-// crowdingLapses outlasts the longest pause of a worker that keeps returning attempts.
-const crowdingLapses = 20 * time.Second
+// handBacksLapse outlasts the longest pause of a worker that keeps returning attempts.
+const handBacksLapse = 20 * time.Second
 
-// A crowding is the attempts that have found no room, in scratch or at the stores, since their pass's last result.
-type crowding struct {
+// handBacks are attempts that were returned since their pass's last result.
+type handBacks struct {
 	last         *attempt
 	since, until time.Time
 }
 
-func (c *crowding) note(a *attempt, now time.Time) {
-	if now.Sub(c.until) > crowdingLapses {
+func (c *handBacks) note(a *attempt, now time.Time) {
+	if now.Sub(c.until) > handBacksLapse {
 		c.since = now
 	}
 	c.last, c.until = a, now
 }
 
-// waitsForRoom reports whether a pass's attempts keep finding no room, while none that began before them is at work.
-func (t *Table) waitsForRoom(p *pass) bool {
-	c := p.crowding
+// keepsHandingBack reports whether a pass's attempts have been returned for so long, while none that began before them is at work.
+func (t *Table) keepsHandingBack(p *pass, c handBacks, long time.Duration) bool {
 	atWork := func(a *attempt) bool { return a.running() && a.started.Before(c.last.started) }
-	return c.until.Sub(c.since) >= stallAfter && t.now.Sub(c.until) <= crowdingLapses && !slices.ContainsFunc(p.running, atWork)
+	return c.until.Sub(c.since) >= long && t.now.Sub(c.until) <= handBacksLapse && !slices.ContainsFunc(p.running, atWork)
 }

@@ -236,7 +236,7 @@ func (w *worker) runs(p *pass) bool {
 
 // freeFor counts the attempts of a pass that would fit the free slots, up to a limit.
 func (t *Table) freeFor(p *pass, limit int) int {
-	if p.restrained() {
+	if p.restrained() || p.contained {
 		return 0
 	}
 	free := 0
@@ -251,7 +251,7 @@ func (t *Table) freeFor(p *pass, limit int) int {
 // workerFor finds a free worker for an item, or nil. A worker gets the same frame
 // again only if there is no other here, and other keepers have had their turn.
 func (t *Table) workerFor(it *item) *worker {
-	if it.counted() >= maxAttempts || it.pass.restrained() {
+	if it.counted() >= maxAttempts || it.pass.restrained() || it.pass.contained {
 		return nil
 	}
 	var again *worker
