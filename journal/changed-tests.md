@@ -332,3 +332,10 @@ No limit, scenario or seed has changed. The conversion has no test of its own, s
 The check allows those only as `unknown`, and demands that the result count them. `checkInputs` still demands that they were waited for.
 
 **`TestARunOpenedAtBothSitesOfANewCluster` (bug 846)** was expected to fail, and must now pass, with the same schedule. It plays 12 seeds where it searched up to 30; the first that failed was 4. A new test that is expected to fail has the case that is left.
+
+## Failures are deferred for half of the deadline (bug 504)
+
+`TestFailuresAreDeferredWhenMostNewFramesFail` in internal/keeper/dispatch and `TestFailuresAreDeferredWhenTheProgramFailsOnAllNewFrames` in lab/e2e demanded that frames stay without a result beyond deadlines of 60 s and 24 s.
+That is bug 504 itself. Both now run with the true deadline of 15 minutes, and keep their workloads and every assertion. `TestBadFramesAtARunsEndGetTheirResultsInTime` demands both halves of the new rule: no failure early, and every result in time.
+
+The script of bug 503 in lab/known now kills its worker after 12 s, not 4 s, since it shows only what is left of that bug. The test program of internal/worker knows one more word, `signal`.

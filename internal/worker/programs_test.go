@@ -47,6 +47,8 @@ func TestMain(m *testing.M) {
 			case "crash":
 				fmt.Fprintln(os.Stderr, "last words")
 				os.Exit(3)
+			case "signal":
+				os.Exit(128 + int(syscall.SIGTERM))
 			case "hang":
 				time.Sleep(time.Hour)
 			case "pid":

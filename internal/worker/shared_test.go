@@ -2,12 +2,15 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 func sharing(t *testing.T) (p *programs, pid func() string) {
@@ -72,6 +75,18 @@ func TestASharedProgramsCrashFailsOnlyTheFrameThatCausedIt(t *testing.T) {
 	}
 	if held, err := finish(); err != nil || held == first {
 		t.Errorf("its neighbour was answered by process %q after %s: %v", held, first, err)
+	}
+}
+
+// A keeper counts such ends against a frame, so they must be its own.
+func TestASignalThatEndsASharedProgramIsReportedOnlyForTheFrameThatCausedIt(t *testing.T) {
+	p, _ := sharing(t)
+	finish := hold(t.Context(), t, p)
+	if _, err := p.run(t.Context(), "p", frameOf("signal")); !errors.Is(err, errEnvironment) || !strings.Contains(err.Error(), work.Signalled) {
+		t.Errorf("the signal gave %v", err)
+	}
+	if _, err := finish(); err != nil {
+		t.Errorf("its neighbour got %v", err)
 	}
 }
 

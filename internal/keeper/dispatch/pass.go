@@ -200,8 +200,8 @@ func (t *Table) whyStalled(p *pass) string {
 	case p.contained:
 		return fmt.Sprintf("workers keep dying on program %q, and none succeeds, so it is tried only now and then%s", p.program, t.cureWithoutProof(p))
 	case len(p.deferred) > 0:
-		return fmt.Sprintf("program %q fails on most frames; mend it or pause the pass within %s, or run `butterfly pass accept-failures`; "+
-			"until then its failures are deferred; the last was: %s", p.program, t.longestDeferral(), p.lastFailure)
+		return fmt.Sprintf("program %q fails on most frames; mend it, pause the pass, or run `butterfly pass accept-failures`; "+
+			"for at most %s, its failures are deferred; the last was: %s", p.program, t.longestDeferral(), p.lastFailure)
 	case p.hung:
 		return fmt.Sprintf("program %q hangs, or is very slow: it has finished no frame in over %s", p.program, t.hungAfter(p).Round(time.Second))
 	case t.keepsHandingBack(p, p.crowding, stallAfter):
