@@ -5,13 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
+
+// proposerGap is how long each keeper leaves a new cluster to the one before it in the cluster file.
+// Proposals that cross are safe, but may then need every machine to answer.
+const proposerGap = 3 * time.Second
 
 var errForeign = errors.New("it has a disk from before the cluster was wiped")
 
@@ -54,20 +61,36 @@ func (k *keeper) missInCensus(source *cluster.Node) {
 	k.census.Miss(source)
 }
 
-// keepCensus draws the incarnation of a new cluster, if this is the first keeper in the cluster
-// file. It has the keeper restarted if the incarnation that it went by turns out to be an old one.
+// keepCensus gives a new cluster its incarnation. It has the keeper
+// restarted if the incarnation that it went by turns out to be an old one.
 func (k *keeper) keepCensus(ctx context.Context) error {
-	first := k.Config.Select("", cluster.Keeper)[0] == k.Self
+	wait := proposerGap * time.Duration(slices.Index(k.Config.Select("", cluster.Keeper), k.Self))
 	for clock.Sleep(ctx, tick) {
-		k.censusMu.Lock()
-		if first {
-			k.census.Bootstrap(rand.Uint64())
+		if fromCensus(k, (*catalog.Census).IsNew) {
+			if wait -= tick; wait < 0 {
+				k.proposeIncarnation(ctx)
+			}
 		}
-		mistaken := k.census.Mistaken()
-		k.censusMu.Unlock()
-		if mistaken {
+		if fromCensus(k, (*catalog.Census).Mistaken) {
 			return fmt.Errorf("%w: the machines that answered first had disks from before the cluster was wiped", node.ErrRestart)
 		}
 	}
 	return nil
+}
+
+// proposeIncarnation draws one, and begins whichever the buffers and stores elect.
+func (k *keeper) proposeIncarnation(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, secondLocationWait)
+	defer cancel()
+	proposal := max(inventory.Incarnation(rand.Uint64()), inventory.MixedIncarnations+1)
+	backed := askAll(ctx, k.Client, protocol.Propose, fromCensus(k, (*catalog.Census).Sources), proposal)
+	k.censusMu.Lock()
+	defer k.censusMu.Unlock()
+	k.census.Bootstrap(k.census.Elected(backed))
+}
+
+// awaitsFirstLedger reports whether this keeper began the cluster's incarnation, and has read no ledger since.
+// A machine that is silent then has nothing of this incarnation that the others lack, and need not be waited for.
+func (k *keeper) awaitsFirstLedger() bool {
+	return fromCensus(k, (*catalog.Census).Founded) && !k.resultDB.Loaded()
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/ledger"
 )
 
+// lateMemberWait is how long a new cluster waits for its last member, so that an ordinary start has them all.
+const lateMemberWait = 10 * time.Second
+
 // watchMembers asks every member of the ledger how it is, until ctx ends. Commits go on
 // without a few members, so nothing else would tell an operator that the margin is shrinking.
 func (k *keeper) watchMembers(ctx context.Context) {
@@ -25,7 +28,13 @@ func (k *keeper) watchMembers(ctx context.Context) {
 // watchMember keeps the ith of members up to date.
 func (k *keeper) watchMember(ctx context.Context, i int, n *cluster.Node) {
 	served := time.Now() // when it last did, or else when it was first asked
+	awaited := served    // since when a new cluster's first ledger has been
 	for ok := true; ok; ok = clock.Sleep(ctx, health.Every) {
+		if !k.awaitsFirstLedger() {
+			awaited = time.Now()
+		} else if time.Since(awaited) > lateMemberWait {
+			ledger.SayClusterIsNew(ctx, k.Client, n)
+		}
 		m := client.LedgerMember{Name: n.Name, Location: n.Location}
 		if m.Leads, m.Problem = ledger.StateOf(ctx, k.Client, n); m.Problem == "" {
 			m.Serving, served = true, time.Now()

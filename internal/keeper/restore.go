@@ -135,6 +135,10 @@ func (a archive) Shown(ctx context.Context) (all []results.Marks, silent []strin
 			all = append(all, marks)
 		}
 	}
+	// An output is on two stores before it is committed, so one store cannot hide a ledger that another keeper has used meanwhile.
+	if len(silent) == 1 && a.awaitsFirstLedger() {
+		return all, nil
+	}
 	return all, silent
 }
 
@@ -142,7 +146,7 @@ func (a archive) Shown(ctx context.Context) (all []results.Marks, silent []strin
 func (a archive) Incarnation() (uint64, error) {
 	chosen := fromCensus(a.keeper, (*catalog.Census).Chosen)
 	if chosen == inventory.NoIncarnation {
-		return 0, errors.New("no store or buffer has told this keeper the cluster's incarnation; a new cluster gets one from the first keeper in the cluster file")
+		return 0, errors.New("no store or buffer has told this keeper the cluster's incarnation; a new cluster gets one once most machines in two locations, and half of each site's stores, have answered")
 	}
 	return uint64(chosen), nil
 }

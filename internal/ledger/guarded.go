@@ -140,6 +140,12 @@ func (n *guardedNode) probe(dir string) error {
 	return probeDisk(dir)
 }
 
+func (n *guardedNode) hearClusterIsNew() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.guard.HearClusterIsNew(time.Now())
+}
+
 // learn shows the guard a survey. It returns the fence for the next, and whether this member's data is of a ledger that was replaced.
 func (n *guardedNode) learn(s guard.Survey, began time.Time) (fence uint64, replaced bool) {
 	n.mu.Lock()

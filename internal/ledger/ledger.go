@@ -117,6 +117,9 @@ func (m *member) answer(ctx context.Context, from wire.Peer, q question) (report
 		return report{}, wire.Errorf(http.StatusServiceUnavailable, "%w", errStarting)
 	}
 	if from.Role != cluster.Ledger {
+		if q.ClusterIsNew {
+			e.raft.hearClusterIsNew()
+		}
 		return m.report(), nil // at once: when all disks are slow, a keeper should keep its member
 	}
 	r, err := e.raft.answer(ctx, q.Fence)

@@ -63,9 +63,7 @@ func patchEtcd(n *node.Node, server *etcdserver.EtcdServer) (*guardedNode, error
 		locations = append(locations, member.Location)
 	}
 	g := guard.New(locations, state, last, time.Now())
-	if n.Config.Select("", cluster.Ledger)[0] == n.Self {
-		g.MayFound(rand.Uint32())
-	}
+	g.MayFound(slices.Index(n.Config.Select("", cluster.Ledger), n.Self), rand.Uint32())
 	guarded := newGuardedNode(inner, g)
 
 	(*slot).Stop()

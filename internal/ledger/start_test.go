@@ -110,3 +110,20 @@ func filesIn(t *testing.T, dir string) map[string][]byte {
 	}))
 	return files
 }
+
+// Bug 509. The member that is down is the one that would have founded the ledger.
+func TestANewLedgerIsFoundedOnAKeepersWord(t *testing.T) {
+	b := newBench(t, "guarded", 1)
+	members, keeper := b.at(""), b.node("corbel-keeper-0")
+	b.kill(members...)
+	b.wipe(members...)
+	b.start(members[1:]...)
+	b.until("a commit", func(ctx context.Context) bool {
+		for _, name := range members[1:] {
+			SayClusterIsNew(ctx, keeper.Client, b.Config.Node(name))
+		}
+		return b.put(ctx)
+	})
+	b.start(members[0])
+	b.verify()
+}

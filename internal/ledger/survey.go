@@ -18,6 +18,8 @@ var askMember = wire.Method[question, report]{Name: "ledger.Report", Callers: []
 
 type question struct {
 	Fence uint64 // see guard.Guard.Fence; heeded only from a member
+	// ClusterIsNew is a keeper's word: see guard.Guard.HearClusterIsNew.
+	ClusterIsNew bool
 }
 
 type report struct {
@@ -55,6 +57,14 @@ func StateOf(ctx context.Context, c *wire.Client, member *cluster.Node) (leads b
 		return false, "does not answer"
 	}
 	return r.Leads && r.Serving, r.problem()
+}
+
+// SayClusterIsNew lets a member found the ledger though one other is silent. Only a keeper that
+// has seen the cluster begin on empty disks, and has seen no ledger since, may say it. It must say it again every few seconds.
+func SayClusterIsNew(ctx context.Context, c *wire.Client, member *cluster.Node) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	_, _ = askMember.Call(ctx, c, member, question{ClusterIsNew: true})
 }
 
 // A digest is a checksum of the keys that a compaction went through.

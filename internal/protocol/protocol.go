@@ -7,6 +7,7 @@
 //	store          keeper         Credit   how many bytes may I have on the link
 //	keeper         buffer store   Watch    what has changed in your inventory
 //	keeper         buffer store   Note     merge these records into yours
+//	keeper         buffer store   Propose  back this incarnation for a new cluster, unless you back another
 //	keeper         buffer store   ReadRun  your record of one run, which I am about to change
 //	keeper         buffer store   Saved    the frames of one run that you have recorded as saved
 //	keeper         buffer store   Stat     the copies of one key, and from a store a ticket to read them
@@ -46,6 +47,7 @@ var (
 	Credit  = method[link.Report, link.Grant]("credit", cluster.Store)
 	Watch   = method[WatchRequest, inventory.Update]("watch", cluster.Keeper)
 	Note    = method[inventory.Records, Done]("note", cluster.Keeper)
+	Propose = method[inventory.Incarnation, inventory.Incarnation]("propose", cluster.Keeper)
 	ReadRun = method[RunRequest, inventory.RunRecord]("read-run", cluster.Keeper)
 	Saved   = method[SavedRequest, map[string]frame.Set]("saved", cluster.Keeper)
 	Survey  = method[uint64, []inventory.Extent]("survey", cluster.Keeper)

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,7 @@ type membership struct {
 
 	mu      sync.Mutex
 	own     inventory.Incarnation
+	backed  inventory.Incarnation // the first that was proposed for a new cluster
 	certain inventory.Incarnation // the cluster's, by a keeper that is sure
 	vouched bool                  // a keeper that is sure has named own, since keepIncarnation last looked
 	asides  []string
@@ -65,6 +67,19 @@ func (h *Host) Incarnation() inventory.Incarnation {
 		}
 	}
 	return m.own
+}
+
+// back returns the first incarnation that any keeper has proposed, so that two keepers cannot both win a quorum.
+// A node that has an incarnation backs none.
+func (h *Host) back(proposal inventory.Incarnation) inventory.Incarnation {
+	if h.Incarnation() != inventory.NoIncarnation {
+		return inventory.NoIncarnation
+	}
+	m := &h.membership
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.backed = cmp.Or(m.backed, proposal)
+	return m.backed
 }
 
 // hearOffer takes a keeper's word on the incarnation. It waits for no disk.

@@ -128,7 +128,7 @@ func (h *Host) ReadRecords() {
 	h.Remember(inventory.Records{Runs: runs})
 }
 
-// Serve answers keepers' Watch, Note, Survey, ReadRun and Saved.
+// Serve answers keepers' Watch, Note, Propose, Survey, ReadRun and Saved.
 func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 	protocol.Note.Serve(s, func(_ context.Context, _ wire.Peer, records inventory.Records) (protocol.Done, error) {
 		if h.Told != nil {
@@ -151,6 +151,9 @@ func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 		update.Incarnation, update.Gauges.Asides = h.Incarnation(), h.asides()
 		update.Unreadable = h.unreadable()
 		return update, nil
+	})
+	protocol.Propose.Serve(s, func(_ context.Context, _ wire.Peer, i inventory.Incarnation) (inventory.Incarnation, error) {
+		return h.back(i), nil
 	})
 	protocol.Survey.Serve(s, func(_ context.Context, _ wire.Peer, run uint64) ([]inventory.Extent, error) { return h.survey(run) })
 	protocol.ReadRun.Serve(s, func(_ context.Context, _ wire.Peer, req protocol.RunRequest) (inventory.RunRecord, error) {

@@ -37,3 +37,24 @@ func TestWorkersLeaveAKeeperThatReachesNoStore(t *testing.T) {
 		t.Errorf("a frame waited %s for its result", f.WorstWait)
 	}
 }
+
+// Bug 509.
+func TestANewClusterGivesResultsWithOneMachineDown(t *testing.T) {
+	t.Parallel()
+	for name, down := range map[string]Fault{
+		"the first keeper": {Location: Sites[0], Role: cluster.Keeper},
+		"a store":          {Location: Sites[1], Role: cluster.Store},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			setup := Halcyon(2.5, 20*time.Second).Part(10)
+			setup.Buffers, setup.Streams, setup.Stores, setup.Keepers, setup.Settle = 1, 2, 2, 2, 10*time.Minute
+			setup.FrameSize, setup.Work = 1e6, time.Second
+			down.For, down.Kind, down.Index = 90*time.Second, PowerLoss, []int{0}
+			setup.Faults = []Fault{down}
+			if f := measure(t, setup); f.WorstWait > 40*time.Second {
+				t.Errorf("a frame waited %s for its result", f.WorstWait)
+			}
+		})
+	}
+}

@@ -17,6 +17,7 @@ type Census struct {
 	chosen  inventory.Incarnation
 	offer   inventory.Offer
 	mistook bool
+	founded bool
 }
 
 // NewCensus makes a census that has heard nobody.
@@ -84,12 +85,15 @@ func (c *Census) votes() map[inventory.Incarnation]int {
 
 func (c *Census) allTried() bool { return len(c.tried) == len(c.sources) }
 
-// quorum reports whether, in two of the three locations, most machines have one of the given
+// quorum reports whether a quorum has one of the given incarnations.
+func (c *Census) quorum(of ...inventory.Incarnation) bool { return c.quorumIn(c.said, of...) }
+
+// quorumIn reports whether, in two of the three locations, most machines have named one of the given
 // incarnations. It goes by locations since the buffers alone may outnumber all the stores.
-func (c *Census) quorum(of ...inventory.Incarnation) bool {
+func (c *Census) quorumIn(said map[*cluster.Node]inventory.Incarnation, of ...inventory.Incarnation) bool {
 	lead := map[string]int{}
 	for _, n := range c.sources {
-		if i, known := c.said[n]; known && slices.Contains(of, i) {
+		if i, known := said[n]; known && slices.Contains(of, i) {
 			lead[n.Location]++
 		} else {
 			lead[n.Location]--
@@ -99,15 +103,14 @@ func (c *Census) quorum(of ...inventory.Incarnation) bool {
 	return len(lead) >= 2
 }
 
-// Bootstrap begins a new incarnation, named by the random number, if the cluster is new. It is if a quorum
-// has none, nobody is known to have one, and half of each site's stores have answered: a site that is mostly silent may have the
-// only copy of all that the others have lost. Only one keeper may call it, so that only one incarnation is begun.
-func (c *Census) Bootstrap(random uint64) {
+// IsNew reports whether the cluster needs an incarnation. It does if a quorum has none, nobody is known to have one, and
+// half of each site's stores have answered: a site that is mostly silent may have the only copy of all that the others have lost.
+func (c *Census) IsNew() bool {
 	silentLead := map[string]int{} // by site: its silent stores, less those that have answered
 	for _, n := range c.sources {
 		switch i, answered := c.said[n]; {
 		case i != inventory.NoIncarnation:
-			return
+			return false
 		case n.Role == cluster.Store && answered:
 			silentLead[n.Location]--
 		case n.Role == cluster.Store:
@@ -115,11 +118,38 @@ func (c *Census) Bootstrap(random uint64) {
 		}
 	}
 	maps.DeleteFunc(silentLead, func(_ string, by int) bool { return by <= 0 })
-	if c.chosen == inventory.NoIncarnation && c.quorum(inventory.NoIncarnation) && c.allTried() && len(silentLead) == 0 {
-		c.chosen = max(inventory.Incarnation(random), inventory.MixedIncarnations+1)
+	return c.chosen == inventory.NoIncarnation && c.quorum(inventory.NoIncarnation) && c.allTried() && len(silentLead) == 0
+}
+
+// Sources are the machines that the census counts.
+func (c *Census) Sources() []*cluster.Node { return c.sources }
+
+// Elected is the proposal that has won, if any, given the one that each of the Sources backs. Each backs the first that it
+// hears, and any two quorums share a machine, so all keepers find the same winner. If proposals have crossed and none has a
+// quorum, that is known once every machine has answered, and then the lowest wins.
+func (c *Census) Elected(backed []inventory.Incarnation) inventory.Incarnation {
+	said := map[*cluster.Node]inventory.Incarnation{}
+	for i, n := range c.sources {
+		said[n] = backed[i]
+	}
+	for _, proposal := range backed {
+		if c.quorumIn(said, proposal) {
+			return proposal
+		}
+	}
+	return slices.Min(backed) // NoIncarnation, if a machine was silent
+}
+
+// Bootstrap begins the incarnation that was Elected, if there is one and the cluster IsNew.
+func (c *Census) Bootstrap(elected inventory.Incarnation) {
+	if elected != inventory.NoIncarnation && c.IsNew() {
+		c.chosen, c.founded = elected, true
 		c.count()
 	}
 }
+
+// Founded reports whether this census began the incarnation, and so knows that no ledger from before its own start is of it.
+func (c *Census) Founded() bool { return c.founded }
 
 // Chosen is the incarnation that this keeper goes by, if it has one yet.
 func (c *Census) Chosen() inventory.Incarnation { return c.chosen }

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"fmt"
+	"math/bits"
+	"slices"
 	"strings"
 	"testing"
 
@@ -97,6 +99,34 @@ func TestAKeeperIsBlindUntilItKnowsTheIncarnationOrThatTheClusterIsNew(t *testin
 		}
 		if c.Blind() != want {
 			t.Errorf("after %s, blind is %v", hears, !want)
+		}
+	}
+}
+
+// Bug 509. Any keeper may propose an incarnation, and sees the answers of any machines. All that find a winner must find the same.
+func TestKeepersThatProposeAtOnceElectOneIncarnation(t *testing.T) {
+	c := NewCensus(newScene(t).config)
+	count := len(c.Sources())
+	for split := range 1 << count {
+		all := make([]inventory.Incarnation, count)
+		for i := range all {
+			all[i] = inventory.Incarnation(5 + split>>i&1)
+		}
+		winner := c.Elected(all)
+		if winner == inventory.NoIncarnation {
+			t.Errorf("%v elects none", all)
+		}
+		for silent := range 1 << count {
+			heard := slices.Clone(all)
+			for i := range heard {
+				if silent>>i&1 == 1 {
+					heard[i] = inventory.NoIncarnation
+				}
+			}
+			got := c.Elected(heard)
+			if mayWait := split != 0 || bits.OnesCount(uint(silent)) > 1; got != winner && (got != inventory.NoIncarnation || !mayWait) {
+				t.Errorf("%v elects %d, and %v elects %d", all, winner, heard, got)
+			}
 		}
 	}
 }

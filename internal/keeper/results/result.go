@@ -98,7 +98,7 @@ type Archive interface {
 	PutHere(ctx context.Context, key frame.Key, data []byte) error
 	// PutBackup makes a backup durable, on two machines if two take it.
 	PutBackup(ctx context.Context, b *Backup) error
-	// Shown is the marks of the keepers' last backups, at the stores that answer promptly. It names the other stores.
+	// Shown is the marks of the keepers' last backups, at the stores that answer promptly. It names the other stores, if they may be the only ones to know of a ledger.
 	Shown(ctx context.Context) (_ []Marks, silent []string)
 	// Get returns only bytes that have the sum.
 	Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byte, error)

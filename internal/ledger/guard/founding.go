@@ -1,6 +1,10 @@
 package guard
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // A Founding names one life of the ledger, from a start with every disk blank until the next, as in a restore.
 // Raft tells entries apart by term and index alone, so the logs of two foundings must never meet.
@@ -28,9 +32,40 @@ func Elections(term uint64) uint32 { return uint32(term) }
 // Conflicts reports whether the two are known to differ.
 func (f Founding) Conflicts(o Founding) bool { return f != NoFounding && o != NoFounding && f != o }
 
-// MayFound lets this member found the ledger, under the given random number, should it find all members new.
-// Only one member may be told so, or the members would be split among the foundings of several.
-func (g *Guard) MayFound(random uint32) { g.firstTerm = uint64(max(random, 1)) << electionBits }
+// MayFound gives this member its place in surveys, and the random number under which it would found the ledger.
+func (g *Guard) MayFound(place int, random uint32) {
+	g.place, g.firstTerm = place, uint64(max(random, 1))<<electionBits
+}
+
+// termToFound is zero for all but the first member that has answered, so that the members are not split among several foundings.
+// Should two that cannot hear each other both found, each member still joins only one, so only one can have a majority.
+func (g *Guard) termToFound(s Survey) uint64 {
+	if slices.IndexFunc(s, func(r *Report) bool { return r != nil }) != g.place {
+		return 0
+	}
+	return g.firstTerm
+}
+
+// newsLasts is how long a keeper's word that the cluster is new is good for.
+const newsLasts = 10 * time.Second
+
+// HearClusterIsNew takes a keeper's word that all stores were empty a moment ago, and that it has seen no ledger since.
+// Members cannot tell that from the loss of all disks but a silent one, so without it they wait for every member.
+func (g *Guard) HearClusterIsNew(now time.Time) { g.newUntil = now.Add(newsLasts) }
+
+// blankButOneSilent reports whether one member gave no answer, and no other has an entry.
+func (s Survey) blankButOneSilent() bool {
+	return s.silent() == 1 && !slices.ContainsFunc(s, func(r *Report) bool { return r != nil && !r.blank() })
+}
+
+func (s Survey) silent() (n int) {
+	for _, r := range s {
+		if r == nil {
+			n++
+		}
+	}
+	return n
+}
 
 // join makes this member one of a term's founding, for as long as it has its data. It reports false if it is of another.
 func (g *Guard) join(term uint64) bool {

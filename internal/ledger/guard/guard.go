@@ -35,7 +35,9 @@ const (
 type Guard struct {
 	locations []string // of every member
 	started   time.Time
-	firstTerm uint64 // of the founding that this member may begin, or zero
+	place     int       // its own, in a survey
+	firstTerm uint64    // of the founding that this member may begin, or zero
+	newUntil  time.Time // see HearClusterIsNew
 	founding  Founding
 
 	// What raft has handed over to be stored.

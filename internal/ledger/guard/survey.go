@@ -45,18 +45,20 @@ func (g *Guard) Learn(s Survey, began, now time.Time) {
 	if g.founding.Conflicts(founding) {
 		return
 	}
+	firstStart := now.Before(g.newUntil) && s.blankButOneSilent()
 	s = s.within(founding)
+	enough := func(s Survey) bool { return g.enough(s) || firstStart && s.silent() == 1 }
 	if g.horizon == 0 {
 		horizon := s.highestTerm()
 		if founding == NoFounding {
-			horizon = g.firstTerm
+			horizon = g.termToFound(s)
 		}
-		if horizon == 0 || !g.enough(s) || !g.join(horizon) {
+		if horizon == 0 || !enough(s) || !g.join(horizon) {
 			return
 		}
 		g.horizon = horizon
 	}
-	if floor, ok := g.floorIn(s); ok {
+	if floor, ok := g.floorIn(s, enough); ok {
 		// Any floor is safe. The first may be an entry that died with its only
 		// holder, and the latest runs ahead of a member that is catching up.
 		if !g.vouched || floor.Before(g.floor) {
@@ -79,7 +81,7 @@ func (g *Guard) hasFitLeader(r *Report) bool {
 // A leader at the horizon or beyond has one. Without its word, some leader that
 // we cannot hear may still be collecting a majority, until enough witnesses have
 // moved to a term in which they refuse it.
-func (g *Guard) floorIn(s Survey) (floor Position, ok bool) {
+func (g *Guard) floorIn(s Survey, enough func(Survey) bool) (floor Position, ok bool) {
 	fenced := make(Survey, len(s))
 	for i, r := range s {
 		if r == nil {
@@ -95,7 +97,7 @@ func (g *Guard) floorIn(s Survey) (floor Position, ok bool) {
 			floor = r.Last
 		}
 	}
-	return floor, g.enough(fenced)
+	return floor, enough(fenced)
 }
 
 // enough reports whether a survey is sure to have heard from one member of every

@@ -19,6 +19,7 @@ const step = 100 * time.Millisecond
 type world struct {
 	rng       *rand.Rand
 	lots      *rand.Rand // for foundings
+	spareLots *rand.Rand // for those of any member but the first
 	restores  int
 	now       time.Time
 	guarded   bool
@@ -72,7 +73,8 @@ func must(err error) {
 func newWorld(seed uint64, perLocation int, guarded bool) *world {
 	w := &world{
 		rng: rand.New(rand.NewPCG(seed, 0)), lots: rand.New(rand.NewPCG(seed, 1)), now: time.Unix(0, 0), guarded: guarded,
-		leaders: map[uint64]*life{}, committed: make([]*raftpb.Entry, 2),
+		spareLots: rand.New(rand.NewPCG(seed, 2)),
+		leaders:   map[uint64]*life{}, committed: make([]*raftpb.Entry, 2),
 	}
 	for _, location := range []string{"readout", "ridgeway", "corbel"} {
 		for range perLocation {
@@ -116,9 +118,11 @@ func (w *world) start(m *member) {
 		last = Position{m.disk.entries[n-1].GetTerm(), m.disk.entries[n-1].GetIndex()}
 	}
 	m.life = &life{raft: node, storage: storage, guard: New(w.locations, m.disk.state, last, w.now)}
-	if m.id == 0 {
-		m.guard.MayFound(w.lots.Uint32())
+	lots := w.lots
+	if m.id > 0 {
+		lots = w.spareLots
 	}
+	m.guard.MayFound(m.id, lots.Uint32())
 }
 
 // restore is the operator, who stops every member and takes its disk away. Those disks may come back.

@@ -30,6 +30,7 @@ var (
 		{"credit", keepers, stores},
 		{"watch", holders, keepers},
 		{"note", holders, keepers},
+		{"propose", holders, keepers},
 		{"read-run", holders, keepers},
 		{"saved", holders, keepers},
 		{"survey", holders, keepers},
