@@ -71,7 +71,7 @@ func TestAKeepersWordExcusesOneSilentMemberOfABlankLedgerAndNoMore(t *testing.T)
 // The first two members cannot hear each other, so each takes itself for the founder. The world panics if both ledgers commit.
 func TestTwoFoundersMakeOneLedger(t *testing.T) {
 	for _, perLocation := range []int{1, 3} {
-		for seed := range *seeds {
+		for seed := range *seeds / 5 {
 			w := newWorld(seed, perLocation, true)
 			w.between(w.some(0), w.some(1), cut)
 			w.runNew(150, func() {

@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -131,5 +132,47 @@ func TestMostDisksFromBeforeARestoreDoNotOutvoteAMemberThatKnowsBetter(t *testin
 		if m.guard.Report().Current || len(m.disk.entries) == 0 {
 			t.Fatalf("member %d did not wait for an operator, with its data in place", m.id)
 		}
+	}
+}
+
+// Bug 513, and why it stays. Corbel goes dark and two of the readout's members restart. In a second world those two
+// first commit with Corbel, and come back with the disks that they had before. The six that run have the same disks in both.
+func TestTwoRestartsBesideADarkSiteLookLikeLostCommits(t *testing.T) {
+	play := func(commit bool) (w *world, before int) {
+		w = settled(t, 3)
+		two, corbel, rest := w.some(0, 1), w.some(6, 7, 8), w.some(2, 3, 4, 5)
+		w.between(slices.Concat(two, corbel), rest, cut)
+		w.members[3].raft.TransferLeader(9) // so that it takes no more proposals, which would differ by chance
+		disks := []disk{two[0].disk, two[1].disk}
+		before = len(w.committed)
+		if commit {
+			w.campaign(corbel[0])
+		}
+		w.run(30)
+		w.between(corbel, w.members, cut)
+		w.between(two, rest, mend)
+		for i, m := range two {
+			m.life, m.disk = nil, disks[i]
+			w.start(m)
+		}
+		return w, before
+	}
+	harmless, _ := play(false)
+	lossy, before := play(true)
+	if len(lossy.committed) <= before {
+		t.Fatal("the second world committed nothing")
+	}
+	newest := lossy.committed[len(lossy.committed)-1].GetTerm()
+	for i, m := range lossy.members[:6] {
+		if a, b := harmless.members[i].guard.Report(), m.guard.Report(); a != b || b.Term >= newest {
+			t.Fatalf("member %d can tell the worlds apart: %+v and %+v", i, a, b)
+		}
+	}
+	for i := range 6 { // the world panics if they go on
+		lossy.campaign(lossy.members[i])
+		lossy.run(20)
+	}
+	if !lossy.recovers() {
+		t.Fatal("no recovery once Corbel is back")
 	}
 }
