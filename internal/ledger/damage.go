@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -32,17 +33,16 @@ func checkData(dir string) (databases []string, err error) {
 	}
 	var applied uint64 // the last entry that any of them holds
 	for _, path := range databases {
-		file, err := os.ReadFile(path)
+		err := withFile(path, func(file []byte) error {
+			if err := checkDatabase(file); err != nil {
+				return damaged(fmt.Errorf("%s: %w", filepath.Base(path), err))
+			}
+			applied = max(applied, appliedIn(file))
+			return nil
+		})
 		if err != nil {
 			return nil, err
 		}
-		if len(file) == 0 {
-			continue
-		}
-		if err := checkDatabase(file); err != nil {
-			return nil, damaged(fmt.Errorf("%s: %w", filepath.Base(path), err))
-		}
-		applied = max(applied, appliedIn(file))
 	}
 
 	segments, err := filesEnding(datadir.ToWALDir(dir), ".wal")
@@ -59,6 +59,25 @@ func checkData(dir string) (databases []string, err error) {
 		return nil, damaged(fmt.Errorf("its log: %w", err))
 	}
 	return databases, err
+}
+
+// withFile shows a file's bytes to use, unless it has none. They are mapped, since a database may be larger than the memory.
+// The file is first read through, because a disk's error in a mapping would be a crash, and no error.
+func withFile(path string, use func(file []byte) error) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, err := io.Copy(io.Discard, f)
+	if err != nil || size == 0 {
+		return err
+	}
+	file, err := syscall.Mmap(int(f.Fd()), 0, int(size), syscall.PROT_READ, syscall.MAP_SHARED)
+	if err != nil {
+		return fmt.Errorf("mapping %s: %w", path, err)
+	}
+	return errors.Join(use(file), syscall.Munmap(file))
 }
 
 // filesEnding lists a directory's files whose names end so. A directory that does not exist has none.

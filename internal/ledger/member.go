@@ -108,6 +108,9 @@ func openEtcd(ctx context.Context, n *node.Node, log *zap.Logger) (server *etcds
 		return nil, nil, err
 	}
 	for _, path := range databases {
+		if err := shrink(path); err != nil {
+			n.Log.Warn("cannot shrink the database, and will use it as it is", "error", err)
+		}
 		if err := removeChecksum(path); err != nil {
 			return nil, nil, err
 		}
