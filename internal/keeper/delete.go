@@ -201,11 +201,15 @@ func (k *keeper) archiveDeclared() bool {
 	return k.resultDB.Guardians()[k.Self.Name] == k.ownGuardian()
 }
 
-// started is what an operator waits for after a restart, so by then the other keepers must be bound by this one's archive.
+// started is what an operator waits for after a restart, so by then the other keepers must be bound by this one's archive,
+// and it must be able to show new results. One whose backups fail is as ready as it can be: it may be needed to make room for them.
 func (k *keeper) started() error {
 	err := k.ready()
 	if err == nil && !k.archiveDeclared() {
 		return wire.Errorf(http.StatusServiceUnavailable, "this keeper has not yet told the ledger whether there is an archive")
+	}
+	if err == nil && k.resultDB.FirstBackupPending() {
+		return wire.Errorf(http.StatusServiceUnavailable, "this keeper shows no new result until its first backup of the ledger is in the stores")
 	}
 	return err
 }

@@ -177,6 +177,8 @@ func (a archive) PutHere(ctx context.Context, key frame.Key, data []byte) error 
 	return err
 }
 
+func (a archive) HasHere(key frame.Key) bool { return len(a.holders(key, a.Self.Location)) > 0 }
+
 // putNear has a store of this site take a pack, or failing that one of the other, since readers wait for it to be backed up.
 func (a archive) putNear(ctx context.Context, key frame.Key, data []byte) (pack frame.Copy, at *cluster.Node, err error) {
 	pack = frame.Describe(key, data)

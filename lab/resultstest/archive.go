@@ -98,6 +98,15 @@ func (a *Archive) PutHere(_ context.Context, key frame.Key, data []byte) error {
 	return nil
 }
 
+// HasHere reports whether the first object of that name is still there.
+func (a *Archive) HasHere(key frame.Key) bool {
+	sum, ok := a.sums.Load(key)
+	if ok {
+		_, ok = a.objects.Load(name{key, sum.(frame.Sum)})
+	}
+	return ok
+}
+
 // Incarnation is that of a cluster that is never wiped.
 func (a *Archive) Incarnation() (uint64, error) { return 7, nil }
 

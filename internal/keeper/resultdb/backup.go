@@ -80,8 +80,11 @@ func (db *DB) storeBackup(ctx context.Context, b *results.Backup, unarchived map
 	maps.DeleteFunc(kept, func(key frame.Key, _ bool) bool { return unarchived[key] == "" })
 	maps.DeleteFunc(unarchived, func(key frame.Key, _ string) bool { return kept[key] })
 	for _, key := range slices.SortedFunc(maps.Keys(unarchived), frame.Key.Compare) {
-		if err := db.copyObject(ctx, unarchived[key], key, db.archive.PutHere); err != nil {
-			return err
+		storedBefore := read(db, func(c *results.Core) bool { return c.Identity() == b.Identity() && c.StoredBefore(key) })
+		if !storedBefore || !db.archive.HasHere(key) {
+			if err := db.copyObject(ctx, unarchived[key], key, db.archive.PutHere); err != nil {
+				return err
+			}
 		}
 		kept[key] = true
 	}
@@ -134,6 +137,13 @@ func (db *DB) BackupProblem() error {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
 	return cmp.Or(db.backupProblem, db.fullBackupProblem)
+}
+
+// FirstBackupPending is true until a backup has been stored or has failed. Until then, readers of any new result wait.
+func (db *DB) FirstBackupPending() bool {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	return db.core.Stored() == nil && db.backupProblem == nil
 }
 
 // A Standing is what a restore must know of each keeper.

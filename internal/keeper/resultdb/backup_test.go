@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -201,4 +202,55 @@ func TestAPackWhoseNumberIsUsedAgainIsBackedUp(t *testing.T) {
 	_, err = b.restore(t, k, results.Evidence{})
 	check(t, err)
 	b.loaded("one that remembers nothing").holds(t, shown)
+}
+
+// countedPacks is an archive that counts the packs that are put in it for a backup's sake.
+type countedPacks struct {
+	results.Archive
+	puts atomic.Int32
+}
+
+func (c *countedPacks) PutHere(ctx context.Context, key frame.Key, data []byte) error {
+	c.puts.Add(1)
+	return c.Archive.PutHere(ctx, key, data)
+}
+
+// Bug 511. While a site is dark, the packs stay in the ledger, and a keeper used to store them all again before it showed anything new.
+func TestARestartedKeeperStoresOnlyThePacksThatTheStoresLack(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	b.archive.Dark.Store(true)
+	k := b.keeper("a")
+	k.fill(t, frame.Span(0, 40))
+	eventually(t, "all is packed and indexed", func() bool { return b.keys("m/run/1/prompt/log/")+b.keys("m/run/1/prompt/summary/") == 0 })
+	retry(t, func() error { return k.begin(t.Context(), 2) }) // which waits for a backup
+	k.stop()
+	b.archive.Destroy(b.archive.Copies()[0])
+
+	stores := &countedPacks{Archive: &b.archive}
+	k = openResultDB(b, filepath.Join(b.dir, "a"), b.client(), stores, tiny)
+	eventually(t, "the first backup is stored", func() bool { return !k.FirstBackupPending() && k.BackupProblem() == nil })
+	if puts := stores.puts.Load(); puts != 1 {
+		t.Errorf("the stores lacked 1 of %d objects, and were given %d", b.keys("packs/"), puts)
+	}
+	shown, _ := k.list(t, "")
+	b.lose()
+	_, err := b.restore(t, k, results.Evidence{})
+	check(t, err)
+	b.loaded("one that remembers nothing").holds(t, shown)
+}
+
+func TestTheFirstBackupIsPendingUntilItIsStoredOrFails(t *testing.T) {
+	t.Parallel()
+	for _, full := range []bool{false, true} {
+		b := newBed(t)
+		b.archive.Hung.Store(true)
+		b.archive.Full.Store(full)
+		k := b.loaded("a")
+		if !k.FirstBackupPending() {
+			t.Error("a keeper whose stores hang has no backup pending")
+		}
+		b.archive.Hung.Store(false)
+		eventually(t, "the backup has ended", func() bool { return !k.FirstBackupPending() })
+	}
 }

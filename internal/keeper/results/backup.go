@@ -1,6 +1,7 @@
 package results
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -22,19 +23,31 @@ type Backup struct {
 	Records []Record `cbor:"7,keyasint"`
 
 	log *backupLog
+	// objects is how many packs and indexes it names, of each pass that has some in the ledger.
+	objects map[passID]uint32
 }
 
 // Bytes is the backup as a store keeps it.
 func (b *Backup) Bytes() []byte { return encode(b) }
 
+// Identity names the ledger that the backup is of.
+func (b *Backup) Identity() string { return b.Marks.identity() }
+
 // Shown is what a store keeps beside the backup, for keepers to judge a ledger by: its marks, and the ledgers that its own has replaced.
+// It also says which packs were stored before it, so that a keeper that restarts need not store them again.
 func (b *Backup) Shown() Marks {
 	shown := maps.Clone(b.Marks)
 	for _, identity := range b.Origin.Replaces {
 		shown[replacedMark+identity] = 0
 	}
+	for id, count := range b.objects {
+		shown[fmt.Sprintf(objectsMark, b.Keeper, id.run, id.name, count)] = 0
+	}
 	return shown
 }
+
+// objectsMark names a keeper, a run, a pass, and how many of its packs and indexes that keeper has stored. Like replacedMark, it has no revision.
+const objectsMark = "objects %s %d %q %d"
 
 // A backupLog is what the stores' backups lack of one load of the mirror.
 type backupLog struct {
@@ -43,6 +56,8 @@ type backupLog struct {
 	last    *Backup           // the newest that is stored; nil until a full one is
 	needed  map[int]int64     // by Number, the To of each incremental backup that no full one has replaced
 
+	found map[passID]uint32 // how many objects this site's keepers had stored, by the backups from before the load
+
 	// These are revisions: of the load, of the newest change, and of the newest that may be shown.
 	loaded, changed, showable int64
 	waiting                   map[frame.Key]int64 // the results that may not be shown yet
@@ -50,7 +65,7 @@ type backupLog struct {
 }
 
 func newBackupLog(revision int64, records []Record) *backupLog {
-	l := &backupLog{keys: map[string]Record{}, needed: map[int]int64{}, loaded: revision, changed: revision, waiting: map[frame.Key]int64{}}
+	l := &backupLog{keys: map[string]Record{}, needed: map[int]int64{}, found: map[passID]uint32{}, loaded: revision, changed: revision, waiting: map[frame.Key]int64{}}
 	for _, r := range records {
 		if lasting(r.Key) {
 			l.keys[r.Key] = r
@@ -103,7 +118,7 @@ func (c *Core) NextBackup() (_ *Backup, unarchived map[frame.Key]string) {
 	if c.marks.identity() == "" || l.last != nil && len(l.changes) == 0 {
 		return nil, nil
 	}
-	b := &Backup{Keeper: c.keeper, To: c.revision, Marks: maps.Clone(c.marks), Origin: c.origin, Records: l.changes, log: l}
+	b := &Backup{Keeper: c.keeper, To: c.revision, Marks: maps.Clone(c.marks), Origin: c.origin, Records: l.changes, log: l, objects: map[passID]uint32{}}
 	if l.last == nil {
 		l.advance(len(l.changes))
 		b.Records = sortedByKey(l.keys)
@@ -118,6 +133,9 @@ func (c *Core) NextBackup() (_ *Backup, unarchived map[frame.Key]string) {
 		for n := s.archived; n < s.objects(); n++ {
 			unarchived[id.object(n)] = objectKey(id.object(n))
 		}
+		if s.archived < s.objects() {
+			b.objects[id] = s.objects()
+		}
 	}
 	return b, unarchived
 }
@@ -129,7 +147,7 @@ func (c *Core) FullBackup() *Backup {
 	if l.last == nil {
 		return nil
 	}
-	return &Backup{Keeper: c.keeper, To: l.last.To, Marks: l.last.Marks, Origin: l.last.Origin, Records: sortedByKey(l.keys), log: l}
+	return &Backup{Keeper: c.keeper, To: l.last.To, Marks: l.last.Marks, Origin: l.last.Origin, Records: sortedByKey(l.keys), log: l, objects: l.last.objects}
 }
 
 // BackupStored says that a store has a backup, so that what is in it may be shown.
@@ -157,10 +175,21 @@ func (c *Core) Stored() Marks { return c.stored }
 // BackupsFound tells a Core that has just been loaded of the marks of the backups in the stores.
 // What those have may be shown at once, so stores that are full hide no run that was finished before.
 func (c *Core) BackupsFound(shown []Marks) {
-	for _, revision := range newestOf(shown, c.Identity()) {
-		c.backups.showable = max(c.backups.showable, revision)
+	l := c.backups
+	for name, revision := range newestOf(shown, c.Identity()) {
+		l.showable = max(l.showable, revision)
+		var keeper string
+		var id passID
+		var count uint32
+		if _, err := fmt.Sscanf(name, objectsMark, &keeper, &id.run, &id.name, &count); err == nil && !slices.Contains(c.other.keepers, keeper) {
+			l.found[id] = max(l.found[id], count)
+		}
 	}
 }
+
+// StoredBefore reports whether a keeper of this site had stored a pack or an index of this very ledger before the mirror was loaded.
+// That a store has its name would not show that, since a restored ledger uses names again.
+func (c *Core) StoredBefore(object frame.Key) bool { return object.N < c.backups.found[passOf(object)] }
 
 // Seal lets nothing more be shown until the next Load. A restore is about to read the backups, and would miss one that is stored later.
 func (c *Core) Seal() { c.backups.sealed = true }

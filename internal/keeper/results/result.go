@@ -96,6 +96,8 @@ type Archive interface {
 	Put(ctx context.Context, key frame.Key, data []byte) error
 	// PutHere returns nil once a store has the bytes, of this site if one takes them. Repair makes the other copies.
 	PutHere(ctx context.Context, key frame.Key, data []byte) error
+	// HasHere reports whether a store of this site that is up has an object of that name.
+	HasHere(key frame.Key) bool
 	// PutBackup makes a backup durable, on two machines if two take it.
 	PutBackup(ctx context.Context, b *Backup) error
 	// Shown is the marks of the keepers' last backups, at the stores that answer promptly. It names the other stores, if they may be the only ones to know of a ledger.
