@@ -34,7 +34,8 @@ func init() {
 		Short: "Send files, records from a pipe, or a growing directory as frames",
 		Long: `Send each file as a frame, or with no file cut standard input into frames. A pipe
 that ends in the middle of a frame may have lost its writer, so those bytes are sent
-only with --short-last. The same goes for a FILE that is a pipe.
+only with --short-last. The same goes for a FILE that is a pipe, and for a file that
+a process has open for writing.
 
 With --records, standard input is records, each a length in 4 big-endian bytes and
 then that many bytes. Each is sent as one frame as soon as it is whole.
@@ -51,9 +52,9 @@ interruption run the same command again.`,
 	}
 	first := cmd.Flags().Uint32("first", 0, "the first frame's number")
 	frameSize := cmd.Flags().String("frame-size", "50MB", "the `size` to cut standard input into")
-	// This lets a pipe's last bytes be a frame; there is no gain to measure. It is off because a writer that dies looks like one that has
+	// This lets the last bytes of a pipe or of an open file be a frame; there is no gain to measure. It is off because a writer that dies looks like one that has
 	// finished, and a part would be saved for good. Turn it on if you know that the input is whole. See journal/bug-110-part-of-a-frame.md.
-	vouched := cmd.Flags().Bool("short-last", false, "send the end of a pipe as a frame, even if it is shorter than the others")
+	vouched := cmd.Flags().Bool("short-last", false, "send the end of a pipe, or of a file that is open for writing, as a frame")
 	wait := cmd.Flags().Duration("wait", 30*time.Second, "how long a frame may wait for room before it is recorded as lost")
 	// This sends frames of any size through a pipe, and never a part of one; there is no gain to measure. It is off because the writer must put a
 	// length before each. Turn it on whenever the writer can.
@@ -84,9 +85,9 @@ interruption run the same command again.`,
 			case *records:
 				return number(*first, readRecords(interruptible(ctx, s.in)))
 			case len(files) == 0:
-				return number(*first, cut(ctx, interruptible(ctx, s.in), int64(cutAt), endingOf(s.in, *vouched)))
+				return number(*first, cut(ctx, interruptible(ctx, untilFinished(s.in, *vouched)), int64(cutAt), endingOf(s.in, *vouched)))
 			}
-			return number(*first, readFiles(ctx, files))
+			return number(*first, readFiles(ctx, files, *vouched))
 		})
 	}))
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -59,8 +60,8 @@ func totalSize(files []string, vouched bool) (total int64, err error) {
 	return total, nil
 }
 
-// readWhole reads a file, unless it changes meanwhile. A FIFO has no length, so its end is all there is to go by.
-func readWhole(ctx context.Context, path string) ([]byte, error) {
+// readWhole reads a file, unless it is still being written. A FIFO has no length, so its end is all there is to go by.
+func readWhole(ctx context.Context, path string, vouched bool) ([]byte, error) {
 	before, err := os.Stat(path)
 	if err != nil {
 		return nil, err
@@ -72,10 +73,43 @@ func readWhole(ctx context.Context, path string) ([]byte, error) {
 	if !before.Mode().IsRegular() {
 		return data, interrupted(ctx)
 	}
-	if after, err := os.Stat(path); err == nil && !unchanged(before, after) {
-		return nil, fmt.Errorf("%s is still being written, and was not sent", path)
+	return data, checkFinished(path, before, vouched)
+}
+
+// checkFinished fails unless the end of a file that has just been read is its true end. The user may vouch for one that is open for writing.
+// Writers are looked for first, so that one which finishes meanwhile shows as a change.
+func checkFinished(path string, before fs.FileInfo, vouched bool) error {
+	if !vouched && openForWriting(path) {
+		return fmt.Errorf("%s is open for writing, so its end was not sent: run the command again once it is closed", path)
 	}
-	return data, nil
+	if after, err := os.Stat(path); err == nil && !unchanged(before, after) {
+		return fmt.Errorf("%s is still being written, so its end was not sent", path)
+	}
+	return nil
+}
+
+// untilFinished is standard input, which ends with an error if it is a file that is still being written.
+func untilFinished(in io.Reader, vouched bool) io.Reader {
+	if file, ok := in.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return finishedFile{file, info, vouched}
+		}
+	}
+	return in
+}
+
+type finishedFile struct {
+	file    *os.File
+	before  fs.FileInfo
+	vouched bool
+}
+
+func (f finishedFile) Read(p []byte) (int, error) {
+	n, err := f.file.Read(p)
+	if errors.Is(err, io.EOF) {
+		err = cmp.Or(checkFinished(f.file.Name(), f.before, f.vouched), err)
+	}
+	return n, err
 }
 
 func unchanged(before, now fs.FileInfo) bool {
@@ -89,10 +123,10 @@ func interrupted(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-func readFiles(ctx context.Context, files []string) iter.Seq2[[]byte, error] {
+func readFiles(ctx context.Context, files []string, vouched bool) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for _, file := range files {
-			if !yield(readWhole(ctx, file)) {
+			if !yield(readWhole(ctx, file, vouched)) {
 				return
 			}
 		}
@@ -217,7 +251,7 @@ func newFollower(dir string, notes io.Writer) (*follower, error) {
 // read reads a file that is due, which may have waited long for its turn.
 func (f *follower) read(ctx context.Context, n uint32) ([]byte, error) {
 	path := filepath.Join(f.dir, f.sent[n].Name())
-	data, err := readWhole(ctx, path)
+	data, err := readWhole(ctx, path, false)
 	if now, statErr := os.Stat(path); err == nil && statErr == nil && !unchanged(f.sent[n], now) {
 		err = fmt.Errorf("%s is still being written, and was not sent", path)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -12,6 +13,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
 )
 
 func TestRecordsThatAreCutShortAreNotSent(t *testing.T) {
@@ -221,4 +224,38 @@ func TestAFollowerOutlastsBusyWriters(t *testing.T) {
 	if due, err := f.look(); fmt.Sprint(due, err) != "[0 1] <nil>" {
 		t.Fatalf("a look gives %v and %v", due, err)
 	}
+}
+
+func TestAFileThatIsOpenForWritingIsNoFrame(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells of writers")
+	}
+	path := filepath.Join(t.TempDir(), "0.raw")
+	writer := assert.Must(os.Create(path))
+	defer writer.Close()
+	writer.WriteString("aab")
+	list := func(frames iter.Seq2[[]byte, error]) (got string) {
+		for data, err := range frames {
+			if err != nil {
+				return got + "error"
+			}
+			got += string(data) + " "
+		}
+		return got
+	}
+	expect := func(vouched bool, named, redirected string) {
+		t.Helper()
+		if got := list(readFiles(t.Context(), []string{path}, vouched)); got != named {
+			t.Errorf("as a FILE it gives %q, not %q", got, named)
+		}
+		in := assert.Must(os.Open(path))
+		defer in.Close()
+		if got := list(cut(t.Context(), untilFinished(in, vouched), 2, endOfFile)); got != redirected {
+			t.Errorf("as standard input it gives %q, not %q", got, redirected)
+		}
+	}
+	expect(false, "error", "aa error")
+	expect(true, "aab ", "aa b ")
+	writer.Close()
+	expect(false, "aab ", "aa b ")
 }
