@@ -354,7 +354,7 @@ func parseUpload(r *http.Request, body io.Reader) (*upload, error) {
 	if err != nil {
 		return malformed(err)
 	}
-	if r.Header.Get("Content-Range") != "" {
+	if len(listed(r.Header, "Content-Range")) > 0 {
 		return malformed(errors.New("a frame is sent whole, with no Content-Range; nothing was kept"))
 	}
 	u := &upload{key: key, size: r.ContentLength, closed: clock.Now(), body: body, adler: frame.NewAdler()}
@@ -365,21 +365,37 @@ func parseUpload(r *http.Request, body io.Reader) (*upload, error) {
 			return malformed(fmt.Errorf("wait=%.40s is not a duration such as 30s", text))
 		}
 	}
-	if text := r.Header.Get("Butterfly-Checksum"); text != "" {
+	for _, text := range listed(r.Header, "Butterfly-Checksum") {
 		sum, err := frame.ParseSum(text)
 		if err != nil {
 			return malformed(err)
 		}
+		if u.wantSum != nil && *u.wantSum != sum {
+			return malformed(errors.New("the request gives two different checksums; nothing was kept"))
+		}
 		u.wantSum = &sum
 	}
-	for digest := range strings.SplitSeq(r.Header.Get("Digest"), ",") {
-		if name, text, _ := strings.Cut(strings.TrimSpace(digest), "="); strings.EqualFold(name, "adler32") {
-			adler, err := strconv.ParseUint(text, 16, 32)
+	for _, digest := range listed(r.Header, "Digest") {
+		if name, text, _ := strings.Cut(digest, "="); strings.EqualFold(strings.TrimSpace(name), "adler32") {
+			adler, err := strconv.ParseUint(strings.TrimSpace(text), 16, 32)
 			if err != nil {
 				return malformed(fmt.Errorf("adler32 %.40q is not 8 hexadecimal digits", text))
+			}
+			if u.wantAdler != nil && *u.wantAdler != uint32(adler) {
+				return malformed(errors.New("the request gives two different values of adler32; nothing was kept"))
 			}
 			u.wantAdler = new(uint32(adler))
 		}
 	}
 	return u, nil
+}
+
+// listed is all the values of a header. Several lines mean the same as one line with commas.
+func listed(header http.Header, name string) (values []string) {
+	for value := range strings.SplitSeq(strings.Join(header.Values(name), ","), ",") {
+		if value = strings.TrimSpace(value); value != "" {
+			values = append(values, value)
+		}
+	}
+	return values
 }
