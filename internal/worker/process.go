@@ -1,9 +1,11 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"slices"
@@ -21,6 +23,9 @@ import (
 
 // stderrKept is how much of a program's last words explain its failure.
 const stderrKept = 400
+
+// lastWordsWithin is how long they are waited for after it has exited, if a child keeps standard error open.
+const lastWordsWithin = time.Second
 
 // errEnvironment marks a failure that says nothing about the frame or the program.
 var errEnvironment = errors.New("not the program's fault")
@@ -41,7 +46,7 @@ type process struct {
 	stderr tail
 	exited chan struct{}
 	build  *build // what was installed when it started, if it serves several frames
-	stop   func() // kills the group and waits; safe to repeat
+	stop   func() // kills the group, waits and closes the pipes; safe to repeat
 }
 
 // command prepares a program's process, with some more variables in its environment.
@@ -60,28 +65,23 @@ func (p *programs) command(spec cluster.Program, env ...string) *exec.Cmd {
 	return cmd
 }
 
-// start starts a process, with pipes to its standard input and output.
+// start starts a process, with pipes to its standard input, output and error. They stay open until stop, since
+// the first process may leave its work to others, which would take a closed pipe for the end of the frame or die of it.
 func start(cmd *exec.Cmd, extra ...*os.File) (*process, error) {
-	p := &process{cmd: cmd, exited: make(chan struct{})}
-	p.cmd.Stderr, p.cmd.ExtraFiles = &p.stderr, extra
-	p.cmd.WaitDelay = time.Second // for a child that keeps standard error open
-
-	// Our own pipe, because Wait would close the package's before it is read to its end.
-	stdout, theirs, err := os.Pipe()
-	if err != nil {
+	// Our own pipes, because Wait would close the package's.
+	theirStdin, stdin, errIn := os.Pipe()
+	stdout, theirStdout, errOut := os.Pipe()
+	stderr, theirStderr, errErr := os.Pipe()
+	defer closeAll(theirStdin, theirStdout, theirStderr)
+	// The output goes first, so that nothing is read which was made from part of a frame.
+	hangUp := func() { closeAll(stdout, stdin, stderr) }
+	if err := cmp.Or(errIn, errOut, errErr); err != nil {
+		hangUp()
 		return nil, fmt.Errorf("%w: %w", errEnvironment, err)
 	}
-	defer theirs.Close()
-	p.stdout, p.cmd.Stdout = stdout, theirs
-	frames, stdin, err := os.Pipe()
-	if err == nil {
-		defer frames.Close()
-		p.stdin, p.cmd.Stdin = stdin, frames
-		err = p.cmd.Start()
-	}
-	if err != nil {
-		stdin.Close()
-		stdout.Close()
+	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = theirStdin, theirStdout, theirStderr, extra
+	if err := cmd.Start(); err != nil {
+		hangUp()
 		for _, shortage := range []error{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE} {
 			if errors.Is(err, shortage) {
 				return nil, fmt.Errorf("%w: %w", errEnvironment, err)
@@ -90,23 +90,36 @@ func start(cmd *exec.Cmd, extra ...*os.File) (*process, error) {
 		return nil, err
 	}
 
+	p := &process{cmd: cmd, stdin: stdin, stdout: stdout, exited: make(chan struct{})}
 	// Once only: when the group is gone, its number may come to mean another.
-	kill := sync.OnceFunc(func() { _ = syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL) })
+	kill := sync.OnceFunc(func() { _ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) })
 	p.stop = sync.OnceFunc(func() {
 		kill()
-		_ = p.cmd.Process.Kill() // in case it left its group
+		_ = cmd.Process.Kill() // in case it left its group
 		<-p.exited
-		stdout.Close()
+		hangUp()
 	})
+	heard := make(chan struct{})
 	go func() {
-		_ = p.cmd.Wait() // ProcessState says more
-		stdin.Close()
+		_, _ = io.Copy(&p.stderr, stderr) // it ends with the last writer, or with stop
+		close(heard)
+	}()
+	go func() {
+		_ = cmd.Wait() // ProcessState says more
+		clock.SleepUntil(context.Background(), heard, lastWordsWithin)
 		close(p.exited)
-		if !p.cmd.ProcessState.Success() {
+		if !cmd.ProcessState.Success() {
 			kill() // its children must not keep the output open
 		}
 	}()
 	return p, nil
+}
+
+// closeAll passes over those that are nil or closed.
+func closeAll(files ...*os.File) {
+	for _, f := range files {
+		f.Close()
+	}
 }
 
 func (p *process) alive() bool { return !clock.Signalled(p.exited) }

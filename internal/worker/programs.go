@@ -251,11 +251,13 @@ func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error
 func (p *programs) feed(ctx context.Context, name string, r *resident, t *task) ([]byte, error) {
 	output, err := r.feed(ctx, t.Frame, p.maxOutput(name))
 	t.stderr = r.stderr.String()
+	if !r.alive() {
+		r.stop() // it may have left others behind
+		return output, err
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if r.alive() {
-		r.idleSince, p.idle[name] = time.Now(), append(p.idle[name], r)
-	}
+	r.idleSince, p.idle[name] = time.Now(), append(p.idle[name], r)
 	return output, err
 }
 

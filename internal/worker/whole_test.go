@@ -80,3 +80,29 @@ func TestAResidentProgramMayExitAfterAnAnswer(t *testing.T) {
 		}
 	}
 }
+
+// afterTheFirst is a script whose first process exits 0 at once. The second begins only when
+// that has been gone for longer than a worker waits for its last words.
+func afterTheFirst(second string) cluster.Program {
+	return script(`exec 3<&0; (while kill -0 $$ 2>/dev/null; do sleep 0.05; done; sleep 1.5; ` + second + `) <&3 &`)
+}
+
+func TestAProgramKeepsItsPipesWhenItsFirstProcessExits(t *testing.T) {
+	resident := afterTheFirst(`read -r line; n=$(head -c 1000000 | wc -c); printf '{"attempt":"a-1","size":7}\n%7d' $n`)
+	resident.Resident = true
+	for name, spec := range map[string]cluster.Program{
+		"standard input":     afterTheFirst("wc -c"),
+		"standard error":     afterTheFirst("printf 1000; echo finishing >&2; printf 000"),
+		"an output's path":   afterTheFirst("wc -c >$BUTTERFLY_OUTPUT; true"),
+		"a resident program": resident,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			task := frameOf(strings.Repeat("x", 1_000_000))
+			task.dir = t.TempDir()
+			if output, err := allowing(t, spec).run(t.Context(), "p", task); err != nil || strings.TrimSpace(string(output)) != "1000000" {
+				t.Errorf("got %q, %v", output, err)
+			}
+		})
+	}
+}
