@@ -47,6 +47,10 @@ type Answer struct {
 	Error   string `json:"error,omitempty"`
 }
 
+// UnfinishedVariable has the path of a file that a program which was started for one frame keeps while it works on it.
+// The worker can so tell an empty output from an exit with status 0 in the middle, which Serve cannot intercept.
+const UnfinishedVariable = "BUTTERFLY_UNFINISHED"
+
 // Serve calls process for each frame that the worker gives this program, and
 // returns when there are no more. The calls come one at a time, unless the cluster file
 // says that the program is shared. If a program that was started for one frame fails
@@ -88,6 +92,11 @@ func serveOne(in io.Reader, out io.Writer, process func(Frame) ([]byte, error)) 
 		return fmt.Errorf("reading the input: %w", err)
 	}
 	f.Size = int64(len(f.Data))
+	// It cannot be made from a shell, in a container, or if a program that called this one has made it.
+	if mark, err := os.OpenFile(os.Getenv(UnfinishedVariable), os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+		mark.Close()
+		defer os.Remove(mark.Name())
+	}
 	output, err := process(f)
 	if err != nil {
 		return err

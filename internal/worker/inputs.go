@@ -3,6 +3,7 @@ package worker
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type task struct {
 	program.Frame
 	// dir is its own directory in scratch, if it has inputs or an output there.
 	dir string
+	// unfinished is a path in scratch that is its own. See program.UnfinishedVariable.
+	unfinished string
 	// files are those of its pass that it is using.
 	files []givenFile
 	// lackedRoom says that scratch filled up during its attempt.
@@ -51,6 +54,9 @@ func (w *worker) gather(ctx context.Context, l *lease, job protocol.Job, t *task
 			return err
 		}
 		t.Size = int64(len(t.Data))
+	}
+	if w.scratch != nil && w.scratch.err == nil {
+		t.unfinished = filepath.Join(w.scratch.dir, "unfinished-"+rand.Text())
 	}
 	if w.scratch != nil && (len(inputs) > 0 || spec.Mentions(cluster.OutputVariable)) {
 		if t.dir, err = w.scratch.newDir(); err != nil {

@@ -104,6 +104,9 @@ func (t *task) paths() map[string][]string {
 	if t.dir != "" {
 		paths[cluster.OutputVariable] = []string{filepath.Join(t.dir, outputFile)}
 	}
+	if t.unfinished != "" {
+		paths[program.UnfinishedVariable] = []string{t.unfinished}
+	}
 	if len(t.Inputs) > 0 {
 		paths["BUTTERFLY_INPUTS"] = []string{filepath.Join(t.dir, inputsFile)}
 		paths[cluster.InputListVariable] = []string{filepath.Join(t.dir, inputListFile)}

@@ -223,8 +223,12 @@ func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error
 	}
 	if !spec.Resident {
 		output, err := p.runOnce(ctx, spec, t, p.maxOutput(name))
-		if err == nil && ctx.Err() != nil { // whatever its first process said, another may have been writing still
+		unfinished := t.unfinished != "" && os.Remove(t.unfinished) == nil
+		switch {
+		case err == nil && ctx.Err() != nil: // whatever its first process said, another may have been writing still
 			return nil, errors.New("its output was not finished")
+		case err == nil && unfinished && len(output) == 0: // with an output, a wrapper has fallen back on something else
+			return nil, fmt.Errorf("the program exited with status 0 before its function had returned\n%s", t.stderr)
 		}
 		return output, err
 	}

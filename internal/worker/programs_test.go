@@ -47,6 +47,10 @@ func TestMain(m *testing.M) {
 			case "crash":
 				fmt.Fprintln(os.Stderr, "last words")
 				os.Exit(3)
+			case "leave":
+				os.Exit(0)
+			case "nothing":
+				return nil, nil
 			case "signal":
 				os.Exit(128 + int(syscall.SIGTERM))
 			case "hang":

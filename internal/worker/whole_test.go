@@ -2,6 +2,8 @@ package worker
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -104,5 +106,36 @@ func TestAProgramKeepsItsPipesWhenItsFirstProcessExits(t *testing.T) {
 				t.Errorf("got %q, %v", output, err)
 			}
 		})
+	}
+}
+
+func TestAFunctionThatNeverReturnedHasNoOutput(t *testing.T) {
+	const inPython = `
+import ctypes, os, sys
+sys.path.append("../../python/src/butterfly")
+from program import serve
+serve(lambda task: {b"leave": lambda: os._exit(0), b"stop": lambda: ctypes.CDLL(None).exit(0), b"nothing": bytes}[task.data]())`
+	inGo, python := goProgram(t, false), cluster.Program{Command: []string{"python3", "-B", "-c", inPython}}
+	for _, c := range []struct {
+		spec  cluster.Program
+		data  string
+		fails bool
+	}{
+		{inGo, "leave", true},
+		{inGo, "nothing", false},
+		{python, "leave", true},
+		{python, "stop", true},
+		{python, "nothing", false},
+		{script(inGo.Command[0] + " as-program || echo fallback"), "crash", false},
+	} {
+		task := frameOf(c.data)
+		task.unfinished = filepath.Join(t.TempDir(), "unfinished")
+		output, err := allowing(t, c.spec).run(t.Context(), "p", task)
+		if (err != nil) != c.fails || c.fails && !strings.Contains(err.Error(), "before its function had returned") {
+			t.Errorf("%s on %q gave %q, %v", c.spec.Command[0], c.data, output, err)
+		}
+		if _, err := os.Stat(task.unfinished); err == nil {
+			t.Errorf("%s on %q left a file in scratch", c.spec.Command[0], c.data)
+		}
 	}
 }

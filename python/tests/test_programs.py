@@ -65,6 +65,20 @@ def test_an_exception_fails_its_task_alone(client):
         assert "ValueError: this frame is not to my taste" in failure.error
 
 
+def _run_alone(body):
+    script = f"import butterfly, os, sys\ndef process(task):\n    {body}\nbutterfly.serve(process)"
+    return subprocess.run([sys.executable, "-c", script], input=b"", capture_output=True, check=False)
+
+
+@pytest.mark.parametrize(("argument", "status"), [("", 1), ("0", 1), ("256", 1), ("'no header'", 1), ("143", 143)])
+def test_an_exit_in_the_function_is_a_failure(argument, status):
+    assert _run_alone(f"sys.exit({argument})").returncode == status
+
+
+def test_a_fork_of_the_function_may_exit():
+    assert _run_alone("return b'%d' % os.waitpid(os.fork() or sys.exit(), 0)[1]").stdout == b"0"
+
+
 def test_the_example_goes_from_raw_frames_to_a_plot(own_cluster, tmp_path):
     examples = REPOSITORY / "python/examples"
     program = {"command": [sys.executable, str(examples / "reconstruct.py")], "shared": True}

@@ -57,7 +57,7 @@ Process = Callable[[Task], bytes]
 def serve(process: Process) -> None:
     """Calls `process` for each task that the worker gives this program, and returns when there are no more.
 
-    What it returns is the task's output, and an exception fails the task. A shared program calls it in a fork for each task.
+    What it returns is the task's output, and an exception or an exit fails the task. A shared program calls it in a fork for each task.
     Standard output carries the outputs, so from here on all that is printed there, also by C++ libraries, goes to standard error.
     """
     outputs = open(os.dup(1), "wb")  # noqa: SIM115
@@ -68,7 +68,7 @@ def serve(process: Process) -> None:
         elif os.environ.get("BUTTERFLY_RESIDENT") == "1":
             _serve_resident(process, sys.stdin.buffer, outputs)
         else:
-            outputs.write(_output(process, _task_from_environment()))
+            _serve_one(process, outputs)
 
 
 def _output(process: Process, task: Task) -> bytes:
@@ -111,6 +111,32 @@ def _task_from_line(line: Mapping[str, Any], data: bytes) -> Task:
         inputs=_inputs(line.get("inputs", [])),
         files={_variable(name): Path(path) for name, path in line.get("files", {}).items()},
     )
+
+
+def _serve_one(process: Process, outputs: BinaryIO) -> None:
+    """Status 0 means success here, so the process must not end with it unless the function has returned."""
+    task, pid, mark = _task_from_environment(), os.getpid(), _mark_unfinished()
+    try:
+        outputs.write(_output(process, task))
+        outputs.flush()
+    except SystemExit as leaving:
+        as_success = leaving.code is None or (isinstance(leaving.code, int) and leaving.code % 256 == 0)
+        if as_success and os.getpid() == pid:  # a fork of the function may end as it likes
+            raise RuntimeError("a program's function must return bytes, and this one called sys.exit") from leaving
+        raise
+    finally:
+        if mark and os.getpid() == pid:
+            mark.unlink(missing_ok=True)
+
+
+def _mark_unfinished() -> Path | None:
+    """Makes the file that tells the worker of an exit which Python never sees, such as `os._exit` or a Fortran library's STOP."""
+    try:
+        mark = Path(os.environ["BUTTERFLY_UNFINISHED"])
+        mark.touch(exist_ok=False)
+    except (KeyError, OSError):  # from a shell, in a container, or if a program that called this one has made it
+        return None
+    return mark
 
 
 def _serve_resident(process: Process, tasks: BinaryIO, answers: BinaryIO) -> None:
