@@ -24,16 +24,16 @@ var errForeign = errors.New("it has a disk from before the cluster was wiped")
 
 // checkIncarnation refuses what a source says if its disks are of another incarnation of the
 // cluster. While it is not known which is today's, it waits for the other sources to be asked.
-func (k *keeper) checkIncarnation(ctx context.Context, source *cluster.Node, said inventory.Incarnation) error {
+func (k *keeper) checkIncarnation(ctx context.Context, source *cluster.Node, u inventory.Update) error {
 	for {
 		k.censusMu.Lock()
-		k.census.Hear(source, said)
+		k.census.HearUpdate(source, u)
 		foreign, chosen := k.census.Foreign(source), k.census.Chosen()
 		k.censusMu.Unlock()
 		switch {
 		case foreign:
 			return errForeign
-		case said == chosen || said == inventory.NoIncarnation:
+		case u.Incarnation == chosen || u.Incarnation == inventory.NoIncarnation:
 			return nil
 		case !clock.Sleep(ctx, tick/5):
 			return ctx.Err()

@@ -146,7 +146,7 @@ func (a archive) Shown(ctx context.Context) (all []results.Marks, silent []strin
 func (a archive) Incarnation() (uint64, error) {
 	chosen := fromCensus(a.keeper, (*catalog.Census).Chosen)
 	if chosen == inventory.NoIncarnation {
-		return 0, errors.New("no store or buffer has told this keeper the cluster's incarnation; a new cluster gets one once most machines in two locations, and half of each site's stores, have answered")
+		return 0, errors.New("no store or buffer has told this keeper the cluster's incarnation; a new cluster gets one once most machines in two locations, a store at each site, and all stores but one have answered")
 	}
 	return uint64(chosen), nil
 }

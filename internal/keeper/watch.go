@@ -58,7 +58,7 @@ func (k *keeper) hear(ctx context.Context, source *catalog.Source, req protocol.
 			k.missInCensus(source.Node)
 			return req, err
 		}
-		if err := k.checkIncarnation(ctx, source.Node, page.Incarnation); err != nil {
+		if err := k.checkIncarnation(ctx, source.Node, page); err != nil {
 			return req, err
 		}
 		if page.More && first {

@@ -37,6 +37,15 @@ func (c *Census) Hear(n *cluster.Node, i inventory.Incarnation) {
 	}
 }
 
+// HearUpdate is Hear for a machine's answer. One with no disk in service cannot tell whether its disks are empty, and counts as silent.
+func (c *Census) HearUpdate(n *cluster.Node, u inventory.Update) {
+	if u.Incarnation == inventory.NoIncarnation && u.Gauges.Diskless() {
+		c.Miss(n)
+	} else {
+		c.Hear(n, u.Incarnation)
+	}
+}
+
 // Miss notes that a machine did not answer.
 func (c *Census) Miss(n *cluster.Node) {
 	if !c.tried[n] {
@@ -103,22 +112,24 @@ func (c *Census) quorumIn(said map[*cluster.Node]inventory.Incarnation, of ...in
 	return len(lead) >= 2
 }
 
-// IsNew reports whether the cluster needs an incarnation. It does if a quorum has none, nobody is known to have one, and
-// half of each site's stores have answered: a site that is mostly silent may have the only copy of all that the others have lost.
+// IsNew reports whether the cluster needs an incarnation. It does if a quorum has none, nobody is known to have one, and at most one store is
+// silent. Empty machines prove nothing, however many they are, since any number can be added to a cluster. But that had a store at each site
+// before, so two stores have its incarnation. Nor may the silent store be its site's only one: it may have all that the others have lost.
 func (c *Census) IsNew() bool {
-	silentLead := map[string]int{} // by site: its silent stores, less those that have answered
+	var silent []*cluster.Node
+	hasAnswered := map[string]bool{} // by site: one of its stores has
 	for _, n := range c.sources {
 		switch i, answered := c.said[n]; {
 		case i != inventory.NoIncarnation:
 			return false
 		case n.Role == cluster.Store && answered:
-			silentLead[n.Location]--
+			hasAnswered[n.Location] = true
 		case n.Role == cluster.Store:
-			silentLead[n.Location]++
+			silent = append(silent, n)
 		}
 	}
-	maps.DeleteFunc(silentLead, func(_ string, by int) bool { return by <= 0 })
-	return c.chosen == inventory.NoIncarnation && c.quorum(inventory.NoIncarnation) && c.allTried() && len(silentLead) == 0
+	enough := len(silent) == 0 || len(silent) == 1 && hasAnswered[silent[0].Location]
+	return c.chosen == inventory.NoIncarnation && c.quorum(inventory.NoIncarnation) && c.allTried() && enough
 }
 
 // Sources are the machines that the census counts.

@@ -130,3 +130,41 @@ func TestKeepersThatProposeAtOnceElectOneIncarnation(t *testing.T) {
 		}
 	}
 }
+
+// Bug 877. A keeper that is added along with stores and buffers finds those empty. The old ones refuse it until they have
+// restarted with the new cluster file. They may also be down, or be without their disks.
+func TestAddedMachinesDoNotPassForANewCluster(t *testing.T) {
+	for name, old := range map[string]func(*Census, *cluster.Node){
+		"silent": (*Census).Miss,
+		"without their disks": func(c *Census, n *cluster.Node) {
+			c.HearUpdate(n, inventory.Update{Gauges: inventory.Gauges{Disks: 1, DisksOut: make([]inventory.DiskProblem, 1)}})
+		},
+	} {
+		for added := range 5 * 5 * 5 {
+			config := newScene(t).config
+			before := []*cluster.Node{config.Node("buffer"), config.Node("r0"), config.Node("c0")}
+			config.Nodes = slices.Clone(before)
+			counts := []int{added % 5, added / 5 % 5, added / 25}
+			for i, like := range before {
+				for range counts[i] {
+					config.Nodes = append(config.Nodes, &cluster.Node{Role: like.Role, Location: like.Location})
+				}
+			}
+			c := NewCensus(config)
+			for _, n := range config.Nodes {
+				if slices.Contains(before, n) {
+					old(c, n)
+				} else {
+					c.HearUpdate(n, inventory.Update{Gauges: inventory.Gauges{Disks: 1}})
+				}
+				c.Bootstrap(9)
+			}
+			for _, n := range before {
+				c.HearUpdate(n, inventory.Update{Incarnation: 5})
+			}
+			if got := c.Offer().Incarnation; got != 5 {
+				t.Errorf("with the old machines %s, and %v added to the three locations, the census offers %d", name, counts, got)
+			}
+		}
+	}
+}
