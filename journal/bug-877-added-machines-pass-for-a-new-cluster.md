@@ -2,6 +2,8 @@
 
 **How it showed.** An independent tester found it. Each site had one store and got two more, and a keeper was added with them, all as docs/operations.md says. When the old stores and the buffer restarted, they set all their data aside, and no saved frame could be read.
 
+An independent tester also found that, since the mend of 509 lets any keeper propose, it no longer mattered where the new keeper stood in the cluster file. That is bug 882.
+
 **The cause.** The old machines refuse a keeper that their cluster file does not list, so to the new keeper they were silent. The new stores were empty, and were most of each site's.
 That was all that `IsNew` asked, so the keeper began a new incarnation, and the new stores then outvoted the old. The same happened if the old machines were down, whichever keeper was asking.
 
