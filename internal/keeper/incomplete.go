@@ -11,6 +11,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/task"
 )
@@ -298,12 +299,14 @@ func joinSets(a, b frameSets) frameSets {
 	return joined
 }
 
+// turnedUp is the raw frames for want of which a result is incomplete.
+func turnedUp(raw *catalog.Summary) frame.Set { return raw.Here.Union(raw.There).Union(raw.Saved) }
+
 // existing is the frames or outputs of a series that a task could be given by now, or as soon as they have been processed.
 func (k *keeper) existing(s frame.Series) frame.Set {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	summary := k.view.Summary(s.InPass(""))
-	frames := summary.Here.Union(summary.There).Union(summary.Saved)
+	frames := turnedUp(k.view.Summary(s.InPass("")))
 	if s.Raw() {
 		return frames
 	}

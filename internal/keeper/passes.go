@@ -98,18 +98,20 @@ func (k *keeper) progress(p results.Pass) client.Pass {
 	if control.Discarded { // nobody is to be alarmed, and nothing is to be made again
 		pass.OutputsLost, pass.OutputsUnreadable = 0, 0
 	}
-	if p.Gathers() { // its tasks do without them
-		for _, raw := range k.view.Series(p.Run, "") {
+	unaccounted := 0
+	if p.Gathers() { // its tasks do without frames, so it may have all its results before each frame is accounted for
+		for _, raw := range k.rawSeries(p.Run) {
 			summary := k.view.Summary(raw)
 			lost, _ := plan.Reads(raw.Stream, summary.Lost.Minus(summary.BeyondEnd))
-			pass.Lost += lost.Len()
+			unknown, _ := plan.Reads(raw.Stream, frame.Span(0, record.Frames).Minus(summary.Lost).Minus(turnedUp(summary)))
+			pass.Lost, unaccounted = pass.Lost+lost.Len(), unaccounted+unknown.Len()
 		}
 	}
 	pass.Distrusted = k.anyDistrust(p)
 	pass.Stalled = k.conflict(p.Run, p.Name, record)
 	pass.Conflict = pass.Stalled != "" && !control.Cancelled
 	pass.Stalled = cmp.Or(pass.Stalled, k.conflictAbove(p, record))
-	pass.Incomplete = whyIncomplete(pass, control, record)
+	pass.Incomplete = whyIncomplete(pass, control, record, unaccounted)
 	switch {
 	case pass.Incomplete == "":
 		pass.State, pass.Complete = client.Complete, true
@@ -170,7 +172,8 @@ func (k *keeper) whyNoInput(p task.Plan, run inventory.RunRecord) string {
 
 // whyIncomplete says why a pass is not whole, or is empty. Nothing else decides that:
 // the commands, the client and the dashboard all go by the State that follows from it.
-func whyIncomplete(pass client.Pass, control results.Control, run inventory.RunRecord) string {
+// The unaccounted frames are those of its tasks that have neither turned up nor been lost. A result that lacks one is not yet marked.
+func whyIncomplete(pass client.Pass, control results.Control, run inventory.RunRecord, unaccounted int) string {
 	switch {
 	case control.Discarded:
 		return "its outputs were discarded"
@@ -182,6 +185,8 @@ func whyIncomplete(pass client.Pass, control results.Control, run inventory.RunR
 		return fmt.Sprintf("its run has not ended; it has %d of %d results so far", pass.Done, pass.Due)
 	case pass.Done < pass.Due:
 		return fmt.Sprintf("it has %d of %d results", pass.Done, pass.Due)
+	case unaccounted > 0:
+		return fmt.Sprintf("%d frames are neither stored nor recorded as lost, and its results may lack them; `butterfly gaps %d` lists them", unaccounted, pass.Run)
 	case pass.OutputsUnreadable > 0:
 		return fmt.Sprintf("%d outputs cannot be read, and have not yet been made again", pass.OutputsUnreadable)
 	}

@@ -135,3 +135,28 @@ func TestAPromptTaskDoesNotWaitForeverForADeadBuffer(t *testing.T) {
 	u.expect(0, "get 1 all 0 --pass again", "a0/0=(a0.0) a1/0=(a1.0) b0/0=(b0.0)")
 	u.eventually(0, "verify 1")
 }
+
+// Bug 866. For all that the sites can tell, the dead buffer has acknowledged the frames that the prompt task did without.
+func TestAPassIsNotCompleteWhileAFrameThatItDidWithoutIsUnknown(t *testing.T) {
+	u := withTasks(t, func(c *cluster.Config) { c.Deadline = 12 * time.Second })
+	u.expect(0, "run start 1 --program list --group all=*")
+	u.expect(0, "reprocess 1 chained --program list --input prompt --span 0")
+	u.expect(0, "reprocess 1 others --program list --group b=b*")
+	u.sendNamed(1, "b0 b1", 0)
+	dead := u.Config.Select("", cluster.Buffer)[0].Name
+	must(0, u.Kill(dead))
+	u.eventually(0, "run end 1 --frames 1")
+	const why = "2 frames are neither stored nor recorded as lost"
+	for _, pass := range []string{client.Prompt, "chained"} {
+		for _, site := range u.Config.Sites {
+			u.eventually(0, "pass show 1 "+pass+" --site "+site, why)
+		}
+		u.eventually(exitUnfinished, "wait 1 --timeout 1s --pass "+pass, why)
+		u.eventually(exitUnfinished, "get 1 --dir outputs --pass "+pass, why)
+	}
+	u.eventually(exitUnfinished, "run start 2 --file gain=1:chained", why)
+	u.expect(0, "wait 1 --pass others")
+
+	must(0, u.StartNode(dead))
+	u.expect(0, "wait 1 --pass chained", "2 frames lost")
+}
