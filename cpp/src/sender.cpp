@@ -181,7 +181,6 @@ class Lookout {
 
   bool is_revoked(const std::string& certificate) {
     if (certificate.empty()) return false;
-    std::vector<std::future<void>> earlier;  // they are awaited after the lock is let go
     std::unique_lock lock(mutex_);
     const auto [place, is_new] = verdicts_.try_emplace(certificate);
     Verdict& verdict = place->second;
@@ -190,9 +189,11 @@ class Lookout {
       verdict.asked = now;
       verdict.heard = false;
       verdict.ended = verdict.denials = 0;
-      earlier.swap(verdict.questions);
       for (const std::string& keeper : options_.keeper_urls) {
-        verdict.questions.push_back(std::async(std::launch::async, [this, &keeper, certificate, &verdict] { ask(keeper, certificate, verdict); }));
+        // A question outlasts its time limit while the keeper's name is looked up. It then stands for this one, since to replace it is to wait for it.
+        std::future<void>& question = verdict.questions[&keeper];
+        if (question.valid() && question.wait_for(0s) != std::future_status::ready) continue;
+        question = std::async(std::launch::async, [this, &keeper, certificate, &verdict] { ask(keeper, certificate, verdict); });
       }
     }
     const auto until = verdict.wait_until;
@@ -207,7 +208,7 @@ class Lookout {
     Clock::time_point asked, wait_until;
     bool revoked = false, heard = false;
     std::size_t ended = 0, denials = 0;
-    std::vector<std::future<void>> questions;  // last, so that they end before the rest is destroyed
+    std::map<const std::string*, std::future<void>> questions;  // by keeper; last, so that they end before the rest is destroyed
   };
 
   // Any one keeper is believed that a certificate is revoked, and only all together that it no longer is.

@@ -1,10 +1,12 @@
 """The C++ sender in cpp/, against a real cluster."""
 
 import itertools
+import json
 import os
 import shutil
 import signal
 import subprocess
+import threading
 
 import pytest
 import xxhash
@@ -74,6 +76,22 @@ def test_no_sender_takes_a_revoked_keys_word_and_none_stops(build, own_cluster):
             subprocess.run([own_cluster.binary, "init", "--renew", buffer, "--cluster", own_cluster.directory / "cluster.yaml"], check=True)
             both_come_to("durable")
         finally:
+            readout.kill()
+
+
+def test_a_keeper_whose_name_is_looked_up_for_ever_stops_no_frame(build, own_cluster):
+    """Bug 883: every five seconds, one more of the four connections waited for that keeper."""
+    shim, named = build / "silent_name_server.so", own_cluster.directory / "named.json"
+    subprocess.run(["c++", "-shared", "-fPIC", "-o", shim, REPOSITORY / "cpp/tests/silent_name_server.cpp", "-ldl"], check=True)
+    named.write_text(json.dumps({**own_cluster.info, "sites": {**own_cluster.info["sites"], "dark": ["https://dark.invalid:7000"]}}))
+    command, environment = [build / "readout", named, "7", "s000", "1000", "200"], {**os.environ, "LD_PRELOAD": str(shim)}
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=environment) as readout:
+        watchdog = threading.Timer(120, readout.kill)
+        watchdog.start()
+        try:
+            assert [line.split()[1] for line in itertools.islice(readout.stdout, 130)] == 130 * ["durable"]
+        finally:
+            watchdog.cancel()
             readout.kill()
 
 
