@@ -217,7 +217,7 @@ func (k *keeper) started() error {
 // checkDeletion refuses to delete a run that is unfinished, unless forced, and one that is receiving frames even then.
 func (k *keeper) checkDeletion(run client.Run, force bool) error {
 	k.mu.Lock()
-	growing := k.view.Growing(run.Run, time.Now())
+	growing := k.view.Receiving(run.Run, time.Now())
 	short := k.view.Longest(run.Run) < run.Frames // the rest is soon recorded as lost, though the detector goes on
 	k.mu.Unlock()
 	incomplete := slices.IndexFunc(run.Passes, func(p client.Pass) bool { return !p.Over() })

@@ -135,6 +135,7 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {
 	if s == nil {
 		s = v.touch(entry.Series)
 	}
+	seen, late := s.record.Seen, r.late(entry.Series, s)
 	if i := s.holder(from); i < 0 {
 		i, _ = slices.BinarySearchFunc(s.holders, h, func(a, b Holder) int { return cmp.Compare(a.Name, b.Name) })
 		s.holders = slices.Insert(s.holders, i, h)
@@ -157,8 +158,13 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {
 		s.record.Seen = s.record.Seen.Union(h.Offline)
 	}
 	v.noteLosses(entry.Series, s)
-	if entry.Series.Raw() && !from.Asked.IsZero() && s.record.Offered().End() > length && asked.After(r.grew) {
-		r.grew = asked
+	if entry.Series.Raw() && !from.Asked.IsZero() {
+		if s.record.Offered().End() > length && asked.After(r.grew) {
+			r.grew = asked
+		}
+		if (s.record.Seen.Len() > seen.Len() || !r.late(entry.Series, s).Minus(late).Empty()) && asked.After(r.received) {
+			r.received = asked
+		}
 	}
 	// On first contact anybody's record counts: ours may have been destroyed, or
 	// an earlier keeper may have shown these while no store could record them. Not when

@@ -18,10 +18,16 @@ func QuietAfter(period time.Duration) time.Duration {
 	return max(timing.StreamSilence, 3*min(period, longestPeriod))
 }
 
-// Growing reports whether new frames of a run have lately been heard of.
+// Growing reports whether a stream of a run has lately been heard to get longer.
 func (v *View) Growing(id uint64, now time.Time) bool {
 	r := v.runs[id]
 	return r != nil && !r.grew.IsZero() && now.Sub(r.grew) < QuietAfter(r.record.Period)
+}
+
+// Receiving is Growing, but also counts frames that make no stream longer: those that fill a gap, and late ones under a deleted run's names.
+func (v *View) Receiving(id uint64, now time.Time) bool {
+	r := v.runs[id]
+	return v.Growing(id, now) || r != nil && !r.received.IsZero() && now.Sub(r.received) < QuietAfter(r.record.Period)
 }
 
 // NewestFirst lists the runs that are not deleted: those that are receiving frames, then the
@@ -150,13 +156,23 @@ func (v *View) Late(id uint64) map[string]frame.Set {
 	late := map[string]frame.Set{}
 	r := v.run(id)
 	for name, s := range r.series {
-		for _, h := range s.holders {
-			// Until a machine has heard of the purge, it lists the deleted frames too.
-			stale := r.record.Purged() && h.recordVersions[id] != r.recordVersion
-			if frames := r.record.Deletion.Late(name.Stream, *h.Holding); name.Raw() && !stale && !frames.Empty() {
-				late[name.Stream] = late[name.Stream].Union(frames)
-			}
+		if frames := r.late(name, s); !frames.Empty() {
+			late[name.Stream] = frames
 		}
 	}
 	return late
+}
+
+// late is Late for one of the run's series.
+func (r *run) late(name frame.Series, s *series) (frames frame.Set) {
+	if !r.record.Deleted() || !name.Raw() {
+		return nil
+	}
+	for _, h := range s.holders {
+		// Until a machine has heard of the purge, it lists the deleted frames too.
+		if !r.record.Purged() || h.recordVersions[name.Run] == r.recordVersion {
+			frames = frames.Union(r.record.Deletion.Late(name.Stream, *h.Holding))
+		}
+	}
+	return frames
 }

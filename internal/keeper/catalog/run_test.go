@@ -136,6 +136,44 @@ func TestLateFramesAreThoseThatADeletionDoesNotName(t *testing.T) {
 	}
 }
 
+// Bug 876: only frames beyond a stream's greatest length counted, so a forced deletion took the others from under the detector.
+func TestFramesThatMakeNoStreamLongerAreBeingReceived(t *testing.T) {
+	s := newRunScene(t)
+	receiving := func(when string, source int, holding frame.Holding, want bool) {
+		t.Helper()
+		s.pass(time.Minute, time.Second)
+		s.Hear(s.now, s.Sources()[source], inventory.Update{Boot: 1, Entries: []inventory.Entry{{Series: stream, Holding: holding}}})
+		if got := s.Receiving(1, s.now); got != want {
+			t.Errorf("%s, receiving is %v", when, got)
+		}
+	}
+	has := func(frames ...uint32) (h frame.Holding) {
+		h.Marked[frame.Primary] = frame.SetOf(frames...)
+		return h
+	}
+	receiving("with its first frames", 0, has(0, 90), true)
+	receiving("with a frame below a stray one", 0, has(0, 1, 90), true)
+	receiving("while they are only copied", 1, has(0, 1, 90), false)
+
+	record := s.record(1)
+	record.Deletion.Delete(1, []inventory.Extent{{Stream: "s", Frames: frame.SetOf(0, 1, 90)}})
+	record.Deletion.Step++
+	s.MergeRun(1, record)
+	doubled := has(0, 1, 90)
+	doubled.Doubled = frame.SetOf(0)
+	receiving("with other bytes under a hidden name", 0, doubled, true)
+
+	record.Deletion.Purge()
+	s.MergeRun(1, record)
+	for i := range 2 {
+		s.Hear(s.now, s.Sources()[i], inventory.Update{Boot: 1, Runs: map[uint64]inventory.RunRecord{1: record}})
+		receiving("while it is purged", i, has(), false)
+	}
+	receiving("with a purged name used again", 0, has(0), true)
+	receiving("with the next one", 0, has(0, 1), true)
+	receiving("while those are only copied", 1, has(0, 1), false)
+}
+
 func TestAStrayFrameDoesNotMakeItsRunTheLiveOne(t *testing.T) {
 	s := newRunScene(t)
 	order := func(when string, want ...uint64) {

@@ -101,6 +101,8 @@ type run struct {
 	inherited uint32
 	// grew is when a frame was last heard of that is beyond all earlier ones of its stream.
 	grew time.Time
+	// received is when any frame was last heard of for the first time, even under the name of a deleted one.
+	received time.Time
 	// debt is as it was last worked out; see Debt.
 	debt        Debt
 	debtVersion uint64
