@@ -272,6 +272,11 @@ type RunSpec struct {
 	Span       *uint32             `json:"span,omitempty"`
 	// Input is always refused, since the prompt pass reads the raw frames.
 	Input string `json:"input,omitempty"`
+	// Exact takes none of the keys that are left out from the cluster file. A restore sets it.
+	Exact bool `json:"exact,omitempty"`
+	// FileSources says which output each of the Files was, when a restore gives them as files/CHECKSUM. If that
+	// output's result still has those bytes, the pass names the output, and so is incomplete if that is.
+	FileSources map[string]string `json:"file_sources,omitempty"`
 }
 
 // A Run sums up one site's catalog of a run.

@@ -94,6 +94,11 @@ func checkBundles(files []string, partial bool) (run bundle.Run, _ error) {
 	for i, file := range files {
 		if err := withBundle(file, func(r *bundle.Reader) error {
 			other := r.Index.Run
+			if i > 0 && !describesPrompt(other) {
+				other.Program, other.Parameters, other.OtherKeys = run.Program, run.Parameters, run.OtherKeys
+			} else if !describesPrompt(run) {
+				run.Program, run.Parameters, run.OtherKeys = other.Program, other.Parameters, other.OtherKeys
+			}
 			if i > 0 && !reflect.DeepEqual(withoutEnd(other), withoutEnd(run)) {
 				return fmt.Errorf("it and %s are of different runs", files[0])
 			}
@@ -118,6 +123,9 @@ func checkBundles(files []string, partial bool) (run bundle.Run, _ error) {
 	return run, nil
 }
 
+// describesPrompt is false for an earlier version's bundles of a run that nobody opened.
+func describesPrompt(run bundle.Run) bool { return run.Program != "" || !run.Opened.IsZero() }
+
 // withoutEnd is what stays the same of a run when its end is corrected.
 func withoutEnd(run bundle.Run) bundle.Run {
 	run.Frames, run.Corrections, run.Streams = 0, 0, nil
@@ -137,6 +145,9 @@ func (s *session) openRestored(ctx context.Context, run uint64, old bundle.Run, 
 		return &client.Error{Status: http.StatusConflict, Detail: fmt.Sprintf("run %d is in use: choose a new number", run)}
 	}
 	spec := client.RunSpec{Period: cmp.Or(old.Period, "1s"), Program: cmp.Or(program, old.Program), Parameters: map[string]string{}}
+	if spec.Exact = program == "" && describesPrompt(old); spec.Exact && spec.Program == client.Prompt {
+		spec.Program = "" // which is the same, but that a cluster with no such program takes it
+	}
 	maps.Copy(spec.Parameters, old.Parameters)
 	spec.Parameters[client.RestoredFrom] = fmt.Sprint(old.Number)
 	if len(old.OtherKeys) > 0 && program == "" {
@@ -144,9 +155,11 @@ func (s *session) openRestored(ctx context.Context, run uint64, old bundle.Run, 
 		if err := json.Unmarshal(old.OtherKeys, &keys); err != nil {
 			return err
 		}
-		spec.Groups, spec.Span, spec.Files = keys.Groups, keys.Span, keys.Files
+		spec.Groups, spec.Span, spec.Files, spec.FileSources = keys.Groups, keys.Span, keys.Files, map[string]string{}
 		for name, checksum := range keys.FileChecksums { // their old paths may have gone with a run
-			spec.Files[name] = "files/" + checksum
+			if file := "files/" + checksum; spec.Files[name] != file {
+				spec.Files[name], spec.FileSources[name] = file, spec.Files[name]
+			}
 		}
 	}
 	if slices.ContainsFunc(runs, func(r client.Run) bool { return r.Run == run && r.Ended && r.Frames == old.Frames }) {
@@ -156,7 +169,16 @@ func (s *session) openRestored(ctx context.Context, run uint64, old bundle.Run, 
 			return err
 		}
 	}
-	return s.client.StartRun(ctx, run, spec)
+	if err := s.client.StartRun(ctx, run, spec); err != nil || len(spec.FileSources) == 0 {
+		return err
+	}
+	prompt, unknown := s.client.Pass(ctx, run, client.Prompt) // the run is open, so a failure must not stop the restore
+	for _, name := range slices.Sorted(maps.Keys(spec.FileSources)) {
+		if source := spec.FileSources[name]; unknown == nil && prompt.Files[name] != source {
+			fmt.Fprintf(s.notes, "Note: the file %s was %s, whose result is gone, so the cluster cannot tell whether it was incomplete.\n", name, source)
+		}
+	}
+	return nil
 }
 
 func (s *session) sendBundle(ctx context.Context, run uint64, r *bundle.Reader) error {

@@ -29,8 +29,8 @@ var everyFrame = frame.Range{To: frame.MaxN + 1}
 func (k *keeper) routeBundles() {
 	const bundles, one = "/v1/runs/{run}/bundles", "/v1/runs/{run}/bundles/{stream}/{bundle}"
 	k.report("GET "+bundles, k.viewReady, k.confirming(onFrames), k.listBundles)
-	k.collection(bundles, onFrames, func(_ context.Context, t target) ([]entry, error) {
-		run, err := k.bundledRun(t.Run)
+	k.collection(bundles, onFrames, func(ctx context.Context, t target) ([]entry, error) {
+		run, err := k.bundledRun(ctx, t.Run)
 		return collections(run.Streams), err
 	})
 	k.collection(bundles+"/{stream}", onFrames, func(ctx context.Context, t target) (entries []entry, err error) {
@@ -59,7 +59,7 @@ func bundleEntry(c bundle.Contents) entry {
 }
 
 // bundledRun describes a run, or says why it has no bundles.
-func (k *keeper) bundledRun(id uint64) (bundle.Run, error) {
+func (k *keeper) bundledRun(ctx context.Context, id uint64) (bundle.Run, error) {
 	summary, err := k.summary(id)
 	if err != nil {
 		return bundle.Run{}, err
@@ -67,7 +67,10 @@ func (k *keeper) bundledRun(id uint64) (bundle.Run, error) {
 	if !summary.Settled || summary.Purged {
 		return bundle.Run{}, wire.Errorf(http.StatusConflict, "run %d has no bundles yet: it is open, or has frames that are neither saved nor lost", id)
 	}
-	record := k.runRecord(id)
+	record, err := k.withTruePrompt(ctx, id, k.runRecord(id))
+	if err != nil {
+		return bundle.Run{}, wire.Errorf(http.StatusServiceUnavailable, "the bundles of run %d describe its prompt pass, which only the ledger knows: %v", id, err)
+	}
 	return bundle.Run{
 		Cluster: k.Config.Name, Number: id, Opened: summary.Opened, Period: summary.Period,
 		Program: record.Program, Parameters: record.Parameters, OtherKeys: []byte(record.Keys),
@@ -88,7 +91,7 @@ type gathered struct {
 // asked, and it fails rather than leave out a frame that has no loss record. Others may be waiting for `use` to return,
 // so that must not wait for a client.
 func (k *keeper) gather(ctx context.Context, name frame.Series, r frame.Range, use func(gathered) error) error {
-	run, err := k.bundledRun(name.Run)
+	run, err := k.bundledRun(ctx, name.Run)
 	if err != nil {
 		return err
 	}
@@ -174,7 +177,7 @@ func losses(unsaved []client.Gap, r frame.Range) (lost []bundle.Loss) {
 
 // bundles lists all of a run's bundles, and names the frames in them.
 func (k *keeper) bundles(ctx context.Context, id uint64) (bundles []client.Bundle, frames []inventory.Extent, _ error) {
-	run, err := k.bundledRun(id)
+	run, err := k.bundledRun(ctx, id)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -116,6 +116,41 @@ func (k *keeper) fixFiles(r *http.Request, spec *results.Pass) error {
 	return nil
 }
 
+// fixFilesFrom is fixFiles for a prompt pass that is being restored. Its files are given by checksum, since their old paths may have gone
+// with a run, or name other bytes by now. Each gets its old path back if that is still its own, or it could never be found incomplete.
+func (k *keeper) fixFilesFrom(r *http.Request, prompt *results.Pass, sources map[string]string) error {
+	if len(sources) == 0 {
+		return k.fixFiles(r, prompt)
+	}
+	if err := k.resultDB.CatchUp(r.Context()); err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether the pass's files are incomplete: %v", err)
+	}
+	first, begun := k.resultDB.Pass(prompt.Run, prompt.Name)
+	if !begun {
+		first = k.promptOf(prompt.Run, k.runRecord(prompt.Run))
+	}
+	if maps.EqualFunc(first.FileChecksums, prompt.Files, func(sum, path string) bool { return path == "files/"+sum }) { // the request is being repeated
+		prompt.Files, prompt.FileChecksums = first.Files, first.FileChecksums
+		return nil
+	}
+	if err := k.fixFiles(r, prompt); err != nil {
+		return err
+	}
+	q := k.inquiry(prompt.Run)
+	for name, sum := range prompt.FileChecksums {
+		key, err := frame.ParsePath(sources[name])
+		if err != nil || key.Series().File() || key.Series().Raw() {
+			continue
+		}
+		if v, err := q.verdictOn(r.Context(), fileSource{sources[name], sum}); err != nil {
+			return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether %s is incomplete: %v", key, err)
+		} else if !v.gone {
+			prompt.Files[name] = sources[name]
+		}
+	}
+	return nil
+}
+
 // findFile finds the bytes at a path: a copy of the file if there is one, and otherwise of the output.
 func (k *keeper) findFile(r *http.Request, path string) (found, error) {
 	key, err := frame.ParsePath(path)

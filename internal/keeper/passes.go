@@ -258,6 +258,9 @@ func (k *keeper) beginPass(w http.ResponseWriter, r *http.Request, t target) err
 			return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether run %d has a pass %.80q: %v", t.Run, spec.Input, err)
 		}
 	}
+	if t.Pass == frame.Prompt {
+		spec = k.Config.Passes[frame.Prompt].Fill(spec)
+	}
 	wanted, err := k.parsePass(t, spec)
 	if err != nil {
 		return err
@@ -386,9 +389,6 @@ func (k *keeper) checkAgainstRun(p results.Pass) error {
 func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error) {
 	if err := checkKeys(&spec); err != nil {
 		return results.Pass{}, err
-	}
-	if t.Pass == frame.Prompt {
-		spec = k.Config.Passes[frame.Prompt].Fill(spec)
 	}
 	p := results.Pass{Run: t.Run, Name: t.Pass, PassSpec: spec}
 	p.Program = cmp.Or(spec.Program, frame.Prompt)

@@ -46,6 +46,27 @@ func withPrompt(record inventory.RunRecord, spec client.PassSpec) inventory.RunR
 	return record
 }
 
+// withTruePrompt is a run's record with the prompt pass that the run has, or else is about to get.
+// Only a record of one opening, which the ledger confirmed, is sure to have that already.
+func (k *keeper) withTruePrompt(ctx context.Context, run uint64, record inventory.RunRecord) (inventory.RunRecord, error) {
+	if record.Opened != 0 && !record.Unconfirmed && !record.Disputed {
+		return record, nil
+	}
+	if _, begun := k.resultDB.Pass(run, frame.Prompt); !begun {
+		if err := k.resultDB.CatchUp(ctx); err != nil {
+			return record, err
+		}
+	}
+	asked := k.promptOf(run, record)
+	switch running, begun := k.resultDB.Pass(run, frame.Prompt); {
+	case begun && !sameSpec(running, asked):
+		return withPrompt(record, running.PassSpec), nil
+	case record.Opened == 0:
+		return withPrompt(record, asked.PassSpec), nil
+	}
+	return record, nil
+}
+
 // otherKeys is a pass's keys but for its program and parameters, as JSON. It is empty if there are none.
 func otherKeys(spec client.PassSpec) string {
 	spec.Program, spec.Parameters = "", nil

@@ -77,11 +77,15 @@ func (k *keeper) openRun(w http.ResponseWriter, r *http.Request, t target) error
 	if err != nil || period <= 0 {
 		return wire.Errorf(http.StatusBadRequest, `"period" must be a duration such as "1s", not %.40q`, spec.Period)
 	}
-	prompt, err := k.parsePass(target{Run: t.Run, Pass: frame.Prompt}, client.PassSpec{Program: spec.Program, Parameters: spec.Parameters, Files: spec.Files, Groups: spec.Groups, Span: spec.Span, Input: spec.Input})
+	keys := client.PassSpec{Program: spec.Program, Parameters: spec.Parameters, Files: spec.Files, Groups: spec.Groups, Span: spec.Span, Input: spec.Input}
+	if !spec.Exact {
+		keys = k.Config.Passes[frame.Prompt].Fill(keys)
+	}
+	prompt, err := k.parsePass(target{Run: t.Run, Pass: frame.Prompt}, keys)
 	if err != nil {
 		return err
 	}
-	if err := k.fixFiles(r, &prompt); err != nil {
+	if err := k.fixFilesFrom(r, &prompt, spec.FileSources); err != nil {
 		return err
 	}
 	record, status := k.begunRecord(t.Run), http.StatusOK

@@ -134,3 +134,58 @@ func TestARestoreLeavesTheBuffersToTheDetector(t *testing.T) {
 		t.Errorf("the restore: %v", err)
 	}
 }
+
+// Bug 880. Run 2 has run 1's calibration, which a corrected end makes incomplete only after the bundles were fetched.
+func TestARestoredRunKnowsThatItsFileIsIncomplete(t *testing.T) {
+	const gains = "runs/1/passes/calibration/streams/s000/frames/0"
+	shape := leanShape()
+	shape.Programs["fit"] = cluster.Program{Command: []string{"sh", "-c", "head -c 16 /dev/urandom"}}
+	u := newUser(t, shape)
+	u.expect(0, "run start 1")
+	u.send(1, "s000", 0, 4)
+	u.send(1, "s001", 0, 4)
+	u.eventually(0, "run end 1 --frames 2 --force")
+	u.expect(0, "reprocess 1 calibration --program fit --span 0")
+	u.expect(0, "wait 1 --pass calibration")
+	u.eventually(0, "run start 2 --file gains="+gains)
+	u.send(2, "s000", 0, 1)
+	u.send(2, "s001", 0, 1)
+	u.eventually(0, "run end 2 --frames 1")
+	u.expect(0, "wait 2")
+	files := strings.Join(u.fetchBundles(2), " ")
+	u.eventually(0, "run restore 8 "+files)
+	u.expect(0, "wait 8")
+
+	u.eventually(0, "run end 1 --frames 4")
+	u.eventually(0, "run restore 9 --partial "+files)
+	u.eventually(0, "run restore 9 "+files)
+	for _, run := range []string{"2", "8", "9"} {
+		u.eventually(exitUnfinished, "wait "+run, "reprocess")
+	}
+
+	// The file outlives its run.
+	u.eventually(0, "run delete 1 --force")
+	u.eventually(0, "run delete 1 --now --site ridgeway")
+	u.eventually(0, "run restore 10 --site ridgeway "+files, "cannot tell whether it was incomplete")
+	u.expect(0, "wait 10", "2 results")
+}
+
+// Bug 881. The bundles had the prompt pass of the run's opening, and the restore took what they left out from today's cluster file.
+func TestARestoredPromptPassIsAsTheOldOneWas(t *testing.T) {
+	shape := leanShape()
+	shape.Tune = func(c *cluster.Config) { c.Deadline = time.Hour } // so that the pass does not begin by itself
+	u := newUser(t, shape)
+	u.send(7, "s000", 0, 1)
+	u.send(7, "s001", 0, 1)
+	u.eventually(0, "reprocess 7 prompt --param gain=3")
+	u.eventually(0, "run end 7 --frames 1")
+	files := strings.Join(u.fetchBundles(7), " ")
+
+	u.Config.Passes = map[string]cluster.Pass{client.Prompt: {Groups: map[string][]string{"first": {"s000"}}}}
+	must(0, os.WriteFile(u.ConfigPath(), must(yaml.Marshal(u.Config)), 0o600))
+	u.each("", cluster.Keeper, u.StopNode)
+	u.each("", cluster.Keeper, u.StartNode)
+	u.eventually(0, "run restore 8 "+files)
+	u.expect(0, "wait 8", "2 results")
+	u.expect(0, "pass show 8 prompt", "gain=3")
+}

@@ -153,6 +153,11 @@ components:
         groups: {$ref: "#/components/schemas/Groups"}
         span: {$ref: "#/components/schemas/Span"}
         input: {const: "", description: The prompt pass always reads the raw frames}
+        exact: {type: boolean, description: Take none of the keys that are left out from the cluster file. A restore sets it}
+        file_sources:
+          type: object
+          description: "Which output each file was, when a restore gives them as files/CHECKSUM. If its result still has those bytes, the pass names that output"
+          additionalProperties: {type: string}
 
     RunEnd:
       type: object
