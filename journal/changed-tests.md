@@ -339,3 +339,7 @@ The check allows those only as `unknown`, and demands that the result count them
 That is bug 504 itself. Both now run with the true deadline of 15 minutes, and keep their workloads and every assertion. `TestBadFramesAtARunsEndGetTheirResultsInTime` demands both halves of the new rule: no failure early, and every result in time.
 
 The script of bug 503 in lab/known now kills its worker after 12 s, not 4 s, since it shows only what is left of that bug. The test program of internal/worker knows one more word, `signal`.
+
+## A cursor names its listing (bug 872)
+
+`TestACursorHoldsOnlyForTheEndsThatListTheSame` passes `parseCursor` its new argument. Its cases and assertions are the same.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +21,7 @@ func init() {
 
 Every result has a cursor (see --json). Given as --after, at either site, it
 resumes the listing behind that result, unless the run's end has been corrected
-so that other results come before it.`,
+so that other results come before it. A cursor of another run or pass is refused.`,
 		Args: cobra.ExactArgs(1),
 	}
 	pass := cmd.Flags().String("pass", client.Prompt, "the pass")
@@ -44,7 +45,7 @@ so that other results come before it.`,
 					fmt.Fprintf(w, format, r.Stream, r.Frame, r.Status, r.Site, fmt.Sprintf("%.1fs", r.WorkSeconds), outcome(r))
 				})
 			}
-			if err != nil && cursor != "" && !errors.Is(err, client.ErrIncomplete) {
+			if err != nil && cursor != "" && mayResume(err) {
 				return fmt.Errorf("%w; resume with --after %s", err, cursor)
 			}
 			if err != nil {
@@ -62,6 +63,12 @@ so that other results come before it.`,
 		}
 		return nil
 	}))
+}
+
+// mayResume reports whether the same cursor may do better another time. It will not if it was refused, or its run was deleted.
+func mayResume(err error) bool {
+	status := client.StatusOf(err)
+	return !errors.Is(err, client.ErrIncomplete) && status != http.StatusBadRequest && status != http.StatusGone
 }
 
 func outcome(r client.Result) string {

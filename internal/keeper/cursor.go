@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -15,17 +16,32 @@ const noEnd = math.MaxUint32
 
 var errEndMoved = errors.New("the run's end has been changed, so the results before this cursor are no longer those that were listed: list them again from the first")
 
+var errForeignCursor = errors.New("this cursor is from another run or pass: list these results from the first")
+
+// listingID tells the results of one pass from all others. A cluster with a new name uses the runs' numbers again.
+func listingID(cluster string, run uint64, pass string) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s/%d/%s", cluster, run, pass))
+	return fmt.Sprintf("%x", sum[:6])
+}
+
 // A cursor is a place in a pass's results. A listing leaves out the results beyond its run's end, which can be
 // corrected. So a cursor also has the least and the greatest end with which a listing up to that place is the same.
 type cursor struct {
+	listing     string // see listingID
 	position    string // the results database's
 	least, most uint32
 }
 
-// parseCursor also takes a bare position, as earlier builds gave it.
-func parseCursor(text string) (cursor, error) {
+// parseCursor reads a cursor of one listing. It also takes those of earlier builds, which lack the listing, and may be a bare position.
+func parseCursor(listing, text string) (cursor, error) {
+	if of, rest, found := strings.Cut(text, "-"); found {
+		if of != listing {
+			return cursor{}, errForeignCursor
+		}
+		text = rest
+	}
 	parts := strings.Split(text, ".")
-	c := cursor{position: parts[0], most: noEnd}
+	c := cursor{listing: listing, position: parts[0], most: noEnd}
 	if len(parts) > 3 {
 		return c, results.ErrCursor
 	}
@@ -41,9 +57,9 @@ func parseCursor(text string) (cursor, error) {
 
 func (c cursor) String() string {
 	if c.most == noEnd {
-		return fmt.Sprint(c.position, ".", c.least)
+		return fmt.Sprint(c.listing, "-", c.position, ".", c.least)
 	}
-	return fmt.Sprint(c.position, ".", c.least, ".", c.most)
+	return fmt.Sprint(c.listing, "-", c.position, ".", c.least, ".", c.most)
 }
 
 // pass moves the cursor behind a result with some first frame, and reports whether a run with this end lists it.

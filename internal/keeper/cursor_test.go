@@ -9,7 +9,7 @@ import (
 func TestACursorHoldsOnlyForTheEndsThatListTheSame(t *testing.T) {
 	committed, ends := []uint32{0, 7, 1, 5, 3}, []uint32{0, 1, 2, 4, 5, 6, 7, 8, noEnd}
 	list := func(count int, end uint32) (listed []uint32, text string) {
-		c, _ := parseCursor("")
+		c, _ := parseCursor("id", "")
 		for i, first := range committed[:count] {
 			if c.pass(fmt.Sprint(i+1), first, end) {
 				listed = append(listed, first)
@@ -22,7 +22,7 @@ func TestACursorHoldsOnlyForTheEndsThatListTheSame(t *testing.T) {
 			had, text := list(count, then)
 			for _, now := range ends {
 				has, _ := list(count, now)
-				if c, err := parseCursor(text); err != nil || (c.check(now) == nil) != slices.Equal(had, has) {
+				if c, err := parseCursor("id", text); err != nil || (c.check(now) == nil) != slices.Equal(had, has) {
 					t.Errorf("%s stands for %v, an end of %d lists %v, and the check says %v, %v", text, had, now, has, c.check(now), err)
 				}
 			}

@@ -531,7 +531,7 @@ func (k *keeper) listResults(w http.ResponseWriter, r *http.Request, t target) e
 	if _, err := k.pass(r.Context(), t); err != nil && t.Pass != frame.Prompt {
 		return err
 	}
-	after, err := parseCursor(r.URL.Query().Get("after"))
+	after, err := parseCursor(listingID(k.Config.Name, t.Run, t.Pass), r.URL.Query().Get("after"))
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "after: %w", err)
 	}
@@ -646,7 +646,7 @@ func (l *listing) checkEnd() error {
 	return nil
 }
 
-// flushUntilOver flushes a followed listing until its pass is over, its reader has gone, or the keeper has fallen behind.
+// flushUntilOver flushes a followed listing until its pass is over, its reader has gone, its run is deleted, or the keeper has fallen behind.
 func (l *listing) flushUntilOver(ctx context.Context) {
 	var checked time.Time
 	marked := l.w.Header().Get(client.BehindHeader) != ""
@@ -654,7 +654,10 @@ func (l *listing) flushUntilOver(ctx context.Context) {
 		due := time.Since(checked) > keepAlive
 		if due {
 			pass, _ := l.pass(ctx, l.target)
-			// The header has gone, so breaking off is the only way left to say that the keeper has fallen behind.
+			// The header has gone, so breaking off is the only way left to refuse. The reader asks again, and is told why.
+			if l.runRecord(l.target.Run).Deleted() {
+				return
+			}
 			if !marked && (l.knownBehind(onResults) != nil || pass.Over() && l.confirm(ctx, l.target.Run, onResults) != nil) {
 				return
 			}

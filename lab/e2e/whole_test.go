@@ -264,3 +264,21 @@ func TestAFollowerIsToldWhenWhatItWasGivenNoLongerStands(t *testing.T) {
 	u.expect(exitUnfinished, "results 1 --follow --after "+long, "list them again")
 	u.expect(0, "results 1 --follow --after "+short)
 }
+
+func TestACursorResumesOnlyItsOwnListing(t *testing.T) {
+	u := withCalibrations(t)
+	for run := 1; run <= 2; run++ {
+		u.expect(0, fmt.Sprint("run start ", run))
+		u.sendNamed(run, "a0 a1", 0)
+		u.eventually(0, fmt.Sprint("run end ", run, " --frames 1"))
+	}
+	after := " --after " + decode[client.Result](t, u.expect(0, "results 1 --json --follow"))[0].Cursor
+	for _, site := range u.Config.Sites {
+		for _, other := range []string{"2", "2 --follow", "1 --pass calibration --follow"} {
+			u.eventually(exitUsage, "results "+other+" --site "+site+after, "another run or pass")
+		}
+		if rest := decode[client.Result](t, u.expect(0, "results 1 --json --follow --site "+site+after)); len(rest) != 1 {
+			t.Errorf("%s lists %d results behind the first of two", site, len(rest))
+		}
+	}
+}

@@ -639,7 +639,7 @@ paths:
       summary: The committed results of a pass, each once
       security: *read
       parameters:
-        - {name: after, in: query, schema: {type: string}, description: The cursor of the last result that the reader has}
+        - {name: after, in: query, schema: {type: string}, description: The cursor of the last result that the reader has. One from another run or pass gets 400}
         - {name: follow, in: query, schema: {type: boolean}, description: "Go on until the pass is complete or cancelled, with a blank line each quiet second"}
         - {name: inputs, in: query, schema: {type: boolean}, description: Give the paths of each result's inputs}
       responses:
