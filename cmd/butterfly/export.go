@@ -53,7 +53,9 @@ func (s *session) export(ctx context.Context, number uint64, path string) error 
 	}
 	total := run.Known
 	for _, pass := range run.Passes {
-		total += pass.Done
+		if total += pass.Done; !pass.Complete {
+			fmt.Fprintf(s.notes, "Note: pass %s is not complete: %s.\n", pass.Name, pass.Incomplete)
+		}
 	}
 	progress := cli.NewBar(s.notes, "exporting", int64(total), cli.Counting())
 	frames, results, awaiting := 0, 0, 0

@@ -286,3 +286,19 @@ def test_a_request_that_arrives_late_undoes_no_later_command(client, monkeypatch
         with pytest.raises(butterfly.StatusError):
             deliver()
     assert client.get_pass(835).state == "paused"
+
+
+def test_what_is_still_to_come_is_not_left_out_unsaid(client, fs):
+    client.start_run(873)
+    for stream in client.streams:
+        client.send(873, stream, 0, b"first")
+    client.begin_pass(873, "slices", program="plain", groups={"all": ["*"]}, span=0)  # it waits for the run's end
+    client.begin_pass(873, "sums", program="plain", input="slices")
+    for name in ("slices", "sums"):
+        directory = f"runs/873/passes/{name}/streams/all"
+        for listing, path in ((fs.glob, f"{directory}/frames/*"), (fs.ls, f"{directory}/frames"), (fs.find, directory)):
+            with pytest.warns(butterfly.GapWarning, match=f"pass {name} of run 873 is not complete"):
+                assert listing(path) == []
+        assert not fs.exists(f"runs/873/passes/{name}/streams/s000")
+    with pytest.warns(butterfly.GapWarning, match="run 873 has not ended.*pass slices of run 873 is not complete"):
+        client.manifest(873)

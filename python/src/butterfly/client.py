@@ -71,6 +71,14 @@ def _left_out(run: Run) -> str:
     return f"this leaves out {run.beyond_end} frames that were sent beyond the end of run {run.run}"
 
 
+def _unfinished(state: Pass) -> str:
+    return f"pass {state.name} of run {state.run} is not complete: {state.incomplete}"
+
+
+def _not_ended(catalog: Catalog) -> str:
+    return f"run {catalog.run} has not ended, as far as {catalog.site} has heard, so more frames may come"
+
+
 def _awaits_redo(name: str, result: Result) -> str:
     return f"pass {name} is not complete, since its result of {result.stream}/{result.frame} is incomplete: run `{result.redo}`"
 
@@ -228,7 +236,7 @@ class Client:
             message = f"stream {stream} of run {run} is listed without frames {_some(beyond)}, which were sent beyond the run's end"
             warnings.warn(message, GapWarning, stacklevel=2)
         if not catalog.ended:
-            warnings.warn(f"run {run} has not ended, as far as {catalog.site} has heard, so more frames may come", GapWarning, stacklevel=2)
+            warnings.warn(_not_ended(catalog), GapWarning, stacklevel=2)
         return [listed[n] for n in sorted(listed) if n < part.known]
 
     def _describe_frames(self, run: int, part: StreamCatalog) -> dict[int, Frame]:
@@ -355,16 +363,24 @@ class Client:
                 backoff.wait(UnreachableError(f"no answer: {error}"))
 
     def manifest(self, run: int) -> "pyarrow.Table":
-        """A row for every frame that a run should have, and for every result. The columns are those of `butterfly export`."""
+        """A row for every frame that a run should have, and for every result. The columns are those of `butterfly export`.
+
+        Gives a GapWarning if rows are still to come, since the run has not ended or a pass is not complete.
+        """
         from .manifest import frame_rows, result_rows, table  # pyarrow is slow to import, and programs do not need it
 
         def batches() -> Iterator[Iterable[Mapping[str, object]]]:
-            for part in self.catalog(run).streams:
+            catalog = self.catalog(run)
+            if not catalog.ended:
+                gaps.append(_not_ended(catalog))
+            for part in catalog.streams:
                 yield frame_rows(run, part, self._describe_frames(run, part))
             whole = self.run(run)
             if whole.beyond_end:
                 gaps.append(_left_out(whole))
             for state in whole.passes:
+                if not state.complete:
+                    gaps.append(_unfinished(state))
                 yield result_rows(state, self.results(run, state.name, inputs=True))
 
         gaps: list[str] = []
@@ -436,7 +452,7 @@ class Client:
     def _check_whole(self, state: Pass) -> list[Result]:
         """Raises IncompleteError unless a pass is whole. Returns the results that no longer stand, and have been replaced."""
         if not state.complete:
-            raise IncompleteError(f"pass {state.name} of run {state.run} is not complete: {state.incomplete}")
+            raise IncompleteError(_unfinished(state))
         replaced = []
         if state.groups or state.span is not None or state.input or state.distrusted or state.file_incomplete:
             for result in self.results(state.run, state.name):
@@ -461,7 +477,7 @@ class Client:
                 raise _EndChangedError(
                     f"{yielded} results were listed, but run {run}'s end was changed, and it has {state.done}; list them again"
                 )
-            incomplete = IncompleteError(f"pass {name} of run {run} is not complete: {state.incomplete}")
+            incomplete = IncompleteError(_unfinished(state))
             if state.state == "cancelled":
                 raise incomplete
             backoff.wait(incomplete)  # it was complete for the keeper that ended the listing

@@ -15,7 +15,7 @@ from typing import Any
 from fsspec import AbstractFileSystem
 from fsspec.spec import AbstractBufferedFile
 
-from .client import NAME, Client, _left_out
+from .client import NAME, Client, _left_out, _unfinished
 from .errors import GapWarning, NotFoundError
 from .types import Result, Run
 
@@ -134,7 +134,7 @@ class ButterflyFileSystem(AbstractFileSystem):
     def _results(self, run: int, name: str) -> dict[str, list[Result]]:
         state = self.client.get_pass(run, name)
         if not state.complete:
-            warnings.warn(f"pass {name} of run {run} is not complete: {state.incomplete}", GapWarning, stacklevel=2)
+            warnings.warn(_unfinished(state), GapWarning, stacklevel=2)
         if state.failed or state.lost:
             message = f"pass {name} of run {run} lacks {state.failed} failed and {state.lost} lost frames"
             warnings.warn(message, GapWarning, stacklevel=2)
@@ -174,9 +174,13 @@ class ButterflyFileSystem(AbstractFileSystem):
             return False
         run, name, stream = int(parts[1]), parts[2], parts[3]
         if name:
-            self.client.get_pass(run, name)  # it may not exist
+            state = self.client.get_pass(run, name)  # it may not exist
             if not stream or stream in self._results_by_stream(run, name, self._version(self.client.run(run), name)):
                 return True
+            while state.input and not state.groups:  # a group exists before it has a result
+                state = self.client.get_pass(run, state.input)
+            if state.groups:
+                return stream in state.groups
         if stream:
             return any(part.stream == stream for part in self.client.catalog(run).streams)
         return not self.client.run(run, passes=False).deleted
