@@ -217,19 +217,24 @@ var (
 	unfinishedName = regexp.MustCompile(`^\.|\.(tmp|part)$`)
 	extensions     = regexp.MustCompile(`(?i)(\.([a-z]+|h5|hdf5|bz2|lz4))+$`) // the 5 of 12.h5 is no frame's number
 	lastPart       = regexp.MustCompile(`(?i)(\d\.[a-z][^.]*)?(\.[^.]*)$`)
-	mixedPart      = regexp.MustCompile(`(?i)^\.[a-z0-9]*[a-z][a-z0-9]*$`)
+	mixedPart      = regexp.MustCompile(`(?i)[a-z]\d+\D*$|\d[a-z]\D*$`) // a letter touches the last number
+	likeExtension  = regexp.MustCompile(`(?i)^\.[a-z].*\d`)
 	longNumber     = regexp.MustCompile(`(?i)^\.(.{2,})?\d{4}$`)
 	lastNumber     = regexp.MustCompile(`(\d+)\D*$`)
 )
 
 // doubtfulEnd is the last part of a name, if its digits may be an extension's: 12.f32 is frame 12, and so is run7.f12.
-// That is so if it mixes letters and digits, or follows a number and an extension, as in 12.raw.1. No extension has a long number.
-func doubtfulEnd(stem string) string {
+// That is so if it mixes letters and digits, or follows a number and an extension, as in 12.raw.1, or
+// begins with a letter and ends the name, as in 12.utf-8. No extension has a long number. The stem lacks the name's plain extensions.
+func doubtfulEnd(name, stem string) string {
 	match := lastPart.FindStringSubmatch(stem)
-	if match == nil || longNumber.MatchString(match[2]) || match[1] == "" && !mixedPart.MatchString(match[2]) {
+	if match == nil || longNumber.MatchString(match[2]) {
 		return ""
 	}
-	return match[2]
+	if part := match[2]; match[1] != "" || mixedPart.MatchString(part) || stem == name && likeExtension.MatchString(part) {
+		return part
+	}
+	return ""
 }
 
 // A follower remembers what a directory's files were like when it last looked, by frame number.
@@ -300,7 +305,7 @@ func (f *follower) look() (due []uint32, _ error) {
 		if match == nil || entry.IsDir() || unfinishedName.MatchString(entry.Name()) {
 			continue
 		}
-		if end := doubtfulEnd(stem); end != "" {
+		if end := doubtfulEnd(entry.Name(), stem); end != "" {
 			return nil, fmt.Errorf("cannot tell whether the %s of %s is its frame's number or an extension: name the files like run7-000012.raw", end, entry.Name())
 		}
 		n, err := strconv.ParseUint(match[1], 10, 32)

@@ -191,6 +191,8 @@ func TestAFileIsNotSentUnderAGuessedNumber(t *testing.T) {
 		"run7.f0012.raw": "cannot tell", "12.f32": "cannot tell", "tpc.f12.raw": "cannot tell", "run7.frame0012.raw": "[12]",
 		"run7-000012.raw.sha256": "cannot tell", "12.uint16": "cannot tell", "12.float32": "cannot tell", "12.7z": "cannot tell", "12.raw.1": "cannot tell",
 		"12.raw.sha3-256": "cannot tell", "run7.12.raw": "[12]", "run7.tpc.000012.raw": "[12]", "run7.tpc.0012": "[12]", "v1.2-tpc-12.raw": "[12]",
+		"12.uint16_le": "cannot tell", "12.f32-be.raw": "cannot tell", "12.x86_64": "cannot tell", "12.utf-8": "cannot tell", "12.raw_v2.gz": "cannot tell",
+		"12.16bit_le": "cannot tell", "12.raw_le": "[12]", "run7.s000-12.raw": "[12]", "run7.tpc_000012": "[12]",
 	} {
 		f := following(t, t.TempDir())
 		renameInto(f.dir, name, "a")
