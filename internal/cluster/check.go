@@ -175,14 +175,23 @@ func (c checker) machines() {
 		if n.Role != Store && n.Role != Buffer {
 			continue
 		}
-		other := first[n.Machine]
+		machine := canonicalHost(n.Machine)
+		other := first[machine]
 		if other == nil {
-			first[n.Machine] = n
+			first[machine] = n
 		} else if n.Role == Store || other.Role == Store {
 			c.errorf(index("nodes", i)+".machine", "%s and %s are both on the machine %s, so a copy on each would be lost together; "+
-				"run one store on a machine, with all its disks under `disks`", other.Name, n.Name, n.Machine)
+				"run one store on a machine, with all its disks under `disks`", other.Name, n.Name, machine)
 		}
 	}
+}
+
+// canonicalHost spells a host's name or IP address in one way.
+func canonicalHost(host string) string {
+	if ip := net.ParseIP(host); ip != nil {
+		return ip.String()
+	}
+	return strings.TrimSuffix(strings.ToLower(host), ".")
 }
 
 func (c checker) keys(key string, n *Node) {

@@ -73,6 +73,8 @@ func TestMistakesNameLineAndKey(t *testing.T) {
 		{`"i:2"`, `"h:65536"`, "line 6: nodes[1].addr: "},
 		{`"j:3"`, `"i:2"`, "line 7: nodes[2].addr: the address i:2 is already used on line 6"},
 		{`"j:3"`, `"I:3"`, "line 7: nodes[2].machine: a-store and b-store are both on the machine i"},
+		{`"j:3"`, `"i.:3"`, "line 7: nodes[2].machine: a-store and b-store are both on the machine i"},
+		{`"j:3"`, `"j:3", machine: H`, "line 7: nodes[2].machine: buffer and b-store are both on the machine h"},
 		{`"j:3"`, `"j:3", machine: h`, "line 7: nodes[2].machine: buffer and b-store are both on the machine h"},
 		{", dir: /d", "", "line 6: nodes[1].dir: missing"},
 		{"[one, two]", "[one, ./one]", "line 7: nodes[2].disks[1]: "},
@@ -130,4 +132,12 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("what was accepted cannot be written and read again: %v", err)
 		}
 	})
+}
+
+func TestAnAddressIsOneMachineHoweverItIsSpelled(t *testing.T) {
+	for a, b := range map[string]string{"2001:db8::1": "2001:DB8:0:0::0001", "192.0.2.1": "::ffff:192.0.2.1"} {
+		if canonicalHost(a) != canonicalHost(b) {
+			t.Errorf("%s and %s pass for two machines", a, b)
+		}
+	}
 }
