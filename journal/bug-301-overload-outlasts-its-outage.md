@@ -59,6 +59,10 @@ Taking any refusal for a sign of busy disks would be quicker. It was not tried, 
 
 In that test's story, 20 of 24 seeds refuse a frame late, the first one from 8.5 to 20.5 s after the sites are back. With the simulation's earlier draws, 23 of 24 did, from 8.5 to 22.5 s.
 
+**The refusals do not end by themselves.** An independent review found that 22.5 s is only the story's last frame. With 180 frames in the place of 60, each of four seeds still refused frames over two minutes after the sites were back,
+32 to 40 in all, and the slowest result took 3.5 minutes. With frames of 50 MB they refused 19 to 31, the last from 103 to 139 s after. Without the faults they refused none. So with one stream, on four disks a site of half its rate each,
+the overload still outlasts its outage. No mend was tried. To see it, set `Frames` to 180, `Deadline` to 15 minutes and `Settle` to 10 minutes in that test.
+
 ## An independent tester's try
 
 On real processes, a full store beside a killed one, with and without the other site paused, and a draining store beside a paused one, also with frames of 50 MB, made the buffers refuse no frame.

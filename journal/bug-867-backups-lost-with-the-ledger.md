@@ -10,4 +10,5 @@ though those keepers still run and remember all that they showed. No frame gets 
 **No mend was tried.** A keeper that has not restarted could store a full backup of its mirror when a restore asks for its standing. It would need the packs that were only in the ledger and on those stores, and may lack them.
 For a keeper that was destroyed too, nothing can say what it showed. The refusal errs on the safe side.
 
-**Test.** `TestALedgerThatIsLostJustAfterASitesStores` in lab/sim is expected to fail, and so is any random schedule that ends in this refusal.
+**Test.** `TestALedgerThatIsLostJustAfterASitesStores` in lab/sim is expected to fail, and so is any random schedule that ends in this refusal after a store was damaged.
+Such a schedule is played again with an outage in the place of the loss, and must then keep every promise.

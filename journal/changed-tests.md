@@ -343,3 +343,30 @@ The script of bug 503 in lab/known now kills its worker after 12 s, not 4 s, sin
 ## A cursor names its listing (bug 872)
 
 `TestACursorHoldsOnlyForTheEndsThatListTheSame` passes `parseCursor` its new argument. Its cases and assertions are the same.
+
+## A second reading of the changes for bugs 502 to 513, 601 to 607, 706, 846 and 861 to 863
+
+By a reviewer who wrote none of them, and who read every change to an existing test, checker or script from `609c8b3` to `d03750a`.
+
+| Change | As strict as before? |
+|---|---|
+| The expected failure for bug 867 | **No, and restored.** It ended the play, so nothing was judged in calm, where such a schedule used to be judged to its end. It also applied if only a buffer had been damaged. Now a store must have been, and the schedule must also pass as it used to be played. A build that refuses every restore fails `TestALostLedgerComesBackFromTheStores`, which damages no store |
+| The expected failures of seeds 1615 and 1679 | They were not played before, but the mark took a refusal however late, and ended the play. They are now played to their end, with twenty seconds for refusals. Neither fails at present |
+| The expected failure for bug 865 | Stricter. It is declared after all other demands, and a test that has failed stays failed |
+| The excuse for a late result (lab/sim/excuses.go) | Stricter. It is the lesser of the old excuse and a new one, and nothing that a node says goes into either |
+| `misrepresents` allows `unknown` inputs beyond a run's end | Rightly milder, since the old rule demanded bug 506. `checkInputs` still forbids them in a later pass, and before a third of the deadline. It does not check that the task began before the end was known |
+| The two tests of deferred failures have a deadline of 15 minutes | Rightly replaced, since they demanded bug 504. Their workloads and assertions are the same, and new tests demand both halves of the new rule |
+| `TestAnyRoleCanBeRevokedAndComeBack` and `TestAFalseRevocationIsCured` | The first demanded bug 706. The second allows one more outcome, which is the mend's own. Both still demand every frame and output |
+| `TestARunOpenedAtBothSitesOfANewCluster`, `TestAThousandRunsWithLargeParameters`, the numbers of seeds, and the probe's list of calls | Stricter |
+| The guard's world lets every member found a ledger | Stricter. The first member's draws are the same |
+| `serve` in package client, the stand-ins of lab/load and lab/resultstest, and the test program of internal/worker | Yes. They answer more, and no demand has changed |
+| The scripts of bugs 503 and 706 show narrower cases, and those of mended bugs are gone | Yes. They fail nothing, and tests that must pass have the mended cases |
+
+**`TestAFullBufferOnBusyDisks`** has a guard again. The old one of twenty seconds looked only at the first late refusal, and no limit on their time is true: [they last until the detector stops](bug-301-overload-outlasts-its-outage.md).
+The story is now played to its end. Every other promise must hold, and at most 25 of its 60 frames may be refused. Forty seeds refused from 10 to 20.
+
+**Three races in tests** were found by reading, after each test had failed once on a busy machine. Those failures' logs are lost, so these are likely causes and no more. No demand or limit has changed.
+
+- `TestOneStoreCannotPoisonTheList` gave the keeper 100 ms to tell a third store, which is the starting worker's only second witness. It now waits until that store has heard.
+- `TestUp` took a killed node for gone once it showed as a zombie, while its other threads could still hold its lock and its port. It now waits for them.
+- Python's `Cluster.pause` returned before the process had stopped, so the keeper of `test_a_keeper_that_hangs_is_given_up` could still answer. It now waits for every thread.

@@ -102,7 +102,9 @@ func (u *upProcess) awaitOutput(n int) {
 func awaitGone(t *testing.T, n local.NodeInfo) {
 	eventually(t, n.Name, func() error {
 		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", n.PID))
-		if syscall.Kill(n.PID, 0) == nil && !strings.Contains(string(stat), ") Z ") { // a container may never reap an orphan
+		// A container may never reap an orphan. But a process shows as a zombie once its first thread has ended, while the others still hold its lock and its port.
+		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", n.PID))
+		if syscall.Kill(n.PID, 0) == nil && (!strings.Contains(string(stat), ") Z ") || len(threads) > 1) {
 			return fmt.Errorf("process %d is still there", n.PID)
 		}
 		return nil

@@ -102,6 +102,10 @@ func TestOneStoreCannotPoisonTheList(t *testing.T) {
 		}
 	}
 
+	// The liar turns the worker away, so the second witness is the store that has the truth from the keeper.
+	for witness := services["store-2"]; len(witness.known()) == 0; {
+		time.Sleep(time.Millisecond)
+	}
 	starting := services["worker"]
 	starting.CatchUp(t.Context(), wire.TCP{})
 	if got := starting.known(); !maps.Equal(got, truth) {

@@ -20,6 +20,8 @@ type Figures struct {
 	Commands, Purged, Failures, Lies, Recoveries int
 	// NeedlessDoubts counts the restores that were refused only for keepers which can have shown nothing.
 	NeedlessDoubts int
+	// LateRefusal is the longest that the sites had been able to take frames when one was refused, if that breaks promise 6. See Setup.SlowDrain.
+	LateRefusal time.Duration
 
 	// The added wait is from a frame's close to its result, less its work.
 	MedianWait, P99Wait, WorstWait time.Duration

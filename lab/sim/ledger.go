@@ -40,7 +40,7 @@ type ledger struct {
 	sessions map[int64]time.Duration // when each was last renewed
 	news     chan struct{}           // closed and replaced at each change
 
-	lostWithDisks bool // so that backups may have been destroyed too
+	lostWithDisks bool // of stores, so that backups may have been destroyed too
 }
 
 func (l *ledger) announce() {

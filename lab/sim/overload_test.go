@@ -165,7 +165,7 @@ func TestFewStreamsOnBusyDisks(t *testing.T) {
 var lateRefusal = regexp.MustCompile(`is refused though the sites could take frames for (\S+);`)
 
 // skipSlowDrain is for what is left of bug 301: a buffer that an outage has filled refuses frames for
-// more than eight seconds after it. One after twenty, or any other broken promise, fails the test.
+// more than eight seconds after it. A first one after twenty, or an earlier broken promise, fails the test.
 func skipSlowDrain(t *testing.T, s Setup) {
 	t.Helper()
 	s.Trace = *trace
@@ -193,16 +193,18 @@ func TestSlowDisks(t *testing.T) {
 }
 
 // TestAFullBufferOnBusyDisks is expected to fail: see journal/bug-301-overload-outlasts-its-outage.md.
+// Its refusals may last until the detector stops, so it limits their number. Every other promise must hold to the end.
 func TestAFullBufferOnBusyDisks(t *testing.T) {
 	needs(t, full, "it is expected to fail: use -full")
 	t.Parallel()
 	s := BadDisks(19)
 	s.DiskSpeed = [2]float64{2, 2}
+	s.SlowDrain = time.Hour
 	for range 20 { // some seeds pass
-		if v := value(simulator.Run(s)).Violation; v != nil && lateRefusal.MatchString(v.What) {
-			t.Skipf("expected to fail, with seed %d: %v", s.Seed, v)
-		} else if v != nil {
-			t.Fatalf("seed %d: %v", s.Seed, v)
+		if o := play(t, s); o.Refused > 25 {
+			t.Fatalf("seed %d: %d of %d frames are refused", s.Seed, o.Refused, s.Frames)
+		} else if o.LateRefusal > 0 {
+			t.Skipf("expected to fail, with seed %d: a frame is refused though the sites could take frames for %s", s.Seed, o.LateRefusal)
 		}
 		s.Seed++
 	}

@@ -312,7 +312,9 @@ func (w *world) checkRefusalNeeded(buffer *machine, key frame.Key) {
 		return
 	}
 	if since := w.now() - able; since > ableFor && buffer.full == 0 {
-		w.broken(6, "%s is refused though the sites could take frames for %s; the buffer is %.0f%% full", key, since, 100*buffer.fill())
+		if w.figures.LateRefusal = max(w.figures.LateRefusal, since); since > w.SlowDrain {
+			w.broken(6, "%s is refused though the sites could take frames for %s; the buffer is %.0f%% full", key, since, 100*buffer.fill())
+		}
 	}
 }
 

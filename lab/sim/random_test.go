@@ -12,14 +12,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
-// knownFailures names the seeds that are expected to fail. Each may break only its promise, in those words.
-var knownFailures = map[string]struct {
-	promise    int
-	words, bug string
-}{
-	"TestRandomFaults/seed/1615": {6, "is refused though", "bug-304-a-full-buffer-drains-late.md"},
-	"TestRandomFaults/seed/1679": {6, "is refused though", "bug-304-a-full-buffer-drains-late.md"},
-}
+// drainSlowly names the seeds that are expected to fail with bug 304. They may refuse frames for twenty seconds, and must keep every other promise.
+var drainSlowly = []string{"TestRandomFaults/seed/1615", "TestRandomFaults/seed/1679"}
 
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()

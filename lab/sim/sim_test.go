@@ -7,8 +7,10 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 var (
@@ -58,10 +60,12 @@ func play(t *testing.T, setup Setup) Outcome {
 	outcome, err := simulator.Run(setup)
 	if err == nil && outcome.Violation != nil {
 		if strings.HasPrefix(outcome.Violation.What, refusedForGood) {
-			t.Skipf("expected to fail: %v; see journal/bug-867-backups-lost-with-the-ledger.md", outcome.Violation)
+			setup.SparesLedger = true
+			return playOn(t, setup, outcome.Violation, "bug-867-backups-lost-with-the-ledger.md")
 		}
-		if known, ok := knownFailures[t.Name()]; ok && outcome.Violation.Promise == known.promise && strings.Contains(outcome.Violation.What, known.words) {
-			t.Skipf("expected to fail: %v; see journal/%s", outcome.Violation, known.bug)
+		if slices.Contains(drainSlowly, t.Name()) && setup.SlowDrain == 0 && lateRefusal.MatchString(outcome.Violation.What) {
+			setup.SlowDrain = 20 * time.Second
+			return playOn(t, setup, outcome.Violation, "bug-304-a-full-buffer-drains-late.md")
 		}
 		err = outcome.Violation
 	}
@@ -73,6 +77,15 @@ func play(t *testing.T, setup Setup) Outcome {
 			t.Skip("expected to fail: a restore was refused though nothing was lost; see journal/bug-865-a-keeper-that-never-ran.md")
 		})
 	}
+	return outcome
+}
+
+// playOn is for a known bug, which ends a play before most promises have been judged.
+// The setup goes round that bug, and must pass. Only then, and after the test's other demands, is the failure an expected one.
+func playOn(t *testing.T, setup Setup, known *Violation, entry string) Outcome {
+	t.Helper()
+	outcome := play(t, setup)
+	t.Cleanup(func() { t.Skipf("expected to fail: %v; see journal/%s", known, entry) })
 	return outcome
 }
 

@@ -63,6 +63,7 @@ class Cluster:
         for node in nodes:
             os.kill(node["pid"], signal.SIGSTOP)
             self._paused.append(node["pid"])
+        until(lambda: all(_has_stopped(node["pid"]) for node in nodes))
 
     def resume(self):
         while self._paused:
@@ -89,6 +90,14 @@ def _exists(pid):
     except ProcessLookupError:
         return False
     return True
+
+
+def _has_stopped(pid):
+    """A signal goes to one thread, and the others go on serving until that one has had the CPU."""
+    try:
+        return all(") T " in stat.read_text() for stat in Path(f"/proc/{pid}/task").glob("*/stat"))
+    except OSError:  # a thread has just ended
+        return False
 
 
 def data_of(run, stream, frame):
