@@ -351,6 +351,7 @@ By a reviewer who wrote none of them, and who read every change to an existing t
 | Change | As strict as before? |
 |---|---|
 | The expected failure for bug 867 | **No, and restored.** It ended the play, so nothing was judged in calm, where such a schedule used to be judged to its end. It also applied if only a buffer had been damaged. Now a store must have been, and the schedule must also pass as it used to be played. A build that refuses every restore fails `TestALostLedgerComesBackFromTheStores`, which damages no store |
+| `TestALedgerThatIsLostJustAfterASitesStores` | It was marked as expected to fail, and passed. It must now pass, and a new story in which the keeper restarts shows bug 867 |
 | The expected failures of seeds 1615 and 1679 | They were not played before, but the mark took a refusal however late, and ended the play. They are now played to their end, with twenty seconds for refusals. Neither fails at present |
 | The expected failure for bug 865 | Stricter. It is declared after all other demands, and a test that has failed stays failed |
 | The excuse for a late result (lab/sim/excuses.go) | Stricter. It is the lesser of the old excuse and a new one, and nothing that a node says goes into either |

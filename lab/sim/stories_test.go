@@ -199,16 +199,30 @@ func TestALedgerThatIsLostBeforeItsFirstResultIsNotBegunAgain(t *testing.T) {
 	measure(t, setup)
 }
 
-// TestALedgerThatIsLostJustAfterASitesStores is expected to fail: see journal/bug-867-backups-lost-with-the-ledger.md.
-func TestALedgerThatIsLostJustAfterASitesStores(t *testing.T) {
-	needs(t, full, "it is expected to fail: use -full")
-	t.Parallel()
+func ledgerLostAfterStores() Setup {
 	setup := Random(1)
 	setup.Frames, setup.FrameSize, setup.RealBytes = 20, 1e6, false
 	setup.Faults = []Fault{
 		{At: 10 * time.Second, For: 3 * time.Second, Kind: Wipe, Location: Sites[1], Role: cluster.Store},
 		{At: 11 * time.Second, For: 5 * time.Second, Kind: LoseLedger},
 	}
+	return setup
+}
+
+// The keeper's next full backup takes the place of those that were destroyed.
+func TestALedgerThatIsLostJustAfterASitesStores(t *testing.T) {
+	t.Parallel()
+	if measure(t, ledgerLostAfterStores()).Recoveries != 1 {
+		t.Error("the ledger was not restored")
+	}
+}
+
+// TestALedgerThatIsLostBetweenASitesStoresAndItsKeepers is expected to fail: see journal/bug-867-backups-lost-with-the-ledger.md.
+func TestALedgerThatIsLostBetweenASitesStoresAndItsKeepers(t *testing.T) {
+	needs(t, full, "it is expected to fail: use -full")
+	t.Parallel()
+	setup := ledgerLostAfterStores()
+	setup.Faults = append(setup.Faults, Fault{At: 12 * time.Second, For: time.Second, Kind: Kill, Location: Sites[1], Role: cluster.Keeper})
 	measure(t, setup)
 }
 
