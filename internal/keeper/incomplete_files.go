@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -178,12 +179,16 @@ func (q *inquiry) redoneFile(ctx context.Context, p results.Pass, name string) (
 }
 
 // checkNoMarkRestsOn refuses to let a run go while nothing but that run shows that another's results are incomplete.
+// A run in its grace counts, since it may come back.
 func (k *keeper) checkNoMarkRestsOn(ctx context.Context, run uint64) error {
 	for _, other := range k.resultDB.Runs() {
-		if other == run || k.runRecord(other).Deleted() {
+		if other == run || k.runRecord(other).Purged() {
 			continue
 		}
-		q := k.inquiry(other)
+		q, first := k.inquiry(other), "first"
+		if q.record().Deleted() {
+			first = fmt.Sprintf("run %d is deleted, but can still be undeleted. Wait until it is purged, or undelete it and", other)
+		}
 		for _, p := range q.passes {
 			for _, name := range slices.Sorted(maps.Keys(p.Files)) {
 				if key, _ := frame.ParsePath(p.Files[name]); key.Series().File() || key.Run != run || q.replacer(p, name) != nil || k.resultDB.Control(other, p.Name).Cancelled {
@@ -193,7 +198,7 @@ func (k *keeper) checkNoMarkRestsOn(ctx context.Context, run uint64) error {
 					return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether %s is incomplete: %v", p.Files[name], err)
 				} else if !v.sound {
 					return wire.Errorf(http.StatusConflict, "pass %s of run %d was made with %s, which is incomplete, and would pass for whole without this run: "+
-						"first run the commands that `butterfly wait %[2]d --pass %[1]s` prints", p.Name, other, p.Files[name])
+						"%s run the commands that `butterfly wait %[2]d --pass %[1]s` prints", p.Name, other, p.Files[name], first)
 				}
 			}
 		}

@@ -86,3 +86,25 @@ func TestAQuestionJudgesEachFileOnceThoughItsRunChanges(t *testing.T) {
 	o.eventually(0, "get 1 a1 20")
 	o.expect(0, fmt.Sprint("pass show 1 p", passes-1))
 }
+
+// Bug 878.
+func TestTheMarksOfARunInItsGraceAreKept(t *testing.T) {
+	u := withCalibrations(t)
+	for run, flags := range []string{"", " --file gain=1:calibration"} {
+		u.expect(0, fmt.Sprint("run start ", run+1, " --program gained", flags))
+		u.sendNamed(run+1, "a0 a1", 0)
+		u.eventually(0, fmt.Sprint("run end ", run+1, " --frames 1"))
+		u.expect(0, fmt.Sprint("wait ", run+1, " --pass calibration"))
+	}
+	u.sendNamed(1, "a0 a1", 1)
+	u.eventually(0, "run end 1 --frames 2")
+	for _, site := range u.Config.Sites {
+		u.eventually(exitUnfinished, "wait 2 --site "+site, "reprocess 1 NEW-PASS --redoes calibration")
+	}
+	u.eventually(0, "run delete 2")
+	for _, site := range u.Config.Sites {
+		u.eventually(exitRefused, "run delete 1 --site "+site, "pass prompt of run 2", "can still be undeleted")
+	}
+	u.eventually(0, "run delete 2 --now")
+	u.eventually(0, "run delete 1")
+}
