@@ -99,10 +99,10 @@ func (k *keeper) redoOutputs(ctx context.Context) {
 				outputs := frame.Series{Run: pass.Run, Pass: pass.Name, Stream: stream}
 				k.mu.Lock()
 				frames, lost := k.unreplaced(outputs), k.view.Summary(outputs).Lost
+				unreadable[outputs], due[outputs] = frames.Minus(k.leftToOtherSite(pass, outputs, frames)), frames.Intersect(lost)
 				k.mu.Unlock()
-				unreadable[outputs], due[outputs] = frames, frames.Intersect(lost)
 				if waitedOut {
-					due[outputs] = due[outputs].Union(frames.Intersect(watched[outputs]))
+					due[outputs] = due[outputs].Union(unreadable[outputs].Intersect(watched[outputs]))
 				}
 				for _, redo := range redosOf(pass.Name, passes) {
 					due[outputs] = due[outputs].Minus(k.planOf(redo).Select(stream, frames))
@@ -118,6 +118,19 @@ func (k *keeper) redoOutputs(ctx context.Context) {
 			watched, since = unreadable, time.Now()
 		}
 	}
+}
+
+// leftToOtherSite is those of a redo's unreadable outputs that the other site has made while the sites are apart: no store has been heard
+// to have them. It would take up a further redo just as it did this one, and so on without end. If its stores fail, its own keeper sees that.
+// The caller holds mu.
+func (k *keeper) leftToOtherSite(pass client.Pass, outputs frame.Series, unreadable frame.Set) frame.Set {
+	if pass.Redoes == "" || !k.apart() {
+		return nil
+	}
+	for _, h := range k.view.Holders(outputs) {
+		unreadable = unreadable.Minus(h.Good()).Minus(h.Marked[frame.Pending]).Minus(h.Offline)
+	}
+	return unreadable
 }
 
 func (k *keeper) passesWithUnreadableOutputs(yield func(client.Pass) bool) {

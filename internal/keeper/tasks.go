@@ -208,13 +208,18 @@ func restOfSpan(plan task.Plan, run inventory.RunRecord, sent uint32, deadline t
 	return span.Minus(frame.Span(0, sent))
 }
 
-// unknownWait is how long a prompt task now waits for a frame. If the other site is in the ledger and none of its stores answers,
-// the sites are cut apart. That one may well have the frame, so it gets most of the deadline to take the task up. The caller holds mu.
-func (k *keeper) unknownWait() time.Duration {
+// apart reports whether the sites seem to be cut apart: the other is in the ledger, and none of its stores answers. The caller holds mu.
+func (k *keeper) apart() bool {
 	heard := slices.ContainsFunc(k.view.Sources(), func(s *catalog.Source) bool {
 		return s.Up && s.Role == cluster.Store && s.Location != k.Self.Location
 	})
-	if !heard && k.resultDB.OtherSiteLive() {
+	return !heard && k.resultDB.OtherSiteLive()
+}
+
+// unknownWait is how long a prompt task now waits for a frame. If the sites are apart, the other
+// may well have the frame, so it gets most of the deadline to take the task up. The caller holds mu.
+func (k *keeper) unknownWait() time.Duration {
+	if k.apart() {
 		return timing.ApartWait(k.Config.Deadline)
 	}
 	return timing.UnknownWait(k.Config.Deadline)

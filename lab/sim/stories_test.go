@@ -373,3 +373,13 @@ func TestARunOpenedAtBothSitesOfANewClusterWhoseKeepersRestart(t *testing.T) {
 		}
 	}
 }
+
+// Bug 868. Each site used to redo the redos that the other had made, for as long as the cut lasted.
+func TestSitesThatAreApartDoNotRedoEachOthersRedos(t *testing.T) {
+	t.Parallel()
+	setup := chainThrough(Fault{At: 5 * time.Second, For: 80 * time.Second, Kind: Cut, Location: Sites[0], Other: Sites[1]})
+	setup.Passes, setup.Commands, setup.Frames, setup.StoreGrace = nil, nil, 12, 10*time.Second
+	if f := measure(t, setup); f.Attempts <= f.Taken || f.Attempts > 3*f.Taken {
+		t.Errorf("%d frames had %d attempts, though each needs one, and one redo, which both sites may begin work on", f.Taken, f.Attempts)
+	}
+}
