@@ -91,6 +91,11 @@ func (c *Client) ResultsWithInputs(ctx context.Context, run uint64, pass, after 
 	return c.results(ctx, run, pass, after, "inputs")
 }
 
+// ResultsWithThoseBeyondEnd is Results, and also those that are no part of the pass unless its run's end is corrected.
+func (c *Client) ResultsWithThoseBeyondEnd(ctx context.Context, run uint64, pass string) iter.Seq2[Result, error] {
+	return c.results(ctx, run, pass, "", "beyond_end")
+}
+
 // Result is the result that an output's name stands for, with its Inputs and their checksums.
 func (c *Client) Result(ctx context.Context, output Name) (Result, error) {
 	path, err := output.path()

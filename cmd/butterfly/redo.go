@@ -29,6 +29,8 @@ A committed result never changes. For each pass in which the worker has results,
 this begins a new one over just those frames, with the same program, build and parameters.
 From then on the worker's results, and all that were made of them, count as incomplete,
 unless the new pass gives the same bytes. "butterfly verify" names what is left to redo.
+Results beyond a run's end are included, and are redone if that end is corrected.
+Those of a deleted run cannot be read, so this exits 3 while such a run can be undeleted.
 Revoke the worker first, or it may be given them again.
 "butterfly results --json" names the worker of each result.`,
 		Args: cobra.MinimumNArgs(1),
@@ -39,12 +41,22 @@ Revoke the worker first, or it may be given them again.
 			return err
 		}
 		r := redoer{session: s, worker: args[0]}
+		var inGrace []string
 		for _, run := range runs {
+			if !run.Deleted.IsZero() && !run.Purged {
+				inGrace = append(inGrace, fmt.Sprint(run.Run))
+			}
 			for _, pass := range run.Passes {
 				if err := r.redo(ctx, pass); err != nil {
 					return fmt.Errorf("run %d, pass %s: %w", run.Run, pass.Name, err)
 				}
 			}
+		}
+		r.noteFilesOfDeletedRuns(runs)
+		if len(inGrace) > 0 {
+			return fmt.Errorf("the redo is %w, since it cannot read the results of these runs, which are deleted but can still be undeleted: %s. "+
+				"Any that %s made would pass for whole, as does all that rests on them. Undelete those runs, and repeat this command",
+				client.ErrIncomplete, strings.Join(inGrace, " "), r.worker)
 		}
 		if r.found == 0 {
 			fmt.Fprintf(s.notes, "No result in these runs was made by %s.\n", r.worker)
@@ -53,11 +65,10 @@ Revoke the worker first, or it may be given them again.
 	}))
 }
 
-// chosenRuns is the named runs, or else all that are not deleted.
+// chosenRuns is the named runs, or else all.
 func chosenRuns(ctx context.Context, s *session, names []string) (runs []client.Run, err error) {
 	if len(names) == 0 {
-		runs, err = s.client.Runs(ctx)
-		return slices.DeleteFunc(runs, func(r client.Run) bool { return !r.Deleted.IsZero() }), err
+		return s.client.Runs(ctx)
 	}
 	for _, name := range names {
 		number, err := frame.ParseRun(name)
@@ -79,9 +90,26 @@ type redoer struct {
 	found  int
 }
 
+// noteFilesOfDeletedRuns names the passes whose files were made in one of the runs that is deleted, by a worker that this command cannot name.
+func (r *redoer) noteFilesOfDeletedRuns(runs []client.Run) {
+	deleted := map[uint64]bool{}
+	for _, run := range runs {
+		deleted[run.Run] = !run.Deleted.IsZero()
+	}
+	for _, run := range runs {
+		for _, pass := range run.Passes {
+			for _, path := range slices.Sorted(maps.Values(pass.Files)) {
+				if key, err := frame.ParsePath(path); err == nil && !key.Series().File() && deleted[key.Run] {
+					fmt.Fprintf(r.notes, "Note: pass %s of run %d was given %s, whose run is deleted, so nothing says whether %s made it.\n", pass.Name, run.Run, path, r.worker)
+				}
+			}
+		}
+	}
+}
+
 func (r *redoer) redo(ctx context.Context, pass client.Pass) error {
 	made, count := map[string][]uint32{}, 0
-	for result, err := range r.client.Results(ctx, pass.Run, pass.Name, "") {
+	for result, err := range r.client.ResultsWithThoseBeyondEnd(ctx, pass.Run, pass.Name) {
 		if err != nil {
 			return err
 		}

@@ -536,7 +536,7 @@ func (k *keeper) listResults(w http.ResponseWriter, r *http.Request, t target) e
 		return wire.Errorf(http.StatusBadRequest, "after: %w", err)
 	}
 	w.Header().Set("Content-Type", "application/jsonl")
-	l := &listing{keeper: k, target: t, w: w, cursor: after, inputs: r.URL.Query().Get("inputs") == "true"}
+	l := &listing{keeper: k, target: t, w: w, cursor: after, inputs: r.URL.Query().Get("inputs") == "true", beyondEnd: r.URL.Query().Get("beyond_end") == "true"}
 	if err := l.list(r.Context(), false); err != nil || r.URL.Query().Get("follow") != "true" {
 		return err
 	}
@@ -564,6 +564,9 @@ type listing struct {
 	inputs bool // each result is to list them
 	over   bool
 	end    uint32 // the run's, when it was last looked up
+	// beyondEnd has the run listed as if it had no end. That lets `butterfly redo` find the results which a corrected end would bring back.
+	// It is off because they are no part of the pass. Turn it on to audit a worker. See journal/bug-879-redo-passes-over-hidden-results.md.
+	beyondEnd bool
 
 	writing sync.Mutex
 	w       http.ResponseWriter
@@ -637,7 +640,7 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 // checkEnd looks up the run's end, and fails if the reader has been given other results than that calls for. It takes the keeper's lock.
 func (l *listing) checkEnd() error {
 	l.end = noEnd
-	if run := l.runRecord(l.target.Run); run.Ended {
+	if run := l.runRecord(l.target.Run); run.Ended && !l.beyondEnd {
 		l.end = run.Frames
 	}
 	if err := l.cursor.check(l.end); err != nil {

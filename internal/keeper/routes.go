@@ -119,7 +119,7 @@ func (k *keeper) vouched(answer handler) handler {
 
 // checkFlags refuses a flag that is neither true nor false. Handlers would take `local=1`, or Python's `follow=True`, for false.
 func checkFlags(query url.Values) error {
-	for _, name := range []string{"accept_loss", "connected", "follow", "force", "inputs", "local", "now", "passes", "skip_archive_check"} {
+	for _, name := range []string{"accept_loss", "beyond_end", "connected", "follow", "force", "inputs", "local", "now", "passes", "skip_archive_check"} {
 		if values := query[name]; len(values) > 1 || len(values) == 1 && values[0] != "true" && values[0] != "false" {
 			return fmt.Errorf("give %s once, as true or false, and not as %.40q", name, strings.Join(values, ","))
 		}

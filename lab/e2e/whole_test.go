@@ -282,3 +282,35 @@ func TestACursorResumesOnlyItsOwnListing(t *testing.T) {
 		}
 	}
 }
+
+// Bug 879. The run's end hides one frame's results from the redo, and then its deletion hides all.
+func TestARedoOfAWorkerPassesOverNoHiddenResult(t *testing.T) {
+	u := withCalibrations(t)
+	must(0, os.WriteFile(u.dir+"/forge", nil, 0o600))
+	u.expect(0, "run start 1 --program forge")
+	u.sendNamed(1, "a0 a1", 0, 1)
+	u.eventually(0, "run end 1 --frames 2")
+	u.expect(0, "wait 1 --pass calibration")
+	u.each("", cluster.Worker, u.Kill)
+	must(0, os.Remove(u.dir+"/forge"))
+	worker := decode[client.Result](t, u.expect(0, "results 1 --json"))[0].Worker
+
+	u.eventually(0, "run delete 1")
+	for _, runs := range []string{"", " 1"} {
+		u.eventually(exitUnfinished, "redo "+worker+runs, "can still be undeleted: 1.")
+	}
+	u.eventually(0, "run undelete 1")
+
+	u.eventually(0, "run end 1 --frames 1 --force")
+	u.each("", cluster.Worker, func(name string) error { u.eventually(0, "redo "+name); return nil })
+	u.eventually(0, "run end 1 --frames 2")
+	for _, r := range u.requireResults("1", "a0/0:ok-0 a0/1:ok-0 a1/0:ok-0 a1/1:ok-0") {
+		if !r.Incomplete {
+			t.Errorf("a distrusted worker's result passes for whole: %+v", r)
+		}
+	}
+	u.each("", cluster.Worker, u.StartNode)
+	for _, stream := range []string{"a0", "a1"} {
+		u.eventually(0, "get 1 "+stream+" 1 --pass prompt", stream+".1")
+	}
+}

@@ -642,6 +642,7 @@ paths:
         - {name: after, in: query, schema: {type: string}, description: The cursor of the last result that the reader has. One from another run or pass gets 400}
         - {name: follow, in: query, schema: {type: boolean}, description: "Go on until the pass is complete or cancelled, with a blank line each quiet second"}
         - {name: inputs, in: query, schema: {type: boolean}, description: Give the paths of each result's inputs}
+        - {name: beyond_end, in: query, schema: {type: boolean}, description: "Also give the results beyond the run's end, which are no part of the pass unless that is corrected"}
       responses:
         <<: *ofRun
         "200":
