@@ -34,6 +34,7 @@ type programs struct {
 	env       []string
 	sandbox   *sandbox.Sandbox
 	maxOutput func(program string) int64
+	deadline  time.Duration // the cluster's
 	log       *slog.Logger
 	standIn   func(context.Context, string, program.Frame) ([]byte, error) // see node.Env
 	// installed is in every heartbeat, which must not wait under mu for a program to start.
@@ -49,6 +50,7 @@ func newPrograms(n *node.Node) *programs {
 		allowed:   map[string]*installation{},
 		env:       append(sandbox.Environ(), "BUTTERFLY_SITE="+n.Self.Location, "BUTTERFLY_WORKER="+n.Self.Name),
 		maxOutput: n.Config.MaxOutput,
+		deadline:  n.Config.Deadline,
 		log:       n.Log,
 		standIn:   n.Env.RunProgram,
 		idle:      map[string][]*resident{},

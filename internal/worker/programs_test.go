@@ -77,7 +77,7 @@ func script(text string) cluster.Program { return cluster.Program{Command: []str
 
 func allowing(t testing.TB, spec cluster.Program) *programs {
 	p := newPrograms(&node.Node{
-		Config: &cluster.Config{MaxFrame: maxTestFrame, Programs: map[string]cluster.Program{"p": spec, "absent": {Command: []string{"/no/such"}}}},
+		Config: &cluster.Config{MaxFrame: maxTestFrame, Deadline: time.Hour, Programs: map[string]cluster.Program{"p": spec, "absent": {Command: []string{"/no/such"}}}},
 		Self:   &cluster.Node{Name: "w", Location: "corbel"},
 		Log:    slog.New(slog.DiscardHandler),
 	})

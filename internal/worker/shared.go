@@ -39,7 +39,15 @@ func (p *programs) runShared(ctx context.Context, name string, spec cluster.Prog
 		return nil, err
 	}
 	began := time.Now()
-	output, err := h.feed(ctx, f, p.maxOutput(name))
+	due, timed := ctx.Deadline()
+	if !timed {
+		due = began.Add(p.deadline)
+	}
+	output, err := h.feed(ctx, f, p.maxOutput(name), func(line *os.File) {
+		if !givenUp(line, due) {
+			p.replaceShared(name, h)
+		}
+	})
 	if last := p.leaveShared(name, h, began, ctx.Err() == nil); last {
 		h.stop() // outside the lock: a stuck process may be slow to die
 	}
@@ -50,7 +58,31 @@ func (p *programs) runShared(ctx context.Context, name string, spec cluster.Prog
 		return nil, err
 	}
 	defer h.stop()
-	return h.feed(ctx, f, p.maxOutput(name))
+	return h.feed(ctx, f, p.maxOutput(name), func(*os.File) {})
+}
+
+// givenUp hangs up on a task, and reports whether the program closes its end too by the time that the task was due.
+func givenUp(line *os.File, due time.Time) bool {
+	if conn, err := line.SyscallConn(); err == nil {
+		_ = conn.Control(func(fd uintptr) { _ = syscall.Shutdown(int(fd), syscall.SHUT_WR) }) // it fails if the program has gone
+	}
+	_ = line.SetReadDeadline(time.Now().Add(max(time.Until(due), 0) + exitWithin))
+	_, err := io.Copy(io.Discard, line)
+	return !errors.Is(err, os.ErrDeadlineExceeded)
+}
+
+// replaceShared gives a shared process no more frames, and so it goes with its last. Nothing else ends a task that it will not give up.
+func (p *programs) replaceShared(name string, h *sharedProcess) {
+	p.mu.Lock()
+	idle := false
+	if p.shared[name] == h {
+		delete(p.shared, name)
+		idle = h.frames == 0
+	}
+	p.mu.Unlock()
+	if idle {
+		h.stop()
+	}
 }
 
 // joinShared counts a frame in at the program's shared process, which it starts if there is none of the current build.
@@ -109,13 +141,13 @@ func (p *programs) startShared(spec cluster.Program) (*sharedProcess, error) {
 	return &sharedProcess{process: proc, control: control.(*net.UnixConn), answered: time.Now()}, nil
 }
 
-func (h *sharedProcess) feed(ctx context.Context, f program.Frame, maxOutput int64) ([]byte, error) {
+// feed has the process work on one frame. If ctx ends first, seeOff is called in the background, before the frame's socket is closed.
+func (h *sharedProcess) feed(ctx context.Context, f program.Frame, maxOutput int64, seeOff func(line *os.File)) ([]byte, error) {
 	line, theirs, err := socketPair()
 	if err != nil {
 		return nil, err
 	}
-	defer line.Close()
-	defer context.AfterFunc(ctx, func() { line.Close() })()
+	defer context.AfterFunc(ctx, func() { _ = line.SetReadDeadline(time.Now()) })()
 	go func() { // any failure here shows as a missing answer
 		_, _, err := h.control.WriteMsgUnix([]byte{0}, syscall.UnixRights(int(theirs.Fd())), nil)
 		theirs.Close()
@@ -126,6 +158,14 @@ func (h *sharedProcess) feed(ctx context.Context, f program.Frame, maxOutput int
 
 	answers := bufio.NewReader(line)
 	output, _, err := readAnswerTo(f.Attempt, answers, maxOutput)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		go func() {
+			defer line.Close()
+			seeOff(line)
+		}()
+		return nil, errors.New("it had not answered")
+	}
+	defer line.Close()
 	if err == nil && hasSurplus(answers, line) {
 		return nil, errSurplus
 	}

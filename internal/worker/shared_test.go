@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
@@ -131,4 +133,66 @@ func TestASharedProgramThatIsSlowToDieHoldsUpNothingElse(t *testing.T) {
 	}
 	close(dead)
 	finish()
+}
+
+// A goroutine cannot be killed, so only its process's end stops it.
+func TestASharedProgramThatKeepsAStoppedTaskIsReplaced(t *testing.T) {
+	p, pid := sharing(t)
+	p.deadline = 0
+	ctx, cancel := context.WithCancel(t.Context())
+	defer hold(ctx, t, p)()
+	finishNeighbour, first := hold(t.Context(), t, p), pid()
+	kept := p.shared["p"]
+	cancel()
+	eventually(t, "another process answers", func() bool { return pid() != first })
+	if held, err := finishNeighbour(); err != nil || held != first {
+		t.Errorf("its neighbour was answered by process %q, not %s: %v", held, first, err)
+	}
+	eventually(t, "the first process is dead", func() bool { return !kept.alive() })
+}
+
+func TestAPythonTaskOfASharedProgramIsKilledWithItsChildren(t *testing.T) {
+	// The task keeps Python's lock while it sleeps, as C++ code does. The pipe ends when it and its child are dead.
+	const text = `
+import ctypes, os, subprocess, sys
+sys.path.append("../../python/src/butterfly")
+from program import serve
+def process(task):
+    if task.data == b"crash":
+        os._exit(0)
+    if task.data:
+        subprocess.Popen(["sleep", "600"], stdout=(pipe := open(task.data, "wb", 0)))
+        pipe.write(b"x")
+        ctypes.PyDLL(None).sleep(600)
+    return b"%d" % first
+first = os.getpid()
+serve(process)`
+	p := allowing(t, cluster.Program{Command: []string{"python3", "-B", "-c", text}, Shared: true})
+	fifo := filepath.Join(t.TempDir(), "fifo")
+	if err := syscall.Mkfifo(fifo, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	go p.run(ctx, "p", frameOf(fifo))
+	pipe, err := os.Open(fifo)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer pipe.Close()
+	pipe.Read(make([]byte, 1))
+	first, err := p.run(t.Context(), "p", frameOf(""))
+	if err != nil {
+		t.Fatal(err)
+	}
+	cancel()
+	pipe.SetReadDeadline(time.Now().Add(time.Minute))
+	if _, err := pipe.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("the task runs on: %v", err)
+	}
+	if _, err := p.run(t.Context(), "p", frameOf("crash")); err == nil {
+		t.Error("a task that died succeeded")
+	}
+	if last, err := p.run(t.Context(), "p", frameOf("")); err != nil || string(last) != string(first) {
+		t.Errorf("process %s became %q: %v", first, last, err)
+	}
 }

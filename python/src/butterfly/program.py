@@ -1,7 +1,9 @@
 """Turns a function into a processing program, of any of the conventions in docs/programs.md."""
 
+import contextlib
 import json
 import os
+import select
 import signal
 import socket
 import sys
@@ -169,6 +171,28 @@ def _serve_shared(process: Process) -> None:
                 control.close()
                 signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # or the task's own subprocesses would all seem to succeed
                 worker.setblocking(True)
-                _serve_resident(process, worker.makefile("rb"), worker.makefile("wb"))
+                _serve_guarded(process, worker)
             finally:
                 os._exit(0)
+
+
+def _serve_guarded(process: Process, worker: socket.socket) -> None:
+    """Runs a task in a further fork, and kills that with all that it has started once the worker hangs up.
+
+    A thread could not, since a library may never let Python run again.
+    """
+    os.setpgid(0, 0)  # so that this outlives a kill of the program's group, which would miss the task's
+    ended, running = os.pipe()
+    if (task := os.fork()) == 0:
+        os.setpgid(0, 0)
+        _serve_resident(process, worker.makefile("rb"), worker.makefile("wb"))
+        return
+    os.close(running)
+    with contextlib.suppress(OSError):  # the task was first
+        os.setpgid(task, task)
+    events = select.poll()
+    events.register(ended, select.POLLIN)
+    events.register(worker, getattr(select, "POLLRDHUP", select.POLLHUP))
+    events.poll()
+    os.killpg(task, signal.SIGKILL)
+    os.waitpid(task, 0)
