@@ -20,3 +20,20 @@ A worker that runs as root now also counts a copy as changed once anything has o
 **Left.** This finds accidents. Programs on one worker run as one user, so one that sets out to can still reach into another task's directory.
 
 `scripts/known-bugs 204` shows what is left: a study overwrites a prompt task's input, and the forged bytes are committed.
+
+## An attempt at what is left
+
+We tried both kinds of sandbox by hand, with a directory for each task below scratch. Nothing of it was kept.
+
+| Tried | What happened |
+|---|---|
+| A mount namespace, as `nobody`, that covers the tasks' directories and binds the task's own back | It stopped the direct write. But the study then renamed the directory above scratch and built the same path anew, and the other task read the forged input |
+| The same, with a sound program | Renaming a finished file from beside scratch to `$BUTTERFLY_OUTPUT` failed with `EXDEV`, since the task's directory had become a mount. That works today |
+| Landlock, allowing writes only in the task's own directory | It stopped the write, but the program could no longer make a temporary file in the directory that holds scratch, which by default is `/tmp` |
+| Landlock, allowing that directory too | The forgery worked again, since a rule covers all that lies below |
+
+Three more ways were only reasoned about. A check of the inputs after the run cannot tell a forgery from a program that unpacks or removes its own input, and does not see a forged output.
+Inputs without names, as `/dev/fd/N`, do not pass through most wrappers. A user for each task needs root.
+
+So each way either leaves the hole or breaks sound programs, on a worker that is not root. A second worker of the same user on that machine would need covering too. A mend needs a container or a user for each program, which is the site's to provide.
+A frame on standard input has no path: from one namespace, opening another program's pipe through `/proc` was refused.
