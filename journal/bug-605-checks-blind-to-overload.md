@@ -12,4 +12,4 @@ The drill's judge counts slow disks for what they can write.
 
 **The three reasons.** That still let any fault excuse its own length, though it had struck only one store of six. Four times a second the simulation now notes, from the machines as they truly are, which waiting frames
 no site has the means to process. It takes a running worker, a keeper of its site that reaches the ledger's majority, and a sound copy within that worker's reach. Only that time is excused, with the 5.5 s
-that its end takes to be noticed, and never more than before. lab/sim/excuses.go has the rule. It draws nothing from the seed, so no schedule plays otherwise. `TestOnlyALackExcusesALateResult` has a fault of each sort.
+that its end takes to be noticed, and never more than before. lab/sim/excuses.go has the rule. At first it also excused a frame that was seen on its way to its buffer, which its own test caught. It draws nothing from the seed, so no schedule plays otherwise. `TestOnlyALackExcusesALateResult` has a fault of each sort.

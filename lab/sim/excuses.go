@@ -27,7 +27,8 @@ func (w *world) noteLacks() {
 	}
 	stores := slices.DeleteFunc(slices.Concat(w.stores[:]...), func(m *machine) bool { return !reaches(m) })
 	for _, s := range w.streams {
-		waiting := frame.Span(0, w.closedBy(w.now())).Minus(s.listed)
+		// A frame that has just closed, and is on its way to its buffer, lacks nothing.
+		waiting := frame.Span(0, w.closedBy(w.now()-period)).Union(s.taken).Minus(s.listed)
 		for _, store := range stores {
 			waiting = store.unreadable(s.raw(), waiting)
 			// Workers read only from stores, so a buffer's copy is within reach if a store can take it.

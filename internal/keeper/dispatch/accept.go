@@ -1,6 +1,12 @@
 package dispatch
 
-import "slices"
+import (
+	"slices"
+	"strings"
+
+	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/work"
+)
 
 // A failure counts only beside a success in the same pass, and a pass of nothing but bad tasks has none.
 // Nor has one with a wrong parameter, and only a person can tell them apart. So such a pass stalls, and:
@@ -20,6 +26,35 @@ func (t *Table) reviewProof(p *pass) {
 		t.endProbations(p)
 		p.onTrust = true
 	}
+}
+
+// takeOnTrust makes a strike of a failure that nothing proves. One by a signal may be preemption, and must wait to see whether its worker stays.
+func (t *Table) takeOnTrust(a *attempt) {
+	it := a.item
+	if it.avoid(a.worker); !it.counts(a) {
+		return
+	}
+	if !strings.Contains(a.Error, work.Signalled) {
+		t.strike(a)
+		return
+	}
+	it.unconfirmed, it.failedAt, it.lastErr = it.unconfirmed+1, t.now, a.Error
+	a.pass.signalled = append(a.pass.signalled, failure{a, t.now})
+}
+
+// reviewSignals makes strikes of those failures whose workers have stayed, and drops those whose workers have left.
+func (t *Table) reviewSignals(p *pass) {
+	p.signalled = slices.DeleteFunc(p.signalled, func(f failure) bool {
+		void, stayed := f.worker.slots == 0 || !p.onTrust, f.worker.heard.Sub(f.at) > timing.LeaseExpiry
+		if !void && !stayed {
+			return false
+		}
+		f.item.unconfirmed--
+		if f.item.wake(); !void {
+			t.strike(f.attempt)
+		}
+		return true
+	})
 }
 
 func (t *Table) accepted(p *pass) bool { return t.config.Facts(p.series(p.streams[0])).AcceptFailures }

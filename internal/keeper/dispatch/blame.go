@@ -195,7 +195,7 @@ func (t *Table) triesHere(it *item) bool {
 // does not wait for a frame, so the worker must have lived and worked without this one, or any like it.
 func (t *Table) fitForTrial(w *worker, it *item) bool {
 	alone := !slices.ContainsFunc(w.attempts, (*attempt).onTrial) && !slices.ContainsFunc(it.attempts, (*attempt).onTrial)
-	return t.outlivedCooldown(w, it) && (w.succeededSinceDeath(it) || it.pass.unprovable) && alone
+	return t.outlivedCooldown(w, it) && (w.succeededSinceDeath(it) || t.triesWithoutProof(it)) && alone
 }
 
 func (t *Table) outlivedCooldown(w *worker, it *item) bool {

@@ -188,3 +188,39 @@ func TestAFrameThatKillsItsWorkerAfterAMinuteHasItsResultInTime(t *testing.T) {
 		}
 	}
 }
+
+// Bug 888.
+func TestAPassesOnlyTaskWaitsForASiteWhoseWorkersComeLate(t *testing.T) {
+	w := newWorld(t, 1, 1, 0).withDeadline(trueDeadline)
+	for range 3 {
+		w.hire(w.keepers[0], 1)
+	}
+	healthy := w.program
+	w.program = func(p *process, l work.Lease) (time.Duration, work.State) {
+		if p.keeper == w.keepers[0] {
+			w.after(moment, func() { w.kill(p) })
+			return forever, work.Finished
+		}
+		return healthy(p, l)
+	}
+	w.emit(1)
+	w.wait(7 * time.Minute)
+	w.hire(w.keepers[1], 1)
+	w.finish(time.Minute)
+}
+
+// Bug 890.
+func TestPreemptionFailsNoTaskOfAPassWhoseFailuresAreAccepted(t *testing.T) {
+	w := newWorld(t, 1, 1, 3)
+	w.complaint = work.Signalled
+	w.failWhen(work.Returned, func(p *process, key frame.Key) bool {
+		preempted := len(w.triedBy(key)) <= 30
+		if preempted {
+			w.after(5*moment, func() { p.slots = 0; w.poll(p); w.kill(p); p.slots = 1 })
+		}
+		return preempted
+	})
+	w.acceptFailures()
+	w.emit(1)
+	w.finish(5 * time.Minute)
+}

@@ -67,3 +67,9 @@ func (t *Table) hasOneTask(p *pass) bool {
 	}
 	return tasks == 1
 }
+
+// triesWithoutProof reports whether a suspect may have a trial on a worker that has shown nothing. All of this keeper's may be unfit
+// for the program. So unless a person has accepted the failure, other keepers have half of the deadline to succeed before the last trial.
+func (t *Table) triesWithoutProof(it *item) bool {
+	return it.pass.unprovable && (it.strikes < strikesToFail-1 || t.since(it.firstDeath) >= t.longestDeferral() || t.accepted(it.pass))
+}

@@ -70,9 +70,7 @@ func (t *Table) endProbations(p *pass) {
 func (t *Table) recordFailure(a *attempt) {
 	w, it := a.worker, a.item
 	if a.pass.onTrust && !a.Canary {
-		if it.avoid(w); it.counts(a) {
-			t.strike(a)
-		}
+		t.takeOnTrust(a)
 		return
 	}
 	d := w.probations[a.pass]

@@ -228,6 +228,7 @@ func (t *Table) sweep() {
 		t.findHung(p)
 		t.dropStaleFailures(p)
 		t.reviewProof(p)
+		t.reviewSignals(p)
 		t.reviewOutbreak(p)
 		t.reviewSuspects(p)
 		t.evictFor(p)
