@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -42,28 +44,37 @@ Revoke the worker first, or it may be given them again.
 		}
 		r := redoer{session: s, worker: args[0]}
 		var inGrace []string
+		var left []error
 		for _, run := range runs {
 			if !run.Deleted.IsZero() && !run.Purged {
 				inGrace = append(inGrace, fmt.Sprint(run.Run))
 			}
 			for _, pass := range run.Passes {
-				if err := r.redo(ctx, pass); err != nil {
-					return fmt.Errorf("run %d, pass %s: %w", run.Run, pass.Name, err)
+				err := r.redo(ctx, pass)
+				if err == nil {
+					continue
+				}
+				left = append(left, fmt.Errorf("run %d, pass %s: %w", run.Run, pass.Name, err))
+				if !slices.Contains(refusalsOfOnePass, client.StatusOf(err)) {
+					return errors.Join(left...)
 				}
 			}
 		}
 		r.noteFilesOfDeletedRuns(runs)
 		if len(inGrace) > 0 {
-			return fmt.Errorf("the redo is %w, since it cannot read the results of these runs, which are deleted but can still be undeleted: %s. "+
+			left = append(left, fmt.Errorf("the redo is %w, since it cannot read the results of these runs, which are deleted but can still be undeleted: %s. "+
 				"Any that %s made would pass for whole, as does all that rests on them. Undelete those runs, and repeat this command",
-				client.ErrIncomplete, strings.Join(inGrace, " "), r.worker)
+				client.ErrIncomplete, strings.Join(inGrace, " "), r.worker))
 		}
-		if r.found == 0 {
+		if r.found == 0 && len(left) == 0 {
 			fmt.Fprintf(s.notes, "No result in these runs was made by %s.\n", r.worker)
 		}
-		return nil
+		return errors.Join(left...)
 	}))
 }
+
+// refusalsOfOnePass do not keep the other passes from being redone.
+var refusalsOfOnePass = []int{http.StatusBadRequest, http.StatusConflict, http.StatusGone}
 
 // chosenRuns is the named runs, or else all.
 func chosenRuns(ctx context.Context, s *session, names []string) (runs []client.Run, err error) {

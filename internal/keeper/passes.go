@@ -416,7 +416,8 @@ func (k *keeper) parsePass(t target, spec client.PassSpec) (results.Pass, error)
 	}
 	// A cluster with no prompt program can still take runs.
 	bare := t.Pass == frame.Prompt && spec.Program == ""
-	if _, known := k.Config.Programs[p.Program]; !known && !bare {
+	marks := spec.Distrusts != "" // which it must do even if its program has been retired
+	if _, known := k.Config.Programs[p.Program]; !known && !bare && !marks {
 		return p, wire.Errorf(http.StatusBadRequest, "%.80q is not one of the cluster's programs: %v", p.Program, slices.Sorted(maps.Keys(k.Config.Programs)))
 	}
 	whole := p

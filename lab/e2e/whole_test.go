@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"go.yaml.in/yaml/v3"
+
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
@@ -312,5 +314,26 @@ func TestARedoOfAWorkerPassesOverNoHiddenResult(t *testing.T) {
 	u.each("", cluster.Worker, u.StartNode)
 	for _, stream := range []string{"a0", "a1"} {
 		u.eventually(0, "get 1 "+stream+" 1 --pass prompt", stream+".1")
+	}
+}
+
+// Bug 892. Run 1's program has left the cluster file.
+func TestARedoOfAWorkerNeedsNoProgram(t *testing.T) {
+	u := withCalibrations(t)
+	for run, program := range []string{"forge", "gained"} {
+		u.expect(0, fmt.Sprint("run start ", run+1, " --program ", program))
+		u.sendNamed(run+1, "a0 a1", 0)
+		u.eventually(0, fmt.Sprint("run end ", run+1, " --frames 1"))
+		u.expect(0, fmt.Sprint("wait ", run+1, " --pass calibration"))
+	}
+	u.each("", cluster.Worker, u.Kill)
+	delete(u.Config.Programs, "forge")
+	must(0, os.WriteFile(u.ConfigPath(), must(yaml.Marshal(u.Config)), 0o600))
+	u.each("", cluster.Keeper, u.StopNode)
+	u.each("", cluster.Keeper, u.StartNode)
+
+	u.each("", cluster.Worker, func(name string) error { u.eventually(0, "redo "+name); return nil })
+	for _, run := range []string{"1", "2"} {
+		u.eventually(exitUnfinished, "wait "+run, "--redoes prompt")
 	}
 }
