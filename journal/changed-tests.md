@@ -371,3 +371,8 @@ The story is now played to its end. Every other promise must hold, and at most 2
 - `TestOneStoreCannotPoisonTheList` gave the keeper 100 ms to tell a third store, which is the starting worker's only second witness. It now waits until that store has heard.
 - `TestUp` took a killed node for gone once it showed as a zombie, while its other threads could still hold its lock and its port. It now waits for them.
 - Python's `Cluster.pause` returned before the process had stopped, so the keeper of `test_a_keeper_that_hangs_is_given_up` could still answer. It now waits for every thread.
+
+**`TestBufferAnswersWhileItsDiskHangs` can still fail on a machine that is short of CPU,** and is unchanged. A buffer takes 7 s to give up its disk and then has 10 s to relay, but the test's client leaves after 12 s and may not repeat itself.
+Of 67 such sends beside 200 to 350 runnable threads, 64 were answered, nearly all within 8.6 s. In the two failures that were traced, the buffer had given up its disk and was serving the frame to a store. A sender with its usual patience sends the frame again.
+
+The later change to `noteLacks`, that a frame on its way to its buffer lacks nothing, can only shorten an excuse.
