@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/node"
@@ -46,6 +48,7 @@ func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is
 
 // awaitRoom returns once the disk takes what etcd writes when it starts.
 func awaitRoom(ctx context.Context, n *node.Node) error {
+	_ = os.Remove(filepath.Join(datadir.ToSnapDir(dataDir(n.Self)), shrunkName)) // a shrink that was killed may have filled the disk
 	for warned := false; ; warned = true {
 		err := probeRoom(n.Self.Dir)
 		if !isFull(err) {

@@ -4,12 +4,17 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/namespace"
 	"github.com/halcyon-daq/butterfly/lab/drill/rig/volume"
 )
@@ -100,4 +105,18 @@ func TestCommitsGoOnPastABadDisk(t *testing.T) {
 	b.start(leader)
 	b.verify()
 	b.expectNoDamage()
+}
+
+// Bug 891. The copy may be what has filled the disk.
+func TestAKilledShrinkLeavesNothingThatAMemberWaitsOn(t *testing.T) {
+	n := &node.Node{Self: &cluster.Node{Dir: t.TempDir()}, Log: slog.New(slog.DiscardHandler)}
+	left := filepath.Join(datadir.ToSnapDir(dataDir(n.Self)), shrunkName)
+	check(t, os.MkdirAll(filepath.Dir(left), 0o700))
+	check(t, os.WriteFile(left, []byte("half a copy"), 0o600))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	check(t, awaitRoom(ctx, n))
+	if _, err := os.Stat(left); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the copy is still there: %v", err)
+	}
 }

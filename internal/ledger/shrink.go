@@ -13,6 +13,8 @@ const (
 	spareRoom = 64 << 20
 	// copyBatch bounds the memory that a copy takes.
 	copyBatch = 16 << 20
+	// shrunkName is that of a copy until it is whole.
+	shrunkName = "db.tmp.shrunk"
 )
 
 // shrink replaces a sound database that is mostly free pages by a copy without them. bbolt uses free pages again, but never gives
@@ -31,7 +33,7 @@ func shrink(path string) error {
 		return err
 	}
 	defer old.Close()
-	temporary := filepath.Join(filepath.Dir(path), "db.tmp.shrunk") // etcd deletes files with such names when it starts
+	temporary := filepath.Join(filepath.Dir(path), shrunkName)
 	_ = os.Remove(temporary)
 	defer os.Remove(temporary)
 	shrunk, err := bbolt.Open(temporary, 0o600, &bbolt.Options{NoFreelistSync: true})
