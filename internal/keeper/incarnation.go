@@ -78,12 +78,22 @@ func (k *keeper) keepCensus(ctx context.Context) error {
 	return nil
 }
 
-// proposeIncarnation draws one, and begins whichever the buffers and stores elect.
+// proposeIncarnation begins whichever the buffers and stores elect. It proposes the one that most of them back already,
+// and draws one only if they back none. Otherwise a machine that had missed one proposal would back the next, and split the vote.
 func (k *keeper) proposeIncarnation(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, secondLocationWait)
-	defer cancel()
+	propose := func(i inventory.Incarnation) []inventory.Incarnation {
+		ctx, cancel := context.WithTimeout(ctx, secondLocationWait)
+		defer cancel()
+		return askAll(ctx, k.Client, protocol.Propose, fromCensus(k, (*catalog.Census).Sources), i)
+	}
 	proposal := max(inventory.Incarnation(rand.Uint64()), inventory.MixedIncarnations+1)
-	backed := askAll(ctx, k.Client, protocol.Propose, fromCensus(k, (*catalog.Census).Sources), proposal)
+	backers := map[inventory.Incarnation]int{}
+	for _, i := range propose(inventory.NoIncarnation) { // which binds nobody
+		if backers[i]++; i != inventory.NoIncarnation && backers[i] > backers[proposal] {
+			proposal = i
+		}
+	}
+	backed := propose(proposal)
 	k.censusMu.Lock()
 	defer k.censusMu.Unlock()
 	k.census.Bootstrap(k.census.Elected(backed))

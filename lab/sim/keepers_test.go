@@ -58,3 +58,19 @@ func TestANewClusterGivesResultsWithOneMachineDown(t *testing.T) {
 		})
 	}
 }
+
+// Bug 893. The first proposal finds no quorum, since a store that has been heard is away just then.
+func TestANewClusterGivesResultsThoughAStoreMissedTheFirstProposal(t *testing.T) {
+	t.Parallel()
+	setup := Halcyon(2.5, 40*time.Second).Part(10)
+	setup.Buffers, setup.Streams, setup.Stores, setup.Keepers, setup.Settle = 2, 2, 2, 1, 10*time.Minute
+	setup.FrameSize, setup.Work = 1e6, time.Second
+	setup.Faults = []Fault{
+		{For: 100 * time.Second, Kind: PowerLoss, Location: cluster.Readout, Role: cluster.Buffer, Index: []int{1}},
+		{For: 15 * time.Second, Kind: PowerLoss, Location: Sites[0], Role: cluster.Store},
+		{At: 10 * time.Second, For: 20 * time.Second, Kind: PowerLoss, Location: Sites[1], Role: cluster.Store, Index: []int{0}},
+	}
+	if f := measure(t, setup); f.WorstWait > 70*time.Second {
+		t.Errorf("a frame waited %s for its result", f.WorstWait)
+	}
+}
