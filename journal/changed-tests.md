@@ -376,3 +376,7 @@ The story is now played to its end. Every other promise must hold, and at most 2
 Of 67 such sends beside 200 to 350 runnable threads, 64 were answered, nearly all within 8.6 s. In the two failures that were traced, the buffer had given up its disk and was serving the frame to a store. A sender with its usual patience sends the frame again.
 
 The later change to `noteLacks`, that a frame on its way to its buffer lacks nothing, can only shorten an excuse.
+
+**The act of lab/verification that kills a sound frame's worker six times** (`hound`, of the check `preemption`) raced with the frame. An attempt took 4 s, and on a busy machine it could finish before the act had noticed it.
+The act then waited for a further attempt that nobody owed, and twice [got no verdict](../docs/verification.md#the-last-runs). The program still takes 4 s, but now also waits for a file that the act removes after the sixth kill.
+So all six deaths are sure to fall under the frame. If two attempts are new at once, the second is left for the next kill, where it used to be passed over. The number of kills, the limits and the demand for an `ok` result are the same.

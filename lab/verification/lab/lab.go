@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -89,25 +90,28 @@ func Start(ctx context.Context, part Part, binary, out string, run int64, w *rec
 }
 
 func (l *Lab) layOut() {
-	add := func(location, role string, count int) {
-		for i := range count {
-			name := fmt.Sprintf("%s-%s-%d", location, role, i)
-			addr := fmt.Sprintf("%s.2:%d", subnet(location), 7000+len(l.nodes))
-			n := &node{Node: record.Node{Name: name, Location: location, Role: role, Addr: addr}, volume: volume(filepath.Join(scratch, name))}
-			n.disks = []volume{n.volume}
-			if l.Heavy && role == "store" {
-				n.disks = append(n.disks, n.volume+"-second")
-			}
-			l.nodes = append(l.nodes, n)
-		}
-	}
-	add(readout, "buffer", 2)
-	add(readout, "ledger", 3)
+	l.add(readout, "buffer", 2)
+	l.add(readout, "ledger", 3)
 	for _, site := range []string{ridgeway, corbel} {
-		add(site, "store", l.stores)
-		add(site, "keeper", 2)
-		add(site, "ledger", 3)
-		add(site, "worker", 2)
+		l.add(site, "store", l.stores)
+		l.add(site, "keeper", 2)
+		l.add(site, "ledger", 3)
+		l.add(site, "worker", 2)
+	}
+}
+
+// add lays out more nodes, and numbers them after those of their kind that are there.
+func (l *Lab) add(location, role string, count int) {
+	first := len(slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool { return n.Location != location || n.Role != role }))
+	for i := range count {
+		name := fmt.Sprintf("%s-%s-%d", location, role, first+i)
+		addr := fmt.Sprintf("%s.2:%d", subnet(location), 7000+len(l.nodes))
+		n := &node{Node: record.Node{Name: name, Location: location, Role: role, Addr: addr}, volume: volume(filepath.Join(scratch, name))}
+		n.disks = []volume{n.volume}
+		if l.Heavy && role == "store" {
+			n.disks = append(n.disks, n.volume+"-second")
+		}
+		l.nodes = append(l.nodes, n)
 	}
 }
 

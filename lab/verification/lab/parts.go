@@ -67,6 +67,7 @@ var Parts = []Part{
 		{"a frame kills every worker that takes it", func(s *stage, _, _ string) { s.sendKiller() }},
 	}},
 	{Name: "users", stores: 4, settings: light + standingPass, programs: limitedProgram, idle: userActs},
+	{Name: "edges", stores: 3, settings: light + fmt.Sprintf("deadline: %v\n", shortDeadline), programs: waywardPrograms, idle: edgeActs},
 	{Name: "tasks", Tasks: true, stores: 4, settings: light + fmt.Sprintf("deadline: %v\nbundle_size: 5MB\n", shortDeadline), acts: taskActs, idle: []act{
 		{"a lost frame turns up after its tasks have their results", turnUp},
 		{"a run is brought back from its bundles", restoreRun},

@@ -136,9 +136,12 @@ func (s *stage) orphanLeases() {
 }
 
 // hound kills whichever worker runs a sound frame, one time less than docs/programs.md says that it takes to blame the frame.
+// No attempt can finish before the last kill, however late it is noticed.
 func (s *stage) hound() {
 	const check, deaths = "preemption", 6
-	frames := s.send(check, 1000, load.SlowMark, "")
+	gate := filepath.Join(scratch, "gate")
+	s.try(os.WriteFile(gate, nil, 0o644))
+	frames := s.send(check, 1000, load.GatedMark+gate+"\n", "")
 	seen := map[string]bool{}
 	for range deaths {
 		var worker []*node
@@ -146,15 +149,17 @@ func (s *stage) hound() {
 			for attempt, n := range s.attempts(frames[0]) {
 				if !seen[attempt] {
 					seen[attempt], worker = true, []*node{n}
+					return true // a rival is left for the next round
 				}
 			}
-			return len(worker) > 0
+			return false
 		}) {
 			break
 		}
 		s.wait(1)
 		s.hold(0, s.kill(worker))
 	}
+	s.try(os.Remove(gate))
 	s.requireOK(check, "prompt", frames)
 }
 
@@ -170,11 +175,10 @@ func (s *stage) crashProgram() {
 	}
 }
 
-// sendKiller sends a frame that kills its worker, among slow ones that die with it, and restarts workers as a batch system would.
-func (s *stage) sendKiller() {
-	const check = "killer-frame"
+// replaceWorkers lets workers die. Restart starts the dead ones again, as a batch system would. Over ends that, and counts the deaths.
+func (s *stage) replaceWorkers() (restart func(), over func() int) {
 	workers, deaths := s.all("worker"), 0
-	restart := func() error {
+	replace := func() error {
 		for _, n := range workers {
 			select {
 			case <-n.exited:
@@ -188,18 +192,28 @@ func (s *stage) sendKiller() {
 		}
 		return nil
 	}
-	over := s.play(record.Fault{Kind: "killer"}, workers, restart, restart)
+	end := s.play(record.Fault{Kind: "killer"}, workers, replace, replace)
+	return func() { s.try(replace()) }, func() int {
+		s.hold(2, end)
+		for _, n := range workers {
+			n.doomed.Store(false)
+		}
+		return deaths
+	}
+}
+
+// sendKiller sends a frame that kills its worker, among slow ones that die with it.
+func (s *stage) sendKiller() {
+	const check = "killer-frame"
+	restart, over := s.replaceWorkers()
 	frames := s.send(check, 1000, load.KillerMark, load.SlowMark)
 	var status string
 	for from := time.Now(); status == "" && time.Since(from) < deadline && api.Sleep(s.ctx, 500*time.Millisecond); {
-		s.try(restart())
+		restart()
 		status = s.results(s.Client.Keepers()[0], "prompt")[frames[0].Key].Status
 	}
-	s.hold(2, over)
+	deaths := over()
 	slog.Info("killer", "status", status, "deaths", deaths)
 	s.require(check, status == "failed" && deaths > 0, "a frame has killed %d workers, and its result is %q", deaths, status)
-	for _, n := range workers {
-		n.doomed.Store(false)
-	}
 	s.requireOK(check, "prompt", frames[1:])
 }

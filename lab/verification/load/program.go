@@ -20,11 +20,12 @@ import (
 
 // A frame that begins with one of these marks makes the program misbehave.
 const (
-	PoisonMark  = "POISON"        // it fails
-	HangMark    = "HANGING FRAME" // it never finishes
-	SlowMark    = "SLOW FRAME"    // it takes seconds, though not so long that it gets a speculative attempt
-	CrasherMark = "CRASHER FRAME" // its process exits
-	KillerMark  = "KILLER FRAME"  // it kills its worker, as one that takes all of a machine's memory might
+	PoisonMark  = "POISON"             // it fails
+	HangMark    = "HANGING FRAME"      // it never finishes
+	SlowMark    = "SLOW FRAME"         // it takes seconds, though not so long that it gets a speculative attempt
+	CrasherMark = "CRASHER FRAME"      // its process exits
+	KillerMark  = "KILLER FRAME"       // it kills its worker, as one that takes all of a machine's memory might
+	GatedMark   = SlowMark + " UNTIL " // it is slow, and then waits while there is a file at the path that follows on its line
 )
 
 func poisoned(data []byte) bool { return bytes.HasPrefix(data, []byte(PoisonMark)) }
@@ -108,6 +109,12 @@ func answer(out io.Writer, output record.Output, data []byte) error {
 	}
 	if bytes.HasPrefix(data, []byte(SlowMark)) {
 		time.Sleep(4 * time.Second)
+	}
+	if rest, gated := bytes.CutPrefix(data, []byte(GatedMark)); gated {
+		gate, _, _ := bytes.Cut(rest, []byte("\n"))
+		for _, err := os.Stat(string(gate)); err == nil; _, err = os.Stat(string(gate)) {
+			time.Sleep(100 * time.Millisecond)
+		}
 	}
 	output.Input, output.Nonce = record.Sum(data), crand.Text()
 	body, err := json.Marshal(output)
