@@ -6,7 +6,7 @@ An independent tester found it in the mend of [bug 505](bug-505-handed-back-for-
 
 **Cause.** A task's fourth death by a signal is a failure, which counts only if its worker stays and succeeds. In such a pass every failure counted at once.
 
-**Fix.** There, a failure by a signal counts only once its worker has stayed, with slots, for as long as a lease lasts (`reviewSignals`). A preempted worker gives up its slots at once.
+**Fix.** There, a failure by a signal counts only once its worker has stayed, with slots, for as long as a lease lasts (`reviewTrusted`). A preempted worker gives up its slots at once.
 
 **Test.** `TestPreemptionFailsNoTaskOfAPassWhoseFailuresAreAccepted` failed first. `TestAProgramThatDiesOfASignalOnEveryFrameStallsItsPass` still has such a pass end.
 

@@ -29,6 +29,7 @@ type sharedProcess struct {
 	// Guarded by programs.mu.
 	frames   int
 	answered time.Time // when it last answered, or started
+	loaded   bool      // it has answered
 }
 
 // runShared gives a frame to the program's shared process. If that dies, the frame is tried in a
@@ -43,6 +44,12 @@ func (p *programs) runShared(ctx context.Context, name string, spec cluster.Prog
 	if !timed {
 		due = began.Add(p.deadline)
 	}
+	// A task that waits for the program to load may be late for that alone. To replace the program then would make the next one late too.
+	p.mu.Lock()
+	if !h.loaded {
+		due = due.Add(due.Sub(began))
+	}
+	p.mu.Unlock()
 	output, err := h.feed(ctx, f, p.maxOutput(name), func(line *os.File) {
 		if !givenUp(line, due) {
 			p.replaceShared(name, h)
@@ -111,7 +118,7 @@ func (p *programs) leaveShared(name string, h *sharedProcess, began time.Time, e
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if ended {
-		h.answered = time.Now()
+		h.answered, h.loaded = time.Now(), true
 	} else if p.shared[name] == h && h.answered.Before(began) {
 		delete(p.shared, name)
 	}

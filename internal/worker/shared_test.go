@@ -151,6 +151,22 @@ func TestASharedProgramThatKeepsAStoppedTaskIsReplaced(t *testing.T) {
 	eventually(t, "the first process is dead", func() bool { return !kept.alive() })
 }
 
+// Bug 898: each new process's load made a task late, and so had that process replaced in turn.
+func TestATaskThatWaitedForItsProgramToLoadHasLongerToEnd(t *testing.T) {
+	p, pid := sharing(t)
+	p.deadline = 3 * time.Second
+	began := time.Now()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer hold(ctx, t, p)()
+	first := pid()
+	cancel()
+	time.Sleep(p.deadline)
+	eventually(t, "another process answers", func() bool { return pid() != first })
+	if took := time.Since(began); took < 2*p.deadline {
+		t.Errorf("the process was replaced after %s", took)
+	}
+}
+
 func TestAPythonTaskOfASharedProgramIsKilledWithItsChildren(t *testing.T) {
 	// The task keeps Python's lock while it sleeps, as C++ code does. The pipe ends when it and its child are dead.
 	const text = `

@@ -2,10 +2,8 @@ package dispatch
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/timing"
-	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 // A failure counts only beside a success in the same pass, and a pass of nothing but bad tasks has none.
@@ -28,23 +26,19 @@ func (t *Table) reviewProof(p *pass) {
 	}
 }
 
-// takeOnTrust makes a strike of a failure that nothing proves. One by a signal may be preemption, and must wait to see whether its worker stays.
+// takeOnTrust makes a strike of a failure that nothing proves. Any may be preemption, since a program can catch the signal, so it must wait to see whether its worker stays.
 func (t *Table) takeOnTrust(a *attempt) {
 	it := a.item
 	if it.avoid(a.worker); !it.counts(a) {
 		return
 	}
-	if !strings.Contains(a.Error, work.Signalled) {
-		t.strike(a)
-		return
-	}
 	it.unconfirmed, it.failedAt, it.lastErr = it.unconfirmed+1, t.now, a.Error
-	a.pass.signalled = append(a.pass.signalled, failure{a, t.now})
+	a.pass.trusted = append(a.pass.trusted, failure{a, t.now})
 }
 
-// reviewSignals makes strikes of those failures whose workers have stayed, and drops those whose workers have left.
-func (t *Table) reviewSignals(p *pass) {
-	p.signalled = slices.DeleteFunc(p.signalled, func(f failure) bool {
+// reviewTrusted makes strikes of those failures whose workers have stayed, and drops those whose workers have left.
+func (t *Table) reviewTrusted(p *pass) {
+	p.trusted = slices.DeleteFunc(p.trusted, func(f failure) bool {
 		void, stayed := f.worker.slots == 0 || !p.onTrust, f.worker.heard.Sub(f.at) > timing.LeaseExpiry
 		if !void && !stayed {
 			return false

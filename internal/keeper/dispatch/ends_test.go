@@ -209,18 +209,20 @@ func TestAPassesOnlyTaskWaitsForASiteWhoseWorkersComeLate(t *testing.T) {
 	w.finish(time.Minute)
 }
 
-// Bug 890.
+// Bugs 890 and 899. The program dies of the signal, or catches it and fails.
 func TestPreemptionFailsNoTaskOfAPassWhoseFailuresAreAccepted(t *testing.T) {
-	w := newWorld(t, 1, 1, 3)
-	w.complaint = work.Signalled
-	w.failWhen(work.Returned, func(p *process, key frame.Key) bool {
-		preempted := len(w.triedBy(key)) <= 30
-		if preempted {
-			w.after(5*moment, func() { p.slots = 0; w.poll(p); w.kill(p); p.slots = 1 })
-		}
-		return preempted
-	})
-	w.acceptFailures()
-	w.emit(1)
-	w.finish(5 * time.Minute)
+	for complaint, state := range map[string]work.State{work.Signalled: work.Returned, "exit status 1": work.Failed} {
+		w := newWorld(t, 1, 1, 3)
+		w.complaint = complaint
+		w.failWhen(state, func(p *process, key frame.Key) bool {
+			preempted := len(w.triedBy(key)) <= 30
+			if preempted {
+				w.after(5*moment, func() { p.slots = 0; w.poll(p); w.kill(p); p.slots = 1 })
+			}
+			return preempted
+		})
+		w.acceptFailures()
+		w.emit(1)
+		w.finish(5 * time.Minute)
+	}
 }

@@ -55,7 +55,7 @@ type pass struct {
 
 	probations []*probation
 	onTrust    bool      // its failures need no proof; see accept.go
-	signalled  []failure // those of them that may yet turn out to be preemption
+	trusted    []failure // those of them that may yet turn out to be preemption
 	// proven and unprovable are kept up to date only while workers die in it; see outbreak.go.
 	proven     bool // it has a good frame to try workers on
 	unprovable bool // it has none, and deaths count all the same

@@ -228,7 +228,7 @@ func (t *Table) sweep() {
 		t.findHung(p)
 		t.dropStaleFailures(p)
 		t.reviewProof(p)
-		t.reviewSignals(p)
+		t.reviewTrusted(p)
 		t.reviewOutbreak(p)
 		t.reviewSuspects(p)
 		t.evictFor(p)
