@@ -105,7 +105,7 @@ the audit has 48 readers, not 16; and a buffer's 500 counts as an offer that may
 During the first run, filesystems took 45 GB of memory. We estimate that 20 GB of that was the zeros of 330 empty XFS logs, so the images now have holes there. The heavy load is also limited to five minutes.
 
 Seen in passing, and not followed up: at a load average of 570, with no fault in force, keepers went back and forth within a second between "Buffers are filling up" and "The readout has room". No frame was refused.
-In run 8, eight more frames that were already saved, on a buffer and the failed store, were also listed as missing and `unknown` until the restart. The change for C6 does not excuse those, so the act may fail on them again.
+In run 8, eight more frames that were already saved, on a buffer and the failed store, were also listed as missing and `unknown` until the restart. The change for C6 does not excuse those, so the act may fail on them again. [That answer was true](bug-708-four-cases-never-traced.md).
 In `relay`, in runs 8 and 10, some frames that were never sent stayed `unknown` for up to 40 s before they got their loss records. That was not followed up either.
 
 ### Planted bugs

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
@@ -23,6 +24,38 @@ func TestOnlyFramesThatADeadDiskMayHaveEscapeALossRecord(t *testing.T) {
 	s.nodes["r0"].Hold(stream, frame.Holding{Offline: frame.SetOf(0)})
 	s.gauges["r0"] = inventory.Gauges{Disks: 2, DisksOut: []inventory.DiskProblem{{Dir: "a"}}}
 	s.after(30, "known 2, 0 unknown, 1 lost destroyed")
+}
+
+// Bug 708. A pinned frame is saved once one site has it. While both those disks are out, it is still saved, and nobody can serve it.
+func TestASavedFrameOnTwoDeadDisksStaysSaved(t *testing.T) {
+	s := newScene(t)
+	missing := func(want ...client.Gap) {
+		t.Helper()
+		if got := s.Stream(stream).Missing; !slices.Equal(got, want) {
+			t.Errorf("the missing frames are %+v, want %+v", got, want)
+		}
+	}
+	inService := func() {
+		s.gauges = nil
+		s.has("buffer", frame.Pinned, 0, 1, 2, 3, 4, 5, 6, 7)
+		s.has("r0", frame.Primary, 0, 1, 2, 3, 4, 5, 6, 7)
+	}
+	inService()
+	s.nodes["buffer"].Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: stream, Record: inventory.Record{Saved: frame.Span(0, 8)}}}})
+	s.after(3, "known 8")
+	missing()
+
+	dead := inventory.Gauges{Disks: 1, DisksOut: []inventory.DiskProblem{{Dir: "a"}}}
+	s.gauges = map[string]inventory.Gauges{"buffer": dead, "r0": dead}
+	s.nodes["buffer"].Hold(stream, frame.Holding{Offline: frame.Span(0, 8)})
+	s.nodes["r0"].Hold(stream, frame.Holding{Offline: frame.Span(0, 8)})
+	s.after(120, "known 8")
+	missing(client.Gap{From: 0, To: 8, Reason: client.Unknown})
+
+	s.boots["buffer"], s.boots["r0"] = 2, 2
+	inService()
+	s.after(1, "known 8")
+	missing()
 }
 
 func TestAStoreWithNoDiskGetsNoGrace(t *testing.T) {
