@@ -59,9 +59,8 @@ func (c *Client) send(ctx context.Context, name Name, data []byte, wait time.Dur
 	if wait > 0 {
 		query.Set("wait", wait.String())
 	}
-	if len(query) > 0 {
-		req.url += "?" + query.Encode()
-	}
+	query.Set("progress", "true") // a disk's hang and then a relay may outlast stallTimeout
+	req.url += "?" + query.Encode()
 	if err := c.deliver(ctx, req); !errors.Is(err, ErrRevoked) {
 		return err
 	}

@@ -374,6 +374,7 @@ The story is now played to its end. Every other promise must hold, and at most 2
 
 **`TestBufferAnswersWhileItsDiskHangs` can still fail on a machine that is short of CPU,** and is unchanged. A buffer takes 7 s to give up its disk and then has 10 s to relay, but the test's client leaves after 12 s and may not repeat itself.
 Of 67 such sends beside 200 to 350 runnable threads, 64 were answered, nearly all within 8.6 s. In the two failures that were traced, the buffer had given up its disk and was serving the frame to a store. A sender with its usual patience sends the frame again.
+The buffer has since been made to [say that it is working](bug-897-a-silent-relay.md) while it relays, so that the client stays.
 
 The later change to `noteLacks`, that a frame on its way to its buffer lacks nothing, can only shorten an excuse.
 

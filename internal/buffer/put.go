@@ -38,6 +38,10 @@ type upload struct {
 	origin   frame.Origin // see originOf
 	reserved int64        // room that must be given back, unless the frame takes it
 
+	// progress=true has a relay say each second that it is working, so that its sender does not take it for a stall. It is off because
+	// some HTTP clients take the status 102 for the answer. Turn it on if yours does not. See journal/bug-897-a-silent-relay.md.
+	progress http.ResponseWriter // nil unless it is on
+
 	body    io.Reader
 	bodyErr error // the sender's failure, as opposed to the disk's
 	adler   hash.Hash32
@@ -59,6 +63,9 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	u, err := parseUpload(r, body)
 	if err != nil {
 		return err
+	}
+	if r.URL.Query().Get("progress") == "true" {
+		u.progress = w
 	}
 	if !slices.Contains(b.Self.Streams, u.key.Stream) {
 		return wire.Errorf(http.StatusNotFound, "%s does not take stream %s", b.Self.Name, u.key.Stream)

@@ -15,6 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // While its disk is full or out of service, a buffer relays: it keeps each frame in memory, and
@@ -103,7 +104,9 @@ func (b *buffer) relay(ctx context.Context, u *upload, head *head, earlier []fra
 		u.reserved = 0 // the room is the frame's now
 	})
 
-	if b.awaitRelease(ctx, r, u.wait) {
+	var released bool
+	u.await(func() { released = b.awaitRelease(ctx, r, u.wait) })
+	if released {
 		b.storage.Remember(inventory.Records{Series: []inventory.SeriesRecord{{Series: u.key.Series(), Record: inventory.Record{Seen: frame.SetOf(u.key.N)}}}})
 		b.metrics.relayed.Inc()
 		return r.copy.Sum, nil
@@ -124,6 +127,15 @@ func (b *buffer) relay(ctx context.Context, u *upload, head *head, earlier []fra
 		return sum, err // a full disk has room for the record of a refusal
 	}
 	return r.copy.Sum, fmt.Errorf("%s: %w", u.key, errNotRelayed) // no refusal, since a store may have it
+}
+
+// await runs a wait that has a limit of its own. A sender that asked for progress hears meanwhile that the buffer is working.
+func (u *upload) await(wait func()) {
+	if u.progress == nil {
+		wait()
+		return
+	}
+	_ = wire.StillWorking(u.progress, func() error { wait(); return nil })
 }
 
 // awaitRelease reports whether the sites took a relayed frame in time. The sender may have asked to wait longer.

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -322,6 +324,28 @@ func TestBufferAnswersWhileItsDiskHangs(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// A hang and a relay together may outlast the time after which a client leaves a silent node.
+func TestARelayingBufferSaysThatItIsWorking(t *testing.T) {
+	r := newMachineRoom(t, 1, 0.25)
+	disks := r.mount(r.Config.Select("", cluster.Buffer)[0])
+	r.expect(0, "run start 1")
+	r.sendFrames(0, 1)
+	r.each(local.Corbel, cluster.Store, r.Kill)
+	r.each(local.Ridgeway, cluster.Store, r.Kill)
+
+	disks[0].fail()
+	ctx, heard := context.WithCancelCause(t.Context())
+	defer heard(nil)
+	working := errors.New("the buffer says that it is working")
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		heard(working)
+		return nil
+	}})
+	if err := r.client.Send(ctx, frameOfRun1(1), []byte("a frame"), 0); !errors.Is(err, working) {
+		t.Errorf("the buffer was silent while it waited for the sites: %v", err)
+	}
 }
 
 func TestAFrameThatABufferCannotKeepIsSeenAndRecorded(t *testing.T) {

@@ -557,6 +557,7 @@ paths:
       security: [{token: [write]}]
       parameters:
         - {name: wait, in: query, schema: {$ref: "#/components/schemas/Duration"}, description: How long a full buffer may wait for room}
+        - {name: progress, in: query, schema: {type: string}, description: "With `true`, a buffer that is relaying the frame sends the status 102 each second"}
         - {name: spare, in: query, schema: {type: string}, description: "With `true`, the frame gives way to the detector's, and waits until the buffer is nearly idle"}
         - {name: Butterfly-Checksum, in: header, schema: {type: string, pattern: "^([0-9a-fA-F]{32})?$"}, description: The XXH3-128. Other bytes get 400}
         - {name: Digest, in: header, schema: {type: string}, description: "If any line of it has `adler32=` and 8 hexadecimal digits, other bytes get 400"}
