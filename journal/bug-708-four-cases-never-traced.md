@@ -29,5 +29,5 @@ So the stall did not come back, but the play does not bear the guess out either.
 [That play](control-plane-cost.md) ran over 700 processes at a load average of 400 to 500, and its time to settle ran out. So it shows results that were late, and cannot say whether they would ever have come.
 [Bug 302](bug-302-finished-work-thrown-away.md) threw finished work away on slow disks, and the drill did note a stall of its disk. That fits, but nothing shows that it happened.
 
-In the simulation we paused buffers, stores, keepers and workers at random for 70 s, for up to five seconds at a time, with 12 streams. In each of two seeds, with over 250 pauses, all 600 frames had results within 2 s of the last pause.
+In the simulation we paused buffers, stores, keepers and workers at random for 70 s, for up to five seconds at a time, with 12 streams. In each of three seeds, with over 250 pauses, all 600 frames had results within 2 s of the last pause.
 Pauses leave a process its full speed in between, and the cluster was a twentieth of the size, so this is weak evidence. It stays untraced.
