@@ -61,7 +61,38 @@ In that test's story, 20 of 24 seeds refuse a frame late, the first one from 8.5
 
 **The refusals do not end by themselves.** An independent review found that 22.5 s is only the story's last frame. With 180 frames in the place of 60, each of four seeds still refused frames over two minutes after the sites were back,
 32 to 40 in all, and the slowest result took 3.5 minutes. With frames of 50 MB they refused 19 to 31, the last from 103 to 139 s after. Without the faults they refused none. So with one stream, on four disks a site of half its rate each,
-the overload still outlasts its outage. No mend was tried. To see it, set `Frames` to 180, `Deadline` to 15 minutes and `Settle` to 10 minutes in that test.
+the overload still outlasts its outage. To see it, set `Frames` to 180, `Deadline` to 15 minutes and `Settle` to 10 minutes in that test.
+
+## Why those refusals go on
+
+**The disks can keep up.** The eight of them write four frames a second. The stream needs two of those writes, and its outputs about a tenth of that. Traces of seed 19, from 70 to 170 s, show two causes.
+
+- **With small frames, falling behind still makes a frame dearer.** A crowded buffer takes a store that has acknowledged nothing for 0.75 s for one that may have died, and asks another for the extra copy (`neglected` in `internal/buffer/custody/orders.go`).
+  Here a write takes 2 s, and a disk's 2 MiB are twenty frames. So the buffer asks the neighbours in turn, and each finishes its copy although the order was cancelled. Many frames of 100 kB got two or three extra copies.
+  The disks were never idle: they wrote 401 copies in those 100 s, and 202 were extra ones.
+- **With large frames, the disks stand idle.** They wrote only 220 copies of 50 MB, while frames waited 25 s for their first. A store wants a copy's whole size of the window even if its disk has no room for a piece (`wants` in `internal/link/queue.go`).
+  One such copy fills the site's window, and the other stores get no credit. That was read from the code and borne out by the attempts below. The credit itself was not traced.
+
+Each attempt was played with 180 frames, with a byte standing for a KiB. Most refusals that remain fall in the outage itself.
+
+| Attempt | Frames | Seeds | Refused | The last late refusal, after the sites are back | Writes a byte, with backfill |
+|---|---|---|---|---|---|
+| None | 50 MB | 19 | 20 | 111 s | 3.05 |
+| None | 100 kB | 19 | 34 | 144 s | 4.64 |
+| A: a store wants at most four times its disks' room | 50 MB | 19 | 18 | 12 s | 2.80 |
+| The same, with once its room | 50 MB | 19 | 18 | 12 s | 2.76 |
+| No new second copy of an unpinned frame while the buffer waits for disks | 50 MB | 19 | 20 | 22 s | 2.99 |
+| An extra copy waits five seconds for the second copy | 50 MB | 19 | 31 | 110 s | 2.92 |
+| B: at a strained site, an extra copy is not taken from its store for being slow | 100 kB | 19, 20 | 19, 17 | none, 14 s | 2.68, 2.74 |
+| The same, for first copies too | 100 kB | 19, 20 | 19, 16 | none, 10 s | 2.74, 2.82 |
+| No store is ever taken for dead by its slowness | 100 kB | 19, 20 | 19, 16 | none, 19 s | 2.67, 2.75 |
+| A and B | 50 MB | 19 to 22 | 18, 17, 12, 7 | 12 s, 14 s, none, none | 2.77 to 2.86 |
+| A and B | 100 kB | 19 to 22 | 19, 17, 13, 9 | none, 14 s, none, none | 2.68 to 2.77 |
+
+Giving a disk as little as 32 KiB, or either of the two rules for second copies, made no clear difference on top of these.
+
+**A and B end the refusals in those eight plays, but are not in the code.** They are a dozen lines, and leave the rules for `held` alone. They change every store's wants, and have not been through enough random schedules, nor any drill on real processes.
+B has a cost: if a store of a strained site does die, its extra copies wait until it is found silent. And three of the eight plays still refuse a frame after the eight seconds that are allowed. Nor do they mend bug 304: its schedules 1615 and 1679 still refuse a frame late.
 
 ## An independent tester's try
 
