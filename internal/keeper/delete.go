@@ -218,13 +218,14 @@ func (k *keeper) started() error {
 func (k *keeper) checkDeletion(run client.Run, force bool) error {
 	k.mu.Lock()
 	growing := k.view.Receiving(run.Run, time.Now())
+	filling := k.view.Filling(run.Run, time.Now()) && run.Lost > 0
 	short := k.view.Longest(run.Run) < run.Frames // the rest is soon recorded as lost, though the detector goes on
 	k.mu.Unlock()
 	incomplete := slices.IndexFunc(run.Passes, func(p client.Pass) bool { return !p.Over() })
 	switch {
 	case growing && !run.Ended:
 		return wire.Errorf(http.StatusConflict, "run %d is open, and is receiving frames", run.Run)
-	case growing && short && run.Settled, force && growing && (run.BeyondEnd+run.Late > 0 || !run.Settled):
+	case filling, growing && short && run.Settled, force && growing && (run.BeyondEnd+run.Late > 0 || !run.Settled):
 		return wire.Errorf(http.StatusConflict, "run %d has ended, but is receiving frames", run.Run)
 	case force:
 		return nil

@@ -144,6 +144,8 @@ func (k *keeper) fixFilesFrom(r *http.Request, prompt *results.Pass, sources map
 		}
 		if v, err := q.verdictOn(r.Context(), fileSource{sources[name], sum}); err != nil {
 			return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether %s is incomplete: %v", key, err)
+		} else if !v.sound && k.resultDB.Deletions()[key.Run].InGrace { // its purge would take the mark away; see checkNoMarkRestsOn
+			return wire.Errorf(http.StatusConflict, "file %s: %s is incomplete, and would pass for whole once run %d is purged: undelete that run first", name, key, key.Run)
 		} else if !v.gone {
 			prompt.Files[name] = sources[name]
 		}

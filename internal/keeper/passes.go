@@ -363,7 +363,7 @@ func (k *keeper) begin(ctx context.Context, p results.Pass) (_ results.Pass, fre
 		}
 	}
 	if p.Name == frame.Prompt {
-		chain, _ := k.Config.Chain(p.Run, p.PassSpec, k.streamsOf(p.Run)) // parsePass has checked it
+		chain, _ := k.Config.Chain(p.Run, p.PassSpec, k.streamsOf(p.Run)) // parsePass has checked it, unless the run is a restored one
 		return k.resultDB.Begin(ctx, p, chain[1:]...)
 	}
 	return k.resultDB.Begin(ctx, p)
@@ -473,6 +473,8 @@ func (k *keeper) resolve(p *results.Pass) error {
 	err := plan.Resolve(streams)
 	p.Members, p.LeftOut = plan.Members, plan.LeftOut
 	switch {
+	case err == nil && p.Name == frame.Prompt && p.Parameters[client.RestoredFrom] != "":
+		// A restored run's prompt pass may be older than the cluster file. The run gets only those of the file's passes that fit it.
 	case err == nil && p.Name == frame.Prompt:
 		_, err = k.Config.Chain(p.Run, p.PassSpec, streams)
 	case err == nil && record.Ended:

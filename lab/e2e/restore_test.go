@@ -170,6 +170,33 @@ func TestARestoredRunKnowsThatItsFileIsIncomplete(t *testing.T) {
 	u.expect(0, "wait 10", "2 results")
 }
 
+// Bug 896. Run 1's grace would run out, and take the restored run's mark with it.
+func TestARestoreRefusesAnIncompleteFileOfADeletedRun(t *testing.T) {
+	shape := leanShape()
+	shape.Programs["fit"] = cluster.Program{Command: []string{"sh", "-c", "head -c 16 /dev/urandom"}}
+	u := newUser(t, shape)
+	u.expect(0, "run start 1")
+	u.send(1, "s000", 0, 4)
+	u.send(1, "s001", 0, 4)
+	u.eventually(0, "run end 1 --frames 2 --force")
+	u.expect(0, "reprocess 1 calibration --program fit --span 0")
+	u.expect(0, "wait 1 --pass calibration")
+	u.eventually(0, "run start 2 --file gains=runs/1/passes/calibration/streams/s000/frames/0")
+	u.send(2, "s000", 0, 1)
+	u.send(2, "s001", 0, 1)
+	u.eventually(0, "run end 2 --frames 1")
+	u.expect(0, "wait 2")
+	files := strings.Join(u.fetchBundles(2), " ")
+	u.eventually(0, "run end 1 --frames 4")
+	u.eventually(exitUnfinished, "wait 2 --site ridgeway", "reprocess")
+
+	u.eventually(0, "run delete 1 --force --site ridgeway")
+	u.eventually(exitRefused, "run restore 8 --site ridgeway "+files, "undelete")
+	u.eventually(0, "run undelete 1 --site ridgeway")
+	u.eventually(0, "run restore 8 --site ridgeway "+files)
+	u.eventually(exitUnfinished, "wait 8", "reprocess")
+}
+
 // Bug 881. The bundles had the prompt pass of the run's opening, and the restore took what they left out from today's cluster file.
 func TestARestoredPromptPassIsAsTheOldOneWas(t *testing.T) {
 	shape := leanShape()
@@ -188,4 +215,31 @@ func TestARestoredPromptPassIsAsTheOldOneWas(t *testing.T) {
 	u.eventually(0, "run restore 8 "+files)
 	u.expect(0, "wait 8", "2 results")
 	u.expect(0, "pass show 8 prompt", "gain=3")
+}
+
+// Bug 894. The cluster file has since gained a pass that reads a group which the old prompt pass did not have.
+func TestARestoreLeavesOutThePassesThatDoNotFit(t *testing.T) {
+	u := newUser(t, leanShape())
+	u.expect(0, "run start 7")
+	u.send(7, "s000", 0, 1)
+	u.send(7, "s001", 0, 1)
+	u.eventually(0, "run end 7 --frames 1")
+	files := strings.Join(u.fetchBundles(7), " ")
+
+	u.Config.Passes = map[string]cluster.Pass{
+		client.Prompt: {Groups: map[string][]string{"first": {"s000"}}},
+		"calibration": {Input: client.Prompt, Groups: map[string][]string{"gains": {"first"}}},
+		"monitor":     {Input: client.Prompt},
+	}
+	must(0, os.WriteFile(u.ConfigPath(), must(yaml.Marshal(u.Config)), 0o600))
+	u.each("", cluster.Keeper, u.StopNode)
+	u.each("", cluster.Keeper, u.StartNode)
+	u.eventually(0, "run restore 8 "+files)
+	u.expect(0, "wait 8", "2 results")
+	u.eventually(0, "wait 8 --pass monitor", "2 results")
+	if runs := u.expect(0, "run list --json"); strings.Contains(runs, "calibration") {
+		t.Errorf("a pass that does not fit has begun: %s", runs)
+	}
+	// Any other run must still fit them all.
+	u.eventually(exitUsage, "run start 9 --group other=s001", "matches no group")
 }

@@ -341,3 +341,18 @@ func (s *shift) runsRecordedAt(n *cluster.Node) map[uint64]inventory.RunRecord {
 	}
 	return runs
 }
+
+// Bug 895. The run is settled between any two frames. Its long period makes the last one recent however slow the test is.
+func TestARunWhoseLostFramesAreArrivingIsNotDeleted(t *testing.T) {
+	u := newUser(t, leanShape())
+	u.expect(0, "run start 1 --period 1h")
+	u.send(1, "s000", 0, 2)
+	u.eventually(0, "run end 1 --frames 2 --force")
+	u.eventually(exitUnfinished, "gaps 1 --site ridgeway", "s001 lost: never_received no: lost 2 0-1")
+	u.send(1, "s001", 0, 1)
+	u.eventually(exitUnfinished, "gaps 1 --site ridgeway", "s001 lost: never_received no: lost 1 1")
+	u.eventually(0, "wait 1 --site ridgeway", "3 results")
+	u.expect(exitRefused, "run delete 1 --force --site ridgeway", "is receiving frames")
+	u.send(1, "s001", 1, 1)
+	u.eventually(0, "run delete 1 --site ridgeway")
+}

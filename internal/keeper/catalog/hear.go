@@ -165,6 +165,9 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {
 		if (s.record.Seen.Len() > seen.Len() || !r.late(entry.Series, s).Minus(late).Empty()) && asked.After(r.received) {
 			r.received = asked
 		}
+		if r.record.Ended && asked.After(r.filled) && s.record.Seen.Len() > seen.Len() && anyLost(s.record, s.record.Seen.Minus(seen)) {
+			r.filled = asked
+		}
 	}
 	// On first contact anybody's record counts: ours may have been destroyed, or
 	// an earlier keeper may have shown these while no store could record them. Not when
@@ -175,6 +178,11 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {
 	if from.Asked.IsZero() && entry.Series.Raw() {
 		v.inherit(entry.Series.Run, s.record.Seen.End())
 	}
+}
+
+// anyLost reports whether one of some frames has a loss record, even a superseded one.
+func anyLost(record inventory.Record, frames frame.Set) bool {
+	return slices.ContainsFunc(record.Losses, func(l inventory.Loss) bool { return !frames.Intersect(frame.Span(l.From, l.To)).Empty() })
 }
 
 // forgetStale drops what a source said in an earlier life and has not said again.

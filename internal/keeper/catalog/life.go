@@ -30,6 +30,12 @@ func (v *View) Receiving(id uint64, now time.Time) bool {
 	return v.Growing(id, now) || r != nil && !r.received.IsZero() && now.Sub(r.received) < QuietAfter(r.record.Period)
 }
 
+// Filling reports whether a frame that was recorded as lost has lately turned up in a run that has ended.
+func (v *View) Filling(id uint64, now time.Time) bool {
+	r := v.runs[id]
+	return r != nil && !r.filled.IsZero() && now.Sub(r.filled) < QuietAfter(r.record.Period)
+}
+
 // NewestFirst lists the runs that are not deleted: those that are receiving frames, then the
 // others by when they began. A run that nobody opened or ended may be one stray frame, and comes
 // last of either kind.

@@ -174,6 +174,29 @@ func TestFramesThatMakeNoStreamLongerAreBeingReceived(t *testing.T) {
 	receiving("while those are only copied", 1, has(0, 1), false)
 }
 
+// Bug 895. Such a run is settled between any two frames, so nothing else keeps it from being deleted.
+func TestLostFramesThatTurnUpAreFillingTheirRun(t *testing.T) {
+	s := newRunScene(t)
+	lost := inventory.Record{Losses: inventory.Losses(frame.Span(2, 9), inventory.NeverReceived, s.now)}
+	filling := func(when string, source int, want bool, frames ...uint32) {
+		t.Helper()
+		s.pass(time.Minute, time.Second)
+		entry := inventory.Entry{Series: stream, Record: lost}
+		entry.Holding.Marked[frame.Primary] = frame.SetOf(frames...)
+		s.Hear(s.now, s.Sources()[source], inventory.Update{Boot: 1, Entries: []inventory.Entry{entry}})
+		if got := s.Filling(1, s.now); got != want {
+			t.Errorf("%s, filling is %v", when, got)
+		}
+	}
+	filling("before the end", 0, false, 0, 2)
+	record := s.record(1)
+	record.Ended, record.Frames = true, 9
+	s.MergeRun(1, record)
+	filling("with a frame that was not lost", 0, false, 0, 1, 2)
+	filling("with a lost frame", 0, true, 0, 1, 2, 3)
+	filling("while that is only copied", 1, false, 0, 1, 2, 3)
+}
+
 func TestAStrayFrameDoesNotMakeItsRunTheLiveOne(t *testing.T) {
 	s := newRunScene(t)
 	order := func(when string, want ...uint64) {

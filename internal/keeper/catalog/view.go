@@ -103,6 +103,8 @@ type run struct {
 	grew time.Time
 	// received is when any frame was last heard of for the first time, even under the name of a deleted one.
 	received time.Time
+	// filled is when a frame that had a loss record was last heard of for the first time, after the run's end.
+	filled time.Time
 	// debt is as it was last worked out; see Debt.
 	debt        Debt
 	debtVersion uint64
