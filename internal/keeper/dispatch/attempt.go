@@ -166,6 +166,7 @@ func (t *Table) finish(a *attempt, r work.Report) {
 		a.worker.succeededIn, a.worker.succeededAt = a.pass, a.started
 	}
 	t.notePace(a)
+	a.pass.reached = max(a.pass.reached, a.Key.N+1)
 	a.worker.returns, a.worker.overdue = 0, 0
 	if a.pass.priority == background {
 		a.worker.laterReturns = 0

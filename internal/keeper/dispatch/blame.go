@@ -46,6 +46,7 @@ type evidence struct {
 	failedAt      time.Time // when the last of either was noted
 	lastErr       string
 	programSound  bool     // the program has got past the frame
+	mustReach     uint32   // how far it must have got at this keeper; see lagsBehind
 	provenFailure *attempt // the third strike
 	reprieved     int
 	succeeded     bool // after all

@@ -18,6 +18,12 @@ import (
 // That takes two good frame periods, whatever the number of streams or the length of the burst.
 // Those may never come, and each frame is promised its result. So none waits for more than half of the deadline,
 // which is the time that a person has to mend or pause the pass. Its strikes still need successes on other frames.
+//
+// A breakdown may also be one site's, whose copy of the database is stale. The other site's successes say nothing of that. So:
+//
+//	A keeper leaves the third attempt to others until its own workers have succeeded as far on as the frame, or as any have.
+//
+// The keeper that has got furthest never waits. It may have lost its workers, so the others wait for only a quarter of the deadline.
 const (
 	// Nothing comes after a run's last frames. So a frame that has waited in vain is let go on,
 	// if no more than fewFrames lack a success after their streams' last two in a row.
@@ -33,6 +39,7 @@ type breakdown struct {
 	deferred    []*series // those with deferred frames
 	waitedFrom  time.Time // when the first of those frames was taken up
 	outwaitedTo uint32    // the frames below it have waited for as long as they may
+	reached     uint32    // where the successes of this keeper's own workers end
 	lastFailure string
 	retries     uint64
 	retry       *item // the deferred frame that was last tried
@@ -49,10 +56,17 @@ func (it *item) inBreakdown() bool {
 	return !it.programSound && it.failures() > 0 && len(it.pass.deferred) > 0
 }
 
+// lagsBehind reports whether a frame's third attempt is for a keeper whose workers have got further.
+func (t *Table) lagsBehind(it *item) bool {
+	third := it.strikes == strikesToFail-1 && it.counted() == 0 && !it.suspect()
+	return third && it.pass.reached < it.mustReach && t.since(it.created) < t.config.Deadline/4
+}
+
 // A survey is how far a pass's program has got.
 type survey struct {
 	ends, soundTo []uint32 // for each stream, where its frames end, and where its last two successes in a row do
 	beyond        int      // the frames after those that have not succeeded
+	reached       uint32   // where the successes end
 	accepted      bool     // see Facts.AcceptFailures
 	outwaitedTo   uint32
 }
@@ -72,7 +86,7 @@ func (t *Table) survey(p *pass) (v survey) {
 		}
 		v.ends, v.soundTo = append(v.ends, all.End()), append(v.soundTo, soundTo)
 		v.beyond += rest.Minus(frame.Span(0, soundTo)).Len()
-		v.accepted = facts.AcceptFailures
+		v.reached, v.accepted = max(v.reached, succeeded.End()), facts.AcceptFailures
 	}
 	return v
 }
@@ -115,6 +129,12 @@ func (t *Table) reviewBreakdown(p *pass) {
 		}
 		tooLong := len(p.deferred) > 0 || t.since(it.failedAt) > patience
 		it.programSound = v.gotPast(it.key.N) || tooLong && few
+		if it.programSound && it.key.N >= v.outwaitedTo {
+			it.mustReach = min(it.key.N+1, v.reached)
+			if v.reached <= it.key.N && it.counted() == 0 && !t.claimedElsewhere(p) {
+				t.giveBack(it) // this keeper may have been the first to claim every new frame, so that no other could get further
+			}
+		}
 		if tooLong && !it.programSound && it.counted() == 0 {
 			if len(p.deferred) == 0 {
 				p.waitedFrom = it.created

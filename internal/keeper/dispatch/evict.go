@@ -11,22 +11,31 @@ import (
 // has wanted their slots for a tenth of its deadline. Headroom makes that rare: it takes a
 // pass that hangs, or one with long frames that filled every slot between runs.
 func (t *Table) evictFor(p *pass) {
-	if p.priority == background || p.contained {
+	if p.priority == background {
 		return
 	}
 	limit := t.config.Deadline / 10
+	works := !p.contained && slices.ContainsFunc(t.roster, func(w *worker) bool { return w.suits(p) })
+	if works || !p.busy() {
+		p.canaryWanted = t.now
+	} else if t.since(p.canaryWanted) >= limit {
+		t.evictForCanary(p)
+	}
+	if !works {
+		return
+	}
 	if !p.starved.IsZero() && t.since(p.starved) >= limit {
 		p.starved = t.now
 		wanted := 0
 		for _, s := range p.backlog {
 			wanted += s.wanted.Len()
 		}
-		t.evict(p, wanted, func(w *worker) bool { return w.suits(p) })
+		t.evict(p, wanted, func(w *worker) bool { return w.suits(p) || t.awaitsCanary(w, p) })
 	}
 	// A frame that has been tried is in no backlog, and not every worker will do for it.
 	for _, it := range p.waiting {
 		switch {
-		case !t.self.Ledger || !it.series.open.Has(it.key.N) || !it.needsAttempt() || it.suspect() || it.counted() >= maxAttempts:
+		case !t.self.Ledger || !it.series.open.Has(it.key.N) || !it.needsAttempt() || it.suspect() || t.lagsBehind(it) || it.counted() >= maxAttempts:
 			it.starved = time.Time{}
 		case it.starved.IsZero():
 			it.starved = t.now
@@ -36,6 +45,28 @@ func (t *Table) evictFor(p *pass) {
 			t.evict(p, 1, func(w *worker) bool { return w.suits(p) && (anyWillDo || !it.knows(w)) })
 		}
 	}
+}
+
+// evictForCanary makes room for one canary of a pass that no worker will do for. Nothing else can show that its program has been mended.
+// The canary is sent in the same Step, before any later pass has its turn.
+func (t *Table) evictForCanary(p *pass) {
+	awaits := func(w *worker) bool { return t.awaitsCanary(w, p) }
+	fits := func(w *worker) bool { return awaits(w) && w.busy+p.width <= w.slots }
+	if slices.ContainsFunc(t.roster, awaits) && !slices.ContainsFunc(t.roster, fits) {
+		p.canaryWanted = t.now
+		t.evict(p, 1, awaits)
+		t.reviewOutbreak(p) // which chooses the worker
+	}
+}
+
+// awaitsCanary reports whether a worker is kept from a pass's frames, and may now have a canary.
+func (t *Table) awaitsCanary(w *worker, p *pass) bool {
+	d := w.probations[p]
+	due := d != nil && d.quarantined()
+	if p.contained {
+		due = t.probeIsDue(p)
+	}
+	return due && w.runs(p) && (d == nil || !d.hasCanary() && !t.now.Before(d.canaryAt))
 }
 
 // evict frees slots for up to count attempts of a pass, on workers that will do.

@@ -45,3 +45,46 @@ func TestALaterPassDoesNotStarveAPromptProgramOfSeveralSlots(t *testing.T) {
 		})
 	}
 }
+
+// Bug 889: nothing made room for a canary, so nothing showed that the program had been mended.
+func TestAMendedPromptProgramGetsItsWorkersBackFromALaterPass(t *testing.T) {
+	for _, width := range []int{1, 4} {
+		for _, kills := range []bool{false, true} {
+			t.Run(fmt.Sprint(width, " slots, kills: ", kills), func(t *testing.T) {
+				w, broken := newWorld(t, 1, 1, 0), true
+				hire := func(k *keeper) { w.hire(k, 4).programs["slow"] = "v1" }
+				for _, k := range w.keepers {
+					k.config.Widths = map[string]int{"prompt": width}
+					hire(k)
+					hire(k)
+				}
+				w.program = func(p *process, l work.Lease) (time.Duration, work.State) {
+					switch {
+					case l.Key.Pass != frame.Prompt:
+						return time.Duration(100+l.Key.N%100) * time.Second, work.Finished
+					case !broken:
+						return time.Second, work.Finished
+					case kills && !p.silent:
+						p.silent = true
+						w.after(time.Second, func() { hire(p.keeper) })
+					}
+					return moment, work.Failed
+				}
+				w.programs = map[string]string{}
+				w.emit(100000)
+				w.programs[frame.Prompt], w.entries(prompt("s000", 0).Series()).done = "prompt", w.readable["s000"]
+				w.detectSecondRun(8)
+				w.wait(time.Minute)
+				w.programs["again"] = "slow"
+				w.changedAll("again")
+				w.wait(40 * time.Second)
+
+				broken = false
+				w.wait(30 * time.Second)
+				if got := w.resultsOf(frame.Prompt); got != 8 {
+					t.Errorf("half a deadline after the mend, %d of 8 frames have a result", got)
+				}
+			})
+		}
+	}
+}

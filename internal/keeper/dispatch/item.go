@@ -141,7 +141,7 @@ func (t *Table) serve(it *item, slots *budget) (settled bool) {
 	case it.claim == unclaimed:
 		t.reclaim(it, needy, slots)
 		return false
-	case t.othersShouldTry(it):
+	case t.othersShouldTry(it) || t.lagsBehind(it):
 		t.giveBack(it)
 		return false
 	case needy && !it.hasInputs():
@@ -224,7 +224,7 @@ func (t *Table) reclaim(it *item, needy bool, slots *budget) {
 		t.abandon(it)
 		return
 	}
-	claimable := t.self.Ledger && it.series.open.Has(n)
+	claimable := t.self.Ledger && it.series.open.Has(n) && !t.lagsBehind(it)
 	if !claimable {
 		return
 	}

@@ -61,7 +61,9 @@ type pass struct {
 	unprovable bool // it has none, and deaths count all the same
 	canaries   uint64
 	starved    time.Time // since when frames have wanted a slot, if they do
-	stalled    string
+	// canaryWanted is since when no worker has suited it, and it has had no canary; see evictForCanary.
+	canaryWanted time.Time
+	stalled      string
 	breakdown
 	outbreak
 }
@@ -91,7 +93,7 @@ func (t *Table) pass(s *series) *pass {
 	id := PassID{s.id.Run, s.id.Pass}
 	i, found := slices.BinarySearchFunc(t.passes, id, comparePass)
 	if !found {
-		p := &pass{id: id, program: s.facts.Program, streams: slices.Clip(t.config.Streams), began: t.now, touched: t.now, moved: t.now}
+		p := &pass{id: id, program: s.facts.Program, streams: slices.Clip(t.config.Streams), began: t.now, touched: t.now, moved: t.now, canaryWanted: t.now}
 		p.build, p.fixedBuild = s.facts.ProgramID, s.facts.ProgramID
 		p.width, p.longestOf = max(t.config.Widths[p.program], 1), map[shape]time.Duration{}
 		t.passes = slices.Insert(t.passes, i, p)
@@ -130,7 +132,7 @@ func (t *Table) updatePass(p *pass, s *series, before Facts) {
 func (t *Table) startAfresh(p *pass) {
 	t.endProbations(p)
 	p.onTrust, p.hung, p.moved = false, false, t.now
-	p.outwaitedTo, p.outbreak = 0, outbreak{clearedAt: t.now}
+	p.outwaitedTo, p.reached, p.outbreak = 0, 0, outbreak{clearedAt: t.now}
 	t.endBreakdown(p)
 }
 

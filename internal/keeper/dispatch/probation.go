@@ -152,12 +152,12 @@ func (t *Table) sendCanaries(p *pass, slots *budget) {
 			lease.Canary = true
 			d.canary = t.offer(d.worker, p, lease)
 			t.counts.Canaries++
-			p.probe = d.canary
+			p.probe, p.canaryWanted = d.canary, t.now
 		}
 	}
 }
 
-// sample picks a canary: a frame that the pass has processed, another each time. If there is none,
+// sample picks a canary: a frame that the pass has processed, another each time, or now and then its newest. If there is none,
 // any frame will do that has not just failed, since to succeed on it proves as much.
 func (t *Table) sample(p *pass) (lease work.Lease, found bool) {
 	p.canaries++
@@ -166,7 +166,11 @@ func (t *Table) sample(p *pass) (lease work.Lease, found bool) {
 		id := p.series(streams[(p.canaries+uint64(i))%uint64(len(streams))])
 		facts := t.config.Facts(id)
 		if good := facts.Due.Intersect(facts.succeeded()); !good.Empty() {
-			return facts.lease(id.At(scatter(good, p.canaries))), true
+			n := scatter(good, p.canaries)
+			if p.canaries%2 == 0 && p.reached < good.End() {
+				n = good.End() - 1 // which also shows that this keeper's workers get as far as others; see lagsBehind
+			}
+			return facts.lease(id.At(n)), true
 		}
 		untried := facts.Due.Minus(facts.Failed)
 		if found || untried.Empty() {

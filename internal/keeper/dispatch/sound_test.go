@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -98,4 +99,45 @@ func TestTheFirstVictimOfAFlakyProgramIsNotFailed(t *testing.T) {
 	})
 	w.detect(10)
 	w.settle(time.Minute)
+}
+
+// Bug 886. The stale site's workers prove themselves on old frames, and the other site's successes used to prove the program for it.
+func TestASiteThatFailsOnNewFramesLeavesThemToTheOther(t *testing.T) {
+	for _, c := range []struct{ streams, keepers, workers int }{{4, 1, 4}, {1, 1, 4}, {4, 2, 4}, {16, 3, 4}, {2, 1, 1}} {
+		for stale := range 2 {
+			t.Run(fmt.Sprintf("%+v at site %d", c, stale), func(t *testing.T) {
+				w := newWorld(t, c.streams, c.keepers, c.workers)
+				for _, k := range w.keepers {
+					k.config.Deadline = 15 * time.Minute
+				}
+				w.program = logNormal(50*time.Millisecond, 0)
+				w.failWhen(work.Failed, func(p *process, key frame.Key) bool { return p.keeper.self.Site == stale && key.N >= 20 })
+				w.detect(60)
+				w.settle(time.Minute)
+			})
+		}
+	}
+}
+
+// The site that got further has no workers left, so nothing shows that the frame is sound.
+func TestAFrameThatIsLeftToAnotherSiteInVainStillGetsItsResult(t *testing.T) {
+	w, bad := newWorld(t, 1, 1, 4), prompt("s000", 10)
+	w.program = logNormal(50*time.Millisecond, 0)
+	w.failWhen(work.Failed, func(p *process, key frame.Key) bool { return key == bad || p.keeper.self.Site == 0 && key.N > 10 })
+	w.detect(10)
+	w.keepers[0].lacking, w.keepers[1].lacking = frame.Span(11, 20), frame.SetOf(10)
+	w.detect(10)
+	w.settle(20*time.Second, bad)
+}
+
+// What is left of bug 886. It is expected to fail, and then skips itself.
+func TestASiteThatFailsOnOneFrameLeavesItToTheOther(t *testing.T) {
+	w := newWorld(t, 4, 1, 4)
+	w.program = logNormal(50*time.Millisecond, 0)
+	w.failWhen(work.Failed, func(p *process, key frame.Key) bool { return p.keeper.self.Site == 0 && key.N == 10 })
+	w.detect(30)
+	if w.wait(time.Minute); w.failed() > 0 {
+		t.Skipf("bug 886 is open: %d sound frames were committed as failed", w.failed())
+	}
+	t.Error("bug 886 did not show; if it is mended, demand that here, and take it out of the README")
 }
