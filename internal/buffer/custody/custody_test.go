@@ -539,3 +539,20 @@ func TestACrowdedBufferThatWaitsForDisksFinishesFramesBeforeItBeginsMore(t *test
 		}
 	}
 }
+
+// A store finishes a copy that it has begun, so each store that was asked in turn wrote one.
+func TestAStrainedSiteIsAskedForAnExtraCopyOnlyOnce(t *testing.T) {
+	s := newStory(t)
+	s.strain()
+	s.frame(1, 60)
+	s.lands(1, "ridgeway", frame.Primary)
+	i := slices.IndexFunc(s.open, func(o *Order) bool { return o.Copy.Key.N == 1 && o.Copy.Mark == frame.Extra })
+	if i < 0 {
+		t.Fatal("a crowded buffer ordered no extra copy")
+	}
+	extra := s.open[i]
+	s.wait(2 * neglectAfter)
+	if !slices.Contains(s.open, extra) {
+		t.Error("a busy store was taken for a dead one")
+	}
+}

@@ -237,6 +237,10 @@ func (c *Custody) neglected(now time.Time, o *Order) bool {
 	if o == nil || o.kind != firstCopy && o.kind != extraCopy || !c.crowded() || c.stores[o.To] == nil {
 		return false
 	}
+	// At a strained site the store is more likely busy. It would finish the copy all the same, and the frame would cost a write more.
+	if o.kind == extraCopy && c.strained(now, c.siteOf(o.To)) {
+		return false
+	}
 	patience := neglectAfter + time.Duration(o.Copy.Size)*time.Second/slowestTransfer
 	return now.Sub(o.sent) > patience && now.Sub(c.stores[o.To].took) > patience
 }
