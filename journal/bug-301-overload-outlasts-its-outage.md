@@ -91,7 +91,8 @@ Each attempt was played with 180 frames, with a byte standing for a KiB. Most re
 
 Giving a disk as little as 32 KiB, or either of the two rules for second copies, made no clear difference on top of these.
 
-**A and B end the refusals in those eight plays, but are not in the code.** They are a dozen lines, and leave the rules for `held` alone. They change every store's wants, and have not been through enough random schedules, nor any drill on real processes.
+**A and B end the refusals in those eight plays, and are now in the code.** They are a dozen lines, and leave the rules for `held` alone.
+`TestTheRefusalsOfAFullBufferOnBusyDisksEnd`, `TestAStoreWantsNoCreditThatItsDisksCannotUse` and `TestAStrainedSiteIsAskedForAnExtraCopyOnlyOnce` each failed without them.
 B has a cost: if a store of a strained site does die, its extra copies wait until it is found silent. And three of the eight plays still refuse a frame after the eight seconds that are allowed. Nor do they mend bug 304: its schedules 1615 and 1679 still refuse a frame late.
 
 ## An independent tester's try

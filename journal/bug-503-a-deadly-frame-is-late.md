@@ -9,6 +9,9 @@ While there are two of those and the trial is near, the keeper keeps its claim, 
 
 **Tests.** `TestAFrameThatKillsItsWorkerAfterAMinuteHasItsResultInTime` failed first. It now takes 8.5 minutes and seven workers, and 12.5 minutes if each death takes 90 s. `FuzzPreemptionFailsNoFrame` guards the other side.
 
+On real processes, with four or five workers a keeper and a busy machine, an independent tester's frame of one minute took 13.5 minutes and 39 workers. Speculative attempts at several keepers are the likely cause.
+The review's own script, whose deadline is 60 s, still fails: its result took 121 s.
+
 **Cost.** A sound frame that has lost four workers may wait at one keeper for a quarter of `deadline` while others have room.
 
 **Still open.** A sound frame must survive the loss of six workers, so a verdict takes seven deaths. They follow one another, and so do not fit 15 minutes if each takes over about 100 s.

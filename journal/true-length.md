@@ -25,3 +25,20 @@ We played both on ten small hosts of the testbed, with 240 streams, 90 s buffers
 ## What we got wrong
 
 A rehearsal with stores of one core had them 80% busy on 2 kB frames, so the layout gives them two. And we kept every record on its host until the end. A long play should copy its records away as it goes.
+
+## On one machine, at a tenth of the size
+
+We played both again as drills on one machine, at `d03750a`, with 24 streams, two buffers, 300 workers a site and a tenth of the rate. The frames' sizes and all times were as in the files, and a preemption took a fifth of the workers.
+Other work kept the machine's load between 200 and 900.
+
+**The sag failed.** Of 64,800 frames none was refused or lost, and each had its result, the latest after an added wait of 14.5 s. But 5,784 had not reached Corbel when the time for settling ran out, and the audit's other complaints concern that unfinished repair.
+
+The scaling is the likely cause. The link was cut to a tenth, 1.8 MB/s, and the sites' own messages were not: the play took 2.53 bytes of WAN for each byte, where the shipped drills take 2.1.
+Frames got 0.78 of the link, of which the live ones need 0.67. Two plays of five minutes at that scale, side by side, show that no recent change did this:
+
+| Build | WAN bytes a byte | Frames' share of the link while catching up | Catch-up after a sag of 100 s |
+|---|---|---|---|
+| `09b0664` | 2.51 | 0.75 | 203 s |
+| `d03750a` | 2.51 | 0.78 | 202 s |
+
+So this play says nothing of the sag at its full size, which has not been played since `09b0664`, where it passed.

@@ -193,7 +193,7 @@ func TestSlowDisks(t *testing.T) {
 }
 
 // TestAFullBufferOnBusyDisks is expected to fail: see journal/bug-301-overload-outlasts-its-outage.md.
-// Its refusals may last until the detector stops, so it limits their number. Every other promise must hold to the end.
+// It limits the number of its refusals, and the next test how long they last. Every other promise must hold to the end.
 func TestAFullBufferOnBusyDisks(t *testing.T) {
 	needs(t, full, "it is expected to fail: use -full")
 	t.Parallel()
@@ -208,4 +208,13 @@ func TestAFullBufferOnBusyDisks(t *testing.T) {
 		}
 		s.Seed++
 	}
+}
+
+// Bug 301: the refusals went on for as long as the detector did, two minutes after the outage.
+func TestTheRefusalsOfAFullBufferOnBusyDisksEnd(t *testing.T) {
+	needs(t, full, "it is long: use -full")
+	t.Parallel()
+	s := BadDisks(19)
+	s.DiskSpeed, s.Frames, s.RealBytes, s.SlowDrain = [2]float64{2, 2}, 180, false, 45*time.Second
+	t.Logf("the last refusal came %s after the sites could take frames", play(t, s).LateRefusal)
 }
