@@ -160,15 +160,33 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [408](bug-408-lease-brought-back.md): one job kept a frame from ever getting a result
 - [409](bug-409-files-cross-a-tokens-path.md): a token for one run read another run's output
 - [501](bug-501-accept-failures-does-nothing.md): a pass whose tasks all fail never ended
+- [502](bug-502-a-task-kills-workers-without-end.md): a pass's only task killed workers without end
+- [503](bug-503-a-deadly-frame-is-late.md): a frame that kills its worker got its result late
+- [504](bug-504-bad-last-frames.md): bad frames at a run's end got no result
+- [505](bug-505-handed-back-for-ever.md): a task was handed back for ever
+- [506](bug-506-partial-span-never-due.md): a span that the detector left unfinished got no result
+- [507](bug-507-wide-prompt-starved.md): a later pass starved a prompt program that takes several slots
+- [508](bug-508-cut-site-gives-up.md): a site did without frames that the other had
+- [509](bug-509-one-machine-down-at-a-first-start.md): with one machine down, a new cluster gave no results
+- [510](bug-510-a-large-ledger-could-not-start.md): after two dark days, a ledger member ran out of memory at every start
+- [511](bug-511-a-restarted-keeper-stored-every-pack-again.md): a restarted keeper stored every pack again before it showed a result
+- [512](bug-512-a-download-hangs-with-its-disk.md): a download hung with its disk
+- [513](bug-513-two-restarts-beside-a-dark-site.md): with a site dark, two restarted members stop the results (open)
+- [601](bug-601-fewer-seeds.md): CI played fewer seeds than it once did
 - [602](bug-602-the-operator-hid-a-stuck-pass.md): the simulated operator hid a stuck pass
+- [603](bug-603-the-restore-was-spared.md): the simulation spared the ledger's restore two cases
+- [604](bug-604-large-backups-and-lost-packs.md): no test restored a large backup, or met a lost pack
 - [605](bug-605-checks-blind-to-overload.md): the checks could not see an overload
+- [606](bug-606-lost-cases.md): four tests had each lost a case
+- [607](bug-607-benchmark-year.md): `BenchmarkYear` no longer ran
 - [701](bug-701-lost-history.md): what a lost part of the ledger's history leaves behind
 - [702](bug-702-a-ledger-too-large-to-back-up.md): a ledger of over 1 GiB cannot be backed up (open)
 - [703](bug-703-wrong-site-and-unmounted-ledger.md): a store at the wrong site, and a ledger member whose disk is not mounted
 - [704](bug-704-survivors-set-aside.md): a disaster is taken for a wipe, or a wipe for a disaster
 - [705](bug-705-saved-withdrawn.md): `saved` could be withdrawn
-- [706](bug-706-a-revoked-buffers-key.md): a revoked buffer's key can acknowledge frames (open), and the cure for a false revocation
+- [706](bug-706-a-revoked-buffers-key.md): a revoked buffer's key can acknowledge frames (mended in part), and the cure for a false revocation
 - [707](bug-707-a-buffer-of-tiny-frames.md): nothing bounds a buffer's number of frames (open)
+- [708](bug-708-four-cases-never-traced.md): four cases that were never traced (one is explained)
 - [801](bug-801-revocation-returns-before-it-cuts.md): a revocation returned before it had closed the open connections
 - [802](bug-802-a-near-stray-and-a-pause.md): a near stray and a pause have frames called lost before they are sent
 - [803](bug-803-a-file-turns-out-incomplete.md): a pass was not marked when its calibration file turned out incomplete
@@ -231,3 +249,41 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [860](bug-860-late-revocation-shuts-out-the-successor.md): a revocation that was given up arrives later, and shuts out the new certificate
 - [861](bug-861-keepers-with-different-files.md): keepers with different cluster files leave streams to nobody
 - [862](bug-862-many-silent-keepers.md): many silent keepers stall their site's stores
+- [863](bug-863-opening-fails-in-a-slow-moment.md): an opening failed for good in a slow moment
+- [864](bug-864-a-second-process-was-cut-off.md): the worker cut a program's second process off, and committed what it made
+- [865](bug-865-a-keeper-that-never-ran.md): a restore is refused for a keeper that never ran (open)
+- [866](bug-866-wait-passes-over-unknown-frames.md): `wait` passed over frames that nobody had accounted for
+- [867](bug-867-backups-lost-with-the-ledger.md): a restore is refused when a keeper's backups were lost just before the ledger (open)
+- [868](bug-868-sites-redo-each-others-redos.md): two sites redid each other's redos without end
+- [869](bug-869-an-exit-passed-for-an-output.md): a function that exited had an empty output committed as ok
+- [870](bug-870-a-file-that-is-open-for-writing.md): `send FILE...` saved half of a file that was still open for writing
+- [871](bug-871-a-follower-of-a-deleted-run.md): a follower of a deleted run waited for ever
+- [872](bug-872-a-cursor-of-another-listing.md): a cursor from another run or pass skipped results
+- [873](bug-873-a-group-without-results.md): Python's listings said nothing of results that were still to come
+- [874](bug-874-a-second-digest-line.md): a wrong digest in a second `Digest` line was passed over
+- [875](bug-875-a-shared-task-outlived-its-timeout.md): a shared program's task ran on after its timeout
+- [876](bug-876-forced-delete-misses-a-reused-number.md): a forced deletion took a run that was being taken under a deleted number
+- [877](bug-877-added-machines-pass-for-a-new-cluster.md): stores and a keeper that were added passed for a new cluster
+- [878](bug-878-a-mark-is-lost-during-a-grace.md): the mark of an incomplete calibration was lost during a grace
+- [879](bug-879-redo-passes-over-hidden-results.md): `redo WORKER` passed over hidden results
+- [880](bug-880-restore-forgets-that-a-file-is-incomplete.md): a restored run forgot that its file was incomplete
+- [881](bug-881-restored-prompt-pass-differs.md): a restored run's prompt pass differed from the old run's
+- [882](bug-882-any-added-keeper-began-a-new-cluster.md): any keeper that was added with stores began a new cluster
+- [883](bug-883-a-silent-name-server-stopped-the-sender.md): a silent name server stopped the C++ sender
+- [884](bug-884-an-extension-for-a-number.md): `send --follow` took `12.uint16_le` for frame 16
+- [885](bug-885-one-host-with-two-spellings.md): two stores on one host passed the cluster file's check
+- [886](bug-886-one-site-fails-sound-frames.md): one site failed sound frames (mended in part)
+- [887](bug-887-a-broken-program-fails-its-frames.md): a program that breaks has more than ten failures committed (open)
+- [888](bug-888-unfit-workers-failed-an-only-task.md): one site's unfit workers failed a pass's only task
+- [889](bug-889-no-room-for-a-canary.md): a mended prompt program got no canary
+- [890](bug-890-preemption-after-accept-failures.md): preemption failed a sound task once failures were accepted
+- [891](bug-891-a-killed-shrink-filled-the-disk.md): a killed shrink filled a member's disk
+- [892](bug-892-redo-stops-at-a-retired-program.md): `redo WORKER` stopped at a retired program
+- [893](bug-893-split-proposals.md): one keeper split the vote for a new cluster's incarnation
+- [894](bug-894-restore-is-refused-by-todays-passes.md): `run restore` was refused by the cluster file's later passes
+- [895](bug-895-delete-takes-a-run-whose-gaps-are-filling.md): a run was deleted while its lost frames were arriving
+- [896](bug-896-restore-in-a-grace-loses-its-mark.md): a run that was restored during its calibration's grace lost its mark
+- [897](bug-897-a-silent-relay.md): the Go client left a buffer that was relaying its frame
+- [898](bug-898-a-shared-program-reloaded-without-end.md): one stuck task made a shared program reload without end
+- [899](bug-899-preemption-of-a-program-that-catches-it.md): preemption failed a sound task whose program catches the signal
+- [900](bug-900-added-keeper-gives-an-empty-catalog.md): a keeper that is added together with stores gives an empty catalog
