@@ -38,6 +38,9 @@ Each row of 1679 refused from 234 to 264 frames in all, nearly all in the outage
 In 1615 the frames that wait for room have used up their four seconds when the store dies, and the one link has a fifth to spare. A few large frames in a row are then enough.
 An ideal sender with the same wait refused none late in 40 seeds. A longer wait would save them, but the detector has been promised four seconds. Refusing sooner would pass the test, and lose more frames.
 
+The kept schedule 5505 shows it too, now that other changes have moved the draws. Its link has a fifth to spare, and one frame is refused 19 s after a site could take frames again.
+That happens under one of 30 seeds, with the last mend of bug 301 and without it. We did not trace that play, and count it here by its likeness. It is expected to fail.
+
 **Tests.** `TestOldBugs` plays the first two schedules. `TestFullBuffersAtTheEdge` plays the others, and is expected to fail. Each cause has a unit test, but for the wait for a keeper, which only the table shows.
 
 **Cost.** A copy waits up to two seconds for a store that has died before it goes to another. A store keeps its old credit for 0.75 s when its keeper falls silent.

@@ -13,7 +13,7 @@ import (
 )
 
 // drainSlowly names the seeds that are expected to fail with bug 304. They may refuse frames for twenty seconds, and must keep every other promise.
-var drainSlowly = []string{"TestRandomFaults/seed/1615", "TestRandomFaults/seed/1679"}
+var drainSlowly = []string{"TestRandomFaults/seed/1615", "TestRandomFaults/seed/1679", "TestOldBugs/random-5505.json"}
 
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()

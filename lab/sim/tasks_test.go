@@ -9,7 +9,7 @@ import (
 
 func TestChains(t *testing.T) {
 	t.Parallel()
-	played, _ := playSeeds(t, Chained, 12)
+	played, _ := playSeeds(t, Chained, 60)
 	var sum TaskFigures
 	for _, o := range played {
 		sum.Tasks, sum.Lacking, sum.Incomplete, sum.Replaced = sum.Tasks+o.Tasks, sum.Lacking+o.Lacking, sum.Incomplete+o.Incomplete, sum.Replaced+o.Replaced

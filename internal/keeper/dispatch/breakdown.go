@@ -128,7 +128,9 @@ func (t *Table) reviewBreakdown(p *pass) {
 			continue
 		}
 		tooLong := len(p.deferred) > 0 || t.since(it.failedAt) > patience
-		it.programSound = v.gotPast(it.key.N) || tooLong && few
+		// A frame with an output that cannot be committed is never deferred, so its wait is counted here.
+		outwaited := it.counted() > 0 && t.since(it.failedAt) > t.longestDeferral()
+		it.programSound = v.gotPast(it.key.N) || tooLong && (few || outwaited)
 		if it.programSound && it.key.N >= v.outwaitedTo {
 			it.mustReach = min(it.key.N+1, v.reached)
 			if v.reached <= it.key.N && it.counted() == 0 && !t.claimedElsewhere(p) {

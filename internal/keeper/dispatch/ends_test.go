@@ -226,3 +226,16 @@ func TestPreemptionFailsNoTaskOfAPassWhoseFailuresAreAccepted(t *testing.T) {
 		w.finish(5 * time.Minute)
 	}
 }
+
+// Bug 901. One worker says that it has an output for a bad frame, and no store has it.
+func TestABadFrameWithAnOutputThatCannotBeCommittedGetsItsResult(t *testing.T) {
+	w, last := newWorld(t, 1, 1, 0).withDeadline(2*time.Minute), prompt("s000", 19)
+	for range 4 {
+		w.hire(w.keepers[0], 2)
+	}
+	bad := func(key frame.Key) bool { return key.N >= 4 }
+	w.failWhen(work.Failed, func(_ *process, key frame.Key) bool { return bad(key) && (key != last || len(w.triedBy(key)) > 1) })
+	w.copies = func(c Commit) bool { return c.Key != last }
+	w.detect(20)
+	w.finish(3*time.Minute, w.framesWhere(bad)...)
+}
