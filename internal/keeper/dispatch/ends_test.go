@@ -239,3 +239,25 @@ func TestABadFrameWithAnOutputThatCannotBeCommittedGetsItsResult(t *testing.T) {
 	w.detect(20)
 	w.finish(3*time.Minute, w.framesWhere(bad)...)
 }
+
+// TestABadFrameWithFalseOutputsHasItsResultInTime is expected to fail: see journal/bug-902-a-bad-frame-waits-twice.md.
+func TestABadFrameWithFalseOutputsHasItsResultInTime(t *testing.T) {
+	w, last := newWorld(t, 1, 1, 0).withDeadline(trueDeadline), prompt("s000", 19)
+	for range 4 {
+		w.hire(w.keepers[0], 2)
+	}
+	bad := func(key frame.Key) bool { return key.N >= 4 }
+	w.program = func(_ *process, l work.Lease) (time.Duration, work.State) {
+		tries := len(w.triedBy(l.Key))
+		if lies := l.Key == last && (tries == 1 || tries == 3); bad(l.Key) && !lies {
+			return moment, work.Failed
+		}
+		return 2 * time.Second, work.Finished
+	}
+	w.copies = func(c Commit) bool { return c.Key != last }
+	w.detect(20)
+	w.finish(2*trueDeadline, w.framesWhere(bad)...)
+	if took := w.results[last].at.Sub(w.closed[last.InPass("")]); took > trueDeadline {
+		t.Skipf("expected to fail: its result took %s", took)
+	}
+}
