@@ -1,6 +1,6 @@
 # Bug 304: a full buffer drained too slowly after a cut
 
-**It is mended in part.** A buffer that is full when the sites return, behind one link of 1.2 times its rate, can still refuse a frame or two from 8 to 14 s later. Each has its loss record.
+**It is mended in part.** A buffer that is full when the sites return, behind one link of 1.2 times its rate, can still refuse a frame or two from 8 to 20 s later. Each has its loss record.
 
 **How it showed.** An independent review found it. Four random schedules refused a frame after the sites had been able to take frames for eight seconds.
 

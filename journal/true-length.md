@@ -42,3 +42,7 @@ Frames got 0.78 of the link, of which the live ones need 0.67. Two plays of five
 | `d03750a` | 2.51 | 0.78 | 202 s |
 
 So this play says nothing of the sag at its full size, which has not been played since `09b0664`, where it passed.
+
+**The outage passed, and that is its first verdict.** Corbel was dark for 7,200 s of 8,160. All 195,840 frames were saved in the end and read back from both sites, none was refused, and each had one result.
+The worst added wait was 21.7 s. Over its uncapped link, Corbel had caught up 105 s after its return. The largest keeper took 299 MB, and the largest ledger member 129 MB.
+The debt was a tenth of Halcyon's in frames, and far less in bytes. The mends that came after `d03750a`, among them the last of bug 301, were not in this play.
