@@ -663,19 +663,3 @@ func TestAFirstCopyThatHasBegunIsFinishedFirst(t *testing.T) {
 		t.Errorf("an older frame at another store takes %d bytes of its window", credit)
 	}
 }
-
-// A store whose disk was busy held the whole of its site's window, and the other stores' disks stood idle.
-func TestAStoreWantsNoCreditThatItsDisksCannotUse(t *testing.T) {
-	const rate = 10 * megabyte
-	now := time.Unix(1000, 0)
-	q := &Queue[string]{Disks: []Disk{{Backlog: rate, Rate: rate}}}
-	q.Grant(now, Grant{Window: rate})
-	q.Add(now, "first", buffer, First, frame.Key{}, 0, 50*megabyte)
-	if wants := q.Report(now).Wants; len(wants) > 0 {
-		t.Errorf("with a second of work at the disk, it wants %v", wants)
-	}
-	q.Disks[0].Backlog = 0
-	if len(q.Report(now).Wants) == 0 {
-		t.Error("with an idle disk, it wants nothing")
-	}
-}

@@ -371,17 +371,9 @@ func (q *Queue[T]) demote(now time.Time) {
 }
 
 // wants lists the wants for a report. No store can be given more than the window, which may have grown.
-// Nor does it want much more than its disks have room for: that credit would lie idle, and so would the other stores' disks.
 func (q *Queue[T]) wants() (wants []Want) {
-	usable := 4 * q.room(1)
-	room := min(4*q.window(), usable)
+	room := min(4*q.window(), 4*q.room(1))
 	for t, want := range q.wanted {
-		if t.place.Rank > Output {
-			if want = min(want, max(usable, t.inFlight)); want == 0 {
-				break
-			}
-			usable -= want
-		}
 		// Small copies are wanted together, to keep the report short.
 		if last := len(wants) - 1; last >= 0 && wants[last].Bytes < q.window()/wantsInWindow && wants[last].Place.Rank == t.place.Rank {
 			wants[last].Bytes += want
