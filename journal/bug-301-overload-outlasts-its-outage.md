@@ -91,8 +91,13 @@ Each attempt was played with 180 frames, with a byte standing for a KiB. Most re
 
 Giving a disk as little as 32 KiB, or either of the two rules for second copies, made no clear difference on top of these.
 
-**A and B end the refusals in those eight plays, and are now in the code.** They are a dozen lines, and leave the rules for `held` alone.
-`TestTheRefusalsOfAFullBufferOnBusyDisksEnd`, `TestAStoreWantsNoCreditThatItsDisksCannotUse` and `TestAStrainedSiteIsAskedForAnExtraCopyOnlyOnce` each failed without them.
+**A and B end the refusals in those eight plays. B is in the code, and A was taken out again.** They are a dozen lines, and leave the rules for `held` alone.
+`TestTheRefusalsOfAFullBufferOnBusyDisksEnd` and `TestAStrainedSiteIsAskedForAnExtraCopyOnlyOnce` failed without them.
+
+With both, the whole simulation and every other drill passed, but `big-frames` failed twice: once with 9 frames refused, beside a simulation at idle priority, and once on a quiet machine with a frame saved after 13 s.
+A third play, beside other clusters, says nothing. Without either it passed in its one play. The machine's disk stalled in all of them, less often in the last, so A is suspected and not shown to be the cause.
+So with large frames the refusals can still go on for as long as the detector does.
+
 B has a cost: if a store of a strained site does die, its extra copies wait until it is found silent. And three of the eight plays still refuse a frame after the eight seconds that are allowed. Nor do they mend bug 304: its schedules 1615 and 1679 still refuse a frame late.
 
 ## An independent tester's try

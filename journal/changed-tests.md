@@ -388,3 +388,5 @@ A second reader found the new `hound` as strict: it demands the same six deaths 
 
 - `TestChains` found that too little had happened: since the mends of bugs 506 and 508, none of its twelve schedules has an incomplete result. It now plays sixty, the same twelve among them, with every demand as it was. They have 153 such results.
 - `TestOldBugs/random-5505.json` **fails, and is now an expected failure of [bug 304](bug-304-a-full-buffer-drains-late.md).** That is an easing, and no mend. Its schedule and seed are unchanged, its refusals must end within 20 s, and every other promise must hold.
+
+A second reader found `TestChains` as strict on every promise, with a guard against an idle test that is easier to meet, and confirmed that the second change is an easing and that the schedule keeps every other promise.
