@@ -97,6 +97,7 @@ Giving a disk as little as 32 KiB, or either of the two rules for second copies,
 With both, the whole simulation and every other drill passed, but `big-frames` failed twice: once with 9 frames refused, beside a simulation at idle priority, and once on a quiet machine with a frame saved after 13 s.
 A third play, beside other clusters, says nothing. Without either it passed in its one play. The machine's disk stalled in all of them, less often in the last, so A is suspected and not shown to be the cause.
 So with large frames the refusals can still go on for as long as the detector does.
+Seed 12 of `TestSlowDisks` passed with A, and is expected to fail without it. It refuses a frame of 50 MB with no outage, behind links of 1.2 times the rate, with one site's disks at 1.3 times and one of the other's failed.
 
 B has a cost: if a store of a strained site does die, its extra copies wait until it is found silent. And three of the eight plays still refuse a frame after the eight seconds that are allowed. Nor do they mend bug 304: its schedules 1615 and 1679 still refuse a frame late.
 

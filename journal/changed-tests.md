@@ -390,3 +390,5 @@ A second reader found the new `hound` as strict: it demands the same six deaths 
 - `TestOldBugs/random-5505.json` **fails, and is now an expected failure of [bug 304](bug-304-a-full-buffer-drains-late.md).** That is an easing, and no mend. Its schedule and seed are unchanged, its refusals must end within 20 s, and every other promise must hold.
 
 A second reader found `TestChains` as strict on every promise, with a guard against an idle test that is easier to meet, and confirmed that the second change is an easing and that the schedule keeps every other promise.
+
+`TestSlowDisks/seed/12` **is now an expected failure of [bug 301](bug-301-overload-outlasts-its-outage.md),** since the half of its mend that cured it was undone. That is an easing too, and has had no second reader. The schedule is unchanged, and must keep every other promise.

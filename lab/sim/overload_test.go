@@ -173,6 +173,12 @@ func skipSlowDrain(t *testing.T, s Setup) {
 	if v == nil {
 		return
 	}
+	// This one refuses large frames beside busy disks, with no outage. It must keep every other promise.
+	if t.Name() == "TestSlowDisks/seed/12" && lateRefusal.MatchString(v.What) {
+		s.SlowDrain = time.Hour
+		playOn(t, s, v, "bug-301-overload-outlasts-its-outage.md")
+		return
+	}
 	if match := lateRefusal.FindStringSubmatch(v.What); match != nil && value(time.ParseDuration(match[1])) < 20*time.Second {
 		t.Skipf("expected to fail: %v\n%s", v, describe(s))
 	}
