@@ -11,4 +11,5 @@
 **Overlapping ranges stay as they were.** The tester also asked for two ranges that added up to more than the frame, and got 200 with the whole frame. That is no wrong answer: the status says what the body is,
 the body has every byte that was asked for, and RFC 9110, section 14.2, lets a server ignore `Range`. Ranges that overlap but add up to no more than the file do come as a multipart.
 A reader's limit is checked when a request begins, so honouring all such ranges would let one request draw 400 times a bundle's size. Our own clients ask for one range at a time.
-docs/grid-tools.md did not name this case, and now does.
+docs/grid-tools.md did not name this case, and now does. It is less than that document promised before, so it stays among the known issues. No mend was built.
+The subtest "ranges larger than their file" in `lab/e2e/grid_test.go` is expected to fail.

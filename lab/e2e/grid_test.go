@@ -153,6 +153,7 @@ func (g gridUser) checkCurl() {
 		if len(data) > frameSize {
 			g.checkManyRanges(path, data, "--http1.1")
 			g.checkManyRanges(path, data, "--http2")
+			g.checkRangesLargerThanTheirFile(path, data)
 		}
 	}
 	if _, header, _ := lastAnswer(g.works("curl", "--include", "-X", "OPTIONS", g.root+"runs/7")); header.Get("DAV") != "1" {
@@ -187,6 +188,19 @@ func (g gridUser) checkManyRanges(path string, data []byte, version string) {
 	if !slices.EqualFunc(got, want, bytes.Equal) {
 		g.t.Errorf("%d ranges of %s gave %d parts, or other bytes", count, path, len(got))
 	}
+}
+
+// checkRangesLargerThanTheirFile shows what is left of bug 874.
+func (g gridUser) checkRangesLargerThanTheirFile(path string, data []byte) {
+	status, _, body := lastAnswer(g.works("curl", "--include", "--range", "1-,2-", g.root+path))
+	whole := bytes.Equal(must(io.ReadAll(body)), data)
+	g.t.Run("ranges larger than their file", func(t *testing.T) {
+		if status == "200" && whole {
+			t.Skip("expected to fail: they got 200 and the whole file")
+		} else if status != "206" {
+			t.Errorf("they gave %s, and not the whole file", status)
+		}
+	})
 }
 
 func (g gridUser) checkDavix() {
