@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -50,9 +51,18 @@ func (k *keeper) collection(pattern string, b basis, list lister) {
 	for _, p := range []string{pattern, pattern + "/{$}"} {
 		k.handle("OPTIONS "+p, auth.Read, ready, writeOptions)
 		k.report("PROPFIND "+p, ready, behind, k.statCollection(list))
-		// When a PROPFIND fails, gfal2 tries a HEAD, and believes that.
-		k.handle("HEAD "+p, auth.Read, ready, func(_ http.ResponseWriter, r *http.Request, t target) error { return k.exists(r, t) })
+		k.handle("HEAD "+p, auth.Read, ready, k.headOfCollection)
 	}
+}
+
+// headOfCollection says whether a collection exists. When a PROPFIND fails, davix and so gfal2 try a HEAD, and believe that.
+// They take any 200 for a file, so they must go on failing.
+func (k *keeper) headOfCollection(_ http.ResponseWriter, r *http.Request, t target) error {
+	err := k.exists(r, t)
+	if agent := r.UserAgent(); err == nil && (strings.Contains(agent, "gfal2/") || strings.Contains(agent, "libdavix/")) {
+		return wire.Errorf(http.StatusServiceUnavailable, "this is a directory: ask again, with PROPFIND")
+	}
+	return err
 }
 
 func (k *keeper) statCollection(list lister) handler {

@@ -159,6 +159,11 @@ func (g gridUser) checkCurl() {
 	if _, header, _ := lastAnswer(g.works("curl", "--include", "-X", "OPTIONS", g.root+"runs/7")); header.Get("DAV") != "1" {
 		g.t.Errorf("OPTIONS gave %v", header)
 	}
+	// After a PROPFIND that failed, davix and gfal2 would take a 200 for an empty file.
+	g.works("curl", "--head", g.root+"runs/7/streams")
+	for _, agent := range []string{"gfal2/2.21.3 neon/0.0.29", "libdavix/0.8.4 neon/0.0.29"} {
+		g.fails("503", "curl", "--head", "--user-agent", agent, g.root+"runs/7/streams")
+	}
 	g.fails("403", "curl", "-X", "PROPFIND", "-H", "Depth: infinity", g.root+"runs")
 	for _, method := range []string{"PUT", "DELETE", "MKCOL", "MOVE", "PROPPATCH", "LOCK"} {
 		g.fails("405", "curl", "-X", method, g.root+"runs/7/streams/s000/frames/0")
