@@ -392,3 +392,5 @@ A second reader found the new `hound` as strict: it demands the same six deaths 
 A second reader found `TestChains` as strict on every promise, with a guard against an idle test that is easier to meet, and confirmed that the second change is an easing and that the schedule keeps every other promise.
 
 `TestSlowDisks/seed/12` **is now an expected failure of [bug 301](bug-301-overload-outlasts-its-outage.md),** since the half of its mend that cured it was undone. That is an easing too, and has had no second reader. The schedule is unchanged, and must keep every other promise.
+
+`TestAFileThatIsOpenForWritingIsNoFrame` allowed the full frames of an open file on standard input. Since [bug 907](bug-907-the-zeros-of-a-sized-file.md) it allows none, which is stricter.

@@ -82,10 +82,8 @@ interruption run the same command again.`,
 			switch {
 			case *follow != "":
 				return followDirectory(ctx, *follow, s.notes)
-			case *records:
-				return number(*first, readRecords(interruptible(ctx, s.in)))
-			case len(files) == 0:
-				return number(*first, cut(ctx, interruptible(ctx, untilFinished(s.in, *vouched)), int64(cutAt), endingOf(s.in, *vouched)))
+			case *records || len(files) == 0:
+				return number(*first, readStandardInput(ctx, s.in, *records, int64(cutAt), *vouched))
 			}
 			return number(*first, readFiles(ctx, files, *vouched))
 		})

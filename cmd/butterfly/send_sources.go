@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -88,7 +87,16 @@ func checkFinished(path string, before fs.FileInfo, vouched bool) error {
 	return nil
 }
 
-// untilFinished is standard input, which ends with an error if it is a file that is still being written.
+// readStandardInput yields its records, or else frames of the given size.
+func readStandardInput(ctx context.Context, in io.Reader, records bool, size int64, vouched bool) iter.Seq2[[]byte, error] {
+	r := interruptible(ctx, untilFinished(in, vouched))
+	if records {
+		return readRecords(r)
+	}
+	return cut(ctx, r, size, endingOf(in, vouched))
+}
+
+// untilFinished is standard input, which ends with an error as soon as it is seen to be a file that is still being written.
 func untilFinished(in io.Reader, vouched bool) io.Reader {
 	if file, ok := in.(*os.File); ok {
 		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
@@ -104,10 +112,11 @@ type finishedFile struct {
 	vouched bool
 }
 
+// Read checks every read, and not only the last: a writer may have set the file's length first, and what it has not reached reads as zeros.
 func (f finishedFile) Read(p []byte) (int, error) {
 	n, err := f.file.Read(p)
-	if errors.Is(err, io.EOF) {
-		err = cmp.Or(checkFinished(f.file.Name(), f.before, f.vouched), err)
+	if unfinished := checkFinished(f.file.Name(), f.before, f.vouched); unfinished != nil {
+		return 0, unfinished
 	}
 	return n, err
 }

@@ -256,8 +256,39 @@ func TestAFileThatIsOpenForWritingIsNoFrame(t *testing.T) {
 			t.Errorf("as standard input it gives %q, not %q", got, redirected)
 		}
 	}
-	expect(false, "error", "aa error")
+	expect(false, "error", "error")
 	expect(true, "aab ", "aa b ")
 	writer.Close()
 	expect(false, "aab ", "aa b ")
+}
+
+func TestTheZerosOfASizedFileAreNotSent(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells of writers")
+	}
+	for _, records := range []bool{false, true} {
+		path := filepath.Join(t.TempDir(), "frames")
+		writer := assert.Must(os.Create(path))
+		defer writer.Close()
+		if err := writer.Truncate(8); err != nil {
+			t.Fatal(err)
+		}
+		first := func() ([]byte, error) {
+			in := assert.Must(os.Open(path))
+			defer in.Close()
+			for data, err := range readStandardInput(t.Context(), in, records, 8, false) {
+				return data, err
+			}
+			return nil, nil
+		}
+		writer.WriteString("\x00\x00\x00\x04ab")
+		if data, err := first(); err == nil {
+			t.Errorf("with records %v, %q was taken for a frame", records, data)
+		}
+		writer.WriteString("cd")
+		writer.Close()
+		if data, err := first(); err != nil || !strings.HasSuffix(string(data), "abcd") {
+			t.Errorf("with records %v, the finished file gave %q, %v", records, data, err)
+		}
+	}
 }
