@@ -25,4 +25,4 @@ A disk that is in no machine at that moment is not seen, and a deletion that an 
 
 **An independent tester** played the script that had shown this on a real cluster after the mend, and it held.
 
-What is left for frames of an earlier version has no test, since it needs a build of that version.
+`TestADeletionSparesAnEarlierVersionsFrameOnADiskInNoMachine` in internal/keeper/catalog shows what is left, and is expected to fail. It makes copies without an origin itself, and uses no earlier build.

@@ -18,3 +18,5 @@ A distrust is never taken back, so cancelling that redo does not clear the worke
 
 An independent review read the test against redos of redos, a distrusted worker that is given its own redo, a withdrawn or shortened end, and failed inputs, and found no hole.
 It showed the file that turns out incomplete later, which is bug 803.
+
+`TestAnEarlierVersionsResultThatReadAPartialReplacementIsIncomplete` in internal/keeper shows what is left, and is expected to fail. It commits such a result itself, and uses no earlier build.

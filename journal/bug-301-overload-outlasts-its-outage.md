@@ -106,3 +106,5 @@ B has a cost: if a store of a strained site does die, its extra copies wait unti
 On real processes, a full store beside a killed one, with and without the other site paused, and a draining store beside a paused one, also with frames of 50 MB, made the buffers refuse no frame.
 The scattering is real, and lasts while the store is full: with one of four stores full, three streams of 64 frames lay in 44 pieces, where the older build left 12. What that costs keepers over a long run has not been measured.
 A rule that would end it, which has not been tried: only a store that declines because it is slow strains its site.
+
+`TestAFullStoreDoesNotScatterAStream` in internal/buffer/custody shows the scattering, and is expected to fail: 60 frames lie in 55 pieces, against 4 at the other site. It passes if no site is ever strained.

@@ -11,3 +11,5 @@
 **The cost.** A run's groups may take 64 KiB. The number of runs that the control scope can open is still not bounded.
 
 **An independent tester** reran the script, which passes.
+
+`scripts/known-bugs 404` is expected to fail: one token opens 200 runs, each with 32 kB of parameters, and none is refused. It does not go on until a node is harmed.

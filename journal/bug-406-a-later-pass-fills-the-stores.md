@@ -28,3 +28,6 @@ There is one new message, `discard`, and a sixth field in a pass's control key. 
 
 **An independent tester** reran the review's script: every store kept over 18% free, and the next run had its frames at both sites and its prompt results in 0.9 s.
 After a discard, `get`, `wait`, `pass resume` and `--file gains=last:PASS` all refused, a pass that read those outputs stalled and said why, and the prompt pass could not be discarded. A discard during a cut was not tried.
+
+`TestOnePassLeavesRoomForOtherLaterPasses` and `TestALaterPassLeavesRoomForFramesOnEachDisk` in internal/store show what is left, and are expected to fail.
+The second has tiny disks. Large ones fill up more evenly, since each takes many pages of frames.

@@ -19,3 +19,5 @@ Every machine that answers then has just the bytes that it would have if the los
 In that history only one location is dark, so results must go on (L3), and any rule that stops the first stops the second too.
 More witnesses, such as the buffers, would narrow the case and not remove it. A commit must be possible with Corbel dark, so all who know of it can be at Ridgeway and the readout. Let the readout's disks all go back, and Ridgeway be dark, and no witness is left.
 Only a counter that cannot go back with the disks would do, and Butterfly has none. The first keeper that starts afterwards, and hears one of those stores or has its own `ledger-seen`, closes the ledger.
+
+`TestOutputsOfARunThatOnlySilentMachinesKnewAreCompared` in internal/keeper/repair shows the run that is not marked, and is expected to fail.

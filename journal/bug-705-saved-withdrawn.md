@@ -21,3 +21,6 @@ If only one buffer of several is silent, its neighbours could have kept the reco
 
 **An independent review** read the fix, and found no way for the stores' answers to show a frame that is not saved. It reproduced the case that remains:
 lab/known/frames/saved_reads_unknown.py has a destroyed site and a silent buffer, and is expected to fail.
+
+`TestAKeeperThatIsApartWithdrawsNothingWhenAStoreFails` in lab/sim shows the store that fails, and is expected to fail. The other store must be slow too, or it has the record as well.
+One of three seeds showed it, and none did without the store's death, or with keepers that reach each other. The peer that has just started has no test.

@@ -11,3 +11,5 @@
 **Cost.** After a correction, a stream's missing last frames read `unknown` for the five seconds of a new search, or while a machine is silent. Records that an older build wrote carry no number, and behave as before.
 
 **An independent tester.** Both cases that first showed it pass: the silent buffer, and the frame that is two seconds late.
+
+`TestAnEarlierVersionsWithdrawnLossDoesNotComeBack` in internal/keeper/catalog shows what is left, and is expected to fail. It writes a record without a number itself, and uses no earlier build.

@@ -12,3 +12,5 @@ That relation has no cycle, whoever sees whom, so following it always ends at a 
 **The cost.** Keepers that are apart do some work twice. A keeper that still answers its peers' greetings, but never their census, is taken to reach everything, as before.
 
 **An independent tester.** The case that first showed it passes. But keepers whose files list different keepers now leave streams out, which is [bug 861](bug-861-keepers-with-different-files.md).
+
+`TestNoStreamIsLeftToAKeeperThatAnswersNoCensus` in internal/keeper shows what is left, and is expected to fail.

@@ -12,3 +12,6 @@ If a keeper reaches none, all count, since it may be apart from the other keeper
 **The cost.** One more field in a keeper's answer, which is left out while it is 0. If every keeper of a site misses a different store, a frame is processed there only if a keeper that reaches it has a worker.
 
 **An independent tester.** The case that first showed it passes on a real cluster. Its relatives were sought only in the code.
+
+`TestAWorkerGetsTheFramesThatOnlyAnotherKeeperReaches` in lab/sim shows what is left, and is expected to fail: with the other site dark, frames that were saved before wait until the fault ends.
+New frames did not, at a site with three stores: none waited over 7 s, whether the other site was dark or not. With two stores and the other site dark, results waited for the fault's end even with a worker for each keeper.

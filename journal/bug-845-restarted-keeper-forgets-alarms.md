@@ -11,3 +11,5 @@
 **Cost.** After a restart a keeper asks at most one more question a second for each stream, until that backlog is gone. A buffer's clock that is behind makes those frames look older, though never older than their opened run. Touching records keep the earliest time, so a throttling that began over a minute before the restart, and has just ended, raises no alarm.
 
 **An independent tester.** The case that first showed it passes on a real cluster. Its relatives were sought only in the code.
+
+`TestARestartedKeeperRaisesTheAlarmForALongThrottling` in internal/keeper shows what is left, and is expected to fail.

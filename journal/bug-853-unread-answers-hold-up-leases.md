@@ -15,4 +15,4 @@ An independent tester played it with seven jobs and tasks of 1,600 inputs. The k
 
 **A second tester.** With the fix, in one play of the seven jobs, the prompt result took 1 s and the keeper grew by 477 MiB. It was not played without the fix.
 
-What is left has no test. In one more play of the seven jobs, which kept connecting, the prompt result took 2 s.
+`TestJobsThatReadNoAnswersHoldUpNoOtherWorker` in internal/wire shows one turn of what is left, and is expected to fail. In one more play of the seven jobs, which kept connecting, the prompt result took 2 s.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Left.** As in bug 202, the worker cannot learn the exit status of a process that the program did not wait for. One that holds neither standard output nor the output's file is not waited for: it cannot be told from a daemon, such as `ssh` leaves.
+
+`TestASecondProcessThatFailsGivesNoOutput` in internal/worker shows what is left, and is expected to fail.

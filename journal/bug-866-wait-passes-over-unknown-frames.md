@@ -12,6 +12,6 @@
 **Cost.** Results come as soon as before. But `wait` and followers now wait for a dead buffer, and `last:calibration` is refused as not ready meanwhile, as they always did after a pass with a task for each frame.
 The rule does not look at each result, so it also holds a pass back for a frame that was processed and is now only at a silent store, without having been saved.
 An independent tester found that the cost is wider than a dead buffer. With a site dark and one frame never sent, a chain on a grouped prompt pass stays incomplete until that site returns, even past `store_grace`.
-`run start --file g=last:cal` exits 3 meanwhile, where it used to open the run. The README's known issues have this, and no script shows it.
+`run start --file g=last:cal` exits 3 meanwhile, where it used to open the run. The README's known issues have this, and `scripts/known-bugs 866` shows it.
 
 **What it leaves.** One output, fetched or named by its path, is given as before. Its result counts what it lacks in `missing`, and it and all that rests on it are marked if a frame turns up.

@@ -14,3 +14,5 @@ We kept the first redo of each output, since this site may take it up, and can t
 **Cost.** A pass whose redo the other site took up is not complete here until the link returns.
 
 **What it leaves.** While new outputs keep coming during such a cut, each site still begins one redo of each pass every half `store_grace`. The rule does not apply while a site hears only some of the other's stores.
+
+`TestSitesThatAreApartRedoNothingThatExists` in lab/sim shows the redos that are left, and is expected to fail: 120 frames had 233 attempts, and 120 with a `store_grace` that outlasts the cut.

@@ -15,3 +15,5 @@ Failing a task that leaves the file beside an output would break `reconstruct ||
 **Cost.** One more variable for programs, and an empty file in scratch for each task. A Go program has to be built again to gain from it.
 
 **Left.** Only `sys.exit` is caught if the file cannot be made, as in a container that does not see the scratch directory, or if something else has written to the output.
+
+`TestAFunctionThatExitsInAContainerHasNoOutput` in internal/worker shows what is left, and is expected to fail.

@@ -15,3 +15,5 @@ This holds in any language, and also for an attempt that was stopped because ano
 **Cost.** A second fork for each Python task, and what a task leaves running ends with it. Any other shared program is loaded again after a timeout, and needs its memory twice while the old process finishes.
 
 **Left.** A goroutine cannot be killed, so a Go task runs until its neighbours have ended, which their own `timeout` bounds. Nothing that it makes is used.
+
+`TestAStoppedTaskOfASharedGoProgramEndsBeforeItsNeighbour` in internal/worker shows what is left, and is expected to fail.

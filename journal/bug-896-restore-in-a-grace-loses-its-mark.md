@@ -7,6 +7,8 @@
 **The mend.** A restore gets 409 if one of its files is an incomplete output of a run that is in its grace. Once that run is undeleted the restore works, and its mark keeps the run from a plain deletion.
 
 **What it costs, and what is left.** Such a restore needs the admin to undelete a run first. After the purge it works, with the note that the cluster cannot tell, as in bug 803.
-Two relatives were found by reading, and not played. A restore and a deletion at the same moment can each pass its check. And an ordinary pass can still name such an output during the grace, if a pass that is left has it as a file. Both belong to bug 803.
+Two relatives were found by reading. A restore and a deletion at the same moment can each pass its check. And an ordinary pass can still name such an output during the grace, if a pass that is left has it as a file. Both belong to bug 803.
 
 **The test.** `TestARestoreRefusesAnIncompleteFileOfADeletedRun`, in lab/e2e.
+
+`scripts/known-bugs 896` shows the second relative, and is expected to fail. The first was not played.

@@ -391,6 +391,18 @@ A second reader found the new `hound` as strict: it demands the same six deaths 
 
 A second reader found `TestChains` as strict on every promise, with a guard against an idle test that is easier to meet, and confirmed that the second change is an easing and that the schedule keeps every other promise.
 
-`TestSlowDisks/seed/12` **is now an expected failure of [bug 301](bug-301-overload-outlasts-its-outage.md),** since the half of its mend that cured it was undone. That is an easing too, and has had no second reader. The schedule is unchanged, and must keep every other promise.
+`TestSlowDisks/seed/12` **is now an expected failure of [bug 301](bug-301-overload-outlasts-its-outage.md),** since the half of its mend that cured it was undone. That is an easing too, whose second reading follows. The schedule is unchanged, and must keep every other promise.
+
+## A second reading of two easings, and of the tests of deferred failures
+
+By a reader who wrote none of them. Both schedules were played to their end, as they are and with 100 frames.
+
+| Change | As strict as before? | What else can it hide? |
+|---|---|---|
+| `TestSlowDisks/seed/12` is an expected failure | **No.** The test was right, and the system fails it. It refuses one frame of 49, at 39 s, and keeps every other promise | **Any number of needless refusals, from any cause, in this one seed.** Its allowance is an hour, and nothing counts them. It hides nothing else: the allowance is read by one check, and a first violation of another kind fails the test. With 100 frames it refuses 8, the last at 95 s, so it is the form of bug 301 that does not end by itself |
+| `TestOldBugs/random-5505.json` is an expected failure | **No.** The test was right, and the system fails it. It refuses one frame of 102, and keeps every other promise | **Its limit of 20 s guards nothing after the outage,** since the story's last frame comes 19.02 s after a site is back, and is the one refused. The schedule was kept for [a needless refusal](simulation.md), so it no longer guards against its old bug. With 100 frames it still refuses only that one, which fits bug 304 |
+| The two tests of deferred failures have a deadline of 15 minutes (bug 504) | **No, and rightly.** Only the deadline changed. They no longer demand that a failure is held back beyond it, which was bug 504. What that gives up is open as bug 887 | Nothing that was found. Without any deferral, all six cases of the dispatcher's test fail. With an endless one they pass, and `TestBadFramesAtARunsEndGetTheirResultsInTime` fails. The test in lab/e2e was only read |
+
+The simulation's fault `estrange` can now have two circles, for the test of bug 832. Every older schedule uses the first, and plays as it did.
 
 `TestAFileThatIsOpenForWritingIsNoFrame` allowed the full frames of an open file on standard input. Since [bug 907](bug-907-the-zeros-of-a-sized-file.md) it allows none, which is stricter.

@@ -47,3 +47,23 @@ func TestATaskFailsForLackOfRoomOnlyIfTheDiskIsTooSmall(t *testing.T) {
 	expect("one whose output does", 1, 0, "4", work.Returned, work.NoRoom)
 	expect("one that is too large beside a neighbour", 11, 0, "1", work.Failed, "do not fit")
 }
+
+// TestAProgramThatFindsNoRoomForAScratchFileIsNotFailed is expected to fail: see journal/bug-213-sound-tasks-failed.md.
+func TestAProgramThatFindsNoRoomForAScratchFileIsNotFailed(t *testing.T) {
+	disk := t.TempDir()
+	if err := unix.Mount("none", disk, "tmpfs", 0, "nr_blocks=10"); err != nil {
+		t.Skipf("mounting a tmpfs: %v", err)
+	}
+	t.Cleanup(func() { _ = unix.Unmount(disk, unix.MNT_DETACH) })
+	b := newBench(t, script(`head -c $((5 * $(getconf PAGESIZE))) /dev/zero >$BUTTERFLY_OUTPUT.tmp && echo done >$BUTTERFLY_OUTPUT`), disk)
+	job := protocol.Job{Inputs: []protocol.Input{b.input(0)}}
+	if report, _ := b.try(t.Context(), "p", "a", job); report.State != work.Finished {
+		t.Fatalf("alone on the disk, the task is %s: %s", report.State, report.Error)
+	}
+	if err := os.WriteFile(filepath.Join(disk, "neighbour"), make([]byte, 5*os.Getpagesize()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if report, _ := b.try(t.Context(), "p", "a", job); report.State == work.Failed {
+		t.Skipf("expected to fail: beside a neighbour, a sound task counts as failed: %s", report.Error)
+	}
+}

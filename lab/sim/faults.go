@@ -19,7 +19,7 @@ const (
 	PowerLoss  Kind = "power-loss" // they hear nothing
 	Pause      Kind = "pause"
 	Isolate    Kind = "isolate"
-	Estrange   Kind = "estrange" // the machines cannot reach each other, and reach all the rest
+	Estrange   Kind = "estrange" // the machines of one Circle cannot reach each other, and reach all the rest
 	FillDisk   Kind = "fill-disk"
 	SlowDisk   Kind = "slow-disk"
 	HangDisk   Kind = "hang-disk" // one Disk of each machine
@@ -50,11 +50,12 @@ type Fault struct {
 	Role     cluster.Role
 	Index    []int
 
-	Disk  int
-	Other string
-	To    float64
-	Age   time.Duration
-	Delay time.Duration
+	Disk   int
+	Circle int // 0 or 1
+	Other  string
+	To     float64
+	Age    time.Duration
+	Delay  time.Duration
 }
 
 func (f Fault) String() string {
@@ -185,7 +186,7 @@ func (m *machine) apply(f Fault, by int) {
 	case Isolate:
 		m.isolated += by
 	case Estrange:
-		m.estranged += by
+		m.estranged[f.Circle] += by
 	case FillDisk:
 		m.full += by
 		for _, v := range m.disks {

@@ -36,7 +36,8 @@ type network struct {
 }
 
 func (w *world) connected(a, b *machine) bool {
-	return a.dark+b.dark == 0 && (a == b || a.isolated+b.isolated+a.estranged*b.estranged+w.cut[a.location][b.location] == 0)
+	estranged := a.estranged[0]*b.estranged[0] + a.estranged[1]*b.estranged[1]
+	return a.dark+b.dark == 0 && (a == b || a.isolated+b.isolated+estranged+w.cut[a.location][b.location] == 0)
 }
 
 // capacity is a site's link now, in bytes a second each way.

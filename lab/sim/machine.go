@@ -41,8 +41,9 @@ type machine struct {
 	hasReadLedger   bool     // a keeper, in any of its lives
 
 	// Faults may overlap, so each of these counts the ones in force.
-	down, dark, paused, isolated, estranged, full, slow int
-	failed, hung                                        map[int]int // by disk
+	down, dark, paused, isolated, full, slow int
+	estranged                                [2]int      // by circle
+	failed, hung                             map[int]int // by disk
 
 	drops map[*protocol.DropRequest]time.Duration // see noteDrop
 	// hampered is when its process was last not running, or its disk full or slow.

@@ -556,3 +556,37 @@ func TestAStrainedSiteIsAskedForAnExtraCopyOnlyOnce(t *testing.T) {
 		t.Error("a busy store was taken for a dead one")
 	}
 }
+
+// TestAFullStoreDoesNotScatterAStream is expected to fail: see journal/bug-301-overload-outlasts-its-outage.md.
+// Each site has a third store here. At Ridgeway the stream's first home refuses every copy, and the other two keep up.
+func TestAFullStoreDoesNotScatterAStream(t *testing.T) {
+	s := newStory(t)
+	for _, site := range s.config.Sites {
+		s.config.Nodes = append(s.config.Nodes, &cluster.Node{Name: site + "2", Location: site, Role: cluster.Store})
+	}
+	s.Custody = New(s.config, s.config.Node("buffer"))
+	s.siteIs("ridgeway", 1)
+	s.siteIs("corbel", 1)
+	full := s.placement.Homes("ridgeway", frame.Key{Stream: "s"})[0]
+	has := map[*cluster.Node]frame.Set{}
+	for n := range uint32(60) {
+		s.frame(n, 1)
+		for _, o := range slices.Clone(s.open) {
+			switch {
+			case o.To == full:
+				s.Refused(s.now, s.order(o.Copy.Key.N, "ridgeway", o.Copy.Mark))
+			case o.Copy.Key.N < n && o.Copy.Mark == frame.Primary: // a copy takes a little longer than a period
+				s.Taken(s.now, s.order(o.Copy.Key.N, o.To.Location, frame.Primary), 1)
+				has[o.To] = has[o.To].With(o.Copy.Key.N)
+			}
+		}
+		s.wait(250 * time.Millisecond)
+	}
+	pieces := map[string]int{}
+	for store, frames := range has {
+		pieces[store.Location] += len(frames)
+	}
+	if pieces["ridgeway"] > 2*pieces["corbel"] {
+		t.Skipf("expected to fail: the stream lies in %d pieces at Ridgeway, and in %d at Corbel", pieces["ridgeway"], pieces["corbel"])
+	}
+}

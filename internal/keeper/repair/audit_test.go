@@ -223,3 +223,30 @@ func TestOnlyBytesThatWereComparedAcrossTheSitesAreAgreed(t *testing.T) {
 	}
 	agreed(0)
 }
+
+// TestOutputsOfARunThatOnlySilentMachinesKnewAreCompared is expected to fail: see journal/bug-701-lost-history.md.
+// After a restore that accepted a loss, the two sites may have different outputs under one name.
+func TestOutputsOfARunThatOnlySilentMachinesKnewAreCompared(t *testing.T) {
+	compared := func(known bool) bool {
+		s, made := newStory(t), taken.InPass(frame.Prompt)
+		if known {
+			s.view.MergeRun(taken.Run, inventory.RunRecord{Opened: 1})
+		}
+		s.view.Miss(s.now, s.source("c0"))
+		s.view.ForkRuns()
+		s.view.MergeRun(taken.Run, inventory.RunRecord{Opened: 1})
+		s.has("c0", made, frame.Primary, 0)
+		s.has("r0", made, frame.Primary, 0)
+		a := NewAuditor(s.view)
+		for _, name := range s.view.Changed() {
+			a.Changed(name)
+		}
+		return len(a.Plan()) > 0
+	}
+	if !compared(true) {
+		t.Fatal("not even those of a run that the restoring keeper knew are compared")
+	}
+	if !compared(false) {
+		t.Skip("expected to fail: each site's output is taken for a copy of the other's")
+	}
+}
