@@ -23,4 +23,5 @@ If only one buffer of several is silent, its neighbours could have kept the reco
 lab/known/frames/saved_reads_unknown.py has a destroyed site and a silent buffer, and is expected to fail.
 
 `TestAKeeperThatIsApartWithdrawsNothingWhenAStoreFails` in lab/sim shows the store that fails, and is expected to fail. The other store must be slow too, or it has the record as well.
-One of three seeds showed it, and none did without the store's death, or with keepers that reach each other. The peer that has just started has no test.
+One of three seeds showed it, and none did without the store's death, or with keepers that reach each other.
+`TestAKeeperThatIsApartWithdrawsNothingWhenItsPeerStarts` shows the peer that has just started, beside slow stores. All three seeds that were tried showed it, and none did with keepers that reach each other.

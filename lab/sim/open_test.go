@@ -31,6 +31,27 @@ func TestAKeeperThatIsApartWithdrawsNothingWhenAStoreFails(t *testing.T) {
 	}
 }
 
+// TestAKeeperThatIsApartWithdrawsNothingWhenItsPeerStarts is expected to fail: see journal/bug-705-saved-withdrawn.md.
+// Ridgeway's stores are slow to record what is saved, so the new keeper shows what it has heard from elsewhere.
+func TestAKeeperThatIsApartWithdrawsNothingWhenItsPeerStarts(t *testing.T) {
+	needs(t, full, "it is expected to fail: use -full")
+	t.Parallel()
+	s := Halcyon(2.5, 20*time.Second).Part(10)
+	s.Buffers, s.Streams, s.Stores, s.Keepers, s.FrameSize, s.Settle = 1, 1, 2, 2, 1e6, 10*time.Minute
+	s.Poll, s.ChangesKeepers = 200*time.Millisecond, true
+	absence := Fault{At: 8 * time.Second, For: 10 * time.Second, Kind: Kill, Location: Sites[0], Role: cluster.Keeper, Index: []int{0}}
+	s.Faults = []Fault{
+		{At: 8 * time.Second, For: 30 * time.Second, Kind: SlowDisk, Location: Sites[0], Role: cluster.Store},
+		absence,
+		{At: 2 * time.Second, For: 36 * time.Second, Kind: Estrange, Location: Sites[0], Role: cluster.Keeper},
+	}
+	if v := value(simulator.Run(s)).Violation; v != nil && v.At > absence.At+absence.For && strings.Contains(v.What, "no longer shows") {
+		t.Skipf("expected to fail: %v", v)
+	} else if v != nil {
+		t.Fatal(v)
+	}
+}
+
 // TestSitesThatAreApartRedoNothingThatExists is expected to fail: see journal/bug-868-sites-redo-each-others-redos.md.
 func TestSitesThatAreApartRedoNothingThatExists(t *testing.T) {
 	needs(t, full, "it is expected to fail: use -full")
