@@ -23,3 +23,6 @@ A pass in the ledger has one more field, which earlier builds ignore. A pass tha
 with 94 redos of one pass that each distrust a worker, each of their results costs a keeper some 65 ms to list, and `export` of 768 results took 48 s on a busy machine.
 
 **Still open.** `scripts/known-bugs 402` is expected to fail: each redo redoes the one before, and a result then takes 25 to 50 ms of a keeper's processor to list. The tester also saw a chain of 93 passes keep a core of a keeper busy. Chains of inputs and of redos did not show that in a short play, and a chain of files took too long to build, so it has no test.
+
+A later try did not show it either, on a machine that was too busy to give a keeper a whole core. A chain of inputs is refused with 413 at its 46th pass. With a chain of 93 passes, each with a file from the one before, a keeper took a tenth of a core while no frames came,
+and a quarter while those passes had work. With no chain, and frames coming, it took 7%.
