@@ -59,11 +59,14 @@ func totalSize(files []string, vouched bool) (total int64, err error) {
 	return total, nil
 }
 
-// readWhole reads a file, unless it is still being written. A FIFO has no length, so its end is all there is to go by.
+// readWhole reads a file, unless it is still being written. A FIFO has no length, so its end counts only if the user vouches for it.
 func readWhole(ctx context.Context, path string, vouched bool) ([]byte, error) {
 	before, err := os.Stat(path)
 	if err != nil {
 		return nil, err
+	}
+	if !before.Mode().IsRegular() && !before.IsDir() && !vouched {
+		return nil, fmt.Errorf("%s has no length, so its end may be its writer's failure: write the bytes to a file, and name that", path)
 	}
 	data, err := os.ReadFile(path)
 	if err != nil {
@@ -229,6 +232,7 @@ var (
 	mixedPart      = regexp.MustCompile(`(?i)[a-z]\d+\D*$|\d[a-z]\D*$`) // a letter touches the last number
 	likeExtension  = regexp.MustCompile(`(?i)^\.[a-z].*\d`)
 	longNumber     = regexp.MustCompile(`(?i)^\.(.{2,})?\d{4}$`)
+	dimensions     = regexp.MustCompile(`(?i)(\d+(?:x\d+)+)\D*$`) // the last number of 12.1024x1024.raw is a picture's height
 	lastNumber     = regexp.MustCompile(`(\d+)\D*$`)
 )
 
@@ -313,6 +317,9 @@ func (f *follower) look() (due []uint32, _ error) {
 		match := lastNumber.FindStringSubmatch(stem)
 		if match == nil || entry.IsDir() || unfinishedName.MatchString(entry.Name()) {
 			continue
+		}
+		if size := dimensions.FindStringSubmatch(stem); size != nil {
+			return nil, fmt.Errorf("cannot tell whether the %s of %s ends in its frame's number or is a size: name the files like run7-000012.raw", size[1], entry.Name())
 		}
 		if end := doubtfulEnd(entry.Name(), stem); end != "" {
 			return nil, fmt.Errorf("cannot tell whether the %s of %s is its frame's number or an extension: name the files like run7-000012.raw", end, entry.Name())

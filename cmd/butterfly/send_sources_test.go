@@ -88,6 +88,20 @@ func TestAPipeIsNoFrameUnasked(t *testing.T) {
 	}
 }
 
+// Bug 903: file put reads its file in this way, and nobody vouches for it.
+func TestAPipeIsNoWholeFile(t *testing.T) {
+	r, w, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	w.WriteString("half")
+	w.Close()
+	if data, err := readWhole(t.Context(), fmt.Sprint("/dev/fd/", r.Fd()), false); err == nil || !strings.Contains(err.Error(), "has no length") {
+		t.Errorf("a pipe gives %q and %v", data, err)
+	}
+}
+
 func following(t *testing.T, dir string) *follower {
 	f, err := newFollower(dir, io.Discard)
 	if err != nil {
@@ -193,6 +207,7 @@ func TestAFileIsNotSentUnderAGuessedNumber(t *testing.T) {
 		"12.raw.sha3-256": "cannot tell", "run7.12.raw": "[12]", "run7.tpc.000012.raw": "[12]", "run7.tpc.0012": "[12]", "v1.2-tpc-12.raw": "[12]",
 		"12.uint16_le": "cannot tell", "12.f32-be.raw": "cannot tell", "12.x86_64": "cannot tell", "12.utf-8": "cannot tell", "12.raw_v2.gz": "cannot tell",
 		"12.16bit_le": "cannot tell", "12.raw_le": "[12]", "run7.s000-12.raw": "[12]", "run7.tpc_000012": "[12]",
+		"12.1024x1024.raw": "cannot tell", "tpc-12_512X512.raw": "cannot tell", "12-64x64x8_le.h5": "cannot tell", "1024x1024-12.raw": "[12]", "box12.raw": "[12]",
 	} {
 		f := following(t, t.TempDir())
 		renameInto(f.dir, name, "a")
