@@ -48,7 +48,8 @@ type Answer struct {
 }
 
 // UnfinishedVariable has the path of a file that a program which was started for one frame keeps while it works on it.
-// The worker can so tell an empty output from an exit with status 0 in the middle, which Serve cannot intercept.
+// The worker can so tell an empty output from an exit with status 0 in the middle, which Serve cannot intercept,
+// and from a failure whose status a wrapper has hidden. After a failure the file stays, and is no longer empty.
 const UnfinishedVariable = "BUTTERFLY_UNFINISHED"
 
 // Serve calls process for each frame that the worker gives this program, and
@@ -79,6 +80,8 @@ func Serve(process func(Frame) ([]byte, error)) {
 }
 
 func serveOne(in io.Reader, out io.Writer, process func(Frame) ([]byte, error)) error {
+	finished, unmark := false, markUnfinished()
+	defer func() { unmark(finished) }()
 	f, err := frameFromEnvironment()
 	if err != nil {
 		return err
@@ -92,17 +95,33 @@ func serveOne(in io.Reader, out io.Writer, process func(Frame) ([]byte, error)) 
 		return fmt.Errorf("reading the input: %w", err)
 	}
 	f.Size = int64(len(f.Data))
-	// It cannot be made from a shell, in a container, or if a program that called this one has made it.
-	if mark, err := os.OpenFile(os.Getenv(UnfinishedVariable), os.O_CREATE|os.O_EXCL, 0o600); err == nil {
-		mark.Close()
-		defer os.Remove(mark.Name())
-	}
 	output, err := process(f)
 	if err != nil {
 		return err
 	}
 	_, err = out.Write(output)
+	finished = err == nil
 	return err
+}
+
+// markUnfinished makes the file that UnfinishedVariable names, or takes over that of an earlier try which failed.
+func markUnfinished() (unmark func(finished bool)) {
+	path := os.Getenv(UnfinishedVariable)
+	if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+		os.Remove(path)
+	}
+	mark, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil { // from a shell, in a container, or if a program that called this one has made it
+		return func(bool) {}
+	}
+	mark.Close()
+	return func(finished bool) {
+		if finished {
+			os.Remove(path)
+		} else {
+			_ = os.WriteFile(path, []byte("failed"), 0o600) // if it stays empty, it still fails the task
+		}
+	}
 }
 
 // frameFromEnvironment takes what is unset as zero, so that a program can be tried from a shell.

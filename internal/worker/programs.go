@@ -230,7 +230,7 @@ func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error
 		case err == nil && ctx.Err() != nil: // whatever its first process said, another may have been writing still
 			return nil, errors.New("its output was not finished")
 		case err == nil && unfinished && len(output) == 0: // with an output, a wrapper has fallen back on something else
-			return nil, fmt.Errorf("the program exited with status 0 before its function had returned\n%s", t.stderr)
+			return nil, fmt.Errorf("the program exited with status 0 before its function had returned an output\n%s", t.stderr)
 		}
 		return output, err
 	}

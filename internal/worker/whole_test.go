@@ -116,6 +116,9 @@ sys.path.append("../../python/src/butterfly")
 from program import serve
 serve(lambda task: {b"leave": lambda: os._exit(0), b"stop": lambda: ctypes.CDLL(None).exit(0), b"nothing": bytes}[task.data]())`
 	inGo, python := goProgram(t, false), cluster.Program{Command: []string{"python3", "-B", "-c", inPython}}
+	wrapped := func(text string, inner cluster.Program) cluster.Program {
+		return cluster.Program{Command: append([]string{"sh", "-c", text, "sh"}, inner.Command...)}
+	}
 	for _, c := range []struct {
 		spec  cluster.Program
 		data  string
@@ -127,6 +130,11 @@ serve(lambda task: {b"leave": lambda: os._exit(0), b"stop": lambda: ctypes.CDLL(
 		{python, "stop", true},
 		{python, "nothing", false},
 		{script(inGo.Command[0] + " as-program || echo fallback"), "crash", false},
+		// Bug 905: a wrapper hides the status of a function that has failed. A second try may still give an empty output.
+		{wrapped(`"$@" | cat`, inGo), "refuse", true},
+		{wrapped(`"$@" | cat`, python), "refuse", true},
+		{wrapped(`"$@" || printf nothing | "$@"`, inGo), "refuse", false},
+		{wrapped(`"$@" || printf nothing | "$@"`, python), "refuse", false},
 	} {
 		task := frameOf(c.data)
 		task.unfinished = filepath.Join(t.TempDir(), "unfinished")

@@ -117,10 +117,11 @@ def _task_from_line(line: Mapping[str, Any], data: bytes) -> Task:
 
 def _serve_one(process: Process, outputs: BinaryIO) -> None:
     """Status 0 means success here, so the process must not end with it unless the function has returned."""
-    task, pid, mark = _task_from_environment(), os.getpid(), _mark_unfinished()
+    pid, mark, finished = os.getpid(), _mark_unfinished(), False
     try:
-        outputs.write(_output(process, task))
+        outputs.write(_output(process, _task_from_environment()))
         outputs.flush()
+        finished = True
     except SystemExit as leaving:
         as_success = leaving.code is None or (isinstance(leaving.code, int) and leaving.code % 256 == 0)
         if as_success and os.getpid() == pid:  # a fork of the function may end as it likes
@@ -128,17 +129,28 @@ def _serve_one(process: Process, outputs: BinaryIO) -> None:
         raise
     finally:
         if mark and os.getpid() == pid:
-            mark.unlink(missing_ok=True)
+            _unmark(mark, finished)
 
 
 def _mark_unfinished() -> Path | None:
     """Makes the file that tells the worker of an exit which Python never sees, such as `os._exit` or a Fortran library's STOP."""
     try:
         mark = Path(os.environ["BUTTERFLY_UNFINISHED"])
+        if mark.exists() and mark.stat().st_size > 0:  # an earlier try has failed
+            mark.unlink()
         mark.touch(exist_ok=False)
     except (KeyError, OSError):  # from a shell, in a container, or if a program that called this one has made it
         return None
     return mark
+
+
+def _unmark(mark: Path, finished: bool) -> None:
+    """After a failure the file stays, since a wrapper may hide the exit status."""
+    if finished:
+        mark.unlink(missing_ok=True)
+    else:
+        with contextlib.suppress(OSError):  # if it stays empty, it still fails the task
+            mark.write_text("failed")
 
 
 def _serve_resident(process: Process, tasks: BinaryIO, answers: BinaryIO) -> None:
