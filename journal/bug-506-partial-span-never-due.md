@@ -14,3 +14,6 @@ To a keeper that is cut off, the detector seems to have stopped. So it gives up 
 **Tests.** `TestASliceIsOnTimeIfTheDetectorStopsInItsMiddle`, in lab/sim, and `TestTheRestOfASpanIsOverdueOnlyOnceTheDetectorHasStopped`.
 
 **Cost.** A pause of nearly half the deadline in the middle of a span now leaves one task of each group to be redone.
+
+**A run that then ends in that span.** An independent review asked whether results now count frames that never existed. We played both orders with real processes. A run that is ended before the wait is over has no missing input.
+One that is ended later keeps `missing: 1`, and its manifest names the frame, while `wait` and `verify` exit 0. That stays so: the result records what its program was told, and a result never changes.
