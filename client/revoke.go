@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -63,7 +64,7 @@ func (c *Client) Revoke(ctx context.Context, req RevokeRequest) (Revocation, err
 		at := c.At(site)
 		at.Patience = 0
 		ctx, cancel := context.WithTimeout(ctx, 2*connectTimeout)
-		if at.call(ctx, http.MethodPost, path, req, &there) == nil {
+		if at.callAs(ctx, &command{version: strconv.FormatInt(outcome.Serial, 10)}, http.MethodPost, path, req, &there) == nil {
 			outcome.Sites = append(outcome.Sites, site)
 			outcome.Unreached = slices.DeleteFunc(outcome.Unreached, func(node string) bool { return !slices.Contains(there.Unreached, node) })
 		}

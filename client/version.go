@@ -6,7 +6,7 @@ import (
 )
 
 // VersionHeader keeps a request that arrives late from undoing a later command. A request that ends, reopens, deletes or undeletes
-// a run, or controls a pass, has in it the version of what it changes, or AskVersion. If a keeper has a later version, and the
+// a run, controls a pass or revokes, has in it the version of what it changes, or AskVersion. If a keeper has a later version, and the
 // request would change something, the answer is 409 with that version in the same header.
 const VersionHeader = "Butterfly-Version"
 

@@ -18,6 +18,6 @@ A late deletion or undeletion that is refused still begins a running grace anew,
 **Left.** A plain HTTP request without the header cannot be told from a new one. It is dropped only if the keeper has seen its client hang up.
 If every attempt at an end went unanswered, it may still take effect until the run is ended: reopening a run that is open changes no version.
 
-**An independent tester.** The script that first showed it passes. Plain HTTP without the header still opens and ends runs and controls passes, and the commands still end, reopen and undelete with a site dark. `revoke` has the same fault: [bug 860](bug-860-late-revocation-shuts-out-the-successor.md).
+**An independent tester.** The script that first showed it passes. Plain HTTP without the header still opens and ends runs and controls passes, and the commands still end, reopen and undelete with a site dark. `revoke` had the same fault: [bug 860](bug-860-late-revocation-shuts-out-the-successor.md).
 
 **Still open.** `scripts/known-bugs 835` is expected to fail: a plain DELETE that arrives after `run undelete` deletes the run again. Bug 813 has the unanswered end.

@@ -6,12 +6,15 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -130,5 +133,31 @@ func TestTheFileIsCheckedBeforeItIsBelieved(t *testing.T) {
 	must(0, os.WriteFile(path, []byte(withChecksum(fmt.Sprintf(`{"version":%d}`, fileVersion+1))), 0o600))
 	if _, err := load(); err == nil {
 		t.Error("a later version was taken")
+	}
+}
+
+// Bug 860.
+func TestALateRevocationSparesTheSuccessor(t *testing.T) {
+	keeper := newServices(t)["keeper"]
+	post := func(version string) (string, error) {
+		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/revocations", strings.NewReader(`{"name":"worker"}`))
+		r.Header.Set(client.VersionHeader, version)
+		err := keeper.revoke(w, r)
+		return w.Header().Get(client.VersionHeader), err
+	}
+	version, err := post(client.AskVersion)
+	if err == nil || version == "" || len(keeper.known()) > 0 {
+		t.Fatalf("asking gives %q and %v, and revokes %v", version, err, keeper.known())
+	}
+	for _, again := range []string{version, version, client.AskVersion} {
+		if _, err := post(again); err != nil || fmt.Sprint(keeper.known()["worker"]) != version {
+			t.Fatalf("with %s, the answer is %v, and %v is revoked", again, err, keeper.known())
+		}
+	}
+	must(auth.Init(keeper.config, true, "worker"))
+	for _, late := range []string{version, client.AskVersion} {
+		if next, err := post(late); err == nil || next == version || fmt.Sprint(keeper.known()["worker"]) != version {
+			t.Errorf("a late request with %s gets %q and %v, and %v is revoked", late, next, err, keeper.known())
+		}
 	}
 }

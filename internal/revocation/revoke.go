@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -50,15 +52,43 @@ func (s *Service) revoke(w http.ResponseWriter, r *http.Request) error {
 	if err := wire.ReadJSON(r, &req); err != nil {
 		return err
 	}
+	meant, err := newestMeant(r)
+	if err != nil {
+		return err
+	}
 	target, warning, err := s.choose(r.Context(), req)
 	if err != nil {
 		return err
 	}
 	outcome := client.Revocation{Revoked: describe(target), Warning: warning, Already: s.identity.Revocations.Check(target) != nil}
+	// A request that was given up may arrive after the name has been given a new credential.
+	takesNewest := req.Keep == "" && target.Serial != auth.JobSerial
+	if takesNewest && target.Serial > meant && !outcome.Already && !req.DryRun {
+		w.Header().Set(client.VersionHeader, strconv.FormatInt(target.Serial, 10))
+		return wire.Errorf(http.StatusConflict, "the newest credential of %s was not revoked, since it may have been issued after this command was given: "+
+			"to revoke it, give the command again, or repeat the request with %s: %d", target.Name, client.VersionHeader, target.Serial)
+	}
 	if !req.DryRun {
 		outcome.Sites, outcome.Unreached = s.spread(r.Context(), target)
 	}
 	return wire.WriteJSON(w, http.StatusOK, outcome)
+}
+
+// newestMeant is a request's version: the newest serial that its client was told of. One that names none is carried out whenever it arrives.
+func newestMeant(r *http.Request) (int64, error) {
+	switch text := r.Header.Get(client.VersionHeader); {
+	case r.Header.Values(client.VersionHeader) == nil:
+		return math.MaxInt64, nil
+	case text == client.AskVersion:
+		return 0, nil
+	default:
+		const maxDigits = 19
+		serial, err := strconv.ParseUint(text, 10, 64)
+		if err != nil || len(text) > maxDigits {
+			return 0, wire.Errorf(http.StatusBadRequest, "%s must be a number or %q, not %.40q", client.VersionHeader, client.AskVersion, text)
+		}
+		return int64(min(serial, math.MaxInt64)), nil
+	}
 }
 
 // choose finds the newest credential that a request means to shut out, and what that would cost.

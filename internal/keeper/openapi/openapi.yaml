@@ -762,6 +762,7 @@ paths:
       operationId: revoke
       summary: Shut credentials out at every node, for good
       security: *admin
+      parameters: *versioned
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RevokeRequest"}}}}
       responses:
         <<: *ofChange
