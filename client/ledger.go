@@ -12,7 +12,7 @@ import (
 const restoreWait = time.Hour
 
 // RestoreLedger fills an empty ledger from the backups in the stores. It needs the admin scope. It answers 409
-// for a ledger that is in use, and, unless acceptLoss is set, if a result may have been shown that the backups lack.
+// for a ledger that is in use, and, unless acceptLoss is set, if a result may have been shown that the stores lack.
 // acceptLoss brings results back after such a refusal; there is no gain to measure. It is off because frames can get a second result. Turn it
 // on only when what the refusal names is gone for good. See journal/ledger-backups.md.
 func (c *Client) RestoreLedger(ctx context.Context, acceptLoss bool) (r Restored, err error) {

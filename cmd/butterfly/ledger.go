@@ -19,7 +19,7 @@ func init() {
 The ledger's members must be running, and empty. It needs the admin token.
 
 It refuses a ledger that is in use, and has no effect unless it finishes. It also
-refuses, and says why, if a result may have been shown that the backups lack.
+refuses, and says why, if a result may have been shown that the stores lack.
 docs/operations.md has the whole procedure.`,
 		Args: cobra.NoArgs,
 	}
@@ -35,7 +35,7 @@ docs/operations.md has the whole procedure.`,
 		return s.print(r, func(w io.Writer) {
 			fmt.Fprintf(w, "Restored %d passes with %d results.\n", r.Passes, r.Results)
 			for _, doubt := range r.Doubts {
-				fmt.Fprintf(w, "Some frames may get a second result, because %s.\n", doubt)
+				fmt.Fprintf(w, "Some results may be missing, or their frames may get a second one, because %s.\n", doubt)
 			}
 			if len(r.Doubts) > 0 {
 				fmt.Fprintln(w, "Any deletion that was in its grace is withdrawn.")

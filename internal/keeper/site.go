@@ -179,6 +179,12 @@ func (a archive) PutHere(ctx context.Context, key frame.Key, data []byte) error 
 
 func (a archive) HasHere(key frame.Key) bool { return len(a.holders(key, a.Self.Location)) > 0 }
 
+func (a archive) Has(key frame.Key) bool {
+	return a.HasHere(key) || len(a.holders(key, a.Config.OtherSite(a.Self.Location))) > 0
+}
+
+func (a archive) Purged(run uint64) bool { return a.runRecord(run).Purged() }
+
 // putNear has a store of this site take a pack, or failing that one of the other, since readers wait for it to be backed up.
 func (a archive) putNear(ctx context.Context, key frame.Key, data []byte) (pack frame.Copy, at *cluster.Node, err error) {
 	pack = frame.Describe(key, data)

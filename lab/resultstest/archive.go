@@ -22,6 +22,8 @@ type Archive struct {
 	Gets   atomic.Int64 // counts the calls of Get
 	// FullTakes is how many nanoseconds PutBackup needs for a full backup.
 	FullTakes atomic.Int64
+	// PurgedRun is a run that the stores have purged, or 0.
+	PurgedRun atomic.Uint64
 
 	sums    sync.Map // by key: the first
 	objects sync.Map // by name
@@ -106,6 +108,12 @@ func (a *Archive) HasHere(key frame.Key) bool {
 	}
 	return ok
 }
+
+// Has is HasHere, since there is one site.
+func (a *Archive) Has(key frame.Key) bool { return a.HasHere(key) }
+
+// Purged is true of the run in PurgedRun.
+func (a *Archive) Purged(run uint64) bool { return run == a.PurgedRun.Load() }
 
 // Incarnation is that of a cluster that is never wiped.
 func (a *Archive) Incarnation() (uint64, error) { return 7, nil }

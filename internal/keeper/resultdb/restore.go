@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 )
 
@@ -30,6 +31,7 @@ func (db *DB) Restore(ctx context.Context, gather func() (results.Evidence, erro
 	if err != nil {
 		return none, err
 	}
+	evidence.LostPacks = func(s results.PackSet) frame.Set { return results.LostPacks(ctx, db.archive, s) }
 	plan, err := results.PlanRestore(evidence, incarnation)
 	if err != nil {
 		return none, err

@@ -134,8 +134,12 @@ func TestARestoreThatMeetsALostPackForgetsNoResult(t *testing.T) {
 			b.archive.Destroy(first)
 
 			k = b.open("one that remembers nothing")
-			_, err = b.restore(t, k, results.Evidence{})
-			check(t, err)
+			if _, err := b.restore(t, k, results.Evidence{}); !errors.Is(err, results.ErrRefused) || !strings.Contains(err.Error(), first.Key.String()) {
+				t.Fatalf("%s is lost, and the restore says: %v", first.Key, err)
+			}
+			if r, err := b.restore(t, k, results.Evidence{AcceptLoss: true}); err != nil || len(r.Doubts) != 1 {
+				t.Fatal(r, err)
+			}
 			retry(t, k.Problem)
 			for _, r := range shown {
 				if won, _ := k.Commit(t.Context(), attempt(r.Key.N, "second")); won {
@@ -424,4 +428,60 @@ func TestARestoreMissesNoBackupThatAKeeperRemembers(t *testing.T) {
 	_, err := b.restore(t, k, results.Evidence{Stored: stored})
 	check(t, err)
 	k.holds(t, shown)
+}
+
+// rottenPack is an archive that lists an object, and cannot read it.
+type rottenPack struct {
+	results.Archive
+	key frame.Key
+}
+
+func (r rottenPack) Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byte, error) {
+	if key == r.key {
+		return nil, errCut
+	}
+	return r.Archive.Get(ctx, key, sum)
+}
+
+// lostWithItsPacks loses a ledger that still has all its packs and indexes, and returns the results that were shown.
+func (b *bed) lostWithItsPacks(t *testing.T) []results.Result {
+	b.archive.Dark.Store(true)
+	k := b.keeper("a")
+	k.fill(t, frame.Span(0, 30))
+	eventually(t, "all is packed and indexed", func() bool { return b.keys("m/run/1/prompt/log/")+b.keys("m/run/1/prompt/summary/") == 0 })
+	retry(t, func() error { return k.begin(t.Context(), 2) }) // which waits for a backup
+	shown, _ := k.list(t, "")
+	k.stop()
+	b.lose()
+	return shown
+}
+
+func TestARestoreReadsEachPackThatWasLostWithTheLedger(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	shown := b.lostWithItsPacks(t)
+	for _, c := range b.archive.Copies() {
+		k := openResultDB(b, filepath.Join(b.dir, "b"), b.client(), rottenPack{&b.archive, c.Key}, tiny)
+		if _, err := b.restore(t, k, results.Evidence{}); !errors.Is(err, results.ErrRefused) || !strings.Contains(err.Error(), c.Key.String()) {
+			t.Fatalf("%s cannot be read, and the restore says: %v", c.Key, err)
+		}
+		k.stop()
+	}
+	k := b.open("b")
+	_, err := b.restore(t, k, results.Evidence{})
+	check(t, err)
+	k.holds(t, shown)
+}
+
+// A purge may be in no backup, since it is also made while backups fail.
+func TestARestoreDoesNotMissThePacksOfAPurgedRun(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	b.lostWithItsPacks(t)
+	b.archive.PurgedRun.Store(1)
+	for _, c := range b.archive.Copies() {
+		b.archive.Destroy(c)
+	}
+	_, err := b.restore(t, b.open("b"), results.Evidence{})
+	check(t, err)
 }

@@ -117,6 +117,39 @@ func (l *PackLoader) From(ctx context.Context, packSet PackSet, position uint64)
 	return p.results[uint64(len(p.results))-(s.End-position):], nil
 }
 
+// LostPacks is the numbers of a pass's packs and indexes that the stores cannot give. It reads those that were still in the ledger,
+// since a store may have had the only other copy, or have other bytes of that name. Both sites have had the rest, and there
+// are too many to read, so a store need only list them.
+func LostPacks(ctx context.Context, archive Archive, packSet PackSet) frame.Set {
+	if archive.Purged(packSet.pass.run) {
+		return nil
+	}
+	var lost []uint32
+	for n := range packSet.archived {
+		if !archive.Has(packSet.pass.object(n)) {
+			lost = append(lost, n)
+		}
+	}
+	read := func(s section) (data []byte) {
+		if s.Object >= packSet.archived {
+			var err error
+			if data, err = archive.Get(ctx, packSet.pass.object(s.Object), s.Sum); err != nil {
+				lost = append(lost, s.Object)
+			}
+		}
+		return data
+	}
+	summaries := slices.Clone(packSet.unindexed)
+	for _, index := range packSet.indexes {
+		indexed, _ := decode[[]section](read(index)) // one that was not read gives none
+		summaries = append(summaries, indexed...)
+	}
+	for _, summary := range summaries {
+		read(summary)
+	}
+	return frame.SetOf(lost...)
+}
+
 func (l *PackLoader) pack(ctx context.Context, packSet PackSet, summary section) (*openPack, error) {
 	return cached(ctx, l, l.packs, packSet, summary, func(data []byte) (*openPack, error) {
 		results, err := decodeResults(packSet.pass, data)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // ErrRefused is returned for a restore that must not be made as it was asked for. It has changed nothing that keepers use.
@@ -22,7 +23,9 @@ type Evidence struct {
 	Seen []Marks
 	// Stored has, by keeper, the marks of the last backup that it remembers having stored.
 	Stored map[string]Marks
-	// Doubts are sentences. Each says why a result may have been shown that is in none of the backups.
+	// LostPacks, if set, finds those of a pass's packs and indexes that the stores cannot give.
+	LostPacks func(PackSet) frame.Set
+	// Doubts are sentences. Each says why a result may have been shown that the restored ledger will not have.
 	Doubts []string
 	// AcceptLoss lets the restore go on despite any doubt.
 	AcceptLoss bool
@@ -57,10 +60,35 @@ func PlanRestore(e Evidence, incarnation uint64) (*RestorePlan, error) {
 			p.Doubts = append(p.Doubts, "no store has the last backup that "+keeper+" made")
 		}
 	}
-	if len(p.Doubts) > 0 && !e.AcceptLoss {
-		return nil, fmt.Errorf("%w, because frames may get a second result: %s. Mend that, or accept the loss", ErrRefused, strings.Join(p.Doubts, "; "))
+	records := sortedByKey(keys)
+	m, err := loadMirror(newest.To, records)
+	if err != nil {
+		return nil, err
 	}
-	return p, p.copyKeys(newest.To, sortedByKey(keys))
+	if e.LostPacks != nil {
+		p.doubtPacks(m, e.LostPacks)
+	}
+	if len(p.Doubts) > 0 && !e.AcceptLoss {
+		return nil, fmt.Errorf("%w, because results may be missing, or frames may get a second result: %s. Mend that, or accept the loss", ErrRefused, strings.Join(p.Doubts, "; "))
+	}
+	p.copyKeys(m, records)
+	return p, nil
+}
+
+// doubtPacks notes the packs that the backups name and the stores lack. The restored ledger would count their results, and could not show them.
+func (p *RestorePlan) doubtPacks(m *mirror, lostPacks func(PackSet) frame.Set) {
+	var first frame.Key
+	var count uint64
+	for _, id := range m.passes() {
+		for n := range lostPacks(m.passStates[id].PackSet).All() {
+			if count++; count == 1 {
+				first = id.object(n)
+			}
+		}
+	}
+	if count > 0 {
+		p.Doubts = append(p.Doubts, fmt.Sprintf("no store has a readable copy of %d of the packs of results that the backups name, the first being %s", count, first))
+	}
 }
 
 // read returns the backups but for those of ledgers that were replaced, by a wipe or an earlier restore.
@@ -126,11 +154,7 @@ func longestChain(backups []*Backup) (longest []*Backup) {
 
 // copyKeys plans to write the old ledger's keys again, in their order. It changes
 // only what speaks of that ledger's revisions, and deletions that are in doubt.
-func (p *RestorePlan) copyKeys(revision int64, records []Record) error {
-	m, err := loadMirror(revision, records)
-	if err != nil {
-		return err
-	}
+func (p *RestorePlan) copyKeys(m *mirror, records []Record) {
 	slices.SortStableFunc(records, func(a, b Record) int { return cmp.Compare(a.Revision, b.Revision) })
 	for _, r := range records {
 		switch at, _ := parsePath(r.Key); at.kind { // loadMirror has read the key, and its value
@@ -163,7 +187,6 @@ func (p *RestorePlan) copyKeys(revision int64, records []Record) error {
 		}
 		p.Passes, p.Results = p.Passes+1, p.Results+s.count()
 	}
-	return nil
 }
 
 // batches cuts results into slices that each fit a write.

@@ -98,6 +98,10 @@ type Archive interface {
 	PutHere(ctx context.Context, key frame.Key, data []byte) error
 	// HasHere reports whether a store of this site that is up has an object of that name.
 	HasHere(key frame.Key) bool
+	// Has is HasHere for both sites.
+	Has(key frame.Key) bool
+	// Purged reports whether the stores know a run to be deleted for good, with its packs.
+	Purged(run uint64) bool
 	// PutBackup makes a backup durable, on two machines if two take it.
 	PutBackup(ctx context.Context, b *Backup) error
 	// Shown is the marks of the keepers' last backups, at the stores that answer promptly. It names the other stores, if they may be the only ones to know of a ledger.
