@@ -55,6 +55,8 @@ type Setup struct {
 	Machines []string `cbor:"2,keyasint,omitempty"`
 	// Streams are those that the machine itself takes.
 	Streams []string `cbor:"3,keyasint,omitempty"`
+	// Emptied says that the keeper knew this store under another Boot, and that it then started with empty disks.
+	Emptied bool `cbor:"4,keyasint,omitempty"`
 }
 
 // SeriesFrames is some frames of one series.

@@ -71,6 +71,9 @@ func (k *keeper) hear(ctx context.Context, source *catalog.Source, req protocol.
 				k.mailbox.postUp(source.Node, source.Up)
 			})
 		}
+		if page.Setup != nil && page.Setup.Emptied {
+			defer k.tasks.Go(func() { k.resultDB.StoreEmptied(ctx) }) // once the view has every page
+		}
 		req = protocol.WatchRequest{Boot: page.Boot, Version: page.Version}
 		if !page.More {
 			return req, nil

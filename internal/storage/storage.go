@@ -60,6 +60,8 @@ type Host struct {
 	ballast []byte
 	node    *node.Node
 	started time.Time
+	// emptyBoot is the boot in which a store started with empty disks, or 0.
+	emptyBoot uint64
 
 	membership membership
 	heritage   heritage
@@ -100,6 +102,9 @@ func Open(ctx context.Context, n *node.Node) (*Host, error) {
 			h.Disk.Close()
 			return nil, err
 		}
+	}
+	if h.role == cluster.Store && h.Incarnation() == inventory.NoIncarnation {
+		h.emptyBoot = h.Boot()
 	}
 	h.ReadRecords()
 	_ = h.Purge()             // now, before news of a newer run of the same number can replace the deletion; a failure is tried again
@@ -201,6 +206,7 @@ func (h *Host) since(req protocol.WatchRequest, now inventory.Gauges) inventory.
 	update.Boot, update.Gauges = h.service.boot, now
 	if req.Boot != h.service.boot {
 		update.Setup = h.setup()
+		update.Setup.Emptied = req.Boot != 0 && h.emptyBoot == h.service.boot
 	}
 	return update
 }

@@ -217,6 +217,28 @@ func TestALedgerThatIsLostJustAfterASitesStores(t *testing.T) {
 	}
 }
 
+// Bug 867. The next full backup used to be up to a minute away, and these keepers did not live to make it.
+func TestEmptiedStoresGetAFullBackupAtOnce(t *testing.T) {
+	t.Parallel()
+	for name, frames := range map[string]uint32{"while results come that the other site misses": 30, "in a pause": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			setup := Random(1)
+			setup.Frames, setup.FrameSize, setup.RealBytes, setup.Packing.Pack = frames, 1e6, false, 8
+			setup.Faults = []Fault{
+				{At: 10 * time.Second, For: 3 * time.Second, Kind: Wipe, Location: Sites[1], Role: cluster.Store},
+				{At: 16 * time.Second, For: 8 * time.Second, Kind: Kill, Location: Sites[0], Role: cluster.Keeper},
+				{At: 23 * time.Second, For: time.Second, Kind: Kill, Location: Sites[1], Role: cluster.Keeper},
+				{At: 23 * time.Second, For: 5 * time.Second, Kind: LoseLedger},
+			}
+			// play would take a refusal for what is left of the bug.
+			if outcome, err := simulator.Run(setup); err != nil || outcome.Violation != nil || outcome.Recoveries != 1 || outcome.Damages != 1 {
+				t.Errorf("%d restores after %d losses of stores: %v, %v", outcome.Recoveries, outcome.Damages, outcome.Violation, err)
+			}
+		})
+	}
+}
+
 // TestALedgerThatIsLostBetweenASitesStoresAndItsKeepers is expected to fail: see journal/bug-867-backups-lost-with-the-ledger.md.
 func TestALedgerThatIsLostBetweenASitesStoresAndItsKeepers(t *testing.T) {
 	needs(t, full, "it is expected to fail: use -full")

@@ -50,12 +50,47 @@ func (db *DB) backUp(ctx context.Context) {
 // backUpInFull replaces the chain of backups from time to time, while backUp goes on adding to it.
 func (db *DB) backUpInFull(ctx context.Context) {
 	for clock.Sleep(ctx, fullBackupGap) {
-		db.fullTurn.Lock()
-		if b := read(db, (*results.Core).FullBackup); b != nil {
-			db.backupEnded(b, db.archive.PutBackup(ctx, b), &db.fullBackupProblem)
-		}
-		db.fullTurn.Unlock()
+		db.storeInFull(ctx)
 	}
+}
+
+// StoreEmptied makes a full backup at once, since the incremental ones are of no use if the last was destroyed.
+// Calls that come while one waits for its turn share that one.
+func (db *DB) StoreEmptied(ctx context.Context) {
+	db.packsDue.Store(true)
+	if !db.fullDue.Swap(true) {
+		db.storeInFull(ctx)
+	}
+}
+
+func (db *DB) storeInFull(ctx context.Context) {
+	db.fullTurn.Lock()
+	db.fullDue.Store(false)
+	b := read(db, (*results.Core).FullBackup)
+	if b != nil {
+		db.backupEnded(b, db.archive.PutBackup(ctx, b), &db.fullBackupProblem)
+	}
+	db.fullTurn.Unlock()
+	if b != nil && db.packsDue.Swap(false) {
+		if err := db.replacePacks(ctx); err != nil {
+			db.packsDue.Store(true)
+			db.log.Warn("cannot replace the packs that the ledger's backups need; the next full backup tries again", "error", err)
+		}
+	}
+}
+
+// replacePacks stores again the packs and indexes that only the ledger has.
+// While a site is dark, all their other copies are at one site, and repair cannot replace them if that is emptied.
+func (db *DB) replacePacks(ctx context.Context) error {
+	unarchived := read(db, (*results.Core).Unarchived)
+	for _, key := range slices.SortedFunc(maps.Keys(unarchived), frame.Key.Compare) {
+		if !db.archive.Has(key) {
+			if err := db.copyObject(ctx, unarchived[key], key, db.archive.PutHere); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // backupEnded tells the Core of a backup that is stored, or notes why it is not.

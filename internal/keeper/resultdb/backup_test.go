@@ -254,3 +254,31 @@ func TestTheFirstBackupIsPendingUntilItIsStoredOrFails(t *testing.T) {
 		eventually(t, "the backup has ended", func() bool { return !k.FirstBackupPending() })
 	}
 }
+
+// Bug 867. While a site is dark, the other's stores have the only copies of the backups, and of the packs that they name.
+func TestEmptiedStoresGetTheirBackupAndItsPacksAgain(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	b.archive.Dark.Store(true)
+	k := b.keeper("a")
+	k.fill(t, frame.Span(0, 30))
+	eventually(t, "all is packed and indexed", func() bool { return b.keys("m/run/1/prompt/log/")+b.keys("m/run/1/prompt/summary/") == 0 })
+	retry(t, func() error { return k.begin(t.Context(), 2) }) // which waits for a backup
+	shown, _ := k.list(t, "")
+
+	packs := b.archive.Copies()
+	for _, c := range packs {
+		b.archive.Destroy(c)
+	}
+	b.archive.DestroyBackup("a", 0)
+	eventually(t, "the packs are back", func() bool {
+		k.StoreEmptied(t.Context())
+		return len(b.archive.Copies()) == len(packs)
+	})
+	k.stop()
+	b.lose()
+	k = b.open("one that remembers nothing")
+	_, err := b.restore(t, k, results.Evidence{})
+	check(t, err)
+	k.holds(t, shown)
+}

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -60,6 +61,9 @@ type DB struct {
 	fullBackupProblem error // why the last of the periodic full backups did
 
 	fullTurn sync.Mutex // held while a full backup is stored, so that an older one cannot land on a newer one
+
+	fullDue  atomic.Bool // a store was emptied, and no full backup has been begun since
+	packsDue atomic.Bool // a store was emptied, and the packs that the backups name may not all have been replaced
 }
 
 // Open prepares a DB, which does nothing until it is Run. changed is called,

@@ -130,14 +130,27 @@ func (c *Core) NextBackup() (_ *Backup, unarchived map[frame.Key]string) {
 	}
 	unarchived = map[frame.Key]string{}
 	for id, s := range c.passStates {
-		for n := s.archived; n < s.objects(); n++ {
-			unarchived[id.object(n)] = objectKey(id.object(n))
-		}
+		s.addUnarchived(unarchived)
 		if s.archived < s.objects() {
 			b.objects[id] = s.objects()
 		}
 	}
 	return b, unarchived
+}
+
+// Unarchived is the packs and indexes that are still in the ledger, with their keys there.
+func (c *Core) Unarchived() map[frame.Key]string {
+	unarchived := map[frame.Key]string{}
+	for _, s := range c.passStates {
+		s.addUnarchived(unarchived)
+	}
+	return unarchived
+}
+
+func (s PackSet) addUnarchived(to map[frame.Key]string) {
+	for n := s.archived; n < s.objects(); n++ {
+		to[s.pass.object(n)] = objectKey(s.pass.object(n))
+	}
 }
 
 // FullBackup returns a full backup of what the stores have already, or nil. It ends where the
