@@ -67,8 +67,9 @@ func (k *keeper) askKeepers(ctx context.Context, e *results.Evidence) error {
 //
 // A keeper's backups go to the first two stores of its site whenever they can. Those on other stores may be from some outage
 // long ago. So if those two have none, they may have been emptied, and the newest may have gone with them.
+// If only one has none, the other may have missed the newest. Only a keeper that remembers its last backup can rule that out.
 func (k *keeper) fetchBackups(ctx context.Context, e *results.Evidence) {
-	atHome := map[string]bool{}
+	atHome, lacking := map[string]bool{}, map[string]string{}
 	for _, store := range k.Config.Select("", cluster.Store) {
 		k.mu.Lock()
 		up, whole := k.view.Source(store).Up, len(k.view.Source(store).Gauges.DisksOut) == 0
@@ -78,6 +79,9 @@ func (k *keeper) fetchBackups(ctx context.Context, e *results.Evidence) {
 				backups, err := protocol.Backups.Call(ctx, k.Client, store, keeper.Name)
 				e.Backups[keeper.Name], up = append(e.Backups[keeper.Name], backups...), err == nil
 				atHome[keeper.Name] = atHome[keeper.Name] || len(backups) > 0 && slices.Contains(k.firstStores(keeper), store)
+				if up && len(backups) == 0 && !store.Draining && slices.Contains(k.firstStores(keeper), store) {
+					lacking[keeper.Name] = store.Name
+				}
 			}
 		}
 		if !up || !whole {
@@ -87,6 +91,8 @@ func (k *keeper) fetchBackups(ctx context.Context, e *results.Evidence) {
 	for _, keeper := range k.Config.Select("", cluster.Keeper) {
 		if len(e.Backups[keeper.Name]) > 0 && !atHome[keeper.Name] {
 			e.Doubts = append(e.Doubts, "the stores that take the backups by "+keeper.Name+" have none, and those elsewhere may be old")
+		} else if store := lacking[keeper.Name]; store != "" && atHome[keeper.Name] && e.Stored[keeper.Name] == nil {
+			e.Doubts = append(e.Doubts, "the stores that take the backups by "+keeper.Name+" may have lost the newest, since "+store+" has none and that keeper has restarted")
 		}
 	}
 }

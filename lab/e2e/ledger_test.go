@@ -189,3 +189,24 @@ func TestAnOldBackupElsewhereDoesNotPassForTheNewest(t *testing.T) {
 	}
 	s.eventually(exitRefused, "ledger recover", "the stores that take the backups by "+keeper[0].Name+" have none")
 }
+
+// Bug 810. Ridgeway's first store is away with older backups, and outlives the loss of all the rest of its site.
+func TestAnOldBackupAtHomeDoesNotPassForTheNewest(t *testing.T) {
+	shape := leanShape()
+	shape.Sites[0].Stores = 3
+	s := newOperator(t, shape)
+	stores, keeper := s.Config.Select(local.Ridgeway, cluster.Store), s.Config.Select(local.Ridgeway, cluster.Keeper)
+	s.take(1, 1)
+	s.atBothSites(0, "get 1 s000 0 --pass prompt") // so the ledger has begun
+	away := append(s.Config.Select(local.Corbel, cluster.Keeper), stores[0])
+	s.kill(away...)
+	s.send(1, "s000", 1, 1)
+	s.eventually(0, "get 1 s000 1 --pass prompt --site ridgeway")
+
+	s.destroy(slices.Concat(keeper, stores[1:], s.members())...)
+	s.start(s.members()...)
+	for _, n := range slices.Concat(stores[1:], keeper, away) {
+		must(0, s.StartNode(n.Name))
+	}
+	s.eventually(exitRefused, "ledger recover", "the stores that take the backups by "+keeper[0].Name)
+}

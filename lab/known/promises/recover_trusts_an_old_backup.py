@@ -1,13 +1,13 @@
-"""`ledger recover` brings back every result that was shown, or refuses. Here Ridgeway's first store is down, with older backups, and so is Corbel's keeper.
+"""`ledger recover` brings back every result that was shown, or refuses. Here Ridgeway's first two stores are down, with older backups, and so is Corbel's keeper.
 The stores that take the newest backups are then emptied with the ledger, and Ridgeway's keeper restarts. With the argument `control`, that keeper runs on."""
 from common import *
 
-with Rig(streams=1, buffers=1, workers=1, stores=3) as c:
+with Rig(streams=1, buffers=1, workers=1, stores=4) as c:
     begin(c, 2)
     must("both sites show results", 60, lambda: all(len(c.results(site)) == 2 for site in SITES))
     time.sleep(2)
-    first, *others = c.pick("ridgeway", "store")
-    away = [first, *c.pick("corbel", "keeper")]
+    stores = c.pick("ridgeway", "store")
+    away, others = stores[:2] + c.pick("corbel", "keeper"), stores[2:]
     c.stop(away)
     send(c, "s000", range(2, 8))
     must("Ridgeway shows the later results", 60, lambda: len(c.results("ridgeway")) == 8)
