@@ -16,4 +16,12 @@ The other is that the backups lack the last one that a keeper remembers storing.
 
 **An independent tester.** The script that first showed it passes. A ledger that was lost twice, with all stores intact, was restored both times without `--accept-loss`.
 
-**Still open.** `scripts/known-bugs 810` is expected to fail: `ledger recover` exited 0, and five of eight frames got a second result.
+**A second case.** A site's first store was down with older backups, the others were emptied with the ledger, and the keeper restarted. `ledger recover` exited 0, and five of eight frames got a second result.
+The restore now refuses if either of the first two stores has no backup by a keeper that has made none since it started. A draining store does not count. `TestAnOldBackupAtHomeDoesNotPassForTheNewest` fails without that.
+
+**Its cost.** Some restores that would have been whole now need `--accept-loss`. That is so if a keeper has restarted, and one of those stores was emptied just then ([bug 867](bug-867-backups-lost-with-the-ledger.md)) or never took a backup by it ([bug 865](bug-865-a-keeper-that-never-ran.md)).
+
+**An attempt that failed.** The keeper kept the marks of its last backup in `ledger-seen`. That file is written once a second, and the script kills the keeper sooner, so it failed as before. The attempt was undone.
+
+**Still open.** Both of the first two stores are down with older backups, and two others take the newest and are emptied. `scripts/known-bugs 810` now plays that, with the same second results, and is expected to fail.
+Two mends were not tried. A keeper could sync that file before it shows a result, which would not help if its disk is lost too. Or each store could record when it began empty, and a restore could doubt any that did so after a keeper's newest backup.

@@ -7,7 +7,9 @@ They can have shown nothing, so nothing is lost. But no frame gets a result unti
 
 **Cause.** A keeper makes its first backup once it has read the ledger. One that never has leaves the same traces as one whose site was destroyed with all its backups.
 
-**No mend was tried.** The keeper's own word is not enough, since a keeper with an emptied disk would say the same. The other keepers' backups are not enough either, since it may have begun after their last.
+A relative comes from [bug 810](bug-810-recover-misses-lost-backups.md)'s second fix. One of a site's first two stores has never taken a backup by some keeper, and that keeper restarts. Such a store looks like one that was emptied. This was found by reading, and has no test.
+
+**No mend was tried,** and none is known to be impossible. The keeper's own word is not enough, since a keeper with an emptied disk would say the same. The other keepers' backups are not enough either, since it may have begun after their last.
 A mend needs a record that outlasts a keeper's site, such as an empty backup that each keeper stores when it starts. That must never take the place of a true one, nor hide that the true ones were destroyed.
 The refusal errs on the safe side.
 

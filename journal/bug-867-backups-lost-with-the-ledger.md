@@ -1,14 +1,24 @@
-# Bug 867: a restore is refused when a keeper's backups were lost just before the ledger (open)
+# Bug 867: a restore is refused when a keeper's backups were lost just before the ledger (partly mended)
 
-An independent review found it, as a part of bug 603.
+An independent review found it, as a part of bug 603. The check `ledger-restore` of lab/verification met it too.
 
-**How it shows.** A site's stores are emptied, and the ledger is lost before that site's keepers have stored new backups there. `butterfly ledger recover` then refuses.
-A keeper that goes on running stores a full backup within a minute, which ends that. If it restarts first, the refusal is for good. No frame gets a result until the operator gives `--accept-loss`.
+**How it showed.** A site's stores were emptied, and within a minute the ledger was lost and that site's keepers restarted. `butterfly ledger recover` then refused for good. No frame got a result until the operator gave `--accept-loss`.
 
-**Cause.** A restore reads only the stores. It cannot tell whether the backups that were destroyed held more than those that are left.
+**Cause.** A full backup was made only once a minute. The incremental ones that followed the loss hung on one that had been destroyed.
 
-**No mend was tried.** A keeper that has not restarted could store its full backup as soon as a restore asks for its standing, which would only shorten the wait.
-For a keeper that has restarted or was destroyed, nothing can say what it showed. The refusal errs on the safe side.
+**Fix.** A store that starts with empty disks says so to each keeper that knew it before. That keeper makes a full backup at once, also if the ledger is already lost.
+It then stores again the packs that only the ledger has, which nothing did before. If it cannot, [the restore says so](bug-908-a-restore-missed-lost-packs.md).
 
-**Test.** In lab/sim, `TestALedgerThatIsLostJustAfterASitesStores` must pass. `TestALedgerThatIsLostBetweenASitesStoresAndItsKeepers` is expected to fail, and so is any random schedule that ends in this refusal after a store was damaged.
+**Test.** `TestEmptiedStoresGetAFullBackupAtOnce` in lab/sim fails without the fix, in both its stories. `TestEmptiedStoresGetTheirBackupAndItsPacksAgain` in internal/keeper/resultdb is for the packs.
+
+**Cost.** Each keeper makes one more full backup for each store that is emptied, or fewer if they return together. A store's first answer has one more field.
+
+**Still open.** The refusal errs on the safe side in both cases.
+
+- The keeper restarts or is destroyed, and the ledger is lost, before the emptied stores are back. Since [bug 810](bug-810-recover-misses-lost-backups.md)'s second fix, one of its site's first two stores is enough for that.
+  A restore cannot tell whether the destroyed backups held more than those that are left. For a keeper that was destroyed no mend is possible, since nothing is left that knows what it showed.
+  One that only restarted could note each backup on its own disk before it shows anything. That was not tried: every result would wait for that disk, and an old disk would pass for the truth.
+- A store that returns with an old disk, and not an empty one, waits up to a minute for its full backup. No mend was tried.
+
+`TestALedgerThatIsLostBetweenASitesStoresAndItsKeepers` is expected to fail, and so is any random schedule that ends in this refusal after a store was damaged.
 Such a schedule is played again with an outage in the place of the loss, and must then keep every promise.

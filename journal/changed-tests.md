@@ -406,3 +406,8 @@ By a reader who wrote none of them. Both schedules were played to their end, as 
 The simulation's fault `estrange` can now have two circles, for the test of bug 832. Every older schedule uses the first, and plays as it did.
 
 `TestAFileThatIsOpenForWritingIsNoFrame` allowed the full frames of an open file on standard input. Since [bug 907](bug-907-the-zeros-of-a-sized-file.md) it allows none, which is stricter.
+
+## A restore's doubts, bugs 810 and 908
+
+- `TestARestoreThatMeetsALostPackForgetsNoResult` expected a restore to succeed in silence without a pack. It now demands a refusal that names the pack, and makes all its earlier demands after `--accept-loss`.
+- The script of bug 810 has two stores down where it had one, since that case is mended and has its own test. It is still expected to fail.
