@@ -31,13 +31,26 @@ const (
 // askedInEach is how many machines of a location are asked to confirm a record: more than one, since one may just have failed.
 const askedInEach = 2
 
-var errCutOff = errors.New("it hears from fewer than two locations")
+var (
+	errCutOff     = errors.New("it hears from fewer than two locations")
+	errUninformed = errors.New("the machines that it has heard may all be new or emptied")
+)
+
+// informed reports whether the keeper has been able to learn what the cluster holds. Until then, those who answer it confirm nothing.
+func (k *keeper) informed() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.view.Informed()
+}
 
 // knownBehind says why the keeper may be behind, as far as it can tell without asking anybody, or is nil.
 func (k *keeper) knownBehind(b basis) error {
 	up := k.upSources()
 	if !slices.ContainsFunc(up, func(s *catalog.Source) bool { return s.Location != up[0].Location }) {
 		return errCutOff
+	}
+	if !k.informed() {
+		return errUninformed
 	}
 	if b == onFrames {
 		return nil

@@ -170,20 +170,25 @@ func readAhead(r *http.Request) {
 	}{io.MultiReader(bytes.NewReader(start), r.Body), r.Body}
 }
 
-// readRun merges a run's record from two locations into the view. It returns the number of locations that answered.
+// readRun merges a run's record from two locations into the view. It returns the number of locations that answered,
+// but those of a keeper that is not informed count as one.
 func (k *keeper) readRun(ctx context.Context, run uint64) int {
 	return k.readRunFrom(ctx, run, k.upSources())
 }
 
 func (k *keeper) readRunFrom(ctx context.Context, run uint64, sources []*catalog.Source) int {
 	req := protocol.RunRequest{Run: run, Incarnation: k.incarnation()}
-	return k.inTwoLocations(ctx, sources, func(n *cluster.Node) error {
+	locations := k.inTwoLocations(ctx, sources, func(n *cluster.Node) error {
 		record, err := protocol.ReadRun.Call(ctx, k.Client, n, req)
 		if !record.Equal(inventory.RunRecord{}) {
 			k.change(func() { k.view.MergeRun(run, record) })
 		}
 		return err
 	})
+	if !k.informed() {
+		return min(locations, 1)
+	}
+	return locations
 }
 
 // upSources lists the buffers and stores that answer.

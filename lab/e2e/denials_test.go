@@ -173,3 +173,40 @@ func TestAFullBufferKnowsARepeatThatHasNoLength(t *testing.T) {
 	put("0", io.MultiReader(bytes.NewReader(data)), http.StatusOK)
 	put("0", io.MultiReader(bytes.NewReader(data[1:])), http.StatusConflict)
 }
+
+// Bug 900. The old machines refuse the new keeper, and it hears only the new stores, at two locations.
+func TestAKeeperThatWasAddedWithStoresShowsNoRunAsEmpty(t *testing.T) {
+	shape := leanShape()
+	shape.Sites[0].Stores, shape.Sites[1].Stores, shape.Sites[1].Keepers = 3, 3, 2
+	var added []*cluster.Node
+	shape.Tune = func(c *cluster.Config) {
+		added = slices.Concat(c.Select(local.Corbel, cluster.Keeper)[1:], c.Select(local.Corbel, cluster.Store)[1:], c.Select(local.Ridgeway, cluster.Store)[1:])
+		c.Nodes = slices.DeleteFunc(c.Nodes, func(n *cluster.Node) bool { return slices.Contains(added, n) })
+	}
+	s := newOperator(t, shape)
+	s.take(1, 2)
+	s.atBothSites(0, "gaps 1", "all 4 frames")
+	s.edit(func(c *cluster.Config) { c.Nodes = append(c.Nodes, added...) })
+	s.start(added[1:]...)
+	must(0, s.StartNode(added[0].Name))
+
+	o, url := s.outsider(), "https://"+added[0].Addr+"/v1/"
+	until(t, func() error {
+		status, answer := o.ask(http.MethodGet, url+"status", nil)
+		return check(status == http.StatusOK, string(answer))
+	})
+	for _, path := range []string{"runs/1/catalog", "runs/1/bundles", "runs/1/streams/s000/frames", "runs/1/streams/s000/frames/0"} {
+		if status, answer := o.ask(http.MethodGet, url+path, nil); status != http.StatusServiceUnavailable {
+			t.Errorf("%s is answered %d: %s", path, status, answer)
+		}
+	}
+	if status, answer := o.ask(http.MethodPost, url+"runs/1/end?connected=true", []byte(`{"frames": 1}`)); status != http.StatusServiceUnavailable {
+		t.Errorf("an end that is too short is answered %d: %s", status, answer)
+	}
+
+	s.restart(cluster.Store)
+	until(t, func() error {
+		status, answer := o.ask(http.MethodGet, url+"runs/1/streams/s000/frames", nil)
+		return check(status == http.StatusOK && bytes.Count(answer, []byte("\n")) == 2, string(answer))
+	})
+}

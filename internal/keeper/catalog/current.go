@@ -55,10 +55,21 @@ func (v *View) Informed() bool { return v.informed }
 // So the keeper needs its own site's records from stores that have caught up since. Failing that, it needs another
 // location's, because only one location is assumed to be destroyed at a time: those of the other site, or of all the buffers.
 func (v *View) heardEnough() bool {
+	return v.coversRecords(v.site, func(s *Source) bool { return s.CaughtUp }) || v.heardOtherSite() || !v.Heard().IsZero()
+}
+
+// heardOtherSite reports whether the other site's records have been heard. Stores that have no incarnation may just have been
+// added, in any number, and then the silent ones have every record. So they speak for their site only if all its stores have answered.
+func (v *View) heardOtherSite() bool {
+	site := v.config.OtherSite(v.site)
 	heard := func(s *Source) bool { return !s.Asked.IsZero() && !s.Gauges.Diskless() }
-	return v.coversRecords(v.site, func(s *Source) bool { return s.CaughtUp }) ||
-		v.coversRecords(v.config.OtherSite(v.site), heard) ||
-		!v.Heard().IsZero()
+	var anySilent, anyJoined bool
+	for _, s := range v.sources {
+		if s.Role == cluster.Store && s.Location == site {
+			anySilent, anyJoined = anySilent || !heard(s), anyJoined || heard(s) && s.joined
+		}
+	}
+	return v.coversRecords(site, heard) && (anyJoined || !anySilent)
 }
 
 // coversRecords reports whether so many of a site's stores pass a test that each record is on one of them.

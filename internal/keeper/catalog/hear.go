@@ -91,7 +91,7 @@ func (v *View) Hear(asked time.Time, from *Source, u inventory.Update) {
 	if !u.Gauges.Unread {
 		from.askedInFull = asked
 	}
-	from.CaughtUp = u.CaughtUp == u.Boot
+	from.CaughtUp, from.joined = u.CaughtUp == u.Boot, u.Incarnation != inventory.NoIncarnation
 	v.informed = v.informed || v.heardEnough()
 }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -122,4 +123,30 @@ func TestNoLossOfAMovedStreamRestsOnItsNewBufferAlone(t *testing.T) {
 
 	s.boots["buffer"] = 1
 	s.after(60, "known 2, 0 buffered, 1 lost never_received")
+}
+
+// Bug 900. The buffer is silent, and so is one store of each site.
+func TestStoresThatMayJustHaveBeenAddedDoNotSpeakForTheirSite(t *testing.T) {
+	for _, c := range []struct {
+		incarnation inventory.Incarnation
+		heard       []string
+		informed    bool
+	}{
+		{inventory.NoIncarnation, []string{"r1", "c1"}, false},
+		{inventory.NoIncarnation, []string{"r1", "c0", "c1"}, true},
+		{inventory.NoIncarnation, []string{"r1", "c1", "buffer"}, true},
+		{inventory.MixedIncarnations + 1, []string{"r1", "c1"}, true},
+	} {
+		s := newScene(t)
+		for _, source := range s.Sources() {
+			if slices.Contains(c.heard, source.Name) {
+				s.Hear(s.now, source, inventory.Update{Boot: 1, Incarnation: c.incarnation})
+			} else {
+				s.Miss(s.now, source)
+			}
+		}
+		if s.Informed() != c.informed {
+			t.Errorf("having heard %v with the incarnation %v, Informed is %v", c.heard, c.incarnation, s.Informed())
+		}
+	}
 }

@@ -72,6 +72,8 @@ type Source struct {
 
 	// CaughtUp says that, since the store started, a keeper has made sure that its site has the records of all that it had shown.
 	CaughtUp bool
+	// joined says that it has an incarnation.
+	joined bool
 
 	unreadable []inventory.SeriesFrames
 
