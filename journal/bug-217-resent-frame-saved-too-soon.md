@@ -26,3 +26,5 @@ It costs one more reason in the records, which the catalog does not show. An emp
 **An independent tester** played the script that had shown the mended case on a real cluster, and it held.
 
 **Still open.** `scripts/known-bugs 217` is expected to fail: after that restart, a frame that only its buffer has goes on reading `saved`.
+No mend was tried. Calling every such copy `retaken` would withdraw `saved` from a pin whose site was destroyed, if its buffer restarts, which is a single disaster and not three.
+To tell them apart, the buffer would have to record with each copy that it has seen it saved, which changes what is on its disk.

@@ -15,4 +15,7 @@ For such a result `get` writes nothing and exits 3, Go's `Result.Output` and Pyt
 
 **Kept on purpose.** The pass is complete with a provisional replacement, and later tasks and `RUN:PASS` use it, since processing must not wait for a dark site. Each records the redo's name, so nothing passes for the original.
 
-**An independent tester** reran the first script, which passes, and read `get` and both clients for another way to a provisional replacement. There was none but those above. That redos are ordered by their keepers' wall clocks was not tried.
+**An independent tester** reran the first script, which passes, and read `get` and both clients for another way to a provisional replacement. There was none but those above. That redos are ordered by their keepers' wall clocks was not played.
+
+**What is suspected,** by reading. If a task is redone twice, with different bytes, and the second result is stamped by a keeper whose clock is behind, it takes the first one's place as the replacement. Both are sound, and each is named by its redo.
+No mend was tried. Ordering redos by when they began would let a slow redo displace a quick one with no wrong clock at all, and a packed result does not keep its revision in the ledger.

@@ -14,4 +14,9 @@ A keeper that is cut off and has not heard of the reopening makes the very end t
 
 **An independent tester.** The script that first showed it passes. A site that is cut off still ends and reopens a run when it is named.
 
-**Still open.** `scripts/known-bugs 813` is expected to fail: an end of which no attempt was answered is carried out after a `run reopen` that changed nothing.
+**A reopening that changed nothing.** An end of which no attempt was answered could still be carried out after it. A reopening that names a version now takes a step even in an open run: it records an end that is already withdrawn.
+`TestAnEndThatArrivesLateDoesNotEndARunThatWasReopenedWhileOpen` failed without that, and the tester's script now holds. It costs a few bytes in the run's record.
+Such a reopening at a site that is cut off now also reopens a run that the other site has ended meanwhile, as any other reopening does. That hides no gap, and the run must be ended again.
+
+**Still open.** `scripts/known-bugs 813` is expected to fail: a correction of which no attempt was answered is carried out after a `run end` that repeated the run's length.
+The same mend was not tried there. Ends are repeated all the time, and each step would unsettle the run and withdraw the loss records that rest on its end. It would take a version that is counted apart from the corrections.

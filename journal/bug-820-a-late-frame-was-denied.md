@@ -8,8 +8,12 @@
 
 **Test.** `TestWhatHasJustBeenTakenIsNotDenied` and `TestAKeeperThatIsCutOffDeniesNothing` in lab/e2e. Both failed without the fix.
 
-**Cost.** While its buffer or that buffer's disk is away, a lost frame gets 503 in place of 404. The catalog and `where` still say that it is lost. A deleted run still gives 410 for a late frame that only a silent buffer has, or for a moment after a buffer has relayed it.
+**Cost.** While its buffer or that buffer's disk is away, a lost frame gets 503 in place of 404. The catalog and `where` still say that it is lost.
 
 **An independent tester.** The script that first showed it passes. A lost frame gets 404 with a site dark. With its buffer away it gets 503, so `get` of that frame exits 7 and not 4, but `get` of the whole run, `export` and `where` work as before.
 
-**Still open.** `scripts/known-bugs 820` is expected to fail: an acknowledged frame of a deleted run gets 410 while its buffer is silent.
+**A deleted run's frame in a silent buffer.** That still got 410, and so did one that had just been relayed. `mayBeLate` now takes a buffer's silence for no denial, and then asks the stores that answer.
+`TestAFrameOfADeletedRunIsNotDeniedWhileItsBufferIsSilent` failed without that. The tester's script now holds, and has left lab/known. The relayed frame was not played.
+While its buffer is away, every frame of a deleted run gets 503 in place of 410. The run's catalog still gets 410.
+
+**Still open,** by reading. A relayed frame gets 410 if the stores that took it fall silent before the keeper hears of it. Answering 503 for every deleted frame while any store is silent would mend that, and was not tried.

@@ -13,3 +13,5 @@
 **An independent tester.** The case that first showed it passes on a real cluster. Its relatives were sought only in the code.
 
 **Still open.** `scripts/known-bugs 821` is expected to fail: three frames that such a buffer had acknowledged were called lost.
+We tried having every buffer answer before any loss is recorded. `TestABufferThatMayHaveTakenAStreamMustAnswer` then fails: one dead buffer keeps every other stream's gaps open, and no run with a gap settles.
+No keeper can do better, since a buffer that restarted unheard with another file looks just like one that died. The buffer could refuse a new stream until a keeper has heard it, but a refused frame is lost for good, and this record is superseded when the buffer returns.

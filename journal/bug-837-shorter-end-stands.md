@@ -15,3 +15,6 @@ The same length after as many corrections counts as one end. So if a cut-off sit
 **An independent tester.** The script that first showed it passes. So do both cases of bug 818, whose loss records go by the end that stands.
 
 **Still open.** `scripts/known-bugs 837` is expected to fail: Corbel is told 6 and then 3, the run has 3 of its 6 frames, and `wait` exits 0.
+
+No keeper can mend that with today's requests. A client that gives up one site and asks the other leaves the same two records, and there the correction must stand, or a late request would undo a later command (bug 835).
+Each command would have to carry a number of its own, and the run's record keep it with the end. That changes the clients, the interface and the record, and was not tried.

@@ -13,3 +13,4 @@
 **An independent tester.** The script that first showed it passes. A run that is being taken, and one with lost frames, are still listed with a site dark, and with the buffer away.
 
 **Still open.** `scripts/known-bugs 840` is expected to fail: if the buffer loses its disk while the site with the frames is silent, the site that was dark lists 1 of 12 frames with 200. Nothing that it reaches knows of the others. A keeper could refuse every listing while a site is silent and a buffer has a new disk, which was not tried.
+The buffer would have to remember, over restarts, that it has not heard both sites since its disk was empty. A new cluster that starts with a site dark would then list nothing.

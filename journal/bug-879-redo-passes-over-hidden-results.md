@@ -15,5 +15,6 @@ Letting a redo begin in a deleted run was rejected. Its grace would run out all 
 **Cost.** One more flag in the interface. `redo` without run numbers exits 3 whenever any run is in its grace, even one in which the worker had no part.
 
 **What it leaves.** An operator who undeletes the run and does not repeat the command has the old results unmarked. A file from a purged run gets only the note.
+No mend was tried for either. The distrust would have to be recorded for the worker, and not as a redo in each run, so that it covers runs that come back. A purged run's results are gone, and nothing can say who made them.
 
 `scripts/known-bugs 879` shows the unmarked results, and is expected to fail.

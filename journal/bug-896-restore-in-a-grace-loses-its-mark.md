@@ -7,8 +7,7 @@
 **The mend.** A restore gets 409 if one of its files is an incomplete output of a run that is in its grace. Once that run is undeleted the restore works, and its mark keeps the run from a plain deletion.
 
 **What it costs, and what is left.** Such a restore needs the admin to undelete a run first. After the purge it works, with the note that the cluster cannot tell, as in bug 803.
-Two relatives were found by reading. A restore and a deletion at the same moment can each pass its check. And an ordinary pass can still name such an output during the grace, if a pass that is left has it as a file. Both belong to bug 803.
+An ordinary pass could name such an output during the grace too, if a pass that is left had it as a file. It now gets the same 409 (`checkMarkCanLast`). A redo is not refused, since its pass has the file already.
+One relative was found by reading, and not played: a restore or a new pass, and a deletion at the same moment, can each pass its check. No mend was tried. It would need both checks in the ledger's transactions, or the record that bug 803 lacks.
 
-**The test.** `TestARestoreRefusesAnIncompleteFileOfADeletedRun`, in lab/e2e.
-
-`scripts/known-bugs 896` shows the second relative, and is expected to fail. The first was not played.
+**The test.** `TestARestoreRefusesAnIncompleteFileOfADeletedRun`, in lab/e2e. It has the ordinary pass too.

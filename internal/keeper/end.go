@@ -86,7 +86,12 @@ func (k *keeper) reopenRun(w http.ResponseWriter, r *http.Request, t target) err
 		return err
 	}
 	record := k.begunRecord(t.Run)
-	return k.changeEnd(w, r, t.Run, record, record.WithoutEnd())
+	next := record.WithoutEnd()
+	// An end that was given up may still be on its way. So a reopening takes a step even in an open run, but a repeat of it takes none.
+	if p, _ := premiseOf(r); !record.Ended && p != unconditional && (p.asks || p.holdsAt(record.EndVersion())) {
+		next = record.WithEnd(0).WithoutEnd()
+	}
+	return k.changeEnd(w, r, t.Run, record, next)
 }
 
 var errNoRun = errors.New("has not heard of run")

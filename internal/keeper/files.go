@@ -85,7 +85,8 @@ func (k *keeper) putFile(w http.ResponseWriter, r *http.Request, key target) err
 // fixFiles makes sure of each file that a new pass names, and notes its checksum in the spec.
 // A file is kept for ever, so callers first check all else that could refuse the pass.
 func (k *keeper) fixFiles(r *http.Request, spec *results.Pass) error {
-	if first, begun := k.resultDB.Pass(spec.Run, spec.Name); begun && !maps.Equal(first.Files, spec.Files) {
+	first, begun := k.resultDB.Pass(spec.Run, spec.Name)
+	if begun && !maps.Equal(first.Files, spec.Files) {
 		return nil // it will be refused for naming others
 	}
 	if len(spec.Files) > maxFiles {
@@ -105,6 +106,9 @@ func (k *keeper) fixFiles(r *http.Request, spec *results.Pass) error {
 			return wire.Errorf(http.StatusBadRequest, "two files would both be at $%s", variable)
 		}
 		source, err := k.findFile(r, spec.Files[name])
+		if err == nil && !begun && spec.Redoes == "" {
+			err = k.checkMarkCanLast(r.Context(), spec.Run, fileSource{spec.Files[name], source.Sum.String()})
+		}
 		if err == nil {
 			err = k.secure(r.Context(), source, putterFor(r, spec.Name))
 		}
@@ -142,10 +146,11 @@ func (k *keeper) fixFilesFrom(r *http.Request, prompt *results.Pass, sources map
 		if err != nil || key.Series().File() || key.Series().Raw() {
 			continue
 		}
+		if err := k.checkMarkCanLast(r.Context(), prompt.Run, fileSource{sources[name], sum}); err != nil {
+			return wire.Errorf(wire.Status(err), "file %s: %v", name, err)
+		}
 		if v, err := q.verdictOn(r.Context(), fileSource{sources[name], sum}); err != nil {
 			return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether %s is incomplete: %v", key, err)
-		} else if !v.sound && k.resultDB.Deletions()[key.Run].InGrace { // its purge would take the mark away; see checkNoMarkRestsOn
-			return wire.Errorf(http.StatusConflict, "file %s: %s is incomplete, and would pass for whole once run %d is purged: undelete that run first", name, key, key.Run)
 		} else if !v.gone {
 			prompt.Files[name] = sources[name]
 		}

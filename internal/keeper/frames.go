@@ -121,8 +121,8 @@ func (k *keeper) locate(r *http.Request, key frame.Key) (found, error) {
 		switch {
 		case err == nil || !run.Deleted() || k.isLate(key):
 			return c, err
-		case k.inBuffer(r.Context(), key, spared):
-			return c, wire.Errorf(http.StatusServiceUnavailable, "%s was sent after its run was deleted, but %w", key, errUnderWay)
+		case k.mayBeLate(r.Context(), key, spared):
+			return c, wire.Errorf(http.StatusServiceUnavailable, "%s may have been sent after its run was deleted, but %w", key, errUnderWay)
 		}
 		return c, wire.Errorf(http.StatusGone, "run %d was deleted", key.Run)
 	}
@@ -165,18 +165,31 @@ func (k *keeper) isLate(key frame.Key) bool {
 	return k.view.Late(key.Run)[key.Stream].Has(key.N)
 }
 
-// inBuffer asks the buffers that answer whether they have taken a wanted copy of a frame.
-func (k *keeper) inBuffer(ctx context.Context, key frame.Key, wanted func(frame.Copy) bool) bool {
+// mayBeLate asks for a wanted copy of a deleted run's frame that this keeper has not heard of. A buffer's silence is no denial.
+// The stores come second, since a buffer keeps no copy of a frame that it has relayed to them.
+func (k *keeper) mayBeLate(ctx context.Context, key frame.Key, wanted func(frame.Copy) bool) bool {
 	var buffers []*cluster.Node
 	k.mu.Lock()
 	for _, s := range k.view.MayHaveTaken(key.Series()) {
-		if s.Up {
-			buffers = append(buffers, s.Node)
-		}
+		buffers = append(buffers, s.Node)
 	}
 	k.mu.Unlock()
-	copies, _ := k.search(ctx, protocol.StatRequest{Key: key}, buffers)
-	return slices.ContainsFunc(copies, func(c found) bool { return wanted(c.Copy) })
+	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+	defer cancel()
+	has := func(machines []*cluster.Node) bool {
+		var asking errgroup.Group
+		for _, machine := range machines {
+			asking.Go(func() error {
+				stated, err := protocol.Stat.Call(ctx, k.Client, machine, protocol.StatRequest{Key: key})
+				if slices.ContainsFunc(stated.Copies, wanted) {
+					return errUnderWay
+				}
+				return err
+			})
+		}
+		return asking.Wait() != nil
+	}
+	return has(buffers) || has(slices.Concat(k.homes(key, k.Config.Sites[0]), k.homes(key, k.Config.Sites[1])))
 }
 
 // sitesToRead is the sites whose copies a reader will take, the nearest first.

@@ -205,3 +205,17 @@ func (k *keeper) checkNoMarkRestsOn(ctx context.Context, run uint64) error {
 	}
 	return nil
 }
+
+// checkMarkCanLast refuses a run's new pass an incomplete output of a run that is in its grace. That run is past checkNoMarkRestsOn, and its purge would take the mark away.
+func (k *keeper) checkMarkCanLast(ctx context.Context, run uint64, file fileSource) error {
+	key, _ := frame.ParsePath(file.path)
+	if key.Series().File() || !k.resultDB.Deletions()[key.Run].InGrace {
+		return nil
+	}
+	if v, err := k.inquiry(run).verdictOn(ctx, file); err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether %s is incomplete: %v", key, err)
+	} else if !v.sound {
+		return wire.Errorf(http.StatusConflict, "%s is incomplete, and would pass for whole once run %d is purged: undelete that run first", key, key.Run)
+	}
+	return nil
+}

@@ -210,3 +210,21 @@ func TestAKeeperThatWasAddedWithStoresShowsNoRunAsEmpty(t *testing.T) {
 		return check(status == http.StatusOK && bytes.Count(answer, []byte("\n")) == 2, string(answer))
 	})
 }
+
+// Bug 820. The buffer may have acknowledged the frame just before it fell silent.
+func TestAFrameOfADeletedRunIsNotDeniedWhileItsBufferIsSilent(t *testing.T) {
+	s := newOperator(t, leanShape())
+	o, buffers := s.outsider(), s.Config.Select("", cluster.Buffer)
+	const path = "runs/1/streams/s000/frames/1"
+	s.take(1, 1)
+	s.eventually(0, "run end 1 --frames 1")
+	s.eventually(0, "wait 1")
+	s.eventually(0, "run delete 1 --force")
+	o.awaitAtCorbel(http.StatusGone, path)
+	s.kill(buffers...)
+	if status, answer := o.atCorbel(path); status != http.StatusServiceUnavailable {
+		t.Errorf("it is answered %d: %s", status, answer)
+	}
+	s.start(buffers...)
+	o.awaitAtCorbel(http.StatusGone, path)
+}

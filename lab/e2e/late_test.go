@@ -122,3 +122,31 @@ func TestARequestThatArrivesLateUndoesNoLaterCommand(t *testing.T) {
 		t.Errorf("a second attempt should be refused after a later command, but: %v", err)
 	}
 }
+
+// Bug 813. No attempt at the end has arrived when the run is reopened.
+func TestAnEndThatArrivesLateDoesNotEndARunThatWasReopenedWhileOpen(t *testing.T) {
+	s := newOperator(t, leanShape())
+	o, ctx := s.outsider(), t.Context()
+	s.take(1, 2)
+	s.atBothSites(0, "gaps 1", "all 4 frames")
+	end := func(keeper, version string) (status int, next string) {
+		req := must(http.NewRequestWithContext(ctx, http.MethodPost, keeper+"/v1/runs/1/end", bytes.NewReader([]byte(`{"frames": 2}`))))
+		req.Header.Set("Authorization", "Bearer "+s.Info().Token)
+		req.Header.Set(client.VersionHeader, version)
+		resp := must(o.http.Do(req))
+		defer resp.Body.Close()
+		return resp.StatusCode, resp.Header.Get(client.VersionHeader)
+	}
+	_, version := end(o.keepers()[0], client.AskVersion)
+
+	route := newSlowRoute(s)
+	route.loseNextAnswer(func() {})
+	must(0, route.client.ReopenRun(ctx, 1))
+	if status, _ := end(o.keepers()[0], version); status != http.StatusConflict || must(s.client.Run(ctx, 1)).Ended {
+		t.Fatalf("the late end is answered %d", status)
+	}
+
+	s.expect(0, "run end 1 --frames 2 --site ridgeway")
+	route.deliver()
+	s.atBothSites(0, "wait 1", "4 results")
+}

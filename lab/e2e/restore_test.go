@@ -192,6 +192,7 @@ func TestARestoreRefusesAnIncompleteFileOfADeletedRun(t *testing.T) {
 
 	u.eventually(0, "run delete 1 --force --site ridgeway")
 	u.eventually(exitRefused, "run restore 8 --site ridgeway "+files, "undelete")
+	u.eventually(exitRefused, "reprocess 2 again --site ridgeway --file gains=runs/1/passes/calibration/streams/s000/frames/0", "undelete")
 	u.eventually(0, "run undelete 1 --site ridgeway")
 	u.eventually(0, "run restore 8 --site ridgeway "+files)
 	u.eventually(exitUnfinished, "wait 8", "reprocess")
