@@ -411,3 +411,5 @@ The simulation's fault `estrange` can now have two circles, for the test of bug 
 
 - `TestARestoreThatMeetsALostPackForgetsNoResult` expected a restore to succeed in silence without a pack. It now demands a refusal that names the pack, and makes all its earlier demands after `--accept-loss`.
 - The script of bug 810 has two stores down where it had one, since that case is mended and has its own test. It is still expected to fail.
+
+`TestARestoreRefusesAnIncompleteFileOfADeletedRun` has one more demand, that an ordinary pass is refused too (bug 896). Nothing else in it has changed.
