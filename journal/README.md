@@ -288,4 +288,4 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [899](bug-899-preemption-of-a-program-that-catches-it.md): preemption failed a sound task whose program catches the signal
 - [900](bug-900-added-keeper-gives-an-empty-catalog.md): a keeper that is added together with stores gives an empty catalog
 - [901](bug-901-a-bad-frame-with-a-false-output.md): a bad frame with an output that could not be committed got no result
-- [902](bug-902-a-bad-frame-waits-twice.md): a bad frame with a false output waits twice (open)
+- [902](bug-902-a-bad-frame-waits-twice.md): a bad frame with a false output waited twice

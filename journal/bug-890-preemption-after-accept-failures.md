@@ -6,8 +6,9 @@ An independent tester found it in the mend of [bug 505](bug-505-handed-back-for-
 
 **Cause.** A task's fourth death by a signal is a failure, which counts only if its worker stays and succeeds. In such a pass every failure counted at once.
 
-**Fix.** There, a failure by a signal counts only once its worker has stayed, with slots, for as long as a lease lasts (`reviewTrusted`). A preempted worker gives up its slots at once.
+**Fix.** There, a failure counts only once its worker has stayed, with slots, for as long as a lease lasts (`reviewTrusted`). A preempted worker gives up its slots at once.
+At first only a failure by a signal waited so. Since [bug 899](bug-899-preemption-of-a-program-that-catches-it.md) every failure does, because a program can catch the signal.
 
 **Test.** `TestPreemptionFailsNoTaskOfAPassWhoseFailuresAreAccepted` failed first. `TestAProgramThatDiesOfASignalOnEveryFrameStallsItsPass` still has such a pass end.
 
-**Cost.** Each such strike comes 3 s later.
+**Cost.** In such a pass, each strike comes 3 s later.

@@ -128,9 +128,7 @@ func (t *Table) reviewBreakdown(p *pass) {
 			continue
 		}
 		tooLong := len(p.deferred) > 0 || t.since(it.failedAt) > patience
-		// A frame with an output that cannot be committed is never deferred, so its wait is counted here.
-		outwaited := it.counted() > 0 && t.since(it.failedAt) > t.longestDeferral()
-		it.programSound = v.gotPast(it.key.N) || tooLong && (few || outwaited)
+		it.programSound = v.gotPast(it.key.N) || tooLong && (few || t.outwaited(it))
 		if it.programSound && it.key.N >= v.outwaitedTo {
 			it.mustReach = min(it.key.N+1, v.reached)
 			if v.reached <= it.key.N && it.counted() == 0 && !t.claimedElsewhere(p) {
@@ -151,6 +149,17 @@ func (t *Table) reviewBreakdown(p *pass) {
 }
 
 func (t *Table) longestDeferral() time.Duration { return t.config.Deadline / 2 }
+
+// outwaited reports whether a frame that cannot be deferred, because it has an attempt, has waited for as long as it may.
+// With an output that cannot be committed, the wait counts from when the frame was taken up, as a deferred frame's does.
+// While its attempts only run, it counts from the last failure, since a long task may have spent all that time on its work.
+func (t *Table) outwaited(it *item) bool {
+	from := it.failedAt
+	if slices.ContainsFunc(it.attempts, func(a *attempt) bool { return !a.extra && a.stopped() }) {
+		from = it.created
+	}
+	return it.counted() > 0 && t.since(from) > t.longestDeferral()
+}
 
 // retryDeferred has one deferred frame tried at a time, unless new frames are waiting, which show as much.
 func (t *Table) retryDeferred(p *pass) {

@@ -240,7 +240,7 @@ func TestABadFrameWithAnOutputThatCannotBeCommittedGetsItsResult(t *testing.T) {
 	w.finish(3*time.Minute, w.framesWhere(bad)...)
 }
 
-// TestABadFrameWithFalseOutputsHasItsResultInTime is expected to fail: see journal/bug-902-a-bad-frame-waits-twice.md.
+// Bug 902. The frame fails again between two false outputs, which must not begin its wait again. Nor may it fail early.
 func TestABadFrameWithFalseOutputsHasItsResultInTime(t *testing.T) {
 	w, last := newWorld(t, 1, 1, 0).withDeadline(trueDeadline), prompt("s000", 19)
 	for range 4 {
@@ -257,7 +257,7 @@ func TestABadFrameWithFalseOutputsHasItsResultInTime(t *testing.T) {
 	w.copies = func(c Commit) bool { return c.Key != last }
 	w.detect(20)
 	w.finish(2*trueDeadline, w.framesWhere(bad)...)
-	if took := w.results[last].at.Sub(w.closed[last.InPass("")]); took > trueDeadline {
-		t.Skipf("expected to fail: its result took %s", took)
+	if took := w.results[last].at.Sub(w.closed[last.InPass("")]); took > trueDeadline || took < trueDeadline/2 {
+		t.Errorf("its result took %s", took)
 	}
 }
