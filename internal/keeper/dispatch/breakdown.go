@@ -40,6 +40,7 @@ type breakdown struct {
 	waitedFrom  time.Time // when the first of those frames was taken up
 	outwaitedTo uint32    // the frames below it have waited for as long as they may
 	reached     uint32    // where the successes of this keeper's own workers end
+	foreseen    bool      // a slow program's frames have used half of their wait, and are not deferred yet
 	lastFailure string
 	retries     uint64
 	retry       *item // the deferred frame that was last tried
@@ -107,6 +108,7 @@ func (v survey) gotPast(n uint32) bool {
 
 // reviewBreakdown lets the frames go on that the program has got past, and defers those that it is slow to.
 func (t *Table) reviewBreakdown(p *pass) {
+	p.foreseen = false
 	if len(p.deferred) == 0 && !slices.ContainsFunc(p.waiting, (*item).awaitsProgram) {
 		return
 	}
@@ -135,7 +137,12 @@ func (t *Table) reviewBreakdown(p *pass) {
 				t.giveBack(it) // this keeper may have been the first to claim every new frame, so that no other could get further
 			}
 		}
-		if tooLong && !it.programSound && it.counted() == 0 {
+		deferrable := !it.programSound && it.counted() == 0
+		// Patience with a slow program can outlast the whole wait, and a person must be told before that is over.
+		if deferrable && !few && patience > stallAfter && t.since(it.created) > t.longestDeferral()/2 {
+			p.foreseen, p.lastFailure = true, it.lastErr
+		}
+		if deferrable && tooLong {
 			if len(p.deferred) == 0 {
 				p.waitedFrom = it.created
 			}

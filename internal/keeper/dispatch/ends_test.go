@@ -261,3 +261,30 @@ func TestABadFrameWithFalseOutputsHasItsResultInTime(t *testing.T) {
 		t.Errorf("its result took %s", took)
 	}
 }
+
+// Bug 906. The program fails only at the end of its work, so half of the deadline is over before any frame is deferred.
+func TestASlowProgramThatBreaksSaysStalledWhileThereIsTimeToMendIt(t *testing.T) {
+	const takes = 2 * time.Minute
+	w, broken := newWorld(t, 12, 1, 0).withDeadline(trueDeadline), true
+	for i := range 6 {
+		w.hire(w.keepers[i%2], 8)
+	}
+	w.program = func(_ *process, l work.Lease) (time.Duration, work.State) {
+		if broken && l.Key.N >= 2 {
+			return takes, work.Failed
+		}
+		return takes, work.Finished
+	}
+	w.emit(2)
+	w.finish(2 * takes)
+	w.emit(3)
+	w.wait(2*takes + 10*time.Second)
+	for range 7 {
+		w.expectStalled(firstRun, "fails on most frames")
+		w.wait(30 * time.Second)
+	}
+	broken = false
+	w.finish(trueDeadline)
+	w.wait(time.Second)
+	w.expectStalled(firstRun, "")
+}

@@ -202,7 +202,7 @@ func (t *Table) whyStalled(p *pass) string {
 		return "" // this keeper cannot tell
 	case p.contained:
 		return fmt.Sprintf("workers keep dying on program %q, and none succeeds, so it is tried only now and then%s", p.program, t.cureWithoutProof(p))
-	case len(p.deferred) > 0:
+	case len(p.deferred) > 0 || p.foreseen:
 		return fmt.Sprintf("program %q fails on most frames; mend it, pause the pass, or run `butterfly pass accept-failures`; "+
 			"for at most %s, its failures are deferred; the last was: %s", p.program, t.longestDeferral(), p.lastFailure)
 	case p.hung:
