@@ -228,6 +228,11 @@ func (k *keeper) locateFile(r *http.Request, file frame.Key) (found, error) {
 		stores = append(stores, k.Config.Select(site, cluster.Store)...)
 	}
 	copies, silent := k.search(r.Context(), protocol.StatRequest{Key: file, Reader: wire.Bearer(r)}, stores)
+	k.mu.Lock()
+	if silent == nil && k.view.Outdated() != nil {
+		silent = errors.New("this keeper's cluster file lacks machines that have been added")
+	}
+	k.mu.Unlock()
 	switch {
 	case len(copies) > 0:
 		return copies[0], nil

@@ -82,6 +82,37 @@ func TestReplacingAStore(t *testing.T) {
 	s.verify(adding, draining, removing)
 }
 
+func TestAKeeperThatLacksNewStoresDeniesNoFile(t *testing.T) {
+	shape := leanShape()
+	shape.Sites[0].Stores = 2
+	var added *cluster.Node
+	shape.Tune = func(c *cluster.Config) {
+		added = c.Node("ridgeway-store-1")
+		c.Nodes = slices.DeleteFunc(c.Nodes, func(n *cluster.Node) bool { return n == added })
+	}
+	s := &shift{user: newUser(t, shape)}
+	answers := func(want int) {
+		t.Helper()
+		until(t, func() error {
+			status, answer := s.outsider().ask(http.MethodGet, "https://"+s.Config.Node("corbel-keeper-0").Addr+"/v1/"+fileOf("gains"), nil)
+			if status != want {
+				return fmt.Errorf("a file that none of the keeper's stores has got %d, not %d: %s", status, want, answer)
+			}
+			return nil
+		})
+	}
+	answers(http.StatusNotFound)
+	s.edit(func(c *cluster.Config) { c.Nodes = append(c.Nodes, added) })
+	s.start(added)
+	s.restart(cluster.Store)
+	for range 10 { // a store that has just restarted would be reason enough
+		answers(http.StatusServiceUnavailable)
+		time.Sleep(300 * time.Millisecond)
+	}
+	s.restart(cluster.Keeper)
+	answers(http.StatusNotFound)
+}
+
 func (s *shift) hasBytes(store *cluster.Node) error {
 	status, err := s.client.Status(s.t.Context())
 	if !slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Name == store.Name && n.UsedBytes > 0 }) {
