@@ -49,6 +49,14 @@ func PeerOf(state *tls.ConnectionState) (Peer, bool) {
 	return peerInChain(state.PeerCertificates)
 }
 
+// CredentialsOf is what the other end of such a connection showed.
+func CredentialsOf(state *tls.ConnectionState) []Credential {
+	if state == nil {
+		return nil
+	}
+	return credentialsIn(state.PeerCertificates)
+}
+
 // peerInChain reads a node's certificate, or a job's followed by its node's.
 func peerInChain(chain []*x509.Certificate) (Peer, bool) {
 	switch len(chain) {

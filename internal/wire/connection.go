@@ -2,15 +2,24 @@ package wire
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
 )
 
 // A Connection is the one on which a request came. A request's context also ends when
 // the caller merely gives up on it, so only this can tell that the caller has gone.
-type Connection struct{ closed atomic.Bool }
+type Connection struct {
+	closed atomic.Bool
+	caller atomic.Pointer[tls.ConnectionState]
+}
+
+// Credentials is what a node that called on this connection showed, also once it has closed.
+func (c *Connection) Credentials() []auth.Credential { return auth.CredentialsOf(c.caller.Load()) }
 
 // Closed reports whether either end has closed the connection, as the kernel does when a process dies.
 func (c *Connection) Closed() bool { return c.closed.Load() }

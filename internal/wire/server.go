@@ -68,6 +68,7 @@ func (s *Server) Bulk(pattern string, callers []cluster.Role, fn func(http.Respo
 		if !slices.Contains(callers, from.Role) {
 			return Errorf(http.StatusForbidden, "%s is a %s, which may not do this", from.Name, from.Role)
 		}
+		ConnectionOf(r.Context()).caller.Store(r.TLS)
 		w.Header()[versionHeader] = ownVersion
 		if err := checkVersion(from.Name, r.Header); err != nil {
 			s.versionLog.Do(func() { s.log.Error("refusing a node's messages", "error", err) })

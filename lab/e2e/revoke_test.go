@@ -156,6 +156,32 @@ func TestARevokedWorkerStaysOut(t *testing.T) {
 	stolen.staysOut(everywhere...)
 }
 
+// Otherwise the result would come after `butterfly redo` had listed that worker's, and pass for whole.
+func TestAnOutputIsNotCommittedOnceItsWorkerIsRevoked(t *testing.T) {
+	const revoked, honest = "ridgeway-worker-0", "corbel-worker-0"
+	shape, dir := leanShape(), t.TempDir()
+	shape.Programs[client.Prompt] = cluster.Program{Dir: dir, Command: []string{"sh", "-c", "echo >started; until [ -e gate ]; do sleep 0.05; done; cat; echo >ended"}}
+	u := newUser(t, shape)
+	await := func(name string) { until(t, func() error { _, err := os.Stat(filepath.Join(dir, name)); return err }) }
+	must(0, u.Kill(honest))
+	u.expect(0, "run start 1")
+	u.send(1, "s000", 0, 1)
+	await("started")
+	u.each("", cluster.Ledger, u.Kill)
+	must(0, os.WriteFile(filepath.Join(dir, "gate"), nil, 0o600))
+	await("ended")
+	time.Sleep(2 * time.Second) // for its keeper to hear of the output
+	u.eventually(0, "revoke "+revoked)
+	time.Sleep(15 * time.Second) // for a commit that was already on its way to be given up
+	u.each("", cluster.Ledger, u.StartNode)
+	time.Sleep(10 * time.Second) // so that the output has no rival at first
+	must(0, u.StartNode(honest))
+	results := decode[client.Result](t, u.eventually(0, "results --json 1", "s000"))
+	if len(results) != 1 || results[0].Worker != honest {
+		t.Errorf("the results are %+v", results)
+	}
+}
+
 func TestARevocationNeedsNoLedgerAndReachesASiteThatWasAway(t *testing.T) {
 	const name = "ridgeway-worker-0"
 	u := newUser(t, leanShape())

@@ -291,7 +291,7 @@ func (t *Table) askCommit(a *attempt) {
 		return
 	}
 	a.committing = true
-	t.actions.Commit = append(t.actions.Commit, Commit{a.Report, a.worker.id, a.ran})
+	t.actions.Commit = append(t.actions.Commit, Commit{a.Report, a.worker.id, a.ran, a.worker.connection})
 }
 
 // Committed answers an Actions.Commit.
@@ -311,6 +311,10 @@ func (t *Table) Committed(now time.Time, c Commit, outcome Outcome) {
 	// Even a decided item stays until the facts show its result. Until then they
 	// would offer the frame again.
 	a.committing, a.retryAt = outcome == Decided, now.Add(retryAfter)
+	if outcome == ShutOut {
+		t.stop(a, work.Returned, "its worker was revoked")
+		return
+	}
 	if outcome != NotCopied {
 		a.copyFailures, a.overdue = 0, false
 		return

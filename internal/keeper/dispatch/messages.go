@@ -85,6 +85,8 @@ type Commit struct {
 	Worker WorkerID
 	// Work is for how long this keeper saw the attempt run.
 	Work time.Duration
+	// Connection is the one on which the worker was last heard, if known.
+	Connection Connection
 }
 
 // An Outcome is what became of a Commit.
@@ -97,6 +99,8 @@ const (
 	NotCopied
 	// Undecided: the ledger did not answer.
 	Undecided
+	// ShutOut: the output's worker has been revoked.
+	ShutOut
 )
 
 // Actions are the I/O that a Step asks for.

@@ -10,6 +10,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/wire"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
@@ -111,6 +112,12 @@ func (d *Dispatcher) copyAndCommit(ctx context.Context, c dispatch.Commit) (disp
 		r.Sum, r.Adler, r.Size = output.Sum, output.Adler, output.Size
 	}
 	r.Closed = <-closed
+	// An output outlives its worker. But once that is revoked, `butterfly redo` may have listed its results already.
+	if heard, ok := c.Connection.(*wire.Connection); ok && !r.Failed {
+		if err := d.node.Identity.Revocations.Check(heard.Credentials()...); err != nil {
+			return dispatch.ShutOut, err
+		}
+	}
 
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
