@@ -17,6 +17,8 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+
+	"golang.org/x/sys/unix"
 )
 
 // A Frame is one task: a frame in Data, or else the Inputs of a group of streams over a span of frames.
@@ -57,17 +59,16 @@ const UnfinishedVariable = "BUTTERFLY_UNFINISHED"
 // says that the program is shared. If a program that was started for one frame fails
 // on it, Serve ends the process with status 1.
 //
-// Standard output carries the outputs, so Serve points os.Stdout at standard
-// error, where a stray Println does no harm.
+// Standard output carries the outputs, so from here on all that is printed there,
+// also by libraries in C, goes to standard error, where it does no harm.
 func Serve(process func(Frame) ([]byte, error)) {
-	out := os.Stdout
-	os.Stdout = os.Stderr
-	var err error
+	out, err := takeStandardOutput()
 	switch {
+	case err != nil:
+		err = fmt.Errorf("taking standard output: %w", err)
 	case os.Getenv("BUTTERFLY_SHARED") == "1":
 		err = serveShared(process)
-		// Collected, its descriptor would go to a socket, and the worker hanging up there would be fatal.
-		runtime.KeepAlive(out)
+		runtime.KeepAlive(out) // or it would be closed when it is collected
 	case os.Getenv("BUTTERFLY_RESIDENT") == "1":
 		err = serveResident(os.Stdin, out, process)
 	default:
@@ -77,6 +78,15 @@ func Serve(process func(Frame) ([]byte, error)) {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
+}
+
+// takeStandardOutput moves it to a descriptor that only Serve knows, and puts standard error in its place.
+func takeStandardOutput() (*os.File, error) {
+	fd, err := unix.FcntlInt(1, unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), "output"), unix.Dup2(2, 1)
 }
 
 func serveOne(in io.Reader, out io.Writer, process func(Frame) ([]byte, error)) error {

@@ -32,6 +32,9 @@ func TestMain(m *testing.M) {
 		program.Serve(func(f program.Frame) ([]byte, error) {
 			fmt.Println("a stray line")
 			switch word, file, _ := strings.Cut(string(f.Data), " "); word {
+			case "library":
+				_, err := syscall.Write(1, []byte("fitting\n"))
+				return f.Data, err
 			case "hold":
 				for err := os.WriteFile(file, nil, 0o644); ; time.Sleep(time.Millisecond) {
 					if _, absent := os.Stat(file + ".go"); absent == nil {

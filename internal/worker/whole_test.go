@@ -147,3 +147,12 @@ serve(lambda task: {b"leave": lambda: os._exit(0), b"stop": lambda: ctypes.CDLL(
 		}
 	}
 }
+
+// Bug 912: a library in C, or a logger that was made before Serve, knows nothing of a change to os.Stdout.
+func TestWhatALibraryPrintsIsNoOutput(t *testing.T) {
+	for _, resident := range []bool{false, true} {
+		if output, err := allowing(t, goProgram(t, resident)).run(t.Context(), "p", frameOf("library")); string(output) != "library" || err != nil {
+			t.Errorf("with resident %v the output is %q: %v", resident, output, err)
+		}
+	}
+}
