@@ -27,7 +27,13 @@ const stampTick = 20 * time.Millisecond
 
 var (
 	interpreter = regexp.MustCompile(`^((ba|da|z|k|c|tc)?sh|python|pypy|perl|ruby|node|julia|lua|Rscript|root|java|awk)[0-9.]*$`)
-	codeSuffix  = regexp.MustCompile(`\.(sh|py|pl|rb|js|jl|lua|R|C|jar|sif)$`)
+	codeSuffix  = regexp.MustCompile(`\.(sh|py|pl|rb|js|jl|lua|R|C|cxx|jar|sif)$`)
+	// takesValue matches the options of shells and interpreters whose value may come before the script, as in: bash -euo pipefail steps
+	takesValue = regexp.MustCompile(`^([-+][a-z]*[oO]|-[IWX])$`)
+	// shellWord matches a word of a shell's line, the end of a command, or the sign before a file that is written.
+	shellWord = regexp.MustCompile("[;&|\n>]|[^;&|\n> \t<()'\"`]+")
+	// aroundName matches what may surround a file's name in a word, as in --script=reco.py and ROOT's reco.C+
+	aroundName = regexp.MustCompile(`^[^=]*=|\+\+?[gO]?$`)
 
 	errChanging = errors.New("its files are being changed")
 )
@@ -164,21 +170,36 @@ func listed(spec cluster.Program) (files, text []string, err error) {
 // not look like code may be a log or a lock, which the program itself keeps changing.
 func codeIn(spec cluster.Program) (files, rest []string) {
 	interpreted := isInterpreter(spec.Command[0])
-	for _, argument := range spec.Command[1:] {
-		if isCode(within(spec.Dir, argument), interpreted) {
+	for i, argument := range spec.Command[1:] {
+		found := isCode(within(spec.Dir, argument), interpreted)
+		if found {
 			files = append(files, argument)
 		} else {
-			rest = append(rest, argument)
-			// It may be a shell's command line, as in: sh -c '. setup.sh; ./reconstruct'
-			for _, word := range strings.FieldsFunc(argument, func(r rune) bool { return strings.ContainsRune(" \t\n;&|()'\"", r) }) {
-				if isCode(within(spec.Dir, word), false) {
-					files = append(files, word)
-				}
-			}
+			files, rest = append(files, codeInLine(spec.Dir, argument)...), append(rest, argument)
 		}
-		interpreted = isInterpreter(argument) || interpreted && strings.HasPrefix(argument, "-")
+		interpreted = awaitsScript(interpreted && !found, spec.Command[i], argument)
 	}
 	return files, rest
+}
+
+// codeInLine finds the files of code in what may be a shell's command line, as in: sh -c '. setup.sh; ./reconstruct'
+func codeInLine(dir, line string) (files []string) {
+	interpreted, previous := false, ""
+	for _, word := range shellWord.FindAllString(line, -1) {
+		for _, name := range []string{word, aroundName.ReplaceAllString(word, "")} {
+			if previous != ">" && isCode(within(dir, name), interpreted && name == word) {
+				files, interpreted = append(files, name), false
+				break
+			}
+		}
+		interpreted, previous = awaitsScript(interpreted, previous, word), word
+	}
+	return files
+}
+
+// awaitsScript reports whether an interpreter has yet to be given its script after a word, given whether that was so before it.
+func awaitsScript(before bool, previous, word string) bool {
+	return isInterpreter(word) || before && (strings.IndexAny(word, "-+") == 0 || takesValue.MatchString(previous))
 }
 
 func isInterpreter(command string) bool { return interpreter.MatchString(filepath.Base(command)) }

@@ -35,6 +35,20 @@ func TestWhichFilesMakeABuild(t *testing.T) {
 		{"a checkout's own files", cluster.Program{Command: []string{"cat"}, Build: []string{"."}}, ".git/index", 0o600, false},
 		{"a submodule's, which names a path", cluster.Program{Command: []string{"cat"}, Build: []string{"."}}, "fit/.git", 0o600, false},
 		{"a log", cluster.Program{Command: []string{"sh", "-c", "echo >>$0", "log"}}, "log", 0o600, false},
+		// Bug 913.
+		{"a program before a redirection", script("./reco>$BUTTERFLY_OUTPUT"), "reco", 0o700, true},
+		{"a program in backquotes", script("echo `./reco`"), "reco", 0o700, true},
+		{"a program with signs in its path", script("c++/v=1/reco"), "c++/v=1/reco", 0o700, true},
+		{"an interpreter's script in a line", script("cd .; sh steps"), "steps", 0o600, true},
+		{"an interpreter's standard input", script("sh <steps"), "steps", 0o600, true},
+		{"a script after an option's value", cluster.Program{Command: []string{"sh", "-euo", "pipefail", "steps"}}, "steps", 0o600, true},
+		{"the same in a line", script("python3 -W ignore -u steps"), "steps", 0o600, true},
+		{"a script as an option's value", cluster.Program{Command: []string{"cat", "--script=reco.py"}}, "reco.py", 0o600, true},
+		{"a macro that ROOT compiles", cluster.Program{Command: []string{"env", "root", "-b", "-q", "reco.C+"}}, "reco.C", 0o600, true},
+		{"a macro with arguments", cluster.Program{Command: []string{"env", "root", "-b", `reco.cxx++O("x")`}}, "reco.cxx", 0o600, true},
+		{"a module's log", script("python3 -O -m reco --log log"), "log", 0o600, false},
+		{"a log after another command", script("python3 -V; tee log"), "log", 0o600, false},
+		{"a log that is written to", script("python3 -V >>log"), "log", 0o700, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			idOf := func(in *installation, text string) string {

@@ -1,0 +1,16 @@
+# Bug 913: a changed script kept its build's ID
+
+An independent tester found it.
+
+**How it showed.** A script was replaced in the middle of a run. With `sh -c './reco>$BUTTERFLY_OUTPUT'`, `sh -c 'sh steps'` or `bash -euo pipefail steps`, the pass completed with outputs of both versions under one `program_id`.
+
+**Cause.** A redirection did not end a word, an interpreter inside a line went unnoticed, and an option's value was taken for the script.
+
+**Fix.** A line's words now follow the same rule as arguments, and that rule steps over the values of `-o`, `-O`, `-I`, `-W` and `-X`. The names in `--script=reco.py` and ROOT's `reco.C+` count too, and so does the suffix `.cxx`. A file after `>` never counts.
+It would be simpler to take the first file that follows an interpreter. But in `python3 -m reco --log log` that is a log, and a file that keeps changing has every output thrown away.
+
+**Test.** More cases in `TestWhichFilesMakeABuild`. Nine of them failed first, and the others guard against counting too much or splitting a path.
+
+**Cost.** The ID of such a command changes with this upgrade, so a pass that is running then stalls until its build is switched.
+
+**Left.** This is no shell. It expands no variable and no `~`, and does not know every interpreter's options. For such a command, list the files in `build`.
