@@ -247,6 +247,16 @@ def test_a_cached_file_is_fetched_whole(client):
         assert file.read(10) == data_of(1, "s000", 1)[:10]
 
 
+def test_a_block_cache_and_a_pickle_open_a_file_again(client, tmp_path):
+    path, data = "butterfly://runs/1/streams/s000/frames/1", data_of(1, "s000", 1)
+    for _ in range(2):
+        with fsspec.open(f"blockcache::{path}", blockcache={"cache_storage": str(tmp_path)}) as file:
+            assert file.read() == data
+    with fsspec.open(path) as file:
+        file.read(3)
+        assert pickle.loads(pickle.dumps(file)).read() == data[3:]
+
+
 def test_the_guide(client):
     blocks = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/python.md").read_text(), re.DOTALL)
     names = {}

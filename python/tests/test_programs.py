@@ -79,6 +79,19 @@ def test_a_fork_of_the_function_may_exit():
     assert _run_alone("return b'%d' % os.waitpid(os.fork() or sys.exit(), 0)[1]").stdout == b"0"
 
 
+@pytest.mark.parametrize("ending", ["b'child'", "1 / 0"])
+@pytest.mark.parametrize("resident", ["0", "1"])
+def test_a_fork_of_the_function_gives_no_answer(resident, ending):
+    function = f"lambda task: os.waitpid(child, 0) and b'parent' if (child := os.fork()) else {ending}"
+    task = {"run": 1, "stream": "s000", "frame": 0, "pass": "prompt", "attempt": "a", "parameters": {}, "size": 0}
+    output = subprocess.check_output(
+        [sys.executable, "-c", f"import butterfly, os; butterfly.serve({function})"],
+        input=json.dumps(task).encode() + b"\n",
+        env=os.environ | {"BUTTERFLY_RESIDENT": resident},
+    )
+    assert output == (b'{"attempt": "a", "size": 6}\nparent' if resident == "1" else b"parent")
+
+
 def test_the_example_goes_from_raw_frames_to_a_plot(own_cluster, tmp_path):
     examples = REPOSITORY / "python/examples"
     program = {"command": [sys.executable, str(examples / "reconstruct.py")], "shared": True}

@@ -242,7 +242,8 @@ class ButterflyFileSystem(AbstractFileSystem):
 
 class ButterflyFile(AbstractBufferedFile):
     def __init__(self, fs: ButterflyFileSystem, entry: Entry, **options: Any) -> None:
-        super().__init__(fs, entry["name"], size=entry["size"], **options)
+        options["size"] = entry["size"]  # a block cache and a pickle give one too
+        super().__init__(fs, entry["name"], **options)
         self.details = entry
 
     def _fetch_range(self, start: int, end: int) -> bytes:

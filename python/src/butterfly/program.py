@@ -74,11 +74,27 @@ def serve(process: Process) -> None:
 
 
 def _output(process: Process, task: Task) -> bytes:
-    output = process(task)
+    pid = os.getpid()
+    try:
+        output = process(task)
+    except Exception:
+        if os.getpid() != pid:
+            _end_fork(traceback.format_exc())
+        raise
+    if os.getpid() != pid:
+        _end_fork("a fork of a program's function must exit, and this one returned\n")
     try:
         return memoryview(output).tobytes()
     except TypeError:
         raise TypeError(f"a program's function must return bytes, not {type(output).__name__}") from None
+
+
+def _end_fork(why: str) -> None:
+    """A fork that the function has made must not answer in its place, nor take the next task."""
+    try:
+        print(why, end="", file=sys.stderr, flush=True)
+    finally:
+        os._exit(1)
 
 
 def _inputs(listed: Iterable[Mapping[str, Any]]) -> list[Input]:
