@@ -10,6 +10,7 @@ import (
 	"os"
 	"reflect"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -113,6 +114,9 @@ func parsePairs(what string, pairs []string) (map[string]string, error) {
 		name, value, ok := strings.Cut(pair, "=")
 		if !ok || name == "" {
 			return nil, cli.UsageError(fmt.Errorf("%s %q is not NAME=VALUE", what, pair))
+		}
+		if !utf8.ValidString(pair) { // JSON would carry other bytes
+			return nil, cli.UsageError(fmt.Errorf("%s %q is not UTF-8", what, pair))
 		}
 		if _, twice := parameters[name]; twice {
 			return nil, cli.UsageError(fmt.Errorf("%s %q is given twice", what, name))

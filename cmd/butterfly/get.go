@@ -96,7 +96,19 @@ func (g *getter) getSome(ctx context.Context, name client.Name, frames frame.Set
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
+	if name.Pass != "" && !g.local {
+		g.adviseOnPass(ctx, name.Run, name.Pass)
+	}
 	return doubt
+}
+
+// adviseOnPass says if a pass is stalled. If a conflict is the reason, its outputs may not be the ones that were meant.
+func (s *session) adviseOnPass(ctx context.Context, run uint64, pass string) {
+	once := *s.client
+	once.Patience = 0
+	if p, err := once.Pass(ctx, run, pass); err == nil && p.Stalled != "" {
+		fmt.Fprintf(s.notes, "Note: pass %s is stalled: %s\n", pass, p.Stalled)
+	}
 }
 
 // getsAtOnce hides the round trips to a keeper and a store.

@@ -78,6 +78,9 @@ interruption run the same command again.`,
 		if len(files) > 0 && (*records || *follow != "") {
 			return cli.UsageError(errors.New("--records and --follow take no FILE"))
 		}
+		if len(files) > 0 && cmd.Flags().Changed("frame-size") {
+			return cli.UsageError(errors.New("each FILE is one frame; to cut one by --frame-size, give it as standard input"))
+		}
 		return s.send(ctx, client.Name{Run: run, Stream: args[0]}, total, *wait, func(ctx context.Context) iter.Seq2[numbered, error] {
 			switch {
 			case *follow != "":
@@ -115,6 +118,7 @@ func (s *session) send(ctx context.Context, to client.Name, total int64, wait ti
 		case err == nil:
 			sent, bytes = sent.With(name.Frame), bytes+int64(len(data))
 		case errors.Is(err, client.ErrRefused):
+			fmt.Fprintf(s.notes, "Warning: frame %d of %s was refused, and is recorded as lost.\n", name.Frame, name.Stream)
 			refused = refused.With(name.Frame)
 		case errors.Is(err, client.ErrRevoked):
 			if revoked.Empty() {
@@ -153,8 +157,8 @@ func (s *session) send(ctx context.Context, to client.Name, total int64, wait ti
 	} else if err == nil && refused.Empty() && revoked.Empty() {
 		fmt.Fprintln(s.notes, "Nothing was sent: standard input was empty.")
 	}
-	if err == nil && !refused.Empty() {
-		err = fmt.Errorf("%w: the buffer had no room for frames %s, and they are recorded as lost", client.ErrRefused, refused)
+	if !refused.Empty() {
+		err = errors.Join(err, fmt.Errorf("%w: the buffer had no room for frames %s, and they are recorded as lost", client.ErrRefused, refused))
 	}
 	if !revoked.Empty() {
 		err = errors.Join(err, fmt.Errorf("frames %s were %w, perhaps by a thief: keep them until `butterfly gaps %d` shows them saved", revoked, client.ErrRevoked, to.Run))

@@ -1,0 +1,15 @@
+# Bug 919: `--param` replaced bytes that are not UTF-8
+
+An independent tester found it.
+
+**How it showed.** A program got other bytes than the user had given, and nothing said so.
+
+**Cause.** Parameters travel as JSON, and Go's encoder writes U+FFFD for such a byte.
+
+**Fix.** `--param` and `--file` refuse them.
+
+**Test.** `TestAParameterMustBeUTF8`, which failed first.
+
+**Cost.** None.
+
+**Left.** The Go client's callers get what Go's encoder does.
