@@ -10,6 +10,7 @@ An independent review found it, as a part of bug 603. The check `ledger-restore`
 It then stores again the packs that only the ledger has, which nothing did before. If it cannot, [the restore says so](bug-908-a-restore-missed-lost-packs.md).
 
 **Test.** `TestEmptiedStoresGetAFullBackupAtOnce` in lab/sim fails without the fix, in both its stories. `TestEmptiedStoresGetTheirBackupAndItsPacksAgain` in internal/keeper/resultdb is for the packs.
+The part `disasters` of lab/verification was played again at `aa81395` with the same seed, 482617, and every check held.
 
 **Cost.** Each keeper makes one more full backup for each store that is emptied, or fewer if they return together. A store's first answer has one more field.
 
