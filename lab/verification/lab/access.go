@@ -2,7 +2,6 @@ package lab
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"maps"
 	"net/http"
@@ -25,10 +24,7 @@ var accessActs = []act{
 // steal tries a node's key at every keeper and store, over connections that stay open, until the returned function is called.
 // Its requests are malformed, so a door that admits the key answers 400.
 func (s *stage) steal(name string) func() {
-	pem := filepath.Join(s.out, "secrets/nodes", name, "node.pem")
-	key, err := tls.LoadX509KeyPair(pem, pem)
-	s.try(err)
-	thief := &api.Client{HTTP: api.Over(&tls.Config{RootCAs: s.Client.Roots, Certificates: []tls.Certificate{key}})}
+	thief := &api.Client{HTTP: api.Over(s.asNode(name))}
 	ctx, cancel := context.WithCancel(s.ctx)
 	var thieves sync.WaitGroup
 	for _, door := range s.all("keeper", "store") {

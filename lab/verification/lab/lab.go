@@ -138,7 +138,7 @@ func (l *Lab) writeClusterFile() error {
 			fmt.Fprintf(&b, ", dir: %s", n.volume.dir())
 		}
 		fmt.Fprintf(&b, ", machine: %s", n.Name) // a location's nodes share an address
-		switch host := subnet(n.Location) + ".2"; n.Role {
+		switch n.Role {
 		case "buffer":
 			streams := fmt.Sprintf("s00%d, s00%d, s00%d", i, i+2, i+4)
 			for stream, buffer := range l.visitors {
@@ -148,13 +148,19 @@ func (l *Lab) writeClusterFile() error {
 			}
 			fmt.Fprintf(&b, ", capacity: %dMB, streams: [%s]", l.Capacity()/1_000_000, streams)
 		case "ledger":
-			fmt.Fprintf(&b, `, etcd_peer: "%s:%d", etcd_client: "%s:%d"`, host, 7100+i, host, 7200+i)
+			peer, client := l.etcdAddresses(n)
+			fmt.Fprintf(&b, ", etcd_peer: %q, etcd_client: %q", peer, client)
 		case "worker":
 			b.WriteString(", slots: 6, max_slots: 70") // the probes poll under a worker's name, with 64
 		}
 		b.WriteString("}\n")
 	}
 	return os.WriteFile(l.ClusterFile(), []byte(b.String()), 0o644)
+}
+
+func (l *Lab) etcdAddresses(member *node) (peer, client string) {
+	host, i := subnet(member.Location)+".2", slices.Index(l.nodes, member)
+	return fmt.Sprintf("%s:%d", host, 7100+i), fmt.Sprintf("%s:%d", host, 7200+i)
 }
 
 // unready names a node that cannot do its job, and why.
