@@ -379,7 +379,7 @@ The buffer has since been made to [say that it is working](bug-897-a-silent-rela
 The later change to `noteLacks`, that a frame on its way to its buffer lacks nothing, can only shorten an excuse.
 
 **The act of lab/verification that kills a sound frame's worker six times** (`hound`, of the check `preemption`) raced with the frame. An attempt took 4 s, and on a busy machine it could finish before the act had noticed it.
-The act then waited for a further attempt that nobody owed, and twice [got no verdict](../docs/verification.md#the-last-runs). The program still takes 4 s, but now also waits for a file that the act removes after the sixth kill.
+The act then waited for a further attempt that nobody owed, and twice [got no verdict](verification.md#the-runs-from-09b0664-to-33641c2). The program still takes 4 s, but now also waits for a file that the act removes after the sixth kill.
 So all six deaths are sure to fall under the frame. If two attempts are new at once, the second is left for the next kill, where it used to be passed over. The number of kills, the limits and the demand for an `ok` result are the same.
 
 A second reader found the new `hound` as strict: it demands the same six deaths and the same result. The function `allowing` in internal/worker now gives its cluster a `deadline`, which bug 875's mend reads. No assertion changed.

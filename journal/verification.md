@@ -2,6 +2,113 @@
 
 [docs/verification.md](../docs/verification.md) describes the check as it is. This file has every run, what each found, and each change that was made to the check after it had failed.
 
+## The part `strangers`
+
+**Problem.** Three promises whose breach would give a second result, stop data taking or lose results had no check from outside.
+
+**What was added.** One part with an act for each. CI does not play it. The message `revocations` and the form of that file were taken from the code.
+Its first play stopped with an error of the act's own, which had left the cluster's name out of a key. Three bugs were then planted in one binary, and each act was played alone.
+
+| Planted bug | Caught by |
+|---|---|
+| A keeper passes over an entry that it cannot read | `unreadable-value`, in 80 of 134 cases |
+| A node believes one machine that is no keeper | `false-revocation`: 18 nodes refused the token. The cluster did not recover, and the play was stopped |
+| A restore leaves the logs out | `new-members`: the results were not as they had been |
+
+## The runs at `63c7942`
+
+[The table](../docs/verification.md#the-last-runs) has them. Each was played once. With wrong clocks, `verify` of a run of 2,022 frames and outputs was stopped after 150 s, at a load average of about 310.
+A catalog's median time had risen from 0.03 s to 0.6 s. A `verify` of 1,564 that overlapped it ended with exit 0 after 118 s. After the load had ended, the two took 24 s and 23 s. So we infer that it was slow, and did not hang.
+
+## The runs from `09b0664` to `33641c2`
+
+All were played on one machine of 32 cores, at load averages of 100 to 700. Only the last two rows have a verdict that was declined as too busy. The two runs after these were not finished.
+
+| Commit | Seed | Parts | Result |
+|---|---|---|---|
+| `09b0664` | 90417 | all fifteen | **Failed:** `1-immutable`, in `nodes`. That was bug 102, which two acts now provoke on purpose |
+| `4be6b3b` | 731905 | all sixteen: 74,802 frames, 215 faults | **Failed:** `roles` and `garbage`. All 55 failed cases asked for the call `digest`, which is now `digests`. The other 88 checks held |
+| `4be6b3b` | 731905 | `access`, with the call's new name | All held |
+| `4be6b3b` | 90417 | `nodes` | All held |
+| `381723c` | 731906 | `disks`, `relay`, `runs`, `overlaps`, `users`, `tasks` | All held |
+| `4042ee7` | 731907 | `ledger`, `runs`, `mistakes`, `users` | All held |
+| `0cf8b66` | 864213 | all but `ledger`, `passes`, `access` and `killer`: 61,218 frames, 196 faults | All 74 checks that had cases held |
+| `741c2e8` | 975318 | all sixteen: 81,480 frames, 212 faults | 93 checks held. **No verdict** (exit 2) for 1 of the 34 cases of `preemption` |
+| `741c2e8` | 975318 | that act of `workers` alone | **No verdict** again, at the last of its six kills |
+
+Both times the act waited for a further attempt at a frame whose worker it had killed, but that very process had made the frame's result, which was right. The act had noticed the 4 s attempt too late.
+So six deaths in a row under one sound frame were not shown at this commit. The race was the act's own, and [has been mended](changed-tests.md).
+
+An independent recorded check of the commands, which is not in this repository, played three seeds at `b4c11ad`, one of them with wrong clocks. Two held.
+The third **failed** with bug 804, which has since been mended. In it, two `verify` commands did not end within 150 s while the machine was starved, which leaves that rule without a verdict there. [An entry below](#two-contents-and-the-part-users) has the details.
+At `0cf8b66` it played seed 620481, and 620482 with wrong clocks: 5,226 frames and 16 acts. All its 27 rules held in both, so neither met bug 804.
+
+**At `741c2e8` all three of its plays failed a time limit.** No rule about bytes, saved frames, results or exit codes was broken.
+
+| Seed | Played | Failed |
+|---|---|---|
+| 510371 | 2,792 frames, 4 acts | Two `verify` commands took over 150 s. A site was not whole 120 s after a buffer was emptied |
+| 730592 | 2,854 frames, 4 acts | An emptied site was not whole after 120 s |
+| 730593, with wrong clocks | 3,033 frames, 3 acts | Two `verify` commands took over 150 s. The rule about `status` had no case |
+
+We put that down to the machine. When sampled, the stores waited for a processor 40 to 300 times as long as they ran, and every frame was at both sites in the end.
+Once the machine was quiet, the last seed's runs were each verified in 3 s, and seed 510371 was whole 0.5 s after the same fault. That second play was stopped before its audit. None of this makes the three plays passes.
+At `ab22512`, which has the same program, seed 730601 held every rule, with 2,925 frames and 9 acts. The wrong clocks were not played again.
+An earlier play of seed 730593 is void, since two recorders wrote to one file.
+
+Of the review's 85 cases for the bugs 1xx, 2xx, 4xx and 501, 72 held at `741c2e8` and none failed. Six of the 72 were played twice, since their set-up had failed on the starved machine.
+Two could not be set up: one of bug 205, whose opening at a lone site is no longer accepted, and one of bug 219, which timed out. The other eleven, for bugs 219 and 401 to 405, were not played to their end then. At `ab22512`, 11 of the 12 cases of bugs 219 and 402 to 405 held, and one of bug 403 could not be set up, as its journal entry explains.
+
+### The run at `33641c2`
+
+All of this was played at `33641c2`. The recorded check of the commands and the review's cases had eight cores, which they shared with CI, at load averages of 50 to 210.
+
+| What | Seed | Played | Result |
+|---|---|---|---|
+| The recorded check of the commands | 913471 | 3,004 frames, 11 acts | All 27 rules held |
+| The same, with wrong clocks | 913472 | 2,777 frames, 10 acts | All 27 rules held |
+| The review's cases for bugs that are not listed as open | | 56 of 58 | 55 held, and none failed. One of bug 403 could not be set up as it is written |
+| lab/verification | 913473 | Stopped after four minutes, to free the machine | **No verdict.** Only its part `tasks` was played to its end, with CI's seed, and held |
+
+The three cases of bug 509 held, as did all those of bugs 102, 104, 107 and 512, which the starved machine had left in doubt.
+The case of bug 403 needs a long gap to be recorded as lost, and its lone frame beyond the gap is now taken for a stray. Thirty frames there were not enough either. With thirty frames and a period of 1 ms, as in that bug's own test, it held.
+The two drills of bug 303 were not played. Bugs 302, 305, 306 and 601 to 607 have no script.
+
+**Bug 902 was found by reading the mend of bug 901,** and shown in the dispatcher's tests, not with real processes. A bad frame with an output that cannot be committed could wait half of `deadline` twice. In 18 of 64 variants its result came after the 15 minutes, by 23 s at most. No result was wrong. It has since been mended.
+
+### The starved run before it
+
+The machine had no idle time, and load averages of 200 to 1,300. The seed was 482617, but for the first row, which had seed 1.
+
+| Commit | Parts | Result |
+|---|---|---|
+| `fe1f03e` | `edges`, and the act of `workers` with six kills | All held |
+| `21311b6` | the first eight at once | **Stopped** after seven minutes, when none had ended. `late-opening` and `redone-outputs` had **failed** |
+| `93fa00f` | `runs`, `killer`: 7,386 frames, 13 faults | All held, `late-opening` too |
+| `93fa00f` | `workers`: 8,496 frames, 23 faults | 28 checks held, `preemption` among them. **No verdict** for 23 late cases of `3-answers` and 44 of `6-answered` |
+| `93fa00f` | `disasters` | `redone-outputs` held. `ledger-restore` **failed** with bug 867, and the part was stopped |
+| `93fa00f` | `nodes`: 16,818 frames, 21 faults | 27 checks held. **No verdict** for 16 late cases of `3-answers` and one of `6-answered` |
+| `b6c180a` | `disks`, `relay`, `repair`, `ledger` | **Stopped** after nine minutes, as memory ran short, and not judged. One wait of `repair` had **failed** its limit, at a load of over 700. That was not traced |
+
+- **`late-opening`.** The act was so slow that it opened its run 30 s after the first frame. The prompt pass rightly waits only 20 s there.
+- **`redone-outputs`.** The act sent its frames 10 to 15 s into a cut, when both buffers' other frames were already only `held`. Three went with the destroyed site, and got loss records. The record does not have their own state, so that they were held too is inferred.
+- **`ledger-restore`** owes nothing to the machine. A site's keepers and the ledger were destroyed from 40 s after that site's stores had been emptied. The frames had been repaired, but a full backup was made only once a minute. So `ledger recover` refused. That part of [bug 867](bug-867-backups-lost-with-the-ledger.md) has been mended since.
+
+`mistakes`, `passes`, `access`, `overlaps`, `links`, `users` and `tasks` were not played to any verdict.
+
+The recorded check of the commands has **no verdict** either. At `93fa00f`, seed 482618 was whole again after four acts. After the fifth, a cut of the readout, it **failed** its 120 s, commands ran out of time, and it was stopped before its audit.
+Its nodes had waited for a processor about 140 times as long as they ran. Wrong clocks were not played.
+Where Linux has `sched_autogroup_enabled`, all the nodes that one script starts share the weight that each node of lab/verification gets by itself. So do not play the two side by side.
+
+The review has 60 cases for bugs that are not listed as open. Thirteen held, and 40 were not tried.
+
+| Commit | Held | Failed | Could not be set up |
+|---|---|---|---|
+| `b561be1` | both of 101, and one of 102 | 104: the copy was not replaced within 30 s, at a load of over 500 | two of 102, and 107 |
+| `93fa00f` | 104, at a load of about 250; 502; all of 504 to 508; 509 with a store down | 509 with a ledger member down, and with a keeper down | both of 512 |
+
+The two cases of bug 509 got no result even once the missing machine ran. Two more tries of each ended without a verdict, and in the last such scripts' keepers waited about 300 times as long as they ran. They held at `33641c2`.
+
 ## Two contents, and the part `users`
 
 **Problem.** Seed 90417 had found bug 102 only by its timing. The check also left out the commands, the archive's check, WebDAV, a program's limits, the cluster file and the logs.
@@ -17,7 +124,7 @@
 | `program-limits` | `09b0664`, which committed a cut output (bug 202). **It missed that at first,** since the program exited too long before its `timeout` |
 | `standing-passes`, `cluster-file`, `discreet-logs` | A build that left out the file's pass, let two stores share a machine, and logged addresses |
 
-**The runs** are in [the table](../docs/verification.md#the-last-runs). The one change to the check after a failure is the name of the call `digests`.
+**The runs** are in [the table](#the-runs-from-09b0664-to-33641c2). The one change to the check after a failure is the name of the call `digests`.
 
 **An independent recorded check of the commands** played seeds 510371, 510372 with wrong clocks, and 510373, at `b4c11ad`: 8,172 frames and 21 acts. The last two held. The first broke two rules.
 
