@@ -12,4 +12,9 @@
 
 **An independent tester.** The case that first showed it passes. While a store was being added, a gap stayed `unknown` and the status warned, until the keepers had restarted. After that store's removal gaps got their records, although most nodes ran on with the old file. Every run settled.
 
-**Still open.** `scripts/known-bugs 826` is expected to fail: keepers that restart with the old file record losses, although no disk has failed.
+**A keeper that restarts with the old file.** That recorded losses too, since it had read its file last, as after a removal. But a removed machine has been stopped. So the keeper now asks each buffer and store
+that has names which it lacks whether those machines answer, and records no loss if one does. `TestAKeeperThatRestartsWithAnOldClusterFileKnowsIt` failed without that, and the tester's script now holds.
+The question is a key in `watch`, which older builds pass over. Nothing is asked while the files agree. After a removal a keeper's start can take two seconds longer. If the removed machine was left running, gaps stay `unknown`, and the status says why, until it is stopped and the keepers restart.
+
+**Still open.** `scripts/known-bugs 826` is expected to fail: keepers that restart with the old file while the added stores are down record losses, although no disk has failed.
+No keeper can mend that. Every file and every answer is then just as after the removal of dead stores, when the losses must be recorded. It would take a record of each removal, apart from the file, which was not tried.

@@ -57,6 +57,8 @@ type Setup struct {
 	Streams []string `cbor:"3,keyasint,omitempty"`
 	// Emptied says that the keeper knew this store under another Boot, and that it then started with empty disks.
 	Emptied bool `cbor:"4,keyasint,omitempty"`
+	// Running are those of the Machines that the keeper has asked about, and that have just answered this one.
+	Running []string `cbor:"5,keyasint,omitempty"`
 }
 
 // SeriesFrames is some frames of one series.

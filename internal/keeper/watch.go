@@ -2,10 +2,12 @@ package keeper
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
@@ -52,8 +54,9 @@ func (k *keeper) hear(ctx context.Context, source *catalog.Source, req protocol.
 		if source.Role == cluster.Store && source.Location == k.Self.Location {
 			req.Permits = new(k.dispatcher.PermitKey())
 		}
-		req.Offer = fromCensus(k, (*catalog.Census).Offer)
-		page, err := protocol.Watch.Call(ctx, k.Client, source.Node, req)
+		offer := fromCensus(k, (*catalog.Census).Offer)
+		req.Terms = protocol.WatchTerms{Incarnation: offer.Incarnation, Certain: offer.Certain}
+		page, err := k.askForPage(ctx, source, req)
 		if err != nil {
 			k.missInCensus(source.Node)
 			return req, err
@@ -79,4 +82,17 @@ func (k *keeper) hear(ctx context.Context, source *catalog.Source, req protocol.
 			return req, nil
 		}
 	}
+}
+
+// askForPage asks once more if the source's cluster file has machines that this keeper's lacks, to learn which of those are running.
+func (k *keeper) askForPage(ctx context.Context, source *catalog.Source, req protocol.WatchRequest) (inventory.Update, error) {
+	page, err := protocol.Watch.Call(ctx, k.Client, source.Node, req)
+	if err != nil || page.Setup == nil {
+		return page, err
+	}
+	req.Terms.Strangers = slices.DeleteFunc(slices.Clone(page.Setup.Machines), func(name string) bool { return k.Config.Node(name) != nil })
+	if len(req.Terms.Strangers) == 0 {
+		return page, nil
+	}
+	return protocol.Watch.Call(ctx, k.Client, source.Node, req)
 }

@@ -147,11 +147,15 @@ func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 		if h.Watched != nil {
 			h.Watched(from, req)
 		}
-		h.hearOffer(req.Offer)
+		h.hearOffer(inventory.Offer{Incarnation: req.Terms.Incarnation, Certain: req.Terms.Certain})
 		if req.Boot == h.Boot() {
 			h.await(ctx, req.Version)
 		}
+		running := h.reaches(ctx, req.Terms.Strangers)
 		update := h.since(req, gauges())
+		if update.Setup != nil {
+			update.Setup.Running = running
+		}
 		// Only now, so that the incarnation covers every disk that the update tells of.
 		update.Incarnation, update.Gauges.Asides = h.Incarnation(), h.asides()
 		update.Unreadable = h.unreadable()
@@ -182,6 +186,29 @@ func (h *Host) Serve(s *wire.Server, gauges func() inventory.Gauges) {
 		}
 		return saved, nil
 	})
+}
+
+// reaches picks those of some stores and buffers that answer a greeting. A buffer has no such call, and answers with a refusal.
+func (h *Host) reaches(ctx context.Context, names []string) []string {
+	if len(names) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.PeerSilence/2)
+	defer cancel()
+	machines := slices.Concat(h.node.Config.Select("", cluster.Store), h.node.Config.Select("", cluster.Buffer))
+	reached := make([]string, len(machines))
+	var greetings sync.WaitGroup
+	for i, machine := range machines {
+		if slices.Contains(names, machine.Name) {
+			greetings.Go(func() {
+				if _, err := protocol.Hello.Call(ctx, h.node.Client, machine, 0); err == nil || wire.Status(err) != 0 {
+					reached[i] = machine.Name
+				}
+			})
+		}
+	}
+	greetings.Wait()
+	return slices.DeleteFunc(reached, func(name string) bool { return name == "" })
 }
 
 func (h *Host) unreadable() (list []inventory.SeriesFrames) {

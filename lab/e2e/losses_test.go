@@ -38,6 +38,21 @@ func TestAKeeperLearnsThatItsClusterFileIsOutOfDate(t *testing.T) {
 	s.atBothSites(0, "where 1 s000 1", "never_received")
 }
 
+// Bug 826. The keepers read their file last, as after a removal, but the store that it lacks is running.
+func TestAKeeperThatRestartsWithAnOldClusterFileKnowsIt(t *testing.T) {
+	shape := leanShape()
+	shape.Sites[1].Stores++
+	s := newOperator(t, shape)
+	s.take(1, 1)
+	s.atBothSites(0, "gaps 1", "all 2 frames")
+	missed := s.Config.Node("corbel-store-1")
+	s.edit(func(c *cluster.Config) {
+		c.Nodes = slices.DeleteFunc(c.Nodes, func(n *cluster.Node) bool { return n == missed })
+	})
+	s.restart(cluster.Keeper)
+	s.atBothSites(0, "status", "The cluster files differ", "has corbel-store-1")
+}
+
 func TestARefusalBeyondTheEndIsShownAsALoss(t *testing.T) {
 	shape := leanShape()
 	shape.Capacity = []cluster.Size{frameSize + frameSize/2}

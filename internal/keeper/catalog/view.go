@@ -65,7 +65,7 @@ type Source struct {
 	// askedInFull is as Asked, for its last answer with no disk unread.
 	askedInFull time.Time
 
-	// Strangers are the machines that its cluster file has and the keeper's lacks, if it read its file later.
+	// Strangers are the machines that its cluster file has and the keeper's lacks, if it read its file later, or if they are running.
 	Strangers []string
 	// otherStreams says that it takes other streams than the keeper's file gives it.
 	otherStreams bool

@@ -21,10 +21,10 @@ const betweenLayouts = 0
 // hearSetup compares a source's cluster file with this keeper's.
 func (v *View) hearSetup(asked time.Time, from *Source, setup inventory.Setup) {
 	from.otherStreams = !slices.Equal(slices.Sorted(slices.Values(setup.Streams)), slices.Sorted(slices.Values(from.Streams)))
-	// A name that only an older file has is that of a machine which has been removed.
+	// A name that only an older file has is that of a machine which has been removed, unless it is running.
 	newer := asked.Add(-setup.Age).After(v.started)
 	from.Strangers = slices.DeleteFunc(slices.Clone(setup.Machines), func(name string) bool {
-		return !newer || slices.ContainsFunc(v.sources, func(s *Source) bool { return s.Name == name })
+		return !newer && !slices.Contains(setup.Running, name) || slices.ContainsFunc(v.sources, func(s *Source) bool { return s.Name == name })
 	})
 }
 

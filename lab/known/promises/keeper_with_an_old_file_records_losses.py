@@ -1,5 +1,5 @@
-"""A frame that is at both sites is not recorded as lost. Here a store is added at each site, and the keepers' machines miss the new cluster file, and restart last.
-With the argument `control`, they have the old file too, but do not restart."""
+"""A frame that is at both sites is not recorded as lost. Here a store is added at each site, and the keepers' machines miss the new cluster file. They restart last,
+while both new stores are down. With the argument `control`, those stores are running."""
 from common import *
 
 with Rig(streams=6, buffers=1, workers=1) as c:
@@ -9,10 +9,12 @@ with Rig(streams=6, buffers=1, workers=1) as c:
     added = [c.add(site, "store", 2) for site in SITES]
     c.write_config()
     restart(c, added + stores + every(c, "buffer"))
-    path.write_text(old)
-    restart(c, [] if CONTROL else every(c, "keeper"))
     time.sleep(2)
     for stream in c.info["streams"]:
         send(c, stream, range(1 if stream == "s000" else 0, 4))
+    time.sleep(5)
+    c.stop([] if CONTROL else added)
+    path.write_text(old)
+    restart(c, every(c, "keeper"))
     gone = soon(25, lambda: [stream for stream in c.info["streams"] if lost(c, "ridgeway", stream)])
     verdict(gone, f"no disk has failed, and {len(gone)} streams have loss records")
