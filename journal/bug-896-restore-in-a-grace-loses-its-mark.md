@@ -8,6 +8,6 @@
 
 **What it costs, and what is left.** Such a restore needs the admin to undelete a run first. After the purge it works, with the note that the cluster cannot tell, as in bug 803.
 An ordinary pass could name such an output during the grace too, if a pass that is left had it as a file. It now gets the same 409 (`checkMarkCanLast`). A redo is not refused, since its pass has the file already.
-One relative was found by reading, and not played: a restore or a new pass, and a deletion at the same moment, can each pass its check. No mend was tried. It would need both checks in the ledger's transactions, or the record that bug 803 lacks.
+One relative is left: a restore or a new pass, and a deletion at the same moment, can each pass its check. `scripts/known-bugs 896` shows it for a pass, and is expected to fail. A buffer that has just hung makes that moment last until it is found silent. No mend was tried. It would need both checks in the ledger's transactions, or the record that bug 803 lacks.
 
 **The test.** `TestARestoreRefusesAnIncompleteFileOfADeletedRun`, in lab/e2e. It has the ordinary pass too.

@@ -12,4 +12,4 @@ A worker that has been given a new certificate under the same name is not touche
 **The cost.** A revoked worker's uncommitted outputs are made again, also if `revoke --keep` only retires its old certificate.
 
 **What is left.** A keeper that has not heard of the revocation still commits, and a commit that has been sent cannot be called back. `revoke` names the nodes that it could not reach, and the procedure says to repeat `redo`.
-To close that, the ledger itself would have to refuse the commit. That was not tried, and this remainder has not been shown.
+To close that, the ledger itself would have to refuse the commit. That was not tried. `scripts/known-bugs 910` shows the keeper that has not heard, and is expected to fail. The commit that was already sent has not been shown.
