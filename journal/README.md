@@ -50,7 +50,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | **At size** | | |
 | [A keeper with a year of runs](keeper-at-scale.md) | Settled runs are reviewed one at a time; long spans of frames share a home | Their ranges take 63 MB of heap, down from 463 |
 | [A store serves new frames from memory](recent-copies.md) | It keeps up to 1.5 s of what it writes, and only while new copies are read | Bytes read for each one written: 0.93, then 0.47 |
-| [The failures at their true length](true-length.md) | The sag for 20 minutes and the outage for 46, with no verdict | Memory levels off; a sag leaves many short gaps |
+| [The failures at their true length](true-length.md) | No verdict on the testbed. On one machine the sag passed, and so did the outage at a tenth of its size | Memory levels off; a sag leaves many short gaps |
 | [A store uses all of its disks at once](many-disks.md) | Each copy writes for itself, in runs, on a disk that will finish it soon | Four capped disks of 0.60 GB/s: 0.11, then 0.46 to 0.50 |
 | [Where frames go within a site](placement.md) | Spans of 16 frames that double as a run grows, over 12 to 32 stores | The busiest store has 1.06 of the mean, down from 1.67 |
 | [Ten times the frames, for real](ten-times.md) | One shared program for each worker; polls gather news | 60,000 slots in 60 processes; 9 ms of CPU a frame |
@@ -104,6 +104,9 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 
 A file for each bug that was worked on: how it showed, who found it, its cause, the fix, the test, the cost, and what is left.
 The [known issues](../README.md#known-issues) list what is still open.
+
+**What the mends cost together.** `butterfly-lab bench` with 50 MB frames was run three times at `886f618`, in turn with `09b0664`, which is from before them all.
+The medians are 8.68 CPU seconds a gigabyte against 8.26, 0.68 GB/s against 0.73, and a buffer's peak of 574 MB against 463. The floor's rate was 0.91 against 0.97, so most of the lower rate may be noise.
 
 With frames of 50 MB, `butterfly-lab bench` showed no cost of the first of these fixes. Over three runs each, in turn on an idle machine, it took 7.9 CPU seconds a GB (7.8 to 8.3) with them and 8.2 (7.9 to 8.2) at 09b0664,
 and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a keeper at 240 streams, or with a year of runs, was not measured. Each later fix states its own cost.
@@ -246,14 +249,14 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [857](bug-857-loss-beyond-the-end-is-not-reported.md): frames that were destroyed beyond a run's end left the status green
 - [858](bug-858-settled-run-is-deleted-while-receiving.md): `run delete --force` deleted a settled run that was receiving frames
 - [859](bug-859-python-waited-for-every-output.md): Python spent its whole patience on every output while the ledger was away
-- [860](bug-860-late-revocation-shuts-out-the-successor.md): a revocation that was given up arrives later, and shuts out the new certificate
+- [860](bug-860-late-revocation-shuts-out-the-successor.md): a revocation that was given up arrived later, and shut out the new certificate
 - [861](bug-861-keepers-with-different-files.md): keepers with different cluster files leave streams to nobody
 - [862](bug-862-many-silent-keepers.md): many silent keepers stall their site's stores
 - [863](bug-863-opening-fails-in-a-slow-moment.md): an opening failed for good in a slow moment
 - [864](bug-864-a-second-process-was-cut-off.md): the worker cut a program's second process off, and committed what it made
 - [865](bug-865-a-keeper-that-never-ran.md): a restore is refused for a keeper that never ran (open)
 - [866](bug-866-wait-passes-over-unknown-frames.md): `wait` passed over frames that nobody had accounted for
-- [867](bug-867-backups-lost-with-the-ledger.md): a restore is refused when a keeper's backups were lost just before the ledger (open)
+- [867](bug-867-backups-lost-with-the-ledger.md): a restore is refused when a keeper's backups were lost just before the ledger (mended in part)
 - [868](bug-868-sites-redo-each-others-redos.md): two sites redid each other's redos without end
 - [869](bug-869-an-exit-passed-for-an-output.md): a function that exited had an empty output committed as ok
 - [870](bug-870-a-file-that-is-open-for-writing.md): `send FILE...` saved half of a file that was still open for writing
@@ -286,6 +289,6 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [897](bug-897-a-silent-relay.md): the Go client left a buffer that was relaying its frame
 - [898](bug-898-a-shared-program-reloaded-without-end.md): one stuck task made a shared program reload without end
 - [899](bug-899-preemption-of-a-program-that-catches-it.md): preemption failed a sound task whose program catches the signal
-- [900](bug-900-added-keeper-gives-an-empty-catalog.md): a keeper that is added together with stores gives an empty catalog
+- [900](bug-900-added-keeper-gives-an-empty-catalog.md): a keeper that is added together with stores gave an empty catalog
 - [901](bug-901-a-bad-frame-with-a-false-output.md): a bad frame with an output that could not be committed got no result
 - [902](bug-902-a-bad-frame-waits-twice.md): a bad frame with a false output waited twice

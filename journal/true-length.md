@@ -41,8 +41,16 @@ Frames got 0.78 of the link, of which the live ones need 0.67. Two plays of five
 | `09b0664` | 2.51 | 0.75 | 203 s |
 | `d03750a` | 2.51 | 0.78 | 202 s |
 
-So this play says nothing of the sag at its full size, which has not been played since `09b0664`, where it passed.
+So this play says nothing of the sag at its full size, which [passed later](#the-sag-at-its-full-size).
 
 **The outage passed, and that is its first verdict.** Corbel was dark for 7,200 s of 8,160. All 195,840 frames were saved in the end and read back from both sites, none was refused, and each had one result.
 The worst added wait was 21.7 s. Over its uncapped link, Corbel had caught up 105 s after its return. The largest keeper took 299 MB, and the largest ledger member 129 MB.
 The debt was a tenth of Halcyon's in frames, and far less in bytes. The mends that came after `d03750a`, among them the last of bug 301, were not in this play.
+
+## The sag at its full size
+
+**It passed at `63c7942`,** on 18 cores of one machine, with its disks in memory. It had the file's 240 streams, 6,000 workers, 20-minute sag and preemption.
+To fit the machine, the detector ran for 30 minutes in three runs, where the file has 45 in four. The time for settling was lengthened beforehand by ten minutes, from the file's five. The audit read back one frame and output in four.
+
+All 432,000 frames were saved, none was refused, and each had one result. The worst added wait was 15.4 s, and the largest keeper took 407 MB.
+Corbel caught up in 863 s, where the link allows 746. That was 323 s after the detector stopped, so this play does not show the whole debt repaid under load.
