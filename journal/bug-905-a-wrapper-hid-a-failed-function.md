@@ -6,7 +6,7 @@ An independent review suspected it in the mend of [bug 869](bug-869-an-exit-pass
 
 **Cause.** A pipeline has the status of its last command. The file at `$BUTTERFLY_UNFINISHED` would have told the worker, but both libraries removed it after a failure too.
 
-**Fix.** They remove it only once the output is written, and make it before they read the task. After a failure they write a word into it.
+**Fix.** They remove it only once the output is written. At first they also made it before they read the task, which was [bug 922](bug-922-the-wrong-stage-held-the-mark.md). After a failure they write a word into it.
 A later `serve` in the same task takes such a file over, so `reconstruct || fallback` may still give an empty output if the fallback uses either library.
 
 **Test.** More cases in `TestAFunctionThatNeverReturnedHasNoOutput`, which failed first.

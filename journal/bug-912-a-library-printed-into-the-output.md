@@ -13,3 +13,5 @@ An independent tester found it.
 **Cost.** A Go program has to be built again to gain from this.
 
 **Left.** What is written to standard output before `Serve` is called is still part of the output, as programs.md says.
+
+**Later.** This mend brought in [bug 925](bug-925-a-moved-stdout-was-ignored.md).

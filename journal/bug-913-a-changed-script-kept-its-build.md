@@ -14,3 +14,5 @@ It would be simpler to take the first file that follows an interpreter. But in `
 **Cost.** The ID of such a command changes with this upgrade, so a pass that is running then stalls until its build is switched.
 
 **Left.** This is no shell. It expands no variable and no `~`, and does not know every interpreter's options. For such a command, list the files in `build`.
+
+**Later.** This mend brought in [bug 923](bug-923-a-line-was-misread.md).

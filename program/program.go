@@ -81,7 +81,12 @@ func Serve(process func(Frame) ([]byte, error)) {
 }
 
 // takeStandardOutput moves it to a descriptor that only Serve knows, and puts standard error in its place.
+// If the program has pointed os.Stdout elsewhere, that file takes the outputs, and stays the program's to close.
 func takeStandardOutput() (*os.File, error) {
+	if moved := os.Stdout; moved.Fd() != 1 {
+		os.Stdout = os.Stderr
+		return moved, nil
+	}
 	fd, err := unix.FcntlInt(1, unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
@@ -90,21 +95,12 @@ func takeStandardOutput() (*os.File, error) {
 }
 
 func serveOne(in io.Reader, out io.Writer, process func(Frame) ([]byte, error)) error {
-	finished, unmark := false, markUnfinished()
+	f, err := readOne(in)
+	finished, unmark := false, markUnfinished() // not sooner: until the input ends, the file belongs to a pipeline's earlier stage
 	defer func() { unmark(finished) }()
-	f, err := frameFromEnvironment()
 	if err != nil {
 		return err
 	}
-	if path := os.Getenv("BUTTERFLY_INPUTS"); path != "" {
-		f.Inputs, err = readInputs(path)
-	} else {
-		f.Data, err = io.ReadAll(in)
-	}
-	if err != nil {
-		return fmt.Errorf("reading the input: %w", err)
-	}
-	f.Size = int64(len(f.Data))
 	output, err := process(f)
 	if err != nil {
 		return err
@@ -112,6 +108,24 @@ func serveOne(in io.Reader, out io.Writer, process func(Frame) ([]byte, error)) 
 	_, err = out.Write(output)
 	finished = err == nil
 	return err
+}
+
+// readOne reads the task of a program that was started for one.
+func readOne(in io.Reader) (Frame, error) {
+	f, err := frameFromEnvironment()
+	if err != nil {
+		return f, err
+	}
+	if path := os.Getenv("BUTTERFLY_INPUTS"); path != "" {
+		f.Inputs, err = readInputs(path)
+	} else {
+		f.Data, err = io.ReadAll(in)
+	}
+	if err != nil {
+		return f, fmt.Errorf("reading the input: %w", err)
+	}
+	f.Size = int64(len(f.Data))
+	return f, nil
 }
 
 // markUnfinished makes the file that UnfinishedVariable names, or takes over that of an earlier try which failed.

@@ -30,8 +30,14 @@ var (
 	codeSuffix  = regexp.MustCompile(`\.(sh|py|pl|rb|js|jl|lua|R|C|cxx|jar|sif)$`)
 	// takesValue matches the options of shells and interpreters whose value may come before the script, as in: bash -euo pipefail steps
 	takesValue = regexp.MustCompile(`^([-+][a-z]*[oO]|-[IWX])$`)
-	// shellWord matches a word of a shell's line, the end of a command, or the sign before a file that is written.
-	shellWord = regexp.MustCompile("[;&|\n>]|[^;&|\n> \t<()'\"`]+")
+	// longOption matches an option whose value may be the next argument, as in: --format root
+	longOption = regexp.MustCompile(`^--[^=]+$`)
+	// shellWord matches a word of a shell's line, the end of a command, the >( before one, or the sign before a file that is written.
+	shellWord = regexp.MustCompile(">\\(|[;&|\n>]|[^;&|\n> \t<()'\"`]+")
+	// beforeCommand matches the words of a line after which a command begins.
+	beforeCommand = regexp.MustCompile(`^([;&|\n]|>\(|exec|)$`)
+	// plainWord matches the interpreters whose names are also those of formats, directories and machines.
+	plainWord = regexp.MustCompile(`(^|/)(root|node)[0-9.]*$`)
 	// aroundName matches what may surround a file's name in a word, as in --script=reco.py and ROOT's reco.C+
 	aroundName = regexp.MustCompile(`^[^=]*=|\+\+?[gO]?$`)
 
@@ -177,7 +183,8 @@ func codeIn(spec cluster.Program) (files, rest []string) {
 		} else {
 			files, rest = append(files, codeInLine(spec.Dir, argument)...), append(rest, argument)
 		}
-		interpreted = awaitsScript(interpreted && !found, spec.Command[i], argument)
+		isFormat := argument == "root" && longOption.MatchString(spec.Command[i])
+		interpreted = !isFormat && awaitsScript(interpreted && !found, spec.Command[i], argument)
 	}
 	return files, rest
 }
@@ -192,7 +199,8 @@ func codeInLine(dir, line string) (files []string) {
 				break
 			}
 		}
-		interpreted, previous = awaitsScript(interpreted, previous, word), word
+		isValue := plainWord.MatchString(word) && !beforeCommand.MatchString(previous)
+		interpreted, previous = !isValue && awaitsScript(interpreted, previous, word), word
 	}
 	return files
 }

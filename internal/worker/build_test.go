@@ -49,6 +49,14 @@ func TestWhichFilesMakeABuild(t *testing.T) {
 		{"a module's log", script("python3 -O -m reco --log log"), "log", 0o600, false},
 		{"a log after another command", script("python3 -V; tee log"), "log", 0o600, false},
 		{"a log that is written to", script("python3 -V >>log"), "log", 0o700, false},
+		// Bug 923.
+		{"a program that is written to", script("cat > >(./pack)"), "pack", 0o700, true},
+		{"a log after a format", script("cat --format root --log log"), "log", 0o600, false},
+		{"the same with short options", script("cat -f root -l log"), "log", 0o600, false},
+		{"the same as arguments", cluster.Program{Command: []string{"cat", "--format", "root", "--log", "log"}}, "log", 0o600, false},
+		{"a log after a machine's directory", script("cat /data/node01 log"), "log", 0o600, false},
+		{"a macro in a line", script("cd . && root -b -q macro"), "macro", 0o600, true},
+		{"a macro behind a wrapper", cluster.Program{Command: []string{"env", "--", "root", "-b", "macro"}}, "macro", 0o600, true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			idOf := func(in *installation, text string) string {

@@ -29,6 +29,9 @@ const maxTestFrame = 4 << 20
 // The test binary is also a program, written as a physicist would write one.
 func TestMain(m *testing.M) {
 	if len(os.Args) == 2 && os.Args[1] == "as-program" {
+		if moved, err := os.Create(os.Getenv("MOVE_STDOUT_TO")); err == nil {
+			os.Stdout = moved
+		}
 		program.Serve(func(f program.Frame) ([]byte, error) {
 			fmt.Println("a stray line")
 			switch word, file, _ := strings.Cut(string(f.Data), " "); word {

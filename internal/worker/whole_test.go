@@ -156,3 +156,32 @@ func TestWhatALibraryPrintsIsNoOutput(t *testing.T) {
 		}
 	}
 }
+
+// Bug 922: the second stage of a pipeline starts first here, and must still be able to leave a mark of its own.
+func TestAProgramLeavesTheMarkAloneUntilItsInputHasEnded(t *testing.T) {
+	const inPython = `
+import sys
+sys.path.append("../../python/src/butterfly")
+from program import serve
+serve(lambda task: b"")`
+	// No pipe holds so much, so the program has begun to read when head ends.
+	const line = `{ head -c 4000000 /dev/zero; early=$(ls "$BUTTERFLY_UNFINISHED" 2>/dev/null); printf %s "$early" >&3; true; } | "$@" >/dev/null`
+	for _, command := range [][]string{goProgram(t, false).Command, {"python3", "-B", "-c", inPython}} {
+		task := frameOf("")
+		task.unfinished = filepath.Join(t.TempDir(), "unfinished")
+		spec := cluster.Program{Command: append([]string{"sh", "-c", "exec 3>&1; " + line, "sh"}, command...)}
+		if early, err := allowing(t, spec).run(t.Context(), "p", task); len(early) > 0 || err != nil {
+			t.Errorf("%s had made %q while it read: %v", command[0], early, err)
+		}
+	}
+}
+
+// Bug 925.
+func TestServeWritesWhereTheProgramHasPointedStdout(t *testing.T) {
+	task := frameOf("library")
+	task.dir = t.TempDir()
+	spec := script("MOVE_STDOUT_TO=$BUTTERFLY_OUTPUT " + goProgram(t, false).Command[0] + " as-program")
+	if output, err := allowing(t, spec).run(t.Context(), "p", task); string(output) != "library" || err != nil {
+		t.Errorf("the output is %q: %v", output, err)
+	}
+}

@@ -1,6 +1,7 @@
 import json
 import os
 import re
+import socket
 import subprocess
 import sys
 
@@ -90,6 +91,20 @@ def test_a_fork_of_the_function_gives_no_answer(resident, ending):
         env=os.environ | {"BUTTERFLY_RESIDENT": resident},
     )
     assert output == (b'{"attempt": "a", "size": 6}\nparent' if resident == "1" else b"parent")
+
+
+@pytest.mark.parametrize(("argument", "status"), [("", b"0"), ("3", b"3"), ("'no header'", b"1")])
+def test_a_fork_in_a_shared_program_keeps_its_status(argument, status):
+    function = f"lambda task: b'%d' % os.waitstatus_to_exitcode(os.waitpid(os.fork() or sys.exit({argument}), 0)[1])"
+    task = {"run": 1, "stream": "s000", "frame": 0, "pass": "prompt", "attempt": "a", "parameters": {}, "size": 0}
+    (control, its_control), (slot, its_slot) = socket.socketpair(), socket.socketpair()
+    script = f"import butterfly, os, sys; os.dup2(0, 3); butterfly.serve({function})"
+    with subprocess.Popen([sys.executable, "-c", script], stdin=its_control, env=os.environ | {"BUTTERFLY_SHARED": "1"}), control, slot:
+        with its_control, its_slot:
+            socket.send_fds(control, [b"."], [its_slot.fileno()])
+        slot.sendall(json.dumps(task).encode() + b"\n")
+        with slot.makefile("rb") as answers:
+            assert answers.read(json.loads(answers.readline())["size"]) == status
 
 
 def test_the_example_goes_from_raw_frames_to_a_plot(own_cluster, tmp_path):

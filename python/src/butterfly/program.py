@@ -133,9 +133,13 @@ def _task_from_line(line: Mapping[str, Any], data: bytes) -> Task:
 
 def _serve_one(process: Process, outputs: BinaryIO) -> None:
     """Status 0 means success here, so the process must not end with it unless the function has returned."""
-    pid, mark, finished = os.getpid(), _mark_unfinished(), False
+    pid, mark, finished = os.getpid(), None, False
     try:
-        outputs.write(_output(process, _task_from_environment()))
+        try:
+            task = _task_from_environment()
+        finally:  # not sooner: until the input ends, the file belongs to a pipeline's earlier stage
+            mark = _mark_unfinished()
+        outputs.write(_output(process, task))
         outputs.flush()
         finished = True
     except SystemExit as leaving:
@@ -195,13 +199,17 @@ def _serve_shared(process: Process) -> None:
         with socket.socket(fileno=descriptors[0]) as worker:
             if os.fork() != 0:
                 continue
+            status = 1  # it matters only to a fork of the function, which comes this way when it exits
             try:
                 control.close()
                 signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # or the task's own subprocesses would all seem to succeed
                 worker.setblocking(True)
                 _serve_guarded(process, worker)
+                status = 0
+            except SystemExit as leaving:
+                status = leaving.code % 256 if isinstance(leaving.code, int) else int(leaving.code is not None)
             finally:
-                os._exit(0)
+                os._exit(status)
 
 
 def _serve_guarded(process: Process, worker: socket.socket) -> None:
