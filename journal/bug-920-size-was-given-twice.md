@@ -11,3 +11,5 @@ An independent tester found it.
 **Test.** `test_a_block_cache_and_a_pickle_open_a_file_again`, which failed first.
 
 **Cost.** None.
+
+**Later.** The block cache then gave wrong bytes, and is now refused: see [bug 926](bug-926-a-block-cache-gave-zeros.md). The test of a pickle is now `test_a_pickle_opens_a_file_again`.

@@ -413,3 +413,5 @@ The simulation's fault `estrange` can now have two circles, for the test of bug 
 - The script of bug 810 has two stores down where it had one, since that case is mended and has its own test. It is still expected to fail.
 
 `TestARestoreRefusesAnIncompleteFileOfADeletedRun` has one more demand, that an ordinary pass is refused too (bug 896). Nothing else in it has changed.
+
+`test_a_block_cache_and_a_pickle_open_a_file_again` is now two tests. The pickle's has the same demand, with one more kind of cache. The block cache's demands a refusal, since that cache gave zeros (bug 926).

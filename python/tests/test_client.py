@@ -247,14 +247,21 @@ def test_a_cached_file_is_fetched_whole(client):
         assert file.read(10) == data_of(1, "s000", 1)[:10]
 
 
-def test_a_block_cache_and_a_pickle_open_a_file_again(client, tmp_path):
-    path, data = "butterfly://runs/1/streams/s000/frames/1", data_of(1, "s000", 1)
-    for _ in range(2):
-        with fsspec.open(f"blockcache::{path}", blockcache={"cache_storage": str(tmp_path)}) as file:
-            assert file.read() == data
-    with fsspec.open(path) as file:
+def test_a_cache_that_could_give_zeros_is_refused(client, tmp_path):
+    path = "butterfly://runs/1/streams/s000/frames/1"
+    with pytest.raises(ValueError, match="simplecache"):
+        fsspec.open(f"blockcache::{path}", blockcache={"cache_storage": str(tmp_path)}).open()
+    with pytest.raises(ValueError, match="simplecache"):
+        fsspec.filesystem("butterfly").open(path, cache_type="mmap")
+    with fsspec.open(f"simplecache::{path}", simplecache={"cache_storage": str(tmp_path)}) as file:
+        assert file.read() == data_of(1, "s000", 1)
+
+
+@pytest.mark.parametrize("cache", ["readahead", "none"])
+def test_a_pickle_opens_a_file_again(client, cache):
+    with fsspec.filesystem("butterfly").open("runs/1/streams/s000/frames/1", cache_type=cache) as file:
         file.read(3)
-        assert pickle.loads(pickle.dumps(file)).read() == data[3:]
+        assert pickle.loads(pickle.dumps(file)).read() == data_of(1, "s000", 1)[3:]
 
 
 def test_the_guide(client):

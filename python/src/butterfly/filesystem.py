@@ -233,16 +233,22 @@ class ButterflyFileSystem(AbstractFileSystem):
             return self.client._read(entry["name"])
         return self.client.read_range(entry["name"], start, stop, entry["checksum"])
 
-    def _open(self, path: str, mode: str = "rb", **options: Any) -> "ButterflyFile":
+    def open(self, *arguments: Any, **options: Any) -> Any:
+        """Lets `_open` know fsspec's block cache, which goes round this method and asks for a file without a cache."""
+        return super().open(*arguments, **options | {"by_open": True})
+
+    def _open(self, path: str, mode: str = "rb", by_open: bool = False, **options: Any) -> "ButterflyFile":
         if mode != "rb":
             raise PermissionError("butterfly:// is read-only: frames enter through Client.send")
+        if options.get("cache_type") == "mmap" or (options.get("cache_type") == "none" and not by_open):
+            raise ValueError("fsspec's blockcache and mmap cache can give zeros for bytes that they never fetched: use simplecache")
         self.client._warn_unless_it_stands(path)
         return ButterflyFile(self, self._file_info(path), **options)
 
 
 class ButterflyFile(AbstractBufferedFile):
     def __init__(self, fs: ButterflyFileSystem, entry: Entry, **options: Any) -> None:
-        options["size"] = entry["size"]  # a block cache and a pickle give one too
+        options["size"] = entry["size"]  # a pickle gives one too
         super().__init__(fs, entry["name"], **options)
         self.details = entry
 
