@@ -415,3 +415,18 @@ The simulation's fault `estrange` can now have two circles, for the test of bug 
 `TestARestoreRefusesAnIncompleteFileOfADeletedRun` has one more demand, that an ordinary pass is refused too (bug 896). Nothing else in it has changed.
 
 `test_a_block_cache_and_a_pickle_open_a_file_again` is now two tests. The pickle's has the same demand, with one more kind of cache. The block cache's demands a refusal, since that cache gave zeros (bug 926).
+
+## A second reading of the changes from `63c7942` to `1eca19c`
+
+By a reader who wrote none of them. All were read, and none was run. No limit, timing, workload or seed of a test that must pass was eased.
+
+| Change | As strict as before? |
+|---|---|
+| `TestAFileThatIsOpenForWritingIsNoFrame` (bug 907) | Stricter. It used to demand the full frames of an open file, which was the bug. Its other demands are the same |
+| `TestABadFrameWithFalseOutputsHasItsResultInTime` (bug 902) | Stricter. It has the same story, fails where it skipped, and now forbids an early failure too |
+| `TestARestoreThatMeetsALostPackForgetsNoResult` (bug 908) | Stricter. It demands a refusal first, and then all that it did |
+| The block cache's and the pickle's test in Python (bug 926) | The pickle's is stricter. The block cache's demand is reversed, since that cache is now refused. The test was new with bug 920, so no older demand is given up |
+| `TestARestoreRefusesAnIncompleteFileOfADeletedRun`, `TestAFileIsNotSentUnderAGuessedNumber`, `TestWhichFilesMakeABuild`, `TestAFunctionThatNeverReturnedHasNoOutput` and the grid tools' checks | They only gain cases or demands. One new case is an expected failure of bug 874 |
+| The test program of internal/worker, and the archive of lab/resultstest | Yes. They can do more, and older tests ask for none of it |
+| The independent check's `steal` and cluster file | Yes. The same key and addresses now come from two functions. Its new part only adds |
+| The scripts of bugs 810, 813, 820, 826 and 896 show narrower cases, and those of 860 and 900 are gone | They were expected to fail, so they demanded nothing. Each mend has a test that must pass |
