@@ -20,6 +20,10 @@ Its first play stopped with an error of the act's own, which had left the cluste
 [The table](../docs/verification.md#the-last-runs) has them. Each was played once. With wrong clocks, `verify` of a run of 2,022 frames and outputs was stopped after 150 s, at a load average of about 310.
 A catalog's median time had risen from 0.03 s to 0.6 s. A `verify` of 1,564 that overlapped it ended with exit 0 after 118 s. After the load had ended, the two took 24 s and 23 s. So we infer that it was slow, and did not hang.
 
+The review's cases were played at later commits. That of bug 106 gave up after 150 s of waiting for a repair that it slows on purpose. It was played twice more with its status printed, to trace that.
+Both times the repair ended within 90 s, and the case held. We infer that the first was slower on the busy machine, but its status was not kept.
+That of bug 403 cannot be set up as it is written, as at `33641c2`. That of bug 503 fails as [it did before](bug-503-a-deadly-frame-is-late.md), though its deaths stand for only a minute each.
+
 ## The runs from `09b0664` to `33641c2`
 
 All were played on one machine of 32 cores, at load averages of 100 to 700. Only the last two rows have a verdict that was declined as too busy. The two runs after these were not finished.
