@@ -11,4 +11,4 @@ Which run is the live one still goes by length, so that a frame which is sent ag
 **What it costs, and what is left.** Late frames can be deleted only once none has come for ten seconds, or for three of the run's periods if that is longer.
 A keeper that has just started knows that a run is receiving frames only from the next frame on. A deletion before that can still be undone, and the frames that follow keep its grace from ending.
 
-**The test.** `TestFramesThatMakeNoStreamLongerAreBeingReceived`.
+**The test.** `TestFramesThatMakeNoStreamLongerAreBeingReceived`. `scripts/known-bugs 876` shows what is left.

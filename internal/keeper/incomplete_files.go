@@ -190,15 +190,25 @@ func (k *keeper) checkNoMarkRestsOn(ctx context.Context, run uint64) error {
 			first = fmt.Sprintf("run %d is deleted, but can still be undeleted. Wait until it is purged, or undelete it and", other)
 		}
 		for _, p := range q.passes {
+			if len(p.Files) == 0 {
+				continue
+			}
+			advice := fmt.Sprintf("run the commands that `butterfly wait %d --pass %s` prints", other, p.Name)
+			if k.resultDB.Control(other, p.Name).Cancelled { // its results stay, and other passes may have them as files
+				if k.resultDB.Count(other, p.Name) == 0 {
+					continue
+				}
+				advice = "redo that output and then this pass, which was cancelled but has results, or else force the deletion"
+			}
 			for _, name := range slices.Sorted(maps.Keys(p.Files)) {
-				if key, _ := frame.ParsePath(p.Files[name]); key.Series().File() || key.Run != run || q.replacer(p, name) != nil || k.resultDB.Control(other, p.Name).Cancelled {
+				if key, _ := frame.ParsePath(p.Files[name]); key.Series().File() || key.Run != run || q.replacer(p, name) != nil {
 					continue
 				}
 				if v, err := q.verdictOn(ctx, fileSource{p.Files[name], p.FileChecksums[name]}); err != nil {
 					return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether %s is incomplete: %v", p.Files[name], err)
 				} else if !v.sound {
 					return wire.Errorf(http.StatusConflict, "pass %s of run %d was made with %s, which is incomplete, and would pass for whole without this run: "+
-						"%s run the commands that `butterfly wait %[2]d --pass %[1]s` prints", p.Name, other, p.Files[name], first)
+						"%s %s", p.Name, other, p.Files[name], first, advice)
 				}
 			}
 		}

@@ -314,6 +314,15 @@ func (k *keeper) takeReplacements(r *http.Request, redo *results.Pass) (err erro
 	if err != nil {
 		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell which files have been redone: %v", err)
 	}
+	// A deletion takes no account of a pass that was cancelled with no result, so its redo's mark would be a new one.
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		_, begun := k.resultDB.Pass(redo.Run, redo.Name)
+		if !begun && k.resultDB.Control(redo.Run, redo.Redoes).Cancelled && k.resultDB.Count(redo.Run, redo.Redoes) == 0 {
+			if err := k.checkMarkCanLast(r.Context(), redo.Run, fileSource{files[name], redo.FileChecksums[name]}); err != nil {
+				return err
+			}
+		}
+	}
 	if maps.Equal(files, redo.Files) {
 		return nil
 	}

@@ -198,6 +198,37 @@ func TestARestoreRefusesAnIncompleteFileOfADeletedRun(t *testing.T) {
 	u.eventually(exitUnfinished, "wait 8", "reprocess")
 }
 
+// Bug 927. A cancelled pass's results stay, and other passes may have them as files. One without results may still be redone.
+func TestACancelledPassDoesNotHideAnIncompleteFile(t *testing.T) {
+	shape := leanShape()
+	shape.Programs["fit"] = cluster.Program{Command: []string{"sh", "-c", "head -c 16 /dev/urandom"}}
+	shape.Programs["never"] = cluster.Program{Command: []string{"sleep", "3600"}}
+	u := newUser(t, shape)
+	const gains = " --site ridgeway --file gains=runs/1/passes/calibration/streams/s000/frames/0"
+	u.expect(0, "run start 1")
+	u.send(1, "s000", 0, 4)
+	u.send(1, "s001", 0, 4)
+	u.eventually(0, "run end 1 --frames 2 --force")
+	u.expect(0, "reprocess 1 calibration --program fit --span 0")
+	u.expect(0, "wait 1 --pass calibration")
+	u.eventually(0, "run start 2")
+	u.send(2, "s000", 0, 1)
+	u.send(2, "s001", 0, 1)
+	u.eventually(0, "wait 1")
+	u.eventually(0, "reprocess 2 some --program fit"+gains)
+	u.eventually(0, "get 2 s000 0 --pass some --site ridgeway")
+	u.eventually(0, "pass cancel 2 some --site ridgeway")
+	u.eventually(0, "reprocess 2 none --program never"+gains)
+	u.eventually(0, "pass cancel 2 none --site ridgeway")
+	u.eventually(0, "run end 1 --frames 4 --site ridgeway")
+	u.eventually(0, "wait 1 --site ridgeway")
+	u.eventually(exitUnfinished, "wait 1 --pass calibration --site ridgeway", "reprocess")
+
+	u.eventually(exitRefused, "run delete 1 --site ridgeway", "was cancelled but has results")
+	u.eventually(0, "run delete 1 --force --site ridgeway")
+	u.eventually(exitRefused, "reprocess 2 again --redoes none --site ridgeway", "undelete")
+}
+
 // Bug 881. The bundles had the prompt pass of the run's opening, and the restore took what they left out from today's cluster file.
 func TestARestoredPromptPassIsAsTheOldOneWas(t *testing.T) {
 	shape := leanShape()

@@ -155,6 +155,14 @@ func (db *DB) Latest(run uint64, pass string, n int) []results.Result {
 	return read(db, func(c *results.Core) []results.Result { return c.Latest(run, pass, n) })
 }
 
+// Count is the number of a pass's results.
+func (db *DB) Count(run uint64, pass string) uint64 {
+	return read(db, func(c *results.Core) uint64 {
+		_, _, count := c.From(run, pass, 0)
+		return count
+	})
+}
+
 // Pass finds a pass that has begun. Callers must not change it.
 func (db *DB) Pass(run uint64, name string) (_ results.Pass, begun bool) {
 	db.mu.RLock()
