@@ -403,6 +403,8 @@ By a reader who wrote none of them. Both schedules were played to their end, as 
 | `TestOldBugs/random-5505.json` is an expected failure | **No.** The test was right, and the system fails it. It refuses one frame of 102, and keeps every other promise | **Its limit of 20 s guards nothing after the outage,** since the story's last frame comes 19.02 s after a site is back, and is the one refused. The schedule was kept for [a needless refusal](simulation.md), so it no longer guards against its old bug. With 100 frames it still refuses only that one, which fits bug 304 |
 | The two tests of deferred failures have a deadline of 15 minutes (bug 504) | **No, and rightly.** Only the deadline changed. They no longer demand that a failure is held back beyond it, which was bug 504. What that gives up is open as bug 887 | Nothing that was found. Without any deferral, all six cases of the dispatcher's test fail. With an endless one they pass, and `TestBadFramesAtARunsEndGetTheirResultsInTime` fails. The test in lab/e2e was only read |
 
+Since that reading, each of the two schedules may refuse only one frame in all. They remain expected failures.
+
 The simulation's fault `estrange` can now have two circles, for the test of bug 832. Every older schedule uses the first, and plays as it did.
 
 `TestAFileThatIsOpenForWritingIsNoFrame` allowed the full frames of an open file on standard input. Since [bug 907](bug-907-the-zeros-of-a-sized-file.md) it allows none, which is stricter.

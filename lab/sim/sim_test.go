@@ -85,6 +85,9 @@ func play(t *testing.T, setup Setup) Outcome {
 func playOn(t *testing.T, setup Setup, known *Violation, entry string) Outcome {
 	t.Helper()
 	outcome := play(t, setup)
+	if slices.Contains(refuseOne, t.Name()) && outcome.Refused > 1 {
+		t.Errorf("%d frames are refused, and the known bug explains one", outcome.Refused)
+	}
 	t.Cleanup(func() { t.Skipf("expected to fail: %v; see journal/%s", known, entry) })
 	return outcome
 }
