@@ -304,17 +304,17 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [912](bug-912-a-library-printed-into-the-output.md): what a library printed under Go's `Serve` was committed as output
 - [913](bug-913-a-changed-script-kept-its-build.md): a changed script kept its build's ID
 - [914](bug-914-follow-hid-refused-frames.md): `send --follow` said nothing of refused frames
-- [915](bug-915-an-added-node-knows-no-revocation.md): an added node knows of no revocation
+- [915](bug-915-an-added-node-knows-no-revocation.md): an added node knows of no revocation (mended in the procedure only)
 - [916](bug-916-an-outdated-keeper-denied-a-file.md): a keeper that lacked the new stores denied an uploaded file
 - [917](bug-917-a-fork-answered-for-its-function.md): a fork of a Python function answered in its place
 - [918](bug-918-frame-size-was-ignored.md): `send FILE --frame-size` ignored the flag
 - [919](bug-919-a-parameter-was-not-utf-8.md): `--param` replaced bytes that are not UTF-8
-- [920](bug-920-size-was-given-twice.md): a block cache and a pickled file raised TypeError
+- [920](bug-920-size-was-given-twice.md): a block cache and a pickled file raised TypeError; the block cache is now refused (bug 926)
 - [921](bug-921-get-hid-a-stalled-pass.md): `get --pass` with FRAMES said nothing of a conflict
 - [922](bug-922-the-wrong-stage-held-the-mark.md): a pipeline's stage that stopped with status 0 gave an empty output
 - [923](bug-923-a-line-was-misread.md): two kinds of shell line were misread for their build
 - [924](bug-924-a-fork-lost-its-status.md): in a shared Python program, a fork's `sys.exit(3)` had status 0
 - [925](bug-925-a-moved-stdout-was-ignored.md): Go's `Serve` ignored an `os.Stdout` that the program had moved
 - [926](bug-926-a-block-cache-gave-zeros.md): fsspec's block cache gave zeros for a frame's bytes
-- [927](bug-927-a-cancelled-pass-hid-a-mark.md): a cancelled pass hid an incomplete calibration from a deletion
+- [927](bug-927-a-cancelled-pass-hid-a-mark.md): a cancelled pass hid an incomplete calibration from a deletion (mended in part)
 - [928](bug-928-a-renewed-workers-old-outputs.md): a renewed worker's old outputs are committed after `redo WORKER` (open)

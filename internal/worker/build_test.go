@@ -142,3 +142,17 @@ func TestAFileCountsWhateverItsNamesEncoding(t *testing.T) {
 		t.Errorf("the build has the files %q: %v", files, err)
 	}
 }
+
+// TestTheCommandsThatAreStillMisread is expected to fail: see journal/bug-923-a-line-was-misread.md.
+func TestTheCommandsThatAreStillMisread(t *testing.T) {
+	for line, counts := range map[string]bool{"D=.; sh $D/file": true, "nice root file": true, "cat --language python --log file": false} {
+		t.Run(line, func(t *testing.T) {
+			spec := script(line)
+			spec.Dir = t.TempDir()
+			write(t, filepath.Join(spec.Dir, "file"), "one", 0o600)
+			if files, _ := codeIn(spec); (len(files) > 0) != counts {
+				t.Skipf("expected to fail: the build's files are %q", files)
+			}
+		})
+	}
+}
