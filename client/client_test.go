@@ -279,3 +279,15 @@ func TestTokenDiscoveryOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestParametersThatJSONWouldChangeAreRefused(t *testing.T) {
+	c, parameters := new(Client), map[string]string{"tag": "caf\xe9"}
+	for _, err := range []error{
+		c.StartRun(t.Context(), 1, RunSpec{Parameters: parameters}),
+		c.BeginPass(t.Context(), 1, "x", PassSpec{Parameters: parameters}),
+	} {
+		if err == nil || !strings.Contains(err.Error(), "UTF-8") {
+			t.Errorf("it gave %v", err)
+		}
+	}
+}

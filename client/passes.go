@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+	"unicode/utf8"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -23,9 +24,22 @@ func passPath(run uint64, pass string) (string, error) {
 	return runPath(run) + "/passes/" + pass, nil
 }
 
+// checkParameters refuses bytes that JSON would replace with others.
+func checkParameters(parameters map[string]string) error {
+	for name, value := range parameters {
+		if !utf8.ValidString(name) || !utf8.ValidString(value) {
+			return malformed(fmt.Errorf("parameter %q is not UTF-8", name))
+		}
+	}
+	return nil
+}
+
 // BeginPass processes a run again. Beginning the same pass twice is a success;
 // beginning another under the same name is a 409.
 func (c *Client) BeginPass(ctx context.Context, run uint64, pass string, spec PassSpec) error {
+	if err := checkParameters(spec.Parameters); err != nil {
+		return err
+	}
 	_, err := c.callPass(ctx, http.MethodPut, run, pass, "", spec)
 	return err
 }

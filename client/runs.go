@@ -74,6 +74,9 @@ func (c *Client) changeRun(ctx context.Context, method, path string, in, out any
 // pass has begun otherwise. It succeeds without the ledger too, but the pass is then Waiting, and
 // stalls with a Conflict if it turns out to have begun otherwise. At a site that stays cut off for all of Patience it may be ErrUnheard.
 func (c *Client) StartRun(ctx context.Context, run uint64, spec RunSpec) error {
+	if err := checkParameters(spec.Parameters); err != nil {
+		return err
+	}
 	// A keeper cannot tell a cut from a slow moment, so an opening that nobody else has heard of is repeated like any that failed.
 	for b := new(backoff); ; {
 		var opened Run

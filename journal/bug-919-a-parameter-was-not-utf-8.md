@@ -6,10 +6,8 @@ An independent tester found it.
 
 **Cause.** Parameters travel as JSON, and Go's encoder writes U+FFFD for such a byte.
 
-**Fix.** `--param` and `--file` refuse them.
+**Fix.** `--param` and `--file` refuse them, and so does the Go client in the parameters of a run or a pass.
 
-**Test.** `TestAParameterMustBeUTF8`, which failed first.
+**Test.** `TestAParameterMustBeUTF8` and `TestParametersThatJSONWouldChangeAreRefused`, which failed first.
 
 **Cost.** None.
-
-**Left.** The Go client's callers get what Go's encoder does.
