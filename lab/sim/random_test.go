@@ -6,6 +6,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,6 +47,20 @@ func TestAnySchedule(t *testing.T) {
 		t.Skip("the other tests play each kind: use -seeds")
 	}
 	playSeeds(t, Any, *seeds)
+}
+
+// TestAPackLosesItsCopyAtEachSite is expected to fail: see journal/bug-929-a-pack-lost-at-both-sites.md.
+func TestAPackLosesItsCopyAtEachSite(t *testing.T) {
+	needs(t, full, "it is expected to fail: use -full")
+	t.Parallel()
+	v := value(simulator.Run(Any(4200181))).Violation
+	if v == nil {
+		return
+	}
+	if strings.Contains(v.What, "/_results/frames/") && strings.Contains(v.What, "no such copy") {
+		t.Skipf("expected to fail: %v", v)
+	}
+	t.Fatal(v)
 }
 
 func TestRestarts(t *testing.T) {
