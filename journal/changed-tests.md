@@ -432,3 +432,15 @@ By a reader who wrote none of them. All were read, and none was run. No limit, t
 | The test program of internal/worker, and the archive of lab/resultstest | Yes. They can do more, and older tests ask for none of it |
 | The independent check's `steal` and cluster file | Yes. The same key and addresses now come from two functions. Its new part only adds |
 | The scripts of bugs 810, 813, 820, 826 and 896 show narrower cases, and those of 860 and 900 are gone | They were expected to fail, so they demanded nothing. Each mend has a test that must pass |
+
+## A second reading of the changes from `1eca19c` to `8007f79`, and of the block cache's test
+
+By a reader who wrote none of them. All were read, and none was run. No limit, timing, workload or seed was eased, and no Go test lost a line.
+
+| Change | As strict as before? |
+|---|---|
+| `TestSlowDisks/seed/12` and `TestOldBugs/random-5505.json` may refuse one frame in all | Stricter. The count is of the second play, which goes to the end, and the later skip does not undo a failure. Both remain expected failures. The one frame is counted and not named, so another could take its place unseen |
+| The block cache's test (bug 926) | It demands something else, and rightly. It no longer demands that `blockcache::` can read, which only bug 920's mend had allowed. It read one whole frame with no fault, so it could not see the zeros. It now demands two refusals, and the right bytes through `simplecache` |
+| The pickle's test (bug 926) | Stricter. It has the same demand, and makes it of a file without a cache too |
+| `TestACancelledPassDoesNotHideAnIncompleteFile` and `TestParametersThatJSONWouldChangeAreRefused` | They are new |
+| `TestTheCommandsThatAreStillMisread`, and the scripts of bugs 876, 927 and 928 | They are new, and expected to fail. They demand nothing, and replace nothing |

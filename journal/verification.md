@@ -2,6 +2,11 @@
 
 [docs/verification.md](../docs/verification.md) describes the check as it is. This file has every run, what each found, and each change that was made to the check after it had failed.
 
+## The runs at `8007f79`
+
+[The table](../docs/verification.md#the-last-runs) has them. They were played by a checker who wrote none of the code.
+A play of `9d83854` with the same seed was stopped by hand after three minutes, because the program had changed. It had reported no failure, and was not judged.
+
 ## The part `strangers`
 
 **Problem.** Three promises whose breach would give a second result, stop data taking or lose results had no check from outside.
@@ -17,7 +22,13 @@ Its first play stopped with an error of the act's own, which had left the cluste
 
 ## The runs at `63c7942`
 
-[The table](../docs/verification.md#the-last-runs) has them. Each was played once. With wrong clocks, `verify` of a run of 2,022 frames and outputs was stopped after 150 s, at a load average of about 310.
+| What | Commit | Seed | Played | Result |
+|---|---|---|---|---|
+| The seventeen parts that there then were | `63c7942` | 1060127 | 83,568 frames, 26 GB, 245 faults | All 103 checks held |
+| The new part `strangers` | `63c7942` | 1 | 234 frames, 11 faults | All held |
+| The part `tasks` | `9d5e82c` | 1 | 4,044 frames, 11 faults | All held |
+
+[The table](../docs/verification.md#the-last-runs) has the others. Each was played once. With wrong clocks, `verify` of a run of 2,022 frames and outputs was stopped after 150 s, at a load average of about 310.
 A catalog's median time had risen from 0.03 s to 0.6 s. A `verify` of 1,564 that overlapped it ended with exit 0 after 118 s. After the load had ended, the two took 24 s and 23 s. So we infer that it was slow, and did not hang.
 
 The review's cases were played at later commits. That of bug 106 gave up after 150 s of waiting for a repair that it slows on purpose. It was played twice more with its status printed, to trace that.
