@@ -7,6 +7,13 @@
 [The table](../docs/verification.md#the-last-runs) has them. They were played by a checker who wrote none of the code.
 A play of `9d83854` with the same seed was stopped by hand after three minutes, because the program had changed. It had reported no failure, and was not judged.
 
+**The rule `gaps`.** Each play of the recorded check of the commands had a cut in which the cut-off site knew of no gap in a run. `gaps` then exits 3 for its doubt, as it has since `6da274d`.
+Both records were read again: every other exit 3 printed a gap, and no exit 0 did. The rule would be right if it allowed exit 3 with that warning, and only at a site that is cut off.
+
+**The mend of [bug 927](bug-927-a-cancelled-pass-hid-a-mark.md)** was attacked on real processes. It held with restarted keepers, at both sites, for a discarded pass and for a redo of a redo. The cure that it advises works, and a sound calibration's run can still be deleted.
+A redo and a deletion that were sent within 80 ms of each other were both taken at the fifteenth try, and the purge took the mark away. That is what is left of [bug 896](bug-896-restore-in-a-grace-loses-its-mark.md). With 1.5 s between them, the redo was refused in all 25 tries.
+In three plays of three, `reprocess` said of a redo with a new file that it was stalled, since no store had the file. One was awaited, and completed unaided. We infer that the keeper had not yet heard of the copies.
+
 ## The part `strangers`
 
 **Problem.** Three promises whose breach would give a second result, stop data taking or lose results had no check from outside.
@@ -26,10 +33,12 @@ Its first play stopped with an error of the act's own, which had left the cluste
 |---|---|---|---|---|
 | The seventeen parts that there then were | `63c7942` | 1060127 | 83,568 frames, 26 GB, 245 faults | All 103 checks held |
 | The new part `strangers` | `63c7942` | 1 | 234 frames, 11 faults | All held |
+| The recorded check of the commands | `63c7942` | 1060201 | 2,683 frames, 6 acts | All 27 rules held |
+| The same, with wrong clocks | `63c7942` | 1060202 | 2,764 frames, 6 acts | 26 held. **Failed:** one `verify` did not end within 150 s |
 | The part `tasks` | `9d5e82c` | 1 | 4,044 frames, 11 faults | All held |
 
 [The table](../docs/verification.md#the-last-runs) has the others. Each was played once. With wrong clocks, `verify` of a run of 2,022 frames and outputs was stopped after 150 s, at a load average of about 310.
-A catalog's median time had risen from 0.03 s to 0.6 s. A `verify` of 1,564 that overlapped it ended with exit 0 after 118 s. After the load had ended, the two took 24 s and 23 s. So we infer that it was slow, and did not hang.
+A catalog's median time had risen from 0.03 s to 0.6 s. A `verify` of 1,564 that overlapped it ended with exit 0 after 118 s. After the load had ended, the two took 24 s and 23 s. So we infer that it was slow, and did not hang. That does not make the play a pass.
 
 The review's cases were played at later commits. That of bug 106 gave up after 150 s of waiting for a repair that it slows on purpose. It was played twice more with its status printed, to trace that.
 Both times the repair ended within 90 s, and the case held. We infer that the first was slower on the busy machine, but its status was not kept.
