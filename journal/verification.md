@@ -35,6 +35,7 @@ Its first play stopped with an error of the act's own, which had left the cluste
 | The new part `strangers` | `63c7942` | 1 | 234 frames, 11 faults | All held |
 | The recorded check of the commands | `63c7942` | 1060201 | 2,683 frames, 6 acts | All 27 rules held |
 | The same, with wrong clocks | `63c7942` | 1060202 | 2,764 frames, 6 acts | 26 held. **Failed:** one `verify` did not end within 150 s |
+| The review's cases for bugs that are not listed as open | `e744032` | | 58 cases | 56 held. One of bug 106 and one of bug 403 **could not be set up** |
 | The part `tasks` | `9d5e82c` | 1 | 4,044 frames, 11 faults | All held |
 
 [The table](../docs/verification.md#the-last-runs) has the others. Each was played once. With wrong clocks, `verify` of a run of 2,022 frames and outputs was stopped after 150 s, at a load average of about 310.
