@@ -319,3 +319,4 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [927](bug-927-a-cancelled-pass-hid-a-mark.md): a cancelled pass hid an incomplete calibration from a deletion (mended in part)
 - [928](bug-928-a-renewed-workers-old-outputs.md): a renewed worker's old outputs are committed after `redo WORKER` (open)
 - [929](bug-929-a-pack-lost-at-both-sites.md): a pack of results can be lost with one store at each site (open)
+- [930](bug-930-a-new-pass-says-stalled.md): a new pass says at first that its file cannot be read (open)

@@ -12,7 +12,7 @@ Both records were read again: every other exit 3 printed a gap, and no exit 0 di
 
 **The mend of [bug 927](bug-927-a-cancelled-pass-hid-a-mark.md)** was attacked on real processes. It held with restarted keepers, at both sites, for a discarded pass and for a redo of a redo. The cure that it advises works, and a sound calibration's run can still be deleted.
 A redo and a deletion that were sent within 80 ms of each other were both taken at the fifteenth try, and the purge took the mark away. That is what is left of [bug 896](bug-896-restore-in-a-grace-loses-its-mark.md). With 1.5 s between them, the redo was refused in all 25 tries.
-In three plays of three, `reprocess` said of a redo with a new file that it was stalled, since no store had the file. One was awaited, and completed unaided. We infer that the keeper had not yet heard of the copies.
+In three plays of three, `reprocess` said of a redo with a new file that it was stalled, since no store had the file. One was awaited, and completed unaided. We infer that the keeper had not yet heard of the copies. That is [bug 930](bug-930-a-new-pass-says-stalled.md).
 
 ## The part `strangers`
 
