@@ -34,3 +34,13 @@ After those mends we played 5,750 new seeds between 300,000 and 310,000 at `e544
 |---|---|---|
 | 302217 | Promise 6: a frame is refused 10.3 s after a site came back, where 8 s are allowed | Ridgeway's link had sagged to a tenth and was then cut, while Corbel was dark. Afterwards the full buffer let go of only about one frame a second, and a second run was being sent to it too. Why the link opened so slowly was not traced |
 | 305929 | A pass stays stalled, with "fails on every worker", though `accept-failures` was given | The program fails on both frames that are left, and the workers are only ever given those two. We think that the one frame on which it had succeeded was destroyed. A failure counts only once its worker has succeeded on another frame, and accepting failures does not lift that. Cancelling the pass is the only way out |
+
+## The third search
+
+At `8007f79` we played the 2,400 seeds from 4,200,000, on the cores that CI left idle. We had aimed for 10,000, and ran out of time. A further batch of 200 was stopped with no verdict, as was an earlier one of 250 from 4,100,000.
+
+| Seed | What happens |
+|---|---|
+| 4200181 | **Failed.** A pack of results has no copy after one store at each site lost data. It is [bug 929](bug-929-a-pack-lost-at-both-sites.md), and is kept as an expected failure |
+| 4200542, 4201825 | A restore is refused for good, which is what is left of [bug 867](bug-867-backups-lost-with-the-ledger.md) |
+| 4200663 | A restore is refused though nothing was lost, which is [bug 865](bug-865-a-keeper-that-never-ran.md) |
