@@ -13,7 +13,7 @@ import msgspec
 import xxhash
 from urllib3 import BaseHTTPResponse
 
-from .connection import Backoff, Behind, Command, Connection, Transient, certificate_of, chunks, lines
+from .connection import Backoff, Behind, Command, Connection, Transient, chunks, lines
 from .errors import (
     BehindError,
     ChecksumError,
@@ -25,6 +25,7 @@ from .errors import (
     StatusError,
     UnreachableError,
 )
+from .sockets import certificate_of
 from .types import Bundle, Catalog, Frame, Pass, PassKeys, Result, Run, StreamCatalog
 
 if TYPE_CHECKING:

@@ -12,10 +12,10 @@ from typing import TypeVar
 
 import urllib3
 from urllib3 import BaseHTTPResponse
-from urllib3.connection import HTTPSConnection
 
 from .errors import BehindError, Error, NotFoundError, StatusError, UnreachableError
 from .lookout import Lookout
+from .sockets import sockets_of
 
 T = TypeVar("T")
 
@@ -106,26 +106,6 @@ class Backoff:
         self._pause = min(2 * self._pause, 1)
 
 
-class _Socket(HTTPSConnection):
-    """Remembers its peer's certificate, which cannot be asked for once the peer has hung up."""
-
-    certificate: str | None = None
-
-    def connect(self) -> None:
-        super().connect()
-        if isinstance(self.sock, ssl.SSLSocket):
-            self.certificate = ssl.DER_cert_to_PEM_cert(self.sock.getpeercert(binary_form=True) or b"")
-
-
-class _Sockets(urllib3.HTTPSConnectionPool):
-    ConnectionCls = _Socket
-
-
-def certificate_of(answer: BaseHTTPResponse) -> str | None:
-    """The certificate of the node that gave an answer, whose body must be unread."""
-    return answer.connection.certificate if isinstance(answer.connection, _Socket) else None
-
-
 class Connection:
     """The addresses of a cluster's keepers and buffers, and the open sockets to them."""
 
@@ -135,7 +115,7 @@ class Connection:
             raise Error("which cluster? Give the path of a connection file, or set BUTTERFLY_CONNECT")
         try:
             file = json.loads(Path(path).read_text())
-            self._tls = ssl.create_default_context(cafile=Path(path).parent / file["ca"])
+            self._sockets = sockets_of((Path(path).parent / file["ca"]).read_text("ascii", errors="ignore"))
             self._token = token or discover_token() or file.get("token")
             self.buffers: dict[str, str] = file["streams"]
             keepers: dict[str, list[str]] = file["sites"]
@@ -151,24 +131,15 @@ class Connection:
         self._random = random.SystemRandom()
         self._site_of = {url: name for name in self.sites for url in self._random.sample(keepers[name], len(keepers[name]))}
         self._shunned_until: dict[str, float] = {}
-        self._pools: dict[int, urllib3.PoolManager] = {}
         self._lookouts: dict[int, Lookout] = {}
 
     def close(self) -> None:
-        self._pools.clear()
-
-    def _pool(self) -> urllib3.PoolManager:
-        # A forked process must not share its parent's sockets, or each would read the other's answers.
-        if (pool := self._pools.get(os.getpid())) is None:
-            pool = urllib3.PoolManager(num_pools=256, maxsize=32, ssl_context=self._tls)
-            pool.pool_classes_by_scheme = {**pool.pool_classes_by_scheme, "https": _Sockets}
-            self._pools[os.getpid()] = pool
-        return pool
+        self._sockets.close_idle()
 
     def is_revoked(self, certificate: str | None) -> bool:
         """Whether a keeper says so. Silent keepers cost a second, once."""
         if os.getpid() not in self._lookouts:
-            self._lookouts[os.getpid()] = Lookout(list(self._site_of), self._token, self._pool)
+            self._lookouts[os.getpid()] = Lookout(list(self._site_of), self._token, self._sockets.pool)
         return certificate is not None and self._lookouts[os.getpid()].is_revoked(certificate)
 
     def ask(self, attempt: Callable[[str], T], outwait: bool = False) -> T:
@@ -232,7 +203,7 @@ class Connection:
         redirected = False
         while True:
             with _network(url):
-                answer = self._pool().urlopen(
+                answer = self._sockets.pool().urlopen(
                     method, url, body=body, headers=headers, timeout=timeout, retries=False, redirect=False, preload_content=False
                 )
                 if BEHIND_HEADER in answer.headers and answer.status < 500 and not even_behind:

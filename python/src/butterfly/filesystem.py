@@ -13,7 +13,10 @@ from pathlib import Path
 from typing import Any
 
 from fsspec import AbstractFileSystem
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.implementations.local import make_path_posix
 from fsspec.spec import AbstractBufferedFile
+from fsspec.utils import other_paths
 
 from .client import NAME, Client, _left_out, _unfinished
 from .errors import GapWarning, NotFoundError
@@ -212,6 +215,38 @@ class ButterflyFileSystem(AbstractFileSystem):
     def cat_ranges(self, paths: Any, starts: Any, ends: Any, max_gap: Any = None, on_error: str = "raise", **options: Any) -> Any:
         """By default fsspec would put an exception in the place of a range's bytes."""
         return super().cat_ranges(paths, starts, ends, max_gap, on_error, **options)
+
+    def get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        """Copies every file that was asked for, or raises. fsspec's own lets files of one name overwrite each other."""
+        if not isinstance(lpath, str | os.PathLike):
+            sources, targets = self.expand_path(rpath) if isinstance(rpath, str) else list(rpath), list(lpath)
+        elif isinstance(rpath, str):
+            if not recursive:
+                self._files_in(rpath, recursive, maxdepth)
+            super().get(rpath, os.fspath(lpath), recursive, callback, maxdepth, **options)  # it keeps the directories
+            return
+        else:
+            sources = self._files_in(rpath, recursive, maxdepth)
+            names_differ = len({source.rpartition("/")[2] for source in sources}) == len(sources)
+            targets = other_paths(sources, make_path_posix(lpath), flatten=names_differ)
+        if not len(sources) == len(targets) == len({os.path.realpath(target) for target in targets}):
+            raise ValueError(f"{len(sources)} files need {len(sources)} different names to be copied to")
+        super().get(sources, targets, callback=callback, **options)
+
+    def _files_in(self, paths: Any, recursive: bool, maxdepth: int | None) -> list[str]:
+        found: list[str] = self.expand_path(paths, recursive=recursive, maxdepth=maxdepth)
+        if not recursive and (others := [path for path in found if not FILE.fullmatch(path)]):
+            self.info(others[0])  # it may not exist
+            raise IsADirectoryError(f"{others[0]} is a directory: copy it with recursive=True")
+        return [path for path in found if FILE.fullmatch(path)]
 
     def get_file(self, rpath: str, lpath: Any, **options: Any) -> None:
         """Copies a file whole, so that it is checked against its checksum before any of it is written."""

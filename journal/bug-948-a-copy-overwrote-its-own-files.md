@@ -1,0 +1,13 @@
+# Bug 948: a copy through fsspec overwrote its own files (mended)
+
+**How it showed.** `fs.get(fs.glob("runs/7/streams/*/frames/*"), "out/")` left 3 files of 12, with no error. For a list, fsspec keeps only the last part of each path, and every stream has a frame 0.
+
+**Options.** An error would have been true, but the user then has to work out twelve names. Always keeping the directories would move the files of programs that copy one stream today. So files lie side by side
+if their names differ, and otherwise keep the directories below their common parent, as they do when the pattern itself is given to `get`.
+
+**Relatives,** found by reading fsspec's `get`. Two lists of unequal length were cut to the shorter. Two sources could be given one target. A directory without `recursive=True` copied nothing. All three are errors now.
+A `pathlib.Path` or a tuple as the target raised `TypeError` or paired the wrong files, and now works.
+
+**Out of reach.** `simplecache` with `same_names=True` keeps one file for each last part, and does not ask the filesystem on a hit.
+
+**The tests** are in python/tests/test_copies.py. All failed first.

@@ -1,0 +1,54 @@
+"""The open sockets to a cluster's nodes, which all the clients of a process share."""
+
+import os
+import ssl
+from functools import cache
+
+import urllib3
+from urllib3.connection import HTTPSConnection
+
+
+class _Socket(HTTPSConnection):
+    """Remembers its peer's certificate, which cannot be asked for once the peer has hung up."""
+
+    certificate: str | None = None
+
+    def connect(self) -> None:
+        super().connect()
+        if isinstance(self.sock, ssl.SSLSocket):
+            self.certificate = ssl.DER_cert_to_PEM_cert(self.sock.getpeercert(binary_form=True) or b"")
+
+
+class _SocketsToNode(urllib3.HTTPSConnectionPool):
+    ConnectionCls = _Socket
+
+
+def certificate_of(answer: urllib3.BaseHTTPResponse) -> str | None:
+    """The certificate of the node that gave an answer, whose body must be unread."""
+    return answer.connection.certificate if isinstance(answer.connection, _Socket) else None
+
+
+class Sockets:
+    """The sockets to the nodes that one authority vouches for. A socket carries no token, so any client may use it."""
+
+    def __init__(self, authority: str) -> None:
+        self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self._tls.load_verify_locations(cadata=authority)
+        self._pools: dict[int, urllib3.PoolManager] = {}
+
+    def pool(self) -> urllib3.PoolManager:
+        # A forked process must not share its parent's sockets, or each would read the other's answers.
+        if (pool := self._pools.get(os.getpid())) is None:
+            pool = urllib3.PoolManager(num_pools=256, maxsize=32, ssl_context=self._tls)
+            pool.pool_classes_by_scheme = {**pool.pool_classes_by_scheme, "https": _SocketsToNode}
+            self._pools[os.getpid()] = pool
+        return pool
+
+    def close_idle(self) -> None:
+        self._pools.clear()
+
+
+@cache
+def sockets_of(authority: str) -> Sockets:
+    """fsspec makes a client for each file, so sockets that belonged to a client would use up the descriptors."""
+    return Sockets(authority)
