@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/vbauerster/mpb/v8/decor"
 
+	"github.com/halcyon-daq/butterfly/internal/bytesize"
 	"github.com/halcyon-daq/butterfly/internal/cli"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/lab/bench"
 	"github.com/halcyon-daq/butterfly/lab/bench/floor"
 )
@@ -43,8 +43,8 @@ It needs Linux and 8 GB of free disk, and removes what it writes.`,
 	// script. No journal entry is about it.
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		each, err1 := cluster.ParseSize(*frameSize)
-		all, err2 := cluster.ParseSize(*total)
+		each, err1 := bytesize.Parse(*frameSize)
+		all, err2 := bytesize.Parse(*total)
 		if err := errors.Join(err1, err2); err != nil {
 			return cli.UsageError(err)
 		}

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/halcyon-daq/butterfly/internal/bytesize"
 	"github.com/halcyon-daq/butterfly/internal/cli"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/lab/drill"
 	"github.com/halcyon-daq/butterfly/lab/drill/judge"
 	"github.com/halcyon-daq/butterfly/lab/drill/report"
@@ -101,7 +101,7 @@ The exit codes are drill's.`,
 				return cli.Exit(exitUnplayable, err)
 			}
 			if options.Goodput = records.Goodput(); goodput != "" {
-				size, err := cluster.ParseSize(strings.TrimSuffix(goodput, "/s"))
+				size, err := bytesize.Parse(strings.TrimSuffix(goodput, "/s"))
 				if err != nil {
 					return cli.UsageError(err)
 				}

@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/bytesize"
 	"github.com/halcyon-daq/butterfly/internal/cli"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -65,7 +65,7 @@ interruption run the same command again.`,
 	cmd.MarkFlagsMutuallyExclusive("records", "follow", "short-last")
 	cmd.MarkFlagsMutuallyExclusive("follow", "first")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
-		cutAt, err := cluster.ParseSize(*frameSize)
+		cutAt, err := bytesize.Parse(*frameSize)
 		if err != nil || cutAt <= 0 {
 			return cli.UsageError(fmt.Errorf("--frame-size %q is not a size such as 50MB", *frameSize))
 		}

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/strictyaml"
 )
 
 // roleKeys says which of a node's keys, beyond name, location, role and machine, each role takes.
@@ -22,14 +23,17 @@ var roleKeys = map[Role]struct{ required, optional []string }{
 	Worker: {optional: []string{"addr", "dir", "slots", "max_slots"}},
 }
 
+// index is the key of an item of a list.
+var index = strictyaml.Index
+
 // A checker finds what makes no sense in a file that has the right form.
 type checker struct {
-	*file
+	*strictyaml.File
 	config *Config
 	taken  map[[2]string]string // the key that first used each name, stream and address
 }
 
-func (f *file) check(config *Config) {
+func check(f *strictyaml.File, config *Config) {
 	c := checker{f, config, map[[2]string]string{}}
 	c.settings()
 	c.issuer()
@@ -39,7 +43,7 @@ func (f *file) check(config *Config) {
 		c.node(index("nodes", i), n)
 	}
 	c.machines()
-	if len(f.mistakes) == 0 {
+	if f.Err() == nil {
 		c.shape()
 		c.passes()
 	}
@@ -47,21 +51,21 @@ func (f *file) check(config *Config) {
 
 func (c checker) must(ok bool, key, format string, args ...any) {
 	if !ok {
-		c.errorf(key, format, args...)
+		c.Errorf(key, format, args...)
 	}
 }
 
 func (c checker) name(key, name string) {
 	if name == "" {
-		c.errorf(key, "missing")
+		c.Errorf(key, "missing")
 	} else if err := frame.CheckName(name); err != nil {
-		c.errorf(key, "%v", err)
+		c.Errorf(key, "%v", err)
 	}
 }
 
 func (c checker) unique(key, kind, value string) {
 	if first, ok := c.taken[[2]string{kind, value}]; ok {
-		c.errorf(key, "the %s %s is already used on line %d", kind, value, c.lines[first])
+		c.Errorf(key, "the %s %s is already used on line %d", kind, value, c.Line(first))
 		return
 	}
 	c.taken[[2]string{kind, value}] = key
@@ -123,7 +127,7 @@ func (c checker) node(key string, n *Node) {
 	c.name(key+".name", n.Name)
 	c.unique(key+".name", "name", strings.ToLower(n.Name)) // as certificates and some file systems see it
 	if _, ok := roleKeys[n.Role]; !ok {
-		c.errorf(key+".role", "must be buffer, store, keeper, ledger or worker")
+		c.Errorf(key+".role", "must be buffer, store, keeper, ledger or worker")
 		return
 	}
 	c.keys(key, n)
@@ -180,8 +184,9 @@ func (c checker) machines() {
 		if other == nil {
 			first[machine] = n
 		} else if n.Role == Store || other.Role == Store {
-			c.errorf(index("nodes", i)+".machine", "%s and %s are both on the machine %s, so a copy on each would be lost together; "+
-				"run one store on a machine, with all its disks under `disks`", other.Name, n.Name, machine)
+			c.Errorf(index("nodes", i)+".machine",
+				"%s and %s are both on the machine %s, so a copy on each would be lost together; "+
+					"run one store on a machine, with all its disks under `disks`", other.Name, n.Name, machine)
 		}
 	}
 }
@@ -196,7 +201,7 @@ func canonicalHost(host string) string {
 
 func (c checker) keys(key string, n *Node) {
 	keys, v := roleKeys[n.Role], reflect.ValueOf(*n)
-	for i, name := range keysOf(v.Type()) {
+	for i, name := range strictyaml.KeysOf(v.Type()) {
 		switch given := !v.Field(i).IsZero(); {
 		case name == "name" || name == "location" || name == "role" || name == "machine":
 		case slices.Contains(keys.required, name):
@@ -214,7 +219,7 @@ func (c checker) address(key, addr string) {
 	host, port, err := net.SplitHostPort(addr)
 	number, _ := strconv.ParseUint(port, 10, 64)
 	if err != nil || host == "" || strings.ContainsAny(host, "/@ ") || net.ParseIP(host).IsUnspecified() || number < 1 || number > 65535 {
-		c.errorf(key, "%.80q is not a HOST:PORT at which other machines can reach the node", addr)
+		c.Errorf(key, "%.80q is not a HOST:PORT at which other machines can reach the node", addr)
 		return
 	}
 	c.unique(key, "address", addr)

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"go.yaml.in/yaml/v3"
+	"github.com/halcyon-daq/butterfly/internal/strictyaml"
 )
 
 const valid = `name: test
@@ -119,13 +119,14 @@ func TestTheDocumentedExample(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(valid))
+	f.Add([]byte(strings.Replace(valid, "y/z", `"“a”", "b\_c"`, 1)))
 	f.Add([]byte("nodes: &a [*a, {<<: *a}]\nprograms: {? [a] : b}"))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		c, err := Parse("/f.yaml", text)
 		if err != nil {
 			return
 		}
-		if text, err = yaml.Marshal(c); err == nil {
+		if text, err = strictyaml.Marshal(c); err == nil {
 			_, err = Parse("/f.yaml", text)
 		}
 		if err != nil {

@@ -1,15 +1,13 @@
 package testbed
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 
-	"go.yaml.in/yaml/v3"
-
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/strictyaml"
 	"github.com/halcyon-daq/butterfly/lab/scenario"
 )
 
@@ -42,11 +40,9 @@ func LoadLayout(path string) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	decoder.KnownFields(true)
 	layout := &Layout{}
-	if err := decoder.Decode(layout); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if err := strictyaml.Decode(path, text, layout).Err(); err != nil {
+		return nil, err
 	}
 	return layout, nil
 }

@@ -19,11 +19,11 @@ import (
 	"syscall"
 
 	"github.com/google/renameio/v2"
-	"go.yaml.in/yaml/v3"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/strictyaml"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
 )
 
@@ -144,7 +144,7 @@ func (c *Cluster) configText(shape Shape) ([]byte, error) {
 		return nil, err
 	}
 	config := cluster.Defaults() // decoded again, to keep relative paths relative
-	if err := yaml.Unmarshal(text, config); err != nil {
+	if err := strictyaml.Decode(c.ConfigPath(), text, config).Err(); err != nil {
 		return nil, err
 	}
 	if config.Programs == nil {
@@ -164,7 +164,7 @@ func marshal(config *cluster.Config) ([]byte, error) {
 			config.Programs[name] = p
 		}
 	}
-	return yaml.Marshal(config)
+	return strictyaml.Marshal(config)
 }
 
 // ConfigPath is the cluster file.

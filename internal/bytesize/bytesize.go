@@ -1,4 +1,5 @@
-package cluster
+// Package bytesize reads and writes numbers of bytes with their units.
+package bytesize
 
 import (
 	"fmt"
@@ -21,8 +22,8 @@ var units = []struct {
 
 var sizePattern = regexp.MustCompile(`^([0-9]{1,19}(?:\.[0-9]{1,19})?) ?([A-Za-z]*)$`)
 
-// ParseSize reads a number of bytes with a decimal unit (13.5GB), a binary one (4MiB) or none.
-func ParseSize(text string) (Size, error) {
+// Parse reads a number of bytes with a decimal unit (13.5GB), a binary one (4MiB) or none.
+func Parse(text string) (Size, error) {
 	if parts := sizePattern.FindStringSubmatch(text); parts != nil {
 		for _, unit := range units {
 			if !strings.EqualFold(unit.name, parts[2]) || strings.HasSuffix(parts[2], "b") { // Mb would be bits
@@ -51,8 +52,8 @@ func (s Size) String() string {
 // MarshalText is String.
 func (s Size) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
-// UnmarshalText is ParseSize.
+// UnmarshalText is Parse.
 func (s *Size) UnmarshalText(text []byte) (err error) {
-	*s, err = ParseSize(string(text))
+	*s, err = Parse(string(text))
 	return err
 }

@@ -1,8 +1,7 @@
-// Package strictyaml reads a YAML file key by key. It refuses a key that nobody asked for, and its errors name the line and the key.
 package strictyaml
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -11,7 +10,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/bytesize"
 )
 
 // Bounds that keep every sum and product of a file's numbers from overflowing.
@@ -31,12 +30,11 @@ type Value struct {
 
 // Read hands a file's top level to readTop, and returns the first complaint.
 func Read(text []byte, readTop func(Mapping)) error {
-	var document yaml.Node
-	err := yaml.NewDecoder(bytes.NewReader(text)).Decode(&document)
+	node, err := parse(text)
 	if err != nil {
 		return err
 	}
-	top := Value{node: document.Content[0], err: &err}.Mapping()
+	top := Value{node: node, err: &err}.Mapping()
 	readTop(top)
 	top.Close()
 	return err
@@ -64,9 +62,6 @@ func (v Value) child(node *yaml.Node, path string) Value {
 	if node != nil && node.Kind == yaml.AliasNode {
 		node = node.Alias
 	}
-	if node != nil && node.Tag == "!!null" {
-		node = nil
-	}
 	return Value{node, path, v.err}
 }
 
@@ -74,8 +69,12 @@ func (v Value) Text() string {
 	if v.Absent() || !v.Require(v.node.Kind == yaml.ScalarNode, "must be a single value") {
 		return ""
 	}
+	v.Require(!isEmpty(v.node), "has no value")
 	return v.node.Value
 }
+
+// hasNothing reports whether the key is absent or has nothing after it, as when a list's items are commented out.
+func (v Value) hasNothing() bool { return v.Absent() || isEmpty(v.node) }
 
 // read parses a value that is present, and gives def for one that is absent or bad.
 func read[T any](v Value, def T, want string, parse func(string) (T, bool)) T {
@@ -88,36 +87,33 @@ func read[T any](v Value, def T, want string, parse func(string) (T, bool)) T {
 	return def
 }
 
-func (v Value) Boolean() bool {
-	return read(v, false, "true or false", func(s string) (bool, bool) { return s == "true", s == "true" || s == "false" })
-}
-
-func (v Value) Seed() int64 {
-	return read(v, 0, "a whole number", func(s string) (int64, bool) {
-		n, err := strconv.ParseInt(s, 10, 64)
-		return n, err == nil
+func single[T any](v Value) (absent T) {
+	return read(v, absent, describe(&absent), func(string) (x T, ok bool) {
+		ok = scalar(v.node, &x)
+		return x, ok
 	})
 }
+
+func bounded[T cmp.Ordered](v Value, what string, def, least, most T) T {
+	return read(v, def, fmt.Sprintf("%s from %v to %v", what, least, most), func(string) (x T, ok bool) {
+		ok = scalar(v.node, &x) && least <= x && x <= most
+		return x, ok
+	})
+}
+
+func (v Value) Boolean() bool { return single[bool](v) }
+func (v Value) Seed() int64   { return single[int64](v) }
 
 func (v Value) Integer(def, least int) int {
-	return read(v, def, fmt.Sprintf("a whole number from %d to %d", least, maxInteger), func(s string) (int, bool) {
-		n, err := strconv.Atoi(s)
-		return n, err == nil && least <= n && n <= maxInteger
-	})
+	return bounded(v, "a whole number", def, least, maxInteger)
 }
 
 func (v Value) Number(def, least, most float64) float64 {
-	return read(v, def, fmt.Sprintf("a number from %g to %g", least, most), func(s string) (float64, bool) {
-		x, err := strconv.ParseFloat(s, 64)
-		return x, err == nil && least <= x && x <= most
-	})
+	return bounded(v, "a number", def, least, most)
 }
 
 func (v Value) Duration(def, least time.Duration) time.Duration {
-	return read(v, def, fmt.Sprintf("a duration from %v to %v", least, MaxDuration), func(s string) (time.Duration, bool) {
-		d, err := time.ParseDuration(s)
-		return d, err == nil && least <= d && d <= MaxDuration
-	})
+	return bounded(v, "a duration", def, least, MaxDuration)
 }
 
 func (v Value) Share(def float64) float64    { return v.percentage(def, 100) }
@@ -133,27 +129,28 @@ func (v Value) percentage(def, most float64) float64 {
 }
 
 func (v Value) Size() int {
-	return read(v, 0, "a size such as 200kB", func(s string) (int, bool) {
-		size, err := cluster.ParseSize(s)
-		return int(size), err == nil && size > 0
-	})
+	size := single[bytesize.Size](v)
+	v.Require(v.Absent() || size > 0, "must be more than 0")
+	return int(size)
 }
 
 func (v Value) Rate() float64 {
 	return read(v, 0, "a rate such as 5MB/s", func(s string) (float64, bool) {
 		digits, perSecond := strings.CutSuffix(s, "/s")
-		size, err := cluster.ParseSize(digits)
-		return float64(size), err == nil && perSecond && size > 0
+		var size bytesize.Size
+		ok := perSecond && scalar(&yaml.Node{Kind: yaml.ScalarNode, Value: digits}, &size)
+		return float64(size), ok && size > 0
 	})
 }
 
 func (v Value) Items() []Value {
-	if v.Absent() || !v.Require(v.node.Kind == yaml.SequenceNode, "must be a list") {
+	if v.hasNothing() || !v.Require(v.node.Kind == yaml.SequenceNode, "must be a list") {
 		return nil
 	}
 	items := make([]Value, 0, len(v.node.Content))
 	for i, node := range v.node.Content {
-		if item := v.child(node, fmt.Sprintf("%s[%d]", v.path, i)); v.Require(!item.Absent(), "has an empty item") {
+		item := v.child(node, fmt.Sprintf("%s[%d]", v.path, i))
+		if v.Require(!item.hasNothing(), "has an empty item") {
 			items = append(items, item)
 		}
 	}
@@ -176,7 +173,7 @@ type Mapping struct {
 
 func (v Value) Mapping() Mapping {
 	m := Mapping{Value: v, asked: map[string]bool{}}
-	if !v.Absent() && v.Require(v.node.Kind == yaml.MappingNode, "must be keys with values") {
+	if !v.hasNothing() && v.Require(v.node.Kind == yaml.MappingNode, "must be keys with values") {
 		m.pairs = v.node.Content
 	}
 	for i, key := range m.Keys() {
