@@ -1,19 +1,14 @@
 package bundle
 
 import (
-	"bytes"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
-	"net/url"
 	"os"
 	"path"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -26,19 +21,8 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-const (
-	// checksAtOnce is few enough not to trouble an archive that others use too.
-	checksAtOnce = 16
-	// tapeBatch is how many paths go into one question to the Tape REST API.
-	tapeBatch = 200
-	// answerWait allows for an archive that works out a checksum only when it is asked.
-	answerWait = 5 * time.Minute
-
-	diskAndTape = "DISK_AND_TAPE"
-)
-
-// stallWait is how long an answer that has begun may go without a byte. Tests shorten it.
-var stallWait = time.Minute
+// checksAtOnce is few enough not to trouble an archive that others use too.
+const checksAtOnce = 16
 
 // A File is what an archive should have of one bundle.
 type File struct {
@@ -52,11 +36,10 @@ type File struct {
 type Archive struct {
 	config cluster.Archive
 	ca     []byte
-	secret string
 	http   *http.Client
 }
 
-// OpenArchive reads the archive's credential anew, since tokens expire and are replaced.
+// OpenArchive checks that the files which the settings name can be read.
 func OpenArchive(config cluster.Archive) (_ *Archive, err error) {
 	a := &Archive{config: config}
 	if config.CA != "" {
@@ -64,41 +47,32 @@ func OpenArchive(config cluster.Archive) (_ *Archive, err error) {
 			return nil, err
 		}
 	}
-	if config.Credential != "" {
-		secret, err := os.ReadFile(config.Credential)
-		if err != nil {
-			return nil, err
-		}
-		a.secret = strings.TrimSpace(string(secret))
+	if _, err := a.credential(); err != nil {
+		return nil, err
 	}
 	a.http = newClient(a.ca)
 	return a, nil
 }
 
+// credential is read for each request, since a check can outlast several tokens.
+func (a *Archive) credential() (string, error) {
+	if a.config.Credential == "" {
+		return "", nil
+	}
+	secret, err := os.ReadFile(a.config.Credential)
+	return strings.TrimSpace(string(secret)), err
+}
+
+func (a *Archive) ask(ctx context.Context, method, address string, body []byte) (*http.Response, error) {
+	token, err := a.credential()
+	if err != nil {
+		return nil, err
+	}
+	return request{a.http, method, address, token, body}.ask(ctx)
+}
+
 // Close ends the connections.
 func (a *Archive) Close() { a.http.CloseIdleConnections() }
-
-func newClient(ca []byte) *http.Client {
-	config := &tls.Config{}
-	if len(ca) > 0 {
-		config.RootCAs = x509.NewCertPool()
-		config.RootCAs.AppendCertsFromPEM(ca) // with none, every connection fails and says why
-	}
-	return &http.Client{Transport: httpsOnly{&http.Transport{
-		TLSClientConfig: config, TLSHandshakeTimeout: answerWait, ResponseHeaderTimeout: answerWait,
-		MaxIdleConnsPerHost: checksAtOnce, DisableCompression: true,
-	}}}
-}
-
-// httpsOnly keeps a redirect, or a discovered address, from leading to an answer that anybody could have given.
-type httpsOnly struct{ *http.Transport }
-
-func (t httpsOnly) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.URL.Scheme != "https" {
-		return nil, fmt.Errorf("the archive leads to %s, which is not HTTPS", r.URL.Host)
-	}
-	return t.Transport.RoundTrip(r)
-}
 
 // Check returns nil if the archive has all the files, and otherwise the first thing that it finds wrong.
 // An archive may only remember a checksum, so every file that can be read without a recall from tape is given to readBack.
@@ -115,12 +89,15 @@ func (a *Archive) Check(ctx context.Context, files []File, readBack func(context
 		}
 	}
 	err = checkEach(ctx, onDisk, func(ctx context.Context, f File) (err error) {
-		r := ReadBack{File: f, URL: a.address(f), CA: a.ca, Token: a.secret}
+		r := ReadBack{File: f, URL: a.address(f), CA: a.ca}
+		if r.Token, err = a.credential(); err != nil {
+			return err
+		}
 		if a.config.S3Region != "" {
-			r.Token = ""
-			if r.URL, err = a.presign(ctx, f); err != nil {
+			if r.URL, err = a.presign(ctx, f, r.Token); err != nil {
 				return err
 			}
+			r.Token = ""
 		}
 		return readBack(ctx, r)
 	})
@@ -148,64 +125,9 @@ func checkEach(ctx context.Context, files []File, check func(context.Context, Fi
 
 func (a *Archive) address(f File) string { return strings.TrimSuffix(a.config.URL, "/") + "/" + f.Path }
 
-// ask makes a request that must be answered with 200, by something other than Butterfly.
-func ask(ctx context.Context, c *http.Client, method, address, token string, body []byte) (_ *http.Response, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer func() {
-		if err != nil {
-			cancel(nil)
-		}
-	}()
-	req, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	req.Header.Set("Cache-Control", "no-cache")
-	switch method {
-	case http.MethodHead:
-		req.Header.Set("Want-Digest", "adler32")
-	case http.MethodPost:
-		req.Header.Set("Content-Type", "application/json")
-	}
-	if token != "" {
-		req.Header.Set("Authorization", "Bearer "+token)
-	}
-	resp, err := c.Do(req)
-	if failed, ok := errors.AsType[*url.Error](err); ok {
-		return nil, failed.Err // without the address, which may be signed
-	}
-	switch {
-	case resp.StatusCode != http.StatusOK:
-		err = fmt.Errorf("the archive answers %s", resp.Status)
-	case resp.Header.Get(Header) != "":
-		err = errors.New("the archive's address leads back to Butterfly")
-	default:
-		resp.Body = watchedBody{resp.Body, cancel}
-		return resp, nil
-	}
-	resp.Body.Close()
-	return nil, err
-}
-
-// A watchedBody gives up on an answer that has stalled.
-type watchedBody struct {
-	io.ReadCloser
-	cancel context.CancelCauseFunc
-}
-
-func (b watchedBody) Read(p []byte) (int, error) {
-	defer time.AfterFunc(stallWait, func() { b.cancel(fmt.Errorf("the archive has sent nothing for %v", stallWait)) }).Stop()
-	return b.ReadCloser.Read(p)
-}
-
-func (b watchedBody) Close() error {
-	defer b.cancel(nil)
-	return b.ReadCloser.Close()
-}
-
 // checkDigest asks for a file's size and checksum (RFC 3230), which does not recall it from tape.
 func (a *Archive) checkDigest(ctx context.Context, f File) error {
-	resp, err := ask(ctx, a.http, http.MethodHead, a.address(f), a.secret, nil)
+	resp, err := a.ask(ctx, http.MethodHead, a.address(f), nil)
 	if err != nil {
 		return err
 	}
@@ -226,72 +148,9 @@ func (f File) compare(size int64, adler uint32) error {
 	return nil
 }
 
-func (a *Archive) askJSON(ctx context.Context, method, address string, body []byte, answer any) error {
-	resp, err := ask(ctx, a.http, method, address, a.secret, body)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	return json.NewDecoder(io.LimitReader(resp.Body, maxIndex)).Decode(answer)
-}
-
-// checkTape asks WLCG's Tape REST API. An archive that does not answer is never taken to have no
-// tape, since it looks the same when its API is down: the cluster file must say so. It returns the files that are on disk as well.
-func (a *Archive) checkTape(ctx context.Context, files []File) (onDisk []File, _ error) {
-	base, err := url.Parse(a.config.URL)
-	if err != nil {
-		return nil, err
-	}
-	type endpoint struct{ URI, Version string }
-	var discovery struct{ Endpoints []endpoint }
-	err = a.askJSON(ctx, http.MethodGet, "https://"+base.Host+"/.well-known/wlcg-tape-rest-api", nil, &discovery)
-	v1 := slices.IndexFunc(discovery.Endpoints, func(e endpoint) bool { return e.Version == "v1" })
-	if err == nil && v1 < 0 {
-		err = errors.New("it lists no endpoint of version v1")
-	}
-	if err != nil {
-		return nil, fmt.Errorf("its Tape REST API cannot be found (if it has no tape, set archive.disk_only): %w", err)
-	}
-	for batch := range slices.Chunk(files, tapeBatch) {
-		var paths []string
-		for _, f := range batch {
-			paths = append(paths, path.Join("/", base.Path, f.Path))
-		}
-		locality, err := a.checkLocality(ctx, strings.TrimSuffix(discovery.Endpoints[v1].URI, "/"), paths)
-		if err != nil {
-			return nil, err
-		}
-		for i, f := range batch {
-			if locality[paths[i]] == diskAndTape {
-				onDisk = append(onDisk, f)
-			}
-		}
-	}
-	return onDisk, nil
-}
-
-func (a *Archive) checkLocality(ctx context.Context, api string, paths []string) (locality map[string]string, _ error) {
-	question, _ := json.Marshal(map[string][]string{"paths": paths}) // it is only strings
-	var answers []struct{ Path, Locality, Error string }
-	if err := a.askJSON(ctx, http.MethodPost, api+"/archiveinfo", question, &answers); err != nil {
-		return nil, fmt.Errorf("its Tape REST API: %w", err)
-	}
-	locality = map[string]string{}
-	for _, f := range answers {
-		if f.Error != "" || f.Locality != "TAPE" && f.Locality != diskAndTape {
-			return nil, fmt.Errorf("%s is not on tape: the archive says %q", f.Path, strings.TrimSpace(f.Locality+" "+f.Error))
-		}
-		locality[path.Clean(f.Path)] = f.Locality
-	}
-	if i := slices.IndexFunc(paths, func(p string) bool { return locality[p] == "" }); i >= 0 {
-		return nil, fmt.Errorf("the archive does not say whether %s is on tape", paths[i])
-	}
-	return locality, nil
-}
-
 // presign makes an address at which a store can read a file from S3 without the archive's credential.
-func (a *Archive) presign(ctx context.Context, f File) (string, error) {
-	id, key, ok := strings.Cut(a.secret, ":")
+func (a *Archive) presign(ctx context.Context, f File, credential string) (string, error) {
+	id, key, ok := strings.Cut(credential, ":")
 	if !ok {
 		return "", fmt.Errorf("%s should hold ACCESS_KEY:SECRET_KEY", a.config.Credential)
 	}
@@ -316,13 +175,14 @@ type ReadBack struct {
 func (r ReadBack) Do(ctx context.Context) error {
 	c := newClient(r.CA)
 	defer c.CloseIdleConnections()
-	resp, err := ask(ctx, c, http.MethodGet, r.URL, r.Token, nil)
+	resp, err := request{c, http.MethodGet, r.URL, r.Token, nil}.ask(ctx)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
 	adler := frame.NewAdler()
-	body := io.TeeReader(resp.Body, adler)
+	// An answer in chunks has no length, so its bytes are counted.
+	body := &io.LimitedReader{R: io.TeeReader(resp.Body, adler), N: math.MaxInt64}
 	read, err := NewReader(body)
 	if err != nil {
 		return err
@@ -336,5 +196,5 @@ func (r ReadBack) Do(ctx context.Context) error {
 	if _, err := io.Copy(io.Discard, body); err != nil {
 		return err
 	}
-	return r.compare(resp.ContentLength, adler.Sum32())
+	return r.compare(math.MaxInt64-body.N, adler.Sum32())
 }
