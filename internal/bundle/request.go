@@ -162,7 +162,8 @@ type watchedBody struct {
 }
 
 func (b watchedBody) Read(p []byte) (int, error) {
-	defer time.AfterFunc(stallWait, func() { b.cancel(fmt.Errorf("the archive has sent nothing for %v", stallWait)) }).Stop()
+	giveUp := func() { b.cancel(fmt.Errorf("the archive has sent nothing for %v", stallWait)) }
+	defer time.AfterFunc(stallWait, giveUp).Stop()
 	return b.ReadCloser.Read(p)
 }
 
