@@ -9,12 +9,12 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
 	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/digest"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
@@ -45,9 +45,6 @@ type upload struct {
 	body    io.Reader
 	bodyErr error // the sender's failure, as opposed to the disk's
 	adler   hash.Hash32
-
-	wantSum   *frame.Sum
-	wantAdler *uint32
 }
 
 // put answers the detector.
@@ -60,9 +57,12 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	// A sender that is still writing would see a broken connection instead of our answer.
 	defer io.Copy(io.Discard, body) //nolint:errcheck // the answer is already decided
 
-	u, err := parseUpload(r, body)
+	u, err := parseUpload(r)
 	if err != nil {
 		return err
+	}
+	if u.body, err = digest.Check(r, body, frame.NewHasher); err != nil {
+		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
 	if r.URL.Query().Get("progress") == "true" {
 		u.progress = w
@@ -106,7 +106,7 @@ func (b *buffer) turnAway(r *http.Request, cause error) {
 	b.turnedAway++
 	b.lastRefusal = fmt.Sprintf("%d %.200s", status, cause)
 	b.mu.Unlock()
-	if u, err := parseUpload(r, nil); err == nil && status == http.StatusInternalServerError {
+	if u, err := parseUpload(r); err == nil && status == http.StatusInternalServerError {
 		loss := lossOf(u.key, inventory.BufferFailed)
 		b.storage.Remember(loss)
 		b.keepLater(loss.Series)
@@ -337,14 +337,12 @@ func (u *upload) judge(readErr error, sum frame.Sum, earlier []frame.Copy) error
 	switch {
 	case errors.As(u.bodyErr, &oversized):
 		return tooLarge(oversized.Limit)
+	case errors.As(u.bodyErr, new(digest.Error)):
+		return wire.Errorf(http.StatusBadRequest, "%w", u.bodyErr)
 	case u.bodyErr != nil:
 		return wire.Errorf(http.StatusBadRequest, "the upload of %s broke off, and nothing was kept: %w", u.key, u.bodyErr)
 	case readErr != nil:
 		return readErr
-	case u.wantSum != nil && *u.wantSum != sum:
-		return wire.Errorf(http.StatusBadRequest, "the bytes have checksum %s, not %s; nothing was kept", sum, *u.wantSum)
-	case u.wantAdler != nil && *u.wantAdler != u.adler.Sum32():
-		return wire.Errorf(http.StatusBadRequest, "the bytes have adler32 %08x, not %08x; nothing was kept", u.adler.Sum32(), *u.wantAdler)
 	case len(earlier) > 0 && !slices.ContainsFunc(earlier, func(c frame.Copy) bool { return c.Sum == sum }):
 		return wire.Errorf(http.StatusConflict, "%s was sent before with other bytes (checksum %s); frames never change", u.key, earlier[0].Sum)
 	}
@@ -355,16 +353,16 @@ func tooLarge(limit int64) error {
 	return wire.Errorf(http.StatusRequestEntityTooLarge, "a frame may have at most %d bytes", limit)
 }
 
-func parseUpload(r *http.Request, body io.Reader) (*upload, error) {
+func parseUpload(r *http.Request) (*upload, error) {
 	malformed := func(err error) (*upload, error) { return nil, wire.Errorf(http.StatusBadRequest, "%w", err) }
 	key, err := frame.ParseKey(r.PathValue("run"), "", r.PathValue("stream"), r.PathValue("frame"))
 	if err != nil {
 		return malformed(err)
 	}
-	if len(listed(r.Header, "Content-Range")) > 0 {
+	if strings.Join(r.Header.Values("Content-Range"), "") != "" {
 		return malformed(errors.New("a frame is sent whole, with no Content-Range; nothing was kept"))
 	}
-	u := &upload{key: key, size: r.ContentLength, closed: clock.Now(), body: body, adler: frame.NewAdler()}
+	u := &upload{key: key, size: r.ContentLength, closed: clock.Now(), adler: frame.NewAdler()}
 
 	u.spare = r.URL.Query().Get("spare") == "true"
 	if text := r.URL.Query().Get("wait"); text != "" {
@@ -372,37 +370,5 @@ func parseUpload(r *http.Request, body io.Reader) (*upload, error) {
 			return malformed(fmt.Errorf("wait=%.40s is not a duration such as 30s", text))
 		}
 	}
-	for _, text := range listed(r.Header, "Butterfly-Checksum") {
-		sum, err := frame.ParseSum(text)
-		if err != nil {
-			return malformed(err)
-		}
-		if u.wantSum != nil && *u.wantSum != sum {
-			return malformed(errors.New("the request gives two different checksums; nothing was kept"))
-		}
-		u.wantSum = &sum
-	}
-	for _, digest := range listed(r.Header, "Digest") {
-		if name, text, _ := strings.Cut(digest, "="); strings.EqualFold(strings.TrimSpace(name), "adler32") {
-			adler, err := strconv.ParseUint(strings.TrimSpace(text), 16, 32)
-			if err != nil {
-				return malformed(fmt.Errorf("adler32 %.40q is not 8 hexadecimal digits", text))
-			}
-			if u.wantAdler != nil && *u.wantAdler != uint32(adler) {
-				return malformed(errors.New("the request gives two different values of adler32; nothing was kept"))
-			}
-			u.wantAdler = new(uint32(adler))
-		}
-	}
 	return u, nil
-}
-
-// listed is all the values of a header. Several lines mean the same as one line with commas.
-func listed(header http.Header, name string) (values []string) {
-	for value := range strings.SplitSeq(strings.Join(header.Values(name), ","), ",") {
-		if value = strings.TrimSpace(value); value != "" {
-			values = append(values, value)
-		}
-	}
-	return values
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/digest"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/link"
@@ -56,6 +57,10 @@ func (k *keeper) putFile(w http.ResponseWriter, r *http.Request, key target) err
 	case r.ContentLength > int64(k.Config.MaxFrame):
 		return wire.Errorf(http.StatusRequestEntityTooLarge, "a file may have at most max_frame, %d bytes", k.Config.MaxFrame)
 	}
+	body, err := digest.Check(r, r.Body, key.Hasher)
+	if err != nil {
+		return wire.Errorf(http.StatusBadRequest, "%w", err)
+	}
 	sum := assert.Must(frame.ParseSum(key.Stream))
 	file := found{Copy: frame.Copy{Key: key, Sum: sum, Size: r.ContentLength, Mark: frame.Primary}}
 	// The body can be read only once. So the client tries again if the store fails, and is then likely to get another.
@@ -68,7 +73,9 @@ func (k *keeper) putFile(w http.ResponseWriter, r *http.Request, key target) err
 	}
 	file.store = stores[rand.N(len(stores))]
 	put := putterFor(r, "")
-	switch err := put(r.Context(), k.Client, file.store, file.Copy, r.Body); {
+	switch err := put(r.Context(), k.Client, file.store, file.Copy, body); {
+	case errors.As(body.Finish(), new(digest.Error)): // a store that has the file already need not have read it
+		return wire.Errorf(http.StatusBadRequest, "%w", body.Finish())
 	case wire.Status(err) == http.StatusBadRequest:
 		return wire.Errorf(http.StatusBadRequest, "a file's name is the first 32 digits of its SHA-256: %v", err)
 	case wire.Status(err) == http.StatusConflict: // the store has no room for files

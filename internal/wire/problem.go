@@ -11,6 +11,8 @@ import (
 	"strconv"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/digest"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 const (
@@ -93,7 +95,11 @@ func WriteJSON(w http.ResponseWriter, status int, v any) error {
 // ReadJSON reads a request's body into v. An empty body leaves v as it is.
 // An unknown key is refused, since one that is mistyped would otherwise change the outcome unnoticed.
 func ReadJSON(r *http.Request, v any) error {
-	text, err := readBounded(r.Body, maxJSON)
+	body, err := digest.Check(r, r.Body, frame.NewHasher)
+	if err != nil {
+		return Errorf(http.StatusBadRequest, "%w", err)
+	}
+	text, err := readBounded(body, maxJSON)
 	if err != nil || len(text) == 0 {
 		return err
 	}
@@ -132,7 +138,7 @@ func hasStrayNull(text []byte) bool {
 func readBounded(body io.Reader, limit int64) ([]byte, error) {
 	data, err := io.ReadAll(io.LimitReader(body, limit+1))
 	if err != nil {
-		return nil, Errorf(http.StatusBadRequest, "the body broke off: %w", err)
+		return nil, Errorf(http.StatusBadRequest, "the body did not arrive intact: %w", err)
 	}
 	if int64(len(data)) > limit {
 		return nil, Errorf(http.StatusRequestEntityTooLarge, "the body is longer than %d bytes", limit)

@@ -56,6 +56,9 @@ func watchExchange(w http.ResponseWriter, r *http.Request) (*response, *http.Req
 		resp.dog.follow(conn) // an HTTP/2 connection's bytes may be another request's
 		resp.conn = batch.Under(conn)
 	}
+	if r.ContentLength < 0 && r.Trailer == nil {
+		r.Trailer = http.Header{} // so that copies of the request see the trailers that were not announced
+	}
 	watched := r.WithContext(context.WithValue(r.Context(), responseKey{}, resp))
 	watched.Body = watchedBody{r.Body, resp.dog}
 	return resp, watched

@@ -92,6 +92,7 @@ func TestBadInputIsRefusedAndLosesNothing(t *testing.T) {
 		{"an oversized chunked body", chunked(free, noise(maxFrame+1), lastChunk), 413},
 		{"a wrong checksum", sized(free, second, "Butterfly-Checksum: "+frame.SumOf(first).String()), 400},
 		{"a wrong adler32", sized(free, second, fmt.Sprintf("Digest: adler32=%08x", adler32.Checksum(first))), 400},
+		{"an unannounced trailer", chunked(free, second, "0\r\nDigest: adler32=00000001\r\n\r\n"), 400},
 		{"a malformed checksum", sized(free, second, "Butterfly-Checksum: xyz"), 400},
 		{"a part of a frame", sized(free, second[1:], fmt.Sprintf("Content-Range: bytes 1-%d/%d", len(second)-1, len(second))), 400},
 		{"a malformed wait", sized(free+"?wait=soon", second), 400},

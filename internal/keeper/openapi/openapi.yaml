@@ -560,7 +560,7 @@ paths:
         - {name: progress, in: query, schema: {type: string}, description: "With `true`, a buffer that is relaying the frame sends the status 102 each second"}
         - {name: spare, in: query, schema: {type: string}, description: "With `true`, the frame gives way to the detector's, and waits until the buffer is nearly idle"}
         - {name: Butterfly-Checksum, in: header, schema: {type: string, pattern: "^([0-9a-fA-F]{32})?$"}, description: The XXH3-128. Other bytes get 400}
-        - {name: Digest, in: header, schema: {type: string}, description: "If any line of it has `adler32=` and 8 hexadecimal digits, other bytes get 400"}
+        - {name: Digest, in: header, schema: {type: string}, description: "Checksums by adler32, crc32, crc32c, md5, sha, sha-256 or sha-512. Other bytes, or another algorithm, get 400. `Content-Digest`, `Repr-Digest`, `Content-MD5` and trailers are checked too"}
       requestBody: {content: {application/octet-stream: {schema: {type: string, format: binary}}}}
       responses:
         <<: *refusals
