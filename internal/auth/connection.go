@@ -17,7 +17,7 @@ import (
 
 // Listener makes a listener's connections TLS, with the given ALPN protocols. If roles
 // are given, only nodes with one of them get through. Otherwise any node does, and
-// so does a client that shows no certificate.
+// so does a client. A certificate that does not claim to be a node's, such as a grid proxy, counts as none.
 func (id *Identity) Listener(l net.Listener, protocols []string, roles ...cluster.Role) net.Listener {
 	base := &tls.Config{
 		MinVersion: tls.VersionTLS13,
@@ -33,7 +33,8 @@ func (id *Identity) Listener(l net.Listener, protocols []string, roles ...cluste
 	forClient := func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		config := base.Clone()
 		config.VerifyConnection = func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 && len(roles) == 0 {
+			// Whatever PeerOf would take for a node's must be verified.
+			if _, claimsNode := PeerOf(&state); !claimsNode && len(roles) == 0 {
 				return nil
 			}
 			if err := id.checkCaller(state.PeerCertificates, roles); err != nil {

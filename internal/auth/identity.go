@@ -41,7 +41,7 @@ func (p Peer) String() string {
 }
 
 // PeerOf reads the certificate at the other end of a connection that Listener or
-// Connect made. It reports false if that end showed none.
+// Connect made. It reports false if that end showed no node's.
 func PeerOf(state *tls.ConnectionState) (Peer, bool) {
 	if state == nil {
 		return Peer{}, false
@@ -63,9 +63,11 @@ func peerInChain(chain []*x509.Certificate) (Peer, bool) {
 	case 1:
 		return peerIn(chain[0])
 	case 2:
-		peer, ok := peerIn(chain[1])
-		peer.Job = chain[0].Subject.CommonName
-		return peer, ok && frame.CheckName(peer.Job) == nil
+		job := chain[0].Subject.CommonName
+		if peer, ok := peerIn(chain[1]); ok && frame.CheckName(job) == nil {
+			peer.Job = job
+			return peer, true
+		}
 	}
 	return Peer{}, false
 }
@@ -85,7 +87,11 @@ func peerIn(cert *x509.Certificate) (Peer, bool) {
 	if len(s.Locality) != 1 || len(s.OrganizationalUnit) != 1 {
 		return Peer{}, false
 	}
-	return Peer{Name: s.CommonName, Location: s.Locality[0], Role: cluster.Role(s.OrganizationalUnit[0])}, true
+	switch role := cluster.Role(s.OrganizationalUnit[0]); role {
+	case cluster.Buffer, cluster.Store, cluster.Keeper, cluster.Ledger, cluster.Worker:
+		return Peer{Name: s.CommonName, Location: s.Locality[0], Role: role}, true
+	}
+	return Peer{}, false
 }
 
 // An Identity is one node's certificate, and whom that node trusts.

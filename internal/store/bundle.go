@@ -8,8 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"sort"
-	"sync"
-	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -17,7 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-// maxOffers bounds the bundles whose contents a store remembers. Each is needed only until its reader has followed the redirect.
+// maxOffers bounds the bundles whose contents a store remembers. Those read least lately are forgotten first.
 // maxOffered bounds the frames in all of them.
 const maxOffers, maxOffered = 256, 25 * bundle.MaxFrames
 
@@ -33,7 +31,7 @@ func (s *store) offer(_ context.Context, _ wire.Peer, o protocol.BundleOffer) (s
 			s.offers.Remove(kept.Name)
 		}
 	}
-	return s.tickets.Issue(o.Name+" for "+o.Reader, ticketLife), nil
+	return s.tickets.Issue(o.Name + " for " + o.Reader), nil
 }
 
 func (s *store) readBack(ctx context.Context, _ wire.Peer, req bundle.ReadBack) (protocol.Done, error) {
@@ -46,9 +44,11 @@ func (s *store) readBack(ctx context.Context, _ wire.Peer, req bundle.ReadBack) 
 // downloadBundle serves a client that a keeper has redirected here.
 func (s *store) downloadBundle(w http.ResponseWriter, r *http.Request) error {
 	name, reader := r.PathValue("bundle"), r.URL.Query().Get("reader")
-	if err := s.tickets.Check(name+" for "+reader, r.URL.Query().Get("ticket")); err != nil {
+	done, err := s.tickets.Use(name+" for "+reader, r.URL.Query().Get("ticket"))
+	if err != nil {
 		return wire.Errorf(http.StatusUnauthorized, "ask a keeper for this bundle, and follow its redirect: %v", err)
 	}
+	defer done()
 	if err := s.limit(w, r, reader); err != nil {
 		return err
 	}
@@ -71,13 +71,11 @@ func (s *store) downloadBundle(w http.ResponseWriter, r *http.Request) error {
 	if b.Name != name {
 		return wire.Errorf(http.StatusServiceUnavailable, "this store and the keeper lay %s out differently: their versions differ", name)
 	}
-	w.Header().Set("Content-Type", "application/x-tar")
 	w.Header().Set(bundle.Header, name)
-	w.Header().Set("ETag", `"`+name+`"`)
-	w.Header().Set("Digest", "adler32="+frame.FormatAdler(b.Adler))
-	// If a frame cannot be read, the answer breaks off short of its Content-Length.
-	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(b, 0, b.Size))
-	return nil
+	return wire.Content{
+		Bytes: io.NewSectionReader(b, 0, b.Size), Size: b.Size, Type: "application/x-tar",
+		Checksum: name, Adler: b.Adler,
+	}.Serve(w, r)
 }
 
 // whereabouts is a digest of which stores have a bundle's frames.
@@ -100,18 +98,10 @@ type bundleReader struct {
 	layout
 	ctx   context.Context
 	store *store
-
-	mu     sync.Mutex // for a request with several ranges, net/http may still be reading when the handler returns
-	open   *failover  // the frame that was read last
-	closed bool
+	open  *failover // the frame that was read last
 }
 
 func (b *bundleReader) ReadAt(p []byte, offset int64) (n int, err error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.closed {
-		return 0, io.ErrClosedPipe
-	}
 	for n < len(p) && err == nil {
 		at := offset + int64(n)
 		part := b.Parts[sort.Search(len(b.Parts), func(i int) bool { return b.Parts[i].Offset > at })-1]
@@ -142,9 +132,7 @@ func (b *bundleReader) seek(c frame.Copy, offset int64) (err error) {
 }
 
 func (b *bundleReader) close() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.closed = true; b.open != nil {
+	if b.open != nil {
 		b.open.Close()
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -17,10 +16,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
-// ticketLife is how long a redirect may be followed. The store issues and checks
-// its own tickets, so no two clocks need agree.
-const ticketLife = time.Minute
-
 // maxRanges bounds the ranges of one GET. That is about as many as fit a header of 4 KiB.
 const maxRanges = 400
 
@@ -30,7 +25,7 @@ func (s *store) stat(_ context.Context, _ wire.Peer, req protocol.StatRequest) (
 	if err != nil {
 		return protocol.Stated{}, err
 	}
-	return protocol.Stated{Copies: copies, Ticket: s.tickets.Issue(ticketSubject(req.Key, req.Reader), ticketLife)}, nil
+	return protocol.Stated{Copies: copies, Ticket: s.tickets.Issue(ticketSubject(req.Key, req.Reader))}, nil
 }
 
 // ticketSubject binds a ticket to its reader, who could otherwise spend somebody else's limit.
@@ -43,9 +38,11 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 		return wire.Errorf(http.StatusBadRequest, "%w", err)
 	}
 	reader := r.URL.Query().Get("reader")
-	if err := s.tickets.Check(ticketSubject(key, reader), r.URL.Query().Get("ticket")); err != nil {
+	done, err := s.tickets.Use(ticketSubject(key, reader), r.URL.Query().Get("ticket"))
+	if err != nil {
 		return wire.Errorf(http.StatusUnauthorized, "ask a keeper for %s, and follow its redirect: %v", key, err)
 	}
+	defer done()
 	if err := s.limit(w, r, reader); err != nil {
 		return err
 	}
@@ -69,12 +66,11 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 	defer source.Close()
 
 	c := source.described
-	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Butterfly-Checksum", c.Sum.String())
-	w.Header().Set("ETag", `"`+c.Sum.String()+`"`)
-	w.Header().Set("Digest", "adler32="+frame.FormatAdler(c.Adler))
-	http.ServeContent(w, r, "", time.UnixMilli(c.Closed), source)
-	return nil
+	return wire.Content{
+		Bytes: source, Size: c.Size, Type: "application/octet-stream",
+		Checksum: c.Sum.String(), Adler: c.Adler, Modified: time.UnixMilli(c.Closed),
+	}.Serve(w, r)
 }
 
 // reserveForReading reserves what it takes to send a reader a copy: the disk's window on it, and the buffers on the way.
@@ -136,8 +132,6 @@ type failover struct {
 	ctx    context.Context
 	client *wire.Client
 
-	// For a request with several ranges, net/http may still be reading when the handler returns.
-	mu        sync.Mutex
 	described frame.Copy
 	offset    int64
 	own       protocol.Source // nil once it has failed
@@ -159,8 +153,6 @@ func (f *failover) turnElsewhere(cause error) error {
 }
 
 func (f *failover) Read(p []byte) (n int, err error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	if f.offset >= f.described.Size {
 		return 0, io.EOF
 	}
@@ -183,25 +175,23 @@ func (f *failover) Read(p []byte) (n int, err error) {
 }
 
 func (f *failover) Seek(offset int64, whence int) (int64, error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	switch whence {
 	case io.SeekCurrent:
 		offset += f.offset
 	case io.SeekEnd:
 		offset += f.described.Size
 	}
+	if f.own == nil && offset != f.offset {
+		f.release() // the next Read asks again, from here
+	}
 	f.offset = offset
 	if f.own != nil {
 		return f.own.Seek(offset, io.SeekStart)
 	}
-	f.release() // the next Read asks again, from here
 	return offset, nil
 }
 
 func (f *failover) Close() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	f.release()
 	f.others = nil
 }

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -24,6 +23,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/storage"
+	"github.com/halcyon-daq/butterfly/internal/wire"
 	"github.com/halcyon-daq/butterfly/lab/memfs"
 )
 
@@ -74,15 +74,11 @@ func TestRangesCostTheDiskAtMostTwiceWhatTheyCountAs(t *testing.T) {
 		for _, start := range starts {
 			asked = append(asked, fmt.Sprint(start, "-", start+length-1))
 		}
-		if length > pieceSize {
-			starts, asked = starts[1:3], asked[1:3] // ranges that add up to more than the file get the whole file
-		}
 		r, w := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
 		r.Header.Set("Range", "bytes="+strings.Join(asked, ","))
-		w.Header().Set("Content-Type", "application/octet-stream")
 		fs.read.Store(0)
 		source := assert.Must(s.openDownload(r, key, key.SumOf(data)))
-		http.ServeContent(w, r, "", time.Time{}, source)
+		assert.Must(0, wire.Content{Bytes: source, Size: int64(len(data))}.Serve(w, r))
 		source.Close()
 		if read, counted := int(fs.read.Load()), len(starts)*(length+disk.BlockSize); read == 0 || read > 2*counted {
 			t.Errorf("%d ranges of %d bytes count as %d, and read %d", len(starts), length, counted, read)

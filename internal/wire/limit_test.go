@@ -12,7 +12,8 @@ func TestAnAccountGetsItsRateAndItsBurst(t *testing.T) {
 	ada, eve, start := account{identity: "ada"}, account{identity: "eve"}, time.Now()
 	granted := 0
 	for ms := range 60_000 {
-		if l.request(start.Add(time.Duration(ms)*time.Millisecond), eve) == 0 {
+		at := time.Duration(ms) * time.Millisecond
+		if wait := l.request(start.Add(at), eve); wait <= budgetWait && at+wait < time.Minute {
 			granted++
 		}
 	}
@@ -24,11 +25,10 @@ func TestAnAccountGetsItsRateAndItsBurst(t *testing.T) {
 	if l.request(now, ada) != 0 {
 		t.Error("one identity's flood held up another")
 	}
-	l.send(now, ada, 25_000)
-	if wait := l.request(now, ada); wait != 15*time.Second {
+	if wait := l.send(now, ada, 25_000); wait != 15*time.Second {
 		t.Errorf("25 s worth of bytes must wait %v", wait)
 	}
-	if wait := l.request(now.Add(15*time.Second), ada); wait != 0 {
+	if wait := l.send(now.Add(15*time.Second), ada, 0); wait != 0 {
 		t.Errorf("it was told to wait 15 s, and then %v more", wait)
 	}
 	if l.request(now.Add(time.Hour), ada); len(l.usages) != 1 {

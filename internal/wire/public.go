@@ -39,7 +39,7 @@ func (s *Server) Public(pattern string, scope auth.Scope, fn func(http.ResponseW
 			if metrics {
 				a.kind = monitoring
 			}
-			if err := s.limit(w, a); err != nil {
+			if err := s.limit(w, a, 0); err != nil {
 				return err
 			}
 		} else {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/wire/batch"
 )
 
@@ -34,8 +35,8 @@ type response struct {
 	dog     *watchdog
 	conn    *batch.Conn // nil unless the connection is this request's alone
 	http1   bool
-	begun   atomic.Bool     // the status is sent, so an error can no longer be
-	sent    func(bytes int) // nil unless the answer counts against a limit
+	begun   atomic.Bool // the status is sent, so an error can no longer be
+	meter   *meter      // nil unless the answer counts against a limit
 
 	untrusted bool // it is a worker's
 	request   *http.Request
@@ -105,20 +106,35 @@ func (r *response) WriteHeader(status int) {
 
 func (r *response) Write(p []byte) (written int, err error) {
 	r.begun.Store(true)
-	if r.sent != nil {
-		r.sent(len(p))
-	}
 	r.conn.Hold()
 	for written < len(p) && err == nil {
-		var n int
+		n, wait := r.meter.take(min(len(p)-written, writeStep))
+		if wait > 0 {
+			if err := r.pause(wait); err != nil {
+				r.meter.refund(n)
+				return written, err
+			}
+			r.conn.Hold()
+		}
 		r.dog.add(1)
-		n, err = r.ResponseWriter.Write(p[written:min(written+writeStep, len(p))])
+		n, err = r.ResponseWriter.Write(p[written : written+n])
 		r.dog.add(-1)
 		written += n
 	}
 	r.dog.add(1)
 	defer r.dog.add(-1)
 	return written, cmp.Or(err, r.conn.Flush())
+}
+
+// pause sends what has been written, and waits.
+func (r *response) pause(wait time.Duration) error {
+	r.dog.add(1)
+	err := cmp.Or(r.control.Flush(), r.conn.Flush())
+	r.dog.add(-1)
+	if err == nil && !clock.Sleep(r.request.Context(), wait) {
+		return r.request.Context().Err()
+	}
+	return err
 }
 
 // FlushError serves http.ResponseController.

@@ -112,7 +112,7 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if fallback, pattern := s.mux.Handler(r); pattern == "" {
-		refusal := &statusOnly{ResponseWriter: w}
+		refusal := &statusOnly{header: w.Header()}
 		fallback.ServeHTTP(refusal, r)
 		watched.refuse(r, Errorf(refusal.status, "this node does not serve %.20s %.200s", r.Method, r.URL.Path))
 		return
@@ -125,12 +125,13 @@ func plainPath(path string) bool {
 	return !strings.Contains(path[:len(path)-1], "//") && !strings.Contains(path, "/./") && !strings.Contains(path, "/../")
 }
 
-// statusOnly keeps the ServeMux's choice of 404 or 405, and drops its text.
+// statusOnly keeps the status that net/http would answer with, and drops its text.
 type statusOnly struct {
-	http.ResponseWriter
+	header http.Header
 	status int
 }
 
+func (s *statusOnly) Header() http.Header         { return s.header }
 func (s *statusOnly) WriteHeader(status int)      { s.status = status }
 func (s *statusOnly) Write(p []byte) (int, error) { return len(p), nil }
 

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -26,6 +27,7 @@ import (
 type gridUser struct {
 	user
 	root, token, certificates string
+	env                       []string
 	// files has the bytes under some paths, and folders the names under others.
 	files   map[string][]byte
 	folders map[string][]string
@@ -47,21 +49,18 @@ func TestGridTools(t *testing.T) {
 	u.eventually(0, "verify 7", "2 frames and 2 outputs")
 	u.eventually(0, "where 7 s000 0", "Pass prompt: ok")
 
-	g := gridUser{
-		user: u, root: u.Info().Sites[local.Corbel][0] + "/v1/", token: must(auth.ReadToken(u.Config, auth.ReaderToken)), certificates: t.TempDir(),
-		files: map[string][]byte{
-			"runs/7/streams/s000/frames/0":               large,
-			"runs/7/streams/s000/frames/1":               small,
-			"runs/7/passes/prompt/streams/s000/frames/0": large[1:],
-		},
-		folders: map[string][]string{
-			"": {"runs"}, "runs": {"7"}, "runs/7/": {"passes", "streams"}, "runs/7/streams": {"s000", "s001"},
-			"runs/7/streams/s000": {"frames"}, "runs/7/streams/s000/frames/": {"0", "1"}, "runs/7/streams/s001/frames": nil,
-			"runs/7/passes": {"prompt"}, "runs/7/passes/prompt": {"streams"}, "runs/7/passes/prompt/streams/s000/frames": {"0", "1"},
-		},
+	g := u.gridUser()
+	g.files = map[string][]byte{
+		"runs/7/streams/s000/frames/0":               large,
+		"runs/7/streams/s000/frames/1":               small,
+		"runs/7/passes/prompt/streams/s000/frames/0": large[1:],
 	}
-	must(0, os.WriteFile(filepath.Join(g.certificates, "butterfly.pem"), must(os.ReadFile(auth.CAPath(u.Config))), 0o600))
-	g.works("openssl", "rehash", g.certificates)
+	g.folders = map[string][]string{
+		"": {"runs"}, "runs": {"7"}, "runs/7/": {"passes", "streams"}, "runs/7/streams": {"s000", "s001"},
+		"runs/7/streams/s000": {"frames"}, "runs/7/streams/s000/frames/": {"0", "1"}, "runs/7/streams/s001/frames": nil,
+		"runs/7/passes": {"prompt"}, "runs/7/passes/prompt": {"streams"},
+		"runs/7/passes/prompt/streams/s000/frames": {"0", "1"},
+	}
 	// A copy can be read a moment before it is listed.
 	for _, path := range []string{"runs/7/streams/s000/frames", "runs/7/passes/prompt/streams/s000/frames"} {
 		until(t, func() error {
@@ -71,18 +70,42 @@ func TestGridTools(t *testing.T) {
 			return nil
 		})
 	}
-	for name, check := range map[string]func(gridUser){"curl": gridUser.checkCurl, "davix": gridUser.checkDavix, "gfal2": gridUser.checkGfal} {
-		t.Run(name, func(t *testing.T) {
-			g := g
-			g.t = t
-			t.Parallel()
-			check(g)
+	g.sideBySide(map[string]func(gridUser){
+		"curl": gridUser.checkCurl, "davix": gridUser.checkDavix, "gfal2": gridUser.checkGfal,
+	})
+}
+
+func (u user) gridUser() gridUser {
+	g := gridUser{
+		user: u, root: u.Info().Sites[local.Corbel][0] + "/v1/",
+		token: must(auth.ReadToken(u.Config, auth.ReaderToken)), certificates: u.t.TempDir(),
+	}
+	g.works("cp", auth.CAPath(u.Config), g.certificates)
+	g.works("openssl", "rehash", g.certificates)
+	return g
+}
+
+// sideBySide runs subtests at once. With t.Parallel they would queue behind tests that wait for this cluster's turn.
+func (g gridUser) sideBySide(checks map[string]func(gridUser)) {
+	var running sync.WaitGroup
+	for name, check := range checks {
+		running.Go(func() {
+			g.t.Run(name, func(t *testing.T) {
+				g := g
+				g.t = t
+				check(g)
+			})
 		})
 	}
+	running.Wait()
 }
 
 func (g gridUser) run(tool string, args ...string) outcome {
 	g.t.Helper()
+	return finish(g.t, g.tool(tool, args...))
+}
+
+func (g gridUser) tool(tool string, args ...string) *exec.Cmd {
 	header := "Authorization: Bearer " + g.token
 	switch {
 	case tool == "curl":
@@ -93,7 +116,8 @@ func (g gridUser) run(tool string, args ...string) outcome {
 	cmd := exec.CommandContext(g.t.Context(), tool, args...)
 	// gfal2's scripts would take the first Python on the path, which may not be Debian's.
 	cmd.Env = append(os.Environ(), "BEARER_TOKEN="+g.token, "X509_CERT_DIR="+g.certificates, "GFAL_PYTHONBIN=/usr/bin/python3", "no_proxy=127.0.0.1")
-	return finish(g.t, cmd)
+	cmd.Dir, cmd.Env = g.dir, append(cmd.Env, g.env...)
+	return cmd
 }
 
 func (g gridUser) works(tool string, args ...string) string {
@@ -195,17 +219,11 @@ func (g gridUser) checkManyRanges(path string, data []byte, version string) {
 	}
 }
 
-// checkRangesLargerThanTheirFile shows what is left of bug 874.
 func (g gridUser) checkRangesLargerThanTheirFile(path string, data []byte) {
 	status, _, body := lastAnswer(g.works("curl", "--include", "--range", "1-,2-", g.root+path))
-	whole := bytes.Equal(must(io.ReadAll(body)), data)
-	g.t.Run("ranges larger than their file", func(t *testing.T) {
-		if status == "200" && whole {
-			t.Skip("expected to fail: they got 200 and the whole file")
-		} else if status != "206" {
-			t.Errorf("they gave %s, and not the whole file", status)
-		}
-	})
+	if copies := bytes.Count(must(io.ReadAll(body)), data[2:]); status != "206" || copies != 2 {
+		g.t.Errorf("two ranges of nearly all of %s gave %s, and %d of them", path, status, copies)
+	}
 }
 
 func (g gridUser) checkDavix() {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,25 +17,40 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 )
 
-// flood repeats a GET until it is answered with 429, and returns that answer.
-func (o outsider) flood(token, url string, most int) *http.Response {
-	o.t.Helper()
-	for range most {
-		req := must(http.NewRequest(http.MethodGet, url, nil))
-		req.Header.Set("Authorization", "Bearer "+token)
-		resp := must(o.http.Do(req))
-		must(io.Copy(io.Discard, resp.Body))
-		resp.Body.Close()
-		if resp.StatusCode != http.StatusTooManyRequests {
-			continue
-		}
-		if seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After")); seconds < 1 || resp.Header.Get("Content-Type") != "application/problem+json" {
-			o.t.Errorf("a 429 has the headers %v", resp.Header)
-		}
-		return resp
+func (o outsider) getAs(ctx context.Context, token, url string) (*http.Response, error) {
+	req := must(http.NewRequestWithContext(ctx, http.MethodGet, url, nil))
+	req.Header.Set("Authorization", "Bearer "+token)
+	resp, err := o.http.Do(req)
+	if err != nil {
+		return nil, err
 	}
-	o.t.Fatalf("%d requests for %s met no limit", most, url)
-	return nil
+	defer resp.Body.Close()
+	_, err = io.Copy(io.Discard, resp.Body)
+	return resp, err
+}
+
+// flood makes a hundred GETs at once, of which one at least must be answered with 429.
+func (o outsider) flood(token, url string) {
+	o.t.Helper()
+	ctx, refused := context.WithCancel(o.t.Context())
+	defer refused()
+	var asking sync.WaitGroup
+	for range 100 {
+		asking.Go(func() {
+			resp, err := o.getAs(ctx, token, url)
+			if err != nil || resp.StatusCode != http.StatusTooManyRequests {
+				return
+			}
+			refused()
+			seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After"))
+			if seconds < 1 || resp.Header.Get("Content-Type") != "application/problem+json" {
+				o.t.Errorf("a 429 has the headers %v", resp.Header)
+			}
+		})
+	}
+	if asking.Wait(); ctx.Err() == nil {
+		o.t.Fatalf("the requests for %s met no limit", url)
+	}
 }
 
 func TestEachReaderHasALimit(t *testing.T) {
@@ -49,23 +65,28 @@ func TestEachReaderHasALimit(t *testing.T) {
 	sent := o.send(1, "s000", 0, 1)
 
 	// The physicist's flood holds up neither another reader nor the physicist's own monitoring.
-	o.flood(token(auth.PhysicistToken), keeper+"/v1/status", 100)
+	o.flood(token(auth.PhysicistToken), keeper+"/v1/status")
 	reader := " --site corbel --token " + token(auth.ReaderToken)
 	o.eventually(0, "get 1 s000 0 --local"+reader)
-	if refused := o.flood(token(auth.PhysicistToken), keeper+"/v1/status", 3); refused != nil {
-		req := must(http.NewRequest(http.MethodGet, keeper+"/metrics", nil))
-		req.Header = refused.Request.Header
-		if resp := must(o.http.Do(req)); resp.Body.Close() != nil || resp.StatusCode != http.StatusOK {
-			t.Errorf("metrics: %s", resp.Status)
+	o.flood(token(auth.PhysicistToken), keeper+"/v1/status")
+	read := func(token, url string) *http.Response {
+		resp := must(o.getAs(t.Context(), token, url))
+		if resp.StatusCode != http.StatusOK {
+			t.Fatalf("%s: %s", url, resp.Status)
 		}
+		return resp
 	}
+	read(token(auth.PhysicistToken), keeper+"/metrics")
 
 	// Bytes are counted where they are sent, so asking for a redirect's address again is no way round.
-	atStore := o.flood(token(auth.ReaderToken), keeper+"/v1/runs/1/streams/s000/frames/0", 20).Request.URL
-	if atStore.Host != o.Config.Node("corbel-store-0").Addr {
-		t.Errorf("the 429 came from %s", atStore.Host)
+	began := time.Now()
+	atStore := read(token(auth.ReaderToken), keeper+"/v1/runs/1/streams/s000/frames/0").Request.URL
+	for range 5 {
+		read("", atStore.String())
 	}
-	o.flood("", atStore.String(), 3)
+	if took := time.Since(began); took < 2*time.Second {
+		t.Errorf("twelve seconds' worth of bytes, of which ten may come at once, took %v", took)
+	}
 	query := atStore.Query()
 	query.Set("reader", "token:admin")
 	atStore.RawQuery = query.Encode()
@@ -74,7 +95,7 @@ func TestEachReaderHasALimit(t *testing.T) {
 	}
 
 	// The client waits, even with no patience.
-	began := time.Now()
+	began = time.Now()
 	for range 2 {
 		if o.expect(0, "get 1 s000 0 --patience 0s"+reader) != string(sent) {
 			t.Error("other bytes came back than were sent")
@@ -86,8 +107,8 @@ func TestEachReaderHasALimit(t *testing.T) {
 
 	// A token that is over its limit at every node still sends frames and ends runs.
 	admin, buffer := token(auth.AdminToken), o.Info().Streams["s000"]
-	o.flood(admin, keeper+"/v1/status", 100)
-	o.flood(admin, buffer+"/metrics", 100)
+	o.flood(admin, keeper+"/v1/status")
+	o.flood(admin, buffer+"/metrics")
 	for n := 1; n <= 20; n++ {
 		if status, answer := o.ask(http.MethodPut, fmt.Sprint(buffer, "/v1/runs/1/streams/s000/frames/", n), sent); status != http.StatusCreated {
 			t.Fatalf("frame %d: %d %s", n, status, answer)
@@ -113,18 +134,23 @@ func TestARequestCannotCostFarMoreThanItsSenderPays(t *testing.T) {
 		req.Header = http.Header{"Authorization": {"Bearer " + must(auth.ReadToken(o.Config, token))}, "Range": {ranges}}
 		resp := must(o.http.Do(req))
 		defer resp.Body.Close()
+		must(io.Copy(io.Discard, resp.Body))
 		return resp.StatusCode
 	}
 
 	// Each range of one byte makes a store read 64 KiB. So two modest vector reads fit
 	// the ten seconds that a reader may run ahead, and 400 ranges use up 26 s of this limit.
+	began := time.Now()
 	for i, c := range []struct{ ranges, want int }{
 		{60, http.StatusPartialContent}, {60, http.StatusPartialContent},
-		{2000, http.StatusBadRequest}, {400, http.StatusPartialContent}, {1, http.StatusTooManyRequests},
+		{2000, http.StatusBadRequest}, {400, http.StatusPartialContent},
 	} {
 		if got := as(auth.ReaderToken, http.MethodGet, first, "", "bytes=0-0"+strings.Repeat(",0-0", c.ranges-1)); got != c.want {
 			t.Errorf("GET %d, with %d ranges, got %d and not %d", i, c.ranges, got, c.want)
 		}
+	}
+	if took := time.Since(began); took < 24*time.Second {
+		t.Errorf("520 ranges are 34 s of the limit, and took %v", took)
 	}
 
 	// Passes that cover no frame are begun all at once, so that none has seen the others in the ledger.

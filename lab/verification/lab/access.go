@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -152,22 +151,17 @@ func exceedLimits(s *stage, a, _ string) {
 	physicist, keeper := s.Client.WithToken(token), s.keeper(a)
 	frames := s.send(check, physicistBytes)
 	s.awaitSaved(check, frames)
-	// flood asks until it is refused. Each answer costs one request, or a second's worth of bytes.
+	// flood asks for half as much again as may come at once. Each answer costs one request, or a second's bytes.
 	flood := func(path string, perSecond int) {
-		url, from, served := s.quietURL(keeper, path), time.Now(), 0
-		answer := physicist.Get(s.ctx, url)
-		for ; answer.OK() && served < 100*burst*perSecond; served++ {
-			answer = physicist.Get(s.ctx, url)
+		url, from, served := s.quietURL(keeper, path), time.Now(), perSecond*burst*3/2
+		for range served {
+			answer := physicist.Get(s.ctx, url)
+			s.require(check, answer.OK(), "%s is served to a reader who waits for each answer: %d", path, answer.Status)
 		}
 		allowed := float64(perSecond)*(burst+time.Since(from).Seconds()) + 1
-		s.require(check, served >= perSecond*burst/2 && float64(served) <= allowed, "%s was served %d times, where the limit allows %.0f", path, served, allowed)
-		wait, err := strconv.Atoi(answer.Header.Get("Retry-After"))
-		s.require(check, answer.Status == http.StatusTooManyRequests && err == nil && answer.Header.Get("Content-Type") == "application/problem+json",
-			"%s is then refused with 429 and Retry-After: %v %v", path, answer, answer.Header)
+		s.require(check, float64(served) <= allowed, "%s was served %d times, where the limit allows %.0f",
+			path, served, allowed)
 		s.require(check, s.Client.Get(s.ctx, url).OK(), "another identity still gets %s", path)
-		s.wait(wait)
-		answer = physicist.Get(s.ctx, url)
-		s.require(check, answer.OK(), "%s is served after the %d s that it was told to wait: %d", path, wait, answer.Status)
 	}
 	flood(frames[0].path(), 1)
 	s.wait(1)
