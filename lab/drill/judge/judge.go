@@ -113,6 +113,7 @@ func (c *Case) Judge() (*Verdict, error) {
 	c.oneResultInTime()
 	c.unsavedIsNeverCalledSaved()
 	c.noNeedlessRefusal()
+	c.noOverloadOutlastsItsCause()
 	c.expectations()
 
 	c.verdict.Passed = len(c.verdict.Violations) == 0

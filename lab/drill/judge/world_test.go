@@ -57,7 +57,11 @@ type life struct {
 }
 
 func newWorld(t testing.TB, faultsAndExpect string) *world {
-	s, err := scenario.Parse([]byte(stage + faultsAndExpect))
+	return worldOf(t, stage+faultsAndExpect)
+}
+
+func worldOf(t testing.TB, text string) *world {
+	s, err := scenario.Parse([]byte(text))
 	if err != nil {
 		t.Fatal(err)
 	}
