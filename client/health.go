@@ -9,7 +9,7 @@ const (
 
 // A Verdict answers one of a shift crew's questions, in plain sentences.
 type Verdict struct {
-	// Topic is data, processing, readout or sites.
+	// Topic is data, processing, readout, sites or room.
 	Topic    string   `json:"topic"`
 	Level    string   `json:"level"`
 	Headline string   `json:"headline"`

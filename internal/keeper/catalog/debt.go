@@ -83,8 +83,11 @@ func (v *View) Debt(id uint64) Debt {
 // addDebt adds one series to its run's debt, given those of its members that have existed and are to be kept.
 func (v *View) addDebt(r *run, s *series, kept frame.Set) {
 	sum := v.summary(s.name, s)
-	// A buffer that has let a frame go as held has given up bringing it to the other site.
-	due := kept.Intersect(v.arrived(s).Union(sum.Held.Minus(sum.InBuffer))).Minus(sum.Lost)
+	due := v.arrived(s)
+	if s.name.Raw() { // a buffer that has let a frame go as held has given up bringing it to the other site
+		due = due.Union(sum.Held.Minus(sum.InBuffer))
+	}
+	due = due.Intersect(kept).Minus(sum.Lost)
 	for i, site := range v.config.Sites {
 		has := sum.There
 		if site == v.site {

@@ -117,3 +117,16 @@ func TestASiteIsOwedEachContentOfAName(t *testing.T) {
 	s.nodes["c0"].Hold(stream, both)
 	s.owes(1, Debt{})
 }
+
+// Bug 969. Every output is on two stores of one site before the other site has it.
+func TestANewOutputIsOnItsWay(t *testing.T) {
+	s := newScene(t)
+	s.hear()
+	var h frame.Holding
+	h.Marked[frame.Primary] = frame.SetOf(0)
+	for _, store := range []string{"r0", "r1"} {
+		s.nodes[store].Hold(frame.Series{Run: 1, Pass: frame.Prompt, Stream: "s"}, h)
+	}
+	s.owes(10, Debt{})
+	s.owes(1, Debt{Sites: atCorbel(SiteDebt{Others: 1})})
+}

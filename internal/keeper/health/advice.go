@@ -35,7 +35,7 @@ var (
 	nodeDown    = advice{"NodeDown", "Start it again, and restart no other node meanwhile."}
 	catchingUp  = advice{"DebtNotShrinking", "Nothing, while the debt shrinks. Put off work on the other site."}
 	behind      = advice{"DebtNotShrinking", "If its link is full, call the network's operators. If it is idle, look at that site's keepers."}
-	storeFull   = advice{"DiskNearlyFull", "Delete a run that has been archived, or add a store."}
+	storeFull   = advice{"DiskNearlyFull", "Make room in the stores: delete an archived run, or add a store."}
 	filesDiffer = advice{"ClusterFilesDiffer", "Give every machine the present cluster file, and restart the keepers."}
 	memberOut   = advice{"LedgerMemberNotServing", "Start it again, and restart no other member meanwhile."}
 )

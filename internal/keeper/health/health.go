@@ -227,7 +227,7 @@ func (m *Monitor) Observe(now time.Time, s Sample) client.Health {
 			f.turningAway = n
 		}
 	}
-	for _, v := range []client.Verdict{f.data(), f.processing(), f.readout(), f.sites()} {
+	for _, v := range []client.Verdict{f.data(), f.processing(), f.readout(), f.sites(), f.room()} {
 		if m.streaks[v.Topic].headline != v.Headline {
 			m.streaks[v.Topic] = streak{v.Headline, now}
 		}

@@ -35,6 +35,7 @@ type world struct {
 	backupProblem                      string
 	olderRuns, unlistedRuns            []client.Run
 	olderDebt                          catalog.Debt
+	alter                              func(*Sample) // if set, it changes each sample
 }
 
 func newWorld(t *testing.T) *world {
@@ -54,7 +55,11 @@ func (w *world) pass(seconds int) {
 		} else {
 			w.refused++
 		}
-		w.health = w.monitor.Observe(w.now, w.sample())
+		s := w.sample()
+		if w.alter != nil {
+			w.alter(&s)
+		}
+		w.health = w.monitor.Observe(w.now, s)
 	}
 }
 

@@ -55,7 +55,8 @@ func (f facts) data() client.Verdict {
 	}
 	if age := span(f.OldestExposedSeconds); f.OldestExposedSeconds > 0 {
 		if f.total.Buffered > 0 && !f.cutOff() && f.total.Buffered >= f.total.Unknown {
-			d.raise(client.Alarm, "Frames are not being saved", notSaved, "Only a buffer has %s. The oldest has waited %s.", count(f.total.Buffered, "frame"), age)
+			d.raise(client.Alarm, "Frames are not being saved", f.orRoom(notSaved),
+				"Only a buffer has %s. The oldest has waited %s.", count(f.total.Buffered, "frame"), age)
 		} else {
 			d.raise(client.Warning, "Some frames are unaccounted for", unaccounted, "Nothing shows %s to be safe. The oldest closed %s ago.", count(f.total.Unknown+f.total.Buffered, "frame"), age)
 		}
@@ -67,7 +68,8 @@ func (f facts) data() client.Verdict {
 		d.raise(client.Warning, "Some frames are unaccounted for", unaccounted, "No machine that answers has %s.", count(f.SavedUnreachable, "saved frame"))
 	}
 	if f.total.Held > 0 && f.OldestUnsavedSeconds > timing.UnsavedAlarm.Seconds() {
-		d.raise(client.Warning, "Frames are at one site only", atOneSite, "%s held, the oldest for %s. They would survive a machine's loss, but not that site's.",
+		d.raise(client.Warning, "Frames are at one site only", f.orRoomAt(atOneSite, f.Sites...),
+			"%s held, the oldest for %s. They would survive a machine's loss, but not that site's.",
 			count(f.total.Held, "frame"), span(f.OldestUnsavedSeconds))
 	}
 	f.disks(d)
@@ -125,9 +127,9 @@ func (f facts) processing() client.Verdict {
 		count(f.Unprocessed, "frame"), span(f.OldestUnprocessedSeconds), span(f.DeadlineSeconds))
 	switch {
 	case f.OldestUnprocessedSeconds > f.DeadlineSeconds:
-		d.raise(client.Alarm, "Results are late", resultsLate, "%s", backlog)
+		d.raise(client.Alarm, "Results are late", f.orStoppage(resultsLate), "%s", backlog)
 	case f.OldestUnprocessedSeconds > f.DeadlineSeconds/2:
-		d.raise(client.Warning, "Processing is falling behind", fallingBehind, "%s", backlog)
+		d.raise(client.Warning, "Processing is falling behind", f.orStoppage(fallingBehind), "%s", backlog)
 	case f.Unprocessed > 0:
 		d.say("%s", backlog)
 	case f.status.Ledger == "":
@@ -143,13 +145,16 @@ func (f facts) processing() client.Verdict {
 	}
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return slices.ContainsFunc(r.Passes, stalled) }) {
 		p := r.Passes[slices.IndexFunc(r.Passes, stalled)]
-		d.raise(client.Warning, "A pass is stalled", passStalled, "Pass %s of run %d is stalled: %s.", p.Name, r.Run, clause(p.Stalled))
+		d.raise(client.Warning, "A pass is stalled", f.orRoom(passStalled),
+			"Pass %s of run %d is stalled: %s.", p.Name, r.Run, clause(p.Stalled))
 	}
 	for _, r := range first(f.status.Runs, func(r client.Run) bool { return r.Opened.IsZero() && slices.ContainsFunc(r.Passes, waiting) }) {
 		d.raise(client.Warning, "A run has not been opened", notOpened, "Run %d has frames, but its prompt pass waits for parameters: `butterfly pass show %[1]d prompt`", r.Run)
 	}
 	if f.status.LedgerBackup != "" {
-		d.raise(client.Warning, "The ledger is not being backed up", noBackup, "This keeper's last backup failed: %s. It shows only results that are backed up.", clause(f.status.LedgerBackup))
+		d.raise(client.Warning, "The ledger is not being backed up", f.orRoom(noBackup),
+			"This keeper's last backup failed: %s. It shows only results that are backed up.",
+			clause(f.status.LedgerBackup))
 	}
 	if f.total.Failed > 0 {
 		d.say("The %s program has failed on %s.", frame.Prompt, count(f.total.Failed, "frame"))
@@ -168,7 +173,7 @@ func promptIs(r client.Run, state string) bool {
 }
 
 func (f facts) workers(d *draft) {
-	if f.status.Workers[f.Sites[0].Name].Slots+f.status.Workers[f.Sites[1].Name].Slots == 0 && f.Unprocessed > 0 {
+	if f.slots() == 0 && f.Unprocessed > 0 {
 		d.raise(client.Warning, "There are no workers", noWorkers, "Neither site has a worker.")
 		return
 	}
@@ -192,7 +197,8 @@ func (f facts) workers(d *draft) {
 func (f facts) readout() client.Verdict {
 	d := begin("readout", "The readout has room")
 	if f.refusing {
-		d.raise(client.Alarm, "The readout is throttled", throttled, "Buffers are refusing frames, each with a loss record.")
+		d.raise(client.Alarm, "The readout is throttled", f.orRoom(throttled),
+			"Buffers are refusing frames, each with a loss record.")
 	}
 	if b := f.turningAway; b.Name != "" {
 		d.raise(client.Warning, "Frames are being turned away", turnedAway, "A frame was turned away when %s answered: %s.", b.Name, clause(b.LastRefusal))
@@ -210,14 +216,16 @@ func (f facts) readout() client.Verdict {
 		}
 	}
 	if soonest.Name != "" && !f.refusing {
-		d.raise(client.Alarm, "Buffers are filling up", bufferFilling, "At this rate %s will refuse frames in %s.", soonest.Name, span(soonest.ThrottleSeconds))
+		d.raise(client.Alarm, "Buffers are filling up", f.orRoom(bufferFilling),
+			"At this rate %s will refuse frames in %s.", soonest.Name, span(soonest.ThrottleSeconds))
 	}
 	if silent := f.silent(cluster.Readout); len(silent) > 0 {
 		d.raise(client.Warning, "A buffer is silent", bufferDown, "%s", silence(silent))
 	}
 	f.detector(d)
 	if fullest.Fill > nearlyFull {
-		d.raise(client.Warning, "A buffer is nearly full", bufferFilling, "%s is %.0f%% full.", fullest.Name, 100*fullest.Fill)
+		d.raise(client.Warning, "A buffer is nearly full", f.orRoom(bufferFilling),
+			"%s is %.0f%% full.", fullest.Name, 100*fullest.Fill)
 	} else if fullest.Name != "" {
 		d.say("The fullest buffer is %.0f%% full.", 100*fullest.Fill)
 	}
@@ -252,13 +260,9 @@ func (f facts) sites() client.Verdict {
 		case site.RepaySeconds > 0:
 			d.raise(client.Warning, title(site.Name)+" is catching up", catchingUp, "%s, and will have them in about %s.", debt, span(site.RepaySeconds))
 		case site.Behind:
-			d.raise(client.Warning, title(site.Name)+" is behind", behind, "%s, and the debt is not shrinking.", debt)
+			d.raise(client.Warning, title(site.Name)+" is behind", f.orRoomAt(behind, site),
+				"%s, and the debt is not shrinking.", debt)
 		}
-	}
-	for _, n := range first(f.status.Nodes, func(n client.NodeStatus) bool {
-		return n.Role == string(cluster.Store) && float64(n.UsedBytes) > nearlyFull*float64(n.CapacityBytes)
-	}) {
-		d.raise(client.Warning, "A store is nearly full", storeFull, "%s has only %s free.", n.Name, size(n.CapacityBytes-n.UsedBytes))
 	}
 	for _, m := range first(f.status.LedgerMembers, func(m client.LedgerMember) bool { return m.OutSeconds > timing.UnsavedAlarm.Seconds() }) {
 		d.raise(client.Warning, "A ledger member is out of service", memberOut, "%s %s, and has not served for %s.", m.Name, m.Problem, span(m.OutSeconds))
@@ -272,6 +276,30 @@ func (f facts) sites() client.Verdict {
 		d.say("Every store answers, but nothing shows yet that both sites have the same bytes under %s. Take no disk away until it does.", count(f.uncompared, "name"))
 	} else if d.Level == client.Fine {
 		d.say("Every store answers. Each site has every frame, output and file, but for those that have only just been made and are on their way.")
+	}
+	return d.Verdict
+}
+
+// room is whether the stores can take what is to come.
+func (f facts) room() client.Verdict {
+	d := begin("room", "The stores have room")
+	if f.full(f.Sites[0]) && f.full(f.Sites[1]) {
+		d.raise(client.Alarm, "The stores are full", storeFull, "Frames are refused once the buffers are full too.")
+	}
+	for _, site := range f.Sites {
+		if f.full(site) {
+			d.raise(client.Alarm, title(site.Name)+"'s stores are full", storeFull,
+				"%s takes no more outputs, and keeps the last of its room for frames.", title(site.Name))
+		}
+	}
+	for _, n := range first(f.status.Nodes, func(n client.NodeStatus) bool {
+		return n.Role == string(cluster.Store) && fuller(n, nearlyFull)
+	}) {
+		d.raise(client.Warning, "A store is nearly full", storeFull,
+			"%s has only %s free.", n.Name, size(n.CapacityBytes-n.UsedBytes))
+	}
+	if d.Level == client.Fine {
+		d.say("No store was over %.0f%% full when it last answered.", 100*nearlyFull)
 	}
 	return d.Verdict
 }
