@@ -48,7 +48,7 @@ var sabotages = []struct {
 		{"internal/keeper/catalog", `all := frame\.Span\(0, s\.Known\)`, "s = &Summary{Known: s.Known, Saved: s.Saved.Union(s.Lost), Here: s.Here.Union(s.Lost)}; $0"},
 	}, 3, "a silent gap"},
 	{"outputs that stay at one site", "rivals", []patch{
-		{"internal/keeper", `if len\(far\) > 0 && len\(near\) > 0 \{`, "if false {"},
+		{"internal/keeper/tasks", `if len\(far\) > 0 && len\(near\) > 0 \{`, "if false {"},
 		{"internal/keeper/repair", `func \(p \*Planner\) Changed\(name frame\.Series\) \{`, "$0 if !name.Raw() { return };"},
 	}, 4, "cannot serve the output"},
 }

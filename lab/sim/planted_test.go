@@ -54,7 +54,7 @@ var plantedBugs = []plantedBug{{
 }, {
 	"a catalog ends at its first gap", 3,
 	[]lockstep.Edit{{
-		File: "internal/keeper/catalog.go",
+		File: "internal/keeper/httpapi/catalog.go",
 		Old:  "c.Streams[i] = s.Catalog(names[i].Stream)",
 		New:  "c.Streams[i] = client.StreamCatalog{Stream: names[i].Stream, Known: s.Saved.Prefix()}",
 	}},
@@ -95,14 +95,15 @@ var operatedBugs = []plantedBug{{
 	edits: []lockstep.Edit{{File: "internal/inventory/deletion.go", Old: `(c.Key.Pass != "" || named(d.Removed, c))`, New: "true"}},
 }, {
 	name: "an undelete does nothing", promise: 2,
-	edits: []lockstep.Edit{{File: "internal/keeper/delete.go", Old: "d.Undelete()"}},
+	edits: []lockstep.Edit{{File: "internal/keeper/runs/delete.go", Old: "d.Undelete()"}},
 }, {
 	name: "no verdict tells of frames that are turned away", promise: 5,
-	edits: []lockstep.Edit{{File: "internal/keeper/status.go", Old: "TurnedAway: s.Gauges.TurnedAway,"}},
+	edits: []lockstep.Edit{{File: "internal/keeper/monitor/status.go", Old: "TurnedAway: s.Gauges.TurnedAway,"}},
 }, {
 	name: "a pause is acknowledged and forgotten", promise: 4,
-	edits: []lockstep.Edit{{File: "internal/keeper/control.go", Old: "return k.getPass(w, r, t)", New: `defer k.changeControl(r.Context(), t, func(c *results.Control) { c.Paused = false })
-		return k.getPass(w, r, t)`}},
+	edits: []lockstep.Edit{{File: "internal/keeper/passes/control.go", Old: "return m.GetPass(w, r, t)",
+		New: `defer m.changeControl(r.Context(), t, func(c *results.Control) { c.Paused = false })
+		return m.GetPass(w, r, t)`}},
 }, {
 	name: "the rarest build wins the vote", promise: 4,
 	edits: []lockstep.Edit{{File: "internal/keeper/dispatch/builds.go", Old: "Vote{Build: ranked[0],", New: "Vote{Build: ranked[len(ranked)-1],"}},

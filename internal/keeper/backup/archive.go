@@ -1,0 +1,180 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/locate"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/link"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+// Archive keeps the results database's packs in the stores, where repair looks after them like any other copy.
+type Archive struct {
+	*node.Node
+	watch *watch.Watcher
+}
+
+// NewArchive makes a keeper's Archive.
+func NewArchive(watcher *watch.Watcher) Archive { return Archive{watcher.Node, watcher} }
+
+// PutBackup deals the stores into two lists, this site's first, and has one store of each list take the backup.
+// It needs no time limit: a call fails by itself once its store is silent, or that store's disks make no progress.
+func (a Archive) PutBackup(ctx context.Context, b *results.Backup) error {
+	stores := a.watch.UpStores(
+		slices.Concat(
+			a.Config.Select(a.Self.Location, cluster.Store),
+			a.Config.Select(a.Config.OtherSite(a.Self.Location), cluster.Store),
+		),
+	)
+	var lists [2][]*cluster.Node
+	for i, store := range stores {
+		lists[i%2] = append(lists[i%2], store)
+	}
+	backup, outcomes := protocol.Backup{
+		Number: b.Number, Data: b.Bytes(), Marks: b.Shown().Bytes(),
+	}, make(chan error, len(lists))
+	for _, list := range lists {
+		go func() {
+			_, err := protocol.Hedge(
+				ctx,
+				list,
+				watch.Promptly,
+				func(ctx context.Context, store *cluster.Node) (protocol.Done, error) {
+					return protocol.BackUp.Call(ctx, a.Client, store, backup)
+				},
+			)
+			outcomes <- err
+		}()
+	}
+	if first, second := <-outcomes, <-outcomes; first != nil && second != nil {
+		return errors.Join(first, second)
+	}
+	return nil
+}
+
+// Shown asks every store, since a keeper that has just started or woken does not know which are up.
+func (a Archive) Shown(ctx context.Context) (all []results.Marks, silent []string) {
+	ctx, cancel := context.WithTimeout(ctx, watch.SecondLocationWait)
+	defer cancel()
+	stores := a.Config.Select("", cluster.Store)
+	for i, notes := range watch.AskAll(ctx, a.Client, protocol.Shown, stores, protocol.Done{}) {
+		if notes == nil || a.watch.Foreign(stores[i]) {
+			silent = append(silent, stores[i].Name)
+			continue
+		}
+		for _, note := range notes {
+			marks, _ := results.ParseMarks(note) // one with no marks still says that there has been a ledger
+			all = append(all, marks)
+		}
+	}
+	// An output is on two stores before it is committed, so one store cannot hide a ledger that another keeper has used
+	// meanwhile.
+	if len(silent) == 1 && a.watch.AwaitsFirstLedger() {
+		return all, nil
+	}
+	return all, silent
+}
+
+// Incarnation is the one that the keeper goes by.
+func (a Archive) Incarnation() (uint64, error) {
+	chosen := watch.FromCensus(a.watch, (*catalog.Census).Chosen)
+	if chosen == inventory.NoIncarnation {
+		return 0, errors.New(
+			"no store or buffer has told this keeper the cluster's incarnation; a new cluster gets one once most " +
+				"machines in two locations, a store at each site, and all stores but one have answered")
+	}
+	return uint64(chosen), nil
+}
+
+// Put stores a pack at both sites.
+func (a Archive) Put(ctx context.Context, key frame.Key, data []byte) error {
+	if len(a.watch.Homes(key, a.Self.Location)) == 0 ||
+		len(a.watch.Homes(key, a.Config.OtherSite(a.Self.Location))) == 0 {
+		return protocol.ErrNoStore
+	}
+	pack, at, err := a.putNear(ctx, key, data)
+	if err != nil {
+		return err
+	}
+	take := protocol.TakeRequest{
+		Key: key, Sum: pack.Sum, Size: pack.Size, From: at.Name, Mark: frame.Primary, Rank: link.Output,
+	}
+	_, err = locate.TakeAtOne(
+		ctx,
+		a.watch.Homes(key, a.Config.OtherSite(at.Location)),
+		watch.Promptly,
+		take,
+		locate.TakeWith(a.Client),
+	)
+	return err
+}
+
+// PutHere stores one copy of a pack, at this site if it can.
+func (a Archive) PutHere(ctx context.Context, key frame.Key, data []byte) error {
+	_, _, err := a.putNear(ctx, key, data)
+	return err
+}
+
+// HasHere reports whether a store of this site answers and has a pack.
+func (a Archive) HasHere(key frame.Key) bool { return len(a.watch.Holders(key, a.Self.Location)) > 0 }
+
+// Has reports whether any store answers and has a pack.
+func (a Archive) Has(key frame.Key) bool {
+	return a.HasHere(key) || len(a.watch.Holders(key, a.Config.OtherSite(a.Self.Location))) > 0
+}
+
+// Purged reports whether the stores know a run to be purged.
+func (a Archive) Purged(run uint64) bool { return a.watch.RunRecord(run).Purged() }
+
+// putNear has a store of this site take a pack, or failing that one of the other, since readers wait for it to be
+// backed up.
+func (a Archive) putNear(
+	ctx context.Context, key frame.Key, data []byte,
+) (pack frame.Copy, at *cluster.Node, err error) {
+	pack = frame.Describe(key, data)
+	pack.Mark = frame.Primary
+	homes := slices.Concat(a.watch.Homes(key, a.Self.Location), a.watch.Homes(key, a.Config.OtherSite(a.Self.Location)))
+	at, err = protocol.Hedge(
+		ctx,
+		homes,
+		watch.Promptly,
+		func(ctx context.Context, store *cluster.Node) (*cluster.Node, error) {
+			return store, protocol.Put(ctx, a.Client, store, pack, bytes.NewReader(data))
+		},
+	)
+	return pack, at, err
+}
+
+// Get reads a pack, and checks it.
+func (a Archive) Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byte, error) {
+	// A pack may be asked for before the inventories show it, so its homes are tried too.
+	stores := slices.Concat(
+		a.watch.Holders(key, a.Self.Location),
+		a.watch.Holders(key, a.Config.OtherSite(a.Self.Location)),
+		a.watch.Homes(key, a.Self.Location),
+	)
+	return protocol.Hedge(ctx, stores, watch.Promptly, func(ctx context.Context, store *cluster.Node) ([]byte, error) {
+		_, body, err := protocol.Get(ctx, a.Client, store, key, sum, 0)
+		if err != nil {
+			return nil, err
+		}
+		defer body.Close()
+		data, err := io.ReadAll(body)
+		if err == nil && frame.SumOf(data) != sum {
+			err = fmt.Errorf("%s from %s does not match its checksum", key, store.Name)
+		}
+		return data, err
+	})
+}

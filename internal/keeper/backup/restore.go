@@ -1,0 +1,137 @@
+// Package backup keeps the ledger's packs and backups in the stores, and restores the ledger from them.
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// askStanding is how a keeper that restores the ledger learns of the others.
+var askStanding = wire.Method[protocol.Done, resultdb.Standing]{
+	Name: "ledger-standing", Callers: []cluster.Role{cluster.Keeper},
+}
+
+// A Restorer restores the ledger.
+type Restorer struct {
+	*node.Node
+	watch *watch.Watcher
+	db    *resultdb.DB
+}
+
+// NewRestorer makes a keeper's Restorer, which also answers those of the other keepers.
+func NewRestorer(watcher *watch.Watcher, db *resultdb.DB) *Restorer {
+	askStanding.Serve(watcher.Server, func(context.Context, wire.Peer, protocol.Done) (resultdb.Standing, error) {
+		return db.PrepareRestore(), nil
+	})
+	return &Restorer{Node: watcher.Node, watch: watcher, db: db}
+}
+
+// RestoreLedger fills an empty ledger from the newest backups.
+func (rs *Restorer) RestoreLedger(w http.ResponseWriter, r *http.Request, _ request.Target) error {
+	restored, err := rs.db.Restore(r.Context(), func() (results.Evidence, error) {
+		e := results.Evidence{
+			Backups: map[string][][]byte{}, Stored: map[string]results.Marks{},
+			AcceptLoss: r.URL.Query().Get("accept_loss") == "true",
+		}
+		err := rs.askKeepers(r.Context(), &e)
+		rs.fetchBackups(r.Context(), &e)
+		return e, err
+	})
+	switch {
+	case errors.Is(err, results.ErrRefused):
+		return wire.Errorf(http.StatusConflict, "%w", err)
+	case err != nil:
+		return wire.Errorf(http.StatusServiceUnavailable, "the ledger's restore did not finish: %v", err)
+	}
+	if len(restored.Doubts) > 0 {
+		rs.watch.Change(rs.watch.View.ForkRuns)
+	}
+	rs.Log.Warn("restored the ledger", "found", restored, "client", r.RemoteAddr)
+	return wire.WriteJSON(w, http.StatusOK, restored)
+}
+
+// askKeepers makes sure that no keeper still uses the old ledger, or will show more of it than its backups hold by now.
+func (rs *Restorer) askKeepers(ctx context.Context, e *results.Evidence) error {
+	for _, peer := range rs.Config.Select("", cluster.Keeper) {
+		standing, err := askStanding.Call(ctx, rs.Client, peer, protocol.Done{})
+		switch {
+		case err != nil:
+			e.Doubts = append(e.Doubts, peer.Name+" does not answer")
+		case standing.Working:
+			return fmt.Errorf("%s still finds its ledger working: if that is another set of members, stop them",
+				peer.Name)
+		}
+		e.Seen, e.Stored[peer.Name], e.Backups[peer.Name] = append(e.Seen, standing.Seen), standing.Stored, nil
+	}
+	return nil
+}
+
+// fetchBackups asks every store that is up for every keeper's backups.
+//
+// A keeper's backups go to the first two stores of its site whenever they can. Those on other stores may be from some
+// outage long ago. So if those two have none, they may have been emptied, and the newest may have gone with them.
+// If only one has none, the other may have missed the newest. Only a keeper that remembers its last backup can rule
+// that out.
+func (rs *Restorer) fetchBackups(ctx context.Context, e *results.Evidence) {
+	atHome, lacking := map[string]bool{}, map[string]string{}
+	for _, store := range rs.Config.Select("", cluster.Store) {
+		rs.watch.Lock()
+		up, whole := rs.watch.View.Source(store).Up, len(rs.watch.View.Source(store).Gauges.DisksOut) == 0
+		rs.watch.Unlock()
+		for _, keeper := range rs.Config.Select("", cluster.Keeper) {
+			if up {
+				backups, err := protocol.Backups.Call(ctx, rs.Client, store, keeper.Name)
+				e.Backups[keeper.Name], up = append(e.Backups[keeper.Name], backups...), err == nil
+				atHome[keeper.Name] = atHome[keeper.Name] ||
+					len(backups) > 0 && slices.Contains(rs.firstStores(keeper), store)
+				if up && len(backups) == 0 && !store.Draining && slices.Contains(rs.firstStores(keeper), store) {
+					lacking[keeper.Name] = store.Name
+				}
+			}
+		}
+		if !up || !whole {
+			e.Doubts = append(
+				e.Doubts,
+				store.Name+" may have newer backups, and does not answer or has a disk out of service",
+			)
+		}
+	}
+	rs.doubtBackups(e, atHome, lacking)
+}
+
+// doubtBackups notes the keepers whose newest backups may be gone. atHome says whether a keeper's first stores have
+// any of its backups, and lacking names one of those stores that has none.
+func (rs *Restorer) doubtBackups(e *results.Evidence, atHome map[string]bool, lacking map[string]string) {
+	for _, keeper := range rs.Config.Select("", cluster.Keeper) {
+		if len(e.Backups[keeper.Name]) > 0 && !atHome[keeper.Name] {
+			e.Doubts = append(
+				e.Doubts,
+				"the stores that take the backups by "+keeper.Name+" have none, and those elsewhere may be old",
+			)
+		} else if store := lacking[keeper.Name]; store != "" && atHome[keeper.Name] && e.Stored[keeper.Name] == nil {
+			e.Doubts = append(
+				e.Doubts,
+				"the stores that take the backups by "+keeper.Name+" may have lost the newest, since "+
+					store+" has none and that keeper has restarted",
+			)
+		}
+	}
+}
+
+// firstStores are those of a keeper's own site that PutBackup tries first.
+func (rs *Restorer) firstStores(keeper *cluster.Node) []*cluster.Node {
+	stores := rs.Config.Select(keeper.Location, cluster.Store)
+	return stores[:min(len(stores), 2)]
+}

@@ -1,0 +1,76 @@
+// Package credit shares out a site's link among its stores.
+package credit
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/link"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// server is the keeper's part in sharing out its site's link.
+type server struct {
+	*node.Node
+	life context.Context
+
+	mu        sync.Mutex
+	allocator link.Allocator
+	pinging   bool
+	// pingFailures chooses which of the other site's keepers is pinged.
+	pingFailures int
+}
+
+// Serve has a keeper answer its stores' requests for credit, until life ends.
+func Serve(life context.Context, n *node.Node) {
+	s := &server{Node: n, life: life}
+	protocol.Credit.Serve(n.Server, s.giveCredit)
+	promauto.With(n.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "butterfly_keeper_link_window_bytes", Help: "How much may be on its way over the site's link.",
+	}, func() float64 {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return float64(s.allocator.Window())
+	})
+}
+
+// giveCredit answers a store's report.
+func (s *server) giveCredit(_ context.Context, from wire.Peer, report link.Report) (link.Grant, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	grant := s.allocator.Allocate(time.Now(), from.Name, report)
+	if s.allocator.WantsPing() && !s.pinging {
+		s.pinging = true
+		keepers := s.Config.Select(s.Config.OtherSite(s.Self.Location), cluster.Keeper)
+		go s.ping(keepers[s.pingFailures%len(keepers)])
+	}
+	return grant, nil
+}
+
+// ping times one call across the link.
+func (s *server) ping(far *cluster.Node) {
+	began := time.Now()
+	_, err := protocol.Hello.Call(s.life, s.Client, far, 0)
+	took := time.Since(began)
+	if err != nil {
+		clock.Sleep(s.life, protocol.Redial)
+	} else {
+		clock.Sleep(s.life, link.ReportEvery-took)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pinging = false
+	if err != nil {
+		s.pingFailures++
+	} else {
+		s.allocator.Pinged(time.Now(), took)
+	}
+}

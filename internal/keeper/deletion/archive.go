@@ -1,0 +1,86 @@
+package deletion
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// CheckFilesAgree refuses if some keeper demands what this one cannot check. Nothing says whose file is the newest.
+func (p *Purger) CheckFilesAgree(guardians results.Guardians) error {
+	demands := p.Demands(guardians)
+	for _, name := range slices.Sorted(maps.Keys(demands)) {
+		if demands[name] == p.OwnArchive() {
+			continue
+		}
+		cure := "restart every keeper with the same file"
+		if p.Config.Node(name) == nil {
+			cure += fmt.Sprintf(", or run `butterfly revoke %s` if that keeper has been removed", name)
+		}
+		return wire.Errorf(http.StatusConflict,
+			"the cluster file of %s names an archive %s, and that of %s does not: %s", name, demands[name], p.Self.Name,
+			cure)
+	}
+	return nil
+}
+
+// Demands are the archives that a run must be in, by the keeper whose cluster file names each.
+// A keeper that our own file lacks may be newer than that file, so it counts until it is revoked too.
+func (p *Purger) Demands(guardians results.Guardians) map[string]string {
+	demands := map[string]string{}
+	for name, g := range guardians {
+		removed := p.Config.Node(name) == nil &&
+			p.Identity.Revocations.Check(auth.Credential{Name: name, Serial: g.Serial}) != nil
+		if name != p.Self.Name && !removed {
+			demands[name] = g.Archive
+		}
+	}
+	if own := p.OwnArchive(); own != "" {
+		demands[p.Self.Name] = own
+	}
+	return demands
+}
+
+// OwnArchive is what this keeper's cluster file demands of a run before it is deleted, or is empty.
+func (p *Purger) OwnArchive() string {
+	switch a := p.Config.Archive; {
+	case a == nil:
+		return ""
+	case a.DiskOnly:
+		return "on disk at " + a.URL
+	default:
+		return "on tape at " + a.URL
+	}
+}
+
+// ownGuardian is what the ledger's list should say of this keeper.
+func (p *Purger) ownGuardian() results.Guardian {
+	if p.Config.Archive == nil {
+		return results.Guardian{}
+	}
+	return results.Guardian{Archive: p.OwnArchive(), Serial: p.Identity.Leaf().SerialNumber.Int64()}
+}
+
+// DeclareArchive keeps the ledger told of the archive that this keeper's cluster file names.
+func (p *Purger) DeclareArchive(ctx context.Context) {
+	for clock.Sleep(ctx, watch.ChoreEvery) {
+		if p.db.Problem() == nil && !p.ArchiveDeclared() {
+			attempt, cancel := context.WithTimeout(ctx, Wait)
+			_ = p.db.SetGuardian(attempt, p.ownGuardian()) // a failure is tried again
+			cancel()
+		}
+	}
+}
+
+// ArchiveDeclared reports whether the ledger knows which archive this keeper's cluster file names.
+func (p *Purger) ArchiveDeclared() bool {
+	return p.db.Guardians()[p.Self.Name] == p.ownGuardian()
+}

@@ -1,0 +1,112 @@
+package deletion
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// Wait bounds the wait for machines to say what they have of a run, and then that for the ledger.
+const Wait = 10 * time.Second
+
+// MayPurge reports whether a deletion is in a grace that may end: the run was found to meet what each keeper demands
+// now.
+func (p *Purger) MayPurge(d inventory.Deletion, guardians results.Guardians) bool {
+	for _, demand := range p.Demands(guardians) {
+		if d.Met != demand && d.Met != inventory.Waived {
+			return false
+		}
+	}
+	return d.InGrace
+}
+
+// Purge is the step that ends a grace, if it may end.
+func (p *Purger) Purge(d *inventory.Deletion, guardians results.Guardians) {
+	if p.MayPurge(*d, guardians) {
+		d.Purge()
+	}
+}
+
+// Version is the number of steps that a run's deletion has taken.
+func (p *Purger) Version(run uint64) uint64 {
+	return uint64(max(p.db.Deletions()[run].Step, p.watch.RunRecord(run).Deletion.Step))
+}
+
+// Change has the ledger's majority take one step in a run's deletion, and then tells buffers and stores.
+func (p *Purger) Change(
+	ctx context.Context, run uint64, by string, step func(*inventory.Deletion, results.Guardians),
+) error {
+	ctx, cancel := context.WithTimeout(ctx, Wait)
+	defer cancel()
+	record := p.watch.BegunRecord(run)
+	known := record.Deletion
+	err := p.db.ChangeDeletion(ctx, run, func(d *inventory.Deletion, guardians results.Guardians) {
+		// A restored ledger may lack the last steps. It goes on from what stores know to be purged,
+		// but not from a grace, which may have been withdrawn.
+		if d.Step < known.Step || known.Purged && !d.Purged {
+			*d = known
+			d.Undelete()
+		}
+		step(d, guardians)
+	})
+	if err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable,
+			"this request is not confirmed, and may have been carried out all the same. It needs the ledger's "+
+				"majority, and then a backup: %v", err)
+	}
+	record.Deletion = p.db.Deletions()[run].Deletion
+	p.Log.Warn("a run's deletion has changed", "run", run, "in_grace", record.Deletion.InGrace, "purged",
+		record.Deletion.Purged, "archive", record.Deletion.Archive, "by", by)
+	return p.watch.RecordRun(ctx, run, record)
+}
+
+// A grace is for how long this keeper has watched one step of a deletion stand, with the ledger in reach.
+// It is counted in turns of a loop, so no clock can hurry it, and an outage or a restart only lengthens it.
+type grace struct {
+	step   uint32
+	waited time.Duration
+}
+
+// Follow copies deletions from the ledger to the view, and purges those whose grace is over.
+func (p *Purger) Follow(ctx context.Context) {
+	for clock.Sleep(ctx, watch.ChoreEvery) {
+		deletions, guardians, reachable := p.db.Deletions(), p.db.Guardians(), p.db.Problem() == nil
+		var due []uint64
+		p.watch.Change(func() {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			for _, run := range slices.Sorted(maps.Keys(deletions)) {
+				record, _ := p.watch.View.Run(run)
+				record.Deletion = deletions[run].Deletion
+				p.watch.View.MergeRun(run, record)
+				g := p.graces[run]
+				if g.step != record.Deletion.Step {
+					g = grace{step: record.Deletion.Step}
+				} else if p.MayPurge(record.Deletion, guardians) && reachable {
+					g.waited += watch.ChoreEvery
+				}
+				p.graces[run] = g
+				// Late frames suggest that the deletion was a mistake, so they keep it open to undoing.
+				if reachable && g.waited >= p.Config.DeleteGrace && len(p.watch.View.Late(run)) == 0 {
+					due = append(due, run)
+				}
+			}
+		})
+		for _, run := range due {
+			// A failure is tried again.
+			_ = p.Change(ctx, run, "the end of its grace", func(d *inventory.Deletion, guardians results.Guardians) {
+				if d.Step == deletions[run].Step {
+					p.Purge(d, guardians)
+				}
+			})
+		}
+	}
+}

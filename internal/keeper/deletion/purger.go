@@ -1,0 +1,36 @@
+// Package deletion takes the steps of a run's deletion in the ledger, and purges the run when its grace is over.
+package deletion
+
+import (
+	"sync"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/node"
+)
+
+// A Purger follows the deletions in the ledger.
+type Purger struct {
+	*node.Node
+	watch *watch.Watcher
+	db    *resultdb.DB
+
+	mu     sync.Mutex // may be taken under the view's lock
+	graces map[uint64]grace
+}
+
+// New makes a keeper's Purger.
+func New(watcher *watch.Watcher, db *resultdb.DB) *Purger {
+	return &Purger{
+		Node: watcher.Node, watch: watcher, db: db,
+		graces: map[uint64]grace{},
+	}
+}
+
+// GraceLeft is how much longer this keeper will wait before it purges a run that is in its grace.
+func (p *Purger) GraceLeft(run uint64) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(p.Config.DeleteGrace-p.graces[run].waited, watch.ChoreEvery)
+}

@@ -1,0 +1,143 @@
+package farm
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+const (
+	// censusWait is how long a keeper has to answer for its workers to be counted.
+	censusWait = 2 * time.Second
+	// maxStalled bounds the reasons in one answer, apart from those of prompt passes, which page someone.
+	maxStalled = 32
+)
+
+// census asks a keeper about its workers.
+var census = wire.Method[struct{}, Farm]{Name: "census", Callers: []cluster.Role{cluster.Keeper}}
+
+// A Farm is the workers of one keeper, or of all that have answered.
+type Farm struct {
+	Workers map[string]client.Workers // by site
+	Stalled map[string]string         // why a pass cannot go on, by stallKey
+	Census  dispatch.Census
+	Conduct dispatch.Conduct
+	watch.Reach
+
+	votes          map[string]dispatch.Vote // by program
+	quick, sitting []string                 // see Conduct.Named
+}
+
+// Suspects names the workers whose conduct stands out: see dispatch.Conduct.Named.
+func (f *Farm) Suspects() (quick, sitting []string) { return f.quick, f.sitting }
+
+func stallKey(run uint64, pass string) string { return fmt.Sprint(run, "/", pass) }
+
+func (c *Counter) ownFarm() Farm {
+	own := Farm{
+		Workers: map[string]client.Workers{c.Self.Location: c.tasks.Dispatcher.Workers()}, Stalled: map[string]string{},
+		Census: c.tasks.Dispatcher.Census(),
+	}
+	own.Conduct = c.tasks.Dispatcher.Conduct()
+	own.Reach = c.watch.OwnReach()
+	for _, run := range slices.Backward(c.db.Runs()) {
+		for _, pass := range c.db.Passes(run) {
+			fits := len(own.Stalled) < maxStalled || pass.Name == frame.Prompt
+			if why := c.tasks.Dispatcher.Stalled(run, pass.Name); why != "" && fits {
+				own.Stalled[stallKey(run, pass.Name)] = why
+			}
+		}
+	}
+	return own
+}
+
+// noFarm is a farm without workers.
+func (c *Counter) noFarm() *Farm {
+	sites := map[string]client.Workers{c.Config.Sites[0]: {}, c.Config.Sites[1]: {}}
+	return &Farm{Workers: sites, Stalled: map[string]string{}, votes: map[string]dispatch.Vote{}}
+}
+
+func (f *Farm) add(other Farm) {
+	for site, w := range other.Workers {
+		sum := f.Workers[site]
+		sum.Workers += w.Workers
+		sum.Quarantined += w.Quarantined
+		sum.Slots += w.Slots
+		sum.Busy += w.Busy
+		f.Workers[site] = sum
+	}
+	for pass, why := range other.Stalled {
+		f.Stalled[pass] = max(f.Stalled[pass], why)
+	}
+	f.Census.Merge(other.Census)
+	f.Conduct.Merge(other.Conduct)
+}
+
+// Run keeps the sum of all keepers' farms up to date.
+func (c *Counter) Run(ctx context.Context) {
+	others := slices.DeleteFunc(c.Config.Select("", cluster.Keeper), func(n *cluster.Node) bool { return n == c.Self })
+	listed := len(c.Config.Select("", cluster.Worker))
+	for clock.Sleep(ctx, watch.ChoreEvery) {
+		last, all := c.latest.Load(), c.noFarm()
+		asking, cancel := context.WithTimeout(ctx, censusWait)
+		farms := append(watch.AskAll(asking, c.Client, census, others, struct{}{}), c.ownFarm())
+		var reaches []watch.Reach
+		for _, f := range farms {
+			reaches = append(reaches, f.Reach)
+			all.add(f)
+		}
+		cancel()
+		for program := range all.Census.Builds {
+			all.votes[program] = all.Census.Vote(time.Now(), program, last.votes[program], listed)
+		}
+		all.quick, all.sitting = all.Conduct.Named()
+		c.latest.Store(all)
+		c.tasks.SetVotes(all.votes)
+		c.watch.CompareReaches(reaches)
+	}
+}
+
+// Stalled is some keeper's reason why a pass cannot go on, or empty.
+func (c *Counter) Stalled(run uint64, pass string) string {
+	if !c.db.Loaded() {
+		return "this keeper has not read the ledger, and so cannot count its results"
+	}
+	return c.latest.Load().Stalled[stallKey(run, pass)]
+}
+
+// ProgramBuilds counts all workers by their build of a program.
+func (c *Counter) ProgramBuilds(program string) map[string]int {
+	builds := map[string]int{}
+	for build, workers := range c.latest.Load().Census.Builds[program] {
+		builds[build] = workers.Len()
+	}
+	return builds
+}
+
+// OddWorkers lists the workers that offer another build of a program than most do.
+func (c *Counter) OddWorkers() (odd []client.OddWorkers) {
+	all, listed := c.latest.Load().Census, c.Config.Select("", cluster.Worker)
+	for _, program := range slices.Sorted(maps.Keys(all.Builds)) {
+		ranked := all.Ranked(program)
+		for _, build := range ranked[1:] {
+			group := client.OddWorkers{Program: program, ProgramID: build, Commonest: ranked[0]}
+			for place, n := range listed {
+				if all.Builds[program][build].Has(uint32(place)) {
+					group.Workers = append(group.Workers, n.Name)
+				}
+			}
+			odd = append(odd, group)
+		}
+	}
+	return odd
+}

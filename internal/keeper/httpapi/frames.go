@@ -1,0 +1,62 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/locate"
+	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// redirect sends a client to a store with a copy of a frame or an output.
+func (a *API) redirect(w http.ResponseWriter, r *http.Request, key request.Target) error {
+	c, err := a.Locator.Locate(r, key)
+	for began := time.Now(); errors.Is(err, locate.ErrUnderWay) && time.Since(began) < watch.CatchUpWait &&
+		clock.Sleep(r.Context(), watch.Tick/2); {
+		c, err = a.Locator.Locate(r, key)
+	}
+	if err != nil {
+		return err
+	}
+	query := url.Values{"checksum": {c.Sum.String()}, "reader": {wire.Bearer(r)}, "ticket": {c.Ticket}}
+	if r.URL.Query().Get("local") == "true" {
+		query.Set("local", "true")
+	}
+	// No byte has been read yet, so the copy may be corrupt. The store then turns to these.
+	for _, site := range a.Locator.SitesToRead(r) {
+		for _, store := range a.watch.Holders(c.Key, site) {
+			if store != c.Store {
+				query.Add("fallback", store.Name)
+			}
+		}
+	}
+	to := url.URL{Scheme: "https", Host: c.Store.Addr, Path: "/v1/" + c.Key.String(), RawQuery: query.Encode()}
+	w.Header().Set("Cache-Control", "no-store")
+	http.Redirect(w, r, to.String(), http.StatusTemporaryRedirect)
+	return nil
+}
+
+// listFrames writes a line for each frame of a stream that the stores have, and fails rather than leave one out.
+// With `local` it lists just those that this site's stores can serve now.
+func (a *API) listFrames(w http.ResponseWriter, r *http.Request, t request.Target) error {
+	var due frame.Set
+	if r.URL.Query().Get("local") != "true" {
+		due = a.Locator.Stored(t.Series())
+	}
+	w.Header().Set("Content-Type", "application/jsonl")
+	lines := json.NewEncoder(w)
+	return a.Locator.EachCopy(r.Context(), t.Series(), a.Locator.SitesToRead(r), due, 0, func(c frame.Copy) error {
+		return lines.Encode(client.Frame{
+			Frame: c.Key.N, Size: c.Size, Checksum: c.Sum.String(), Adler32: frame.FormatAdler(c.Adler),
+			Closed: watch.MilliTime(c.Closed),
+		})
+	})
+}

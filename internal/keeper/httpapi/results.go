@@ -1,0 +1,250 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/task"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// listResults writes a line for each result, but for those beyond the run's end. With follow, it goes on until the pass
+// is over.
+func (a *API) listResults(w http.ResponseWriter, r *http.Request, t request.Target) error {
+	if _, err := a.Progress.Pass(r.Context(), t); err != nil && t.Pass != frame.Prompt {
+		return err
+	}
+	after, err := parseCursor(listingID(a.Config.Name, t.Run, t.Pass), r.URL.Query().Get("after"))
+	if err != nil {
+		return wire.Errorf(http.StatusBadRequest, "after: %w", err)
+	}
+	w.Header().Set("Content-Type", "application/jsonl")
+	l := &listing{
+		API: a, target: t, w: w, cursor: after, inputs: r.URL.Query().Get("inputs") == "true",
+		beyondEnd: r.URL.Query().Get("beyond_end") == "true",
+	}
+	if err := l.list(r.Context(), false); err != nil || r.URL.Query().Get("follow") != "true" {
+		return err
+	}
+
+	ctx, stop := context.WithCancel(r.Context())
+	var flushing sync.WaitGroup
+	flushing.Go(func() {
+		defer stop()
+		l.flushUntilOver(ctx)
+	})
+	err = l.list(ctx, true)
+	stop()
+	flushing.Wait()
+	if !l.over {
+		return errors.Join(err, r.Context().Err()) // an orderly end would say that the pass is over
+	}
+	return l.list(r.Context(), false)
+}
+
+// A listing is results on their way to one reader.
+type listing struct {
+	*API
+	target request.Target
+	cursor cursor
+	inputs bool // each result is to list them
+	over   bool
+	end    uint32 // the run's, when it was last looked up
+	// beyondEnd has the run listed as if it had no end. That lets `butterfly redo` find the results which a corrected
+	// end would bring back. It is off because they are no part of the pass. Turn it on to audit a worker. See
+	// journal/bug-879-redo-passes-over-hidden-results.md.
+	beyondEnd bool
+
+	writing sync.Mutex
+	w       http.ResponseWriter
+	unsent  bool
+}
+
+func (l *listing) list(ctx context.Context, follow bool) error {
+	if err := l.checkEnd(); err != nil {
+		return err
+	}
+	// A follower is mostly idle, and reads results that are in memory anyway.
+	var page int64
+	if !follow {
+		page = pageMemory
+	}
+	if err := wire.Reserve(ctx, page); err != nil {
+		return err
+	}
+	lines, inquiry := json.NewEncoder(l.w), l.Lineage.Inquire(l.target.Run)
+	filesAsked := time.Now()
+	err := l.db.List(
+		ctx,
+		l.target.Run,
+		l.target.Pass,
+		l.cursor.position,
+		follow,
+		func(r results.Result, position string) error {
+			first := l.db.Plan(r.Key.Run, r.Key.Pass).First(r.Key.N)
+			if first >= l.end { // which may have been corrected since
+				if err := l.checkEnd(); err != nil {
+					return err
+				}
+			}
+			next := l.cursor
+			if !next.pass(position, first, l.end) {
+				l.cursor = next
+				return nil
+			}
+			// A follower must not go by old news, nor a long listing remember all.
+			if follow || len(inquiry.Judged) > task.MaxInputs {
+				files := inquiry.Files
+				// A file of this run would be judged anew for every result.
+				if inquiry = l.Lineage.Inquire(l.target.Run); time.Since(filesAsked) < keepAlive {
+					inquiry.Files = files
+				} else {
+					filesAsked = time.Now()
+				}
+			}
+			if err := l.reserveForResult(ctx, r, l.inputs, page+int64(len(inquiry.Judged))*entryMemory); err != nil {
+				return err
+			}
+			if follow {
+				defer func() { inquiry.Judged = nil; _ = wire.Reserve(ctx, 0) }() // giving back cannot fail
+			}
+			result, err := inquiry.Public(ctx, r)
+			if err != nil {
+				return err
+			}
+			if l.inputs {
+				result.Inputs, _ = l.Lineage.InputsOf(ctx, r)
+			}
+			result.Cursor, l.cursor = next.String(), next
+			l.writing.Lock()
+			defer l.writing.Unlock()
+			l.unsent = true
+			return lines.Encode(result)
+		},
+	)
+	if err != nil {
+		return listingError(err)
+	}
+	return l.checkEnd()
+}
+
+// listingError gives a status to what ended a listing.
+func listingError(err error) error {
+	switch {
+	case errors.Is(err, results.ErrCursor):
+		return wire.Errorf(http.StatusBadRequest, "after: %w", err)
+	case wire.Status(err) == http.StatusConflict, wire.Status(err) == http.StatusTooManyRequests:
+		return err
+	default:
+		return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
+	}
+}
+
+// checkEnd looks up the run's end, and fails if the reader has been given other results than that calls for. It takes
+// the keeper's lock.
+func (l *listing) checkEnd() error {
+	l.end = noEnd
+	if run := l.watch.RunRecord(l.target.Run); run.Ended && !l.beyondEnd {
+		l.end = run.Frames
+	}
+	if err := l.cursor.check(l.end); err != nil {
+		return wire.Errorf(http.StatusConflict, "%w", err)
+	}
+	return nil
+}
+
+// flushUntilOver flushes a followed listing until its pass is over, its reader has gone, its run is deleted, or the
+// keeper has fallen behind.
+func (l *listing) flushUntilOver(ctx context.Context) {
+	var checked time.Time
+	marked := l.w.Header().Get(client.BehindHeader) != ""
+	for ok := true; ok && !l.over; ok = clock.Sleep(ctx, flushEvery) {
+		due := time.Since(checked) > keepAlive
+		if due {
+			pass, _ := l.Progress.Pass(ctx, l.target)
+			// The header has gone, so breaking off is the only way left to refuse. The reader asks again, and is told
+			// why.
+			if l.watch.RunRecord(l.target.Run).Deleted() {
+				return
+			}
+			if !marked &&
+				(l.watch.KnownBehind(watch.OnResults) != nil ||
+					pass.Over() && l.watch.Confirm(ctx, l.target.Run, watch.OnResults) != nil) {
+				return
+			}
+			l.over, checked = pass.Over(), time.Now()
+		}
+		if l.flush(due) != nil {
+			return
+		}
+	}
+}
+
+func (l *listing) flush(evenIfIdle bool) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if !l.unsent {
+		if !evenIfIdle {
+			return nil
+		}
+		if _, err := fmt.Fprintln(l.w); err != nil {
+			return err
+		}
+	}
+	l.unsent = false
+	return http.NewResponseController(l.w).Flush()
+}
+
+const (
+	// A followed listing is flushed every flushEvery, and gets a blank line every
+	// keepAlive, so that its reader can tell a quiet pass from a dead keeper.
+	flushEvery = 20 * time.Millisecond
+	keepAlive  = time.Second
+)
+
+// describedAtOnce bounds the inputs of one result that a keeper is looking up.
+const describedAtOnce = 16
+
+// getResult answers with one result, its inputs, and their checksums.
+func (a *API) getResult(w http.ResponseWriter, r *http.Request, key request.Target) error {
+	committed, found, err := a.db.ResultAt(r.Context(), key)
+	if err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "cannot read the result of %s: %v", key, err)
+	} else if !found {
+		return wire.Errorf(http.StatusNotFound, "%s has no committed result", key)
+	}
+	listed := r.URL.Query().Get("inputs") != "false"
+	if err := a.reserveForResult(r.Context(), committed, listed, 0); err != nil {
+		return err
+	}
+	result, err := a.Lineage.PublicResult(r.Context(), committed)
+	if err != nil {
+		return err
+	}
+	var keys []frame.Key
+	if listed {
+		result.Inputs, keys = a.Lineage.InputsOf(r.Context(), committed)
+	}
+	var lookups errgroup.Group
+	lookups.SetLimit(describedAtOnce)
+	for i, key := range keys {
+		if !result.Inputs[i].Missing && r.Context().Err() == nil {
+			lookups.Go(func() error { result.Inputs[i].Checksum = a.Lineage.ChecksumOf(r.Context(), key); return nil })
+		}
+	}
+	_ = lookups.Wait() // none fails
+	return wire.WriteJSON(w, http.StatusOK, result)
+}

@@ -1,0 +1,159 @@
+package httpapi
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/openapi"
+	"github.com/halcyon-daq/butterfly/internal/keeper/passes"
+	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/keeper/web"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// route lists a site's public interface. What concerns custody needs only the
+// view, and so is answered with the ledger down.
+func (a *API) route() {
+	const (
+		run    = "/v1/runs/{run}"
+		pass   = run + "/passes/{pass}"
+		frames = "/streams/{stream}/frames"
+		one    = frames + "/{frame}"
+	)
+	web.Serve(a.Server)
+	openapi.Serve(a.Server)
+	a.handle("GET /v1/status", auth.Read, a.watch.ViewReady, summarising(a.Monitor.GetStatus))
+	a.handle("GET /v1/overview", auth.Read, a.watch.ViewReady, summarising(a.Monitor.GetOverview))
+	a.report("GET /v1/runs", a.watch.ViewReady, a.checkSummary, summarising(a.Runs.GetRuns))
+	a.report("GET "+run, a.watch.ViewReady, a.checkSummary, a.vouched(summarising(a.Runs.GetRun)))
+	a.report("GET "+run+"/before", a.watch.Ready, a.Runs.CheckOrder, a.Runs.GetRunBefore)
+	a.handle("PUT "+run, auth.Control, a.watch.ViewReady, a.refreshed(a.Runs.OpenRun))
+	a.handle("POST "+run+"/end", auth.Control, a.watch.ViewReady, a.refreshed(a.Runs.EndRun))
+	a.handle("POST "+run+"/reopen", auth.Control, a.watch.ViewReady, a.refreshed(a.Runs.ReopenRun))
+	a.handle("DELETE "+run, auth.Admin, a.watch.Ready, a.refreshed(a.Runs.DeleteRun))
+	a.handle("POST "+run+"/undelete", auth.Admin, a.watch.Ready, a.refreshed(a.Runs.UndeleteRun))
+	a.report("GET "+run+"/catalog", a.watch.ViewReady, a.checkCatalog, a.vouched(a.getCatalog))
+	a.report("GET "+run+frames, a.watch.ViewReady, a.confirming(watch.OnFrames), a.listFrames)
+	a.handle("GET "+run+one, auth.Read, a.watch.ViewReady, a.redirect)
+	a.report("GET "+run+one+"/story", a.watch.ViewReady, a.confirming(watch.OnResults), a.vouched(a.getStory))
+	a.handle("PUT "+pass, auth.Process, a.watch.Ready, a.Passes.BeginPass)
+	for name := range passes.Actions {
+		a.handle("POST "+pass+"/"+name, auth.Process, a.watch.Ready, a.Passes.ControlPass(name))
+	}
+	a.handle("POST "+pass+"/discard", auth.Admin, a.watch.Ready, a.Passes.DiscardPass)
+	a.report("GET "+pass, a.watch.Ready, a.confirming(watch.OnResults), summarising(a.Passes.GetPass))
+	a.report("GET "+pass+"/results", a.watch.Ready, a.confirming(watch.OnResults), a.listResults)
+	a.handle("GET "+pass+one, auth.Read, a.watch.Ready, a.redirect)
+	a.report("GET "+pass+one+"/result", a.watch.Ready, a.confirming(watch.OnResults), a.getResult)
+	a.handle("PUT /v1/files/{checksum}", auth.Process, a.watch.ViewReady, a.Passes.PutFile)
+	a.handle("GET /v1/files/{checksum}", auth.Read, a.watch.ViewReady, a.redirect)
+	a.routeTree()
+	a.routeBundles()
+	// A restore does not wait for the ledger to be usable.
+	a.handle("POST /v1/ledger/restore", auth.Admin, a.watch.ViewReady, a.Restorer.RestoreLedger)
+}
+
+// handle serves a request that changes something, or whose answer cannot be short: it is right, or it fails.
+func (a *API) handle(pattern string, scope auth.Scope, ready func() error, answer request.Handler) {
+	a.serve(pattern, scope, ready, func(*http.Request, request.Target) error { return nil }, answer)
+}
+
+// report serves a request whose answer says what the cluster has, and so would be short or out of date if this keeper
+// were behind.
+func (a *API) report(pattern string, ready func() error, behind check, answer request.Handler) {
+	a.serve(pattern, auth.Read, ready, behind, answer)
+}
+
+func (a *API) serve(pattern string, scope auth.Scope, ready func() error, behind check, answer request.Handler) {
+	a.Server.Public(pattern, scope, func(w http.ResponseWriter, r *http.Request) error {
+		t, err := parseTarget(r)
+		if err := cmp.Or(err, checkFlags(r.URL.Query())); err != nil {
+			return wire.Errorf(http.StatusBadRequest, "%w", err)
+		}
+		if _, err := request.PremiseOf(r); err != nil {
+			return err
+		}
+		if err := watch.Await(r.Context(), ready); err != nil {
+			return err
+		}
+		if err := a.markIfBehind(w, r, t, behind); err != nil {
+			return err
+		}
+		return a.confirmDenial(w, r, t, func() error {
+			if err := a.refuseDeleted(r, t); err != nil {
+				return err
+			}
+			return a.confirmUnheard(r.Context(), t.Run, answer(w, r, t))
+		})
+	})
+}
+
+// refuseDeleted lets clients do nothing with a deleted run but see its record, read its late frames, and delete or
+// undelete it.
+func (a *API) refuseDeleted(r *http.Request, t request.Target) error {
+	allowed := []string{
+		"GET /v1/runs/{run}", "DELETE /v1/runs/{run}", "POST /v1/runs/{run}/undelete",
+		"GET /v1/runs/{run}/streams/{stream}/frames/{frame}",
+	}
+	if r.PathValue("run") != "" && !slices.Contains(allowed, r.Pattern) && a.watch.RunRecord(t.Run).Deleted() {
+		return wire.Errorf(http.StatusGone, "run %d was deleted", t.Run)
+	}
+	return nil
+}
+
+// vouched guards an answer that says which of a run's frames are saved.
+func (a *API) vouched(answer request.Handler) request.Handler {
+	return func(w http.ResponseWriter, r *http.Request, t request.Target) error {
+		a.watch.Lock()
+		vouches := a.watch.View.Vouches(t.Run)
+		a.watch.Unlock()
+		if !vouches {
+			return wire.Errorf(http.StatusServiceUnavailable,
+				"this site's disks may be empty or old, and the machines that have run %d's records have not "+
+					"answered this keeper yet; ask the other site", t.Run)
+		}
+		return answer(w, r, t)
+	}
+}
+
+// checkFlags refuses a flag that is neither true nor false. Handlers would take `local=1`, or Python's `follow=True`,
+// for false.
+func checkFlags(query url.Values) error {
+	for _, name := range []string{
+		"accept_loss", "beyond_end", "connected", "follow", "force", "inputs", "local", "now", "passes",
+		"skip_archive_check",
+	} {
+		if values := query[name]; len(values) > 1 || len(values) == 1 && values[0] != "true" && values[0] != "false" {
+			return fmt.Errorf("give %s once, as true or false, and not as %.40q", name, strings.Join(values, ","))
+		}
+	}
+	return nil
+}
+
+func parseTarget(r *http.Request) (t request.Target, err error) {
+	run, pass, stream, n := r.PathValue("run"), r.PathValue("pass"), r.PathValue("stream"), r.PathValue("frame")
+	for _, name := range []string{pass, stream} {
+		if name != "" {
+			if err := frame.CheckName(name); err != nil {
+				return t, err
+			}
+		}
+	}
+	switch {
+	case r.PathValue("checksum") != "":
+		return frame.ParsePath("files/" + r.PathValue("checksum"))
+	case n != "":
+		return frame.ParseKey(run, pass, stream, n)
+	case run != "":
+		t.Run, err = frame.ParseRun(run)
+	}
+	t.Pass, t.Stream = pass, stream
+	return t, err
+}

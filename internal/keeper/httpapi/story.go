@@ -1,0 +1,184 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// storyWait bounds how long a story waits for a machine's details. It is asked for
+// most when something is down.
+const storyWait = time.Second
+
+// attempts asks a keeper what it remembers of a frame's processing.
+var attempts = wire.Method[frame.Key, client.Processing]{Name: "attempts", Callers: []cluster.Role{cluster.Keeper}}
+
+func (a *API) attempts(_ context.Context, _ wire.Peer, key frame.Key) (p client.Processing, _ error) {
+	p.Attempts, p.Waiting = a.Tasks.Dispatcher.Attempts(key)
+	return p, nil
+}
+
+// getStory tells all that this site can find out about one frame.
+func (a *API) getStory(w http.ResponseWriter, r *http.Request, key request.Target) error {
+	if err := a.exists(r, key); err != nil {
+		if story := a.groupStory(r.Context(), key); len(story.Passes) > 0 {
+			return wire.WriteJSON(w, http.StatusOK, story)
+		}
+		return err
+	}
+	if err := a.watch.CatchUpWithPeers(r.Context(), key.Run); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), storyWait)
+	defer cancel()
+	story := client.Story{
+		Run: key.Run, Stream: key.Stream, Frame: key.N, Copies: a.copies(ctx, key), Passes: []client.Processing{},
+	}
+	story.State, story.Why = a.state(key)
+	for _, pass := range a.db.PassesWithPrompt(key.Run) {
+		if reader, ok := a.db.PlanOf(pass).Reader(key); ok {
+			story.Passes = append(
+				story.Passes,
+				a.processingOf(r.Context(), reader, story.State == client.Lost && !pass.Gathers()),
+			)
+		}
+	}
+	return wire.WriteJSON(w, http.StatusOK, story)
+}
+
+// groupStory is for a name that is no stream's. It has only the tasks of the groups of that name whose spans have the
+// frame.
+func (a *API) groupStory(ctx context.Context, key frame.Key) client.Story {
+	story := client.Story{Run: key.Run, Stream: key.Stream, Frame: key.N, Copies: []client.Copy{}}
+	for _, pass := range a.db.Passes(key.Run) {
+		if slices.Contains(a.Tasks.GroupsOf(key.Run, pass.Name), key.Stream) {
+			n, _ := a.db.PlanOf(pass).Task(key.N)
+			story.Passes = append(story.Passes, a.processingOf(ctx, key.Series().InPass(pass.Name).At(n), false))
+		}
+	}
+	return story
+}
+
+// state says a frame's state, and explains it.
+func (a *API) state(key frame.Key) (state, why string) {
+	a.watch.Lock()
+	defer a.watch.Unlock()
+	s := a.watch.View.Summary(key.Series())
+	var lacking []string
+	if !s.Here.Has(key.N) {
+		lacking = append(lacking, a.Self.Location)
+	}
+	if !s.There.Has(key.N) {
+		lacking = append(lacking, a.Config.OtherSite(a.Self.Location))
+	}
+	owed := strings.Join(lacking, " and ")
+
+	switch {
+	case s.BeyondEnd.Has(key.N) && s.Saved.Has(key.N):
+		return client.Saved, fmt.Sprintf("beyond the run's end at %d frames, so it is kept but not processed", s.Known)
+	case s.Conflicts.Has(key.N) && s.Saved.Has(key.N):
+		return client.Saved, "different bytes were sent under this name: all are kept, and the earliest are served"
+	case s.Saved.Has(key.N) && owed == "":
+		return client.Saved, ""
+	case s.Saved.Has(key.N):
+		return client.Saved, "still to reach " + owed
+	case s.Held.Has(key.N):
+		return client.Held, "on two machines of one site, and would be lost with that site; " +
+			"saved once it reaches " + owed
+	case s.Buffered.Has(key.N):
+		return client.Buffered, "in its buffer, and not yet known to be safe anywhere else"
+	case key.N >= s.Known && !s.BeyondEnd.Has(key.N):
+		return client.Unknown, fmt.Sprintf("the stream is known to have only %d frames", s.Known)
+	}
+	return gapState(s.Catalog(key.Stream), key.N)
+}
+
+// gapState is the state of a frame that is neither saved, held nor buffered.
+func gapState(catalog client.StreamCatalog, n uint32) (state, why string) {
+	for _, gap := range slices.Concat(catalog.Unsaved, catalog.LostBeyondEnd) {
+		if gap.State == client.Lost && gap.From <= n && n < gap.To {
+			return client.Lost, fmt.Sprintf("%s, recorded at %s", gap.Reason, gap.LostAt.Format(time.RFC3339))
+		}
+	}
+	return client.Unknown, "not known to be safe; " +
+		"it gets a loss record if its buffer and every store answer that they lack it"
+}
+
+// copies lists a frame's copies, with details from the stores that answer.
+func (a *API) copies(ctx context.Context, key frame.Key) []client.Copy {
+	var stores []*cluster.Node
+	copies := []client.Copy{}
+	a.watch.Lock()
+	for _, h := range a.watch.View.Holders(key.Series()) {
+		for mark := range frame.Mark(frame.Marks) {
+			if mark != frame.Released && h.Marked[mark].Has(key.N) {
+				copies = append(copies, client.Copy{
+					Node: h.Name, Location: h.Location, Mark: mark.String(), Unreachable: !h.Up,
+				})
+				if h.Up && h.Role == cluster.Store && !slices.Contains(stores, h.Node) {
+					stores = append(stores, h.Node)
+				}
+			}
+		}
+	}
+	a.watch.Unlock()
+
+	for i, stated := range watch.AskAll(ctx, a.Client, protocol.Stat, stores, protocol.StatRequest{Key: key}) {
+		store := stores[i]
+		if len(stated.Copies) > 0 {
+			copies = slices.DeleteFunc(copies, func(c client.Copy) bool { return c.Node == store.Name })
+		}
+		for _, c := range stated.Copies {
+			copies = append(copies, client.Copy{
+				Node: store.Name, Location: store.Location, Mark: c.Mark.String(),
+				Size: c.Size, Checksum: c.Sum.String(), Adler32: frame.FormatAdler(c.Adler),
+				Closed: watch.MilliTime(c.Closed),
+			})
+		}
+	}
+	return copies
+}
+
+// processingOf gathers a frame's result in one pass, and its attempts from every keeper.
+func (a *API) processingOf(ctx context.Context, key frame.Key, lost bool) client.Processing {
+	p := client.Processing{Pass: key.Pass}
+	keepers := a.Config.Select("", cluster.Keeper)
+	asking, cancel := context.WithTimeout(ctx, storyWait)
+	defer cancel()
+	decides := cmp.Or(a.db.Claimant(key), a.Self.Name)
+	for i, told := range watch.AskAll(asking, a.Client, attempts, keepers, key) {
+		p.Attempts = append(p.Attempts, told.Attempts...)
+		if keepers[i].Name == decides {
+			p.Waiting = told.Waiting
+		}
+	}
+
+	var public client.Result
+	result, committed, err := a.db.Lookup(ctx, key)
+	if committed {
+		public, err = a.Lineage.PublicResult(ctx, result)
+	}
+	switch {
+	case err != nil:
+		p.Waiting = fmt.Sprintf("its result cannot be read: %v", err)
+	case committed:
+		p.Result, p.Waiting = &public, ""
+	case lost:
+		p.Waiting = "the frame is lost, and will get no result"
+	case p.Waiting == "":
+		p.Waiting = "claimed by " + decides + ", which does not answer"
+	}
+	return p
+}

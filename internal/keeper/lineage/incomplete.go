@@ -1,0 +1,412 @@
+package lineage
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/task"
+)
+
+// This is the one test of whether a result is whole. Every command and client goes by its answer.
+//
+// A task has a result in its pass, and may have more in that pass's redos. Such passes are a family.
+// A result is sound if it was made of all the inputs that its task has by now, if each result that it
+// read, as an input or as a file, is sound, and if nobody has distrusted its worker. A task is whole if one of its
+// results is sound and can be read, and all its other results then point to that one.
+//
+// Nothing records any of this: it is worked out whenever a result is shown. The cure is a redo of each
+// pass, from the top of the chain down, since a redo reads the replacements of its inputs.
+
+// A wholeness is what a reader has to know of a result before using it.
+type wholeness struct {
+	// incomplete says that the result is not sound, or that it cannot be read and has no replacement that is.
+	incomplete bool
+	replacedIn string
+	// provisional says that the replacement only stands in for other bytes, which are out of reach and may come back.
+	provisional bool
+	// next is the tasks to redo next. It is empty if the task is whole.
+	next FrameSets
+}
+
+// An Inquiry works out the wholeness of some results of a run, and of those that they rest on. It remembers what it
+// finds, so it must not be kept for long. It fails if one of them cannot be looked up, and so never calls a result
+// whole in doubt.
+type Inquiry struct {
+	*Judge
+	run    uint64
+	record func() inventory.RunRecord
+	passes []results.Pass
+	plans  map[string]task.Plan
+	Judged map[frame.Key]soundness
+
+	Files   map[FileSource]fileVerdict
+	restsOn map[uint64]watch.RunVersion // what all those verdicts do
+	// Shared with the inquiries that are made for this one, so that each file is judged once, even while its run
+	// changes.
+	allFiles map[FileSource]fileVerdict
+	askedFor []FileSource // the files, of later runs, for whose sake this inquiry is made
+}
+
+// A soundness has, if the result is not sound, the tasks further up its chain that must be redone before it is.
+type soundness struct {
+	Sound bool
+	above FrameSets
+}
+
+// Inquire begins an inquiry into results of a run.
+func (j *Judge) Inquire(run uint64) *Inquiry {
+	return &Inquiry{
+		Judge: j, run: run, record: sync.OnceValue(func() inventory.RunRecord { return j.watch.RunRecord(run) }),
+		passes: j.db.Passes(run), plans: map[string]task.Plan{}, Judged: map[frame.Key]soundness{},
+		Files: map[FileSource]fileVerdict{}, allFiles: map[FileSource]fileVerdict{},
+		restsOn: map[uint64]watch.RunVersion{},
+	}
+}
+
+func (q *Inquiry) wholenessOf(ctx context.Context, r results.Result) (wholeness, error) {
+	s, err := q.soundnessOf(ctx, r)
+	if err != nil {
+		return wholeness{}, err
+	}
+	standIn := q.replacedIn(r.Key)
+	if s.Sound && !r.Failed && standIn == "" {
+		return wholeness{}, nil
+	}
+	others, err := q.othersOf(ctx, r)
+	if err != nil {
+		return wholeness{}, err
+	}
+	found, err := q.findReplacement(ctx, r, s, standIn, others)
+	if err != nil || found.replacedIn != "" {
+		return found.wholeness, err
+	}
+	s.above = found.above
+	switch {
+	case r.Failed && s.Sound:
+		return wholeness{}, nil
+	case r.Failed && found.soundFailure != "": // it fails whatever it is given
+		return wholeness{incomplete: true, replacedIn: found.soundFailure}, nil
+	case len(s.above) == 0:
+		s.above, err = q.redoFor(ctx, r.Key, len(others) > 0)
+	}
+	return wholeness{incomplete: true, replacedIn: standIn, next: s.above}, err
+}
+
+// A search is what was found among the other results of a task. Its wholeness is set if one is the replacement.
+type search struct {
+	wholeness
+	soundFailure string    // a pass in which the task failed, though all that it was given is sound
+	above        FrameSets // see soundness
+}
+
+// findReplacement looks for the first of a task's other results that is sound and can be read.
+func (q *Inquiry) findReplacement(
+	ctx context.Context, r results.Result, s soundness, standIn string, others []results.Result,
+) (search, error) {
+	var soundFailure string
+	var awaited []frame.Sum // of the sound outputs that come first, and are out of reach but not lost
+	if s.Sound && !r.Failed && !q.watch.OutputLost(r.Key) {
+		awaited = append(awaited, r.Sum)
+	}
+	for _, other := range others {
+		switch of, err := q.soundnessOf(ctx, other); {
+		case err != nil:
+			return search{}, err
+		case !of.Sound:
+			s.above = joinSets(s.above, of.above)
+		case other.Failed:
+			soundFailure = other.Key.Pass
+		case other.Key.Pass == standIn || q.canRead(other.Key):
+			return search{wholeness: wholeness{
+				incomplete: !s.Sound, replacedIn: other.Key.Pass,
+				provisional: len(awaited) > 0 && awaited[0] != other.Sum,
+			}}, nil
+		case !q.watch.OutputLost(other.Key):
+			awaited = append(awaited, other.Sum)
+		}
+	}
+	return search{soundFailure: soundFailure, above: s.above}, nil
+}
+
+// redoFor is what to redo for a task's sake. A file spoils all of a pass, which a series without a stream stands for.
+func (q *Inquiry) redoFor(ctx context.Context, key frame.Key, redoneBefore bool) (FrameSets, error) {
+	first := q.planNow(FirstOf(key.Pass, q.passes)).Pass
+	files, err := q.SoundnessOfFiles(ctx, first)
+	if ofWholeRun := len(first.Streams)+len(first.Frames)+len(first.Only) == 0; !files.Sound && ofWholeRun &&
+		!redoneBefore {
+		return FrameSets{{Run: key.Run, Pass: first.Name}: nil}, err
+	}
+	return FrameSets{key.Series().InPass(first.Name): frame.SetOf(key.N)}, err
+}
+
+func (q *Inquiry) soundnessOf(ctx context.Context, r results.Result) (s soundness, err error) {
+	if s, known := q.Judged[r.Key]; known {
+		return s, nil
+	}
+	plan := q.planNow(r.Key.Pass)
+	if s, err = q.SoundnessOfFiles(ctx, plan.Pass); err != nil {
+		return s, err
+	}
+	trusted, err := q.trusted(ctx, r)
+	if s.Sound = s.Sound && trusted; err != nil || !plan.Gathers() {
+		return s, err
+	}
+	record := q.record()
+	length := LengthOf(record)
+	if plan.Lacks(r.Key, r.Scope, length, q.existing) || plan.Overruns(r.Key, r.Scope, length) ||
+		record.Ended && plan.FallsShort(r.Key, r.Scope, length) {
+		s.Sound = false
+	}
+	inputs, err := q.doubtfulInputs(ctx, plan, r, length)
+	if err != nil {
+		return s, err
+	}
+	for _, in := range inputs {
+		good, next, err := q.judgeInput(ctx, in)
+		if err != nil {
+			return s, err
+		}
+		if s.Sound = s.Sound && good; len(next) > 0 {
+			s.above = joinSets(s.above, next)
+		}
+	}
+	q.Judged[r.Key] = s
+	return s, nil
+}
+
+// doubtfulInputs lists the inputs whose results have to be looked up. The result of one frame is sound unless a redo
+// covers it, or its files are not. They are in the order of frames, which opens each pack of results once. Those beyond
+// the run's end are left out.
+func (q *Inquiry) doubtfulInputs(
+	ctx context.Context, plan task.Plan, r results.Result, length task.Length,
+) (inputs []task.Input, _ error) {
+	if plan.Input == "" {
+		return nil, nil
+	}
+	files, err := q.SoundnessOfFiles(ctx, q.planNow(plan.Input).Pass)
+	all, family := q.planNow(plan.Input).Gathers() || !files.Sound, familyOf(plan.Input, q.passes)
+	if err != nil || !all && len(family) <= 1 {
+		return nil, err
+	}
+	for in := range plan.Inputs(r.Key, r.Scope) {
+		redone := func(p results.Pass) bool { return p.Redoes != "" && q.covers(p, in.Key) }
+		if in.Frame < length(in.Key.Stream) && (all || slices.ContainsFunc(family, redone)) {
+			inputs = append(inputs, in)
+		}
+	}
+	slices.SortStableFunc(inputs, func(a, b task.Input) int { return cmp.Compare(a.Frame, b.Frame) })
+	return inputs, nil
+}
+
+// judgeInput reports whether what an attempt was given as an input still stands. It also gives the tasks to redo before
+// that input is whole.
+func (q *Inquiry) judgeInput(ctx context.Context, in task.Input) (good bool, next FrameSets, _ error) {
+	given, found, err := q.lookUp(ctx, in.Read)
+	if err != nil {
+		return false, nil, err
+	}
+	if !found && !in.Missing {
+		return false, nil, fmt.Errorf("this keeper has no result of its input %s", in.Read)
+	}
+	if !found || in.Missing && !given.Failed { // its frame was lost, and Lacks knows whether it has turned up
+		return true, nil, nil
+	}
+	s, err := q.soundnessOf(ctx, given)
+	if err != nil || s.Sound && !in.Missing {
+		return true, nil, err
+	}
+	w, err := q.wholenessOf(ctx, given)
+	_, failed := q.db.Done(in.Read.Series().InPass(cmp.Or(w.replacedIn, in.Read.Pass)))
+	return in.Missing && len(w.next) == 0 && failed.Has(in.Read.N), w.next, err
+}
+
+// trusted is false for a result that a redo distrusts, until a trusted attempt has had the same outcome.
+func (q *Inquiry) trusted(ctx context.Context, r results.Result) (bool, error) {
+	if !q.distrusted(r) {
+		return true, nil
+	}
+	others, err := q.othersOf(ctx, r)
+	return slices.ContainsFunc(others, func(o results.Result) bool {
+		return o.Failed == r.Failed && o.Sum == r.Sum && !q.distrusted(o)
+	}), err
+}
+
+func (q *Inquiry) distrusted(r results.Result) bool {
+	return slices.ContainsFunc(q.passes, func(p results.Pass) bool {
+		return p.Redoes == r.Key.Pass && p.Distrusts != "" && strings.HasPrefix(r.Worker+"/", p.Distrusts+"/") &&
+			q.covers(p, r.Key)
+	})
+}
+
+// covers reports whether a redo takes up a task.
+func (q *Inquiry) covers(redo results.Pass, key frame.Key) bool {
+	return !q.planNow(redo.Name).Select(key.Stream, frame.SetOf(key.N)).Empty()
+}
+
+// othersOf lists the other results that a result's task has in its family, the oldest first, so that a further redo
+// changes no replacement.
+func (q *Inquiry) othersOf(ctx context.Context, r results.Result) (others []results.Result, _ error) {
+	for _, p := range familyOf(r.Key.Pass, q.passes) {
+		if p.Name == r.Key.Pass {
+			continue
+		}
+		if other, found, err := q.lookUp(ctx, r.Key.InPass(p.Name)); err != nil {
+			return nil, err
+		} else if found {
+			others = append(others, other)
+		}
+	}
+	slices.SortStableFunc(others, func(a, b results.Result) int { return cmp.Compare(a.Committed, b.Committed) })
+	return others, nil
+}
+
+func (q *Inquiry) lookUp(ctx context.Context, key frame.Key) (_ results.Result, found bool, _ error) {
+	r, found, err := q.db.Lookup(ctx, key)
+	return r, found, cmp.Or(err, ctx.Err())
+}
+
+// planNow is a pass's plan, with the streams that its run has now.
+func (q *Inquiry) planNow(pass string) task.Plan {
+	plan, known := q.plans[pass]
+	if !known {
+		if plan = q.db.Plan(q.run, pass); plan.Members != nil {
+			plan = plan.WithStreams(q.watch.StreamsOf(q.run))
+		}
+		q.plans[pass] = plan
+	}
+	return plan
+}
+
+func (j *Judge) canRead(output frame.Key) bool {
+	j.watch.Lock()
+	defer j.watch.Unlock()
+	return j.watch.View.Unreadable(output.Series(), frame.SetOf(output.N)).Empty()
+}
+
+// AnyDistrust reports whether a redo in a pass's family distrusts a worker.
+func (j *Judge) AnyDistrust(p results.Pass) bool {
+	passes, distrusts := j.db.Passes(p.Run), func(p results.Pass) bool { return p.Distrusts != "" }
+	return slices.ContainsFunc(passes, distrusts) && slices.ContainsFunc(familyOf(p.Name, passes), distrusts)
+}
+
+// FirstOf names the pass that a redo goes back to, or else the pass itself.
+func FirstOf(pass string, passes []results.Pass) string {
+	if i := slices.IndexFunc(passes, func(p results.Pass) bool { return p.Name == pass }); i >= 0 &&
+		passes[i].Redoes != "" {
+		return FirstOf(passes[i].Redoes, passes)
+	}
+	return pass
+}
+
+// familyOf picks the passes that go back to the same first pass as the given one.
+func familyOf(pass string, passes []results.Pass) (family []results.Pass) {
+	redos := map[string][]string{}
+	for _, p := range passes {
+		if p.Redoes != "" {
+			redos[p.Redoes] = append(redos[p.Redoes], p.Name)
+		}
+	}
+	related := map[string]bool{}
+	for names := []string{FirstOf(pass, passes)}; len(names) > 0; names = append(names[1:], redos[names[0]]...) {
+		related[names[0]] = true
+	}
+	for _, p := range passes {
+		if related[p.Name] {
+			family = append(family, p)
+		}
+	}
+	return family
+}
+
+// joinSets leaves both unchanged.
+func joinSets(a, b FrameSets) FrameSets {
+	joined := FrameSets{}
+	maps.Copy(joined, a)
+	for s, frames := range b {
+		joined[s] = joined[s].Union(frames)
+	}
+	return joined
+}
+
+// TurnedUp is the raw frames for want of which a result is incomplete.
+func TurnedUp(raw *catalog.Summary) frame.Set { return raw.Here.Union(raw.There).Union(raw.Saved) }
+
+// existing is the frames or outputs of a series that a task could be given by now, or as soon as they have been
+// processed.
+func (j *Judge) existing(s frame.Series) frame.Set {
+	j.watch.Lock()
+	defer j.watch.Unlock()
+	frames := TurnedUp(j.watch.View.Summary(s.InPass("")))
+	if s.Raw() {
+		return frames
+	}
+	done, failed := j.db.Done(s)
+	plan := j.db.Plan(s.Run, s.Pass)
+	if toCome, group := plan.Reads(s.Stream, frames); group == s.Stream {
+		done = done.Union(plan.TasksOf(toCome))
+	}
+	return done.Minus(failed).Minus(j.LostForGood(s))
+}
+
+// nextRedo is the command for one group of the tasks that are to be redone next, or is empty.
+func (j *Judge) nextRedo(next FrameSets) string {
+	if len(next) == 0 {
+		return ""
+	}
+	s := slices.MinFunc(slices.Collect(maps.Keys(next)), func(a, b frame.Series) int {
+		return cmp.Or(cmp.Compare(a.Run, b.Run), cmp.Compare(a.Pass, b.Pass), cmp.Compare(a.Stream, b.Stream))
+	})
+	if s.Stream == "" {
+		return fmt.Sprintf("butterfly reprocess %d NEW-PASS --redoes %s", s.Run, s.Pass)
+	}
+	plan := j.db.Plan(s.Run, s.Pass)
+	var firsts frame.Set
+	for _, r := range next[s] {
+		firsts = append(firsts, frame.Range{From: plan.First(r.From), To: plan.First(r.To-1) + 1})
+	}
+	return RedoCommand(s.Run, s.Pass, s.Stream, firsts)
+}
+
+// RedoneInputs finds the Instead of a redo that is about to begin.
+func (j *Judge) RedoneInputs(ctx context.Context, p results.Pass) (map[string]map[string]frame.Set, error) {
+	if p.Input == "" {
+		return nil, nil
+	}
+	if err := j.db.CatchUp(ctx); err != nil { // the input's redo may have just ended at another keeper
+		return nil, err
+	}
+	q, instead := j.Inquire(p.Run), map[string]map[string]frame.Set{}
+	for _, redo := range familyOf(p.Input, q.passes) {
+		if redo.Name == p.Input {
+			continue
+		}
+		err := j.db.List(ctx, p.Run, redo.Name, "", false, func(r results.Result, _ string) error {
+			input, found, err := q.lookUp(ctx, r.Key.InPass(p.Input))
+			if !found || r.Failed {
+				return err
+			}
+			w, err := q.wholenessOf(ctx, input)
+			if group := r.Key.Stream; w.replacedIn == redo.Name {
+				if instead[group] == nil {
+					instead[group] = map[string]frame.Set{}
+				}
+				instead[group][redo.Name] = instead[group][redo.Name].With(r.Key.N)
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return instead, nil
+}

@@ -1,0 +1,233 @@
+package lineage
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// A FileSource is an output as a pass has taken it. The path alone may name other bytes after a restore.
+type FileSource struct{ Path, Checksum string }
+
+// A fileVerdict is the soundness of a fileSource. It is never changed.
+type fileVerdict struct {
+	soundness
+	Gone        bool   // its result is no longer known, as when its run has been purged
+	replacement string // the path of the output that has taken its place, if it is not sound and one has
+	restsOn     map[uint64]watch.RunVersion
+}
+
+// SoundnessOfFiles is that of all of a pass's files together.
+func (q *Inquiry) SoundnessOfFiles(ctx context.Context, p results.Pass) (soundness, error) {
+	all := soundness{Sound: true}
+	for _, name := range slices.Sorted(maps.Keys(p.Files)) {
+		v, err := q.VerdictOn(ctx, FileSource{p.Files[name], p.FileChecksums[name]})
+		if err != nil {
+			return all, err
+		}
+		if v.Gone && q.replacer(p, name) != nil {
+			v.Sound = false
+		}
+		if all.Sound = all.Sound && v.Sound; len(v.above) > 0 {
+			all.above = joinSets(all.above, v.above)
+		}
+	}
+	return all, nil
+}
+
+// replacer finds a redo in a pass's family that was given other bytes in place of one of the pass's files, or is nil.
+func (q *Inquiry) replacer(p results.Pass, file string) *results.Pass {
+	sum := p.FileChecksums[file]
+	for _, redo := range familyOf(cmp.Or(p.Redoes, p.Name), q.passes) {
+		if redo.Redoes != "" && redo.FileChecksums[file] != sum && q.planNow(redo.Redoes).FileChecksums[file] == sum {
+			return &redo
+		}
+	}
+	return nil
+}
+
+func (q *Inquiry) VerdictOn(ctx context.Context, file FileSource) (v fileVerdict, err error) {
+	if v, known := q.Files[file]; known {
+		return v, nil
+	}
+	v, known := q.allFiles[file]
+	if !known {
+		if v, err = q.lastVerdictOn(ctx, file); err != nil {
+			return v, err
+		}
+	}
+	q.Files[file], q.allFiles[file] = v, v
+	for run, version := range v.restsOn {
+		if other, seen := q.restsOn[run]; seen && other != version {
+			version = watch.RunVersion{} // the run has changed meanwhile, so what rests on both is never current
+		}
+		q.restsOn[run] = version
+	}
+	return v, nil
+}
+
+// lastVerdictOn is the verdict that the keeper remembers, or else a new one.
+func (q *Inquiry) lastVerdictOn(ctx context.Context, file FileSource) (fileVerdict, error) {
+	key, err := frame.ParsePath(file.Path)
+	if err != nil || key.Series().File() || slices.Contains(q.askedFor, file) { // restored runs could form a circle
+		//nolint:nilerr // the path was checked when its pass began
+		return fileVerdict{soundness: soundness{Sound: true}}, nil
+	}
+	q.mu.Lock()
+	v, current := q.fileVerdicts[file]
+	q.mu.Unlock()
+	q.watch.Lock()
+	q.watch.HearResults()
+	for run, version := range v.restsOn {
+		current = current && version == q.watch.VersionOf(run)
+	}
+	version := q.watch.VersionOf(key.Run)
+	q.watch.Unlock()
+	if current {
+		return v, nil
+	}
+
+	source := q.Inquire(key.Run)
+	source.askedFor, source.allFiles = append(slices.Clip(q.askedFor), file), q.allFiles
+	source.restsOn[key.Run] = version
+	if v, err = source.judgeFile(ctx, key, file.Checksum); err != nil {
+		return v, err
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.fileVerdicts[file] = v
+	return v, nil
+}
+
+// judgeFile judges an output of the inquiry's run.
+func (q *Inquiry) judgeFile(ctx context.Context, public frame.Key, checksum string) (fileVerdict, error) {
+	v := fileVerdict{soundness: soundness{Sound: true}, Gone: true, restsOn: q.restsOn}
+	n, isTask := q.planNow(public.Pass).Task(public.N)
+	if !isTask || q.record().Purged() {
+		return v, nil
+	}
+	r, found, err := q.lookUp(ctx, public.Series().At(n))
+	if err != nil || !found || r.Sum.String() != checksum {
+		return v, err
+	}
+	v.Gone = false
+	if s, err := q.soundnessOf(ctx, r); err != nil || s.Sound {
+		return v, err
+	}
+	w, err := q.wholenessOf(ctx, r)
+	if v.soundness = (soundness{above: w.next}); err != nil || len(w.next) > 0 {
+		return v, err
+	}
+	redone, _, err := q.lookUp(ctx, r.Key.InPass(w.replacedIn))
+	if !redone.Failed {
+		v.Sound, v.replacement = redone.Sum == r.Sum, public.InPass(w.replacedIn).String()
+	}
+	return v, err
+}
+
+// RedoneFiles is the files for a redo that is about to begin: those of its pass, with replacements for the incomplete
+// ones.
+func (j *Judge) RedoneFiles(ctx context.Context, p results.Pass) (map[string]string, error) {
+	if len(p.Files) == 0 {
+		return p.Files, nil
+	}
+	if err := j.db.CatchUp(ctx); err != nil { // the file's redo may have just ended at another keeper
+		return nil, err
+	}
+	if begun, known := j.db.Pass(p.Run, p.Name); known && begun.Redoes == p.Redoes { // the request is being repeated
+		return begun.Files, nil
+	}
+	q, files := j.Inquire(p.Run), maps.Clone(p.Files)
+	for name := range p.Files {
+		var err error
+		if files[name], err = q.redoneFile(ctx, p, name); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+// redoneFile is the path that a redo is to take for a file. Once the file's run is purged, only earlier redos know of a
+// replacement.
+func (q *Inquiry) redoneFile(ctx context.Context, p results.Pass, name string) (string, error) {
+	for range q.passes { // replacements could form a circle
+		v, err := q.VerdictOn(ctx, FileSource{p.Files[name], p.FileChecksums[name]})
+		if err != nil || !v.Sound && v.replacement != "" {
+			return v.replacement, err
+		}
+		redo := q.replacer(p, name)
+		if !v.Gone || redo == nil {
+			break
+		}
+		p = *redo
+	}
+	return p.Files[name], nil
+}
+
+// CheckNoMarkRestsOn refuses to let a run go while nothing but that run shows that another's results are incomplete.
+// A run in its grace counts, since it may come back.
+func (j *Judge) CheckNoMarkRestsOn(ctx context.Context, run uint64) error {
+	for _, other := range j.db.Runs() {
+		if other == run || j.watch.RunRecord(other).Purged() {
+			continue
+		}
+		q, first := j.Inquire(other), "first"
+		if q.record().Deleted() {
+			first = fmt.Sprintf(
+				"run %d is deleted, but can still be undeleted. Wait until it is purged, or undelete it and", other)
+		}
+		for _, p := range q.passes {
+			if len(p.Files) == 0 {
+				continue
+			}
+			advice := fmt.Sprintf("run the commands that `butterfly wait %d --pass %s` prints", other, p.Name)
+			if j.db.Control(other, p.Name).Cancelled { // its results stay, and other passes may have them as files
+				if j.db.Count(other, p.Name) == 0 {
+					continue
+				}
+				advice = "redo that output and then this pass, which was cancelled but has results, " +
+					"or else force the deletion"
+			}
+			for _, name := range slices.Sorted(maps.Keys(p.Files)) {
+				if key, _ := frame.ParsePath(p.Files[name]); key.Series().File() || key.Run != run ||
+					q.replacer(p, name) != nil {
+					continue
+				}
+				if v, err := q.VerdictOn(ctx, FileSource{p.Files[name], p.FileChecksums[name]}); err != nil {
+					return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether %s is incomplete: %v",
+						p.Files[name], err)
+				} else if !v.Sound {
+					return wire.Errorf(http.StatusConflict,
+						"pass %s of run %d was made with %s, which is incomplete, and would pass for whole "+
+							"without this run: "+
+							"%s %s", p.Name, other, p.Files[name], first, advice)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// CheckMarkCanLast refuses a run's new pass an incomplete output of a run that is in its grace. That run is past
+// checkNoMarkRestsOn, and its purge would take the mark away.
+func (j *Judge) CheckMarkCanLast(ctx context.Context, run uint64, file FileSource) error {
+	key, _ := frame.ParsePath(file.Path)
+	if key.Series().File() || !j.db.Deletions()[key.Run].InGrace {
+		return nil
+	}
+	if v, err := j.Inquire(run).VerdictOn(ctx, file); err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether %s is incomplete: %v", key, err)
+	} else if !v.Sound {
+		return wire.Errorf(http.StatusConflict,
+			"%s is incomplete, and would pass for whole once run %d is purged: undelete that run first", key, key.Run)
+	}
+	return nil
+}

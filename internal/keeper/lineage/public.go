@@ -1,0 +1,40 @@
+package lineage
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// PublicResult is one result as clients see it.
+func (j *Judge) PublicResult(ctx context.Context, r results.Result) (client.Result, error) {
+	return j.Inquire(r.Key.Run).Public(ctx, r)
+}
+
+// Public is a result as clients see it.
+func (q *Inquiry) Public(ctx context.Context, r results.Result) (client.Result, error) {
+	plan := q.planNow(r.Key.Pass)
+	result := client.Result{
+		Stream: r.Key.Stream, Frame: plan.First(r.Key.N), Missing: r.Scope.Missing().Len(), Status: client.Failed,
+		Attempt: r.Attempt, Site: r.Site, Worker: r.Worker, ProgramID: r.ProgramID, Error: r.Error,
+		Closed: watch.MilliTime(r.Closed), Committed: watch.MilliTime(r.Committed), WorkSeconds: r.Work.Seconds(),
+	}
+	if !r.Failed {
+		result.Error, result.Stderr = "", r.Error
+		result.Status, result.OutputLost = client.OK, q.watch.OutputLost(r.Key)
+		result.Size, result.Checksum, result.Adler32 = r.Size, r.Sum.String(), frame.FormatAdler(r.Adler)
+	}
+	w, err := q.wholenessOf(ctx, r)
+	if err != nil {
+		return result, wire.Errorf(http.StatusServiceUnavailable,
+			"cannot tell whether the result of %s is incomplete: %v", r.Key, err)
+	}
+	result.Incomplete, result.Redo = w.incomplete, q.nextRedo(w.next)
+	result.ReplacedIn, result.Provisional = w.replacedIn, w.provisional
+	return result, nil
+}

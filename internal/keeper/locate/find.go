@@ -1,0 +1,342 @@
+package locate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// Reachable says why a file cannot be read at either site, or is nil.
+func (l *Locator) Reachable(file frame.Key) error {
+	if len(l.watch.Holders(file, l.Config.Sites[0]))+len(l.watch.Holders(file, l.Config.Sites[1])) == 0 {
+		return errNoFile(file)
+	}
+	return nil
+}
+
+// LocateFile finds a copy of a file. No record says which files exist, and the view may not show one yet, so only all
+// the stores can deny it.
+func (l *Locator) LocateFile(r *http.Request, file frame.Key) (Copy, error) {
+	if l.Reachable(file) == nil {
+		return l.nearest(r, file, func(frame.Copy) bool { return true })
+	}
+	var stores []*cluster.Node
+	for _, site := range l.SitesToRead(r) {
+		stores = append(stores, l.Config.Select(site, cluster.Store)...)
+	}
+	copies, silent := l.search(r.Context(), protocol.StatRequest{Key: file, Reader: wire.Bearer(r)}, stores)
+	l.watch.Lock()
+	if silent == nil && l.watch.View.Outdated() != nil {
+		silent = errors.New("this keeper's cluster file lacks machines that have been added")
+	}
+	l.watch.Unlock()
+	switch {
+	case len(copies) > 0:
+		return copies[0], nil
+	case silent != nil && r.URL.Query().Get("local") != "true":
+		return Copy{}, wire.Errorf(http.StatusServiceUnavailable, "no store that answers has %s, but another may: %v",
+			file, silent)
+	}
+	return Copy{}, errNoFile(file)
+}
+
+func errNoFile(file frame.Key) error {
+	return wire.Errorf(http.StatusNotFound, "no store that answers has %s; `butterfly file put` uploads it", file)
+}
+
+// WhyNoFile says which of a pass's files cannot be read anywhere, or is empty.
+func (l *Locator) WhyNoFile(spec client.PassSpec) string {
+	for _, name := range slices.Sorted(maps.Keys(spec.Files)) {
+		if err := l.Reachable(spec.File(name)); err != nil {
+			return fmt.Sprintf("its file %s cannot be read: %v", name, err)
+		}
+	}
+	return ""
+}
+
+// A Copy copy is one that a store has just said it has.
+type Copy struct {
+	frame.Copy
+	Store  *cluster.Node
+	Ticket string
+}
+
+// Find asks stores for a key's copies, and puts the one to serve first.
+// The error is that of a store that did not answer, if any.
+func (l *Locator) Find(
+	ctx context.Context, req protocol.StatRequest, stores []*cluster.Node,
+) (copies []Copy, silent error) {
+	for _, store := range stores {
+		stated, err := protocol.Stat.Call(ctx, l.Client, store, req)
+		if err != nil {
+			silent = fmt.Errorf("%s: %v", store.Name, err) //nolint:errorlint // the store's status is not our answer's
+		}
+		for _, c := range stated.Copies {
+			copies = append(copies, Copy{c, store, stated.Ticket})
+		}
+	}
+	slices.SortStableFunc(copies, Copy.compare)
+	return copies, silent
+}
+
+// search is find for a key that the view does not show yet. It asks all the stores at once, and is content with the
+// first that has a copy.
+func (l *Locator) search(
+	ctx context.Context, req protocol.StatRequest, stores []*cluster.Node,
+) (copies []Copy, silent error) {
+	ctx, cancel := context.WithTimeout(ctx, watch.CatchUpWait)
+	defer cancel()
+	var first sync.Once
+	var asking errgroup.Group
+	for _, store := range stores {
+		asking.Go(func() error {
+			there, err := l.Find(ctx, req, []*cluster.Node{store})
+			if len(there) > 0 {
+				first.Do(func() { copies = there })
+				cancel()
+			}
+			return err
+		})
+	}
+	silent = asking.Wait()
+	return copies, silent
+}
+
+// compare puts the bytes that are served first, and of their copies the one that
+// will stay: a spare one may be dropped before the reader has followed the redirect.
+func (f Copy) compare(o Copy) int {
+	stays := func(f Copy) frame.Mark {
+		if f.Store.Draining {
+			return frame.Marks
+		}
+		return f.Mark
+	}
+	return cmp.Or(f.Compare(o.Copy), cmp.Compare(stays(f), stays(o)))
+}
+
+// ErrUnderWay is worth waiting out: a reader may have had its 201, or seen a
+// result listed elsewhere, a moment before this keeper hears of it or a store has it.
+var ErrUnderWay = errors.New("no store that has it can be reached yet")
+
+// Locate finds the copy to serve. Of outputs it is the one that the ledger names, so a losing one is never seen.
+// The key is the public one, which has a task's first frame. The copy's has the task's number.
+func (l *Locator) Locate(r *http.Request, key frame.Key) (Copy, error) {
+	if key.Series().File() {
+		return l.LocateFile(r, key)
+	}
+	if key.Pass == "" {
+		run := l.watch.RunRecord(key.Run)
+		spared := func(c frame.Copy) bool { return !run.Deletion.Names(c) }
+		c, err := l.nearest(r, key, spared)
+		switch {
+		case err == nil || !run.Deleted() || l.isLate(key):
+			return c, err
+		case l.mayBeLate(r.Context(), key, spared):
+			return c, wire.Errorf(http.StatusServiceUnavailable,
+				"%s may have been sent after its run was deleted, but %w", key, ErrUnderWay)
+		}
+		return c, wire.Errorf(http.StatusGone, "run %d was deleted", key.Run)
+	}
+	result, committed, err := l.db.ResultAt(r.Context(), key)
+	switch {
+	case err != nil:
+		return Copy{}, wire.Errorf(http.StatusServiceUnavailable, "cannot read the result of %s: %v", key, err)
+	case !committed:
+		return Copy{}, wire.Errorf(http.StatusNotFound, "%s has no committed result", key)
+	case result.Failed:
+		return Copy{}, wire.Errorf(http.StatusNotFound, "%s has no output: its result is a failure: %s", key,
+			result.Error)
+	case l.db.IsDiscarded(key.Series()):
+		return Copy{}, wire.Errorf(http.StatusGone,
+			"an admin has discarded the outputs of pass %s over run %d: reprocess the run to have them again", key.Pass,
+			key.Run)
+	}
+	return l.nearest(r, result.Key, func(c frame.Copy) bool { return c.Sum == result.Sum })
+}
+
+func (l *Locator) isLate(key frame.Key) bool {
+	l.watch.Lock()
+	defer l.watch.Unlock()
+	return l.watch.View.Late(key.Run)[key.Stream].Has(key.N)
+}
+
+// mayBeLate asks for a wanted copy of a deleted run's frame that this keeper has not heard of. A buffer's silence is no
+// denial. The stores come second, since a buffer keeps no copy of a frame that it has relayed to them.
+func (l *Locator) mayBeLate(ctx context.Context, key frame.Key, wanted func(frame.Copy) bool) bool {
+	var buffers []*cluster.Node
+	l.watch.Lock()
+	for _, s := range l.watch.View.MayHaveTaken(key.Series()) {
+		buffers = append(buffers, s.Node)
+	}
+	l.watch.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, watch.CatchUpWait)
+	defer cancel()
+	has := func(machines []*cluster.Node) bool {
+		var asking errgroup.Group
+		for _, machine := range machines {
+			asking.Go(func() error {
+				stated, err := protocol.Stat.Call(ctx, l.Client, machine, protocol.StatRequest{Key: key})
+				if slices.ContainsFunc(stated.Copies, wanted) {
+					return ErrUnderWay
+				}
+				return err
+			})
+		}
+		return asking.Wait() != nil
+	}
+	return has(buffers) ||
+		has(slices.Concat(l.watch.Homes(key, l.Config.Sites[0]), l.watch.Homes(key, l.Config.Sites[1])))
+}
+
+// SitesToRead is the sites whose copies a reader will take, the nearest first.
+func (l *Locator) SitesToRead(r *http.Request) []string {
+	if r.URL.Query().Get("local") == "true" {
+		return []string{l.Self.Location}
+	}
+	return []string{l.Self.Location, l.Config.OtherSite(l.Self.Location)}
+}
+
+// nearest finds a copy, at this site if there is one.
+func (l *Locator) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy) bool) (Copy, error) {
+	local := r.URL.Query().Get("local") == "true"
+	for _, site := range l.SitesToRead(r) {
+		stores := l.watch.Holders(key, site)
+		if local && len(stores) == 0 && key.Pass == "" { // a store may have it, and be late to say so
+			stores = l.watch.Homes(key, site)
+		}
+		copies, silent := l.Find(r.Context(), protocol.StatRequest{Key: key, Reader: wire.Bearer(r)}, stores)
+		if i := slices.IndexFunc(copies, func(c Copy) bool { return wanted(c.Copy) }); i >= 0 {
+			return copies[i], l.checkServed(r.Context(), copies[i], wanted)
+		}
+		if silent != nil && local {
+			return Copy{}, wire.Errorf(http.StatusServiceUnavailable, "a store that may have %s did not answer: %w",
+				key, silent)
+		}
+	}
+
+	l.watch.Lock()
+	seen, lost := l.watch.View.Record(key.Series()).Seen.Has(key.N), l.watch.View.Summary(key.Series()).Lost.Has(key.N)
+	informed := l.watch.View.Informed()
+	l.watch.Unlock()
+	switch {
+	case !informed && !local:
+		return Copy{}, wire.Errorf(http.StatusServiceUnavailable,
+			"%s is not at %s, which has heard from no other location since it restarted", key, l.Self.Location)
+	case key.Pass == "" && !local && (lost || !seen) && l.mayHaveMissed(r.Context(), key, seen):
+		return Copy{}, wire.Errorf(http.StatusServiceUnavailable, "%s may exist, but %w", key, ErrUnderWay)
+	}
+	return Copy{}, whyAbsent(l.db.PublicKey(key), l.Self.Location, local, seen, lost)
+}
+
+// checkServed refuses a site's first copy of a conflict, if the other site has the bytes that are to be served instead.
+// The audit is bringing them.
+func (l *Locator) checkServed(ctx context.Context, c Copy, wanted func(frame.Copy) bool) error {
+	l.watch.Lock()
+	conflict := l.watch.View.Summary(c.Key.Series()).Conflicts.Has(c.Key.N)
+	l.watch.Unlock()
+	if !conflict {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, watch.CatchUpWait)
+	defer cancel()
+	there, _ := l.Find(
+		ctx,
+		protocol.StatRequest{Key: c.Key},
+		l.watch.Holders(c.Key, l.Config.OtherSite(c.Store.Location)),
+	)
+	if i := slices.IndexFunc(there, func(o Copy) bool { return wanted(o.Copy) }); i >= 0 && there[i].Sum != c.Sum &&
+		there[i].Compare(c.Copy) < 0 {
+		return wire.Errorf(http.StatusServiceUnavailable,
+			"%s has only the later of the contents that were sent as %s, and of the earlier, %w", c.Store.Location,
+			c.Key, ErrUnderWay)
+	}
+	return nil
+}
+
+// mayHaveMissed asks those who would know of a frame that this keeper has not heard of, or has as lost, since that may
+// be sent after all: the site's other keepers, and each buffer that may have taken it. Silence is no denial.
+// If the keeper has seen the frame, then all its copies were destroyed, and only bytes are news.
+func (l *Locator) mayHaveMissed(ctx context.Context, key frame.Key, seen bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, watch.CatchUpWait)
+	defer cancel()
+	if l.watch.CatchUpWithPeers(ctx, key.Run) != nil {
+		return true
+	}
+	l.watch.Lock()
+	record, buffers := l.watch.View.Record(key.Series()), l.watch.View.MayHaveTaken(key.Series())
+	l.watch.Unlock()
+	switch {
+	case !seen && record.Saved.Has(key.N):
+		return true
+	case !seen && record.Lost(inventory.Throttled).Has(key.N): // a refusal is for good
+		return false
+	}
+	hasBytes := func(c frame.Copy) bool { return c.Mark != frame.Released }
+	var asking errgroup.Group
+	for _, buffer := range buffers {
+		asking.Go(func() error {
+			stated, err := protocol.Stat.Call(ctx, l.Client, buffer.Node, protocol.StatRequest{Key: key})
+			if err != nil || slices.ContainsFunc(stated.Copies, hasBytes) ||
+				!seen && (stated.Seen || len(stated.Copies) > 0) {
+				return ErrUnderWay
+			}
+			return nil
+		})
+	}
+	return asking.Wait() != nil
+}
+
+// whyAbsent is the answer when no copy was found. It is judged after the search, during which a loss may be recorded.
+func whyAbsent(key frame.Key, site string, local, seen, lost bool) error {
+	output := key.Pass != "" // only a committed one is looked for
+	switch {
+	case lost && output:
+		return wire.Errorf(http.StatusGone,
+			"every copy of %s was destroyed; its frame is processed again, and `butterfly where` names the "+
+				"replacement if that gives other bytes", key)
+	case local || lost:
+		return wire.Errorf(http.StatusNotFound, "%s has no copy of %s; `butterfly where` says why", site, key)
+	case seen || output:
+		return wire.Errorf(http.StatusServiceUnavailable, "%s exists, but %w", key, ErrUnderWay)
+	}
+	return wire.Errorf(http.StatusNotFound, "%s was never sent; `butterfly where` says more", key)
+}
+
+// lookup tells a buffer the checksums under a name that it has forgotten.
+func (l *Locator) lookup(ctx context.Context, _ wire.Peer, key frame.Key) ([]frame.Copy, error) {
+	if err := l.watch.ViewReady(); err != nil {
+		return nil, err
+	}
+	var copies []frame.Copy
+	atSite, _ := l.Find(ctx, protocol.StatRequest{Key: key}, l.watch.Holders(key, l.Self.Location))
+	if len(atSite) == 0 { // a frame that was relayed is forgotten before any keeper has heard of it
+		atSite, _ = l.search(ctx, protocol.StatRequest{Key: key}, l.watch.Homes(key, l.Self.Location))
+	}
+	for _, c := range atSite {
+		copies = append(copies, c.Copy)
+	}
+	l.watch.Lock()
+	defer l.watch.Unlock()
+	switch {
+	case len(copies) > 0:
+		return copies, nil
+	case l.watch.View.Summary(key.Series()).Lost.Has(key.N):
+		return nil, wire.Errorf(http.StatusGone, "%s is lost", key)
+	}
+	return nil, wire.Errorf(http.StatusNotFound, "%s is not at %s", key, l.Self.Location)
+}

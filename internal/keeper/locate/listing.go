@@ -1,0 +1,153 @@
+package locate
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// copyMemory is what a reader reserves for each copy in a page that stores are listing: see wire.Reserve.
+const copyMemory = 768
+
+// Stored is the frames of a stream that are saved, or that only stores have, whether or not those answer.
+// A silent store may have taken more than it last said, so then that is every frame which was sent and is in no buffer.
+func (l *Locator) Stored(name frame.Series) (stored frame.Set) {
+	l.watch.Lock()
+	defer l.watch.Unlock()
+	s := l.watch.View.Summary(name)
+	var offlineInBuffer frame.Set
+	for _, h := range l.watch.View.Holders(name) {
+		if h.Role == cluster.Store {
+			stored = stored.Union(h.Good()).Union(h.Offline)
+		} else {
+			stored, offlineInBuffer = stored.Union(h.Marked[frame.Released]), offlineInBuffer.Union(h.Offline)
+		}
+	}
+	if slices.ContainsFunc(
+		l.watch.View.Sources(),
+		func(s *catalog.Source) bool { return s.Role == cluster.Store && !s.Up },
+	) {
+		stored = stored.Union(l.watch.View.Record(name).Seen.Minus(offlineInBuffer))
+	}
+	return stored.Minus(s.InBuffer).Union(s.Saved).Minus(s.Lost)
+}
+
+// DueInTree is what a collection of the WebDAV tree must list. Its readers have no catalog to hold it to, so that is
+// every committed output, and every frame of a run that has ended, unless it is lost.
+func (l *Locator) DueInTree(name frame.Series) frame.Set {
+	var due frame.Set
+	if name.Raw() {
+		due = l.Stored(name)
+	} else {
+		done, failed := l.db.Done(name)
+		due = done.Minus(failed)
+	}
+	l.watch.Lock()
+	defer l.watch.Unlock()
+	if run, _ := l.watch.View.Run(name.Run); run.Ended && name.Raw() {
+		due = due.Union(frame.Span(0, run.Frames))
+	}
+	return due.Minus(l.watch.View.Summary(name).Lost)
+}
+
+// A holding is what one store has of a series.
+type holding struct {
+	store  *cluster.Node
+	frames frame.Set
+}
+
+// holdingsAt is what the stores that answer have of a series, at each of the given sites and in all.
+func (l *Locator) holdingsAt(sites []string, name frame.Series) (bySite map[string][]holding, all frame.Set) {
+	l.watch.Lock()
+	defer l.watch.Unlock()
+	bySite = map[string][]holding{}
+	for _, h := range l.watch.View.Holders(name) {
+		if slices.Contains(sites, h.Location) && h.Up {
+			bySite[h.Location], all = append(bySite[h.Location], holding{h.Node, h.Good()}), all.Union(h.Good())
+		}
+	}
+	return bySite, all
+}
+
+// EachCopy yields, in order, the served copy of each member of a series that the given sites have. A store is asked
+// only for those that no store of an earlier site has listed. It fails if one that is due is left out.
+// kept is the bytes that the caller keeps of each.
+func (l *Locator) EachCopy(
+	ctx context.Context, name frame.Series, sites []string, due frame.Set, kept int64, yield func(frame.Copy) error,
+) error {
+	var holdings map[string][]holding
+	var left frame.Set
+	// A keeper may hear that a frame is saved, or an output committed, a moment before it hears of the copy.
+	err := watch.Await(ctx, func() error {
+		holdings, left = l.holdingsAt(sites, name)
+		return l.unlisted(name, due.Minus(left))
+	})
+	if err != nil {
+		return err
+	}
+	count := int64(left.Len())
+	if err := wire.Reserve(ctx, min(count, protocol.MaxSelection)*copyMemory+count*kept); err != nil {
+		return err
+	}
+
+	for !left.Empty() {
+		page := left.Lowest(protocol.MaxSelection)
+		left = left.Minus(page)
+		var copies []frame.Copy
+		var silent frame.Set // what stores that failed would have listed
+		for _, site := range sites {
+			var found []frame.Range
+			for _, h := range holdings[site] {
+				wanted := h.frames.Intersect(page)
+				if wanted.Empty() {
+					continue
+				}
+				listed, err := protocol.List.Call(
+					ctx,
+					l.Client,
+					h.store,
+					protocol.Selection{Series: name, Frames: wanted},
+				)
+				if err != nil {
+					silent = silent.Union(wanted)
+				}
+				for _, c := range listed {
+					if c.Mark != frame.Pending {
+						copies, found = append(copies, c), append(found, frame.Range{From: c.Key.N, To: c.Key.N + 1})
+					}
+				}
+			}
+			slices.SortFunc(found, func(a, b frame.Range) int { return cmp.Compare(a.From, b.From) })
+			page = page.Minus(frame.Join(found))
+		}
+		if err := l.unlisted(name, page.Intersect(due.Union(silent))); err != nil {
+			return err
+		}
+		slices.SortFunc(copies, frame.Copy.Compare)
+		slices.SortStableFunc(copies, func(a, b frame.Copy) int { return a.Key.Compare(b.Key) })
+		for _, c := range slices.CompactFunc(copies, func(a, b frame.Copy) bool { return a.Key == b.Key }) {
+			if err := yield(c); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// unlisted is the error of a listing that would leave those frames out, or nil if there are none.
+func (l *Locator) unlisted(name frame.Series, absent frame.Set) error {
+	if absent.Empty() {
+		return nil
+	}
+	return wire.Errorf(http.StatusServiceUnavailable,
+		"the listing would be short: no store that answers has %s, or %d others",
+		l.db.PublicKey(name.At(absent[0].From)), absent.Len()-1)
+}

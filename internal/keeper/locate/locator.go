@@ -1,0 +1,30 @@
+// Package locate finds, lists and copies what the stores have. It starts from the view, and asks the stores themselves.
+package locate
+
+import (
+	"golang.org/x/sync/singleflight"
+
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+// A Locator finds the copies of frames, outputs and files.
+type Locator struct {
+	*node.Node
+	watch *watch.Watcher
+	db    *resultdb.DB
+
+	securing singleflight.Group // by checksum; see Secure
+}
+
+// New makes a keeper's Locator.
+func New(watcher *watch.Watcher, db *resultdb.DB) *Locator {
+	return &Locator{
+		Node: watcher.Node, watch: watcher, db: db,
+	}
+}
+
+// ServePeers answers the buffers' questions about names that they have forgotten.
+func (l *Locator) ServePeers() { protocol.Lookup.Serve(l.Server, l.lookup) }

@@ -1,0 +1,148 @@
+package monitor
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/health"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+)
+
+const (
+	// latestResults is how many results the waits are taken from: a second's worth at full scale.
+	latestResults = 256
+)
+
+// A healthState is the keeper's latest judgement of the cluster.
+type healthState struct {
+	mu        sync.Mutex // taken before the view's lock
+	monitor   *health.Monitor
+	at        time.Time
+	status    client.Status // with its Health
+	upheavals uint64        // the view's, when it was judged
+	lossLog   rate.Sometimes
+	backlogs  []*backlog
+}
+
+// checkHealth keeps the history going while nobody asks.
+func (mo *Monitor) checkHealth(ctx context.Context) {
+	for clock.Sleep(ctx, watch.Tick) {
+		if mo.watch.ViewReady() == nil {
+			mo.judged()
+			mo.dateBacklogs(ctx)
+		}
+	}
+}
+
+// judged is the status as it was last judged, at most a second ago, and since a machine last came or went. The view
+// must be current.
+func (mo *Monitor) judged() client.Status {
+	c := &mo.healthState
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	mo.watch.Lock()
+	upheavals := mo.watch.View.Upheavals()
+	mo.watch.Unlock()
+	if time.Since(c.at) >= health.Every || upheavals != c.upheavals {
+		sample := mo.sample()
+		if c.at.IsZero() {
+			sample.LossAges, c.backlogs = mo.lossAges(sample.Runs), backlogsOf(sample.Streams)
+		}
+		c.applyBacklogs(sample.Streams)
+		c.at, c.upheavals = time.Now(), upheavals
+		sample.Status.Health = c.monitor.Observe(c.at, sample)
+		mo.logNews(c.status, sample.Status)
+		c.status = sample.Status
+	}
+	return c.status
+}
+
+func (mo *Monitor) sample() health.Sample {
+	runs, debt := mo.progress.Summaries(), mo.debt()
+	s := health.Sample{Status: mo.statusOf(runs, debt), Debt: debt, Runs: append(runs, mo.progress.DeletedRuns()...)}
+	for i, run := range s.Status.Runs {
+		// With a store away, every run that it has a part of is in the status, for its debt alone.
+		if i < recentRuns || !run.Settled ||
+			slices.ContainsFunc(run.Passes, func(p client.Pass) bool { return p.Name == frame.Prompt && !p.Over() }) {
+			s.Streams = append(s.Streams, mo.sampleRun(run.Run)...)
+		}
+		if len(s.Waits) == 0 {
+			for _, r := range mo.db.Latest(run.Run, frame.Prompt, latestResults) {
+				if r.Closed != 0 {
+					s.Waits = append(s.Waits, time.Duration(max(r.Committed-r.Closed, 0))*time.Millisecond)
+				}
+			}
+		}
+	}
+	return s
+}
+
+func (mo *Monitor) sampleRun(run uint64) (streams []health.Stream) {
+	awaited := mo.db.Loaded() && !mo.db.Control(run, frame.Prompt).Cancelled
+	mo.watch.Lock()
+	defer mo.watch.Unlock()
+	opening, _ := mo.watch.View.Run(run)
+	silentBuffers := slices.DeleteFunc(slices.Clone(mo.watch.View.Sources()), func(s *catalog.Source) bool {
+		return s.Up || s.Role != cluster.Buffer
+	})
+	for _, name := range mo.watch.View.Series(run, "") {
+		summary, record := mo.watch.View.Summary(name), mo.watch.View.Record(name)
+		s := health.Stream{
+			Series: name, Known: summary.Known, Ahead: summary.Known - summary.InStep, Period: opening.Period,
+			Unsaved:   frame.Span(0, summary.Known).Minus(summary.Saved).Minus(summary.Lost),
+			Throttled: record.Lost(inventory.Throttled).Len(),
+		}
+		s.Unheard = slices.ContainsFunc(silentBuffers, func(b *catalog.Source) bool {
+			return slices.Contains(b.Streams, name.Stream)
+		})
+		s.Exposed = s.Unsaved.Minus(summary.Held).Minus(summary.Here.Intersect(summary.There))
+		if opening.Opened != 0 {
+			s.Age = clock.Now().Sub(time.UnixMilli(opening.Opened))
+		}
+		if awaited {
+			s.Unprocessed = mo.tasks.Unprocessed(name, record.Seen.Minus(summary.Lost))
+		}
+		streams = append(streams, s)
+	}
+	return streams
+}
+
+// logNews logs what an operator would want to have seen change. Going by
+// samples, it says little of a node or a verdict that flaps.
+func (mo *Monitor) logNews(before, now client.Status) {
+	for i, n := range now.Nodes {
+		switch wasUp := before.Nodes == nil || before.Nodes[i].Up; {
+		case wasUp && !n.Up:
+			mo.Log.Warn("a node went silent", "peer", n.Name)
+		case !wasUp && n.Up:
+			mo.Log.Info("a node came back", "peer", n.Name, "silent_s", int(before.Nodes[i].SilentSeconds))
+		}
+	}
+	levels := map[string]slog.Level{
+		client.Fine: slog.LevelInfo, client.Warning: slog.LevelWarn, client.Alarm: slog.LevelError,
+	}
+	for i, v := range now.Health.Verdicts {
+		if before.Nodes == nil && v.Level != client.Fine ||
+			before.Nodes != nil && before.Health.Verdicts[i].Headline != v.Headline {
+			mo.Log.Log(mo.watch.Life, levels[v.Level], "a verdict changed", "topic", v.Topic, "verdict", v.Headline,
+				"details", strings.Join(v.Details, " "))
+		}
+	}
+	if runs := mo.healthState.monitor.NewLosses(); len(runs) > 0 {
+		mo.healthState.lossLog.Do(func() {
+			mo.Log.Error("a loss was recorded", "run", runs[0].Run, "lost_frames", runs[0].Lost+runs[0].LostBeyondEnd)
+		})
+	}
+}

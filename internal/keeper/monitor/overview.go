@@ -1,0 +1,61 @@
+package monitor
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/progress"
+	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/keeper/web"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// GetOverview answers the dashboard. Its map is of the newest run unless `run`
+// names another, and of the whole run unless `from` and `to` name a range.
+func (mo *Monitor) GetOverview(w http.ResponseWriter, r *http.Request, _ request.Target) error {
+	query := r.URL.Query()
+	var numbers [3]uint64
+	for i, p := range []struct {
+		name string
+		bits int
+	}{{"run", 64}, {"from", 32}, {"to", 32}} {
+		var err error
+		if numbers[i], err = strconv.ParseUint(query.Get(p.name), 10, p.bits); err != nil && query.Has(p.name) {
+			return wire.Errorf(http.StatusBadRequest, "%s=%.40s is not a number in range", p.name, query.Get(p.name))
+		}
+	}
+	run, view := numbers[0], frame.Range{From: uint32(numbers[1]), To: uint32(numbers[2])}
+
+	overview := web.Overview{Status: mo.judged()}
+	overview.Status.Runs = progress.FirstPage(overview.Status.Runs)
+	mo.healthState.mu.Lock()
+	overview.History = mo.healthState.monitor.History(query.Get("history") == "long")
+	mo.healthState.mu.Unlock()
+	if query.Has("run") {
+		overview.Map = mo.mapOf(run, view)
+	} else if runs := overview.Status.Runs; len(runs) > 0 {
+		overview.Map = mo.mapOf(runs[0].Run, view)
+	}
+	return wire.WriteJSON(w, http.StatusOK, overview)
+}
+
+func (mo *Monitor) mapOf(run uint64, view frame.Range) *web.Map {
+	var streams []web.Stream
+	mo.watch.Lock()
+	record, _ := mo.watch.View.Run(run)
+	for _, name := range mo.watch.RawSeries(run) {
+		s := web.Stream{Name: name.Stream, Summary: mo.watch.View.Summary(name)}
+		s.AtSite = [2]frame.Set{s.Here, s.There}
+		if mo.Self.Location != mo.Config.Sites[0] {
+			s.AtSite = [2]frame.Set{s.There, s.Here}
+		}
+		s.Done, s.Failed = mo.tasks.PromptResults(name)
+		if !s.Lost.Empty() {
+			s.Unsaved = mo.watch.View.Stream(name).Unsaved
+		}
+		streams = append(streams, s)
+	}
+	mo.watch.Unlock()
+	return web.NewMap(run, record, streams, view)
+}

@@ -1,0 +1,220 @@
+package passes
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
+	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/tasks"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/task"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// GetPass answers with a pass's definition and progress.
+func (m *Manager) GetPass(w http.ResponseWriter, r *http.Request, t request.Target) error {
+	pass, err := m.progress.Pass(r.Context(), t)
+	if err != nil {
+		return err
+	}
+	begun, _ := m.db.Pass(t.Run, t.Pass)
+	pass.Only = begun.Only // too long for a list of passes
+	files, err := m.lineage.Inquire(t.Run).SoundnessOfFiles(r.Context(), begun)
+	if err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether the pass's files are incomplete: %v",
+			err)
+	}
+	pass.FileIncomplete = !files.Sound
+	return wire.WriteJSON(w, http.StatusOK, pass)
+}
+
+// BeginPass begins the pass that a request defines, unless it has begun already.
+func (m *Manager) BeginPass(w http.ResponseWriter, r *http.Request, t request.Target) error {
+	wanted, err := m.readPass(r, t)
+	if err != nil {
+		return err
+	}
+	if err := m.mayChange(r, t, wanted.Redoes); err != nil {
+		return err
+	}
+	// The run's first frame may have had its 201 only a moment ago.
+	if err := watch.Await(r.Context(), func() error { return m.watch.CheckHeardOf(t.Run) }); err != nil {
+		return err
+	}
+	if err := m.checkNameIsFree(r, t); err != nil {
+		return err
+	}
+	if err := m.checkPassLimit(wire.Bearer(r), wanted); err != nil {
+		return err
+	}
+	if wanted.Redoes == "" {
+		if err := m.fixFiles(r, &wanted); err != nil {
+			return err
+		}
+	} else if err := m.takeReplacements(r, &wanted); err != nil {
+		return err
+	}
+	if err := m.checkAgainstRun(wanted); err != nil {
+		return err
+	}
+	begun, fresh, err := m.beginFor(r.Context(), wire.Bearer(r), wanted)
+	if err != nil {
+		return err
+	}
+	if !tasks.SameSpec(begun, wanted) {
+		return wire.Errorf(http.StatusConflict, "pass %s over run %d began with other keys: choose a new name", t.Pass,
+			t.Run)
+	}
+	m.watch.Lock()
+	pass := m.progress.Count(begun)
+	m.watch.Unlock()
+	pass = m.progress.WithWorkers(pass)
+	if fresh {
+		return wire.WriteJSON(w, http.StatusCreated, pass)
+	}
+	return wire.WriteJSON(w, http.StatusOK, pass)
+}
+
+// readPass reads and checks the definition in a request.
+func (m *Manager) readPass(r *http.Request, t request.Target) (none results.Pass, _ error) {
+	var spec client.PassSpec
+	if err := wire.ReadJSON(r, &spec); err != nil {
+		return none, err
+	}
+	// It may have just begun at another keeper.
+	if _, begun := m.db.Pass(t.Run, spec.Input); spec.Input != "" && !begun {
+		if err := m.db.CatchUp(r.Context()); err != nil {
+			return none, wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether run %d has a pass %.80q: %v",
+				t.Run,
+				spec.Input, err)
+		}
+	}
+	if t.Pass == frame.Prompt {
+		spec = m.Config.Passes[frame.Prompt].Fill(spec)
+	}
+	return m.ParsePass(t, spec)
+}
+
+// takeReplacements has a new redo read the replacements of its inputs and files.
+func (m *Manager) takeReplacements(r *http.Request, redo *results.Pass) (err error) {
+	if redo.Instead, err = m.lineage.RedoneInputs(r.Context(), *redo); err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell which inputs have been redone: %v", err)
+	}
+	files, err := m.lineage.RedoneFiles(r.Context(), *redo)
+	if err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell which files have been redone: %v", err)
+	}
+	// A deletion takes no account of a pass that was cancelled with no result, so its redo's mark would be a new one.
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		_, begun := m.db.Pass(redo.Run, redo.Name)
+		if !begun && m.db.Control(redo.Run, redo.Redoes).Cancelled && m.db.Count(redo.Run, redo.Redoes) == 0 {
+			if err := m.lineage.CheckMarkCanLast(r.Context(), redo.Run, lineage.FileSource{
+				Path: files[name], Checksum: redo.FileChecksums[name],
+			}); err != nil {
+				return err
+			}
+		}
+	}
+	if maps.Equal(files, redo.Files) {
+		return nil
+	}
+	redo.Files = files
+	return m.fixFiles(r, redo)
+}
+
+// checkPassLimit refuses a new pass beyond a client's limit, or the keepers' budget. Every keeper remembers each pass
+// for as long as its run exists.
+func (m *Manager) checkPassLimit(identity string, p results.Pass) error {
+	if _, known := m.db.Pass(p.Run, p.Name); known || p.Name == frame.Prompt {
+		return nil
+	}
+	if count := len(m.db.PassesWithPrompt(p.Run)); count >= m.Config.Limit(identity).Passes {
+		return wire.Errorf(http.StatusConflict, "run %d has %d passes, so %s may begin no more: "+
+			"ask an admin to begin this one, or to raise `passes` under `limits` in the cluster file", p.Run, count,
+			identity)
+	}
+	return m.checkBudget(identity, p)
+}
+
+// beginFor is begin, within a client's limit. New passes take turns, so that each sees the others.
+func (m *Manager) beginFor(
+	ctx context.Context, identity string, p results.Pass,
+) (begun results.Pass, fresh bool, err error) {
+	if _, known := m.db.Pass(p.Run, p.Name); !known && p.Name != frame.Prompt {
+		select {
+		case m.beginning <- struct{}{}:
+			defer func() { <-m.beginning }()
+		case <-ctx.Done():
+			return p, false, ctx.Err()
+		}
+		if err := m.checkPassLimit(identity, p); err != nil {
+			return p, false, err
+		}
+	}
+	if begun, fresh, err = m.begin(ctx, p); errors.Is(err, task.ErrTooCostly) {
+		err = Refusal(err)
+	} else if err != nil {
+		err = wire.Errorf(http.StatusServiceUnavailable, "the ledger could not begin the pass: %v", err)
+	}
+	return begun, fresh, err
+}
+
+// begin is resultDB.Begin. It first ties a redo to the build of the pass that it redoes, and begins the cluster file's
+// passes with a prompt pass.
+func (m *Manager) begin(ctx context.Context, p results.Pass) (_ results.Pass, fresh bool, _ error) {
+	if _, begun := m.db.Pass(p.Run, p.Name); p.Redoes != "" && !begun {
+		build := m.db.Control(p.Run, p.Redoes).ProgramID
+		if err := m.changeControl(
+			ctx,
+			request.Target{Run: p.Run, Pass: p.Name},
+			func(c *results.Control) { c.ProgramID = cmp.Or(c.ProgramID, build) },
+		); err != nil {
+			return p, false, err
+		}
+	}
+	if p.Name == frame.Prompt {
+		// ParsePass has checked it, unless the run is a restored one.
+		chain, _ := m.Config.Chain(p.Run, p.PassSpec, m.watch.StreamsOf(p.Run))
+		return m.db.Begin(ctx, p, chain[1:]...)
+	}
+	return m.db.Begin(ctx, p)
+}
+
+// BeginPrompt begins the prompt pass of a run that is being opened. If the ledger
+// does not answer, the pass begins later, from the run's record.
+func (m *Manager) BeginPrompt(ctx context.Context, wanted results.Pass) (confirmed bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.OpenConfirm)
+	defer cancel()
+	for {
+		begun, _, err := m.begin(ctx, wanted)
+		switch {
+		case err == nil && !tasks.SameSpec(begun, wanted):
+			return false, wire.Errorf(
+				http.StatusConflict,
+				"the prompt pass of run %d has already begun, with %s: "+
+					"process the run again under another name, with `butterfly reprocess`",
+				wanted.Run,
+				tasks.Describe(begun),
+			)
+		case err == nil:
+			return true, nil
+		case errors.Is(err, results.ErrForgotten):
+			return false, wire.Errorf(http.StatusGone, "run %d was deleted", wanted.Run)
+		case errors.Is(err, task.ErrTooCostly): // the ledger would never take it, so the run's record must not either
+			return false, Refusal(err)
+		case !clock.Sleep(ctx, watch.Tick):
+			m.Log.Warn("opening a run without the ledger", "run", wanted.Run, "error", err)
+			return false, nil
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package passes
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+)
+
+// RedoOutputs has outputs made again: at once if they have a loss record, and within store_grace if they
+// only stay unreadable. A site that was destroyed may be silent for weeks, and silence records no loss.
+func (m *Manager) RedoOutputs(ctx context.Context) {
+	watched, since := lineage.FrameSets{}, time.Now() // the outputs that have been unreadable at every look since then
+	for clock.Sleep(ctx, watch.ChoreEvery) {
+		unreadable, waitedOut := lineage.FrameSets{}, time.Since(since) > m.Config.StoreGrace/2
+		for pass := range m.passesWithUnreadableOutputs {
+			passes, due := m.db.Passes(pass.Run), lineage.FrameSets{}
+			for _, stream := range m.tasks.GroupsOf(pass.Run, pass.Name) {
+				outputs := frame.Series{Run: pass.Run, Pass: pass.Name, Stream: stream}
+				m.watch.Lock()
+				frames, lost := m.lineage.Unreplaced(outputs), m.watch.View.Summary(outputs).Lost
+				unreadable[outputs] = frames.Minus(m.leftToOtherSite(pass, outputs, frames))
+				due[outputs] = frames.Intersect(lost)
+				m.watch.Unlock()
+				if waitedOut {
+					due[outputs] = due[outputs].Union(unreadable[outputs].Intersect(watched[outputs]))
+				}
+				for _, redo := range lineage.RedosOf(pass.Name, passes) {
+					due[outputs] = due[outputs].Minus(m.db.PlanOf(redo).Select(stream, frames))
+					m.lineage.UseRedone(ctx, outputs, frames, redo.Name)
+				}
+			}
+			m.beginRedo(ctx, pass, due, passes)
+		}
+		for outputs, frames := range watched {
+			watched[outputs] = frames.Intersect(unreadable[outputs])
+		}
+		if waitedOut {
+			watched, since = unreadable, time.Now()
+		}
+	}
+}
+
+// leftToOtherSite is those of a redo's unreadable outputs that the other site has made while the sites are apart: no
+// store has been heard to have them. It would take up a further redo just as it did this one, and so on without end. If
+// its stores fail, its own keeper sees that. The caller holds the view's lock.
+func (m *Manager) leftToOtherSite(pass client.Pass, outputs frame.Series, unreadable frame.Set) frame.Set {
+	if pass.Redoes == "" || !m.watch.Apart() {
+		return nil
+	}
+	for _, h := range m.watch.View.Holders(outputs) {
+		unreadable = unreadable.Minus(h.Good()).Minus(h.Marked[frame.Pending]).Minus(h.Offline)
+	}
+	return unreadable
+}
+
+func (m *Manager) passesWithUnreadableOutputs(yield func(client.Pass) bool) {
+	if m.watch.Ready() != nil {
+		return
+	}
+	for _, run := range m.progress.Summaries() {
+		for _, pass := range run.Passes {
+			if pass.OutputsUnreadable > 0 && !yield(pass) {
+				return
+			}
+		}
+	}
+}
+
+// beginRedo begins a redo of some outputs, unless their pass is paused or cancelled. Every keeper tries. All that know
+// the same passes choose the same name, and the ledger gives a name once, so no two of these redos share a frame.
+func (m *Manager) beginRedo(ctx context.Context, of client.Pass, due lineage.FrameSets, known []results.Pass) {
+	plan := m.db.Plan(of.Run, of.Name)
+	redo := lineage.RedoOf(plan.Pass, "")
+	redo.Streams, redo.Frames, redo.Only = nil, nil, map[string]frame.Set{}
+	for outputs, frames := range due {
+		if !frames.Empty() {
+			// The next redo has the rest.
+			redo.Only[outputs.Stream] = plan.Spans(frames[:min(len(frames), client.MaxRanges/len(due))])
+		}
+	}
+	if len(redo.Only) == 0 || m.db.Control(of.Run, of.Name).Halted() != nil || m.db.Problem() != nil {
+		return
+	}
+	for n := 1; redo.Name == "" ||
+		slices.ContainsFunc(known, func(p results.Pass) bool { return p.Name == redo.Name }); n++ {
+		redo.Name = fmt.Sprintf("%.48s-redo-%d", of.Name, n)
+	}
+	_, _, err := m.begin(ctx, redo)
+	m.Log.Warn("beginning a redo of outputs that cannot be read", "run", of.Run, "pass", redo.Name, "error", err)
+}

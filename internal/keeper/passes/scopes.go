@@ -1,0 +1,70 @@
+package passes
+
+import (
+	"cmp"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
+	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// A route's scope covers what its path names. These are the checks of what a request reaches beyond that.
+
+// mayChange refuses a redo of one of data taking's passes, or a change to such a redo, to those who do not control
+// runs. A redo's results stand in for those of the pass that it goes back to, whatever it is called.
+// Any other pass needs the process scope, even under a name that is kept for those redos.
+func (m *Manager) mayChange(r *http.Request, t request.Target, redoes string) error {
+	first := lineage.FirstOf(cmp.Or(redoes, t.Pass), m.db.Passes(t.Run))
+	if _, listed := m.Config.Passes[first]; !listed && first != frame.Prompt && m.Config.TakesData(t.Pass) {
+		if err := m.Server.Allows(r, auth.Process, r.URL.Path); err != nil {
+			return err
+		}
+	}
+	if first != t.Pass && m.Config.TakesData(first) {
+		return m.Server.Allows(r, auth.Control, r.URL.Path)
+	}
+	return nil
+}
+
+// mayRead refuses files that the request's token could not fetch, since a program can copy them to its outputs.
+// The detector's token is let through: it can read no output either, and must give each run its calibration.
+func (m *Manager) mayRead(r *http.Request, spec client.PassSpec) error {
+	if wire.Bearer(r) == auth.TokenPrefix+auth.DetectorToken {
+		return nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(spec.Files)) {
+		key, err := frame.ParsePath(spec.Files[name])
+		if err != nil {
+			return wire.Errorf(http.StatusBadRequest, "file %.80s: %w", name, err)
+		}
+		if err := m.Server.Allows(r, auth.Read, "/v1/"+key.String()); err != nil {
+			return wire.Errorf(wire.Status(err), "file %.80s: %v", name, err)
+		}
+	}
+	return nil
+}
+
+// checkNameIsFree keeps the names of the cluster file's passes for them, until the run's prompt pass has begun.
+// A pass that took one earlier would silently stand in for the cluster file's.
+func (m *Manager) checkNameIsFree(r *http.Request, t request.Target) error {
+	begun := func(pass string) bool { _, is := m.db.Pass(t.Run, pass); return is }
+	if _, listed := m.Config.Passes[t.Pass]; !listed || t.Pass == frame.Prompt || begun(t.Pass) || begun(frame.Prompt) {
+		return nil
+	}
+	if err := m.db.CatchUp(r.Context()); err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether the prompt pass of run %d has begun: %v",
+			t.Run, err)
+	}
+	if !begun(frame.Prompt) {
+		return wire.Errorf(http.StatusConflict,
+			"pass %s is the cluster file's, and begins with the prompt pass of run %d: open the run, or "+
+				"choose another name", t.Pass, t.Run)
+	}
+	return nil
+}

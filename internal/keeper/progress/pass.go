@@ -1,0 +1,227 @@
+package progress
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
+	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/task"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// Count counts a pass's results against the catalog. The caller holds the view's lock.
+func (tr *Tracker) Count(p results.Pass) client.Pass {
+	record, _ := tr.watch.View.Run(p.Run)
+	control, waiting := tr.db.Control(p.Run, p.Name), ""
+	if _, begun := tr.db.Pass(p.Run, p.Name); !begun {
+		p, waiting = tr.tasks.PromptOf(p.Run, record), tr.whyNotBegun(record)
+	}
+	pass := client.Pass{
+		Run: p.Run, Name: p.Name, ProgramID: control.ProgramID, AcceptFailures: control.AcceptFailures,
+		Discarded: control.Discarded,
+		PassSpec:  p.PassSpec,
+	}
+	pass.Only = nil // see getPass
+
+	if err := tr.tasks.SetAside(tr.db.PlanOf(p), record); err != nil {
+		return setAsideAs(pass, control, err)
+	}
+
+	plan := tr.db.PlanOf(p).WithStreams(tr.watch.Streams(p.Run))
+	cure := tr.countResults(&pass, plan, record)
+	if control.Discarded { // nobody is to be alarmed, and nothing is to be made again
+		pass.OutputsLost, pass.OutputsUnreadable = 0, 0
+	}
+	unaccounted := 0
+	if p.Gathers() { // its tasks do without frames, so it may have all its results before each frame is accounted for
+		for _, raw := range tr.watch.RawSeries(p.Run) {
+			summary := tr.watch.View.Summary(raw)
+			lost, _ := plan.Reads(raw.Stream, summary.Lost.Minus(summary.BeyondEnd))
+			unknown, _ := plan.Reads(
+				raw.Stream,
+				frame.Span(0, record.Frames).Minus(summary.Lost).Minus(lineage.TurnedUp(summary)),
+			)
+			pass.Lost, unaccounted = pass.Lost+lost.Len(), unaccounted+unknown.Len()
+		}
+	}
+	pass.Distrusted = tr.lineage.AnyDistrust(p)
+	pass.Stalled = tr.tasks.Conflict(p.Run, p.Name, record)
+	pass.Conflict = pass.Stalled != "" && !control.Cancelled
+	pass.Stalled = cmp.Or(pass.Stalled, tr.conflictAbove(p, record))
+	pass.Incomplete = whyIncomplete(pass, control, record, unaccounted)
+	switch {
+	case pass.Incomplete == "":
+		pass.State, pass.Complete = client.Complete, true
+	case control.Cancelled:
+		pass.State, pass.Stalled = client.Cancelled, ""
+	case pass.Stalled != "":
+		pass.State = client.Stalled
+	case control.Paused:
+		pass.State, pass.Waiting = client.Paused, waiting
+	case cure != "":
+		pass.State = client.Stalled
+		pass.Stalled = "outputs cannot be read, and their redo failed or was cancelled; to try again: `" + cure + "`"
+	case tr.tasks.TooLarge(plan, record) != nil:
+		pass.State, pass.Stalled = client.Stalled, tr.tasks.TooLarge(plan, record).Error()
+	case tr.whyNoInput(plan, record) != "":
+		pass.State, pass.Stalled = client.Stalled, tr.whyNoInput(plan, record)
+	default:
+		pass.State, pass.Waiting = client.Running, waiting
+	}
+	return pass
+}
+
+// countResults fills in a pass's counts. It returns the command that redoes outputs whose redo was given up, if any.
+func (tr *Tracker) countResults(pass *client.Pass, plan task.Plan, record inventory.RunRecord) (cure string) {
+	p := plan.Pass
+	redos := lineage.RedosOf(p.Name, tr.db.Passes(p.Run))
+	known := func(stream string) uint32 {
+		return tr.watch.View.Summary(frame.Series{Run: p.Run, Stream: stream}).Known
+	}
+	length := task.Length(known)
+	if !record.Ended {
+		length = plan.InWholeSpans(known)
+	}
+	for _, group := range plan.GroupNames(tr.watch.Streams(p.Run)) {
+		outputs := frame.Series{Run: p.Run, Pass: p.Name, Stream: group}
+		selected := plan.Tasks(group, length)
+		done, failed := tr.db.Done(outputs)
+		if record.Ended { // a forced end leaves results beyond it, which are no part of the pass
+			done, failed = done.Intersect(selected), failed.Intersect(selected)
+		}
+		lost := selected.Intersect(tr.lineage.FramesLost(outputs)).Minus(done)
+		unreadable := tr.lineage.Unreplaced(outputs)
+		pass.Due += selected.Minus(lost).Union(done).Len()
+		pass.Done += done.Len()
+		pass.Failed += failed.Len()
+		pass.Lost += lost.Len()
+		pass.OutputsLost += tr.watch.View.Summary(outputs).Lost.Len()
+		pass.OutputsUnreadable += unreadable.Len()
+		if unreadable.Empty() {
+			continue
+		}
+		for _, redo := range redos {
+			if givenUp := tr.lineage.GivenUp(redo, group, unreadable); !givenUp.Empty() {
+				cure = lineage.RedoCommand(p.Run, p.Name, group, plan.Spans(givenUp[:1]))
+			}
+		}
+	}
+	return cure
+}
+
+// setAsideAs is the progress of a pass that the keeper does no work on. Its results are not counted, and its long keys
+// are left out.
+func setAsideAs(pass client.Pass, control results.Control, why error) client.Pass {
+	pass.Frames, pass.Groups, pass.Files = nil, nil, nil
+	pass.State, pass.Incomplete = client.Cancelled, "it was cancelled"
+	if !control.Cancelled {
+		pass.State, pass.Stalled = client.Stalled, why.Error()+"; cancel it, and begin another"
+		pass.Incomplete = pass.Stalled
+	}
+	return pass
+}
+
+// conflictAbove says which pass further up a chain has a conflict, or is empty.
+func (tr *Tracker) conflictAbove(p results.Pass, run inventory.RunRecord) string {
+	for p.Input != "" {
+		if why := tr.tasks.Conflict(p.Run, p.Input, run); why != "" {
+			return fmt.Sprintf("it depends on pass %s, whose results are in doubt: %s", p.Input, why)
+		}
+		p, _ = tr.db.Pass(p.Run, p.Input)
+	}
+	return ""
+}
+
+// whyNoInput says which pass further up a chain will get no more results, or is empty.
+func (tr *Tracker) whyNoInput(p task.Plan, run inventory.RunRecord) string {
+	if p.Input == "" {
+		return ""
+	}
+	switch input := p.InputPlan(); {
+	case tr.db.Control(p.Run, p.Input).Cancelled:
+		return fmt.Sprintf(
+			"it depends on pass %s, which was cancelled, so only tasks that have their inputs will get a result",
+			p.Input)
+	case tr.tasks.TooLarge(input, run) != nil:
+		return fmt.Sprintf("it depends on pass %s, in which %v", p.Input, tr.tasks.TooLarge(input, run))
+	default:
+		return tr.whyNoInput(input, run)
+	}
+}
+
+// whyIncomplete says why a pass is not whole, or is empty. Nothing else decides that:
+// the commands, the client and the dashboard all go by the State that follows from it.
+// The unaccounted frames are those of its tasks that have neither turned up nor been lost. A result that lacks one is
+// not yet marked.
+func whyIncomplete(pass client.Pass, control results.Control, run inventory.RunRecord, unaccounted int) string {
+	switch {
+	case control.Discarded:
+		return "its outputs were discarded"
+	case control.Cancelled:
+		return fmt.Sprintf("it was cancelled, with %d of %d results", pass.Done, pass.Due)
+	case pass.Stalled != "": // by a conflict, even if it has all its results, since they may all be wrong
+		return pass.Stalled
+	case !run.Ended:
+		return fmt.Sprintf("its run has not ended; it has %d of %d results so far", pass.Done, pass.Due)
+	case pass.Done < pass.Due:
+		return fmt.Sprintf("it has %d of %d results", pass.Done, pass.Due)
+	case unaccounted > 0:
+		return fmt.Sprintf(
+			"%d frames are neither stored nor recorded as lost, and its results may lack them; `butterfly "+
+				"gaps %d` lists them", unaccounted, pass.Run)
+	case pass.OutputsUnreadable > 0:
+		return fmt.Sprintf("%d outputs cannot be read, and have not yet been made again", pass.OutputsUnreadable)
+	}
+	return ""
+}
+
+func (tr *Tracker) whyNotBegun(record inventory.RunRecord) string {
+	if record.Opened != 0 {
+		return "the ledger has not confirmed its program and parameters"
+	}
+	return fmt.Sprintf("nobody has opened the run, so it will begin without parameters %s after the first frame, "+
+		"unless `butterfly run start` or `butterfly reprocess RUN prompt` begins it sooner",
+		timing.OpenWait(tr.Config.Deadline))
+}
+
+// WithWorkers adds to a pass's progress what keepers have said of their workers, and whether its files can be read.
+func (tr *Tracker) WithWorkers(pass client.Pass) client.Pass {
+	if !pass.Over() {
+		pass.Builds = tr.farm.ProgramBuilds(pass.Program)
+	}
+	if pass.State != client.Running {
+		return pass
+	}
+	if why := cmp.Or(tr.locator.WhyNoFile(pass.PassSpec), tr.farm.Stalled(pass.Run, pass.Name)); why != "" {
+		pass.State, pass.Stalled = client.Stalled, why
+	}
+	return pass
+}
+
+// Pass is a pass's progress. One that this keeper does not know may have just begun at another.
+func (tr *Tracker) Pass(ctx context.Context, t request.Target) (client.Pass, error) {
+	if _, begun := tr.db.Pass(t.Run, t.Pass); !begun && t.Pass != frame.Prompt {
+		if err := tr.db.CatchUp(ctx); err != nil {
+			return client.Pass{}, wire.Errorf(http.StatusServiceUnavailable,
+				"cannot tell whether run %d has a pass %s: %v", t.Run, t.Pass, err)
+		}
+	}
+	run, err := tr.Summary(t.Run)
+	if err != nil {
+		return client.Pass{}, err
+	}
+	i := slices.IndexFunc(run.Passes, func(p client.Pass) bool { return p.Name == t.Pass })
+	if i < 0 {
+		return client.Pass{}, wire.Errorf(http.StatusNotFound, "run %d has no pass %s", t.Run, t.Pass)
+	}
+	return run.Passes[i], nil
+}

@@ -1,0 +1,71 @@
+package request
+
+import (
+	"math"
+	"net/http"
+	"strconv"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// A request that its client has given up may still arrive, after the client has had it carried out elsewhere and
+// somebody has given the opposite command. So a request that can undo another names the version of what it changes: a
+// run's end, its deletion or a pass's control. If that has a later version by now, the request changes nothing. It
+// succeeds if it had nothing to change.
+
+// A Premise is the version that a request names in client.VersionHeader.
+type Premise struct {
+	Asks    bool // it names none yet, and asks for one
+	version uint64
+}
+
+// Unconditional is the premise of a request without the header.
+var Unconditional = Premise{version: math.MaxUint64}
+
+// PremiseOf reads a request's premise.
+func PremiseOf(r *http.Request) (Premise, error) {
+	const maxDigits = 19
+	switch text := r.Header.Get(client.VersionHeader); {
+	case r.Header.Values(client.VersionHeader) == nil:
+		return Unconditional, nil
+	case text == client.AskVersion:
+		return Premise{Asks: true}, nil
+	default:
+		version, err := strconv.ParseUint(text, 10, 64)
+		if err != nil || len(text) > maxDigits {
+			return Premise{}, wire.Errorf(http.StatusBadRequest, "%s must be a number or %q, not %.40q",
+				client.VersionHeader, client.AskVersion, text)
+		}
+		return Premise{version: version}, nil
+	}
+}
+
+// HoldsAt reports whether the request may change something that has the given version.
+func (p Premise) HoldsAt(version uint64) bool { return !p.Asks && version <= p.version }
+
+// Refuse answers a request whose premise does not hold, and tells it the version.
+func (p Premise) Refuse(w http.ResponseWriter, version uint64) error {
+	w.Header().Set(client.VersionHeader, strconv.FormatUint(version, 10))
+	if p.Asks {
+		return wire.Errorf(http.StatusConflict, "nothing was changed: repeat the request with %s: %d",
+			client.VersionHeader, version)
+	}
+	return wire.Errorf(http.StatusConflict,
+		"another command was carried out after this one was given, and stands: look at the run, and give this one "+
+			"again if it is still wanted")
+}
+
+// LedgerPremise is premiseOf for a change to the ledger. It answers a request that asks, with a version that is up to
+// date.
+func LedgerPremise(w http.ResponseWriter, r *http.Request, db *resultdb.DB, version func() uint64) (Premise, error) {
+	p, err := PremiseOf(r)
+	if err != nil || !p.Asks {
+		return p, err
+	}
+	if err := db.CatchUp(r.Context()); err != nil {
+		return p, wire.Errorf(http.StatusServiceUnavailable, "this request needs the ledger's majority: %v", err)
+	}
+	return p, p.Refuse(w, version())
+}

@@ -1,0 +1,62 @@
+package resultdb
+
+import (
+	"context"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/task"
+)
+
+// IsDiscarded reports whether a series is outputs that were given up.
+func (db *DB) IsDiscarded(s frame.Series) bool {
+	return s.Discardable() && db.Control(s.Run, s.Pass).Discarded
+}
+
+// ResultAt looks up the result of the task that has a public key.
+func (db *DB) ResultAt(ctx context.Context, key frame.Key) (_ results.Result, committed bool, _ error) {
+	if _, begun := db.Pass(key.Run, key.Pass); !begun { // it may have just begun at another keeper
+		if err := db.CatchUp(ctx); err != nil {
+			return results.Result{}, false, err
+		}
+	}
+	n, ok := db.Plan(key.Run, key.Pass).Task(key.N)
+	if !ok {
+		return results.Result{}, false, nil
+	}
+	return db.LookupInLedger(ctx, key.Series().At(n))
+}
+
+// PublicKey is the key by which users know an output or a frame.
+func (db *DB) PublicKey(key frame.Key) frame.Key {
+	return key.Series().At(db.Plan(key.Run, key.Pass).First(key.N))
+}
+
+// PassesWithPrompt lists a run's passes. Every run has the prompt pass, begun or not.
+func (db *DB) PassesWithPrompt(run uint64) []results.Pass {
+	passes := db.Passes(run)
+	if !slices.ContainsFunc(passes, func(p results.Pass) bool { return p.Name == frame.Prompt }) {
+		passes = append([]results.Pass{{Run: run, Name: frame.Prompt}}, passes...)
+	}
+	return passes
+}
+
+// Package task decides what the tasks of a pass with groups, a span or an input are, and which are ready.
+// This file tells it what the catalog and the ledger say of their inputs. A pass that has none of those
+// keys needs nothing here: a frame that the site can read is a task that is ready.
+
+// Plan is a pass's plan. One that has not begun is taken to have a task for each frame.
+func (db *DB) Plan(run uint64, pass string) task.Plan {
+	p, _ := db.Pass(run, pass)
+	p.Run, p.Name = run, pass
+	return db.PlanOf(p)
+}
+
+// PlanOf is the plan of a pass that need not have begun.
+func (db *DB) PlanOf(p results.Pass) task.Plan {
+	return task.NewPlan(p, func(name string) results.Pass {
+		input, _ := db.Pass(p.Run, name)
+		return input
+	})
+}

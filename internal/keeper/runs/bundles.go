@@ -1,0 +1,218 @@
+package runs
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/bundle"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// maxGathered bounds the frames whose bundles are being laid out at once, since each takes a keeper 2.5 kB.
+// It is a stream of a full run, and twenty bundles besides.
+const maxGathered = 40_000
+
+// EveryFrame is all of a stream.
+var EveryFrame = frame.Range{To: frame.MaxN + 1}
+
+// BundledRun describes a run, or says why it has no bundles.
+func (m *Manager) BundledRun(ctx context.Context, id uint64) (bundle.Run, error) {
+	summary, err := m.progress.Summary(id)
+	if err != nil {
+		return bundle.Run{}, err
+	}
+	if !summary.Settled || summary.Purged {
+		return bundle.Run{}, wire.Errorf(http.StatusConflict,
+			"run %d has no bundles yet: it is open, or has frames that are neither saved nor lost", id)
+	}
+	record, err := m.tasks.WithTruePrompt(ctx, id, m.watch.RunRecord(id))
+	if err != nil {
+		return bundle.Run{}, wire.Errorf(http.StatusServiceUnavailable,
+			"the bundles of run %d describe its prompt pass, which only the ledger knows: %v", id, err)
+	}
+	return bundle.Run{
+		Cluster: m.Config.Name, Number: id, Opened: summary.Opened, Period: summary.Period,
+		Program: record.Program, Parameters: record.Parameters, OtherKeys: []byte(record.Keys),
+		Streams: m.watch.StreamsOf(id), Frames: summary.Frames, Corrections: record.Corrections,
+	}, nil
+}
+
+// A Gathered is a range of a stream, as the stores have just listed it.
+type Gathered struct {
+	bundle.Contents
+	// Holders names the stores that have each frame, those of this site first.
+	Holders map[uint32][]string
+	// extent names exactly the Copies, for a deletion.
+	extent inventory.Extent
+}
+
+// Gather lists a range of a settled stream. It asks both sites' stores, so that it does not matter which site was
+// asked, and it fails rather than leave out a frame that has no loss record. Others may be waiting for `use` to return,
+// so that must not wait for a client.
+func (m *Manager) Gather(ctx context.Context, name frame.Series, r frame.Range, use func(Gathered) error) error {
+	run, err := m.BundledRun(ctx, name.Run)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(run.Streams, name.Stream) {
+		return wire.Errorf(http.StatusNotFound, "run %d has no stream %s", name.Run, name.Stream)
+	}
+	type holding struct {
+		store  *cluster.Node
+		frames frame.Set
+	}
+	var holdings []holding
+	m.watch.Lock()
+	summary, holders := m.watch.View.Summary(name), m.watch.View.Holders(name)
+	for _, site := range []string{m.Self.Location, m.Config.OtherSite(m.Self.Location)} {
+		for _, h := range holders {
+			if h.Location == site && h.Up {
+				holdings = append(holdings, holding{h.Node, h.Good()})
+			}
+		}
+	}
+	m.watch.Unlock()
+
+	r.To = min(r.To, max(summary.Known, summary.BeyondEnd.End()))
+	frames := min(int64(max(r.To, r.From)-r.From), maxGathered)
+	if err := m.gathering.Acquire(ctx, frames); err != nil {
+		return err
+	}
+	defer m.gathering.Release(frames)
+	g := Gathered{
+		Contents: bundle.Contents{
+			Run: run, Stream: name.Stream, Range: r, Lost: losses(summary.Catalog("").Unsaved, r),
+		},
+		Holders: map[uint32][]string{},
+	}
+	wanted := frame.Span(0, summary.Known).
+		Union(summary.BeyondEnd).
+		Minus(summary.Lost).
+		Intersect(frame.Span(r.From, r.To))
+	for _, h := range holdings {
+		for left := h.frames.Intersect(wanted); !left.Empty(); {
+			page := left.Lowest(protocol.MaxSelection)
+			left = left.Minus(page)
+			listed, err := protocol.List.Call(ctx, m.Client, h.store, protocol.Selection{Series: name, Frames: page})
+			if err != nil {
+				return wire.Errorf(http.StatusServiceUnavailable, "%s did not list its frames: %v", h.store.Name, err)
+			}
+			for _, c := range listed {
+				g.Copies, g.Holders[c.Key.N] = append(g.Copies, c), append(g.Holders[c.Key.N], h.store.Name)
+			}
+		}
+	}
+	g.Copies, g.extent = distinct(name.Stream, g.Copies)
+	if absent := wanted.Minus(g.extent.Frames).
+		Union(summary.Doubled.Intersect(wanted).Minus(g.extent.Doubled)); !absent.Empty() {
+		return wire.Errorf(http.StatusServiceUnavailable,
+			"frames %.200s of %s are not lost, but no store that answers has them, so their bundles cannot be made now",
+			absent, name)
+	}
+	return use(g)
+}
+
+// distinct keeps one copy of each frame's different bytes, the served ones first. Its extent covers all the copies.
+func distinct(stream string, copies []frame.Copy) (kept []frame.Copy, _ inventory.Extent) {
+	slices.SortFunc(copies, func(a, b frame.Copy) int { return cmp.Or(cmp.Compare(a.Key.N, b.Key.N), a.Compare(b)) })
+	first := 0 // in kept, of the present frame
+	for i, c := range copies {
+		if i == 0 || copies[i-1].Key != c.Key {
+			first = len(kept)
+		}
+		if !slices.ContainsFunc(kept[first:], func(o frame.Copy) bool { return o.Sum == c.Sum }) {
+			kept = append(kept, c)
+		}
+	}
+	return kept, inventory.ExtentOf(stream, copies)
+}
+
+// losses lists the lost frames in a range. Neighbours with one reason are joined, since two sites may have recorded
+// them in different pieces.
+func losses(unsaved []client.Gap, r frame.Range) (lost []bundle.Loss) {
+	for _, gap := range unsaved {
+		l := bundle.Loss{Range: frame.Range{From: max(gap.From, r.From), To: min(gap.To, r.To)}, Reason: gap.Reason}
+		// Which passes with the disk, and must not rename what is archived.
+		if l.Reason == string(inventory.Unreadable) {
+			l.Reason = string(inventory.Destroyed)
+		}
+		switch last := len(lost) - 1; {
+		case gap.State != client.Lost || l.From >= l.To:
+		case last >= 0 && lost[last].To == l.From && lost[last].Reason == l.Reason:
+			lost[last].To = l.To
+		default:
+			lost = append(lost, l)
+		}
+	}
+	return lost
+}
+
+// Bundles lists all of a run's bundles, and names the frames in them.
+func (m *Manager) Bundles(
+	ctx context.Context, id uint64,
+) (bundles []client.Bundle, frames []inventory.Extent, _ error) {
+	run, err := m.BundledRun(ctx, id)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, stream := range run.Streams {
+		if err := m.Gather(ctx, frame.Series{Run: id, Stream: stream}, EveryFrame, func(g Gathered) error {
+			for _, c := range g.Cut(int64(m.Config.BundleSize)) {
+				b := c.Lay()
+				bundles = append(bundles, client.Bundle{
+					Path:        fmt.Sprintf("runs/%d/bundles/%s/%s", id, stream, b.Name),
+					ArchivePath: fmt.Sprintf("%d/%s/%s", id, stream, b.Name),
+					Stream:      stream, Range: c.Range, Size: b.Size, Adler32: frame.FormatAdler(b.Adler),
+				})
+			}
+			if !g.extent.Frames.Empty() {
+				frames = append(frames, g.extent)
+			}
+			return nil
+		}); err != nil {
+			return nil, nil, err
+		}
+	}
+	return bundles, frames, nil
+}
+
+// archivedFrames checks that the archive has every bundle of a run, and returns the frames in them.
+func (m *Manager) archivedFrames(ctx context.Context, id uint64) ([]inventory.Extent, error) {
+	bundles, frames, err := m.Bundles(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	var files []bundle.File
+	for _, b := range bundles {
+		files = append(files, bundle.File{Path: b.ArchivePath, Size: b.Size, Adler32: b.Adler32})
+	}
+	archive, err := bundle.OpenArchive(*m.Config.Archive)
+	if err == nil {
+		defer archive.Close()
+		err = archive.Check(ctx, files, m.readBack)
+	}
+	if err != nil {
+		return nil, wire.Errorf(http.StatusConflict, "run %d is not safe in the archive at %s: %v", id,
+			m.Config.Archive.URL, err)
+	}
+	return frames, nil
+}
+
+// readBack has one of the site's stores read a file from the archive.
+func (m *Manager) readBack(ctx context.Context, req bundle.ReadBack) error {
+	stores := m.watch.UpStores(m.Config.Select(m.Self.Location, cluster.Store))
+	if len(stores) == 0 {
+		return fmt.Errorf("no store of %s answers, to read it back", m.Self.Location)
+	}
+	_, err := protocol.ReadBack.Call(ctx, m.Client, stores[rand.N(len(stores))], req)
+	return err
+}

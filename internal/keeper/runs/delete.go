@@ -1,0 +1,219 @@
+package runs
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/deletion"
+	"github.com/halcyon-daq/butterfly/internal/keeper/request"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// DeleteRun hides a run and begins its grace. Nothing is removed until that is over.
+func (m *Manager) DeleteRun(w http.ResponseWriter, r *http.Request, t request.Target) error {
+	run, err := m.progress.Summary(t.Run)
+	if err != nil {
+		return err
+	}
+	p, err := request.LedgerPremise(w, r, m.db, func() uint64 { return m.purger.Version(t.Run) })
+	if err != nil {
+		return err
+	}
+	force := r.URL.Query().Get("force") == "true"
+	// A repeat changes nothing, but is answered by the ledger all the same.
+	step := func(*inventory.Deletion, results.Guardians) {}
+	inLedger, guardians := m.db.Deletions()[t.Run].Deletion, m.db.Guardians()
+	switch deleted := run.Purged && !inLedger.InGrace ||
+		!run.Deleted.IsZero() && m.purger.MayPurge(inLedger, guardians); {
+	case r.URL.Query().Get("now") == "true":
+		// It takes two requests, so that no single mistyped number destroys a run.
+		if inLedger.InGrace && !m.purger.MayPurge(inLedger, guardians) {
+			return wire.Errorf(http.StatusConflict,
+				"run %d was deleted without a look at the archive that the keepers' files now name: "+
+					"delete it again first", t.Run)
+		}
+		step = m.purger.Purge
+	case !deleted || force && run.Late > 0:
+		checked, err := m.prepareDeletion(w, r, run, force)
+		if err != nil {
+			return err
+		}
+		step = func(d *inventory.Deletion, _ results.Guardians) {
+			d.Delete(clock.Now().UnixMilli(), checked.Hidden)
+			d.Archive, d.Met = checked.Archive, checked.Met
+		}
+	}
+	if err := m.commandDeletion(w, r, t.Run, p, step); err != nil {
+		return err
+	}
+	if !m.watch.RunRecord(t.Run).Deleted() {
+		return wire.Errorf(http.StatusConflict, "run %d is not deleted, or has just been undeleted: delete it first",
+			t.Run)
+	}
+	return m.GetRun(w, r, t)
+}
+
+// prepareDeletion makes every check of a new deletion, and returns what the ledger is to record.
+func (m *Manager) prepareDeletion(
+	w http.ResponseWriter, r *http.Request, run client.Run, force bool,
+) (none inventory.Deletion, _ error) {
+	if err := m.checkDeletion(run, force); err != nil {
+		return none, err
+	}
+	if err := m.lineage.CheckNoMarkRestsOn(r.Context(), run.Run); err != nil && !force {
+		return none, err
+	}
+	checked, err := m.deletable(w, r, run, force)
+	if err == nil {
+		err = m.checkNothingUnseen(run.Run, checked.Hidden)
+	}
+	return checked, err
+}
+
+// deletable finds the frames that a deletion is to name, and what it is to record of the archive. If the archive
+// is checked they are the very frames in its bundles, so any other that turns up is kept as a late frame.
+func (m *Manager) deletable(
+	w http.ResponseWriter, r *http.Request, run client.Run, force bool,
+) (d inventory.Deletion, err error) {
+	by := fmt.Sprintf("%s from %s", wire.Bearer(r), r.RemoteAddr)
+	switch guardians := m.db.Guardians(); {
+	case len(m.purger.Demands(guardians)) == 0:
+		return inventory.Deletion{Hidden: m.survey(r.Context(), run.Run)}, nil
+	case r.URL.Query().Get("skip_archive_check") == "true":
+		return inventory.Deletion{
+			Hidden: m.survey(r.Context(), run.Run), Archive: "check skipped by " + by, Met: inventory.Waived,
+		}, nil
+	default:
+		if err := m.purger.CheckFilesAgree(guardians); err != nil {
+			return d, err
+		}
+	}
+	if run.Purged {
+		return d, wire.Errorf(http.StatusConflict,
+			"the late frames of run %d are in no bundle: to delete them, skip the archive's check", run.Run)
+	}
+	request.ShowingLife(w, func() { d.Hidden, err = m.archivedFrames(r.Context(), run.Run) })
+	if err != nil {
+		return d, err
+	}
+	d.Archive, d.Met = fmt.Sprintf("checked at %s by %s", m.Config.Archive.URL, by), m.purger.OwnArchive()
+	// That may have taken hours, in which a pass may have begun, or a keeper have started with another file.
+	if run, err = m.progress.Summary(run.Run); err != nil {
+		return d, err
+	}
+	return d, cmp.Or(m.purger.CheckFilesAgree(m.db.Guardians()), m.checkDeletion(run, force))
+}
+
+// checkDeletion refuses to delete a run that is unfinished, unless forced, and one that is receiving frames even then.
+func (m *Manager) checkDeletion(run client.Run, force bool) error {
+	m.watch.Lock()
+	growing := m.watch.View.Receiving(run.Run, time.Now())
+	filling := m.watch.View.Filling(run.Run, time.Now()) && run.Lost > 0
+	// The rest is soon recorded as lost, though the detector goes on.
+	short := m.watch.View.Longest(run.Run) < run.Frames
+	m.watch.Unlock()
+	incomplete := slices.IndexFunc(run.Passes, func(p client.Pass) bool { return !p.Over() })
+	switch {
+	case growing && !run.Ended:
+		return wire.Errorf(http.StatusConflict, "run %d is open, and is receiving frames", run.Run)
+	case filling, growing && short && run.Settled, force && growing && (run.BeyondEnd+run.Late > 0 || !run.Settled):
+		return wire.Errorf(http.StatusConflict, "run %d has ended, but is receiving frames", run.Run)
+	case force:
+		return nil
+	case !run.Settled:
+		return wire.Errorf(http.StatusConflict, "run %d is open, or has frames that are neither saved nor lost",
+			run.Run)
+	case run.BeyondEnd > 0:
+		return wire.Errorf(http.StatusConflict,
+			"run %d has %d frames beyond its end, which have not been processed or exported", run.Run, run.BeyondEnd)
+	case incomplete >= 0:
+		return wire.Errorf(http.StatusConflict, "pass %s over run %d is not complete: wait for it, or cancel it",
+			run.Passes[incomplete].Name, run.Run)
+	}
+	return nil
+}
+
+// survey asks the buffers and stores which frames of a run they have. What only a silent one has is not deleted.
+func (m *Manager) survey(ctx context.Context, run uint64) (seen []inventory.Extent) {
+	ctx, cancel := context.WithTimeout(ctx, deletion.Wait)
+	defer cancel()
+	var nodes []*cluster.Node
+	for _, s := range m.watch.UpSources() {
+		nodes = append(nodes, s.Node)
+	}
+	byStream := map[string]inventory.Extent{}
+	for _, e := range slices.Concat(watch.AskAll(ctx, m.Client, protocol.Survey, nodes, run)...) {
+		byStream[e.Stream] = byStream[e.Stream].Join(e)
+	}
+	for _, stream := range slices.Sorted(maps.Keys(byStream)) {
+		seen = append(seen, byStream[stream])
+	}
+	return seen
+}
+
+// checkNothingUnseen refuses a deletion that could take bytes which it has not seen.
+func (m *Manager) checkNothingUnseen(run uint64, frames []inventory.Extent) error {
+	m.watch.Lock()
+	defer m.watch.Unlock()
+	if s := m.watch.View.MayHideNamesakes(frames); s != nil {
+		return wire.Errorf(http.StatusConflict,
+			"run %d has frames from an earlier version, which cannot be told from others of their names, and %s is "+
+				"silent or has a disk out of service: "+
+				"bring that back, or take it out of the cluster file", run, s.Name)
+	}
+	return nil
+}
+
+// UndeleteRun undoes a deletion that is in its grace.
+func (m *Manager) UndeleteRun(w http.ResponseWriter, r *http.Request, t request.Target) error {
+	if _, err := m.progress.Summary(t.Run); err != nil {
+		return err
+	}
+	p, err := request.LedgerPremise(w, r, m.db, func() uint64 { return m.purger.Version(t.Run) })
+	if err != nil {
+		return err
+	}
+	wasInGrace := false
+	if err := m.commandDeletion(w, r, t.Run, p, func(d *inventory.Deletion, _ results.Guardians) {
+		wasInGrace = d.InGrace
+		d.Undelete()
+	}); err != nil {
+		return err
+	}
+	if m.watch.RunRecord(t.Run).Purged() && !wasInGrace {
+		return wire.Errorf(http.StatusGone, "run %d was deleted, and the grace for undoing that is over", t.Run)
+	}
+	return m.GetRun(w, r, t)
+}
+
+// commandDeletion is changeDeletion for a client's request. One that is out of date takes an empty step, as a repeat
+// does.
+func (m *Manager) commandDeletion(
+	w http.ResponseWriter, r *http.Request, run uint64, p request.Premise,
+	step func(*inventory.Deletion, results.Guardians),
+) error {
+	overtaken := false
+	err := m.purger.Change(r.Context(), run, r.RemoteAddr, func(d *inventory.Deletion, guardians results.Guardians) {
+		next, holds := *d, p.HoldsAt(uint64(d.Step))
+		step(&next, guardians)
+		if overtaken = !holds && (next.InGrace != d.InGrace || next.Met != d.Met); holds {
+			*d = next
+		}
+	})
+	if err == nil && overtaken {
+		return p.Refuse(w, m.purger.Version(run))
+	}
+	return err
+}

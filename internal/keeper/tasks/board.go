@@ -1,0 +1,89 @@
+// Package tasks tells the dispatcher what can be processed: which frames the site can read, which tasks have
+// their inputs, and which passes must not go on.
+package tasks
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/keeper/leasing"
+	"github.com/halcyon-daq/butterfly/internal/keeper/lineage"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/task"
+)
+
+// A Board keeps the ready tasks in step with the view.
+type Board struct {
+	*node.Node
+	watch   *watch.Watcher
+	db      *resultdb.DB
+	lineage *lineage.Judge
+
+	// Dispatcher leases the tasks to workers.
+	Dispatcher *leasing.Dispatcher
+	// TooLargeChanged is told, under the view's lock, of a run for which TooLarge has a new answer.
+	TooLargeChanged func(run uint64)
+
+	mailbox *mailbox
+	urgent  atomic.Pointer[[]uint64]                 // runs; see dispatch.Urgent
+	votes   atomic.Pointer[map[string]dispatch.Vote] // by program
+
+	// These change in the same step as the view, so the view's lock guards them.
+	unposted     map[frame.Series]struct{} // see post
+	postAfter    time.Time
+	changedRuns  map[uint64]struct{}        // see PostTasks
+	unknown      map[frame.Series]task.Wait // see overdue
+	ledgerMissed time.Time                  // when the ledger was last seen to be out of reach
+}
+
+// New makes a keeper's Board.
+func New(watcher *watch.Watcher, db *resultdb.DB, judge *lineage.Judge) (*Board, error) {
+	b := &Board{
+		Node: watcher.Node, watch: watcher, db: db,
+		lineage: judge,
+		mailbox: newMailbox(), unposted: map[frame.Series]struct{}{},
+		changedRuns: map[uint64]struct{}{}, unknown: map[frame.Series]task.Wait{},
+	}
+	b.SetUrgent(nil)
+	b.SetVotes(map[string]dispatch.Vote{})
+	var err error
+	b.Dispatcher, err = leasing.New(b.Node, site{b}, db)
+	return b, err
+}
+
+// SetUrgent names the runs whose prompt passes go first.
+func (b *Board) SetUrgent(runs []uint64) { b.urgent.Store(&runs) }
+
+// SetVotes gives the workers' vote on the build of each program.
+func (b *Board) SetVotes(votes map[string]dispatch.Vote) { b.votes.Store(&votes) }
+
+// RunChanged has a run's tasks worked out again. The caller holds the view's lock.
+func (b *Board) RunChanged(run uint64) { b.changedRuns[run] = struct{}{} }
+
+// ViewChanged takes in a change of some series. The caller holds the view's lock, and calls announce without it.
+func (b *Board) ViewChanged(names []frame.Series) (announce func()) {
+	for _, name := range names {
+		b.RunChanged(name.Run)
+		if name.Raw() || name.File() {
+			b.unposted[name] = struct{}{}
+		}
+	}
+	// Tasks that were ready to do without frames must not outlast those frames' loss records, even by a tick.
+	corrected := b.watch.View.Corrected()
+	for _, run := range corrected {
+		b.RunChanged(run)
+	}
+	if len(corrected) > 0 && b.watch.Current() {
+		b.PostTasks()
+	}
+	news := b.post()
+	return func() {
+		for _, name := range news {
+			b.Dispatcher.Changed(name)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package tasks
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"strings"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+)
+
+// A prompt pass's program and parameters are written in two places. The ledger has those that it
+// runs with, and decides every race. The run's record has those that were asked for, because a
+// run can be opened while the ledger is out of reach. If the two come to differ, the pass stalls.
+
+// PromptOf is the prompt pass that a run's record asks for. That of a run that nobody has opened is the cluster file's.
+func (b *Board) PromptOf(run uint64, record inventory.RunRecord) results.Pass {
+	spec := client.PassSpec{Program: record.Program, Parameters: record.Parameters}
+	if record.Opened == 0 {
+		spec = b.Config.Passes[frame.Prompt].Fill(spec)
+	} else if record.Keys != "" && len(record.Keys) <= MaxKeys { // or else the pass is set aside
+		_ = json.Unmarshal([]byte(record.Keys), &spec) // withPrompt wrote it
+	}
+	spec.Program = cmp.Or(spec.Program, frame.Prompt)
+	return results.Pass{Run: run, Name: frame.Prompt, PassSpec: spec}
+}
+
+// WithPrompt is a run's record that asks for a prompt pass.
+func WithPrompt(record inventory.RunRecord, spec client.PassSpec) inventory.RunRecord {
+	record.Program, record.Parameters, record.Keys = spec.Program, spec.Parameters, otherKeys(spec)
+	return record
+}
+
+// WithTruePrompt is a run's record with the prompt pass that the run has, or else is about to get.
+// Only a record of one opening, which the ledger confirmed, is sure to have that already.
+func (b *Board) WithTruePrompt(
+	ctx context.Context, run uint64, record inventory.RunRecord,
+) (inventory.RunRecord, error) {
+	if record.Opened != 0 && !record.Unconfirmed && !record.Disputed {
+		return record, nil
+	}
+	if _, begun := b.db.Pass(run, frame.Prompt); !begun {
+		if err := b.db.CatchUp(ctx); err != nil {
+			return record, err
+		}
+	}
+	asked := b.PromptOf(run, record)
+	switch running, begun := b.db.Pass(run, frame.Prompt); {
+	case begun && !SameSpec(running, asked):
+		return WithPrompt(record, running.PassSpec), nil
+	case record.Opened == 0:
+		return WithPrompt(record, asked.PassSpec), nil
+	}
+	return record, nil
+}
+
+// otherKeys is a pass's keys but for its program and parameters, as JSON. It is empty if there are none.
+func otherKeys(spec client.PassSpec) string {
+	spec.Program, spec.Parameters = "", nil
+	return strings.TrimPrefix(string(assert.Must(json.Marshal(spec))), "{}")
+}
+
+// Describe puts a pass's definition into words.
+func Describe(p results.Pass) string {
+	program := fmt.Sprintf("program %q", p.Program)
+	if keys := otherKeys(p.PassSpec); keys != "" {
+		program += fmt.Sprintf(", the keys %.200s", keys)
+	}
+	if len(p.Parameters) == 0 {
+		return program + " and no parameters"
+	}
+	return fmt.Sprintf("%s and the parameters %.200s", program, fmt.Sprint(p.Parameters)[len("map"):])
+}
+
+// Conflict says how a pass differs from what someone was told that it would be, or is empty.
+func (b *Board) Conflict(run uint64, pass string, record inventory.RunRecord) string {
+	running, begun := b.db.Pass(run, pass)
+	switch {
+	case !begun || b.db.Control(run, pass).AcceptConflict:
+		return ""
+	case record.Mixed:
+		return fmt.Sprintf(
+			"the run began on empty disks and has different frames under one name, so any frame or result may be "+
+				"from an older run of this number: see `butterfly gaps %d`", run)
+	case record.Reused:
+		return fmt.Sprintf(
+			"the run was opened again after its end, or new frames were rejected because their names were taken, so "+
+				"its frames and results may be from an older run of this number: see `butterfly gaps %d`", run)
+	case pass != frame.Prompt || record.Opened == 0:
+		return ""
+	}
+	// This is asked at every frame, so the record's keys are decoded only if they look different.
+	if running.Program != record.Program || !maps.Equal(running.Parameters, record.Parameters) ||
+		otherKeys(running.PassSpec) != record.Keys {
+		if asked := b.PromptOf(run, record); !SameSpec(running, asked) {
+			return fmt.Sprintf("it began with %s, but the run was opened with %s", Describe(running), Describe(asked))
+		}
+	}
+	if record.Disputed {
+		return fmt.Sprintf("it began with %s, but the run was also opened otherwise, while the sites were apart",
+			Describe(running))
+	}
+	return ""
+}
+
+// SameSpec reports whether two passes have the same definition.
+func SameSpec(a, b results.Pass) bool {
+	return a.Program == b.Program && maps.Equal(a.Parameters, b.Parameters) &&
+		otherKeys(a.PassSpec) == otherKeys(b.PassSpec)
+}

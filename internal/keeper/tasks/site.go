@@ -1,0 +1,111 @@
+package tasks
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
+	"github.com/halcyon-daq/butterfly/internal/keeper/locate"
+	"github.com/halcyon-daq/butterfly/internal/keeper/results"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/link"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/task"
+)
+
+// farCopyTimeout is how long a keeper asks the other site to take an output before it leaves that to repair.
+const farCopyTimeout = 2 * time.Second
+
+// site is what the leasing dispatcher asks of the keeper.
+type site struct{ *Board }
+
+func (s site) Readable(name frame.Series) frame.Set { return s.mailbox.readableOf(name).frames }
+
+func (s site) Coming(name frame.Series) frame.Set { return s.mailbox.readableOf(name).coming }
+
+func (s site) Holders(key frame.Key) (stores []*cluster.Node) {
+	for _, h := range s.mailbox.readableOf(key.Series()).stores {
+		if h.Marked[frame.Primary].Has(key.N) || h.Marked[frame.Extra].Has(key.N) {
+			stores = append(stores, h.Node)
+		}
+	}
+	return stores
+}
+
+func (s site) Homes(key frame.Key) []*cluster.Node { return s.watch.Homes(key, s.Self.Location) }
+
+func (s site) Streams(run uint64) []string { return s.watch.StreamsOf(run) }
+
+func (s site) Keepers() []*cluster.Node { return s.watch.Keepers() }
+
+func (s site) Group(outputs frame.Series) task.Group { return s.mailbox.groupOf(outputs) }
+
+func (s site) Chain(run uint64) ([]results.Pass, bool) {
+	record := s.watch.RunRecord(run)
+	if s.SetAside(s.db.PlanOf(s.PromptOf(run, record)), record) != nil {
+		return nil, true
+	}
+	// Opening the run found no mistake. If the cluster file has changed since, the prompt pass must begin all the same.
+	chain, _ := s.Config.Chain(run, s.PromptOf(run, record).PassSpec, s.watch.StreamsOf(run))
+	return chain, record.Opened != 0
+}
+
+func (s site) Urgent() []uint64 { return *s.urgent.Load() }
+
+func (s site) Votes() map[string]dispatch.Vote { return *s.votes.Load() }
+
+// Halts is worked out at each call, so that no frame is leased between the ledger's news and a later look at it.
+func (s site) Halts(run uint64, pass string) string {
+	switch record := s.mailbox.runRecord(run); {
+	case record.Deleted():
+		return "the run was deleted"
+	case s.SetAside(s.db.Plan(run, pass), record) != nil:
+		return "the pass costs too much"
+	case pass == frame.Prompt && s.Conflict(run, frame.Prompt, record) != "":
+		return "the pass conflicts with its run's record"
+	}
+	return ""
+}
+
+// CopyOutput has a neighbour take an output, which also proves that the first store has it.
+// A store of the other site is asked at the same moment, and is waited for only if no neighbour is prompt.
+func (s site) CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Node) (frame.Copy, error) {
+	far := s.watch.Homes(output.Key, s.Config.OtherSite(s.Self.Location))
+	near := slices.DeleteFunc(s.Homes(output.Key), func(n *cluster.Node) bool { return n == at })
+
+	request := protocol.TakeRequest{
+		Key: output.Key, Sum: output.Sum, Size: output.Size, From: at.Name, Mark: frame.Pending, Rank: link.Output,
+	}
+	if len(far) > 0 && len(near) > 0 {
+		s.watch.Background.Go(func() {
+			ctx, cancel := context.WithTimeout(s.watch.Life, farCopyTimeout)
+			defer cancel()
+			_, _ = protocol.Take.Call(ctx, s.Client, far[0], request) // if it fails, repair makes the copy
+		})
+	}
+	return locate.TakeAtOne(ctx, slices.Concat(near, far), watch.Promptly, request, locate.TakeWith(s.Client))
+}
+
+// Closed is only for people and for figures, so a result does not wait long for it.
+func (s site) Closed(ctx context.Context, key frame.Key) int64 {
+	ctx, cancel := context.WithTimeout(ctx, watch.Promptly)
+	defer cancel()
+	if key.Pass != "" {
+		input, _, _ := s.db.Lookup(ctx, key)
+		return input.Closed
+	}
+	for _, store := range s.Holders(key) {
+		copies, _ := protocol.List.Call(ctx, s.Client, store, protocol.Selection{
+			Series: key.Series(), Frames: frame.SetOf(key.N),
+		})
+		if len(copies) > 0 {
+			return slices.MinFunc(copies, frame.Copy.Compare).Closed
+		}
+	}
+	return 0
+}
+
+func (s site) MissedStores() int { return s.watch.MissedStores() }

@@ -1,0 +1,48 @@
+package upkeep
+
+import (
+	"context"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+// deleteDiscarded has the site's stores delete the outputs that were given up.
+func (u *Service) deleteDiscarded(ctx context.Context) {
+	for clock.Sleep(ctx, watch.ChoreEvery) {
+		if u.watch.Ready() != nil {
+			continue
+		}
+		for run, passes := range u.db.Discarded() {
+			for _, pass := range passes {
+				u.deleteOutputs(ctx, run, pass)
+			}
+		}
+	}
+}
+
+func (u *Service) deleteOutputs(ctx context.Context, run uint64, pass string) {
+	copies := map[*cluster.Node][]protocol.Selection{}
+	u.watch.Lock()
+	for _, name := range u.watch.View.Series(run, pass) {
+		for _, h := range u.watch.View.Holders(name) {
+			// The next turn has the rest.
+			frames := h.Good().Union(h.Marked[frame.Pending]).Lowest(protocol.MaxSelection)
+			if h.Up && h.Location == u.Self.Location && !frames.Empty() && name.Discardable() && u.watch.Mine(name) {
+				copies[h.Node] = append(copies[h.Node], protocol.Selection{Series: name, Frames: frames})
+			}
+		}
+	}
+	u.watch.Unlock()
+	for store, selections := range copies {
+		for _, selection := range selections {
+			if _, err := protocol.Discard.Call(ctx, u.Client, store, selection); err != nil {
+				u.Log.Warn("cannot yet delete discarded outputs", "outputs", selection.Series.String(), "error", err)
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package upkeep
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/repair"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+const (
+	// Repair is planned every planEvery, and as soon as planGap after a request ends.
+	planEvery = 200 * time.Millisecond
+	planGap   = 20 * time.Millisecond
+)
+
+// repair carries out the planner's requests.
+func (u *Service) repair(ctx context.Context) {
+	for clock.Sleep(ctx, planGap) {
+		clock.SleepUntil(ctx, u.replan, planEvery)
+		var requests []repair.Request
+		u.watch.Lock()
+		for _, f := range u.outcomes.takeFinished() {
+			u.planner.Finished(time.Now(), f.request, f.failed)
+		}
+		if u.watch.Current() {
+			requests = u.planner.Plan(time.Now(), func(s frame.Series) bool {
+				return u.watch.Mine(s) && !u.db.IsDiscarded(s)
+			})
+		}
+		u.watch.Unlock()
+		decisions := map[*cluster.Node][]repair.Request{}
+		for _, request := range requests {
+			if request.Kind == repair.Decide {
+				decisions[request.To] = append(decisions[request.To], request)
+			} else {
+				u.watch.Background.Go(func() { u.finish(u.perform(ctx, request), request) })
+			}
+		}
+		for store, requests := range decisions {
+			u.watch.Background.Go(func() { u.decide(ctx, store, requests) })
+		}
+	}
+}
+
+// perform carries out a Drop or a copy.
+func (u *Service) perform(ctx context.Context, r repair.Request) (err error) {
+	if r.Kind == repair.Drop {
+		selection := protocol.Selection{Series: r.Series, Frames: r.Frames}
+		_, err = protocol.Drop.Call(ctx, u.Client, r.To, protocol.DropRequest{
+			Selection: selection, Here: r.From.Name, There: r.Witness.Name,
+		})
+		return err
+	}
+	_, err = protocol.Take.Call(ctx, u.Client, r.To, protocol.TakeRequest{
+		Key: r.Series.At(r.Frames[0].From), Size: r.Size, From: r.From.Name, Mark: r.Mark, Rank: r.Rank(),
+		Insist: r.Insist,
+	})
+	return err
+}
+
+func (u *Service) finish(err error, requests ...repair.Request) {
+	for _, r := range requests {
+		u.countRepair(r, err)
+		u.outcomes.postFinished(finished{r, err != nil && !keptForFrames(r, err)})
+	}
+	clock.Wake(u.replan)
+}
+
+// keptForFrames reports whether a store has refused an output for want of room. That is no reason to keep frames from
+// it.
+func keptForFrames(r repair.Request, err error) bool {
+	return !r.Series.Raw() && wire.Status(err) == http.StatusInsufficientStorage &&
+		strings.Contains(err.Error(), cluster.StoreFull)
+}
+
+// decide tells a store the winners of several requests, in as few messages as their size allows.
+func (u *Service) decide(ctx context.Context, store *cluster.Node, requests []repair.Request) {
+	var told []repair.Request
+	var winners []frame.Copy
+	for i, r := range requests {
+		if more, err := u.winners(ctx, r); err != nil {
+			u.finish(err, r)
+		} else {
+			told, winners = append(told, r), append(winners, more...)
+		}
+		if len(told) > 0 && (len(winners) >= protocol.MaxSelection || i == len(requests)-1) {
+			_, err := protocol.Decide.Call(ctx, u.Client, store, winners)
+			u.finish(err, told...)
+			told, winners = nil, nil
+		}
+	}
+}
+
+// winners looks up a Decide's outputs. A failed frame has none, and nor has one
+// that a cancelled pass did not get to: their zero sums match no output.
+func (u *Service) winners(ctx context.Context, r repair.Request) (winners []frame.Copy, _ error) {
+	cancelled := u.db.Control(r.Series.Run, r.Series.Pass).Cancelled // read first, so that no result can follow
+	for n := range r.Frames.All() {
+		result, found, err := u.db.Lookup(ctx, r.Series.At(n))
+		if err != nil {
+			return nil, err
+		}
+		if found || cancelled {
+			winners = append(winners, frame.Copy{Key: r.Series.At(n), Sum: result.Sum, Mark: r.Mark})
+		}
+	}
+	return winners, nil
+}
+
+// processing is what the planner asks of the ledger and the workers.
+type processing struct{ *Service }
+
+func (p processing) Final(outputs frame.Series) frame.Set {
+	if p.db.Control(outputs.Run, outputs.Pass).Cancelled {
+		return frame.Span(0, frame.MaxN+1)
+	}
+	done, _ := p.db.Done(outputs)
+	return done
+}
+
+func (p processing) Wanted(raw frame.Series, frames frame.Set) frame.Set {
+	if frames.Empty() {
+		return nil
+	}
+	if frames = p.tasks.Unprocessed(raw, frames); frames.Empty() || p.db.Problem() != nil ||
+		p.farm.Latest().Workers[p.Self.Location].Slots == 0 {
+		return nil
+	}
+	plan := p.db.Plan(raw.Run, frame.Prompt)
+	_, claimed := p.db.Claims(frame.Series{Run: raw.Run, Pass: frame.Prompt, Stream: plan.GroupOf(raw.Stream)})
+	return frames.Minus(plan.Spans(claimed))
+}

@@ -1,0 +1,77 @@
+package watch
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+const (
+	// ComplainEvery spaces out log lines about trouble that goes on.
+	ComplainEvery = 30 * time.Second
+	// Tick is how often the keeper draws conclusions and writes records.
+	Tick = 100 * time.Millisecond
+	// ChoreEvery is how often it does the work that nobody waits for.
+	ChoreEvery = 500 * time.Millisecond
+	// asleepAfter is the silence of the keeper's own loop that means it was paused.
+	asleepAfter = 3 * time.Second
+	// CatchUpWait is how long a request waits for a keeper that is catching up.
+	CatchUpWait = 3 * time.Second
+)
+
+// Change changes the view, and tells all who work from it.
+func (w *Watcher) Change(apply func()) {
+	w.Lock()
+	apply()
+	w.outputLosses.Store(new(w.View.OutputLosses()))
+	afterwards := w.listeners.Changed(w.View.Changed())
+	w.Unlock()
+	afterwards()
+}
+
+// ResultsChanged notes that a series' results, claims or pass have changed. It does not wait for the view's lock.
+func (w *Watcher) ResultsChanged(name frame.Series) { w.news.postResults(name) }
+
+// HearResults tells the view which outputs to expect. The caller holds the view's lock.
+func (w *Watcher) HearResults() {
+	for name := range w.news.takeResults() {
+		w.resultChanges[name.Run]++
+		w.listeners.ResultsHeard(name.Run)
+		if name.Stream != "" {
+			done, failed := w.db.Done(name)
+			w.View.Expect(name, done.Minus(failed))
+		}
+	}
+}
+
+// conclude draws the view's conclusions, and has them recorded.
+func (w *Watcher) conclude(ctx context.Context) {
+	// When sets are scattered this is long work under the lock, so it takes a fifth of the time at most.
+	for took := time.Duration(0); clock.Sleep(ctx, min(max(Tick, 4*took), 5*Tick)); {
+		w.Change(func() {
+			began := time.Now()
+			w.HearResults()
+			if w.Current() {
+				w.View.Conclude(time.Now(), clock.Now())
+				w.listeners.Concluded()
+			}
+			took = time.Since(began)
+		})
+	}
+}
+
+// OutputLost reports whether every copy of an output is gone, or was discarded.
+func (w *Watcher) OutputLost(key frame.Key) bool {
+	if w.db.IsDiscarded(key.Series()) {
+		return true
+	}
+	if !slices.Contains(*w.outputLosses.Load(), key.Run) {
+		return false
+	}
+	w.Lock()
+	defer w.Unlock()
+	return w.View.Summary(key.Series()).Lost.Has(key.N)
+}

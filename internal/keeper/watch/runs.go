@@ -1,0 +1,175 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// RunRecord is a run's record, or the zero record if the keeper has not heard of the run.
+func (w *Watcher) RunRecord(run uint64) inventory.RunRecord {
+	w.Lock()
+	defer w.Unlock()
+	record, _ := w.View.Run(run)
+	return record
+}
+
+// BegunRecord is runRecord for a request that may be the first news of its run.
+func (w *Watcher) BegunRecord(run uint64) inventory.RunRecord {
+	w.Lock()
+	defer w.Unlock()
+	return w.View.Begun(run, FromCensus(w, (*catalog.Census).Blind))
+}
+
+// NextSequence is the Sequence of the next run to be opened.
+func (w *Watcher) NextSequence() uint64 {
+	w.Lock()
+	defer w.Unlock()
+	return w.View.NextSequence()
+}
+
+// LiveRun is the run that the detector is taking, or else took last.
+func (w *Watcher) LiveRun() (run uint64, ok bool) {
+	w.Lock()
+	defer w.Unlock()
+	return w.View.Live(time.Now())
+}
+
+// StreamsOf lists a run's streams, whatever the cluster file says by now.
+func (w *Watcher) StreamsOf(run uint64) []string {
+	w.Lock()
+	defer w.Unlock()
+	return w.Streams(run)
+}
+
+// Streams is streamsOf for a caller that holds the view's lock.
+func (w *Watcher) Streams(run uint64) (streams []string) {
+	for _, name := range w.RawSeries(run) {
+		streams = append(streams, name.Stream)
+	}
+	return streams
+}
+
+// RawSeries lists a run's streams: the cluster's, until the run has recorded its own. The caller holds the view's lock.
+func (w *Watcher) RawSeries(run uint64) []frame.Series {
+	names := w.View.Series(run, "")
+	if record, _ := w.View.Run(run); len(record.Streams) == 0 {
+		for _, stream := range w.Config.Streams() {
+			names = append(names, frame.Series{Run: run, Stream: stream})
+		}
+		slices.SortFunc(names, frame.Series.Compare)
+	}
+	return slices.Compact(names)
+}
+
+// MilliTime turns recorded milliseconds into a time, and 0 into the zero time.
+func MilliTime(ms int64) time.Time {
+	if ms == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(ms).UTC()
+}
+
+// ErrNoRun is the cause of UnheardOf.
+var ErrNoRun = errors.New("has not heard of run")
+
+// CheckHeardOf fails as summary does, without the work of making one.
+func (w *Watcher) CheckHeardOf(run uint64) error {
+	w.Lock()
+	defer w.Unlock()
+	w.HearResults()
+	if _, version := w.View.Run(run); version == 0 {
+		return w.UnheardOf(run)
+	}
+	return nil
+}
+
+// UnheardOf is the answer about a run that this keeper does not know.
+func (w *Watcher) UnheardOf(run uint64) error {
+	return wire.Errorf(http.StatusNotFound, "%s %w %d", w.Self.Location, ErrNoRun, run)
+}
+
+// A file that was an output is an input of each task of its pass, so no result of that pass is sounder than the file.
+// Each run's calibration may rest on the last run's, and have thousands of inputs. So a keeper remembers what it has
+// found of a file, for as long as none of the runs that it rests on has changed.
+
+// A RunVersion changes with a run's record, frames, passes and results.
+type RunVersion struct{ view, results uint64 }
+
+// VersionOf needs the view's lock.
+func (w *Watcher) VersionOf(run uint64) RunVersion {
+	_, view := w.View.Run(run)
+	return RunVersion{view, w.resultChanges[run]}
+}
+
+// RecordRun makes a run's record durable: in two locations if they can be reached,
+// and in any case on one machine. It needs no ledger, so a run can begin in an outage.
+func (w *Watcher) RecordRun(ctx context.Context, run uint64, record inventory.RunRecord) error {
+	_, err := w.SpreadRun(ctx, run, record)
+	return err
+}
+
+// SpreadRun is recordRun, and also reports whether a second location has the record.
+func (w *Watcher) SpreadRun(
+	ctx context.Context, run uint64, record inventory.RunRecord,
+) (heardElsewhere bool, _ error) {
+	records := inventory.Records{Runs: map[uint64]inventory.RunRecord{run: record}}
+	sources := slices.DeleteFunc(slices.Clone(w.View.Sources()), func(s *catalog.Source) bool {
+		return w.Foreign(s.Node)
+	})
+	locations := w.inTwoLocations(ctx, sources, func(n *cluster.Node) error {
+		_, err := protocol.Note.Call(w.Life, w.Client, n, records)
+		return err
+	})
+	if locations == 0 {
+		return false, wire.Errorf(http.StatusServiceUnavailable, "no store or buffer could record run %d", run)
+	}
+	w.Change(func() { w.View.MergeRun(run, record) })
+	return locations > 1, nil
+}
+
+// ReadRun merges a run's record from two locations into the view. It returns the number of locations that answered,
+// but those of a keeper that is not informed count as one.
+func (w *Watcher) ReadRun(ctx context.Context, run uint64) int {
+	return w.readRunFrom(ctx, run, w.UpSources())
+}
+
+func (w *Watcher) readRunFrom(ctx context.Context, run uint64, sources []*catalog.Source) int {
+	req := protocol.RunRequest{Run: run, Incarnation: w.incarnation()}
+	locations := w.inTwoLocations(ctx, sources, func(n *cluster.Node) error {
+		record, err := protocol.ReadRun.Call(ctx, w.Client, n, req)
+		if !record.Equal(inventory.RunRecord{}) {
+			w.Change(func() { w.View.MergeRun(run, record) })
+		}
+		return err
+	})
+	if !w.informed() {
+		return min(locations, 1)
+	}
+	return locations
+}
+
+// recall tells a buffer a page of the history of its streams.
+func (w *Watcher) recall(ctx context.Context, from wire.Peer, req protocol.RecallRequest) (protocol.Recalled, error) {
+	if err := Await(ctx, w.ViewReady); err != nil {
+		return protocol.Recalled{}, err
+	}
+	if req.Incarnation.Conflicts(w.incarnation()) {
+		return protocol.Recalled{}, wire.Errorf(http.StatusConflict,
+			"%s or this keeper goes by a disk from before the cluster was wiped", from.Name)
+	}
+	w.Lock()
+	defer w.Unlock()
+	var page protocol.Recalled
+	page.Records, page.Before = w.View.History(w.Config.Node(from.Name).Streams, req.Before)
+	return page, nil
+}

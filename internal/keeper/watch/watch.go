@@ -1,0 +1,105 @@
+package watch
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+const (
+	// watchPace bounds the questions that a keeper asks, however many buffers and
+	// stores have news. Each waits this long for every other before it is asked again.
+	watchPace = 500 * time.Microsecond
+	// farPause is added across the WAN. Nothing urgent waits for those answers, and each costs the link bytes.
+	farPause = 200 * time.Millisecond
+
+	// maxPaging bounds the inventories of several pages that are on their way at once.
+	// Decoding a year's from every store together would leave readers no processor.
+	maxPaging = 4
+	// pieceSize is how many entries are taken in without letting go of the lock: a millisecond's worth.
+	pieceSize = 512
+)
+
+// watch keeps the view of one buffer or store up to date.
+func (w *Watcher) watch(ctx context.Context, source *catalog.Source) {
+	pause := watchPace * time.Duration(len(w.View.Sources()))
+	if source.Location != w.Self.Location {
+		pause += farPause
+	}
+	for last := (protocol.WatchRequest{}); ctx.Err() == nil; {
+		asked := time.Now()
+		if next, err := w.hear(ctx, source, last); err != nil {
+			w.Change(func() {
+				w.View.Miss(asked, source)
+				w.news.postUp(source.Node, false)
+			})
+			clock.Sleep(ctx, protocol.Redial)
+		} else {
+			last = next
+			clock.Sleep(ctx, pause)
+		}
+	}
+}
+
+// hear takes in all the pages of an update. It returns the question to ask next.
+func (w *Watcher) hear(
+	ctx context.Context, source *catalog.Source, req protocol.WatchRequest,
+) (protocol.WatchRequest, error) {
+	for first := true; ; first = false {
+		asked := time.Now()
+		if source.Role == cluster.Store && source.Location == w.Self.Location {
+			req.Permits = new(w.listeners.PermitKey())
+		}
+		offer := FromCensus(w, (*catalog.Census).Offer)
+		req.Terms = protocol.WatchTerms{Incarnation: offer.Incarnation, Certain: offer.Certain}
+		page, err := w.askForPage(ctx, source, req)
+		if err != nil {
+			w.missInCensus(source.Node)
+			return req, err
+		}
+		if err := w.checkIncarnation(ctx, source.Node, page); err != nil {
+			return req, err
+		}
+		if page.More && first {
+			w.paging <- struct{}{}
+			defer func() { <-w.paging }()
+		}
+		for _, piece := range page.Pieces(pieceSize) {
+			w.Change(func() {
+				w.View.Hear(asked, source, piece)
+				w.news.postUp(source.Node, source.Up)
+			})
+		}
+		if page.Setup != nil && page.Setup.Emptied {
+			defer w.Background.Go(func() { w.db.StoreEmptied(ctx) }) // once the view has every page
+		}
+		req = protocol.WatchRequest{Boot: page.Boot, Version: page.Version}
+		if !page.More {
+			return req, nil
+		}
+	}
+}
+
+// askForPage asks once more if the source's cluster file has machines that this keeper's lacks, to learn which of those
+// are running.
+func (w *Watcher) askForPage(
+	ctx context.Context, source *catalog.Source, req protocol.WatchRequest,
+) (inventory.Update, error) {
+	page, err := protocol.Watch.Call(ctx, w.Client, source.Node, req)
+	if err != nil || page.Setup == nil {
+		return page, err
+	}
+	req.Terms.Strangers = slices.DeleteFunc(slices.Clone(page.Setup.Machines), func(name string) bool {
+		return w.Config.Node(name) != nil
+	})
+	if len(req.Terms.Strangers) == 0 {
+		return page, nil
+	}
+	return protocol.Watch.Call(ctx, w.Client, source.Node, req)
+}

@@ -1,0 +1,123 @@
+// Package watch keeps a keeper's view of the cluster. It watches the inventory of every buffer and store, joins what
+// it hears in a catalog.View, and knows whether that view is up to date. All else in a keeper follows from the view.
+package watch
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
+	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/permit"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+)
+
+// A Watcher owns the view and its lock.
+type Watcher struct {
+	*node.Node
+	// Life ends when the keeper stops. The keeper then waits for the goroutines in Background.
+	Life       context.Context
+	Background sync.WaitGroup
+	Placement  *cluster.Placement
+
+	db        *resultdb.DB
+	listeners Listeners
+	news      news
+	paging    chan struct{} // a semaphore; see maxPaging
+	division  uint32        // see the function
+
+	// These are changed under the view's lock, and read without it.
+	keepers      atomic.Pointer[[]*cluster.Node] // those of the site that are up
+	shares       atomic.Pointer[[]bool]          // see misses.shares
+	missed       atomic.Pointer[[]string]        // this keeper's entry in misses
+	outputLosses atomic.Pointer[[]uint64]        // the view's, so that listing results seldom needs the lock
+
+	censusMu sync.Mutex // may be taken under the view's lock
+	census   *catalog.Census
+
+	// Mutex is the view's lock. It guards the fields below, and what the Listeners keep in step with the view.
+	sync.Mutex
+	// View is read under the lock, and changed only in Change.
+	View  *catalog.View
+	peers map[*cluster.Node]bool // whether each of the site's keepers is up
+	// peerLost is when one of them last went down.
+	peerLost time.Time
+	// reachedAlike is when the site's keepers last all reached the same machines.
+	reachedAlike time.Time
+	misses       misses
+	dividesApart map[string]bool // the keepers whose division was last heard to differ from this one's
+	// awake is when the keeper started, or woke from a pause. It answers nobody
+	// until it has asked every buffer and store since.
+	awake, ticked time.Time
+	resultChanges map[uint64]uint64 // counted by run; see RunVersion
+}
+
+// Listeners are the parts of a keeper that follow the view. All but PermitKey are called under the view's lock.
+type Listeners struct {
+	// Changed is told the series that a Change has touched. What it returns is called once the lock is free.
+	Changed func([]frame.Series) (afterwards func())
+	// ResultsHeard is told of a run whose passes or results have changed.
+	ResultsHeard func(run uint64)
+	// Concluded is called whenever the view has drawn its conclusions.
+	Concluded func()
+	// SharedOut is told among how many keepers the site's streams are now shared.
+	SharedOut func(keepers int)
+	// PermitKey is what the site's stores are to check workers' permits with.
+	PermitKey func() permit.Key
+}
+
+// New makes a Watcher that has heard nothing yet.
+func New(life context.Context, n *node.Node) *Watcher {
+	now := time.Now()
+	w := &Watcher{
+		Node: n, Life: life, Placement: n.Config.Placement(), paging: make(chan struct{}, maxPaging),
+		View: catalog.NewView(n.Config, n.Self.Location), census: catalog.NewCensus(n.Config),
+		news:  news{up: map[*cluster.Node]bool{}, results: map[frame.Series]struct{}{}},
+		peers: map[*cluster.Node]bool{n.Self: true}, resultChanges: map[uint64]uint64{},
+		division: division(n.Config, n.Self.Location), dividesApart: map[string]bool{},
+		reachedAlike: now, awake: now, ticked: now,
+	}
+	w.keepers.Store(&[]*cluster.Node{n.Self})
+	w.shares.Store(&[]bool{true})
+	w.missed.Store(new([]string))
+	w.outputLosses.Store(new([]uint64))
+	return w
+}
+
+// Connect gives a Watcher the parts that could not be made before it. It must come before Run and Change.
+func (w *Watcher) Connect(db *resultdb.DB, listeners Listeners) { w.db, w.listeners = db, listeners }
+
+// ServePeers answers what buffers and other keepers ask about the view.
+func (w *Watcher) ServePeers() {
+	boot := protocol.NewBoot()
+	protocol.ServeHello(w.Life, w.Server, func() (uint64, <-chan struct{}) { return boot, nil })
+	protocol.Recall.Serve(w.Server, w.recall)
+	shown.Serve(w.Server, w.shown)
+}
+
+// Run keeps the view up to date until ctx ends, or the keeper must be restarted.
+func (w *Watcher) Run(ctx context.Context) error {
+	for _, source := range w.View.Sources() {
+		w.Background.Go(func() { w.watch(ctx, source) })
+	}
+	for _, peer := range w.Config.Select(w.Self.Location, cluster.Keeper) {
+		if peer != w.Self {
+			w.Background.Go(func() {
+				protocol.Follow(ctx, w.Client, peer, func(boot uint64) { w.peerIs(peer, boot != 0) })
+			})
+		}
+	}
+	w.Background.Go(func() { w.conclude(ctx) })
+	return w.keepCensus(ctx)
+}
+
+// Keepers lists the site's keepers that are up.
+func (w *Watcher) Keepers() []*cluster.Node { return *w.keepers.Load() }
+
+// Awake is when the keeper started, or last woke from a pause. The caller holds the view's lock.
+func (w *Watcher) Awake() time.Time { return w.awake }
