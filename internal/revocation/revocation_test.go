@@ -161,3 +161,20 @@ func TestALateRevocationSparesTheSuccessor(t *testing.T) {
 		}
 	}
 }
+
+// Bug 835.
+func TestALateRevocationWithoutAVersionSparesTheSuccessor(t *testing.T) {
+	keeper := newServices(t)["keeper"]
+	post := func() error {
+		body := strings.NewReader(`{"name":"worker"}`)
+		r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/revocations", body)
+		return keeper.revoke(httptest.NewRecorder(), r)
+	}
+	must(0, post())
+	must(0, post())
+	first := keeper.known()["worker"]
+	must(auth.Init(keeper.config, true, "worker"))
+	if err := post(); wire.Status(err) != http.StatusPreconditionRequired || keeper.known()["worker"] != first {
+		t.Errorf("the late request gets %v, and %v is revoked, where %d was", err, keeper.known(), first)
+	}
+}

@@ -63,22 +63,41 @@ func (s *Service) revoke(w http.ResponseWriter, r *http.Request) error {
 	outcome := client.Revocation{Revoked: describe(target), Warning: warning, Already: s.identity.Revocations.Check(target) != nil}
 	// A request that was given up may arrive after the name has been given a new credential.
 	takesNewest := req.Keep == "" && target.Serial != auth.JobSerial
-	if takesNewest && target.Serial > meant && !outcome.Already && !req.DryRun {
-		w.Header().Set(client.VersionHeader, strconv.FormatInt(target.Serial, 10))
-		return wire.Errorf(http.StatusConflict, "the newest credential of %s was not revoked, since it may have been issued after this command was given: "+
-			"to revoke it, give the command again, or repeat the request with %s: %d", target.Name, client.VersionHeader, target.Serial)
+	if takesNewest && !outcome.Already && !req.DryRun {
+		if err := s.checkMeant(target, meant); err != nil {
+			w.Header().Set(client.VersionHeader, strconv.FormatInt(target.Serial, 10))
+			return err
+		}
 	}
 	if !req.DryRun {
+		s.log.Warn("revoking", "name", target.Name, "by", wire.Bearer(r), "client", r.RemoteAddr)
 		outcome.Sites, outcome.Unreached = s.spread(r.Context(), target)
 	}
 	return wire.WriteJSON(w, http.StatusOK, outcome)
 }
 
-// newestMeant is a request's version: the newest serial that its client was told of. One that names none is carried out whenever it arrives.
+// noVersion is the version of a request that names none.
+const noVersion = math.MaxInt64
+
+// checkMeant refuses to revoke a credential that may have been issued after the request was sent.
+// Without a version, that is the successor of one that is revoked already, perhaps by this very request's repeat.
+func (s *Service) checkMeant(target auth.Credential, meant int64) error {
+	status := http.StatusConflict
+	if revoked, _ := s.identity.Revocations.List(); meant == noVersion && revoked[target.Name] != 0 {
+		status = http.StatusPreconditionRequired
+	} else if target.Serial <= meant {
+		return nil
+	}
+	return wire.Errorf(status, "the newest credential of %s was not revoked, since it may have been issued after "+
+		"this command was given: to revoke it, give the command again, or repeat the request with %s: %d",
+		target.Name, client.VersionHeader, target.Serial)
+}
+
+// newestMeant is a request's version: the newest serial that its client was told of.
 func newestMeant(r *http.Request) (int64, error) {
 	switch text := r.Header.Get(client.VersionHeader); {
 	case r.Header.Values(client.VersionHeader) == nil:
-		return math.MaxInt64, nil
+		return noVersion, nil
 	case text == client.AskVersion:
 		return 0, nil
 	default:
