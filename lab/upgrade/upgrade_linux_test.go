@@ -1,0 +1,147 @@
+// Package upgrade opens what an earlier release stored with today's build. make-fixture.sh says what is in it.
+package upgrade
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/client"
+	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/lab/drill/rig/namespace"
+	"github.com/halcyon-daq/butterfly/lab/localtest"
+)
+
+func TestMain(m *testing.M) { localtest.Main(m) }
+
+// hangLimit only turns a hang into a failure with a reason.
+const hangLimit = 2 * time.Minute
+
+func TestWhatTheLastReleaseStoredGivesTheSameAnswers(t *testing.T) {
+	dir := t.TempDir()
+	if output, err := exec.Command("tar", "-xzf", "testdata/f8cda1f.tar.gz", "-C", dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	before := framesOnDisks(dir)
+	c := up(t, dir)
+	c.expectAnswers("answers.jsonl")
+	if after := framesOnDisks(dir); len(before) == 0 || !maps.Equal(before, after) {
+		t.Errorf("the stores' frames were at\n%v\nand are now at\n%v", before, after)
+	}
+
+	c.run("run undelete 6")
+	c.expectAnswers("undeleted.jsonl")
+
+	// The open run goes on, and a new one takes an old calibration.
+	c.run("send 8 s000 --first 2 cluster.yaml", "send 8 s001 --first 2 cluster.yaml", "run end 8 --frames 3", "wait 8")
+	c.run("run start 9 --file gains=2:calibration", "send 9 s000 cluster.yaml", "send 9 s001 cluster.yaml")
+	c.run("run end 9 --frames 1", "wait 9", "verify 2")
+}
+
+// framesOnDisks finds the fixture's frames in the stores' data files, and gives each one's SHA-256 by its place.
+func framesOnDisks(dir string) map[string]string {
+	frame, places := regexp.MustCompile(`<frame \S+> *</frame>`), map[string]string{}
+	for _, file := range must(filepath.Glob(filepath.Join(dir, "data/*-store-*/data/*"))) {
+		data, _ := os.ReadFile(file) // one with old pages of the index may have gone since
+		for _, at := range frame.FindAllIndex(data, -1) {
+			places[fmt.Sprint(strings.TrimPrefix(file, dir), "@", at[0])] = checksum(data[at[0]:at[1]])
+		}
+	}
+	return places
+}
+
+func checksum(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
+
+// A cluster is today's build, running on the fixture.
+type cluster struct {
+	client.Connection
+	t       *testing.T
+	dir     string
+	network *namespace.Net
+	http    *http.Client
+}
+
+// up runs `butterfly up` until the test ends. The ledger's data has its members' addresses,
+// so the cluster gets a network of its own, in which those are free.
+func up(t *testing.T, dir string) *cluster {
+	network, err := namespace.NewNet()
+	if err != nil && os.Getenv("CI") != "true" {
+		t.Skip(err)
+	}
+	c := &cluster{t: t, dir: dir, network: must(network, err)}
+	t.Cleanup(func() { network.Close() })
+	must(0, network.Do(exec.Command("ip", "link", "set", "lo", "up").Run))
+
+	cmd, said := c.command("up --dir .")
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	must(0, network.Do(cmd.Start))
+	t.Cleanup(func() {
+		_ = cmd.Wait() // the test's context has ended it
+		t.Log(said)
+	})
+	var info []byte
+	until(t, func() (err error) {
+		info, err = os.ReadFile(filepath.Join(dir, "cluster.json"))
+		return err
+	})
+	must(0, json.Unmarshal(info, &c.Connection))
+	trust := &tls.Config{RootCAs: must(auth.LoadCA(c.CA))}
+	transport := &http.Transport{DialContext: network.Dial, TLSClientConfig: trust}
+	c.http = &http.Client{Timeout: hangLimit, Transport: transport}
+	t.Cleanup(c.http.CloseIdleConnections)
+	return c
+}
+
+func (c *cluster) command(line string) (cmd *exec.Cmd, said *bytes.Buffer) {
+	cmd, said = exec.CommandContext(c.t.Context(), localtest.Binary(c.t), strings.Fields(line)...), &bytes.Buffer{}
+	cmd.Dir, cmd.Stdout, cmd.Stderr = c.dir, said, said
+	cmd.Env = append(os.Environ(), "BUTTERFLY_CONNECT=cluster.json", "BUTTERFLY_SITE=", "BEARER_TOKEN="+c.Token)
+	return cmd, said
+}
+
+// run repeats each command until it succeeds.
+func (c *cluster) run(lines ...string) {
+	for _, line := range lines {
+		if strings.HasPrefix(line, "wait") {
+			line += " --timeout " + hangLimit.String()
+		}
+		until(c.t, func() error {
+			cmd, said := c.command(line)
+			if err := c.network.Do(cmd.Run); err != nil {
+				return fmt.Errorf("butterfly %s: %w\n%s", line, err, said)
+			}
+			return nil
+		})
+	}
+}
+
+// until waits for a condition, which says why it does not yet hold.
+func until(t *testing.T, problem func() error) {
+	t.Helper()
+	for start := time.Now(); ; time.Sleep(200 * time.Millisecond) {
+		if err := problem(); err == nil {
+			return
+		} else if time.Since(start) > hangLimit {
+			t.Fatal(err)
+		}
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
