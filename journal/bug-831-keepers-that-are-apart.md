@@ -13,4 +13,7 @@ That relation has no cycle, whoever sees whom, so following it always ends at a 
 
 **An independent tester.** The case that first showed it passes. But keepers whose files list different keepers now leave streams out, which is [bug 861](bug-861-keepers-with-different-files.md).
 
-`TestNoStreamIsLeftToAKeeperThatAnswersNoCensus` in internal/keeper shows what is left, and is expected to fail.
+**The rest, mended later.** The helper that asked many nodes gave a zero answer for a silent one, and a zero answer misses nothing. It now returns the answers and the silent nodes apart.
+A keeper that is up and has not answered the census is taken to reach nothing. Like any other difference, that counts once it has lasted for `PeerSilence`, so one late answer moves no stream.
+A keeper that is down is left out. It would be a difference that never ends, and so take that patience away from all the others.
+`TestNoStreamIsLeftToAKeeperThatAnswersNoCensus` in internal/keeper/watch failed before, and passes now.

@@ -118,7 +118,7 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 	group.Go(func() error { return watcher.Run(ctx) })
 	group.Go(func() error {
 		// Heard before the stores, a year's committed outputs would all look missing.
-		for watcher.ViewReady() != nil && clock.Sleep(ctx, watch.Tick/5) {
+		for watcher.UpToDate(watcher.Life, watch.Heard(watch.OnFrames)) != nil && clock.Sleep(ctx, watch.Tick/5) {
 			continue
 		}
 		return db.Run(ctx)
@@ -132,7 +132,7 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 // archive, and it must be able to show new results. A keeper whose backups fail is as ready as it can be: it may be
 // needed to make room for them.
 func started(watcher *watch.Watcher, db *resultdb.DB, purger *deletion.Purger) error {
-	err := watcher.Ready()
+	err := watcher.UpToDate(watcher.Life, watch.Heard(watch.OnResults))
 	if err == nil && !purger.ArchiveDeclared() {
 		return wire.Errorf(http.StatusServiceUnavailable,
 			"this keeper has not yet told the ledger whether there is an archive")

@@ -69,12 +69,14 @@ func (a Archive) Shown(ctx context.Context) (all []results.Marks, silent []strin
 	ctx, cancel := context.WithTimeout(ctx, watch.SecondLocationWait)
 	defer cancel()
 	stores := a.Config.Select("", cluster.Store)
-	for i, notes := range watch.AskAll(ctx, a.Client, protocol.Shown, stores, protocol.Done{}) {
-		if notes == nil || a.watch.Foreign(stores[i]) {
-			silent = append(silent, stores[i].Name)
+	answers, unheard := watch.AskAll(ctx, a.Client, protocol.Shown, stores, protocol.Done{})
+	silent = cluster.Names(unheard)
+	for _, notes := range answers {
+		if a.watch.Foreign(notes.Node) {
+			silent = append(silent, notes.Node.Name)
 			continue
 		}
-		for _, note := range notes {
+		for _, note := range notes.Value {
 			marks, _ := results.ParseMarks(note) // one with no marks still says that there has been a ledger
 			all = append(all, marks)
 		}

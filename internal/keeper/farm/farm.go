@@ -90,11 +90,11 @@ func (c *Counter) Run(ctx context.Context) {
 	for clock.Sleep(ctx, watch.ChoreEvery) {
 		last, all := c.latest.Load(), c.noFarm()
 		asking, cancel := context.WithTimeout(ctx, censusWait)
-		farms := append(watch.AskAll(asking, c.Client, census, others, struct{}{}), c.ownFarm())
+		answers, _ := watch.AskAll(asking, c.Client, census, others, struct{}{})
 		var reaches []watch.Reach
-		for _, f := range farms {
-			reaches = append(reaches, f.Reach)
-			all.add(f)
+		for _, answer := range append(answers, watch.Answer[Farm]{Node: c.Self, Value: c.ownFarm()}) {
+			reaches = append(reaches, answer.Value.Reach)
+			all.add(answer.Value)
 		}
 		cancel()
 		for program := range all.Census.Builds {

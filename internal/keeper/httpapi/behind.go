@@ -20,9 +20,9 @@ type check func(*http.Request, request.Target) error
 func (a *API) confirming(b watch.Basis) check {
 	return func(r *http.Request, t request.Target) error {
 		if r.PathValue("run") == "" {
-			return a.watch.ConfirmRuns(r.Context(), b)
+			return a.watch.UpToDate(r.Context(), watch.AllConfirmed(b))
 		}
-		return a.watch.Confirm(r.Context(), t.Run, b)
+		return a.watch.UpToDate(r.Context(), watch.Confirmed(b, t.Run))
 	}
 }
 
@@ -38,9 +38,9 @@ func (a *API) checkSummary(r *http.Request, t request.Target) error {
 // second.
 func (a *API) checkCatalog(r *http.Request, t request.Target) error {
 	if r.Header.Get("Cache-Control") == "no-cache" {
-		return a.watch.Confirm(r.Context(), t.Run, watch.OnFrames)
+		return a.watch.UpToDate(r.Context(), watch.Confirmed(watch.OnFrames, t.Run))
 	}
-	return a.watch.KnownBehind(watch.OnFrames)
+	return a.watch.UpToDate(r.Context(), watch.InTouch(watch.OnFrames))
 }
 
 // passesForWhole reports whether the answer to a request is a listing that its reader would take for all that the
@@ -94,7 +94,7 @@ func (a *API) confirmDenial(w http.ResponseWriter, r *http.Request, t request.Ta
 	if !denies(r, denial) || knownToBeInDoubt {
 		return denial
 	}
-	if err := a.watch.Confirm(r.Context(), t.Run, watch.OnFrames); err != nil {
+	if err := a.watch.UpToDate(r.Context(), watch.Confirmed(watch.OnFrames, t.Run)); err != nil {
 		return wire.Errorf(http.StatusServiceUnavailable,
 			"this keeper may be behind, since %v, so ask another. As far as it has heard, %v", err, denial)
 	}

@@ -22,7 +22,7 @@ import (
 // each frame twice.
 func (a *API) routeBundles() {
 	const bundles, one = "/v1/runs/{run}/bundles", "/v1/runs/{run}/bundles/{stream}/{bundle}"
-	a.report("GET "+bundles, a.watch.ViewReady, a.confirming(watch.OnFrames), a.listBundles)
+	a.report("GET "+bundles, watch.OnFrames, a.confirming(watch.OnFrames), a.listBundles)
 	a.collection(bundles, watch.OnFrames, func(ctx context.Context, t request.Target) ([]entry, error) {
 		run, err := a.Runs.BundledRun(ctx, t.Run)
 		return collections(run.Streams), err
@@ -40,9 +40,9 @@ func (a *API) routeBundles() {
 			return entries, err
 		},
 	)
-	a.handle("GET "+one, auth.Read, a.watch.ViewReady, a.redirectToBundle)
-	a.handle("OPTIONS "+one, auth.Read, a.watch.ViewReady, writeOptions)
-	a.handle("PROPFIND "+one, auth.Read, a.watch.ViewReady,
+	a.handle("GET "+one, auth.Read, watch.OnFrames, a.redirectToBundle)
+	a.handle("OPTIONS "+one, auth.Read, watch.OnFrames, writeOptions)
+	a.handle("PROPFIND "+one, auth.Read, watch.OnFrames,
 		func(w http.ResponseWriter, r *http.Request, t request.Target) error {
 			var e entry
 			if err := a.namedBundle(

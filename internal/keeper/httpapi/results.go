@@ -181,8 +181,8 @@ func (l *listing) flushUntilOver(ctx context.Context) {
 				return
 			}
 			if !marked &&
-				(l.watch.KnownBehind(watch.OnResults) != nil ||
-					pass.Over() && l.watch.Confirm(ctx, l.target.Run, watch.OnResults) != nil) {
+				(l.watch.UpToDate(ctx, watch.InTouch(watch.OnResults)) != nil ||
+					pass.Over() && l.watch.UpToDate(ctx, watch.Confirmed(watch.OnResults, l.target.Run)) != nil) {
 				return
 			}
 			l.over, checked = pass.Over(), time.Now()

@@ -29,49 +29,49 @@ func (a *API) route() {
 	)
 	web.Serve(a.Server)
 	openapi.Serve(a.Server)
-	a.handle("GET /v1/status", auth.Read, a.watch.ViewReady, summarising(a.Monitor.GetStatus))
-	a.handle("GET /v1/overview", auth.Read, a.watch.ViewReady, summarising(a.Monitor.GetOverview))
-	a.report("GET /v1/runs", a.watch.ViewReady, a.checkSummary, summarising(a.Runs.GetRuns))
-	a.report("GET "+run, a.watch.ViewReady, a.checkSummary, a.vouched(summarising(a.Runs.GetRun)))
-	a.report("GET "+run+"/before", a.watch.Ready, a.Runs.CheckOrder, a.Runs.GetRunBefore)
-	a.handle("PUT "+run, auth.Control, a.watch.ViewReady, a.refreshed(a.Runs.OpenRun))
-	a.handle("POST "+run+"/end", auth.Control, a.watch.ViewReady, a.refreshed(a.Runs.EndRun))
-	a.handle("POST "+run+"/reopen", auth.Control, a.watch.ViewReady, a.refreshed(a.Runs.ReopenRun))
-	a.handle("DELETE "+run, auth.Admin, a.watch.Ready, a.refreshed(a.Runs.DeleteRun))
-	a.handle("POST "+run+"/undelete", auth.Admin, a.watch.Ready, a.refreshed(a.Runs.UndeleteRun))
-	a.report("GET "+run+"/catalog", a.watch.ViewReady, a.checkCatalog, a.vouched(a.getCatalog))
-	a.report("GET "+run+frames, a.watch.ViewReady, a.confirming(watch.OnFrames), a.listFrames)
-	a.handle("GET "+run+one, auth.Read, a.watch.ViewReady, a.redirect)
-	a.report("GET "+run+one+"/story", a.watch.ViewReady, a.confirming(watch.OnResults), a.vouched(a.getStory))
-	a.handle("PUT "+pass, auth.Process, a.watch.Ready, a.Passes.BeginPass)
+	a.handle("GET /v1/status", auth.Read, watch.OnFrames, summarising(a.Monitor.GetStatus))
+	a.handle("GET /v1/overview", auth.Read, watch.OnFrames, summarising(a.Monitor.GetOverview))
+	a.report("GET /v1/runs", watch.OnFrames, a.checkSummary, summarising(a.Runs.GetRuns))
+	a.report("GET "+run, watch.OnFrames, a.checkSummary, a.vouched(summarising(a.Runs.GetRun)))
+	a.report("GET "+run+"/before", watch.OnResults, a.Runs.CheckOrder, a.Runs.GetRunBefore)
+	a.handle("PUT "+run, auth.Control, watch.OnFrames, a.refreshed(a.Runs.OpenRun))
+	a.handle("POST "+run+"/end", auth.Control, watch.OnFrames, a.refreshed(a.Runs.EndRun))
+	a.handle("POST "+run+"/reopen", auth.Control, watch.OnFrames, a.refreshed(a.Runs.ReopenRun))
+	a.handle("DELETE "+run, auth.Admin, watch.OnResults, a.refreshed(a.Runs.DeleteRun))
+	a.handle("POST "+run+"/undelete", auth.Admin, watch.OnResults, a.refreshed(a.Runs.UndeleteRun))
+	a.report("GET "+run+"/catalog", watch.OnFrames, a.checkCatalog, a.vouched(a.getCatalog))
+	a.report("GET "+run+frames, watch.OnFrames, a.confirming(watch.OnFrames), a.listFrames)
+	a.handle("GET "+run+one, auth.Read, watch.OnFrames, a.redirect)
+	a.report("GET "+run+one+"/story", watch.OnFrames, a.confirming(watch.OnResults), a.vouched(a.getStory))
+	a.handle("PUT "+pass, auth.Process, watch.OnResults, a.Passes.BeginPass)
 	for name := range passes.Actions {
-		a.handle("POST "+pass+"/"+name, auth.Process, a.watch.Ready, a.Passes.ControlPass(name))
+		a.handle("POST "+pass+"/"+name, auth.Process, watch.OnResults, a.Passes.ControlPass(name))
 	}
-	a.handle("POST "+pass+"/discard", auth.Admin, a.watch.Ready, a.Passes.DiscardPass)
-	a.report("GET "+pass, a.watch.Ready, a.confirming(watch.OnResults), summarising(a.Passes.GetPass))
-	a.report("GET "+pass+"/results", a.watch.Ready, a.confirming(watch.OnResults), a.listResults)
-	a.handle("GET "+pass+one, auth.Read, a.watch.Ready, a.redirect)
-	a.report("GET "+pass+one+"/result", a.watch.Ready, a.confirming(watch.OnResults), a.getResult)
-	a.handle("PUT /v1/files/{checksum}", auth.Process, a.watch.ViewReady, a.Passes.PutFile)
-	a.handle("GET /v1/files/{checksum}", auth.Read, a.watch.ViewReady, a.redirect)
+	a.handle("POST "+pass+"/discard", auth.Admin, watch.OnResults, a.Passes.DiscardPass)
+	a.report("GET "+pass, watch.OnResults, a.confirming(watch.OnResults), summarising(a.Passes.GetPass))
+	a.report("GET "+pass+"/results", watch.OnResults, a.confirming(watch.OnResults), a.listResults)
+	a.handle("GET "+pass+one, auth.Read, watch.OnResults, a.redirect)
+	a.report("GET "+pass+one+"/result", watch.OnResults, a.confirming(watch.OnResults), a.getResult)
+	a.handle("PUT /v1/files/{checksum}", auth.Process, watch.OnFrames, a.Passes.PutFile)
+	a.handle("GET /v1/files/{checksum}", auth.Read, watch.OnFrames, a.redirect)
 	a.routeTree()
 	a.routeBundles()
 	// A restore does not wait for the ledger to be usable.
-	a.handle("POST /v1/ledger/restore", auth.Admin, a.watch.ViewReady, a.Restorer.RestoreLedger)
+	a.handle("POST /v1/ledger/restore", auth.Admin, watch.OnFrames, a.Restorer.RestoreLedger)
 }
 
 // handle serves a request that changes something, or whose answer cannot be short: it is right, or it fails.
-func (a *API) handle(pattern string, scope auth.Scope, ready func() error, answer request.Handler) {
-	a.serve(pattern, scope, ready, func(*http.Request, request.Target) error { return nil }, answer)
+func (a *API) handle(pattern string, scope auth.Scope, on watch.Basis, answer request.Handler) {
+	a.serve(pattern, scope, on, func(*http.Request, request.Target) error { return nil }, answer)
 }
 
 // report serves a request whose answer says what the cluster has, and so would be short or out of date if this keeper
 // were behind.
-func (a *API) report(pattern string, ready func() error, behind check, answer request.Handler) {
-	a.serve(pattern, auth.Read, ready, behind, answer)
+func (a *API) report(pattern string, on watch.Basis, behind check, answer request.Handler) {
+	a.serve(pattern, auth.Read, on, behind, answer)
 }
 
-func (a *API) serve(pattern string, scope auth.Scope, ready func() error, behind check, answer request.Handler) {
+func (a *API) serve(pattern string, scope auth.Scope, on watch.Basis, behind check, answer request.Handler) {
 	a.Server.Public(pattern, scope, func(w http.ResponseWriter, r *http.Request) error {
 		t, err := parseTarget(r)
 		if err := cmp.Or(err, checkFlags(r.URL.Query())); err != nil {
@@ -80,7 +80,7 @@ func (a *API) serve(pattern string, scope auth.Scope, ready func() error, behind
 		if _, err := request.PremiseOf(r); err != nil {
 			return err
 		}
-		if err := watch.Await(r.Context(), ready); err != nil {
+		if err := a.watch.AwaitHeard(r.Context(), on); err != nil {
 			return err
 		}
 		if err := a.markIfBehind(w, r, t, behind); err != nil {

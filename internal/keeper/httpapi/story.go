@@ -135,8 +135,9 @@ func (a *API) copies(ctx context.Context, key frame.Key) []client.Copy {
 	}
 	a.watch.Unlock()
 
-	for i, stated := range watch.AskAll(ctx, a.Client, protocol.Stat, stores, protocol.StatRequest{Key: key}) {
-		store := stores[i]
+	answers, _ := watch.AskAll(ctx, a.Client, protocol.Stat, stores, protocol.StatRequest{Key: key})
+	for _, answer := range answers { // a silent store stays listed as the view has it
+		store, stated := answer.Node, answer.Value
 		if len(stated.Copies) > 0 {
 			copies = slices.DeleteFunc(copies, func(c client.Copy) bool { return c.Node == store.Name })
 		}
@@ -158,10 +159,11 @@ func (a *API) processingOf(ctx context.Context, key frame.Key, lost bool) client
 	asking, cancel := context.WithTimeout(ctx, storyWait)
 	defer cancel()
 	decides := cmp.Or(a.db.Claimant(key), a.Self.Name)
-	for i, told := range watch.AskAll(asking, a.Client, attempts, keepers, key) {
-		p.Attempts = append(p.Attempts, told.Attempts...)
-		if keepers[i].Name == decides {
-			p.Waiting = told.Waiting
+	answers, _ := watch.AskAll(asking, a.Client, attempts, keepers, key)
+	for _, told := range answers {
+		p.Attempts = append(p.Attempts, told.Value.Attempts...)
+		if told.Node.Name == decides {
+			p.Waiting = told.Value.Waiting
 		}
 	}
 

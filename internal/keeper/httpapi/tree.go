@@ -29,21 +29,13 @@ func (a *API) routeTree() {
 		a.collection(parent+"/streams", b, a.streamEntries)
 		a.collection(parent+"/streams/{stream}", b, always("frames"))
 		a.collection(parent+"/streams/{stream}/frames", b, a.copyEntries)
-		a.handle("OPTIONS "+parent+"/streams/{stream}/frames/{frame}", auth.Read, a.readyFor(b), writeOptions)
-		a.handle("PROPFIND "+parent+"/streams/{stream}/frames/{frame}", auth.Read, a.readyFor(b), a.statFile)
+		a.handle("OPTIONS "+parent+"/streams/{stream}/frames/{frame}", auth.Read, b, writeOptions)
+		a.handle("PROPFIND "+parent+"/streams/{stream}/frames/{frame}", auth.Read, b, a.statFile)
 	}
-}
-
-func (a *API) readyFor(b watch.Basis) func() error {
-	if b == watch.OnResults {
-		return a.watch.Ready
-	}
-	return a.watch.ViewReady
 }
 
 // collection serves one level of the tree. Tools write its path with and without a final slash.
 func (a *API) collection(pattern string, b watch.Basis, list lister) {
-	ready := a.readyFor(b)
 	behind := func(r *http.Request, t request.Target) error {
 		if r.Header.Get("Depth") != "1" { // it lists nothing
 			return nil
@@ -51,9 +43,9 @@ func (a *API) collection(pattern string, b watch.Basis, list lister) {
 		return a.confirming(b)(r, t)
 	}
 	for _, p := range []string{pattern, pattern + "/{$}"} {
-		a.handle("OPTIONS "+p, auth.Read, ready, writeOptions)
-		a.report("PROPFIND "+p, ready, behind, a.statCollection(list))
-		a.handle("HEAD "+p, auth.Read, ready, a.headOfCollection)
+		a.handle("OPTIONS "+p, auth.Read, b, writeOptions)
+		a.report("PROPFIND "+p, b, behind, a.statCollection(list))
+		a.handle("HEAD "+p, auth.Read, b, a.headOfCollection)
 	}
 }
 

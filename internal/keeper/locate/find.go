@@ -8,9 +8,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -101,20 +98,14 @@ func (l *Locator) search(
 ) (copies []Copy, silent error) {
 	ctx, cancel := context.WithTimeout(ctx, watch.CatchUpWait)
 	defer cancel()
-	var first sync.Once
-	var asking errgroup.Group
-	for _, store := range stores {
-		asking.Go(func() error {
-			there, err := l.Find(ctx, req, []*cluster.Node{store})
-			if len(there) > 0 {
-				first.Do(func() { copies = there })
-				cancel()
-			}
-			return err
-		})
+	find := func(store *cluster.Node) ([]Copy, error) { return l.Find(ctx, req, []*cluster.Node{store}) }
+	for answer, err := range watch.Ask(stores, find) {
+		if len(answer.Value) > 0 {
+			return answer.Value, nil
+		}
+		silent = cmp.Or(silent, err)
 	}
-	silent = asking.Wait()
-	return copies, silent
+	return nil, silent
 }
 
 // compare puts the bytes that are served first, and of their copies the one that
@@ -187,17 +178,13 @@ func (l *Locator) mayBeLate(ctx context.Context, key frame.Key, wanted func(fram
 	ctx, cancel := context.WithTimeout(ctx, watch.CatchUpWait)
 	defer cancel()
 	has := func(machines []*cluster.Node) bool {
-		var asking errgroup.Group
-		for _, machine := range machines {
-			asking.Go(func() error {
-				stated, err := protocol.Stat.Call(ctx, l.Client, machine, protocol.StatRequest{Key: key})
-				if slices.ContainsFunc(stated.Copies, wanted) {
-					return ErrUnderWay
-				}
-				return err
-			})
+		answers, silent := watch.AskAll(ctx, l.Client, protocol.Stat, machines, protocol.StatRequest{Key: key})
+		for _, answer := range answers {
+			if slices.ContainsFunc(answer.Value.Copies, wanted) {
+				return true
+			}
 		}
-		return asking.Wait() != nil
+		return len(silent) > 0
 	}
 	return has(buffers) ||
 		has(slices.Concat(l.watch.Homes(key, l.Config.Sites[0]), l.watch.Homes(key, l.Config.Sites[1])))
@@ -287,18 +274,15 @@ func (l *Locator) mayHaveMissed(ctx context.Context, key frame.Key, seen bool) b
 		return false
 	}
 	hasBytes := func(c frame.Copy) bool { return c.Mark != frame.Released }
-	var asking errgroup.Group
-	for _, buffer := range buffers {
-		asking.Go(func() error {
-			stated, err := protocol.Stat.Call(ctx, l.Client, buffer.Node, protocol.StatRequest{Key: key})
-			if err != nil || slices.ContainsFunc(stated.Copies, hasBytes) ||
-				!seen && (stated.Seen || len(stated.Copies) > 0) {
-				return ErrUnderWay
-			}
-			return nil
-		})
+	answers, silent := watch.AskAll(ctx, l.Client, protocol.Stat, watch.NodesOf(buffers),
+		protocol.StatRequest{Key: key})
+	for _, answer := range answers {
+		stated := answer.Value
+		if slices.ContainsFunc(stated.Copies, hasBytes) || !seen && (stated.Seen || len(stated.Copies) > 0) {
+			return true
+		}
 	}
-	return asking.Wait() != nil
+	return len(silent) > 0
 }
 
 // whyAbsent is the answer when no copy was found. It is judged after the search, during which a loss may be recorded.
@@ -319,7 +303,7 @@ func whyAbsent(key frame.Key, site string, local, seen, lost bool) error {
 
 // lookup tells a buffer the checksums under a name that it has forgotten.
 func (l *Locator) lookup(ctx context.Context, _ wire.Peer, key frame.Key) ([]frame.Copy, error) {
-	if err := l.watch.ViewReady(); err != nil {
+	if err := l.watch.UpToDate(ctx, watch.Heard(watch.OnFrames)); err != nil {
 		return nil, err
 	}
 	var copies []frame.Copy

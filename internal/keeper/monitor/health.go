@@ -39,7 +39,7 @@ type healthState struct {
 // checkHealth keeps the history going while nobody asks.
 func (mo *Monitor) checkHealth(ctx context.Context) {
 	for clock.Sleep(ctx, watch.Tick) {
-		if mo.watch.ViewReady() == nil {
+		if mo.watch.UpToDate(ctx, watch.Heard(watch.OnFrames)) == nil {
 			mo.judged()
 			mo.dateBacklogs(ctx)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/keeper/health"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 )
 
 func (mo *Monitor) stalledPromptPasses(runs []client.Run) (count int) {
@@ -32,7 +33,7 @@ func (j judgement) Collect(out chan<- prometheus.Metric) {
 	gauge := func(name, help string, value float64, labels prometheus.Labels) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.GaugeValue, value)
 	}
-	current := j.watch.ViewReady() == nil
+	current := j.watch.UpToDate(j.watch.Life, watch.Heard(watch.OnFrames)) == nil
 	gauge("current", "1 unless the keeper is catching up.", map[bool]float64{true: 1}[current], nil)
 	if !current {
 		return

@@ -109,7 +109,7 @@ func (m *Manager) ControlPass(name string) request.Handler {
 			return err
 		}
 		if pass.Over() || name == "accept-parameters" { // then it may do nothing, and so must not go by old news
-			if err := m.watch.Confirm(r.Context(), t.Run, watch.OnResults); err != nil {
+			if err := m.watch.UpToDate(r.Context(), watch.Confirmed(watch.OnResults, t.Run)); err != nil {
 				return wire.Errorf(http.StatusServiceUnavailable,
 					"the pass was not changed, since this keeper may be behind: %v", err)
 			}

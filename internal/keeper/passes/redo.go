@@ -62,7 +62,7 @@ func (m *Manager) leftToOtherSite(pass client.Pass, outputs frame.Series, unread
 }
 
 func (m *Manager) passesWithUnreadableOutputs(yield func(client.Pass) bool) {
-	if m.watch.Ready() != nil {
+	if m.watch.UpToDate(m.watch.Life, watch.Heard(watch.OnResults)) != nil {
 		return
 	}
 	for _, run := range m.progress.Summaries() {

@@ -154,8 +154,11 @@ func (m *Manager) survey(ctx context.Context, run uint64) (seen []inventory.Exte
 		nodes = append(nodes, s.Node)
 	}
 	byStream := map[string]inventory.Extent{}
-	for _, e := range slices.Concat(watch.AskAll(ctx, m.Client, protocol.Survey, nodes, run)...) {
-		byStream[e.Stream] = byStream[e.Stream].Join(e)
+	answers, _ := watch.AskAll(ctx, m.Client, protocol.Survey, nodes, run)
+	for _, answer := range answers {
+		for _, e := range answer.Value {
+			byStream[e.Stream] = byStream[e.Stream].Join(e)
+		}
 	}
 	for _, stream := range slices.Sorted(maps.Keys(byStream)) {
 		seen = append(seen, byStream[stream])

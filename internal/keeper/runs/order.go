@@ -35,7 +35,7 @@ func (r placedRun) contradicts(o placedRun) bool {
 
 // CheckOrder is the check of an answer that rests on all runs, whichever the path names.
 func (m *Manager) CheckOrder(r *http.Request, _ request.Target) error {
-	return m.watch.ConfirmRuns(r.Context(), watch.OnResults)
+	return m.watch.UpToDate(r.Context(), watch.AllConfirmed(watch.OnResults))
 }
 
 // GetRunBefore answers with the run that was opened last before the given one.

@@ -25,6 +25,7 @@ const (
 // Change changes the view, and tells all who work from it.
 func (w *Watcher) Change(apply func()) {
 	w.Lock()
+	w.noteAwake()
 	apply()
 	w.outputLosses.Store(new(w.View.OutputLosses()))
 	afterwards := w.listeners.Changed(w.View.Changed())

@@ -37,16 +37,70 @@ var (
 	errUninformed = errors.New("the machines that it has heard may all be new or emptied")
 )
 
-// informed reports whether the keeper has been able to learn what the cluster holds. Until then, those who answer it
-// confirm nothing.
-func (w *Watcher) informed() bool {
-	w.Lock()
-	defer w.Unlock()
-	return w.View.Informed()
+// A Need says how sure a keeper must be that it is up to date, and about what.
+type Need struct {
+	basis Basis
+	proof proof
+	run   uint64
 }
 
-// KnownBehind says why the keeper may be behind, as far as it can tell without asking anybody, or is nil.
-func (w *Watcher) KnownBehind(b Basis) error {
+type proof int
+
+const (
+	heard proof = iota
+	inTouch
+	confirmed
+	allConfirmed
+)
+
+// Heard needs the keeper to have asked every machine since it started or woke. It does and answers nothing before.
+// The other needs are for answers that have passed this one.
+func Heard(b Basis) Need { return Need{basis: b, proof: heard} }
+
+// InTouch needs the keeper to know of no reason why it could be behind. Nobody is asked.
+func InTouch(b Basis) Need { return Need{basis: b, proof: inTouch} }
+
+// Confirmed needs the keeper to have heard all that others have acknowledged of a run by now. They are asked.
+func Confirmed(b Basis, run uint64) Need { return Need{basis: b, proof: confirmed, run: run} }
+
+// AllConfirmed is Confirmed for the list of all runs.
+func AllConfirmed(b Basis) Need { return Need{basis: b, proof: allConfirmed} }
+
+// UpToDate returns nil if the keeper meets a need. Otherwise it says why the keeper may be behind.
+func (w *Watcher) UpToDate(ctx context.Context, need Need) error {
+	if need.proof == heard {
+		return w.checkHeard(need.basis)
+	}
+	if err := w.checkInTouch(need.basis); err != nil || need.proof == inTouch {
+		return err
+	}
+	if w.readRunFrom(ctx, need.run, someOfEachLocation(w.UpSources())) < 2 {
+		return ErrCutOff
+	}
+	if need.basis == OnResults {
+		if err := w.db.CatchUp(ctx); err != nil {
+			return err
+		}
+	}
+	if need.proof == allConfirmed {
+		return w.readNewRuns(ctx)
+	}
+	return nil
+}
+
+func (w *Watcher) checkHeard(b Basis) error {
+	if b == OnResults && !w.db.Loaded() {
+		return wire.Errorf(http.StatusServiceUnavailable, "this keeper has not yet read the ledger: %v", w.db.Problem())
+	}
+	w.Lock()
+	defer w.Unlock()
+	if !w.Current() {
+		return errCatchingUp
+	}
+	return nil
+}
+
+func (w *Watcher) checkInTouch(b Basis) error {
 	up := w.UpSources()
 	if !slices.ContainsFunc(up, func(s *catalog.Source) bool { return s.Location != up[0].Location }) {
 		return ErrCutOff
@@ -63,33 +117,28 @@ func (w *Watcher) KnownBehind(b Basis) error {
 	return nil
 }
 
-// Confirm returns nil once the keeper has heard what others had acknowledged of a run before the call. Otherwise it
-// says why it may be behind.
-func (w *Watcher) Confirm(ctx context.Context, run uint64, b Basis) error {
-	if err := w.KnownBehind(b); err != nil {
-		return err
-	}
-	if w.readRunFrom(ctx, run, someOfEachLocation(w.UpSources())) < 2 {
-		return ErrCutOff
-	}
-	if b == OnFrames {
-		return nil
-	}
-	return w.db.CatchUp(ctx)
-}
-
-// ConfirmRuns is confirm for the list of all runs. The ledger names those that have been opened a moment ago.
-func (w *Watcher) ConfirmRuns(ctx context.Context, b Basis) error {
-	if err := w.Confirm(ctx, 0, b); err != nil {
-		return err
-	}
+// readNewRuns reads the records of the runs that the ledger names, and that may have been opened a moment ago.
+func (w *Watcher) readNewRuns(ctx context.Context) error {
 	for _, run := range w.db.Runs() {
-		if record := w.RunRecord(run); record.Opened == 0 && !record.Ended && !record.Deleted() &&
-			w.ReadRun(ctx, run) < 2 {
+		record := w.RunRecord(run)
+		if record.Opened == 0 && !record.Ended && !record.Deleted() && w.ReadRun(ctx, run) < 2 {
 			return ErrCutOff
 		}
 	}
 	return nil
+}
+
+// AwaitHeard gives a keeper that is catching up a moment to meet Heard.
+func (w *Watcher) AwaitHeard(ctx context.Context, b Basis) error {
+	return Await(ctx, func() error { return w.checkHeard(b) })
+}
+
+// informed reports whether the keeper has been able to learn what the cluster holds. Until then, those who answer it
+// confirm nothing.
+func (w *Watcher) informed() bool {
+	w.Lock()
+	defer w.Unlock()
+	return w.View.Informed()
 }
 
 func someOfEachLocation(sources []*catalog.Source) (some []*catalog.Source) {
@@ -102,35 +151,22 @@ func someOfEachLocation(sources []*catalog.Source) (some []*catalog.Source) {
 	return some
 }
 
-// Current reports whether the view is fit to act on. The caller holds the view's lock.
+// Current is Heard(OnFrames) for a caller that holds the view's lock.
 func (w *Watcher) Current() bool {
+	now := time.Now()
+	return now.Sub(w.ticked) <= asleepAfter && w.View.Current(now, w.awake)
+}
+
+// noteAwake notices a pause of the process, after which all must be heard again. The caller holds the view's lock.
+func (w *Watcher) noteAwake() {
 	now := time.Now()
 	if now.Sub(w.ticked) > asleepAfter {
 		w.awake = now
 	}
 	w.ticked = now
-	return w.View.Current(now, w.awake)
 }
 
 var errCatchingUp = wire.Errorf(http.StatusServiceUnavailable, "this keeper is catching up: ask again, or ask another")
-
-// ViewReady says why the keeper cannot yet answer from its view of the stores, or is nil.
-func (w *Watcher) ViewReady() error {
-	w.Lock()
-	defer w.Unlock()
-	if !w.Current() {
-		return errCatchingUp
-	}
-	return nil
-}
-
-// Ready is viewReady for answers that also need the results in the ledger.
-func (w *Watcher) Ready() error {
-	if !w.db.Loaded() {
-		return wire.Errorf(http.StatusServiceUnavailable, "this keeper has not yet read the ledger: %v", w.db.Problem())
-	}
-	return w.ViewReady()
-}
 
 // Await gives a keeper that is catching up a moment to finish.
 func Await(ctx context.Context, ready func() error) error {

@@ -87,7 +87,13 @@ func (w *Watcher) proposeIncarnation(ctx context.Context) {
 	propose := func(i inventory.Incarnation) []inventory.Incarnation {
 		ctx, cancel := context.WithTimeout(ctx, SecondLocationWait)
 		defer cancel()
-		return AskAll(ctx, w.Client, protocol.Propose, FromCensus(w, (*catalog.Census).Sources), i)
+		sources := FromCensus(w, (*catalog.Census).Sources)
+		answers, _ := AskAll(ctx, w.Client, protocol.Propose, sources, i)
+		backed := make([]inventory.Incarnation, len(sources)) // a silent machine backs none
+		for _, answer := range answers {
+			backed[slices.Index(sources, answer.Node)] = answer.Value
+		}
+		return backed
 	}
 	proposal := max(inventory.Incarnation(rand.Uint64()), inventory.MixedIncarnations+1)
 	backers := map[inventory.Incarnation]int{}

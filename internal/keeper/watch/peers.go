@@ -14,11 +14,11 @@ import (
 
 // shown tells a keeper which of a run's frames the caller shows as saved, and asks it the same. The telling
 // is for what a new keeper has heard from other locations, which the site's stores may not have recorded yet.
-var shown = wire.Method[catalog.Shown, *catalog.Shown]{Name: "shown", Callers: []cluster.Role{cluster.Keeper}}
+var shown = wire.Method[catalog.Shown, catalog.Shown]{Name: "shown", Callers: []cluster.Role{cluster.Keeper}}
 
-func (w *Watcher) shown(_ context.Context, _ wire.Peer, theirs catalog.Shown) (ours *catalog.Shown, _ error) {
+func (w *Watcher) shown(_ context.Context, _ wire.Peer, theirs catalog.Shown) (ours catalog.Shown, _ error) {
 	w.Change(func() {
-		ours = new(w.View.Shown(theirs.Run, w.incarnation()))
+		ours = w.View.Shown(theirs.Run, w.incarnation())
 		w.View.Adopt(theirs, w.incarnation())
 	})
 	return ours, nil
@@ -35,11 +35,14 @@ func (w *Watcher) CatchUpWithPeers(ctx context.Context, run uint64) error {
 	w.Lock()
 	ours := w.View.Shown(run, w.incarnation())
 	w.Unlock()
-	answers := AskAll(asking, w.Client, shown, peers, ours)
+	answers, silent := AskAll(asking, w.Client, shown, peers, ours)
 	var unheard time.Time // when a keeper may last have shown what this one has not adopted
+	if len(silent) > 0 {
+		unheard = asked
+	}
 	w.Change(func() {
 		for _, answer := range answers {
-			if answer == nil || !w.View.Adopt(*answer, w.incarnation()) {
+			if !w.View.Adopt(answer.Value, w.incarnation()) {
 				unheard = asked
 			}
 		}
@@ -70,13 +73,14 @@ func (w *Watcher) adoptFromStores(ctx context.Context, run uint64) error {
 	req := protocol.SavedRequest{
 		RunRequest: protocol.RunRequest{Run: run, Incarnation: w.incarnation()}, Streams: w.StreamsOf(run),
 	}
-	answers := AskAll(ctx, w.Client, protocol.Saved, w.UpStores(w.Config.Select(w.Self.Location, cluster.Store)), req)
+	stores := w.UpStores(w.Config.Select(w.Self.Location, cluster.Store))
+	answers, _ := AskAll(ctx, w.Client, protocol.Saved, stores, req)
 	if ctx.Err() != nil {
 		return errCatchingUp
 	}
 	w.Change(func() {
 		for _, saved := range answers {
-			w.View.Adopt(catalog.Shown{Run: run, Incarnation: req.Incarnation, Saved: saved}, w.incarnation())
+			w.View.Adopt(catalog.Shown{Run: run, Incarnation: req.Incarnation, Saved: saved.Value}, w.incarnation())
 		}
 	})
 	return nil

@@ -160,7 +160,7 @@ func (w *Watcher) readRunFrom(ctx context.Context, run uint64, sources []*catalo
 
 // recall tells a buffer a page of the history of its streams.
 func (w *Watcher) recall(ctx context.Context, from wire.Peer, req protocol.RecallRequest) (protocol.Recalled, error) {
-	if err := Await(ctx, w.ViewReady); err != nil {
+	if err := w.AwaitHeard(ctx, OnFrames); err != nil {
 		return protocol.Recalled{}, err
 	}
 	if req.Incarnation.Conflicts(w.incarnation()) {

@@ -179,7 +179,15 @@ func (w *Watcher) OwnReach() Reach {
 }
 
 // CompareReaches takes in the answers of one census. Only one goroutine may call it.
-func (w *Watcher) CompareReaches(reaches []Reach) {
-	w.compareDivisions(reaches)
+// A keeper that is up and has not answered is taken to reach nothing, so that no stream is left to it.
+func (w *Watcher) CompareReaches(answered []Reach) {
+	w.compareDivisions(answered)
+	reaches := slices.Clone(answered)
+	for _, keeper := range w.Keepers() {
+		if !slices.ContainsFunc(answered, func(r Reach) bool { return r.Keeper == keeper.Name }) {
+			everything := append(cluster.Names(NodesOf(w.View.Sources())), theLedger)
+			reaches = append(reaches, Reach{Keeper: keeper.Name, Misses: everything})
+		}
+	}
 	w.compareMisses(reaches)
 }

@@ -9,16 +9,14 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// TestNoStreamIsLeftToAKeeperThatAnswersNoCensus is expected to fail: see journal/bug-831-keepers-that-are-apart.md.
-// Keeper b greets a, and cannot reach the buffer.
+// Bug 831: keeper b greets a, and cannot reach the buffer.
 func TestNoStreamIsLeftToAKeeperThatAnswersNoCensus(t *testing.T) {
 	streams := []string{"s0", "s1", "s2", "s3"}
 	leftToB := func(answers ...Reach) []string {
 		a := keeperWithFile("a", []string{"a", "b"}, streams)
 		for range 20 {
 			census := append(slices.Clone(answers), Reach{Keeper: "a", Division: a.division})
-			a.compareDivisions(census)
-			a.compareMisses(census)
+			a.CompareReaches(census)
 			time.Sleep(ChoreEvery)
 		}
 		return slices.DeleteFunc(slices.Clone(streams), func(s string) bool {
@@ -37,6 +35,6 @@ func TestNoStreamIsLeftToAKeeperThatAnswersNoCensus(t *testing.T) {
 		t.Fatalf("%v are left to a keeper that says what it misses", heard)
 	}
 	if len(unheard) > 0 {
-		t.Skipf("expected to fail: %v are left to a keeper of whose reach nothing is known", unheard)
+		t.Errorf("%v are left to a keeper of whose reach nothing is known", unheard)
 	}
 }
