@@ -30,12 +30,15 @@ import (
 // each write one as JSON.
 type Connection struct {
 	// CA is the path of the certificate that signed every node's.
-	CA    string `json:"ca"`
+	CA string `json:"ca"`
+	// Token is read from its file again for each request, if Load or DiscoverToken found it in one.
 	Token string `json:"token,omitempty"`
 	// Sites has the addresses of each site's keepers.
 	Sites map[string][]string `json:"sites"`
 	// Streams has the address of each stream's buffer.
 	Streams map[string]string `json:"streams"`
+
+	tokenFile, tokenOfFile string
 }
 
 // Load reads a connection file. A relative CA is taken to be beside it.
@@ -51,6 +54,7 @@ func Load(path string) (Connection, error) {
 	if conn.CA != "" && !filepath.IsAbs(conn.CA) {
 		conn.CA = filepath.Join(filepath.Dir(path), conn.CA)
 	}
+	conn.tokenFile, conn.tokenOfFile = path, conn.Token
 	return conn, nil
 }
 
@@ -61,6 +65,7 @@ type Client struct {
 	Patience time.Duration
 
 	conn    Connection
+	bearer  *bearer
 	http    *http.Client
 	fresh   *http.Client // makes a new connection for each request
 	lookout *lookout
@@ -119,7 +124,8 @@ func New(conn Connection, site string) (*Client, error) {
 			c.keepers = append(c.keepers, &keeper{site: site, url: conn.Sites[site][i]})
 		}
 	}
-	c.lookout = &lookout{keepers: c.keepers, token: conn.Token, verdicts: map[string]*verdict{}}
+	c.bearer = newBearer(conn)
+	c.lookout = &lookout{keepers: c.keepers, bearer: c.bearer, verdicts: map[string]*verdict{}}
 	return c, nil
 }
 

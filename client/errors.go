@@ -79,6 +79,14 @@ func problem(resp *http.Response) *Error {
 	}
 }
 
+// A denial is a node's 401 for the token.
+type denial struct {
+	error
+	mayBeRenewed bool
+}
+
+func (d denial) Unwrap() error { return d.error }
+
 // A transient error may not happen again, at another node or a moment later.
 type transient struct{ error }
 

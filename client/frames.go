@@ -86,13 +86,19 @@ func (c *Client) deliver(ctx context.Context, req request) error {
 			}
 			return nil
 		}
-		if status := StatusOf(err); status == http.StatusServiceUnavailable || status == http.StatusGone {
+		if isRefusal(err) {
 			return fmt.Errorf("%w: %w", ErrRefused, err)
 		}
 		if err := b.wait(ctx, c.Patience, err); err != nil {
 			return err
 		}
 	}
+}
+
+// isRefusal reports whether a buffer has recorded a frame as lost. A 503 with Retry-After leaves no such record.
+func isRefusal(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && (e.Status == http.StatusGone || e.Status == http.StatusServiceUnavailable && e.RetryAfter == 0)
 }
 
 // Frames lists the frames of a stream that the stores have, in order, and fails rather than leave one out.

@@ -15,7 +15,7 @@ func (lateAnswer) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestAnAnswerThatComesAfterGivingUpIsNone(t *testing.T) {
-	c := &Client{http: &http.Client{Transport: lateAnswer{}}, stall: time.Millisecond}
+	c := &Client{http: &http.Client{Transport: lateAnswer{}}, stall: time.Millisecond, bearer: new(bearer)}
 	resp, err := c.doOnce(t.Context(), request{method: http.MethodGet, url: "https://keeper/v1/status"})
 	if err == nil {
 		resp.Body.Close()

@@ -24,7 +24,7 @@ const (
 // A lookout remembers what the keepers have said of the buffers' certificates.
 type lookout struct {
 	keepers []*keeper
-	token   string
+	bearer  *bearer
 
 	mu       sync.Mutex
 	verdicts map[string]*verdict // by certificate
@@ -93,7 +93,7 @@ func (l *lookout) ask(ctx context.Context, via *http.Client, address string) (re
 	if err != nil {
 		return false, false
 	}
-	req.Header.Set("Authorization", "Bearer "+l.token)
+	req.Header.Set("Authorization", "Bearer "+l.bearer.current())
 	resp, err := via.Do(req)
 	if err != nil {
 		return false, false

@@ -27,6 +27,7 @@ func TestOneKeeperIsBelievedAndSilentOnesAreWaitedForOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var said sayings
 		l := &lookout{keepers: []*keeper{{url: "https://a"}, {url: "https://b"}}, verdicts: map[string]*verdict{}}
+		l.bearer = new(bearer)
 		for i, step := range []struct {
 			a, b    string
 			revoked bool

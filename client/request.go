@@ -83,14 +83,15 @@ func (b *backoff) wait(ctx context.Context, patience time.Duration, err error) e
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	if !isTransient(err) {
+	denied, isDenial := errors.AsType[denial](err)
+	if !isTransient(err) && !denied.mayBeRenewed {
 		return err
 	}
 	if b.first.IsZero() {
 		b.first = time.Now()
 	}
 	if time.Since(b.first) >= patience {
-		if errors.Is(err, ErrBehind) {
+		if errors.Is(err, ErrBehind) || isDenial {
 			return err
 		}
 		return fmt.Errorf("%w: %w", ErrUnreachable, err)
@@ -123,8 +124,9 @@ func (c *Client) ask(ctx context.Context, b *backoff, try func(*keeper) error) e
 // round asks each keeper at most once. A 404 stands only if no other keeper knows
 // better: what one of them has just acknowledged, another may not have heard yet.
 // One that is cut off may know of a run that was opened there alone.
+// Nor does one keeper's 401, or its bad certificate, speak for the others: its clock or its files may be wrong.
 func (c *Client) round(ctx context.Context, try func(*keeper) error) error {
-	var notFound, behind, absentBehind error
+	var notFound, behind, absentBehind, denied, silent error
 	err := errors.New("the connection names no keeper there")
 	for _, k := range c.order() {
 		switch err = try(k); {
@@ -138,13 +140,18 @@ func (c *Client) round(ctx context.Context, try func(*keeper) error) error {
 			behind = cmp.Or(behind, error(behindAt{k, err}))
 		case isTransient(err):
 			k.failed.Store(new(time.Now()))
+			silent = err
+		case errors.As(err, new(denial)):
+			denied = cmp.Or(denied, err)
+		case errors.As(err, new(*tls.CertificateVerificationError)):
+			k.failed.Store(new(time.Now()))
 		case StatusOf(err) == http.StatusNotFound:
 			notFound = cmp.Or(notFound, err)
 		default:
 			return err
 		}
 	}
-	return cmp.Or(behind, notFound, absentBehind, err)
+	return cmp.Or(behind, notFound, absentBehind, denied, silent, err)
 }
 
 // call sends a keeper `in` as JSON and reads its answer into `out`. Either may be nil.
@@ -254,8 +261,8 @@ func (c *Client) doOnce(ctx context.Context, r request) (*http.Response, error) 
 	if r.method == http.MethodGet {
 		req.Header.Set("Cache-Control", "no-cache") // a keeper then confirms even a catalog
 	}
-	if c.conn.Token != "" {
-		req.Header.Set("Authorization", "Bearer "+c.conn.Token)
+	if token := c.bearer.current(); token != "" {
+		req.Header.Set("Authorization", "Bearer "+token)
 	}
 	if len(r.body) > 0 {
 		req = req.WithContext(batch.Upload(ctx))
@@ -273,6 +280,9 @@ func (c *Client) doOnce(ctx context.Context, r request) (*http.Response, error) 
 		return nil, noAnswer(req, err)
 	}
 	resp.Body = &download{resp.Body, dog, c.stall, cancel}
+	if resp.StatusCode/100 == 2 {
+		c.bearer.accepted.Store(true)
+	}
 	behind := resp.Header.Get(BehindHeader)
 	if resp.StatusCode/100 == 2 && (behind == "" || r.lastResort) {
 		return resp, nil
@@ -290,6 +300,9 @@ func (c *Client) doOnce(ctx context.Context, r request) (*http.Response, error) 
 	// the keeper will name another.
 	if redirected := resp.Request.Response != nil; redirected || resp.StatusCode >= 500 {
 		return nil, transient{problem(resp)}
+	}
+	if resp.StatusCode == http.StatusUnauthorized {
+		return nil, denial{problem(resp), c.bearer.mayBeRenewed()}
 	}
 	return nil, problem(resp)
 }

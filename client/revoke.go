@@ -48,7 +48,7 @@ func (c *Client) Revoke(ctx context.Context, req RevokeRequest) (Revocation, err
 	if req.Name == "token:admin" && req.Keep != "" {
 		// The old token would not outlast its own revocation, should the request be repeated.
 		successor := *c
-		successor.conn.Token = req.Keep
+		successor.bearer = &bearer{token: req.Keep}
 		c = &successor
 	}
 	var outcome Revocation

@@ -67,13 +67,12 @@ func witnessCommand(cmd *cobra.Command, name func() string, run func(context.Con
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		s, scenarioErr := scenario.Load(args[0])
 		conn, connErr := client.Load(*connect)
-		token, tokenErr := client.DiscoverToken()
+		tokenErr := conn.PreferUsersToken()
 		start, startErr := parseStart(*startText)
 		share, shareErr := parseShare(*shareText)
 		if err := cmp.Or(scenarioErr, connErr, tokenErr, startErr, shareErr, os.MkdirAll(*dir, 0o755)); err != nil {
 			return cli.UsageError(err)
 		}
-		conn.Token = cmp.Or(token, conn.Token)
 		path := filepath.Join(*dir, fmt.Sprintf("%s-%d.jsonl.gz", name(), share.Index))
 		record, err := history.Create(path, history.Start{At: start, FirstRun: *firstRun, Scenario: s.Source})
 		if err != nil {

@@ -64,12 +64,11 @@ func (s *session) connect(path, token string) (err error) {
 	if s.conn, err = client.Load(path); err != nil {
 		return err
 	}
-	if token == "" {
-		if token, err = client.DiscoverToken(); err != nil {
-			return err
-		}
+	if token != "" {
+		s.conn.Token = token
+	} else if err := s.conn.PreferUsersToken(); err != nil {
+		return err
 	}
-	s.conn.Token = cmp.Or(token, s.conn.Token)
 	s.client, err = client.New(s.conn, s.site)
 	return err
 }

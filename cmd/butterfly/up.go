@@ -17,6 +17,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/sizing"
 )
 
@@ -91,6 +92,9 @@ func upShape(scenarioPath string, program []string) (local.Shape, error) {
 }
 
 func up(ctx context.Context, c *local.Cluster, out io.Writer) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	defer node.OnHangUp(stop)() // a terminal that closes stops the nodes in order
 	defer c.Stop()
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // nobody reading our messages is no reason to end the cluster
 	c.Exited = func(name string, state *os.ProcessState) {

@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -28,17 +30,41 @@ func init() {
 // stopAhead is how long before its credential expires a job stops, so that it can still hand its leases back.
 const stopAhead = 5 * time.Second
 
+var errRenewed = fmt.Errorf("%w, since its credential has been renewed", node.ErrRestart)
+
+// runJob works until its credential is about to expire. If the file has a newer one by then, it starts again with that.
+// It cannot simply go on, since the new one may name another job, and leases belong to a name.
 func runJob(ctx context.Context, n *node.Node) error {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	expires := n.Identity.Leaf().NotAfter
 	timer := time.AfterFunc(expires.Sub(clock.Now())-stopAhead, func() {
+		if isRenewed(n) {
+			stop(errRenewed)
+			return
+		}
 		n.Log.Info("stopping, because this job's credential is about to expire", "expires", expires)
-		stop()
+		stop(nil)
 	})
 	defer timer.Stop()
-	if err := worker.Run(ctx, n); !errors.Is(err, context.Canceled) {
-		return err
+	err := worker.Run(ctx, n)
+	if errors.Is(context.Cause(ctx), errRenewed) {
+		return errRenewed
+	} else if errors.Is(err, context.Canceled) {
+		return nil
 	}
-	return nil
+	return err
+}
+
+// isRenewed reports whether a job's file has a sound credential that outlasts the one in use.
+func isRenewed(n *node.Node) bool {
+	if file, err := os.Stat(n.Env.JobCredential); err != nil || !file.Mode().IsRegular() {
+		return false
+	}
+	renewed, err := node.New(n.Env, n.Config, n.Self.Name, n.Log)
+	if err != nil {
+		return false
+	}
+	defer renewed.Client.Close()
+	return renewed.Identity.Leaf().NotAfter.After(n.Identity.Leaf().NotAfter)
 }

@@ -2,7 +2,6 @@
 // and prints a line for each: its number, its outcome, its checksum, and the seconds from its close to that outcome.
 #include <butterfly/sender.hpp>
 #include <csignal>
-#include <cstdlib>
 #include <cstring>
 #include <iostream>
 #include <random>
@@ -41,7 +40,6 @@ int main(int argc, char** argv) try {
   const Clock::time_point began = Clock::now();
   bool all_durable = true;
   auto options = butterfly::Options::load(argv[1], argv[3]);
-  if (const char* token = std::getenv("BEARER_TOKEN")) options.token = token;
   options.on_retry = [](const butterfly::Frame& frame, const std::string& why) {
     std::cerr << "sending frame " << frame.number << " again: " << why << '\n';
   };

@@ -18,6 +18,8 @@
 #include <thread>
 #include <utility>
 
+#include "bearer.hpp"
+
 namespace butterfly {
 namespace {
 
@@ -62,17 +64,11 @@ std::optional<Outcome> judge(const Frame& frame, const Answer& answer) {
   }
 }
 
-// libcurl sends a header as it is given. A newline in it would end the request there, and the buffer would keep an empty frame.
-Options checked(Options options) {
-  options.token.erase(options.token.find_last_not_of(" \t\r\n") + 1);  // a token's file ends in one
-  if (options.token.find_first_of("\r\n") != std::string::npos) throw std::invalid_argument("the token has more than one line");
-  return options;
-}
-
 // A Connection makes one attempt at a time, and keeps its socket between them.
 class Connection {
  public:
-  Connection(const Options& options, const std::atomic<bool>& stopping) : options_(options), curl_(curl_easy_init(), curl_easy_cleanup) {
+  Connection(const Options& options, Bearer& bearer, const std::atomic<bool>& stopping)
+      : options_(options), bearer_(bearer), curl_(curl_easy_init(), curl_easy_cleanup) {
     if (!curl_) throw std::runtime_error("libcurl cannot start");
     set(CURLOPT_CERTINFO, 1L);
     set(CURLOPT_SSL_SESSIONID_CACHE, 0L);  // so that every new socket shows a certificate
@@ -80,6 +76,7 @@ class Connection {
     set(CURLOPT_CAINFO, options.ca_file.c_str());
     set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));  // trust the cluster's authority alone
     set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+    set(CURLOPT_PROXY, "");  // as every client, it ignores $https_proxy
     set(CURLOPT_NOSIGNAL, 1L);
     set(CURLOPT_UPLOAD_BUFFERSIZE, 1L << 20);
     set(CURLOPT_CONNECTTIMEOUT, long{connect_timeout.count()});
@@ -107,7 +104,7 @@ class Connection {
     std::string body, headers;
     set(CURLOPT_URL, (keeper_url + "/v1/revoked?certificate=" + escaped.get()).c_str());
     const std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> token(
-        curl_slist_append(nullptr, ("Authorization: Bearer " + options_.token).c_str()), curl_slist_free_all);
+        curl_slist_append(nullptr, bearer_.header().c_str()), curl_slist_free_all);
     set(CURLOPT_HTTPHEADER, token.get());
     set(CURLOPT_TIMEOUT, long{connect_timeout.count()});
     set(CURLOPT_WRITEDATA, &body);
@@ -120,7 +117,7 @@ class Connection {
   Answer put(const Frame& frame, bool on_new_socket) {
     const std::string url = options_.buffer_url + "/v1/runs/" + std::to_string(frame.run) + "/streams/" + options_.stream + "/frames/" +
                             std::to_string(frame.number) + "?wait=" + std::to_string(options_.wait_for_room.count()) + "s";
-    const std::string lines[] = {"Authorization: Bearer " + options_.token, "Butterfly-Checksum: " + frame.checksum,
+    const std::string lines[] = {bearer_.header(), "Butterfly-Checksum: " + frame.checksum,
                                  "Content-Type: application/octet-stream", "Expect:"};
     std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(nullptr, curl_slist_free_all);
     for (const std::string& line : lines) headers.reset(curl_slist_append(headers.release(), line.c_str()));
@@ -169,6 +166,7 @@ class Connection {
   }
 
   const Options& options_;
+  Bearer& bearer_;
   std::string certificate_;
   char error_[CURL_ERROR_SIZE] = {};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_;
@@ -177,7 +175,8 @@ class Connection {
 // A Lookout remembers what the keepers have said of the buffer's certificates. The rule is that of client/lookout.go.
 class Lookout {
  public:
-  Lookout(const Options& options, const std::atomic<bool>& stopping) : options_(options), stopping_(stopping) {}
+  Lookout(const Options& options, Bearer& bearer, const std::atomic<bool>& stopping)
+      : options_(options), bearer_(bearer), stopping_(stopping) {}
 
   bool is_revoked(const std::string& certificate) {
     if (certificate.empty()) return false;
@@ -213,7 +212,7 @@ class Lookout {
 
   // Any one keeper is believed that a certificate is revoked, and only all together that it no longer is.
   void ask(const std::string& keeper, const std::string& certificate, Verdict& verdict) {
-    const std::optional<bool> revoked = Connection(options_, stopping_).ask_revoked(keeper, certificate);
+    const std::optional<bool> revoked = Connection(options_, bearer_, stopping_).ask_revoked(keeper, certificate);
     const std::lock_guard lock(mutex_);
     ++verdict.ended;
     if (revoked.has_value()) {
@@ -225,6 +224,7 @@ class Lookout {
   }
 
   const Options& options_;
+  Bearer& bearer_;
   const std::atomic<bool>& stopping_;
   std::mutex mutex_;
   std::condition_variable changed_;
@@ -260,6 +260,7 @@ Options Options::load(const std::string& connection_file, const std::string& str
       for (const auto& keeper : site) options.keeper_urls.push_back(keeper.get<std::string>());
     }
     options.token = file.value("token", "");
+    options.connection_file = connection_file;
     return options;
   } catch (const nlohmann::json::exception& error) {
     throw std::runtime_error(connection_file + " is not a connection file with the stream " + stream + ": " + error.what());
@@ -268,13 +269,13 @@ Options Options::load(const std::string& connection_file, const std::string& str
 
 class Sender::State {
  public:
-  explicit State(Options options) : options_(checked(std::move(options))) {
-    if (!options_.on_outcome || options_.connections == 0 || options_.token.empty() || options_.wait_for_room < 0s) {
-      throw std::invalid_argument("a Sender needs on_outcome, a token, at least one connection, and a wait that is not negative");
+  explicit State(Options options) : options_(std::move(options)) {
+    if (!options_.on_outcome || options_.connections == 0 || options_.wait_for_room < 0s) {
+      throw std::invalid_argument("a Sender needs on_outcome, at least one connection, and a wait that is not negative");
     }
     if (!std::ifstream(options_.ca_file)) throw std::invalid_argument("cannot read the cluster's CA, " + options_.ca_file);
     [[maybe_unused]] static const CURLcode once = curl_global_init(CURL_GLOBAL_DEFAULT);
-    for (unsigned i = 0; i < options_.connections; ++i) connections_.emplace_back(options_, stopping_);
+    for (unsigned i = 0; i < options_.connections; ++i) connections_.emplace_back(options_, bearer_, stopping_);
   }
 
   void start() {
@@ -335,7 +336,7 @@ class Sender::State {
     bool on_new_socket = false;
     for (auto pause = first_pause; !stopping_; pause = std::min(2 * pause, longest_pause)) {
       const Answer answer = connection.put(frame, on_new_socket);
-      const std::optional<Outcome> outcome = judge(frame, answer);
+      const std::optional<Outcome> outcome = bearer_.awaits_renewal(answer.status) ? std::nullopt : judge(frame, answer);
       if (outcome == Outcome::durable && lookout_.is_revoked(connection.certificate())) {
         if (on_new_socket) return {Outcome::revoked, "it was acknowledged with a revoked key, perhaps by a thief"};
         on_new_socket = true;  // this one may be older than the buffer's new certificate
@@ -353,6 +354,7 @@ class Sender::State {
   }
 
   const Options options_;
+  Bearer bearer_{options_};
   std::deque<Connection> connections_;
   std::vector<std::thread> threads_;
   std::mutex calling_;  // held during a callback
@@ -363,7 +365,7 @@ class Sender::State {
   std::size_t kept_frames_ = 0, kept_bytes_ = 0;  // in the queue or on their way
   std::atomic<bool> stopping_ = false;
 
-  Lookout lookout_{options_, stopping_};
+  Lookout lookout_{options_, bearer_, stopping_};
 };
 
 Sender::Sender(Options options) : state_(std::make_unique<State>(std::move(options))) { state_->start(); }

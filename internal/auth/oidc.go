@@ -2,32 +2,19 @@ package auth
 
 import (
 	"context"
-	"crypto/tls"
+	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
-	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
-	"golang.org/x/sync/singleflight"
-	"golang.org/x/time/rate"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
-const (
-	issuerTimeout = 5 * time.Second
-	// Any forged token sends us to the issuer for new keys. This keeps a flood
-	// of them from being passed on.
-	issuerGap   = time.Second
-	issuerBurst = 4
-
-	// basePath is what the paths in WLCG scopes are relative to.
-	basePath = "/v1"
-)
+// basePath is what the paths in WLCG scopes are relative to.
+const basePath = "/v1"
 
 // wlcgScopes says what each scope in an issuer's token allows here. The WLCG
 // profile has no scope for run control, so that one is our own.
@@ -40,77 +27,64 @@ var wlcgScopes = map[string][]Scope{
 	"butterfly.control": {Control},
 }
 
-// An issuer checks JSON Web Tokens. It is first contacted when one arrives,
-// so its being down stops neither a node nor the static tokens.
+// An issuer checks JSON Web Tokens.
 type issuer struct {
-	config    *cluster.OIDC
-	client    *http.Client
-	discovery singleflight.Group
-	verifier  atomic.Pointer[oidc.IDTokenVerifier]
+	claims *oidc.IDTokenVerifier // checks all but the signature
+	keys   *IssuerKeys
 }
 
 func newIssuer(config *cluster.OIDC) (*issuer, error) {
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment}
-	if config.CA != "" {
-		roots, err := LoadCA(config.CA)
-		if err != nil {
-			return nil, fmt.Errorf("oidc.ca: %w", err)
-		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: roots}
-	}
-	paced := pacedTransport{transport, rate.NewLimiter(rate.Every(issuerGap), issuerBurst)}
-	return &issuer{config: config, client: &http.Client{Transport: paced, Timeout: issuerTimeout}}, nil
+	keys, err := newIssuerKeys(config)
+	return &issuer{keys: keys, claims: oidc.NewVerifier(config.Issuer, nil, &oidc.Config{
+		ClientID:                   config.Audience,
+		SupportedSigningAlgs:       []string{oidc.RS256, oidc.ES256}, // the two that the profile names
+		Now:                        clock.Now,
+		InsecureSkipSignatureCheck: true,
+	})}, err
 }
 
-type pacedTransport struct {
-	next    http.RoundTripper
-	limiter *rate.Limiter
-}
-
-func (t pacedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
-	if err := t.limiter.Wait(r.Context()); err != nil {
-		return nil, err
-	}
-	return t.next.RoundTrip(r)
-}
-
+// check looks at the claims before the signature, so that a token which no key could save needs no issuer.
 func (i *issuer) check(ctx context.Context, token string, scope Scope, path string) (subject string, err error) {
-	if i.verifier.Load() == nil {
-		select {
-		case found := <-i.discovery.DoChan("", func() (any, error) { return nil, i.discover() }):
-			if found.Err != nil {
-				return "", fmt.Errorf("the token's issuer cannot be reached: %w", found.Err)
-			}
-		case <-ctx.Done():
-			return "", ctx.Err()
-		}
-	}
-	verified, err := i.verifier.Load().Verify(ctx, token)
+	unverified, err := i.claims.Verify(ctx, token)
 	if err != nil {
 		return "", err
 	}
-	var claims struct {
-		Scope string `json:"scope"`
+	var claims wlcgClaims
+	if err := unverified.Claims(&claims); err != nil {
+		return "", err
 	}
-	if err := verified.Claims(&claims); err != nil {
+	if err := claims.check(); err != nil {
+		return "", err
+	}
+	if err := i.keys.verify(ctx, token); err != nil {
 		return "", err
 	}
 	if !grants(claims.Scope, scope, path) {
 		return "", fmt.Errorf("%w: its scopes do not give %s at %.200s", ErrOutOfScope, scope, path)
 	}
-	return verified.Subject, nil
+	return claims.Subject, nil
 }
 
-func (i *issuer) discover() error {
-	provider, err := oidc.NewProvider(oidc.ClientContext(context.Background(), i.client), i.config.Issuer)
-	if err != nil {
-		return err
+type wlcgClaims struct {
+	Subject string `json:"sub"`
+	Scope   string `json:"scope"`
+	Version string `json:"wlcg.ver"` // an issuer outside the grid gives none
+}
+
+// check refuses what the WLCG token profile has every service refuse.
+func (c wlcgClaims) check() error {
+	if c.Subject == "" {
+		return errors.New("the token has no subject")
 	}
-	i.verifier.Store(provider.Verifier(&oidc.Config{
-		ClientID:             i.config.Audience,
-		SupportedSigningAlgs: []string{oidc.RS256, oidc.ES256}, // the two that the profile names
-		Now:                  clock.Now,
-	}))
+	if major, _, _ := strings.Cut(c.Version, "."); c.Version != "" && major != "1" {
+		return fmt.Errorf("the token follows version %.20q of the WLCG profile, and this node knows only 1", c.Version)
+	}
+	for field := range strings.FieldsSeq(c.Scope) {
+		name, path, _ := strings.Cut(field, ":")
+		if strings.HasPrefix(name, "storage.") && !strings.HasPrefix(path, "/") {
+			return fmt.Errorf("the token's scope %.50q needs a path, as in storage.read:/", field)
+		}
+	}
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -20,8 +21,10 @@ import (
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+	"github.com/go-jose/go-jose/v4"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/statefile"
 )
 
 type claims = map[string]any
@@ -80,6 +83,9 @@ func TestJWTs(t *testing.T) {
 		"unsigned":         base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + parts[1] + ".",
 		"another audience": i.token(i.key, claims{"aud": "other"}),
 		"no audience":      i.token(i.key, claims{"aud": nil}),
+		"no subject":       i.token(i.key, claims{"sub": nil}),
+		"a later profile":  i.token(i.key, claims{"wlcg.ver": "2.0"}),
+		"a pathless scope": i.token(i.key, claims{"scope": "storage.read:/ storage.create"}),
 		"another issuer":   i.token(i.key, claims{"iss": "https://other.example"}),
 	} {
 		if _, err := tokens.Check(t.Context(), token, Read, "/v1/runs/1"); err == nil || errors.Is(err, ErrOutOfScope) {
@@ -99,8 +105,11 @@ func TestIssuerDown(t *testing.T) {
 	if err := check(must(ReadToken(i.config, ReaderToken))); err != nil {
 		t.Errorf("a static token: %v", err)
 	}
-	if check(i.token(i.key, nil)) == nil {
-		t.Error("a token passed with no key to check it by")
+	if err := check(i.token(i.key, nil)); !errors.Is(err, ErrIssuerAway) {
+		t.Errorf("with no key to check it by: %v", err)
+	}
+	if err := check(i.token(i.key, claims{"exp": 1})); err == nil || errors.Is(err, ErrIssuerAway) {
+		t.Errorf("an expired token needs no key to be denied: %v", err)
 	}
 	i.down.Store(false)
 	if err := check(i.token(i.key, nil)); err != nil {
@@ -109,6 +118,39 @@ func TestIssuerDown(t *testing.T) {
 	i.down.Store(true)
 	if err := check(i.token(i.key, nil)); err != nil {
 		t.Errorf("with its key known: %v", err)
+	}
+	if err := check(i.token(newKey(), nil)); !errors.Is(err, errBadSignature) {
+		t.Errorf("a forgery under a known key's name: %v", err)
+	}
+}
+
+func TestSavedKeysServeOnlyTheirIssuerUntilItWithdrawsThem(t *testing.T) {
+	i, withdrawn, dir := startIssuer(t), newKey(), must(os.OpenRoot(t.TempDir()))
+	defer dir.Close()
+	i.down.Store(true)
+	fileOf := func(issuer string) string {
+		saved := savedKeys{issuer, []jose.JSONWebKey{{Key: withdrawn.Public(), KeyID: "k"}}}
+		return statefile.WithChecksum(string(must(json.Marshal(saved))) + "\n")
+	}
+	var tokens *Tokens
+	check := func() error {
+		_, err := tokens.Check(t.Context(), i.token(withdrawn, nil), Read, "/v1/status")
+		return err
+	}
+	for _, c := range []struct {
+		file string
+		want error
+	}{{fileOf("https://other.example"), ErrIssuerAway}, {" " + fileOf(i.url), ErrIssuerAway}, {fileOf(i.url), nil}} {
+		must(0, dir.WriteFile(issuerKeysFile, []byte(c.file), 0o600))
+		tokens = tokensOf(i.config)
+		if tokens.IssuerKeys().load(dir); !errors.Is(check(), c.want) {
+			t.Errorf("with the file %q: %v", c.file, check())
+		}
+	}
+	i.down.Store(false)
+	go tokens.IssuerKeys().Follow(t.Context(), slog.New(slog.DiscardHandler))
+	for check() == nil {
+		time.Sleep(time.Millisecond)
 	}
 }
 

@@ -105,10 +105,18 @@ type Tokens struct {
 // NewTokens accepts the static tokens of a node's authority, and those of its cluster's issuer.
 func NewTokens(id *Identity) (t *Tokens, err error) {
 	t = &Tokens{authority: id.authority}
-	if id.config.OIDC != nil && id.dir != "" { // a job serves no clients, and may lack the issuer's CA
+	if id.config.OIDC != nil && id.self != nil && id.self.Addr != "" { // others serve no clients
 		t.issuer, err = newIssuer(id.config.OIDC)
 	}
 	return t, err
+}
+
+// IssuerKeys gives nil if this node takes no issuer's tokens.
+func (t *Tokens) IssuerKeys() *IssuerKeys {
+	if t.issuer == nil {
+		return nil
+	}
+	return t.issuer.keys
 }
 
 // Check verifies a token, and that it has the scope at a URL's path. It leaves

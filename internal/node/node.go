@@ -42,6 +42,8 @@ type Node struct {
 	// ClaimDisk, if set, reserves one of a buffer's or a store's data directories until its result is closed.
 	// Those roles claim their disks one by one, so as to go on without the ones that fail.
 	ClaimDisk func(*os.Root) (io.Closer, error)
+
+	issuerKeys *auth.IssuerKeys // may be nil
 }
 
 // metricsMemory is what it takes to gather a node's metrics and compress them.
@@ -56,6 +58,10 @@ var errJobRefused = errors.New("the keepers refuse this job's credential: it was
 // locked. It logs JSON to standard error.
 func Run(ctx context.Context, env Env, config *cluster.Config, name string, role func(context.Context, *Node) error) error {
 	log := slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	defer OnHangUp(func() {
+		log.Info("ignoring SIGHUP: a node needs no signal to read a renewed certificate, and stops on SIGTERM",
+			"node", name)
+	})()
 	for {
 		err := runOnce(ctx, env, config, name, log, role)
 		if !errors.Is(err, ErrRestart) {
@@ -73,7 +79,7 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 	defer n.Client.Close()
 	revocations := revocation.New(config, n.Self, n.Identity, n.Client, n.Server, n.Log)
 	if n.Self.Role == cluster.Buffer || n.Self.Role == cluster.Store {
-		n.ClaimDisk = revocations.OnDisk(n.claimDisk)
+		n.ClaimDisk = revocations.OnDisk(n.issuerKeys.OnDisk(n.claimDisk, n.Log))
 	} else if n.Self.Dir != "" {
 		if n.Self.Role == cluster.Ledger && config.MountCheck {
 			if err := checkOffRoot(n.Self.Dir); err != nil {
@@ -85,7 +91,7 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 			return err
 		}
 		defer dir.Close()
-		lock, err := revocations.OnDisk(n.claimDir)(dir)
+		lock, err := revocations.OnDisk(n.issuerKeys.OnDisk(n.claimDir, n.Log))(dir)
 		if err != nil {
 			return err
 		}
@@ -100,6 +106,9 @@ func runOnce(ctx context.Context, env Env, config *cluster.Config, name string, 
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go revocations.Run(ctx)
+	if n.issuerKeys != nil {
+		go n.issuerKeys.Follow(ctx, n.Log)
+	}
 	if env.JobCredential != "" {
 		// A node may yet be given a new certificate. A job cannot be, and would only pester its keepers.
 		go func() {
@@ -142,6 +151,8 @@ func New(env Env, config *cluster.Config, name string, log *slog.Logger) (*Node,
 		Client:   wire.NewClient(identity, env.Network),
 		Env:      env,
 		Server:   wire.NewServer(config, identity, tokens, log),
+
+		issuerKeys: tokens.IssuerKeys(),
 	}, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/digest"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
@@ -58,6 +59,9 @@ func writeProblem(w http.ResponseWriter, err error) {
 	h.Set("Content-Type", "application/problem+json")
 	if status == http.StatusUnauthorized {
 		h.Set("WWW-Authenticate", "Bearer")
+	}
+	if errors.Is(err, auth.ErrIssuerAway) {
+		h.Set("Retry-After", "1") // by this, a sender tells it from the 503 that refuses a frame for good
 	}
 	w.WriteHeader(status)
 	_, _ = w.Write(text) // nobody is left to tell

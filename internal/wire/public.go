@@ -66,7 +66,7 @@ func (s *Server) Allows(r *http.Request, scope auth.Scope, path string) error {
 	return err
 }
 
-// authorize returns a 401 or 403 error unless the request's bearer token has the scope.
+// authorize returns a 401, 403 or 503 error unless the request's bearer token has the scope.
 func (s *Server) authorize(r *http.Request, scope auth.Scope) (auth.Credential, error) {
 	return s.authorizeAt(r, scope, r.URL.Path)
 }
@@ -84,6 +84,8 @@ func (s *Server) authorizeAt(r *http.Request, scope auth.Scope, path string) (au
 	switch {
 	case errors.Is(err, auth.ErrOutOfScope):
 		return bearer, Errorf(http.StatusForbidden, "%w", err)
+	case errors.Is(err, auth.ErrIssuerAway):
+		return bearer, Errorf(http.StatusServiceUnavailable, "%w", err)
 	case err != nil:
 		return bearer, Errorf(http.StatusUnauthorized, "%w", err)
 	}

@@ -25,7 +25,9 @@ import (
 // An issuer stands in for the collaboration's IAM.
 type issuer struct {
 	cluster.OIDC
-	key crypto.Signer
+	key   crypto.Signer
+	keyID string
+	stop  func()
 }
 
 func newKey() crypto.Signer { return must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)) }
@@ -38,12 +40,13 @@ func startIssuer(t *testing.T) issuer {
 	handler.SetIssuer(server.URL)
 	ca := filepath.Join(t.TempDir(), "issuer.pem")
 	must(0, os.WriteFile(ca, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
-	return issuer{cluster.OIDC{Issuer: server.URL, Audience: "https://butterfly.example", CA: ca}, key}
+	config := cluster.OIDC{Issuer: server.URL, Audience: "https://butterfly.example", CA: ca}
+	return issuer{config, key, "k", server.Close}
 }
 
 func (i issuer) token(scope string, life time.Duration) string {
 	claims := map[string]any{"wlcg.ver": "1.0", "iss": i.Issuer, "aud": i.Audience, "sub": "ada", "exp": time.Now().Add(life).Unix(), "scope": scope}
-	return oidctest.SignIDToken(i.key, "k", oidc.ES256, string(must(json.Marshal(claims))))
+	return oidctest.SignIDToken(i.key, i.keyID, oidc.ES256, string(must(json.Marshal(claims))))
 }
 
 func TestTokensOfAnIssuer(t *testing.T) {

@@ -1,3 +1,5 @@
+import os
+import shutil
 import subprocess
 import sys
 
@@ -10,6 +12,17 @@ def binary(tmp_path_factory):
     path = tmp_path_factory.mktemp("bin") / "butterfly"
     subprocess.run(["go", "build", "-o", path, "./cmd/butterfly"], cwd=REPOSITORY, check=True)
     return path
+
+
+@pytest.fixture(scope="session")
+def build(tmp_path_factory):
+    """The directory in which cpp/ is built."""
+    directory = tmp_path_factory.mktemp("cpp")
+    configure = ["cmake", "-S", REPOSITORY / "cpp", "-B", directory, "-DCMAKE_BUILD_TYPE=None", "-DCMAKE_CXX_FLAGS=-Wall -Wextra -Werror"]
+    if not shutil.which("cmake") or subprocess.run(configure).returncode != 0:
+        (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)("the C++ sender needs the packages that docs/readout.md lists")
+    subprocess.run(["cmake", "--build", directory], check=True)
+    return directory
 
 
 def _cluster(binary, tmp_path_factory, edit=None):

@@ -3,26 +3,14 @@
 import itertools
 import json
 import os
-import shutil
 import signal
 import subprocess
 import threading
 
-import pytest
 import xxhash
 from cluster import REPOSITORY, until
 
 import butterfly
-
-
-@pytest.fixture(scope="module")
-def build(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("cpp")
-    configure = ["cmake", "-S", REPOSITORY / "cpp", "-B", directory, "-DCMAKE_BUILD_TYPE=None", "-DCMAKE_CXX_FLAGS=-Wall -Wextra -Werror"]
-    if not shutil.which("cmake") or subprocess.run(configure).returncode != 0:
-        (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)("the C++ sender needs the packages that docs/readout.md lists")
-    subprocess.run(["cmake", "--build", directory], check=True)
-    return directory
 
 
 def test_every_frame_becomes_durable_through_a_buffers_restart(build, own_cluster):

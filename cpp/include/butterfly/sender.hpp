@@ -44,7 +44,15 @@ struct Options {
   std::string buffer_url;
   std::vector<std::string> keeper_urls;  // They are asked whether the buffer's key is revoked. Frames are sent whether or not they answer.
   std::string ca_file;
+
+  // The token is the first of: that in token_file; a `token` that you have set; $BEARER_TOKEN; that in
+  // $BEARER_TOKEN_FILE, in the connection file, in $XDG_RUNTIME_DIR/bt_u$UID or in /tmp/bt_u$UID.
+  // A file is read again for each request, so it may be renewed at any time.
+  std::string token_file;
   std::string token;
+  std::string connection_file;
+  // How long frames wait for that file to be renewed, once a token that has worked is denied.
+  std::chrono::seconds wait_for_renewal{30};
 
   // While the frames that are kept take this many bytes, Sender::send waits.
   std::size_t memory = std::size_t{2} << 30;

@@ -13,7 +13,7 @@ import msgspec
 import xxhash
 from urllib3 import BaseHTTPResponse
 
-from .connection import Backoff, Behind, Command, Connection, Transient, chunks, lines
+from .connection import Backoff, Behind, Command, Connection, Denied, Transient, chunks, lines
 from .errors import (
     BehindError,
     ChecksumError,
@@ -91,7 +91,7 @@ class Client:
     until one answers or `patience` seconds have passed with no progress.
 
     `connect` is the connection file, and defaults to $BUTTERFLY_CONNECT. `site` defaults to $BUTTERFLY_SITE.
-    `token` defaults to the one that WLCG token discovery finds, and then to the file's.
+    `token` defaults to the one that WLCG token discovery finds, and then to the file's. Either file is read again for each request.
     """
 
     def __init__(
@@ -135,7 +135,7 @@ class Client:
         """A site that is cut off would take it, and the other not hear of it. Unless a site was chosen, a connected one comes first."""
         command = Command()
         if self._connection.any_site:
-            with suppress(Transient, NotFoundError):
+            with suppress(Transient, Denied, NotFoundError):
                 connected = self._attempt(method, f"{path}?connected=true", body, command=command)
                 return msgspec.json.decode(self._connection.ask_each_once(connected), type=Run)
         return msgspec.json.decode(self._connection.ask(self._attempt(method, path, body, command=command)), type=Run)
@@ -211,6 +211,8 @@ class Client:
                 certificate = certificate_of(success)
                 success.drain_conn()
                 return certificate
+            except Denied as denial:
+                self._connection.await_renewal(denial, backoff)
             except (Transient, StatusError) as error:
                 answer = error.__cause__ or error
                 if isinstance(answer, StatusError) and answer.status in (410, 503):
@@ -254,7 +256,7 @@ class Client:
         while True:
             for site in self._connection.sites:
                 if not wanted <= listed.keys():
-                    with suppress(Transient):
+                    with suppress(Transient, Denied):
                         listed |= {frame.frame: frame for frame in self._connection.ask_each_once(list_at, site)}
             if existing <= listed.keys():
                 return listed
@@ -296,7 +298,7 @@ class Client:
                 return msgspec.json.decode(self._connection.ask_each_once(self._attempt("GET", query, None)), type=Result)
             except Behind:
                 raise
-            except Transient:
+            except (Transient, Denied):
                 pass
         return self._call("GET", query, Result)
 
@@ -360,6 +362,8 @@ class Client:
             try:
                 self._connection.ask_each_once(read_rest)
                 return b"".join(parts), checksum
+            except Denied as denial:
+                self._connection.await_renewal(denial, backoff)
             except Transient as error:
                 backoff.wait(UnreachableError(f"no answer: {error}"))
 

@@ -13,6 +13,7 @@ from typing import TypeVar
 import urllib3
 from urllib3 import BaseHTTPResponse
 
+from .bearer import Bearer
 from .errors import BehindError, Error, NotFoundError, StatusError, UnreachableError
 from .lookout import Lookout
 from .sockets import sockets_of
@@ -43,6 +44,14 @@ class AbsentBehind(Behind):
     """Such a keeper's 404."""
 
 
+class Denied(StatusError):
+    """A node's 401 for the token."""
+
+
+class Untrusted(Error):
+    """A node's certificate is not valid."""
+
+
 class Overtaken(StatusError):
     """The refusal of a change that does not name the present version of what it changes."""
 
@@ -70,18 +79,6 @@ class Command:
                 if self._in_doubt or not left:
                     raise
                 self._version = refusal.version
-
-
-def discover_token() -> str | None:
-    """Finds the user's token by WLCG bearer token discovery."""
-    if token := os.environ.get("BEARER_TOKEN", "").strip():
-        return token
-    name = f"bt_u{os.geteuid()}"
-    runtime = os.environ.get("XDG_RUNTIME_DIR")
-    for path in (os.environ.get("BEARER_TOKEN_FILE"), runtime and f"{runtime}/{name}", f"/tmp/{name}"):
-        if path and os.path.exists(path) and (token := Path(path).read_text().strip()):
-            return token
-    return None
 
 
 class Backoff:
@@ -116,7 +113,7 @@ class Connection:
         try:
             file = json.loads(Path(path).read_text())
             self._sockets = sockets_of((Path(path).parent / file["ca"]).read_text("ascii", errors="ignore"))
-            self._token = token or discover_token() or file.get("token")
+            self._bearer = Bearer(token, Path(path), file.get("token"))
             self.buffers: dict[str, str] = file["streams"]
             keepers: dict[str, list[str]] = file["sites"]
         except (OSError, ValueError, KeyError) as error:
@@ -139,7 +136,7 @@ class Connection:
     def is_revoked(self, certificate: str | None) -> bool:
         """Whether a keeper says so. Silent keepers cost a second, once."""
         if os.getpid() not in self._lookouts:
-            self._lookouts[os.getpid()] = Lookout(list(self._site_of), self._token, self._sockets.pool)
+            self._lookouts[os.getpid()] = Lookout(list(self._site_of), self._bearer, self._sockets.pool)
         return certificate is not None and self._lookouts[os.getpid()].is_revoked(certificate)
 
     def ask(self, attempt: Callable[[str], T], outwait: bool = False) -> T:
@@ -157,9 +154,22 @@ class Connection:
                 backoff.wait(BehindError(f"the answer may be short or out of date, since no keeper could confirm it ({error})"))
             except Transient as error:
                 backoff.wait(UnreachableError(f"no answer: {error}"))
+            except Denied as denial:
+                self.await_renewal(denial, backoff)
+
+    def await_renewal(self, denial: Denied, backoff: Backoff) -> None:
+        """Returns when it is time to try the token's file again, or raises the denial."""
+        if not self._bearer.may_be_renewed():
+            raise denial
+        backoff.wait(denial)
 
     def ask_each_once(self, attempt: Callable[[str], T], site: str | None = None) -> T:
-        """A 404 stands only if no other keeper knows better: what one has just acknowledged, another may not have heard yet."""
+        """A 404 stands only if no other keeper knows better: what one has just acknowledged, another may not have heard yet.
+
+        Nor does one keeper's 401, or its bad certificate, speak for the others: its clock or its files may be wrong.
+        """
+        denied: Error | None = None
+        silent: Error | None = None
         not_found: Error | None = None
         absent_behind: Error | None = None
         behind: Error | None = None  # it may know of a run that was opened at its site alone
@@ -172,14 +182,19 @@ class Connection:
                 return attempt(keeper)
             except Transient as error:
                 self.shun(keeper)
-                failure = error
+                silent = error
                 if isinstance(error, AbsentBehind):
                     absent_behind = error
                 elif isinstance(error, Behind):
                     behind = error
             except NotFoundError as error:
                 not_found = not_found or error
-        raise behind or not_found or absent_behind or failure
+            except Denied as error:
+                denied = denied or error
+            except Untrusted as error:
+                self.shun(keeper)
+                failure = error
+        raise behind or not_found or absent_behind or denied or silent or failure
 
     def shun(self, keeper: str) -> None:
         self._shunned_until[keeper] = time.monotonic() + SHUN_FOR
@@ -194,7 +209,7 @@ class Connection:
         even_behind: bool = False,
     ) -> BaseHTTPResponse:
         """Makes one attempt, and returns a success whose body is unread. `wait` is how long the node may hold its answer back."""
-        headers = {**(headers or {}), **({"Authorization": f"Bearer {self._token}"} if self._token else {})}
+        headers = dict(headers or {})
         headers["Cache-Control"] = "no-cache"  # a keeper then confirms even a catalog
         headers["Butterfly-Accept-Doubt"] = "true"  # BEHIND_HEADER and `unheard` are heeded
         # urllib3 sends the body under its timeout for connecting, and a node may be slow to take one that no socket buffer holds.
@@ -202,19 +217,20 @@ class Connection:
         timeout = urllib3.Timeout(connect=STALL_TIMEOUT + wait if is_large else CONNECT_TIMEOUT, read=STALL_TIMEOUT + wait)
         redirected = False
         while True:
+            sent = headers if redirected else headers | self._bearer.header()  # a store's address carries its own authority
             with _network(url):
                 answer = self._sockets.pool().urlopen(
-                    method, url, body=body, headers=headers, timeout=timeout, retries=False, redirect=False, preload_content=False
+                    method, url, body=body, headers=sent, timeout=timeout, retries=False, redirect=False, preload_content=False
                 )
                 if BEHIND_HEADER in answer.headers and answer.status < 500 and not even_behind:
                     answer.close()
                     raise (AbsentBehind if answer.status == 404 else Behind)(answer.headers[BEHIND_HEADER])
                 if answer.status < 300:
+                    self._bearer.accepted = True
                     return answer
                 text = answer.read()
             if answer.status == 307 and not redirected and method != "PUT":  # a frame must be acknowledged by its buffer
                 url, redirected = answer.headers["Location"], True
-                headers.pop("Authorization", None)  # the store's address carries its own authority
             elif answer.status == 429:
                 # The node is answering, so this costs no patience. Those who share a token must not all come back at once.
                 time.sleep(float(answer.headers.get("Retry-After", 1)) * self._random.uniform(1, 1.5))
@@ -222,6 +238,10 @@ class Connection:
                 refusal = Overtaken(answer.status, _detail(text))
                 refusal.version = answer.headers[VERSION_HEADER]
                 raise refusal
+            elif answer.status == 401 and not redirected:
+                raise Denied(answer.status, _detail(text))
+            elif answer.status == 503 and "Retry-After" in answer.headers:  # no refusal: the node cannot check the token now
+                raise Transient(str(StatusError(answer.status, _detail(text))))
             else:
                 error = (NotFoundError if answer.status == 404 else StatusError)(answer.status, _detail(text))
                 # A store that no longer has what a keeper redirected to is no last word: the keeper will name another.
@@ -246,7 +266,7 @@ def _network(url: str) -> Iterator[None]:
     except urllib3.exceptions.HTTPError as error:
         message = f"{urllib3.util.parse_url(url).netloc or 'the answer broke off'}: {error}"
         if any(isinstance(cause, ssl.SSLCertVerificationError) for cause in error.args):
-            raise Error(message) from None
+            raise Untrusted(message) from None
         raise Transient(message) from None
 
 

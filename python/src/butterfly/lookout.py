@@ -9,6 +9,8 @@ from urllib.parse import urlencode
 
 import urllib3
 
+from .bearer import Bearer
+
 # In seconds: how long the keepers' word stands, how long a frame waits for the first of them, and how long each has to answer.
 VERDICT_LIFE = 5
 VERDICT_WAIT = 1
@@ -27,9 +29,8 @@ class _Round:
 class Lookout:
     """Remembers what the keepers have said of the buffers' certificates."""
 
-    def __init__(self, keepers: list[str], token: str | None, pool: Callable[[], urllib3.PoolManager]) -> None:
-        self._keepers, self._pool = keepers, pool
-        self._headers = {"Authorization": f"Bearer {token}"}
+    def __init__(self, keepers: list[str], bearer: Bearer, pool: Callable[[], urllib3.PoolManager]) -> None:
+        self._keepers, self._bearer, self._pool = keepers, bearer, pool
         self._lock = threading.Lock()
         self._rounds: dict[str, _Round] = {}
         self._revoked: set[str] = set()
@@ -50,7 +51,7 @@ class Lookout:
         """Any one keeper is believed that a certificate is revoked, and only all together that it no longer is."""
         try:
             url = f"{keeper}/v1/revoked?{urlencode({'certificate': certificate})}"
-            answer = self._pool().urlopen("GET", url, headers=self._headers, timeout=ANSWER_WAIT, retries=False, redirect=False)
+            answer = self._pool().urlopen("GET", url, headers=self._bearer.header(), timeout=ANSWER_WAIT, retries=False, redirect=False)
             revoked = json.loads(answer.data) is True if answer.status == 200 else None
         except (urllib3.exceptions.HTTPError, ValueError):
             revoked = None

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -22,9 +21,7 @@ func main() {
 
 	conn, err := client.Load(os.Getenv("BUTTERFLY_CONNECT"))
 	check(err)
-	token, err := client.DiscoverToken()
-	check(err)
-	conn.Token = cmp.Or(token, conn.Token)
+	check(conn.PreferUsersToken())
 	c, err := client.New(conn, os.Getenv("BUTTERFLY_SITE"))
 	check(err)
 

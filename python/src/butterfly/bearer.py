@@ -1,0 +1,46 @@
+"""Finds the token, and reads its file again for each request. The rules are those of client/token.go."""
+
+import json
+import os
+from contextlib import suppress
+from pathlib import Path
+
+
+def _discover() -> tuple[str, Path | None] | None:
+    """Finds the user's token, and its file, by WLCG bearer token discovery."""
+    if token := os.environ.get("BEARER_TOKEN", "").strip():
+        return token, None
+    name = f"bt_u{os.geteuid()}"
+    runtime = os.environ.get("XDG_RUNTIME_DIR")
+    for path in (os.environ.get("BEARER_TOKEN_FILE"), runtime and f"{runtime}/{name}", f"/tmp/{name}"):
+        if path and os.path.exists(path) and (token := Path(path).read_text().strip()):
+            return token, Path(path).absolute()
+    return None
+
+
+def _token_in(text: str) -> str | None:
+    """Finds the token in a connection file, or in a file of its own."""
+    if text.lstrip().startswith("{"):
+        text = json.loads(text).get("token") or ""
+    return words[0] if len(words := text.split()) == 1 else None
+
+
+class Bearer:
+    """The token that was given, or else the user's, or else the connection file's."""
+
+    def __init__(self, given: str | None, connection_file: Path, its_token: str | None) -> None:
+        self._token: str | None
+        self._file: Path | None  # None if the token is fixed
+        self._token, self._file = (given, None) if given else _discover() or (its_token, connection_file.absolute())
+        self.accepted = False
+
+    def header(self) -> dict[str, str]:
+        """Has the last token while the file has none, as when it is being written."""
+        with suppress(OSError, ValueError):
+            if self._file and self._file.is_file():  # a pipe cannot be read again
+                self._token = _token_in(self._file.read_text()) or self._token
+        return {"Authorization": f"Bearer {self._token}"} if self._token else {}
+
+    def may_be_renewed(self) -> bool:
+        """Whether a 401 is worth waiting out: the token has worked, so its renewal may just be late."""
+        return self._file is not None and self.accepted
