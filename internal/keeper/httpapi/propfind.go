@@ -7,6 +7,8 @@ import (
 	"path"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/wire"
+
 	"github.com/halcyon-daq/butterfly/internal/keeper/request"
 )
 
@@ -36,7 +38,7 @@ func (e entry) describe(href string) description {
 	if e.checksum == "" {
 		d.Href, d.Prop.Type.Collection = href+"/", &struct{}{}
 	} else {
-		d.Prop.Length, d.Prop.ETag = e.size, `"`+e.checksum+`"`
+		d.Prop.Length, d.Prop.ETag = e.size, wire.ETag(e.checksum)
 	}
 	if !e.modified.IsZero() {
 		d.Prop.Modified = e.modified.Format(http.TimeFormat)

@@ -571,7 +571,7 @@ paths:
         "410": {description: "It was refused before, and has a loss record", content: *problem}
         "413": {$ref: "#/components/responses/TooLarge"}
         "500": {description: The buffer's disk failed. Send it again, content: *problem}
-        "503": {description: "There was no room. It is refused for good, with a loss record", content: *problem}
+        "503": {description: "There was no room. It is refused for good, with a loss record. With Retry-After, the token cannot be checked now, nothing is recorded, and the frame should be sent again", content: *problem}
         "507": {description: There was no room for a spare frame. Send it again later, content: *problem}
 
   /v1/runs/{run}/streams/{stream}/frames/{frame}/story:
