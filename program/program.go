@@ -19,6 +19,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/halcyon-daq/butterfly/internal/preempt"
 )
 
 // A Frame is one task: a frame in Data, or else the Inputs of a group of streams over a span of frames.
@@ -54,13 +56,26 @@ type Answer struct {
 // and from a failure whose status a wrapper has hidden. After a failure the file stays, and is no longer empty.
 const UnfinishedVariable = "BUTTERFLY_UNFINISHED"
 
+// PipesVariable has the path of a directory with a named pipe, "pipe-" and the inode number of the standard output
+// that the worker gave the program. A program that finds it may open it, and announce that on standard output with
+// a zero byte, the path and a newline. The worker then takes the outputs from that pipe, to which nothing prints.
+// If a wrapper has led standard output elsewhere, there is no such pipe, and the outputs go to the wrapper.
+const PipesVariable = "BUTTERFLY_PIPES"
+
+// This comes before main, so that a program which asks for a signal there gets it, and the worker sees that.
+func init() {
+	if os.Getenv("BUTTERFLY_WORKER") != "" {
+		preempt.Uncatch()
+	}
+}
+
 // Serve calls process for each frame that the worker gives this program, and
 // returns when there are no more. The calls come one at a time, unless the cluster file
 // says that the program is shared. If a program that was started for one frame fails
 // on it, Serve ends the process with status 1.
 //
-// Standard output carries the outputs, so from here on all that is printed there,
-// also by libraries in C, goes to standard error, where it does no harm.
+// From here on all that is printed to standard output, also by libraries in C, goes to standard error.
+// What was printed before is no part of an output either, unless a wrapper reads the program's standard output.
 func Serve(process func(Frame) ([]byte, error)) {
 	out, err := takeStandardOutput()
 	switch {
@@ -80,18 +95,31 @@ func Serve(process func(Frame) ([]byte, error)) {
 	}
 }
 
-// takeStandardOutput moves it to a descriptor that only Serve knows, and puts standard error in its place.
+// takeStandardOutput returns where the outputs go, and puts standard error in the place of standard output.
 // If the program has pointed os.Stdout elsewhere, that file takes the outputs, and stays the program's to close.
 func takeStandardOutput() (*os.File, error) {
 	if moved := os.Stdout; moved.Fd() != 1 {
 		os.Stdout = os.Stderr
 		return moved, nil
 	}
+	if pipe, err := openPipe(); err == nil {
+		_, err = fmt.Printf("\x00%s\n", pipe.Name())
+		return pipe, errors.Join(err, unix.Dup2(2, 1))
+	}
 	fd, err := unix.FcntlInt(1, unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
 	return os.NewFile(uintptr(fd), "output"), unix.Dup2(2, 1)
+}
+
+// openPipe opens the one that PipesVariable describes.
+func openPipe() (*os.File, error) {
+	var stdout unix.Stat_t
+	if err := unix.Fstat(1, &stdout); err != nil {
+		return nil, err
+	}
+	return os.OpenFile(fmt.Sprintf("%s/pipe-%d", os.Getenv(PipesVariable), stdout.Ino), os.O_WRONLY, 0)
 }
 
 func serveOne(in io.Reader, out io.Writer, process func(Frame) ([]byte, error)) error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/demo"
+	"github.com/halcyon-daq/butterfly/internal/preempt"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -38,7 +39,10 @@ across streams can find. The analysis is examples/pedestals.`,
 	cmd.AddCommand(&cobra.Command{
 		Use: "program NAME", Short: "Be one of the demo's processing programs", Hidden: true,
 		ValidArgs: slices.Collect(maps.Keys(demo.Programs)), Args: cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
-		Run: func(_ *cobra.Command, args []string) { program.Serve(demo.Programs[args[0]]) },
+		Run: func(_ *cobra.Command, args []string) {
+			preempt.Uncatch() // the command line has caught SIGTERM, for its other commands
+			program.Serve(demo.Programs[args[0]])
+		},
 	})
 	root.AddCommand(cmd)
 }

@@ -56,6 +56,9 @@ const (
 const (
 	// WorkerBeat is the longest that a worker goes without a heartbeat.
 	WorkerBeat = time.Second
+	// StopNotice is how much later than its program a worker may hear of preemption. The success of a program that
+	// catches the signal is held for that long. It is a second, and a little for a worker that is slow to wake.
+	StopNotice = 1100 * time.Millisecond
 	// LeaseExpiry is how long a worker may be silent before its frames go to others.
 	LeaseExpiry = 3 * time.Second
 	// KeeperAnswer is how long a worker gives its keeper beyond a WorkerBeat, before it turns to another.

@@ -15,12 +15,6 @@ const MaxError = 512
 // MaxStderr bounds what is kept of a program's standard error when it succeeds. Every result may have it, so it is short.
 const MaxStderr = 128
 
-// NoRoom is in the Error of an attempt that was Returned because other things fill its worker's scratch disk.
-const NoRoom = "the worker's scratch disk is full"
-
-// Signalled is in the Error of an attempt that was Returned because its program died of a signal that preemption sends.
-const Signalled = "a signal ended the program, as in preemption"
-
 // MaxProgramID bounds the ID of a program's build.
 const MaxProgramID = 64
 
@@ -64,6 +58,15 @@ func (s State) String() string {
 	return [...]string{"running", "running", "finished", "failed", "returned", "expired"}[s]
 }
 
+// A Cause says why an attempt was Returned, where a keeper acts on that.
+type Cause uint8
+
+// Any other cause is zero.
+const (
+	NoRoom    Cause = iota + 1 // other things fill the worker's scratch disk, or the stores
+	Signalled                  // the program got a signal that preemption sends
+)
+
 // A Report is a worker's word on one of its leases.
 type Report struct {
 	_ struct{} `cbor:",toarray"`
@@ -78,6 +81,9 @@ type Report struct {
 	Store string
 	Sum   frame.Sum
 	Size  int64
+	Cause Cause
+	// Held says that a Running attempt has freed its slots, and only waits for timing.StopNotice to pass.
+	Held bool
 }
 
 // A Heartbeat is all that a worker holds, and Orders are all that should change

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/wire"
 	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/program"
 )
@@ -54,33 +56,28 @@ func (w *worker) turn(ctx context.Context) (end func()) {
 func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.Report {
 	key := job.Lease.Key
 	report := work.Report{Lease: job.Lease}
-	ended := func(state work.State, err error) work.Report {
-		report.State, report.Error = state, clip(err.Error())
-		return report
-	}
 
 	t := &task{Frame: program.Frame{Run: key.Run, Stream: key.Stream, N: job.First, Pass: job.Pass, Attempt: job.Lease.Attempt, Parameters: job.Parameters}}
-	defer w.clear(t)
+	defer w.clear(job, t)
 	err := w.gather(ctx, l, job, t)
 	t.lackedRoom = isFull(err)
 	if err = w.whyUnfetched(ctx, l, job, t, err); errors.Is(err, errTooLarge) {
-		report.ProgramID = w.programs.offered()[job.Program]
-		return ended(work.Failed, err)
+		return ended(job.Lease, w.programs.offered()[job.Program], err)
 	} else if err != nil {
-		return ended(work.Returned, fmt.Errorf("fetching the input: %w", err))
+		return returned(job.Lease, fmt.Errorf("fetching the input: %w", err))
 	}
 
 	start := time.Now()
 	output, build, err := w.programs.runBuild(ctx, job.Program, job.ProgramID, t)
 	report.ProgramID, err = build, cmp.Or(w.files.checkUnchanged(t.files), err)
-	if errors.Is(err, errEnvironment) {
-		return ended(work.Returned, err)
-	} else if err != nil {
-		if t.lackedRoom = w.crowdedOut(ctx, l, job, t); t.lackedRoom {
-			return ended(work.Returned, fmt.Errorf("%w: %w", errNoRoom, err))
+	if err != nil {
+		mayLackRoom := !errors.Is(err, errEnvironment) && !errors.Is(err, errLargeOutput)
+		if t.lackedRoom = isFull(err) || mayLackRoom && w.crowdedOut(ctx, l, job, t); t.lackedRoom {
+			err = fmt.Errorf("%w: %w", errNoRoom, err)
 		}
-		return ended(work.Failed, err)
+		return ended(job.Lease, build, err)
 	}
+	l.madeBy = t.process
 	w.metrics.workSeconds.Observe(time.Since(start).Seconds())
 
 	if !job.Lease.Canary {
@@ -90,11 +87,43 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 			return err
 		})
 		if err != nil {
-			return ended(work.Returned, fmt.Errorf("storing the output: %w", err))
+			return returned(job.Lease, fmt.Errorf("storing the output: %w", err))
 		}
 		report.Sum, report.Size = described.Sum, described.Size
 	}
 	report.State, report.Error = work.Finished, lastBytes(t.stderr, work.MaxStderr)
+	return report
+}
+
+// errEnvironment marks a failure that says nothing about the frame or the program.
+var errEnvironment = errors.New("not the program's fault")
+
+// A handBack is an errEnvironment whose cause the keeper acts on.
+type handBack struct {
+	cause work.Cause
+	text  string
+}
+
+func (h *handBack) Error() string { return h.text }
+func (*handBack) Unwrap() error   { return errEnvironment }
+
+var errStoreFull = &handBack{work.NoRoom, "a store is full"}
+
+// ended is the report of an attempt in which a build made no output.
+func ended(lease work.Lease, build string, err error) work.Report {
+	report := returned(lease, err)
+	if report.ProgramID = build; !errors.Is(err, errEnvironment) {
+		report.State = work.Failed
+	}
+	return report
+}
+
+// returned is the report of an attempt that is handed back.
+func returned(lease work.Lease, err error) work.Report {
+	report := work.Report{Lease: lease, State: work.Returned, Error: clip(err.Error())}
+	if h, ok := errors.AsType[*handBack](err); ok {
+		report.Cause = h.cause
+	}
 	return report
 }
 
@@ -144,6 +173,9 @@ func (w *worker) store(ctx context.Context, use *permitUse, described frame.Copy
 	return protocol.Hedge(ctx, stores, patience, func(ctx context.Context, to *cluster.Node) (string, error) {
 		began := time.Now()
 		if err := protocol.PutOutput(ctx, w.node.Client, to, use.token, described, bytes.NewReader(output)); err != nil {
+			if wire.Status(err) == http.StatusInsufficientStorage {
+				err = fmt.Errorf("%w: %w", errStoreFull, err)
+			}
 			return "", use.note(err)
 		}
 		w.putTook.Store(int64(min(time.Since(began), maxPutTook)))

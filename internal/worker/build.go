@@ -49,6 +49,8 @@ type build struct {
 	// id is a checksum of the files and the arguments. It is the same on every worker that has them.
 	id     string
 	stamps []stamp
+	// succeeded says that it has made an output here, and catches that it has had a handler for a signal of preemption.
+	succeeded, catches atomic.Bool
 }
 
 // A stamp changes whenever its file is written or replaced, and is far cheaper to read than the file.
@@ -70,7 +72,9 @@ func stampOf(path string) (stamp, error) {
 
 // An installation is one program on this machine.
 type installation struct {
-	spec cluster.Program
+	name   string
+	spec   cluster.Program
+	spaces workspaces
 	// simulated says that a function stands in for the program, so there are no files.
 	simulated bool
 	reading   sync.Mutex
@@ -103,7 +107,7 @@ func (in *installation) look() (*build, error) {
 	if after, _, _ := stampFiles(in.spec); !slices.Equal(after, stamps) {
 		return nil, errChanging
 	}
-	in.last.Store(&build{id, stamps})
+	in.last.Store(&build{id: id, stamps: stamps})
 	return in.last.Load(), nil
 }
 

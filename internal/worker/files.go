@@ -53,7 +53,7 @@ type givenFile struct {
 func (w *worker) fetchFiles(ctx context.Context, l *lease, inputs map[string]protocol.Input, t *task) (err error) {
 	t.Files = map[string]string{}
 	for name, in := range inputs {
-		if w.scratch == nil {
+		if w.programs.scratch == nil {
 			_, err = w.fetchToMemory(ctx, l, in)
 		} else {
 			f := givenFile{file: w.files.use(in.Key, t), name: name}
@@ -79,7 +79,7 @@ func (w *worker) fetchFile(ctx context.Context, l *lease, in protocol.Input, f *
 	}
 	f.remove()
 	// No path is used twice, since a resident program may remember what it read there.
-	dir, err := w.scratch.newDir()
+	dir, err := newDirIn(w.programs.scratch.filesDir())
 	if err != nil {
 		return seal{}, err
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -22,8 +23,9 @@ type bench struct {
 func newBench(t *testing.T, spec cluster.Program, scratchIn string) bench {
 	s := newSite(t, 1, 1, spec)
 	w := newWorker(s.node(worker0))
-	w.scratch = openScratch(scratchIn)
-	t.Cleanup(w.scratch.close)
+	w.programs.scratch = assert.Must(openScratch(scratchIn))
+	t.Cleanup(w.programs.scratch.close)
+	t.Cleanup(w.programs.close)
 	b := bench{w, s}
 	eventually(t, "the stores answer", func() bool {
 		_, err := w.fetchToMemory(t.Context(), b.lease(), b.input(0))
@@ -61,9 +63,9 @@ func TestAProgramCannotChangeAPassesFileForOthers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			spec := script(`f=$BUTTERFLY_FILE_GAINS; if [ $BUTTERFLY_PASS = study ]; then ` + edit + `
+			meet := t.TempDir()
+			spec := script(`cd ` + meet + `; f=$BUTTERFLY_FILE_GAINS; if [ $BUTTERFLY_PASS = study ]; then ` + edit + `
 				else touch $BUTTERFLY_ATTEMPT.began; until [ -e $BUTTERFLY_ATTEMPT.go ]; do sleep 0.01; done; cat "$f"; fi`)
-			spec.Dir = t.TempDir()
 			b := newBench(t, spec, t.TempDir())
 			job := protocol.Job{Files: map[string]protocol.Input{"gains": b.input(7)}}
 
@@ -76,9 +78,12 @@ func TestAProgramCannotChangeAPassesFileForOthers(t *testing.T) {
 					report, made = b.try(t.Context(), frame.Prompt, round, job)
 					output <- made
 				}()
-				eventually(t, "the prompt task begins", func() bool { _, err := os.Stat(filepath.Join(spec.Dir, round+".began")); return err == nil })
+				eventually(t, "the prompt task begins", func() bool {
+					_, err := os.Stat(filepath.Join(meet, round+".began"))
+					return err == nil
+				})
 				study, _ := b.try(t.Context(), "study", "study-"+round, job)
-				os.WriteFile(filepath.Join(spec.Dir, round+".go"), nil, 0o600)
+				os.WriteFile(filepath.Join(meet, round+".go"), nil, 0o600)
 				right := <-output == raw.At(7).String()
 				if thrownAway := round == "a" && report.State == work.Returned && strings.Contains(report.Error, "gains"); !right && !thrownAway {
 					t.Errorf("round %s: the prompt task did not read its file, and is %s: %s", round, report.State, report.Error)

@@ -3,7 +3,6 @@ package worker
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,21 +15,27 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
 // The files in a task's directory, beside its inputs. No stream's name begins like them.
 const (
-	inputsFile    = "_inputs.jsonl"
-	inputListFile = "_inputs.txt"
-	outputFile    = "_output"
+	inputsFile     = "_inputs.jsonl"
+	inputListFile  = "_inputs.txt"
+	outputFile     = "_output"
+	unfinishedFile = "_unfinished"
 )
 
 // A task is what a program is run on.
 type task struct {
 	program.Frame
-	// dir is its own directory in scratch, if it has inputs or an output there.
+	// space is its workspace, if a process is started for it alone.
+	space *workspace
+	// dir is its own directory in scratch, for its inputs and its output. One that needs none may have none.
 	dir string
+	// process is the last that it was given to.
+	process *process
 	// unfinished is a path in scratch that is its own. See program.UnfinishedVariable.
 	unfinished string
 	// files are those of its pass that it is using.
@@ -48,20 +53,15 @@ func (w *worker) gather(ctx context.Context, l *lease, job protocol.Job, t *task
 	if err := w.fetchFiles(ctx, l, job.Files, t); err != nil {
 		return err
 	}
-	spec, inputs := w.node.Config.Programs[job.Program], w.inputsOnDisk(job)
+	inputs := w.inputsOnDisk(job)
 	if len(inputs) == 0 {
 		if t.Data, err = w.fetchToMemory(ctx, l, onlyInput(job)); err != nil {
 			return err
 		}
 		t.Size = int64(len(t.Data))
 	}
-	if w.scratch != nil && w.scratch.err == nil {
-		t.unfinished = filepath.Join(w.scratch.dir, "unfinished-"+rand.Text())
-	}
-	if w.scratch != nil && (len(inputs) > 0 || spec.Mentions(cluster.OutputVariable)) {
-		if t.dir, err = w.scratch.newDir(); err != nil {
-			return err
-		}
+	if err := w.programs.makeDirs(job.Program, t, len(inputs) > 0); err != nil {
+		return err
 	}
 	if len(inputs) == 0 {
 		return nil
@@ -84,14 +84,37 @@ func (w *worker) inputsOnDisk(job protocol.Job) []protocol.Input {
 	return job.Inputs
 }
 
-// clear removes what gather made.
-func (w *worker) clear(t *task) {
-	w.files.release(t.files, t.lackedRoom)
-	if t.dir != "" {
-		if err := os.RemoveAll(t.dir); err != nil {
-			w.node.Log.Warn("cannot remove a task's scratch files", "error", err)
+// makeDirs gives a task its place in scratch.
+func (p *programs) makeDirs(name string, t *task, hasInputs bool) (err error) {
+	switch in := p.allowed[name]; {
+	case p.scratch == nil || in == nil:
+	case !in.spec.Resident && !in.spec.Shared:
+		if t.space, err = in.spaces.take(p.scratch); err == nil {
+			t.dir, t.unfinished = t.space.io(), filepath.Join(t.space.io(), unfinishedFile)
 		}
+	case hasInputs:
+		t.dir, err = newDirIn(p.scratch.inputsDir(name))
 	}
+	return err
+}
+
+// removeDirs undoes makeDirs.
+func (p *programs) removeDirs(name string, t *task) {
+	var err error
+	if t.space != nil {
+		err = p.allowed[name].spaces.release(p.scratch, t.space, t.process != nil && t.process.gone)
+	} else if t.dir != "" {
+		err = workdir.RemoveAll(t.dir)
+	}
+	if err != nil {
+		p.log.Warn("cannot remove a task's scratch files", "error", err)
+	}
+}
+
+// clear removes what gather made.
+func (w *worker) clear(job protocol.Job, t *task) {
+	w.files.release(t.files, t.lackedRoom)
+	w.programs.removeDirs(job.Program, t)
 }
 
 // fetchInputs puts each input in a file, and lists them. A simulated worker has no files, and keeps them in memory.

@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -20,26 +23,28 @@ import (
 )
 
 // runOnce starts a process for one task. Its output ends when its standard output is closed, unless it is given a path to write to.
-func (p *programs) runOnce(ctx context.Context, spec cluster.Program, t *task, maxOutput int64) ([]byte, error) {
-	toFile, paths := spec.Mentions(cluster.OutputVariable), t.paths()
-	spec.Command = spec.Expand(paths)
+func (p *programs) runOnce(ctx context.Context, in *installation, t *task) (output []byte, err error) {
+	toFile, paths := in.spec.Mentions(cluster.OutputVariable), t.paths()
+	command := in.spec.Expand(paths)
 	delete(paths, cluster.InputVariable) // it may be too long for the environment
-	if !toFile {
-		delete(paths, cluster.OutputVariable)
-	}
 	// It is opened first, since the program could put a link to another directory in its place.
 	var dir *os.File
 	if toFile {
-		var err error
 		if dir, err = os.Open(t.dir); err != nil {
 			return nil, fmt.Errorf("%w: %w", errEnvironment, err)
 		}
 		defer dir.Close()
+	} else {
+		delete(paths, cluster.OutputVariable)
 	}
-	proc, err := start(p.command(spec, environment(t.Frame, paths)...))
+	if len(t.Files) > 0 {
+		t.space.shown = []string{p.scratch.filesDir()}
+	}
+	proc, err := p.start(in, t.space, p.command(in, command, environment(t.Frame, paths)...))
 	if err != nil {
 		return nil, err
 	}
+	t.process = proc
 	defer proc.stop()
 	defer context.AfterFunc(ctx, proc.stop)()
 	go func() {
@@ -47,29 +52,90 @@ func (p *programs) runOnce(ctx context.Context, spec cluster.Program, t *task, m
 		proc.stdin.Close()
 	}()
 
-	var output []byte
 	if toFile {
-		_, err = io.Copy(&proc.stderr, proc.stdout)
-	} else if output, err = readOutput(proc.stdout, maxOutput); errors.Is(err, errLargeOutput) {
+		output, err = proc.outputAt(ctx, dir, p.maxOutput(in.name))
+	} else {
+		output, err = proc.outputInPipes(t, p.maxOutput(in.name))
+	}
+	if t.stderr = proc.stderr.String(); err == nil {
+		err = proc.checkWhole(ctx, t, output)
+	}
+	if err = p.judge(proc, err); err != nil {
 		return nil, err
 	}
-	if failure := proc.wait(); failure != nil {
-		return nil, failure
+	return output, nil
+}
+
+// checkWhole fails if an output may be short, though the program's first process exited with status 0.
+func (p *process) checkWhole(ctx context.Context, t *task, output []byte) error {
+	err := p.waitForOrphans(ctx)
+	switch {
+	case ctx.Err() != nil: // another process may have been writing still
+		return errors.New("its output was not finished")
+	case len(output) == 0 && t.isUnfinished(): // with an output, a wrapper has fallen back on something else
+		return fmt.Errorf("the program exited with status 0 before its function had returned an output\n%s", t.stderr)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: reading the output: %w", errEnvironment, err)
+	return err
+}
+
+func (t *task) isUnfinished() bool {
+	_, err := os.Lstat(t.unfinished)
+	return err == nil
+}
+
+// outputInPipes waits for a process to end. The output is in its outlet, or else on standard output.
+func (p *process) outputInPipes(t *task, maxOutput int64) ([]byte, error) {
+	var sent []byte
+	var outlet errgroup.Group
+	outlet.Go(func() (err error) {
+		if sent, err = readOutput(p.outlet, maxOutput); err != nil {
+			p.stop()
+		}
+		return err
+	})
+	printed, err := readOutput(p.stdout, maxOutput+maxChatter)
+	if errors.Is(err, errLargeOutput) {
+		return nil, tooLarge(maxOutput)
 	}
-	t.stderr = proc.stderr.String()
-	if !toFile {
-		return output, nil
+	p.outlet.writer.Close() // nobody is left who could announce it
+	if err = cmp.Or(outlet.Wait(), err); errors.Is(err, errLargeOutput) {
+		return nil, err
+	}
+	if err := p.waitAfterReading(err); err != nil {
+		return nil, err
+	}
+	parts := bytes.Split(printed, p.outlet.announcement())
+	if len(parts) > 1 && !t.isUnfinished() {
+		return sent, nil
+	}
+	printed = parts[len(parts)-1] // after a function has failed, a wrapper may fall back on something else
+	if int64(len(printed)) > maxOutput {
+		return nil, tooLarge(maxOutput)
+	}
+	return printed, nil
+}
+
+// outputAt waits for a process to end, and reads the output that it has left in a directory.
+func (p *process) outputAt(ctx context.Context, dir *os.File, maxOutput int64) ([]byte, error) {
+	_, err := io.Copy(&p.stderr, p.stdout)
+	if err := p.waitAfterReading(err); err != nil {
+		return nil, err
 	}
 	file, err := openOutput(dir)
 	if err != nil {
-		return nil, proc.explain(fmt.Errorf("the program left no file at $%s: %w", cluster.OutputVariable, err))
+		return nil, p.explain(fmt.Errorf("the program left no file at $%s: %w", cluster.OutputVariable, err))
 	}
 	defer file.Close()
 	await(ctx, func() bool { return !beingWritten(file) })
 	return readOutput(file, maxOutput)
+}
+
+// waitAfterReading is wait, given how the reading of the process's pipes ended.
+func (p *process) waitAfterReading(err error) error {
+	if err != nil {
+		err = fmt.Errorf("%w: reading the output: %w", errEnvironment, err)
+	}
+	return cmp.Or(p.wait(), err)
 }
 
 // openOutput takes only a plain file. A link could lead to the worker's secrets, and a pipe could keep it waiting.
@@ -87,10 +153,12 @@ func openOutput(dir *os.File) (*os.File, error) {
 
 var errLargeOutput = errors.New("the output is larger than max_frame or the program's max_output")
 
+func tooLarge(maxOutput int64) error { return fmt.Errorf("%w, %d bytes", errLargeOutput, maxOutput) }
+
 func readOutput(from io.Reader, maxOutput int64) ([]byte, error) {
 	output, err := io.ReadAll(io.LimitReader(from, maxOutput+1))
 	if int64(len(output)) > maxOutput {
-		return nil, fmt.Errorf("%w, %d bytes", errLargeOutput, maxOutput)
+		return nil, tooLarge(maxOutput)
 	}
 	return output, err
 }

@@ -2,27 +2,14 @@ package worker
 
 import (
 	"context"
-	"path/filepath"
 	"testing"
 )
-
-// TestASecondProcessThatFailsGivesNoOutput is expected to fail: see journal/bug-864-a-second-process-was-cut-off.md.
-func TestASecondProcessThatFailsGivesNoOutput(t *testing.T) {
-	const start = "(printf half; exit 3) &"
-	if output, err := allowing(t, script(start+" wait $!")).run(t.Context(), "p", frameOf("")); err == nil {
-		t.Fatalf("a wrapper that waits gave %q", output)
-	}
-	if output, err := allowing(t, script(start)).run(t.Context(), "p", frameOf("")); err == nil {
-		t.Skipf("expected to fail: the process that made %q failed, and that is the output", output)
-	}
-}
 
 // TestAFunctionThatExitsInAContainerHasNoOutput is expected to fail: see journal/bug-869-an-exit-passed-for-an-output.md.
 // A wrapper stands in for the container, by leading the program to a directory that does not exist.
 func TestAFunctionThatExitsInAContainerHasNoOutput(t *testing.T) {
 	run := func(wrapper string) error {
 		task := frameOf("leave")
-		task.unfinished = filepath.Join(t.TempDir(), "unfinished")
 		_, err := allowing(t, script(wrapper+goProgram(t, false).Command[0]+" as-program")).run(t.Context(), "p", task)
 		return err
 	}

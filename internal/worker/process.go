@@ -11,14 +11,18 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/preempt"
 	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/worker/family"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
+	"github.com/halcyon-daq/butterfly/program"
 )
 
 // stderrKept is how much of a program's last words explain its failure.
@@ -27,92 +31,148 @@ const stderrKept = 400
 // lastWordsWithin is how long they are waited for after it has exited, if a child keeps standard error open.
 const lastWordsWithin = time.Second
 
-// errEnvironment marks a failure that says nothing about the frame or the program.
-var errEnvironment = errors.New("not the program's fault")
-
 // errSignalled is an errEnvironment as far as one worker can tell. Its keeper sees whether it keeps befalling one frame.
-var errSignalled error = signalled{}
-
-type signalled struct{}
-
-func (signalled) Error() string { return work.Signalled }
-func (signalled) Unwrap() error { return errEnvironment }
+var errSignalled = &handBack{work.Signalled, "a signal ended the program, as in preemption"}
 
 // A process is a program and whatever it starts, in a process group of their own.
 type process struct {
 	cmd    *exec.Cmd
+	family *family.Family
+	space  *workspace
 	stdin  *os.File
 	stdout *os.File
+	outlet outlet
 	stderr tail
+	heard  chan struct{} // closed when standard error ends
 	exited chan struct{}
-	build  *build // what was installed when it started, if it serves several frames
+	build  *build // what was installed when it started
 	stop   func() // kills the group, waits and closes the pipes; safe to repeat
+	gone   bool   // after stop: none of its family is left
+
+	signalsBefore    uint64     // programs.signals when it started
+	verdict          sync.Mutex // guards the next three, and keeps its workspace while that is judged
+	succeeded        bool
+	spaceClosed      bool
+	spaceErr         error
+	failedOnFullDisk atomic.Bool
+	blocksAtFailure  atomic.Int64 // what its workspace then took of the disk
 }
 
 // command prepares a program's process, with some more variables in its environment.
-func (p *programs) command(spec cluster.Program, env ...string) *exec.Cmd {
-	command := spec.Command
-	if spec.Memory > 0 {
+func (p *programs) command(in *installation, command []string, env ...string) *exec.Cmd {
+	if in.spec.Memory > 0 {
 		// Go cannot set a child's limits before it runs, and a shell can. Files that are mapped to be read do not count as data.
-		limit := fmt.Sprintf(`ulimit -d %d && exec "$@"`, spec.Memory/frame.KiB)
+		limit := fmt.Sprintf(`ulimit -d %d && exec "$@"`, in.spec.Memory/frame.KiB)
 		command = append([]string{"/bin/sh", "-c", limit, "sh"}, command...)
 	}
 	cmd := exec.Command(command[0], command[1:]...)
-	cmd.Dir, cmd.Env, cmd.SysProcAttr = spec.Dir, slices.Concat(p.env, env), sandbox.OwnGroup()
-	if !spec.Unconfined {
-		p.sandbox.Confine(cmd)
-	}
+	cmd.Env, cmd.SysProcAttr = slices.Concat(p.env, env), sandbox.OwnGroup()
 	return cmd
 }
 
 // start starts a process, with pipes to its standard input, output and error. They stay open until stop, since
 // the first process may leave its work to others, which would take a closed pipe for the end of the frame or die of it.
-func start(cmd *exec.Cmd, extra ...*os.File) (*process, error) {
+func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd) (*process, error) {
 	// Our own pipes, because Wait would close the package's.
 	theirStdin, stdin, errIn := os.Pipe()
 	stdout, theirStdout, errOut := os.Pipe()
 	stderr, theirStderr, errErr := os.Pipe()
 	defer closeAll(theirStdin, theirStdout, theirStderr)
+	outlet, errOutlet := openOutlet(space.io(), theirStdout)
 	// The output goes first, so that nothing is read which was made from part of a frame.
-	hangUp := func() { closeAll(stdout, stdin, stderr) }
-	if err := cmp.Or(errIn, errOut, errErr); err != nil {
+	hangUp := func() { closeAll(outlet.File, outlet.writer, stdout, stdin, stderr) }
+	if err := cmp.Or(errIn, errOut, errErr, errOutlet); err != nil {
 		hangUp()
 		return nil, fmt.Errorf("%w: %w", errEnvironment, err)
 	}
-	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = theirStdin, theirStdout, theirStderr, extra
-	if err := cmd.Start(); err != nil {
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = theirStdin, theirStdout, theirStderr
+	proc := &process{
+		cmd: cmd, family: family.New(), space: space, stdin: stdin, stdout: stdout, outlet: outlet,
+		heard: make(chan struct{}), exited: make(chan struct{}), build: in.last.Load(), signalsBefore: p.signals.Load(),
+	}
+	if err := p.launch(in, proc); err != nil {
 		hangUp()
-		for _, shortage := range []error{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE} {
-			if errors.Is(err, shortage) {
-				return nil, fmt.Errorf("%w: %w", errEnvironment, err)
-			}
-		}
 		return nil, err
 	}
+	proc.follow(stderr, hangUp)
+	return proc, nil
+}
 
-	p := &process{cmd: cmd, stdin: stdin, stdout: stdout, exited: make(chan struct{})}
+// launch starts a process in its workspace, and in the sandbox.
+func (p *programs) launch(in *installation, proc *process) (err error) {
+	cmd, space := proc.cmd, proc.space
+	view := sandbox.Task{Scratch: p.scratch.dir, Own: append([]string{space.dir}, space.shown...), Tag: proc.family.Tag}
+	cmd.Dir, err = space.work.Reset(space.workRoot())
+	for _, dir := range view.Own {
+		err = errors.Join(err, os.MkdirAll(dir, 0o700))
+	}
+	if err != nil {
+		return fmt.Errorf("%w: making its working directory: %w", errEnvironment, err)
+	}
+	cmd.Env = append(cmd.Env, "PWD="+cmd.Dir, "TMPDIR="+space.tmp())
+	if !in.spec.Shared && !in.spec.Mentions(cluster.OutputVariable) { // their standard output carries no output
+		cmd.Env = append(cmd.Env, program.PipesVariable+"="+space.io())
+	}
+	confined := !in.spec.Unconfined && p.sandbox.Kind != sandbox.None
+	if confined {
+		p.sandbox.Confine(cmd, view)
+	}
+	err = proc.family.Start(cmd, confined)
+	for _, shortage := range []error{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE} {
+		if errors.Is(err, shortage) {
+			return fmt.Errorf("%w: %w", errEnvironment, err)
+		}
+	}
+	return err
+}
+
+// follow looks after a process that has started, and gives it its stop.
+func (p *process) follow(stderr io.Reader, hangUp func()) {
+	var watcher sync.WaitGroup
+	watching, stopWatching := context.WithCancel(context.Background())
+	watcher.Go(func() { p.watch(watching) })
 	// Once only: when the group is gone, its number may come to mean another.
-	kill := sync.OnceFunc(func() { _ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) })
+	kill := sync.OnceFunc(func() { _ = syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL) })
 	p.stop = sync.OnceFunc(func() {
+		stopWatching()
 		kill()
-		_ = cmd.Process.Kill() // in case it left its group
+		_ = p.cmd.Process.Kill() // in case it left its group
 		<-p.exited
 		hangUp()
+		watcher.Wait()
+		p.gone = p.family.End()
 	})
-	heard := make(chan struct{})
 	go func() {
 		_, _ = io.Copy(&p.stderr, stderr) // it ends with the last writer, or with stop
-		close(heard)
+		close(p.heard)
 	}()
 	go func() {
-		_ = cmd.Wait() // ProcessState says more
-		clock.SleepUntil(context.Background(), heard, lastWordsWithin)
+		p.family.Wait(p.cmd)
+		clock.SleepUntil(context.Background(), p.heard, lastWordsWithin)
 		close(p.exited)
-		if !cmd.ProcessState.Success() {
+		if !p.cmd.ProcessState.Success() {
 			kill() // its children must not keep the output open
 		}
 	}()
-	return p, nil
+}
+
+// startServer starts a resident or shared process, whose workspace lasts until it is stopped.
+func (p *programs) startServer(in *installation, cmd *exec.Cmd) (*process, error) {
+	space, err := in.spaces.take(p.scratch)
+	if err != nil {
+		return nil, err
+	}
+	space.shown = []string{p.scratch.filesDir(), p.scratch.inputsDir(in.name)}
+	proc, err := p.start(in, space, cmd)
+	if err != nil {
+		return nil, errors.Join(err, in.spaces.release(p.scratch, space, false))
+	}
+	stop := proc.stop
+	proc.stop = sync.OnceFunc(func() {
+		stop()
+		p.closeWorkspace(in, proc)
+	})
+	return proc, nil
 }
 
 // closeAll passes over those that are nil or closed.
@@ -141,12 +201,23 @@ func (p *process) wait() error {
 // and the program may die before the worker hears. SIGKILL is not among these:
 // it is also how a frame dies that needs too much memory.
 func preempted(status syscall.WaitStatus) bool {
-	const byShell = 128 // a shell whose child died of a signal exits with this plus its number
-	signal := syscall.Signal(status.ExitStatus() - byShell)
-	if status.Signaled() {
-		signal = status.Signal()
+	return slices.Contains(preempt.Signals, os.Signal(family.Signal(status)))
+}
+
+// waitForOrphans fails if a process has failed for which the program did not wait. One that has closed the output may
+// not have exited yet, and gets a moment for that. One that then sleeps on is taken for a daemon.
+func (p *process) waitForOrphans(ctx context.Context) (failure error) {
+	ctx, cancel := context.WithTimeout(ctx, exitWithin)
+	defer cancel()
+	await(ctx, func() bool {
+		left, busy, err := p.family.Orphans()
+		failure = err
+		return err != nil || left == 0 || !busy && clock.Signalled(p.heard)
+	})
+	if failure != nil {
+		return p.explain(fmt.Errorf("a process for which the program did not wait ended with %w", failure))
 	}
-	return signal == syscall.SIGTERM || signal == syscall.SIGINT || signal == syscall.SIGHUP
+	return nil
 }
 
 // explain adds to an error the last that the process wrote to standard error.

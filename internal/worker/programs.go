@@ -16,7 +16,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/node"
+	"github.com/halcyon-daq/butterfly/internal/worker/family"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
+	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -33,6 +35,8 @@ type programs struct {
 	allowed   map[string]*installation
 	env       []string
 	sandbox   *sandbox.Sandbox
+	scratch   *scratch      // nil in a simulation
+	signals   atomic.Uint64 // see hearSignals
 	maxOutput func(program string) int64
 	deadline  time.Duration // the cluster's
 	log       *slog.Logger
@@ -61,7 +65,10 @@ func newPrograms(n *node.Node) *programs {
 	}
 	assumed := map[string]string{} // so that the first look reports those that are missing
 	for name, spec := range n.Config.Programs {
-		p.allowed[name], assumed[name] = &installation{spec: spec, simulated: p.standIn != nil}, ""
+		in := &installation{name: name, spec: spec, simulated: p.standIn != nil}
+		words := shellWord.FindAllString(strings.Join(spec.Command, " "), -1)
+		in.spaces.source = workdir.NewSource(spec.Dir, words, p.sandbox.Hides)
+		p.allowed[name], assumed[name] = in, ""
 	}
 	p.installed.Store(&assumed)
 	p.look()
@@ -142,6 +149,12 @@ func (p *programs) maintain(ctx context.Context) {
 	for clock.Sleep(ctx, lookEvery) {
 		p.look()
 		p.retire(retireAfter)
+		if p.standIn == nil {
+			family.Sweep()
+		}
+		for _, in := range p.allowed {
+			in.spaces.trim()
+		}
 	}
 }
 
@@ -213,31 +226,22 @@ func (p *programs) runInTime(ctx context.Context, name string, t *task) ([]byte,
 // run gives a task to a program, and returns its output.
 func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error) {
 	in := p.allowed[name]
-	spec, current := in.spec, in.last.Load()
 	if t.Parameters == nil {
 		t.Parameters = map[string]string{} // so that programs see {}, not null
 	}
 	if p.standIn != nil {
 		return p.standIn(ctx, name, t.Frame)
 	}
-	if spec.Shared {
-		return p.runShared(ctx, name, spec, t.Frame)
+	if in.spec.Shared {
+		return p.runShared(ctx, in, t)
 	}
-	if !spec.Resident {
-		output, err := p.runOnce(ctx, spec, t, p.maxOutput(name))
-		unfinished := t.unfinished != "" && os.Remove(t.unfinished) == nil
-		switch {
-		case err == nil && ctx.Err() != nil: // whatever its first process said, another may have been writing still
-			return nil, errors.New("its output was not finished")
-		case err == nil && unfinished && len(output) == 0: // with an output, a wrapper has fallen back on something else
-			return nil, fmt.Errorf("the program exited with status 0 before its function had returned an output\n%s", t.stderr)
-		}
-		return output, err
+	if !in.spec.Resident {
+		return p.runOnce(ctx, in, t)
 	}
 
 	// One that died or spoke while idle is passed over, so that this is not held against a frame.
-	r := p.takeIdle(name, current)
-	for ; r != nil && !r.usable(); r = p.takeIdle(name, current) {
+	r := p.takeIdle(name)
+	for ; r != nil && !(r.usable() && p.fit(in, r.process)); r = p.takeIdle(name) {
 		r.stop()
 	}
 	if r != nil {
@@ -245,18 +249,17 @@ func (p *programs) run(ctx context.Context, name string, t *task) ([]byte, error
 			return output, err
 		}
 	}
-	r, err := p.startResident(spec)
+	r, err := p.startResident(in)
 	if err != nil {
 		return nil, err
 	}
-	r.build = current
 	return p.feed(ctx, name, r, t)
 }
 
 // feed gives a task to a resident process, which is idle afterwards if it is still alive.
 func (p *programs) feed(ctx context.Context, name string, r *resident, t *task) ([]byte, error) {
 	output, err := r.feed(ctx, t.Frame, p.maxOutput(name))
-	t.stderr = r.stderr.String()
+	t.process, t.stderr, err = r.process, r.stderr.String(), p.judge(r.process, err)
 	if !r.alive() {
 		r.stop() // it may have left others behind
 		return output, err
@@ -267,17 +270,12 @@ func (p *programs) feed(ctx context.Context, name string, r *resident, t *task) 
 	return output, err
 }
 
-// takeIdle returns nil if the program has no idle process. Those of an older build are stopped.
-func (p *programs) takeIdle(name string, current *build) *resident {
+// takeIdle returns nil if the program has no idle process.
+func (p *programs) takeIdle(name string) (r *resident) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for idle := p.idle[name]; len(idle) > 0; idle = p.idle[name] {
-		r := idle[len(idle)-1]
-		p.idle[name] = idle[:len(idle)-1]
-		if r.build == current {
-			return r
-		}
-		r.stop()
+	if idle := p.idle[name]; len(idle) > 0 {
+		r, p.idle[name] = idle[len(idle)-1], idle[:len(idle)-1]
 	}
-	return nil
+	return r
 }

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
@@ -81,14 +82,31 @@ func goProgram(t *testing.T, resident bool) cluster.Program {
 
 func script(text string) cluster.Program { return cluster.Program{Command: []string{"sh", "-c", text}} }
 
-func allowing(t testing.TB, spec cluster.Program) *programs {
+// A runner is programs without a worker, and so gives each task its directories itself.
+type runner struct{ *programs }
+
+func (r runner) run(ctx context.Context, name string, t *task) ([]byte, error) {
+	assert.Must(0, r.makeDirs(name, t, false))
+	defer r.removeDirs(name, t)
+	return r.programs.run(ctx, name, t)
+}
+
+func (r runner) runBuild(ctx context.Context, name, wanted string, t *task) ([]byte, string, error) {
+	assert.Must(0, r.makeDirs(name, t, false))
+	defer r.removeDirs(name, t)
+	return r.programs.runBuild(ctx, name, wanted, t)
+}
+
+func allowing(t testing.TB, spec cluster.Program) runner {
 	p := newPrograms(&node.Node{
 		Config: &cluster.Config{MaxFrame: maxTestFrame, Deadline: time.Hour, Programs: map[string]cluster.Program{"p": spec, "absent": {Command: []string{"/no/such"}}}},
 		Self:   &cluster.Node{Name: "w", Location: "corbel"},
 		Log:    slog.New(slog.DiscardHandler),
 	})
+	p.scratch = assert.Must(openScratch(t.TempDir()))
+	t.Cleanup(p.scratch.close)
 	t.Cleanup(p.close)
-	return p
+	return runner{p}
 }
 
 func frameOf(data string) *task {
@@ -230,12 +248,12 @@ func TestAResidentProgramIsRestartedOnlyIfItDies(t *testing.T) {
 
 func TestAResidentProgramThatBreaksTheProtocolFails(t *testing.T) {
 	for text, want := range map[string]string{
-		`echo hello; sleep 3600`:               "neither",
-		`echo '{}'; sleep 3600`:                "neither",
-		`echo '{"size":-1}'; sleep 3600`:       "max_frame",
-		`echo '{"size":99999999}'; sleep 3600`: "max_frame",
-		`echo '{"size":9}'; printf short`:      "without a whole answer",
-		`exec >&-; sleep 3600`:                 "without a whole answer",
+		`echo hello; cat >/dev/null; sleep 3600`: "neither",
+		`echo '{}'; cat >/dev/null; sleep 3600`:  "neither",
+		`echo '{"size":-1}'; sleep 3600`:         "max_frame",
+		`echo '{"size":99999999}'; sleep 3600`:   "max_frame",
+		`echo '{"size":9}'; printf short`:        "without a whole answer",
+		`exec >&-; sleep 3600`:                   "without a whole answer",
 	} {
 		spec := script(text)
 		spec.Resident = true
@@ -302,7 +320,6 @@ func TestAnOutputAtAPath(t *testing.T) {
 		`head -c 5000000 /dev/zero >$BUTTERFLY_OUTPUT`: "larger than max_frame",
 	} {
 		task := frameOf("")
-		task.dir = t.TempDir()
 		output, err := allowing(t, script(text)).run(t.Context(), "p", task)
 		if err == nil && (string(output) != want || task.stderr != "chatter") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%s gave %.40q, %v", text, output, err)
@@ -316,8 +333,7 @@ func TestAProgramCannotRedirectItsOutput(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(secrets, outputFile), []byte("key"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	task.dir = t.TempDir()
-	swap := script(fmt.Sprintf(`rmdir %[1]s && ln -s %[2]s %[1]s # $BUTTERFLY_OUTPUT`, task.dir, secrets))
+	swap := script(`d=$(dirname $BUTTERFLY_OUTPUT); rm -r $d && ln -s ` + secrets + ` $d`)
 	if output, err := allowing(t, swap).run(t.Context(), "p", task); err == nil || !strings.Contains(err.Error(), "left no file") {
 		t.Errorf("it gave %q, %v", output, err)
 	}
@@ -325,10 +341,10 @@ func TestAProgramCannotRedirectItsOutput(t *testing.T) {
 
 func TestAWorkerRemovesOnlyTheScratchOfThoseThatDied(t *testing.T) {
 	shared := t.TempDir()
-	living, killed := openScratch(shared), openScratch(shared)
+	living, killed := assert.Must(openScratch(shared)), assert.Must(openScratch(shared))
 	defer living.close()
 	killed.lock.Close()
-	openScratch(shared).close()
+	assert.Must(openScratch(shared)).close()
 	if left, _ := filepath.Glob(filepath.Join(shared, "*")); !slices.Equal(left, []string{living.dir}) {
 		t.Errorf("%v are left, and should be only %s", left, living.dir)
 	}

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,7 +12,6 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -27,6 +27,7 @@ const (
 type resident struct {
 	*process
 	answers   *bufio.Reader
+	pipe      *os.File // the one that answers reads: standard output, or the outlet
 	idleSince time.Time
 	used      bool // it has had a frame
 }
@@ -41,12 +42,12 @@ type refusal string
 
 func (r refusal) Error() string { return summarize(string(r)) }
 
-func (p *programs) startResident(spec cluster.Program) (*resident, error) {
-	proc, err := start(p.command(spec, "BUTTERFLY_RESIDENT=1"))
+func (p *programs) startResident(in *installation) (*resident, error) {
+	proc, err := p.startServer(in, p.command(in, in.spec.Command, "BUTTERFLY_RESIDENT=1"))
 	if err != nil {
 		return nil, err
 	}
-	return &resident{process: proc, answers: bufio.NewReader(proc.stdout)}, nil
+	return &resident{process: proc, answers: bufio.NewReader(proc.stdout), pipe: proc.stdout}, nil
 }
 
 // feed has the process work on one frame. After anything but exactly one answer, the process is dead.
@@ -59,12 +60,16 @@ func (r *resident) feed(ctx context.Context, f program.Frame, maxOutput int64) (
 	r.used = true
 
 	output, named, err := readAnswerTo(f.Attempt, r.answers, maxOutput)
+	isWritten := func() bool { return len(written) > 0 }
+	if line, ok := errors.AsType[noAnswer](err); ok && !used && r.findOutlet(line, isWritten) {
+		output, named, err = readAnswerTo(f.Attempt, r.answers, maxOutput)
+	}
 	if _, refused := errors.AsType[refusal](err); err == nil || refused {
 		failure := <-written
 		inStep := spared() && failure == nil
 		// Only their order ties answers that name no attempt to their frames.
 		mayGoOn := inStep && !named && !r.comesBack()
-		surplus := hasSurplus(r.answers, r.stdout)
+		surplus := hasSurplus(r.answers, r.pipe)
 		if !inStep || surplus || mayGoOn {
 			r.stop()
 		}
@@ -85,6 +90,24 @@ func (r *resident) feed(ctx context.Context, f program.Frame, maxOutput int64) (
 		err = errors.New("the program closed its output without a whole answer")
 	}
 	return nil, r.explain(err)
+}
+
+// findOutlet is given a fresh process's first line, which is no answer. It reports whether the process announces its
+// outlet, as it must before it reads its frame, and then turns to that for answers.
+func (r *resident) findOutlet(line []byte, frameWritten func() bool) bool {
+	for chatter := 0; !bytes.HasSuffix(line, r.outlet.announcement()); chatter += len(line) {
+		await(context.Background(), func() bool { // stop ends it
+			return hasSurplus(r.answers, r.stdout) || frameWritten() && (unread(r.stdin) == 0 || !r.alive())
+		})
+		if chatter > maxChatter || !hasSurplus(r.answers, r.stdout) {
+			return false
+		}
+		line, _ = readLine(r.answers) // a long one comes in parts
+	}
+	r.outlet.writer.Close()
+	go io.Copy(&r.stderr, r.answers) //nolint:errcheck // it carries no answers, and must not fill
+	r.answers, r.pipe = bufio.NewReader(r.outlet), r.outlet.File
+	return true
 }
 
 // comesBack reports whether a process that has answered has no more to say: it has exited, or does nothing but
@@ -109,7 +132,7 @@ const (
 	opaque               // one has several threads, or the kernel does not say
 )
 
-func (r *resident) usable() bool { return r.alive() && !hasSurplus(r.answers, r.stdout) }
+func (r *resident) usable() bool { return r.alive() && !hasSurplus(r.answers, r.pipe) }
 
 // hasSurplus reports whether a program has written more than has been asked of it and read.
 func hasSurplus(answers *bufio.Reader, from *os.File) bool {
@@ -125,17 +148,31 @@ func writeFrame(to io.Writer, f program.Frame) error {
 	return err
 }
 
+// readLine reads a line, or about maxAnswerLine bytes of it.
+func readLine(from *bufio.Reader) (line []byte, _ error) {
+	for len(line) < maxAnswerLine {
+		part, err := from.ReadSlice('\n')
+		if line = append(line, part...); !errors.Is(err, bufio.ErrBufferFull) {
+			return line, err
+		}
+	}
+	return line, nil
+}
+
+// A noAnswer is a line that was read in place of an answer.
+type noAnswer []byte
+
+func (line noAnswer) Error() string {
+	return fmt.Sprintf(`the answer %.80q is neither {"size":N} nor {"error":"why"}`, []byte(line))
+}
+
 // readAnswerTo reads an attempt's answer, and also reports whether that named the attempt.
 func readAnswerTo(attempt string, from *bufio.Reader, maxOutput int64) (output []byte, named bool, _ error) {
-	var line []byte
-	err := bufio.ErrBufferFull
-	for errors.Is(err, bufio.ErrBufferFull) && len(line) < maxAnswerLine {
-		var part []byte
-		part, err = from.ReadSlice('\n')
-		line = append(line, part...)
-	}
+	line, err := readLine(from)
 	if err != nil {
 		return nil, named, fmt.Errorf("reading the answer: %w", err)
+	} else if !bytes.HasSuffix(line, []byte("\n")) {
+		return nil, named, noAnswer(line)
 	}
 	var answer program.Answer
 	err = json.Unmarshal(line, &answer)
@@ -145,7 +182,7 @@ func readAnswerTo(attempt string, from *bufio.Reader, maxOutput int64) (output [
 	case err == nil && answer.Error != "":
 		return nil, named, refusal(answer.Error)
 	case err != nil || answer.Size == nil:
-		return nil, named, fmt.Errorf(`the answer %.80q is neither {"size":N} nor {"error":"why"}`, line)
+		return nil, named, noAnswer(line)
 	case *answer.Size < 0 || *answer.Size > maxOutput:
 		return nil, named, fmt.Errorf("the output's size, %d, is not from 0 to %d, which max_output or max_frame allows", *answer.Size, maxOutput)
 	}

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 
@@ -20,27 +18,28 @@ import (
 // Only one that needs more than the whole disk has failed. Any other is handed back.
 var (
 	errTooLarge = errors.New("the task's inputs do not fit in the worker's scratch directory, which is its dir or else $TMPDIR")
-	errNoRoom   = errors.New(work.NoRoom)
+	errNoRoom   = &handBack{work.NoRoom, "the worker's scratch disk is full"}
 )
 
 func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // fitsAlone reports whether a task that ran out of room would have had enough on an empty disk. In doubt it would.
 func (w *worker) fitsAlone(ctx context.Context, l *lease, job protocol.Job, t *task) bool {
-	disk, err := w.scratch.measure()
+	disk, err := w.programs.scratch.measure()
 	if err != nil || disk.blocks == 0 {
 		return true
 	}
-	needed := int64(0)
-	if t.dir != "" {
-		for _, name := range []string{outputFile, inputsFile, inputListFile} {
-			if info, err := os.Lstat(filepath.Join(t.dir, name)); err == nil {
-				needed += max(disk.blocksFor(info.Size()), 1)
-			}
-		}
+	needed, inputs := int64(0), w.inputsOnDisk(job)
+	if t.process != nil {
+		needed = t.process.blocksAtFailure.Load()
+	}
+	if t.process != nil && t.space != nil {
+		inputs = nil // they were in its workspace
+	} else if len(inputs) > 0 {
+		needed += 2 // for their lists
 	}
 	counted := map[frame.Key]bool{}
-	for _, in := range slices.AppendSeq(slices.Clone(w.inputsOnDisk(job)), maps.Values(job.Files)) {
+	for _, in := range slices.AppendSeq(slices.Clone(inputs), maps.Values(job.Files)) {
 		if in.Missing == "" && !counted[in.Key] && needed < disk.blocks {
 			needed, counted[in.Key] = needed+disk.blocksFor(w.sizeOf(ctx, l, in)), true
 		}
@@ -71,15 +70,16 @@ func (w *worker) whyUnfetched(ctx context.Context, l *lease, job protocol.Job, t
 	return fmt.Errorf("%w: %w", errTooLarge, err)
 }
 
-// crowdedOut reports whether a program that has failed may only have found no room for its output.
+// noteRoom is called when a process has failed a task, before its workspace is removed.
+func (p *programs) noteRoom(proc *process) {
+	disk, err := p.scratch.measure()
+	full := err == nil && disk.full()
+	if proc.failedOnFullDisk.Store(full); full {
+		proc.blocksAtFailure.Store(proc.space.blocksUsed(disk))
+	}
+}
+
+// crowdedOut reports whether a program that has failed may only have found no room for its output or a scratch file.
 func (w *worker) crowdedOut(ctx context.Context, l *lease, job protocol.Job, t *task) bool {
-	if t.dir == "" {
-		return false
-	}
-	output, err := os.Lstat(filepath.Join(t.dir, outputFile))
-	if err != nil || output.Size() > w.programs.maxOutput(job.Program) {
-		return false
-	}
-	disk, err := w.scratch.measure()
-	return err == nil && disk.blocks > 0 && disk.free == 0 && w.fitsAlone(ctx, l, job, t)
+	return t.process != nil && t.process.failedOnFullDisk.Load() && w.fitsAlone(ctx, l, job, t)
 }

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
@@ -34,7 +36,7 @@ func TestATaskFailsForLackOfRoomOnlyIfTheDiskIsTooSmall(t *testing.T) {
 		}
 	}
 	expect("a task with many files", 1, 6, "1", work.Finished, "")
-	expect("one that finds those files in its way", 6, 0, "1", work.Returned, work.NoRoom)
+	expect("one that finds those files in its way", 6, 0, "1", work.Returned, errNoRoom.text)
 	expect("its next attempt", 6, 0, "1", work.Finished, "")
 	expect("one with more inputs than the disk holds", 11, 0, "1", work.Failed, "do not fit")
 	expect("one with more files than the disk holds", 1, 11, "1", work.Failed, "do not fit")
@@ -43,27 +45,33 @@ func TestATaskFailsForLackOfRoomOnlyIfTheDiskIsTooSmall(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(disk, "neighbour"), make([]byte, 5*page), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	expect("one whose inputs find a neighbour in their way", 6, 0, "1", work.Returned, work.NoRoom)
-	expect("one whose output does", 1, 0, "4", work.Returned, work.NoRoom)
+	expect("one whose inputs find a neighbour in their way", 6, 0, "1", work.Returned, errNoRoom.text)
+	expect("one whose output does", 1, 0, "4", work.Returned, errNoRoom.text)
 	expect("one that is too large beside a neighbour", 11, 0, "1", work.Failed, "do not fit")
 }
 
-// TestAProgramThatFindsNoRoomForAScratchFileIsNotFailed is expected to fail: see journal/bug-213-sound-tasks-failed.md.
+// Bug 213.
 func TestAProgramThatFindsNoRoomForAScratchFileIsNotFailed(t *testing.T) {
-	disk := t.TempDir()
-	if err := unix.Mount("none", disk, "tmpfs", 0, "nr_blocks=10"); err != nil {
-		t.Skipf("mounting a tmpfs: %v", err)
-	}
-	t.Cleanup(func() { _ = unix.Unmount(disk, unix.MNT_DETACH) })
-	b := newBench(t, script(`head -c $((5 * $(getconf PAGESIZE))) /dev/zero >$BUTTERFLY_OUTPUT.tmp && echo done >$BUTTERFLY_OUTPUT`), disk)
-	job := protocol.Job{Inputs: []protocol.Input{b.input(0)}}
-	if report, _ := b.try(t.Context(), "p", "a", job); report.State != work.Finished {
-		t.Fatalf("alone on the disk, the task is %s: %s", report.State, report.Error)
-	}
-	if err := os.WriteFile(filepath.Join(disk, "neighbour"), make([]byte, 5*os.Getpagesize()), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if report, _ := b.try(t.Context(), "p", "a", job); report.State == work.Failed {
-		t.Skipf("expected to fail: beside a neighbour, a sound task counts as failed: %s", report.Error)
-	}
+	inEachConvention(t, runsLines(t), func(t *testing.T, spec cluster.Program) {
+		disk, page := t.TempDir(), os.Getpagesize()
+		if err := unix.Mount("none", disk, "tmpfs", 0, "nr_blocks=10"); err != nil {
+			t.Skipf("mounting a tmpfs: %v", err)
+		}
+		t.Cleanup(func() { _ = unix.Unmount(disk, unix.MNT_DETACH) })
+		spec.Dir = "/" // a link to a long path would take a page
+		b := newBench(t, spec, disk)
+		expect := func(what string, pages int, want work.State, cause work.Cause) {
+			t.Helper()
+			line := fmt.Sprintf("head -c %d /dev/zero >scratch && rm scratch", pages*page)
+			report, _ := b.try(t.Context(), "p", "a", protocol.Job{Parameters: map[string]string{"line": line}})
+			if report.State != want || report.Cause != cause {
+				t.Errorf("%s is %s: %s", what, report.State, report.Error)
+			}
+		}
+		expect("a task that is alone on the disk", 6, work.Finished, 0)
+		write(t, filepath.Join(disk, "neighbour"), strings.Repeat("x", 5*page), 0o600)
+		expect("the same beside a neighbour", 6, work.Returned, work.NoRoom)
+		os.Remove(filepath.Join(disk, "neighbour"))
+		expect("one that needs more than the disk", 11, work.Failed, 0)
+	})
 }

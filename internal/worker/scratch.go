@@ -1,29 +1,31 @@
 package worker
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
+	"sync/atomic"
 	"syscall"
+
+	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
 const scratchPrefix = "butterfly-scratch-"
 
-// A scratch is one worker process's directory, for its tasks' inputs and its passes' files.
+// A scratch is one worker process's directory, for its programs' workspaces and its passes' files.
 // Nothing in it need outlast the process.
 type scratch struct {
 	dir string
 	// lock is held for as long as the process lives, which tells its directory from a killed worker's.
 	lock *os.File
-	// err says why there is no directory. Only the tasks that need one are refused.
-	err error
+	made atomic.Uint64 // see newPath
 }
 
 // openScratch makes one within a directory that other workers may share. It is called before any
 // program starts, since under Landlock a program may be unable to read in a directory that is made later.
-func openScratch(parent string) *scratch {
+func openScratch(parent string) (*scratch, error) {
 	left, _ := filepath.Glob(filepath.Join(parent, scratchPrefix+"*"))
 	for _, dir := range left {
 		if lock, err := lockDir(dir); err == nil {
@@ -32,6 +34,7 @@ func openScratch(parent string) *scratch {
 	}
 	// It gets its name only once it is locked, or a worker that starts at the same moment could remove it.
 	s := &scratch{}
+	_ = os.MkdirAll(parent, 0o700) // MkdirTemp says what is wrong
 	fresh, err := os.MkdirTemp(parent, "")
 	if err == nil {
 		s.dir = filepath.Join(parent, scratchPrefix+filepath.Base(fresh))
@@ -42,9 +45,9 @@ func openScratch(parent string) *scratch {
 		s.dir, err = filepath.Abs(s.dir) // programs run in other directories
 	}
 	if err != nil {
-		s.err = fmt.Errorf("the worker has no scratch directory: %w", err)
+		return nil, fmt.Errorf("programs need a scratch directory, in the worker's dir or else in $TMPDIR: %w", err)
 	}
-	return s
+	return s, nil
 }
 
 func lockDir(dir string) (*os.File, error) {
@@ -59,27 +62,48 @@ func lockDir(dir string) (*os.File, error) {
 }
 
 func (s *scratch) close() {
-	_ = os.RemoveAll(s.dir) // the next worker to start here tries again
+	_ = workdir.RemoveAll(s.dir) // the next worker to start here tries again
 	s.lock.Close()
 }
 
-// prepare makes the directory again, if a cleaner of old files has taken it.
-func (s *scratch) prepare() error { return cmp.Or(s.err, os.MkdirAll(s.dir, 0o700)) }
+// newPath is one that has not been used before.
+func (s *scratch) newPath() string {
+	return filepath.Join(s.dir, strconv.FormatUint(s.made.Add(1), 10))
+}
 
-func (s *scratch) newDir() (string, error) {
-	if err := s.prepare(); err != nil {
+// filesDir is for the passes' files, which all programs can see.
+func (s *scratch) filesDir() string { return filepath.Join(s.dir, "files") }
+
+// inputsDir is for the inputs of a resident or shared program, which are fetched before it is known for which process.
+func (s *scratch) inputsDir(program string) string { return filepath.Join(s.dir, "inputs-"+program) }
+
+// newDirIn also makes the parent, which a cleaner of old files may have taken.
+func newDirIn(parent string) (string, error) {
+	if err := os.MkdirAll(parent, 0o700); err != nil {
 		return "", err
 	}
-	return os.MkdirTemp(s.dir, "")
+	return os.MkdirTemp(parent, "")
 }
 
 // A capacity is a filesystem's size, and what is left of it, in blocks.
-type capacity struct{ blockSize, blocks, free int64 }
+type capacity struct {
+	blockSize, blocks, free int64
+	outOfInodes             bool
+}
+
+// full leaves a margin, since most filesystems refuse a write before their last block is taken.
+func (c capacity) full() bool {
+	const margin = 16 << 20
+	return c.outOfInodes || c.blocks > 0 && c.free <= min(c.blocks/100, c.blocksFor(margin))
+}
 
 func (c capacity) blocksFor(bytes int64) int64 { return (bytes + c.blockSize - 1) / c.blockSize }
 
 func (s *scratch) measure() (capacity, error) {
 	var info syscall.Statfs_t
 	err := syscall.Statfs(s.dir, &info)
-	return capacity{max(int64(info.Bsize), 1), int64(info.Blocks), int64(info.Bavail)}, err //nolint:unconvert // the types differ between systems
+	return capacity{
+		blockSize: max(int64(info.Bsize), 1), //nolint:unconvert // the type differs between systems
+		blocks:    int64(info.Blocks), free: int64(info.Bavail), outOfInodes: info.Files > 0 && info.Ffree == 0,
+	}, err
 }

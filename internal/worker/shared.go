@@ -13,7 +13,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/program"
 )
 
@@ -34,8 +33,9 @@ type sharedProcess struct {
 
 // runShared gives a frame to the program's shared process. If that dies, the frame is tried in a
 // process of its own, since a failure counts against a frame and must not be its neighbour's.
-func (p *programs) runShared(ctx context.Context, name string, spec cluster.Program, f program.Frame) ([]byte, error) {
-	h, err := p.joinShared(name, spec)
+func (p *programs) runShared(ctx context.Context, in *installation, t *task) ([]byte, error) {
+	name, f := in.name, t.Frame
+	h, err := p.joinShared(in)
 	if err != nil {
 		return nil, err
 	}
@@ -55,17 +55,20 @@ func (p *programs) runShared(ctx context.Context, name string, spec cluster.Prog
 			p.replaceShared(name, h)
 		}
 	})
+	t.process, err = h.process, p.judge(h.process, err)
 	if last := p.leaveShared(name, h, began, ctx.Err() == nil); last {
 		h.stop() // outside the lock: a stuck process may be slow to die
 	}
 	if !errors.Is(err, errSharedDied) {
 		return output, err
 	}
-	if h, err = p.startShared(spec); err != nil {
+	if h, err = p.startShared(in); err != nil {
 		return nil, err
 	}
 	defer h.stop()
-	return h.feed(ctx, f, p.maxOutput(name), func(*os.File) {})
+	output, err = h.feed(ctx, f, p.maxOutput(name), func(*os.File) {})
+	t.process = h.process
+	return output, p.judge(h.process, err)
 }
 
 // givenUp hangs up on a task, and reports whether the program closes its end too by the time that the task was due.
@@ -92,21 +95,20 @@ func (p *programs) replaceShared(name string, h *sharedProcess) {
 	}
 }
 
-// joinShared counts a frame in at the program's shared process, which it starts if there is none of the current build.
-func (p *programs) joinShared(name string, spec cluster.Program) (*sharedProcess, error) {
+// joinShared counts a frame in at the program's shared process, which it starts if none is fit for it.
+func (p *programs) joinShared(in *installation) (*sharedProcess, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	h, current := p.shared[name], p.allowed[name].last.Load()
-	if h == nil || !h.alive() || h.build != current {
-		fresh, err := p.startShared(spec)
+	h := p.shared[in.name]
+	if h == nil || !p.fit(in, h.process) {
+		fresh, err := p.startShared(in)
 		if err != nil {
 			return nil, err
 		}
-		fresh.build = current
 		if h != nil && h.frames == 0 {
 			h.stop()
 		}
-		h, p.shared[name] = fresh, fresh
+		h, p.shared[in.name] = fresh, fresh
 	}
 	h.frames++
 	return h, nil
@@ -126,7 +128,7 @@ func (p *programs) leaveShared(name string, h *sharedProcess, began time.Time, e
 	return h.frames == 0 && p.shared[name] != h
 }
 
-func (p *programs) startShared(spec cluster.Program) (*sharedProcess, error) {
+func (p *programs) startShared(in *installation) (*sharedProcess, error) {
 	ours, theirs, err := socketPair()
 	if err != nil {
 		return nil, err
@@ -137,7 +139,9 @@ func (p *programs) startShared(spec cluster.Program) (*sharedProcess, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errEnvironment, err)
 	}
-	proc, err := start(p.command(spec, "BUTTERFLY_SHARED=1"), theirs)
+	cmd := p.command(in, in.spec.Command, "BUTTERFLY_SHARED=1")
+	cmd.ExtraFiles = []*os.File{theirs}
+	proc, err := p.startServer(in, cmd)
 	if err != nil {
 		control.Close()
 		return nil, err

@@ -12,10 +12,9 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
-	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
-func sharing(t *testing.T) (p *programs, pid func() string) {
+func sharing(t *testing.T) (p runner, pid func() string) {
 	spec := goProgram(t, false)
 	spec.Shared = true
 	p = allowing(t, spec)
@@ -30,7 +29,7 @@ func sharing(t *testing.T) (p *programs, pid func() string) {
 }
 
 // hold has the program begin a frame, and wait with it until finish is called.
-func hold(ctx context.Context, t *testing.T, p *programs) (finish func() (pid string, err error)) {
+func hold(ctx context.Context, t *testing.T, p runner) (finish func() (pid string, err error)) {
 	file := filepath.Join(t.TempDir(), "held")
 	var output []byte
 	done := make(chan error, 1)
@@ -84,7 +83,7 @@ func TestASharedProgramsCrashFailsOnlyTheFrameThatCausedIt(t *testing.T) {
 func TestASignalThatEndsASharedProgramIsReportedOnlyForTheFrameThatCausedIt(t *testing.T) {
 	p, _ := sharing(t)
 	finish := hold(t.Context(), t, p)
-	if _, err := p.run(t.Context(), "p", frameOf("signal")); !errors.Is(err, errEnvironment) || !strings.Contains(err.Error(), work.Signalled) {
+	if _, err := p.run(t.Context(), "p", frameOf("signal")); !errors.Is(err, errSignalled) {
 		t.Errorf("the signal gave %v", err)
 	}
 	if _, err := finish(); err != nil {

@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"os"
-	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -30,7 +29,6 @@ func TestAnOutputAtAPathIsReadOnlyOnceItIsClosed(t *testing.T) {
 		t.Skip("only Linux says whether a file is being written")
 	}
 	task := frameOf("")
-	task.dir = t.TempDir()
 	spec := script("exec >$BUTTERFLY_OUTPUT 2>&1; printf half; (sleep 0.3; printf ' and half') &")
 	if output, err := allowing(t, spec).run(t.Context(), "p", task); err != nil || string(output) != "half and half" {
 		t.Errorf("got %q, %v", output, err)
@@ -101,7 +99,6 @@ func TestAProgramKeepsItsPipesWhenItsFirstProcessExits(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			task := frameOf(strings.Repeat("x", 1_000_000))
-			task.dir = t.TempDir()
 			if output, err := allowing(t, spec).run(t.Context(), "p", task); err != nil || strings.TrimSpace(string(output)) != "1000000" {
 				t.Errorf("got %q, %v", output, err)
 			}
@@ -137,7 +134,6 @@ serve(lambda task: {b"leave": lambda: os._exit(0), b"stop": lambda: ctypes.CDLL(
 		{wrapped(`"$@" || printf nothing | "$@"`, python), "refuse", false},
 	} {
 		task := frameOf(c.data)
-		task.unfinished = filepath.Join(t.TempDir(), "unfinished")
 		output, err := allowing(t, c.spec).run(t.Context(), "p", task)
 		if (err != nil) != c.fails || c.fails && !strings.Contains(err.Error(), "before its function had returned") {
 			t.Errorf("%s on %q gave %q, %v", c.spec.Command[0], c.data, output, err)
@@ -168,7 +164,6 @@ serve(lambda task: b"")`
 	const line = `{ head -c 4000000 /dev/zero; early=$(ls "$BUTTERFLY_UNFINISHED" 2>/dev/null); printf %s "$early" >&3; true; } | "$@" >/dev/null`
 	for _, command := range [][]string{goProgram(t, false).Command, {"python3", "-B", "-c", inPython}} {
 		task := frameOf("")
-		task.unfinished = filepath.Join(t.TempDir(), "unfinished")
 		spec := cluster.Program{Command: append([]string{"sh", "-c", "exec 3>&1; " + line, "sh"}, command...)}
 		if early, err := allowing(t, spec).run(t.Context(), "p", task); len(early) > 0 || err != nil {
 			t.Errorf("%s had made %q while it read: %v", command[0], early, err)
@@ -179,7 +174,6 @@ serve(lambda task: b"")`
 // Bug 925.
 func TestServeWritesWhereTheProgramHasPointedStdout(t *testing.T) {
 	task := frameOf("library")
-	task.dir = t.TempDir()
 	spec := script("MOVE_STDOUT_TO=$BUTTERFLY_OUTPUT " + goProgram(t, false).Command[0] + " as-program")
 	if output, err := allowing(t, spec).run(t.Context(), "p", task); string(output) != "library" || err != nil {
 		t.Errorf("the output is %q: %v", output, err)

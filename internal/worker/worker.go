@@ -4,6 +4,7 @@
 // holds, and starts or stops attempts as the answers say (keeper.go). An attempt reads its inputs from
 // stores (inputs.go), runs the program, and writes the output to a store (attempt.go). A program is started for
 // each task (once.go), kept running for one slot (resident.go), or shared by all slots (shared.go).
+// Each process has directories of its own (workspace.go). A success that preemption may have cut short waits (hold.go).
 //
 // A worker only connects outward, keeps only scratch files on disk, and may vanish at any moment.
 package worker
@@ -29,7 +30,6 @@ type worker struct {
 	node      *node.Node
 	secret    [16]byte
 	programs  *programs
-	scratch   *scratch // nil in a simulation
 	files     files
 	metrics   *metrics
 	slots     chan struct{} // holds a token for each slot of each attempt under way
@@ -49,6 +49,7 @@ type lease struct {
 	report work.Report
 	cancel context.CancelFunc
 	permit heldPermit
+	madeBy *process // the one that made its output; nil in a simulation
 }
 
 func newWorker(n *node.Node) *worker {
@@ -74,8 +75,17 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	if n.Env.RunProgram == nil {
-		w.scratch = openScratch(cmp.Or(n.Self.Dir, os.TempDir()))
-		defer w.scratch.close()
+		scratch, err := openScratch(cmp.Or(n.Self.Dir, os.TempDir()))
+		if err != nil && n.Self.Dir == "" { // a batch job may inherit the $TMPDIR of the machine that submitted it
+			n.Log.Warn("cannot write in $TMPDIR, so scratch files go in /tmp", "error", err)
+			scratch, err = openScratch("/tmp")
+		}
+		if err != nil {
+			return err
+		}
+		w.programs.scratch = scratch
+		defer scratch.close()
+		defer w.programs.hearSignals()()
 	}
 	defer w.programs.close()
 	defer w.attempts.Wait()
@@ -143,7 +153,10 @@ func (w *worker) occupySlot(ctx context.Context, l *lease, job protocol.Job) {
 	for range taken {
 		<-w.slots
 	}
-	if ctx.Err() != nil && report.State != work.Finished {
+	if report.State == work.Finished {
+		report = w.hold(ctx, l, report)
+	}
+	if ctx.Err() != nil { // if the worker was told to stop, then so may the program have been
 		w.metrics.attempts.WithLabelValues("stopped").Inc()
 		return
 	}
@@ -151,7 +164,11 @@ func (w *worker) occupySlot(ctx context.Context, l *lease, job protocol.Job) {
 	if report.State != work.Finished {
 		w.node.Log.Warn("attempt "+report.State.String(), "frame", report.Key.String(), "attempt", report.Attempt, "error", report.Error)
 	}
+	w.report(l, report)
+}
 
+// report tells the keeper how far an attempt has got.
+func (w *worker) report(l *lease, report work.Report) {
 	w.mu.Lock()
 	l.report = report
 	w.mu.Unlock()

@@ -44,8 +44,7 @@ func TestFramesGetResultsPastACorruptASlowAndAFullStore(t *testing.T) {
 // gated is a program that notes each start, and finishes only once the gate is open.
 func gated(t *testing.T) (spec cluster.Program, starts func() int, open func()) {
 	dir := t.TempDir()
-	spec = script("echo >>starts; until [ -e gate ]; do sleep 0.02; done; cat")
-	spec.Dir = dir
+	spec = script("cd " + dir + "; echo >>starts; until [ -e gate ]; do sleep 0.02; done; cat")
 	starts = func() int {
 		noted, _ := os.ReadFile(filepath.Join(dir, "starts"))
 		return len(noted)

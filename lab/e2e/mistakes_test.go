@@ -179,13 +179,14 @@ func (s *shift) awaitDeletionAt(n *cluster.Node) {
 func TestACancelledPassLeavesNothingOnADrainingStore(t *testing.T) {
 	shape := leanShape()
 	shape.Sites[0].Stores, shape.Sites[1].Stores = 2, 2
-	shape.Programs["slow"] = cluster.Program{Command: []string{"sh", "-c", "touch started; until [ -e go ]; do sleep 0.1; done; cat"}, Dir: t.TempDir()}
+	signals := t.TempDir()
+	line := "touch " + signals + "/started; until [ -e go ]; do sleep 0.1; done; cat"
+	shape.Programs["slow"] = cluster.Program{Command: []string{"sh", "-c", line}, Dir: signals}
 	s := newOperator(t, shape)
 	s.take(1, 4)
 	s.expect(0, "run end 1 --frames 4")
 	s.eventually(0, "verify 1", "8 frames and 8 outputs")
 	s.expect(0, "reprocess 1 typo --program slow")
-	signals := shape.Programs["slow"].Dir
 	until(t, func() error { _, err := os.Stat(filepath.Join(signals, "started")); return err })
 
 	// With the ledger away, outputs are stored and cannot be committed.

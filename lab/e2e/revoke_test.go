@@ -160,7 +160,8 @@ func TestARevokedWorkerStaysOut(t *testing.T) {
 func TestAnOutputIsNotCommittedOnceItsWorkerIsRevoked(t *testing.T) {
 	const revoked, honest = "ridgeway-worker-0", "corbel-worker-0"
 	shape, dir := leanShape(), t.TempDir()
-	shape.Programs[client.Prompt] = cluster.Program{Dir: dir, Command: []string{"sh", "-c", "echo >started; until [ -e gate ]; do sleep 0.05; done; cat; echo >ended"}}
+	const line = "cd $0; echo >started; until [ -e gate ]; do sleep 0.05; done; cat; echo >ended"
+	shape.Programs[client.Prompt] = cluster.Program{Command: []string{"sh", "-c", line, dir}}
 	u := newUser(t, shape)
 	await := func(name string) { until(t, func() error { _, err := os.Stat(filepath.Join(dir, name)); return err }) }
 	must(0, u.Kill(honest))

@@ -243,7 +243,8 @@ func TestAWorkerChoosesNoChecksumOrTimeThatOthersSee(t *testing.T) {
 func TestRunningWorkOutlivesItsKeeperAndItsStore(t *testing.T) {
 	shape, dir := leanShape(), t.TempDir()
 	shape.Sites[1].Workers = 0
-	shape.Programs[client.Prompt] = cluster.Program{Dir: dir, Command: []string{"sh", "-c", "echo >>starts; until [ -e gate ]; do sleep 0.05; done; cat"}}
+	const line = "cd $0; echo >>starts; until [ -e gate ]; do sleep 0.05; done; cat"
+	shape.Programs[client.Prompt] = cluster.Program{Command: []string{"sh", "-c", line, dir}}
 	u := newUser(t, shape)
 	u.expect(0, "run start 1")
 	data := u.send(1, "s000", 0, 1)

@@ -3,10 +3,9 @@ package dispatch
 import (
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
-	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
@@ -38,6 +37,7 @@ type attempt struct {
 	overdue bool          // it is no longer counted on
 	extra   bool          // it never was, and nothing but its output matters; see adopt
 	ended   bool
+	vacated time.Time // when it freed its slots
 
 	third bool // it began after two strikes
 	trial bool // it began while its frame was a suspect
@@ -48,6 +48,9 @@ type attempt struct {
 }
 
 func (a *attempt) running() bool { return !a.ended && a.State <= work.Running }
+
+// occupying reports whether to stop the attempt would free slots.
+func (a *attempt) occupying() bool { return a.running() && !a.Held }
 
 // promising reports whether its frame may wait for the attempt.
 func (a *attempt) promising() bool { return !a.overdue && !a.extra }
@@ -142,7 +145,7 @@ func (t *Table) progress(a *attempt, r work.Report) {
 	}
 	switch {
 	case r.State == work.Running:
-		a.State = work.Running
+		t.keepRunning(a, r.Held)
 	case r.State == work.Finished:
 		t.finish(a, r)
 	case a.extra:
@@ -153,6 +156,18 @@ func (t *Table) progress(a *attempt, r work.Report) {
 	case r.State == work.Returned:
 		t.end(a, r)
 		t.recordReturn(a)
+	}
+}
+
+// keepRunning frees the slots of an attempt that is held. One that stays so is stopped, or a worker could hoard leases.
+func (t *Table) keepRunning(a *attempt, held bool) {
+	a.State = work.Running
+	if a.Held && t.since(a.vacated) > timing.StopNotice+timing.LeaseExpiry {
+		t.stop(a, work.Returned, "the worker held its output back for too long")
+		t.recordReturn(a)
+	} else if held {
+		t.vacate(a)
+		a.Held = true
 	}
 }
 
@@ -189,7 +204,7 @@ func (t *Table) finish(a *attempt, r work.Report) {
 // worker or with this site's copy, so neither gets a strike. Whichever of them does it again is paused.
 func (t *Table) recordReturn(a *attempt) {
 	w := a.worker
-	if strings.Contains(a.Error, work.NoRoom) || strings.Contains(a.Error, cluster.StoreFull) {
+	if a.Cause == work.NoRoom {
 		a.pass.crowding.note(a, t.now)
 	}
 	if !signalled(a.Report) {
@@ -213,8 +228,12 @@ func (t *Table) recordReturn(a *attempt) {
 	}
 }
 
-// vacate frees an attempt's slots.
+// vacate frees an attempt's slots, unless it has done so before.
 func (t *Table) vacate(a *attempt) {
+	if !a.vacated.IsZero() {
+		return
+	}
+	a.vacated = t.now
 	a.pass.slots -= a.pass.width
 	t.resize(a.worker, a.worker.slots, a.worker.busy-a.pass.width)
 }

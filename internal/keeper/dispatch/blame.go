@@ -3,7 +3,6 @@ package dispatch
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/timing"
@@ -67,7 +66,7 @@ func (e *evidence) failures() int { return e.strikes + e.unconfirmed }
 func (e *evidence) suspect() bool { return e.deaths >= deathsToSuspect }
 
 func signalled(r work.Report) bool {
-	return r.State == work.Returned && strings.Contains(r.Error, work.Signalled)
+	return r.State == work.Returned && r.Cause == work.Signalled
 }
 
 // outOfExcuses reports whether the attempt has failed if a signal ends its program. A canary's failure counts against no frame.

@@ -78,7 +78,7 @@ func TestAProgramThatBreaksOnEveryFrameFailsNoneHoweverLongItTakes(t *testing.T)
 
 func TestAFrameWhoseProgramAlwaysDiesOfASignalFails(t *testing.T) {
 	w, bad := newWorld(t, 2, 2, 3), prompt("s001", 2)
-	w.complaint = work.Signalled
+	w.complaint, w.cause = "a signal ended the program", work.Signalled
 	w.failWhen(work.Returned, func(_ *process, key frame.Key) bool { return key == bad })
 	w.detect(5)
 	w.finish(55*time.Second, bad)
@@ -87,7 +87,7 @@ func TestAFrameWhoseProgramAlwaysDiesOfASignalFails(t *testing.T) {
 func TestAProgramThatDiesOfASignalOnEveryFrameStallsItsPass(t *testing.T) {
 	for _, accepted := range []bool{false, true} {
 		w, broken := newWorld(t, 2, 1, 3), true
-		w.complaint = work.Signalled
+		w.complaint, w.cause = "a signal ended the program", work.Signalled
 		w.failWhen(work.Returned, func(*process, frame.Key) bool { return broken })
 		w.emit(2)
 		w.wait(2 * time.Minute)
@@ -101,7 +101,7 @@ func TestAProgramThatDiesOfASignalOnEveryFrameStallsItsPass(t *testing.T) {
 
 func TestSignalsThatTakeTheWorkerTooFailNoFrame(t *testing.T) {
 	w, unlucky := newWorld(t, 2, 1, 3), prompt("s001", 2)
-	w.complaint = work.Signalled
+	w.complaint, w.cause = "a signal ended the program", work.Signalled
 	w.failWhen(work.Returned, func(p *process, key frame.Key) bool {
 		preempted := key == unlucky && len(w.triedBy(key)) <= 20
 		if preempted {
@@ -211,9 +211,9 @@ func TestAPassesOnlyTaskWaitsForASiteWhoseWorkersComeLate(t *testing.T) {
 
 // Bugs 890 and 899. The program dies of the signal, or catches it and fails.
 func TestPreemptionFailsNoTaskOfAPassWhoseFailuresAreAccepted(t *testing.T) {
-	for complaint, state := range map[string]work.State{work.Signalled: work.Returned, "exit status 1": work.Failed} {
+	for cause, state := range map[work.Cause]work.State{work.Signalled: work.Returned, 0: work.Failed} {
 		w := newWorld(t, 1, 1, 3)
-		w.complaint = complaint
+		w.cause = cause
 		w.failWhen(state, func(p *process, key frame.Key) bool {
 			preempted := len(w.triedBy(key)) <= 30
 			if preempted {

@@ -80,7 +80,7 @@ func (t *Table) evict(p *pass, count int, willDo func(*worker) bool) {
 			if count <= 0 {
 				return
 			}
-			if a.running() && willDo(a.worker) {
+			if a.occupying() && willDo(a.worker) {
 				count -= t.makeRoom(p, a)
 			}
 		}
@@ -93,7 +93,7 @@ func (t *Table) makeRoom(p *pass, first *attempt) int {
 	w, victims := first.worker, []*attempt{first}
 	freed := max(w.slots-w.busy, 0)%p.width + first.pass.width
 	for _, a := range slices.Backward(w.attempts) {
-		if freed < p.width && a != first && a.running() && a.pass.priority > p.priority {
+		if freed < p.width && a != first && a.occupying() && a.pass.priority > p.priority {
 			victims, freed = append(victims, a), freed+a.pass.width
 		}
 	}

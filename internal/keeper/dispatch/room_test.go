@@ -12,7 +12,7 @@ import (
 func TestALaterPassWithoutRoomPausesNoWorkerForThePromptPass(t *testing.T) {
 	w := newWorld(t, 4, 1, 2)
 	w.program = logNormal(50*time.Millisecond, 0)
-	w.complaint = "storing the output: " + cluster.StoreFull
+	w.complaint, w.cause = "storing the output: "+cluster.StoreFull, work.NoRoom
 	w.failWhen(work.Returned, func(_ *process, key frame.Key) bool { return key.Pass == "large" })
 	w.detect(30)
 	w.programs["large"] = "prompt"

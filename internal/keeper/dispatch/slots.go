@@ -34,7 +34,7 @@ func (t *Table) charge(w *worker, slots int) {
 // gather any number of leases, by bringing them from other keepers, or by falling silent until its slots are given away.
 func (t *Table) stopExcess(w *worker) (stopped []string) {
 	for _, a := range slices.Backward(slices.Clone(w.attempts)) {
-		if a.running() && w.busy > t.room(w) {
+		if a.occupying() && w.busy > t.room(w) {
 			t.stop(a, work.Returned, "the worker holds more leases than the cluster file allows")
 			stopped = append(stopped, a.Attempt)
 		}

@@ -73,11 +73,11 @@ func TestAProgramThatFailsAtRandomFailsNoSoundFrame(t *testing.T) {
 
 func TestAPassWhoseTasksFindNoRoomSaysSo(t *testing.T) {
 	w, full := newWorld(t, 1, 1, 2), true
-	w.complaint = "fetching the input: " + work.NoRoom
+	w.complaint, w.cause = "fetching the input: the disk is full", work.NoRoom
 	w.failWhen(work.Returned, func(*process, frame.Key) bool { return full })
 	w.emit(2)
 	for w.wait(20 * time.Second); w.now.Sub(w.closed[prompt("s000", 0).InPass("")]) < time.Minute; w.wait(time.Second) {
-		w.expectStalled(firstRun, work.NoRoom)
+		w.expectStalled(firstRun, "the disk is full")
 	}
 	full = false
 	w.settle(20 * time.Second)

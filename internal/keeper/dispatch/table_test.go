@@ -16,7 +16,7 @@ func (w *world) audit(t *Table) {
 	for _, worker := range t.roster {
 		running := 0
 		for _, a := range worker.attempts {
-			if a.running() {
+			if a.occupying() {
 				running++
 			}
 		}

@@ -3,6 +3,9 @@ package dispatch
 import (
 	"testing"
 	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 type connection struct{ closed bool }
@@ -31,4 +34,21 @@ func TestAWorkerThatConnectsAgainKeepsItsLeases(t *testing.T) {
 	p.keeper.Connected(p.id, &connection{})
 	w.settle(3 * time.Second)
 	w.expectWaste(0)
+}
+
+func TestAHeldAttemptFreesItsSlotAndGivesNoResultYet(t *testing.T) {
+	w := newWorld(t, 2, 1, 1)
+	w.program = logNormal(time.Hour, 0)
+	w.detect(1)
+	first := w.starts[0]
+	first.by.held[first.Attempt].Held = true
+	w.poll(first.by)
+	w.wait(timing.StopNotice)
+	if w.audit(first.by.keeper.Table); len(w.starts) != 2 || w.resultsOf(frame.Prompt) != 0 {
+		t.Fatalf("%d attempts have begun, and %d have results", len(w.starts), w.resultsOf(frame.Prompt))
+	}
+	w.wait(2 * timing.LeaseExpiry)
+	if w.audit(first.by.keeper.Table); first.by.held[first.Attempt] != nil {
+		t.Error("a worker can keep a lease for ever that takes no slot")
+	}
 }

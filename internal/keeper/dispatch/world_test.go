@@ -45,6 +45,7 @@ type world struct {
 	// program says how long an attempt takes and how it ends.
 	program   func(*process, work.Lease) (time.Duration, work.State)
 	complaint string // what an attempt says that does not finish
+	cause     work.Cause
 	copies    func(Commit) bool
 	deaf      bool // claims are made, but their answers are lost
 	starts    []start
@@ -326,7 +327,7 @@ func (w *world) start(p *process, lease work.Lease) {
 	p.held[lease.Attempt], w.starts = r, append(w.starts, start{lease, p, w.now})
 	running := 0
 	for _, r := range p.held {
-		if r.State == work.Running {
+		if r.State == work.Running && !r.Held {
 			running++
 		}
 	}
@@ -339,7 +340,7 @@ func (w *world) start(p *process, lease work.Lease) {
 		r.ProgramID = build
 		r.State, r.Sum, w.worked[lease.Attempt] = state, frame.Sum{1}, takes
 		if state != work.Finished {
-			r.Error = cmp.Or(w.complaint, "it broke")
+			r.Error, r.Cause = cmp.Or(w.complaint, "it broke"), w.cause
 		}
 		w.poll(p)
 	})

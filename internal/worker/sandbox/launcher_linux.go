@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"unsafe"
@@ -13,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A launcher's arguments are: launcherName KIND HIDDEN... -- PATH [ARGV...]
+// A launcher's arguments are: launcherName KIND TAG SCRATCH OWN... -- HIDDEN... -- PATH [ARGV...]
 const launcherName = "butterfly-sandbox"
 
 // cannotRun is the status with which a shell says the same.
@@ -25,15 +26,31 @@ func init() {
 	if os.Args[0] != launcherName {
 		return
 	}
-	split := slices.Index(os.Args, "--")
-	if err := launch(Kind(os.Args[1]), os.Args[2:split], os.Args[split+1], os.Args[split+2:]); err != nil {
+	tag, _ := strconv.ParseUint(os.Args[2], 10, 64) // Confine wrote it
+	own, rest := cutAtDashes(os.Args[4:])
+	hidden, command := cutAtDashes(rest)
+	if err := launch(Kind(os.Args[1]), Task{os.Args[3], own, tag}, hidden, command[0], command[1:]); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(cannotRun)
 	}
 	os.Exit(0)
 }
 
-func launch(kind Kind, hidden []string, path string, argv []string) error {
+func cutAtDashes(args []string) (before, after []string) {
+	at := slices.Index(args, "--")
+	return args[:at], args[at+1:]
+}
+
+func launch(kind Kind, t Task, hidden []string, path string, argv []string) error {
+	if limit := (unix.Rlimit{}); t.Tag != 0 && unix.Getrlimit(unix.RLIMIT_LOCKS, &limit) == nil {
+		limit.Cur = t.Tag
+		_ = unix.Setrlimit(unix.RLIMIT_LOCKS, &limit) // the worker still knows its process group
+	}
+	if kind == Namespaces && t.Scratch != "" {
+		if err := coverScratch(t); err != nil {
+			return fmt.Errorf("cannot hide other tasks' files: %w", err)
+		}
+	}
 	shutIn := cover
 	if kind == Landlock {
 		shutIn = restrict
@@ -70,6 +87,28 @@ func cover(hidden []string) error {
 		return fmt.Errorf("the program would run in %s, which is among them", dir)
 	}
 	return nil
+}
+
+// coverScratch mounts something empty over scratch, and puts the task's own directories back in it.
+func coverScratch(t Task) error {
+	dir, err := unix.Getwd()
+	if err != nil {
+		return err
+	}
+	// From here, relative paths lead to what is covered.
+	if err := unix.Chdir(t.Scratch); err != nil {
+		return err
+	}
+	if err := unix.Mount("none", t.Scratch, "tmpfs", 0, "mode=700,size=4k"); err != nil {
+		return err
+	}
+	for _, own := range t.Own {
+		err := errors.Join(os.Mkdir(own, 0o700), unix.Mount(filepath.Base(own), own, "", unix.MS_BIND, ""))
+		if err != nil {
+			return err
+		}
+	}
+	return unix.Chdir(dir)
 }
 
 // dropPowers gives up the capabilities with which a program could unmount, or look into other processes.

@@ -30,7 +30,7 @@ func TestAProgramDoesNotKeepADataDiskMounted(t *testing.T) {
 	os.WriteFile(key, []byte("secret\n"), 0o600)
 
 	program := exec.Command("sh", "-c", "cat "+key+"; echo started; read end")
-	s.Confine(program)
+	s.Confine(program, Task{})
 	stdin, _ := program.StdinPipe()
 	stdout, _ := program.StdoutPipe()
 	if err := program.Start(); err != nil {

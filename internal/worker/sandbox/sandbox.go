@@ -32,6 +32,15 @@ type Sandbox struct {
 	data   []string // see KeepUnmountable
 }
 
+// A Task is what differs between the programs that are started in a sandbox.
+type Task struct {
+	// Scratch is a directory of which the program sees only the entries in Own. That takes Namespaces.
+	Scratch string
+	Own     []string
+	// Tag, if set, becomes the program's soft RLIMIT_LOCKS, by which the worker knows its processes.
+	Tag uint64
+}
+
 // credentials are the environment variables that hold a credential for Butterfly, or say where one is.
 var credentials = []string{"BEARER_TOKEN", "BEARER_TOKEN_FILE", "BUTTERFLY_CONNECT", "CREDENTIALS_DIRECTORY"}
 

@@ -40,7 +40,7 @@ func newOf(kinds []Kind, secrets []string) (_ *Sandbox, err error) {
 // try says why the sandbox does not work on this machine, or is nil.
 func (s *Sandbox) try() error {
 	trial := &exec.Cmd{} // with no program, the launcher stops once it has shut itself in
-	s.Confine(trial)
+	s.Confine(trial, Task{})
 	if complaint, err := trial.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w %s", s.Kind, err, complaint)
 	}
@@ -66,7 +66,7 @@ func (s *Sandbox) KeepUnmountable(dirs []string) {
 }
 
 // Confine changes a command, which has not been started, to run inside the sandbox.
-func (s *Sandbox) Confine(cmd *exec.Cmd) {
+func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) {
 	if s.Kind == None {
 		return
 	}
@@ -74,7 +74,8 @@ func (s *Sandbox) Confine(cmd *exec.Cmd) {
 	if kind == Namespaces && s.wouldPinData() {
 		kind = Landlock
 	}
-	cmd.Args = slices.Concat([]string{launcherName, string(kind)}, existing(s.hidden), []string{"--", cmd.Path}, cmd.Args)
+	launcher := []string{launcherName, string(kind), strconv.FormatUint(t.Tag, 10), t.Scratch}
+	cmd.Args = slices.Concat(launcher, t.Own, []string{"--"}, existing(s.hidden), []string{"--", cmd.Path}, cmd.Args)
 	cmd.Path = "/proc/self/exe"
 	if kind != Namespaces {
 		return
@@ -87,6 +88,13 @@ func (s *Sandbox) Confine(cmd *exec.Cmd) {
 	attr.UidMappings = sameIDs(os.Geteuid(), "/proc/self/uid_map")
 	attr.GidMappings = sameIDs(os.Getegid(), "/proc/self/gid_map")
 	attr.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN} // for the launcher, which gives it up
+}
+
+// Hides reports whether an open file is among the secrets, by whatever path it was reached. In doubt it is.
+func (s *Sandbox) Hides(f *os.File) bool {
+	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", f.Fd()))
+	path = strings.TrimSuffix(path, " (deleted)")
+	return err != nil || slices.ContainsFunc(existing(s.hidden), func(dir string) bool { return within(dir, path) })
 }
 
 // existing resolves the paths that exist now.

@@ -62,7 +62,7 @@ func TestAProgramCannotReachTheSecrets(t *testing.T) {
 			}
 			cmd := exec.Command("sh", "-c", thief)
 			cmd.Env = append(Environ(), "DIR="+dir)
-			s.Confine(cmd)
+			s.Confine(cmd, Task{})
 			output, _ := cmd.CombinedOutput()
 			if got := strings.Join(strings.Fields(string(output)), " "); got != want && (kind != None || !strings.HasPrefix(got, want)) {
 				t.Errorf("the program succeeded at %q, and should at %q", got, want)
@@ -87,7 +87,7 @@ func TestAProgramCannotLeaveTheSecretsWhereTheNextCanReadThem(t *testing.T) {
 			}
 			for range 2 {
 				cmd := exec.Command("sh", "-c", "cd $0; ln secrets/a linked; mv secrets/b moved; cat linked moved; echo ran", dir)
-				s.Confine(cmd)
+				s.Confine(cmd, Task{})
 				if output, _ := cmd.Output(); string(output) != "ran\n" {
 					t.Errorf("the program printed %q", output)
 				}

@@ -4,6 +4,7 @@ package sandbox
 
 import (
 	"errors"
+	"os"
 	"os/exec"
 	"syscall"
 )
@@ -17,7 +18,10 @@ func New(...string) (*Sandbox, error) {
 func (s *Sandbox) KeepUnmountable([]string) {}
 
 // Confine does nothing here.
-func (s *Sandbox) Confine(*exec.Cmd) {}
+func (s *Sandbox) Confine(*exec.Cmd, Task) {}
+
+// Hides reports that nothing is hidden here.
+func (s *Sandbox) Hides(*os.File) bool { return false }
 
 // OwnGroup starts a child in a process group of its own. Here it cannot be made to die with its parent.
 func OwnGroup() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }

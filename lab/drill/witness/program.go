@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/preempt"
 	"github.com/halcyon-daq/butterfly/lab/drill/history"
 	"github.com/halcyon-daq/butterfly/lab/drill/workload"
 	"github.com/halcyon-daq/butterfly/program"
@@ -34,6 +35,7 @@ func (p Program) Serve(slot Slot) {
 	if os.Getenv("BUTTERFLY_SHARED") == "1" {
 		crash = runtime.Goexit // as in a program that forks for each frame: only that frame's socket closes
 	}
+	preempt.Uncatch() // the command line has caught SIGTERM, for its other commands
 	program.Serve(p.in(slot, crash))
 }
 

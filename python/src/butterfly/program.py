@@ -60,9 +60,10 @@ def serve(process: Process) -> None:
     """Calls `process` for each task that the worker gives this program, and returns when there are no more.
 
     What it returns is the task's output, and an exception or an exit fails the task. A shared program calls it in a fork for each task.
-    Standard output carries the outputs, so from here on all that is printed there, also by C++ libraries, goes to standard error.
+    From here on all that is printed to standard output, also by C++ libraries, goes to standard error.
+    What was printed before is no part of an output either, unless a wrapper reads the program's standard output.
     """
-    outputs = open(os.dup(1), "wb")  # noqa: SIM115
+    outputs = open(_open_outputs(), "wb")  # noqa: SIM115
     os.dup2(2, 1)
     with outputs:
         if os.environ.get("BUTTERFLY_SHARED") == "1":
@@ -71,6 +72,21 @@ def serve(process: Process) -> None:
             _serve_resident(process, sys.stdin.buffer, outputs)
         else:
             _serve_one(process, outputs)
+
+
+def _open_outputs() -> int:
+    """Opens the worker's pipe for outputs, to which nothing prints, and tells the worker so.
+
+    The pipe is named after the standard output that the worker gave. So there is none if a wrapper has led that
+    elsewhere, and then the outputs are the wrapper's.
+    """
+    try:
+        path = f"{os.environ['BUTTERFLY_PIPES']}/pipe-{os.fstat(1).st_ino}"
+        pipe = os.open(path, os.O_WRONLY)
+    except (KeyError, OSError):
+        return os.dup(1)
+    os.write(1, b"\0" + os.fsencode(path) + b"\n")
+    return pipe
 
 
 def _output(process: Process, task: Task) -> bytes:

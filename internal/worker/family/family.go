@@ -1,0 +1,48 @@
+// Package family follows all the processes of a program: the first, and whatever that starts.
+// It finds out whether they catch the signals of preemption, and how those ended for which the program did not wait.
+//
+// Only Linux shows either. Elsewhere a Family knows nothing.
+package family
+
+import (
+	"sync"
+	"syscall"
+)
+
+// A Family is a program's first process and its descendants.
+type Family struct {
+	// Tag is inherited by all of them, and by no other process. See Start.
+	Tag   uint64
+	first int
+
+	mu       sync.Mutex
+	ended    bool
+	catches  bool         // one has had a handler of its own
+	mayCatch map[int]bool // those that seemed to have one when they were last seen
+	outlived map[int]bool // the orphans that the first process left running
+	failure  error
+	stopped  bool // an orphan has died of a signal of preemption
+}
+
+// Catches reports whether one of the processes has been seen with a handler for a signal of preemption.
+func (f *Family) Catches() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.catches
+}
+
+// MayHideAStop reports whether the first process could exit with status 0 though preemption had cut the work short.
+func (f *Family) MayHideAStop() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.catches || f.stopped || len(f.mayCatch) > 0
+}
+
+// Signal is the one that ended a process, or its child if it is a shell. Otherwise it is not above zero.
+func Signal(status syscall.WaitStatus) syscall.Signal {
+	if status.Signaled() {
+		return status.Signal()
+	}
+	const byShell = 128 // a shell whose child died of a signal exits with this plus its number
+	return syscall.Signal(status.ExitStatus() - byShell)
+}

@@ -1,0 +1,26 @@
+//go:build !linux
+
+package family
+
+import "os/exec"
+
+// New returns a family that has yet to Start.
+func New() *Family { return &Family{} }
+
+// Start starts the first process.
+func (*Family) Start(cmd *exec.Cmd, _ bool) error { return cmd.Start() }
+
+// Wait waits for the first process.
+func (*Family) Wait(cmd *exec.Cmd) { _ = cmd.Wait() }
+
+// Look does nothing here.
+func (*Family) Look() {}
+
+// Orphans knows of none here.
+func (*Family) Orphans() (left int, busy bool, failure error) { return 0, false, nil }
+
+// End cannot tell here that nothing is left.
+func (*Family) End() (gone bool) { return false }
+
+// Sweep does nothing here.
+func Sweep() {}

@@ -1,0 +1,111 @@
+package family
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/halcyon-daq/butterfly/internal/preempt"
+)
+
+// python matches the interpreters that have a handler for SIGINT whatever their script does.
+var python = regexp.MustCompile(`(python|pypy)[^/]*$`)
+
+// Look notes which signals the processes catch now. The kernel gives no notice of that, so it is called now and then.
+func (f *Family) Look() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	queue := f.reap()
+	if !f.ended {
+		queue = append(queue, f.first)
+	}
+	for ; len(queue) > 0 && !f.catches; queue = queue[1:] {
+		s := statusOf(queue[0])
+		f.noteHandlers(queue[0], s)
+		queue = append(queue, childrenOf(queue[0])...)
+	}
+}
+
+// noteHandlers takes in one process's signals. The caller holds mu.
+func (f *Family) noteHandlers(pid int, s status) {
+	if !s.found {
+		return
+	}
+	delete(f.mayCatch, pid)
+	for _, each := range preempt.Signals {
+		signal := each.(syscall.Signal)
+		switch {
+		case s.caught.has(signal) && s.caught.isBlanket():
+			// Go's runtime begins so, in the sandbox's launcher too, and preempt.Uncatch may be still to come.
+			f.mayCatch[pid] = true
+		case s.caught.has(signal) && signal != syscall.SIGINT:
+			f.catches = true
+		case s.caught.has(syscall.SIGCHLD):
+			// A shell catches SIGINT whatever its script does, and blocks signals around each fork.
+		case s.caught.has(signal):
+			f.catches = f.catches || askedForInterrupt(pid)
+		case s.blocked.has(signal) && !s.blocked.isBlanket():
+			// It may take the signal with sigwait or signalfd.
+			f.mayCatch[pid] = true
+		}
+	}
+}
+
+func askedForInterrupt(pid int) bool {
+	file, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid))
+	// It may have called exec since its status was read.
+	return err == nil && !python.MatchString(file) && statusOf(pid).caught.has(syscall.SIGINT)
+}
+
+// A mask is a set of signals.
+type mask uint64
+
+func (m mask) has(signal syscall.Signal) bool { return m>>(signal-1)&1 == 1 }
+
+// isBlanket recognises a mask that was made of all signals, by two that no program would choose together.
+func (m mask) isBlanket() bool { return m.has(syscall.SIGURG) && m.has(syscall.SIGPWR) }
+
+// A status is a part of /proc/PID/status.
+type status struct {
+	found, asleep            bool
+	pending, blocked, caught mask
+}
+
+func statusOf(pid int) status {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	field := func(name string) string {
+		_, rest, _ := strings.Cut(string(text), "\n"+name+":\t")
+		value, _, _ := strings.Cut(rest, "\n")
+		return value
+	}
+	signals := func(name string) mask {
+		bits, _ := strconv.ParseUint(field(name), 16, 64) // the kernel wrote it
+		return mask(bits)
+	}
+	return status{
+		found:   err == nil && field("Threads") != "0", // one that is being reaped shows no signals
+		asleep:  strings.HasPrefix(field("State"), "S"),
+		pending: signals("ShdPnd"), blocked: signals("SigBlk"), caught: signals("SigCgt"),
+	}
+}
+
+func childrenOf(pid int) (children []int) {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid)) // it may have gone
+	for _, thread := range threads {
+		children = append(children, readPIDs(fmt.Sprintf("/proc/%d/task/%s/children", pid, thread.Name()))...)
+	}
+	return children
+}
+
+func readPIDs(path string) (pids []int) {
+	list, _ := os.ReadFile(path) // its process may have gone
+	for word := range strings.FieldsSeq(string(list)) {
+		if pid, err := strconv.Atoi(word); err == nil {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}

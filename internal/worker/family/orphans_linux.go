@@ -1,0 +1,162 @@
+package family
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/halcyon-daq/butterfly/internal/preempt"
+)
+
+// The worker is a subreaper: a process whose parent exits becomes the worker's child, and so the worker learns its
+// status. It must then tell whose it was. A process can leave its group and its session, and a dead one has no
+// environment. But it still has its resource limits. So a family's tag is its soft RLIMIT_LOCKS, which Linux ignores.
+
+var (
+	// starting is held while a process starts, and by one alone while the worker itself wears a family's tag.
+	starting sync.RWMutex
+	families sync.Map // has those as keys that have started and not ended
+	made     atomic.Uint64
+)
+
+// ownLimit makes this process a subreaper, and gives its RLIMIT_LOCKS.
+var ownLimit = sync.OnceValue(func() (limit unix.Rlimit) {
+	_ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) // Linux has had both since 3.4
+	_ = unix.Getrlimit(unix.RLIMIT_LOCKS, &limit)
+	return limit
+})
+
+// New returns a family that has yet to Start.
+func New() *Family {
+	tag := min(ownLimit().Cur, 1<<62) - made.Add(1)
+	return &Family{Tag: tag, mayCatch: map[int]bool{}, outlived: map[int]bool{}}
+}
+
+// Start starts the first process, which must get a process group of its own.
+// One that does not set its own soft RLIMIT_LOCKS to the Tag has to inherit it, and so no other can start meanwhile.
+func (f *Family) Start(cmd *exec.Cmd, tagsItself bool) error {
+	if own := ownLimit(); tagsItself {
+		starting.RLock()
+		defer starting.RUnlock()
+	} else {
+		starting.Lock()
+		defer starting.Unlock()
+		// Without a tag, those are still known that stay in the process group.
+		_ = unix.Setrlimit(unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: f.Tag, Max: own.Max})
+		defer unix.Setrlimit(unix.RLIMIT_LOCKS, &own) //nolint:errcheck // it was so before
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	f.first = cmd.Process.Pid
+	families.Store(f, nil)
+	return nil
+}
+
+// Wait waits for the first process, and sets its ProcessState.
+func (f *Family) Wait(cmd *exec.Cmd) {
+	// Its handlers can be seen until it is reaped, however short its life was.
+	for unix.Waitid(unix.P_PID, f.first, nil, unix.WEXITED|unix.WNOWAIT, nil) == unix.EINTR {
+	}
+	f.mu.Lock()
+	f.noteHandlers(f.first, statusOf(f.first))
+	_ = cmd.Wait() // ProcessState says more
+	f.ended = true
+	f.mu.Unlock()
+	_, _, _ = f.Orphans() // to note which of them outlive it
+}
+
+// adopted lists the children of the worker's main thread, to which Linux gives all orphans.
+func adopted() []int { return readPIDs(fmt.Sprintf("/proc/self/task/%d/children", os.Getpid())) }
+
+func (f *Family) has(pid int) bool {
+	var limit unix.Rlimit
+	if unix.Prlimit(pid, unix.RLIMIT_LOCKS, nil, &limit) == nil && limit.Cur == f.Tag {
+		return true
+	}
+	group, _ := unix.Getpgid(pid)
+	return group == f.first || pid == f.first
+}
+
+// reap notes how orphans have ended, and lists those that have not. The caller holds mu.
+func (f *Family) reap() (left []int) {
+	for _, pid := range adopted() {
+		if pid == f.first || !f.has(pid) {
+			continue
+		}
+		var status syscall.WaitStatus
+		if reaped, _ := syscall.Wait4(pid, &status, syscall.WNOHANG, nil); reaped == pid {
+			f.noteEnd(pid, status)
+			return f.reap() // it may have left orphans of its own since the list was read
+		}
+		left = append(left, pid)
+	}
+	return left
+}
+
+// noteEnd judges an orphan's status. Wrappers often kill a helper as they exit, such as a monitor, which is no failure.
+func (f *Family) noteEnd(pid int, status syscall.WaitStatus) {
+	switch signal := Signal(status); {
+	case slices.Contains(preempt.Signals, os.Signal(signal)):
+		f.stopped = true
+	case status == 0, signal == syscall.SIGPIPE, signal == syscall.SIGKILL && !f.outlived[pid]:
+	case status.Signaled():
+		f.failure = cmp.Or(f.failure, fmt.Errorf("signal: %s", signal))
+	default:
+		f.failure = cmp.Or(f.failure, fmt.Errorf("exit status %d", status.ExitStatus()))
+	}
+}
+
+// Orphans is for when the first process has exited. It counts those that are left, and says how one failed, if any has.
+// Busy says that one is not asleep, and so may be in the middle of exiting.
+func (f *Family) Orphans() (left int, busy bool, failure error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	orphans := f.reap()
+	for _, pid := range orphans {
+		s := statusOf(pid)
+		busy = busy || !s.asleep
+		if !s.pending.has(syscall.SIGKILL) {
+			f.outlived[pid] = true
+		}
+	}
+	return len(orphans), busy, f.failure
+}
+
+// End leaves what remains of the family to Sweep, and reports whether nothing does. It is called after Wait.
+func (f *Family) End() (gone bool) {
+	left, _, _ := f.Orphans()
+	families.Delete(f)
+	return left == 0
+}
+
+// Sweep reaps the dead orphans of families that have ended.
+func Sweep() {
+	strays := slices.DeleteFunc(adopted(), isAwaited)
+	if len(strays) == 0 {
+		return
+	}
+	starting.Lock() // one may be a first process that is not listed yet
+	defer starting.Unlock()
+	for _, pid := range slices.DeleteFunc(strays, isAwaited) {
+		_, _ = syscall.Wait4(pid, nil, syscall.WNOHANG, nil) // nobody is left to tell
+	}
+}
+
+// isAwaited reports whether something else will reap a child: its family, or whatever started it if it is no program.
+func isAwaited(pid int) bool {
+	for f := range families.Range {
+		if f.(*Family).has(pid) {
+			return true
+		}
+	}
+	group, err := unix.Getpgid(pid)
+	return err != nil || group == unix.Getpgrp()
+}

@@ -1,0 +1,132 @@
+package worker
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/work"
+	"github.com/halcyon-daq/butterfly/internal/worker/family"
+	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
+)
+
+// Bug 864.
+func TestASecondProcessThatFailsGivesNoOutput(t *testing.T) {
+	t.Parallel()
+	// Each second process waits until the first has gone, or that one's shell might reap it.
+	const orphaned = "while kill -0 $first 2>/dev/null; do sleep 0.01; done; printf half; "
+	for line, failure := range map[string]string{
+		"(" + orphaned + "exit 3) &":                          "exit status 3",
+		"(" + orphaned + "exec >&-; exit 3) &":                "exit status 3",
+		"(" + orphaned + "exit 3) >$BUTTERFLY_OUTPUT 2>&1 &":  "exit status 3",
+		"setsid -f sh -c '" + orphaned + "exit 3'":            "exit status 3",
+		"setsid -f sh -c 'printf half; exit 3' | cat":         "exit status 3",
+		"setsid -f sh -c '" + orphaned + "kill -SEGV $$'":     "segmentation fault",
+		"setsid -f sh -c '" + orphaned + "true'":              "",
+		"sleep 3600 & printf whole; kill $!":                  "",
+		"sleep 3600 & printf whole; kill -KILL $!":            "",
+		"sleep 3600 >/dev/null 2>&1 & printf 'with a daemon'": "",
+	} {
+		for _, unconfined := range []bool{false, true} {
+			spec := script("export first=$$; " + line)
+			spec.Unconfined = unconfined
+			output, err := allowing(t, spec).run(t.Context(), "p", frameOf(""))
+			if (err == nil) != (failure == "") || !strings.Contains(fmt.Sprint(err), failure) {
+				t.Errorf("%s, unconfined %v, gave %q, %v", line, unconfined, output, err)
+			}
+		}
+	}
+}
+
+func TestADaemonThatFailsIsReapedAndFailsNoOtherTask(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, script(`eval "$BUTTERFLY_PARAM_LINE"`), t.TempDir())
+	daemon := strings.TrimSpace(b.shell(t, `setsid -f sh -c 'ulimit -c 0; echo $$; exec sleep 60 >&- 2>&-'`))
+	b.shell(t, fmt.Sprintf("kill -SEGV %s; while grep -qs 'State:.[RSD]' /proc/%[1]s/status; do :; done", daemon))
+	eventually(t, "the daemon is reaped", func() bool {
+		family.Sweep()
+		return syscall.Kill(assert.Must(strconv.Atoi(daemon)), 0) != nil
+	})
+}
+
+// Bug 943.
+func TestWhichProgramsMayHideAStop(t *testing.T) {
+	t.Parallel()
+	const handler = "signal.signal(signal.SIGTERM, print)"
+	resident := func(spec cluster.Program) cluster.Program {
+		spec.Resident = true
+		return spec
+	}
+	for name, c := range map[string]struct {
+		spec cluster.Program
+		held bool
+	}{
+		"cat":                        {cluster.Program{Command: []string{"cat"}}, false},
+		"a shell":                    {script("sleep 0.1; cat"), false},
+		"Python":                     {served(t, "", "lambda task: task.data"), false},
+		"Go":                         {goProgram(t, false), false},
+		"resident Go":                {goProgram(t, true), false},
+		"a trap":                     {script("trap : TERM"), true},
+		"a trap for a warning":       {script("trap : USR1"), true},
+		"a child's trap":             {script(`sh -c 'trap : TERM; sleep 3'; true`), true},
+		"a handler that Python ends": {served(t, handler+"; time.sleep(3)", "lambda task: task.data"), true},
+		"a resident's handler":       {resident(served(t, handler, "lambda task: task.data")), true},
+		"a blocked signal":           {served(t, "signal.pthread_sigmask(0, [15])", "lambda task: task.data"), true},
+		"an orphan's death":          {script("setsid -f sh -c 'kill $$'"), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := allowing(t, c.spec)
+			for range 2 { // the second time, the build is known and the process is new
+				task := frameOf("")
+				if _, err := p.run(t.Context(), "p", task); err != nil || task.process.mayHideAStop() != c.held {
+					t.Fatalf("held should be %v: %v", c.held, err)
+				}
+				p.close()
+			}
+		})
+	}
+}
+
+func TestASuccessIsHandedBackIfTheWorkerGetsASignalAfterIt(t *testing.T) {
+	p := allowing(t, script("trap 'echo partial; exit 0' USR1; kill -USR1 $$"))
+	defer p.hearSignals()()
+	task := frameOf("")
+	if _, err := p.run(t.Context(), "p", task); err != nil {
+		t.Fatal(err)
+	}
+	w, finished := &worker{programs: p.programs}, work.Report{State: work.Finished}
+	l := &lease{madeBy: task.process}
+	if report := w.hold(t.Context(), l, finished); report.State != work.Finished || !l.report.Held {
+		t.Errorf("with no signal, the keeper hears %+v and then %+v", l.report, report)
+	}
+	syscall.Kill(os.Getpid(), syscall.SIGUSR1)
+	eventually(t, "the signal is heard", func() bool { return p.signals.Load() > 0 })
+	if report := w.hold(t.Context(), l, finished); report.State != work.Returned || report.Cause != work.Signalled {
+		t.Errorf("after a signal, the keeper hears %+v", report)
+	}
+}
+
+// Bug 204.
+func TestAProgramCannotReachAnotherTasksFiles(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, script(`eval "$BUTTERFLY_PARAM_LINE"`), t.TempDir())
+	if b.programs.sandbox.Kind != sandbox.Namespaces {
+		t.Skip("this machine lacks user namespaces")
+	}
+	meet, output := t.TempDir(), make(chan string)
+	wait := func(name string) string {
+		return "until [ -s " + filepath.Join(meet, name) + " ]; do sleep 0.01; done; "
+	}
+	go func() { output <- b.shell(t, "echo own >f; pwd >"+meet+"/where; "+wait("tried")+"cat f") }()
+	b.shell(t, wait("where")+"echo forged >$(cat "+meet+"/where)/f; echo >"+meet+"/tried")
+	if got := <-output; got != "own\n" {
+		t.Errorf("the task read %q", got)
+	}
+}

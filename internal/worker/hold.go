@@ -1,0 +1,82 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/clock"
+	"github.com/halcyon-daq/butterfly/internal/preempt"
+	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/work"
+)
+
+// A program that catches SIGTERM may close its output early and exit with status 0. Nothing shows that it got the
+// signal, but a batch system sends it to the worker too, perhaps a little later. So the success of such a program is
+// held for timing.StopNotice, and counts only if the worker has had no signal from the program's start until then.
+
+// hearSignals counts the signals of preemption that the worker gets, until stop is called.
+func (p *programs) hearSignals() (stop func()) {
+	heard := make(chan os.Signal, 1)
+	for _, s := range preempt.Signals {
+		if !signal.Ignored(s) { // as under nohup, which programs are to inherit
+			signal.Notify(heard, s)
+		}
+	}
+	go func() {
+		for s := range heard {
+			p.signals.Add(1)
+			p.log.Info("got a signal, so the programs that catch it must do their tasks again", "signal", s.String())
+		}
+	}()
+	return func() {
+		signal.Stop(heard)
+		close(heard)
+	}
+}
+
+// mayHideAStop reports whether a process could seem to succeed after it was told to stop.
+// A look can miss a handler, so one that has been seen counts for all of its build's processes.
+func (p *process) mayHideAStop() bool { return p.build.catches.Load() || p.family.MayHideAStop() }
+
+// toldToStop reports whether none of a process's outputs can be trusted any more.
+func (p *programs) toldToStop(proc *process) bool {
+	return p.signals.Load() != proc.signalsBefore && proc.mayHideAStop()
+}
+
+// hold returns what to report of an attempt that has finished, once that is known. Its slots are free meanwhile.
+func (w *worker) hold(ctx context.Context, l *lease, finished work.Report) work.Report {
+	if l.madeBy == nil || !l.madeBy.mayHideAStop() {
+		return finished
+	}
+	w.report(l, work.Report{Lease: finished.Lease, State: work.Running, Held: true})
+	clock.Sleep(ctx, timing.StopNotice)
+	if w.programs.toldToStop(l.madeBy) {
+		return ended(finished.Lease, "", fmt.Errorf("%w: the worker got it too", errSignalled))
+	}
+	return finished
+}
+
+// watch looks at a process until ctx ends, less often as it gets older.
+// It looks more closely until its build has succeeded once, and so has shown what it does.
+func (p *process) watch(ctx context.Context) {
+	const minPause, maxPause = 5 * time.Millisecond, 2 * time.Second
+	for began := time.Now(); ; p.look() {
+		pause := max(minPause, time.Since(began)/32)
+		if p.build.succeeded.Load() {
+			pause *= 8
+		}
+		if !clock.Sleep(ctx, min(pause, maxPause)) {
+			return
+		}
+		_ = p.space.work.Refresh() // a program that misses the file will say so
+	}
+}
+
+func (p *process) look() {
+	if p.family.Look(); p.family.Catches() {
+		p.build.catches.Store(true)
+	}
+}

@@ -1,0 +1,179 @@
+package worker
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/protocol"
+	"github.com/halcyon-daq/butterfly/internal/work"
+)
+
+// served is a program in Python that runs some lines, and then serves a function.
+func served(t *testing.T, lines, function string) cluster.Program {
+	library, err := filepath.Abs("../../python/src/butterfly")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const text = "import os, signal, subprocess, sys, time\nsys.path.append(%q)\nimport program\n%s\nprogram.serve(%s)"
+	return cluster.Program{Command: []string{"python3", "-B", "-c", fmt.Sprintf(text, library, lines, function)}}
+}
+
+// inEachConvention tests a program as one process a frame, resident and shared, with and without the sandbox.
+func inEachConvention(t *testing.T, spec cluster.Program, test func(*testing.T, cluster.Program)) {
+	for _, convention := range []string{"once", "resident", "shared"} {
+		for _, unconfined := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/unconfined=%v", convention, unconfined), func(t *testing.T) {
+				t.Parallel()
+				spec := spec
+				spec.Resident, spec.Shared = convention == "resident", convention == "shared"
+				spec.Unconfined = unconfined
+				test(t, spec)
+			})
+		}
+	}
+}
+
+// runsLines is a program that gives the parameter "line" to a shell.
+func runsLines(t *testing.T) cluster.Program {
+	return served(t, "", `lambda task: subprocess.check_output(task.parameters["line"], shell=True)`)
+}
+
+// shell has runsLines run a line. Like a keeper, it asks again if the attempt is handed back.
+func (b bench) shell(t *testing.T, line string) string {
+	job := protocol.Job{Parameters: map[string]string{"line": line}}
+	for tries := 1; ; tries++ {
+		report, output := b.try(t.Context(), "p", "a", job)
+		if report.State == work.Finished {
+			return output
+		} else if report.State == work.Failed || tries == 4 {
+			t.Errorf("%s: %s: %s", line, report.State, report.Error)
+			return ""
+		}
+	}
+}
+
+// Bug 942. Each task reads its scratch file only once the other has written its own.
+func TestTasksDoNotShareScratchFiles(t *testing.T) {
+	t.Parallel()
+	inEachConvention(t, runsLines(t), func(t *testing.T, spec cluster.Program) {
+		spec.Dir = t.TempDir()
+		write(t, filepath.Join(spec.Dir, "old"), "left by a trial", 0o600)
+		write(t, filepath.Join(spec.Dir, "work/old"), "left by a trial", 0o600)
+		write(t, filepath.Join(spec.Dir, "spool/other"), "", 0o600)
+		benches := []bench{newBench(t, spec, t.TempDir()), newBench(t, spec, t.TempDir())}
+		if !spec.Shared { // whose tasks on one worker are one process
+			benches[1] = benches[0]
+		}
+		for _, name := range []string{"new", "${TMPDIR:?}/new", "old", "work/old", "spool/new"} {
+			var tasks sync.WaitGroup
+			meet := t.TempDir()
+			for i, b := range benches {
+				tasks.Go(func() {
+					const line = "echo %[1]d >%[2]s; : >%[3]s/%[1]d; " +
+						"until [ -e %[3]s/%[4]d ]; do sleep 0.01; done; cat %[2]s"
+					if got := b.shell(t, fmt.Sprintf(line, i, name, meet, 1-i)); got != fmt.Sprintln(i) {
+						t.Errorf("task %d found %q in %s", i, got, name)
+					}
+				})
+			}
+			tasks.Wait()
+		}
+	})
+}
+
+func TestAProgramReadsFromItsDirAsThatChanges(t *testing.T) {
+	t.Parallel()
+	inEachConvention(t, runsLines(t), func(t *testing.T, spec cluster.Program) {
+		top := t.TempDir()
+		spec.Dir = filepath.Join(top, "a/b/c")
+		spec.Command = append([]string{"env", "../../../wrap", "./wrap"}, spec.Command...)
+		for _, path := range []string{"wrap", "a/b/c/wrap"} {
+			write(t, filepath.Join(top, path), "#!/bin/sh\nexec \"$@\"", 0o700)
+		}
+		for _, path := range []string{"a/1", "a/b/2", "a/b/c/.3", "a/b/c/d/4"} {
+			write(t, filepath.Join(top, path), path[len(path)-1:], 0o600)
+		}
+		b := newBench(t, spec, t.TempDir())
+		if got := b.shell(t, "cat ../../1 ../2 .3 d/4 ../c/d/../.3"); got != "12343" {
+			t.Errorf("it read %q", got)
+		}
+		for _, gains := range []string{"added", "edited", "edited again"} {
+			write(t, filepath.Join(spec.Dir, "gains"), gains, 0o600)
+			if got := b.shell(t, "cat gains"); got != gains {
+				t.Errorf("it read %q from a file that was %s", got, gains)
+			}
+		}
+	})
+}
+
+func TestATaskFindsNothingOfTheLast(t *testing.T) {
+	t.Parallel()
+	spec := script(`eval "$BUTTERFLY_PARAM_LINE"`)
+	spec.Dir = t.TempDir()
+	for _, name := range []string{"a", "b", "c"} {
+		write(t, filepath.Join(spec.Dir, name), name, 0o600)
+	}
+	b := newBench(t, spec, t.TempDir())
+	first := b.shell(t, "mv a b; rm c; mkdir -p d/e; chmod 500 d; touch f ../g $TMPDIR/h; pwd")
+	if _, err := os.Stat(strings.TrimSpace(first)); err == nil {
+		t.Errorf("%s is left", first)
+	}
+	if got := b.shell(t, "ls; ls $TMPDIR; ls ../g; cat a b c"); got != "a\nb\nc\nabc" {
+		t.Errorf("the next task found %q", got)
+	}
+}
+
+// Batch jobs start in the directory that has all their logs.
+func TestAChangeToAFileThatATaskDoesNotUseCostsNothing(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	write(t, filepath.Join(dir, "slurm-1.out"), "", 0o600)
+	spec := script("echo line >>" + dir + "/slurm-1.out")
+	spec.Dir = dir
+	if _, err := allowing(t, spec).run(t.Context(), "p", frameOf("")); err != nil {
+		t.Error(err)
+	}
+}
+
+// Bug 954.
+func TestOnlyWhatTheFunctionReturnsIsTheOutput(t *testing.T) {
+	t.Parallel()
+	const library = `print("Welcome\n{}\nto ROOT", end="", flush=True); kept = os.dup(1)`
+	python := served(t, library, `lambda task: os.write(kept, b"fitting\n" * 20000) and task.data`)
+	for name, inner := range map[string]cluster.Program{"python": python, "go": goProgram(t, false)} {
+		wrapped := append([]string{"sh", "-c", `seq 20000; "$@" && echo done`, "sh"}, inner.Command...)
+		t.Run(name, func(t *testing.T) {
+			inEachConvention(t, cluster.Program{Command: wrapped}, func(t *testing.T, spec cluster.Program) {
+				p := allowing(t, spec)
+				for _, data := range []string{"library", "library " + strings.Repeat("x", maxTestFrame-8)} {
+					if output, err := p.run(t.Context(), "p", frameOf(data)); string(output) != data || err != nil {
+						t.Errorf("the output is %.40q: %v", output, err)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestABannerIsNotTheOutputOfAFunctionThatNeverReturned(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, served(t, `print("Welcome", flush=True)`, "lambda task: os._exit(0)"), t.TempDir())
+	if report, output := b.try(t.Context(), "p", "a", protocol.Job{}); report.State != work.Failed {
+		t.Errorf("the attempt is %s, with %q", report.State, output)
+	}
+}
+
+func TestAWrapperMayStillFilterWhatTheFunctionReturns(t *testing.T) {
+	t.Parallel()
+	for _, inner := range []cluster.Program{served(t, "", "lambda task: task.data"), goProgram(t, false)} {
+		spec := cluster.Program{Command: append([]string{"sh", "-c", `"$@" | tr a-z A-Z`, "sh"}, inner.Command...)}
+		if output, err := allowing(t, spec).run(t.Context(), "p", frameOf("library")); string(output) != "LIBRARY" {
+			t.Errorf("%s gave %q, %v", inner.Command[0], output, err)
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package workdir
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxSearched bounds the search for a change behind one link, which may lead to a whole software stack.
+const maxSearched = 256
+
+// check looks at every entry, so that one attempt teaches all that it can.
+func (d *Dir) check(m *mirror) (err error) {
+	above := d.leadsHome(m.source) && m.source != d.home // there, a write is as much meant as one by an absolute path
+	for _, e := range m.entries {
+		switch {
+		case e.below != nil:
+			err = cmp.Or(d.check(e.below), err)
+		case above:
+		case e.isCopy():
+			if !d.intact(e) {
+				d.source.noteWritten(e.source)
+			}
+		case d.used(e) && d.changedBehind(e.source):
+			d.source.noteWritten(e.source)
+			err = fmt.Errorf("%s was changed while the program used it, so each task now gets its own", e.source)
+		}
+	}
+	if !d.leadsHome(m.source) && stampOf(unix.Lstat, d.place(m.source)).modified != untouched {
+		d.source.noteWritten(m.source)
+	}
+	return err
+}
+
+// used reports whether the process may have followed a link. That sets the link's access time, except on a
+// filesystem that is mounted with noatime. There, only the command can say.
+func (d *Dir) used(e *entry) bool {
+	if e.made == (stamp{}) {
+		return false // the name was the process's own first
+	}
+	var link unix.Stat_t
+	name, _ := filepath.Rel(d.home, e.source) // both are absolute
+	return d.source.named[name] || unix.Lstat(d.place(e.source), &link) != nil || link.Atim.Nano() != untouched
+}
+
+// changedBehind reports whether a file, or one of those nearest to the top of a directory, has changed since Reset.
+func (d *Dir) changedBehind(top string) bool {
+	if stampOf(unix.Lstat, top) == (stamp{}) {
+		return true // it has been removed
+	}
+	queue := []string{top}
+	for i := 0; i < len(queue); i++ {
+		var info unix.Stat_t
+		if unix.Stat(queue[i], &info) != nil || filepath.Base(queue[i]) == pythonCache {
+			continue
+		}
+		switch changed := info.Ctim.Nano() >= d.began; info.Mode & unix.S_IFMT {
+		case unix.S_IFREG:
+			if changed {
+				return true
+			}
+		case unix.S_IFDIR:
+			if changed && stampOf(unix.Stat, filepath.Join(queue[i], pythonCache)).changed < d.began {
+				return true
+			}
+			queue = append(queue, someEntries(queue[i], maxSearched-len(queue))...)
+		}
+	}
+	return false
+}
+
+// pythonCache is where Python keeps what it has compiled, which is safe to share.
+const pythonCache = "__pycache__"
+
+func someEntries(dir string, limit int) (paths []string) {
+	if limit <= 0 {
+		return nil
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	names, _ := f.Readdirnames(limit) // an empty directory gives an error
+	for _, name := range names {
+		paths = append(paths, filepath.Join(dir, name))
+	}
+	return paths
+}

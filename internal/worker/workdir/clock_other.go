@@ -1,0 +1,7 @@
+//go:build !linux
+
+package workdir
+
+import "time"
+
+func fileClock() int64 { return time.Now().UnixNano() }

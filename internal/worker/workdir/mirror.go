@@ -1,0 +1,248 @@
+package workdir
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// A mirror stands for one directory.
+type mirror struct {
+	source  string
+	listed  stamp // the source's, when its entries were last read
+	entries map[string]*entry
+}
+
+func newMirror(source string) *mirror { return &mirror{source: source, entries: map[string]*entry{}} }
+
+// An entry of a mirror is a link to its source, unless it is private: a further mirror, or a copy.
+type entry struct {
+	source  string
+	private bool
+	below   *mirror
+	made    stamp // the link's or the copy's
+	copied  stamp // the source's, when it was copied
+}
+
+// A stamp changes when its file is written, renamed or replaced. That of a missing file is zero.
+type stamp struct {
+	inode             uint64
+	modified, changed int64
+}
+
+func stampOf(stat func(string, *unix.Stat_t) error, path string) stamp {
+	var info unix.Stat_t
+	if stat(path, &info) != nil {
+		return stamp{}
+	}
+	return stamp{info.Ino, info.Mtim.Nano(), info.Ctim.Nano()}
+}
+
+// untouched is the time that links and mirrors are given, in nanoseconds. Any use, however soon, gives them another.
+const untouched = 1e9
+
+func markUntouched(path string) error {
+	long := unix.NsecToTimeval(untouched)
+	return unix.Lutimes(path, []unix.Timeval{long, long})
+}
+
+func (d *Dir) intact(e *entry) bool {
+	return e.made != stamp{} && stampOf(unix.Lstat, d.place(e.source)) == e.made
+}
+
+func (e *entry) isCopy() bool { return e.copied != stamp{} }
+
+func (e *entry) isOldCopy() bool { return e.isCopy() && e.copied != stampOf(unix.Stat, e.source) }
+
+func (m *mirror) hasOldCopy() bool {
+	for _, e := range m.entries {
+		if e.isOldCopy() || e.below != nil && e.below.hasOldCopy() {
+			return true
+		}
+	}
+	return false
+}
+
+func (d *Dir) wantsPrivate(source string) bool {
+	return d.leadsHome(source) || d.source.isPrivate(source)
+}
+
+// reset undoes all that a process has done to a mirror and those below it, and brings them up to date.
+func (d *Dir) reset(m *mirror) error {
+	place := d.place(m.source)
+	if stampOf(unix.Lstat, place).modified != untouched || m.listed == (stamp{}) {
+		if err := d.sweep(m); err != nil {
+			return err
+		}
+	}
+	for name, e := range m.entries {
+		if e.private != d.wantsPrivate(e.source) || e.isCopy() && !d.intact(e) || e.isOldCopy() {
+			if err := d.drop(m, name); err != nil {
+				return err
+			}
+		}
+	}
+	if err := d.fill(m, d.reset); err != nil {
+		return err
+	}
+	return markUntouched(place)
+}
+
+// sweep removes from a mirror whatever a process has added or replaced, and makes the mirror if it is not there.
+func (d *Dir) sweep(m *mirror) error {
+	place, known := d.place(m.source), m.entries
+	m.entries, m.listed = map[string]*entry{}, stamp{}
+	if info, err := os.Lstat(place); err != nil || !info.IsDir() {
+		return errors.Join(RemoveAll(place), os.Mkdir(place, 0o700))
+	}
+	found, err := os.ReadDir(place)
+	for _, f := range found {
+		if e := known[f.Name()]; e != nil && (e.below != nil || d.intact(e)) {
+			m.entries[f.Name()] = e
+		} else {
+			err = errors.Join(err, RemoveAll(filepath.Join(place, f.Name())))
+		}
+	}
+	return err
+}
+
+func (d *Dir) drop(m *mirror, name string) error {
+	delete(m.entries, name)
+	m.listed = stamp{}
+	return RemoveAll(filepath.Join(d.place(m.source), name))
+}
+
+func (d *Dir) refresh(m *mirror) error { return d.fill(m, d.refresh) }
+
+// fill brings a mirror up to date with its source, but for what its process has changed. It then visits those below it.
+func (d *Dir) fill(m *mirror, visit func(*mirror) error) (err error) {
+	if now, source := fileClock(), stampOf(unix.Stat, m.source); source != m.listed || source == (stamp{}) {
+		if err := d.list(m); err != nil {
+			return err
+		}
+		if source.changed < now { // or it may change again, and keep this stamp
+			m.listed = source
+		}
+	}
+	for _, e := range m.entries {
+		if e.below != nil {
+			err = errors.Join(err, visit(e.below))
+		}
+	}
+	return err
+}
+
+// list gives a mirror the entries that its source has now.
+func (d *Dir) list(m *mirror) error {
+	names, err := d.namesIn(m.source)
+	if err != nil {
+		return err
+	}
+	for name, e := range m.entries {
+		if !names[name] && d.intact(e) && (d.began == 0 || !d.used(e)) { // Check has yet to see one that was used
+			err = errors.Join(err, d.drop(m, name))
+		}
+	}
+	for name := range names {
+		if m.entries[name] != nil {
+			continue
+		}
+		e := &entry{source: filepath.Join(m.source, name)}
+		// The process may have a file of that name itself, or have removed the mirror.
+		if err := d.make(e); err != nil && !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		m.entries[name] = e
+	}
+	return err
+}
+
+// namesIn lists a directory. Of one that may only be passed through, it gives the names that are known.
+func (d *Dir) namesIn(dir string) (map[string]bool, error) {
+	names := map[string]bool{}
+	for path := d.home; path != d.top; path = filepath.Dir(path) {
+		if filepath.Dir(path) == dir {
+			names[filepath.Base(path)] = true
+		}
+	}
+	found, err := os.ReadDir(dir)
+	for _, f := range found {
+		names[f.Name()] = true
+	}
+	if !errors.Is(err, fs.ErrPermission) && !errors.Is(err, fs.ErrNotExist) {
+		return names, err
+	}
+	for name := range d.source.named {
+		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil && filepath.Base(name) == name {
+			names[name] = true
+		}
+	}
+	return names, nil
+}
+
+// make puts an entry in its mirror.
+func (d *Dir) make(e *entry) error {
+	place := d.place(e.source)
+	if e.private = d.wantsPrivate(e.source); e.private {
+		if info, err := os.Stat(e.source); d.leadsHome(e.source) || err == nil && info.IsDir() {
+			if err := os.Mkdir(place, 0o700); err != nil {
+				return err
+			}
+			e.below = newMirror(e.source)
+			return nil
+		}
+		if copied, err := d.copy(e); copied || err != nil {
+			return err
+		}
+	}
+	if err := os.Symlink(e.source, place); err != nil {
+		return err
+	}
+	err := markUntouched(place)
+	e.made = stampOf(unix.Lstat, place)
+	return err
+}
+
+// copy makes an entry a copy of its source, if that is a plain file which the program could read itself.
+func (d *Dir) copy(e *entry) (copied bool, _ error) {
+	before := stampOf(unix.Stat, e.source)
+	from, err := os.OpenFile(e.source, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return false, nil
+	}
+	defer from.Close()
+	info, err := from.Stat()
+	if err != nil || !info.Mode().IsRegular() || d.source.secret(from) {
+		return false, nil
+	}
+	place := d.place(e.source)
+	to, err := os.OpenFile(place, os.O_WRONLY|os.O_CREATE|os.O_EXCL, info.Mode().Perm())
+	if err != nil {
+		return false, err
+	}
+	_, err = io.Copy(to, from)
+	if err = errors.Join(err, to.Close(), os.Chtimes(place, info.ModTime(), info.ModTime())); err != nil {
+		return false, errors.Join(err, os.Remove(place))
+	}
+	e.made, e.copied = stampOf(unix.Lstat, place), before
+	return true, nil
+}
+
+// RemoveAll is os.RemoveAll, also for a tree with directories that a program has made read-only.
+func RemoveAll(path string) error {
+	if err := os.RemoveAll(path); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	_ = filepath.WalkDir(path, func(path string, e fs.DirEntry, err error) error {
+		if err == nil && e.IsDir() {
+			_ = os.Chmod(path, 0o700) // the second try says what is wrong
+		}
+		return nil
+	})
+	return os.RemoveAll(path)
+}

@@ -1,0 +1,142 @@
+// Package workdir gives each process of a program a working directory of its own, which looks like the program's `dir`.
+//
+// It is a mirror: a directory with a symbolic link to each of dir's entries. So what the process creates is its own,
+// and it reads the rest in place. The directories above it are mirrors too, so that ".." leads where it should.
+//
+// A process can still write through a link, to a name that dir has already. Dir.Check finds that afterwards.
+// Later processes then get a copy of that file, or a mirror of that directory.
+package workdir
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// levelsAbove is how many directories above dir are mirrored, unless the program's command climbs higher.
+	levelsAbove = 2
+	// privateFor is how long an entry stays private after it was last found written.
+	// The writer may have been an operator, and a large file should not be copied for ever because of that.
+	privateFor = 30 * time.Minute
+)
+
+// A Source is one program's dir, and what has been learned of the entries that the program writes to.
+type Source struct {
+	path   string
+	above  int
+	named  map[string]bool     // the paths within it that the command names
+	secret func(*os.File) bool // see NewSource
+
+	mu      sync.Mutex
+	written map[string]time.Time // by path
+}
+
+// NewSource takes a program's dir and the words of its command. No file is copied that secret reports.
+func NewSource(dir string, words []string, secret func(*os.File) bool) *Source {
+	s := &Source{path: dir, above: levelsAbove, secret: secret}
+	s.named, s.written = map[string]bool{}, map[string]time.Time{}
+	for _, word := range words {
+		s.above = max(s.above, strings.Count(word+"/", "../"))
+		for path := filepath.Clean(word); filepath.IsLocal(path) && path != "."; path = filepath.Dir(path) {
+			s.named[path] = true
+		}
+	}
+	return s
+}
+
+func (s *Source) noteWritten(path string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for ; path != "/"; path = filepath.Dir(path) {
+		s.written[path] = time.Now()
+	}
+}
+
+func (s *Source) isPrivate(path string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	at, written := s.written[path]
+	return written && time.Since(at) < privateFor
+}
+
+// A Dir is a tree of mirrors. It serves one process at a time, and is far cheaper to Reset than to make.
+type Dir struct {
+	source *Source
+
+	mu        sync.Mutex
+	root      string // where top's mirror is
+	top, home string // the highest directory that is mirrored, and the program's dir
+	tree      *mirror
+	began     int64 // when it was Reset, by fileClock, or zero during that
+}
+
+// NewDir returns a Dir that has nothing on disk yet.
+func (s *Source) NewDir() *Dir { return &Dir{source: s} }
+
+// Reset makes the mirrors at root, or renews those that have been moved there. It returns the working directory.
+func (d *Dir) Reset(root string) (string, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	home, err := d.source.resolve()
+	if err != nil {
+		return "", fmt.Errorf("the program's dir: %w", err)
+	}
+	if d.root = root; home != d.home {
+		d.home, d.top = home, filepath.Join(home, strings.Repeat("../", d.source.above))
+		d.tree = newMirror(d.top)
+	}
+	d.began = 0
+	err = d.reset(d.tree)
+	d.began = fileClock()
+	return d.place(home), err
+}
+
+// resolve follows links, since a new build is often installed by pointing one elsewhere.
+func (s *Source) resolve() (string, error) {
+	if s.path == "" {
+		return syscall.Getwd()
+	}
+	path, err := filepath.Abs(s.path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
+}
+
+// place is where a path's counterpart is among the mirrors.
+func (d *Dir) place(path string) string {
+	return filepath.Join(d.root, strings.TrimPrefix(path, d.top))
+}
+
+// leadsHome reports whether a path is the program's dir, or above it.
+func (d *Dir) leadsHome(path string) bool {
+	rest, found := strings.CutPrefix(d.home, path)
+	return found && (rest == "" || rest[0] == '/' || path == "/")
+}
+
+// Refresh shows a running process what has been added to dir since it started.
+func (d *Dir) Refresh() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.refresh(d.tree)
+}
+
+// Outdated is Refresh, and reports whether that cannot show dir as it is now. The process should then be replaced.
+func (d *Dir) Outdated() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	_, gone := os.Stat(d.place(d.home)) // a cleaner of old files may have taken it
+	return gone != nil || d.refresh(d.tree) != nil || d.tree.hasOldCopy()
+}
+
+// Check fails if the process has used an entry of dir that has changed since Reset, since another may have written it.
+func (d *Dir) Check() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.check(d.tree)
+}
