@@ -37,3 +37,11 @@ Inputs without names, as `/dev/fd/N`, do not pass through most wrappers. A user 
 
 So each way either leaves the hole or breaks sound programs, on a worker that is not root. A second worker of the same user on that machine would need covering too. A mend needs a container or a user for each program, which is the site's to provide.
 A frame on standard input has no path: from one namespace, opening another program's pipe through `/proc` was refused.
+
+## Mended under namespaces
+
+With [a workspace for each process](bug-942-tasks-shared-a-directory.md), the first row of that table works. The working directory, `$TMPDIR` and the output are on one mount, so a rename between them succeeds.
+The launcher covers the whole scratch directory, and binds back the workspace and the passes' files. A resident or shared process also sees the inputs of its own program's tasks.
+`TestAProgramCannotReachAnotherTasksFiles` shows it, and the script that showed the bug holds.
+
+Landlock and unconfined programs are as before. So is the scratch of a second worker of the same user, and a program can still rename a directory above scratch that its user owns.

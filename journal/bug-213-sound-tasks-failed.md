@@ -23,4 +23,6 @@ A program that fails for lack of room anywhere but at `$BUTTERFLY_OUTPUT`, or wh
 **Why no rule mends the rest.** A bad frame must get its `failed` result within the deadline, and so after some number of attempts. A program that fails at random fails a sound frame that often with a chance above zero, and the keeper sees the same in both cases.
 More attempts only lower that chance, which the mend above does where there is a sign of luck. The result says `failed`, and a redo that succeeds replaces it. `scripts/known-bugs 213` shows it.
 
-`TestAProgramThatFindsNoRoomForAScratchFileIsNotFailed` in internal/worker is expected to fail. It shows that an attempt which finds no room for a scratch file counts as a failure of its frame. It needs root.
+**Scratch files, mended later.** A program's scratch files now lie in [its workspace](bug-942-tasks-shared-a-directory.md), where the worker can count them. A failure on a full disk is handed back, in all three conventions,
+unless the task's own files need the whole disk. `TestAProgramThatFindsNoRoomForAScratchFileIsNotFailed` was expected to fail, and now passes.
+The disk is measured only when the program has failed. One that removes its own large file first, or whose neighbour does, still gets a failure.

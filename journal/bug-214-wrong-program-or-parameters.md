@@ -27,3 +27,18 @@ A longer wait would only move the limit, and delay every pass during an outage. 
 `scripts/known-bugs 214` shows two stale workers that choose the build while the others are down. One stale worker of four did not, in 20 s.
 
 **An independent tester** reran the three scripts, which pass, and tried nothing further.
+
+## A minority no longer chooses in 5 s
+
+The argument above forgot that a keeper has seen the absent workers before. A vote now remembers the builds that could not be outvoted, and which workers had the last.
+
+| The workers that are up | Their build is taken |
+|---|---|
+| include one of that last majority, or are half of those listed | after 5 s, as before. So an outage, or a rollback during one, costs nothing |
+| are fewer, and none is known to have been up to date | after a third of `deadline` |
+| have a build that has been replaced, and never had the new one | never. The pass stalls and says why |
+
+`programs.NAME.id` names the build, and so replaces the vote. `TestAFewStaleWorkersDoNotChooseTheBuildWhileTheOthersAreDown` failed first.
+One case of `TestWhenAVoteIsFirm` asserted the bug, that two workers of eight win in 5 s, and now asserts the opposite.
+
+**Left.** The memory is a keeper's own, and ends with it. After a restart, stale workers win if they are half of all, or if the others stay down for a third of `deadline`.

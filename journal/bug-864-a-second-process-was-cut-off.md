@@ -12,4 +12,13 @@
 
 **Left.** As in bug 202, the worker cannot learn the exit status of a process that the program did not wait for. One that holds neither standard output nor the output's file is not waited for: it cannot be told from a daemon, such as `ssh` leaves.
 
-`TestASecondProcessThatFailsGivesNoOutput` in internal/worker shows what is left, and is expected to fail.
+## The rest, mended
+
+The status of an orphan can be known after all: the worker is now a subreaper, so orphans become its children. One that has failed by the task's end fails the task.
+`TestASecondProcessThatFailsGivesNoOutput` was expected to fail, and now passes, with `&` and `setsid`.
+
+The difficulty is to tell whose a dead orphan was, since it may have left its group and has no environment. A parent process for each task would know. It was not built: it adds a start of our binary,
+about 6 ms, to unconfined programs, and a Go runtime to every running task. Instead each task's processes inherit a number in `RLIMIT_LOCKS`, which Linux ignores and still shows for a zombie.
+
+Wrappers often kill a monitor as they exit. So a death by SIGTERM or SIGPIPE is no failure, nor one by SIGKILL unless the orphan was seen to outlive the first process.
+An orphan that closes all its pipes and then sleeps is still taken for a daemon. A shell that reaps its own background job hides the status, as in a pipeline.

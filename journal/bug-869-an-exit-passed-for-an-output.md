@@ -17,3 +17,5 @@ Failing a task that leaves the file beside an output would break `reconstruct ||
 **Left.** Only `sys.exit` is caught if the file cannot be made, as in a container that does not see the scratch directory, or if something else has written to the output.
 
 `TestAFunctionThatExitsInAContainerHasNoOutput` in internal/worker shows what is left, and is expected to fail.
+
+A shell hides the status of a pipeline's early stages from a subreaper too. `butterfly init` and the worker's log warn of a command with a pipe and no `pipefail`. They do not read scripts.

@@ -16,3 +16,6 @@ It would be simpler to take the first file that follows an interpreter. But in `
 **Left.** This is no shell. It expands no variable and no `~`, and does not know every interpreter's options. For such a command, list the files in `build`.
 
 **Later.** This mend brought in [bug 923](bug-923-a-line-was-misread.md).
+
+**The doubt is now stated.** No parser can find a shell line's files, so this one is frozen. `butterfly init` and the worker's log call a build *unverified* if its command is a line, a module or a well-known wrapper,
+and it has no `build` (`TestWhichCommandsAreDoubted`). Two versions can still share an ID, and results do not carry the mark.

@@ -13,3 +13,6 @@ An independent tester found it. The mend of bug 913 had brought it in.
 **Cost.** In `[srun, --exclusive, root, macro]` and `sh -c 'nice root macro'`, the macro counts only if it is executable or named like a script, as `.C` and `.cxx` are.
 
 **Left.** This is still no shell. Another interpreter's name as a value, as in `--language python --log log`, is misread in the same way, and so is `-f root` among plain arguments. For such a command, list the files in `build`. `TestTheCommandsThatAreStillMisread` is expected to fail.
+
+**Later.** A log in `dir` that is taken for a script no longer costs every output, since each task gets [a copy of it](bug-942-tasks-shared-a-directory.md) after the first write
+(`TestAProgramWhoseLogIsTakenForAScriptStillGivesOutputs`). With an absolute path the pass stalls as before, but the reason now names the file and the cure.

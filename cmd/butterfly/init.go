@@ -2,12 +2,16 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/cli"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/worker"
 )
 
 func init() {
@@ -31,6 +35,7 @@ Keep authority.pem, which can make any certificate, to yourself.`,
 			if err != nil {
 				return cli.UsageError(err)
 			}
+			warnOfPrograms(cmd.ErrOrStderr(), config)
 			written, err := auth.Init(config, renew, names...)
 			for _, file := range written {
 				fmt.Fprintln(cmd.OutOrStdout(), file)
@@ -44,4 +49,12 @@ Keep authority.pem, which can make any certificate, to yourself.`,
 	cmd.Flags().BoolVar(&renew, "renew", false, "reissue the named certificates and tokens, or every node's certificate; the old ones work until they are revoked")
 	cobra.CheckErr(cmd.MarkFlagRequired("cluster"))
 	root.AddCommand(cmd)
+}
+
+func warnOfPrograms(out io.Writer, config *cluster.Config) {
+	for _, name := range slices.Sorted(maps.Keys(config.Programs)) {
+		for _, doubt := range worker.Doubts(config.Programs[name]) {
+			fmt.Fprintf(out, "warning: programs.%s: %s\n", name, doubt)
+		}
+	}
 }

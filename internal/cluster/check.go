@@ -97,6 +97,7 @@ func (c checker) program(key, name string) {
 	c.name(key, name)
 	c.must(len(p.Command) > 0 && p.Command[0] != "", key+".command", "missing")
 	c.must(c.config.MaxOutput(name) <= int64(c.config.MaxFrame), key+".max_output", "must be at most max_frame")
+	c.must(p.ID == "" || programID.MatchString(p.ID), key+".id", "must be a program_id, of 16 hexadecimal digits")
 	c.must(p.Timeout >= 0, key+".timeout", "must not be negative")
 	c.must(p.Slots >= 0, key+".slots", "must not be negative")
 	c.must(p.Slots <= 1 || slices.ContainsFunc(c.config.Nodes, func(n *Node) bool { return n.Slots >= p.Slots }),

@@ -124,6 +124,8 @@ type Program struct {
 	Dir string `yaml:"dir,omitempty"`
 	// Build, if set, lists all the files, directories and digests that identify the program's build, in place of those found in Command.
 	Build []string `yaml:"build,flow,omitempty"`
+	// ID, if set, is the program_id of the build that new passes take, in place of the one that most workers have.
+	ID string `yaml:"id,omitempty"`
 	// Resident programs start once and are fed frame after frame.
 	// That saves a start for each frame: 47 ms of CPU for the drill's program on a loaded machine, and some 13 ms for the sandbox. It is off
 	// because the program must speak the resident protocol, and keeps its memory between frames. Turn it on for one that does, and is slow to

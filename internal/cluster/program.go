@@ -13,6 +13,8 @@ const (
 	OutputVariable    = "BUTTERFLY_OUTPUT"
 )
 
+var programID = regexp.MustCompile(`^[0-9a-f]{16}$`)
+
 var variable = regexp.MustCompile(`\$BUTTERFLY_\w+|\$\{BUTTERFLY_\w+\}`)
 
 func variableName(mention string) string { return strings.Trim(mention, "${}") }

@@ -75,6 +75,7 @@ type installation struct {
 	name   string
 	spec   cluster.Program
 	spaces workspaces
+	doubts []string
 	// simulated says that a function stands in for the program, so there are no files.
 	simulated bool
 	reading   sync.Mutex
@@ -109,6 +110,16 @@ func (in *installation) look() (*build, error) {
 	}
 	in.last.Store(&build{id: id, stamps: stamps})
 	return in.last.Load(), nil
+}
+
+// blame ends a message by naming a file that has changed since the build was read. It may be a log, taken for a script.
+func (b *build) blame() string {
+	for _, was := range b.stamps {
+		if now, _ := stampOf(was.path); now != was {
+			return fmt.Sprintf("; if %s is no part of the program, list only its own files in `build`", was.path)
+		}
+	}
+	return ""
 }
 
 // stampFiles finds the files of a program's build, and the arguments that belong to it.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -95,7 +96,7 @@ func TestAnOutputIsDroppedIfTheProgramChangedWhileItRan(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "reco.sh")
 	write(t, path, "cp $0 $0.old; echo >>$0; cat $0.old >$0; exit\n", 0o600)
 	_, _, err := allowing(t, cluster.Program{Command: []string{"sh", path}}).runBuild(t.Context(), "p", "", frameOf(""))
-	if !errors.Is(err, errEnvironment) {
+	if !errors.Is(err, errEnvironment) || !strings.Contains(err.Error(), path) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -140,6 +141,16 @@ func TestAFileCountsWhateverItsNamesEncoding(t *testing.T) {
 	}
 	if files, _, err := listed(cluster.Program{Build: []string{link}}); len(files) != 1 {
 		t.Errorf("the build has the files %q: %v", files, err)
+	}
+}
+
+// Bug 923. The log is taken for a script, but once each task has its own, it changes no more.
+func TestAProgramWhoseLogIsTakenForAScriptStillGivesOutputs(t *testing.T) {
+	spec := script(`: --language python --log log; eval "$BUTTERFLY_PARAM_LINE"`)
+	spec.Dir = t.TempDir()
+	write(t, filepath.Join(spec.Dir, "log"), "", 0o600)
+	if got := newBench(t, spec, t.TempDir()).shell(t, "echo ran >>log; printf made"); got != "made" {
+		t.Errorf("got %q", got)
 	}
 }
 

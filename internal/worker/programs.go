@@ -66,6 +66,9 @@ func newPrograms(n *node.Node) *programs {
 	assumed := map[string]string{} // so that the first look reports those that are missing
 	for name, spec := range n.Config.Programs {
 		in := &installation{name: name, spec: spec, simulated: p.standIn != nil}
+		if !in.simulated {
+			in.doubts = Doubts(spec)
+		}
 		words := shellWord.FindAllString(strings.Join(spec.Command, " "), -1)
 		in.spaces.source = workdir.NewSource(spec.Dir, words, p.sandbox.Hides)
 		p.allowed[name], assumed[name] = in, ""
@@ -139,6 +142,9 @@ func (p *programs) look() {
 		installed[name] = b.id
 		if b.id != old {
 			p.log.Info("found a build of a program", "program", name, "program_id", b.id)
+			for _, doubt := range in.doubts {
+				p.log.Warn("a program cannot be checked in full", "program", name, "why", doubt)
+			}
 		}
 	}
 	p.installed.Store(&installed)
@@ -203,7 +209,7 @@ func (p *programs) runBuild(ctx context.Context, name, wanted string, t *task) (
 	}
 	output, err = p.runInTime(ctx, name, t)
 	if after, _ := in.look(); after != before {
-		return nil, "", fmt.Errorf("%w: the program's files changed while it ran", errEnvironment)
+		return nil, "", fmt.Errorf("%w: the program's files changed while it ran%s", errEnvironment, before.blame())
 	}
 	return output, before.id, err
 }

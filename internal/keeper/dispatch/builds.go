@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -55,17 +56,24 @@ func (c Census) Ranked(program string) []string {
 type Vote struct {
 	Build string
 	// Firm says that it did not merely come first, and so a pass may take it at once.
-	Firm  bool
-	since time.Time
+	Firm bool
+	// Replaced says that most workers have moved on from it, and so no pass takes it unless it is named.
+	Replaced bool
+	since    time.Time
+
+	winners []string  // the last few builds that could not be outvoted
+	backers frame.Set // the workers that had the latest of them
 }
+
+const winnersKept = 16
 
 // Vote counts the offers of a program, given the last count and how many workers the cluster file lists.
 func (c Census) Vote(now time.Time, program string, last Vote, listed int) Vote {
 	ranked := c.Ranked(program)
 	if len(ranked) == 0 {
-		return Vote{}
+		return Vote{winners: last.winners, backers: last.backers}
 	}
-	v := Vote{Build: ranked[0], since: last.since}
+	v := Vote{Build: ranked[0], since: last.since, winners: last.winners, backers: last.backers}
 	if v.Build != last.Build {
 		v.since = now
 	}
@@ -73,16 +81,33 @@ func (c Census) Vote(now time.Time, program string, last Vote, listed int) Vote 
 	for _, workers := range c.Builds[program] {
 		voters = voters.Union(workers)
 	}
-	votes, rival := c.Builds[program][v.Build].Len(), 0
+	backers := c.Builds[program][v.Build]
+	votes, rival := backers.Len(), 0
 	if len(ranked) > 1 {
 		rival = c.Builds[program][ranked[1]].Len()
 	}
 	// A worker that lacks the program may be installing it, and so may yet vote, like one that is absent.
-	unbeatable := votes > rival+listed-voters.Len()
+	if unbeatable := votes > rival+listed-voters.Len(); unbeatable {
+		return v.win(backers)
+	}
+	// A worker that was up to date at the last win is not stale, whatever it has been given since.
+	current := backers.Minus(v.backers).Len() < votes
+	v.Replaced = !current && slices.Contains(v.winners, v.Build)
+	enough := current || 2*voters.Len() >= listed && !v.Replaced
 	// A site may stay dark for days, and a cluster file may have just one name for each.
 	// But those that are there without the program must be too few to turn the vote.
 	seconded := votes > rival && (votes > 1 || listed <= 2) && votes >= rival+c.Present.Minus(voters).Len()
-	v.Firm = unbeatable || seconded && now.Sub(v.since) >= timing.BuildLead
+	v.Firm = enough && seconded && now.Sub(v.since) >= timing.BuildLead
+	return v
+}
+
+// win remembers a build that cannot be outvoted, for when its workers are down.
+func (v Vote) win(backers frame.Set) Vote {
+	winners := append(without(slices.Clone(v.winners), v.Build), v.Build)
+	if len(v.winners) > 0 && v.winners[len(v.winners)-1] == v.Build {
+		backers = backers.Union(v.backers)
+	}
+	v.Firm, v.winners, v.backers = true, winners[max(0, len(winners)-winnersKept):], backers
 	return v
 }
 
@@ -103,13 +128,24 @@ func (t *Table) Census() (c Census) {
 	return c
 }
 
+// whyUndecided says why a pass has yet to take the commonest build.
+func (t *Table) whyUndecided(p *pass, v Vote) string {
+	if v.Replaced {
+		return fmt.Sprintf("the workers that are up have build %s of program %q, which has been replaced on most; "+
+			"bring the others back, update these, or run `butterfly pass switch-build`", v.Build, p.program)
+	}
+	return fmt.Sprintf("too few workers agree on a build of program %q, so it will wait up to %s for more, "+
+		"or for `butterfly pass switch-build`; the commonest is %s",
+		p.program, timing.OpenWait(t.config.Deadline), v.Build)
+}
+
 // chooseBuild decides which build a pass takes, and forgets all that was done with another. A vote that is
 // not firm counts in the end, because results are due even if only one worker is left. That wait is for
 // the other workers, so it runs only while the build leads: a pass may be older than all of them.
 func (t *Table) chooseBuild(p *pass) {
-	build, v := p.fixedBuild, t.self.Votes[p.program]
+	build, v := cmp.Or(p.fixedBuild, t.config.Builds[p.program]), t.self.Votes[p.program]
 	waited := min(t.since(p.began), t.since(v.since)) >= timing.OpenWait(t.config.Deadline)
-	if build == "" && (v.Firm || waited) {
+	if build == "" && (v.Firm || waited && !v.Replaced) {
 		build = v.Build
 	}
 	if build == "" || build == p.build {

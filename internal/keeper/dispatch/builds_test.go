@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -69,7 +70,7 @@ func TestWhenAVoteIsFirm(t *testing.T) {
 	}{
 		"most of those listed":              {8, 5, 0, true, true},
 		"the only one with the program":     {8, 1, 0, false, false},
-		"two are there before the others":   {8, 2, 0, false, true},
+		"two are there before the others":   {8, 2, 0, false, false},
 		"a site is dark":                    {8, 3, 1, false, true},
 		"a site of one name is dark":        {2, 1, 0, false, true},
 		"one worker is there before others": {8, 1, 0, false, false},
@@ -160,4 +161,74 @@ func TestAProgramThatOnlyOneSiteHasNeedsNoLongWait(t *testing.T) {
 	}
 	w.emit(1)
 	w.settle(10 * time.Second)
+}
+
+// Bug 214.
+func TestAFewStaleWorkersDoNotChooseTheBuildWhileTheOthersAreDown(t *testing.T) {
+	w := newWorld(t, 1, 1, 0)
+	w.absent = 4
+	w.install("old", w.hire(w.keepers[0], 1), w.hire(w.keepers[0], 1))
+	w.detect(15)
+	for w.absent = 0; len(w.workers) < 6; {
+		w.hire(w.keepers[1], 1)
+	}
+	w.settle(time.Minute)
+	w.expectBuild("v1")
+}
+
+// In each census, a letter is one worker's build, and a dot is a worker that is down.
+func TestAVoteRemembersWhatMostWorkersHad(t *testing.T) {
+	for history, want := range map[string]Vote{
+		"aaaaaa aa....":               {Build: "a", Firm: true},
+		"aaaaaa bb....":               {Build: "b", Firm: true},
+		"aaaaaa bbbbbb aa....":        {Build: "a", Firm: true},
+		"aabbbb aa....":               {Build: "a"},
+		"aaaaaa aabbbb aa....":        {Build: "a", Replaced: true},
+		"aaaaaa aabbbb ...... aa....": {Build: "a", Replaced: true},
+		"aaaaaa aabbbb aaaaaa":        {Build: "a", Firm: true},
+	} {
+		v, now := Vote{}, time.Unix(1e9, 0)
+		for builds := range strings.FieldsSeq(history) {
+			var census Census
+			for i, build := range builds {
+				if build != '.' {
+					census.Add("prompt", string(build), frame.SetOf(uint32(i)), 1)
+				}
+			}
+			for range 2 {
+				now = now.Add(timing.BuildLead)
+				v = census.Vote(now, "prompt", v, len(builds))
+			}
+		}
+		if v.Build != want.Build || v.Firm != want.Firm || v.Replaced != want.Replaced {
+			t.Errorf("%s: %+v", history, v)
+		}
+	}
+}
+
+func TestAPassWaitsRatherThanTakeAReplacedBuild(t *testing.T) {
+	w := newWorld(t, 1, 1, 3)
+	w.wait(time.Second)
+	w.install("v2", w.workers[2:]...)
+	w.wait(time.Second)
+	for _, p := range w.workers[2:] {
+		p.programs = map[string]string{}
+	}
+	w.wait(time.Second)
+	w.detect(1)
+	w.wait(10 * time.Minute)
+	w.expectStalled(firstRun, "has been replaced")
+	w.control(firstRun, func(f *Facts) { f.ProgramID = "v1" })
+	w.finish(time.Minute)
+}
+
+func TestTheClusterFileCanNameTheBuild(t *testing.T) {
+	w := newWorld(t, 1, 1, 3)
+	for _, k := range w.keepers {
+		k.config.Builds = map[string]string{"prompt": "v2"}
+	}
+	w.install("v2", w.workers[0])
+	w.detect(2)
+	w.settle(10 * time.Second)
+	w.expectBuild("v2")
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
-	"github.com/halcyon-daq/butterfly/internal/timing"
 )
 
 // stallAfter is how long a pass may go without a result before a keeper says that it is stalled.
@@ -221,9 +220,8 @@ func (t *Table) whyStalled(p *pass) string {
 	if t.claimedElsewhere(p) {
 		return "" // another keeper has a worker for it
 	}
-	if leader := t.self.Votes[p.program].Build; p.build == "" && leader != "" {
-		return fmt.Sprintf("too few workers agree on a build of program %q, so it will wait up to %s for more, "+
-			"or for `butterfly pass switch-build`; the commonest is %s", p.program, timing.OpenWait(t.config.Deadline), leader)
+	if v := t.self.Votes[p.program]; p.build == "" && v.Build != "" {
+		return t.whyUndecided(p, v)
 	}
 	if p.width > 1 && slices.ContainsFunc(t.roster, func(w *worker) bool { return w.runs(p) }) {
 		return fmt.Sprintf("program %q needs %d slots, and no worker that has it has so many", p.program, p.width)

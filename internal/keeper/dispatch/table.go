@@ -75,6 +75,8 @@ type Config struct {
 	Widths map[string]int
 	// Timeouts has the time that a program's tasks are allowed, if it names one. Workers enforce it.
 	Timeouts map[string]time.Duration
+	// Builds has the ID of the build that a program's new passes take, if the cluster file names one.
+	Builds map[string]string
 	// Streams is every stream, in the same order at every keeper.
 	Streams []string
 	// Workers and Programs are those that the cluster file lists. The workers are in the same order at every keeper.

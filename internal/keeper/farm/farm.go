@@ -97,7 +97,7 @@ func (c *Counter) Run(ctx context.Context) {
 			all.add(answer.Value)
 		}
 		cancel()
-		for program := range all.Census.Builds {
+		for program := range c.Config.Programs {
 			all.votes[program] = all.Census.Vote(time.Now(), program, last.votes[program], listed)
 		}
 		all.quick, all.sitting = all.Conduct.Named()

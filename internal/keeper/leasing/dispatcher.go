@@ -135,14 +135,15 @@ func New(n *node.Node, site Site, resultDB DB) (*Dispatcher, error) {
 		d.workers[w.Name] = w
 	}
 	widths, timeouts := map[string]int{}, map[string]time.Duration{}
+	builds := map[string]string{}
 	for name, program := range n.Config.Programs {
-		widths[name], timeouts[name] = program.Slots, program.Timeout
+		widths[name], timeouts[name], builds[name] = program.Slots, program.Timeout, program.ID
 	}
 	d.table = dispatch.New(dispatch.Config{
 		Workers: cluster.Names(n.Config.Select("", cluster.Worker)), Programs: slices.Collect(maps.Keys(n.Config.Programs)),
 		Name: strings.ToLower(rand.Text()[:6]), LeaseKey: key, Streams: n.Config.Streams(), Deadline: n.Config.Deadline, Facts: d.facts,
 		MaxSlots: func(node string) int { return d.workers[node].SlotsInAll() }, Widths: widths, Timeouts: timeouts,
-		JobSlots: func(node string) int { return d.workers[node].Slots },
+		JobSlots: func(node string) int { return d.workers[node].Slots }, Builds: builds,
 	})
 	d.summary.Store(&summary{})
 	d.metrics = newMetrics(n.Metrics, d.summary.Load)

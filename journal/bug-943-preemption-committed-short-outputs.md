@@ -1,0 +1,26 @@
+# Bug 943: preemption committed short outputs as ok
+
+**How it showed.** Physics frameworks catch SIGTERM, close their output and exit 0. Slurm signals a job's deepest processes first. In one play, 11 of 120 such outputs were stored before the worker heard.
+
+**Mend.** The success of a program that catches a signal of preemption is held for 1.1 s, after its output is stored. It counts only if the worker has had no such signal since the process started.
+The worker reports the attempt as `Held`, and the keeper gives its slots to the next task. A keeper ends an attempt that stays held, so that the word cannot be used to keep leases.
+With the worker told 950 ms after its programs, 0 of 8 outputs were short.
+
+**Which programs catch one.** `/proc/PID/status` shows handlers, but gives no notice. The worker looks at all of a program's processes now and then, and at the first once more before it reaps it.
+
+| Obstacle | What was done |
+|---|---|
+| Python removes its handlers as it exits, so the last look is not enough | Looks come every 5 ms at first. A handler that was seen once counts for the whole build. After a build's first success, they come an eighth as often |
+| Go's runtime catches every signal, so every Go program would wait | Package `program` gives these signals their default action before `main`. A later `signal.Notify` shows as a handler. A Go program that does not use the package waits |
+| The sandbox's launcher is a Go program too | A mask of all signals counts only if it is the last that was seen of its process |
+| Shells and Python always catch SIGINT, and bash blocks SIGTERM around a fork. A plain Python program behind pyenv's shim was held in our test | Those signs are ignored in Python, and in a process that catches SIGCHLD |
+
+**Only reasoned about.** To hold every success is exact, but adds a second to a result that takes 350 ms. `ptrace` sees each signal, but is often forbidden, and keeps debuggers out.
+
+**A wrong guess.** We expected `scancel --full --signal=USR1` to reach the programs. In Slurm 22.05 no task began again after it. It seems to signal only the batch script's process group, and programs have their own.
+
+**Tests.** `TestWhichProgramsMayHideAStop`, `TestASuccessIsHandedBackIfTheWorkerGetsASignalAfterIt`, `TestAHeldAttemptFreesItsSlotAndGivesNoResultYet`, and `TestSlurmsSignalsCutNoOutputShort` with the real Slurm.
+None was run against the old code: three use new names, and the last is a race there.
+
+**Left.** A shell or Python script that catches only SIGINT is not held. A signal that never reaches the worker cannot be known of. A handler that lives only between two looks is missed, until it has been seen once.
+A warning that goes to the worker alone makes the running tasks of a catching program repeat needlessly.
