@@ -162,7 +162,8 @@ type PassSpec struct {
 	// Program is the name of a program in the workers' configuration.
 	Program    string            `json:"program,omitempty"`
 	Parameters map[string]string `json:"parameters,omitempty"`
-	// Files gives the program, under each name, the output or uploaded file at a path below /v1/. The cluster
+	// Files gives the program, under each name, the output or uploaded file at a path below /v1/.
+	// RUN:PASS and last:PASS stand for the path of that pass's one output. The cluster
 	// fills in FileChecksums when the pass begins. From then on each is also at files/CHECKSUM, which outlasts any run.
 	Files         map[string]string `json:"files,omitempty"`
 	FileChecksums map[string]string `json:"file_checksums,omitempty"`
@@ -198,6 +199,8 @@ type Pass struct {
 	Run  uint64 `json:"run"`
 	Name string `json:"name"`
 	PassSpec
+	// Owner is the identity that began the pass, or the pass that it redoes. Only they and admins may change it.
+	Owner string `json:"owner,omitempty"`
 	State string `json:"state"`
 	// ProgramID is the build of the program that the pass keeps to: the one that was named, or else that most
 	// workers offered. Unless it was named, it is empty until the first result.

@@ -25,4 +25,5 @@ A disk that is in no machine at that moment is not seen, and a deletion that an 
 
 **An independent tester** played the script that had shown this on a real cluster after the mend, and it held.
 
-`TestADeletionSparesAnEarlierVersionsFrameOnADiskInNoMachine` in internal/keeper/catalog shows what is left, and is expected to fail. It makes copies without an origin itself, and uses no earlier build.
+**A disk in no machine now fails closed.** No keeper can know of such a disk, and a checksum for each frame still does not fit the ledger. So a run with such frames is deleted only with `--force`,
+and the refusal says what the operator vouches for. A forced deletion can still take the unseen bytes. `TestADeletionSparesAnEarlierVersionsFrameOnADiskInNoMachine` was expected to fail, and passes. It makes copies without an origin itself, and uses no earlier build.

@@ -12,4 +12,6 @@
 
 **An independent tester.** Both cases that first showed it pass: the silent buffer, and the frame that is two seconds late.
 
-`TestAnEarlierVersionsWithdrawnLossDoesNotComeBack` in internal/keeper/catalog shows what is left, and is expected to fail. It writes a record without a number itself, and uses no earlier build.
+**An older build's records now fail closed.** They can be recognised: today a record without a number is written only for a frame that later ones have overtaken. A run that has one beyond a stream's last frame
+is not reopened, nor lengthened over it. It can still be shortened. Ignoring such records while they lie beyond the last frame was weighed, but they would count again as the stream passed them, which is the bug.
+A run that was reopened before this mend keeps the fault. `TestAnEarlierVersionsWithdrawnLossDoesNotComeBack` was expected to fail, and now asks first whether the run may be reopened. It uses no earlier build.

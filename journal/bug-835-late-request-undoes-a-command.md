@@ -20,4 +20,13 @@ If every attempt at an end went unanswered, it may still take effect until the r
 
 **An independent tester.** The script that first showed it passes. Plain HTTP without the header still opens and ends runs and controls passes, and the commands still end, reopen and undelete with a site dark. `revoke` had the same fault: [bug 860](bug-860-late-revocation-shuts-out-the-successor.md).
 
-**Still open.** `scripts/known-bugs 835` is expected to fail: a plain DELETE that arrives after `run undelete` deletes the run again. Bug 813 has the unanswered end.
+**The two harmful cases now get 428.** A late request without a version has the very bytes of a new one, so it can only be refused together with new ones.
+Demanding a version everywhere would break every plain HTTP program. So it is demanded only where a twin of this request may already have been undone, and the harm is for good:
+
+- a DELETE of an undeleted run, for as long as the withdrawn grace would have lasted, which is a day by default;
+- a revocation of a name whose earlier credential is revoked already.
+
+Dating a request by when its connection was opened was weighed, and fails for a proxy that holds the request and connects later.
+`TestADeletionWithoutAVersionDoesNotUndoAnUndeletion` and `TestALateRevocationWithoutAVersionSparesTheSuccessor` failed before.
+
+**What stays.** A DELETE that is held up for longer than the grace, and a late end, reopening or command to a pass without a version.

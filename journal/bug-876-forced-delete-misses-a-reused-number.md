@@ -9,6 +9,9 @@ Frames that came below a stray one of a high number, or that filled a gap, were 
 Which run is the live one still goes by length, so that a frame which is sent again does not change it.
 
 **What it costs, and what is left.** Late frames can be deleted only once none has come for ten seconds, or for three of the run's periods if that is longer.
-A keeper that has just started knows that a run is receiving frames only from the next frame on. A deletion before that can still be undone, and the frames that follow keep its grace from ending.
 
-**The test.** `TestFramesThatMakeNoStreamLongerAreBeingReceived`. `scripts/known-bugs 876` shows what is left.
+**A keeper that has just started** knew that a run is receiving frames only from the next frame on, and deleted it before that. A machine's first answer does not say when its frames came.
+The keeper now answers 503 for as long as a frame at that moment would have counted, so the client asks another, or waits. The frames' closing times would have spared that wait, but they are another machine's clock.
+A run that is finished is deleted at once, as before.
+
+**The tests.** `TestFramesThatMakeNoStreamLongerAreBeingReceived` and `TestRestartedKeepersDoNotDeleteARunThatIsReceivingFrames`.

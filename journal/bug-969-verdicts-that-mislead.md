@@ -14,3 +14,7 @@ So room is a fifth verdict. A ledger member that is out, or cluster files that d
 `Results are late` had the same fault: as an alarm it displaced the advice for a lost ledger, a paused or stalled pass, or no workers.
 
 **Tests.** `TestANewOutputIsOnItsWay`, `TestANearlyFullStoreLeavesTheSitesUpToDate`, `TestFullStoresAreNamedAsTheCause` and `TestLateResultsAreBlamedOnWhatStoppedThem` all failed before.
+
+**`run delete` with full stores** took 42 s and exited 7, though it had worked. A change was acknowledged only with a backup of the ledger, for which only that change could make room.
+A deletion or a purge is now acknowledged once the ledger and the run's record have it, if backups are failing. Losing a deletion in a restore only keeps the run, and a purge is taken from the record.
+An undeletion still needs its backup. `TestARunIsDeletedWhileEveryStoreIsFull` fills real filesystems, and failed before.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/optional"
@@ -29,6 +30,8 @@ type Deletion struct {
 	Archive string `cbor:"7,keyasint,omitempty"`
 	// Met is the demand that the archive was found to meet, such as to have the run on tape at some address, or else Waived.
 	Met string `cbor:"8,keyasint,omitempty"`
+	// Grace is for how long the last deletion was promised to stay undoable. It is 0 if an earlier release made that.
+	Grace time.Duration `cbor:"9,keyasint,omitempty"`
 }
 
 // Waived is the Met of a deletion that was told to skip the archive's check. It stands for any demand.
@@ -134,6 +137,11 @@ func (d *Deletion) Delete(at int64, seen []Extent) { d.At, d.InGrace, d.Hidden =
 
 // Undelete withdraws a deletion that is in its grace.
 func (d *Deletion) Undelete() { d.InGrace, d.Hidden = false, nil }
+
+// UndoneWithinGrace reports whether the last deletion was withdrawn, and its grace would still be running.
+func (d Deletion) UndoneWithinGrace(now time.Time) bool {
+	return !d.InGrace && !d.Purged && now.Sub(time.UnixMilli(d.At)) < d.Grace
+}
 
 // Purge makes final a deletion that is in its grace.
 func (d *Deletion) Purge() {

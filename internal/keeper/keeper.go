@@ -109,7 +109,7 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 	})
 
 	for _, loop := range []func(context.Context){
-		upkeeper.Run, purger.Follow, purger.DeclareArchive, tracker.FindUrgent, passManager.RedoOutputs,
+		upkeeper.Run, purger.Follow, purger.Declare, tracker.FindUrgent, passManager.RedoOutputs,
 		workers.Run, monitoring.Run,
 	} {
 		watcher.Background.Go(func() { loop(ctx) })
@@ -129,13 +129,13 @@ func RunWith(ctx context.Context, n *node.Node, open Opener) error {
 }
 
 // started is what an operator waits for after a restart. By then the other keepers must be bound by this keeper's
-// archive, and it must be able to show new results. A keeper whose backups fail is as ready as it can be: it may be
-// needed to make room for them.
+// archive and grace, and it must be able to show new results. A keeper whose backups fail is as ready as it can be:
+// it may be needed to make room for them.
 func started(watcher *watch.Watcher, db *resultdb.DB, purger *deletion.Purger) error {
 	err := watcher.UpToDate(watcher.Life, watch.Heard(watch.OnResults))
-	if err == nil && !purger.ArchiveDeclared() {
+	if err == nil && !purger.Declared() {
 		return wire.Errorf(http.StatusServiceUnavailable,
-			"this keeper has not yet told the ledger whether there is an archive")
+			"this keeper has not yet told the ledger its archive and its delete_grace")
 	}
 	if err == nil && db.FirstBackupPending() {
 		return wire.Errorf(http.StatusServiceUnavailable,

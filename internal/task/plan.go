@@ -49,6 +49,8 @@ type Pass struct {
 	// Instead is the inputs that had a replacement when the pass began, by their group and the redo's name.
 	// The pass reads those from the redo. Only a redo has any.
 	Instead map[string]map[string]frame.Set `cbor:",omitempty"`
+	// Owner is the identity that began the pass, or the pass that it redoes. Those that every run gets have none.
+	Owner string `cbor:",omitempty"`
 }
 
 // A Plan is a pass together with those that it reads from.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -55,12 +56,13 @@ func TestFramesWithoutAnOriginAreDeletedOnlyWhileEveryDiskIsHeard(t *testing.T) 
 	old := []inventory.Extent{inventory.ExtentOf("s", []frame.Copy{{Key: stream.At(0)}, {Key: stream.At(1), Origin: frame.OriginIn(5)}})}
 	current := []inventory.Extent{inventory.ExtentOf("s", []frame.Copy{{Key: stream.At(0), Origin: frame.OriginIn(5)}})}
 	s.hear()
-	if s.MayHideNamesakes(old) != nil {
+	if s.CheckNoNamesakes(old, true) != nil {
 		t.Error("every machine answers, and yet one may hide something")
 	}
 	s.boots["c1"] = 0
 	s.hear()
-	if silent := s.MayHideNamesakes(old); silent == nil || silent.Name != "c1" || s.MayHideNamesakes(current) != nil {
+	err := s.CheckNoNamesakes(old, true)
+	if err == nil || !strings.HasPrefix(err.Error(), "c1 ") || s.CheckNoNamesakes(current, true) != nil {
 		t.Error("a silent store should hold up the deletion of frames without an origin, and no other")
 	}
 }

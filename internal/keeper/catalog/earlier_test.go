@@ -7,8 +7,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
 
-// TestADeletionSparesAnEarlierVersionsFrameOnADiskInNoMachine is expected to fail: see journal/bug-115-deletion-takes-unseen-bytes.md.
-// The only disk with the first content of frame 1 has been taken out, and its store runs on without it.
+// Bug 115. The only disk with the first content of frame 1 has been taken out, and its store runs on without it.
 func TestADeletionSparesAnEarlierVersionsFrameOnADiskInNoMachine(t *testing.T) {
 	takesUnseen := func(firstLife, secondLife frame.Origin) bool {
 		copyOf := func(n uint32, data string, closed int64, origin frame.Origin) frame.Copy {
@@ -22,21 +21,23 @@ func TestADeletionSparesAnEarlierVersionsFrameOnADiskInNoMachine(t *testing.T) {
 		s.wipe("c0")
 		s.has("r0", frame.Primary, 0, 1)
 		s.hear()
+		if err := s.CheckNoNamesakes(seen, firstLife == 0); err != nil {
+			t.Fatalf("the run cannot be deleted at all: %v", err)
+		}
 		var d inventory.Deletion
 		d.Delete(4, seen)
 		d.Purge()
-		return s.MayHideNamesakes(seen) == nil && d.Removes(unseen)
+		return s.CheckNoNamesakes(seen, false) == nil && d.Removes(unseen)
 	}
 	if takesUnseen(frame.OriginIn(5), frame.OriginIn(6)) {
 		t.Fatal("a deletion takes unseen bytes that have an origin")
 	}
 	if takesUnseen(0, 0) {
-		t.Skip("expected to fail: the deletion is allowed, and removes bytes that it never saw once their disk is back")
+		t.Fatal("the deletion is allowed, and removes bytes that it never saw once their disk is back")
 	}
 }
 
-// TestAnEarlierVersionsWithdrawnLossDoesNotComeBack is expected to fail: see journal/bug-818-withdrawn-losses-come-back.md.
-// A run is ended too long, and reopened. Then frame 1 is a second late.
+// Bug 818. A run is ended too long, and reopened. Then frame 1 is a second late.
 func TestAnEarlierVersionsWithdrawnLossDoesNotComeBack(t *testing.T) {
 	comesBack := func(reason func(inventory.RunRecord) inventory.Reason) bool {
 		s := newScene(t)
@@ -46,6 +47,14 @@ func TestAnEarlierVersionsWithdrawnLossDoesNotComeBack(t *testing.T) {
 		record := inventory.Record{Losses: inventory.Losses(frame.Span(1, 100), reason(ended), s.now)}
 		s.nodes["r0"].Merge(inventory.Records{Series: []inventory.SeriesRecord{{Series: stream, Record: record}}})
 		s.after(1, "known 100, 0 buffered, 1-99 lost never_received")
+		if s.LossesWouldReturn(1, ended.WithEnd(1)) {
+			t.Fatal("the run cannot be given its true length")
+		}
+		if refused := s.LossesWouldReturn(1, ended.WithoutEnd()); refused && reason(ended) != inventory.NeverReceived {
+			t.Fatal("a run whose records name their end cannot be reopened")
+		} else if refused {
+			return false
+		}
 		s.MergeRun(1, ended.WithoutEnd())
 		s.after(1, "known 1, 0 buffered")
 		s.has("buffer", frame.Pinned, 0, 2, 3, 4, 5)
@@ -56,6 +65,6 @@ func TestAnEarlierVersionsWithdrawnLossDoesNotComeBack(t *testing.T) {
 		t.Fatal("a record that names its end came back")
 	}
 	if comesBack(func(inventory.RunRecord) inventory.Reason { return inventory.NeverReceived }) {
-		t.Skip("expected to fail: the late frame is lost at once, by the record that was withdrawn")
+		t.Fatal("the late frame is lost at once, by the record that was withdrawn")
 	}
 }

@@ -177,6 +177,9 @@ func (v *View) hearEntry(asked time.Time, from *Source, entry inventory.Entry) {
 	}
 	if from.Asked.IsZero() && entry.Series.Raw() {
 		v.inherit(entry.Series.Run, s.record.Seen.End())
+		if s.record.Seen.Len() > seen.Len() && asked.After(r.undated) {
+			r.undated = asked
+		}
 	}
 }
 

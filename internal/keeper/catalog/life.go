@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -28,6 +30,16 @@ func (v *View) Growing(id uint64, now time.Time) bool {
 func (v *View) Receiving(id uint64, now time.Time) bool {
 	r := v.runs[id]
 	return v.Growing(id, now) || r != nil && !r.received.IsZero() && now.Sub(r.received) < QuietAfter(r.record.Period)
+}
+
+// UnsureFor is how much longer Receiving may be wrongly false. A machine's first answer
+// does not say when its frames came, so the last of them may have come just before it.
+func (v *View) UnsureFor(id uint64, now time.Time) time.Duration {
+	r := v.runs[id]
+	if r == nil || r.undated.IsZero() {
+		return 0
+	}
+	return QuietAfter(r.record.Period) - now.Sub(r.undated)
 }
 
 // Filling reports whether a frame that was recorded as lost has lately turned up in a run that has ended.
@@ -141,13 +153,35 @@ func openedAnew(today, old inventory.RunRecord) bool {
 	return today.Early && today.Opened != 0 && old.Ended && (openedBefore || old.Opened == 0 && old.Settled)
 }
 
-// MayHideNamesakes is a machine that may have unseen bytes which a deletion of these frames would name too, or nil.
-func (v *View) MayHideNamesakes(frames []inventory.Extent) *Source {
-	unseen := func(s *Source) bool { return !s.Up || len(s.Gauges.DisksOut) > 0 }
-	if i := slices.IndexFunc(v.sources, unseen); i >= 0 && slices.ContainsFunc(frames, inventory.Extent.Vague) {
-		return v.sources[i]
+// CheckNoNamesakes says where there may be unseen bytes that a deletion of these frames would name too, or is nil.
+// Only the operator can vouch that no disk is out of its machine.
+func (v *View) CheckNoNamesakes(frames []inventory.Extent, vouched bool) error {
+	unseen := slices.IndexFunc(v.sources, func(s *Source) bool { return !s.Up || len(s.Gauges.DisksOut) > 0 })
+	switch {
+	case !slices.ContainsFunc(frames, inventory.Extent.Vague):
+		return nil
+	case unseen >= 0:
+		return fmt.Errorf("%s is silent or has a disk out of service: "+
+			"bring that back, or take it out of the cluster file", v.sources[unseen].Name)
+	case !vouched:
+		return errors.New("a disk that is out of its machine may have such: if none is to return, force the deletion")
 	}
 	return nil
+}
+
+// LossesWouldReturn reports whether a run's next end, or its reopening, would bring frames into the run that already
+// have loss records which no correction withdraws. An earlier version wrote those for frames beyond a stream's last.
+func (v *View) LossesWouldReturn(id uint64, next inventory.RunRecord) bool {
+	record, _ := v.Run(id)
+	added := frame.Span(0, frame.MaxN)
+	if next.Ended {
+		added = frame.Span(record.Frames, next.Frames)
+	}
+	return record.Ended && slices.ContainsFunc(v.Series(id, ""), func(name frame.Series) bool {
+		stream := v.Record(name)
+		passed := frame.Span(0, max(stream.Offered().End(), stream.Saved.End()))
+		return !stream.Lost(inventory.NeverReceived).Minus(passed).Intersect(added).Empty()
+	})
 }
 
 // ForkRuns marks every run as Forked.

@@ -105,6 +105,8 @@ type run struct {
 	grew time.Time
 	// received is when any frame was last heard of for the first time, even under the name of a deleted one.
 	received time.Time
+	// undated is when a frame was last heard of in a machine's first answer, which does not say when it came.
+	undated time.Time
 	// filled is when a frame that had a loss record was last heard of for the first time, after the run's end.
 	filled time.Time
 	// debt is as it was last worked out; see Debt.

@@ -2,6 +2,7 @@ package deletion
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -41,13 +43,17 @@ func (p *Purger) Version(run uint64) uint64 {
 }
 
 // Change has the ledger's majority take one step in a run's deletion, and then tells buffers and stores.
+//
+// Only a step that undeletes must be backed up too, since full stores take no backup until a run is purged.
+// A restore that lacks any other step keeps the run for longer, or takes the purge from the run's record.
 func (p *Purger) Change(
-	ctx context.Context, run uint64, by string, step func(*inventory.Deletion, results.Guardians),
+	ctx context.Context, run uint64, by string, undeletes bool, step func(*inventory.Deletion, results.Guardians),
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, Wait)
 	defer cancel()
 	record := p.watch.BegunRecord(run)
 	known := record.Deletion
+	var from uint32
 	err := p.db.ChangeDeletion(ctx, run, func(d *inventory.Deletion, guardians results.Guardians) {
 		// A restored ledger may lack the last steps. It goes on from what stores know to be purged,
 		// but not from a grace, which may have been withdrawn.
@@ -56,13 +62,15 @@ func (p *Purger) Change(
 			d.Undelete()
 		}
 		step(d, guardians)
+		from = d.Step
 	})
-	if err != nil {
+	record.Deletion = p.db.Deletions()[run].Deletion
+	onlyBackupLacks := errors.Is(err, resultdb.ErrBackupFailed) && record.Deletion.Step > from
+	if err != nil && (undeletes || !onlyBackupLacks) {
 		return wire.Errorf(http.StatusServiceUnavailable,
 			"this request is not confirmed, and may have been carried out all the same. It needs the ledger's "+
 				"majority, and then a backup: %v", err)
 	}
-	record.Deletion = p.db.Deletions()[run].Deletion
 	p.Log.Warn("a run's deletion has changed", "run", run, "in_grace", record.Deletion.InGrace, "purged",
 		record.Deletion.Purged, "archive", record.Deletion.Archive, "by", by)
 	return p.watch.RecordRun(ctx, run, record)
@@ -79,6 +87,7 @@ type grace struct {
 func (p *Purger) Follow(ctx context.Context) {
 	for clock.Sleep(ctx, watch.ChoreEvery) {
 		deletions, guardians, reachable := p.db.Deletions(), p.db.Guardians(), p.db.Problem() == nil
+		longest := p.LongestGrace(guardians)
 		var due []uint64
 		p.watch.Change(func() {
 			p.mu.Lock()
@@ -95,18 +104,18 @@ func (p *Purger) Follow(ctx context.Context) {
 				}
 				p.graces[run] = g
 				// Late frames suggest that the deletion was a mistake, so they keep it open to undoing.
-				if reachable && g.waited >= p.Config.DeleteGrace && len(p.watch.View.Late(run)) == 0 {
+				if reachable && g.waited >= max(record.Deletion.Grace, longest) && len(p.watch.View.Late(run)) == 0 {
 					due = append(due, run)
 				}
 			}
 		})
 		for _, run := range due {
-			// A failure is tried again.
-			_ = p.Change(ctx, run, "the end of its grace", func(d *inventory.Deletion, guardians results.Guardians) {
+			purge := func(d *inventory.Deletion, guardians results.Guardians) {
 				if d.Step == deletions[run].Step {
 					p.Purge(d, guardians)
 				}
-			})
+			}
+			_ = p.Change(ctx, run, "the end of its grace", false, purge) // a failure is tried again
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/node"
@@ -29,8 +30,9 @@ func New(watcher *watch.Watcher, db *resultdb.DB) *Purger {
 }
 
 // GraceLeft is how much longer this keeper will wait before it purges a run that is in its grace.
-func (p *Purger) GraceLeft(run uint64) time.Duration {
+func (p *Purger) GraceLeft(run uint64, d inventory.Deletion) time.Duration {
+	whole := max(d.Grace, p.LongestGrace(p.db.Guardians()))
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return max(p.Config.DeleteGrace-p.graces[run].waited, watch.ChoreEvery)
+	return max(whole-p.graces[run].waited, watch.ChoreEvery)
 }

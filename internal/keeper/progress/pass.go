@@ -27,8 +27,8 @@ func (tr *Tracker) Count(p results.Pass) client.Pass {
 	}
 	pass := client.Pass{
 		Run: p.Run, Name: p.Name, ProgramID: control.ProgramID, AcceptFailures: control.AcceptFailures,
-		Discarded: control.Discarded,
-		PassSpec:  p.PassSpec,
+		Discarded: control.Discarded, Owner: p.Owner,
+		PassSpec: p.PassSpec,
 	}
 	pass.Only = nil // see getPass
 

@@ -68,7 +68,7 @@ func (tr *Tracker) Summary(id uint64) (client.Run, error) {
 	run := *summed
 	record, _ := tr.watch.View.Run(id)
 	if record.Deletion.InGrace {
-		run.GraceSeconds = tr.purger.GraceLeft(id).Seconds()
+		run.GraceSeconds = tr.purger.GraceLeft(id, record.Deletion).Seconds()
 		if !tr.purger.MayPurge(record.Deletion, tr.db.Guardians()) {
 			run.Archive = "not checked as the keepers' files now demand, " +
 				"so the run's room is not freed until it is deleted again"

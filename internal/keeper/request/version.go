@@ -48,6 +48,10 @@ func (p Premise) HoldsAt(version uint64) bool { return !p.Asks && version <= p.v
 // Refuse answers a request whose premise does not hold, and tells it the version.
 func (p Premise) Refuse(w http.ResponseWriter, version uint64) error {
 	w.Header().Set(client.VersionHeader, strconv.FormatUint(version, 10))
+	if p == Unconditional {
+		return wire.Errorf(http.StatusPreconditionRequired, "this would undo a recent command, and may be older than "+
+			"it: if it is still wanted, repeat the request with %s: %d", client.VersionHeader, version)
+	}
 	if p.Asks {
 		return wire.Errorf(http.StatusConflict, "nothing was changed: repeat the request with %s: %d",
 			client.VersionHeader, version)

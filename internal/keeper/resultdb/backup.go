@@ -16,6 +16,9 @@ import (
 
 var errNotBackedUp = errors.New("this keeper shows only what it has backed up in the stores")
 
+// ErrBackupFailed is in the error for something that the ledger has, and that could not be backed up.
+var ErrBackupFailed = errors.New("the last backup failed")
+
 // fullBackupGap keeps the chain of incremental backups short, and replaces one that was lost with its stores.
 const fullBackupGap = time.Minute
 
@@ -148,7 +151,10 @@ func (db *DB) until(ctx context.Context, holds func(*results.Core) bool) error {
 func (db *DB) awaitBackup(ctx context.Context, identity string, backedUp func(*results.Core) bool) error {
 	for db.until(ctx, backedUp) != nil {
 		db.mu.RLock()
-		err := cmp.Or(db.backupProblem, db.mirrorProblem(), ctx.Err())
+		err := cmp.Or(db.mirrorProblem(), ctx.Err())
+		if db.backupProblem != nil {
+			err = fmt.Errorf("%w: %w", ErrBackupFailed, db.backupProblem)
+		}
 		db.mu.RUnlock()
 		if err != nil {
 			return fmt.Errorf("%w: %w", errNotBackedUp, err)

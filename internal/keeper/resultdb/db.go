@@ -206,7 +206,7 @@ func (db *DB) ChangeDeletion(ctx context.Context, run uint64, step func(*invento
 	return err
 }
 
-// SetGuardian has the ledger say which archive this keeper's cluster file names, if any.
+// SetGuardian has the ledger say what this keeper's cluster file demands of a deletion.
 func (db *DB) SetGuardian(ctx context.Context, g results.Guardian) error {
 	_, err := db.change(ctx, func() (*results.Txn, error) { return db.core.SetGuardian(g), nil })
 	return err

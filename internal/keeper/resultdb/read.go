@@ -188,7 +188,7 @@ func (db *DB) Deletions() map[uint64]results.StoredDeletion {
 	return read(db, (*results.Core).Deletions)
 }
 
-// Guardians lists the keepers whose cluster file names an archive.
+// Guardians lists what each keeper's cluster file demands of a deletion.
 func (db *DB) Guardians() results.Guardians { return read(db, (*results.Core).Guardians) }
 
 // Control is a pass's Control. A prompt pass can have one before it has begun.

@@ -1,9 +1,11 @@
 package results
 
 import (
+	"fmt"
 	"maps"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 )
@@ -17,36 +19,41 @@ type StoredDeletion struct {
 // Deletions is the state of every run that was ever deleted in this ledger.
 func (c *Core) Deletions() map[uint64]StoredDeletion { return maps.Clone(c.deletions) }
 
-// Guardians are the archives that keepers' cluster files name, by keeper. The ledger lists them, so that a keeper
-// with an older file knows that there is one, or that it is another by now.
+// Guardians are what the keepers' cluster files demand of a deletion, by keeper. The ledger lists them,
+// so that a keeper with an older file cannot get round a newer one.
 type Guardians map[string]Guardian
 
-// A Guardian is what one keeper demands of a run before it is deleted. The zero value demands nothing.
+// A Guardian is what one keeper demands of a run before it is removed.
 type Guardian struct {
+	// Archive is where the run must be, if anywhere.
 	Archive string
 	// Serial is that of the keeper's certificate, whose revocation shows that the keeper has left for good.
 	Serial int64
+	// Grace is the keeper's delete_grace.
+	Grace time.Duration
 }
 
 func (g Guardian) encode() []byte {
-	return strconv.AppendInt([]byte(g.Archive+"\n"), g.Serial, 10)
+	return fmt.Appendf(nil, "%s\n%d\n%s", g.Archive, g.Serial, g.Grace)
 }
 
+// decodeGuardian gives 0 for the lines that an earlier release did not write.
 func decodeGuardian(value []byte) Guardian {
-	archive, text, _ := strings.Cut(string(value), "\n")
-	serial, _ := strconv.ParseInt(text, 10, 64) // an earlier version wrote none
-	return Guardian{archive, serial}
+	lines := append(strings.Split(string(value), "\n"), "", "")
+	serial, _ := strconv.ParseInt(lines[1], 10, 64)
+	grace, _ := time.ParseDuration(lines[2])
+	return Guardian{Archive: lines[0], Serial: serial, Grace: grace}
 }
 
 // Guardians is the ledger's list.
 func (c *Core) Guardians() Guardians { return maps.Clone(c.guardians) }
 
-// SetGuardian returns the transaction that puts this keeper on the list, or with no archive takes it off. It is nil if the list is right.
+// SetGuardian returns the transaction that puts this keeper on the list. It is nil if the list is right.
 func (c *Core) SetGuardian(g Guardian) *Txn {
 	if c.guardians[c.keeper] == g {
 		return nil
 	}
-	return c.guarded(Txn{Then: []Op{{Key: nodeKey(kindGuardian, c.keeper), Value: g.encode(), Delete: g == Guardian{}}}})
+	return c.guarded(Txn{Then: []Op{{Key: nodeKey(kindGuardian, c.keeper), Value: g.encode()}}})
 }
 
 // EmptyWrite returns a transaction that changes nothing, and so only shows that the ledger has a majority.

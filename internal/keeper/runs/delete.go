@@ -50,9 +50,9 @@ func (m *Manager) DeleteRun(w http.ResponseWriter, r *http.Request, t request.Ta
 		if err != nil {
 			return err
 		}
-		step = func(d *inventory.Deletion, _ results.Guardians) {
+		step = func(d *inventory.Deletion, guardians results.Guardians) {
 			d.Delete(clock.Now().UnixMilli(), checked.Hidden)
-			d.Archive, d.Met = checked.Archive, checked.Met
+			d.Archive, d.Met, d.Grace = checked.Archive, checked.Met, m.purger.LongestGrace(guardians)
 		}
 	}
 	if err := m.commandDeletion(w, r, t.Run, p, step); err != nil {
@@ -77,7 +77,7 @@ func (m *Manager) prepareDeletion(
 	}
 	checked, err := m.deletable(w, r, run, force)
 	if err == nil {
-		err = m.checkNothingUnseen(run.Run, checked.Hidden)
+		err = m.checkNothingUnseen(run.Run, checked.Hidden, force)
 	}
 	return checked, err
 }
@@ -87,7 +87,7 @@ func (m *Manager) prepareDeletion(
 func (m *Manager) deletable(
 	w http.ResponseWriter, r *http.Request, run client.Run, force bool,
 ) (d inventory.Deletion, err error) {
-	by := fmt.Sprintf("%s from %s", wire.Bearer(r), r.RemoteAddr)
+	by := sender(r)
 	switch guardians := m.db.Guardians(); {
 	case len(m.purger.Demands(guardians)) == 0:
 		return inventory.Deletion{Hidden: m.survey(r.Context(), run.Run)}, nil
@@ -119,19 +119,37 @@ func (m *Manager) deletable(
 // checkDeletion refuses to delete a run that is unfinished, unless forced, and one that is receiving frames even then.
 func (m *Manager) checkDeletion(run client.Run, force bool) error {
 	m.watch.Lock()
-	growing := m.watch.View.Receiving(run.Run, time.Now())
-	filling := m.watch.View.Filling(run.Run, time.Now()) && run.Lost > 0
-	// The rest is soon recorded as lost, though the detector goes on.
-	short := m.watch.View.Longest(run.Run) < run.Frames
+	view, now := m.watch.View, time.Now()
+	receiving, unsure := view.Receiving(run.Run, now), view.UnsureFor(run.Run, now)
+	filling := view.Filling(run.Run, now) && run.Lost > 0
+	awaited := awaitsFrames(run, view.Longest(run.Run), force)
 	m.watch.Unlock()
+	switch {
+	case receiving && !run.Ended:
+		return wire.Errorf(http.StatusConflict, "run %d is open, and is receiving frames", run.Run)
+	case filling, receiving && awaited:
+		return wire.Errorf(http.StatusConflict, "run %d has ended, but is receiving frames", run.Run)
+	}
+	if err := checkFinished(run); err != nil && !force {
+		return err
+	}
+	if unsure > 0 && awaited {
+		return wire.Errorf(http.StatusServiceUnavailable, "run %d may be receiving frames, and this keeper has only "+
+			"just started: ask another, or ask again in %s", run.Run, unsure.Round(time.Second))
+	}
+	return nil
+}
+
+// awaitsFrames reports whether a frame that has just come suggests that the detector is still sending the run.
+// longest is the length of its longest stream.
+func awaitsFrames(run client.Run, longest uint32, force bool) bool {
+	// The rest of a short run is soon recorded as lost, though the detector goes on.
+	return !run.Ended || longest < run.Frames && run.Settled || force && (run.BeyondEnd+run.Late > 0 || !run.Settled)
+}
+
+func checkFinished(run client.Run) error {
 	incomplete := slices.IndexFunc(run.Passes, func(p client.Pass) bool { return !p.Over() })
 	switch {
-	case growing && !run.Ended:
-		return wire.Errorf(http.StatusConflict, "run %d is open, and is receiving frames", run.Run)
-	case filling, growing && short && run.Settled, force && growing && (run.BeyondEnd+run.Late > 0 || !run.Settled):
-		return wire.Errorf(http.StatusConflict, "run %d has ended, but is receiving frames", run.Run)
-	case force:
-		return nil
 	case !run.Settled:
 		return wire.Errorf(http.StatusConflict, "run %d is open, or has frames that are neither saved nor lost",
 			run.Run)
@@ -167,14 +185,13 @@ func (m *Manager) survey(ctx context.Context, run uint64) (seen []inventory.Exte
 }
 
 // checkNothingUnseen refuses a deletion that could take bytes which it has not seen.
-func (m *Manager) checkNothingUnseen(run uint64, frames []inventory.Extent) error {
+func (m *Manager) checkNothingUnseen(run uint64, frames []inventory.Extent, force bool) error {
 	m.watch.Lock()
 	defer m.watch.Unlock()
-	if s := m.watch.View.MayHideNamesakes(frames); s != nil {
+	if err := m.watch.View.CheckNoNamesakes(frames, force); err != nil {
 		return wire.Errorf(http.StatusConflict,
-			"run %d has frames from an earlier version, which cannot be told from others of their names, and %s is "+
-				"silent or has a disk out of service: "+
-				"bring that back, or take it out of the cluster file", run, s.Name)
+			"run %d has frames from an earlier version, which cannot be told from others of their names, and %w",
+			run, err)
 	}
 	return nil
 }
@@ -208,15 +225,23 @@ func (m *Manager) commandDeletion(
 	step func(*inventory.Deletion, results.Guardians),
 ) error {
 	overtaken := false
-	err := m.purger.Change(r.Context(), run, r.RemoteAddr, func(d *inventory.Deletion, guardians results.Guardians) {
+	checked := func(d *inventory.Deletion, guardians results.Guardians) {
 		next, holds := *d, p.HoldsAt(uint64(d.Step))
+		// Without a version, this may be the late twin of the very request that was undone.
+		if p == request.Unconditional && d.UndoneWithinGrace(clock.Now()) {
+			holds = false
+		}
 		step(&next, guardians)
 		if overtaken = !holds && (next.InGrace != d.InGrace || next.Met != d.Met); holds {
 			*d = next
 		}
-	})
+	}
+	err := m.purger.Change(r.Context(), run, sender(r), r.Method != http.MethodDelete, checked)
 	if err == nil && overtaken {
 		return p.Refuse(w, m.purger.Version(run))
 	}
 	return err
 }
+
+// sender says who made a request, for the record.
+func sender(r *http.Request) string { return fmt.Sprintf("%s from %s", wire.Bearer(r), r.RemoteAddr) }

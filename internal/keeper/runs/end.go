@@ -49,6 +49,9 @@ func (m *Manager) changeEnd(
 		return wire.Errorf(http.StatusServiceUnavailable, "the client has hung up")
 	case changes && !p.HoldsAt(record.EndVersion()):
 		return p.Refuse(w, record.EndVersion())
+	case m.lossesWouldReturn(run, next):
+		return wire.Errorf(http.StatusConflict, "an earlier version recorded frames beyond the last of run %d "+
+			"as lost, and new frames of those numbers would pass for lost too: take them under a new run's number", run)
 	case record.Ended && !next.Ended:
 		m.Log.Warn("reopening a run", "run", run, "frames", record.Frames, "client", r.RemoteAddr)
 	case record.Ended && changes:
@@ -56,6 +59,12 @@ func (m *Manager) changeEnd(
 			r.RemoteAddr)
 	}
 	return m.changeRun(w, r, run, next)
+}
+
+func (m *Manager) lossesWouldReturn(run uint64, next inventory.RunRecord) bool {
+	m.watch.Lock()
+	defer m.watch.Unlock()
+	return m.watch.View.LossesWouldReturn(run, next)
 }
 
 // checkEnd compares an end with what the site has seen. One that is too short is certainly wrong.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -32,21 +33,37 @@ func (p *Purger) CheckFilesAgree(guardians results.Guardians) error {
 	return nil
 }
 
-// Demands are the archives that a run must be in, by the keeper whose cluster file names each.
+// binding is the ledger's list with this keeper's present demands, and without the keepers that have left.
 // A keeper that our own file lacks may be newer than that file, so it counts until it is revoked too.
+func (p *Purger) binding(guardians results.Guardians) results.Guardians {
+	binding := results.Guardians{}
+	for name, g := range guardians {
+		revoked := p.Identity.Revocations.Check(auth.Credential{Name: name, Serial: g.Serial}) != nil
+		if p.Config.Node(name) != nil || !revoked {
+			binding[name] = g
+		}
+	}
+	binding[p.Self.Name] = p.ownGuardian()
+	return binding
+}
+
+// Demands are the archives that a run must be in, by the keeper whose cluster file names each.
 func (p *Purger) Demands(guardians results.Guardians) map[string]string {
 	demands := map[string]string{}
-	for name, g := range guardians {
-		removed := p.Config.Node(name) == nil &&
-			p.Identity.Revocations.Check(auth.Credential{Name: name, Serial: g.Serial}) != nil
-		if name != p.Self.Name && !removed {
+	for name, g := range p.binding(guardians) {
+		if g.Archive != "" {
 			demands[name] = g.Archive
 		}
 	}
-	if own := p.OwnArchive(); own != "" {
-		demands[p.Self.Name] = own
-	}
 	return demands
+}
+
+// LongestGrace is the longest delete_grace in any keeper's cluster file. Nothing says whose file is the newest.
+func (p *Purger) LongestGrace(guardians results.Guardians) (longest time.Duration) {
+	for _, g := range p.binding(guardians) {
+		longest = max(longest, g.Grace)
+	}
+	return longest
 }
 
 // OwnArchive is what this keeper's cluster file demands of a run before it is deleted, or is empty.
@@ -63,16 +80,14 @@ func (p *Purger) OwnArchive() string {
 
 // ownGuardian is what the ledger's list should say of this keeper.
 func (p *Purger) ownGuardian() results.Guardian {
-	if p.Config.Archive == nil {
-		return results.Guardian{}
-	}
-	return results.Guardian{Archive: p.OwnArchive(), Serial: p.Identity.Leaf().SerialNumber.Int64()}
+	serial := p.Identity.Leaf().SerialNumber.Int64()
+	return results.Guardian{Archive: p.OwnArchive(), Serial: serial, Grace: p.Config.DeleteGrace}
 }
 
-// DeclareArchive keeps the ledger told of the archive that this keeper's cluster file names.
-func (p *Purger) DeclareArchive(ctx context.Context) {
+// Declare keeps the ledger told of what this keeper's cluster file demands of a deletion.
+func (p *Purger) Declare(ctx context.Context) {
 	for clock.Sleep(ctx, watch.ChoreEvery) {
-		if p.db.Problem() == nil && !p.ArchiveDeclared() {
+		if p.db.Problem() == nil && !p.Declared() {
 			attempt, cancel := context.WithTimeout(ctx, Wait)
 			_ = p.db.SetGuardian(attempt, p.ownGuardian()) // a failure is tried again
 			cancel()
@@ -80,7 +95,5 @@ func (p *Purger) DeclareArchive(ctx context.Context) {
 	}
 }
 
-// ArchiveDeclared reports whether the ledger knows which archive this keeper's cluster file names.
-func (p *Purger) ArchiveDeclared() bool {
-	return p.db.Guardians()[p.Self.Name] == p.ownGuardian()
-}
+// Declared reports whether the ledger knows what this keeper's cluster file demands of a deletion.
+func (p *Purger) Declared() bool { return p.db.Guardians()[p.Self.Name] == p.ownGuardian() }
