@@ -77,7 +77,7 @@ func withExitCode(err error) error {
 	switch status := client.StatusOf(err); {
 	case errors.Is(err, client.ErrUnreachable):
 		return cli.Exit(exitUnreachable, err)
-	case errors.Is(err, client.ErrIncomplete):
+	case errors.Is(err, client.ErrIncomplete), status == http.StatusFailedDependency:
 		return cli.Exit(exitUnfinished, err)
 	case errors.Is(err, client.ErrRefused), status == http.StatusConflict, status == http.StatusRequestEntityTooLarge:
 		return cli.Exit(exitRefused, err)

@@ -4,13 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/halcyon-daq/butterfly/client"
 	"github.com/halcyon-daq/butterfly/internal/cli"
-	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 func init() {
@@ -55,36 +53,9 @@ func (s *session) checkStands(ctx context.Context, output client.Name) error {
 	return result.Check(output.Pass)
 }
 
-// addFileFlag adds --file to a command that begins a pass. What it returns turns the flag's values into the pass's files.
-func addFileFlag(cmd *cobra.Command) func(ctx context.Context, s *session, run uint64) (map[string]string, error) {
-	pairs := cmd.Flags().StringArray("file", nil, "a `NAME=SOURCE` for the program: the path of an output or an uploaded file,\n"+
-		"or RUN:PASS or last:PASS for the one output of that pass; may be repeated")
-	return func(ctx context.Context, s *session, run uint64) (map[string]string, error) {
-		files, err := parsePairs("file", *pairs)
-		for name, source := range files {
-			if files[name], err = s.pathOf(ctx, source, run); err != nil {
-				return nil, fmt.Errorf("file %s: %w", name, err)
-			}
-		}
-		return files, err
-	}
-}
-
-// pathOf turns RUN:PASS into the path of that pass's one output. The run "last" is the one before the given run.
-func (s *session) pathOf(ctx context.Context, source string, before uint64) (string, error) {
-	number, pass, short := strings.Cut(source, ":")
-	if !short {
-		return source, nil
-	}
-	run, err := frame.ParseRun(number)
-	if number == "last" {
-		run, err = s.client.RunBefore(ctx, before)
-	} else if err != nil {
-		err = cli.UsageError(err)
-	}
-	if err != nil {
-		return "", err
-	}
-	name, err := s.client.OnlyOutput(ctx, run, pass)
-	return name.String(), err
+// addFileFlag adds --file to a command that begins a pass.
+func addFileFlag(cmd *cobra.Command) *[]string {
+	return cmd.Flags().StringArray("file", nil,
+		"a `NAME=SOURCE` for the program: the path of an output or an uploaded file,\n"+
+			"or RUN:PASS or last:PASS for the one output of that pass; may be repeated")
 }

@@ -95,6 +95,9 @@ func (s *session) printPass(p client.Pass, err error) error {
 		if p.Span != nil {
 			cli.Row(w, "span", *p.Span)
 		}
+		if p.Owner != "" {
+			cli.Row(w, "owner", firstLine(p.Owner))
+		}
 		cli.Row(w, "program", p.Program)
 		for _, name := range slices.Sorted(maps.Keys(p.Parameters)) {
 			cli.Row(w, "parameter", name+"="+firstLine(p.Parameters[name]))

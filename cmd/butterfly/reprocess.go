@@ -48,7 +48,7 @@ prompt passes leave idle. "butterfly pass" pauses or cancels it.`,
 		if cmd.Flags().Changed("frames") && len(spec.Frames) == 0 || cmd.Flags().Changed("streams") && len(spec.Streams) == 0 {
 			return cli.UsageError(errors.New("--frames or --streams is empty; leave it out to process them all"))
 		}
-		if spec.Files, err = files(ctx, s, run); err != nil {
+		if spec.Files, err = parsePairs("file", *files); err != nil {
 			return err
 		}
 		if err := s.client.BeginPass(ctx, run, args[0], spec); err != nil {

@@ -44,7 +44,7 @@ func runStartCommand() *cobra.Command {
 		if spec.Groups, spec.Span, err = tasks(); err != nil {
 			return err
 		}
-		if spec.Files, err = files(ctx, s, run); err != nil {
+		if spec.Files, err = parsePairs("file", *files); err != nil {
 			return err
 		}
 		if err := s.client.StartRun(ctx, run, spec); err != nil {

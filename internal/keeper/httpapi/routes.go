@@ -33,7 +33,7 @@ func (a *API) route() {
 	a.handle("GET /v1/overview", auth.Read, watch.OnFrames, summarising(a.Monitor.GetOverview))
 	a.report("GET /v1/runs", watch.OnFrames, a.checkSummary, summarising(a.Runs.GetRuns))
 	a.report("GET "+run, watch.OnFrames, a.checkSummary, a.vouched(summarising(a.Runs.GetRun)))
-	a.report("GET "+run+"/before", watch.OnResults, a.Runs.CheckOrder, a.Runs.GetRunBefore)
+	a.report("GET "+run+"/before", watch.OnResults, a.Passes.CheckOrder, a.Passes.GetRunBefore)
 	a.handle("PUT "+run, auth.Control, watch.OnFrames, a.refreshed(a.Runs.OpenRun))
 	a.handle("POST "+run+"/end", auth.Control, watch.OnFrames, a.refreshed(a.Runs.EndRun))
 	a.handle("POST "+run+"/reopen", auth.Control, watch.OnFrames, a.refreshed(a.Runs.ReopenRun))
@@ -90,7 +90,9 @@ func (a *API) serve(pattern string, scope auth.Scope, on watch.Basis, behind che
 			if err := a.refuseDeleted(r, t); err != nil {
 				return err
 			}
-			return a.confirmUnheard(r.Context(), t.Run, answer(w, r, t))
+			err := answer(w, r, t)
+			a.logChange(r, err)
+			return a.confirmUnheard(r.Context(), t.Run, err)
 		})
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -23,7 +24,12 @@ type Putter func(context.Context, *wire.Client, *cluster.Node, frame.Copy, io.Re
 // A large file may take longer than a client waits, so the copying goes on, and the client's next try joins it.
 func (l *Locator) Secure(ctx context.Context, source Copy, put Putter) error {
 	done := l.securing.DoChan(source.Sum.String(), func() (any, error) {
-		return nil, l.copyFile(l.watch.Life, source, put)
+		if err := l.copyFile(l.watch.Life, source, put); err != nil {
+			return nil, err
+		}
+		// Until the view shows a copy, a pass with this file would say that it is stalled. The file is safe either way.
+		_ = watch.Await(l.watch.Life, func() error { return l.Reachable(frame.FileKey(source.Sum)) })
+		return nil, nil
 	})
 	select {
 	case result := <-done:

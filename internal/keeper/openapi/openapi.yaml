@@ -37,7 +37,8 @@ components:
       schema: {type: string, pattern: "^(ask|[0-9]{1,19})$"}
       description: >-
         Send `ask` first. Unless there is nothing to change, the answer is 409 with a number in the same header. Send that number with every attempt at the command.
-        An attempt that comes after a later command then changes nothing, and is 409 if it would have. Without the header, a request is carried out whenever it arrives.
+        An attempt that comes after a later command then changes nothing, and is 409 if it would have. Without the header, a request is carried out whenever it arrives,
+        but for two that get 428: deleting an undeleted run before its old grace would have ended, and revoking the successor of a revoked credential.
     range: {name: Range, in: header, schema: {type: string}, example: bytes=0-3, description: One byte range or several}
 
   headers:
@@ -50,6 +51,8 @@ components:
     NotFound: {description: "This node knows of no such run, pass, stream or frame", content: *problem}
     Conflict: {description: It contradicts what was done before. The detail says what to do, content: *problem}
     Gone: {description: "The run was deleted, or the bytes were destroyed", content: *problem}
+    FileNotReady: {description: "The pass of a RUN:PASS or last:PASS is not complete, or its result awaits a redo", content: *problem}
+    VersionNeeded: {description: "It would undo a recent command, and so must name a version. The header Butterfly-Version has it", content: *problem}
     TooLarge: {description: "The body is too large, or defines a pass that would cost the keepers too much", content: *problem}
     OverLimit:
       description: The token is over its limit at this node. Ask the same node again later
@@ -75,6 +78,8 @@ components:
       <<: *ofRun
       "409": {$ref: "#/components/responses/Conflict"}
       "413": {$ref: "#/components/responses/TooLarge"}
+      "424": {$ref: "#/components/responses/FileNotReady"}
+      "428": {$ref: "#/components/responses/VersionNeeded"}
     - &ofRunChange {<<: *ofChange, "200": {$ref: "#/components/responses/Run"}}
     - &ofPassChange {<<: *ofChange, "200": {$ref: "#/components/responses/Pass"}}
     - &ofRead
@@ -113,7 +118,7 @@ components:
       additionalProperties: {type: string}
     Files:
       type: object
-      description: Paths below /v1/ of outputs or uploaded files, which the token must be allowed to read. The program finds each at $BUTTERFLY_FILE_NAME
+      description: Paths below /v1/ of outputs or uploaded files, which the token must be allowed to read. RUN:PASS stands for the one output of that pass, and last:PASS for the same in the run that was opened before. The program finds each at $BUTTERFLY_FILE_NAME
       propertyNames: {$ref: "#/components/schemas/Name"}
       additionalProperties: {type: string}
     Groups:
@@ -276,6 +281,7 @@ components:
         builds: {type: object, additionalProperties: {type: integer}, description: How many workers have each build}
         accept_failures: {type: boolean}
         discarded: {type: boolean}
+        owner: {type: string, description: "Who began the pass, or the pass that it redoes. Only they and admins may control or redo it"}
         due: {$ref: "#/components/schemas/Count", description: "The results that it should have, for the frames known so far"}
         done: {$ref: "#/components/schemas/Count", description: "The results that it has, with the failures"}
         failed: {$ref: "#/components/schemas/Count"}

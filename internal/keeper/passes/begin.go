@@ -40,7 +40,7 @@ func (m *Manager) GetPass(w http.ResponseWriter, r *http.Request, t request.Targ
 
 // BeginPass begins the pass that a request defines, unless it has begun already.
 func (m *Manager) BeginPass(w http.ResponseWriter, r *http.Request, t request.Target) error {
-	wanted, err := m.readPass(r, t)
+	wanted, err := m.readPass(w, r, t)
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (m *Manager) BeginPass(w http.ResponseWriter, r *http.Request, t request.Ta
 }
 
 // readPass reads and checks the definition in a request.
-func (m *Manager) readPass(r *http.Request, t request.Target) (none results.Pass, _ error) {
+func (m *Manager) readPass(w http.ResponseWriter, r *http.Request, t request.Target) (none results.Pass, _ error) {
 	var spec client.PassSpec
 	if err := wire.ReadJSON(r, &spec); err != nil {
 		return none, err
@@ -102,7 +102,14 @@ func (m *Manager) readPass(r *http.Request, t request.Target) (none results.Pass
 	if t.Pass == frame.Prompt {
 		spec = m.Config.Passes[frame.Prompt].Fill(spec)
 	}
-	return m.ParsePass(t, spec)
+	if err := m.ResolveFiles(w, r, t.Run, spec.Files); err != nil {
+		return none, err
+	}
+	pass, err := m.ParsePass(t, spec)
+	if _, listed := m.Config.Passes[t.Pass]; pass.Redoes == "" && t.Pass != frame.Prompt && !listed {
+		pass.Owner = wire.Bearer(r)
+	}
+	return pass, err
 }
 
 // takeReplacements has a new redo read the replacements of its inputs and files.

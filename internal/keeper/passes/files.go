@@ -87,9 +87,6 @@ func (m *Manager) fixFiles(r *http.Request, spec *results.Pass) error {
 	if begun && !maps.Equal(first.Files, spec.Files) {
 		return nil // it will be refused for naming others
 	}
-	if len(spec.Files) > maxFiles {
-		return wire.Errorf(http.StatusBadRequest, "a pass may have at most %d files", maxFiles)
-	}
 	if err := m.mayRead(r, spec.PassSpec); err != nil {
 		return err
 	}

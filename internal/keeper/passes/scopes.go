@@ -29,25 +29,39 @@ func (m *Manager) mayChange(r *http.Request, t request.Target, redoes string) er
 	if first != t.Pass && m.Config.TakesData(first) {
 		return m.Server.Allows(r, auth.Control, r.URL.Path)
 	}
-	return nil
+	return m.checkOwner(r, t.Run, first)
+}
+
+// checkOwner keeps a pass and its redos to whoever began it, and to admins.
+func (m *Manager) checkOwner(r *http.Request, run uint64, name string) error {
+	pass, _ := m.db.Pass(run, name)
+	if pass.Owner == "" || pass.Owner == wire.Bearer(r) || m.Server.Allows(r, auth.Admin, r.URL.Path) == nil {
+		return nil
+	}
+	return wire.Errorf(http.StatusForbidden,
+		"pass %s of run %d belongs to %s: ask them or an admin, or begin a pass of your own", name, run, pass.Owner)
 }
 
 // mayRead refuses files that the request's token could not fetch, since a program can copy them to its outputs.
-// The detector's token is let through: it can read no output either, and must give each run its calibration.
 func (m *Manager) mayRead(r *http.Request, spec client.PassSpec) error {
-	if wire.Bearer(r) == auth.TokenPrefix+auth.DetectorToken {
-		return nil
-	}
 	for _, name := range slices.Sorted(maps.Keys(spec.Files)) {
 		key, err := frame.ParsePath(spec.Files[name])
 		if err != nil {
 			return wire.Errorf(http.StatusBadRequest, "file %.80s: %w", name, err)
 		}
-		if err := m.Server.Allows(r, auth.Read, "/v1/"+key.String()); err != nil {
+		if err := m.mayReadPath(r, key.String()); err != nil {
 			return wire.Errorf(wire.Status(err), "file %.80s: %v", name, err)
 		}
 	}
 	return nil
+}
+
+// mayReadPath lets the detector's token through: it can read no output either, and must give each run its calibration.
+func (m *Manager) mayReadPath(r *http.Request, path string) error {
+	if wire.Bearer(r) == auth.TokenPrefix+auth.DetectorToken {
+		return nil
+	}
+	return m.Server.Allows(r, auth.Read, "/v1/"+path)
 }
 
 // checkNameIsFree keeps the names of the cluster file's passes for them, until the run's prompt pass has begun.

@@ -20,7 +20,7 @@ import (
 
 // OpenRun opens a run, and begins its prompt pass.
 func (m *Manager) OpenRun(w http.ResponseWriter, r *http.Request, t request.Target) error {
-	prompt, period, err := m.readOpening(r, t)
+	prompt, period, err := m.readOpening(w, r, t)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,9 @@ func (m *Manager) checkOpening(record inventory.RunRecord, period time.Duration,
 }
 
 // readOpening reads and checks a request to open a run, and makes sure of the files that it names.
-func (m *Manager) readOpening(r *http.Request, t request.Target) (prompt results.Pass, _ time.Duration, _ error) {
+func (m *Manager) readOpening(
+	w http.ResponseWriter, r *http.Request, t request.Target,
+) (prompt results.Pass, _ time.Duration, _ error) {
 	var spec client.RunSpec
 	if err := wire.ReadJSON(r, &spec); err != nil {
 		return prompt, 0, err
@@ -86,6 +88,9 @@ func (m *Manager) readOpening(r *http.Request, t request.Target) (prompt results
 	if err != nil || period <= 0 {
 		return prompt, 0, wire.Errorf(http.StatusBadRequest, `"period" must be a duration such as "1s", not %.40q`,
 			spec.Period)
+	}
+	if err := m.passes.ResolveFiles(w, r, t.Run, spec.Files); err != nil {
+		return prompt, 0, err
 	}
 	keys := client.PassSpec{
 		Program: spec.Program, Parameters: spec.Parameters, Files: spec.Files, Groups: spec.Groups, Span: spec.Span,

@@ -1,4 +1,4 @@
-package runs
+package passes
 
 import (
 	"net/http"

@@ -1,4 +1,4 @@
-package runs
+package passes
 
 import (
 	"cmp"
@@ -40,23 +40,7 @@ func (m *Manager) CheckOrder(r *http.Request, _ request.Target) error {
 
 // GetRunBefore answers with the run that was opened last before the given one.
 func (m *Manager) GetRunBefore(w http.ResponseWriter, _ *http.Request, t request.Target) error {
-	apart := !slices.ContainsFunc(m.watch.UpSources(), func(s *catalog.Source) bool {
-		return s.Location == m.Config.OtherSite(m.Self.Location)
-	})
-	var own placedRun
-	var others []placedRun
-	m.watch.Lock()
-	for _, id := range m.watch.View.Runs() {
-		record, _ := m.watch.View.Run(id)
-		if run := (placedRun{record, id, m.db.BegunAt(id, frame.Prompt)}); id == t.Run {
-			own = run
-		} else {
-			others = append(others, run)
-		}
-	}
-	m.watch.Unlock()
-	own.id = t.Run
-	id, err := runBefore(own, others, apart)
+	id, err := m.lastRunBefore(t.Run)
 	if err != nil {
 		return err
 	}
@@ -65,6 +49,27 @@ func (m *Manager) GetRunBefore(w http.ResponseWriter, _ *http.Request, t request
 		return err
 	}
 	return wire.WriteJSON(w, http.StatusOK, run)
+}
+
+// lastRunBefore is runBefore for the runs that this keeper knows. CheckOrder says whether those are all.
+func (m *Manager) lastRunBefore(number uint64) (uint64, error) {
+	apart := !slices.ContainsFunc(m.watch.UpSources(), func(s *catalog.Source) bool {
+		return s.Location == m.Config.OtherSite(m.Self.Location)
+	})
+	var own placedRun
+	var others []placedRun
+	m.watch.Lock()
+	for _, id := range m.watch.View.Runs() {
+		record, _ := m.watch.View.Run(id)
+		if run := (placedRun{record, id, m.db.BegunAt(id, frame.Prompt)}); id == number {
+			own = run
+		} else {
+			others = append(others, run)
+		}
+	}
+	m.watch.Unlock()
+	own.id = number
+	return runBefore(own, others, apart)
 }
 
 // placed reports whether a run has its place in the order. Otherwise it comes after all others.
