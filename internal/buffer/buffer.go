@@ -14,7 +14,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -56,21 +55,22 @@ type buffer struct {
 	// informed is set once a keeper at each site has said so. A name that the buffer has not heard of is then new.
 	informed atomic.Bool
 
-	unsized atomic.Int64 // memory in the heads of uploads of unknown length
+	door    door
+	unsized *headBudget
+	losses  disk.Group[inventory.SeriesRecord]
+
+	newcomers sync.Mutex // see asNewcomer
 
 	mu       sync.Mutex
 	custody  *custody.Custody
 	orders   map[*custody.Order]context.CancelFunc
 	followed map[*cluster.Node]context.CancelFunc
-	arriving map[frame.Key]chan struct{} // each is closed when its upload ends
 	relaying map[frame.Key]*relayed
 	takings  takings
-	room     chan struct{}             // closed when some is freed
 	unkept   map[frame.Series]struct{} // have saved frames that the disk does not know of
 	taken    int64                     // bytes from the detector
 
-	turnedAway  int64
-	lastRefusal string
+	admission admission
 }
 
 // Run is a buffer node, until ctx ends.
@@ -82,8 +82,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer h.Disk.Close()
 	b := &buffer{
 		Node: n, storage: h, custody: custody.New(n.Config, n.Self),
-		turns: make(turns, maxTurns), wake: make(chan struct{}, 1), recalled: make(chan struct{}), room: make(chan struct{}),
-		orders: map[*custody.Order]context.CancelFunc{}, followed: map[*cluster.Node]context.CancelFunc{}, arriving: map[frame.Key]chan struct{}{},
+		turns: make(turns, maxTurns), wake: make(chan struct{}, 1), recalled: make(chan struct{}),
+		unsized: newHeadBudget(int64(n.Self.Capacity)),
+		orders:  map[*custody.Order]context.CancelFunc{}, followed: map[*cluster.Node]context.CancelFunc{},
 		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{}, relaying: map[frame.Key]*relayed{}, takings: takings{},
 	}
 	b.metrics = newMetrics(b)
@@ -165,19 +166,10 @@ func (b *buffer) recover() error {
 // tell changes custody, and has it stepped.
 func (b *buffer) tell(event func(*custody.Custody)) {
 	b.mu.Lock()
-	before, _ := b.custody.Usage()
 	event(b.custody)
-	if used, _ := b.custody.Usage(); used < before {
-		b.offerRoom()
-	}
+	b.offerRoom()
 	b.mu.Unlock()
 	clock.Wake(b.wake)
-}
-
-// offerRoom wakes the uploads that wait for room. The caller holds mu.
-func (b *buffer) offerRoom() {
-	close(b.room)
-	b.room = make(chan struct{})
 }
 
 // drive steps custody and carries out what it decides.
@@ -332,11 +324,10 @@ func (b *buffer) read(p protocol.Piece) (protocol.PieceSource, error) {
 }
 
 func (b *buffer) gauges() inventory.Gauges {
+	gauges := b.door.gauges()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	used, pinned := b.custody.Usage()
-	return inventory.Gauges{
-		Used: used, Capacity: int64(b.Self.Capacity), Pinned: pinned, Live: b.taken,
-		Arriving: slices.Collect(maps.Keys(b.arriving)), TurnedAway: b.turnedAway, LastRefusal: b.lastRefusal,
-	}
+	gauges.Used, gauges.Pinned = b.custody.Usage()
+	gauges.Capacity, gauges.Live = int64(b.Self.Capacity), b.taken
+	return gauges
 }

@@ -23,8 +23,6 @@ import (
 
 const putFrame = "PUT /v1/runs/{run}/streams/{stream}/frames/{frame}"
 
-var errNoRoom = errors.New("the buffer is full of frames that no site has been able to take")
-
 // An upload is one PUT of a frame.
 type upload struct {
 	key  frame.Key
@@ -37,12 +35,14 @@ type upload struct {
 	doubt    frame.Origin // the flags of its origin
 	origin   frame.Origin // see originOf
 	reserved int64        // room that must be given back, unless the frame takes it
+	placed   bool         // it counts among the buffer's frames
 
 	// progress=true has a relay say each second that it is working, so that its sender does not take it for a stall. It is off because
 	// some HTTP clients take the status 102 for the answer. Turn it on if yours does not. See journal/bug-897-a-silent-relay.md.
 	progress http.ResponseWriter // nil unless it is on
 
 	body    io.Reader
+	begun   bool  // some of the body has been read
 	bodyErr error // the sender's failure, as opposed to the disk's
 	adler   hash.Hash32
 }
@@ -70,7 +70,7 @@ func (b *buffer) put(w http.ResponseWriter, r *http.Request) error {
 	if !slices.Contains(b.Self.Streams, u.key.Stream) {
 		return wire.Errorf(http.StatusNotFound, "%s does not take stream %s", b.Self.Name, u.key.Stream)
 	}
-	leave, err := b.enter(r.Context(), u.key)
+	leave, err := b.door.enter(r.Context(), u.key)
 	if err != nil {
 		return err
 	}
@@ -102,37 +102,11 @@ func (b *buffer) turnAway(r *http.Request, cause error) {
 		return
 	}
 	status := cmp.Or(wire.Status(cause), http.StatusInternalServerError)
-	b.mu.Lock()
-	b.turnedAway++
-	b.lastRefusal = fmt.Sprintf("%d %.200s", status, cause)
-	b.mu.Unlock()
+	b.door.turnAway(fmt.Sprintf("%d %.200s", status, cause))
 	if u, err := parseUpload(r); err == nil && status == http.StatusInternalServerError {
 		loss := lossOf(u.key, inventory.BufferFailed)
 		b.storage.Remember(loss)
 		b.keepLater(loss.Series)
-	}
-}
-
-// enter waits until no other upload has the frame's name.
-func (b *buffer) enter(ctx context.Context, key frame.Key) (leave func(), err error) {
-	for {
-		b.mu.Lock()
-		other := b.arriving[key]
-		if other == nil {
-			done := make(chan struct{})
-			b.arriving[key] = done
-			b.mu.Unlock()
-			return func() {
-				b.mu.Lock()
-				defer b.mu.Unlock()
-				delete(b.arriving, key)
-				close(done)
-			}, nil
-		}
-		b.mu.Unlock()
-		if !clock.Await(ctx, other) {
-			return nil, ctx.Err()
-		}
 	}
 }
 
@@ -158,9 +132,9 @@ func (b *buffer) receive(ctx context.Context, u *upload) (status int, sum frame.
 	switch {
 	case len(past.copies) == 0 || past.lost:
 		return http.StatusCreated, sum, err
-	case errors.Is(err, errNoRoom) && u.size >= 0: // none of it has been read
+	case errors.Is(err, errNoRoom) && !u.begun:
 		return u.compare(past.copies)
-	case errors.Is(err, errNoRoom): // all of it has, and was found the same
+	case errors.Is(err, errNoRoom): // all of it has been read, and was found the same
 		return http.StatusOK, sum, nil
 	}
 	return http.StatusOK, sum, err
@@ -174,13 +148,13 @@ func (u *upload) compare(earlier []frame.Copy) (status int, sum frame.Sum, err e
 
 // keep finds room for a frame, and makes it durable unless it differs from the earlier copies.
 func (b *buffer) keep(ctx context.Context, u *upload, earlier []frame.Copy) (sum frame.Sum, err error) {
-	defer func() { b.tell(func(c *custody.Custody) { c.Unreserve(u.reserved) }) }()
-	if err := b.reserve(ctx, u, max(u.size, 0)); err != nil {
+	if err := b.admit(ctx, u); err != nil {
 		return sum, err
 	}
+	defer b.dismiss(u)
 	var read head
 	if u.size < 0 {
-		read.shared, read.limit = &b.unsized, int64(b.Self.Capacity)
+		read.budget = b.unsized
 	}
 	defer read.free()
 	sum, err = b.write(ctx, u, &read, earlier)
@@ -217,12 +191,7 @@ func (b *buffer) write(ctx context.Context, u *upload, head io.Writer, earlier [
 // commit makes a frame durable with its mark, and only then gives it to custody.
 func (b *buffer) commit(u *upload, writer *disk.ArrayWriter) (frame.Sum, error) {
 	size := writer.Size()
-	b.mu.Lock()
-	mark := frame.Unpinned
-	if !u.spare {
-		mark = b.custody.Pin(size)
-	}
-	b.mu.Unlock()
+	mark := b.pin(u, size)
 	closed := u.closed.UnixMilli()
 	copy, err := writer.Commit(frame.Copy{Adler: u.adler.Sum32(), Closed: closed, Mark: mark, Origin: b.originOf(u)})
 	// The disk may have had these very bytes, from a run that is deleted. They are now the new frame's.
@@ -252,40 +221,6 @@ func (b *buffer) commit(u *upload, writer *disk.ArrayWriter) (frame.Sum, error) 
 	return copy.Sum, err
 }
 
-// reserve makes room for an upload of the given size, unless it has that room already.
-// Uploads that wait get room in their order, or a large frame would be overtaken until it was refused.
-func (b *buffer) reserve(ctx context.Context, u *upload, size int64) error {
-	if u.reserved == size {
-		return nil
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	deadline := time.After(max(u.wait, b.custody.Patience(time.Now())))
-	grant := func(bool) bool { return b.custody.ReserveSpare(size) }
-	if !u.spare {
-		claim := b.custody.Claim(size)
-		defer b.custody.Withdraw(claim)
-		grant = func(lastTry bool) bool { return b.custody.Grant(claim, lastTry) }
-	}
-	for lastTry := false; !grant(lastTry); {
-		if lastTry || ctx.Err() != nil {
-			b.offerRoom() // to those that waited behind it
-			return cmp.Or(ctx.Err(), errNoRoom)
-		}
-		room := b.room
-		b.mu.Unlock()
-		select {
-		case <-room:
-		case <-deadline:
-			lastTry = true
-		case <-ctx.Done():
-		}
-		b.mu.Lock()
-	}
-	u.reserved = size
-	return nil
-}
-
 // refuse is promise 5: the loss record is durable before the detector hears of the refusal.
 func (b *buffer) refuse(u *upload, cause error) error {
 	if _, err := io.Copy(io.Discard, u); err != nil {
@@ -313,8 +248,11 @@ func (b *buffer) reject(key frame.Key, run inventory.RunRecord, cause error) err
 	return wire.Errorf(http.StatusConflict, "run %d has ended, so send new frames under a new number: %w", key.Run, cause)
 }
 
+// recordLoss makes a loss record durable, with one sync for all who ask meanwhile.
 func (b *buffer) recordLoss(key frame.Key, reason inventory.Reason) error {
-	return b.storage.Note(lossOf(key, reason))
+	return b.losses.Join(lossOf(key, reason).Series[0], func(losses []inventory.SeriesRecord) error {
+		return b.storage.Note(inventory.Records{Series: losses})
+	})
 }
 
 func lossOf(key frame.Key, reason inventory.Reason) inventory.Records {
@@ -323,6 +261,7 @@ func lossOf(key frame.Key, reason inventory.Reason) inventory.Records {
 }
 
 func (u *upload) Read(p []byte) (int, error) {
+	u.begun = true
 	n, err := u.body.Read(p)
 	u.adler.Write(p[:n])
 	if err != nil && !errors.Is(err, io.EOF) {

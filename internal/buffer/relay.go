@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
@@ -32,61 +30,10 @@ type relayed struct {
 	read     bool // by a store, which may therefore have it
 }
 
-// A head is all that has been read of an upload. A disk can fail, hang or fill at any
-// point of a frame, and what it was given cannot be had back, so the frame is relayed from this.
-type head struct {
-	blocks []*[]byte
-	// An upload of unknown length has reserved no room, so the heads of all such share a limit. One that would pass it is dropped.
-	shared  *atomic.Int64
-	limit   int64
-	dropped bool
-}
-
-// headBlock is the unit in which a head grows, so that its memory follows what has arrived, and is used again.
-const headBlock = 256 * frame.KiB
-
-var headBlocks = sync.Pool{New: func() any { return new(make([]byte, 0, headBlock)) }}
-
-func (h *head) Write(p []byte) (int, error) {
-	for rest := p; len(rest) > 0 && !h.dropped; {
-		if len(h.blocks) == 0 || len(*h.blocks[len(h.blocks)-1]) == headBlock {
-			h.blocks = append(h.blocks, headBlocks.Get().(*[]byte))
-			if h.dropped = h.shared != nil && h.shared.Add(headBlock)-headBlock >= h.limit; h.dropped {
-				h.free()
-				break
-			}
-		}
-		last := h.blocks[len(h.blocks)-1]
-		n := min(len(rest), headBlock-len(*last))
-		*last, rest = append(*last, rest[:n]...), rest[n:]
-	}
-	return len(p), nil
-}
-
-func (h *head) moveTo(data *bytes.Buffer) {
-	for _, block := range h.blocks {
-		data.Write(*block)
-	}
-	h.free()
-}
-
-func (h *head) free() {
-	if h.shared != nil {
-		h.shared.Add(-int64(len(h.blocks)) * headBlock)
-	}
-	for _, block := range h.blocks {
-		*block = (*block)[:0]
-		headBlocks.Put(block)
-	}
-	h.blocks = nil
-}
-
 // relay takes a frame without the disk, unless it differs from the earlier copies. Some of it may have been read already.
 func (b *buffer) relay(ctx context.Context, u *upload, head *head, earlier []frame.Copy) (frame.Sum, error) {
-	data := bytes.NewBuffer(make([]byte, 0, max(u.size, 0)+bytes.MinRead))
-	head.moveTo(data)
-	_, err := data.ReadFrom(u)
-	r := &relayed{data: data.Bytes(), released: make(chan struct{})}
+	data, err := u.readWhole(ctx, head)
+	r := &relayed{data: data, released: make(chan struct{})}
 	r.copy = frame.Copy{
 		Key: u.key, Sum: frame.SumOf(r.data), Adler: u.adler.Sum32(), Size: int64(len(r.data)),
 		Closed: u.closed.UnixMilli(), Mark: frame.Unpinned,
@@ -97,6 +44,7 @@ func (b *buffer) relay(ctx context.Context, u *upload, head *head, earlier []fra
 	if err := b.reserve(ctx, u, r.copy.Size); err != nil {
 		return r.copy.Sum, err
 	}
+	head.free()
 	r.copy.Origin = b.originOf(u)
 	b.tell(func(c *custody.Custody) {
 		b.relaying[u.key] = r
@@ -127,6 +75,20 @@ func (b *buffer) relay(ctx context.Context, u *upload, head *head, earlier []fra
 		return sum, err // a full disk has room for the record of a refusal
 	}
 	return r.copy.Sum, fmt.Errorf("%s: %w", u.key, errNotRelayed) // no refusal, since a store may have it
+}
+
+// readWhole reads the rest of an upload into memory, and returns all of it.
+func (u *upload) readWhole(ctx context.Context, head *head) ([]byte, error) {
+	if u.size < 0 {
+		head.onlyCopy = ctx
+		if _, err := io.Copy(head, u); err != nil {
+			return nil, err
+		}
+	}
+	data := bytes.NewBuffer(make([]byte, 0, max(u.size, head.size)+bytes.MinRead))
+	head.moveTo(data)
+	_, err := data.ReadFrom(u)
+	return data.Bytes(), err
 }
 
 // await runs a wait that has a limit of its own. A sender that asked for progress hears meanwhile that the buffer is working.

@@ -55,7 +55,7 @@ func (d *Disk) submit(changes []change) (kept entry, err error) {
 		}
 	}
 	r := &request{changes: changes, encoded: encoded.Bytes()}
-	if err := d.commits.join(r, d.commitBatch); err != nil && r.refused == nil {
+	if err := d.commits.Join(r, d.commitBatch); err != nil && r.refused == nil {
 		return entry{}, err
 	}
 	return r.kept, r.refused

@@ -74,7 +74,7 @@ type Disk struct {
 	limits    limits
 	allowance *allowance
 	corrupt   *atomic.Int64
-	probes    group[struct{}]
+	probes    Group[struct{}]
 	failed    atomic.Pointer[error]
 	release   func() error // gives up the directory
 
@@ -96,7 +96,7 @@ type Disk struct {
 
 	// Whoever has the turn of commits is the only one to touch these, and the
 	// only one to change the index, which it may therefore read without mu.
-	commits group[*request]
+	commits Group[*request]
 	log     *logFile // nil until a checkpoint has begun one
 	inDoubt []extent // named by an append that failed, but may have reached the disk
 

@@ -2,10 +2,10 @@ package disk
 
 import "sync"
 
-// A group lets callers share one slow step, such as a sync. Those who arrive
+// A Group lets callers share one slow step, such as a sync. Those who arrive
 // while a round runs form the next, so nobody waits on a timer, and a round is
 // bounded by the number of callers.
-type group[T any] struct {
+type Group[T any] struct {
 	turn ioLock // held while a round runs
 	mu   sync.Mutex
 	next *round[T]
@@ -17,8 +17,8 @@ type round[T any] struct {
 	done  chan struct{}
 }
 
-// join returns the outcome of a call to run that began after join did.
-func (g *group[T]) join(item T, run func([]T) error) error {
+// Join returns the outcome of a call to run that began after Join did.
+func (g *Group[T]) Join(item T, run func([]T) error) error {
 	g.mu.Lock()
 	leader := g.next == nil
 	if leader {

@@ -17,7 +17,7 @@ const probeBlocks = 3
 
 // probe writes, syncs and reads a block, and fails the disk if it cannot.
 func (d *Disk) probe() error {
-	return d.probes.join(struct{}{}, func([]struct{}) error {
+	return d.probes.Join(struct{}{}, func([]struct{}) error {
 		if err := d.failure(); err != nil {
 			return err
 		}

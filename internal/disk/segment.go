@@ -21,7 +21,7 @@ type segment struct {
 	// promised is its part of Disk.allocated.
 	promised int64
 
-	syncs  group[struct{}]
+	syncs  Group[struct{}]
 	listed bool  // its name is durable
 	failed error // of any sync so far
 }
@@ -69,7 +69,7 @@ func (s *segment) take(length int64) extent {
 // sync makes durable every write that has returned. One failure fails all later
 // calls: the kernel reports lost writes once, and then calls the file clean.
 func (s *segment) sync() error {
-	return s.syncs.join(struct{}{}, func([]struct{}) error {
+	return s.syncs.Join(struct{}{}, func([]struct{}) error {
 		if s.failed == nil {
 			s.failed = s.file.Sync()
 		}

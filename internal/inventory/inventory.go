@@ -172,7 +172,7 @@ func (inv *Inventory) News(records Records) Records {
 		}
 	}
 	news.Series = slices.Grow(news.Series, len(records.Series))
-	for _, s := range records.Series {
+	for _, s := range joinSeries(records.Series) {
 		old := inv.Entry(s.Series).Record
 		s.Record = old.Merge(s.Record)
 		if !s.Record.Equal(old) && !inv.Run(s.Series.Run).Purged() {

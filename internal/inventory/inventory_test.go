@@ -22,3 +22,14 @@ func TestAnInventoryComesWholeInPages(t *testing.T) {
 		t.Fatalf("got %d entries, the last %+v", len(entries), last)
 	}
 }
+
+// A series has one note on the disk, so each of its records in News would replace the one before.
+func TestNewsHasOneRecordForEachSeries(t *testing.T) {
+	seen := func(n uint32) SeriesRecord {
+		return SeriesRecord{Series: frame.Series{Run: 1, Stream: "s"}, Record: Record{Seen: frame.SetOf(n)}}
+	}
+	news := New().News(Records{Series: []SeriesRecord{seen(0), seen(1)}}).Series
+	if len(news) != 1 || !news[0].Record.Seen.Equal(frame.Span(0, 2)) {
+		t.Errorf("the news is %v", news)
+	}
+}

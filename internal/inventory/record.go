@@ -137,6 +137,19 @@ type SeriesRecord struct {
 	Record Record
 }
 
+// joinSeries merges the records that are of the same series.
+func joinSeries(records []SeriesRecord) (joined []SeriesRecord) {
+	places := map[frame.Series]int{}
+	for _, s := range records {
+		if i, ok := places[s.Series]; ok {
+			joined[i].Record = joined[i].Record.Merge(s.Record)
+		} else {
+			places[s.Series], joined = len(joined), append(joined, s)
+		}
+	}
+	return joined
+}
+
 // Empty reports whether there is nothing to send.
 func (r Records) Empty() bool { return len(r.Runs)+len(r.Series) == 0 && r.CaughtUp == 0 }
 

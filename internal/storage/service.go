@@ -50,8 +50,8 @@ func (h *Host) serviceChanged(c disk.ServiceChange) {
 // Boot names the time since the process started, or a disk last went out of service.
 // To acknowledge a copy, read it first and then look for the copy.
 func (h *Host) Boot() uint64 {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.mu.RLock()
+	defer h.mu.RUnlock()
 	return h.service.boot
 }
 

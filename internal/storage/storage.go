@@ -69,7 +69,7 @@ type Host struct {
 
 	noting sync.Mutex // held from reading the records to publishing them, across the sync
 
-	mu        sync.Mutex
+	mu        sync.RWMutex
 	inventory *inventory.Inventory
 	published uint64        // the version that watchers have been woken for
 	news      chan struct{} // closed when published rises
@@ -332,15 +332,15 @@ func (h *Host) Remember(records inventory.Records) {
 
 // Record is what this node knows of a series' history.
 func (h *Host) Record(s frame.Series) inventory.Record {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.mu.RLock()
+	defer h.mu.RUnlock()
 	return h.inventory.Entry(s).Record
 }
 
 // Run is what this node knows of a run.
 func (h *Host) Run(run uint64) inventory.RunRecord {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.mu.RLock()
+	defer h.mu.RUnlock()
 	return h.inventory.Run(run)
 }
 

@@ -1,0 +1,101 @@
+package buffer
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/node"
+)
+
+// lonelyBuffer has no disk, and hears no store.
+func lonelyBuffer(capacity cluster.Size) *buffer {
+	n := &node.Node{Config: &cluster.Config{PinShare: 0.25}, Self: &cluster.Node{Capacity: capacity}}
+	return &buffer{Node: n, custody: custody.New(n.Config, n.Self)}
+}
+
+// Bug 707.
+func TestTinyFramesAndTheirPinsAreBoundedByNumber(t *testing.T) {
+	const capacity, offered = 10_000_000, 40_000
+	b, taken, pinned := lonelyBuffer(capacity), 0, 0
+	for ; taken < offered; taken++ {
+		u := &upload{size: 1}
+		if b.admit(t.Context(), u) != nil {
+			break
+		}
+		kept := frame.Copy{Key: frame.Key{Run: 1, Stream: "s", N: uint32(taken)}, Size: 1, Mark: b.pin(u, 1)}
+		if kept.Mark == frame.Pinned {
+			pinned++
+		}
+		b.custody.Add(time.Now(), kept)
+		u.reserved = 0
+		b.dismiss(u)
+	}
+	if taken != 32_768 || pinned == 0 || pinned > taken/4 {
+		t.Errorf("%d frames were taken, and %d pinned", taken, pinned)
+	}
+}
+
+// Bug 952.
+func TestTooManyUploadsAreRefusedAtOnceAndInOneStretch(t *testing.T) {
+	b := lonelyBuffer(1 << 30)
+	var underWay []*upload
+	admit := func(wait time.Duration) error {
+		u := &upload{size: 1, wait: wait}
+		err := b.admit(t.Context(), u)
+		if err == nil {
+			underWay = append(underWay, u)
+		}
+		return err
+	}
+	for range maxUploads {
+		if err := admit(0); err != nil {
+			t.Fatalf("upload %d: %v", len(underWay), err)
+		}
+	}
+	if err := admit(time.Second); err != nil {
+		t.Fatalf("a sender that can wait: %v", err)
+	}
+	for ; len(underWay) > maxUploads/2; underWay = underWay[1:] {
+		b.mu.Lock() // a refusal must not need it
+		err := admit(0)
+		b.mu.Unlock()
+		if !errors.Is(err, errNoRoom) {
+			t.Fatalf("with %d under way: %v", len(underWay), err)
+		}
+		b.dismiss(underWay[0])
+	}
+	if err := admit(0); err != nil {
+		t.Errorf("once half have ended: %v", err)
+	}
+}
+
+func TestUploadsGetRoomInTheirOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, first := lonelyBuffer(10), &upload{size: 6}
+		if err := b.admit(t.Context(), first); err != nil {
+			t.Fatal(err)
+		}
+		var admitted atomic.Int64
+		for _, size := range []int64{8, 2} {
+			go func() {
+				if b.admit(t.Context(), &upload{size: size, wait: time.Minute}) == nil {
+					admitted.Add(size)
+				}
+			}()
+			synctest.Wait()
+		}
+		if admitted.Load() != 0 {
+			t.Error("the small upload has overtaken the large one")
+		}
+		b.dismiss(first)
+		if synctest.Wait(); admitted.Load() != 10 {
+			t.Errorf("%d bytes of 10 were given out", admitted.Load())
+		}
+	})
+}

@@ -1,0 +1,4 @@
+package custody
+
+// Frames is how many frames are in custody.
+func (c *Custody) Frames() int { return len(c.frames) }

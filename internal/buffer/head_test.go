@@ -1,0 +1,63 @@
+package buffer
+
+import (
+	"bytes"
+	"io"
+	"testing"
+	"testing/synctest"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+)
+
+func TestUploadsOfUnknownLengthShareALimitOfMemory(t *testing.T) {
+	const limit = 4 * headBlock
+	budget := newHeadBudget(limit)
+	first, second := head{budget: budget}, head{budget: budget}
+	_, _ = first.Write(make([]byte, limit-headBlock))
+	for range 2 {
+		if n, err := second.Write(make([]byte, limit)); n != limit || err != nil {
+			t.Fatalf("the upload was stopped after %d bytes: %v", n, err)
+		}
+	}
+	if !second.dropped || len(second.blocks) > 0 {
+		t.Errorf("the second keeps %d blocks", len(second.blocks))
+	}
+	if _, _ = first.Write(make([]byte, headBlock)); first.dropped {
+		t.Error("an upload that fits is not kept")
+	}
+	first.free()
+	if second.free(); len(budget.blocks) != 0 {
+		t.Errorf("%d bytes are still counted", len(budget.blocks))
+	}
+}
+
+// Bug 856. Each upload stalls just before its end, so all are under way at once.
+func TestRelayedUploadsOfUnknownLengthWaitForMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 10 * headBlock
+		data := bytes.Repeat([]byte("0123456"), headBlock)
+		budget, sources := newHeadBudget(limit), make([]*bytes.Reader, 12)
+		end, ending := io.Pipe()
+		for i := range sources {
+			sources[i] = bytes.NewReader(data)
+			go func() {
+				u := upload{size: -1, body: io.MultiReader(sources[i], end), adler: frame.NewAdler()}
+				read := head{budget: budget}
+				defer read.free()
+				if got, err := u.readWhole(t.Context(), &read); err != nil || !bytes.Equal(got, data) {
+					t.Errorf("an upload gave %d bytes of %d: %v", len(got), len(data), err)
+				}
+			}()
+		}
+		synctest.Wait()
+		taken := 0
+		for _, source := range sources {
+			taken += len(data) - source.Len()
+		}
+		if most := limit + len(data) + len(sources)*headBlock; taken > most {
+			t.Errorf("%d bytes are in memory, and at most %d may be", taken, most)
+		}
+		ending.Close()
+		synctest.Wait()
+	})
+}
