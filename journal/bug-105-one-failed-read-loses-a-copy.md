@@ -28,4 +28,6 @@ A copy that reads without an error, and is wrong at every try, is still called d
 
 **An independent tester** played the review's script, which held, and saw `unreadable` in `gaps` at both sites. A purge still took such a copy (bug 854), and the new reason renamed a bundle (bug 855).
 
-**Still open.** `scripts/known-bugs 105` is expected to fail: a copy whose device gives a wrong byte for a while is listed as `destroyed`, and is read whole afterwards.
+**The rest.** A copy whose device gave a wrong byte for a while, with no error, was still listed as `destroyed`, and was read whole afterwards.
+The guess that wrong bytes mean rot was the mistake: a cable or a controller gives them too. A frame now reads `unreadable` for as long as any disk keeps a suspect of it,
+unless its file is absent or too short. `TestACopyIsUnreadableForAsLongAsItIsSetAside` failed first. The cost is that true rot of a last copy reads `unreadable` until its disk or its run goes.

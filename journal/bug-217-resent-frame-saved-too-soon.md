@@ -25,6 +25,9 @@ It costs one more reason in the records, which the catalog does not show. An emp
 
 **An independent tester** played the script that had shown the mended case on a real cluster, and it held.
 
-**Still open.** `scripts/known-bugs 217` is expected to fail: after that restart, a frame that only its buffer has goes on reading `saved`.
-No mend was tried. Calling every such copy `retaken` would withdraw `saved` from a pin whose site was destroyed, if its buffer restarts, which is a single disaster and not three.
-To tell them apart, the buffer would have to record with each copy that it has seen it saved, which changes what is on its disk.
+**After that restart.** Calling every recovered copy `retaken` would withdraw `saved` from a pin whose site was destroyed, if its buffer restarts.
+We had thought that telling the two apart needed a new mark with each copy. It does not: a buffer already writes down which frames it has seen saved, a moment after it sees that.
+So a recovered copy that nobody vouched for, and that the disk's own record does not call saved, is treated as if this life had taken it.
+`TestAFrameThatIsSentAgainBeforeItsBufferRestartsIsNotSaved` failed first.
+
+A buffer that dies between a frame's saving and that write may call a true pin `retaken`. That shows only if every store then denies the frame, and it then reads `buffered`, which is true.

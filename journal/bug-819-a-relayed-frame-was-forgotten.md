@@ -12,4 +12,7 @@
 
 **An independent tester.** The script that first showed it passes.
 
-**Still open.** `scripts/known-bugs 819` is expected to fail: with the keepers paused, other bytes under a saved frame's name get 201.
+**The rest.** With the keepers paused, other bytes under a relayed frame's name still got 201. A buffer now keeps the checksums of the last 131,072 frames that it has relayed, in memory.
+`TestADeletionSparesOtherBytesUnderANameThatWasTakenThreeTimes` demands the 409, and failed first. That test had used this bug to take one name three times, and now restarts the buffer for each.
+After a restart the checksums are gone, as they are for a buffer that has lost its disk, and [bug 103](bug-103-slow-clock-displaces-saved-bytes.md) says what readers then get.
+We did not have the buffer ask the stores, since a repeat nearly always comes within seconds.

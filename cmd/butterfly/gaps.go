@@ -179,7 +179,8 @@ func advice(g gap) string {
 	case g.state == client.Lost && g.reason == "buffer_failed":
 		return "lost: buffer_failed: the buffer answered with an error, and they were not sent again.\n  If the detector still has them: `butterfly send RUN STREAM --first FRAME FILE...`."
 	case g.state == client.Lost && g.reason == "unreadable":
-		return "lost: unreadable: a machine has a copy that its disk will not give, and that may be intact.\n  Keep that disk, mend the fault, and restart the node. Its log names the copy."
+		return "lost: unreadable: a machine has a copy that does not read right, and that may be intact.\n" +
+			"  Keep that disk, mend the fault, and restart the node. Its log names the copy."
 	case g.state == client.Lost:
 		return "lost: " + g.reason + ": no copy is left on any machine that answers."
 	case g.state == beyondEnd:

@@ -20,6 +20,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/auth"
 	"github.com/halcyon-daq/butterfly/internal/buffer/custody"
 	"github.com/halcyon-daq/butterfly/internal/clock"
@@ -55,9 +58,11 @@ type buffer struct {
 	// informed is set once a keeper at each site has said so. A name that the buffer has not heard of is then new.
 	informed atomic.Bool
 
-	door    door
-	unsized *headBudget
-	losses  disk.Group[inventory.SeriesRecord]
+	door door
+	// relayedSums has the latest frames that were relayed, of which the disk knows nothing.
+	relayedSums *lru.Cache[frame.Key, frame.Copy]
+	unsized     *headBudget
+	losses      disk.Group[inventory.SeriesRecord]
 
 	newcomers sync.Mutex // see asNewcomer
 
@@ -87,6 +92,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		orders:  map[*custody.Order]context.CancelFunc{}, followed: map[*cluster.Node]context.CancelFunc{},
 		saved: make(chan struct{}, 1), unkept: map[frame.Series]struct{}{}, relaying: map[frame.Key]*relayed{}, takings: takings{},
 	}
+	b.relayedSums = assert.Must(lru.New[frame.Key, frame.Copy](relaysRemembered))
 	b.metrics = newMetrics(b)
 	_, diskChanged := h.Hello()
 	if err := b.recover(); err != nil {
@@ -157,6 +163,7 @@ func (b *buffer) recover() error {
 	b.tell(func(c *custody.Custody) {
 		for _, copy := range found {
 			b.foundOnDisk(copy)
+			b.doubtIfUnsaved(copy)
 			c.Recover(time.Now(), copy)
 		}
 	})

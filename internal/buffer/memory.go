@@ -32,6 +32,8 @@ const (
 	// runsRemembered is how many of the latest runs keep their checksums here even
 	// once settled. A repeat comes soon if at all, and is then judged with no keeper.
 	runsRemembered = 2
+	// relaysRemembered is how many relayed frames keep their checksums here. It is a run of three streams.
+	relaysRemembered = 1 << 17
 )
 
 // announce tells keepers of saved frames.
@@ -96,6 +98,7 @@ func (b *buffer) recall(ctx context.Context) {
 					continue
 				}
 				b.storage.Remember(page.Records)
+				b.noteRetaken()
 				if page.Before == 0 {
 					return
 				}
@@ -131,7 +134,11 @@ func (b *buffer) earlier(ctx context.Context, key frame.Key) (past, error) {
 		doubt = frame.Unvouched
 	}
 	if len(copies) == 0 && !b.storage.Record(key.Series()).Seen.Has(key.N) {
+		b.relayedSums.Remove(key) // it would be from a run that has been purged
 		return past{doubt: doubt}, nil
+	}
+	if relayed, ok := b.relayedSums.Peek(key); ok && !b.storage.Run(key.Run).Deleted() {
+		copies = append(copies, relayed)
 	}
 	atSites, lost := b.lookup(ctx, key)
 	return past{copies: append(copies, atSites...), kept: len(atSites) > 0, lost: lost, doubt: frame.Unvouched | frame.Again}, nil
@@ -184,7 +191,6 @@ func (b *buffer) tidy(ctx context.Context) {
 }
 
 // noteRetaken records the frames that are known as saved, but not by the copy that is here. A buffer may learn that only after it has taken them.
-// Of a copy from an earlier life it cannot say what custody saw, so that counts only if it was known for a repeat.
 func (b *buffer) noteRetaken() {
 	b.mu.Lock()
 	repeats := slices.DeleteFunc(b.custody.Unsaved(), func(c frame.Copy) bool {
@@ -198,6 +204,14 @@ func (b *buffer) noteRetaken() {
 			b.storage.Remember(news)
 			b.keepLater(news.Series)
 		}
+	}
+}
+
+// doubtIfUnsaved has noteRetaken treat a copy from an earlier life as one from this, unless that life
+// wrote down that the frame was saved. The caller holds mu.
+func (b *buffer) doubtIfUnsaved(c frame.Copy) {
+	if c.Origin&frame.Unvouched != 0 && !b.takings.has(c.Key) && !b.storage.Record(c.Key.Series()).Saved.Has(c.Key.N) {
+		b.takings.take(c.Key)
 	}
 }
 

@@ -56,6 +56,7 @@ func (b *buffer) relay(ctx context.Context, u *upload, head *head, earlier []fra
 	u.await(func() { released = b.awaitRelease(ctx, r, u.wait) })
 	if released {
 		b.storage.Remember(inventory.Records{Series: []inventory.SeriesRecord{{Series: u.key.Series(), Record: inventory.Record{Seen: frame.SetOf(u.key.N)}}}})
+		b.relayedSums.Add(u.key, r.copy)
 		b.metrics.relayed.Inc()
 		return r.copy.Sum, nil
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // takings is the names that this process has taken: for each series, those taken once or more, twice or more, and so on.
-// A buffer that relays keeps no checksums, so it cannot always tell a repeat from other bytes. It can still count.
+// A buffer that relays forgets old checksums, so it cannot always tell a repeat from other bytes. It can still count.
 type takings map[frame.Series][]frame.Set
 
 // take counts a taking of a name, and returns how many came before.

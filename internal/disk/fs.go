@@ -149,12 +149,12 @@ type unreadError struct{ cause error }
 func (e unreadError) Error() string { return fmt.Sprintf("%v: %v", ErrCorrupt, e.cause) }
 func (e unreadError) Unwrap() error { return ErrCorrupt }
 
-// mayBeIntact reports whether a read failed without showing that the stored bytes are wrong or gone.
+// mayBeIntact reports whether a read failed without showing that the stored bytes are gone.
 func mayBeIntact(err error) bool {
 	if e, unread := errors.AsType[unreadError](err); unread {
 		return !errors.Is(e.cause, io.EOF) && !errors.Is(e.cause, os.ErrNotExist)
 	}
-	return err != nil && !errors.Is(err, ErrCorrupt)
+	return err != nil // wrong bytes may be the fault of a cable
 }
 
 // twice repeats a read that finds its bytes corrupt. One failure may be the cable's or the controller's.

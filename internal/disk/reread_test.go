@@ -184,7 +184,8 @@ func TestPageThatReadsRightAgainIsTakenBack(t *testing.T) {
 	}
 }
 
-func TestACopyIsUnreadableOnlyWhileItsBytesMayBeIntact(t *testing.T) {
+// Bug 105: wrong bytes may be the fault of a cable too.
+func TestACopyIsUnreadableForAsLongAsItIsSetAside(t *testing.T) {
 	for _, cause := range []error{syscall.EIO, nil} { // nil gives wrong bytes
 		for _, size := range layouts {
 			synctest.Test(t, func(t *testing.T) {
@@ -196,7 +197,7 @@ func TestACopyIsUnreadableOnlyWhileItsBytesMayBeIntact(t *testing.T) {
 				fs.times.Store(1000)
 				_, _ = read(a.volumes[0].disk, c)
 				time.Sleep(3 * time.Second)
-				if listed := a.Unreadable()[raw].Has(0); listed != (cause != nil) {
+				if listed := a.Unreadable()[raw].Has(0); !listed {
 					t.Errorf("after %v, unreadable is %v", cause, listed)
 				}
 				fs.times.Store(0)

@@ -118,8 +118,8 @@ func (d *Disk) verify(s suspect) error {
 type outcome uint8
 
 const (
-	unread outcome = iota // the device gave no bytes, so they may be intact
-	wrong
+	unread outcome = iota // the device gave an error or wrong bytes, and the copy may be intact
+	gone                  // its file is absent, or too short
 	returned
 )
 
@@ -127,7 +127,7 @@ func outcomeOf(readErr error) outcome {
 	if mayBeIntact(readErr) {
 		return unread
 	}
-	return wrong
+	return gone
 }
 
 // takeBack returns a suspect to the holding if it verifies now.
@@ -229,7 +229,7 @@ func (a *Array) retrySuspects(ctx context.Context, v *Volume) {
 	}
 }
 
-// Unreadable is the frames that have left the holdings because a device would not give their bytes, or those of their page, when last tried.
+// Unreadable is the frames that have left the holdings because they, or their page, did not read right. They may yet.
 func (a *Array) Unreadable() map[frame.Series]frame.Set {
 	all := map[frame.Series]frame.Set{}
 	for _, v := range a.volumes {

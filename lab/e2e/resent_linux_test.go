@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 
 	"go.yaml.in/yaml/v3"
@@ -15,10 +16,12 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 )
 
-// Bug 115. A buffer that relays keeps no checksums, so with no keeper to ask it takes a name again and again.
+// Bug 115. A buffer that relays has checksums only in memory, so with no keeper to ask it takes a name in each life.
+// Bug 819: it used to do so within one life too.
 func TestADeletionSparesOtherBytesUnderANameThatWasTakenThreeTimes(t *testing.T) {
 	r := newMachineRoom(t, 1, 0.25)
-	disks := r.mount(r.Config.Select("", cluster.Buffer)[0])
+	buffer := r.Config.Select("", cluster.Buffer)[0]
+	disks := r.mount(buffer)
 	r.expect(0, "run start 1")
 	relay := func(n uint32, word string) { // large enough for a file of its own, which a purge removes
 		must(0, r.client.Send(t.Context(), frameOfRun1(n), bytes.Repeat([]byte(word), 2<<20/len(word)), 0))
@@ -32,7 +35,15 @@ func TestADeletionSparesOtherBytesUnderANameThatWasTakenThreeTimes(t *testing.T)
 	r.each("", cluster.Keeper, r.Kill)
 	r.each(local.Ridgeway, cluster.Store, r.Kill)
 	relay(1, "the first bytes")
+	if status := r.putWith(r.frameURL(1), []byte("other bytes"), nil, nil); status != http.StatusConflict {
+		t.Fatalf("other bytes under a relayed frame's name got %d", status)
+	}
+	relay(1, "the first bytes")
+	r.kill(buffer)
+	must(0, r.StartNode(buffer.Name))
 	relay(1, "the second bytes")
+	r.kill(buffer)
+	must(0, r.StartNode(buffer.Name))
 	r.each(local.Corbel, cluster.Store, r.Kill)
 	r.each(local.Ridgeway, cluster.Store, r.StartNode)
 	relay(1, "the third bytes")
@@ -48,9 +59,22 @@ func TestADeletionSparesOtherBytesUnderANameThatWasTakenThreeTimes(t *testing.T)
 	}
 }
 
-// Bug 217. The stores return empty, and cannot reach the buffer.
+// Bug 217.
 func TestAFrameThatIsSentAgainBeforeItsLossIsKnownIsNotSaved(t *testing.T) {
+	sendAgainAfterALoss(t, false)
+}
+
+// Bug 217. The buffer has lost its disk too, and restarts before any keeper has told it of the frame's past.
+func TestAFrameThatIsSentAgainBeforeItsBufferRestartsIsNotSaved(t *testing.T) {
+	sendAgainAfterALoss(t, true)
+}
+
+// sendAgainAfterALoss destroys a saved frame, and sends it again. The stores return empty, and cannot reach the buffer.
+func sendAgainAfterALoss(t *testing.T, bufferForgets bool) {
 	s := newOperator(t, leanShape())
+	signalKeepers := func(signal os.Signal) {
+		s.each("", cluster.Keeper, func(name string) error { return s.Signal(name, signal) })
+	}
 	stores, buffer := s.Config.Select("", cluster.Store), *s.Config.Select("", cluster.Buffer)[0]
 	s.expect(0, "run start 1")
 	data := s.send(1, "s000", 0, 1)
@@ -59,9 +83,19 @@ func TestAFrameThatIsSentAgainBeforeItsLossIsKnownIsNotSaved(t *testing.T) {
 		story := decode[client.Story](t, s.eventually(0, "where 1 s000 0 --json --site ridgeway"))[0]
 		return check(!slices.ContainsFunc(story.Copies, func(c client.Copy) bool { return c.Node == buffer.Name }), "the buffer still has the frame")
 	})
+	if bufferForgets {
+		signalKeepers(syscall.SIGSTOP)
+		defer signalKeepers(syscall.SIGCONT)
+		s.destroy(&buffer)
+		s.start(&buffer)
+	}
 	s.destroy(stores...)
 	if status, answer := s.outsider().ask(http.MethodPut, s.Info().Streams["s000"]+"/v1/runs/1/streams/s000/frames/0", data); status/100 != 2 {
 		t.Fatalf("it was not taken again: %d %s", status, answer)
+	}
+	if bufferForgets {
+		s.kill(&buffer)
+		s.start(&buffer)
 	}
 
 	cut := *s.Config
@@ -69,6 +103,7 @@ func TestAFrameThatIsSentAgainBeforeItsLossIsKnownIsNotSaved(t *testing.T) {
 	buffer.Addr, cut.Nodes[slices.Index(cut.Nodes, s.Config.Node(buffer.Name))] = "127.0.0.1:1", &buffer
 	must(0, os.WriteFile(s.ConfigPath(), must(yaml.Marshal(&cut)), 0o600))
 	s.start(stores...)
+	signalKeepers(syscall.SIGCONT)
 	s.eventually(0, "run list --site ridgeway", "1 open 1 0 0 1 0")
 }
 
