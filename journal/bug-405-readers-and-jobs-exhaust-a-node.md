@@ -33,3 +33,16 @@ These relatives were found while mending it, and are mended too.
 - A worker's own key grew a store by 516 MiB with 6,252 unfinished calls, of the 12,512 that it may have (`worker_key_exhausts_a_store.py`). That many honest jobs need those places, so a lower bound would refuse them.
 - Beside 85 slow downloads of 50 MB, a frame of 1 MB got only 429 for 20 s with the same token, and 200 with another (`slow_readers_keep_others_waiting.py`). Before the fix that took 1,512 downloads.
   By the budget's figures, two identities can do the same to all others but the admin, and 32 slowly read listings of results to their own token at a keeper. Neither was played.
+
+## A second mend
+
+Pacing (bug 963) makes downloads last longer, so 85 at a time for a shared token was too few for a batch of ordinary jobs.
+
+- **A download keeps no window of the disk's between its turns.** It held a MiB from the pool that frames use, for as long as its reader liked. It now reserves 192 KiB, and one token has over 500 at a time in place of 85.
+  `TestSlowDownloadsOf50MBAreBoundedAndHoldUpNoFrame` demands that, and still demands a bound. Copies of 64 KiB to 1 MiB are verified whole and keep their window, and bundles may consist of such.
+  510 unread downloads of 35 MB grew a store by 114 MiB. One quick download took 48 to 68 ms, and 48 to 112 ms at the last release (12 of each, in two alternating plays on a busy machine).
+  Ending downloads below a least rate was the other option. It would have cut off the very readers that our own limit slows.
+- **A spare budget** of 24 MiB, with 1 MiB for each holder, serves modest requests when the main one is used up. Two identities can no longer keep a third out (`TestTwoReadersCannotKeepAThirdOut`).
+- **A worker has at most 2,048 places at a store**, whatever its `max_slots`. 9,000 unfinished calls then grew a store by 349 MiB. My first guess was 4,096, with which it still passed 512. Keeping unfinished calls in the lobby was considered. It would have stopped the one script, and not the same key with slow transfers.
+
+**What is left.** At a keeper, a worker's places still follow its `max_slots`. Each honest job waits there on a connection of its own, and the key can sign jobs that look the same.

@@ -16,3 +16,8 @@ An independent tester played it with seven jobs and tasks of 1,600 inputs. The k
 **A second tester.** With the fix, in one play of the seven jobs, the prompt result took 1 s and the keeper grew by 477 MiB. It was not played without the fix.
 
 `TestJobsThatReadNoAnswersHoldUpNoOtherWorker` in internal/wire shows one turn of what is left, and is expected to fail. In one more play of the seven jobs, which kept connecting, the prompt result took 2 s.
+
+## A second mend
+
+An answer of up to 1 MiB, which lists about 2,700 inputs, now turns to a spare budget of 24 MiB when others have filled the main one. `TestJobsThatReadNoAnswersHoldUpNoOtherWorker` failed before that, and is now an ordinary test
+in which the answer may not wait at all. Larger answers still take turns. So do all, if some 24 more jobs fill the spare budget too, each of which loses its connection within 3 s.

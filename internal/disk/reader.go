@@ -125,7 +125,16 @@ func (d *Disk) useCopy(key frame.Key, sum frame.Sum) (entry, error) {
 func (r *Reader) open() error {
 	r.window = takeWindow(r.copy.Size)
 	_, err := twice(func() (none struct{}, _ error) { return none, r.tryOpen() })
+	r.rest()
 	return err
+}
+
+// rest gives back the window on a copy that is larger than one. The next load takes another.
+func (r *Reader) rest() {
+	if r.copy.Size > chunkSize {
+		r.window.giveBack()
+		r.window, r.verified = nil, nil
+	}
 }
 
 func (r *Reader) tryOpen() (err error) {
@@ -354,10 +363,12 @@ func (r *Reader) Read(p []byte) (int, error) {
 }
 
 // ReadAt takes from the disk only the blocks that p needs, whereas Read reads ahead. It leaves the offset alone.
+// It keeps no window on a large copy between calls, so that slow downloads do not tie up the chunks that frames need.
 func (r *Reader) ReadAt(p []byte, offset int64) (n int, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	defer func(offset, end int64) { r.offset, r.end = offset, end }(r.offset, r.end)
+	defer r.rest()
 	r.offset, r.end = offset, min(r.end, offset+int64(len(p)))
 	for n < len(p) && err == nil {
 		var data []byte

@@ -75,7 +75,7 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 
 // reserveForReading reserves what it takes to send a reader a copy: the disk's window on it, and the buffers on the way.
 func reserveForReading(ctx context.Context, size int64) error {
-	if size <= disk.BlockSize {
+	if size <= disk.BlockSize || size > pieceSize { // a larger copy has a window only during its turn at the disk
 		return wire.Reserve(ctx, 3*disk.BlockSize)
 	}
 	return wire.Reserve(ctx, pieceSize+2*disk.BlockSize)

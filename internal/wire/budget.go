@@ -17,6 +17,8 @@ const (
 	// Workers' messages are decoded within a budget of their own, and their long answers are made and wait to be read within another.
 	decodingBudget, decodingShare = 64 << 20, 32 << 20
 	answersBudget, answersShare   = 160 << 20, 32 << 20
+	// When others have used up the budget for readers, or for answers, modest requests still find room in a spare one.
+	spareBudget, spareShare = 24 << 20, 1 << 20
 
 	// petty is how much a request may use without asking.
 	petty = 32 << 10
@@ -28,6 +30,7 @@ const (
 type budget struct {
 	all   *semaphore.Weighted
 	share int64
+	spare *budget // may be nil
 
 	mu      sync.Mutex
 	holders map[string]*holder
@@ -41,6 +44,11 @@ type holder struct {
 
 func newBudget(all, share int64) *budget {
 	return &budget{all: semaphore.NewWeighted(all), share: share, holders: map[string]*holder{}, shared: map[any]*shared{}}
+}
+
+func (b *budget) withSpare() *budget {
+	b.spare = newBudget(spareBudget, spareShare)
+	return b
 }
 
 // A claim is what one user has of a budget.
@@ -136,7 +144,7 @@ func ReservePatiently(ctx context.Context, bytes int64) error {
 }
 
 func (r *response) await(ctx context.Context, c *claim, bytes int64) error {
-	if c.resize(ctx, bytes, false) {
+	if r.resizeAtOnce(c, bytes) {
 		return nil
 	}
 	if !r.begun.Load() {
@@ -150,9 +158,23 @@ func (r *response) await(ctx context.Context, c *claim, bytes int64) error {
 	return nil
 }
 
+// resizeAtOnce changes a claim if there is room now. A request's own claim may turn to the spare budget.
+func (r *response) resizeAtOnce(c *claim, bytes int64) bool {
+	found := c.resize(context.Background(), bytes, false)
+	if c != &r.claim || c.budget.spare == nil {
+		return found
+	}
+	if found {
+		r.spare.shrink(0)
+		return true
+	}
+	r.spare.budget, r.spare.name = c.budget.spare, c.name
+	return bytes <= spareShare && r.spare.resize(context.Background(), bytes, false)
+}
+
 // keep accounts for an answer that has been made, until it has been read. It cannot wait, since the memory is taken already.
 func (r *response) keep(bytes int) error {
-	if r.claim.budget != nil && !r.claim.resize(context.Background(), int64(bytes), false) {
+	if r.claim.budget != nil && !r.resizeAtOnce(&r.claim, int64(bytes)) {
 		return r.noMemory()
 	}
 	return nil

@@ -21,6 +21,9 @@ const (
 	basePlaces = 512
 	// placesPerSlot covers a worker process of one slot, with all its calls and its hedged transfers.
 	placesPerSlot = 4
+	// storePlaces bounds a worker's places at a store, whatever its slots. Its jobs all wait at a keeper, but they
+	// need a store only during a transfer, and those spread over the site's stores.
+	storePlaces = 2048
 	// crowdedAt is how many places all readers together may have. Beyond, an identity gets only its first fewPlaces.
 	crowdedAt, fewPlaces = 2048, 4
 
@@ -123,8 +126,12 @@ func (s *Server) quotasOf(from Peer, need int) []quota {
 	if self.Location == from.Location && (self.Role == cluster.Keeper || self.Role == cluster.Store) {
 		perSlot = placesPerSlot
 	}
+	most := basePlaces + perSlot*worker.SlotsInAll()
+	if self.Role == cluster.Store {
+		most = min(most, storePlaces)
+	}
 	quotas := []quota{
-		{account{identity: from.Name}, need, basePlaces + perSlot*worker.SlotsInAll()},
+		{account{identity: from.Name}, need, most},
 		{account{from.Name, longMessages}, need - 1, 2 * basePlaces},
 	}
 	if from.Job != "" {

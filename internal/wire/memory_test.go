@@ -315,7 +315,9 @@ func TestOneJobCannotTakeAllItsWorkersPlaces(t *testing.T) {
 		}
 	}
 	key, job := Peer{Name: "worker", Location: "corbel"}, Peer{Name: "worker", Location: "corbel", Job: "job"}
-	if got, want := [...]int{taken(job, 1), taken(key, 1), taken(key, 257), taken(Peer{Name: "worker", Location: "ridgeway"}, 1)}, [...]int{544, 12_512, 4, 512}; got != want {
+	far := Peer{Name: "worker", Location: "ridgeway"}
+	got := [...]int{taken(job, 1), taken(key, 1), taken(key, 257), taken(far, 1)}
+	if want := [...]int{544, 2048, 4, 512}; got != want {
 		t.Errorf("a job, its worker, that with messages of 4 MiB, and a worker of the other site have %d requests in progress, want %d", got, want)
 	}
 }

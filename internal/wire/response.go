@@ -42,6 +42,7 @@ type response struct {
 	request   *http.Request
 	visitor   *visitor
 	claim     claim    // has no budget unless the request is limited
+	spare     claim    // on that budget's spare one
 	releases  []func() // give up its places, and what it shares
 }
 
@@ -77,6 +78,7 @@ func (r *response) finish() {
 		r.Flush() // an answer that waits for room must keep its place meanwhile
 	}
 	r.claim.shrink(0)
+	r.spare.shrink(0)
 	for _, release := range r.releases {
 		release()
 	}

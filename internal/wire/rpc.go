@@ -132,7 +132,7 @@ func (m Method[Req, Resp]) Serve(s *Server, fn func(ctx context.Context, from Pe
 		if err := exchange.keep(len(message)); err != nil {
 			return err
 		}
-		if exchange.claim.bytes > 0 {
+		if exchange.claim.bytes+exchange.spare.bytes > 0 {
 			// Other workers may be waiting for this memory, so its holder does not decide how long it is held.
 			unread := time.AfterFunc(readWithin, func() { hangUp(r) })
 			exchange.onFinish(func() { unread.Stop() })

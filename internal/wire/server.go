@@ -53,8 +53,11 @@ func NewServer(config *cluster.Config, identity *auth.Identity, tokens *auth.Tok
 	return &Server{
 		config: config, identity: identity, tokens: tokens, log: log, mux: http.NewServeMux(), public: map[string]auth.Scope{},
 		versionLog: rate.Sometimes{Interval: time.Minute}, limiter: limiter{limitOf: config.Limit}, places: places{taken: map[account]int{}},
-		readers: newBudget(readersBudget, readersShare), admin: newBudget(readersShare, readersShare), monitoring: newBudget(2*metricsShare, metricsShare),
-		decodings: newBudget(decodingBudget, decodingShare), answers: newBudget(answersBudget, answersShare),
+		readers:    newBudget(readersBudget, readersShare).withSpare(),
+		admin:      newBudget(readersShare, readersShare),
+		monitoring: newBudget(2*metricsShare, metricsShare),
+		decodings:  newBudget(decodingBudget, decodingShare),
+		answers:    newBudget(answersBudget, answersShare).withSpare(),
 	}
 }
 

@@ -7,12 +7,16 @@ import (
 	"testing"
 
 	"github.com/halcyon-daq/butterfly/internal/auth"
+	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
 )
 
-// Each download of a large frame holds a MiB of its store's memory for as long as its reader likes.
+// Each download of a large frame holds some of its store's memory for as long as its reader likes.
 func TestSlowDownloadsOf50MBAreBoundedAndHoldUpNoFrame(t *testing.T) {
-	o := newUser(t, leanShape()).outsider()
+	shape := leanShape()
+	// Without a limit, each download would first fill megabytes of its socket's buffers.
+	shape.Tune = func(c *cluster.Config) { c.Limits = map[string]cluster.Limit{"token:reader": {Bytes: 1e6}} }
+	o := newUser(t, shape).outsider()
 	o.expect(0, "run start 1")
 	if sent := o.pipe(noise(50_000_000), "send 1 s000 --frame-size 50MB"); sent.code != 0 {
 		t.Fatal(sent)
@@ -21,7 +25,7 @@ func TestSlowDownloadsOf50MBAreBoundedAndHoldUpNoFrame(t *testing.T) {
 
 	// Only the request's own context bounds these downloads.
 	slow, token := &http.Client{Transport: o.http.Transport}, must(auth.ReadToken(o.Config, auth.ReaderToken))
-	refusals := make(chan string, 150)
+	refusals := make(chan string, 600)
 	for range cap(refusals) {
 		go func() {
 			req := must(http.NewRequestWithContext(t.Context(), http.MethodGet, o.Info().Sites[local.Corbel][0]+"/v1/runs/1/streams/s000/frames/0", nil))
@@ -40,9 +44,15 @@ func TestSlowDownloadsOf50MBAreBoundedAndHoldUpNoFrame(t *testing.T) {
 			<-t.Context().Done()
 		}()
 	}
-	var all string
+	all, begun := "", 0
 	for range cap(refusals) {
-		all += <-refusals
+		refusal := <-refusals
+		if all += refusal; refusal == "" {
+			begun++
+		}
+	}
+	if begun < 500 {
+		t.Errorf("only %d downloads with one token could begin", begun)
 	}
 	if !strings.Contains(all, "no memory to spare") {
 		t.Fatalf("none of %d downloads that nobody reads was refused for want of memory: %s", cap(refusals), all)

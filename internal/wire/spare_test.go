@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"slices"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -13,8 +13,24 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 )
 
-// TestJobsThatReadNoAnswersHoldUpNoOtherWorker is expected to fail: see journal/bug-853-unread-answers-hold-up-leases.md.
-// It plays one turn. On a machine so slow that the first job is cut off before the last has asked, it shows nothing.
+func TestTwoReadersCannotKeepAThirdOut(t *testing.T) {
+	readers := newPair(t).server.readers
+	download := func(name string) bool {
+		c := claim{budget: readers, name: name}
+		return (&response{ResponseWriter: httptest.NewRecorder(), claim: c}).keep(200<<10) == nil
+	}
+	held := 0
+	for download("eve") || download("mallory") {
+		held += 200 << 10
+	}
+	if held < readersBudget*9/10 || held > readersBudget+2*spareShare {
+		t.Errorf("two readers hold %d bytes", held)
+	}
+	if !download("ada") {
+		t.Error("a third gets nothing")
+	}
+}
+
 func TestJobsThatReadNoAnswersHoldUpNoOtherWorker(t *testing.T) {
 	p := newPair(t)
 	long, made := Method[bool, []byte]{Name: "long", Callers: []cluster.Role{cluster.Worker}}, make(chan context.Context, 5)
@@ -24,7 +40,11 @@ func TestJobsThatReadNoAnswersHoldUpNoOtherWorker(t *testing.T) {
 		return answer, Reserve(ctx, answersShare)
 	})
 	modest := Method[bool, bool]{Name: "modest", Callers: long.Callers}
-	modest.Serve(p.server, func(ctx context.Context, _ Peer, _ bool) (bool, error) { return true, Reserve(ctx, 2*petty) })
+	modest.Serve(p.server, func(ctx context.Context, _ Peer, _ bool) (bool, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		cancel() // so that it fails if it has to wait
+		return true, Reserve(ctx, 2*petty)
+	})
 	p.serve()
 
 	var conns []net.Conn
@@ -44,12 +64,10 @@ func TestJobsThatReadNoAnswersHoldUpNoOtherWorker(t *testing.T) {
 		case request := <-made:
 			unread = append(unread, request)
 		case <-time.After(time.Minute):
-			t.Skip("the jobs' requests did not all arrive")
+			t.Fatal("the jobs' requests did not all arrive")
 		}
 	}
-	began := time.Now()
-	_, err := modest.Call(t.Context(), p.clientOf("worker"), p.store, true)
-	if waited := time.Since(began); waited > time.Second && slices.ContainsFunc(unread, func(request context.Context) bool { return request.Err() != nil }) {
-		t.Skipf("expected to fail: an answer of 64 KiB waited %s, until a job had been cut off (error: %v)", waited, err)
+	if _, err := modest.Call(t.Context(), p.clientOf("worker"), p.store, true); err != nil {
+		t.Errorf("an answer of 64 KiB had to wait for the jobs: %v", err)
 	}
 }
