@@ -19,6 +19,7 @@ Whoever tries a program by hand leaves its scratch file in `dir`. Every task wou
 | **Repeat a task if an entry changed that it used** | Built. Following a link sets the link's access time, which the worker has set to 1970. Later tasks get a copy, or a deeper mirror, until 30 minutes pass with no write |
 
 A wrong first idea was that links made at the start are enough. A resident program that opens `run12.db`, which came after its start, would have missed it. Mirrors are refreshed before each task, and while a process runs.
+At first a task that wrote through a link was handed back. But a keeper tries every other worker first, so a pass's only task would have run on them all. Its own worker now runs it again.
 
 ## Cost
 

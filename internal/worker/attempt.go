@@ -51,35 +51,22 @@ func (w *worker) turn(ctx context.Context) (end func()) {
 	}
 }
 
+// maxTries bounds the runs of a program in one attempt. Each may find a shared entry one directory further down.
+const maxTries = 6
+
 // attempt fetches a task's inputs, runs the program on them, and stores the output. Only
 // the program's own failure, or a task that is too large, is reported as Failed.
 func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.Report {
-	key := job.Lease.Key
-	report := work.Report{Lease: job.Lease}
-
-	t := &task{Frame: program.Frame{Run: key.Run, Stream: key.Stream, N: job.First, Pass: job.Pass, Attempt: job.Lease.Attempt, Parameters: job.Parameters}}
-	defer w.clear(job, t)
-	err := w.gather(ctx, l, job, t)
-	t.lackedRoom = isFull(err)
-	if err = w.whyUnfetched(ctx, l, job, t, err); errors.Is(err, errTooLarge) {
-		return ended(job.Lease, w.programs.offered()[job.Program], err)
-	} else if err != nil {
-		return returned(job.Lease, fmt.Errorf("fetching the input: %w", err))
+	output, report, err := w.produce(ctx, l, job)
+	// If this were handed back, every other worker would have to learn the same before the task came here again.
+	for tries := 1; errors.Is(err, errSharedEntry) && tries < maxTries; tries++ {
+		w.node.Log.Warn("running a task again", "attempt", job.Lease.Attempt, "error", err)
+		output, report, err = w.produce(ctx, l, job)
 	}
-
-	start := time.Now()
-	output, build, err := w.programs.runBuild(ctx, job.Program, job.ProgramID, t)
-	report.ProgramID, err = build, cmp.Or(w.files.checkUnchanged(t.files), err)
 	if err != nil {
-		mayLackRoom := !errors.Is(err, errEnvironment) && !errors.Is(err, errLargeOutput)
-		if t.lackedRoom = isFull(err) || mayLackRoom && w.crowdedOut(ctx, l, job, t); t.lackedRoom {
-			err = fmt.Errorf("%w: %w", errNoRoom, err)
-		}
-		return ended(job.Lease, build, err)
+		return report
 	}
-	l.madeBy = t.process
-	w.metrics.workSeconds.Observe(time.Since(start).Seconds())
-
+	key := job.Lease.Key
 	if !job.Lease.Canary {
 		described := frame.Copy{Key: key, Sum: key.SumOf(output), Size: int64(len(output)), Mark: frame.Pending}
 		err = w.withPermit(ctx, l, func(use *permitUse) (err error) {
@@ -91,8 +78,37 @@ func (w *worker) attempt(ctx context.Context, l *lease, job protocol.Job) work.R
 		}
 		report.Sum, report.Size = described.Sum, described.Size
 	}
-	report.State, report.Error = work.Finished, lastBytes(t.stderr, work.MaxStderr)
 	return report
+}
+
+// produce fetches a task's inputs, and runs the program once. It gives a report with an error too.
+func (w *worker) produce(ctx context.Context, l *lease, job protocol.Job) ([]byte, work.Report, error) {
+	t := &task{Frame: program.Frame{
+		Run: job.Lease.Key.Run, Stream: job.Lease.Key.Stream, N: job.First,
+		Pass: job.Pass, Attempt: job.Lease.Attempt, Parameters: job.Parameters,
+	}}
+	defer w.clear(job, t)
+	err := w.gather(ctx, l, job, t)
+	t.lackedRoom = isFull(err)
+	if err = w.whyUnfetched(ctx, l, job, t, err); errors.Is(err, errTooLarge) {
+		return nil, ended(job.Lease, w.programs.offered()[job.Program], err), err
+	} else if err != nil {
+		return nil, returned(job.Lease, fmt.Errorf("fetching the input: %w", err)), err
+	}
+
+	start := time.Now()
+	output, build, err := w.programs.runBuild(ctx, job.Program, job.ProgramID, t)
+	if err = cmp.Or(w.files.checkUnchanged(t.files), err); err != nil {
+		mayLackRoom := !errors.Is(err, errEnvironment) && !errors.Is(err, errLargeOutput)
+		if t.lackedRoom = isFull(err) || mayLackRoom && w.crowdedOut(ctx, l, job, t); t.lackedRoom {
+			err = fmt.Errorf("%w: %w", errNoRoom, err)
+		}
+		return nil, ended(job.Lease, build, err), err
+	}
+	l.madeBy = t.process
+	w.metrics.workSeconds.Observe(time.Since(start).Seconds())
+	lastWords := lastBytes(t.stderr, work.MaxStderr)
+	return output, work.Report{Lease: job.Lease, State: work.Finished, ProgramID: build, Error: lastWords}, nil
 }
 
 // errEnvironment marks a failure that says nothing about the frame or the program.

@@ -177,3 +177,15 @@ func TestAWrapperMayStillFilterWhatTheFunctionReturns(t *testing.T) {
 		}
 	}
 }
+
+// A keeper would give it to every other worker first, and each has yet to learn of the file.
+func TestATaskThatWroteThroughALinkIsRepeatedByItsOwnWorker(t *testing.T) {
+	t.Parallel()
+	spec := script("cat >a/b/old; cat a/b/old")
+	spec.Dir = t.TempDir()
+	write(t, filepath.Join(spec.Dir, "a/b/old"), "", 0o600)
+	report, _ := newBench(t, spec, t.TempDir()).try(t.Context(), "p", "a", protocol.Job{})
+	if report.State != work.Finished {
+		t.Errorf("the attempt is %s: %s", report.State, report.Error)
+	}
+}

@@ -112,6 +112,9 @@ func emptyDir(path string, but ...string) error {
 	return err
 }
 
+// errSharedEntry says that a task may have shared a file of its program's dir with another. The next try will not.
+var errSharedEntry = &handBack{text: "another task may have written to its files"}
+
 // judge takes what a process's task ended with, and what its workspace shows. It returns the task's error.
 func (p *programs) judge(proc *process, err error) error {
 	proc.verdict.Lock()
@@ -120,7 +123,7 @@ func (p *programs) judge(proc *process, err error) error {
 		p.inspect(proc, err != nil)
 	}
 	if proc.spaceErr != nil {
-		return fmt.Errorf("%w: %w", errEnvironment, proc.spaceErr)
+		return fmt.Errorf("%w: %w", errSharedEntry, proc.spaceErr)
 	}
 	return err
 }

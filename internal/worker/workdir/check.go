@@ -14,12 +14,10 @@ const maxSearched = 256
 
 // check looks at every entry, so that one attempt teaches all that it can.
 func (d *Dir) check(m *mirror) (err error) {
-	above := d.leadsHome(m.source) && m.source != d.home // there, a write is as much meant as one by an absolute path
 	for _, e := range m.entries {
 		switch {
 		case e.below != nil:
 			err = cmp.Or(d.check(e.below), err)
-		case above:
 		case e.isCopy():
 			if !d.intact(e) {
 				d.source.noteWritten(e.source)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -117,7 +118,17 @@ func (d *Dir) drop(m *mirror, name string) error {
 	return RemoveAll(filepath.Join(d.place(m.source), name))
 }
 
-func (d *Dir) refresh(m *mirror) error { return d.fill(m, d.refresh) }
+// refresh leaves out the directories above dir, which may be as large and busy as /tmp.
+func (d *Dir) refresh(m *mirror) error { return d.fill(d.descend(m), d.refresh) }
+
+// descend goes from a mirror above dir to that of dir.
+func (d *Dir) descend(m *mirror) *mirror {
+	for d.leadsHome(m.source) && m.source != d.home {
+		name, _, _ := strings.Cut(strings.TrimPrefix(d.home[len(m.source):], "/"), "/")
+		m = m.entries[name].below
+	}
+	return m
+}
 
 // fill brings a mirror up to date with its source, but for what its process has changed. It then visits those below it.
 func (d *Dir) fill(m *mirror, visit func(*mirror) error) (err error) {
@@ -190,11 +201,11 @@ func (d *Dir) make(e *entry) error {
 	place := d.place(e.source)
 	if e.private = d.wantsPrivate(e.source); e.private {
 		if info, err := os.Stat(e.source); d.leadsHome(e.source) || err == nil && info.IsDir() {
-			if err := os.Mkdir(place, 0o700); err != nil {
-				return err
+			err := os.Mkdir(place, 0o700)
+			if err == nil || d.leadsHome(e.source) {
+				e.below = newMirror(e.source)
 			}
-			e.below = newMirror(e.source)
-			return nil
+			return err
 		}
 		if copied, err := d.copy(e); copied || err != nil {
 			return err

@@ -138,5 +138,5 @@ func (d *Dir) Outdated() bool {
 func (d *Dir) Check() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.check(d.tree)
+	return d.check(d.descend(d.tree)) // a write above dir is as much meant as one by an absolute path
 }
