@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 )
 
 // senders is how many frames are in flight, as in `butterfly-lab bench`.
@@ -38,6 +37,7 @@ func main() {
 	log.SetFlags(0)
 	frameSize := flag.Int("frame-size", 50e6, "the `bytes` of a frame")
 	bytes := flag.Int("bytes", 2e9, "the `bytes` that go through each peer")
+	butterflyBytes := flag.Int("butterfly-bytes", 5e9, "the `bytes` that go through Butterfly, and through the floor")
 	dir := flag.String("dir", os.TempDir(), "a `directory` on the disk to measure")
 	butterfly := flag.String("butterfly", "", "the butterfly-lab `executable`, beside the butterfly to measure (default: built from this checkout)")
 	natsConfig := flag.String("nats-server", "", "be a NATS server, with this configuration `file`")
@@ -46,15 +46,16 @@ func main() {
 	if *natsConfig != "" {
 		err = serveNATS(*natsConfig)
 	} else {
-		err = compare(*butterfly, job{dir: *dir, frameSize: *frameSize, frames: max(senders, *bytes / *frameSize)})
+		j := job{dir: *dir, frameSize: *frameSize, frames: max(senders, *bytes / *frameSize)}
+		err = compare(*butterfly, *butterflyBytes, j)
 	}
 	if err != nil {
 		log.Fatal(err)
 	}
 }
 
-func compare(butterfly string, j job) error {
-	if err := j.inTemp(func(j job) error { return benchButterfly(butterfly, j) }); err != nil {
+func compare(butterfly string, butterflyBytes int, j job) error {
+	if err := j.inTemp(func(j job) error { return benchButterfly(butterfly, butterflyBytes, j) }); err != nil {
 		return fmt.Errorf("butterfly: %w", err)
 	}
 	peers := []struct {
@@ -89,14 +90,15 @@ func (j job) inTemp(do func(job) error) (err error) {
 
 func (j job) path(name string) string { return filepath.Join(j.dir, name) }
 
-func benchButterfly(binary string, j job) error {
+func benchButterfly(binary string, bytes int, j job) error {
 	if binary == "" {
 		binary = j.path("butterfly-lab")
 		if err := execute(exec.Command("go", "build", "-C", "../..", "-o", j.dir, "./cmd/...")); err != nil {
 			return err
 		}
 	}
-	cmd := exec.Command(binary, "bench", "--json", "--dir", j.dir, "--frame-size", strconv.Itoa(j.frameSize))
+	cmd := exec.Command(binary, "bench", "--json", "--dir", j.dir,
+		"--frame-size", fmt.Sprint(j.frameSize, "B"), "--bytes", fmt.Sprint(bytes, "B"))
 	cmd.Stderr = os.Stderr
 	out, err := cmd.Output()
 	if err != nil {

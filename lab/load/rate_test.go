@@ -2,6 +2,7 @@ package load
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -15,11 +16,12 @@ import (
 
 // BenchmarkTenfold has 2,400 streams and 60,000 slots, and loses a keeper and then half the workers.
 func BenchmarkTenfold(b *testing.B) {
-	for _, keepers := range []int{1, 3, 6} {
+	for _, keepers := range sized([]int{1, 3, 6}, []int{3}) {
 		b.Run(fmt.Sprint("keepers=", keepers), func(b *testing.B) {
-			site := local.SiteShape{Stores: 16, Keepers: keepers, Workers: 50, Slots: 30}
-			r := &run{stage: newStage(b, 80, 2400, site), frames: 90, period: time.Second, work: 10 * time.Second}
-			r.begin(20)
+			site := local.SiteShape{Stores: sized(16, 3), Keepers: keepers, Workers: sized(50, 2), Slots: 30}
+			stage, period := newStage(b, sized(80, 4), sized(2400, 12), site), sized(time.Second, time.Second/10)
+			r := &run{stage: stage, frames: 90, period: period, work: 10 * period}
+			r.begin(sized(20, 2))
 			phase := func(name string, until uint32) {
 				time.Sleep(time.Until(r.closes(until)))
 				r.report(name, keeper, "readout-ledger-0")
@@ -35,26 +37,35 @@ func BenchmarkTenfold(b *testing.B) {
 			}
 			phase("half the workers are lost", 70)
 			phase("they stay away", r.frames)
-			r.drain(func() { time.Sleep(15 * time.Second) })
+			r.drain()
 		})
 	}
 }
 
 // drain waits for the last results, for as long as some come.
-func (r *run) drain(pause func()) {
-	for before, left := r.total(), r.total()-1; left > 0; {
-		pause()
-		if left = r.report("draining", keeper); left == before {
-			r.Fatalf("%d frames have no result", left)
+func (r *run) drain() {
+	// The small case ends before the leases of its lost keeper and workers have run out.
+	patience := sized(15*time.Second, time.Minute)
+	r.awaitNone("frames have no result", patience, func() int { return r.report("draining", keeper) })
+}
+
+// awaitNone waits until a count is zero, and fails if it stops falling. A negative count means that it is not known.
+func (r *run) awaitNone(what string, patience time.Duration, count func() int) {
+	for least, fell := math.MaxInt, time.Now(); least > 0; {
+		time.Sleep(sized(15*time.Second, time.Second))
+		if left := count(); left >= 0 && left < least {
+			least, fell = left, time.Now()
+		} else if time.Since(fell) >= patience {
+			r.Fatalf("%d %s", left, what)
 		}
-		before = left
 	}
 }
 
 // BenchmarkWholeRun takes a run's 8.64 M frames in twelve minutes, with Corbel away for a fifth of it.
 func BenchmarkWholeRun(b *testing.B) {
-	site := local.SiteShape{Stores: 16, Keepers: 3, Workers: 30, Slots: 100}
-	r := &run{stage: newStage(b, 80, 240, site), frames: runFrames, period: 20 * time.Millisecond, work: 100 * time.Millisecond}
+	site := local.SiteShape{Stores: sized(16, 3), Keepers: sized(3, 1), Workers: sized(30, 2), Slots: 100}
+	stage, frames := newStage(b, sized(80, 2), sized(240, 4), site), sized[uint32](runFrames, 600)
+	r := &run{stage: stage, frames: frames, period: 20 * time.Millisecond, work: 100 * time.Millisecond}
 	r.begin(1)
 	const steps = 30
 	for step := uint32(1); step <= steps; step++ {
@@ -67,13 +78,8 @@ func BenchmarkWholeRun(b *testing.B) {
 			r.restoreCorbel()
 		}
 	}
-	r.drain(func() { time.Sleep(15 * time.Second) })
-	for before, owed := r.total(), r.reportDebt(); owed > 0; before, owed = owed, r.reportDebt() {
-		if owed >= before {
-			b.Fatalf("%d frames stay owed", owed)
-		}
-		time.Sleep(30 * time.Second)
-	}
+	r.drain()
+	r.awaitNone("frames stay owed", 30*time.Second, r.reportDebt)
 	began := time.Now()
 	check(b, r.Kill(corbelKeeper))
 	check(b, r.StartNode(corbelKeeper))

@@ -23,18 +23,18 @@ func BenchmarkShare(b *testing.B) {
 	s := newStage(b, 1, streams, local.SiteShape{Stores: 1, Keepers: 1})
 	clear(s.standIns)
 	s.start(cluster.Ledger, cluster.Keeper, cluster.Store, cluster.Buffer)
-	began := time.Now()
-	for from := 0; from < runFrames; from += runFrames / steps {
+	frames, began := sized(runFrames, 120), time.Now()
+	for from := 0; from < frames; from += frames / steps {
 		var detector errgroup.Group
 		for _, stream := range s.Config.Streams() {
-			detector.Go(func() error { return s.put(stream, from, from+runFrames/steps) })
+			detector.Go(func() error { return s.put(stream, from, from+frames/steps) })
 		}
 		check(b, detector.Wait())
-		fmt.Printf("%4.0f s, %d frames: %s\n", time.Since(began).Seconds(), streams*(from+runFrames/steps), s.usage(store, buffer))
+		fmt.Printf("%4.0f s, %d frames: %s\n", time.Since(began).Seconds(), streams*(from+frames/steps), s.usage(store, buffer))
 	}
 
 	reader := s.newReader()
-	for run := (client.Run{}); run.Saved < streams*runFrames || run.Owed[local.Ridgeway] > 0; time.Sleep(time.Second) {
+	for run := (client.Run{}); run.Saved < streams*frames || run.Owed[local.Ridgeway] > 0; time.Sleep(time.Second) {
 		check(b, s.get(reader, keeper, "1", "identity", into(&run)))
 	}
 	for _, name := range []string{store, buffer} {
@@ -43,7 +43,8 @@ func BenchmarkShare(b *testing.B) {
 		check(b, s.StartNode(name))
 		check(b, s.WaitReady(b.Context(), name))
 		// The keeper redirects only to a store that it has heard from, and that has just reread the frame.
-		for s.get(reader, keeper, "1/streams/s0007/frames/12345?local=true", "identity", func(io.Reader) error { return nil }) != nil {
+		path := fmt.Sprintf("1/streams/s0007/frames/%d?local=true", frames/3)
+		for s.get(reader, keeper, path, "identity", func(io.Reader) error { return nil }) != nil {
 			time.Sleep(10 * time.Millisecond)
 		}
 		fmt.Printf("%s is back in service after %.1f s; %s\n", name, time.Since(began).Seconds(), s.usage(name))

@@ -16,11 +16,11 @@ import (
 // BenchmarkSlices has a prompt task for each second of all Halcyon's 240 streams, with frames of 1 kB and no stand-ins.
 // The wait is from a slice's close until a client sees its result. The added wait leaves out the attempt, which is nearly all fetching.
 func BenchmarkSlices(b *testing.B) {
-	const frames, period = 60, time.Second
+	frames, period := sized(60, 3), time.Second
 	site := local.SiteShape{Stores: 4, Keepers: 2, Workers: 2, Slots: 2}
 	shape := local.Shape{Buffers: 8, Sites: [2]local.SiteShape{site, site}, Ledgers: 1}
 	shape.Programs = map[string]cluster.Program{client.Prompt: {Command: []string{"sh", "-c", `wc -l <"$BUTTERFLY_INPUTS"`}}}
-	for i := range 240 {
+	for i := range sized(240, 16) {
 		shape.Streams = append(shape.Streams, fmt.Sprintf("s%03d", i))
 	}
 	info := localtest.Start(b, shape).Info()

@@ -22,6 +22,14 @@ import (
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
+// sized chooses between a benchmark's true size and that of its small case, which -short plays.
+func sized[T any](full, small T) T {
+	if testing.Short() {
+		return small
+	}
+	return full
+}
+
 // A stage is a cluster on loopback. Figures are printed,
 // because a benchmark's log is cut off at ten lines.
 type stage struct {

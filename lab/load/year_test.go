@@ -80,11 +80,11 @@ func BenchmarkYear(b *testing.B) {
 }
 
 func newYear(b *testing.B) *year {
-	y := &year{stage: newStage(b, 80, 240, local.SiteShape{Stores: 16, Keepers: 1})}
+	y := &year{stage: newStage(b, sized(80, 2), sized(240, 4), local.SiteShape{Stores: 16, Keepers: 1})}
 	y.preload()
 	y.start(cluster.Ledger)
 	y.commit(keeper)
-	for range readers {
+	for range sized(readers, 10) {
 		y.readers = append(y.readers, y.newReader())
 	}
 	return y
@@ -107,7 +107,7 @@ func (y *year) checkAnswers() {
 // read has every reader ask once a second. A reader that is kept waiting skips its
 // turns, and each counts as a wait until it was free again.
 func (y *year) read(name string, path func() string) {
-	ctx, cancel := context.WithTimeout(y.Context(), phase)
+	ctx, cancel := context.WithTimeout(y.Context(), sized(phase, 2*time.Second))
 	defer cancel()
 	var mu sync.Mutex
 	var waits []time.Duration

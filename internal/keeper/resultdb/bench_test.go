@@ -21,7 +21,7 @@ import (
 	"github.com/halcyon-daq/butterfly/lab/resultstest"
 )
 
-// These benchmarks play a fixed load once: run them with -benchtime 1x.
+// These benchmarks play a fixed load once: run them with -benchtime 1x. With -short the load is small.
 
 const (
 	benchKeepers = 6
@@ -32,6 +32,14 @@ const (
 type load struct {
 	streams, frames int
 	period, work    time.Duration // work is log-normal
+}
+
+// sized is the load itself, or with -short a small case of it.
+func (l load) sized() load {
+	if testing.Short() {
+		l.streams, l.frames, l.period, l.work = min(l.streams, 12), min(l.frames, 300), l.period/10, l.work/10
+	}
+	return l
 }
 
 func benchKey(run uint64, stream, n int) frame.Key {
@@ -134,7 +142,7 @@ func BenchmarkRate(b *testing.B) {
 	for _, rate := range rates {
 		b.Run(rate.name, func(b *testing.B) {
 			s := newSpread(b)
-			rate.play(b, s, s.keepers(new(resultstest.Archive)))
+			rate.sized().play(b, s, s.keepers(new(resultstest.Archive)))
 		})
 	}
 }
@@ -143,7 +151,7 @@ func BenchmarkRate(b *testing.B) {
 func BenchmarkDark(b *testing.B) {
 	s, archive := newSpread(b), new(resultstest.Archive)
 	archive.Dark.Store(true)
-	l := load{streams: 240, frames: 4200, period: 40 * time.Millisecond, work: 400 * time.Millisecond}
+	l := load{streams: 240, frames: 4200, period: 40 * time.Millisecond, work: 400 * time.Millisecond}.sized()
 	l.play(b, s, s.keepers(archive))
 	client := s.client(0)
 	packs, err := client.Get(b.Context(), "test/packs/", clientv3.WithPrefix())
@@ -174,7 +182,7 @@ func (a *weighed) Put(_ context.Context, _ frame.Key, data []byte) error {
 
 // BenchmarkPacks weighs the packs and indexes of a million results: what the ledger holds while a site is dark.
 func BenchmarkPacks(b *testing.B) {
-	l, archive := load{streams: 240, frames: 4200, period: time.Second, work: 10 * time.Second}, new(weighed)
+	l, archive := load{streams: 240, frames: 4200, period: time.Second, work: 10 * time.Second}.sized(), new(weighed)
 	l.inMemory(b, archive)
 	b.ReportMetric(float64(archive.bytes)/float64(l.streams*l.frames), "B/result")
 }
@@ -191,7 +199,7 @@ func (a *everyRun) Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byt
 // 200 runs in a real ledger, and opens a DB on them.
 func BenchmarkYear(b *testing.B) {
 	const runs = 200
-	l, archive := load{streams: 240, frames: 36_000, period: time.Second, work: 10 * time.Second}, new(everyRun)
+	l, archive := load{streams: 240, frames: 36_000, period: time.Second, work: 10 * time.Second}.sized(), new(everyRun)
 	records := l.inMemory(b, archive)
 	s := newSpread(b)
 	s.copyRun(b, records, runs)
