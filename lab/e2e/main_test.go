@@ -59,7 +59,7 @@ func leanShape() local.Shape {
 }
 
 // turns bounds the clusters that run at once. Each is some twenty processes, which mostly wait: under a core on average, and several at its start.
-var turns = make(chan struct{}, max(3, runtime.NumCPU()/3))
+var turns = make(chan struct{}, max(3, runtime.NumCPU()/2))
 
 // inParallel is t.Parallel, for a test that starts a cluster.
 func inParallel(t *testing.T) {
