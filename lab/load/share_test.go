@@ -30,7 +30,8 @@ func BenchmarkShare(b *testing.B) {
 			detector.Go(func() error { return s.put(stream, from, from+frames/steps) })
 		}
 		check(b, detector.Wait())
-		fmt.Printf("%4.0f s, %d frames: %s\n", time.Since(began).Seconds(), streams*(from+frames/steps), s.usage(store, buffer))
+		fmt.Printf("%4.0f s, %d frames: %s\n",
+			time.Since(began).Seconds(), streams*(from+frames/steps), s.usage(store, buffer))
 	}
 
 	reader := s.newReader()

@@ -30,7 +30,8 @@ var (
 // BenchmarkSteady says what keepers and the ledger cost while nothing goes wrong. Its flags vary the cluster.
 func BenchmarkSteady(b *testing.B) {
 	site := local.SiteShape{
-		Stores: sized(*steadyStores, 3), Keepers: *steadyKeepers, Workers: sized(*steadyWorkers, 2), Slots: *steadySlots,
+		Stores: sized(*steadyStores, 3), Keepers: *steadyKeepers,
+		Workers: sized(*steadyWorkers, 2), Slots: *steadySlots,
 	}
 	stage := newStage(b, sized(*steadyBuffers, 4), sized(*steadyStreams, 12), site)
 	window := sized(20*time.Second, 2*time.Second)
