@@ -1,0 +1,61 @@
+# The time that CI takes
+
+**The problem.** CI took 63 minutes on 32 cores, with its steps in turn. We wanted 40, or 30, with nothing dropped or eased.
+
+## What each step costs
+
+We had seven cores of a busy machine, so we measured pieces. The last two columns are estimates, unless the piece was the whole.
+
+| Step | What we measured | CPU seconds in all | Minutes in its lane |
+|---|---|---|---|
+| e2e | every seventh test, 29 of them, three at a time: 495 s and 1,300 CPU s, builds included. 4.7 GB in one reading, with a simulation beside it | 8,000 | 14, thirteen at a time |
+| packages | nothing | 3,000, a guess | under 14, a guess |
+| clients | the whole, on four cores | 490 | 3.1 |
+| tasks | the whole, on four cores | 880 | 4.6 |
+| scenarios | `steady`, which lasts 120 s: 159 s and 558 CPU s, so 3.5 cores. Nearly half is the kernel's | 15,000 | 17, five at a time |
+| simulation | four random seeds: about 5 s and 300 MB each. The whole is known to take 13 minutes of 32 cores | 22,000 to 25,000 | all the time |
+| benchmarks | the whole, on two cores | 350 | 7.7 |
+| big-frames | nothing | | 3 |
+
+With the linters, the fuzzers and the known bugs that is about 54,000 CPU seconds, or 28 minutes of all the cores, before big-frames has the machine to itself. So 30 minutes is out of reach.
+
+## The plan
+
+[scripts/lanes](../scripts/lanes) plays it, given 28 cores and 80 GB of free memory. A smaller machine plays the same steps in turn.
+
+| Minutes | Cores 0 to 31 |
+|---|---|
+| 0 to 14 | 0-5: format, lint, clients, tasks. 6-21: packages. 6-31: e2e. The simulation has what is idle of 22-31, and of 6-31 once the packages are done |
+| 14 to 31 | 0-3: benchmarks, fuzz. 4-7: known bugs. 8-31: scenarios. The simulation has what is idle of 0-7 |
+| 31 to 35 | the rest of the simulation |
+| 35 to 38 | big-frames |
+
+We expect under 60 GB of memory at the peak. Temporary files of clients, benchmarks, fuzzers and known bugs are in memory. Go tests and scenarios keep the real disk, and never have it at the same time.
+
+Three settings changed. End-to-end tests run a cluster for each two cores, where it was three, since a cluster uses 0.8. Under 16 cores that package may take two hours, since three clusters at a time need 57 minutes
+and its limit was 40. And three scenarios that send 3 MB/s or less follow the two of busy-disks in the fifth place, which was idle after seven minutes. That should save about three minutes.
+
+## What we tried and dropped
+
+**Drills in memory.** That was done once, and [taken back](review.md), because a sync that costs nothing makes them easier.
+
+**More drills at once.** We guessed that they mostly wait. `steady` and `amnesia` together on three cores, beside a build, fell minutes behind and failed.
+
+**The simulation on the drills' cores, under `SCHED_IDLE`.** On four cores `steady` passed alone, with an added wait of 1.86 s at p99. Beside the simulation that was 4.99 s, and it failed, because 66 frames read saved late.
+So idle priority is not free on cores that are nearly full. The 29 end-to-end tests passed beside it, more tightly packed than in CI, and it got 1.5 of their four cores.
+
+**A cheaper simulation.** Its profile is flat: allocation has 10%, page faults 9%, growing stacks 6% and TLS handshakes 5%. These are CPU seconds for three seeds, in three alternating rounds. Every outcome stayed the same to the byte.
+
+| | Rounds | Largest memory |
+|---|---|---|
+| As it is | 10.8, 14.3, 15.9 | 357 MB |
+| Stacks that start at 16 kB | 12.3, 14.4, 14.5 | 352 MB |
+| Those, and `GOGC=200` | 13.8, 12.3, 13.0 | 494 MB |
+| Those stacks, and huge pages | 12.8, 14.3, 13.9 | 395 MB |
+
+A first trial, which did not alternate, had shown a gain of a fifth for the last row. Nothing here is beyond the noise, so we kept none of it.
+
+## Traps
+
+- A shell without job control starts background commands with SIGINT ignored, and their children inherit that. So the lanes use job control.
+- Given a list of packages, `go test` holds a package's output until it ends. In the package's own directory it prints at once.
