@@ -8,8 +8,12 @@
 
 **The tests.** `TestRunsWithLongKeysArePaged` in internal/inventory, and the two tests of [bug 402](bug-402-costly-passes.md) in lab/e2e.
 
-**The cost.** A run's groups may take 64 KiB. The number of runs that the control scope can open is still not bounded.
+**The cost.** A run's groups may take 64 KiB.
 
 **An independent tester** reran the script, which passes.
 
-`scripts/known-bugs 404` is expected to fail: one token opens 200 runs, each with 32 kB of parameters, and none is refused. It does not go on until a node is harmed.
+**The number of runs** was bounded later: one token had opened 200, each with 32 kB of parameters. An opening is now refused once the open runs' records take 4 MiB, or those of all opened runs that are not deleted take 256 MiB.
+A count would have had to be about 100 to stop those, and would then stop a real run control that forgets to end its runs. By bytes, over a thousand ordinary runs of 240 streams may be open.
+Frames of a refused run are taken all the same. `TestRunControlCannotOpenRunsWithoutABound` failed before; `TestEndedRunsAreBoundedUntilOneIsDeleted` has the second bound.
+
+**What stays.** A run also begins with a frame, or with an end, and then has a small record with no parameters. Nothing bounds those, since a buffer takes frames of any run. Keepers count separately, so each may let in a few more.

@@ -35,6 +35,9 @@ func (m *Manager) OpenRun(w http.ResponseWriter, r *http.Request, t request.Targ
 		record.Opened, record.Period = clock.Now().UnixMilli(), period
 		record = tasks.WithPrompt(record, prompt.PassSpec)
 		status = http.StatusCreated
+		if err := m.checkRoomToOpen(record); err != nil {
+			return wire.Errorf(http.StatusConflict, "run %d was not opened, since %w", t.Run, err)
+		}
 	}
 	if err := m.checkOpening(record, period, prompt); err != nil {
 		return err
@@ -62,6 +65,12 @@ func (m *Manager) OpenRun(w http.ResponseWriter, r *http.Request, t request.Targ
 		return wire.Errorf(http.StatusServiceUnavailable, "%v", client.ErrUnheard)
 	}
 	return wire.WriteJSON(w, status, run)
+}
+
+func (m *Manager) checkRoomToOpen(record inventory.RunRecord) error {
+	m.watch.Lock()
+	defer m.watch.Unlock()
+	return m.watch.View.CheckRoomToOpen(record)
 }
 
 // checkOpening refuses a run's record that is too long, or that is not what a request to open the run asks for.
