@@ -22,6 +22,7 @@ An independent review read each reader for a way to exit 0 on a result that awai
 **Those two were mended later.** `export` and `file get` still write what they have, and then exit 3. Python's `manifest` warns. `TestEveryReaderAsksWhetherAPassIsWhole` demands it. `file get` of an output takes one more request.
 
 **Why plain HTTP stays.** The public interface promises the committed bytes at an output's path, whatever has happened since, and `verify`, provenance and checks from outside rely on that. Any status but 200 would break it, and `curl` and the WebDAV tools
-heed nothing but the status. `get --local` is the same request, for looking at one site's copy. `scripts/known-bugs 209` shows it.
+heed nothing but the status. A 409 unless the request accepts doubt was weighed again, but lab/verification demands those bytes of an incomplete result by the very same request.
+`get --local` now asks its site for the result too, and exits 3 (`TestASitesOwnCopyOfAnIncompleteOutputDoesNotPassForWhole`). `scripts/known-bugs 209` shows what stays.
 
 **An independent tester** reran the four scripts, which pass. `file get` of a whole output still exits 0.

@@ -44,10 +44,15 @@ func init() {
 // checkStands fails for an output that is incomplete. Its path gives the same bytes even after a redo.
 func (s *session) checkStands(ctx context.Context, output client.Name) error {
 	result, err := s.client.Outcome(ctx, output)
-	switch {
-	case err != nil:
+	if err != nil {
 		return fmt.Errorf("cannot tell whether the output is whole: %w", err)
-	case result.Incomplete && result.Redo == "":
+	}
+	return checkOwnBytes(output, result)
+}
+
+// checkOwnBytes fails if the bytes at an output's own path are incomplete, whether or not they have a replacement.
+func checkOwnBytes(output client.Name, result client.Result) error {
+	if result.Incomplete && result.Redo == "" {
 		return fmt.Errorf("%s is %w, and has been replaced in pass %s", output, client.ErrIncomplete, result.ReplacedIn)
 	}
 	return result.Check(output.Pass)

@@ -36,7 +36,8 @@ frames are lost or have failed, and exits 3 if more are still to come.
 
 If an output has been replaced for good, it fetches the replacement. If it is only out of reach,
 and a redo has made other bytes, it fetches neither, and exits 3. If it is incomplete and
-awaits a redo, it fetches it all the same, and exits 3. With FRAMES, --local does none of this.`,
+awaits a redo, it fetches it all the same, and exits 3.
+With FRAMES, --local fetches no replacement, and exits 3 if the site knows its copy to be incomplete.`,
 		Args: cobra.RangeArgs(1, 3),
 	}
 	pass := cmd.Flags().String("pass", "", "fetch this pass's outputs")
@@ -56,7 +57,11 @@ awaits a redo, it fetches it all the same, and exits 3. With FRAMES, --local doe
 		if err != nil {
 			return cli.UsageError(err)
 		}
-		return g.getSome(ctx, client.Name{Run: run, Pass: *pass, Stream: args[0]}, frames)
+		name := client.Name{Run: run, Pass: *pass, Stream: args[0]}
+		if *local {
+			return g.getOwnCopies(ctx, name, frames)
+		}
+		return g.getSome(ctx, name, frames)
 	}))
 }
 
@@ -73,12 +78,29 @@ type fetched struct {
 	Checksum string `json:"checksum"`
 }
 
+// getOwnCopies is getSome for one site's copies. It takes no replacement, and asks no other site,
+// so it fails only for an output that this site knows to be incomplete.
+func (g *getter) getOwnCopies(ctx context.Context, name client.Name, frames frame.Set) (doubt error) {
+	site := *g.client.At(g.site)
+	site.Patience = 0
+	for name.Frame = range frames.All() {
+		if err := g.getFrom(ctx, name, ""); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		if name.Pass != "" && doubt == nil {
+			result, _ := site.Outcome(ctx, name) // a site that is cut off gives what it knows with the error
+			doubt = checkOwnBytes(name, result)
+		}
+	}
+	return doubt
+}
+
 // getSome fetches some frames or outputs of one stream.
 func (g *getter) getSome(ctx context.Context, name client.Name, frames frame.Set) error {
 	var doubt error
 	for name.Frame = range frames.All() {
 		var result client.Result
-		if name.Pass != "" && !g.local && !errors.Is(doubt, client.ErrBehind) {
+		if name.Pass != "" && !errors.Is(doubt, client.ErrBehind) {
 			var err error
 			if result, err = g.client.Outcome(ctx, name); errors.Is(err, client.ErrBehind) {
 				doubt = fmt.Errorf("cannot tell whether the outputs are whole: %w", err)
@@ -96,7 +118,7 @@ func (g *getter) getSome(ctx context.Context, name client.Name, frames frame.Set
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
-	if name.Pass != "" && !g.local {
+	if name.Pass != "" {
 		g.adviseOnPass(ctx, name.Run, name.Pass)
 	}
 	return doubt
