@@ -15,9 +15,11 @@ We had seven cores of a busy machine, so we measured pieces. The last two column
 | scenarios | `steady`, which lasts 120 s: 159 s and 558 CPU s, so 3.5 cores. Nearly half is the kernel's | 15,000 | 17, five at a time |
 | simulation | four random seeds: about 5 s and 300 MB each. The whole is known to take 13 minutes of 32 cores | 22,000 to 25,000 | all the time |
 | benchmarks | the whole, on two cores | 350 | 7.7 |
+| fuzz | the whole, on four cores | 680 | 4 |
+| known | every sixth script, three at a time: 67 s and 170 CPU s | 1,000 | 7 |
 | big-frames | nothing | | 3 |
 
-With the linters, the fuzzers and the known bugs that is about 54,000 CPU seconds, or 28 minutes of all the cores, before big-frames has the machine to itself. So 30 minutes is out of reach.
+With the linters that is about 54,000 CPU seconds, or 28 minutes of all the cores, before big-frames has the machine to itself. So 30 minutes is out of reach.
 
 ## The plan
 
