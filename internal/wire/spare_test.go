@@ -58,11 +58,9 @@ func TestJobsThatReadNoAnswersHoldUpNoOtherWorker(t *testing.T) {
 	for _, conn := range conns {
 		fmt.Fprintf(conn, "POST /rpc/long HTTP/1.1\r\nHost: x\r\n%s: %s\r\nContent-Length: 1\r\n\r\n\xf5", versionHeader, ownVersion[0])
 	}
-	var unread []context.Context
 	for range conns {
 		select {
-		case request := <-made:
-			unread = append(unread, request)
+		case <-made:
 		case <-time.After(time.Minute):
 			t.Fatal("the jobs' requests did not all arrive")
 		}
