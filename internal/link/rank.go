@@ -28,24 +28,26 @@ type Rank uint8
 
 // The ranks, in their order of use.
 const (
-	Output   Rank = iota // an output whose result is waiting for it
-	First                // a frame that no site has yet
-	Freeing              // the second copy of a frame whose crowded buffer waits for the sites' disks
-	Stranded             // a frame that nobody has processed, for a site with free workers
-	Live                 // a new frame that the other site has, or is getting
-	Late                 // the same, once it has waited so long that a queue of such would make every frame late
-	Extra                // a neighbour's copy of a frame that the other site lacks, so that its buffer can let it go
-	Ahead                // a frame that no site has yet, from a crowded buffer that has older ones to finish
-	Backfill             // anything owed from earlier
-	Ranks    = iota
+	Output     Rank = iota // a pack of results, or a copy whose class has had less than its share
+	First                  // a frame that no site has yet
+	Freeing                // the second copy of a frame whose crowded buffer waits for the sites' disks
+	Stranded               // a frame that nobody has processed, for a site with free workers
+	Live                   // a new frame that the other site has, or is getting
+	Late                   // the same, once it has waited so long that a queue of such would make every frame late
+	Extra                  // a neighbour's copy of a frame that the other site lacks, so that its buffer can let it go
+	Ahead                  // a frame that no site has yet, from a crowded buffer that has older ones to finish
+	Prompt                 // an output of a pass that every run gets, or a file
+	Backfill               // a frame or such an output, owed from earlier
+	Background             // all else
+	Ranks      = iota
 )
 
 // Fresh reports whether the rank is that of a new frame's copy.
 func (r Rank) Fresh() bool { return r == First || r == Live }
 
-// Between nodes there are only six ranks, numbered in this order, and a build refuses any other. Freeing, Extra and Ahead came
-// later. Each is sent as one of the six, and since only buffers order them, a store tells them apart again with OfBuffer.
-var sentRanks = []Rank{Output, First, Stranded, Live, Late, Backfill}
+// Between nodes the ranks are numbered in this order. Freeing, Extra and Ahead are each sent as
+// another, and since only buffers order them, a store tells them apart again with OfBuffer.
+var sentRanks = []Rank{Output, First, Stranded, Live, Late, Backfill, Prompt, Background}
 
 var sentAs = map[Rank]Rank{Freeing: Stranded, Extra: Live, Ahead: Backfill}
 

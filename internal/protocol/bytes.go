@@ -16,6 +16,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -31,7 +32,14 @@ const (
 // Get reads a copy's bytes from an offset on. A zero sum asks for whichever
 // bytes the node serves under the key. The caller checks them against the Copy.
 func Get(ctx context.Context, c *wire.Client, from *cluster.Node, key frame.Key, sum frame.Sum, offset int64) (frame.Copy, io.ReadCloser, error) {
-	return get(ctx, c, from, bytesPath+"?", key, sum, offset)
+	return GetAtRank(ctx, c, from, link.Background, key, sum, offset)
+}
+
+// GetAtRank is a Get that the store sends before those of later ranks.
+func GetAtRank(
+	ctx context.Context, c *wire.Client, from *cluster.Node, rank link.Rank, key frame.Key, sum frame.Sum, offset int64,
+) (frame.Copy, io.ReadCloser, error) {
+	return get(ctx, c, from, fmt.Sprintf("%s?rank=%d&", bytesPath, rank), key, sum, offset)
 }
 
 // GetInput is a worker's Get, of an input of its lease.
@@ -94,10 +102,17 @@ type Source interface {
 	Copy() frame.Copy
 }
 
+// An Opener finds the copy that a Get asks for.
+type Opener func(context.Context, link.Rank, frame.Key, frame.Sum) (Source, error)
+
 // ServeGet answers Get with what open finds.
-func ServeGet(s *wire.Server, callers []cluster.Role, open func(frame.Key, frame.Sum) (Source, error)) {
-	serveGet(s, bytesPath, callers, func(_ *http.Request, _ wire.Peer, asked frame.Copy) (Source, error) {
-		return open(asked.Key, asked.Sum)
+func ServeGet(s *wire.Server, callers []cluster.Role, open Opener) {
+	serveGet(s, bytesPath, callers, func(r *http.Request, _ wire.Peer, asked frame.Copy) (Source, error) {
+		rank, err := strconv.ParseUint(r.URL.Query().Get("rank"), 10, 8)
+		if err != nil || rank >= link.Ranks {
+			return nil, wire.Errorf(http.StatusBadRequest, "no such rank")
+		}
+		return open(r.Context(), link.Rank(rank), asked.Key, asked.Sum)
 	})
 }
 

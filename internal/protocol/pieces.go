@@ -27,6 +27,7 @@ type Piece struct {
 	Key            frame.Key
 	Sum            frame.Sum
 	Offset, Length int64
+	Rank           link.Rank // by which a store orders what it sends
 }
 
 func (p Piece) check() error {

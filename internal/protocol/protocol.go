@@ -108,7 +108,7 @@ func (r TakeRequest) Check() error {
 	if r.Mark != frame.Primary && r.Mark != frame.Extra && (r.Mark != frame.Pending || r.Key.Pass == "") {
 		return errors.New("a store's copy is primary, extra or a pending output")
 	}
-	if r.Rank > link.Backfill {
+	if r.Rank >= link.Ranks {
 		return errors.New("no such rank")
 	}
 	return r.Key.Check()

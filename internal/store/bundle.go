@@ -72,10 +72,10 @@ func (s *store) downloadBundle(w http.ResponseWriter, r *http.Request) error {
 		return wire.Errorf(http.StatusServiceUnavailable, "this store and the keeper lay %s out differently: their versions differ", name)
 	}
 	w.Header().Set(bundle.Header, name)
-	return wire.Content{
+	return s.serve(w, r, wire.Content{
 		Bytes: io.NewSectionReader(b, 0, b.Size), Size: b.Size, Type: "application/x-tar",
 		Checksum: name, Adler: b.Adler,
-	}.Serve(w, r)
+	})
 }
 
 // whereabouts is a digest of which stores have a bundle's frames.

@@ -67,10 +67,10 @@ func (s *store) download(w http.ResponseWriter, r *http.Request) error {
 
 	c := source.described
 	w.Header().Set("Butterfly-Checksum", c.Sum.String())
-	return wire.Content{
+	return s.serve(w, r, wire.Content{
 		Bytes: source, Size: c.Size, Type: "application/octet-stream",
 		Checksum: c.Sum.String(), Adler: c.Adler, Modified: time.UnixMilli(c.Closed),
-	}.Serve(w, r)
+	})
 }
 
 // reserveForReading reserves what it takes to send a reader a copy: the disk's window on it, and the buffers on the way.

@@ -47,22 +47,27 @@ type receiver struct {
 	mu          sync.Mutex
 	queue       link.Queue[*incoming]
 	connections map[*link.Connection[*incoming]]*connection
+	waiting     [link.Classes][]*incoming // for promotion, the oldest first
+	shares      shares                    // of the bytes that the store takes
 }
 
 // An incoming copy is one that is crossing the link. Its pieces arrive in any order, and are written in theirs, since the
 // checksum of the whole needs that. Connections only hand them over: they also carry copies for other disks, and must not wait for this one.
 type incoming struct {
 	key     frame.Key
+	size    int64         // it may be a guess
 	changed chan struct{} // there is a piece to write, or it is over
 
 	// The rest is guarded by receiver.mu.
+	rank     link.Rank // the one that its askers want
+	promoted bool
 	transfer *link.Transfer[*incoming]
 	nearby   *link.Nearby[*incoming] // in its place, if the copy comes from this site. It then has no pieces
 	source   frame.Copy              // only its Sum is set until a piece has arrived, and that may be zero
 	pieces   map[int64]disk.Piece    // those not yet written, by offset
 	// The bytes below next have been taken for writing, and those below inOrder have all arrived.
 	next, inOrder int64
-	over          bool
+	over          bool  // it has left the queue
 	err           error // why it is over, unless it is whole
 }
 
@@ -81,17 +86,24 @@ func (r *receiver) change(apply func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	apply()
+	r.promote(time.Now())
 	if r.queue.Disks = r.queue.Disks[:0]; r.backlogs != nil {
 		r.backlogs(func(dir string, bytes int64, rate float64) {
 			r.queue.Disks = append(r.queue.Disks, link.Disk{Name: dir, Backlog: bytes, Rate: rate})
 		})
 	}
 	for _, n := range r.queue.NextNearby(time.Now()) {
-		clock.Wake(n.Owner.changed)
+		in := n.Owner
+		r.delist(in)
+		r.shares.moved(time.Now(), in.rank.Class(), in.size, in.size)
+		in.over = true
+		clock.Wake(in.changed)
 	}
 	for _, p := range r.queue.Next(time.Now()) {
 		in := p.Transfer.Owner
-		r.connection(p.On).ask(protocol.Piece{Key: in.key, Sum: in.source.Sum, Offset: p.Offset, Length: p.Length})
+		r.connection(p.On).ask(protocol.Piece{
+			Key: in.key, Sum: in.source.Sum, Offset: p.Offset, Length: p.Length, Rank: in.rank,
+		})
 	}
 }
 
@@ -99,31 +111,47 @@ func (r *receiver) change(apply func()) {
 func (r *receiver) begin(from *cluster.Node, rank link.Rank, wanted frame.Copy, offset int64) *incoming {
 	in := &incoming{
 		key: wanted.Key, changed: make(chan struct{}, 1), source: frame.Copy{Sum: wanted.Sum},
-		pieces: map[int64]disk.Piece{}, next: offset, inOrder: offset,
+		pieces: map[int64]disk.Piece{}, next: offset, inOrder: offset, rank: rank, size: wanted.Size,
 	}
-	r.change(func() { in.transfer = r.queue.Add(time.Now(), in, from, rank, wanted.Key, offset, wanted.Size) })
+	r.change(func() {
+		in.transfer = r.queue.Add(time.Now(), in, from, rank, wanted.Key, offset, wanted.Size)
+		r.enlist(in)
+	})
 	clock.Wake(r.wake)
 	return in
 }
 
 // beginNearby queues a copy from a store of this site. It may be read once its changed is woken, and the caller must endNearby.
 func (r *receiver) beginNearby(rank link.Rank, key frame.Key, size int64) *incoming {
-	in := &incoming{key: key, changed: make(chan struct{}, 1)}
-	r.change(func() { in.nearby = r.queue.AddNearby(in, rank, key, size) })
+	in := &incoming{key: key, size: size, rank: rank, changed: make(chan struct{}, 1)}
+	r.change(func() {
+		in.nearby = r.queue.AddNearby(in, rank, key, size)
+		r.enlist(in)
+	})
 	clock.Wake(r.wake)
 	return in
 }
 
-func (r *receiver) endNearby(in *incoming) { r.change(func() { r.queue.RemoveNearby(in.nearby) }) }
+func (r *receiver) endNearby(in *incoming) {
+	r.change(func() {
+		r.queue.RemoveNearby(in.nearby)
+		r.delist(in)
+		in.over = true
+	})
+}
 
 // rerank gives a copy another rank.
 func (r *receiver) rerank(in *incoming, rank link.Rank) {
 	r.change(func() {
-		if in.nearby != nil {
-			r.queue.RerankNearby(in.nearby, rank)
-		} else {
-			r.queue.Rerank(in.transfer, rank)
+		if in.over {
+			return
 		}
+		if rank != in.rank {
+			r.delist(in)
+			in.rank = rank
+			r.enlist(in)
+		}
+		r.requeue(in)
 	})
 }
 
@@ -192,6 +220,7 @@ func (r *receiver) end(in *incoming, err error) {
 	}
 	in.over, in.err = true, err
 	r.queue.Remove(in.transfer)
+	r.delist(in)
 	for _, piece := range in.pieces {
 		r.queue.Early(-int64(len(piece.Bytes)))
 		piece.Free()
@@ -206,7 +235,8 @@ func (r *receiver) arrived(on *link.Connection[*incoming], source frame.Copy, pi
 		asked := on.Oldest()
 		in := asked.Transfer.Owner
 		r.queue.Arrived(time.Now(), on, int64(len(piece.Bytes)), source.Size)
-		r.count(in.transfer.Rank(), int64(len(piece.Bytes)))
+		r.count(in.rank, int64(len(piece.Bytes)))
+		r.shares.moved(time.Now(), in.rank.Class(), int64(len(piece.Bytes)), source.Size)
 		described := in.source.Key == in.key
 		switch {
 		case refusal != nil:
@@ -231,7 +261,7 @@ func (r *receiver) arrived(on *link.Connection[*incoming], source frame.Copy, pi
 }
 
 func (r *receiver) count(rank link.Rank, bytes int64) {
-	if rank == link.Backfill || rank == link.Stranded {
+	if rank >= link.Backfill || rank == link.Stranded {
 		r.backfill.Add(bytes)
 	} else {
 		r.live.Add(bytes)

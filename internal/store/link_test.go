@@ -22,7 +22,7 @@ func TestACopyFailsIfItsSourceChangesItsSize(t *testing.T) {
 		r := &receiver{life: t.Context()}
 		whole := frame.Copy{Key: frame.Key{Run: 1, Stream: "s"}, Sum: frame.Sum{1}, Size: frame.MiB}
 		diskIsReady := make(chan struct{})
-		in := r.begin(&cluster.Node{}, link.Backfill, whole, 0)
+		in := r.begin(&cluster.Node{}, link.Late, whole, 0)
 		var err error
 		go func() {
 			err = r.receive(t.Context(), in, func(frame.Copy, disk.Piece) error {

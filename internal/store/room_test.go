@@ -43,7 +43,7 @@ func (s *store) keepOutputs(pass string) (kept uint32) {
 	for ; ; kept++ {
 		output := frame.Describe(frame.Key{Run: 1, Pass: pass, Stream: "s", N: kept}, data)
 		output.Mark = frame.Pending
-		if time.Sleep(10 * time.Second); s.keep(output, bytes.NewReader(data)) != nil {
+		if time.Sleep(10 * time.Second); s.write(output, bytes.NewReader(data)) != nil {
 			return kept
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/link"
 )
 
 const (
@@ -107,7 +108,9 @@ func (s *store) verify(read func(frame.Key, frame.Sum) (*disk.Reader, error), c 
 	reader, err := read(c.Key, c.Sum)
 	if err == nil {
 		defer reader.Close()
-		_, err = reader.WriteTo(io.Discard)
+		flow := s.gate.begin(s.life, link.Background)
+		defer flow.end()
+		_, err = reader.WriteTo(gatedWriter{io.Discard, flow})
 	}
 	if err != nil && !errors.Is(err, disk.ErrNotFound) && !errors.Is(err, disk.ErrOutOfService) {
 		s.Log.Error("bad copy", "key", c.Key.String(), "error", err)

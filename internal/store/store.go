@@ -7,8 +7,10 @@
 // The outputs of a later pass it deletes on a keeper's word, once an admin has discarded them.
 //
 // It also serves clients that a keeper has redirected to it (download.go, bundle.go), serves workers that have
-// a lease (workers.go), makes reads that can wait yield to data taking (yield.go), and rereads
-// every copy from time to time to find those that have rotted (scrub.go).
+// a lease (workers.go), and rereads every copy from time to time to find those that have rotted (scrub.go).
+//
+// All of that yields in the order of link.Class: at the link and the disks' writes (link.go, promote.go),
+// at the disks' reads (yield.go), on the store's own network (gate.go), and for room (room.go).
 package store
 
 import (
@@ -30,6 +32,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
+	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
@@ -45,6 +48,7 @@ type store struct {
 	life          context.Context // ends when the store stops
 	storage       *storage.Host
 	receiver      *receiver
+	gate          *gate
 	tickets       *auth.Tickets
 	offers        *lru.Cache[string, protocol.BundleOffer]
 	permits       permit.Checker
@@ -72,7 +76,7 @@ func Run(ctx context.Context, n *node.Node) error {
 
 	s := &store{
 		Node: n, life: ctx, storage: h, receiver: newReceiver(ctx, n, h.Disk), tickets: auth.NewTickets(), readScheduler: newReadScheduler(h.Disk.Volumes()),
-		taking: map[frame.Key]*turn{}, partials: map[frame.Key]*partial{},
+		gate: newGate(), taking: map[frame.Key]*turn{}, partials: map[frame.Key]*partial{},
 	}
 	s.offers = assert.Must(lru.New[string, protocol.BundleOffer](maxOffers))
 	s.metrics = newMetrics(s)
@@ -88,8 +92,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	h.Watched = s.watched
 	h.Serve(n.Server, s.gauges)
 	protocol.ServeHello(ctx, n.Server, h.Hello)
-	protocol.ServeGet(n.Server, []cluster.Role{cluster.Store, cluster.Keeper}, h.Read)
-	protocol.ServePieces(n.Server, h.ReadPiece)
+	protocol.ServeGet(n.Server, []cluster.Role{cluster.Store, cluster.Keeper}, s.read)
+	protocol.ServePieces(n.Server, s.readPiece)
 	protocol.ServePut(n.Server, []cluster.Role{cluster.Keeper}, s.putFromKeeper)
 	protocol.ServePutWithinShare(n.Server, s.putWithinShare)
 	protocol.ServeGetInput(n.Server, s.readInput)
@@ -129,6 +133,20 @@ func (s *store) putFromKeeper(from wire.Peer, c frame.Copy, body io.Reader) erro
 
 // keep makes a new copy of the bytes that a peer sends. It checks the peer's sum and size, and takes its word for nothing else.
 func (s *store) keep(c frame.Copy, body io.Reader) error {
+	rank := link.RankOfOutputs(s.Config, c.Key.Series())
+	in := s.receiver.beginNearby(rank, c.Key, c.Size)
+	defer s.receiver.endNearby(in)
+	if !clock.Await(s.life, in.changed) {
+		return s.life.Err()
+	}
+	defer s.readScheduler.beginWork(rank.Class())()
+	flow := s.gate.begin(s.life, rank)
+	defer flow.end()
+	return s.write(c, io.LimitReader(gatedReader{body, flow}, c.Size))
+}
+
+// write is keep, once it is the copy's turn.
+func (s *store) write(c frame.Copy, body io.Reader) error {
 	writer, err := s.storage.Disk.Create(c.Key, c.Size)
 	if err != nil {
 		return storage.Explain(c.Key, err)

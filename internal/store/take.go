@@ -56,9 +56,8 @@ func (s *store) take(ctx context.Context, asker wire.Peer, req protocol.TakeRequ
 	if asker.Role == cluster.Buffer {
 		req.Rank = req.Rank.OfBuffer(req.Mark)
 	}
-	if req.Rank != link.Backfill && isUrgent(req.Key) {
-		defer s.readScheduler.beginUrgent()()
-	}
+	defer s.gate.watch(req.Rank)()
+	defer s.readScheduler.beginWork(req.Rank.Class())()
 	t, err := s.awaitTurn(ctx, req)
 	if err != nil {
 		return protocol.Taken{}, err
@@ -88,7 +87,8 @@ func (s *store) take(ctx context.Context, asker wire.Peer, req protocol.TakeRequ
 
 // A turn is the right to fetch a key.
 type turn struct {
-	done chan struct{}
+	done  chan struct{}
+	first link.Rank // that of the request which fetches
 	// The rest is guarded by store.mu.
 	askers   [link.Ranks]int // how many are waiting for the copy, by the rank that they asked for
 	incoming *incoming       // nil unless the copy is queued or being fetched
@@ -102,7 +102,7 @@ func (t *turn) rank() link.Rank {
 			return link.Rank(rank)
 		}
 	}
-	return link.Late
+	return max(t.first, link.Late)
 }
 
 // countAsker notes that someone has begun (1) or ended (-1) waiting for a turn's copy.
@@ -123,7 +123,7 @@ func (s *store) awaitTurn(ctx context.Context, req protocol.TakeRequest) (*turn,
 		s.mu.Lock()
 		t, busy := s.taking[req.Key]
 		if !busy {
-			t = &turn{done: make(chan struct{})}
+			t = &turn{done: make(chan struct{}), first: req.Rank}
 			s.taking[req.Key] = t
 		}
 		if in := t.incoming; in != nil && in.nearby == nil && s.Config.Node(req.From).Location == s.Self.Location {
@@ -206,7 +206,10 @@ func (s *store) fetchNearby(ctx context.Context, t *turn, from *cluster.Node, re
 	if !clock.Await(ctx, in.changed) {
 		return ctx.Err()
 	}
-	source, body, err := protocol.Get(s.life, s.Client, from, req.Key, p.source.Sum, p.size())
+	s.mu.Lock()
+	rank := t.rank()
+	s.mu.Unlock()
+	source, body, err := protocol.GetAtRank(s.life, s.Client, from, rank, req.Key, p.source.Sum, p.size())
 	if err != nil {
 		return err
 	}
@@ -214,7 +217,9 @@ func (s *store) fetchNearby(ctx context.Context, t *turn, from *cluster.Node, re
 	if err := s.create(p, source); err != nil {
 		return err
 	}
-	watched := &watchedReader{Reader: body}
+	flow := s.gate.begin(s.life, rank)
+	defer flow.end()
+	watched := &watchedReader{Reader: io.LimitReader(gatedReader{body, flow}, source.Size-p.size())}
 	if _, err = p.writer.ReadFrom(watched); !watched.broke {
 		p.diskErr = err
 	}
@@ -233,6 +238,7 @@ func (s *store) fetchOverLink(ctx context.Context, t *turn, from *cluster.Node, 
 			return err
 		}
 		s.receiver.placed(in, p.writer.Dir())
+		s.gate.moved(req.Rank.Class(), int64(len(piece.Bytes)))
 		p.diskErr = p.writer.Append(piece)
 		return p.diskErr
 	})

@@ -51,3 +51,12 @@ func TestACopyThatANeighbourHasDoesNotWaitForTheLink(t *testing.T) {
 		}
 	})
 }
+
+// A keeper stops waiting for an output's far copy, and the store finishes it all the same.
+func TestACopyDoesNotRiseWhenItsAskerLeaves(t *testing.T) {
+	s := &store{taking: map[frame.Key]*turn{}}
+	output := assert.Must(s.awaitTurn(t.Context(), protocol.TakeRequest{Rank: link.Background}))
+	if s.countAsker(output, link.Background, -1); output.rank() != link.Background {
+		t.Errorf("its rank is %d", output.rank())
+	}
+}

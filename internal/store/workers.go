@@ -12,6 +12,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/permit"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
@@ -61,10 +62,12 @@ func (s *store) readInput(ctx context.Context, from wire.Peer, token permit.Toke
 	if !p.Reads(key) {
 		return nil, s.forbid(from, "%s is not an input of the lease %s", key, p.Attempt)
 	}
-	if isUrgent(p.Output) {
-		return s.readUrgently(key, sum)
+	rank := link.RankOfOutputs(s.Config, p.Output.Series())
+	source, err := s.readFromDisk(ctx, rank.Class(), key, sum)
+	if err != nil {
+		return nil, err
 	}
-	return s.readInBackground(ctx, key, sum, false)
+	return gatedSource{source, s.gate.beginInput(ctx, rank)}, nil
 }
 
 // putOutput keeps the output of a worker's lease.
@@ -81,9 +84,6 @@ func (s *store) putOutput(from wire.Peer, token permit.Token, c frame.Copy, body
 	}
 	if !s.outputs.begin(p.Attempt, c) {
 		return wire.Errorf(http.StatusConflict, "the lease %s has already sent an output", p.Attempt)
-	}
-	if isUrgent(c.Key) {
-		defer s.readScheduler.beginUrgent()()
 	}
 	err = s.keep(c, body)
 	s.outputs.end(p.Attempt, err == nil)

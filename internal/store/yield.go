@@ -10,10 +10,11 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 )
 
-// Live frames and the prompt pass are urgent, and go to the disks at once. Reads by users and
+// Frames and the prompt pass are urgent, and go to the disks at once. Reads by users and
 // by later passes are background reads. Each disk serves those one piece at a time, in turn, so
 // that urgent work finds at most one piece ahead of it however many readers there are. While
 // the store has urgent work, a disk also rests after each piece. A disk that is busy takes longer
@@ -50,11 +51,11 @@ func newReadScheduler(volumes []*disk.Volume) *readScheduler {
 	return s
 }
 
-// isUrgent reports whether work on a key is for data taking: it is a frame, or an output of the prompt pass.
-func isUrgent(key frame.Key) bool { return key.Pass == "" || key.Pass == frame.Prompt }
-
-// beginUrgent has background reads yield until end is called.
-func (s *readScheduler) beginUrgent() (end func()) {
+// beginWork has background reads yield until end is called, unless the work is in the background too.
+func (s *readScheduler) beginWork(class link.Class) (end func()) {
+	if class == link.BackgroundClass {
+		return func() {}
+	}
 	s.urgent.Add(1)
 	return sync.OnceFunc(func() { s.urgent.Add(-1) })
 }
@@ -77,9 +78,14 @@ func (s *readScheduler) inTurn(ctx context.Context, v *disk.Volume, read func() 
 	return err
 }
 
-// readUrgently opens a copy for the prompt pass.
-func (s *store) readUrgently(key frame.Key, sum frame.Sum) (protocol.Source, error) {
-	end := s.readScheduler.beginUrgent()
+// readFromDisk opens a copy for work of some class.
+func (s *store) readFromDisk(
+	ctx context.Context, class link.Class, key frame.Key, sum frame.Sum,
+) (protocol.Source, error) {
+	if class == link.BackgroundClass {
+		return s.readInBackground(ctx, key, sum, false)
+	}
+	end := s.readScheduler.beginWork(class)
 	source, err := s.storage.Read(key, sum)
 	if err != nil {
 		end()

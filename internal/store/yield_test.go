@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/link"
 )
 
 func TestBackgroundReadsYieldToUrgentWork(t *testing.T) {
@@ -38,7 +39,7 @@ func TestBackgroundReadsYieldToUrgentWork(t *testing.T) {
 			}
 		}
 		wantShare(1, "with no urgent work")
-		end := s.beginUrgent()
+		end := s.beginWork(link.FrameClass)
 		wantShare(0.25, "beside urgent work")
 		end()
 		wantShare(1, "after it")

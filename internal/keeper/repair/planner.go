@@ -18,6 +18,7 @@ const (
 	Fetch    Kind = iota // copy a frame from the other site, or from a buffer
 	Stranded             // the same, and soon: nobody is processing it
 	Recent               // the same, and soon: it has only just missed its live copy
+	Later                // the same, and last: it is an output of a later pass
 	Restore              // make a primary copy from another in this site
 	Double               // make an extra copy
 	Drop                 // suggest dropping copies
@@ -32,7 +33,10 @@ const (
 func budget(stores, keepers int) [kinds]int {
 	const leastFetches, fetchesForAStore = 256, 128
 	fetches := max(leastFetches, fetchesForAStore*stores/keepers)
-	return [kinds]int{Fetch: fetches, Stranded: fetches, Recent: fetches, Restore: 32, Double: 32, Drop: 16, Decide: 2048}
+	return [kinds]int{
+		Fetch: fetches, Stranded: fetches, Recent: fetches, Later: fetches,
+		Restore: 32, Double: 32, Drop: 16, Decide: 2048,
+	}
 }
 
 const (
@@ -82,7 +86,9 @@ type Request struct {
 func (r Request) Rank() link.Rank {
 	switch {
 	case r.Series.File():
-		return link.Output
+		return link.Prompt
+	case r.Kind == Later:
+		return link.Background
 	case r.Kind == Stranded:
 		return link.Stranded
 	case r.Kind == Recent:
@@ -230,6 +236,9 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 		due[Stranded] = w.fetch
 	} else if deciding && !w.pending.Empty() {
 		due[Decide] = w.pending.Intersect(p.processing.Final(name))
+	}
+	if !name.Raw() && link.RankOfOutputs(p.config, name) == link.Background {
+		due[Later], fetch = fetch, nil
 	}
 	due[Fetch] = fetch.Minus(due[Stranded]).Minus(due[Recent]).Minus(w.inFlight[Recent])
 	return due

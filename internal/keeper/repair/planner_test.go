@@ -75,7 +75,8 @@ func (s *story) plans(d time.Duration, want ...string) (requests []Request) {
 	}
 	var got []string
 	for _, t := range requests {
-		text := fmt.Sprint([kinds]string{"fetch", "stranded", "fetch recent", "restore", "double", "drop", "decide"}[t.Kind], " ", t.Frames, " at ", t.To.Name)
+		names := [kinds]string{"fetch", "stranded", "fetch recent", "later", "restore", "double", "drop", "decide"}
+		text := fmt.Sprint(names[t.Kind], " ", t.Frames, " at ", t.To.Name)
 		if t.Kind != Drop {
 			text += " as " + t.Mark.String()
 		}
@@ -269,5 +270,18 @@ func TestTheNewestFramesOfAnOpenRunGoAheadOfOlderDebt(t *testing.T) {
 	}
 	if !ahead.Equal(frame.Span(2000-recentFrames, 2000)) {
 		t.Errorf("frames %s go ahead", ahead)
+	}
+}
+
+func TestALaterPassesOutputsDoNotUseUpTheFetchesOfFrames(t *testing.T) {
+	s, all := newStory(t), slices.Collect(frame.Span(0, 2000).All())
+	for _, want := range []link.Rank{link.Background, link.Backfill} {
+		series := map[link.Rank]frame.Series{link.Background: raw.InPass("later"), link.Backfill: raw}[want]
+		s.has("c0", series, frame.Primary, all...)
+		s.planner.Changed(series)
+		requests := s.planner.Plan(s.now, func(frame.Series) bool { return true })
+		if !slices.ContainsFunc(requests, func(r Request) bool { return r.Series == series && r.Rank() == want }) {
+			t.Errorf("nothing of %s is fetched at rank %d", series, want)
+		}
 	}
 }

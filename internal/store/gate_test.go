@@ -1,0 +1,113 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/link"
+)
+
+// A network moves 100 MiB a second, and serves its users in turn, as TCP does.
+type network struct {
+	gate  *gate
+	busy  chan struct{}
+	moved [link.Classes]atomic.Int64
+}
+
+// send moves one transfer, and returns its longest wait at the gate.
+func (n *network) send(ctx context.Context, rank link.Rank, size int) (held time.Duration) {
+	f := n.gate.begin(ctx, rank)
+	defer f.end()
+	for size > 0 && ctx.Err() == nil {
+		asked := time.Now()
+		step := f.step(size)
+		held = max(held, time.Since(asked))
+		n.busy <- struct{}{}
+		time.Sleep(time.Duration(step) * time.Second / (100 * frame.MiB))
+		<-n.busy
+		n.moved[rank.Class()].Add(int64(step))
+		size -= step
+	}
+	return held
+}
+
+// play has so many senders at each rank repeat a transfer of 200 MiB for a minute. It returns each class's MiB/s.
+func play(t *testing.T, g *gate, senders map[link.Rank]int) (rates [link.Classes]float64) {
+	n := &network{gate: g, busy: make(chan struct{}, 1)}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var all sync.WaitGroup
+	for rank, count := range senders {
+		for range count {
+			all.Go(func() {
+				for ctx.Err() == nil {
+					if held := n.send(ctx, rank, 200*frame.MiB); held > maxHold {
+						t.Errorf("a transfer of rank %d moved nothing for %s", rank, held)
+					}
+				}
+			})
+		}
+	}
+	all.Wait()
+	for class := range rates {
+		rates[class] = float64(n.moved[class].Load()) / frame.MiB / time.Minute.Seconds()
+	}
+	return rates
+}
+
+func TestFramesGetMostOfABusyNetworkAndNoClassStarves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		senders := map[link.Rank]int{link.First: 8, link.Prompt: 30, link.Backfill: 30, link.Background: 100}
+		rates := play(t, newGate(), senders)
+		for class, least := range [link.Classes]float64{67, 10, 1, 1} {
+			if rates[class] < least {
+				t.Errorf("the classes moved %.1f MiB/s, and class %d should have %.0f", rates, class, least)
+			}
+		}
+	})
+}
+
+func TestDownloadsYieldToThePromptPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rates := play(t, newGate(), map[link.Rank]int{link.Prompt: 10, link.Background: 100})
+		if rates[link.PromptClass] < 75 {
+			t.Errorf("the classes moved %.1f MiB/s", rates)
+		}
+	})
+}
+
+// A sagging link makes second copies late, and leaves the stores' own network idle.
+func TestDownloadsGoOnWhileOnlyTheLinkIsShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGate()
+		defer g.watch(link.Live)()
+		stalled := g.begin(t.Context(), link.Background)
+		time.Sleep(2 * lateAfter)
+		stalled.step(1)
+		if rates := play(t, g, map[link.Rank]int{link.Background: 5}); rates[link.BackgroundClass] < 90 {
+			t.Errorf("the classes moved %.1f MiB/s", rates)
+		}
+	})
+}
+
+// After a cut of the readout, first copies are late for minutes for want of the link.
+func TestThePromptPassReadsOnWhileABufferWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGate()
+		defer g.watch(link.First)()
+		time.Sleep(2 * lateAfter)
+		input, began := g.beginInput(t.Context(), link.Prompt), time.Now()
+		defer input.end()
+		for left := 50 * frame.MiB; left > 0; {
+			left -= input.step(left)
+		}
+		if held := time.Since(began); held > 0 {
+			t.Errorf("the read was held for %s", held)
+		}
+	})
+}
