@@ -65,6 +65,11 @@ func choose(candidates []candidate, key frame.Key, size int64) *Volume {
 // Create begins a copy on a disk that suits it. The size is -1 if it is not known.
 // Its room counts as taken from this moment, so copies that arrive together cannot overfill the disk.
 func (a *Array) Create(key frame.Key, size int64) (*ArrayWriter, error) {
+	return a.CreateWhere(key, size, func(*Volume) bool { return true })
+}
+
+// CreateWhere is Create, on one of the disks that the caller allows.
+func (a *Array) CreateWhere(key frame.Key, size int64, allowed func(*Volume) bool) (*ArrayWriter, error) {
 	var candidates []candidate
 	for _, v := range a.inService() {
 		_, room := v.Usage()
@@ -74,6 +79,10 @@ func (a *Array) Create(key frame.Key, size int64) (*ArrayWriter, error) {
 		return nil, cmp.Or(a.Problem(), ErrOutOfService)
 	}
 	growChunks(maxChunks + chunksForADisk*(len(candidates)-1))
+	candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return !allowed(c.volume) })
+	if len(candidates) == 0 {
+		return nil, ErrFull
+	}
 	v := choose(candidates, key, size)
 	w, err := v.disk.Create(key, size)
 	if err != nil {
@@ -90,6 +99,14 @@ func (a *Array) Create(key frame.Key, size int64) (*ArrayWriter, error) {
 		return nil, cmp.Or(v.disk.failure(), ErrFull)
 	}
 	return writer, nil
+}
+
+// Promised is the room that is kept for the copies that are still being written to the disk.
+func (v *Volume) Promised() int64 {
+	if v.Problem() != nil {
+		return 0
+	}
+	return v.disk.promised.Load()
 }
 
 // An ArrayWriter is a Writer that gives up when its disk goes out of service. It must be ended with Abort, also after Commit.

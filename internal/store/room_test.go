@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/disk"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/storage"
 	"github.com/halcyon-daq/butterfly/lab/memfs"
@@ -49,7 +51,6 @@ func (s *store) keepOutputs(pass string) (kept uint32) {
 	}
 }
 
-// TestOnePassLeavesRoomForOtherLaterPasses is expected to fail: see journal/bug-406-a-later-pass-fills-the-stores.md.
 func TestOnePassLeavesRoomForOtherLaterPasses(t *testing.T) {
 	var greedy, other, prompt uint32
 	synctest.Test(t, func(t *testing.T) {
@@ -60,11 +61,10 @@ func TestOnePassLeavesRoomForOtherLaterPasses(t *testing.T) {
 		t.Fatalf("the first pass stored %d outputs, and the prompt pass then %d", greedy, prompt)
 	}
 	if other == 0 {
-		t.Skipf("expected to fail: one pass stored %d outputs, and the next none", greedy)
+		t.Errorf("one pass stored %d outputs, and the next none", greedy)
 	}
 }
 
-// TestALaterPassLeavesRoomForFramesOnEachDisk is expected to fail: see journal/bug-406-a-later-pass-fills-the-stores.md.
 func TestALaterPassLeavesRoomForFramesOnEachDisk(t *testing.T) {
 	const size = 2 * frame.MiB
 	var room []int64
@@ -77,6 +77,27 @@ func TestALaterPassLeavesRoomForFramesOnEachDisk(t *testing.T) {
 		}
 	})
 	if float64(slices.Min(room)) < cluster.FrameReserve*size {
-		t.Skipf("expected to fail: two disks of %d bytes have %v left", size, room)
+		t.Errorf("two disks of %d bytes have %v left", size, room)
 	}
+}
+
+func TestRoomIsPromisedOnceAndToFramesFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := storeOn(t, map[string]int64{"a": 2 * frame.MiB, "b": 2 * frame.MiB})
+		promise := func(class link.Class, size int64, want error, what string) (release func()) {
+			t.Helper()
+			release, err := s.promise(frame.Key{Run: 1, Stream: "s"}, class, size*frame.KiB)
+			if !errors.Is(err, want) {
+				t.Fatalf("%s got %v, want %v", what, err, want)
+			}
+			return release
+		}
+		promise(link.FrameClass, 3000, disk.ErrFull, "a frame that fits no one disk")
+		promise(link.BackfillClass, 1500, nil, "the first backfill")
+		release := promise(link.BackfillClass, 1500, nil, "the second")
+		promise(link.BackfillClass, 1500, disk.ErrFull, "the third")
+		release()
+		promise(link.BackfillClass, 1500, nil, "the third, once the second was given up")
+		promise(link.FrameClass, 1500, nil, "a new frame")
+	})
 }

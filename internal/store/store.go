@@ -53,6 +53,8 @@ type store struct {
 	offers        *lru.Cache[string, protocol.BundleOffer]
 	permits       permit.Checker
 	outputs       outputs
+	room          room
+	tooLarge      *lru.Cache[frame.Key, int64] // the true sizes of copies that then found no room
 	readScheduler *readScheduler
 	metrics       *metrics
 	filesArriving atomic.Int64 // see putWithinShare
@@ -79,6 +81,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		gate: newGate(), taking: map[frame.Key]*turn{}, partials: map[frame.Key]*partial{},
 	}
 	s.offers = assert.Must(lru.New[string, protocol.BundleOffer](maxOffers))
+	s.tooLarge = assert.Must(lru.New[frame.Key, int64](maxTooLarge))
 	s.metrics = newMetrics(s)
 	tasks.Go(s.receiver.run)
 	for _, v := range h.Disk.Volumes() {
@@ -147,19 +150,15 @@ func (s *store) keep(c frame.Copy, body io.Reader) error {
 
 // write is keep, once it is the copy's turn.
 func (s *store) write(c frame.Copy, body io.Reader) error {
-	writer, err := s.storage.Disk.Create(c.Key, c.Size)
-	if err != nil {
-		return storage.Explain(c.Key, err)
-	}
-	defer writer.Abort()
-	// Only now, with its room promised, so that uploads which begin together see each other.
 	reserve := s.Config.Reserve(c.Key.Series())
 	if c.Key.Series().File() { // its first copy
 		reserve = cluster.FrameReserve
 	}
-	if err := s.roomFor(reserve, 0); err != nil {
-		return err
+	writer, err := s.allocate(c.Key, reserve, c.Size)
+	if err != nil {
+		return storage.Explain(c.Key, err)
 	}
+	defer writer.Abort()
 	adler := frame.NewAdler()
 	if _, err := writer.ReadFrom(io.TeeReader(body, adler)); err != nil {
 		return storage.Explain(c.Key, err)

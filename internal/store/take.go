@@ -27,10 +27,14 @@ const (
 	partialLife = 5 * time.Minute
 )
 
+// maxTooLarge bounds store.tooLarge. It is more than keepers ask one store for at a time.
+const maxTooLarge = 4096
+
 type partial struct {
 	writer *disk.ArrayWriter
 	source frame.Copy
 	broke  time.Time
+	placed func() // ends the promise of room, which the writer takes over
 	// diskErr is this store's own failure, after which the copy cannot be resumed.
 	diskErr error
 }
@@ -157,12 +161,14 @@ func (s *store) fetch(ctx context.Context, t *turn, from *cluster.Node, req prot
 		return frame.Copy{}, err
 	}
 	p := s.resume(req.Key, req.Sum)
+	var err error
 	if p.writer == nil { // or it has its room already
-		if err := s.roomFor(s.Config.Reserve(req.Key.Series()), req.Size); err != nil {
+		known, _ := s.tooLarge.Get(req.Key)
+		if p.placed, err = s.promise(req.Key, req.Rank.Class(), max(req.Size, known)); err != nil {
 			return frame.Copy{}, err
 		}
+		defer p.placed()
 	}
-	var err error
 	if from.Location == s.Self.Location {
 		err = s.fetchNearby(ctx, t, from, req, p)
 	} else {
@@ -248,9 +254,9 @@ func (s *store) fetchOverLink(ctx context.Context, t *turn, from *cluster.Node, 
 func (s *store) create(p *partial, source frame.Copy) error {
 	if p.writer == nil {
 		p.source = source
-		p.writer, p.diskErr = s.storage.Disk.Create(source.Key, source.Size)
-		if p.diskErr == nil { // the size that was asked for may be a guess, and other copies may have begun since
-			p.diskErr = s.roomFor(s.Config.Reserve(source.Key.Series()), 0)
+		p.writer, p.diskErr = s.allocate(source.Key, s.Config.Reserve(source.Key.Series()), source.Size)
+		if p.placed(); p.diskErr != nil { // the size that was asked for may have been a guess
+			s.tooLarge.Add(source.Key, source.Size)
 		}
 	}
 	return p.diskErr

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/clock"
-	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/permit"
@@ -88,21 +87,6 @@ func (s *store) putOutput(from wire.Peer, token permit.Token, c frame.Copy, body
 	err = s.keep(c, body)
 	s.outputs.end(p.Attempt, err == nil)
 	return err
-}
-
-// roomFor refuses a new copy that would fill a reserve. The size is what has not been promised to it yet.
-func (s *store) roomFor(reserve float64, size int64) error {
-	if used, free := s.storage.Disk.Usage(); reserve > 0 && !outputFits(reserve, size, used, free, s.storage.Disk.Promised()) {
-		return wire.Errorf(http.StatusInsufficientStorage, "%s: %s keeps its last %.0f%% for data taking", cluster.StoreFull, s.Self.Name, 100*reserve)
-	}
-	return nil
-}
-
-// outputFits keeps outputs out of a reserve. A worker may also begin uploads and never end them,
-// so the room that is left beyond the reserve must be as large as all that is promised to unfinished copies.
-func outputFits(reserve float64, size, used, free, promised int64) bool {
-	left, unfinished := free-size, promised+size
-	return float64(left-unfinished) >= reserve*float64(used+free+promised)
 }
 
 // discard deletes outputs that an admin has given up. Nothing else can be deleted in this way.

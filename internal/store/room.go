@@ -1,0 +1,129 @@
+package store
+
+import (
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/disk"
+	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/link"
+	"github.com/halcyon-daq/butterfly/internal/wire"
+)
+
+// passShare is how many times as much a later pass may hold as it leaves free for other later passes.
+// So one alone stops at four fifths of their room, and the next at four fifths of the rest.
+const passShare = 4
+
+// room is what a store knows of its room beyond what its disks do. The zero value is ready for use.
+type room struct {
+	mu sync.Mutex
+	// promised is the bytes of the copies that have been accepted, and have no disk yet.
+	promised [link.Classes]int64
+	// byPass is the bytes of each pass, in all runs together. It was last counted afresh at counted.
+	byPass  map[string]int64
+	counted time.Time
+}
+
+// promise keeps room for a copy before any of it is fetched, until release is called. What is
+// promised to later classes does not count against it. The size may be a guess.
+func (s *store) promise(key frame.Key, class link.Class, size int64) (release func(), _ error) {
+	s.room.mu.Lock()
+	defer s.room.mu.Unlock()
+	reserve, free := s.Config.Reserve(key.Series()), int64(0)
+	for _, v := range s.storage.Disk.Volumes() {
+		if _, left := v.Usage(); left >= size {
+			free += left
+		}
+	}
+	for _, promised := range s.room.promised[:class+1] {
+		free -= promised
+	}
+	if err := s.checkReserve(key, reserve, size); err != nil {
+		return nil, err
+	}
+	if free < max(size, 1) {
+		return nil, s.errFull(reserve)
+	}
+	s.room.promised[class] += size
+	return sync.OnceFunc(func() {
+		s.room.mu.Lock()
+		defer s.room.mu.Unlock()
+		s.room.promised[class] -= size
+	}), nil
+}
+
+// allocate begins a copy on a disk of which it leaves a share free.
+func (s *store) allocate(key frame.Key, reserve float64, size int64) (*disk.ArrayWriter, error) {
+	if reserve == 0 {
+		return s.storage.Disk.Create(key, size)
+	}
+	s.room.mu.Lock() // so that copies which begin together see each other
+	defer s.room.mu.Unlock()
+	if err := s.checkReserve(key, reserve, size); err != nil {
+		return nil, err
+	}
+	writer, err := s.storage.Disk.CreateWhere(key, size, func(v *disk.Volume) bool { return leaves(v, reserve, size) })
+	if err == nil && s.room.byPass != nil {
+		s.room.byPass[key.Pass] += size
+	}
+	return writer, err
+}
+
+// checkReserve refuses a copy that would fill the reserve of every disk, or take a later pass beyond its share.
+// The caller holds room.mu.
+func (s *store) checkReserve(key frame.Key, reserve float64, size int64) error {
+	fits := func(v *disk.Volume) bool { return leaves(v, reserve, size) }
+	switch {
+	case reserve == 0:
+		return nil
+	case s.storage.Disk.Problem() != nil:
+		return s.storage.Disk.Problem()
+	case !slices.ContainsFunc(s.storage.Disk.Volumes(), fits):
+		return s.errFull(reserve)
+	case reserve == cluster.PromptReserve && s.hasItsShare(key.Pass, size):
+		const text = "%s: the pass %s has its share of %s, which keeps the rest for other passes"
+		return wire.Errorf(http.StatusInsufficientStorage, text, cluster.StoreFull, key.Pass, s.Self.Name)
+	}
+	return nil
+}
+
+func (s *store) errFull(reserve float64) error {
+	if reserve == 0 {
+		return disk.ErrFull
+	}
+	const text = "%s: %s keeps its last %.0f%% for data taking"
+	return wire.Errorf(http.StatusInsufficientStorage, text, cluster.StoreFull, s.Self.Name, 100*reserve)
+}
+
+// hasItsShare reports whether so many more bytes would take a later pass beyond passShare. The caller holds room.mu.
+func (s *store) hasItsShare(pass string, size int64) bool {
+	used, free := s.storage.Disk.Usage()
+	capacity := used + free + s.storage.Disk.Promised()
+	limit := passShare * (free - size - int64(cluster.PromptReserve*float64(capacity)))
+	if capacity-free < limit {
+		return false // which spares a store with much room the count of every series
+	}
+	if r := &s.room; time.Since(r.counted) > tidyEvery {
+		r.byPass, r.counted = map[string]int64{}, time.Now()
+		for series, holding := range s.storage.Disk.Holdings() {
+			r.byPass[series.Pass] += holding.Bytes
+		}
+	}
+	return s.room.byPass[pass]+size > limit
+}
+
+// leaves reports whether a copy would leave a share of a disk free.
+func leaves(v *disk.Volume, reserve float64, size int64) bool {
+	used, free := v.Usage()
+	return v.Problem() == nil && outputFits(reserve, size, used, free, v.Promised())
+}
+
+// outputFits keeps outputs out of a reserve. A worker may also begin uploads and never end them,
+// so the room that is left beyond the reserve must be as large as all that is promised to unfinished copies.
+func outputFits(reserve float64, size, used, free, promised int64) bool {
+	left, unfinished := free-size, promised+size
+	return float64(left-unfinished) >= reserve*float64(used+free+promised)
+}
