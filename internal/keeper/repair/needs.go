@@ -25,6 +25,8 @@ type needs struct {
 	// A buffer has these, and should be making the site's copy. If that takes too long, they are fetched too.
 	undelivered frame.Set
 	restore     frame.Set // an extra copy or a draining store has it here
+	// Only a silent store has these here, and the other site has them too. Those that workers wait for are fetched.
+	silent frame.Set
 	// A frame that the other site lacks should be on two machines here.
 	double frame.Set
 	// An extra copy, or one on a draining store, is needless once both sites have a primary.
@@ -34,7 +36,8 @@ type needs struct {
 }
 
 func (n needs) empty() bool {
-	return n.fetch.Empty() && n.undelivered.Empty() && n.restore.Empty() && n.double.Empty() && n.drop.Empty() && n.pending.Empty()
+	return n.fetch.Empty() && n.undelivered.Empty() && n.restore.Empty() && n.silent.Empty() &&
+		n.double.Empty() && n.drop.Empty() && n.pending.Empty()
 }
 
 // siteCopies is the copies of one series at one site.
@@ -118,11 +121,17 @@ func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs
 		here.primaryDown = nil
 	}
 
+	var silent frame.Set
+	if name.Raw() {
+		silent = here.primaryDown.Minus(here.up).Intersect(there.up)
+	}
+
 	inHand := buffered.Union(here.pending)
 	lacking := here.up.Union(there.up).Minus(here.primaryUp).Minus(here.primaryDown).Minus(inHand)
 	return needs{
 		fetch:       lacking.Minus(here.up),
 		undelivered: deliverable.Minus(here.up).Minus(here.primaryDown),
+		silent:      silent,
 		restore:     lacking.Intersect(here.up),
 		double:      here.up.Minus(there.up).Minus(there.down).Minus(there.pending).Minus(here.upTwice).Minus(inHand).Minus(lacking),
 		drop:        here.spare.Intersect(here.primaryUp).Intersect(there.primaryUp),

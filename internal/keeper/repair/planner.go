@@ -48,6 +48,9 @@ const (
 	// buffer is only waiting for the link, both ask the same store, and the frame still crosses once.
 	deliveryTime = 10 * time.Second
 
+	// A silent store has one part in silentShare of the deadline to come back with the frames that workers wait for.
+	silentShare = 8
+
 	// recentFrames is how many of a stream's newest frames are fetched ahead of older debt. A buffer lets
 	// go of a frame whose second copy is a few seconds late, and it should not then wait for hours of backfill.
 	recentFrames = 8
@@ -134,11 +137,11 @@ type backoff struct {
 // work is the planner's state for one series.
 type work struct {
 	needs
-	underWay                            int // requests; several may be about the same frames
-	alone, unclaimed, orphaned, overdue lasting
-	inFlight                            [kinds]frame.Set
-	paused                              [kinds]frame.Set
-	pausedUntil                         time.Time
+	underWay                                        int // requests; several may be about the same frames
+	alone, unclaimed, orphaned, overdue, outOfReach lasting
+	inFlight                                        [kinds]frame.Set
+	paused                                          [kinds]frame.Set
+	pausedUntil                                     time.Time
 }
 
 // NewPlanner makes a planner for the view's site, whose other keepers have yet to be heard.
@@ -227,7 +230,8 @@ func (p *Planner) due(now, heard time.Time, name frame.Series, w *work, deciding
 	due[Restore] = w.orphaned.of(now, heard, patience, w.restore)
 	fetch := w.fetch.Union(w.overdue.of(now, now, deliveryTime, w.undelivered))
 	if name.Raw() {
-		due[Stranded] = w.unclaimed.of(now, now, patience, p.processing.Wanted(name, w.fetch))
+		outOfReach := w.outOfReach.of(now, now, p.config.Deadline/silentShare, w.silent)
+		due[Stranded] = w.unclaimed.of(now, now, patience, p.processing.Wanted(name, w.fetch.Union(outOfReach)))
 		if !w.fetch.Empty() {
 			known := p.view.Summary(name).Known
 			due[Recent] = w.fetch.Intersect(frame.Span(known-min(known, recentFrames), known)).Minus(due[Stranded])

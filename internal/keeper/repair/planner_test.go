@@ -285,3 +285,13 @@ func TestALaterPassesOutputsDoNotUseUpTheFetchesOfFrames(t *testing.T) {
 		}
 	}
 }
+
+func TestAFrameThatWorkersWaitForDoesNotWaitOutASilentStoresGrace(t *testing.T) {
+	s := newStory(t)
+	s.config.Deadline, s.wanted = 40*time.Second, frame.SetOf(1)
+	s.has("r0", raw, frame.Primary, 0, 1)
+	s.has("c0", raw, frame.Primary, 0, 1)
+	s.view.Miss(s.now, s.source("r0"))
+	s.plans(s.config.Deadline / 10) // it may only be restarting
+	s.plans(s.config.Deadline/4, "stranded 1 at r1 as primary")
+}
