@@ -176,7 +176,8 @@ func servePut(s *wire.Server, path string, callers []cluster.Role, keep func(wir
 		if err != nil {
 			return err
 		}
-		return wire.StillWorking(w, func() error { return keep(from, tokenOf(r), described, io.LimitReader(r.Body, described.Size)) })
+		body := io.LimitReader(wire.Body(w, r), described.Size)
+		return wire.StillWorking(w, func() error { return keep(from, tokenOf(r), described, body) })
 	})
 }
 

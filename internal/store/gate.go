@@ -35,6 +35,8 @@ const (
 type gate struct {
 	// The transfers of a class wait in line, and the first of them is woken when the class's slice is free.
 	line, sliceFreed [link.Classes]chan struct{}
+	intakes          [link.Classes]intake
+	disks            int
 
 	mu          sync.Mutex
 	late        [link.Classes]int // transfers
@@ -49,10 +51,11 @@ type slice struct {
 	until  time.Time
 }
 
-func newGate() *gate {
-	g := &gate{}
+func newGate(disks int) *gate {
+	g := &gate{disks: disks}
 	for class := range link.Classes {
 		g.line[class], g.sliceFreed[class] = make(chan struct{}, 1), make(chan struct{}, 1)
+		g.intakes[class] = intake{line: make(chan struct{}, 1), ended: make(chan struct{}, 1)}
 	}
 	return g
 }
@@ -88,12 +91,13 @@ func (g *gate) moved(class link.Class, bytes int64) {
 
 // A flow is one transfer's way through the gate. It must be ended.
 type flow struct {
-	gate  *gate
-	ctx   context.Context
-	class link.Class
-	lane  link.Class // the class whose line, slice and share it uses
-	done  func()
-	held  bool // it has had to wait
+	gate     *gate
+	ctx      context.Context
+	class    link.Class
+	lane     link.Class // the class whose line, slice and share it uses
+	done     func()
+	held     bool  // it has had to wait
+	admitted int64 // the bytes that it may still move without asking
 }
 
 func (g *gate) begin(ctx context.Context, rank link.Rank) *flow {
@@ -115,6 +119,7 @@ func (f *flow) end() {
 	g := f.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.endIntake(f)
 	if g.slices[f.lane].holder == f {
 		g.slices[f.lane] = slice{}
 		clock.Wake(g.sliceFreed[f.lane])
@@ -123,6 +128,11 @@ func (f *flow) end() {
 
 // step waits until the flow may move some of the bytes that it wants to, and says how many.
 func (f *flow) step(want int) int {
+	if f.admitted > 0 {
+		want = min(want, int(f.admitted))
+		f.admitted -= int64(want)
+		return want
+	}
 	if want = min(want, fullStep); f.await(int64(want)) {
 		return want
 	}
@@ -157,12 +167,16 @@ func (g *gate) admit(f *flow, bytes int64, firstInLine bool) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
-	yields := slices.ContainsFunc(g.late[:f.class], func(late int) bool { return late > 0 })
-	may := !yields || g.hasSlice(now, f, firstInLine) || firstInLine && g.shares.left(now, f.lane) > 0
+	may := !g.yields(f.class) || g.hasSlice(now, f, firstInLine) || firstInLine && g.shares.left(now, f.lane) > 0
 	if may {
 		g.shares.moved(now, f.lane, bytes, bytes)
 	}
 	return may
+}
+
+// yields reports whether work of an earlier class is late. The caller holds mu.
+func (g *gate) yields(class link.Class) bool {
+	return slices.ContainsFunc(g.late[:class], func(late int) bool { return late > 0 })
 }
 
 // hasSlice reports whether a flow is the one that its class moves now. The caller holds mu.

@@ -63,7 +63,7 @@ func play(t *testing.T, g *gate, senders map[link.Rank]int) (rates [link.Classes
 func TestFramesGetMostOfABusyNetworkAndNoClassStarves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		senders := map[link.Rank]int{link.First: 8, link.Prompt: 30, link.Backfill: 30, link.Background: 100}
-		rates := play(t, newGate(), senders)
+		rates := play(t, newGate(1), senders)
 		for class, least := range [link.Classes]float64{67, 10, 1, 1} {
 			if rates[class] < least {
 				t.Errorf("the classes moved %.1f MiB/s, and class %d should have %.0f", rates, class, least)
@@ -74,7 +74,7 @@ func TestFramesGetMostOfABusyNetworkAndNoClassStarves(t *testing.T) {
 
 func TestDownloadsYieldToThePromptPass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		rates := play(t, newGate(), map[link.Rank]int{link.Prompt: 10, link.Background: 100})
+		rates := play(t, newGate(1), map[link.Rank]int{link.Prompt: 10, link.Background: 100})
 		if rates[link.PromptClass] < 75 {
 			t.Errorf("the classes moved %.1f MiB/s", rates)
 		}
@@ -84,7 +84,7 @@ func TestDownloadsYieldToThePromptPass(t *testing.T) {
 // A sagging link makes second copies late, and leaves the stores' own network idle.
 func TestDownloadsGoOnWhileOnlyTheLinkIsShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := newGate()
+		g := newGate(1)
 		defer g.watch(link.Live)()
 		stalled := g.begin(t.Context(), link.Background)
 		time.Sleep(2 * lateAfter)
@@ -98,7 +98,7 @@ func TestDownloadsGoOnWhileOnlyTheLinkIsShort(t *testing.T) {
 // After a cut of the readout, first copies are late for minutes for want of the link.
 func TestThePromptPassReadsOnWhileABufferWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := newGate()
+		g := newGate(1)
 		defer g.watch(link.First)()
 		time.Sleep(2 * lateAfter)
 		input, began := g.beginInput(t.Context(), link.Prompt), time.Now()

@@ -40,6 +40,11 @@ func (s *shares) moved(now time.Time, class link.Class, bytes, size int64) {
 	}
 }
 
+// giveBack forgives a class its debt for bytes that were counted, and then not moved.
+func (s *shares) giveBack(class link.Class, bytes int64) {
+	s.unused[class] = max(s.unused[class], min(s.unused[class]+float64(bytes), 0))
+}
+
 // left is how many bytes of its share a class has yet to move.
 func (s *shares) left(now time.Time, class link.Class) int64 {
 	s.advance(now)

@@ -78,7 +78,7 @@ func Run(ctx context.Context, n *node.Node) error {
 
 	s := &store{
 		Node: n, life: ctx, storage: h, receiver: newReceiver(ctx, n, h.Disk), tickets: auth.NewTickets(), readScheduler: newReadScheduler(h.Disk.Volumes()),
-		gate: newGate(), taking: map[frame.Key]*turn{}, partials: map[frame.Key]*partial{},
+		gate: newGate(len(h.Disk.Volumes())), taking: map[frame.Key]*turn{}, partials: map[frame.Key]*partial{},
 	}
 	s.offers = assert.Must(lru.New[string, protocol.BundleOffer](maxOffers))
 	s.tooLarge = assert.Must(lru.New[frame.Key, int64](maxTooLarge))
@@ -137,14 +137,17 @@ func (s *store) putFromKeeper(from wire.Peer, c frame.Copy, body io.Reader) erro
 // keep makes a new copy of the bytes that a peer sends. It checks the peer's sum and size, and takes its word for nothing else.
 func (s *store) keep(c frame.Copy, body io.Reader) error {
 	rank := link.RankOfOutputs(s.Config, c.Key.Series())
+	flow, err := s.gate.beginIntake(s.life, rank, c.Size)
+	if err != nil {
+		return err
+	}
+	defer flow.end()
 	in := s.receiver.beginNearby(rank, c.Key, c.Size)
 	defer s.receiver.endNearby(in)
 	if !clock.Await(s.life, in.changed) {
 		return s.life.Err()
 	}
 	defer s.readScheduler.beginWork(rank.Class())()
-	flow := s.gate.begin(s.life, rank)
-	defer flow.end()
 	return s.write(c, io.LimitReader(gatedReader{body, flow}, c.Size))
 }
 

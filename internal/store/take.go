@@ -95,6 +95,7 @@ type turn struct {
 	first link.Rank // that of the request which fetches
 	// The rest is guarded by store.mu.
 	askers   [link.Ranks]int // how many are waiting for the copy, by the rank that they asked for
+	hurry    func()          // ends its wait at the gate, if it has come to that
 	incoming *incoming       // nil unless the copy is queued or being fetched
 }
 
@@ -115,6 +116,9 @@ func (s *store) countAsker(t *turn, rank link.Rank, change int) {
 	defer s.mu.Unlock()
 	if t.askers[rank] += change; t.incoming != nil {
 		s.receiver.rerank(t.incoming, t.rank())
+	}
+	if change > 0 && rank.Class() == link.FrameClass && t.hurry != nil {
+		t.hurry()
 	}
 }
 
@@ -212,10 +216,12 @@ func (s *store) fetchNearby(ctx context.Context, t *turn, from *cluster.Node, re
 	if !clock.Await(ctx, in.changed) {
 		return ctx.Err()
 	}
-	s.mu.Lock()
-	rank := t.rank()
-	s.mu.Unlock()
-	source, body, err := protocol.GetAtRank(s.life, s.Client, from, rank, req.Key, p.source.Sum, p.size())
+	flow, err := s.awaitIntake(ctx, t, req.Size)
+	if err != nil {
+		return err
+	}
+	defer flow.end()
+	source, body, err := protocol.GetAtRank(s.life, s.Client, from, s.rankOf(t), req.Key, p.source.Sum, p.size())
 	if err != nil {
 		return err
 	}
@@ -223,13 +229,30 @@ func (s *store) fetchNearby(ctx context.Context, t *turn, from *cluster.Node, re
 	if err := s.create(p, source); err != nil {
 		return err
 	}
-	flow := s.gate.begin(s.life, rank)
-	defer flow.end()
 	watched := &watchedReader{Reader: io.LimitReader(gatedReader{body, flow}, source.Size-p.size())}
 	if _, err = p.writer.ReadFrom(watched); !watched.broke {
 		p.diskErr = err
 	}
 	return err
+}
+
+func (s *store) rankOf(t *turn) link.Rank {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return t.rank()
+}
+
+// awaitIntake waits until a neighbour's copy may begin. That is at once when a buffer asks for it too.
+func (s *store) awaitIntake(ctx context.Context, t *turn, size int64) (*flow, error) {
+	waiting, hurry := context.WithCancel(ctx)
+	defer hurry()
+	s.mu.Lock()
+	t.hurry = hurry
+	s.mu.Unlock()
+	if flow, err := s.gate.beginIntake(waiting, s.rankOf(t), size); err == nil || ctx.Err() != nil {
+		return flow, err
+	}
+	return s.gate.begin(s.life, s.rankOf(t)), nil
 }
 
 // fetchOverLink reads the rest of a copy from another location, in pieces.

@@ -8,13 +8,18 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
+	"sync"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // clientPatience is how long a transfer may wait on its peer with no byte moving.
 const clientPatience = 5 * time.Second
+
+// A body that is larger than eagerBody is sent only once its receiver reads it, which may have more urgent work.
+const eagerBody = 256 * frame.KiB
 
 // ErrStalled ends a transfer whose peer stopped taking or giving bytes.
 var ErrStalled = errors.New("the transfer stalled")
@@ -61,6 +66,9 @@ func (p *peer) transfer(ctx context.Context, method, pathAndQuery string, body i
 	if body != nil && size != 0 {
 		req.Body, req.ContentLength = io.NopCloser(upload{body, dog}), size
 	}
+	if size > eagerBody {
+		req.Header.Set("Expect", "100-continue")
+	}
 	dog.add(1)
 	resp, err := p.bulk.RoundTrip(req)
 	dog.add(-1)
@@ -80,7 +88,7 @@ func StillWorking(w http.ResponseWriter, work func() error) error {
 		defer close(stopped)
 		for {
 			if !w.(*response).dog.waits() {
-				w.WriteHeader(http.StatusProcessing)
+				w.(*response).inform(http.StatusProcessing)
 			}
 			select {
 			case <-done:
@@ -95,6 +103,32 @@ func StillWorking(w http.ResponseWriter, work func() error) error {
 		}
 	}()
 	return work()
+}
+
+// inform sends a status that is not yet the answer. Several goroutines may.
+func (r *response) inform(status int) {
+	r.informing.Lock()
+	defer r.informing.Unlock()
+	r.WriteHeader(status)
+}
+
+// Body is a request's body, for the work of StillWorking. A client that waits to be asked for it is asked at the
+// first Read. net/http would do that too, but perhaps in the middle of a word from StillWorking.
+func Body(w http.ResponseWriter, r *http.Request) io.Reader {
+	if r.Header.Get("Expect") == "" {
+		return r.Body
+	}
+	return askedBody{r.Body, sync.OnceFunc(func() { w.(*response).inform(http.StatusContinue) })}
+}
+
+type askedBody struct {
+	body io.Reader
+	ask  func()
+}
+
+func (b askedBody) Read(p []byte) (int, error) {
+	b.ask()
+	return b.body.Read(p)
 }
 
 // An upload suspends the wait on the peer while the caller makes bytes.

@@ -106,6 +106,8 @@ func (c *Client) transport() *http.Transport {
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: maxIdleConns,
 		IdleConnTimeout:     IdleTimeout,
+
+		ExpectContinueTimeout: IdleTimeout, // clientPatience decides
 		HTTP2: &http.HTTP2Config{
 			SendPingTimeout:           timing.Ping,
 			PingTimeout:               IdleTimeout, // timing.PeerSilence decides

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,8 @@ type response struct {
 	http1   bool
 	begun   atomic.Bool // the status is sent, so an error can no longer be
 	meter   *meter      // nil unless the answer counts against a limit
+
+	informing sync.Mutex // see inform
 
 	untrusted bool // it is a worker's
 	request   *http.Request

@@ -71,6 +71,9 @@ func spread(draw uint64) float64 {
 
 // size is what a frame or an output weighs on a link.
 func (w *world) size(key frame.Key) int64 {
+	if w.OutputSize > 0 && key.Run == run && key.Pass != "" {
+		return int64(w.OutputSize * float64(w.size(key.InPass(""))))
+	}
 	if !ofDetector(key) {
 		return 8 * w.weight()
 	}

@@ -56,7 +56,7 @@ func (l *Locator) copyFile(ctx context.Context, source Copy, put Putter) (err er
 			return nil
 		}
 		take := protocol.TakeRequest{
-			Key: key, Sum: source.Sum, Size: source.Size, From: first.Name, Mark: mark, Rank: link.Output,
+			Key: key, Sum: source.Sum, Size: source.Size, From: first.Name, Mark: mark, Rank: link.Prompt,
 		}
 		stores := slices.DeleteFunc(l.watch.Homes(key, site), isFirst)
 		_, err := TakeAtOne(

@@ -16,6 +16,9 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/task"
 )
 
+// slowCopyRate, in bytes a second, gives a store longer for a large output before another is asked to write it too.
+const slowCopyRate = 20 * frame.MiB
+
 // farCopyTimeout is how long a keeper asks the other site to take an output before it leaves that to repair.
 const farCopyTimeout = 2 * time.Second
 
@@ -77,7 +80,8 @@ func (s site) CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Nod
 	near := slices.DeleteFunc(s.Homes(output.Key), func(n *cluster.Node) bool { return n == at })
 
 	request := protocol.TakeRequest{
-		Key: output.Key, Sum: output.Sum, Size: output.Size, From: at.Name, Mark: frame.Pending, Rank: link.Output,
+		Key: output.Key, Sum: output.Sum, Size: output.Size, From: at.Name, Mark: frame.Pending,
+		Rank: link.RankOfOutputs(s.Config, output.Key.Series()),
 	}
 	if len(far) > 0 && len(near) > 0 {
 		s.watch.Background.Go(func() {
@@ -86,7 +90,8 @@ func (s site) CopyOutput(ctx context.Context, output frame.Copy, at *cluster.Nod
 			_, _ = protocol.Take.Call(ctx, s.Client, far[0], request) // if it fails, repair makes the copy
 		})
 	}
-	return locate.TakeAtOne(ctx, slices.Concat(near, far), watch.Promptly, request, locate.TakeWith(s.Client))
+	patience := watch.Promptly + time.Duration(float64(output.Size)/slowCopyRate*float64(time.Second))
+	return locate.TakeAtOne(ctx, slices.Concat(near, far), patience, request, locate.TakeWith(s.Client))
 }
 
 // Closed is only for people and for figures, so a result does not wait long for it.
