@@ -49,18 +49,11 @@ func TestAnySchedule(t *testing.T) {
 	playSeeds(t, Any, *seeds)
 }
 
-// TestAPackLosesItsCopyAtEachSite is expected to fail: see journal/bug-929-a-pack-lost-at-both-sites.md.
-func TestAPackLosesItsCopyAtEachSite(t *testing.T) {
-	needs(t, full, "it is expected to fail: use -full")
+// Bug 929. In this schedule a store at each site loses its disk, and they had the only copies of a pack.
+func TestAPackOutlastsTheLossOfAStoreAtEachSite(t *testing.T) {
+	needs(t, full, takesAMinute)
 	t.Parallel()
-	v := value(simulator.Run(Any(4200181))).Violation
-	if v == nil {
-		return
-	}
-	if strings.Contains(v.What, "/_results/frames/") && strings.Contains(v.What, "no such copy") {
-		t.Skipf("expected to fail: %v", v)
-	}
-	t.Fatal(v)
+	play(t, Any(4200181))
 }
 
 func TestRestarts(t *testing.T) {

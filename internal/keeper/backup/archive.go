@@ -12,7 +12,6 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/inventory"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
-	"github.com/halcyon-daq/butterfly/internal/keeper/locate"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/link"
@@ -100,7 +99,7 @@ func (a Archive) Incarnation() (uint64, error) {
 	return uint64(chosen), nil
 }
 
-// Put stores a pack at both sites.
+// Put stores a pack at both sites, on two stores of each if it can.
 func (a Archive) Put(ctx context.Context, key frame.Key, data []byte) error {
 	if len(a.watch.Homes(key, a.Self.Location)) == 0 ||
 		len(a.watch.Homes(key, a.Config.OtherSite(a.Self.Location))) == 0 {
@@ -110,17 +109,31 @@ func (a Archive) Put(ctx context.Context, key frame.Key, data []byte) error {
 	if err != nil {
 		return err
 	}
+	// A site with only one store that takes the pack does not hold it up. Repair makes that copy when it can.
+	_ = a.copyTo(ctx, at.Location, 1, pack, at)
+	return a.copyTo(ctx, a.Config.OtherSite(at.Location), 2, pack, at)
+}
+
+// copyTo has up to so many further stores of a site take a pack. It fails only if none does.
+func (a Archive) copyTo(ctx context.Context, site string, copies int, pack frame.Copy, from *cluster.Node) error {
 	take := protocol.TakeRequest{
-		Key: key, Sum: pack.Sum, Size: pack.Size, From: at.Name, Mark: frame.Primary, Rank: link.Output,
+		Key: pack.Key, Sum: pack.Sum, Size: pack.Size, From: from.Name, Mark: frame.Primary,
+		Rank: link.Output, Insist: true,
 	}
-	_, err = locate.TakeAtOne(
-		ctx,
-		a.watch.Homes(key, a.Config.OtherSite(at.Location)),
-		watch.Promptly,
-		take,
-		locate.TakeWith(a.Client),
-	)
-	return err
+	stores := a.watch.Homes(pack.Key, site)
+	for made, last := 0, from; made < copies; made++ {
+		stores = slices.DeleteFunc(slices.Clone(stores), func(n *cluster.Node) bool { return n == last })
+		var err error
+		last, err = protocol.Hedge(ctx, stores, watch.Promptly,
+			func(ctx context.Context, store *cluster.Node) (*cluster.Node, error) {
+				_, err := protocol.Take.Call(ctx, a.Client, store, take)
+				return store, err
+			})
+		if err != nil && made == 0 {
+			return err
+		}
+	}
+	return nil
 }
 
 // PutHere stores one copy of a pack, at this site if it can.
@@ -159,8 +172,21 @@ func (a Archive) putNear(
 	return pack, at, err
 }
 
-// Get reads a pack, and checks it.
+// Get reads a pack, and checks it. A pack is lost only once it has a loss record, which no silence gives it.
 func (a Archive) Get(ctx context.Context, key frame.Key, sum frame.Sum) ([]byte, error) {
+	data, err := a.read(ctx, key, sum)
+	if err == nil {
+		return data, nil
+	}
+	a.watch.Lock()
+	defer a.watch.Unlock()
+	if a.watch.View.Summary(key.Series()).Lost.Has(key.N) {
+		return nil, results.ErrPackLost
+	}
+	return nil, err
+}
+
+func (a Archive) read(ctx context.Context, key frame.Key, sum frame.Sum) ([]byte, error) {
 	// A pack may be asked for before the inventories show it, so its homes are tried too.
 	stores := slices.Concat(
 		a.watch.Holders(key, a.Self.Location),

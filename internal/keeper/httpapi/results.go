@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -136,14 +137,20 @@ func (l *listing) list(ctx context.Context, follow bool) error {
 		},
 	)
 	if err != nil {
-		return listingError(err)
+		return l.explain(err)
 	}
 	return l.checkEnd()
 }
 
-// listingError gives a status to what ended a listing.
-func listingError(err error) error {
+// explain gives a status to what ended a listing.
+func (l *listing) explain(err error) error {
+	var gap results.GapError
 	switch {
+	case errors.As(err, &gap):
+		rest := l.cursor
+		rest.position = strconv.FormatUint(gap.To, 10)
+		const text = "%w; list the rest after the cursor %s, and reprocess the run under a new name"
+		return wire.Errorf(http.StatusGone, text, gap, rest)
 	case errors.Is(err, results.ErrCursor):
 		return wire.Errorf(http.StatusBadRequest, "after: %w", err)
 	case wire.Status(err) == http.StatusConflict, wire.Status(err) == http.StatusTooManyRequests:

@@ -27,7 +27,7 @@ type needs struct {
 	restore     frame.Set // an extra copy or a draining store has it here
 	// Only a silent store has these here, and the other site has them too. Those that workers wait for are fetched.
 	silent frame.Set
-	// A frame that the other site lacks should be on two machines here.
+	// A frame that the other site lacks should be on two machines here, and so should every pack of results.
 	double frame.Set
 	// An extra copy, or one on a draining store, is needless once both sites have a primary.
 	drop frame.Set
@@ -128,12 +128,16 @@ func needsOf(view *catalog.View, name frame.Series, otherSiteUnheard bool) needs
 
 	inHand := buffered.Union(here.pending)
 	lacking := here.up.Union(there.up).Minus(here.primaryUp).Minus(here.primaryDown).Minus(inHand)
+	wantedTwice := here.up.Minus(there.up).Minus(there.down).Minus(there.pending)
+	if name.Stream == frame.PackStream {
+		wantedTwice = here.up.Minus(here.down)
+	}
 	return needs{
 		fetch:       lacking.Minus(here.up),
 		undelivered: deliverable.Minus(here.up).Minus(here.primaryDown),
 		silent:      silent,
 		restore:     lacking.Intersect(here.up),
-		double:      here.up.Minus(there.up).Minus(there.down).Minus(there.pending).Minus(here.upTwice).Minus(inHand).Minus(lacking),
+		double:      wantedTwice.Minus(here.upTwice).Minus(inHand).Minus(lacking),
 		drop:        here.spare.Intersect(here.primaryUp).Intersect(there.primaryUp),
 		pending:     here.pending,
 	}

@@ -211,7 +211,11 @@ func (p *Planner) refresh(mine func(frame.Series) bool) {
 		if !mine(name) {
 			continue
 		}
-		if n, w := needsOf(p.view, name, unheard), p.series[name]; w != nil {
+		n := needsOf(p.view, name, unheard)
+		if p.siteStores < 2 {
+			n.double = nil // or the packs of every pass would stay in the plan for ever
+		}
+		if w := p.series[name]; w != nil {
 			w.needs = n
 		} else if !n.empty() {
 			p.series[name] = &work{needs: n}

@@ -295,3 +295,16 @@ func TestAFrameThatWorkersWaitForDoesNotWaitOutASilentStoresGrace(t *testing.T) 
 	s.plans(s.config.Deadline / 10) // it may only be restarting
 	s.plans(s.config.Deadline/4, "stranded 1 at r1 as primary")
 }
+
+func TestEachSiteKeepsAPackOnTwoStores(t *testing.T) {
+	s, packs := newStory(t, "r2"), frame.Series{Pass: frame.Prompt, Stream: frame.PackStream}
+	s.has("r0", packs, frame.Primary, 0)
+	s.has("c0", packs, frame.Primary, 0)
+	s.planner.Finished(s.now, s.plans(aWhile, "double 0 at r1 as primary")[0], false)
+	s.has("r1", packs, frame.Primary, 0)
+	s.plans(aWhile)
+	s.view.Miss(s.now, s.source("r1"))
+	s.plans(s.config.StoreGrace + time.Second)
+	s.view.Miss(s.now, s.source("r1"))
+	s.plans(aWhile, "double 0 at r2 as primary")
+}

@@ -65,7 +65,7 @@ func (p *Planner) copy(now time.Time, kind Kind, key frame.Key) (Request, bool) 
 		r.To = r.From // an extra copy becomes the primary where it lies
 		return r, true
 	}
-	if kind == Double {
+	if kind == Double && name.Stream != frame.PackStream { // a pack's second copy stays
 		r.Mark = frame.Extra
 	}
 

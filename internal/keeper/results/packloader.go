@@ -19,6 +19,24 @@ const (
 	readTimeout   = 5 * time.Second
 )
 
+// ErrPackLost is an Archive's answer for a pack or an index of which every copy was destroyed.
+var ErrPackLost = errors.New("every copy of the pack of results was destroyed")
+
+// A GapError says that a pass's results from one position up to another are lost with their pack.
+type GapError struct{ From, To uint64 }
+
+func (g GapError) Error() string {
+	return fmt.Sprintf("%d results are lost, after the first %d: %v", g.To-g.From, g.From, ErrPackLost)
+}
+
+// asGap turns the loss of a section's object into the gap that it leaves from a position on.
+func asGap(err error, position uint64, s section) error {
+	if errors.Is(err, ErrPackLost) {
+		return GapError{position, s.End}
+	}
+	return err
+}
+
 // A PackLoader reads packed results, from the ledger or the archive. It is safe for concurrent use.
 type PackLoader struct {
 	ledger  Reader
@@ -100,7 +118,7 @@ func (l *PackLoader) From(ctx context.Context, packSet PackSet, position uint64)
 	summaries := packSet.unindexed
 	if v, ok := sectionAt(packSet.indexes, position); ok {
 		if summaries, err = l.index(ctx, packSet, v); err != nil {
-			return nil, err
+			return nil, asGap(err, position, v)
 		}
 	}
 	s, ok := sectionAt(summaries, position)
@@ -109,7 +127,7 @@ func (l *PackLoader) From(ctx context.Context, packSet PackSet, position uint64)
 	}
 	p, err := l.pack(ctx, packSet, s)
 	if err != nil {
-		return nil, err
+		return nil, asGap(err, position, s)
 	}
 	if s.End-position > uint64(len(p.results)) {
 		return nil, fmt.Errorf("%s: %w: too few results", packSet.pass.object(s.Object), errMalformed)
