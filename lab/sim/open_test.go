@@ -52,19 +52,6 @@ func TestAKeeperThatIsApartWithdrawsNothingWhenItsPeerStarts(t *testing.T) {
 	}
 }
 
-// TestSitesThatAreApartRedoNothingThatExists is expected to fail: see journal/bug-868-sites-redo-each-others-redos.md.
-func TestSitesThatAreApartRedoNothingThatExists(t *testing.T) {
-	needs(t, full, "it is expected to fail: use -full")
-	t.Parallel()
-	s := chainThrough(Fault{At: 5 * time.Second, For: 50 * time.Second, Kind: Cut, Location: Sites[0], Other: Sites[1]})
-	s.Passes, s.Commands, s.Frames = nil, nil, 30
-	patient := play(t, s).Attempts // the grace outlasts the cut
-	s.StoreGrace = 10 * time.Second
-	if f := play(t, s); f.Attempts > patient*5/4 {
-		t.Skipf("expected to fail: no output was lost, and %d frames had %d attempts, against %d with a long store_grace", f.Taken, f.Attempts, patient)
-	}
-}
-
 // TestAWorkerGetsTheFramesThatOnlyAnotherKeeperReaches is expected to fail: see journal/bug-832-workers-stay-with-a-blind-keeper.md.
 // The frames are saved before any worker starts. Then Corbel is dark, and each of Ridgeway's keepers misses another of its three stores.
 func TestAWorkerGetsTheFramesThatOnlyAnotherKeeperReaches(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // The buffer used to go on asking for an extra copy of a first copy that had rotted. Repair
@@ -401,7 +402,22 @@ func TestSitesThatAreApartDoNotRedoEachOthersRedos(t *testing.T) {
 	t.Parallel()
 	setup := chainThrough(Fault{At: 5 * time.Second, For: 80 * time.Second, Kind: Cut, Location: Sites[0], Other: Sites[1]})
 	setup.Passes, setup.Commands, setup.Frames, setup.StoreGrace = nil, nil, 12, 10*time.Second
-	if f := measure(t, setup); f.Attempts <= f.Taken || f.Attempts > 3*f.Taken {
+	setup.Passes = map[string]cluster.Pass{ // its one task needs every output, so they are redone
+		"whole": {Input: frame.Prompt, Span: new(uint32(0)), Groups: map[string][]string{"all": {"*"}}},
+	}
+	if f := measure(t, setup); f.Attempts <= f.Taken+2 || f.Attempts > 3*f.Taken {
 		t.Errorf("%d frames had %d attempts, though each needs one, and one redo, which both sites may begin work on", f.Taken, f.Attempts)
+	}
+}
+
+func TestSitesThatAreApartRedoNothingThatExists(t *testing.T) {
+	t.Parallel()
+	cut := Fault{At: 5 * time.Second, For: 50 * time.Second, Kind: Cut, Location: Sites[0], Other: Sites[1]}
+	s := chainThrough(cut)
+	s.Passes, s.Commands, s.Frames = nil, nil, 30
+	patient := play(t, s).Attempts // the grace outlasts the cut
+	s.StoreGrace = 10 * time.Second
+	if f := play(t, s); f.Attempts > patient*5/4 {
+		t.Errorf("%d frames had %d attempts, against %d with a long store_grace", f.Taken, f.Attempts, patient)
 	}
 }

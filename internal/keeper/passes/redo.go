@@ -26,7 +26,7 @@ func (m *Manager) RedoOutputs(ctx context.Context) {
 				outputs := frame.Series{Run: pass.Run, Pass: pass.Name, Stream: stream}
 				m.watch.Lock()
 				frames, lost := m.lineage.Unreplaced(outputs), m.watch.View.Summary(outputs).Lost
-				unreadable[outputs] = frames.Minus(m.leftToOtherSite(pass, outputs, frames))
+				unreadable[outputs] = frames.Minus(m.leftToOtherSite(pass, passes, outputs, frames))
 				due[outputs] = frames.Intersect(lost)
 				m.watch.Unlock()
 				if waitedOut {
@@ -48,11 +48,14 @@ func (m *Manager) RedoOutputs(ctx context.Context) {
 	}
 }
 
-// leftToOtherSite is those of a redo's unreadable outputs that the other site has made while the sites are apart: no
-// store has been heard to have them. It would take up a further redo just as it did this one, and so on without end. If
-// its stores fail, its own keeper sees that. The caller holds the view's lock.
-func (m *Manager) leftToOtherSite(pass client.Pass, outputs frame.Series, unreadable frame.Set) frame.Set {
-	if pass.Redoes == "" || !m.watch.Apart() {
+// leftToOtherSite is those of a pass's unreadable outputs that the other site has made while the sites are apart: no
+// store has been heard to have them. If its stores fail, its own keeper sees that. Only outputs that another pass reads
+// are made again here, and only once, since the other site may take up each redo. The caller holds the view's lock.
+func (m *Manager) leftToOtherSite(
+	pass client.Pass, passes []results.Pass, outputs frame.Series, unreadable frame.Set,
+) frame.Set {
+	isInput := slices.ContainsFunc(passes, func(p results.Pass) bool { return p.Input == pass.Name })
+	if isInput && pass.Redoes == "" || !m.watch.Apart() {
 		return nil
 	}
 	for _, h := range m.watch.View.Holders(outputs) {
