@@ -172,7 +172,8 @@ type ReadBack struct {
 }
 
 // Do returns nil if the file is the bundle that its name says, and has every frame intact.
-func (r ReadBack) Do(ctx context.Context) error {
+// The bytes are read through pace, which may slow them.
+func (r ReadBack) Do(ctx context.Context, pace func(io.Reader) io.Reader) error {
 	c := newClient(r.CA)
 	defer c.CloseIdleConnections()
 	resp, err := request{c, http.MethodGet, r.URL, r.Token, nil}.ask(ctx)
@@ -182,7 +183,7 @@ func (r ReadBack) Do(ctx context.Context) error {
 	defer resp.Body.Close()
 	adler := frame.NewAdler()
 	// An answer in chunks has no length, so its bytes are counted.
-	body := &io.LimitedReader{R: io.TeeReader(resp.Body, adler), N: math.MaxInt64}
+	body := &io.LimitedReader{R: io.TeeReader(pace(resp.Body), adler), N: math.MaxInt64}
 	read, err := NewReader(body)
 	if err != nil {
 		return err

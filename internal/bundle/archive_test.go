@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
@@ -61,7 +62,9 @@ func check(t *testing.T, config cluster.Archive, a answers, f File) error {
 		t.Fatal(err)
 	}
 	defer archive.Close()
-	return archive.Check(t.Context(), []File{f}, func(ctx context.Context, r ReadBack) error { return r.Do(ctx) })
+	return archive.Check(t.Context(), []File{f}, func(ctx context.Context, r ReadBack) error {
+		return r.Do(ctx, iotest.HalfReader)
+	})
 }
 
 func expect(t *testing.T, err error, want string) {

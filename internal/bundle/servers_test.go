@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/iotest"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -161,5 +162,7 @@ func (a *soundArchive) check(t *testing.T) error {
 		t.Fatal(err)
 	}
 	defer archive.Close()
-	return archive.Check(t.Context(), a.files, func(ctx context.Context, r ReadBack) error { return r.Do(ctx) })
+	return archive.Check(t.Context(), a.files, func(ctx context.Context, r ReadBack) error {
+		return r.Do(ctx, iotest.HalfReader)
+	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/bundle"
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/link"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/wire"
 )
@@ -35,7 +36,9 @@ func (s *store) offer(_ context.Context, _ wire.Peer, o protocol.BundleOffer) (s
 }
 
 func (s *store) readBack(ctx context.Context, _ wire.Peer, req bundle.ReadBack) (protocol.Done, error) {
-	if err := req.Do(ctx); err != nil {
+	flow := s.gate.begin(ctx, link.Background)
+	defer flow.end()
+	if err := req.Do(ctx, func(body io.Reader) io.Reader { return gatedReader{body, flow} }); err != nil {
 		return protocol.Done{}, wire.Errorf(http.StatusConflict, "%w", err)
 	}
 	return protocol.Done{}, nil

@@ -93,7 +93,7 @@ type operator struct {
 }
 
 func (w *world) operate() {
-	if len(w.Commands) == 0 && w.Lie == "" {
+	if len(w.Commands)+len(w.Passes) == 0 && w.Lie == "" {
 		return
 	}
 	w.attempts, w.given, w.taskResults = map[string]*attempt{}, map[string][]givenInput{}, map[frame.Key]client.Result{}
