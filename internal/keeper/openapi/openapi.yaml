@@ -97,7 +97,7 @@ components:
         description: The ranges that were asked for
         headers: {Butterfly-Checksum: {$ref: "#/components/headers/Checksum"}}
         content: {application/octet-stream: {}, multipart/byteranges: {}}
-      "416": &badRange {description: The range is malformed or beyond the end, content: {text/plain: {}}}
+      "416": &badRange {description: The range is malformed or beyond the end, content: *problem}
 
   schemas:
     RunNumber: {type: integer, minimum: 0, maximum: 9007199254740991}
