@@ -63,6 +63,25 @@ def test_a_copy_that_would_be_short_is_refused(fs: Any, tmp_path: Path) -> None:
     assert files_in(tmp_path) == {}
 
 
+@pytest.mark.parametrize("pattern", ["**", "**/*"])
+def test_a_pattern_may_match_directories_with_all_that_they_hold(fs: Any, tmp_path: Path, pattern: str) -> None:
+    fs.get(f"runs/{RUN}/streams/{pattern}", f"{tmp_path}/")
+    assert files_in(tmp_path) == {f"{s}/frames/{n}": data_of(RUN, s, n) for s in STREAMS for n in range(3)}
+
+
+@pytest.mark.parametrize("absent", ["s009", "s001/frames/99"])
+def test_a_recursive_copy_passes_over_no_absent_path(fs: Any, tmp_path: Path, absent: str) -> None:
+    with pytest.raises(FileNotFoundError, match=absent):
+        fs.get([f"runs/{RUN}/streams/s000", f"runs/{RUN}/streams/{absent}"], tmp_path, recursive=True)
+
+
+@pytest.mark.xfail(reason="bug 1085: fsspec's caches have their own `get`, which names a file by its last part")
+def test_a_copy_through_a_cache_gives_every_file(fs: Any, tmp_path: Path) -> None:
+    cached = fsspec.filesystem("simplecache", fs=fs, cache_storage=f"{tmp_path}/cache")
+    cached.get(fs.glob(f"runs/{RUN}/streams/*/frames/0"), f"{tmp_path}/out/")
+    assert len(files_in(tmp_path / "out")) == len(STREAMS)
+
+
 def test_closed_files_hold_no_sockets(client: butterfly.Client, tmp_path: Path) -> None:
     with uproot.recreate(tmp_path / "hits.root") as file:
         file.mktree("hits", {"energy": np.ones(10)})

@@ -243,9 +243,13 @@ class ButterflyFileSystem(AbstractFileSystem):
 
     def _files_in(self, paths: Any, recursive: bool, maxdepth: int | None) -> list[str]:
         found: list[str] = self.expand_path(paths, recursive=recursive, maxdepth=maxdepth)
-        if not recursive and (others := [path for path in found if not FILE.fullmatch(path)]):
-            self.info(others[0])  # it may not exist
-            raise IsADirectoryError(f"{others[0]} is a directory: copy it with recursive=True")
+        copied = set(found)
+        for path in map(self._strip_protocol, [paths] if isinstance(paths, str | os.PathLike) else paths):
+            if not has_magic(path) and path not in copied:
+                raise NotFoundError(404, f"there is no {path}")
+        for path in found:
+            if not recursive and not FILE.fullmatch(path) and not copied.issuperset(self.ls(path, detail=False)):
+                raise IsADirectoryError(f"{path} is a directory: copy it with recursive=True")
         return [path for path in found if FILE.fullmatch(path)]
 
     def get_file(self, rpath: str, lpath: Any, **options: Any) -> None:
