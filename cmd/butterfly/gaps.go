@@ -188,7 +188,7 @@ func advice(g gap) string {
 	case g.state == rejected:
 		return "rejected: other bytes were sent under these names after the run had ended, or had begun on\n  empty disks, and were turned away. The run's own frames are unchanged.\n  Did the detector use its number again?"
 	case g.state == conflict:
-		return "conflict: different bytes were sent under one name. All are kept; the first are served."
+		return "conflict: different bytes were sent under one name. All are kept; the first are served, if known."
 	}
 	return "unknown: not sent yet, or on a machine that this site cannot hear: `butterfly status`."
 }

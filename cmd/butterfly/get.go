@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -45,11 +47,15 @@ With FRAMES, --local fetches no replacement, and exits 3 if the site knows its c
 	// This shows that one site's own copy is sound; there is no gain to measure. It is off because the read then fails where another copy would
 	// do. Turn it on to check a site. See journal/reads-that-yield.md.
 	local := cmd.Flags().Bool("local", false, "read --site's own copy or fail")
+	checksum := cmd.Flags().String("checksum", "", "of different bytes sent as one frame, fetch those with this `SUM`")
 	root.AddCommand(onRun(cmd, func(ctx context.Context, s *session, run uint64, args []string) error {
 		if *local && s.site == "" || (s.json || len(args) < 2) && *dir == "" {
 			return cli.UsageError(errors.New("--local needs --site; --json, or a whole run or stream, needs --dir"))
 		}
-		g := getter{session: s, dir: *dir, local: *local}
+		if *checksum != "" && (len(args) < 2 || *pass != "") {
+			return cli.UsageError(errors.New("--checksum needs a stream and a frame, and no --pass"))
+		}
+		g := getter{session: s, dir: *dir, local: *local, checksum: *checksum}
 		if len(args) < 2 {
 			return g.getAll(ctx, run, *pass, strings.Join(args, ""))
 		}
@@ -67,9 +73,11 @@ With FRAMES, --local fetches no replacement, and exits 3 if the site knows its c
 
 type getter struct {
 	*session
-	dir      string
-	local    bool
-	printing sync.Mutex
+	dir       string
+	local     bool
+	checksum  string
+	printing  sync.Mutex
+	undecided atomic.Pointer[error] // why a whole run lacks a frame that has two contents
 }
 
 type fetched struct {
@@ -172,12 +180,7 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 			partial++
 		}
 		if states[state]++; slices.Contains([]string{client.Saved, client.Held, client.OK}, state) {
-			group.Go(func() error {
-				if err := g.getFrom(getting, name, row.ReplacedIn); err != nil {
-					return fmt.Errorf("%s: %w", name, err)
-				}
-				return nil
-			})
+			group.Go(func() error { return g.getOneOfAll(getting, name, row.ReplacedIn) })
 		}
 		return getting.Err()
 	})
@@ -202,6 +205,8 @@ func (g *getter) getAll(ctx context.Context, number uint64, pass, stream string)
 		fmt.Fprintf(g.notes, "Note: this leaves out run %d's %d frames that were sent beyond its end. `butterfly gaps %[1]d` lists them.\n", number, run.BeyondEnd)
 	}
 	switch {
+	case g.undecided.Load() != nil:
+		return *g.undecided.Load()
 	case pass != "" && !run.Passes[0].Complete:
 		return run.Passes[0].Check()
 	case doubt != nil:
@@ -227,16 +232,34 @@ func (g *getter) stateOf(ctx context.Context, name client.Name, row audit.Row) (
 	return result.Status, err
 }
 
+func (g *getter) open(ctx context.Context, name client.Name) (*client.Reader, error) {
+	switch {
+	case g.checksum != "" && g.local:
+		return g.client.At(g.site).OpenContent(ctx, name, g.checksum)
+	case g.checksum != "":
+		return g.client.OpenContent(ctx, name, g.checksum)
+	case g.local:
+		return g.client.OpenAt(ctx, g.site, name)
+	}
+	return g.client.Open(ctx, name)
+}
+
+// getOneOfAll is getFrom, but a frame that has two contents does not keep the rest of its run from being fetched.
+func (g *getter) getOneOfAll(ctx context.Context, name client.Name, redo string) error {
+	err := g.getFrom(ctx, name, redo)
+	if client.StatusOf(err) == http.StatusConflict {
+		g.undecided.Store(&err)
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
 // getFrom fetches one frame or output, or else its replacement in a redo. With --dir it names the file as soon as that is whole.
 func (g *getter) getFrom(ctx context.Context, name client.Name, redo string) (err error) {
 	source := name
 	source.Pass = cmp.Or(redo, name.Pass)
-	var r *client.Reader
-	if g.local {
-		r, err = g.client.OpenAt(ctx, g.site, source)
-	} else {
-		r, err = g.client.Open(ctx, source)
-	}
+	r, err := g.open(ctx, source)
 	if err != nil {
 		return err
 	}

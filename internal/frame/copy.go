@@ -98,16 +98,15 @@ type Copy struct {
 	Origin Origin `cbor:"-"` // see MarshalCBOR
 }
 
-// Compare puts first the bytes that entered first. Those are the ones served
-// when a frame's name was used twice. The times decide only between contents
-// that their origins do not tell apart, and that no store has put in order with After.
+// Compare is the order in which the contents of one name are listed. It may rest on the clocks, so it does not
+// show which came first: FirstContent does.
 func (c Copy) Compare(o Copy) int {
 	return cmp.Or(c.Origin.Compare(o.Origin), cmp.Compare(c.Closed, o.Closed), bytes.Compare(c.Sum[:], o.Sum[:]))
 }
 
-// After is the copy, changed as little as it must be to come after another.
+// After is the copy, marked as having come after another, and listed after it.
 func (c Copy) After(o Copy) Copy {
-	c.Origin |= o.Origin & Unvouched
+	c.Origin = c.Origin&^originMask | followed
 	if c.Compare(o) < 0 {
 		c.Closed = o.Closed + 1
 	}

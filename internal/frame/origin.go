@@ -19,20 +19,48 @@ type Origin uint32
 const (
 	// Unvouched is set unless the buffer knew that the name had never been used. Of several contents, only the first can lack it.
 	Unvouched Origin = 1 << iota
-	// Again is set if the buffer knew that the name had been used, perhaps in this very life.
+	// Again is set if the buffer knew that the name had been used, perhaps in this very life, or for these bytes.
 	Again
 
 	originFlags = iota
+	originMask  = Unvouched | Again
+
+	// followed is the flags of bytes that reached a store from their buffer after others under the same name.
+	// No buffer gives it, since none vouches for a name that it knows to be used.
+	followed = Again
 )
 
 // OriginIn is the origin of a frame that a buffer can vouch for, in the life that has the given random number.
 func OriginIn(boot uint64) Origin { return Origin(boot << originFlags) }
 
-// Intake leaves out what a store may add. Copies that agree in name and intake have the same bytes.
+// Intake leaves out Unvouched. Copies that agree in name and intake have the same bytes.
 func (o Origin) Intake() Origin { return o &^ Unvouched }
 
 // Compare puts a frame that was vouched for before one that was not.
-func (o Origin) Compare(p Origin) int { return cmp.Compare(o&Unvouched, p&Unvouched) }
+func (o Origin) Compare(p Origin) int { return cmp.Compare(min(o&originMask, 1), min(p&originMask, 1)) }
+
+// FirstContent finds which of the different bytes that were sent under one name came first, with no clock.
+// It is the one that a buffer vouched for. Failing that, it is the one that no store saw arrive after another,
+// but that needs the copies of both sites, since each may have seen another order.
+func FirstContent(copies []Copy, ofBothSites bool) (first Sum, known bool) {
+	all, vouched, later := map[Sum]bool{}, map[Sum]bool{}, map[Sum]bool{}
+	for _, c := range copies {
+		all[c.Sum] = true
+		switch c.Origin & originMask {
+		case 0:
+			vouched[c.Sum], first = true, c.Sum
+		case followed:
+			later[c.Sum] = true
+		}
+	}
+	if len(vouched) > 0 {
+		return first, len(vouched) == 1
+	}
+	if !ofBothSites || len(later) == 0 || len(all) != len(later)+1 {
+		return first, false
+	}
+	return copies[slices.IndexFunc(copies, func(c Copy) bool { return !later[c.Sum] })].Sum, true
+}
 
 // originTag is the head of a CBOR tag whose number has eight bytes, and the first four of those. The other four are an origin.
 var originTag = []byte("\xdbBFLY")

@@ -39,3 +39,32 @@ func TestABuildWithoutOriginsReadsACopyThatHasOne(t *testing.T) {
 		t.Errorf("it reads %+v, %v", old, err)
 	}
 }
+
+func TestTheFirstContentIsKnownOnlyFromAWitness(t *testing.T) {
+	const vouched, unsure, later = Origin(0), Unvouched, followed
+	for _, c := range []struct {
+		what               string
+		a, b               []Origin // of the copies of each content
+		ofBothSites, known bool
+	}{
+		{"one is vouched for", []Origin{later, vouched}, []Origin{unsure}, false, true},
+		{"both are", []Origin{vouched}, []Origin{vouched, later}, true, false},
+		{"nobody saw both", []Origin{unsure}, []Origin{unsure}, true, false},
+		{"one was sent twice", []Origin{unsure}, []Origin{unsure, unsure | Again}, true, false},
+		{"a store saw both", []Origin{unsure}, []Origin{unsure, later}, true, true},
+		{"the other site is silent", []Origin{unsure}, []Origin{later}, false, false},
+		{"the sites saw different orders", []Origin{unsure, later}, []Origin{later, unsure}, true, false},
+		{"the other content is out of reach", []Origin{unsure}, nil, true, false},
+	} {
+		var copies []Copy
+		for _, origin := range c.b {
+			copies = append(copies, Copy{Sum: Sum{2}, Origin: origin, Closed: 1})
+		}
+		for _, origin := range c.a {
+			copies = append(copies, Copy{Sum: Sum{1}, Origin: origin, Closed: 2})
+		}
+		if first, known := FirstContent(copies, c.ofBothSites); known != c.known || known && first != (Sum{1}) {
+			t.Errorf("if %s, it gives %s, %v", c.what, first, known)
+		}
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/clock"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/cluster/local"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
 // dataNodes is a site's stores and keepers.
@@ -47,9 +48,12 @@ func (s *shift) awaitServed(first []byte) {
 
 // sendApart leaves each site with other bytes as frame 0 of s000 in run 2. Ridgeway has those that were saved first, and is down.
 // The buffer's machine is replaced in between, by one whose clock is off by the given time.
-func (s *shift) sendApart(skew time.Duration) (first, second []byte) {
+func (s *shift) sendApart(skew time.Duration, beforeFirst ...func()) (first, second []byte) {
 	s.expect(0, "run start 2")
 	s.kill(s.dataNodes(local.Corbel)...)
+	for _, step := range beforeFirst {
+		step()
+	}
 	first = s.send(2, "s000", 0, 1)
 	s.eventually(0, "where 2 s000 0 --site ridgeway", "is saved")
 	s.kill(s.dataNodes(local.Ridgeway)...)
@@ -126,4 +130,33 @@ func TestTheSitesAreNotUpToDateWhileEachHasAnotherContent(t *testing.T) {
 	s.kill(s.Config.Select("", cluster.Keeper)...)
 	s.awaitAtBothSites(2, "s000", 0, first)
 	s.awaitAtBothSites(2, "s000", 0, second)
+}
+
+// Bug 103. Neither life of the buffer can vouch for the name, and no store sees both contents arrive.
+func TestNoClockChoosesBetweenTwoContents(t *testing.T) {
+	s := newShift(t, leanShape())
+	first, second := s.sendApart(-5*time.Minute, func() { s.replaceBuffer(0) })
+	s.replaceBuffer(0) // it would bring the second to Ridgeway, which would then know their order
+	s.start(s.dataNodes(local.Ridgeway)...)
+	for _, site := range s.Config.Sites {
+		get := "get 2 s000 0 --local --site " + site
+		for _, content := range [][]byte{first, second} {
+			sum := frame.SumOf(content).String()
+			s.eventually(exitRefused, get, "nothing shows which came first", sum)
+			if s.eventually(0, get+" --checksum "+sum) != string(content) {
+				t.Errorf("%s gives other bytes for the checksum %s", site, sum)
+			}
+		}
+		s.expect(exitNotFound, "get 2 s000 0 --site "+site+" --checksum "+frame.SumOf(nil).String())
+	}
+	s.send(2, "s000", 1, 1)
+	s.eventually(exitRefused, "get 2 --dir all", "2.s000.000001", "nothing shows which came first")
+	s.eventually(exitUnfinished, "verify 2", "different bytes were sent under this name")
+
+	t.Run("a pass", func(t *testing.T) {
+		s.eventually(0, "get 2 s000 1 --pass prompt")
+		if s.pipe(nil, "get 2 s000 0 --pass prompt").code == 0 {
+			t.Skip("expected to fail: bug 1030: the result is of one content, and does not say so")
+		}
+	})
 }

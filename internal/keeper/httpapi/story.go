@@ -89,7 +89,8 @@ func (a *API) state(key frame.Key) (state, why string) {
 	case s.BeyondEnd.Has(key.N) && s.Saved.Has(key.N):
 		return client.Saved, fmt.Sprintf("beyond the run's end at %d frames, so it is kept but not processed", s.Known)
 	case s.Conflicts.Has(key.N) && s.Saved.Has(key.N):
-		return client.Saved, "different bytes were sent under this name: all are kept, and the earliest are served"
+		return client.Saved,
+			"different bytes were sent under this name: all are kept, and the earliest are served, if known"
 	case s.Saved.Has(key.N) && owed == "":
 		return client.Saved, ""
 	case s.Saved.Has(key.N):

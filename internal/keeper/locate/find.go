@@ -127,13 +127,20 @@ var ErrUnderWay = errors.New("no store that has it can be reached yet")
 // Locate finds the copy to serve. Of outputs it is the one that the ledger names, so a losing one is never seen.
 // The key is the public one, which has a task's first frame. The copy's has the task's number.
 func (l *Locator) Locate(r *http.Request, key frame.Key) (Copy, error) {
+	if key.Pass != "" && r.URL.Query().Has("checksum") {
+		return Copy{}, wire.Errorf(http.StatusBadRequest, "only a frame can be asked for by its checksum")
+	}
 	if key.Series().File() {
 		return l.LocateFile(r, key)
 	}
 	if key.Pass == "" {
 		run := l.watch.RunRecord(key.Run)
 		spared := func(c frame.Copy) bool { return !run.Deletion.Names(c) }
-		c, err := l.nearest(r, key, spared)
+		find := l.nearest
+		if r.URL.Query().Has("checksum") {
+			find = l.withChecksum
+		}
+		c, err := find(r, key, spared)
 		switch {
 		case err == nil || !run.Deleted() || l.isLate(key):
 			return c, err
@@ -207,52 +214,32 @@ func (l *Locator) nearest(r *http.Request, key frame.Key, wanted func(frame.Copy
 			stores = l.watch.Homes(key, site)
 		}
 		copies, silent := l.Find(r.Context(), protocol.StatRequest{Key: key, Reader: wire.Bearer(r)}, stores)
-		if i := slices.IndexFunc(copies, func(c Copy) bool { return wanted(c.Copy) }); i >= 0 {
-			return copies[i], l.checkServed(r.Context(), copies[i], wanted)
+		if copies = only(copies, wanted); len(copies) > 0 {
+			return l.choose(r.Context(), copies, wanted)
 		}
 		if silent != nil && local {
 			return Copy{}, wire.Errorf(http.StatusServiceUnavailable, "a store that may have %s did not answer: %w",
 				key, silent)
 		}
 	}
+	return Copy{}, l.explainAbsence(r, key)
+}
 
+// explainAbsence is the answer when no store has given a copy.
+func (l *Locator) explainAbsence(r *http.Request, key frame.Key) error {
+	local := r.URL.Query().Get("local") == "true"
 	l.watch.Lock()
 	seen, lost := l.watch.View.Record(key.Series()).Seen.Has(key.N), l.watch.View.Summary(key.Series()).Lost.Has(key.N)
 	informed := l.watch.View.Informed()
 	l.watch.Unlock()
 	switch {
 	case !informed && !local:
-		return Copy{}, wire.Errorf(http.StatusServiceUnavailable,
+		return wire.Errorf(http.StatusServiceUnavailable,
 			"%s is not at %s, which has heard from no other location since it restarted", key, l.Self.Location)
 	case key.Pass == "" && !local && (lost || !seen) && l.mayHaveMissed(r.Context(), key, seen):
-		return Copy{}, wire.Errorf(http.StatusServiceUnavailable, "%s may exist, but %w", key, ErrUnderWay)
+		return wire.Errorf(http.StatusServiceUnavailable, "%s may exist, but %w", key, ErrUnderWay)
 	}
-	return Copy{}, whyAbsent(l.db.PublicKey(key), l.Self.Location, local, seen, lost)
-}
-
-// checkServed refuses a site's first copy of a conflict, if the other site has the bytes that are to be served instead.
-// The audit is bringing them.
-func (l *Locator) checkServed(ctx context.Context, c Copy, wanted func(frame.Copy) bool) error {
-	l.watch.Lock()
-	conflict := l.watch.View.Summary(c.Key.Series()).Conflicts.Has(c.Key.N)
-	l.watch.Unlock()
-	if !conflict {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, watch.CatchUpWait)
-	defer cancel()
-	there, _ := l.Find(
-		ctx,
-		protocol.StatRequest{Key: c.Key},
-		l.watch.Holders(c.Key, l.Config.OtherSite(c.Store.Location)),
-	)
-	if i := slices.IndexFunc(there, func(o Copy) bool { return wanted(o.Copy) }); i >= 0 && there[i].Sum != c.Sum &&
-		there[i].Compare(c.Copy) < 0 {
-		return wire.Errorf(http.StatusServiceUnavailable,
-			"%s has only the later of the contents that were sent as %s, and of the earlier, %w", c.Store.Location,
-			c.Key, ErrUnderWay)
-	}
-	return nil
+	return whyAbsent(l.db.PublicKey(key), l.Self.Location, local, seen, lost)
 }
 
 // mayHaveMissed asks those who would know of a frame that this keeper has not heard of, or has as lost, since that may

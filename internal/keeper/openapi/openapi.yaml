@@ -553,8 +553,13 @@ paths:
       operationId: getFrame
       summary: A frame's bytes, from the other site if need be
       security: *read
-      parameters: &ofBytes [{$ref: "#/components/parameters/local"}, {$ref: "#/components/parameters/range"}]
-      responses: *ofRead
+      parameters:
+        - {$ref: "#/components/parameters/local"}
+        - {$ref: "#/components/parameters/range"}
+        - {name: checksum, in: query, schema: {type: string, pattern: "^[0-9a-fA-F]{32}$"}, description: "Of different bytes that were sent under this name, those to serve"}
+      responses:
+        <<: *ofRead
+        "409": {description: "Different bytes were sent under this name, and nothing shows which came first. The detail lists their checksums", content: *problem}
     put:
       operationId: sendFrame
       summary: Hand a frame to its stream's buffer. Keep it, and send it again, until the answer is 200 or 201
@@ -663,7 +668,7 @@ paths:
       - {$ref: "#/components/parameters/pass"}
       - {$ref: "#/components/parameters/stream"}
       - {$ref: "#/components/parameters/frame"}
-    get: {operationId: getOutput, summary: The bytes of a committed output, security: *read, parameters: *ofBytes, responses: *ofRead}
+    get: {operationId: getOutput, summary: The bytes of a committed output, security: *read, parameters: &ofBytes [{$ref: "#/components/parameters/local"}, {$ref: "#/components/parameters/range"}], responses: *ofRead}
 
   /v1/runs/{run}/passes/{pass}/streams/{stream}/frames/{frame}/result:
     parameters: *output
