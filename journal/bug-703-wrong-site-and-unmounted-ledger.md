@@ -6,7 +6,7 @@ An independent review found it.
 directory on the root filesystem, and writes nothing. `TestALedgerMemberDoesNotBeginWhereItsDiskShouldBe` failed before. The cost is that a member which is meant to live on the root filesystem needs `mount_check: false`.
 A disk that should be mounted inside another disk is not checked.
 
-**The store is still open.** lab/known/frames/store_listed_at_the_wrong_site.py loses saved frames with one location. That script runs exactly as it would if the store stood at Corbel, up to the moment of the loss: every file and every
+**The store was at first left open.** lab/known/frames/store_listed_at_the_wrong_site.py loses saved frames with one location. That script runs exactly as it would if the store stood at Corbel, up to the moment of the loss: every file and every
 message is the same. The two differ only in which machines the script destroys together. So a rule that refuses the misplaced store, or does not count its copies, does the same to every store that is listed rightly, and then no frame is ever at both sites (B2).
 A mend would need a fact from outside the cluster file. We considered these:
 
@@ -17,3 +17,13 @@ A mend would need a fact from outside the cluster file. We considered these:
 The procedure for adding a store now asks for its location to be checked. That is no fix.
 
 An independent review found no way to tell the two stores apart either. It read every cluster file that the tests and `up` write, and none starts a member that is now refused.
+
+**The store is mended where sites are apart.** We were wrong about round trips twice. The kernel times a TCP handshake itself, so a busy process does not look far.
+And the test need not be how far a store is, but whether it is much nearer to the other site than to its own. That needs no setting, so it is on by default, where a `min_site_rtt` or a list of networks would have been off.
+
+Before a store opens its disks, it times handshakes with up to seven machines of each site. It refuses to start if, three times running, its own site's median is at least 2 ms and ten times the other's.
+Addresses of its own machine are not counted, so a cluster on one machine is never refused. `TestAStoreThatStandsAtTheOtherSiteIsFoundOut` has the rule.
+It costs up to half a second at each start while a machine of the site is unreachable, and a line in each measured machine's log about a connection that ended before TLS.
+
+**What is left.** Sites under 2 ms apart cannot be told apart, and nor can anything on one machine. A store that starts while either site is wholly unreachable is not checked until its next start.
+Refusing it then would keep a site from restarting while the other is dark.

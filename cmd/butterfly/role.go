@@ -12,13 +12,22 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/keeper"
 	"github.com/halcyon-daq/butterfly/internal/node"
 	"github.com/halcyon-daq/butterfly/internal/store"
+	"github.com/halcyon-daq/butterfly/internal/wire"
 )
 
 // The ledger and the worker have flags or subcommands of their own, and so have their own files.
 func init() {
 	addRole(cluster.Buffer, "Run a readout node, which takes frames from the detector", buffer.Run)
-	addRole(cluster.Store, "Run a storage machine of a site", store.Run)
+	addRole(cluster.Store, "Run a storage machine of a site", runStore)
 	addRole(cluster.Keeper, "Run a site's public interface, catalog, repair and leases", keeper.Run)
+}
+
+// runStore makes sure of a store's location before the store claims its disks for it.
+func runStore(ctx context.Context, n *node.Node) error {
+	if err := store.CheckLocation(ctx, n.Config, n.Self, wire.RoundTrip); err != nil {
+		return err
+	}
+	return store.Run(ctx, n)
 }
 
 // addRole adds the command that runs a node of one role.

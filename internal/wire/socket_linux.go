@@ -2,6 +2,7 @@ package wire
 
 import (
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,14 +26,24 @@ func bytesMoved(conn net.Conn) (n uint64) {
 	if !ok {
 		return 0
 	}
-	raw, err := tcp.SyscallConn()
+	info := tcpInfo(tcp)
+	return info.Bytes_acked + info.Bytes_received
+}
+
+func roundTripOf(conn *net.TCPConn) time.Duration {
+	return time.Duration(tcpInfo(conn).Rtt) * time.Microsecond
+}
+
+// tcpInfo is all zeros if the connection is closed.
+func tcpInfo(conn *net.TCPConn) (info unix.TCPInfo) {
+	raw, err := conn.SyscallConn()
 	if err != nil {
-		return 0
+		return info
 	}
 	_ = raw.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			n = info.Bytes_acked + info.Bytes_received
+		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *got
 		}
 	})
-	return n
+	return info
 }

@@ -2,8 +2,13 @@
 
 package wire
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 func preferBBR(uintptr) {}
 
 func bytesMoved(net.Conn) uint64 { return 0 }
+
+func roundTripOf(*net.TCPConn) time.Duration { return 0 }

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/halcyon-daq/butterfly/internal/cluster"
+)
+
+const (
+	// Each site is judged by the round trips to sampleSize of its machines, which have sampleWait to answer.
+	sampleSize = 7
+	sampleWait = 500 * time.Millisecond
+
+	// A site is elsewhere if its round trip is at least farAway, which is 200 km of fibre, and farFactor times the
+	// other site's. Sites that are close together, as in a rehearsal, are never told apart.
+	farAway   = 2 * time.Millisecond
+	farFactor = 10
+)
+
+// A RoundTrip measures the network's round trip to an address, or gives 0 if it cannot.
+type RoundTrip func(ctx context.Context, addr string) time.Duration
+
+// CheckLocation fails if a store stands at another site than the cluster file says.
+// Its copies would make frames pass for saved that are in one place only.
+func CheckLocation(ctx context.Context, config *cluster.Config, self *cluster.Node, measure RoundTrip) error {
+	otherSite := config.OtherSite(self.Location)
+	var own, other time.Duration
+	for range 3 { // a queue can lengthen one measurement
+		if own = distance(ctx, config, self, self.Location, measure); own < farAway {
+			return nil
+		}
+		if other = distance(ctx, config, self, otherSite, measure); other == 0 || own < farFactor*other {
+			return nil
+		}
+	}
+	return fmt.Errorf("the cluster file puts %s at %s, but that site's machines are %v away and %s's only %v: "+
+		"correct its location, and run init again", self.Name, self.Location, own, otherSite, other)
+}
+
+// distance is the median round trip to a site's other machines, or 0 if none answers.
+// It takes those that are listed first, since they are the least likely to be new.
+func distance(
+	ctx context.Context, config *cluster.Config, self *cluster.Node, site string, measure RoundTrip,
+) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, sampleWait)
+	defer cancel()
+	peers := slices.Concat(config.Select(site, cluster.Keeper), config.Select(site, cluster.Store))
+	peers = slices.DeleteFunc(peers, func(n *cluster.Node) bool { return n == self })
+	trips := make([]time.Duration, min(len(peers), sampleSize))
+	var measuring sync.WaitGroup
+	for i := range trips {
+		measuring.Go(func() { trips[i] = measure(ctx, peers[i].Addr) })
+	}
+	measuring.Wait()
+	if trips = slices.DeleteFunc(trips, func(d time.Duration) bool { return d == 0 }); len(trips) == 0 {
+		return 0
+	}
+	slices.Sort(trips)
+	return trips[(len(trips)-1)/2]
+}
