@@ -25,3 +25,12 @@ lab/known/frames/saved_reads_unknown.py has a destroyed site and a silent buffer
 `TestAKeeperThatIsApartWithdrawsNothingWhenAStoreFails` in lab/sim shows the store that fails, and is expected to fail. The other store must be slow too, or it has the record as well.
 One of three seeds showed it, and none did without the store's death, or with keepers that reach each other.
 `TestAKeeperThatIsApartWithdrawsNothingWhenItsPeerStarts` shows the peer that has just started, beside slow stores. All three seeds that were tried showed it, and none did with keepers that reach each other.
+
+**Both of those are mended, and are ordinary tests.** Two keepers that cannot ask each other share only the site's stores, so each now answers only once the stores have recorded all that it shows. That covers the peer that has just started.
+If a store is missing, it may have had the only record. The keeper then asks the buffers, where nearly every `saved` begins, and waits until the remaining stores have recorded that too.
+
+We did not simply adopt the buffers' word: `saved` would then rest on a buffer's memory, and the hole would only move. Nor did we mark such a catalog as behind.
+A dead keeper beside a dead store is common, and every command would then have failed for as long as that lasted.
+The cost is that such a site's catalog waits for one more record, and is a 503 if its stores cannot write one in three seconds.
+
+What is left needs a silent buffer too, or a frame that repair saved, of which its buffer knows nothing.

@@ -3,9 +3,11 @@ package watch
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/cluster"
+	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/catalog"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/timing"
@@ -49,7 +51,7 @@ func (w *Watcher) CatchUpWithPeers(ctx context.Context, run uint64) error {
 	})
 	heardAll := unheard.IsZero() && 1+len(peers) == len(w.Config.Select(w.Self.Location, cluster.Keeper))
 	if !heardAll {
-		if err := w.adoptFromStores(ctx, run); err != nil {
+		if err := w.agreeThroughStores(ctx, run); err != nil {
 			return err
 		}
 	}
@@ -64,24 +66,66 @@ func (w *Watcher) CatchUpWithPeers(ctx context.Context, run uint64) error {
 	})
 }
 
-// adoptFromStores shows all of a run that the site's stores have recorded as saved by now. A keeper that cannot be
-// asked may be running, and may have heard it from them first. A store that fails is passed over, but not one that is
-// slow.
-func (w *Watcher) adoptFromStores(ctx context.Context, run uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, timing.PeerSilence+timing.Ping)
-	defer cancel()
+// agreeThroughStores is for a keeper that cannot ask another, which may be running. The site's stores are all that the
+// two share, so it returns once this one shows what the stores have recorded as saved, and no more.
+// If a store is missing, it may have had the only record. So the others must first record what the buffers call saved.
+func (w *Watcher) agreeThroughStores(ctx context.Context, run uint64) error {
 	req := protocol.SavedRequest{
 		RunRequest: protocol.RunRequest{Run: run, Incarnation: w.incarnation()}, Streams: w.StreamsOf(run),
 	}
+	w.Lock()
+	unrecorded := w.View.Shown(run, req.Incarnation).Saved
+	w.Unlock()
+	askBuffers := sync.OnceFunc(func() { w.addSavedAtBuffers(ctx, req, unrecorded) })
+	return Await(ctx, func() error {
+		answers, err := w.adoptFromStores(ctx, req)
+		if err != nil {
+			return err
+		}
+		if len(answers) < len(w.Config.Select(w.Self.Location, cluster.Store)) {
+			askBuffers()
+		}
+		for _, stream := range req.Streams {
+			lacking := unrecorded[stream]
+			for _, saved := range answers {
+				lacking = lacking.Minus(saved.Value[stream])
+			}
+			if !lacking.Empty() {
+				return errCatchingUp
+			}
+		}
+		return nil
+	})
+}
+
+// addSavedAtBuffers adds the frames that the buffers call saved, of those buffers that answer promptly.
+func (w *Watcher) addSavedAtBuffers(ctx context.Context, req protocol.SavedRequest, to map[string]frame.Set) {
+	ctx, cancel := context.WithTimeout(ctx, Promptly)
+	defer cancel()
+	answers, _ := AskAll(ctx, w.Client, protocol.Saved, w.UpStores(w.Config.Select("", cluster.Buffer)), req)
+	for _, saved := range answers {
+		for stream, frames := range saved.Value {
+			to[stream] = to[stream].Union(frames)
+		}
+	}
+}
+
+// adoptFromStores shows all of a run that the site's stores have recorded as saved by now, and returns their answers.
+// A store that fails is passed over, but not one that is slow.
+func (w *Watcher) adoptFromStores(
+	ctx context.Context, req protocol.SavedRequest,
+) ([]Answer[map[string]frame.Set], error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.PeerSilence+timing.Ping)
+	defer cancel()
 	stores := w.UpStores(w.Config.Select(w.Self.Location, cluster.Store))
 	answers, _ := AskAll(ctx, w.Client, protocol.Saved, stores, req)
 	if ctx.Err() != nil {
-		return errCatchingUp
+		return nil, errCatchingUp
 	}
 	w.Change(func() {
 		for _, saved := range answers {
-			w.View.Adopt(catalog.Shown{Run: run, Incarnation: req.Incarnation, Saved: saved.Value}, w.incarnation())
+			w.View.Adopt(catalog.Shown{Run: req.Run, Incarnation: req.Incarnation, Saved: saved.Value}, w.incarnation())
 		}
 	})
-	return nil
+	return answers, nil
 }
