@@ -14,4 +14,6 @@ A buffer that is already relaying still reads each upload of unknown length whol
 **An independent tester.** In the case that first showed it, the buffer now grows to about 450 MB, as it did before the mend of bug 112. With lengths given it grows to 144 MB. So that mend's harm is undone, but capacity still does not bound all the memory of uploads of unknown length.
 Six such uploads of 50 MB, four at a time at that buffer, were all taken and read back intact.
 
-**Still open.** `scripts/known-bugs 856` is expected to fail: twelve such uploads of 48 MB took a relaying buffer of 60 MB to 1,348 MB, and to 90 MB with their lengths.
+**A buffer that relays.** Twelve such uploads of 48 MB still took a relaying buffer of 60 MB to 1,348 MB. They now stay within the same shared limit, and wait for it, which took that buffer to 148 MB.
+One at a time may go beyond the limit, or all could wait, each half read. Reserving the buffer's room as bytes arrive has that deadlock too, and would end it by refusing frames for good.
+`TestRelayedUploadsOfUnknownLengthWaitForMemory` shows it.

@@ -1,0 +1,26 @@
+# Bug 952: too many frames a second cut the rate at which any were taken
+
+**The problem.** Offered four times what they could take, buffers took a quarter of their best rate, and most frames got no answer at all.
+
+**How we measured.** One buffer of 30 MB had a core, four stores shared another, and the keepers shared a third with the sender. Disks were in memory, and there were no workers.
+The sender offered 4,000 frames of 4 kB a second on 300 streams, over 6,000 connections that it had opened beforehand, and opened more four at a time. It gave a frame up after 10 s.
+The figures are frames a second in the second half of 20 s. The builds took turns, on a busy machine, and a compiler ran beside the third pair.
+
+| | Taken | Refused | No answer |
+|---|---|---|---|
+| Before | 277, 220, 458 | 521, 247, 683 | 976, 1,157, 283, with the rest still waiting |
+| After | 652, 572, 606 | 2,595, 3,588, 3,385 | 0, 0, 0 |
+
+**The causes.** Every waiting upload woke at each release, and summed the claims before it. Each refusal had a sync of its own. Each upload took 256 KiB, however small. And every request that waited made the sender open another connection.
+
+**What we tried.**
+
+1. A bound of 4,096 uploads, room for the front of the queue alone, one sync for many loss records, and blocks of 32 KiB. We expected that to do. It did not: 18 frames a second were taken in the end (one play, with the whole cluster on two cores).
+   A dump showed 3,700 requests queued for the buffer's one lock, and the loop that frees room waiting its turn among them.
+2. Refusals got a lock of their own, uploads without room ask for custody's lock one at a time, and the inventory is read under a shared lock. That gave the table. We did not time these three apart.
+
+**Choices.** The bound is generous, because a disk may hang for eight seconds before its frames are relayed, and none of those may be refused. A sender with `?wait=` is never refused by it.
+The door stays shut until half of the uploads have ended, so that the refusals are long ranges: every record and inventory costs as much as it has ranges.
+
+**What is left.** While it was filling, either build took about 2,100 a second. A full buffer is far slower at passing frames on, which is the scheduler's matter, so 0.9 of the best rate is not reached here.
+A sender that opens a connection for each waiting frame, with no limit, still collapsed after step 1, and was not tried again: its own core was full of handshakes, and a request cannot be refused before its handshake.
