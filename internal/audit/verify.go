@@ -218,7 +218,7 @@ func (v *verifier) compare(ctx context.Context, name client.Name, committed stri
 		case status == http.StatusNotFound || status == http.StatusGone || errors.Is(err, client.ErrChecksum):
 			bad = append(bad, site)
 		case status == http.StatusConflict:
-			v.differ(name, "nothing shows which of its contents came first", "`butterfly get --checksum` fetches either")
+			v.differ(name, "nothing shows which content came first", "`butterfly get --checksum` fetches either")
 			return nil
 		default:
 			return fmt.Errorf("%s at %s: %w", name, site, err)

@@ -107,6 +107,14 @@ func (c Copy) Compare(o Copy) int {
 // After is the copy, marked as having come after another, and listed after it.
 func (c Copy) After(o Copy) Copy {
 	c.Origin = c.Origin&^originMask | followed
+	return c.ListedAfter(o)
+}
+
+// ListedAfter is the copy, changed as little as it must be to be listed after another.
+func (c Copy) ListedAfter(o Copy) Copy {
+	if c.Origin.Compare(o.Origin) < 0 {
+		c.Origin |= Unvouched
+	}
 	if c.Compare(o) < 0 {
 		c.Closed = o.Closed + 1
 	}

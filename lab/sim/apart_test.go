@@ -33,7 +33,10 @@ func TestAKeeperThatIsApartWithdrawsNothingWhenItsPeerStarts(t *testing.T) {
 	s := Halcyon(2.5, 20*time.Second).Part(10)
 	s.Buffers, s.Streams, s.Stores, s.Keepers, s.FrameSize, s.Settle = 1, 1, 2, 2, 1e6, 10*time.Minute
 	s.Poll, s.ChangesKeepers = 200*time.Millisecond, true
-	absence := Fault{At: 8 * time.Second, For: 10 * time.Second, Kind: Kill, Location: Sites[0], Role: cluster.Keeper, Index: []int{0}}
+	absence := Fault{
+		At: 8 * time.Second, For: 10 * time.Second,
+		Kind: Kill, Location: Sites[0], Role: cluster.Keeper, Index: []int{0},
+	}
 	s.Faults = []Fault{
 		{At: 8 * time.Second, For: 30 * time.Second, Kind: SlowDisk, Location: Sites[0], Role: cluster.Store},
 		absence,

@@ -37,7 +37,8 @@ func (l *Locator) choose(ctx context.Context, here []Copy, wanted func(frame.Cop
 	if !known {
 		return Copy{}, wire.Errorf(http.StatusConflict,
 			"different bytes were sent as %s, and nothing shows which came first. The stores that answer have %s: "+
-				"ask for one with ?checksum=, or `butterfly get --checksum`", key, strings.Join(checksums(all), " and "))
+				"ask for one with ?checksum=, or `butterfly get --checksum`",
+			key, strings.Join(checksums(all), " and "))
 	}
 	if i := slices.IndexFunc(here, func(c Copy) bool { return c.Sum == first }); i >= 0 {
 		return here[i], nil

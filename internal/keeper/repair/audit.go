@@ -255,7 +255,7 @@ func Differences(ours, other []frame.Copy) (owed []frame.Copy, conflicts frame.S
 			owed = append(owed, c)
 		case served && c.Compare(own[0]) < 0:
 			for _, later := range own[:same] {
-				owed = append(owed, later.After(own[same]))
+				owed = append(owed, later.ListedAfter(own[same]))
 			}
 		}
 	}
