@@ -12,4 +12,5 @@
 
 **An independent tester.** The case that first showed it passes on a real cluster. Its relatives were sought only in the code.
 
-`TestARestartedKeeperRaisesTheAlarmForALongThrottling` in internal/keeper shows what is left, and is expected to fail.
+**The rest.** A `throttled` record now also says how long it lasted, in a fifth item that older records lack. `TestARestartedKeeperRaisesTheAlarmForALongThrottling` was expected to fail, and passes.
+The other reasons do not keep it: several keepers write those, each at its own time, and every later time would be news to write to the stores again.

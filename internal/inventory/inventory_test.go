@@ -3,6 +3,8 @@ package inventory
 import (
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
@@ -31,5 +33,16 @@ func TestNewsHasOneRecordForEachSeries(t *testing.T) {
 	news := New().News(Records{Series: []SeriesRecord{seen(0), seen(1)}}).Series
 	if len(news) != 1 || !news[0].Record.Seen.Equal(frame.Span(0, 2)) {
 		t.Errorf("the news is %v", news)
+	}
+}
+
+func TestALossRecordIsReadWithItsLengthOrWithout(t *testing.T) {
+	for lasted, items := range map[int64][]any{0: {1, 2, Throttled, 3}, 4: {1, 2, Throttled, 3, 4}} {
+		want, read := Loss{From: 1, To: 2, Reason: Throttled, At: 3, Lasted: lasted}, Loss{Lasted: 9}
+		stored, _ := cbor.Marshal(items)
+		written, _ := cbor.Marshal(want)
+		if err := cbor.Unmarshal(stored, &read); err != nil || read != want || string(written) != string(stored) {
+			t.Errorf("%x is read as %+v (%v), and written as %x", stored, read, err, written)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
+	"github.com/halcyon-daq/butterfly/internal/optional"
 )
 
 // A Reason is why frames were lost.
@@ -51,6 +52,18 @@ type Loss struct {
 	From, To uint32
 	Reason   Reason
 	At       int64 // Unix milliseconds
+	Lasted   int64 // milliseconds from At to the latest of the records that were joined in this one
+}
+
+type plainLoss Loss
+
+// MarshalCBOR leaves out a Lasted of 0.
+func (l Loss) MarshalCBOR() ([]byte, error) { return optional.Marshal(plainLoss(l), l.Lasted == 0) }
+
+// UnmarshalCBOR reads a loss record with Lasted or without.
+func (l *Loss) UnmarshalCBOR(data []byte) error {
+	*l = Loss{}
+	return optional.Unmarshal(data, (*plainLoss)(l), 5)
 }
 
 // Losses are loss records for a set of frames.
@@ -98,6 +111,17 @@ func (r Record) Lost(reason Reason) frame.Set {
 	return lost
 }
 
+// LastRefusal is when a frame was last Throttled, or the start of 1970.
+func (r Record) LastRefusal() time.Time {
+	var latest int64
+	for _, l := range r.Losses {
+		if l.Reason == Throttled {
+			latest = max(latest, l.At+l.Lasted)
+		}
+	}
+	return time.UnixMilli(latest)
+}
+
 // Offered is the frames that the detector is known to have sent, whether they were taken or not.
 func (r Record) Offered() frame.Set {
 	return r.Seen.Union(r.Lost(Throttled)).Union(r.Lost(BufferFailed))
@@ -114,7 +138,11 @@ func mergeLosses(a, b []Loss) []Loss {
 	merged := all[:1]
 	for _, l := range all[1:] {
 		if last := &merged[len(merged)-1]; last.Reason == l.Reason && l.From <= last.To {
+			latest := max(last.At+last.Lasted, l.At+l.Lasted)
 			last.To, last.At = max(last.To, l.To), min(last.At, l.At)
+			if l.Reason == Throttled { // each keeper writes the others at its own time, and that is no news
+				last.Lasted = latest - last.At
+			}
 		} else {
 			merged = append(merged, l)
 		}

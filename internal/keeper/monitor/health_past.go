@@ -24,6 +24,9 @@ func (mo *Monitor) lossAges(runs []client.Run) (ages []time.Duration) {
 		var latest time.Time
 		mo.watch.Lock()
 		for _, name := range mo.watch.View.Series(run.Run, "") {
+			if refused := mo.watch.View.Record(name).LastRefusal(); refused.After(latest) {
+				latest = refused // a gap has only the time of its first
+			}
 			stream := mo.watch.View.Stream(name)
 			for _, gap := range slices.Concat(stream.Unsaved, stream.LostBeyondEnd) {
 				if gap.LostAt.After(latest) {

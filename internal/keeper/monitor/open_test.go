@@ -16,9 +16,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/node"
 )
 
-// TestARestartedKeeperRaisesTheAlarmForALongThrottling is expected to fail: see
-// journal/bug-845-restarted-keeper-forgets-alarms.md. The buffer has refused a frame a second, until the keeper's
-// start.
+// Bug 845. The buffer has refused a frame a second, until the keeper's start.
 func TestARestartedKeeperRaisesTheAlarmForALongThrottling(t *testing.T) {
 	alarms := func(refused uint32) (alarmed bool) {
 		synctest.Test(t, func(*testing.T) {
@@ -62,6 +60,6 @@ func TestARestartedKeeperRaisesTheAlarmForALongThrottling(t *testing.T) {
 		t.Fatal("there is no alarm after half a minute of throttling")
 	}
 	if !alarms(90) {
-		t.Skip("expected to fail: there is no alarm after a minute and a half of throttling")
+		t.Error("there is no alarm after a minute and a half of throttling")
 	}
 }
