@@ -27,3 +27,4 @@ It costs up to half a second at each start while a machine of the site is unreac
 
 **What is left.** Sites under 2 ms apart cannot be told apart, and nor can anything on one machine. A store that starts while either site is wholly unreachable is not checked until its next start.
 Refusing it then would keep a site from restarting while the other is dark.
+The refusal has not been tried over a real distance: the kernel that we had cannot delay packets.

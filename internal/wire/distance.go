@@ -18,5 +18,5 @@ func RoundTrip(ctx context.Context, addr string) time.Duration {
 	if peer.IsLoopback() || peer.Equal(conn.LocalAddr().(*net.TCPAddr).IP) {
 		return 0
 	}
-	return roundTripOf(conn.(*net.TCPConn))
+	return kernelRoundTrip(conn.(*net.TCPConn))
 }

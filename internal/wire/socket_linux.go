@@ -30,7 +30,7 @@ func bytesMoved(conn net.Conn) (n uint64) {
 	return info.Bytes_acked + info.Bytes_received
 }
 
-func roundTripOf(conn *net.TCPConn) time.Duration {
+func kernelRoundTrip(conn *net.TCPConn) time.Duration {
 	return time.Duration(tcpInfo(conn).Rtt) * time.Microsecond
 }
 

@@ -11,4 +11,4 @@ func preferBBR(uintptr) {}
 
 func bytesMoved(net.Conn) uint64 { return 0 }
 
-func roundTripOf(*net.TCPConn) time.Duration { return 0 }
+func kernelRoundTrip(*net.TCPConn) time.Duration { return 0 }

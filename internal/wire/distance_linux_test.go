@@ -1,0 +1,25 @@
+package wire
+
+import (
+	"net"
+	"testing"
+)
+
+func TestTheKernelTimesAHandshakeButThisMachineHasNoDistance(t *testing.T) {
+	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	conn, err := net.DialTCP("tcp", nil, l.Addr().(*net.TCPAddr))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if kernelRoundTrip(conn) <= 0 {
+		t.Error("a new connection has no round trip")
+	}
+	if trip := RoundTrip(t.Context(), l.Addr().String()); trip != 0 {
+		t.Errorf("this machine is %v away", trip)
+	}
+}
