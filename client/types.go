@@ -226,7 +226,7 @@ type Pass struct {
 	// Otherwise Incomplete says why not. Client.Whole also asks whether any result awaits a redo.
 	Complete   bool   `json:"complete"`
 	Incomplete string `json:"incomplete,omitempty"`
-	// Distrusted says that a redo Distrusts a worker, so that even the result of one frame may be incomplete.
+	// Distrusted says that a worker is distrusted, so that even the result of one frame may be incomplete.
 	Distrusted bool `json:"distrusted,omitempty"`
 	// FileIncomplete says that one of its Files is an incomplete output, and so all its results are incomplete. Only Client.Pass says it.
 	FileIncomplete bool `json:"file_incomplete,omitempty"`

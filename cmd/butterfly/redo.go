@@ -32,22 +32,22 @@ this begins a new one over just those frames, with the same program, build and p
 From then on the worker's results, and all that were made of them, count as incomplete,
 unless the new pass gives the same bytes. "butterfly verify" names what is left to redo.
 Results beyond a run's end are included, and are redone if that end is corrected.
-Those of a deleted run cannot be read, so this exits 3 while such a run can be undeleted.
+The marks also cover deleted and purged runs, and whatever a revoked certificate has made
+that is committed later. "butterfly wait" says how to redo those. It needs the admin token.
 Revoke the worker first, or it may be given them again.
 "butterfly results --json" names the worker of each result.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	root.AddCommand(connected(cmd, func(ctx context.Context, s *session, args []string) error {
-		runs, err := chosenRuns(ctx, s, args[1:])
+		runs, err := distrust(ctx, s, args[0], args[1:])
 		if err != nil {
 			return err
 		}
 		r := redoer{session: s, worker: args[0]}
-		var inGrace []string
 		var left []error
 		for _, run := range runs {
 			if !run.Deleted.IsZero() && !run.Purged {
-				inGrace = append(inGrace, fmt.Sprint(run.Run))
+				fmt.Fprintf(s.notes, "Note: run %d is deleted, so its results are marked, but not redone.\n", run.Run)
 			}
 			for _, pass := range run.Passes {
 				err := r.redo(ctx, pass)
@@ -60,14 +60,8 @@ Revoke the worker first, or it may be given them again.
 				}
 			}
 		}
-		r.noteFilesOfDeletedRuns(runs)
-		if len(inGrace) > 0 {
-			left = append(left, fmt.Errorf("the redo is %w, since it cannot read the results of these runs, which are deleted but can still be undeleted: %s. "+
-				"Any that %s made would pass for whole, as does all that rests on them. Undelete those runs, and repeat this command",
-				client.ErrIncomplete, strings.Join(inGrace, " "), r.worker))
-		}
 		if r.found == 0 && len(left) == 0 {
-			fmt.Fprintf(s.notes, "No result in these runs was made by %s.\n", r.worker)
+			fmt.Fprintf(s.notes, "No result that can be redone was made by %s.\n", r.worker)
 		}
 		return errors.Join(left...)
 	}))
@@ -76,9 +70,12 @@ Revoke the worker first, or it may be given them again.
 // refusalsOfOnePass do not keep the other passes from being redone.
 var refusalsOfOnePass = []int{http.StatusBadRequest, http.StatusConflict, http.StatusGone}
 
-// chosenRuns is the named runs, or else all.
-func chosenRuns(ctx context.Context, s *session, names []string) (runs []client.Run, err error) {
+// distrust marks a worker's results in the named runs, or else in all, and describes those runs.
+func distrust(ctx context.Context, s *session, worker string, names []string) (runs []client.Run, err error) {
 	if len(names) == 0 {
+		if err := s.client.Distrust(ctx, client.Distrust{Worker: worker}); err != nil {
+			return nil, err
+		}
 		return s.client.Runs(ctx)
 	}
 	for _, name := range names {
@@ -92,6 +89,11 @@ func chosenRuns(ctx context.Context, s *session, names []string) (runs []client.
 		}
 		runs = append(runs, run)
 	}
+	for _, run := range runs { // only once every name has been found right, since a distrust is for good
+		if err := s.client.Distrust(ctx, client.Distrust{Worker: worker, Run: &run.Run}); err != nil {
+			return nil, err
+		}
+	}
 	return runs, nil
 }
 
@@ -99,23 +101,6 @@ type redoer struct {
 	*session
 	worker string
 	found  int
-}
-
-// noteFilesOfDeletedRuns names the passes whose files were made in one of the runs that is deleted, by a worker that this command cannot name.
-func (r *redoer) noteFilesOfDeletedRuns(runs []client.Run) {
-	deleted := map[uint64]bool{}
-	for _, run := range runs {
-		deleted[run.Run] = !run.Deleted.IsZero()
-	}
-	for _, run := range runs {
-		for _, pass := range run.Passes {
-			for _, path := range slices.Sorted(maps.Values(pass.Files)) {
-				if key, err := frame.ParsePath(path); err == nil && !key.Series().File() && deleted[key.Run] {
-					fmt.Fprintf(r.notes, "Note: pass %s of run %d was given %s, whose run is deleted, so nothing says whether %s made it.\n", pass.Name, run.Run, path, r.worker)
-				}
-			}
-		}
-	}
 }
 
 func (r *redoer) redo(ctx context.Context, pass client.Pass) error {

@@ -151,9 +151,9 @@ func (d *Deletion) Purge() {
 	}
 }
 
-// Removes reports whether a copy is to be removed from its disk.
+// Removes reports whether a copy is to be removed from its disk. Packs of results outlive their run.
 func (d Deletion) Removes(c frame.Copy) bool {
-	return d.Purged && (c.Key.Pass != "" || named(d.Removed, c))
+	return d.Purged && c.Key.Stream != frame.PackStream && (c.Key.Pass != "" || named(d.Removed, c))
 }
 
 // Names reports whether a frame's copy is deleted, for good or not.

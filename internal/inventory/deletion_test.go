@@ -24,6 +24,7 @@ func TestAPurgeRemovesOnlyWhatTheDeletionSaw(t *testing.T) {
 	}{
 		{"it was seen", deleted.At(2), 200, true},
 		{"it is an output", deleted.InPass("prompt").At(7), 999, true},
+		{"it is a pack", frame.Key{Run: 1, Pass: "prompt", Stream: frame.PackStream}, 999, false},
 		{"only a silent machine had it", deleted.At(1), 150, false},
 		{"no machine had its stream", frame.Series{Run: 1, Stream: "other"}.At(0), 150, false},
 		{"its name was used again", deleted.At(0), 201, false},

@@ -21,6 +21,9 @@ type Connection struct {
 // Credentials is what a node that called on this connection showed, also once it has closed.
 func (c *Connection) Credentials() []auth.Credential { return auth.CredentialsOf(c.caller.Load()) }
 
+// Serial is that of the certificate of the caller's node. The caller must have shown one.
+func (c *Connection) Serial() int64 { return c.Credentials()[0].Serial }
+
 // Closed reports whether either end has closed the connection, as the kernel does when a process dies.
 func (c *Connection) Closed() bool { return c.closed.Load() }
 

@@ -37,6 +37,8 @@ type Lease struct {
 	Scope Scope `cbor:",omitzero"`
 	// Canary says that the attempt tests the worker, not the frame. Its output is thrown away.
 	Canary bool
+	// Serial is that of the node's certificate under which the worker was given the lease.
+	Serial int64 `cbor:",omitzero"`
 	// MAC shows the site's other keepers that one of them granted all this, to this worker.
 	MAC uint64
 }

@@ -163,15 +163,15 @@ func TestARestoredRunKnowsThatItsFileIsIncomplete(t *testing.T) {
 		u.eventually(exitUnfinished, "wait "+run, "reprocess")
 	}
 
-	// The file outlives its run.
+	// The file outlives its run, and so does its mark.
 	u.eventually(0, "run delete 1 --force")
 	u.eventually(0, "run delete 1 --now --site ridgeway")
-	u.eventually(0, "run restore 10 --site ridgeway "+files, "cannot tell whether it was incomplete")
-	u.expect(0, "wait 10", "2 results")
+	u.eventually(0, "run restore 10 --site ridgeway "+files)
+	u.eventually(exitUnfinished, "wait 10", "--file gains=SOUND-FILE")
 }
 
 // Bug 896. Run 1's grace would run out, and take the restored run's mark with it.
-func TestARestoreRefusesAnIncompleteFileOfADeletedRun(t *testing.T) {
+func TestARunRestoredInItsFilesGraceKeepsItsMark(t *testing.T) {
 	shape := leanShape()
 	shape.Programs["fit"] = cluster.Program{Command: []string{"sh", "-c", "head -c 16 /dev/urandom"}}
 	u := newUser(t, shape)
@@ -191,10 +191,8 @@ func TestARestoreRefusesAnIncompleteFileOfADeletedRun(t *testing.T) {
 	u.eventually(exitUnfinished, "wait 2 --site ridgeway", "reprocess")
 
 	u.eventually(0, "run delete 1 --force --site ridgeway")
-	u.eventually(exitRefused, "run restore 8 --site ridgeway "+files, "undelete")
-	u.eventually(exitRefused, "reprocess 2 again --site ridgeway --file gains=runs/1/passes/calibration/streams/s000/frames/0", "undelete")
-	u.eventually(0, "run undelete 1 --site ridgeway")
 	u.eventually(0, "run restore 8 --site ridgeway "+files)
+	u.purgeByForce(1)
 	u.eventually(exitUnfinished, "wait 8", "reprocess")
 }
 
@@ -226,7 +224,9 @@ func TestACancelledPassDoesNotHideAnIncompleteFile(t *testing.T) {
 
 	u.eventually(exitRefused, "run delete 1 --site ridgeway", "was cancelled but has results")
 	u.eventually(0, "run delete 1 --force --site ridgeway")
-	u.eventually(exitRefused, "reprocess 2 again --redoes none --site ridgeway", "undelete")
+	u.eventually(0, "reprocess 2 again --redoes none --site ridgeway")
+	u.purgeByForce(1)
+	u.eventually(0, "pass show 2 again --json", `"file_incomplete":true`)
 }
 
 // Bug 881. The bundles had the prompt pass of the run's opening, and the restore took what they left out from today's cluster file.

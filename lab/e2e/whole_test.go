@@ -298,10 +298,14 @@ func TestARedoOfAWorkerPassesOverNoHiddenResult(t *testing.T) {
 	worker := decode[client.Result](t, u.expect(0, "results 1 --json"))[0].Worker
 
 	u.eventually(0, "run delete 1")
-	for _, runs := range []string{"", " 1"} {
-		u.eventually(exitUnfinished, "redo "+worker+runs, "can still be undeleted: 1.")
-	}
+	u.eventually(0, "redo "+worker, "run 1 is deleted")
 	u.eventually(0, "run undelete 1")
+	u.eventually(exitUnfinished, "wait 1 --pass calibration", "--redoes")
+	for _, r := range u.requireResults("1", "a0/0:ok-0 a0/1:ok-0 a1/0:ok-0 a1/1:ok-0") {
+		if r.Incomplete != (r.Worker == worker) {
+			t.Errorf("after a distrust of %s during the grace, a result is %+v", worker, r)
+		}
+	}
 
 	u.eventually(0, "run end 1 --frames 1 --force")
 	u.each("", cluster.Worker, func(name string) error { u.eventually(0, "redo "+name); return nil })

@@ -3,8 +3,10 @@ package sim
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/halcyon-daq/butterfly/client"
@@ -36,6 +38,9 @@ const (
 	AcceptParameters Verb = "accept-parameters"
 	SwitchBuild      Verb = "switch-build"
 )
+
+// DistrustWorker distrusts, in one run, the worker that made the latest result which the operator has seen of it.
+const DistrustWorker Verb = "distrust"
 
 // RecoverLedger never accepts a loss. It must change nothing, unless the ledger was lost.
 const RecoverLedger Verb = "recover"
@@ -69,7 +74,9 @@ type call struct {
 	keeper         *process
 	sent, answered time.Duration // answered is 0 while it is under way
 	status         int
-	state          string // of the pass, in the answer
+	worker         string      // the one that it distrusts
+	seen           []frame.Key // the results that had been listed when that distrust was sent
+	state          string      // of the pass, in the answer
 	// majority says that its keeper could reach a second location at some moment before the answer.
 	majority bool
 }
@@ -132,6 +139,9 @@ func (w *world) call(r *runHistory, k *process, command Command) {
 	c := &call{Command: command, keeper: k, sent: w.now(), majority: k.reachesMajority()}
 	r.calls = append(r.calls, c)
 	method, path, body := w.request(r, command)
+	if c.Verb == DistrustWorker {
+		c.worker, c.seen = r.suspect(), slices.Collect(maps.Keys(r.results))
+	}
 	w.trace(k.machine, "command", command)
 	var pass struct{ State string } // empty, unless the answer is a pass
 	status, err := k.ask(method, path, body, func(answer *json.Decoder) error { return answer.Decode(&pass) })
@@ -163,6 +173,8 @@ func (w *world) request(r *runHistory, c Command) (method, path string, body []b
 		return http.MethodPut, passPath, value(json.Marshal(client.PassSpec{Parameters: parameters}))
 	case SwitchBuild:
 		body = value(json.Marshal(client.BuildSwitch{ProgramID: honestBuild}))
+	case DistrustWorker:
+		return http.MethodPost, "distrusts", value(json.Marshal(client.Distrust{Worker: r.suspect(), Run: &c.Run}))
 	case RecoverLedger:
 		return http.MethodPost, "ledger/restore", nil
 	}

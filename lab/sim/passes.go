@@ -71,7 +71,7 @@ func (w *world) listPass(k *process, r *runHistory, pass string) (map[frame.Key]
 			w.broken(4, "%s lists a second result for %s: %+v, after %+v", k.Name, key, result, first)
 		}
 		if listed[key] = result; !seen {
-			r.results[key] = result
+			r.results[key], r.lastWorker = result, result.Worker
 			w.checkOrigin(k, r, key, result)
 		}
 	})
@@ -177,6 +177,11 @@ func (w *world) passFinished(k *process, r *runHistory, pass client.Pass, passes
 	}
 	if pass.Gathers() {
 		return w.tasksFinished(k, r, pass, passes, listed)
+	}
+	if !slices.ContainsFunc(passes, func(p client.Pass) bool { return p.Redoes == pass.Name }) {
+		if v := w.distrustsStand(k, r, listed); v != nil {
+			return v
+		}
 	}
 	for _, s := range w.streams {
 		raw := frame.Series{Run: r.number, Stream: s.name}

@@ -28,6 +28,10 @@ func Operated(seed uint64) Setup {
 		verb := pick(rng, []Verb{BeginPass, BeginPass, PausePass, ResumePass, CancelPass, RecoverLedger})
 		s.Commands = append(s.Commands, drawCommand(rng, at, verb, run))
 	}
+	for range rng.IntN(3) {
+		at := seconds(rng, 10, closeOf(s.Frames).Seconds())
+		s.Commands = append(s.Commands, drawCommand(rng, at, DistrustWorker, run+1+rng.Uint64N(2)))
+	}
 	slices.SortStableFunc(s.Commands, func(a, b Command) int { return cmp.Compare(a.At, b.At) })
 	return s
 }

@@ -15,12 +15,13 @@ import (
 
 // A runHistory is what the operator has done to one run. Of the detector's run, it has only the later passes.
 type runHistory struct {
-	number  uint64
-	sent    uint32 // frames of each stream
-	frames  []*sentFrame
-	calls   []*call
-	results map[frame.Key]client.Result // as first listed
-	purged  bool                        // a deletion has taken copies of it
+	number     uint64
+	sent       uint32 // frames of each stream
+	frames     []*sentFrame
+	calls      []*call
+	results    map[frame.Key]client.Result // as first listed
+	lastWorker string                      // that of the result which was last added to those
+	purged     bool                        // a deletion has taken copies of it
 }
 
 // A sentFrame is one PUT of a frame of an operator's run.

@@ -74,6 +74,12 @@ func (v *View) Debt(id uint64) Debt {
 				v.addDebt(r, s, s.record.Seen)
 			case name.Raw():
 				v.addDebt(r, s, late[name.Stream])
+			case name.Stream == frame.PackStream: // no loss is recorded here, so only what still exists is owed
+				var packs frame.Set
+				for _, h := range s.holders {
+					packs = packs.Union(h.Good())
+				}
+				v.addDebt(r, s, packs)
 			}
 		}
 	}

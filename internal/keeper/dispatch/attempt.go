@@ -75,6 +75,7 @@ func (t *Table) grant(w *worker, it *item) {
 func (t *Table) offer(w *worker, p *pass, lease work.Lease) *attempt {
 	t.serial++
 	lease.Attempt = w.id.Process + "-" + t.config.Name + "-" + strconv.FormatUint(t.serial, 10)
+	lease.Serial = SerialOf(w.connection)
 	lease.MAC = macOf(lease, t.config.LeaseKey, w.id)
 	a := t.begin(w, p, work.Report{Lease: lease, State: work.Granted})
 	if w.inReady != nil {

@@ -104,6 +104,16 @@ func (t *Table) Hear(now time.Time, id WorkerID, beat work.Heartbeat) bool {
 type Connection interface {
 	// Closed must answer from memory.
 	Closed() bool
+	// Serial is that of the node's certificate on which the connection was admitted.
+	Serial() int64
+}
+
+// SerialOf is a connection's Serial, or 0 if there is no connection.
+func SerialOf(c Connection) int64 {
+	if c == nil {
+		return 0
+	}
+	return c.Serial()
 }
 
 // Connected says on which connection a heartbeat came that Hear has just taken.

@@ -6,10 +6,12 @@ import (
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/timing"
+	"github.com/halcyon-daq/butterfly/internal/work"
 )
 
 type connection struct{ closed bool }
 
+func (*connection) Serial() int64  { return 1 }
 func (c *connection) Closed() bool { return c.closed }
 
 func TestAWorkerWhoseConnectionClosesLosesItsLeasesAtOnce(t *testing.T) {
@@ -50,5 +52,17 @@ func TestAHeldAttemptFreesItsSlotAndGivesNoResultYet(t *testing.T) {
 	w.wait(2 * timing.LeaseExpiry)
 	if w.audit(first.by.keeper.Table); first.by.held[first.Attempt] != nil {
 		t.Error("a worker can keep a lease for ever that takes no slot")
+	}
+}
+
+// Bug 928.
+func TestALeaseNamesTheSerialUnderWhichItWasGranted(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	w.detect(1)
+	p := w.starts[0].by
+	p.keeper.Connected(p.id, &connection{})
+	running := p.keeper.workers[p.id].attempts[0]
+	if a := p.keeper.offer(running.worker, running.pass, work.Lease{Key: running.Key}); a.Serial != 1 {
+		t.Errorf("the lease has the serial %d", a.Serial)
 	}
 }

@@ -54,6 +54,7 @@ func (a *API) route() {
 	a.report("GET "+pass+one+"/result", watch.OnResults, a.confirming(watch.OnResults), a.getResult)
 	a.handle("PUT /v1/files/{checksum}", auth.Process, watch.OnFrames, a.Passes.PutFile)
 	a.handle("GET /v1/files/{checksum}", auth.Read, watch.OnFrames, a.redirect)
+	a.handle("POST /v1/distrusts", auth.Admin, watch.OnResults, a.Passes.Distrust)
 	a.routeTree()
 	a.routeBundles()
 	// A restore does not wait for the ledger to be usable.

@@ -93,11 +93,15 @@ func (d *Dispatcher) lastInput(lease work.Lease) (last frame.Key) {
 	return last
 }
 
+// serialOf is the Serial of an attempt's result. A lease that another keeper granted comes by way of its worker, so
+// it is believed only up to the certificate that the worker has shown here.
+func serialOf(c dispatch.Commit) int64 { return min(c.Serial, dispatch.SerialOf(c.Connection)) }
+
 // copyAndCommit has an attempt's output copied to a second machine, and then commits its result.
 func (d *Dispatcher) copyAndCommit(ctx context.Context, c dispatch.Commit) (dispatch.Outcome, error) {
 	r := results.Result{
 		Key: c.Key, Attempt: c.Attempt, Site: d.node.Self.Location, Worker: c.Worker.Name(), ProgramID: c.ProgramID,
-		Work: c.Work, Error: c.Error, Scope: c.Scope,
+		Work: c.Work, Error: c.Error, Scope: c.Scope, Serial: serialOf(c),
 	}
 	closed := make(chan int64, 1)
 	d.calls.Go(func() { closed <- d.site.Closed(ctx, d.lastInput(c.Lease)) })
@@ -122,7 +126,9 @@ func (d *Dispatcher) copyAndCommit(ctx context.Context, c dispatch.Commit) (disp
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	won, err := d.resultDB.Commit(ctx, r)
-	if err != nil {
+	if errors.Is(err, results.ErrDistrusted) {
+		return dispatch.ShutOut, err
+	} else if err != nil {
 		return dispatch.Undecided, err
 	}
 	d.metrics.committed(r, won)

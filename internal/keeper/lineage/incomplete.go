@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/halcyon-daq/butterfly/internal/frame"
@@ -24,7 +23,7 @@ import (
 // read, as an input or as a file, is sound, and if nobody has distrusted its worker. A task is whole if one of its
 // results is sound and can be read, and all its other results then point to that one.
 //
-// Nothing records any of this: it is worked out whenever a result is shown. The cure is a redo of each
+// It is worked out whenever a result is shown, from records that outlast a purge. The cure is a redo of each
 // pass, from the top of the chain down, since a redo reads the replacements of its inputs.
 
 // A wholeness is what a reader has to know of a result before using it.
@@ -49,6 +48,14 @@ type Inquiry struct {
 	plans  map[string]task.Plan
 	Judged map[frame.Key]soundness
 
+	families  map[string][]results.Pass // by the name of each member
+	distrusts map[string]distrust       // by pass
+	// lastTask has the results of the task that resultsOf was last asked about.
+	lastTask struct {
+		key     frame.Key
+		results []results.Result
+	}
+
 	Files   map[FileSource]fileVerdict
 	restsOn map[uint64]watch.RunVersion // what all those verdicts do
 	// Shared with the inquiries that are made for this one, so that each file is judged once, even while its run
@@ -69,7 +76,8 @@ func (j *Judge) Inquire(run uint64) *Inquiry {
 		Judge: j, run: run, record: sync.OnceValue(func() inventory.RunRecord { return j.watch.RunRecord(run) }),
 		passes: j.db.Passes(run), plans: map[string]task.Plan{}, Judged: map[frame.Key]soundness{},
 		Files: map[FileSource]fileVerdict{}, allFiles: map[FileSource]fileVerdict{},
-		restsOn: map[uint64]watch.RunVersion{},
+		restsOn:  map[uint64]watch.RunVersion{},
+		families: map[string][]results.Pass{}, distrusts: map[string]distrust{},
 	}
 }
 
@@ -167,7 +175,16 @@ func (q *Inquiry) soundnessOf(ctx context.Context, r results.Result) (s soundnes
 		record.Ended && plan.FallsShort(r.Key, r.Scope, length) {
 		s.Sound = false
 	}
-	inputs, err := q.doubtfulInputs(ctx, plan, r, length)
+	if s, err = q.withInputs(ctx, s, plan, r); err != nil {
+		return s, err
+	}
+	q.Judged[r.Key] = s
+	return s, nil
+}
+
+// withInputs adds to a result's soundness that of the results which it read.
+func (q *Inquiry) withInputs(ctx context.Context, s soundness, plan task.Plan, r results.Result) (soundness, error) {
+	inputs, err := q.doubtfulInputs(ctx, plan, r, LengthOf(q.record()))
 	if err != nil {
 		return s, err
 	}
@@ -176,17 +193,21 @@ func (q *Inquiry) soundnessOf(ctx context.Context, r results.Result) (s soundnes
 		if err != nil {
 			return s, err
 		}
+		if good && r.Serial == 0 && r.Scope.Instead == "" && !in.Missing {
+			if good, err = q.onlySoundReplacements(ctx, in.Read); err != nil {
+				return s, err
+			}
+		}
 		if s.Sound = s.Sound && good; len(next) > 0 {
 			s.above = joinSets(s.above, next)
 		}
 	}
-	q.Judged[r.Key] = s
 	return s, nil
 }
 
 // doubtfulInputs lists the inputs whose results have to be looked up. The result of one frame is sound unless a redo
-// covers it, or its files are not. They are in the order of frames, which opens each pack of results once. Those beyond
-// the run's end are left out.
+// or a distrust covers it, or its files are not. They are in the order of frames, which opens each pack of results
+// once. Those beyond the run's end are left out.
 func (q *Inquiry) doubtfulInputs(
 	ctx context.Context, plan task.Plan, r results.Result, length task.Length,
 ) (inputs []task.Input, _ error) {
@@ -194,7 +215,9 @@ func (q *Inquiry) doubtfulInputs(
 		return nil, nil
 	}
 	files, err := q.SoundnessOfFiles(ctx, q.planNow(plan.Input).Pass)
-	all, family := q.planNow(plan.Input).Gathers() || !files.Sound, familyOf(plan.Input, q.passes)
+	family := q.family(plan.Input)
+	distrusted := len(q.distrustOf(FirstOf(plan.Input, q.passes)).records) > 0
+	all := q.planNow(plan.Input).Gathers() || !files.Sound || distrusted
 	if err != nil || !all && len(family) <= 1 {
 		return nil, err
 	}
@@ -206,6 +229,25 @@ func (q *Inquiry) doubtfulInputs(
 	}
 	slices.SortStableFunc(inputs, func(a, b task.Input) int { return cmp.Compare(a.Frame, b.Frame) })
 	return inputs, nil
+}
+
+// onlySoundReplacements reports whether all other bytes that could have stood in for an output are sound. It is
+// asked for a result that has no Serial, since that may be too old to say which replacement it read.
+func (q *Inquiry) onlySoundReplacements(ctx context.Context, output frame.Key) (bool, error) {
+	all, err := q.resultsOf(ctx, output)
+	own := slices.IndexFunc(all, func(r results.Result) bool { return r.Key == output })
+	if own < 0 {
+		return true, err
+	}
+	for _, later := range all[own+1:] {
+		if later.Failed || later.Sum == all[own].Sum {
+			continue
+		}
+		if s, err := q.soundnessOf(ctx, later); err != nil || !s.Sound {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // judgeInput reports whether what an attempt was given as an input still stands. It also gives the tasks to redo before
@@ -230,44 +272,50 @@ func (q *Inquiry) judgeInput(ctx context.Context, in task.Input) (good bool, nex
 	return in.Missing && len(w.next) == 0 && failed.Has(in.Read.N), w.next, err
 }
 
-// trusted is false for a result that a redo distrusts, until a trusted attempt has had the same outcome.
-func (q *Inquiry) trusted(ctx context.Context, r results.Result) (bool, error) {
-	if !q.distrusted(r) {
-		return true, nil
-	}
-	others, err := q.othersOf(ctx, r)
-	return slices.ContainsFunc(others, func(o results.Result) bool {
-		return o.Failed == r.Failed && o.Sum == r.Sum && !q.distrusted(o)
-	}), err
-}
-
-func (q *Inquiry) distrusted(r results.Result) bool {
-	return slices.ContainsFunc(q.passes, func(p results.Pass) bool {
-		return p.Redoes == r.Key.Pass && p.Distrusts != "" && strings.HasPrefix(r.Worker+"/", p.Distrusts+"/") &&
-			q.covers(p, r.Key)
-	})
-}
-
 // covers reports whether a redo takes up a task.
 func (q *Inquiry) covers(redo results.Pass, key frame.Key) bool {
 	return !q.planNow(redo.Name).Select(key.Stream, frame.SetOf(key.N)).Empty()
 }
 
-// othersOf lists the other results that a result's task has in its family, the oldest first, so that a further redo
-// changes no replacement.
-func (q *Inquiry) othersOf(ctx context.Context, r results.Result) (others []results.Result, _ error) {
-	for _, p := range familyOf(r.Key.Pass, q.passes) {
-		if p.Name == r.Key.Pass {
-			continue
-		}
-		if other, found, err := q.lookUp(ctx, r.Key.InPass(p.Name)); err != nil {
+// othersOf is resultsOf without the result itself.
+func (q *Inquiry) othersOf(ctx context.Context, r results.Result) ([]results.Result, error) {
+	all, err := q.resultsOf(ctx, r.Key)
+	return slices.DeleteFunc(slices.Clone(all), func(o results.Result) bool { return o.Key == r.Key }), err
+}
+
+// resultsOf lists the results that a task has in its family. They are in the order in which the ledger took them, so
+// that neither a further redo nor a wrong clock changes a replacement. The caller must not change the list.
+func (q *Inquiry) resultsOf(ctx context.Context, key frame.Key) (all []results.Result, _ error) {
+	family := q.family(key.Pass)
+	if len(family) == 0 {
+		return nil, nil
+	}
+	if key = key.InPass(family[0].Name); key == q.lastTask.key {
+		return q.lastTask.results, nil
+	}
+	for _, p := range family {
+		if r, found, err := q.lookUp(ctx, key.InPass(p.Name)); err != nil {
 			return nil, err
 		} else if found {
-			others = append(others, other)
+			all = append(all, r)
 		}
 	}
-	slices.SortStableFunc(others, func(a, b results.Result) int { return cmp.Compare(a.Committed, b.Committed) })
-	return others, nil
+	slices.SortStableFunc(all, func(a, b results.Result) int {
+		return cmp.Or(cmp.Compare(a.Place, b.Place), cmp.Compare(a.Committed, b.Committed))
+	})
+	q.lastTask.key, q.lastTask.results = key, all
+	return all, nil
+}
+
+// family is familyOf, among the passes of the inquiry's run.
+func (q *Inquiry) family(pass string) []results.Pass {
+	if _, known := q.families[pass]; !known {
+		family := familyOf(pass, q.passes)
+		for _, p := range family {
+			q.families[p.Name] = family
+		}
+	}
+	return q.families[pass]
 }
 
 func (q *Inquiry) lookUp(ctx context.Context, key frame.Key) (_ results.Result, found bool, _ error) {
@@ -287,17 +335,17 @@ func (q *Inquiry) planNow(pass string) task.Plan {
 	return plan
 }
 
-func (j *Judge) canRead(output frame.Key) bool {
-	j.watch.Lock()
-	defer j.watch.Unlock()
-	return j.watch.View.Unreadable(output.Series(), frame.SetOf(output.N)).Empty()
+// canRead reports whether an output can serve as a replacement. A purge takes that from none.
+func (q *Inquiry) canRead(output frame.Key) bool {
+	if q.purged() {
+		return true
+	}
+	q.watch.Lock()
+	defer q.watch.Unlock()
+	return q.watch.View.Unreadable(output.Series(), frame.SetOf(output.N)).Empty()
 }
 
-// AnyDistrust reports whether a redo in a pass's family distrusts a worker.
-func (j *Judge) AnyDistrust(p results.Pass) bool {
-	passes, distrusts := j.db.Passes(p.Run), func(p results.Pass) bool { return p.Distrusts != "" }
-	return slices.ContainsFunc(passes, distrusts) && slices.ContainsFunc(familyOf(p.Name, passes), distrusts)
-}
+func (q *Inquiry) purged() bool { return q.record().Purged() }
 
 // FirstOf names the pass that a redo goes back to, or else the pass itself.
 func FirstOf(pass string, passes []results.Pass) string {
@@ -347,6 +395,12 @@ func (j *Judge) existing(s frame.Series) frame.Set {
 	j.watch.Lock()
 	defer j.watch.Unlock()
 	frames := TurnedUp(j.watch.View.Summary(s.InPass("")))
+	record, _ := j.watch.View.Run(s.Run)
+	for _, removed := range record.Deletion.Removed { // a result that lacked them does not become whole by their purge
+		if removed.Stream == s.Stream {
+			frames = frames.Union(removed.Frames)
+		}
+	}
 	if s.Raw() {
 		return frames
 	}
@@ -359,22 +413,27 @@ func (j *Judge) existing(s frame.Series) frame.Set {
 }
 
 // nextRedo is the command for one group of the tasks that are to be redone next, or is empty.
-func (j *Judge) nextRedo(next FrameSets) string {
+func (q *Inquiry) nextRedo(ctx context.Context, next FrameSets) (string, error) {
 	if len(next) == 0 {
-		return ""
+		return "", nil
 	}
 	s := slices.MinFunc(slices.Collect(maps.Keys(next)), func(a, b frame.Series) int {
 		return cmp.Or(cmp.Compare(a.Run, b.Run), cmp.Compare(a.Pass, b.Pass), cmp.Compare(a.Stream, b.Stream))
 	})
-	if s.Stream == "" {
-		return fmt.Sprintf("butterfly reprocess %d NEW-PASS --redoes %s", s.Run, s.Pass)
+	plan := q.db.Plan(s.Run, s.Pass)
+	lost, err := q.IncurableFiles(ctx, plan.Pass)
+	redoes := s.Pass
+	for _, name := range lost {
+		redoes += " --file " + name + "=SOUND-FILE"
 	}
-	plan := j.db.Plan(s.Run, s.Pass)
+	if s.Stream == "" {
+		return fmt.Sprintf("butterfly reprocess %d NEW-PASS --redoes %s", s.Run, redoes), err
+	}
 	var firsts frame.Set
 	for _, r := range next[s] {
 		firsts = append(firsts, frame.Range{From: plan.First(r.From), To: plan.First(r.To-1) + 1})
 	}
-	return RedoCommand(s.Run, s.Pass, s.Stream, firsts)
+	return RedoCommand(s.Run, redoes, s.Stream, firsts), err
 }
 
 // RedoneInputs finds the Instead of a redo that is about to begin.

@@ -20,8 +20,9 @@ type FileSource struct{ Path, Checksum string }
 // A fileVerdict is the soundness of a fileSource. It is never changed.
 type fileVerdict struct {
 	soundness
-	Gone        bool   // its result is no longer known, as when its run has been purged
+	Gone        bool   // its result is not known: the ledger lost it, or an earlier release purged its run
 	replacement string // the path of the output that has taken its place, if it is not sound and one has
+	incurable   bool   // it is not sound, and its run is purged, so it will get no replacement that can be read
 	restsOn     map[uint64]watch.RunVersion
 }
 
@@ -54,6 +55,21 @@ func (q *Inquiry) replacer(p results.Pass, file string) *results.Pass {
 	return nil
 }
 
+// IncurableFiles names those of a pass's files that are incomplete outputs of purged runs. A redo must be given others.
+func (q *Inquiry) IncurableFiles(ctx context.Context, p results.Pass) (names []string, _ error) {
+	for _, name := range slices.Sorted(maps.Keys(p.Files)) {
+		v, err := q.VerdictOn(ctx, FileSource{p.Files[name], p.FileChecksums[name]})
+		if err != nil {
+			return nil, err
+		}
+		if v.incurable {
+			names = append(names, name)
+		}
+	}
+	return names, nil
+}
+
+// VerdictOn judges a file.
 func (q *Inquiry) VerdictOn(ctx context.Context, file FileSource) (v fileVerdict, err error) {
 	if v, known := q.Files[file]; known {
 		return v, nil
@@ -101,6 +117,11 @@ func (q *Inquiry) lastVerdictOn(ctx context.Context, file FileSource) (fileVerdi
 	if v, err = source.judgeFile(ctx, key, file.Checksum); err != nil {
 		return v, err
 	}
+	if !v.Sound && source.purged() {
+		if _, kept := q.db.FileMadeOf(v.replacement); !kept {
+			v.above, v.replacement, v.incurable = nil, "", true
+		}
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.fileVerdicts[file] = v
@@ -111,7 +132,7 @@ func (q *Inquiry) lastVerdictOn(ctx context.Context, file FileSource) (fileVerdi
 func (q *Inquiry) judgeFile(ctx context.Context, public frame.Key, checksum string) (fileVerdict, error) {
 	v := fileVerdict{soundness: soundness{Sound: true}, Gone: true, restsOn: q.restsOn}
 	n, isTask := q.planNow(public.Pass).Task(public.N)
-	if !isTask || q.record().Purged() {
+	if !isTask {
 		return v, nil
 	}
 	r, found, err := q.lookUp(ctx, public.Series().At(n))
@@ -143,7 +164,7 @@ func (j *Judge) RedoneFiles(ctx context.Context, p results.Pass) (map[string]str
 		return nil, err
 	}
 	if begun, known := j.db.Pass(p.Run, p.Name); known && begun.Redoes == p.Redoes { // the request is being repeated
-		return begun.Files, nil
+		return maps.Clone(begun.Files), nil
 	}
 	q, files := j.Inquire(p.Run), maps.Clone(p.Files)
 	for name := range p.Files {
@@ -155,7 +176,7 @@ func (j *Judge) RedoneFiles(ctx context.Context, p results.Pass) (map[string]str
 	return files, nil
 }
 
-// redoneFile is the path that a redo is to take for a file. Once the file's run is purged, only earlier redos know of a
+// redoneFile is the path that a redo is to take for a file. If the file's result is Gone, only earlier redos know of a
 // replacement.
 func (q *Inquiry) redoneFile(ctx context.Context, p results.Pass, name string) (string, error) {
 	for range q.passes { // replacements could form a circle
@@ -172,7 +193,7 @@ func (q *Inquiry) redoneFile(ctx context.Context, p results.Pass, name string) (
 	return p.Files[name], nil
 }
 
-// CheckNoMarkRestsOn refuses to let a run go while nothing but that run shows that another's results are incomplete.
+// CheckNoMarkRestsOn refuses to let a run go while another's results wait for a redo of one of its outputs.
 // A run in its grace counts, since it may come back.
 func (j *Judge) CheckNoMarkRestsOn(ctx context.Context, run uint64) error {
 	for _, other := range j.db.Runs() {
@@ -206,28 +227,11 @@ func (j *Judge) CheckNoMarkRestsOn(ctx context.Context, run uint64) error {
 						p.Files[name], err)
 				} else if !v.Sound {
 					return wire.Errorf(http.StatusConflict,
-						"pass %s of run %d was made with %s, which is incomplete, and would pass for whole "+
-							"without this run: "+
-							"%s %s", p.Name, other, p.Files[name], first, advice)
+						"pass %s of run %d was made with %s, which is incomplete, and could never be redone "+
+							"without this run: %s %s", p.Name, other, p.Files[name], first, advice)
 				}
 			}
 		}
-	}
-	return nil
-}
-
-// CheckMarkCanLast refuses a run's new pass an incomplete output of a run that is in its grace. That run is past
-// checkNoMarkRestsOn, and its purge would take the mark away.
-func (j *Judge) CheckMarkCanLast(ctx context.Context, run uint64, file FileSource) error {
-	key, _ := frame.ParsePath(file.Path)
-	if key.Series().File() || !j.db.Deletions()[key.Run].InGrace {
-		return nil
-	}
-	if v, err := j.Inquire(run).VerdictOn(ctx, file); err != nil {
-		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether %s is incomplete: %v", key, err)
-	} else if !v.Sound {
-		return wire.Errorf(http.StatusConflict,
-			"%s is incomplete, and would pass for whole once run %d is purged: undelete that run first", key, key.Run)
 	}
 	return nil
 }

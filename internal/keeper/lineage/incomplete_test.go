@@ -3,7 +3,9 @@ package lineage
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -118,9 +120,7 @@ func keeperWithResults(t *testing.T) *Judge {
 	return j
 }
 
-// TestAnEarlierVersionsResultThatReadAPartialReplacementIsIncomplete is expected to fail: see
-// journal/bug-205-a-partial-calibration-is-called-whole.md. A sum of both frames was out of reach, and its redo did
-// without one of them. A fit read that replacement.
+// Bug 205: a sum of both frames was out of reach, and its redo did without one of them. A fit read that replacement.
 func TestAnEarlierVersionsResultThatReadAPartialReplacementIsIncomplete(t *testing.T) {
 	j := keeperWithResults(t)
 	incomplete := func(name string, spec client.PassSpec, scope work.Scope) bool {
@@ -145,6 +145,60 @@ func TestAnEarlierVersionsResultThatReadAPartialReplacementIsIncomplete(t *testi
 		t.Fatal("a fit that says which replacement it read passes for whole")
 	}
 	if !incomplete("old-fit", client.PassSpec{Input: "sum"}, work.Scope{Length: 1}) {
-		t.Skip("expected to fail: as an earlier version recorded it, the same fit passes for whole")
+		t.Error("as an earlier version recorded it, the same fit passes for whole")
+	}
+}
+
+// Bug 804: the second redo's result is stamped by a clock that is behind.
+func TestRedosAreOrderedByTheLedgerAndNotByClocks(t *testing.T) {
+	j := keeperWithResults(t)
+	key := frame.Key{Run: 1, Pass: "first", Stream: "s"}
+	want := []string{"first", "redo-z", "redo-a"}
+	for i, name := range want {
+		p := results.Pass{Run: 1, Name: name}
+		if i > 0 {
+			p.Redoes = "first"
+		}
+		r := results.Result{Key: key.InPass(name), Committed: int64(1000 - i)}
+		persist(t, func() (err error) { _, _, err = j.db.Begin(t.Context(), p); return err })
+		persist(t, func() (err error) { _, err = j.db.Commit(t.Context(), r); return err })
+	}
+	var all []results.Result
+	persist(t, func() (err error) { all, err = j.Inquire(1).resultsOf(t.Context(), key); return err })
+	if !slices.EqualFunc(all, want, func(r results.Result, pass string) bool { return r.Key.Pass == pass }) {
+		t.Errorf("the task's results are in the order %+v", all)
+	}
+}
+
+// Bug 402: each redo redoes the one before, and distrusts its worker. Allocations stand for the work, since a busy
+// machine does not change them.
+func TestJudgingAResultCostsInProportionToItsRedos(t *testing.T) {
+	j := keeperWithResults(t)
+	var first results.Result
+	var chain []results.Pass
+	costWith := func(passes int) float64 {
+		var commits sync.WaitGroup
+		for len(chain) < passes {
+			p := results.Pass{Run: 1, Name: fmt.Sprint("p", len(chain))}
+			r := results.Result{Key: frame.Key{Run: 1, Pass: p.Name, Stream: "s"}, Worker: "w"}
+			r.Sum = frame.SumOf([]byte(p.Name))
+			if len(chain) > 0 {
+				p.Redoes, p.Distrusts = chain[len(chain)-1].Name, "w"
+			} else {
+				first = r
+			}
+			chain = append(chain, p)
+			persist(t, func() (err error) { _, _, err = j.db.Begin(t.Context(), p); return err })
+			commits.Go(func() {
+				persist(t, func() (err error) { _, err = j.db.Commit(t.Context(), r); return err })
+			})
+		}
+		commits.Wait()
+		return testing.AllocsPerRun(20, func() {
+			persist(t, func() (err error) { _, err = j.PublicResult(t.Context(), first); return err })
+		})
+	}
+	if short, long := costWith(10), costWith(40); long > 6*short {
+		t.Errorf("a result takes %.0f allocations with 10 passes, and %.0f with 40", short, long)
 	}
 }

@@ -30,11 +30,14 @@ func (q *Inquiry) Public(ctx context.Context, r results.Result) (client.Result, 
 		result.Size, result.Checksum, result.Adler32 = r.Size, r.Sum.String(), frame.FormatAdler(r.Adler)
 	}
 	w, err := q.wholenessOf(ctx, r)
+	if err == nil {
+		result.Redo, err = q.nextRedo(ctx, w.next)
+	}
 	if err != nil {
 		return result, wire.Errorf(http.StatusServiceUnavailable,
 			"cannot tell whether the result of %s is incomplete: %v", r.Key, err)
 	}
-	result.Incomplete, result.Redo = w.incomplete, q.nextRedo(w.next)
+	result.Incomplete = w.incomplete
 	result.ReplacedIn, result.Provisional = w.replacedIn, w.provisional
 	return result, nil
 }

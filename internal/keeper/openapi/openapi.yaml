@@ -290,7 +290,7 @@ components:
         outputs_unreadable: {$ref: "#/components/schemas/Count", description: "Outputs that no store can serve now, and that have no replacement"}
         complete: {type: boolean, description: "The run has ended, every frame has a result or is lost, and no output is unreadable. The pass is whole if, besides, no result has `redo`"}
         incomplete: {type: string, description: Why it is not complete}
-        distrusted: {type: boolean, description: "A redo distrusts a worker, so even the result of one frame may be incomplete"}
+        distrusted: {type: boolean, description: "A worker was distrusted after the pass began, so even the result of one frame may be incomplete"}
         file_incomplete: {type: boolean, description: "One of its files is an incomplete output, and so all its results are incomplete. Only the answer about this one pass says it"}
         stalled: {type: string, description: Why it cannot go on}
         conflict: {type: boolean, description: It is stalled because it began otherwise than its run was opened or because two runs share its number}
@@ -452,6 +452,12 @@ components:
         sites: {type: [array, "null"], items: {type: string}, description: Those at which a keeper has heard of it}
         unreached: {type: [array, "null"], items: {type: string}, description: The nodes that will hear of it when they are back}
 
+    Distrust:
+      type: object
+      required: [worker]
+      properties:
+        worker: {type: string, description: "NODE, which includes its jobs, or NODE/JOB"}
+        run: {type: integer, description: "The only run that is meant. Without it all are, deleted and purged ones too"}
     Restored:
       type: object
       required: [passes, results]
@@ -788,6 +794,16 @@ paths:
       responses:
         <<: *refusals
         "200": {description: Whether this keeper knows it to be revoked, content: {application/json: {schema: {type: boolean}}}}
+
+  /v1/distrusts:
+    post:
+      operationId: distrust
+      summary: Mark a worker's results as incomplete, with any more that its revoked certificates have made
+      security: *admin
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Distrust"}}}}
+      responses:
+        <<: *refusals
+        "200": {description: It is in the ledger, content: {application/json: {schema: {$ref: "#/components/schemas/Distrust"}}}}
 
   /v1/ledger/restore:
     post:

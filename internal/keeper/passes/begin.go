@@ -117,25 +117,25 @@ func (m *Manager) takeReplacements(r *http.Request, redo *results.Pass) (err err
 	if redo.Instead, err = m.lineage.RedoneInputs(r.Context(), *redo); err != nil {
 		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell which inputs have been redone: %v", err)
 	}
-	files, err := m.lineage.RedoneFiles(r.Context(), *redo)
-	if err != nil {
+	first, _ := m.db.Pass(redo.Run, redo.Redoes)
+	files, err := m.lineage.RedoneFiles(r.Context(), lineage.RedoOf(first, redo.Name))
+	incurable, unknown := m.lineage.Inquire(redo.Run).IncurableFiles(r.Context(), first)
+	if err = cmp.Or(err, unknown); err != nil {
 		return wire.Errorf(http.StatusServiceUnavailable, "cannot tell which files have been redone: %v", err)
 	}
-	// A deletion takes no account of a pass that was cancelled with no result, so its redo's mark would be a new one.
-	for _, name := range slices.Sorted(maps.Keys(files)) {
-		_, begun := m.db.Pass(redo.Run, redo.Name)
-		if !begun && m.db.Control(redo.Run, redo.Redoes).Cancelled && m.db.Count(redo.Run, redo.Redoes) == 0 {
-			if err := m.lineage.CheckMarkCanLast(r.Context(), redo.Run, lineage.FileSource{
-				Path: files[name], Checksum: redo.FileChecksums[name],
-			}); err != nil {
-				return err
-			}
+	for _, name := range slices.Sorted(maps.Keys(redo.Files)) {
+		if path, had := first.Files[name]; had && path == redo.Files[name] {
+			continue
 		}
+		if !slices.Contains(incurable, name) {
+			return wire.Errorf(http.StatusBadRequest,
+				"a redo takes a file only in place of an incomplete output of a purged run, which %.80q is not", name)
+		}
+		files[name] = redo.Files[name]
 	}
-	if maps.Equal(files, redo.Files) {
+	if redo.Files = files; maps.Equal(files, first.Files) {
 		return nil
 	}
-	redo.Files = files
 	return m.fixFiles(r, redo)
 }
 

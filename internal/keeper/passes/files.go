@@ -101,11 +101,6 @@ func (m *Manager) fixFiles(r *http.Request, spec *results.Pass) error {
 			return wire.Errorf(http.StatusBadRequest, "two files would both be at $%s", variable)
 		}
 		source, err := m.findFile(r, spec.Files[name])
-		if err == nil && !begun && spec.Redoes == "" {
-			err = m.lineage.CheckMarkCanLast(r.Context(), spec.Run, lineage.FileSource{
-				Path: spec.Files[name], Checksum: source.Sum.String(),
-			})
-		}
 		if err == nil {
 			err = m.locator.Secure(r.Context(), source, putterFor(r, spec.Name))
 		}
@@ -146,13 +141,6 @@ func (m *Manager) FixFilesFrom(r *http.Request, prompt *results.Pass, sources ma
 		if err != nil || key.Series().File() || key.Series().Raw() {
 			continue
 		}
-		if err := m.lineage.CheckMarkCanLast(
-			r.Context(),
-			prompt.Run,
-			lineage.FileSource{Path: sources[name], Checksum: sum},
-		); err != nil {
-			return wire.Errorf(wire.Status(err), "file %s: %v", name, err)
-		}
 		if v, err := q.VerdictOn(r.Context(), lineage.FileSource{Path: sources[name], Checksum: sum}); err != nil {
 			return wire.Errorf(http.StatusServiceUnavailable, "cannot tell whether %s is incomplete: %v", key, err)
 		} else if !v.Gone {
@@ -180,11 +168,11 @@ func (m *Manager) findFile(r *http.Request, path string) (locate.Copy, error) {
 		}
 		return file, err
 	}
-	if file, named := m.fileMadeOf(path); named && m.locator.Reachable(file) == nil {
+	if file, named := m.db.FileMadeOf(path); named && m.locator.Reachable(file) == nil {
 		return m.locator.LocateFile(r, file)
 	}
 	if m.watch.RunRecord(key.Run).Deleted() {
-		return locate.Copy{}, wire.Errorf(http.StatusBadRequest, "run %d was deleted, and no pass that is left uses %s",
+		return locate.Copy{}, wire.Errorf(http.StatusBadRequest, "run %d was deleted, and no pass has used %s",
 			key.Run, key)
 	}
 	output, err := m.locator.Locate(r, key)
@@ -200,19 +188,4 @@ func (m *Manager) findFile(r *http.Request, path string) (locate.Copy, error) {
 		return m.locator.LocateFile(r, file)
 	}
 	return output, err
-}
-
-// fileMadeOf finds the file that an output became when an earlier pass named it. So its path goes on working after its
-// run is deleted.
-func (m *Manager) fileMadeOf(output string) (_ frame.Key, named bool) {
-	for _, run := range m.db.Runs() {
-		for _, pass := range m.db.Passes(run) {
-			for name, path := range pass.Files {
-				if path == output {
-					return pass.File(name), true
-				}
-			}
-		}
-	}
-	return frame.Key{}, false
 }

@@ -79,10 +79,10 @@ func (m *Manager) ParsePass(t request.Target, spec client.PassSpec) (results.Pas
 // parseRedo makes a redo of the pass that spec names, over the tasks that spec selects.
 func (m *Manager) parseRedo(t request.Target, spec client.PassSpec) (p results.Pass, _ error) {
 	first, begun := m.db.Pass(t.Run, spec.Redoes)
-	if !begun || t.Pass == frame.Prompt || spec.Program != "" || len(spec.Parameters)+len(spec.Files) > 0 ||
+	if !begun || t.Pass == frame.Prompt || spec.Program != "" || len(spec.Parameters) > 0 ||
 		spec.Gathers() {
 		return p, wire.Errorf(http.StatusBadRequest,
-			"a redo names a pass of its run that has begun, and gives no program, parameters, files, groups, "+
+			"a redo names a pass of its run that has begun, and gives no program, parameters, groups, "+
 				"span or input of its own")
 	}
 	if err := m.tasks.SetAside(m.db.PlanOf(first), m.watch.RunRecord(t.Run)); err != nil {
@@ -90,6 +90,11 @@ func (m *Manager) parseRedo(t request.Target, spec client.PassSpec) (p results.P
 	}
 	p = lineage.RedoOf(first, t.Pass)
 	p.Streams, p.Frames, p.Only, p.Distrusts = spec.Streams, spec.Frames, spec.Only, spec.Distrusts
+	if len(spec.Files) > 0 { // takeReplacements checks them
+		p.Files = map[string]string{}
+		maps.Copy(p.Files, first.Files)
+		maps.Copy(p.Files, spec.Files)
+	}
 	return p, nil
 }
 

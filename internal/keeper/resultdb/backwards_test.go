@@ -218,7 +218,7 @@ func TestPacksOfALostHistoryAreNotRead(t *testing.T) {
 	for n := range frame.Span(100, 130).All() {
 		want = append(want, attempt(n, "first"))
 	}
-	if !slices.Equal(listed, want) {
+	if !slices.EqualFunc(listed, want, func(got, want results.Result) bool { return offered(got) == want }) {
 		t.Fatalf("the ledger has results 100-129, and these are listed: %+v", listed)
 	}
 }

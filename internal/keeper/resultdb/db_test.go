@@ -41,7 +41,7 @@ func TestRacingKeepersGetOneResult(t *testing.T) {
 	for _, k := range append(keepers, b.keeper("new")) {
 		for n := range uint32(frames) {
 			got, ok, err := k.Lookup(t.Context(), series.At(n))
-			if wins[n].Load() != 1 || !ok || err != nil || got != winners[n].Load() {
+			if wins[n].Load() != 1 || !ok || err != nil || offered(got) != winners[n].Load() {
 				t.Fatalf("frame %d was won %d times, by %+v, and reads %+v, %v", n, wins[n].Load(), winners[n].Load(), got, err)
 			}
 		}
@@ -102,7 +102,7 @@ func TestLateCommitLosesAfterTrim(t *testing.T) {
 	}
 	for _, k := range []*resultDB{b.keeper("new"), b.keeper("a")} {
 		got, _, err := k.Lookup(t.Context(), series.At(3))
-		if listed, _ := k.list(t, ""); err != nil || got != attempt(3, "first") || len(listed) != 29 {
+		if listed, _ := k.list(t, ""); err != nil || offered(got) != attempt(3, "first") || len(listed) != 29 {
 			t.Fatalf("after a late commit there are %d results, and frame 3 has %+v, %v", len(listed), got, err)
 		}
 	}
@@ -172,8 +172,15 @@ func TestForgottenRunStaysForgotten(t *testing.T) {
 		t.Fatalf("beginning the pass again gives %v", err)
 	}
 	eventually(t, "the deletion is told", func() bool { _, ok := other.changed.Load(frame.Series{Run: 1, Pass: frame.Prompt}); return ok })
-	if left := b.keys("m/run/1/") + b.keys("packs/1/"); left > 0 || !slices.Equal(other.Runs(), []uint64{10}) || !other.done().Empty() {
-		t.Fatalf("%d keys are left, and runs %v", left, other.Runs())
+	for _, db := range []*resultDB{other, b.loaded("newer")} {
+		if !slices.Equal(db.Runs(), []uint64{10}) || !db.done().Equal(frame.Span(0, 12)) {
+			t.Fatalf("the runs are %v, and the purged one has the results %s", db.Runs(), db.done())
+		}
+		for n := range uint32(12) {
+			if _, found, err := db.Lookup(t.Context(), series.At(n)); !found {
+				t.Fatalf("result %d did not outlast the purge: %v", n, err)
+			}
+		}
 	}
 }
 
@@ -265,7 +272,7 @@ func TestClaims(t *testing.T) {
 	k.link.cut.Store(true)
 	other.sees(t, frame.Span(6, 8), nil)
 	eventually(t, "the cut is reported", func() bool { return k.Problem() != nil && b.keys("m/live/") == 1 })
-	if got, ok, err := k.Lookup(t.Context(), series.At(1)); !ok || got != attempt(1, "first") {
+	if got, ok, err := k.Lookup(t.Context(), series.At(1)); !ok || offered(got) != attempt(1, "first") {
 		t.Fatalf("cut off, a keeper reads %+v, %v", got, err)
 	}
 	other.claim(t, frame.SetOf(3))

@@ -218,6 +218,12 @@ func eventually(t testing.TB, what string, holds func() bool) {
 
 var series = frame.Series{Run: 1, Pass: frame.Prompt, Stream: "s000"}
 
+// offered is a result as it was offered to the ledger, which has given it a place since.
+func offered(r results.Result) results.Result {
+	r.Place = 0
+	return r
+}
+
 func attempt(n uint32, name string) results.Result {
 	return results.Result{
 		Key: series.At(n), Attempt: name, Site: "corbel", Worker: "w", Sum: frame.SumOf(fmt.Append(nil, n, name)),

@@ -76,7 +76,7 @@ func TestMembersFailUnderLoad(t *testing.T) {
 		t.Fatalf("the keepers list %d and %d results, or other ones, for %d frames", len(listed), len(other), next.Load())
 	}
 	for _, r := range listed {
-		if told, _ := winners.Load(r.Key.N); told != r {
+		if told, _ := winners.Load(r.Key.N); told != offered(r) {
 			t.Fatalf("%+v is listed, and %+v was told that it won", r, told)
 		}
 	}

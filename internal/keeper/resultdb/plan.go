@@ -60,3 +60,23 @@ func (db *DB) PlanOf(p results.Pass) task.Plan {
 		return input
 	})
 }
+
+// Purged reports whether the ledger has purged a run. Its passes and results stay, for those that rest on them.
+func (db *DB) Purged(run uint64) bool {
+	return read(db, func(c *results.Core) bool { return c.Forgotten(run) })
+}
+
+// FileMadeOf finds the file that an output became when a pass named it. So its path goes on working after its
+// run is deleted.
+func (db *DB) FileMadeOf(output string) (_ frame.Key, named bool) {
+	for _, run := range read(db, (*results.Core).RunsWithPurged) {
+		for _, pass := range db.Passes(run) {
+			for name, path := range pass.Files {
+				if path == output {
+					return pass.File(name), true
+				}
+			}
+		}
+	}
+	return frame.Key{}, false
+}

@@ -1,6 +1,7 @@
 package results
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ const (
 
 var (
 	errMalformed = errors.New("malformed")
+	errColumns   = fmt.Errorf("%w: columns differ in length", errMalformed)
 	// ErrVersion is returned for a value that another version wrote.
 	ErrVersion = errors.New("unknown format")
 
@@ -63,6 +65,8 @@ type table struct {
 	Checksums []byte `cbor:"1,keyasint"`
 	Columns   []byte `cbor:"2,keyasint"`           // deflated
 	Scopes    []byte `cbor:"3,keyasint,omitempty"` // deflated; only in a pass whose tasks gather inputs
+	Serials   []byte `cbor:"4,keyasint,omitempty"` // deflated
+	Places    []byte `cbor:"5,keyasint,omitempty"` // deflated, each less the one before; not in new entries
 }
 
 // columns puts like with like, and small differences in place of large numbers.
@@ -86,6 +90,8 @@ func encodeResults(results []*Result) []byte {
 	var t table
 	var c columns
 	var scopes []work.Scope
+	var serials []int64
+	var places []Place
 	previous := &Result{}
 	for _, r := range results {
 		t.Checksums = binary.BigEndian.AppendUint32(append(t.Checksums, r.Sum[:]...), r.Adler)
@@ -102,13 +108,34 @@ func encodeResults(results []*Result) []byte {
 		c.Work = append(c.Work, r.Work.Milliseconds())
 		c.Wait = append(c.Wait, r.Committed-r.Closed-r.Work.Milliseconds())
 		scopes = append(scopes, r.Scope)
+		serials, places = append(serials, r.Serial), append(places, r.Place-previous.Place)
 		previous = r
 	}
 	if slices.ContainsFunc(scopes, func(s work.Scope) bool { return !s.IsZero() }) {
 		t.Scopes = deflate(scopes)
 	}
-	t.Columns = deflate(c)
+	t.Columns, t.Serials, t.Places = deflate(c), deflateColumn(serials), deflateColumn(places)
 	return encode(t)
+}
+
+// deflateColumn leaves out a column of zeros.
+func deflateColumn[T ~int64](column []T) []byte {
+	if !slices.ContainsFunc(column, func(v T) bool { return v != 0 }) {
+		return nil
+	}
+	return deflate(column)
+}
+
+// inflateColumn reads a column that a table may have left out.
+func inflateColumn[T any](data []byte, length int) ([]T, error) {
+	if len(data) == 0 {
+		return make([]T, length), nil
+	}
+	column, err := inflate[[]T](data)
+	if err == nil && len(column) != length {
+		err = errColumns
+	}
+	return column, err
 }
 
 func decodeResults(pass passID, data []byte) ([]*Result, error) {
@@ -120,19 +147,20 @@ func decodeResults(pass passID, data []byte) ([]*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	scopes := make([]work.Scope, len(c.Stream))
-	if len(t.Scopes) > 0 {
-		if scopes, err = inflate[[]work.Scope](t.Scopes); err != nil {
-			return nil, err
-		}
+	scopes, badScopes := inflateColumn[work.Scope](t.Scopes, len(c.Stream))
+	serials, badSerials := inflateColumn[int64](t.Serials, len(c.Stream))
+	places, badPlaces := inflateColumn[Place](t.Places, len(c.Stream))
+	if err := cmp.Or(badScopes, badSerials, badPlaces); err != nil {
+		return nil, err
 	}
-	if !c.allOfLength(len(c.Stream)) || len(scopes) != len(c.Stream) || len(t.Checksums) != len(c.Stream)*checksumBytes {
-		return nil, fmt.Errorf("%w: columns differ in length", errMalformed)
+	if !c.allOfLength(len(c.Stream)) || len(t.Checksums) != len(c.Stream)*checksumBytes {
+		return nil, errColumns
 	}
 	results := make([]*Result, len(c.Stream))
 	var n, committed int64
+	var place Place
 	for i, stream := range c.Stream {
-		n, committed = n+c.Frame[i], committed+c.Committed[i]
+		n, committed, place = n+c.Frame[i], committed+c.Committed[i], place+places[i]
 		if n < 0 || n > frame.MaxN || frame.CheckName(stream) != nil {
 			return nil, fmt.Errorf("%w: frame %d of stream %.80q", errMalformed, n, stream)
 		}
@@ -140,6 +168,7 @@ func decodeResults(pass passID, data []byte) ([]*Result, error) {
 		results[i] = &Result{
 			Key: pass.series(stream).At(uint32(n)), Failed: c.Failed[i], Error: c.Error[i], Scope: scopes[i],
 			Attempt: c.Attempt[i], Site: c.Site[i], Worker: c.Worker[i], ProgramID: c.ProgramID[i],
+			Serial: serials[i], Place: place,
 			Sum: frame.Sum(checksums), Adler: binary.BigEndian.Uint32(checksums[len(frame.Sum{}):]), Size: c.Size[i],
 			Closed: committed - c.Work[i] - c.Wait[i], Committed: committed, Work: time.Duration(c.Work[i]) * time.Millisecond,
 		}

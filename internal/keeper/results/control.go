@@ -67,7 +67,7 @@ func (c *Core) Control(run uint64, pass string) Control {
 func (c *Core) Discarded() map[uint64][]string {
 	passes := map[uint64][]string{}
 	for id, control := range c.controls {
-		if control.Discarded {
+		if control.Discarded && !c.gone[id.run] {
 			passes[id.run] = append(passes[id.run], id.name)
 		}
 	}

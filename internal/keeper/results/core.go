@@ -198,6 +198,8 @@ func (c *Core) verdict(r *Result) (decided bool, err error) {
 		return true, ErrNoPass
 	case s.done.has(k):
 		return true, nil
+	case c.distrusted(r):
+		return true, ErrDistrusted
 	}
 	err = c.controls[passOf(k)].refuses(r)
 	return err != nil, err
@@ -221,7 +223,7 @@ func (c *Core) Commit(r Result) *Proposal {
 	if len(c.commits) >= maxProposals {
 		return t.answer(errBusy)
 	}
-	r.Error = r.Error[:min(len(r.Error), maxText)]
+	r.Error, r.Place = r.Error[:min(len(r.Error), maxText)], 0
 	t.result = &r
 	c.committing[r.Key], c.commits = t, append(c.commits, t)
 	return t
@@ -304,7 +306,7 @@ func (c *Core) Loaded() bool { return c.loaded }
 // Revision is how far the mirror has come.
 func (c *Core) Revision() int64 { return c.revision }
 
-// Forgotten reports whether a run was deleted.
+// Forgotten reports whether a run was purged. It then takes no more passes or results.
 func (c *Core) Forgotten(run uint64) bool { return c.gone[run] }
 
 // Waiting counts the proposals that are not answered yet.
@@ -319,8 +321,11 @@ func (c *Core) InLedger() (unpacked, unarchived int) {
 	return unpacked, unarchived
 }
 
-// Runs lists, in rising order, the runs that have a pass.
-func (c *Core) Runs() []uint64 { return slices.Sorted(maps.Keys(c.begun)) }
+// Runs lists, in rising order, the runs that have a pass and are not purged.
+func (c *Core) Runs() []uint64 { return slices.DeleteFunc(c.RunsWithPurged(), c.Forgotten) }
+
+// RunsWithPurged is Runs with the purged runs too, whose passes and results stay.
+func (c *Core) RunsWithPurged() []uint64 { return slices.Sorted(maps.Keys(c.begun)) }
 
 // Done is the frames that have a result, and those of them that failed.
 func (c *Core) Done(s frame.Series) (done, failed frame.Set) {

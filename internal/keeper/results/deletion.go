@@ -60,15 +60,15 @@ func (c *Core) SetGuardian(g Guardian) *Txn {
 func (c *Core) EmptyWrite() *Txn { return c.guarded(Txn{}) }
 
 // SetDeletion returns the transaction that takes a run's deletion one step on, unless the ledger's is no
-// longer the one in the mirror. A purge also deletes the run's passes and results. Every other write
-// to a run is conditional on its pass, which then cannot begin again.
+// longer the one in the mirror. A purge keeps the run's passes and results, since other runs' may rest on
+// them. It writes the gone key, after which no pass of the run begins, changes or gets a result.
 func (c *Core) SetDeletion(run uint64, step func(*inventory.Deletion, Guardians)) *Txn {
 	key, next := nodeKey(kindDeletion, strconv.FormatUint(run, 10)), c.deletions[run]
 	step(&next.Deletion, c.guardians)
 	next.Step++
 	t := Txn{If: []Condition{writtenAt(key, next.revision)}, Then: []Op{{Key: key, Value: encode(next.Deletion)}}}
 	if next.Purged {
-		t.Then = append(t.Then, Op{Key: goneKey(run)}, deleteAll(runDirectory(run)), deleteAll(objectDirectory(run)))
+		t.Then = append(t.Then, Op{Key: goneKey(run)})
 	}
 	return c.guarded(t)
 }

@@ -20,6 +20,7 @@ const (
 
 	kindDeletion = "deletion" // m/deletion/RUN
 	kindGuardian = "guardian" // m/guardian/KEEPER
+	kindDistrust = "distrust" // m/distrust/RUN/WORKER, where RUN may be "all"
 
 	kindBegun    = "begun"    // m/run/RUN/PASS/begun
 	kindControl  = "control"  // m/run/RUN/PASS/control
@@ -87,6 +88,8 @@ func parsePath(key string) (p path, err error) {
 		p.kind = parts[0]
 		p.pass.run, err = frame.ParseRun(parts[1])
 		return p, err
+	case len(parts) >= 3 && parts[0] == kindDistrust:
+		return path{kind: kindDistrust}, nil
 	case len(parts) < 4 || parts[0] != "run":
 		return p, errMalformed
 	}

@@ -24,6 +24,7 @@ type mirror struct {
 	gone       map[uint64]bool
 	deletions  map[uint64]StoredDeletion
 	guardians  Guardians
+	distrusts  map[string]Distrust // by key
 }
 
 // An effect is what one record did to a mirror.
@@ -37,6 +38,7 @@ type effect struct {
 func newMirror() *mirror {
 	return &mirror{
 		marks: Marks{}, live: map[string]Record{}, claims: newClaimTable(), deletions: map[uint64]StoredDeletion{}, guardians: Guardians{},
+		distrusts:  map[string]Distrust{},
 		passStates: map[passID]*passState{}, begun: map[uint64][]Pass{}, controls: map[passID]storedControl{}, gone: map[uint64]bool{},
 	}
 }
@@ -114,15 +116,13 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 		return e, err
 	case kindGuardian:
 		m.guardians[p.keeper] = decodeGuardian(r.Value)
+	case kindDistrust:
+		return m.putDistrust(r)
 	case kindGone:
 		m.gone[p.pass.run] = true
-		maps.DeleteFunc(m.controls, func(id passID, _ storedControl) bool { return id.run == p.pass.run })
 		for _, pass := range m.begun[p.pass.run] {
-			id := passID{p.pass.run, pass.Name}
-			delete(m.passStates, id)
-			e.changed = append(e.changed, id.series(""))
+			e.changed = append(e.changed, frame.Series{Run: pass.Run, Pass: pass.Name})
 		}
-		delete(m.begun, p.pass.run)
 	case kindControl:
 		control, err := decode[Control](r.Value)
 		if err != nil {
@@ -148,9 +148,12 @@ func (m *mirror) put(p path, r Record, loading bool) (e effect, err error) {
 		if s == nil {
 			return e, ErrNoPass
 		}
-		return s.put(p, r, loading)
+		e, err = s.put(p, r, loading)
+		for _, w := range e.winners {
+			w.Place = cmp.Or(w.Place, m.place(r.Revision)) // a restored result brings its own
+		}
 	}
-	return e, nil
+	return e, err
 }
 
 // put takes in one of a pass's keys. A mirror that is loading learns from
@@ -235,6 +238,11 @@ func differences(a, b *mirror) []frame.Series {
 	for _, pair := range [][2]*mirror{{a, b}, {b, a}} {
 		one, other := pair[0], pair[1]
 		changed = slices.AppendSeq(changed, maps.Keys(one.claims.bySeries))
+		for key, d := range one.distrusts {
+			if other.distrusts[key].Place != d.Place {
+				changed = append(changed, one.passesUnder(d)...)
+			}
+		}
 		for id, control := range one.controls {
 			if other.controls[id] != control {
 				changed = append(changed, id.series(""))

@@ -165,6 +165,8 @@ func (p *RestorePlan) copyKeys(m *mirror, records []Record) {
 				d.Undelete()
 				r.Value = encode(d)
 			}
+		case kindDistrust:
+			r.Value = encode(m.distrusts[r.Key]) // with its Place
 		case kindSummary:
 			summary, _ := decode[section](r.Value)
 			summary.Through = 0

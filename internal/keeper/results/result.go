@@ -42,6 +42,10 @@ type Result struct {
 
 	// Attempt tells this try at the frame from every other. Short names keep the ledger small.
 	Attempt, Site, Worker string
+	// Serial is that of the oldest certificate of its node under which the worker had the attempt, or 0 if unknown.
+	Serial int64
+	// Place is when the ledger took the result. The mirror sets it.
+	Place Place
 	// ProgramID names the build of the program that made the result.
 	ProgramID string
 
@@ -82,7 +86,7 @@ func checkResultKey(k frame.Key) error {
 
 // weight is more than the bytes that the result adds to a table.
 func (r Result) weight() int {
-	return 80 + len(r.Key.Stream) + len(r.Error) + len(r.Attempt) + len(r.Site) + len(r.Worker) + len(r.ProgramID) +
+	return 98 + len(r.Key.Stream) + len(r.Error) + len(r.Attempt) + len(r.Site) + len(r.Worker) + len(r.ProgramID) +
 		len(r.Scope.Without) + len(r.Scope.Joined) + len(r.Scope.Instead)
 }
 
@@ -100,7 +104,7 @@ type Archive interface {
 	HasHere(key frame.Key) bool
 	// Has is HasHere for both sites.
 	Has(key frame.Key) bool
-	// Purged reports whether the stores know a run to be deleted for good, with its packs.
+	// Purged reports whether the stores know a run to be purged. A restore is not held up for such a run's packs.
 	Purged(run uint64) bool
 	// PutBackup makes a backup durable, on two machines if two take it.
 	PutBackup(ctx context.Context, b *Backup) error

@@ -23,7 +23,7 @@ const (
 	announceGap   = time.Second
 	tidyGap       = time.Second // between searches for claims that are finished
 	maxInFlight   = 16          // a round trip of 800 ms at the full pace
-	maxPassesSent = 30          // in one write: with maxTidied, within etcd's default of 128 operations
+	maxPassesSent = 22          // in one write, with four conditions each: within etcd's default of 128
 	maxTidied     = 64
 	// maxWriteWeight bounds each of a write's commits, claim and tidying, so
 	// that together they are within etcd's default of 1.5 MB.
@@ -134,6 +134,7 @@ func (c *Core) addCommits(w *Write) {
 		key := id.logKey(c.revision, c.nonce())
 		control := c.controls[id]
 		w.If = append(w.If, present(id.key(kindBegun)), absent(key), writtenAt(id.key(kindControl), control.revision))
+		w.If = append(w.If, absent(goneKey(id.run)))
 		w.Then = append(w.Then, Op{Key: key, Value: encodeResults(batches[id])})
 		if build := batches[id][0].ProgramID; control.ProgramID != build {
 			control.ProgramID = build

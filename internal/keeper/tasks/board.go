@@ -51,7 +51,7 @@ func New(watcher *watch.Watcher, db *resultdb.DB, judge *lineage.Judge) (*Board,
 	b.SetUrgent(nil)
 	b.SetVotes(map[string]dispatch.Vote{})
 	var err error
-	b.Dispatcher, err = leasing.New(b.Node, site{b}, db)
+	b.Dispatcher, err = leasing.New(b.Node, site{b}, unpurged{db})
 	return b, err
 }
 

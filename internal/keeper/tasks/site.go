@@ -9,6 +9,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 	"github.com/halcyon-daq/butterfly/internal/keeper/dispatch"
 	"github.com/halcyon-daq/butterfly/internal/keeper/locate"
+	"github.com/halcyon-daq/butterfly/internal/keeper/resultdb"
 	"github.com/halcyon-daq/butterfly/internal/keeper/results"
 	"github.com/halcyon-daq/butterfly/internal/keeper/watch"
 	"github.com/halcyon-daq/butterfly/internal/link"
@@ -114,3 +115,20 @@ func (s site) Closed(ctx context.Context, key frame.Key) int64 {
 }
 
 func (s site) MissedStores() int { return s.watch.MissedStores() }
+
+// unpurged is the results database without the passes of purged runs, so that the dispatcher forgets those.
+type unpurged struct{ *resultdb.DB }
+
+func (db unpurged) Pass(run uint64, name string) (_ results.Pass, begun bool) {
+	if db.Purged(run) {
+		return results.Pass{}, false
+	}
+	return db.DB.Pass(run, name)
+}
+
+func (db unpurged) Passes(run uint64) []results.Pass {
+	if db.Purged(run) {
+		return nil
+	}
+	return db.DB.Passes(run)
+}

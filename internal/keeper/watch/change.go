@@ -41,7 +41,7 @@ func (w *Watcher) HearResults() {
 	for name := range w.news.takeResults() {
 		w.resultChanges[name.Run]++
 		w.listeners.ResultsHeard(name.Run)
-		if name.Stream != "" {
+		if name.Stream != "" && !w.db.Purged(name.Run) {
 			done, failed := w.db.Done(name)
 			w.View.Expect(name, done.Minus(failed))
 		}
