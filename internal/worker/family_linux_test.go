@@ -3,6 +3,7 @@ package worker
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/work"
 	"github.com/halcyon-daq/butterfly/internal/worker/family"
 	"github.com/halcyon-daq/butterfly/internal/worker/sandbox"
+	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
 // Bug 864.
@@ -29,6 +31,8 @@ func TestASecondProcessThatFailsGivesNoOutput(t *testing.T) {
 		"setsid -f sh -c 'printf half; exit 3' | cat":         "exit status 3",
 		"setsid -f sh -c '" + orphaned + "kill -SEGV $$'":     "segmentation fault",
 		"setsid -f sh -c '" + orphaned + "true'":              "",
+		`bash -c "printf whole 2> >(grep -v Warning >&2)"`:    "", // bug 1081
+		`bash -c "exec 2> >(grep -v Warning >&2); cat"`:       "",
 		"sleep 3600 & printf whole; kill $!":                  "",
 		"sleep 3600 & printf whole; kill -KILL $!":            "",
 		"sleep 3600 >/dev/null 2>&1 & printf 'with a daemon'": "",
@@ -129,4 +133,25 @@ func TestAProgramCannotReachAnotherTasksFiles(t *testing.T) {
 	if got := <-output; got != "own\n" {
 		t.Errorf("the task read %q", got)
 	}
+}
+
+// Bug 1080.
+func TestALargeDirIsRealFilesInTheSandboxAndShowsNoSecret(t *testing.T) {
+	t.Parallel()
+	spec := script(`eval "$BUTTERFLY_PARAM_LINE"`)
+	spec.Dir = t.TempDir()
+	const overlay = "mkdir l u w; mount -t overlay -o userxattr,volatile,lowerdir=l,upperdir=u,workdir=w none l"
+	trial := exec.Command("unshare", "-Urm", "sh", "-c", overlay)
+	if trial.Dir = t.TempDir(); trial.Run() != nil {
+		t.Skip("this machine allows no overlay here")
+	}
+	defer workdir.RemoveAll(trial.Dir)
+	makeLarge(t, filepath.Join(spec.Dir, "calib/large"))
+	write(t, filepath.Join(spec.Dir, "etc/secrets/key"), "gain of a thief\n", 0o600)
+	write(t, filepath.Join(spec.Dir, "token"), "gain of a thief\n", 0o600)
+	b := newBench(t, spec, filepath.Join(spec.Dir, "scratch"))
+	secrets := []string{filepath.Join(spec.Dir, "etc/secrets"), filepath.Join(spec.Dir, "token")}
+	*b.programs.sandbox = *assert.Must(sandbox.New(secrets...))
+	write(t, filepath.Join(b.programs.scratch.dir, "other"), "gain of another task\n", 0o600)
+	seesFiles(t, spec, b)
 }

@@ -63,7 +63,9 @@ func (w *worker) hold(ctx context.Context, l *lease, finished work.Report) work.
 // It looks more closely until its build has succeeded once, and so has shown what it does.
 func (p *process) watch(ctx context.Context) {
 	const minPause, maxPause = 5 * time.Millisecond, 2 * time.Second
-	for began := time.Now(); ; p.look() {
+	const refreshEvery = time.Second // it costs far more than a look
+	began, refreshed := time.Now(), time.Now()
+	for ; ; p.look() {
 		pause := max(minPause, time.Since(began)/32)
 		if p.build.succeeded.Load() {
 			pause *= 8
@@ -71,7 +73,9 @@ func (p *process) watch(ctx context.Context) {
 		if !clock.Sleep(ctx, min(pause, maxPause)) {
 			return
 		}
-		_ = p.space.work.Refresh() // a program that misses the file will say so
+		if time.Since(refreshed) >= refreshEvery {
+			_, refreshed = p.space.work.Refresh(), time.Now() // a program that misses a file will say so
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/halcyon-daq/butterfly/internal/assert"
 	"github.com/halcyon-daq/butterfly/internal/cluster"
 	"github.com/halcyon-daq/butterfly/internal/protocol"
 	"github.com/halcyon-daq/butterfly/internal/work"
@@ -62,14 +63,18 @@ func TestTasksDoNotShareScratchFiles(t *testing.T) {
 	t.Parallel()
 	inEachConvention(t, runsLines(t), func(t *testing.T, spec cluster.Program) {
 		spec.Dir = t.TempDir()
-		write(t, filepath.Join(spec.Dir, "old"), "left by a trial", 0o600)
-		write(t, filepath.Join(spec.Dir, "work/old"), "left by a trial", 0o600)
-		write(t, filepath.Join(spec.Dir, "spool/other"), "", 0o600)
+		write(t, filepath.Join(spec.Dir, "small"), "left by a trial", 0o600)
+		for _, name := range []string{"old", "work/old", "spool/other"} {
+			makeLarge(t, filepath.Join(spec.Dir, name))
+		}
+		for i := range 300 { // too many for the directory to be copied
+			write(t, filepath.Join(spec.Dir, "spool", fmt.Sprint(i)), "", 0o600)
+		}
 		benches := []bench{newBench(t, spec, t.TempDir()), newBench(t, spec, t.TempDir())}
 		if !spec.Shared { // whose tasks on one worker are one process
 			benches[1] = benches[0]
 		}
-		for _, name := range []string{"new", "${TMPDIR:?}/new", "old", "work/old", "spool/new"} {
+		for _, name := range []string{"new", "${TMPDIR:?}/new", "small", "old", "work/old", "spool/new"} {
 			var tasks sync.WaitGroup
 			meet := t.TempDir()
 			for i, b := range benches {
@@ -183,9 +188,43 @@ func TestATaskThatWroteThroughALinkIsRepeatedByItsOwnWorker(t *testing.T) {
 	t.Parallel()
 	spec := script("cat >a/b/old; cat a/b/old")
 	spec.Dir = t.TempDir()
-	write(t, filepath.Join(spec.Dir, "a/b/old"), "", 0o600)
+	spec.Unconfined = true
+	makeLarge(t, filepath.Join(spec.Dir, "a/b/old"))
 	report, _ := newBench(t, spec, t.TempDir()).try(t.Context(), "p", "a", protocol.Job{})
 	if report.State != work.Finished {
 		t.Errorf("the attempt is %s: %s", report.State, report.Error)
 	}
+}
+
+// makeLarge makes a file that is too large to be copied unasked.
+func makeLarge(t *testing.T, path string) {
+	write(t, path, "", 0o600)
+	assert.Must(0, os.Truncate(path, 5<<20))
+}
+
+// seesFiles has a program use the tools that treat a link otherwise than a file.
+func seesFiles(t *testing.T, spec cluster.Program, b bench) {
+	write(t, filepath.Join(spec.Dir, "a.cfg"), "cut\n", 0o600)
+	write(t, filepath.Join(spec.Dir, "calib/gains.txt"), "gain\n", 0o600)
+	for _, c := range [][2]string{
+		{"find calib -name '*.txt' -type f | xargs cat", "gain\n"},
+		{"grep -rh gain .; stat -c %s a.cfg", "gain\n4\n"},
+		{"tar c a.cfg | tar xO", "cut\n"},
+		{"cp -a a.cfg calib $TMPDIR; cd $TMPDIR; echo more >>a.cfg; rm calib/*", ""},
+		{"cat a.cfg calib/gains.txt", "cut\ngain\n"},
+	} {
+		if got := b.shell(t, c[0]); got != c[1] {
+			t.Errorf("%s gave %q", c[0], got)
+		}
+	}
+}
+
+// Bug 1080.
+func TestSmallEntriesOfDirAreRealFiles(t *testing.T) {
+	t.Parallel()
+	inEachConvention(t, runsLines(t), func(t *testing.T, spec cluster.Program) {
+		spec.Dir = t.TempDir()
+		makeLarge(t, filepath.Join(spec.Dir, "b/large"))
+		seesFiles(t, spec, newBench(t, spec, t.TempDir()))
+	})
 }

@@ -90,6 +90,11 @@ func (p *programs) start(in *installation, space *workspace, cmd *exec.Cmd) (*pr
 		cmd: cmd, family: family.New(), space: space, stdin: stdin, stdout: stdout, outlet: outlet,
 		heard: make(chan struct{}), exited: make(chan struct{}), build: in.last.Load(), signalsBefore: p.signals.Load(),
 	}
+	if !in.spec.Mentions(cluster.OutputVariable) { // with a path, any process may be writing the output
+		log, _ := stderr.Stat()
+		null, _ := os.Stat(os.DevNull) // nil is the same as no file
+		proc.family.Sinks = []os.FileInfo{log, null}
+	}
 	if err := p.launch(in, proc); err != nil {
 		hangUp()
 		return nil, err
@@ -112,6 +117,10 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 	cmd.Env = append(cmd.Env, "PWD="+cmd.Dir, "TMPDIR="+space.tmp())
 	if !in.spec.Shared && !in.spec.Mentions(cluster.OutputVariable) { // their standard output carries no output
 		cmd.Env = append(cmd.Env, program.PipesVariable+"="+space.io())
+	}
+	// An overlay goes on showing a file that has been replaced in dir, so it suits only a process for one task.
+	if !in.spec.Resident && !in.spec.Shared {
+		view.Dir = space.work.Linked()
 	}
 	confined := !in.spec.Unconfined && p.sandbox.Kind != sandbox.None
 	if confined {

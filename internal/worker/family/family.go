@@ -5,6 +5,7 @@
 package family
 
 import (
+	"os"
 	"sync"
 	"syscall"
 )
@@ -14,12 +15,15 @@ type Family struct {
 	// Tag is inherited by all of them, and by no other process. See Start.
 	Tag   uint64
 	first int
+	// Sinks are files that are not the output. A process whose standard output is one of them cannot fail the task.
+	Sinks []os.FileInfo
 
 	mu       sync.Mutex
 	ended    bool
 	catches  bool         // one has had a handler of its own
 	mayCatch map[int]bool // those that seemed to have one when they were last seen
 	outlived map[int]bool // the orphans that the first process left running
+	aside    map[int]bool // those whose standard output was one of Sinks when they were last seen
 	failure  error
 	stopped  bool // an orphan has died of a signal of preemption
 }

@@ -2,8 +2,10 @@ package family
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -14,17 +16,21 @@ import (
 // python matches the interpreters that have a handler for SIGINT whatever their script does.
 var python = regexp.MustCompile(`(python|pypy)[^/]*$`)
 
-// Look notes which signals the processes catch now. The kernel gives no notice of that, so it is called now and then.
+// Look notes what the processes catch, and where they write. The kernel gives no notice, so it is called often.
 func (f *Family) Look() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	queue := f.reap()
+	maps.DeleteFunc(f.aside, func(pid int, _ bool) bool { return syscall.Kill(pid, 0) == syscall.ESRCH })
 	if !f.ended {
 		queue = append(queue, f.first)
 	}
-	for ; len(queue) > 0 && !f.catches; queue = queue[1:] {
+	for ; len(queue) > 0; queue = queue[1:] {
 		s := statusOf(queue[0])
 		f.noteHandlers(queue[0], s)
+		if out, err := os.Stat(fmt.Sprintf("/proc/%d/fd/1", queue[0])); err == nil {
+			f.aside[queue[0]] = slices.ContainsFunc(f.Sinks, func(s os.FileInfo) bool { return os.SameFile(s, out) })
+		}
 		queue = append(queue, childrenOf(queue[0])...)
 	}
 }

@@ -1,6 +1,7 @@
 package family
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"os"
@@ -36,7 +37,7 @@ var ownLimit = sync.OnceValue(func() (limit unix.Rlimit) {
 // New returns a family that has yet to Start.
 func New() *Family {
 	tag := min(ownLimit().Cur, 1<<62) - made.Add(1)
-	return &Family{Tag: tag, mayCatch: map[int]bool{}, outlived: map[int]bool{}}
+	return &Family{Tag: tag, mayCatch: map[int]bool{}, outlived: map[int]bool{}, aside: map[int]bool{}}
 }
 
 // Start starts the first process, which must get a process group of its own.
@@ -92,8 +93,12 @@ func (f *Family) reap() (left []int) {
 			continue
 		}
 		var status syscall.WaitStatus
+		name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid)) // it is there until it is reaped
 		if reaped, _ := syscall.Wait4(pid, &status, syscall.WNOHANG, nil); reaped == pid {
-			f.noteEnd(pid, status)
+			noMatch := status.ExitStatus() == 1 && bytes.HasSuffix(name, []byte("grep\n")) // it filtered a log
+			if !noMatch && !f.aside[pid] {
+				f.noteEnd(pid, status)
+			}
 			return f.reap() // it may have left orphans of its own since the list was read
 		}
 		left = append(left, pid)

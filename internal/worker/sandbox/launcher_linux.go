@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A launcher's arguments are: launcherName KIND TAG SCRATCH OWN... -- HIDDEN... -- PATH [ARGV...]
+// A launcher's arguments are: launcherName KIND TAG DIR SCRATCH OWN... -- HIDDEN... -- PATH [ARGV...]
 const launcherName = "butterfly-sandbox"
 
 // cannotRun is the status with which a shell says the same.
@@ -27,9 +27,10 @@ func init() {
 		return
 	}
 	tag, _ := strconv.ParseUint(os.Args[2], 10, 64) // Confine wrote it
-	own, rest := cutAtDashes(os.Args[4:])
+	own, rest := cutAtDashes(os.Args[5:])
 	hidden, command := cutAtDashes(rest)
-	if err := launch(Kind(os.Args[1]), Task{os.Args[3], own, tag}, hidden, command[0], command[1:]); err != nil {
+	t := Task{Tag: tag, Dir: os.Args[3], Scratch: os.Args[4], Own: own}
+	if err := launch(Kind(os.Args[1]), t, hidden, command[0], command[1:]); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(cannotRun)
 	}
@@ -50,6 +51,11 @@ func launch(kind Kind, t Task, hidden []string, path string, argv []string) erro
 		if err := coverScratch(t); err != nil {
 			return fmt.Errorf("cannot hide other tasks' files: %w", err)
 		}
+		exposed, err := overlay(t, hidden)
+		if err != nil {
+			return fmt.Errorf("cannot make the working directory: %w", err)
+		}
+		hidden = append(exposed, hidden...)
 	}
 	shutIn := cover
 	if kind == Landlock {

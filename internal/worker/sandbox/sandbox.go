@@ -37,6 +37,8 @@ type Task struct {
 	// Scratch is a directory of which the program sees only the entries in Own. That takes Namespaces.
 	Scratch string
 	Own     []string
+	// Dir, if set, is shown in place of the working directory if Linux allows. Writes to it go to the first of Own.
+	Dir string
 	// Tag, if set, becomes the program's soft RLIMIT_LOCKS, by which the worker knows its processes.
 	Tag uint64
 }

@@ -74,7 +74,7 @@ func (s *Sandbox) Confine(cmd *exec.Cmd, t Task) {
 	if kind == Namespaces && s.wouldPinData() {
 		kind = Landlock
 	}
-	launcher := []string{launcherName, string(kind), strconv.FormatUint(t.Tag, 10), t.Scratch}
+	launcher := []string{launcherName, string(kind), strconv.FormatUint(t.Tag, 10), t.Dir, t.Scratch}
 	cmd.Args = slices.Concat(launcher, t.Own, []string{"--"}, existing(s.hidden), []string{"--", cmd.Path}, cmd.Args)
 	cmd.Path = "/proc/self/exe"
 	if kind != Namespaces {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -60,17 +61,8 @@ func (e *entry) isCopy() bool { return e.copied != stamp{} }
 
 func (e *entry) isOldCopy() bool { return e.isCopy() && e.copied != stampOf(unix.Stat, e.source) }
 
-func (m *mirror) hasOldCopy() bool {
-	for _, e := range m.entries {
-		if e.isOldCopy() || e.below != nil && e.below.hasOldCopy() {
-			return true
-		}
-	}
-	return false
-}
-
 func (d *Dir) wantsPrivate(source string) bool {
-	return d.leadsHome(source) || d.source.isPrivate(source)
+	return d.leadsHome(source) || d.small.has(source) || d.source.isPrivate(source)
 }
 
 // reset undoes all that a process has done to a mirror and those below it, and brings them up to date.
@@ -119,7 +111,23 @@ func (d *Dir) drop(m *mirror, name string) error {
 }
 
 // refresh leaves out the directories above dir, which may be as large and busy as /tmp.
-func (d *Dir) refresh(m *mirror) error { return d.fill(d.descend(m), d.refresh) }
+func (d *Dir) refresh(m *mirror) error {
+	m = d.descend(m)
+	for name, e := range m.entries {
+		if !e.isOldCopy() || !d.intact(e) {
+			continue
+		}
+		d.stale = d.stale || d.used(e) // it may still have the old one open
+		if copied, err := d.copy(e); err != nil {
+			return err
+		} else if !copied {
+			if err := d.drop(m, name); err != nil {
+				return err
+			}
+		}
+	}
+	return d.fill(m, d.refresh)
+}
 
 // descend goes from a mirror above dir to that of dir.
 func (d *Dir) descend(m *mirror) *mirror {
@@ -207,6 +215,9 @@ func (d *Dir) make(e *entry) error {
 			}
 			return err
 		}
+		if stampOf(unix.Lstat, place) != (stamp{}) {
+			return fs.ErrExist
+		}
 		if copied, err := d.copy(e); copied || err != nil {
 			return err
 		}
@@ -221,7 +232,10 @@ func (d *Dir) make(e *entry) error {
 
 // copy makes an entry a copy of its source, if that is a plain file which the program could read itself.
 func (d *Dir) copy(e *entry) (copied bool, _ error) {
-	before := stampOf(unix.Stat, e.source)
+	now, before := fileClock(), stampOf(unix.Stat, e.source)
+	if before.changed >= now {
+		before.changed = 0 // it may change again and keep its stamp, so this copy counts as old
+	}
 	from, err := os.OpenFile(e.source, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return false, nil
@@ -231,14 +245,23 @@ func (d *Dir) copy(e *entry) (copied bool, _ error) {
 	if err != nil || !info.Mode().IsRegular() || d.source.secret(from) {
 		return false, nil
 	}
-	place := d.place(e.source)
-	to, err := os.OpenFile(place, os.O_WRONLY|os.O_CREATE|os.O_EXCL, info.Mode().Perm())
+	if info.Mode()&0o111 != 0 {
+		// A child that was forked now would have the copy open for writing, and Linux would refuse to run it.
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+	}
+	place, fresh := d.place(e.source), d.root+".copy" // a running process must not find half of it
+	to, err := os.OpenFile(fresh, os.O_WRONLY|os.O_CREATE|os.O_EXCL, info.Mode().Perm())
 	if err != nil {
 		return false, err
 	}
 	_, err = io.Copy(to, from)
-	if err = errors.Join(err, to.Close(), os.Chtimes(place, info.ModTime(), info.ModTime())); err != nil {
-		return false, errors.Join(err, os.Remove(place))
+	err = errors.Join(err, to.Close(), os.Chtimes(fresh, time.Unix(0, untouched), info.ModTime()))
+	if err == nil {
+		err = os.Rename(fresh, place)
+	}
+	if err != nil {
+		return false, errors.Join(err, os.Remove(fresh))
 	}
 	e.made, e.copied = stampOf(unix.Lstat, place), before
 	return true, nil

@@ -1,7 +1,7 @@
 // Package workdir gives each process of a program a working directory of its own, which looks like the program's `dir`.
 //
-// It is a mirror: a directory with a symbolic link to each of dir's entries. So what the process creates is its own,
-// and it reads the rest in place. The directories above it are mirrors too, so that ".." leads where it should.
+// It is a mirror: a directory with a copy of each of dir's small entries (small.go), and a symbolic link to each other.
+// So what the process creates is its own. The directories above it are mirrors too, so that ".." leads where it should.
 //
 // A process can still write through a link, to a name that dir has already. Dir.Check finds that afterwards.
 // Later processes then get a copy of that file, or a mirror of that directory.
@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -31,6 +32,8 @@ type Source struct {
 	above  int
 	named  map[string]bool     // the paths within it that the command names
 	secret func(*os.File) bool // see NewSource
+
+	surveyed atomic.Pointer[survey]
 
 	mu      sync.Mutex
 	written map[string]time.Time // by path
@@ -72,6 +75,8 @@ type Dir struct {
 	root      string // where top's mirror is
 	top, home string // the highest directory that is mirrored, and the program's dir
 	tree      *mirror
+	small     *survey
+	stale     bool  // the process has read a copy whose source has changed since
 	began     int64 // when it was Reset, by fileClock, or zero during that
 }
 
@@ -90,10 +95,20 @@ func (d *Dir) Reset(root string) (string, error) {
 		d.home, d.top = home, filepath.Join(home, strings.Repeat("../", d.source.above))
 		d.tree = newMirror(d.top)
 	}
-	d.began = 0
+	d.began, d.stale, d.small = 0, false, d.source.survey(home, root)
 	err = d.reset(d.tree)
 	d.began = fileClock()
 	return d.place(home), err
+}
+
+// Linked returns the program's dir if some of its entries were too large to copy, and otherwise nothing.
+func (d *Dir) Linked() string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.small.whole {
+		return ""
+	}
+	return d.home
 }
 
 // resolve follows links, since a new build is often installed by pointing one elsewhere.
@@ -119,19 +134,21 @@ func (d *Dir) leadsHome(path string) bool {
 	return found && (rest == "" || rest[0] == '/' || path == "/")
 }
 
-// Refresh shows a running process what has been added to dir since it started.
+// Refresh shows a running process what has changed in dir since it started.
 func (d *Dir) Refresh() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.small = d.source.survey(d.home, d.root)
 	return d.refresh(d.tree)
 }
 
 // Outdated is Refresh, and reports whether that cannot show dir as it is now. The process should then be replaced.
 func (d *Dir) Outdated() bool {
+	err := d.Refresh()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	_, gone := os.Stat(d.place(d.home)) // a cleaner of old files may have taken it
-	return gone != nil || d.refresh(d.tree) != nil || d.tree.hasOldCopy()
+	return gone != nil || err != nil || d.stale
 }
 
 // Check fails if the process has used an entry of dir that has changed since Reset, since another may have written it.

@@ -1,0 +1,19 @@
+# Bugs 1080 and 1081: two mends broke sound programs
+
+An independent tester found both, within half an hour of the mends of [942](bug-942-tasks-shared-a-directory.md) and [864](bug-864-a-second-process-was-cut-off.md).
+
+**1080.** We had assumed that a link reads like its file. It does for `open`, but `find calib`, `grep -r` and `tar` gave empty or wrong outputs, all `ok`.
+`cp -r template $d` copied the link, and the program's `rm` then emptied the user's template.
+
+**Mend.** Small entries are copied, and directories of few files are real even if their large files are links. A reused workspace keeps its copies.
+If something was too large, the launcher mounts an overlay of `dir` on top, and covers the secrets and scratch in it again. Where Linux refuses, the mirror below remains.
+`TestSmallEntriesOfDirAreRealFiles` and `TestALargeDirIsRealFilesInTheSandboxAndShowsNoSecret` failed first.
+
+**Only reasoned about.** To run in `dir` itself until it changes fails in a directory with other jobs' logs, since nothing says who changed it. A bind mount for each entry cannot be removed or renamed, as `sed -i` needs.
+An overlay keeps the names that it has looked up, so a resident program would go on reading a calibration that has been replaced.
+
+**Left.** Large entries are still links for resident, shared, unconfined and Landlock programs, and so is all above `dir`. There the bug remains.
+
+**1081.** In `reco 2> >(grep -v Warning >&2)`, grep is an orphan, and exits 1 if it passes no line. That failed every task.
+Now grep's status 1 is no failure, nor is any end of a process that was seen with standard error or `/dev/null` as its standard output.
+To count only orphans that outlive the first process would be a race, which `(printf half; exit 3) &` could win. Two more cases of `TestASecondProcessThatFailsGivesNoOutput` failed first.
