@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -61,7 +62,9 @@ func (r request) ask(ctx context.Context) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	resp, err := backoff.Retry(ctx, func() (*http.Response, error) {
 		resp, err := r.follow(ctx)
-		if err != nil {
+		if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+			return nil, err // a busy server may hang up without an answer
+		} else if err != nil {
 			return nil, backoff.Permanent(err)
 		}
 		if err = refusal(resp); err != nil {

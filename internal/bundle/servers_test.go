@@ -117,6 +117,15 @@ func TestASoundArchivePassesHoweverItAnswers(t *testing.T) {
 		},
 		"it is busy at first":     func(a *soundArchive) { a.door = refuse(503, firstOfItsKind()) },
 		"it asks us to slow down": func(a *soundArchive) { a.door = refuse(429, firstOfItsKind()) },
+		"it hangs up at first": func(a *soundArchive) {
+			first := firstOfItsKind()
+			a.door = func(_ http.ResponseWriter, r *http.Request) bool {
+				if first(r) {
+					panic(http.ErrAbortHandler)
+				}
+				return false
+			}
+		},
 		"it sends files in chunks": func(a *soundArchive) {
 			a.door = func(w http.ResponseWriter, r *http.Request) bool {
 				if r.Method == http.MethodGet {
