@@ -27,7 +27,7 @@ To serve neither would make a saved frame unreadable.
 The script is narrower than this, since its ledger stays up. Keepers could put a buffer's lives in order there, which would help only while they and the ledger answer. That was not built.
 
 **No clock chooses.** That proof assumed that a keeper must serve one or none. It can say that it does not know. A GET now answers 409 with the checksums, and `?checksum=` gives either.
-`frame.FirstContent` is the rule. Two contents that were both vouched for, as in two runs that share a number, get 409 too. `TestNoClockChoosesBetweenTwoContents` failed first.
+`frame.FirstContent` is the rule. Two contents that were both vouched for, as in two runs that share a number, get 409 too. `TestNoClockChoosesBetweenTwoContents` fails without the mend.
 
 A store that saw both arrive used to show that only by moving the later one's time, which looks the same as a clock. It now marks the copy. An origin has no spare bit, so the mark is the one
 combination that no buffer gives. Our first draft took the buffer's `Again` for that mark. That was wrong: the first bytes get it too when they are repeated.
