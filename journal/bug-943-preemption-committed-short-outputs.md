@@ -23,4 +23,5 @@ With the worker told 950 ms after its programs, 0 of 8 outputs were short.
 None was run against the old code: three use new names, and the last is a race there.
 
 **Left.** A shell or Python script that catches only SIGINT is not held. A signal that never reaches the worker cannot be known of. A handler that lives only between two looks is missed, until it has been seen once.
+A shell that hides its child's death, as in `reco | cat`, is not held either (bug 1086): a tester got 2 of 4 outputs empty by signalling its processes 5 ms apart. To hold all that have children would delay every wrapper.
 A warning that goes to the worker alone makes the running tasks of a catching program repeat needlessly.

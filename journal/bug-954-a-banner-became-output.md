@@ -11,6 +11,6 @@ A resident program's first lines are passed over if the announcement comes befor
 **Tests.** `TestOnlyWhatTheFunctionReturnsIsTheOutput`, `TestAWrapperMayStillFilterWhatTheFunctionReturns`, and `TestABannerIsNotTheOutputOfAFunctionThatNeverReturned`.
 The last is a relative, and was seen to fail first: with a banner the output was not empty, so an exit in mid-function passed for a wrapper's fallback.
 
-**Cost.** What a wrapper prints around such a program, as a header, is no longer output. A resident program that prints nonsense and never reads its frame now fails at its time limit, and not at once.
+**Cost.** What a wrapper prints before such a program, as a header, is no longer output. At first its trailers were dropped too, which a tester caught (bug 1083). A second announcement now tells those from a library's prints. A resident program that prints nonsense and never reads its frame now fails at its time limit, and not at once.
 
 **Left.** Behind a wrapper that reads or redirects standard output, and in a container that cannot see scratch, earlier prints still go with the output.

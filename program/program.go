@@ -59,6 +59,7 @@ const UnfinishedVariable = "BUTTERFLY_UNFINISHED"
 // PipesVariable has the path of a directory with a named pipe, "pipe-" and the inode number of the standard output
 // that the worker gave the program. A program that finds it may open it, and announce that on standard output with
 // a zero byte, the path and a newline. The worker then takes the outputs from that pipe, to which nothing prints.
+// A program for one frame says so again at its end, and what a wrapper prints after that is added to the output.
 // If a wrapper has led standard output elsewhere, there is no such pipe, and the outputs go to the wrapper.
 const PipesVariable = "BUTTERFLY_PIPES"
 
@@ -77,7 +78,7 @@ func init() {
 // From here on all that is printed to standard output, also by libraries in C, goes to standard error.
 // What was printed before is no part of an output either, unless a wrapper reads the program's standard output.
 func Serve(process func(Frame) ([]byte, error)) {
-	out, err := takeStandardOutput()
+	out, announce, err := takeStandardOutput()
 	switch {
 	case err != nil:
 		err = fmt.Errorf("taking standard output: %w", err)
@@ -87,7 +88,7 @@ func Serve(process func(Frame) ([]byte, error)) {
 	case os.Getenv("BUTTERFLY_RESIDENT") == "1":
 		err = serveResident(os.Stdin, out, process)
 	default:
-		err = serveOne(os.Stdin, out, process)
+		err = errors.Join(serveOne(os.Stdin, out, process), announce())
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -97,20 +98,26 @@ func Serve(process func(Frame) ([]byte, error)) {
 
 // takeStandardOutput returns where the outputs go, and puts standard error in the place of standard output.
 // If the program has pointed os.Stdout elsewhere, that file takes the outputs, and stays the program's to close.
-func takeStandardOutput() (*os.File, error) {
+func takeStandardOutput() (out *os.File, announce func() error, _ error) {
+	announce = func() error { return nil }
 	if moved := os.Stdout; moved.Fd() != 1 {
 		os.Stdout = os.Stderr
-		return moved, nil
-	}
-	if pipe, err := openPipe(); err == nil {
-		_, err = fmt.Printf("\x00%s\n", pipe.Name())
-		return pipe, errors.Join(err, unix.Dup2(2, 1))
+		return moved, announce, nil
 	}
 	fd, err := unix.FcntlInt(1, unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return os.NewFile(uintptr(fd), "output"), unix.Dup2(2, 1)
+	stdout := os.NewFile(uintptr(fd), "output")
+	pipe, err := openPipe()
+	if err != nil {
+		return stdout, announce, unix.Dup2(2, 1)
+	}
+	announce = func() error {
+		_, err := fmt.Fprintf(stdout, "\x00%s\n", pipe.Name())
+		return err
+	}
+	return pipe, announce, errors.Join(announce(), unix.Dup2(2, 1))
 }
 
 // openPipe opens the one that PipesVariable describes.

@@ -104,11 +104,11 @@ func (p *process) outputInPipes(t *task, maxOutput int64) ([]byte, error) {
 	if err := p.waitAfterReading(err); err != nil {
 		return nil, err
 	}
+	// The outlet is announced again when the function is done. What follows is a wrapper's: a trailer, or a fallback.
 	parts := bytes.Split(printed, p.outlet.announcement())
-	if len(parts) > 1 && !t.isUnfinished() {
-		return sent, nil
+	if printed = parts[len(parts)-1]; len(sent) > 0 && !t.isUnfinished() {
+		printed = append(sent, printed...)
 	}
-	printed = parts[len(parts)-1] // after a function has failed, a wrapper may fall back on something else
 	if int64(len(printed)) > maxOutput {
 		return nil, tooLarge(maxOutput)
 	}

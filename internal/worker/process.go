@@ -114,7 +114,7 @@ func (p *programs) launch(in *installation, proc *process) (err error) {
 	if err != nil {
 		return fmt.Errorf("%w: making its working directory: %w", errEnvironment, err)
 	}
-	cmd.Env = append(cmd.Env, "PWD="+cmd.Dir, "TMPDIR="+space.tmp())
+	cmd.Env = append(cmd.Env, "PWD="+cmd.Dir, "TMPDIR="+p.scratch.shorten(space.tmp()))
 	if !in.spec.Shared && !in.spec.Mentions(cluster.OutputVariable) { // their standard output carries no output
 		cmd.Env = append(cmd.Env, program.PipesVariable+"="+space.io())
 	}

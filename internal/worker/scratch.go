@@ -6,13 +6,17 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 
 	"github.com/halcyon-daq/butterfly/internal/worker/workdir"
 )
 
-const scratchPrefix = "butterfly-scratch-"
+const (
+	scratchPrefix  = "butterfly-scratch-"
+	shortcutPrefix = "/tmp/butterfly-link-"
+)
 
 // A scratch is one worker process's directory, for its programs' workspaces and its passes' files.
 // Nothing in it need outlast the process.
@@ -30,6 +34,12 @@ func openScratch(parent string) (*scratch, error) {
 	for _, dir := range left {
 		if lock, err := lockDir(dir); err == nil {
 			(&scratch{dir: dir, lock: lock}).close()
+		}
+	}
+	shortcuts, _ := filepath.Glob(shortcutPrefix + "*")
+	for _, link := range shortcuts {
+		if _, err := os.Stat(link); errors.Is(err, os.ErrNotExist) {
+			os.Remove(link)
 		}
 	}
 	// It gets its name only once it is locked, or a worker that starts at the same moment could remove it.
@@ -64,6 +74,26 @@ func lockDir(dir string) (*os.File, error) {
 func (s *scratch) close() {
 	_ = workdir.RemoveAll(s.dir) // the next worker to start here tries again
 	s.lock.Close()
+	if to, _ := os.Readlink(s.shortcut()); to == s.dir {
+		os.Remove(s.shortcut())
+	}
+}
+
+func (s *scratch) shortcut() string {
+	return shortcutPrefix + strings.TrimPrefix(filepath.Base(s.dir), scratchPrefix)
+}
+
+// shorten gives a long path in scratch another, through a link. A socket's path may have only 107 bytes.
+func (s *scratch) shorten(path string) string {
+	const shortEnough = 48
+	if len(path) <= shortEnough {
+		return path
+	}
+	_ = os.Symlink(s.dir, s.shortcut()) // mostly it is there
+	if to, _ := os.Readlink(s.shortcut()); to != s.dir {
+		return path
+	}
+	return s.shortcut() + strings.TrimPrefix(path, s.dir)
 }
 
 // newPath is one that has not been used before.

@@ -24,7 +24,7 @@ type workspace struct {
 	spareSince time.Time
 }
 
-// The directories in a workspace. Their names are short, since a socket's path may have only 107 bytes.
+// The directories in a workspace.
 func (s *workspace) workRoot() string { return filepath.Join(s.dir, "work") }
 func (s *workspace) tmp() string      { return filepath.Join(s.dir, "tmp") }
 func (s *workspace) io() string       { return filepath.Join(s.dir, "io") } // for what it exchanges with the worker

@@ -8,7 +8,7 @@ import signal
 import socket
 import sys
 import traceback
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, BinaryIO
@@ -63,9 +63,7 @@ def serve(process: Process) -> None:
     From here on all that is printed to standard output, also by C++ libraries, goes to standard error.
     What was printed before is no part of an output either, unless a wrapper reads the program's standard output.
     """
-    outputs = open(_open_outputs(), "wb")  # noqa: SIM115
-    os.dup2(2, 1)
-    with outputs:
+    with _take_standard_output() as outputs:
         if os.environ.get("BUTTERFLY_SHARED") == "1":
             _serve_shared(process)
         elif os.environ.get("BUTTERFLY_RESIDENT") == "1":
@@ -74,19 +72,27 @@ def serve(process: Process) -> None:
             _serve_one(process, outputs)
 
 
-def _open_outputs() -> int:
-    """Opens the worker's pipe for outputs, to which nothing prints, and tells the worker so.
+@contextlib.contextmanager
+def _take_standard_output() -> Iterator[BinaryIO]:
+    """Gives the worker's pipe for outputs, to which nothing prints, and announces that before and after its use.
 
     The pipe is named after the standard output that the worker gave. So there is none if a wrapper has led that
     elsewhere, and then the outputs are the wrapper's.
     """
-    try:
-        path = f"{os.environ['BUTTERFLY_PIPES']}/pipe-{os.fstat(1).st_ino}"
-        pipe = os.open(path, os.O_WRONLY)
-    except (KeyError, OSError):
-        return os.dup(1)
-    os.write(1, b"\0" + os.fsencode(path) + b"\n")
-    return pipe
+    with open(os.dup(1), "wb") as stdout:
+        path = f"{os.environ.get('BUTTERFLY_PIPES', os.devnull)}/pipe-{os.fstat(1).st_ino}"
+        os.dup2(2, 1)
+        if not os.access(path, os.W_OK):
+            yield stdout
+            return
+        announcement = b"\0" + os.fsencode(path) + b"\n"
+        with open(path, "wb") as pipe:
+            os.write(stdout.fileno(), announcement)
+            try:
+                yield pipe
+            finally:
+                if os.environ.get("BUTTERFLY_RESIDENT") != "1":  # there, it would count among the program's last words
+                    os.write(stdout.fileno(), announcement)
 
 
 def _output(process: Process, task: Task) -> bytes:
