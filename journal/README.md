@@ -32,6 +32,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Losses and memory rest on answers](answers-not-timers.md) | The buffer has the last word on a loss; a restarted site needs another location's word | Both faults became unit tests that failed, and seed 11723 passes |
 | [Repair that cannot stall](repair-stalls.md) | A growing backoff, any source, and frames that stay in a buffer | Three stalls, each reproduced |
 | [Versions](versions.md) | An unknown file stops the node; an unknown message is refused | Argued, not measured |
+| [The scheduler of copies](scheduler.md) | Not yet decided. The simulation now limits a store's machine | Four stories of overload outlast their cause |
 | **Processing them** | | |
 | [Sharing work](sharing-work.md) | Claims pulled as slots come free, not a fixed split | Worst added wait 1.9 to 2.0 s, against 2.6 to 3.1 |
 | [Leases and blame](leases.md) | One heartbeat says everything; a backup starts after twice the longest recent work | 0.14% of attempts wasted, against 6% at three times the mean (simulated) |
@@ -47,6 +48,9 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [A member with damaged files](ledger-damage.md) | A seal on each commit of etcd's database, and pages read with bounds | 0.1 ms a commit; 210 damaged members came back right |
 | [Restoring a lost ledger](ledger-restore.md) | The first design, since replaced: an export of a keeper's mirror; the identity is written last | A full run came back from 4 MB read and 16 kB written |
 | [One way to restore the ledger](ledger-backups.md) | Keepers put each change in the stores before they show it; a majority of blank members waits | 40 second results and 4 changed failures, then none |
+| [Records outlive bytes](records-outlive-bytes.md) | A purge keeps passes and results | Three checks against losing a mark had each been passed |
+| [Distrust in the ledger](distrust-in-the-ledger.md) | One record, by worker and serial | Listing a result after many redos takes 1.7 ms, where it took 28 |
+| [The keeper's packages](keeper-packages.md) | Fifteen packages, which the keeper only wires | 145 lines, where there were 8,234 |
 | **At size** | | |
 | [A keeper with a year of runs](keeper-at-scale.md) | Settled runs are reviewed one at a time; long spans of frames share a home | Their ranges take 63 MB of heap, down from 463 |
 | [A store serves new frames from memory](recent-copies.md) | It keeps up to 1.5 s of what it writes, and only while new copies are read | Bytes read for each one written: 0.93, then 0.47 |
@@ -82,6 +86,8 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Pruning](pruning.md) | One way for each thing; eight small features went | 473 lines, where we hoped for 1,000; another 538 only moved to the lab |
 | [Words](words.md) | The field's words replace our metaphors. It has the key to the older entries | Argued, not measured |
 | **Checking it** | | |
+| [The time that CI takes](ci-time.md) | Steps play side by side, in lanes | About 54,000 CPU seconds in all |
+| [Opening what the last release stored](upgrade-fixture.md) | A cluster that f8cda1f wrote is kept as a fixture | 310 answers must stay the same |
 | [The first simulation](simulation.md) | The real decisions, in imitations of the roles, so that a seed replays. Since replaced | Ten bugs fixed, and 90 TB repaid |
 | [Simulating the real roles](real-roles.md) | Virtual time and a seeded scheduler, by an overlay on Go's runtime | Every seed replays to the byte; three bugs fixed, and two shortfalls of the gate found |
 | [People in the simulation](simulated-commands.md) | Commands go to two more runs, whose checkers know only what clients were told | 13 of the first 24 schedules find a fault in code that had passed thousands |
@@ -188,7 +194,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [704](bug-704-survivors-set-aside.md): a disaster is taken for a wipe, or a wipe for a disaster
 - [705](bug-705-saved-withdrawn.md): `saved` could be withdrawn
 - [706](bug-706-a-revoked-buffers-key.md): a revoked buffer's key can acknowledge frames (mended in part), and the cure for a false revocation
-- [707](bug-707-a-buffer-of-tiny-frames.md): nothing bounds a buffer's number of frames (open)
+- [707](bug-707-a-buffer-of-tiny-frames.md): nothing bounds a buffer's number of frames
 - [708](bug-708-four-cases-never-traced.md): four cases that were never traced (one is explained)
 - [801](bug-801-revocation-returns-before-it-cuts.md): a revocation returned before it had closed the open connections
 - [802](bug-802-a-near-stray-and-a-pause.md): a near stray and a pause have frames called lost before they are sent
@@ -319,4 +325,21 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [927](bug-927-a-cancelled-pass-hid-a-mark.md): a cancelled pass hid an incomplete calibration from a deletion (mended in part)
 - [928](bug-928-a-renewed-workers-old-outputs.md): a renewed worker's old outputs are committed after `redo WORKER` (open)
 - [929](bug-929-a-pack-lost-at-both-sites.md): a pack of results can be lost with one store at each site (open)
-- [930](bug-930-a-new-pass-says-stalled.md): a new pass says at first that its file cannot be read (open)
+- [930](bug-930-a-new-pass-says-stalled.md): a new pass says at first that its file cannot be read
+- [942](bug-942-tasks-shared-a-directory.md): a worker's tasks shared one working directory
+- [943](bug-943-preemption-committed-short-outputs.md): preemption committed short outputs as ok
+- [944](bug-944-files-were-misread.md): cluster files and scenarios were misread (mended)
+- [945](bug-945-old-file-shortens-a-grace.md): one keeper's old file purged a run that was promised a day
+- [946, 947, 961, 962 and 963](bug-946-grid-tools-as-used.md): grid tools as their users have them
+- [948](bug-948-a-copy-overwrote-its-own-files.md): a copy through fsspec overwrote its own files (mended)
+- [949, 950, 966 and 970](bug-949-tokens-that-outlast.md): work outlasts its token, and its issuer
+- [951](bug-951-checksums-that-were-passed-over.md): a sender's checksums were passed over
+- [952](bug-952-too-many-frames.md): too many frames a second cut the rate at which any were taken
+- [954](bug-954-a-banner-became-output.md): what a library printed before `serve` became part of the output
+- [955](bug-955-anybody-cancels-a-pass.md): a physicist could cancel anybody's pass
+- [964](bug-964-sound-archives-were-refused.md): the check refused sound archives (mended)
+- [965](bug-965-closed-files-kept-their-sockets.md): closed files kept their sockets (mended)
+- [967](bug-967-last-only-in-the-command.md): run control could not use `last:`
+- [969](bug-969-verdicts-that-mislead.md): a healthy cluster warned, and a full one gave the wrong advice
+- [973](bug-973-benchmarks-that-nothing-ran.md): lab/load's workers got no results, and nothing ran it
+- [1080 and 1081](bug-1080-links-are-not-files.md): two mends broke sound programs
