@@ -16,7 +16,7 @@ const (
 	sampleWait = 500 * time.Millisecond
 
 	// A site is elsewhere if its round trip is at least farAway, which is 200 km of fibre, and farFactor times the
-	// other site's. Sites that are close together, as in a rehearsal, are never told apart.
+	// other site's. Closer sites cannot be told apart, and a standing queue passes for distance.
 	farAway   = 2 * time.Millisecond
 	farFactor = 10
 )
@@ -38,7 +38,9 @@ func CheckLocation(ctx context.Context, config *cluster.Config, self *cluster.No
 		}
 	}
 	return fmt.Errorf("the cluster file puts %s at %s, but that site's machines are %v away and %s's only %v: "+
-		"correct its location, and run init again", self.Name, self.Location, own, otherSite, other)
+		"if that is not where it stands, correct its location and run init again; "+
+		"otherwise start it again once its site's network is less congested",
+		self.Name, self.Location, own, otherSite, other)
 }
 
 // distance is the median round trip to a site's other machines, or 0 if none answers.

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,6 +40,8 @@ func TestAStoreThatStandsAtTheOtherSiteIsFoundOut(t *testing.T) {
 		measure := func(_ context.Context, addr string) time.Duration { return measured[addr] }
 		if err := CheckLocation(t.Context(), config, self, measure); (err != nil) != c.refused {
 			t.Errorf("if %s: %v", c.what, err)
+		} else if c.refused && !strings.Contains(err.Error(), "congested") { // bug 1101
+			t.Errorf("a queue gives the same times as if %s, but the advice is only: %v", c.what, err)
 		}
 	}
 }
