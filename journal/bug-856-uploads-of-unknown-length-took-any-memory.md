@@ -17,3 +17,6 @@ Six such uploads of 50 MB, four at a time at that buffer, were all taken and rea
 **A buffer that relays.** Twelve such uploads of 48 MB still took a relaying buffer of 60 MB to 1,348 MB. They now stay within the same shared limit, and wait for it, which took that buffer to 148 MB.
 One at a time may go beyond the limit, or all could wait, each half read. Reserving the buffer's room as bytes arrive has that deadlock too, and would end it by refusing frames for good.
 `TestRelayedUploadsOfUnknownLengthWaitForMemory` shows it.
+
+**A cost that a tester found (bug 1102).** Eight uploads of 50 MB and unknown length came at once, twice, to a buffer of 120 MB whose disk held 30 MB. Before, all 16 got 201, and the buffer's memory peaked at 1,027 MB.
+Now it peaks at 635 MB, and two get 500 with "send the frame again": the relayed uploads hold the budget, so those two had dropped their heads when the disk filled. That is one play of each.

@@ -9,7 +9,7 @@ So each keeper also declares its `delete_grace` in the ledger, beside its archiv
 
 **The cost.** A shorter grace holds only once every keeper has it, and only for new deletions; `--now` still ends one. Every keeper makes one small write when its file or certificate has changed.
 
-**The other settings,** by reading each use in a keeper:
+**Other settings.** This is what we expect of them. Not every use was read, and none was tried with files that differ. The table leaves out `nodes`, `max_frame` and `pin_share`, which keepers also read.
 
 | Setting | One keeper with another value |
 |---|---|
@@ -19,6 +19,6 @@ So each keeper also declares its `delete_grace` in the ledger, beside its archiv
 | `deadline` | begins an unopened run's prompt pass, or runs a task without an input, sooner. A later opening is then refused, and the result is marked `incomplete` |
 | `passes`, `programs`, `limits` | gives a run that it opens its own chain and defaults, or lets in another pass |
 
-None of those destroys anything, but the last two rows still decide for all. They need one map for the cluster.
+None of those should destroy anything, but the last two rows still decide for all. They need one map for the cluster.
 
 **The test.** `TestNoKeepersOwnFileShortensAGrace` failed before.

@@ -13,3 +13,5 @@ The test starts today's `up` on it, asks them all again, checks that each frame 
 - An answer may gain keys. Those that the release gave anywhere are compared everywhere, so a result that newly says `incomplete` fails the test.
 
 **A wrong turn.** The first script asked for every name that might exist. Each 404 takes a keeper's confirmation, and that would have taken minutes. It now asks for what the listings name.
+
+**An independent check that it can fail.** Three faults were planted, one at a time, with the wait cut to 40 s, and the test failed for each: a table of results that must have the newer columns, an old redo's distrust that is ignored, and a loss record that is read with the wrong number of items.
