@@ -444,3 +444,28 @@ By a reader who wrote none of them. All were read, and none was run. No limit, t
 | The pickle's test (bug 926) | Stricter. It has the same demand, and makes it of a file without a cache too |
 | `TestACancelledPassDoesNotHideAnIncompleteFile` and `TestParametersThatJSONWouldChangeAreRefused` | They are new |
 | `TestTheCommandsThatAreStillMisread`, and the scripts of bugs 876, 927 and 928 | They are new, and expected to fail. They demand nothing, and replace nothing |
+
+## A second reading of the changes since `f8cda1f`
+
+By a reader who wrote none of them. Every changed line of a test, check, scenario and script was read, and the lists of tests' names were compared, so that no moved file could hide a loss. No bug was planted.
+Tests that only moved, follow a renaming or gained demands are left out.
+
+| Change | As strict as before? |
+|---|---|
+| `reader-limits` demanded 429 of a reader who waits for each answer. It now demands that this reader is served, at no more than its rate (bug 963) | The new demand is right, since a reader may now be slowed. **But two had no successor there:** a 429 with `Retry-After`, and that the reader is served after that wait. Both are back, for a flood of 400 requests at once. That addition is the second reader's, and nobody else has read it |
+| `TestEachReaderHasALimit`, `TestARequestCannotCostFarMoreThanItsSenderPays`, `TestAnAccountGetsItsRateAndItsBurst` | Yes. Each refusal became the least time that the same limit implies, and the count of 700 is the same |
+| `TestTickets` lets an unused ticket expire (bug 962) | Yes. `TestATicketLastsWhileItIsUsed` has a used one lapse after a minute without use, and the probe `redirects` is unchanged |
+| Two programs of `TestAResidentProgramThatBreaksTheProtocolFails` now read their frame (bug 954) | **No.** One that prints a stray line and never reads failed at once. It now runs until it is stopped, since that line may be a library's banner. That is the mend's price, but nothing tested it. `TestAResidentProgramThatTalksAndNeverReadsFailsAtItsTimeout` has the two old programs |
+| `TestASecondProcessThatFailsGivesNoOutput` is ordinary, and its second process now waits until the first has gone (bug 864) | Stricter, since it was expected to fail. But it steps round what is left: `(printf half; exit 3) & sleep 0.2` still gives the output `half`. Its old program failed rightly in 200 of 200 tries. **Its control, a wrapper that waits, had no successor,** and is back as a test of its own |
+| `TestWhenAVoteIsFirm`: two workers of eight no longer make a firm vote (bug 214) | Reversed, and rightly: it demanded the bug. The cases of a dark site are unchanged |
+| `TestACopyIsUnreadableForAsLongAsItIsSetAside` (bug 105) | Reversed for wrong bytes, and rightly: the copy is not destroyed |
+| `TestForgottenRunStaysForgotten`, three tests of restores and files, and `TestARedoOfAWorkerPassesOverNoHiddenResult` (bugs 803, 896, 910, 927) | Stricter about answers: each refusal or note stood in for a mark, and the mark itself must now outlast the purge or the grace. **Given up on purpose:** that a purge leaves no key in the ledger |
+| Four comparisons in `resultdb` leave out `Place` | Yes. Every field that there was is still compared |
+| `TestADeletionSparesOtherBytesUnderANameThatWasTakenThreeTimes` restarts its buffer (bug 819) | Yes. Its last demand is the same, it now demands a 409, and `TestEveryTakingOfANameIsCounted` has the count within one life |
+| The tests of bugs 115 and 818 in `catalog` are ordinary, and accept a refusal | Stricter, since they were expected to fail. That of bug 115 asks without `--force`. A forced deletion can still take unseen bytes from before disk format 3 |
+| `TestSlowDownloadsOf50MBAreBoundedAndHoldUpNoFrame` has 600 downloads under a byte limit, for 150 (bug 405) | Its workload changed, and had to: each download is cheaper, so 150 no longer reach the bound. Both old demands stay, and 500 must begin |
+| `TestOneJobCannotTakeAllItsWorkersPlaces`, and the tests of bugs 205, 213, 406, 705, 831, 845, 853, 868, 874 and 929 | Stricter: a lower bound, or a failure in place of a skip, with the same seeds |
+| `TestSitesThatAreApartDoNotRedoEachOthersRedos` has a pass that reads the outputs (bug 868) | Yes. Without one nothing is redone. The upper bound is the same, with one more task under it |
+| Five tests' programs name their gate files by an absolute path (bug 942) | Yes. They relied on a shared working directory, and their demands are the same |
+| The fuzzer of the interface accepts 428, for deleting a run alone (bug 835) | Looser by one documented answer, and rightly. It no longer accepts 307 there |
+| `scripts/test` and `scripts/drills` play in lanes, and `lab/e2e` runs more clusters at once | Yes. Every step, scenario and linter is still played |

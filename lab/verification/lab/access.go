@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -166,5 +167,29 @@ func exceedLimits(s *stage, a, _ string) {
 	flood(frames[0].path(), 1)
 	s.wait(1)
 	flood("/catalog", physicistRequests)
+	s.requireFloodRefused(check, physicist, s.quietURL(keeper, "/catalog"))
 	s.wait(burst) // the probes use this token too
+}
+
+// requireFloodRefused asks all at once for twice what a reader may run ahead by.
+func (s *stage) requireFloodRefused(check string, reader *api.Client, url string) {
+	answers := make([]api.Answer, 2*burst*physicistRequests)
+	var asking sync.WaitGroup
+	for i := range answers {
+		asking.Go(func() { answers[i] = reader.Get(s.ctx, url) })
+	}
+	asking.Wait()
+	longest := 0
+	for _, answer := range slices.DeleteFunc(answers, api.Answer.OK) {
+		wait, err := strconv.Atoi(answer.Header.Get("Retry-After"))
+		typed := answer.Header.Get("Content-Type") == "application/problem+json"
+		s.require(check, answer.Status == http.StatusTooManyRequests && err == nil && typed,
+			"a flood is refused with 429 and Retry-After: %v %v", answer, answer.Header)
+		longest = max(longest, wait)
+	}
+	s.require(check, longest > 0, "some of a flood is told to wait")
+	s.require(check, s.Client.Get(s.ctx, url).OK(), "another identity is served after a flood")
+	s.wait(longest)
+	answer := reader.Get(s.ctx, url)
+	s.require(check, answer.OK(), "a reader is served after the %d s that it was told to wait: %v", longest, answer)
 }
