@@ -14,10 +14,13 @@ An overlay keeps the names that it has looked up, so a resident program would go
 
 **Cost.** With about 60 entries copied, `BenchmarkStart` took 3.0 to 3.5 ms with no sandbox and 11.9 to 14.2 ms in namespaces, in three runs on a busy machine. The release took 1 ms and 6.7 to 11.7 ms earlier. Most of the rise should be a `stat` of each copy and its source.
 
-**Left.** Large entries are still links for resident, shared, unconfined and Landlock programs, and so is all above `dir`. There the bug remains.
+**1088.** The tester then gave a resident program 302 files, and its search found none. One that sets `dir` now gets real directories for up to 4,095 paths (`TestAProgramThatStartsOnceFindsHundredsOfFiles`, which failed first).
+There is a bound because every path is checked for every task. That cost was not measured.
+
+**Left.** Beyond those bounds, entries are still links for resident, shared, unconfined and Landlock programs, and so is all above `dir`. There the bug remains, and `TestAnUnconfinedProgramFindsHundredsOfFiles` is expected to fail.
 
 **1081.** In `reco 2> >(grep -v Warning >&2)`, grep is an orphan, and exits 1 if it passes no line. That failed every task.
 Now grep's status 1 is no failure, nor is any end of a process that was seen with standard error or `/dev/null` as its standard output.
-To count only orphans that outlive the first process would be a race, which `(printf half; exit 3) &` could win. Two more cases of `TestASecondProcessThatFailsGivesNoOutput` failed first.
+To count only orphans that outlive the first process would be a race, which `(printf half; exit 3) &` could win. A helper that fails before it has been seen still fails its task. Two more cases of `TestASecondProcessThatFailsGivesNoOutput` failed first.
 
 **1082.** `$TMPDIR` lay deep in scratch, and Python's `multiprocessing` could not name its socket in 107 bytes. A long one is now reached through a link in `/tmp`. `TestThereIsRoomForASocketsNameInTmpdir` failed first.

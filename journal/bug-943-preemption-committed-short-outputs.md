@@ -13,6 +13,7 @@ With the worker told 950 ms after its programs, 0 of 8 outputs were short.
 | Python removes its handlers as it exits, so the last look is not enough | Looks come every 5 ms at first. A handler that was seen once counts for the whole build. After a build's first success, they come an eighth as often |
 | Go's runtime catches every signal, so every Go program would wait | Package `program` gives these signals their default action before `main`. A later `signal.Notify` shows as a handler. A Go program that does not use the package waits |
 | The sandbox's launcher is a Go program too | A mask of all signals counts only if it is the last that was seen of its process |
+| A plain shell was held once under the race detector. By reading, a look had caught the launcher half way through installing its handlers | A running process whose handlers are all the signals up to some number is passed over |
 | Shells and Python always catch SIGINT, and bash blocks SIGTERM around a fork. A plain Python program behind pyenv's shim was held in our test | Those signs are ignored in Python, and in a process that catches SIGCHLD |
 
 **Only reasoned about.** To hold every success is exact, but adds a second to a result that takes 350 ms. `ptrace` sees each signal, but is often forbidden, and keeps debuggers out.

@@ -242,3 +242,23 @@ func TestThereIsRoomForASocketsNameInTmpdir(t *testing.T) {
 		t.Errorf("$TMPDIR is %s", dir)
 	}
 }
+
+// findsAll reports whether a program's search finds each of so many files in its dir.
+func findsAll(t *testing.T, spec cluster.Program, files int) bool {
+	spec.Dir = t.TempDir()
+	for i := range files {
+		write(t, filepath.Join(spec.Dir, "calib/gains", fmt.Sprint(i, ".txt")), "", 0o600)
+	}
+	found := newBench(t, spec, t.TempDir()).shell(t, "find . -name '*.txt' | wc -l")
+	return strings.TrimSpace(found) == fmt.Sprint(files)
+}
+
+// Bug 1088.
+func TestAProgramThatStartsOnceFindsHundredsOfFiles(t *testing.T) {
+	t.Parallel()
+	resident, shared := runsLines(t), runsLines(t)
+	resident.Resident, shared.Shared = true, true
+	if !findsAll(t, resident, 600) || !findsAll(t, shared, 600) {
+		t.Error("it did not find them all")
+	}
+}

@@ -71,6 +71,8 @@ func newPrograms(n *node.Node) *programs {
 		}
 		words := shellWord.FindAllString(strings.Join(spec.Command, " "), -1)
 		in.spaces.source = workdir.NewSource(spec.Dir, words, p.sandbox.Hides)
+		// With no dir, it is wherever the worker was started, which may be "/".
+		in.spaces.source.Lasting = (spec.Resident || spec.Shared) && spec.Dir != ""
 		p.allowed[name], assumed[name] = in, ""
 	}
 	p.installed.Store(&assumed)

@@ -3,6 +3,7 @@ package family
 import (
 	"fmt"
 	"maps"
+	"math/bits"
 	"os"
 	"regexp"
 	"slices"
@@ -37,7 +38,7 @@ func (f *Family) Look() {
 
 // noteHandlers takes in one process's signals. The caller holds mu.
 func (f *Family) noteHandlers(pid int, s status) {
-	if !s.found {
+	if !s.found || s.mayBeStartingGo() {
 		return
 	}
 	delete(f.mayCatch, pid)
@@ -76,8 +77,15 @@ func (m mask) isBlanket() bool { return m.has(syscall.SIGURG) && m.has(syscall.S
 
 // A status is a part of /proc/PID/status.
 type status struct {
-	found, asleep            bool
-	pending, blocked, caught mask
+	found, asleep, running            bool
+	pending, blocked, caught, ignored mask
+}
+
+// mayBeStartingGo recognises Go's runtime half way through installing its handlers, which it does in order.
+func (s status) mayBeStartingGo() bool {
+	const passedOver = 1<<(syscall.SIGKILL-1) | 0b11111<<(syscall.SIGCONT-1) // the five are for job control
+	upToLast := mask(1)<<bits.Len64(uint64(s.caught)) - 1
+	return s.running && s.caught != 0 && !s.caught.isBlanket() && (s.caught|s.ignored|passedOver)&upToLast == upToLast
 }
 
 func statusOf(pid int) status {
@@ -88,12 +96,13 @@ func statusOf(pid int) status {
 		return value
 	}
 	signals := func(name string) mask {
-		bits, _ := strconv.ParseUint(field(name), 16, 64) // the kernel wrote it
-		return mask(bits)
+		set, _ := strconv.ParseUint(field(name), 16, 64) // the kernel wrote it
+		return mask(set)
 	}
 	return status{
 		found:   err == nil && field("Threads") != "0", // one that is being reaped shows no signals
 		asleep:  strings.HasPrefix(field("State"), "S"),
+		running: strings.ContainsAny(field("State"), "RD"), ignored: signals("SigIgn"),
 		pending: signals("ShdPnd"), blocked: signals("SigBlk"), caught: signals("SigCgt"),
 	}
 }

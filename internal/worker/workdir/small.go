@@ -15,10 +15,11 @@ import (
 
 // To find, tar and cp, a link is not the file. So as many of dir's entries are copied as fit these bounds.
 const (
-	maxSmallPaths = 256
-	maxSmallBytes = 4 << 20
-	scratchShare  = 1000 // nor may one process's copies take more than this fraction of the scratch disk
-	maxSurveyed   = 16   // the most directories that are looked into and found too large
+	maxSmallPaths   = 256
+	maxLastingPaths = 4096 // see Source.Lasting; each path costs every task a few microseconds
+	maxSmallBytes   = 4 << 20
+	scratchShare    = 1000 // nor may one process's copies take more than this fraction of the scratch disk
+	maxSurveyed     = 16   // the most directories that are looked into and found too large
 )
 
 // A survey says which entries of a directory are small enough to copy.
@@ -27,6 +28,8 @@ type survey struct {
 	dirs  map[string]stamp // home, and the small ones
 	files map[string]bool  // true for those that are copied
 	bytes int64
+	// tooLarge has the directories of too many paths, which are not looked into again while they stay the same.
+	tooLarge map[string]stamp
 	// whole says that no entry was too large.
 	whole bool
 }
@@ -78,23 +81,33 @@ func (s *Source) survey(home, root string) *survey {
 	if syscall.Statfs(filepath.Dir(root), &disk) == nil && disk.Blocks > 0 {
 		room = min(room, int64(disk.Blocks*uint64(disk.Bsize)/scratchShare))
 	}
-	if last := s.surveyed.Load(); last.holds(home, room) {
+	last := s.surveyed.Load()
+	if last.holds(home, room) {
 		return last
 	}
-	v, tooLarge := newSurvey(home), 0
+	v, paths := newSurvey(home), maxSmallPaths
+	v.tooLarge = map[string]stamp{}
+	if s.Lasting {
+		paths = maxLastingPaths
+	}
 	v.noteDir(home)
 	scratch, _ := filepath.EvalSymlinks(filepath.Dir(root)) // if it has gone, Reset fails anyway
 	for _, e := range s.ranked(home) {
 		path := filepath.Join(home, e.Name())
-		skipped := e.IsDir() && (tooLarge >= maxSurveyed || strings.HasPrefix(scratch, path+"/"))
-		if skipped || !v.add(path, room) {
-			if v.whole = false; e.IsDir() {
-				tooLarge++
-			}
+		if !e.IsDir() {
+			v.whole = v.add(path, paths, room) && v.whole
+		} else if v.passesOver(path, scratch, last) || !v.add(path, paths, room) {
+			v.whole, v.tooLarge[path] = false, stampOf(unix.Stat, path)
 		}
 	}
 	s.surveyed.Store(v)
 	return v
+}
+
+// passesOver reports whether a directory is taken to be too large without a look into it.
+func (v *survey) passesOver(dir, scratch string, last *survey) bool {
+	asBefore := last != nil && last.tooLarge[dir] == stampOf(unix.Stat, dir)
+	return asBefore || len(v.tooLarge) >= maxSurveyed || strings.HasPrefix(scratch, dir+"/")
 }
 
 // ranked lists dir's entries: those that the command names, then directories, and last files, which may be many logs.
@@ -106,10 +119,10 @@ func (s *Source) ranked(home string) []fs.DirEntry {
 }
 
 // add takes an entry with all that is below it, unless those are too many. Files that find no room stay links.
-func (v *survey) add(top string, room int64) (fits bool) {
+func (v *survey) add(top string, paths int, room int64) (fits bool) {
 	tree := newSurvey(top)
 	_ = filepath.WalkDir(top, func(path string, e fs.DirEntry, err error) error {
-		if fits = err == nil && v.paths()+tree.paths() < maxSmallPaths; !fits {
+		if fits = err == nil && v.paths()+tree.paths() < paths; !fits {
 			return fs.SkipAll
 		}
 		tree.note(path, e, room-v.bytes)

@@ -28,6 +28,9 @@ const (
 
 // A Source is one program's dir, and what has been learned of the entries that the program writes to.
 type Source struct {
+	// Lasting says that a process serves many tasks, and so can afford far more of dir's directories as real ones.
+	Lasting bool
+
 	path   string
 	above  int
 	named  map[string]bool     // the paths within it that the command names
