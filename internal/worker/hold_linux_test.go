@@ -9,12 +9,28 @@ import (
 	"github.com/halcyon-daq/butterfly/internal/frame"
 )
 
-// Bug 943. It is not parallel, since every worker in this process would get the signal.
+// Bug 943.
 func TestAnOutputThatASignalCutShortIsMadeAgain(t *testing.T) {
+	if !isWholeAfterASignal(t, `trap 'echo partial; exit 0' USR1; `+signalledOnce) {
+		t.Error("the partial output was committed")
+	}
+}
+
+// Bug 1086. It is expected to fail: see journal/bug-943-preemption-committed-short-outputs.md.
+func TestAnOutputThatASignalCutShortInAPipelineIsMadeAgain(t *testing.T) {
+	if !isWholeAfterASignal(t, `sh -c '`+signalledOnce+`' | cat`) {
+		t.Skip("expected to fail: the empty output was committed")
+	}
+}
+
+// signalledOnce is a script whose first attempt gets the signal that its worker got.
+const signalledOnce = `[ -e told ] || { : >started; until [ -e told ]; do sleep 0.02; done; kill -USR1 $$; }
+	echo whole`
+
+// isWholeAfterASignal is not for parallel tests, since every worker in this process would get the signal.
+func isWholeAfterASignal(t *testing.T, program string) bool {
 	meet := t.TempDir()
-	s := newSite(t, 1, 1, script("cd "+meet+`; trap 'echo partial; exit 0' USR1
-		[ -e told ] || { : >started; until [ -e told ]; do sleep 0.02; done; kill -USR1 $$; }
-		echo whole`))
+	s := newSite(t, 1, 1, script("cd "+meet+"; "+program))
 	s.start(keeper0, s.keeper)
 	s.start(worker0, Run)
 	s.emit(1)
@@ -25,7 +41,5 @@ func TestAnOutputThatASignalCutShortIsMadeAgain(t *testing.T) {
 	syscall.Kill(os.Getpid(), syscall.SIGUSR1)
 	os.WriteFile(filepath.Join(meet, "told"), nil, 0o600)
 	key := raw.At(0).InPass(frame.Prompt)
-	if r := s.awaitResults()[key]; r.Sum != key.SumOf([]byte("whole\n")) {
-		t.Errorf("%+v was committed", r)
-	}
+	return s.awaitResults()[key].Sum == key.SumOf([]byte("whole\n"))
 }
