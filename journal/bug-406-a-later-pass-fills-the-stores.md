@@ -24,10 +24,17 @@ and `TestALaterPassWithoutRoomForSecondCopiesDoesNotStopThePromptPass` cover the
 **Cost.** A site whose stores are 85% full does no reprocessing, and does not fetch later outputs from the other. One that is 95% full does not fetch prompt outputs either.
 There is one new message, `discard`, and a sixth field in a pass's control key. A stalled pass goes on trying, and so uses idle slots.
 
-**What is left.** There is no quota below 85%, so one pass can keep other later passes waiting until an admin acts. The reserve is a share of the whole store, and not of each disk. The simulation does not play `discard`.
+The simulation does not play `discard`.
 
 **An independent tester** reran the review's script: every store kept over 18% free, and the next run had its frames at both sites and its prompt results in 0.9 s.
 After a discard, `get`, `wait`, `pass resume` and `--file gains=last:PASS` all refused, a pass that read those outputs stalled and said why, and the prompt pass could not be discarded. A discard during a cut was not tried.
 
-`TestOnePassLeavesRoomForOtherLaterPasses` and `TestALaterPassLeavesRoomForFramesOnEachDisk` in internal/store show what is left, and are expected to fail.
-The second has tiny disks. Large ones fill up more evenly, since each takes many pages of frames.
+## The quota, and the reserve on each disk
+
+Two things were left: one pass could take the room of all other later passes, and the reserve was a share of the store, so one disk could fill.
+
+A copy now goes only to a disk of which it leaves the reserve. And a later pass may hold four times what it leaves free above the reserve, as a queue may in a switch's shared memory.
+A fixed quota was rejected, since no figure suits both a site with one pass and a site with a hundred. A pass is counted by its name over all runs, or a range of runs would get a quota for each.
+Somebody who uses many names can still come near 85%.
+
+`TestOnePassLeavesRoomForOtherLaterPasses` and `TestALaterPassLeavesRoomForFramesOnEachDisk` were expected to fail, and now pass.

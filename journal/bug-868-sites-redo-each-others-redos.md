@@ -13,6 +13,9 @@ We kept the first redo of each output, since this site may take it up, and can t
 
 **Cost.** A pass whose redo the other site took up is not complete here until the link returns.
 
-**What it leaves.** While new outputs keep coming during such a cut, each site still begins one redo of each pass every half `store_grace`. The rule does not apply while a site hears only some of the other's stores.
+## The first redo goes too
 
-`TestSitesThatAreApartRedoNothingThatExists` in lab/sim shows the redos that are left, and is expected to fail: 120 frames had 233 attempts, and 120 with a `store_grace` that outlasts the cut.
+Each site still redid every output of the other once: 120 frames had 233 attempts. While the sites are apart, a keeper now leaves the other site's outputs alone, unless another pass reads them.
+Never redoing them was rejected, since a chain over both sites' outputs would then wait for the link, though it could be computed. The rule does not apply while a site hears some of the other's stores.
+
+`TestSitesThatAreApartRedoNothingThatExists` was expected to fail, and now passes. The older test got a pass that reads the outputs, so that there are still redos to count: 48 frames have 90 attempts.

@@ -1,4 +1,4 @@
-# Bug 911: a result waits out a dead store's grace, though the other site has the frame (open)
+# Bug 911: a result waits out a dead store's grace, though the other site has the frame
 
 An independent tester found it.
 
@@ -7,7 +7,7 @@ With both defaults the wait is ten minutes, and so in time.
 
 **Cause.** A site fetches no frame that a silent store of its own has, until that store's grace is over (`needsOf` in repair/needs.go).
 
-**A mend was tried, and is not in the code.** The planner keeps the raw frames that only a silent store here and the other site have. After a quarter of `deadline`, it fetches as stranded those that `Wanted` names.
-All 16 results then came after 17 s, and the 276 simulation cases with a long grace and a long fault of one store passed. It has not been through the whole simulation, in which it may change other cases.
+**Fix.** The planner keeps the raw frames that only a silent store here and the other site have. After an eighth to a quarter of `deadline`, it fetches as stranded those that workers wait for.
+Fetching them at once was rejected, since a store that only restarts would cost the link its whole backlog. If the store returns, the site keeps both copies of those few frames. A later pass has no deadline, and still waits for the grace.
 
-**Test.** `scripts/known-bugs 911` is expected to fail.
+**Test.** `TestAFrameThatWorkersWaitForDoesNotWaitOutASilentStoresGrace` in keeper/repair.
