@@ -212,6 +212,9 @@ func (b *buffer) drive(ctx context.Context) {
 	}
 }
 
+// A buffer is filling once one part in backlogShare of it, beyond its pins, is in use.
+const backlogShare = 8
+
 // send has a store take a copy. The caller holds mu.
 func (b *buffer) send(ctx context.Context, o *custody.Order) {
 	b.follow(ctx, o.To)
@@ -219,6 +222,8 @@ func (b *buffer) send(ctx context.Context, o *custody.Order) {
 		Key: o.Copy.Key, Sum: o.Copy.Sum, Size: o.Copy.Size, Mark: o.Copy.Mark,
 		Incarnation: b.storage.IncarnationOf(o.Copy.Key), From: b.Self.Name, Rank: o.Rank(), Insist: o.Insist,
 	}
+	used, pinned := b.custody.Usage()
+	req.Filling = used-pinned > int64(b.Self.Capacity)/backlogShare
 	if o.From != nil {
 		req.From = o.From.Name
 	}

@@ -97,6 +97,8 @@ type TakeRequest struct {
 	Rank link.Rank
 	// Insist asks a store whose disk is slow to try all the same: no other would.
 	Insist bool
+	// Filling says that the asking buffer has a backlog. If its copy is late, the store stops other work for it.
+	Filling bool
 	// Incarnation is that of a buffer's frame; see storage.Host.IncarnationOf. Keepers need not say theirs, since they ask only stores that share it.
 	Incarnation inventory.Incarnation
 	// Closed is given for a frame of a deleted run, and for a content of a conflict. If the store has the same bytes with an earlier time, they take this one.

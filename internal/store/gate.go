@@ -29,7 +29,7 @@ const (
 //   - While none is, every transfer goes at full speed.
 //   - While a class is late, each later class moves one transfer at a time. That costs little
 //     if the cause is the site's link, and not the store.
-//   - While a buffer cannot free a frame for want of a late copy, only the prompt pass's reads keep that.
+//   - While a filling buffer cannot free a frame for want of a late copy, only the prompt pass's reads keep that.
 //
 // Each class may always move its share.
 type gate struct {
@@ -40,7 +40,7 @@ type gate struct {
 
 	mu          sync.Mutex
 	late        [link.Classes]int // transfers
-	buffersHeld int               // those of them that keep a frame in its buffer
+	buffersHeld int               // those of them that keep a frame in a filling buffer
 	slices      [link.Classes]slice
 	shares      shares
 }
@@ -60,24 +60,24 @@ func newGate(disks int) *gate {
 	return g
 }
 
-// watch counts work as late from lateAfter on, until done is called.
-func (g *gate) watch(rank link.Rank) (done func()) {
+// watch counts work as late from lateAfter on, until done is called. Filling is that of its protocol.TakeRequest.
+func (g *gate) watch(rank link.Rank, filling bool) (done func()) {
 	if rank.Class() == link.BackgroundClass { // nothing yields to it
 		return func() {}
 	}
-	timer := time.AfterFunc(lateAfter, func() { g.countLate(rank, 1) })
+	timer := time.AfterFunc(lateAfter, func() { g.countLate(rank, filling, 1) })
 	return sync.OnceFunc(func() {
 		if !timer.Stop() {
-			g.countLate(rank, -1)
+			g.countLate(rank, filling, -1)
 		}
 	})
 }
 
-func (g *gate) countLate(rank link.Rank, change int) {
+func (g *gate) countLate(rank link.Rank, filling bool, change int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.late[rank.Class()] += change
-	if rank.HoldsBuffer() {
+	if filling && rank.HoldsBuffer() {
 		g.buffersHeld += change
 	}
 }
@@ -101,7 +101,7 @@ type flow struct {
 }
 
 func (g *gate) begin(ctx context.Context, rank link.Rank) *flow {
-	return &flow{gate: g, ctx: ctx, class: rank.Class(), lane: rank.Class(), done: g.watch(rank)}
+	return &flow{gate: g, ctx: ctx, class: rank.Class(), lane: rank.Class(), done: g.watch(rank, false)}
 }
 
 // beginInput is begin for a worker's read. The prompt pass reads each frame about once, whereas its outputs may have

@@ -21,6 +21,7 @@ type network struct {
 
 // send moves one transfer, and returns its longest wait at the gate.
 func (n *network) send(ctx context.Context, rank link.Rank, size int) (held time.Duration) {
+	defer n.gate.watch(rank, true)()
 	f := n.gate.begin(ctx, rank)
 	defer f.end()
 	for size > 0 && ctx.Err() == nil {
@@ -81,11 +82,11 @@ func TestDownloadsYieldToThePromptPass(t *testing.T) {
 	})
 }
 
-// A sagging link makes second copies late, and leaves the stores' own network idle.
+// A sagging link makes copies late. The other site keeps the buffers empty, and the stores' own network is idle.
 func TestDownloadsGoOnWhileOnlyTheLinkIsShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGate(1)
-		defer g.watch(link.Live)()
+		defer g.watch(link.First, false)()
 		stalled := g.begin(t.Context(), link.Background)
 		time.Sleep(2 * lateAfter)
 		stalled.step(1)
@@ -99,7 +100,7 @@ func TestDownloadsGoOnWhileOnlyTheLinkIsShort(t *testing.T) {
 func TestThePromptPassReadsOnWhileABufferWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGate(1)
-		defer g.watch(link.First)()
+		defer g.watch(link.First, true)()
 		time.Sleep(2 * lateAfter)
 		input, began := g.beginInput(t.Context(), link.Prompt), time.Now()
 		defer input.end()

@@ -60,7 +60,7 @@ func (s *store) take(ctx context.Context, asker wire.Peer, req protocol.TakeRequ
 	if asker.Role == cluster.Buffer {
 		req.Rank = req.Rank.OfBuffer(req.Mark)
 	}
-	defer s.gate.watch(req.Rank)()
+	defer s.gate.watch(req.Rank, req.Filling)()
 	defer s.readScheduler.beginWork(req.Rank.Class())()
 	t, err := s.awaitTurn(ctx, req)
 	if err != nil {
