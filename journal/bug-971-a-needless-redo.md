@@ -1,0 +1,9 @@
+# Bug 971: work is repeated after two outages in a row (open)
+
+**How it shows.** Ridgeway is cut off from 15 to 45 s, and Corbel from 80 to 105 s, before Ridgeway has been repaid. 5,760 results take 6,460 attempts.
+
+**Cause.** We first guessed at busy stores or lost claims, but those explain only the 53 attempts that were repeated at the cuts. The other 647 came between 110 and 170 s, each about 100 s after its first.
+They are for frames that Corbel processed during the first cut. We infer a redo: during the second cut Ridgeway cannot read their outputs, and it lacks the frames too.
+So the redo can run only once Corbel is back, when nobody needs it. It takes a `store_grace` that is shorter than the outage.
+
+**A mend** would begin no redo on silence while the task's inputs are out of reach too.
