@@ -32,6 +32,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Losses and memory rest on answers](answers-not-timers.md) | The buffer has the last word on a loss; a restarted site needs another location's word | Both faults became unit tests that failed, and seed 11723 passes |
 | [Repair that cannot stall](repair-stalls.md) | A growing backoff, any source, and frames that stay in a buffer | Three stalls, each reproduced |
 | [Versions](versions.md) | An unknown file stops the node; an unknown message is refused | Argued, not measured |
+| [One order at a store](one-order.md) | Four classes, each with a share, at the link, the disks and the network | No live frame is refused beside a pass, where 119 of 244 were |
 | [The scheduler of copies](scheduler.md) | Not yet decided. The simulation now limits a store's machine | Four stories of overload outlast their cause |
 | **Processing them** | | |
 | [Sharing work](sharing-work.md) | Claims pulled as slots come free, not a fixed split | Worst added wait 1.9 to 2.0 s, against 2.6 to 3.1 |
@@ -306,7 +307,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [908](bug-908-a-restore-missed-lost-packs.md): `ledger recover` did not notice that packs were gone
 - [909](bug-909-a-directory-for-an-empty-file.md): gfal2 took a directory for an empty file
 - [910](bug-910-a-revoked-workers-late-output.md): a revoked worker's outputs were committed after `redo WORKER`
-- [911](bug-911-a-result-waited-out-a-stores-grace.md): a result waits out a dead store's grace, though the other site has the frame (open)
+- [911](bug-911-a-result-waited-out-a-stores-grace.md): a result waits out a dead store's grace, though the other site has the frame
 - [912](bug-912-a-library-printed-into-the-output.md): what a library printed under Go's `Serve` was committed as output
 - [913](bug-913-a-changed-script-kept-its-build.md): a changed script kept its build's ID
 - [914](bug-914-follow-hid-refused-frames.md): `send --follow` said nothing of refused frames
@@ -324,7 +325,7 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [926](bug-926-a-block-cache-gave-zeros.md): fsspec's block cache gave zeros for a frame's bytes
 - [927](bug-927-a-cancelled-pass-hid-a-mark.md): a cancelled pass hid an incomplete calibration from a deletion (mended in part)
 - [928](bug-928-a-renewed-workers-old-outputs.md): a renewed worker's old outputs are committed after `redo WORKER` (open)
-- [929](bug-929-a-pack-lost-at-both-sites.md): a pack of results can be lost with one store at each site (open)
+- [929](bug-929-a-pack-lost-at-both-sites.md): a pack of results can be lost with one store at each site
 - [930](bug-930-a-new-pass-says-stalled.md): a new pass says at first that its file cannot be read
 - [942](bug-942-tasks-shared-a-directory.md): a worker's tasks shared one working directory
 - [943](bug-943-preemption-committed-short-outputs.md): preemption committed short outputs as ok
@@ -335,11 +336,15 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [949, 950, 966 and 970](bug-949-tokens-that-outlast.md): work outlasts its token, and its issuer
 - [951](bug-951-checksums-that-were-passed-over.md): a sender's checksums were passed over
 - [952](bug-952-too-many-frames.md): too many frames a second cut the rate at which any were taken
+- [953](bug-953-streams-that-took-no-part.md): streams that took no part in a run are listed as lost (open)
 - [954](bug-954-a-banner-became-output.md): what a library printed before `serve` became part of the output
 - [955](bug-955-anybody-cancels-a-pass.md): a physicist could cancel anybody's pass
 - [964](bug-964-sound-archives-were-refused.md): the check refused sound archives (mended)
 - [965](bug-965-closed-files-kept-their-sockets.md): closed files kept their sockets (mended)
 - [967](bug-967-last-only-in-the-command.md): run control could not use `last:`
+- [968](bug-968-a-full-site-floods-its-link.md): a full site flooded its link
 - [969](bug-969-verdicts-that-mislead.md): a healthy cluster warned, and a full one gave the wrong advice
+- [971](bug-971-a-needless-redo.md): work is repeated after two outages in a row (open)
 - [973](bug-973-benchmarks-that-nothing-ran.md): lab/load's workers got no results, and nothing ran it
 - [1080 and 1081](bug-1080-links-are-not-files.md): two mends broke sound programs
+- [1101](bug-1101-a-queue-passes-for-distance.md): a store that is rightly listed was told to correct its location

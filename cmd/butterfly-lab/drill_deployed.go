@@ -109,9 +109,12 @@ func drillProgramCommand() *cobra.Command {
 		Long:  "Name this as the program \"prompt\" in the cluster file, of any kind.",
 		Args:  cobra.ExactArgs(1),
 	}
-	log := cmd.Flags().String("log", "", "the `FILE` that attempts are counted in; end its name in .jsonl")
+	log := cmd.Flags().String("log", os.Getenv(witness.LogVariable),
+		"the `FILE` that attempts are counted in; end its name in .jsonl")
 	firstRun := cmd.Flags().Uint64("first-run", 1, firstRunUsage)
-	cobra.CheckErr(cmd.MarkFlagRequired("log"))
+	if *log == "" {
+		cobra.CheckErr(cmd.MarkFlagRequired("log"))
+	}
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		slot := witness.Slot{Worker: os.Getenv("BUTTERFLY_WORKER"), BlackHole: rig.BlackHoleFile()}
 		s, err := scenario.Load(args[0])

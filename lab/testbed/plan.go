@@ -134,7 +134,7 @@ func (p *Plan) shape(newAddr func(host string) string) local.Shape {
 		shape.Sites[i].Keepers = len(p.running(site.Name, cluster.Keeper))
 	}
 	shape.Programs = map[string]cluster.Program{frame.Prompt: {
-		Command: []string{"butterfly-lab", "drill", "program", scenarioFile, "--log", attemptsFile},
+		Command: []string{"butterfly-lab", "drill", "program", scenarioFile},
 		Shared:  true, Unconfined: true, // the sandbox needs privileges that a borrowed host may not give
 	}}
 	tune := shape.Tune

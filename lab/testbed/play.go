@@ -136,10 +136,11 @@ func (p *player) startNodes() error {
 	for _, n := range p.Host.Nodes {
 		p.processes[n.Name] = &process{Node: p.cluster.Config.Node(n.Name), cluster: p.cluster}
 	}
-	// The cluster file names the program, its scenario and its log without their directories.
+	// The cluster file names the program and its scenario without their directories, and leaves out its log.
 	p.cluster.Wrap = func(_ *cluster.Node, cmd *exec.Cmd) {
 		cmd.Dir = p.dir
-		cmd.Env = append(os.Environ(), "PATH="+filepath.Dir(p.Lab)+":"+os.Getenv("PATH"))
+		cmd.Env = append(os.Environ(), "PATH="+filepath.Dir(p.Lab)+":"+os.Getenv("PATH"),
+			witness.LogVariable+"="+filepath.Join(p.dir, attemptsFile))
 	}
 	p.cluster.Exited = func(name string, state *os.ProcessState) {
 		if !p.processes[name].takenDown() {

@@ -22,6 +22,10 @@ type Slot struct {
 	BlackHole string
 }
 
+// LogVariable gives a Program's log where its command cannot have an absolute path.
+// What a program writes by a relative one goes with its working directory.
+const LogVariable = "BUTTERFLY_DRILL_LOG"
+
 // A Program is the processing program of a drill.
 type Program struct {
 	Plan *workload.Plan
