@@ -73,10 +73,10 @@ var refusalsOfOnePass = []int{http.StatusBadRequest, http.StatusConflict, http.S
 // distrust marks a worker's results in the named runs, or else in all, and describes those runs.
 func distrust(ctx context.Context, s *session, worker string, names []string) (runs []client.Run, err error) {
 	if len(names) == 0 {
-		if err := s.client.Distrust(ctx, client.Distrust{Worker: worker}); err != nil {
+		if runs, err = s.client.Runs(ctx); err != nil {
 			return nil, err
 		}
-		return s.client.Runs(ctx)
+		return runs, s.client.Distrust(ctx, client.Distrust{Worker: worker})
 	}
 	for _, name := range names {
 		number, err := frame.ParseRun(name)

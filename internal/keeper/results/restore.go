@@ -187,7 +187,9 @@ func (p *RestorePlan) copyKeys(m *mirror, records []Record) {
 		for i, batch := range batches(s.tail) {
 			p.ops = append(p.ops, Op{Key: id.logKey(0, fmt.Sprintf("%08d", i)), Value: encodeResults(batch)})
 		}
-		p.Passes, p.Results = p.Passes+1, p.Results+s.count()
+		if !m.gone[id.run] { // the records of a purged run are kept, but no listing has them
+			p.Passes, p.Results = p.Passes+1, p.Results+s.count()
+		}
 	}
 }
 
