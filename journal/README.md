@@ -348,3 +348,4 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [973](bug-973-benchmarks-that-nothing-ran.md): lab/load's workers got no results, and nothing ran it
 - [1080 and 1081](bug-1080-links-are-not-files.md): two mends broke sound programs
 - [1101](bug-1101-a-queue-passes-for-distance.md): a store that is rightly listed was told to correct its location
+- [1140](bug-1140-marks-without-an-identity.md): a keeper that died in a new cluster's first seconds refused a restored ledger (mended)

@@ -47,6 +47,7 @@ func (seen Marks) missingFrom(now Marks) error {
 		case now[name] >= seen[name]:
 		case now.identity() == "":
 			return fmt.Errorf("%w: it is empty, and this keeper has used it before; %s", ErrBackwards, howToRestore)
+		case seen.identity() == "": // no result is committed before the identity, and no restore can name such a ledger
 		case strings.HasPrefix(name, identityMark):
 			return fmt.Errorf("%w: it is another ledger than %s", ErrBackwards, name)
 		default:
