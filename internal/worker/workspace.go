@@ -139,13 +139,13 @@ func (p *programs) inspect(proc *process, failed bool) {
 	}
 }
 
-// closeWorkspace removes that of a resident or shared process that has stopped. Its last task may be judged later.
+// closeWorkspace releases that of a resident or shared process that has stopped. Its last task may be judged later.
 func (p *programs) closeWorkspace(in *installation, proc *process) {
 	proc.verdict.Lock()
 	defer proc.verdict.Unlock()
 	p.inspect(proc, true)
 	proc.spaceClosed = true
-	if err := in.spaces.release(p.scratch, proc.space, false); err != nil {
+	if err := in.spaces.release(p.scratch, proc.space, proc.gone); err != nil {
 		p.log.Warn("cannot remove a program's scratch files", "error", err)
 	}
 }
