@@ -33,7 +33,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Repair that cannot stall](repair-stalls.md) | A growing backoff, any source, and frames that stay in a buffer | Three stalls, each reproduced |
 | [Versions](versions.md) | An unknown file stops the node; an unknown message is refused | Argued, not measured |
 | [One order at a store](one-order.md) | Four classes, each with a share, at the link, the disks and the network | No live frame is refused beside a pass, where 119 of 244 were |
-| [The scheduler of copies](scheduler.md) | Not yet decided. The simulation now limits a store's machine | Four stories of overload outlast their cause |
+| [The scheduler of copies](scheduler.md) | Not yet decided. A new scheduler is in the history but not in the tree: commits 1c6cdd4 and 71eaa3a, whose copy of that file has its trials | Four stories of overload stick with today's scheduler, and none with the new one |
 | **Processing them** | | |
 | [Sharing work](sharing-work.md) | Claims pulled as slots come free, not a fixed split | Worst added wait 1.9 to 2.0 s, against 2.6 to 3.1 |
 | [Leases and blame](leases.md) | One heartbeat says everything; a backup starts after twice the longest recent work | 0.14% of attempts wasted, against 6% at three times the mean (simulated) |
@@ -349,3 +349,4 @@ and carried 0.74 GB/s (0.69 to 0.79) against 0.75 (0.73 to 0.79). The cost to a 
 - [1080 and 1081](bug-1080-links-are-not-files.md): two mends broke sound programs
 - [1101](bug-1101-a-queue-passes-for-distance.md): a store that is rightly listed was told to correct its location
 - [1140](bug-1140-marks-without-an-identity.md): a keeper that died in a new cluster's first seconds refused a restored ledger (mended)
+- [1141](bug-1141-a-crash-cost-a-copy.md): each crash of a resident program cost a copy of its directory (mended)
