@@ -37,6 +37,16 @@ We expect under 60 GB of memory at the peak. Temporary files of clients, benchma
 Three settings changed. End-to-end tests run a cluster for each two cores, where it was three, since a cluster uses 0.8. Under 16 cores that package may take two hours, since three clusters at a time need 57 minutes
 and its limit was 40. And three scenarios that send 3 MB/s or less follow the two of busy-disks in the fifth place, which was idle after seven minutes. That should save about three minutes.
 
+## The first whole run
+
+It was at f594744, and it changed the plan above. The Go tests took 14.4 minutes, and the scenarios 21. The estimates of CPU were too low: the five drills kept their 24 cores full, and the simulation needs over 33,000 CPU seconds.
+**So 40 minutes was not reached.** We expect 50 to 60, but have no undisturbed run of the present plan.
+
+- **starved.yaml failed** beside four other drills. It needs eight cores by itself. Its detector took 30 s over one PUT, so three frames were called lost before they arrived. Alone on 18 cores it passed, with a worst added wait of 18 s against 57.
+- **poison-burst.yaml failed,** and that was [a bug](bug-1141-a-crash-cost-a-copy.md).
+- Those two now play in turn on 18 cores, after the other scenarios, which have 28. No limit, seed or load has changed.
+- **big-frames.yaml** was played by hand on 16 cores. It refused 109 frames while ten parts of lab/verification were on the same cores by mistake. Without those it passed in memory, and then on the disk, as did f8cda1f.
+
 ## What we tried and dropped
 
 **Drills in memory.** That was done once, and [taken back](review.md), because a sync that costs nothing makes them easier.

@@ -39,7 +39,7 @@ def play():
                 states = [RUNNING]
                 if held and not again and time.monotonic() - since[0] > OVERDUE - 3:
                     states, again = [FAILED, RUNNING], True
-                reports = [[lease["Attempt"], lease["Key"], [0, ""], False, lease["MAC"], state, "", build, "", bytes(16), 0, 0, False] for lease in held for state in states]
+                reports = [[lease["Attempt"], lease["Key"], [0, ""], False, lease.get("Serial", 0), lease["MAC"], state, "", build, "", bytes(16), 0, 0, False] for lease in held for state in states]
                 beat = {"Seq": seq, "Slots": 0 if held else 1, "Programs": {"prompt": build}, "Reports": reports}
                 link.request("POST", "/rpc/poll", pack({"Secret": secret, "Heartbeat": beat}), {"Butterfly-Version": "2 x"})
                 answer = link.getresponse()
