@@ -20,3 +20,6 @@ An independent review read the test against redos of redos, a distrusted worker 
 It showed the file that turns out incomplete later, which is bug 803.
 
 `TestAnEarlierVersionsResultThatReadAPartialReplacementIsIncomplete` in internal/keeper shows what is left, and is expected to fail. It commits such a result itself, and uses no earlier build.
+
+The review's case of `redo WORKER` once could not be set up, because that worker had made the calibration too. The calibration's redo then begins before its inputs are redone, and rightly counts as incomplete, as at `f8cda1f`.
+A copy that forces this, accepts exit 3 from that one `wait`, and keeps the demand, held with both programs.
