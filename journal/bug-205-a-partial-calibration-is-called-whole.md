@@ -23,3 +23,4 @@ It showed the file that turns out incomplete later, which is bug 803.
 
 The review's case of `redo WORKER` once could not be set up, because that worker had made the calibration too. The calibration's redo then begins before its inputs are redone, and rightly counts as incomplete, as at `f8cda1f`.
 A copy that forces this, accepts exit 3 from that one `wait`, and keeps the demand, held with both programs.
+Its case of a conflict opens a run at a lone site, which now gets 503. A copy that sends `Butterfly-Accept-Doubt` with that request, and keeps the demand, held.

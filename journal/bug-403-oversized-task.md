@@ -12,3 +12,6 @@ A lone frame far ahead is by now taken for a stray, so the review's script had t
 **The cost.** None is known.
 
 **An independent tester** reran both scripts, the second with the thirty frames. No keeper died, the pass stalled, and the keepers stayed at 53 MB.
+
+The review's case of an oversized task cannot be set up as written, since its lone frame beyond a long gap is taken for a stray. A copy opens the run with a period of 20 µs, so that one frame vouches for the gap, and keeps the demand.
+It held: the pass stalled with its reason, and a keeper's memory went from 49 to 51 MB.
