@@ -469,3 +469,5 @@ Tests that only moved, follow a renaming or gained demands are left out.
 | Five tests' programs name their gate files by an absolute path (bug 942) | Yes. They relied on a shared working directory, and their demands are the same |
 | The fuzzer of the interface accepts 428, for deleting a run alone (bug 835) | Looser by one documented answer, and rightly. It no longer accepts 307 there |
 | `scripts/test` and `scripts/drills` play in lanes, and `lab/e2e` runs more clusters at once | Yes. Every step, scenario and linter is still played |
+| 23 scripts left `lab/known` | They were expected to fail, so they demanded nothing. Each bug has a test in Go that must pass, though those of bugs 105, 707 and 856 use no real processes. That of bug 928 would still fail, wrongly: it took results made under the new certificate for old ones. A copy that tells them apart by when they began is sound |
+| `TestRunControlCannotOpenRunsWithoutABound` went with the bound on open runs (bug 404). The tests of a wrapper's trailer and of the store's gate follow bugs 1083 and 1100 | All were new since `f8cda1f`, so no older demand is given up. The bound on all runs has only a unit test |
