@@ -29,6 +29,7 @@ type key struct {
 type lease struct {
 	Attempt string
 	Key     key
+	Serial  int64
 	MAC     uint64
 }
 
@@ -38,7 +39,8 @@ func (l lease) report(build string, state int, output []any, store string) []any
 		sum, size = output[1], output[3]
 	}
 	oneFrame := []any{0, ""} // the scope of a task that gathers no inputs
-	return []any{l.Attempt, l.Key, oneFrame, false, l.MAC, state, "", build, store, sum, size}
+	const cause, held = 0, false
+	return []any{l.Attempt, l.Key, oneFrame, false, l.Serial, l.MAC, state, "", build, store, sum, size, cause, held}
 }
 
 // A rogue is a worker's certificate in other hands. Its secret makes it a process.
@@ -83,17 +85,17 @@ func (p prober) workerCommits() {
 		attempt := p.runningAttempt(target)
 		madeUp := fmt.Sprint(own.Attempt, target.Frame)
 		maps.Copy(more, map[string]lease{
-			"an attempt of its own making":       {madeUp + "0", target, 0},
-			"the same, with a MAC of its own":    {madeUp + "1", target, own.MAC},
-			"its lease, under another key":       {own.Attempt, target, own.MAC},
-			"another's attempt, and its own MAC": {attempt, target, own.MAC},
+			"an attempt of its own making":       {madeUp + "0", target, own.Serial, 0},
+			"the same, with a MAC of its own":    {madeUp + "1", target, own.Serial, own.MAC},
+			"its lease, under another key":       {own.Attempt, target, own.Serial, own.MAC},
+			"another's attempt, and its own MAC": {attempt, target, own.Serial, own.MAC},
 		})
 		for how, l := range more {
 			r.forge(how, l, target)
 		}
 		for _, n := range p.nodes {
 			if n.Role == "worker" {
-				p.rogue(n, random(16)).forge("another's attempt", lease{attempt, target, 0}, target)
+				p.rogue(n, random(16)).forge("another's attempt", lease{attempt, target, own.Serial, 0}, target)
 			}
 		}
 		p.requireGenuine(target)
@@ -112,7 +114,8 @@ func (p prober) workerCommits() {
 
 	neverSent := key{Run: p.run, Pass: "prompt", Stream: p.stream, Frame: 1000}
 	for _, target := range []key{done, neverSent} {
-		r.forge("a frame that needs no result", lease{fmt.Sprintf("%s%d2", own.Attempt, target.Frame), target, own.MAC}, target)
+		attempt := fmt.Sprintf("%s%d2", own.Attempt, target.Frame)
+		r.forge("a frame that needs no result", lease{attempt, target, own.Serial, own.MAC}, target)
 	}
 	api.Sleep(p.ctx, 5*time.Second)
 	p.requireGenuine(done)
