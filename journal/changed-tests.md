@@ -472,3 +472,4 @@ Tests that only moved, follow a renaming or gained demands are left out.
 | 23 scripts left `lab/known` | They were expected to fail, so they demanded nothing. Each bug has a test in Go that must pass, though those of bugs 105, 707 and 856 use no real processes. That of bug 928 would still fail, wrongly: it took results made under the new certificate for old ones. A copy that tells them apart by when they began is sound |
 | `TestRunControlCannotOpenRunsWithoutABound` went with the bound on open runs (bug 404). The tests of a wrapper's trailer and of the store's gate follow bugs 1083 and 1100 | All were new since `f8cda1f`, so no older demand is given up. The bound on all runs has only a unit test |
 | The probes' reports have three more fields: `Serial`, `Cause` and `Held` | Yes. A report had gained them, and the probes had not followed, so keepers would have thrown out every forgery as malformed. `worker-commits` demands that they are understood, but CI does not play it. Each forged lease has the true serial. The second reader made this change, having missed the need at first |
+| `starved.yaml` and `poison-burst.yaml` play alone, on cores of their own | Their files are unchanged, but their machine is quieter than at `f8cda1f`, where other drills played beside them |

@@ -2,9 +2,43 @@
 
 [docs/verification.md](../docs/verification.md) describes the check as it is. This file has every run, what each found, and each change that was made to the check after it had failed.
 
+## The runs at `acc93b4`
+
+[The table](../docs/verification.md#the-last-run) has them. They were played by a checker who wrote none of the product. There was no time for the whole check, so it is the first thing to play next.
+
+**A first play was our mistake.** Ten parts (seed 1120417), the check of the commands (seed 1120431) and some cases began on cores that CI was still using. We stopped them after three minutes, at a load average of 776, and judged no record.
+Five cases had held, and nothing had reported a failure. CI's `big-frames.yaml` failed meanwhile, and we infer that this was why.
+
+**The probes alone** (seed 1120517) were stopped when time ran out, with no verdict. 0 of their first 6175 cases had failed. About ten of the review's cases were played twice, since two queues overlapped.
+
+## The review's older cases at `f96eba1`
+
+They were played on two cores, to find a regression early, and found none. Of 45 that were played to their end, 36 held, none failed, and nine could not be set up. The play was then stopped to free the machine.
+
+| Cases | Why they could not be set up |
+|---|---|
+| Six, of bugs 106, 109, 110 and 111 | Our mistake: we rehearsed the part `access` on the same two cores, and their nodes did not answer within a minute. That rehearsal (`d78b3f2`, seed 1120001) was stopped after five minutes with no verdict. `reader-limits` had held in its 356 cases |
+| Two of bug 205 | A step of each is rightly refused. [Copies with the same demands held](bug-205-a-partial-calibration-is-called-whole.md) |
+| One of bug 208 | `gfal-copy` did not end within 150 s, on cores that CI was using too. Played again with its progress printed, it copied all 120 files in under 50 s. We infer that it was starved |
+
 ## The runs at `8007f79`
 
-[The table](../docs/verification.md#the-last-runs) has them. They were played by a checker who wrote none of the code.
+All were played on one machine of 32 cores, at load averages of up to 654. The recorded check of the commands and the review's cases are independent too, but are not in this repository.
+
+| What | Commit | Seed | Played | Result |
+|---|---|---|---|---|
+| All eighteen parts, alone on the machine | `8007f79` | 1061351 | 82,032 frames, 25 GB, 256 faults | All 106 checks held |
+| The recorded check of the commands | `8007f79` | 1061411 | 2,440 frames, 7 acts | 26 rules held. **Failed:** `gaps`, in 3 cases of 386 |
+| The same, with wrong clocks | `8007f79` | 1061413 | 2,266 frames, 8 acts | 26 rules held. **Failed:** `gaps`, in 2 cases of 579 |
+| The review's cases for bugs that are not listed as open | `8007f79` | | 58 cases | 57 held. One of bug 403 **could not be set up** |
+| The review's drills for bugs 301 and 303 | `886f618` | | 7 drills | All held, with no frame refused |
+| The review's case for the open bug 503 | `886f618` | | 1 case | **Failed:** the result took 124 s, with a `deadline` of 60 s |
+
+In all five cases `gaps` was asked at a site that was cut off. It printed no gap, said that no keeper could confirm its answer, and exited 3. The rule demands 0 if no gap is printed.
+Exit 3 is what [the commands](../docs/commands.md) promise there since [bug 207](bug-207-keeper-behind.md), and what `cut-off-commands` demands. We hold the rule to be wrong, but did not change it or play again, so neither play is a pass.
+The case of bug 403 waits for a long gap to be recorded as lost, but its lone frame beyond the gap is now taken for a stray. It could not be set up in earlier plays either.
+
+They were played by a checker who wrote none of the code.
 A play of `9d83854` with the same seed was stopped by hand after three minutes, because the program had changed. It had reported no failure, and was not judged.
 
 **The rule `gaps`.** Each play of the recorded check of the commands had a cut in which the cut-off site knew of no gap in a run. `gaps` then exits 3 for its doubt, as it has since `6da274d`.
@@ -38,7 +72,7 @@ Its first play stopped with an error of the act's own, which had left the cluste
 | The review's cases for bugs that are not listed as open | `e744032` | | 58 cases | 56 held. One of bug 106 and one of bug 403 **could not be set up** |
 | The part `tasks` | `9d5e82c` | 1 | 4,044 frames, 11 faults | All held |
 
-[The table](../docs/verification.md#the-last-runs) has the others. Each was played once. With wrong clocks, `verify` of a run of 2,022 frames and outputs was stopped after 150 s, at a load average of about 310.
+Each was played once. With wrong clocks, `verify` of a run of 2,022 frames and outputs was stopped after 150 s, at a load average of about 310.
 A catalog's median time had risen from 0.03 s to 0.6 s. A `verify` of 1,564 that overlapped it ended with exit 0 after 118 s. After the load had ended, the two took 24 s and 23 s. So we infer that it was slow, and did not hang. That does not make the play a pass.
 
 The review's cases were played at later commits. That of bug 106 gave up after 150 s of waiting for a repair that it slows on purpose. It was played twice more with its status printed, to trace that.
