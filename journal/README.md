@@ -87,7 +87,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Pruning](pruning.md) | One way for each thing; eight small features went | 473 lines, where we hoped for 1,000; another 538 only moved to the lab |
 | [Words](words.md) | The field's words replace our metaphors. It has the key to the older entries | Argued, not measured |
 | **Checking it** | | |
-| [The time that CI takes](ci-time.md) | Steps play side by side, in lanes | The aim of 40 minutes is missed: the simulation alone takes over 33,000 CPU seconds |
+| [The time that CI takes](ci-time.md) | Steps play side by side, in lanes | The aim of 40 minutes is missed: the simulation alone takes 35,000 CPU seconds |
 | [Opening what the last release stored](upgrade-fixture.md) | A cluster that f8cda1f wrote is kept as a fixture | 310 answers must stay the same |
 | [The first simulation](simulation.md) | The real decisions, in imitations of the roles, so that a seed replays. Since replaced | Ten bugs fixed, and 90 TB repaid |
 | [Simulating the real roles](real-roles.md) | Virtual time and a seeded scheduler, by an overlay on Go's runtime | Every seed replays to the byte; three bugs fixed, and two shortfalls of the gate found |

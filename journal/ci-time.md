@@ -39,7 +39,7 @@ and its limit was 40. And three scenarios that send 3 MB/s or less follow the tw
 
 ## The first whole run
 
-It was at f594744, and it changed the plan above. The Go tests took 14.4 minutes, and the scenarios 21. The estimates of CPU were too low: the five drills kept their 24 cores full, and the simulation needs over 33,000 CPU seconds.
+It was at f594744, and it changed the plan above. The Go tests took 14.4 minutes, and the scenarios 21. The estimates of CPU were too low: the five drills kept their 24 cores full, and the simulation passed in 35,000 CPU seconds.
 **So 40 minutes was not reached.** We expect 50 to 60, but have no undisturbed run of the present plan.
 
 - **starved.yaml failed** beside four other drills. It needs eight cores by itself. Its detector took 30 s over one PUT, so three frames were called lost before they arrived. Alone on 18 cores it passed, with a worst added wait of 18 s against 57.
