@@ -32,7 +32,7 @@ machine, and each file says how far to trust its own. Where a rival was built, t
 | [Losses and memory rest on answers](answers-not-timers.md) | The buffer has the last word on a loss; a restarted site needs another location's word | Both faults became unit tests that failed, and seed 11723 passes |
 | [Repair that cannot stall](repair-stalls.md) | A growing backoff, any source, and frames that stay in a buffer | Three stalls, each reproduced |
 | [Versions](versions.md) | An unknown file stops the node; an unknown message is refused | Argued, not measured |
-| [One order at a store](one-order.md) | Four classes, each with a share, at the link, the disks and the network | No live frame is refused beside a pass, where 119 of 244 were |
+| [One order at a store](one-order.md) (bugs 941, 1020 and 1100) | Four classes, each with a share, at the link, the disks and the network | No live frame is refused beside a pass, where 119 of 244 were |
 | [The scheduler of copies](scheduler.md) | Not yet decided. A new scheduler is in the history but not in the tree: commits 1c6cdd4 and 71eaa3a, whose copy of that file has its trials | Four stories of overload stick with today's scheduler, and none with the new one |
 | **Processing them** | | |
 | [Sharing work](sharing-work.md) | Claims pulled as slots come free, not a fixed split | Worst added wait 1.9 to 2.0 s, against 2.6 to 3.1 |
