@@ -1,4 +1,4 @@
-# Bug 971: work is repeated after two outages in a row (open)
+# Bug 971: work is repeated after two outages in a row
 
 **How it shows.** Ridgeway is cut off from 15 to 45 s, and Corbel from 80 to 105 s, before Ridgeway has been repaid. 5,760 results take 6,460 attempts.
 
@@ -6,4 +6,6 @@
 They are for frames that Corbel processed during the first cut. We infer a redo: during the second cut Ridgeway cannot read their outputs, and it lacks the frames too.
 So the redo can run only once Corbel is back, when nobody needs it. It takes a `store_grace` that is shorter than the outage.
 
-**A mend** would begin no redo on silence while the task's inputs are out of reach too.
+**Fix.** Silence begins no redo of a task whose frames are out of reach too. Going by the saved and held frames changed nothing, so the rule goes by all that have been seen.
+
+**Test.** `TestOutputsAreNotRedoneWhileTheirFramesAreOutOfReach` had 186 attempts for 96 frames, and now has at most 120. The drill has not been played again.

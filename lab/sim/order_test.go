@@ -40,3 +40,17 @@ func TestLargeOutputsCostNoFrameOnMachinesWithLittleToSpare(t *testing.T) {
 		t.Skipf("expected to fail: %d frames were refused, and %d had an extra copy", f.Refused, f.Extras)
 	}
 }
+
+// Bug 971. Corbel goes dark with frames and outputs that Ridgeway is still owed. A redo could run only on its return.
+func TestOutputsAreNotRedoneWhileTheirFramesAreOutOfReach(t *testing.T) {
+	t.Parallel()
+	s := chainThrough(
+		Fault{At: 5 * time.Second, For: 30 * time.Second, Kind: Cut, Location: Sites[0]},
+		Fault{At: 34 * time.Second, For: 30 * time.Second, Kind: Cut, Location: Sites[1]},
+		Fault{At: 60 * time.Second, For: 30 * time.Second, Kind: Sag, Location: Sites[0], To: 0.2},
+	)
+	s.Passes, s.Commands, s.StoreGrace, s.PinShare = nil, nil, 10*time.Second, 0.05
+	if f := play(t, s); f.Attempts > f.Taken*5/4 {
+		t.Errorf("%d frames had %d attempts", f.Taken, f.Attempts)
+	}
+}

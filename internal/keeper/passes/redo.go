@@ -26,7 +26,8 @@ func (m *Manager) RedoOutputs(ctx context.Context) {
 				outputs := frame.Series{Run: pass.Run, Pass: pass.Name, Stream: stream}
 				m.watch.Lock()
 				frames, lost := m.lineage.Unreplaced(outputs), m.watch.View.Summary(outputs).Lost
-				unreadable[outputs] = frames.Minus(m.leftToOtherSite(pass, passes, outputs, frames))
+				unreadable[outputs] = frames.Minus(m.leftToOtherSite(pass, passes, outputs, frames)).
+					Minus(m.lackFrames(outputs))
 				due[outputs] = frames.Intersect(lost)
 				m.watch.Unlock()
 				if waitedOut {
@@ -46,6 +47,19 @@ func (m *Manager) RedoOutputs(ctx context.Context) {
 			watched, since = unreadable, time.Now()
 		}
 	}
+}
+
+// lackFrames is the tasks that read a frame which exists, and is out of reach. A redo of those could run only once the
+// frame is back, and their outputs mostly come back with it. The caller holds the view's lock.
+func (m *Manager) lackFrames(outputs frame.Series) (tasks frame.Set) {
+	plan, view := m.db.Plan(outputs.Run, outputs.Pass), m.watch.View
+	for _, source := range plan.Sources(outputs.Stream) {
+		if source.Raw() {
+			sent := view.Record(source).Seen.Minus(view.Summary(source).Lost)
+			tasks = tasks.Union(plan.TasksOf(view.Unreadable(source, sent)))
+		}
+	}
+	return tasks
 }
 
 // leftToOtherSite is those of a pass's unreadable outputs that the other site has made while the sites are apart: no
